@@ -214,7 +214,7 @@ That file and `random-1203.yaml` changed only in a comment.
 
 By its author's account no limit changed, no checker, and no test that was there. The lab's `Audience` exports its `Dial`, so that the edge's tests can run the lab's viewers in virtual time.
 `internal/edge/viewers_test.go` is new, and so are `newcomers-shorter.yaml`, `newcomers-stores.yaml` and `newcomers-cuts.yaml`. Its sweep's own bound on a stall, 3 s past the pause, grew by the mixer's gap when that was added.
-Two of its tests run on one thread, after a crash inside the race detector.
+The edge's tests in virtual time run on one thread, after [crashes inside the race detector](bugs/the-race-detector-crashed-in-virtual-time.md).
 
 A second reading agrees, but for one thing: 26abb2d also added 150 ms to the bound of the sweep's earlier cases. They pass without it, so it hides nothing, and it has been taken back.
 The old test rig gained a delay that is zero in the old tests.

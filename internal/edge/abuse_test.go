@@ -37,7 +37,6 @@ func TestARangeCostsTheStoresOnePartHoweverLongTheRecording(t *testing.T) {
 }
 
 func TestMadeUpRoomsAndReplaysDelayNoLiveViewer(t *testing.T) {
-	onOneThread(t)
 	withOrigin(t, func(o *origin) {
 		for range 8000 {
 			o.add()
@@ -65,7 +64,6 @@ func TestMadeUpRoomsAndReplaysDelayNoLiveViewer(t *testing.T) {
 }
 
 func TestMadeUpRoomsHardlyDelayARoomsFirstViewer(t *testing.T) {
-	onOneThread(t)
 	withOrigin(t, func(o *origin) {
 		o.mix(4)
 		get, until := o.edge(), time.Now().Add(2*time.Second)

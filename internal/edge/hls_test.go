@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -40,7 +41,9 @@ type origin struct {
 	storeGap             atomic.Int64 // each fetch takes this much longer than the one before
 }
 
+// withOrigin runs a test in virtual time, and on one thread: the race detector crashes when several fire many such timers at once.
 func withOrigin(t *testing.T, test func(*origin)) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(time.Minute) }) // lets what is in flight end
 		o := &origin{t: t, ledger: memory.New(), cell: ledger.NewMirror()}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -32,12 +31,6 @@ type distant struct{ net.Conn }
 func (d distant) Write(b []byte) (int, error) {
 	time.Sleep(50 * time.Millisecond)
 	return d.Conn.Write(b)
-}
-
-// onOneThread spares a test the race detector's own crash, which it met when many viewers' timers fired at once in virtual time.
-func onOneThread(t *testing.T) {
-	threads := runtime.GOMAXPROCS(1)
-	t.Cleanup(func() { runtime.GOMAXPROCS(threads) })
 }
 
 // audience starts some edges, and returns the lab's viewers for them and for some dead ones. Their clock counts from now.
@@ -98,7 +91,6 @@ func (o *origin) pausing(pause, step time.Duration, dead int) []record.Viewer {
 
 // Such a pause may have a cause that excuses nothing.
 func TestAPauseThatStallsNobodyLeavesNoNewViewerBehind(t *testing.T) {
-	onOneThread(t)
 	for dead, longest := range []time.Duration{2 * time.Second, 1600 * time.Millisecond} {
 		for pause := time.Second; pause <= longest; pause += 100 * time.Millisecond {
 			withOrigin(t, func(o *origin) {
@@ -111,7 +103,6 @@ func TestAPauseThatStallsNobodyLeavesNoNewViewerBehind(t *testing.T) {
 }
 
 func TestAPauseBesideADeadEdgeDelaysNoFirstPicture(t *testing.T) {
-	onOneThread(t)
 	for pause := 1700 * time.Millisecond; pause <= 2*time.Second; pause += 50 * time.Millisecond {
 		withOrigin(t, func(o *origin) {
 			for _, v := range o.pausing(pause, 10*time.Millisecond, 1) {
@@ -122,7 +113,6 @@ func TestAPauseBesideADeadEdgeDelaysNoFirstPicture(t *testing.T) {
 }
 
 func TestAPauseOfOverTwoSecondsLeavesNoNewViewerBehind(t *testing.T) {
-	onOneThread(t)
 	for pause := 2100 * time.Millisecond; pause <= 2600*time.Millisecond; pause += 100 * time.Millisecond {
 		withOrigin(t, func(o *origin) {
 			unharmed := func(v record.Viewer) bool { return v.Stay.From <= time.Second || len(v.Excursions) == 0 }
@@ -134,7 +124,6 @@ func TestAPauseOfOverTwoSecondsLeavesNoNewViewerBehind(t *testing.T) {
 }
 
 func TestAViewerWhoComesLateInAPauseIsNoFurtherBehindThanTheOthers(t *testing.T) {
-	onOneThread(t)
 	for pause := 2700 * time.Millisecond; pause <= 3200*time.Millisecond; pause += 100 * time.Millisecond {
 		withOrigin(t, func(o *origin) {
 			o.mix(8)
@@ -180,7 +169,6 @@ func TestOnlyAFirstPlaylistInAPauseSaysWhereToStart(t *testing.T) {
 
 // Nobody tells the edges why the feed stands still.
 func TestViewersWhoComeInAPauseOfAnyLengthAreLiveAgainInTime(t *testing.T) {
-	onOneThread(t)
 	const fault = time.Second // just after a commit, which leaves the least time
 	const quick, slow = 150 * time.Millisecond, 1200 * time.Millisecond
 	for _, tenths := range []time.Duration{25, 30, 48, 50, 52, 55, 56, 57, 58, 60, 62, 64, 80} {
@@ -227,7 +215,6 @@ func TestViewersWhoComeInAPauseOfAnyLengthAreLiveAgainInTime(t *testing.T) {
 
 // The viewer has its playlist within half a second, so each of these cuts holds it for over 3 s.
 func TestAViewerWhoseFirstPartsAreHeldUpStartsLive(t *testing.T) {
-	onOneThread(t)
 	for cut := 3502 * time.Millisecond; cut < 6*time.Second; cut += 250 * time.Millisecond {
 		withOrigin(t, func(o *origin) {
 			o.mix(8)
@@ -244,7 +231,6 @@ func TestAViewerWhoseFirstPartsAreHeldUpStartsLive(t *testing.T) {
 }
 
 func TestSlowStoresStartANewViewerAtTheFirstTry(t *testing.T) {
-	onOneThread(t)
 	for delay := 100 * time.Millisecond; delay < time.Second; delay += 110 * time.Millisecond {
 		withOrigin(t, func(o *origin) {
 			o.mix(8)
