@@ -1,7 +1,7 @@
 # Runs of the audit
 
 Each file has the tables that [`go run ./audit --runs`](../../audit/README.md) printed, the commit that was audited, and what was made of each failure.
-Failed runs are kept too. Each is a subset of the drills. Runs 20 to 24 together have every one, on one seed. A failed check marks every promise that it speaks for.
+Failed runs are kept too. Each is a subset of the drills. Runs 20 to 24 together have every one, on one seed, and runs 25 and 26 all but `peak`. A failed check marks every promise that it speaks for.
 
 | run | commit | held | broken | not checked |
 |---|---|---|---|---|
@@ -29,6 +29,9 @@ Failed runs are kept too. Each is a subset of the drills. Runs 20 to 24 together
 | [22](22-e570403-time-limits.md) | e570403 | 54 | none | 32 |
 | [23](23-e570403-rounds.md) | e570403 | 43 | none | 43 |
 | [24](24-e570403-peak.md) | e570403 | 38 | P57 | 47 |
+| [25](25-3a8797c-faults-and-runbooks.md) | 3a8797c | 50 | P1, P2, P6, P16, P21, P45, P70, P72, P84 | 27 |
+| [26](26-6bcbe03-rounds-and-clients.md) | 6bcbe03 | 66 | P79 | 27 |
+| [27](27-3a8797c-the-starved-drills.md) | 3a8797c | 39 | none | 55 |
 
 Three runs on d6335ee came before the command, and so have no table. `chaos` (seed 4102) failed `recordings` twice: a list showed an ended room as live.
 The rounds (4101) and `cells-chaos` (4103) were starved, and we stopped them before they were judged.
