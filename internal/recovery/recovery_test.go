@@ -17,6 +17,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 	"kiteline.dev/kiteline/internal/mixer/publish"
@@ -917,5 +918,32 @@ func TestTheCatalogOfARecoveryThatTookNoEffectIsIgnored(t *testing.T) {
 			}
 			c.stamp.Identity = must(ledger.ReadIdentity(t.Context(), c.kv))
 		}
+	}
+}
+
+// The backups of all stores lack a room's last pack, which was committed. The real stores turn up after a recovery.
+func TestTheRealStoresBringBackALastPackThatAllBackupsLack(t *testing.T) {
+	bug := knownbug.Expect(t, "A room's last moment may not come back after a recovery from backups")
+	c := newCell(t)
+	c.publish("live", "ab")
+	c.publisher = publish.New(2)
+	c.publisher.Claim(ledger.Bid{Room: "live", Epoch: 2}, nil)
+	c.settle()
+	c.publish("live", "c")
+	if feeds := must(ledger.Feeds(t.Context(), c.kv)); feeds[0].Next != 3 {
+		t.Fatalf("%d parts were announced", feeds[0].Next)
+	}
+	id := feed.PackID{Writer: 2}
+	data := must(firstSound(c.sources, func(s source) ([]byte, error) { return s.Tail(t.Context(), id, pack.MaxSize) }))
+	c.lose(id, 3)
+	if got := c.recovered("live"); got != "ab" {
+		t.Fatalf("the backups give %q", got)
+	}
+	for _, disk := range c.disks {
+		check(disk.Put(id, data))
+	}
+	c.stamp.Identity = must(ledger.ReadIdentity(t.Context(), c.kv))
+	if got := c.recovered("live"); got != "abc" {
+		bug.Errorf("the real stores give %q", got)
 	}
 }

@@ -158,6 +158,9 @@ func (c *core) admit(now clock.Time, o trunk.Offer, offer *rtc.Offer, fresh rtc.
 		c.counts[countOfferRefused]++
 		return none, trunk.ErrBusy
 	}
+	if j := slices.IndexFunc(s.admissions, admitted.repeats); j >= 0 { // Its connection has gone, but its answer stands.
+		fresh, admitted = s.admissions[j].credentials, s.admissions[j]
+	}
 	seat.pending = newConn(now, s, i, offer, fresh)
 	seat.pending.offerKey, seat.pending.client, c.byUfrag[fresh.Ufrag] = o.Key, o.Client, seat.pending
 	seat.pending.clientBegan, seat.pending.offerDigest = began, admitted.sdp
