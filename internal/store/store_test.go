@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/store/bucket"
 	"kiteline.dev/kiteline/internal/store/pack"
@@ -407,6 +408,23 @@ func TestADeletedRecordingLeavesThePacksThatNoRecoveryFound(t *testing.T) {
 	buf, err := m.disk.Get(p.ID)
 	if c.must(err); bytes.Contains(buf.Data, []byte("deleted")) || !bytes.Contains(buf.Data, []byte("kept")) {
 		t.Errorf("the pack holds %q", buf.Data)
+	}
+}
+
+// A recovery from backups saved its catalog on the restored disks, and the real ones have taken their place.
+func TestAStoreWithMoreSaysSoThoughTheCatalogIsOnNoStore(t *testing.T) {
+	bug := knownbug.Expect(t, "Real stores that replace all the restored ones pass for ready")
+	c := newCell(t, 3)
+	m, b := c.stores[0], pack.NewBuilder(feed.PackID{Writer: writer + 1})
+	b.Add(pack.Label{Kind: pack.Checkpoint, Room: "later", Part: 100}, []byte("a head"))
+	p := b.Finish()
+	c.must(m.disk.Put(p.ID, bytes.Join(p.Chunks, nil)))
+	current, err := ledger.ReadCatalog(t.Context(), m.kv)
+	c.must(err)
+	root := feed.Ref{Pack: feed.PackID{Writer: writer + 2}, Size: 100}
+	c.must(ledger.MoveToCatalog(t.Context(), m.kv, nil, current, root, root.Pack))
+	if err := m.checkRecovery(t.Context()); m.unrecovered.Load() == nil {
+		bug.Errorf("the store asks for no recovery (%v)", err)
 	}
 }
 
