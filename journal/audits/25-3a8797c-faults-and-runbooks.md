@@ -1,9 +1,9 @@
 # Run 25, on 3a8797c
 
-60 drills at seed 7100, on ten cores, of which 35 were starved.
+60 drills at seed 7100, on ten cores, of which 36 were starved.
 
 - **`cells-up`** was the audit's defect. It took a node for exited while its threads still held its locks, so `kiteline up` did not come up again, and nothing could be read. 6bcbe03 mends that.
-- **`full`, `outage-random`, `cells` and `outage-stores-pause`** were starved, with lags of 53 to 129 ms. We did not trace them further. [Run 27](27-3a8797c-the-starved-drills.md) has the same drills with enough cores.
+- **`full`, `outage-random`, `cells` and `outage-stores-pause`** were starved, with lags of 53 to 129 ms. In each hole the other speakers heard that speech late too, by up to 1.4 s, at all three relays at once. In `cells` all requests slowed, and openings got 503. [Run 27](27-3a8797c-the-starved-drills.md) has the same drills with enough cores.
 
 | | promise | result | evidence | not checked by any run |
 |---|---|---|---|---|

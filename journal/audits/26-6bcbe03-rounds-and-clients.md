@@ -1,6 +1,9 @@
 # Run 26, on 6bcbe03
 
-22 other drills at seed 7101, on ten cores. None was starved.
+One round and the 21 other drills at seed 7101, on ten cores. None was starved.
+
+A second checker read the clients' traffic of this run and of run 25. It compared 76,949 events of signaling and 38,235 of webhooks with the acknowledgements, and 9,812 reads with the events, and found no breach.
+147 events had no acknowledgement of their own. The 88 that were traced were joins by WHIP, or askers who gave way.
 
 - **`encoders`** found a bug: a paused control node's copy of an offer replaced a later one. 5e6f10c mends that.
 
