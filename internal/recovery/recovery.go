@@ -166,7 +166,7 @@ func (r *recovery) survey(ctx context.Context, lineage uint64) (inv *inventory, 
 		fmt.Fprintln(r.out, "This was a dry run, and nothing was changed.")
 	default:
 		if r.untold, err = untold(ctx, inv, recordings); err == nil {
-			root, err = r.writeCatalog(ctx, inv, inv.records(recordings, clock.At(time.Now()), lineage, !r.force && !r.fromBackup && !r.remains.Lacking))
+			root, err = r.writeCatalog(ctx, inv, inv.records(recordings, clock.At(time.Now()), lineage, r.final()))
 		}
 		if err != nil {
 			err = fmt.Errorf("%w; it is safe to run the command again", err)
@@ -200,6 +200,13 @@ func untold(ctx context.Context, inv *inventory, recordings []*recording) (ids [
 		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(ids))), nil
+}
+
+// final reports whether a proposal that turns up later is to be taken for one that was never announced. If no store
+// is away, the disks may be backups, and it may be the last that the real ones have.
+func (r *recovery) final() bool {
+	complete := !r.force && !r.fromBackup && !r.remains.Lacking
+	return complete && (r.storage != ledger.OnDisks || len(r.sources) < r.latestStamp().Stores || len(r.absent) > 0)
 }
 
 // countStores returns nil if enough of the cell's stores are there with their packs.

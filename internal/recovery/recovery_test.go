@@ -921,29 +921,55 @@ func TestTheCatalogOfARecoveryThatTookNoEffectIsIgnored(t *testing.T) {
 	}
 }
 
-// The backups of all stores lack a room's last pack, which was committed. The real stores turn up after a recovery.
-func TestTheRealStoresBringBackALastPackThatAllBackupsLack(t *testing.T) {
-	bug := knownbug.Expect(t, "A room's last moment may not come back after a recovery from backups")
+// recoverAsAPackTurnsUp recovers a room without its last pack, from the stores but for some, and again when all have that pack. It returns what is then served.
+func recoverAsAPackTurnsUp(t *testing.T, announced bool, absent ...string) string {
 	c := newCell(t)
 	c.publish("live", "ab")
 	c.publisher = publish.New(2)
 	c.publisher.Claim(ledger.Bid{Room: "live", Epoch: 2}, nil)
 	c.settle()
-	c.publish("live", "c")
-	if feeds := must(ledger.Feeds(t.Context(), c.kv)); feeds[0].Next != 3 {
+	if announced {
+		c.publish("live", "c")
+	} else {
+		c.add("live", "c")
+		c.step()
+	}
+	if feeds := must(ledger.Feeds(t.Context(), c.kv)); (feeds[0].Next == 3) != announced {
 		t.Fatalf("%d parts were announced", feeds[0].Next)
 	}
 	id := feed.PackID{Writer: 2}
 	data := must(firstSound(c.sources, func(s source) ([]byte, error) { return s.Tail(t.Context(), id, pack.MaxSize) }))
 	c.lose(id, 3)
-	if got := c.recovered("live"); got != "ab" {
-		t.Fatalf("the backups give %q", got)
+	c.replaceLedger(memory.New())
+	first := c.recovery()
+	first.sources, first.absent = first.sources[len(absent):], absent
+	if check(first.run(t.Context())); c.feeds("live") != "live=ab" {
+		t.Fatalf("the first recovery gives %s", c.feeds("live"))
 	}
 	for _, disk := range c.disks {
 		check(disk.Put(id, data))
 	}
 	c.stamp.Identity = must(ledger.ReadIdentity(t.Context(), c.kv))
-	if got := c.recovered("live"); got != "abc" {
+	return c.recovered("live")
+}
+
+func TestTheRealStoresBringBackALastPackThatAllBackupsLack(t *testing.T) {
+	if got := recoverAsAPackTurnsUp(t, true); got != "abc" {
+		t.Errorf("the real stores give %q", got)
+	}
+}
+
+func TestTheRealStoresBringBackALastPackAfterARecoveryWithAStoreAway(t *testing.T) {
+	bug := knownbug.Expect(t, "A room's last moment may not come back after a recovery from backups")
+	if got := recoverAsAPackTurnsUp(t, true, "one"); got != "abc" {
 		bug.Errorf("the real stores give %q", got)
+	}
+}
+
+// A mixer that was paused through a recovery saves its pack afterwards.
+func TestAPackThatIsSavedAfterARecoveryLengthensNoRecording(t *testing.T) {
+	bug := knownbug.Expect(t, "A second recovery can lengthen a recording")
+	if got := recoverAsAPackTurnsUp(t, false); got != "ab" {
+		bug.Errorf("a later recovery gives %q", got)
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/store/bucket"
 	"kiteline.dev/kiteline/internal/store/pack"
@@ -413,7 +412,6 @@ func TestADeletedRecordingLeavesThePacksThatNoRecoveryFound(t *testing.T) {
 
 // A recovery from backups saved its catalog on the restored disks, and the real ones have taken their place.
 func TestAStoreWithMoreSaysSoThoughTheCatalogIsOnNoStore(t *testing.T) {
-	bug := knownbug.Expect(t, "Real stores that replace all the restored ones pass for ready")
 	c := newCell(t, 3)
 	m, b := c.stores[0], pack.NewBuilder(feed.PackID{Writer: writer + 1})
 	b.Add(pack.Label{Kind: pack.Checkpoint, Room: "later", Part: 100}, []byte("a head"))
@@ -424,7 +422,7 @@ func TestAStoreWithMoreSaysSoThoughTheCatalogIsOnNoStore(t *testing.T) {
 	root := feed.Ref{Pack: feed.PackID{Writer: writer + 2}, Size: 100}
 	c.must(ledger.MoveToCatalog(t.Context(), m.kv, nil, current, root, root.Pack))
 	if err := m.checkRecovery(t.Context()); m.unrecovered.Load() == nil {
-		bug.Errorf("the store asks for no recovery (%v)", err)
+		t.Errorf("the store asks for no recovery (%v)", err)
 	}
 }
 

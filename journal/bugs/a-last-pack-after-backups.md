@@ -6,7 +6,14 @@
 
 **Cause.** Nothing tells a whole set of backups from the stores, so the first recovery made the head final. The third part is only in a proposal, and no proposal follows a final head.
 
-**Tried.** With no head made final the part comes back, but `TestASecondRecoveryKeepsWhatTheFirstHasServed` fails: a recording that was served as ended grows by a part that was never announced.
-To make heads final only when a store was away would narrow this. But a pack that a paused mixer saves late could then lengthen a recording, so that was left. The bug is open.
+**Fix.** On disks, heads are final only if a store was away, which is how a pack that was never announced mostly turns up.
 
-**Test.** `TestTheRealStoresBringBackALastPackThatAllBackupsLack` in `internal/recovery` is expected to fail.
+**Cost.** A pack that a paused mixer saves after a recovery can lengthen a recording in the next one, as it could before any head was final. The stores then hold just what real ones would after backups, and lost data is the worse of the two.
+
+**Test.** `TestTheRealStoresBringBackALastPackThatAllBackupsLack` in `internal/recovery`.
+
+## What is left
+
+With a store away, or on S3, a last pack still does not come back. With no head made final it does, but `TestASecondRecoveryKeepsWhatTheFirstHasServed` then fails: a plain outage of the stores would lengthen recordings.
+To count the pack's copies would not do, since stores copy it once a recovery has listed it. The time at which a store saved it could tell the cases apart, if its clock is right; that was not tried.
+`TestTheRealStoresBringBackALastPackAfterARecoveryWithAStoreAway` and `TestAPackThatIsSavedAfterARecoveryLengthensNoRecording` are expected to fail.

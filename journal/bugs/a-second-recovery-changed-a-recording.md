@@ -9,6 +9,6 @@
 **Fix.** A recovery that was not forced, and had enough stores, gives each head an epoch that no mixer reaches, so no proposal follows it. After any other, a proposal must have the same bytes for the head's last part.
 A checkpoint that goes further still wins, since it proves that those parts were announced.
 
-**Cost.** Four bytes for each recovered recording. If all stores were restored from backups, a room that went on for only one more pack does not get that from its real stores. Format: that epoch.
+**Cost.** Four bytes for each recovered recording. It [kept a last pack from coming back after backups](a-last-pack-after-backups.md), so on disks heads are now final only if a store was away. Format: that epoch.
 
 **Test.** `TestASecondRecoveryKeepsWhatTheFirstHasServed` in `internal/recovery`.

@@ -6,6 +6,8 @@
 
 **Cause.** The new catalog was on the restored disks alone. A store that cannot read it does not finish its comparison, and says nothing until it has.
 
-**Open.** No fix was tried. A store could fail `/readyz` while it has findings and cannot read the catalog, but it would then do so too while the catalog's stores are only away. The runbook now says to start the real stores beside the restored ones.
+**Fix.** A store that holds such packs fails `/readyz` until it has compared them, and says why. The runbook now says to start the real stores beside the restored ones.
 
-**Test.** `TestAStoreWithMoreSaysSoThoughTheCatalogIsOnNoStore` in `internal/store` is expected to fail.
+**Cost.** That store is not ready either while the catalog's stores, or the ledger, are only away.
+
+**Test.** `TestAStoreWithMoreSaysSoThoughTheCatalogIsOnNoStore` in `internal/store`.
