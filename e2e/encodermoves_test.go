@@ -152,8 +152,15 @@ func TestAnEncoderOutlivesALongPauseOfItsRelayUntilAnotherConnects(t *testing.T)
 }
 
 //e2e:cores 2
+func TestAnEncoderIsRecordedThroughAShortPauseOfItsRelay(t *testing.T) {
+	pauseAnEncodersRelay(t, 2*time.Second, t.Errorf)
+}
+
+// The feed waits a little less than this, so what it lacks depends on where in a part the pause begins.
+//
+//e2e:cores 2
 func TestAnEncoderIsRecordedThroughAPauseOfItsRelay(t *testing.T) {
-	pauseAnEncodersRelay(t, 3*time.Second, t.Errorf)
+	pauseAnEncodersRelay(t, 3*time.Second, knownbug.ExpectByChance(t, "An encoder is not recorded while its relay is thought dead").Errorf)
 }
 
 //e2e:cores 2

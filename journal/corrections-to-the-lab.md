@@ -425,6 +425,26 @@ Four changes to the lab followed failed runs. Each was held to the words of `doc
 Each tightening has a planted violation that passed before it. `small-cells.yaml` and `small-zombies.yaml` pass with both. One run of `cells-failover.yaml` on 8 cores was invalid, with the lab 189 ms late at p99,
 and missed time limits. `calm` and `absent` held in it, but the sum over cells is untried on a valid run of that size. Nobody else has read the two tightenings.
 
+## From 3a8797c: an independent reading
+
+A reader who wrote none of these held each changed test to its old form. No scenario, checker or seed of the lab or the simulation changed, and no skip was added.
+
+| what changed | second reading |
+|---|---|
+| 97b342e: a browser with no downlink may lose 40 ms at a move, for none, and is judged through the real aligner | **Too lax; restored.** It loses one packet in 804 seeds of 3,000. The old demand is back as a test that is expected to fail. The one that passes allows 20 ms, and 40 ms of misplacement for 80. |
+| 41390d0: an encoder's pause of 3 s lost its mark | **Too soon.** The feed waits 2.2 s. In 14 runs on one core the gap was 80 to 540 ms, and twice over the limit of 500. The case is unchanged and marked again, as showing by chance. A pause of 2 s must pass. |
+| c1bbe56: a first playlist at 3.3 s behind, for 3.4 | The offset changed by design, but the row need not have moved. **Both rows are there now.** |
+| 056627d: a standby whose link had a gap of 8 s must hold the feed, where it had to let it go on | The old demand was the loss itself. But nothing in that test ended the hold, so it **now also demands** that a promotion does. |
+| 056627d, c1e47c7: the mixer's model of a relay says `Reached` and `Silence`, and offers a replay when asked anew | **Stands.** The real relay does the same, with tests of its own. The bounds are the same. A relay that says no `Silence` must be waited for, which is a new test. |
+| 0eda77d: the test of a misdated end | **Stands.** It modelled a formula that no longer decides. The same clocks are now put to the real archivist, and to a real cell. Late deletions have a marked test. |
+| e261f6c: with all stores full, a cold start refuses, where it went on without the part | **Stands.** The old outcome was the marked loss, on the same disks. The part is still not announced, and an e2e test has a cell with full stores start. |
+| b23c515, 8fb4b99: a lost pack of an older format, and a retired store | **Stand.** They run what a real store now runs, and demand more: no false alarm, and that the absent store stays listed. The second no longer has stamps without a roster. |
+| 1be9b62: the lab's speakers answer ICE checks | **Stands**, as ICE requires it. But no scenario now has a sender that answers none. The unit tests of the relay, the aligner and `capture` still do. |
+| 4fa3a10: the edge's tests in virtual time run on one thread | **Stands.** The race detector goes by the order of events, not by threads. |
+| 6bcbe03, 3a8797c: waits for a dead node's last thread, and for an etcd's start | **Stand.** Each comes before a step, and no check changed. |
+| 2162d67, dee128a: speech with no mixer is judged up to the relay's death | **Stands.** Nothing receives the speakers after it. Gaps are now sought for each seat, and the allowance of 2 s before the death became 1 s, with over 0.5 s marked. |
+| Two skips on a busy machine, and the marks of fixed bugs, are gone | Stricter. |
+
 ## Laxer than the text from the start
 
 Reading the checkers against the definitions, sentence by sentence, found three more. Each is closed in e667351, with a

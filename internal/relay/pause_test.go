@@ -67,6 +67,11 @@ func TestAStandbyVouchesOnlyForWhatItHasOfThePrimary(t *testing.T) {
 		if c.run(200 * ms); mixer.current != (cut < replayTime) {
 			t.Errorf("after a cut of %v, and with all speakers at it, it lets the feed go on: %v", cut, mixer.current)
 		}
+		c.lead = standby
+		c.announce()
+		if c.run(200 * ms); !mixer.current {
+			t.Errorf("after a cut of %v, it still holds the feed up when it has become the primary", cut)
+		}
 	}
 }
 

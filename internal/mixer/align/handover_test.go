@@ -32,10 +32,19 @@ func deafMove(t *testing.T, seed uint64, moves ...time.Duration) (lost, worst ti
 
 func TestABrowserThatMovesWithNoDownlinkIsRecorded(t *testing.T) {
 	forFirstSeeds(t, *seeds/5, func(t *testing.T, seed uint64) {
-		if lost, worst := deafMove(t, seed, 12*second); lost > 40*ms || worst > 80*ms {
+		if lost, worst := deafMove(t, seed, 12*second); lost > 20*ms || worst > 40*ms {
 			t.Errorf("%v of audio is left out, and the rest is mixed up to %v from its capture", lost, worst)
 		}
 	})
+}
+
+func TestABrowserThatMovesWithNoDownlinkLosesNoPacket(t *testing.T) {
+	bug := knownbug.Expect(t, "A browser that loses only its downlink is missing from the feed for seconds")
+	for seed := range uint64(20) {
+		if lost, _ := deafMove(t, seed, 12*second); lost > 0 {
+			bug.Errorf("%v of audio is left out", lost)
+		}
+	}
 }
 
 func TestABrowserThatMovesAgainWithNoDownlinkIsRecorded(t *testing.T) {
