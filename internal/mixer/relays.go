@@ -154,6 +154,8 @@ type taps struct {
 	// former are at the relays that have lost their posts, until they let the room go or fall silent. Speakers
 	// send to those until they have connected anew.
 	former []*tap
+	// deposed is the primary's, from when that loses its post until the next part is due.
+	deposed *tap
 
 	wants     trunk.Wants
 	progress  progress
@@ -184,6 +186,9 @@ func (t *taps) follow(primary, standby *relay, since clock.Time) {
 		}
 		t.dismiss(r)
 		return t.open(r, since)
+	}
+	if t.primary != nil && t.primary.relay != primary {
+		t.deposed = t.primary
 	}
 	if t.primary, t.standby = open(primary), open(standby); t.primary != nil {
 		t.primary.led = true
@@ -238,7 +243,7 @@ func (t *taps) close() {
 	for _, tp := range t.all() {
 		tp.sub.Close()
 	}
-	t.primary, t.standby, t.others, t.former = nil, nil, nil, nil
+	t.primary, t.standby, t.others, t.former, t.deposed = nil, nil, nil, nil, nil
 	t.search(nil, 0)
 }
 
@@ -297,6 +302,7 @@ func (t *taps) rewind(since clock.Time, underWay bool) {
 // reroute has each relay cover for the other while that is needed. A change of
 // scope costs a replay, so none is made for a relay that no speaker uses.
 func (t *taps) reroute(now, since clock.Time) {
+	t.fetchCopy(now, since)
 	// The primary may not have heard that its standby is dead or dismissed, and none is dismissed after an end.
 	standbyGone := t.standby == nil || t.standby.relay.silent() && !t.standby.relay.awaited()
 	if tp := t.primary; standbyGone && tp != nil && tp.scope == trunk.Everything && t.waited > 0 && !tp.sub.Queued() && now.Sub(tp.sub.UpTo()) > longestWait {
@@ -318,6 +324,18 @@ func (t *taps) reroute(now, since clock.Time) {
 			t.subscribe(tp, tp.scope, since)
 		}
 	}
+}
+
+// fetchCopy is for a primary that has lost its post with packets still owed, before we had found it silent. Only a replay brings the other relay's copy of those.
+func (t *taps) fetchCopy(now, since clock.Time) {
+	if t.deposed != nil && now.Sub(t.deposed.sub.UpTo()) > 2*silence {
+		for _, tp := range [...]*tap{t.primary, t.standby} {
+			if tp != nil && tp != t.deposed && tp.scope == trunk.Local && tp.since != since && (!t.replaying || !tp.rewound) {
+				t.subscribe(tp, tp.scope, since)
+			}
+		}
+	}
+	t.deposed = nil
 }
 
 // delivered reports whether a part that is due may be cut: every relay that we

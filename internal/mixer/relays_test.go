@@ -585,3 +585,21 @@ func TestAPauseOfOurOwnIsNotCountedAgainstTheStandby(t *testing.T) {
 		})
 	}
 }
+
+// The primary has died in our pause, with packets that we had not read. We hear of the failover before we find it silent.
+func TestAMixerThatWakesAfterAFailoverFetchesTheStandbysCopy(t *testing.T) {
+	for _, died := range []bool{true, false} {
+		withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
+			ends[0].set(func(f *farEnd) { f.cut = died })
+			time.Sleep(3 * time.Second)
+			taps.follow(taps.standby.relay, nil, 0)
+			wait()
+			wait()
+			ends[1].set(func(f *farEnd) {
+				if replays := len(f.scopes) - 1; died && replays != 1 || !died && replays != 0 {
+					t.Errorf("the new primary is asked for %d replays, and the old one has died: %v", replays, died)
+				}
+			})
+		})
+	}
+}
