@@ -230,6 +230,23 @@ func TestAMoveAfterAnUnmuteLosesNothingThoughTheDownlinkIsDead(t *testing.T) {
 	}
 }
 
+func TestAnUnmuteTakesEffectThoughTheDownlinkIsDead(t *testing.T) {
+	bug := knownbug.Expect(t, "A speaker who is unmuted while their downlink is dead may stay off air")
+	c, talker := withoutRTCP(t, false, clean)
+	c.run(5 * time.Second)
+	c.change(room.Mute, talker.id)
+	c.run(5 * time.Second)
+	talker.down.loss = 1
+	c.change(room.Unmute, talker.id)
+	c.run(300 * time.Millisecond)
+	talker.move(standby)
+	moved := c.now
+	c.run(3 * time.Second)
+	if heard := c.guests[0].share(talker, false, moved, c.now.Add(-time.Second), time.Second); heard < 1 {
+		bug.Errorf("a listener got %.0f%%", 100*heard)
+	}
+}
+
 // A sender of exact reports needs no checks for its bounds, so only the first might have been sent.
 func TestANewConnectionIsCheckedUntilItAnswers(t *testing.T) {
 	c := newCell(t)
