@@ -32,6 +32,7 @@ Failed runs are kept too. Each is a subset of the drills. Runs 20 to 24 together
 | [25](25-3a8797c-faults-and-runbooks.md) | 3a8797c | 50 | P1, P2, P6, P16, P21, P45, P70, P72, P84 | 27 |
 | [26](26-6bcbe03-rounds-and-clients.md) | 6bcbe03 | 66 | P79 | 27 |
 | [27](27-3a8797c-the-starved-drills.md) | 3a8797c | 39 | none | 55 |
+| [28](28-2ad9955-all.md) | 2ad9955 | 80 | P26, P41, P60, P67, P70 | 9 |
 
 Three runs on d6335ee came before the command, and so have no table. `chaos` (seed 4102) failed `recordings` twice: a list showed an ended room as live.
 The rounds (4101) and `cells-chaos` (4103) were starved, and we stopped them before they were judged.

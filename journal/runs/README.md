@@ -3,6 +3,14 @@
 The command is `bin/kitelab run scenarios/NAME.yaml`, with the file's own seed. Times are in ms. All machines are virtual, and "steal" is the most that
 the host took of a server's cores in one second. A long hold in a run that passed falls in an outage.
 
+## Format 5
+
+One run after the last fix, on all 32 cores, with the seed 7401.
+
+| scenario | verdict | figures | steal |
+|---|---|---|---|
+| failover | passed | announcements at most 1,299 apart, and no stall; a speaker's longest gap 713 | 14% |
+
 ## Format 4
 
 One run each at e533476, on 28 cores while builds ran on the other four, with the seeds 3101 to 3112 in this order. `outage` had its own seed and all 32 cores.
