@@ -210,16 +210,22 @@ func TestANodeRefusesWhatIsNotItsOwnOrIsTooNew(t *testing.T) {
 	store.start()
 	awaitReady(store)
 
-	t.Log("a peer of a newer format, or of one from before stamps")
+	t.Log("a peer of a newer wire, or of an older one")
 	secret := must(mesh.ReadSecret(c.secretFile()))
-	for version, accepted := range map[int]bool{format.OldestPeer - 1: false, format.Version: true, format.Version + 1: false} {
+	own := format.OwnWire
+	for version, accepted := range map[format.Wire]bool{
+		{Version: own.Oldest - 1}: false,
+		own:                       true,
+		{Version: own.Version + 1, Oldest: own.Version}:     true,
+		{Version: own.Version + 1, Oldest: own.Version + 1}: false,
+	} {
 		config := must(mesh.NewIdentityAt(version, secret, "peer")).TLS()
 		if _, err := node.FetchStamp(t.Context(), clientWith(config), store.addr()); (err == nil) != accepted {
-			t.Errorf("a peer of format %d gets %v from a store", version, err)
+			t.Errorf("a peer of wire %+v gets %v from a store", version, err)
 		}
 		etcdPeerPort := fmt.Sprint("https://127.0.0.1:", c.node("control-0").port+3, "/version")
 		if _, err := fetch.Get(t.Context(), clientWith(config), etcdPeerPort); (err == nil) != accepted {
-			t.Errorf("a peer of format %d gets %v from a member of the ledger", version, err)
+			t.Errorf("a peer of wire %+v gets %v from a member of the ledger", version, err)
 		}
 	}
 

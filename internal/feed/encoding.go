@@ -3,6 +3,7 @@ package feed
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math/bits"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -11,11 +12,26 @@ import (
 // A head is rewritten twice a second, and the ledger pays for every byte, so it
 // is binary. Each Ref is written as a step from the one before, which nearly
 // always has the same writer and a nearby pack.
-const headVersion = 1
+//
+// After the fixed fields come tagged ones, each a number and its bytes. A new field takes a new number, and needs no new version.
+const (
+	untaggedHead = 1 // formats 1 to 5
+	headVersion  = 2
+)
+
+// The tagged fields of a head.
+const (
+	fieldPartsPerSegment = iota + 1
+	fieldEndedAt
+	fieldOffsets
+)
+
+// bundledBit marks a Ref as Bundled, in its encoded size. No pack is that large.
+const bundledBit = 1 << 27
 
 // Encode returns the form in which the ledger keeps h.
 func (h *Head) Encode() []byte {
-	e := encoder{buf: make([]byte, 0, 96+12*(len(h.Recent)+len(h.Index))+len(h.Cursors))}
+	e := encoder{buf: make([]byte, 0, 128+12*(len(h.Recent)+len(h.Index))+len(h.Cursors))}
 	e.number(headVersion)
 	e.bytes([]byte(h.Profile))
 	e.number(h.Epoch)
@@ -30,16 +46,32 @@ func (h *Head) Encode() []byte {
 	e.refs(h.Index)
 	e.refs(h.Recent)
 	e.bytes(h.Cursors)
-	if h.EndedAt != 0 {
-		e.number(uint64(h.EndedAt))
-	}
+	e.bytes(h.encodeFields())
 	return e.buf
+}
+
+func (h *Head) encodeFields() []byte {
+	e := encoder{buf: make([]byte, 0, 48)}
+	e.field(fieldPartsPerSegment, func(e *encoder) { e.number(PartsPerSegment) })
+	if h.EndedAt != 0 {
+		e.field(fieldEndedAt, func(e *encoder) { e.number(uint64(h.EndedAt)) })
+	}
+	if len(h.Offsets) > 0 {
+		e.field(fieldOffsets, func(e *encoder) {
+			for _, o := range h.Offsets {
+				e.number(o.Source)
+				e.number(uint64(o.Before))
+			}
+		})
+	}
+	return append(e.buf, h.Unknown...)
 }
 
 // DecodeHead is the inverse of Encode. The head shares memory with data.
 func DecodeHead(data []byte) (Head, error) {
 	d := decoder{buf: data}
-	if d.number() != headVersion {
+	version := d.number()
+	if version != headVersion && version != untaggedHead {
 		return Head{}, errors.New("the head has an unknown version; upgrade this node")
 	}
 	h := Head{Profile: Profile(d.bytes()), Epoch: d.number(), Next: Part(d.number()), Ended: d.flag()}
@@ -47,13 +79,45 @@ func DecodeHead(data []byte) (Head, error) {
 		h.Anchors = append(h.Anchors, Anchor{Segment: d.number(), At: clock.Time(d.number())})
 	}
 	h.Init, h.Index, h.Recent, h.Cursors = d.ref(), d.refs(), d.refs(), d.bytes()
-	if h.Ended && len(d.buf) > 0 {
+	if version == headVersion {
+		if err := h.decodeFields(decoder{buf: d.bytes()}); err != nil {
+			return Head{}, err
+		}
+	} else if h.Ended && len(d.buf) > 0 {
 		h.EndedAt = clock.Time(d.number())
 	}
 	if !d.done() || !h.wellFormed() {
-		return Head{}, errors.New("the head is malformed")
+		return Head{}, errMalformedHead
 	}
 	return h, nil
+}
+
+var errMalformedHead = errors.New("the head is malformed")
+
+// decodeFields reads the tagged fields that end a head.
+func (h *Head) decodeFields(d decoder) error {
+	for len(d.buf) > 0 {
+		rest := d.buf
+		tag, value := d.field()
+		switch tag {
+		case fieldPartsPerSegment:
+			if n := value.number(); n != PartsPerSegment {
+				return fmt.Errorf("the feed has %d parts to a segment, and this binary knows only %d; upgrade this node", n, PartsPerSegment)
+			}
+		case fieldEndedAt:
+			h.EndedAt = clock.Time(value.number())
+		case fieldOffsets:
+			for len(value.buf) > 0 {
+				h.Offsets = append(h.Offsets, Offset{Source: value.number(), Before: clock.Time(value.number())})
+			}
+		default:
+			h.Unknown = append(h.Unknown, rest[:len(rest)-len(d.buf)]...)
+		}
+		if d.short || value.short {
+			return errMalformedHead
+		}
+	}
+	return nil
 }
 
 // wellFormed checks what Locate and CapturedAt rely on.
@@ -84,7 +148,18 @@ func (e *encoder) bytes(b []byte) {
 	e.buf = append(e.buf, b...)
 }
 
+// field writes a tagged field. Its Refs depend on none outside it, so a reader can skip it.
+func (e *encoder) field(tag uint64, write func(*encoder)) {
+	var value encoder
+	write(&value)
+	e.number(tag)
+	e.bytes(value.buf)
+}
+
 func (e *encoder) ref(r Ref) {
+	if r.Bundled {
+		r.Size |= bundledBit
+	}
 	e.number(r.Pack.Writer ^ e.last.Writer)
 	e.number(r.Pack.Seq - e.last.Seq)
 	e.number(uint64(r.Offset))
@@ -143,9 +218,14 @@ func (d *decoder) bytes() []byte {
 	return b
 }
 
+func (d *decoder) field() (tag uint64, value decoder) {
+	return d.number(), decoder{buf: d.bytes()}
+}
+
 func (d *decoder) ref() Ref {
 	d.last = PackID{Writer: d.last.Writer ^ d.number(), Seq: d.last.Seq + d.number()}
 	r := Ref{Pack: d.last, Offset: uint32(d.number()), Size: uint32(d.number())}
+	r.Bundled, r.Size = r.Size&bundledBit != 0, r.Size&^bundledBit
 	if len(d.buf) < 4 {
 		d.fail()
 		return Ref{}

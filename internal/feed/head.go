@@ -22,6 +22,8 @@ type Ref struct {
 	Offset uint32
 	Size   uint32
 	CRC    uint32 // CRC-32C
+	// Bundled says that the bytes are a part's [Bundle], and not its only track. See [Tracks].
+	Bundled bool
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -58,6 +60,31 @@ type Head struct {
 
 	// Cursors says what was last mixed of each speaker. Only mixers read it.
 	Cursors []byte
+	// Offsets say how much of each source's packet log the saved parts have dealt with.
+	Offsets Offsets
+
+	// Unknown holds the encoded fields of a later build, which this one passes on as they are.
+	Unknown []byte
+}
+
+// An Offset is a place in the packet log of one of a room's sources. Each packet
+// before it is in a saved part, mixed or in its speaker's track, or is not to be saved.
+type Offset struct {
+	Source uint64     // the epoch of the relay's appointment
+	Before clock.Time // a time of arrival, on that relay's clock
+}
+
+// Offsets has at most one Offset for each source.
+type Offsets []Offset
+
+// Of returns the offset of a source, which is 0 until some of its log is saved.
+func (o Offsets) Of(source uint64) clock.Time {
+	for _, offset := range o {
+		if offset.Source == source {
+			return offset.Before
+		}
+	}
+	return 0
 }
 
 // End returns when the saved parts end on the room clock, or 0 if there are none.

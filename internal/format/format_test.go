@@ -33,7 +33,7 @@ var (
 	// others is what the patterns miss: types that go into JSON with no tags, tables whose order is stored, and encoders that only call others.
 	others = []string{
 		"ledger/member.status", "ledger/member.pledge", "ledger/member.checksum", "mixer/publish.Copy",
-		"room.ops", "feed.headVersion", "feed.Head.Encode",
+		"room.ops", "feed.untaggedHead", "feed.Bundle.Encode", "feed.Head.Encode",
 	}
 )
 
@@ -110,7 +110,16 @@ func TestNoFormatChangesWithoutItsVersion(t *testing.T) {
 		}
 	}
 	if slices.Sort(changed); len(changed) > 0 {
-		t.Errorf("these differ from format %d: %s\nIf a build of that format would misread the change, raise Version and OldestPeer, and say what is new.\n"+
+		t.Errorf("these differ from format %d: %s\nIf an older build would misread the change, raise Version for what is stored, or OwnWire for what is sent.\n"+
 			"Either way, then run `go test ./internal/format -update`.", Version, strings.Join(slices.Compact(changed), ", "))
+	}
+}
+
+func TestBothEndsAgreeWhetherTwoWiresWorkTogether(t *testing.T) {
+	for peer, want := range map[Wire]bool{{7, 6}: true, {6, 6}: true, {8, 7}: true, {5, 5}: false, {9, 8}: false} {
+		own := Wire{Version: 7, Oldest: 6}
+		if ours, theirs := own.Admit("peer", peer), peer.Admit("peer", own); (ours == nil) != want || (theirs == nil) != want {
+			t.Errorf("with %+v we say %v, and it says %v", peer, ours, theirs)
+		}
 	}
 }

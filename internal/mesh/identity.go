@@ -26,8 +26,8 @@ import (
 // the cell, not which of them they are.
 const ServerName = "node.kiteline"
 
-// formatUnit is the organizational unit in which a certificate gives its node's format.
-const formatUnit = "format %d"
+// A certificate gives its node's wire in these organizational units.
+const wireUnit, oldestUnit = "format %d", "oldest %d"
 
 // An Identity is a node's certificate, signed by the cell's authority.
 type Identity struct {
@@ -38,11 +38,11 @@ type Identity struct {
 // NewIdentity derives the cell's authority from the secret, and has it sign a
 // fresh key for a node that is reached at hosts.
 func NewIdentity(secret Secret, name string, hosts ...string) (*Identity, error) {
-	return NewIdentityAt(format.Version, secret, name, hosts...)
+	return NewIdentityAt(format.OwnWire, secret, name, hosts...)
 }
 
-// NewIdentityAt is NewIdentity for a node that speaks the given version of the formats.
-func NewIdentityAt(version int, secret Secret, name string, hosts ...string) (*Identity, error) {
+// NewIdentityAt is NewIdentity for a node that speaks the given wire.
+func NewIdentityAt(wire format.Wire, secret Secret, name string, hosts ...string) (*Identity, error) {
 	var authorities []*x509.Certificate
 	for _, each := range secret.All() {
 		root := template("kiteline cell")
@@ -55,7 +55,7 @@ func NewIdentityAt(version int, secret Secret, name string, hosts ...string) (*I
 	}
 
 	own := template(name)
-	own.Subject.OrganizationalUnit = []string{fmt.Sprintf(formatUnit, version)}
+	own.Subject.OrganizationalUnit = []string{fmt.Sprintf(wireUnit, wire.Version), fmt.Sprintf(oldestUnit, wire.Oldest)}
 	own.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
 	own.DNSNames = []string{ServerName}
 	for _, host := range hosts {
@@ -125,14 +125,12 @@ var formatWarnings = rate.Sometimes{Interval: retry.LogInterval}
 // with one of format 1, which checks no format itself and would misread ours.
 // It is for the field VerifyConnection of a [tls.Config] that requires the peer's certificate.
 func CheckPeerFormat(state tls.ConnectionState) error {
-	peer, version := state.PeerCertificates[0].Subject, 1
+	peer, wire := state.PeerCertificates[0].Subject, format.Wire{Version: 1} // Format 1 had no such units.
 	for _, unit := range peer.OrganizationalUnit {
-		_, _ = fmt.Sscanf(unit, formatUnit, &version) // Format 1 had no such unit.
+		_, _ = fmt.Sscanf(unit, wireUnit, &wire.Version)
+		_, _ = fmt.Sscanf(unit, oldestUnit, &wire.Oldest)
 	}
-	err := format.Check("the peer "+peer.CommonName, version)
-	if version < format.OldestPeer {
-		err = fmt.Errorf("the peer %s has format %d, which is too old for this cell; stop all nodes, and start them on the newer kiteline", peer.CommonName, version)
-	}
+	err := format.OwnWire.Admit(peer.CommonName, wire)
 	if err != nil {
 		formatWarnings.Do(func() { slog.Error("refusing a peer", "err", err) })
 	}

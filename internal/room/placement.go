@@ -27,6 +27,14 @@ func (p Post) Vacant() bool { return p.Node == "" }
 // HeldBy reports whether the post belongs to this incarnation of a node.
 func (p Post) HeldBy(node string, run uint64) bool { return p.Node == node && p.Run == run }
 
+// A Source is one appointment of a relay to a room, as primary or standby. Speakers may have sent to it
+// from From until a little after To. The Epoch of its Post names it.
+type Source struct {
+	Post
+	From clock.Time `json:"from,omitempty"`
+	To   clock.Time `json:"to,omitempty"` // 0 until it is dismissed
+}
+
 // An Engine names the way in which a room is mixed. A room keeps it for life.
 type Engine string
 
@@ -45,6 +53,8 @@ type Placement struct {
 	Relay   Post         `json:"relay,omitzero"`
 	Standby Post         `json:"standby,omitzero"`
 	Mixer   Post         `json:"mixer,omitzero"`
+	// Sources are the relays that may have media which the feed has not passed yet, oldest first.
+	Sources []Source `json:"sources,omitempty"`
 	// Since is when this version was made. A room is left to settle between moves.
 	Since clock.Time `json:"since,omitempty"`
 	// The speakers connect to the relay that was named last in turns of this length, one speaker to a
@@ -69,4 +79,6 @@ type Booking struct {
 	Mixer string `json:"mixer,omitempty"`
 	// Site is where the room's primary relay should be, if it matters.
 	Site string `json:"site,omitempty"`
+	// WholeTracks asks that each speaker's track hold all that they send on air, and not only what the mix leaves out.
+	WholeTracks bool `json:"whole_tracks,omitempty"`
 }

@@ -47,13 +47,15 @@ const (
 	Fence       // empty; it follows a Proposal, and names the revision since which that commit allows no exit
 	Untold      // the id of a deleted room whose end the webhook had not accepted; it is beside the Tombstone, and no room's either
 	Namings     // how the cells named their rooms whose marks the pack's CatalogPages have, as JSON
+	Bundle      // the table of a part's tracks, if it has more than its Part
+	Track       // a speaker's own media, in a Bundle
 )
 
 // A Label says whose an entry is.
 type Label struct {
 	Room room.ID
 	Kind Kind
-	Part feed.Part // the number of a Part, the Next of a Checkpoint or a Proposal, a Fence's revision, the time of an Untold end, or the lineage of a recovery's Head
+	Part feed.Part // the number of a Part, Bundle or Track, the Next of a Checkpoint or a Proposal, a Fence's revision, the time of an Untold end, or the lineage of a recovery's Head
 }
 
 // An Entry is one row of the table of contents.

@@ -1,0 +1,79 @@
+package feed
+
+import (
+	"errors"
+	"fmt"
+)
+
+// A TrackKind says what one track of a part holds. Readers pass over kinds that they do not know.
+type TrackKind uint8
+
+// The kinds of track.
+const (
+	// Rendition is an fMP4 fragment of the merged feed. Its ID is its place in the ladder, with 0 the best.
+	Rendition TrackKind = iota + 1
+	// SpeakerMedia is a speaker's own packets, which viewers never get. Its ID is the speaker's number.
+	SpeakerMedia
+)
+
+// A Track is one row of a Bundle.
+type Track struct {
+	Kind TrackKind
+	ID   uint32
+	Ref  Ref
+}
+
+// A Bundle is the table of a part's tracks. It lies in the same pack as they do, and the head keeps one
+// Ref to it, so they share a commit, a fence, a deletion and a recovery.
+// A part that has only its best rendition needs no table: the head points straight at that.
+type Bundle []Track
+
+// Encode returns the form in which a pack keeps b.
+func (b Bundle) Encode() []byte {
+	var e encoder
+	e.number(uint64(len(b)))
+	for _, t := range b {
+		e.number(uint64(t.Kind))
+		e.number(uint64(t.ID))
+		e.ref(t.Ref)
+	}
+	return e.buf
+}
+
+// DecodeBundle is the inverse of Encode.
+func DecodeBundle(data []byte) (Bundle, error) {
+	d := decoder{buf: data}
+	b := make(Bundle, d.count())
+	for i := range b {
+		b[i] = Track{Kind: TrackKind(d.number()), ID: uint32(d.number()), Ref: d.ref()}
+	}
+	for len(d.buf) > 0 {
+		d.field() // A later build's.
+	}
+	if !d.done() {
+		return nil, errors.New("the table of a part's tracks is malformed")
+	}
+	return b, nil
+}
+
+// Find returns where a track is, if b has it.
+func (b Bundle) Find(kind TrackKind, id uint32) (Ref, bool) {
+	for _, t := range b {
+		if t.Kind == kind && t.ID == id {
+			return t.Ref, true
+		}
+	}
+	return Ref{}, false
+}
+
+// Tracks returns the tracks of the part at ref, as Locate gave it. It calls read only if the part has a table.
+func Tracks(ref Ref, read func(Ref) ([]byte, error)) (Bundle, error) {
+	if !ref.Bundled {
+		return Bundle{{Kind: Rendition, Ref: ref}}, nil
+	}
+	table, err := read(ref)
+	if err != nil {
+		return nil, fmt.Errorf("read the table of a part's tracks: %w", err)
+	}
+	return DecodeBundle(table)
+}
