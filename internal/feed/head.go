@@ -23,7 +23,7 @@ type Ref struct {
 	Size   uint32
 	CRC    uint32 // CRC-32C
 	// Bundled says that the bytes are a part's [Bundle], and not its only track. See [Tracks].
-	Bundled bool
+	Bundled bool `json:",omitempty"`
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"math"
 	"slices"
 
@@ -87,7 +86,6 @@ func (c *Catalog) amend(ctx context.Context, s slot, depth int, changes []slot, 
 // save returns the slot that leads to p, which is not empty.
 func (p *page) save(b *pack.Builder) slot {
 	held := slices.DeleteFunc(slices.Clone(p[:]), slot.empty)
-	data, _ := binary.Append(nil, order, p) // It fails only for a type of no fixed size.
 	earliest := slices.MinFunc(held, func(a, b slot) int { return cmp.Compare(a.Ended, b.Ended) })
-	return slot{Ref: b.Add(pack.Label{Kind: pack.CatalogPage}, data), Ended: earliest.Ended}
+	return slot{Ref: b.Add(pack.Label{Kind: pack.CatalogPage}, p.encode()), Ended: earliest.Ended}
 }

@@ -42,7 +42,7 @@ func KeyOf(id room.ID) Key {
 func (k Key) digit(depth int) int { return int(k[depth/2]>>(4*(depth%2))) % pageSlots }
 
 // A slot is empty, or leads to a room's entry, or to a page. One with a key alone is of
-// a recording that was deleted, whose name must not be used again. It is saved as it is laid out here.
+// a recording that was deleted, whose name must not be used again.
 type slot struct {
 	Key Key // of the room; zero for a page
 	Ref feed.Ref
@@ -81,7 +81,7 @@ func (c *Catalog) page(ctx context.Context, ref feed.Ref) (*page, error) {
 	p := new(page)
 	data, err := c.read(ctx, ref)
 	if err == nil {
-		_, err = binary.Decode(data, order, p)
+		err = p.decode(data)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read a page of the catalog of recordings: %w", err)

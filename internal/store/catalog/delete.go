@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -106,9 +105,9 @@ func DeletedKeys(kind pack.Kind, data []byte) (keys []Key, _ error) {
 		for key := range slices.Chunk(data, len(Key{})) {
 			keys = append(keys, Key(key))
 		}
-	case kind == pack.CatalogPage && len(data) == binary.Size(page{}):
+	case kind == pack.CatalogPage && len(data) == pageSize:
 		var p page
-		_, _ = binary.Decode(data, order, &p) // It fails only if data is too short.
+		_ = p.decode(data) // It fails only if data is too short.
 		for _, s := range p {
 			if s.deleted() {
 				keys = append(keys, s.Key)
