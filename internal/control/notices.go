@@ -181,6 +181,7 @@ func (n *notice) dropStandby(ctx context.Context) {
 	}
 	name := p.Standby.Node
 	p.Version, p.Since, p.Standby = p.Version+1, now, room.Post{}
+	p.ListSources(now)
 	if res, err := n.ledger.Do(ctx, ledger.Place(n.state.ID, n.state.PlacementRev, p)); err == nil && res.OK {
 		n.state.Placement, n.state.PlacementRev = p, res.Rev
 		slog.Warn("took a room from a standby that cannot be told of its seats", "room", n.state.ID, "peer", name)

@@ -305,9 +305,10 @@ func (m *mixer) followRoom(id room.ID, state ledger.Room) {
 func (m *mixer) take(id room.ID, placement room.Placement) *post {
 	engine := m.engines.of(placement)
 	p := &post{id: id, room: NewRoom(id, placement.Profile, engine), bufferAt: m.node.Clock.Now().Add(feed.Replayable)}
-	p.taps = taps{room: id, epoch: placement.Mixer.Epoch, deliver: func(run trunk.Run) {
+	p.taps = taps{room: id, epoch: placement.Mixer.Epoch, deliver: func(run trunk.Run, watermark clock.Time) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
+		p.room.Watermark(run.Source, watermark)
 		p.room.Receive(run)
 	}}
 	p.room.opened, m.posts[id] = placement.Booking.At, p
@@ -333,6 +334,7 @@ func (m *mixer) change(p *post, apply func(now clock.Time)) {
 		p.backlog, p.since = p.room.backlogSince(now), p.room.Unmixed(now)
 		p.taps.ended = p.room.seats.Ended
 		p.adrift, p.taps.replaying = p.room.adrift(now), p.room.Replaying() || now.Sub(p.since) > longestFill
+		p.taps.offsets = p.room.Offsets()
 		p.taps.report(progress{p.since, p.room.Uncommitted()})
 		m.tap(p, p.since)
 		// Before the room skips any time, the relays are asked for it. If no time has passed, it is the room clock that has stepped.
@@ -364,6 +366,13 @@ func (m *mixer) tap(p *post, since clock.Time) {
 	p.taps.follow(m.relayAt(p.placement.Relay), m.relayAt(p.placement.Standby), since)
 	if first && p.placement.Relay.Epoch > 1 { // Otherwise the primary has had the room since it opened.
 		p.taps.inherit(slices.Collect(maps.Values(m.relays)), since)
+	}
+	for _, tp := range p.taps.all() {
+		for _, s := range p.placement.Sources {
+			if s.Run == tp.relay.run {
+				tp.source.Store(s.ID)
+			}
+		}
 	}
 }
 

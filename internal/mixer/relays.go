@@ -86,6 +86,7 @@ func (r *relay) awaited() bool { return r.alive || r.irreplaceable && !r.trunk.G
 type tap struct {
 	relay   *relay
 	sub     *trunk.Subscription
+	source  atomic.Uint64 // that its relay is
 	scope   trunk.Scope
 	since   clock.Time
 	resumes clock.Time   // see trunk.Subscription.Resumes
@@ -142,7 +143,7 @@ func (tp *tap) leads(other *tap) bool {
 type taps struct {
 	room    room.ID
 	epoch   uint64
-	deliver func(trunk.Run)
+	deliver func(trunk.Run, clock.Time)
 
 	primary, standby *tap // nil where the post is vacant
 	// others are at the relays that hold no post, while the room catches up: one that has lost its post may have
@@ -159,6 +160,7 @@ type taps struct {
 
 	wants     trunk.Wants
 	progress  progress
+	offsets   feed.Offsets
 	replaying bool // the room catches up by a replay from long ago, or is so far behind that it may
 	ended     bool // the room has, and its feed not yet
 	// absent says that someone who is on air has sent nothing for the part that is due, and so may be at a standby that we do not hear.
@@ -275,7 +277,8 @@ func (t *taps) subscribe(tp *tap, scope trunk.Scope, since clock.Time) {
 		tp.sub.Close()
 	}
 	tp.scope, tp.since, tp.resumes, tp.asked, tp.rewound = scope, since, 0, time.Now(), t.replaying
-	tp.sub = tp.relay.trunk.Mix(t.room, t.epoch, scope, since, t.wants, func(run trunk.Run) {
+	request := trunk.Request{Room: t.room, Epoch: t.epoch, Scope: scope, Since: since, Wants: t.wants, Offsets: t.offsets}
+	tp.sub = tp.relay.trunk.Mix(request, func(run trunk.Run, upTo clock.Time) {
 		tp.relay.busy.Store(true)
 		if !run.Spare {
 			tp.used.Store(true)
@@ -283,10 +286,13 @@ func (t *taps) subscribe(tp *tap, scope trunk.Scope, since clock.Time) {
 		if run.Encoder {
 			tp.encoder.Store(int64(tp.sub.Heard()))
 		}
-		t.deliver(run)
+		if run.Source != tp.source.Load() {
+			upTo = 0
+		}
+		t.deliver(run, upTo)
 	})
 	if t.progress.since != 0 {
-		tp.sub.Progress(t.progress.since, t.progress.safe)
+		tp.sub.Progress(t.progress.since, t.progress.safe, t.offsets)
 	}
 }
 
@@ -465,7 +471,7 @@ func (t *taps) report(p progress) {
 	}
 	t.progress = p
 	for _, tp := range t.all() {
-		tp.sub.Progress(p.since, p.safe)
+		tp.sub.Progress(p.since, p.safe, t.offsets)
 	}
 }
 

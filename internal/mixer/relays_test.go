@@ -237,7 +237,7 @@ func TestARelayThatLosesItsPostIsTappedUntilItLetsTheRoomGo(t *testing.T) {
 		var runs atomic.Int64
 		old, next := taps.primary.relay, taps.standby.relay
 		taps.close()
-		taps.deliver = func(trunk.Run) { runs.Add(1) }
+		taps.deliver = func(trunk.Run, clock.Time) { runs.Add(1) }
 		taps.follow(old, nil, 0)
 		taps.follow(next, nil, 0)
 		if wait(); runs.Load() == 0 {
@@ -521,7 +521,7 @@ func withTaps(t *testing.T, test func(ends [2]*farEnd, taps *taps, wait func() t
 		defer stop()
 		ends := [2]*farEnd{{talking: true}, {}}
 		primary, standby := connect(ctx, ends[0], ledger.Node{}), connect(ctx, ends[1], ledger.Node{})
-		taps := taps{room: "r", deliver: func(trunk.Run) {}}
+		taps := taps{room: "r", deliver: func(trunk.Run, clock.Time) {}}
 		taps.follow(primary, standby, 0)
 		wait := func() time.Duration {
 			for due := clock.At(time.Now()); ; {

@@ -72,6 +72,7 @@ func (m *mixer) cutDue() {
 		} else if delivered {
 			p.ready, m.due = ready, append(m.due, p)
 			p.pace.begin(now)
+			p.passWatermarks()
 		} else {
 			p.pace.began = 0
 		}
@@ -81,6 +82,17 @@ func (m *mixer) cutDue() {
 		m.orders = append(m.orders, order{p, p.due, p.placement.Engine == room.Real, p.adrift, lost})
 	}
 	m.cutters.assign(m.orders)
+}
+
+// passWatermarks tells the room how far each source has delivered.
+func (p *post) passWatermarks() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, tp := range p.taps.all() {
+		if source := tp.source.Load(); source != 0 {
+			p.room.Watermark(source, tp.sub.UpTo())
+		}
+	}
 }
 
 // missesSpeaker reports whether the standby is silent, and someone has sent nothing for the end of the next part.

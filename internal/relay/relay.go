@@ -322,6 +322,7 @@ func (r *relay) assignmentOf(id room.ID, state ledger.Room) (ch assignment, ours
 	if ours = post.HeldBy(n.Name, n.Run); ours {
 		ch.epoch = post.Epoch
 	}
+	ch.source, ch.peerSource = placement.SourceOf(n.Name, n.Run), placement.SourceOf(other.Node, other.Run)
 	if peer, ok := n.Mirror.Node(other.Node); ok && peer.Name != n.Name {
 		ch.peer = peer.Addr
 	}

@@ -40,6 +40,8 @@ type assignment struct {
 	shelved bool   // the room has ended or moved, and we keep only its archive
 	unknown bool   // the ledger no longer tells us of the room
 	peer    string // the mesh address of the room's other relay, if it has one
+	// source is the ID of the [room.Source] that we are, or were last. peerSource is that of the other relay.
+	source, peerSource uint64
 
 	// takeovers has the Count of each seat's [room.Takeover], unless its encoder is at this relay.
 	takeovers [room.MaxSeats]uint64
@@ -100,6 +102,7 @@ func (s *stage) update(now clock.Time, to assignment) {
 		s.inherited = now
 	}
 	from := s.assignment
+	to.source = max(to.source, from.source)
 	if to.unknown {
 		s.keepEncoders(&to)
 	}
@@ -138,6 +141,11 @@ func (s *stage) update(now clock.Time, to assignment) {
 			seat.conn.elsewhere = false // we can no longer see where they send
 		}
 		seat.Seat = next
+		for _, st := range seat.streams {
+			if st.local {
+				st.source = to.source // An encoder's stream may outlast a source.
+			}
+		}
 	}
 	s.notePresence(now)
 }
@@ -159,7 +167,7 @@ func (s *stage) open(i int, id trunk.Stream, local bool) *stream {
 		seat.endStreams(func(st *stream) bool { return st == oldest })
 	}
 	st := newStream(id, seat.Speaker, &s.archive)
-	st.seat, st.local = uint8(i), local
+	st.seat, st.local, st.source = uint8(i), local, s.assignment.source
 	seat.streams = append(seat.streams, st)
 	for _, sub := range s.subscriptions {
 		sub.follow(st)
@@ -239,7 +247,7 @@ func (s *stage) receiveRun(now clock.Time, run trunk.Run) {
 		s.receiveBackup(now, i, run)
 		return
 	}
-	from := s.remote(i, run.Stream)
+	from := s.remote(i, run)
 	if run.States {
 		from.setStates(run)
 		return
@@ -260,17 +268,19 @@ func (s *stage) receiveBackup(now clock.Time, seat int, run trunk.Run) {
 		if p.Video {
 			s.archive.add(now, run.Speaker, run.Stream, false, &p)
 		} else {
-			s.remote(seat, run.Stream).audio.add(now, &p)
+			s.remote(seat, run).audio.add(now, &p)
 		}
 	}
 }
 
 // remote returns a seat's stream from the other relay, which it opens if it is new.
-func (s *stage) remote(seat int, id trunk.Stream) *stream {
-	if st := s.seats[seat].find(id); st != nil {
-		return st
+func (s *stage) remote(seat int, run trunk.Run) *stream {
+	st := s.seats[seat].find(run.Stream)
+	if st == nil {
+		st = s.open(seat, run.Stream, false)
 	}
-	return s.open(seat, id, false)
+	st.source = run.Source
+	return st
 }
 
 // tick gives each speaker all that has gathered for them.

@@ -15,6 +15,7 @@ import (
 // an unmute and the next mute.
 type stream struct {
 	id      trunk.Stream
+	source  uint64 // see trunk.Run
 	speaker room.Speaker
 	seat    uint8
 	local   bool // it came from the speaker, not from the other relay

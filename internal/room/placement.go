@@ -27,14 +27,6 @@ func (p Post) Vacant() bool { return p.Node == "" }
 // HeldBy reports whether the post belongs to this incarnation of a node.
 func (p Post) HeldBy(node string, run uint64) bool { return p.Node == node && p.Run == run }
 
-// A Source is one appointment of a relay to a room, as primary or standby. Speakers may have sent to it
-// from From until a little after To. The Epoch of its Post names it.
-type Source struct {
-	Post
-	From clock.Time `json:"from,omitempty"`
-	To   clock.Time `json:"to,omitempty"` // 0 until it is dismissed
-}
-
 // An Engine names the way in which a room is mixed. A room keeps it for life.
 type Engine string
 

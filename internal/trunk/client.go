@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -56,7 +57,7 @@ type Client struct {
 type Subscription struct {
 	client  *Client
 	request Request
-	deliver func(Run)
+	deliver func(Run, clock.Time)
 	loop    atomic.Pointer[atomic.Int64] // nil until the first replay has ended, or waits for progress
 	resumes atomic.Int64
 	silence atomic.Int64 // the end of the last
@@ -94,17 +95,18 @@ func (c *Client) Gone() bool { return c.gone.Load() }
 // a client's deliveries come from one goroutine. A Run points into the read
 // buffer, and is valid only during the call.
 func (c *Client) Subscribe(id room.ID, scope Scope, since clock.Time, wants Wants, deliver func(Run)) *Subscription {
-	return c.Mix(id, 0, scope, since, wants, deliver)
+	return c.Mix(Request{Room: id, Scope: scope, Since: since, Wants: wants}, func(run Run, _ clock.Time) { deliver(run) })
 }
 
 // Mix is Subscribe for the mixer of an epoch, which must report its progress. The replay includes what
 // speakers sent before they went off the air, so the mixer must go by the positions of their exits.
-func (c *Client) Mix(id room.ID, epoch uint64, scope Scope, since clock.Time, wants Wants, deliver func(Run)) *Subscription {
+// With each run comes the subscription's UpTo as it was just before.
+func (c *Client) Mix(r Request, deliver func(Run, clock.Time)) *Subscription {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.lastID++
-	s := &Subscription{client: c, deliver: deliver}
-	s.request = Request{Verb: Subscribe, ID: c.lastID, Room: id, Scope: scope, Since: since, Epoch: epoch, Wants: wants}
+	r.Verb, r.ID = Subscribe, c.lastID
+	s := &Subscription{client: c, request: r, deliver: deliver}
 	c.subs[c.lastID] = s
 	c.send(s.request)
 	return s
@@ -137,11 +139,12 @@ func (s *Subscription) Resumes() clock.Time { return clock.Time(s.resumes.Load()
 func (s *Subscription) Silence() clock.Time { return clock.Time(s.silence.Load()) }
 
 // Progress tells the relay that the mixer's next part needs the packets since one time, and that no mixer will need those before safe.
-func (s *Subscription) Progress(since, safe clock.Time) {
+func (s *Subscription) Progress(since, safe clock.Time, offsets feed.Offsets) {
 	c := s.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s.progress = Request{Verb: Progress, ID: s.request.ID, Since: since, Safe: safe}
+	s.progress = Request{Verb: Progress, ID: s.request.ID, Since: since, Safe: safe, Offsets: offsets}
+	s.request.Offsets = offsets
 	c.send(s.progress)
 }
 
@@ -326,7 +329,7 @@ func (c *Client) dispatch(m *Message, loops *[MaxLoops]atomic.Int64) {
 		s.resumes.Store(int64(m.UpTo))
 		s.refused.Store(false)
 	default:
-		s.deliver(m.Run)
+		s.deliver(m.Run, s.UpTo())
 	}
 }
 

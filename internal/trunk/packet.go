@@ -171,6 +171,7 @@ func Shift(records []byte, by time.Duration) {
 type Run struct {
 	Speaker room.Speaker
 	Stream  Stream
+	Source  uint64 // the ID of the [room.Source] to which the speaker sent them
 	Replay  bool   // from the relay's history, rather than just arrived
 	Spare   bool   // a second copy, in case the speaker's relay dies together with the mixer
 	States  bool   // the records are LayerStates, and not packets

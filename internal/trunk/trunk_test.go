@@ -38,7 +38,7 @@ type farEnd struct{ net.Conn }
 
 func (f farEnd) expect(t *testing.T, want Request) {
 	t.Helper()
-	if got, err := ReadRequest(f); err != nil || got != want {
+	if got, err := ReadRequest(f); err != nil || !cmp.Equal(got, want) {
 		t.Fatalf("the client asked %+v (%v), want %+v", got, err, want)
 	}
 }

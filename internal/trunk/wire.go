@@ -3,8 +3,11 @@ package trunk
 import (
 	"fmt"
 	"io"
+	"math"
+	"slices"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -31,11 +34,11 @@ type Verb uint8
 
 // The verbs, with the fields of Request that each one uses beside ID.
 const (
-	Subscribe   Verb = iota + 1 // Room, Scope, Since, Wants, Epoch
+	Subscribe   Verb = iota + 1 // Room, Scope, Since, Wants, Epoch, Offsets
 	Unsubscribe                 // none
 	Keyframe                    // Source
 	Choose                      // Wants
-	Progress                    // Since, Safe
+	Progress                    // Since, Safe, Offsets
 )
 
 // A Request goes from a subscriber to a relay.
@@ -49,10 +52,15 @@ type Request struct {
 	Source Source
 	Wants  Wants
 	Room   room.ID
+	// Offsets are those of the room's committed head, as far as its mixer knows. Only the last 255 are sent.
+	Offsets feed.Offsets
 }
 
-// requestHeader is a request without the room's name, whose length ends it.
-const requestHeader = 40 + room.MaxSeats*wantSize
+const (
+	// requestHeader is a request without its offsets and the room's name, whose lengths end it.
+	requestHeader = 41 + room.MaxSeats*wantSize
+	offsetSize    = 16
+)
 
 // Append appends the request to b.
 func (r Request) Append(b []byte) []byte {
@@ -61,7 +69,12 @@ func (r Request) Append(b []byte) []byte {
 	b = le.AppendUint64(le.AppendUint64(b, uint64(r.Safe)), r.Epoch)
 	b = le.AppendUint64(b, uint64(r.Source.Stream))
 	b = r.Wants.append(append(b, byte(r.Source.Layer)))
-	return append(append(b, byte(len(r.Room))), r.Room...)
+	offsets := r.Offsets[max(0, len(r.Offsets)-math.MaxUint8):]
+	b = append(b, byte(len(offsets)), byte(len(r.Room)))
+	for _, o := range offsets {
+		b = le.AppendUint64(le.AppendUint64(b, o.Source), uint64(o.Before))
+	}
+	return append(b, r.Room...)
 }
 
 // ReadRequest reads the next request from r.
@@ -70,14 +83,18 @@ func ReadRequest(r io.Reader) (Request, error) {
 	if _, err := io.ReadFull(r, h[:]); err != nil {
 		return Request{}, err
 	}
-	name := make([]byte, h[requestHeader-1])
-	if _, err := io.ReadFull(r, name); err != nil {
+	nameAt := offsetSize * int(h[requestHeader-2])
+	rest := make([]byte, nameAt+int(h[requestHeader-1]))
+	if _, err := io.ReadFull(r, rest); err != nil {
 		return Request{}, err
 	}
 	req := Request{
 		Verb: Verb(h[0]), Scope: Scope(h[1]), ID: le.Uint32(h[2:]),
 		Since: clock.Time(le.Uint64(h[6:])), Safe: clock.Time(le.Uint64(h[14:])), Epoch: le.Uint64(h[22:]),
-		Source: Source{Stream(le.Uint64(h[30:])), Layer(h[38])}, Wants: readWants(h[39:]), Room: room.ID(name),
+		Source: Source{Stream(le.Uint64(h[30:])), Layer(h[38])}, Wants: readWants(h[39:]), Room: room.ID(rest[nameAt:]),
+	}
+	for o := range slices.Chunk(rest[:nameAt], offsetSize) {
+		req.Offsets = append(req.Offsets, feed.Offset{Source: le.Uint64(o), Before: clock.Time(le.Uint64(o[8:]))})
 	}
 	if req.Verb < Subscribe || req.Verb > Progress || req.Scope > Backup {
 		return Request{}, fmt.Errorf("unknown trunk request %d with scope %d", req.Verb, req.Scope)
@@ -116,10 +133,14 @@ const (
 	MaxLoops = 256
 
 	messageHeader = 20
-	replayBit     = 0x80
-	spareBit      = 0x40
-	statesBit     = 0x20
-	encoderBit    = 0x10
+	// sourceSize is that of the source which follows the header of Packets. They have no Loop, and that byte
+	// holds this size, or 0 in a file of format 5.
+	sourceSize = 8
+
+	replayBit  = 0x80
+	spareBit   = 0x40
+	statesBit  = 0x20
+	encoderBit = 0x10
 )
 
 // A Message goes from a relay to a subscriber.
@@ -152,9 +173,15 @@ func (m Message) Append(b []byte) []byte {
 	if m.Kind >= Tick {
 		value = uint64(m.UpTo)
 	}
+	if m.Kind == Packets {
+		m.Loop = sourceSize
+	}
 	b = le.AppendUint16(append(b, kind, m.Loop), uint16(len(m.Run.Records)))
 	b = le.AppendUint32(le.AppendUint32(b, m.ID), uint32(m.Run.Speaker))
-	return append(le.AppendUint64(b, value), m.Run.Records...)
+	if b = le.AppendUint64(b, value); m.Kind == Packets {
+		b = le.AppendUint64(b, m.Run.Source)
+	}
+	return append(b, m.Run.Records...)
 }
 
 // Read sets m from the message that opens b and returns its size, or 0 if b does
@@ -163,14 +190,24 @@ func (m *Message) Read(b []byte) (int, error) {
 	if len(b) < messageHeader {
 		return 0, nil
 	}
-	size := messageHeader + int(le.Uint16(b[2:]))
+	kind, recordsAt := Kind(b[0]&^(replayBit|spareBit|statesBit|encoderBit)), messageHeader
+	if kind == Packets {
+		recordsAt += int(b[1])
+	}
+	size := recordsAt + int(le.Uint16(b[2:]))
 	if len(b) < size {
 		return 0, nil
 	}
-	*m = Message{Kind: Kind(b[0] &^ (replayBit | spareBit | statesBit | encoderBit)), Loop: b[1], ID: le.Uint32(b[4:])}
+	*m = Message{Kind: kind, Loop: b[1], ID: le.Uint32(b[4:])}
 	switch value := le.Uint64(b[12:]); m.Kind {
 	case Packets:
-		m.Run = Run{room.Speaker(le.Uint32(b[8:])), Stream(value), b[0]&replayBit != 0, b[0]&spareBit != 0, b[0]&statesBit != 0, b[0]&encoderBit != 0, b[messageHeader:size]}
+		m.Loop, m.Run = 0, Run{
+			Speaker: room.Speaker(le.Uint32(b[8:])), Stream: Stream(value), Records: b[recordsAt:size],
+			Replay: b[0]&replayBit != 0, Spare: b[0]&spareBit != 0, States: b[0]&statesBit != 0, Encoder: b[0]&encoderBit != 0,
+		}
+		if b[1] >= sourceSize {
+			m.Run.Source = le.Uint64(b[messageHeader:])
+		}
 	case Tick, Resumes, Reached, Silence:
 		m.UpTo = clock.Time(value)
 	case Current, Unknown:

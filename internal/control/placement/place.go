@@ -114,6 +114,7 @@ func Assign(c *cell.Cell, t *cell.Room) (lacking ledger.Role) {
 	if standby := bestStandby(c, t); standby != nil {
 		p.Standby = assignment(standby, p.Version)
 	}
+	p.ListSources(p.Since)
 	mixer := requested(c, t, p.Booking.Mixer, bestMixer)
 	if mixer == nil {
 		return ledger.Mixer

@@ -42,7 +42,8 @@ func (s *sweep) pass(kind ActionKind, rooms []*cell.Room, rule func(*cell.Room) 
 		*next = *r
 		next.Placement.Version++
 		if rule(next) {
-			next.Placement.Since = s.now
+			next.Placement.Since, next.Placement.Sources = s.now, s.sourcesOf(r.Placement)
+			next.Placement.ListSources(s.now)
 			reasons = append(reasons, s.explain(&r.Placement, &next.Placement))
 			s.cell.Assume(next)
 			moved, next = append(moved, next), new(cell.Room)

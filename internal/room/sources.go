@@ -1,0 +1,67 @@
+package room
+
+import (
+	"slices"
+
+	"kiteline.dev/kiteline/internal/clock"
+)
+
+// MaxSources bounds a room's list of sources. Beyond it the feed does without some that have been dismissed.
+const MaxSources = 16
+
+// A Source is one run of a relay that has been appointed to a room. Speakers may have sent to it
+// from From until [MoveTime] after To. Its packets form a log, in their order of arrival.
+type Source struct {
+	// ID is never 0, and is higher than those of the room's earlier sources.
+	ID   uint64     `json:"id"`
+	Node string     `json:"node"`
+	Run  uint64     `json:"run"`
+	From clock.Time `json:"from,omitempty"`
+	To   clock.Time `json:"to,omitempty"` // 0 until it is dismissed
+	// Led says that it is the room's primary, or has been.
+	Led bool `json:"led,omitempty"`
+}
+
+// Holds reports whether the source has this post.
+func (s Source) Holds(p Post) bool { return p.HeldBy(s.Node, s.Run) }
+
+// Passed reports whether speakers had left the source by a time.
+func (s Source) Passed(t clock.Time) bool { return s.To != 0 && t > s.To.Add(MoveTime) }
+
+// SourceOf returns the ID of the source that is this run of a relay, or 0 if none is listed.
+func (p *Placement) SourceOf(node string, run uint64) uint64 {
+	for _, s := range p.Sources {
+		if s.Node == node && s.Run == run {
+			return s.ID
+		}
+	}
+	return 0
+}
+
+// ListSources brings the sources into line with the posts. Whoever changes a relay's post must call it.
+// A relay that is appointed again while it is listed stays the same source.
+func (p *Placement) ListSources(now clock.Time) {
+	posts := []Post{p.Relay, p.Standby}
+	sources := slices.Clone(p.Sources) // Copies of a placement share the list.
+	for i, post := range posts {
+		if !post.Vacant() && p.SourceOf(post.Node, post.Run) == 0 {
+			sources = append(sources, Source{ID: post.Epoch*MaxSources + uint64(i), Node: post.Node, Run: post.Run, From: now})
+		}
+	}
+	for i := range sources {
+		s := &sources[i]
+		if slices.ContainsFunc(posts, s.Holds) {
+			s.To, s.Led = 0, s.Led || s.Holds(p.Relay)
+		} else if s.To == 0 {
+			s.To = now
+		}
+	}
+	for len(sources) > MaxSources {
+		i := slices.IndexFunc(sources, func(s Source) bool { return s.To != 0 && !s.Led })
+		if i < 0 {
+			i = slices.IndexFunc(sources, func(s Source) bool { return s.To != 0 })
+		}
+		sources = slices.Delete(sources, i, i+1)
+	}
+	p.Sources = sources
+}
