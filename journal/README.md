@@ -96,6 +96,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Full disks](full-disks.md): each node owns a reserve, and nothing that frees space waits for a mixer.
 - [The catalog](catalog.md) takes ended rooms' heads out of the ledger.
 - [Recovery](recovery.md) rebuilds the ledger from checkpoints and tombstones in the packs.
+- [A recovery only appends](a-recovery-only-appends.md), and a writer from before it saves nothing.
 - [Two stores](two-stores.md) cannot go on with one, and keep the first promise.
 - [An edge polls](edge-polls.md) when a part is due, and does not watch.
 - [Another cell's feed](another-cells-feed.md) is fetched from that cell's edges, as a CDN would.

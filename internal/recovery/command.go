@@ -67,6 +67,7 @@ func (c *Command) Run(ctx context.Context) error {
 
 	peers := mesh.New(identity)
 	r := &recovery{kv: kv, storage: flags.Storage(), bucketHost: flags.BucketHost(), wait: c.Wait, force: c.Force, dryRun: c.DryRun, out: os.Stdout}
+	r.quiesce = bucket.WriteLease // Stores with disks hear of the halt sooner.
 	r.firstSalt = ledger.SaltsOf(secret.Key(ledger.FirstSaltPurpose))
 	if _, err = await(ctx, c.Wait, func(ctx context.Context) (ledger.Identity, error) { return ledger.ReadIdentity(ctx, kv) }); err != nil {
 		return fmt.Errorf("start all the control nodes first: %w", errors.Join(err, kv.Trouble()))

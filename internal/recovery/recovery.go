@@ -4,7 +4,8 @@
 // It believes only positive records. A recording is what its furthest committed head
 // says, or the head that its mixer last proposed to commit. A recording is deleted only
 // if a tombstone says so. Recovery adds packs and never changes or removes one, and its
-// last step alone makes the ledger usable, so it can be interrupted and run again.
+// last step alone makes the ledger usable, so it can be interrupted and run again. A later
+// recovery may append to what an earlier one has served, and never changes it.
 //
 // A ledger that lacks only its last moment needs no command: a [Finisher] brings it up to the packs at every cold start.
 package recovery
@@ -70,13 +71,13 @@ type recovery struct {
 	// firstSalt is what the secret gives, for stamps that are too old to have any.
 	firstSalt ledger.Salts
 
+	// quiesce is how long packs may still be saved after the halt.
+	quiesce time.Duration
 	// wait is how long the ledger may fail to answer.
 	wait          time.Duration
 	force, dryRun bool
 	out           io.Writer
 
-	// fromBackup says that so many stores are empty that a pack may have been on those alone.
-	fromBackup bool
 	// untold are the rooms whose end the webhook is to be told of.
 	untold []room.ID
 	// namings came with the keys that other cells have handed over.
@@ -98,7 +99,9 @@ func (r *recovery) run(ctx context.Context) error {
 	}
 	haltedBefore := r.remains.Halted
 	if r.halt = ledger.NewHalt(r.kv); !r.dryRun {
-		identity, err = r.beginHalt(ctx, identity)
+		if identity, err = r.beginHalt(ctx, identity); err == nil && !clock.Sleep(ctx, r.quiesce) {
+			err = ctx.Err()
+		}
 	}
 	var inv *inventory
 	var root feed.Ref
@@ -166,7 +169,7 @@ func (r *recovery) survey(ctx context.Context, lineage uint64) (inv *inventory, 
 		fmt.Fprintln(r.out, "This was a dry run, and nothing was changed.")
 	default:
 		if r.untold, err = untold(ctx, inv, recordings); err == nil {
-			root, err = r.writeCatalog(ctx, inv, inv.records(recordings, clock.At(time.Now()), lineage, r.final()))
+			root, err = r.writeCatalog(ctx, inv, inv.records(recordings, clock.At(time.Now()), lineage))
 		}
 		if err != nil {
 			err = fmt.Errorf("%w; it is safe to run the command again", err)
@@ -202,13 +205,6 @@ func untold(ctx context.Context, inv *inventory, recordings []*recording) (ids [
 	return slices.Compact(slices.Sorted(slices.Values(ids))), nil
 }
 
-// final reports whether a proposal that turns up later is to be taken for one that was never announced. If no store
-// is away, the disks may be backups, and it may be the last that the real ones have.
-func (r *recovery) final() bool {
-	complete := !r.force && !r.fromBackup && !r.remains.Lacking
-	return complete && (r.storage != ledger.OnDisks || len(r.sources) < r.latestStamp().Stores || len(r.absent) > 0)
-}
-
 // countStores returns nil if enough of the cell's stores are there with their packs.
 //
 // A pack is on two stores at least, so one may be absent or empty. Two may be empty if none is absent: that is
@@ -242,7 +238,6 @@ func (r *recovery) countStores(ctx context.Context) error {
 	case lacking >= bucket.Copies:
 		return r.accept(fmt.Sprintf("%d of the cell's %d stores are empty, so restore more of their backups. %s", empty, latest.Stores, risk))
 	default:
-		r.fromBackup = true
 		fmt.Fprintf(r.out, "Warning: %d stores are empty. What was saved or deleted on those alone is not known.\n", empty)
 	}
 	return nil

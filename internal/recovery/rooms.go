@@ -20,8 +20,15 @@ import (
 	"kiteline.dev/kiteline/internal/store/pack"
 )
 
-// finalEpoch is that of a head which has all that was announced. No proposal follows it, also if a store turns up with one.
-const finalEpoch = math.MaxUint32
+// overwrittenEpoch is what recoveries of format 5 and before put in place of a head's own, so that no proposal would follow it.
+const overwrittenEpoch = math.MaxUint32
+
+func knownEpoch(h feed.Head) uint64 {
+	if h.Epoch == overwrittenEpoch {
+		return 0
+	}
+	return h.Epoch
+}
 
 // A recording is the outcome of a recovery for one room that was not deleted.
 type recording struct {
@@ -58,6 +65,7 @@ func (inv *inventory) recordings(ctx context.Context, known []ledger.Feed) ([]*r
 // resolve advances a recording to the furthest head in the packs, and checks that its parts are there.
 func (inv *inventory) resolve(ctx context.Context, r *recording) error {
 	traces := inv.rooms[r.room]
+	r.head.Epoch = knownEpoch(r.head)
 	consider := func(ref feed.Ref, decode func([]byte) (feed.Head, error)) error {
 		data, err := inv.read(ctx, ref)
 		if errors.Is(err, errUnreadable) {
@@ -70,9 +78,11 @@ func (inv *inventory) resolve(ctx context.Context, r *recording) error {
 		if err != nil {
 			return fmt.Errorf("read a head of room %s: %w", r.room, err)
 		}
-		if r.headless || head.Next > r.head.Next || head.Next == r.head.Next && head.Ended && r.head.Epoch != finalEpoch {
+		epoch := max(r.head.Epoch, knownEpoch(head))
+		if r.headless || head.Next > r.head.Next || head.Next == r.head.Next && head.Ended {
 			r.head, r.headless = head, false
 		}
+		r.head.Epoch = epoch
 		return nil
 	}
 	for _, ref := range traces.served(inv.lineage) {
@@ -81,7 +91,7 @@ func (inv *inventory) resolve(ctx context.Context, r *recording) error {
 		}
 	}
 	for _, e := range traces.checkpoints {
-		if !r.headless && e.Part <= r.head.Next {
+		if !r.headless && e.Part <= r.head.Next && r.head.Epoch > 0 {
 			break
 		}
 		if err := consider(e.Ref, feed.DecodeHead); err != nil {
@@ -249,11 +259,8 @@ func decodeCataloged(data []byte) (feed.Head, error) {
 
 // record returns the recording as the catalog will hold it. A live feed is ended after its last part.
 // A room with no segment gets a record too, which keeps its id from being used again.
-func (r *recording) record(now clock.Time, lineage uint64, complete bool) catalog.Record {
+func (r *recording) record(now clock.Time, lineage uint64) catalog.Record {
 	head := r.head
-	if complete {
-		head.Epoch = finalEpoch
-	}
 	if !head.Ended {
 		head.EndedAt = now
 	}
@@ -262,11 +269,11 @@ func (r *recording) record(now clock.Time, lineage uint64, complete bool) catalo
 }
 
 // records returns all that the new catalog holds. They are ordered by key, so that
-// neighbours share their pages and few are written twice. They are complete if no announced pack can have been missed.
-func (inv *inventory) records(recordings []*recording, now clock.Time, lineage uint64, complete bool) []catalog.Record {
+// neighbours share their pages and few are written twice.
+func (inv *inventory) records(recordings []*recording, now clock.Time, lineage uint64) []catalog.Record {
 	records := make([]catalog.Record, 0, len(recordings)+len(inv.deleted))
 	for _, r := range recordings {
-		records = append(records, r.record(now, lineage, complete))
+		records = append(records, r.record(now, lineage))
 	}
 	for key := range inv.deleted {
 		records = append(records, catalog.Record{Key: key})

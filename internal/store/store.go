@@ -47,6 +47,7 @@ type store struct {
 	peers  *bucket.Disks
 	// refusal returns why the node does not obey the ledger that it reaches, or nil.
 	refusal func() error
+	lineage uint64 // of the ledger that it does obey
 
 	ctx      context.Context // outlives the requests whose copies are still being made
 	unsynced *semaphore.Weighted
@@ -72,6 +73,7 @@ func open(ctx context.Context, n *node.Node, kv ledger.KV, cfg Config) (*store, 
 		ctx: ctx, unsynced: semaphore.NewWeighted(maxUnsynced), metrics: newMetrics(n.Metrics),
 		fresh: freshPacks{buffers: map[feed.PackID]*disk.Buffer{}}, warnings: rate.Sometimes{Interval: retry.LogInterval},
 	}
+	s.lineage = s.peers.Lineage()
 	s.eraser = newEraser(kv, catalog.New(s.peers.Read), onDisk{s}, n.Log)
 	if err := s.stock.take(d); err != nil {
 		return nil, err
@@ -86,7 +88,7 @@ func (s *store) warn(what string, err error) { s.warnings.Do(func() { s.log.Warn
 
 // Write implements [bucket.Server]. The copies are made side by side, so a slow
 // disk here does not keep the others from answering.
-func (s *store) Write(id feed.PackID, r io.Reader, size int, onward []string) (<-chan bucket.Copy, error) {
+func (s *store) Write(id feed.PackID, lineage uint64, r io.Reader, size int, onward []string) (<-chan bucket.Copy, error) {
 	buf := disk.NewBuffer(size)
 	defer buf.Release()
 	if _, err := io.ReadFull(r, buf.Data); err != nil {
@@ -95,8 +97,16 @@ func (s *store) Write(id feed.PackID, r io.Reader, size int, onward []string) (<
 	if err := pack.Verify(id, buf.Data); err != nil {
 		return nil, err
 	}
-	s.fresh.add(id, buf, time.Now())
 	copies := make(chan bucket.Copy, 1+len(onward))
+	// The sender has slept through a recovery. The next one would append this pack to recordings that have ended.
+	if lineage < s.lineage {
+		s.metrics.refused.Inc()
+		for range cap(copies) {
+			copies <- bucket.Copy{Err: fmt.Errorf("%s refuses pack %s: its writer is from before the last recovery", s.name, id)}
+		}
+		return copies, nil
+	}
+	s.fresh.add(id, buf, time.Now())
 	start := func(store string, save func() error) {
 		buf.Hold()
 		go func() {

@@ -16,4 +16,5 @@
 
 With a store away, or on S3, a last pack still does not come back. With no head made final it does, but `TestASecondRecoveryKeepsWhatTheFirstHasServed` then fails: a plain outage of the stores would lengthen recordings.
 To count the pack's copies would not do, since stores copy it once a recovery has listed it. The time at which a store saved it could tell the cases apart, if its clock is right; that was not tried.
-`TestTheRealStoresBringBackALastPackAfterARecoveryWithAStoreAway` and `TestAPackThatIsSavedAfterARecoveryLengthensNoRecording` are expected to fail.
+
+Both were closed by [a recovery that only appends](../a-recovery-only-appends.md), which replaces this fix.

@@ -18,7 +18,7 @@ func (d *Disks) Pass(ctx context.Context, name string, pk pack.Pack) error {
 	if !ok {
 		return fmt.Errorf("pass pack %s on: there is no store %s", pk.ID, name)
 	}
-	return d.peer(store).write(ctx, pk, nil, 1, func(string) {})
+	return d.peer(store).write(ctx, pk, d.lineage, nil, 1, func(string) {})
 }
 
 // List returns the sequence numbers of the packs that a store has on a shelf.

@@ -14,7 +14,7 @@ import (
 	"kiteline.dev/kiteline/internal/store/pack"
 )
 
-// A Bucket keeps packs. It orders and fences nothing: that is the ledger's job.
+// A Bucket keeps packs. It orders nothing: that is the ledger's job. It takes none from a node of before the last recovery.
 type Bucket interface {
 	// Write returns nil once p is durable. It may be repeated, and does not use
 	// p's memory after it has returned.

@@ -54,7 +54,7 @@ func (agreeable) Read(_ feed.Ref, use func([]byte)) error     { use(nil); return
 func (agreeable) Fetch(_ feed.PackID, use func([]byte)) error { use(nil); return nil }
 func (agreeable) List(pack.Shelf) ([]uint64, error)           { return []uint64{1}, nil }
 
-func (agreeable) Write(_ feed.PackID, r io.Reader, size int, onward []string) (<-chan Copy, error) {
+func (agreeable) Write(_ feed.PackID, _ uint64, r io.Reader, size int, onward []string) (<-chan Copy, error) {
 	copies := make(chan Copy, 1+len(onward))
 	for range cap(copies) {
 		copies <- Copy{}

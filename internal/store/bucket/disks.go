@@ -21,6 +21,7 @@ type Disks struct {
 	mesh          *mesh.Mesh
 	mirror        *ledger.Mirror
 	writes, reads *patience
+	lineage       uint64 // of the ledger that this run of the node is bound to
 
 	mu    sync.Mutex
 	peers map[string]*peer
@@ -30,8 +31,14 @@ type Disks struct {
 func OpenDisks(n *node.Node) *Disks {
 	d := &Disks{mesh: n.Mesh, mirror: n.Mirror, peers: map[string]*peer{}}
 	d.writes, d.reads = newPatience(n.Metrics)
+	if n.Ledger != nil {
+		d.lineage = n.Ledger.Stamp().Lineage
+	}
 	return d
 }
+
+// Lineage returns that which d's writes name.
+func (d *Disks) Lineage() uint64 { return d.lineage }
 
 func (d *Disks) peer(store ledger.Node) *peer {
 	d.mu.Lock()
@@ -98,7 +105,7 @@ func (d *Disks) Write(ctx context.Context, pk pack.Pack) error {
 		}
 		// A quorum may be put together from the answers of several tries.
 		told := 0
-		err := line[i].write(ctx, pk, onward, need, func(store string) {
+		err := line[i].write(ctx, pk, d.lineage, onward, need, func(store string) {
 			if told++; saved.add(store) >= need && told < need {
 				cancel()
 			}

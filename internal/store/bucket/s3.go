@@ -20,6 +20,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/store/pack"
 )
@@ -39,16 +40,25 @@ type S3 struct {
 	bucket, prefix string
 	writes, reads  *patience
 	watchdog       *watchdog
+	// holdLease returns nil while packs may be written.
+	holdLease func(context.Context) error
 }
 
 // OpenS3 returns a node's way to the bucket that its flags name.
 func OpenS3(n *node.Node) (*S3, error) {
 	s, err := dialS3(n)
-	if err == nil {
-		s.writes, s.reads = newPatience(n.Metrics)
+	if err != nil {
+		return nil, err
 	}
-	return s, err
+	s.writes, s.reads = newPatience(n.Metrics)
+	if n.Ledger != nil { // A recovery is of no lineage.
+		s.WriteUnder(n.Ledger)
+	}
+	return s, nil
 }
+
+// WriteUnder has s write packs only while a ledger answers: see [WriteLease]. It must be called before s is used.
+func (s *S3) WriteUnder(kv ledger.KV) { s.holdLease = newWriteLease(kv).hold }
 
 func dialS3(n *node.Node) (*S3, error) {
 	u, err := url.Parse(n.S3)
@@ -70,7 +80,7 @@ func dialS3(n *node.Node) (*S3, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--s3: %w", err)
 	}
-	s := &S3{client: *client, watchdog: newWatchdog()}
+	s := &S3{client: *client, watchdog: newWatchdog(), holdLease: context.Context.Err}
 	s.bucket, s.prefix, _ = strings.Cut(strings.TrimPrefix(u.Path, "/"), "/")
 	return s, nil
 }
@@ -84,6 +94,9 @@ func (s *S3) key(id feed.PackID) string { return fmt.Sprintf("%s%020d", s.folder
 
 // Write implements [Bucket].
 func (s *S3) Write(ctx context.Context, pk pack.Pack) error {
+	if err := s.holdLease(ctx); err != nil {
+		return s.explain("write", pk.ID, err)
+	}
 	// An HTTP client may read a body after it has returned, so it gets a copy.
 	data := bytes.Join(pk.Chunks, nil)
 	ctx, cancel := context.WithCancel(ctx)
@@ -96,7 +109,8 @@ func (s *S3) Write(ctx context.Context, pk pack.Pack) error {
 }
 
 func (s *S3) put(ctx context.Context, key string, data []byte) error {
-	_, err := s.client.PutObject(ctx, s.bucket, key, bytes.NewReader(data), int64(len(data)), "", "", minio.PutObjectOptions{
+	body := leasedBody{bytes.NewReader(data), func() error { return s.holdLease(ctx) }}
+	_, err := s.client.PutObject(ctx, s.bucket, key, body, int64(len(data)), "", "", minio.PutObjectOptions{
 		// A CRC guards the upload for a small part of what SHA-256 would cost the mixer.
 		DisableContentSha256: true,
 		UserMetadata: map[string]string{

@@ -22,8 +22,8 @@ const Protocol = "kiteline-store/1"
 type verb uint8
 
 const (
-	// verbWrite is followed by the names of the stores to pass the pack on to, and
-	// then the pack. Each copy is answered for as it succeeds or fails, with its
+	// verbWrite is followed by the sender's lineage, the names of the stores to pass the pack on to,
+	// and then the pack. Each copy is answered for as it succeeds or fails, with its
 	// store's name, until Need have succeeded or none is left.
 	verbWrite verb = iota + 1
 	// verbRead asks for the bytes of a Ref.
@@ -46,6 +46,7 @@ type request struct {
 const (
 	requestSize = 4 + 16 + 12
 	answerSize  = 5
+	lineageSize = 8
 	// nameSeparator cannot be in a node's name, which comes from a command line.
 	nameSeparator = "\x00"
 )
@@ -122,7 +123,8 @@ type Copy struct {
 type Server interface {
 	// Write takes size bytes of a pack from r, starts to save it and to pass it on,
 	// and returns a channel with room for the outcome of every copy, its own too.
-	Write(id feed.PackID, r io.Reader, size int, onward []string) (<-chan Copy, error)
+	// lineage is that of the ledger which the sender obeys.
+	Write(id feed.PackID, lineage uint64, r io.Reader, size int, onward []string) (<-chan Copy, error)
 	// Read calls use with the bytes that ref proves, which are valid until it returns.
 	Read(ref feed.Ref, use func([]byte)) error
 	// Fetch is like Read for a whole pack, as it is on the disk.
@@ -178,10 +180,11 @@ func lend(conn net.Conn, call func(use func([]byte)) error) (broken error) {
 }
 
 func answerWrite(ctx context.Context, conn net.Conn, s Server, req request) error {
-	names := make([]byte, req.Names)
-	if _, err := io.ReadFull(conn, names); err != nil {
+	header := make([]byte, lineageSize+int(req.Names))
+	if _, err := io.ReadFull(conn, header); err != nil {
 		return err
 	}
+	lineage, names := order.Uint64(header), header[lineageSize:]
 	var onward []string
 	if len(names) > 0 {
 		onward = strings.Split(string(names), nameSeparator)
@@ -189,7 +192,7 @@ func answerWrite(ctx context.Context, conn net.Conn, s Server, req request) erro
 	if len(onward) >= Copies {
 		return fmt.Errorf("asked to pass pack %s on to %d stores", req.Ref.Pack, len(onward))
 	}
-	copies, err := s.Write(req.Ref.Pack, conn, int(req.Ref.Size), onward)
+	copies, err := s.Write(req.Ref.Pack, lineage, conn, int(req.Ref.Size), onward)
 	if err != nil {
 		return err
 	}
