@@ -5,6 +5,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
@@ -15,7 +16,9 @@ import (
 )
 
 type cli struct {
-	Config kong.ConfigFlag `placeholder:"FILE" help:"Read flags from a JSON file, keyed by flag name."`
+	Config configFlag `placeholder:"FILE" help:"Read flags from a JSON file, keyed by flag name."`
+	// configRead is Config once that has been read, which is before any flag is set.
+	configRead configFlag
 
 	Up up.Command `cmd:"" help:"Run a whole cell on this machine, or several as one service."`
 
@@ -41,13 +44,29 @@ func main() {
 	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 
-	command := kong.Parse(new(cli),
+	root := new(cli)
+	parser := root.parser(ctx)
+	command, err := root.parse(parser, os.Args[1:])
+	parser.FatalIfErrorf(err)
+	parser.FatalIfErrorf(command.Run())
+}
+
+func (c *cli) parser(ctx context.Context) *kong.Kong {
+	return kong.Must(c,
 		kong.Name("kiteline"),
 		kong.Description("Live rooms whose feed goes on when a node dies. Start with 'kiteline up'."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.DefaultEnvars("KITELINE"),
-		kong.Configuration(loadConfig),
+		kong.Bind(c),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)
-	command.FatalIfErrorf(command.Run())
+}
+
+// parse fills c from the arguments. Any flag may have come from the config file, so an error names that.
+func (c *cli) parse(parser *kong.Kong, args []string) (*kong.Context, error) {
+	command, err := parser.Parse(args)
+	if err != nil && c.configRead != "" {
+		err = fmt.Errorf("with --config %s: %w", c.configRead, err)
+	}
+	return command, err
 }

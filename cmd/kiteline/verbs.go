@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"text/tabwriter"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/textfile"
 	"kiteline.dev/kiteline/internal/up"
 )
 
@@ -34,12 +36,12 @@ type inRoom struct {
 // find returns the service's API and token, from the flags or else from the file.
 func (o *operator) find() (cell up.Cluster, _ error) {
 	if len(o.API) == 0 || o.Token == "" {
-		text, err := os.ReadFile(o.Cluster)
+		text, err := textfile.Read(o.Cluster)
 		if err == nil {
 			err = json.Unmarshal(text, &cell)
 		}
 		if err != nil {
-			return cell, fmt.Errorf("find the cell (name its file with --cluster, or give --api and --token): %w", err)
+			return cell, fmt.Errorf("find the cell in %s (name its file with --cluster, or give --api and --token): %w", o.Cluster, err)
 		}
 	}
 	if len(o.API) > 0 {
@@ -48,7 +50,7 @@ func (o *operator) find() (cell up.Cluster, _ error) {
 	if len(cell.API) == 0 {
 		return cell, fmt.Errorf("%s names no control node; give --api", o.Cluster)
 	}
-	cell.AdminToken = cmp.Or(o.Token, cell.AdminToken)
+	cell.AdminToken = strings.Trim(cmp.Or(o.Token, cell.AdminToken), "\ufeff \t\r\n") // It may be the text of a file.
 	return cell, nil
 }
 

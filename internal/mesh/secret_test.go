@@ -1,12 +1,17 @@
 package mesh
 
 import (
+	"bytes"
 	"crypto/tls"
 	"errors"
+	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"golang.org/x/text/encoding/unicode"
 )
 
 func trusts(t *testing.T, a, b Secret) bool {
@@ -73,5 +78,65 @@ func TestARotationNeverEndsWithTheOldSecret(t *testing.T) {
 		if (err != nil) != refused || !refused && trusts(t, now, old) {
 			t.Errorf("%s gives %v, and leaves %q of %q", steps, err, now, old)
 		}
+	}
+}
+
+const (
+	typedSecret = "MFRGGZDFMZTWQ2LKNNWG23TPOBYXE43UOV3HO6DZPIYTEMZUGU3A"
+	typedTitle  = "The production cell's secret. Do not share."
+)
+
+func writeTyped(t *testing.T, text string) string {
+	path := filepath.Join(t.TempDir(), "cell.secret")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func TestOnlyTheSecretOfAFileIsTrustedAndAChangedOneIsReported(t *testing.T) {
+	var log bytes.Buffer
+	defer slog.SetDefault(slog.Default())
+	slog.SetDefault(slog.New(slog.NewTextHandler(&log, nil)))
+	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(typedSecret)
+	for text, changed := range map[string]bool{
+		typedSecret:                                 false,
+		"\n  " + typedSecret + " \r\n\r\n":          false,
+		typedSecret + "\n# " + typedTitle:           false,
+		"# short\n#\n" + typedSecret:                false, // Older builds refused this.
+		"# " + typedTitle + "\n" + typedSecret:      true,
+		"\t#" + typedTitle + "\r" + typedSecret:     true,
+		"\ufeff#" + typedTitle + "\n" + typedSecret: true,
+		typedSecret + " # production":               true,
+		"\ufeff" + typedSecret + "\r\n":             true,
+		wide:                                        true,
+	} {
+		log.Reset()
+		secret, err := ReadSecret(writeTyped(t, text))
+		if lines := secret.All(); err != nil || len(lines) != 1 || string(lines[0]) != typedSecret {
+			t.Errorf("%q gives %q, %v", text, lines, err)
+		}
+		if strings.Contains(log.String(), "its secret has changed") != changed {
+			t.Errorf("%q logs %q", text, &log)
+		}
+	}
+}
+
+func TestAFileThatLeavesItsSecretInDoubtIsRefused(t *testing.T) {
+	for _, text := range []string{
+		"", "# " + typedTitle, typedTitle + "\n" + typedSecret, "// " + typedTitle + "\n" + typedSecret, typedSecret + "\n; " + typedTitle,
+		"new " + typedTitle + "\n" + typedSecret, typedSecret[:26] + "\n" + typedSecret[26:],
+	} {
+		if secret, err := ReadSecret(writeTyped(t, text)); err == nil || !strings.Contains(err.Error(), "cell.secret") {
+			t.Errorf("%q gives %q, %v", text, secret, err)
+		}
+	}
+}
+
+func TestARotationKeepsTheFilesComments(t *testing.T) {
+	path := writeTyped(t, "# "+typedTitle+"\n"+typedSecret)
+	err := errors.Join(RotateSecret(path, "add"), RotateSecret(path, "use"), RotateSecret(path, "drop"))
+	if text, _ := os.ReadFile(path); err != nil || bytes.Count(text, []byte(typedTitle)) != 1 || bytes.Contains(text, []byte(typedSecret)) {
+		t.Errorf("it leaves %q, %v", text, err)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"time"
+
+	"kiteline.dev/kiteline/internal/textfile"
 )
 
 // renewalCheck is how often the certificate's files are read again.
@@ -17,7 +19,7 @@ const renewalCheck = time.Minute
 func publicTLS(ctx context.Context, certFile, keyFile string) (*tls.Config, error) {
 	var current atomic.Pointer[tls.Certificate]
 	load := func() error {
-		cert, err := tls.LoadX509KeyPair(certFile, keyFile)
+		cert, err := textfile.KeyPair(certFile, keyFile)
 		if err != nil {
 			return fmt.Errorf("load --tls-cert and --tls-key: %w", err)
 		}
