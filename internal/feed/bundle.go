@@ -14,6 +14,8 @@ const (
 	Rendition TrackKind = iota + 1
 	// SpeakerMedia is a speaker's own packets, which viewers never get. Its ID is the speaker's number.
 	SpeakerMedia
+	// TrackSummary describes the SpeakerMedia of many earlier parts, which spares a reader their tables. Its ID is 0.
+	TrackSummary
 )
 
 // A Track is one row of a Bundle.
@@ -21,6 +23,7 @@ type Track struct {
 	Kind TrackKind
 	ID   uint32
 	Ref  Ref
+	Note string // a few bytes that describe the track, in a form that its kind decides
 }
 
 // A Bundle is the table of a part's tracks. It lies in the same pack as they do, and the head keeps one
@@ -36,6 +39,7 @@ func (b Bundle) Encode() []byte {
 		e.number(uint64(t.Kind))
 		e.number(uint64(t.ID))
 		e.ref(t.Ref)
+		e.bytes([]byte(t.Note))
 	}
 	return e.buf
 }
@@ -45,7 +49,7 @@ func DecodeBundle(data []byte) (Bundle, error) {
 	d := decoder{buf: data}
 	b := make(Bundle, d.count())
 	for i := range b {
-		b[i] = Track{Kind: TrackKind(d.number()), ID: uint32(d.number()), Ref: d.ref()}
+		b[i] = Track{Kind: TrackKind(d.number()), ID: uint32(d.number()), Ref: d.ref(), Note: string(d.bytes())}
 	}
 	for len(d.buf) > 0 {
 		d.field() // A later build's.

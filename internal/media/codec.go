@@ -20,6 +20,14 @@ func (c Codec) String() string {
 	return [Codecs]string{PCMU: "PCMU", Opus: "opus", H264: "H264", VP8: "VP8"}[c]
 }
 
+// Kind returns whether the codec is for audio or for video.
+func (c Codec) Kind() Kind {
+	if c == PCMU || c == Opus {
+		return Audio
+	}
+	return Video
+}
+
 // rate returns the RTP clock's ticks in a second.
 func (c Codec) rate() int64 {
 	return [Codecs]int64{PCMU: 8000, Opus: 48000, H264: VideoClockRate, VP8: VideoClockRate}[c]

@@ -1,0 +1,48 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// A Track is a Matroska file of one speaker's own media, on the timeline of the room's feed.
+type Track struct {
+	Name    string       `json:"name" doc:"The file is at /v1/rooms/{room}/tracks/{name}."`
+	Speaker room.Speaker `json:"speaker" doc:"One who changed codecs has a second file."`
+	Audio   string       `json:"audio,omitempty" enum:"opus,PCMU" doc:"Absent if none of their audio is in the file."`
+	Video   string       `json:"video,omitempty" enum:"H264,VP8" doc:"Absent if none of their video is in the file."`
+	From    float64      `json:"from_s" doc:"The time of its first frame, in seconds from the start of the feed."`
+	To      float64      `json:"to_s" doc:"The time of its last frame so far."`
+	Bytes   int64        `json:"bytes" doc:"Of saved media. The file is larger by the silence in its gaps."`
+}
+
+// A TrackList has the files of a room's speakers.
+type TrackList struct {
+	Tracks []Track `json:"tracks"`
+}
+
+// Tracks lists the speakers' saved tracks in a live or ended room. It takes the host's token, or the operator's.
+func (c *Client) Tracks(ctx context.Context, id room.ID) ([]Track, error) {
+	list, err := call[TrackList](ctx, c, http.MethodGet, roomPath(id)+"/tracks", nil)
+	return list.Tracks, err
+}
+
+// OpenTrack starts to download a file that Tracks has named. If the download breaks off, reading it gives an error.
+func (c *Client) OpenTrack(ctx context.Context, id room.ID, name string) (file io.ReadCloser, err error) {
+	req := request{method: http.MethodGet, path: roomPath(id) + "/tracks/" + url.PathEscape(name)}
+	c = c.toward(req.room())
+	node := c.node.Load()
+	for range c.urls {
+		file, err = c.open(ctx, node, req)
+		if refusal, refused := errors.AsType[*Error](err); err == nil || refused && refusal.Code != Unavailable {
+			break
+		}
+		node = c.after(node)
+	}
+	return file, err
+}

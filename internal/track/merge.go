@@ -1,0 +1,186 @@
+package track
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+const (
+	// lookahead is how far the chunks are read beyond the frame that is written. Two copies
+	// of a packet may have been given times of capture that are seconds apart.
+	lookahead = 10 * time.Second
+	// maxQueued bounds the bytes that are read ahead. Past it, frames are written early.
+	maxQueued = 32 << 20
+	// Up to chunkReads chunks are read at once, and no more once they come to chunkReadBytes.
+	chunkReads, chunkReadBytes = 16, 4 << 20
+	// SamePicture is how close two simulcast layers' times of capture are, if they show one picture.
+	SamePicture = 8 * time.Millisecond
+
+	never = clock.Time(math.MaxInt64)
+)
+
+// frames yields the packets of each of a file's frames, once, in an order that decodes. A frame may lack some.
+func (r *Recording) frames(ctx context.Context, stops []stop, codecs []media.Codec) iter.Seq2[[]Packet, error] {
+	return func(yield func([]Packet, error) bool) {
+		var m merger
+		for len(stops) > 0 {
+			chunks, err := r.readSome(ctx, stops)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, p := range slices.Concat(chunks...) {
+				if slices.Contains(codecs, p.Codec) {
+					m.add(p)
+				}
+			}
+			horizon := never
+			if stops = stops[len(chunks):]; len(stops) > 0 {
+				horizon = stops[0].from.Add(-lookahead)
+			}
+			for q := m.next(); q != nil && (q.at() < horizon || m.bytes > maxQueued); q = m.next() {
+				if frame := m.take(q); frame != nil && !yield(frame, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// readSome returns the packets of the first few chunks.
+func (r *Recording) readSome(ctx context.Context, stops []stop) ([][]Packet, error) {
+	n := 0
+	for size := 0; n < min(len(stops), chunkReads) && size < chunkReadBytes; n++ {
+		size += int(stops[n].ref.Size)
+	}
+	chunks := make([][]Packet, n)
+	var group errgroup.Group
+	for i, s := range stops[:n] {
+		group.Go(func() error {
+			data, err := r.Read(ctx, s.ref)
+			if err == nil {
+				chunks[i], err = Decode(data)
+			}
+			if err != nil {
+				return fmt.Errorf("read a track in pack %s: %w", s.ref.Pack, err)
+			}
+			return nil
+		})
+	}
+	return chunks, group.Wait()
+}
+
+// A queue holds one flow's packets in the order of their numbers.
+type queue struct {
+	Flow
+	packets []Packet
+	area    int  // of its last keyframe, in pixels
+	passed  bool // another simulcast layer has the pictures up to its next keyframe
+}
+
+func (q *queue) at() clock.Time { return q.packets[0].Capture }
+
+// groupEnd returns when the last queued frame before the next keyframe was captured.
+func (q *queue) groupEnd() (end clock.Time) {
+	for _, p := range q.packets {
+		if p.Key && p.Time != q.packets[0].Time {
+			break
+		}
+		end = max(end, p.Capture)
+	}
+	return end
+}
+
+// continues reports whether the queue's next frame depends on the one before.
+func (q *queue) continues() bool { return len(q.packets) > 0 && !q.packets[0].Key }
+
+// A merger puts one speaker's flows in one order.
+type merger struct {
+	queues  []*queue
+	bytes   int
+	video   *queue     // of the last video frame
+	shownTo clock.Time // when that was captured
+}
+
+func (m *merger) add(p Packet) {
+	i := slices.IndexFunc(m.queues, func(q *queue) bool { return q.Flow == p.Flow })
+	if i < 0 {
+		m.queues = slices.DeleteFunc(m.queues, func(q *queue) bool { return len(q.packets) == 0 && q != m.video })
+		i, m.queues = len(m.queues), append(m.queues, &queue{Flow: p.Flow})
+	}
+	q := m.queues[i]
+	at, found := slices.BinarySearchFunc(q.packets, p.Seq, func(p Packet, seq int64) int { return cmp.Compare(p.Seq, seq) })
+	if found {
+		q.packets[at].Marker = q.packets[at].Marker || p.Marker
+		return
+	}
+	q.packets, m.bytes = slices.Insert(q.packets, at, p), m.bytes+len(p.Payload)
+}
+
+// next returns the queue whose turn it is, or nil if all are empty. That is the earliest. But a decoder follows one
+// flow from keyframe to keyframe, so another's video waits while the present one goes on.
+func (m *merger) next() (earliest *queue) {
+	bound := m.video != nil && m.video.continues() && m.video.at().Sub(m.shownTo) < time.Second
+	for _, q := range m.queues {
+		waits := bound && q != m.video && q.Codec.Kind() == media.Video
+		if len(q.packets) > 0 && !waits && (earliest == nil || q.precedes(earliest)) {
+			earliest = q
+		}
+	}
+	return earliest
+}
+
+// precedes prefers the larger of two simulcast layers whose keyframes show one picture.
+func (q *queue) precedes(other *queue) bool {
+	if a, b := &q.packets[0], &other.packets[0]; a.Key && b.Key && a.Capture.Sub(b.Capture).Abs() <= SamePicture {
+		return area(a) > area(b)
+	}
+	return q.at() < other.at()
+}
+
+func area(key *Packet) int {
+	size := rtc.FrameSize(key.Codec, key.Payload)
+	return size.X * size.Y
+}
+
+// take removes a queue's first frame. It returns nil for padding, and for a picture that a simulcast layer no smaller has shown.
+func (m *merger) take(q *queue) []Packet {
+	first, n := &q.packets[0], 1
+	video := q.Codec.Kind() == media.Video && len(first.Payload) > 0
+	if first.Key {
+		q.area = area(first)
+		sibling := m.video != nil && m.video != q && m.video.Stream == q.Stream
+		q.passed = sibling && q.area <= m.video.area && q.groupEnd() <= m.shownTo.Add(SamePicture)
+	}
+	for video && n < len(q.packets) && !q.packets[n-1].Marker {
+		if p := &q.packets[n]; p.Time != first.Time && len(p.Payload) > 0 {
+			q.packets[n-1].Marker = p.Seq == q.packets[n-1].Seq+1 // The sender sets none.
+			break
+		}
+		n++
+	}
+	frame := slices.Clone(q.packets[:n])
+	clear(q.packets[:n])
+	q.packets = q.packets[n:]
+	for _, p := range frame {
+		m.bytes -= len(p.Payload)
+	}
+	if q.passed = q.passed && frame[0].Capture <= m.shownTo.Add(SamePicture); q.passed || len(frame[0].Payload) == 0 {
+		return nil
+	}
+	if video {
+		m.video, m.shownTo = q, frame[0].Capture
+	}
+	return frame
+}

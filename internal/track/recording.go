@@ -1,0 +1,273 @@
+package track
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// tableReads is how many parts' tables are read at once.
+const tableReads = 32
+
+// A Piece is a saved chunk.
+type Piece struct {
+	Ref   feed.Ref
+	Spans Spans
+}
+
+// A Recording reads the tracks of one room, as of one head.
+type Recording struct {
+	Head    *feed.Head
+	Addenda []Piece // the chunks that are in no part
+	// Read returns the bytes that a Ref proves. It is called from several goroutines.
+	Read func(context.Context, feed.Ref) ([]byte, error)
+
+	pages sync.Map // from the Ref of an index page to the function that reads it once
+}
+
+// A File is a speaker's track in one audio codec and at most one video codec. Players follow only one stream of
+// each kind, so a speaker who changed codecs has a second file.
+type File struct {
+	Speaker room.Speaker
+	Codecs  []media.Codec // audio first
+	// From and To are the times of its first and last frames, from the start of the feed.
+	From, To time.Duration
+	Bytes    int64 // of media, without the silence that fills the gaps
+
+	firstPart, endPart feed.Part
+}
+
+// Name returns a name like "3-opus-h264.mkv".
+func (f File) Name() string {
+	name := fmt.Sprint(uint32(f.Speaker))
+	for _, codec := range f.Codecs {
+		name += "-" + strings.ToLower(codec.String())
+	}
+	return name + ".mkv"
+}
+
+// Codec returns the file's codec of one kind, if it has media of that kind.
+func (f File) Codec(kind media.Kind) (media.Codec, bool) {
+	for _, codec := range f.Codecs {
+		if codec.Kind() == kind {
+			return codec, true
+		}
+	}
+	return 0, false
+}
+
+// Files lists the files that together hold all the tracks, by speaker.
+func (r *Recording) Files(ctx context.Context) ([]File, error) {
+	speakers, err := r.speakers(ctx)
+	var files []File
+	for _, kinds := range speakers {
+		for i := range max(len(kinds[media.Audio]), len(kinds[media.Video])) {
+			files = append(files, r.file(kinds, i, i))
+		}
+	}
+	return files, err
+}
+
+// Find returns the file of a name. A name stays good when its speaker's track gains a kind or a codec, and is listed under another.
+func (r *Recording) Find(ctx context.Context, name string) (File, bool, error) {
+	speakers, err := r.speakers(ctx)
+	for _, kinds := range speakers {
+		for audio := range len(kinds[media.Audio]) + 1 {
+			for video := range len(kinds[media.Video]) + 1 {
+				if f := r.file(kinds, audio, video); len(f.Codecs) > 0 && f.Name() == name {
+					return f, true, nil
+				}
+			}
+		}
+	}
+	return File{}, false, err
+}
+
+// file pairs one of a speaker's spans of audio with one of video. An index past the end stands for none.
+func (r *Recording) file(kinds [media.Kinds]Spans, audio, video int) (f File) {
+	var all Span
+	for kind, i := range [media.Kinds]int{media.Audio: audio, media.Video: video} {
+		if i >= len(kinds[kind]) {
+			continue
+		}
+		if f.Codecs = append(f.Codecs, kinds[kind][i].Codec); len(f.Codecs) == 1 {
+			all = kinds[kind][i]
+		} else {
+			all.cover(kinds[kind][i])
+		}
+	}
+	f.Speaker, f.Bytes, f.firstPart, f.endPart = all.Speaker, all.Bytes, all.FirstPart, all.EndPart
+	f.From = r.feedTime(all.From)
+	f.To = max(f.From, r.feedTime(all.To))
+	return f
+}
+
+// speakers returns each speaker's spans by kind, the earliest first.
+func (r *Recording) speakers(ctx context.Context) ([][media.Kinds]Spans, error) {
+	spans, err := r.spans(ctx)
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(spans, func(a, b Span) int { return cmp.Or(cmp.Compare(a.Speaker, b.Speaker), cmp.Compare(a.From, b.From)) })
+	var speakers [][media.Kinds]Spans
+	for i, span := range spans {
+		if i == 0 || span.Speaker != spans[i-1].Speaker {
+			speakers = append(speakers, [media.Kinds]Spans{})
+		}
+		speakers[len(speakers)-1][span.Codec.Kind()].Add(span)
+	}
+	return speakers, nil
+}
+
+// spans walks back from the last part, and leaps over all that a summary covers.
+func (r *Recording) spans(ctx context.Context) (Spans, error) {
+	var all Summary
+	for _, piece := range r.Addenda {
+		for _, span := range piece.Spans {
+			all.Spans.Add(span)
+		}
+	}
+	var ahead *Summary // the one that the walk has found, and not yet reached
+	for end := r.Head.Next; end > 0; {
+		first := end - min(end, tableReads)
+		if ahead != nil {
+			first = max(first, ahead.End)
+		}
+		tables, err := r.tables(ctx, first, end)
+		if err != nil {
+			return nil, err
+		}
+		for ; end > first && (ahead == nil || end > ahead.End); end-- {
+			table := tables[end-1-first]
+			pieces, err := piecesOf(table)
+			if ref, ok := table.Find(feed.TrackSummary, 0); ok && ahead == nil && err == nil {
+				ahead, err = r.summary(ctx, ref, end-1)
+			}
+			if err != nil {
+				return nil, fmt.Errorf("part %d: %w", end-1, err)
+			}
+			for _, piece := range pieces {
+				all.Add(end-1, piece.Spans)
+			}
+		}
+		if ahead != nil && end == ahead.End {
+			for _, span := range ahead.Spans {
+				all.Spans.Add(span)
+			}
+			end, ahead = ahead.First, nil
+		}
+	}
+	return all.Spans, nil
+}
+
+func (r *Recording) summary(ctx context.Context, ref feed.Ref, in feed.Part) (*Summary, error) {
+	data, err := r.Read(ctx, ref)
+	if err != nil {
+		return nil, err
+	}
+	s, err := decodeSummary(data)
+	if err != nil || s.First > s.End || s.End > in {
+		return nil, errMalformed
+	}
+	return &s, nil
+}
+
+func piecesOf(table feed.Bundle) (pieces []Piece, err error) {
+	for _, t := range table {
+		if t.Kind == feed.SpeakerMedia {
+			spans, err := DecodeSpans([]byte(t.Note))
+			if err != nil {
+				return nil, err
+			}
+			pieces = append(pieces, Piece{t.Ref, spans})
+		}
+	}
+	return pieces, nil
+}
+
+// tables returns the tracks of the parts from first up to end.
+func (r *Recording) tables(ctx context.Context, first, end feed.Part) ([]feed.Bundle, error) {
+	read := func(ref feed.Ref) ([]byte, error) { return r.Read(ctx, ref) }
+	readPage := func(ref feed.Ref) ([]byte, error) {
+		once, _ := r.pages.LoadOrStore(ref, sync.OnceValues(func() ([]byte, error) { return read(ref) }))
+		return once.(func() ([]byte, error))()
+	}
+	tables := make([]feed.Bundle, end-first)
+	var group errgroup.Group
+	for i := range tables {
+		group.Go(func() error {
+			ref, err := feed.Locate(r.Head, first+feed.Part(i), readPage)
+			if err == nil {
+				tables[i], err = feed.Tracks(ref, read)
+			}
+			return err
+		})
+	}
+	return tables, group.Wait()
+}
+
+// A stop is a chunk that a file needs, from a time of capture on.
+type stop struct {
+	ref  feed.Ref
+	from clock.Time
+}
+
+// stops returns the chunks of a file, in the order in which they begin. However late one was saved, it is then read in its turn.
+func (r *Recording) stops(ctx context.Context, f File) ([]stop, error) {
+	var stops []stop
+	take := func(pieces []Piece) {
+		for _, piece := range pieces {
+			from := never
+			for _, span := range piece.Spans {
+				if span.Speaker == f.Speaker && slices.Contains(f.Codecs, span.Codec) {
+					from = min(from, span.From)
+				}
+			}
+			if from != never {
+				stops = append(stops, stop{piece.Ref, from})
+			}
+		}
+	}
+	for first := f.firstPart; first < f.endPart; first += tableReads {
+		tables, err := r.tables(ctx, first, min(f.endPart, first+tableReads))
+		if err != nil {
+			return nil, err
+		}
+		for _, table := range tables {
+			pieces, err := piecesOf(table)
+			if err != nil {
+				return nil, err
+			}
+			take(pieces)
+		}
+	}
+	take(r.Addenda)
+	slices.SortStableFunc(stops, func(a, b stop) int { return cmp.Compare(a.from, b.from) })
+	return stops, nil
+}
+
+// longestOverhang bounds how far past the feed's end a file goes on in silence, for a frame that a wrong clock has dated.
+const longestOverhang = time.Hour
+
+// feedTime returns where the feed has, or would have had, what was captured at a time.
+// What was said while the feed skipped runs on from the place of the skip.
+func (r *Recording) feedTime(captured clock.Time) time.Duration {
+	var at time.Duration
+	for _, anchor := range r.Head.Anchors {
+		if anchor.At <= captured {
+			at = time.Duration(anchor.Segment)*feed.SegmentDuration + captured.Sub(anchor.At)
+		}
+	}
+	return min(at, r.Head.Profile.Start(r.Head.Next)+longestOverhang)
+}

@@ -1,0 +1,105 @@
+package track
+
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// A Span describes the saved packets of one speaker in one codec, so that they can be listed and ordered unread.
+type Span struct {
+	Speaker  room.Speaker
+	Codec    media.Codec
+	From, To clock.Time // the first and last times of capture
+	Bytes    int64      // of payloads
+	// The parts from FirstPart up to EndPart hold those of the packets that are in bundles. Both are 0 outside a Summary.
+	FirstPart, EndPart feed.Part
+}
+
+// cover widens s to describe the packets of another span too.
+func (s *Span) cover(other Span) {
+	s.From, s.To, s.Bytes = min(s.From, other.From), max(s.To, other.To), s.Bytes+other.Bytes
+	if s.EndPart == 0 {
+		s.FirstPart, s.EndPart = other.FirstPart, other.EndPart
+	} else if other.EndPart != 0 {
+		s.FirstPart, s.EndPart = min(s.FirstPart, other.FirstPart), max(s.EndPart, other.EndPart)
+	}
+}
+
+// Spans has at most one Span for each speaker and codec.
+type Spans []Span
+
+// Add takes in more packets.
+func (s *Spans) Add(more Span) {
+	for i := range *s {
+		if span := &(*s)[i]; span.Speaker == more.Speaker && span.Codec == more.Codec {
+			span.cover(more)
+			return
+		}
+	}
+	*s = append(*s, more)
+}
+
+// The fields of encoded Spans and of a Summary, which can grow as those of a chunk can.
+const (
+	spanField  = 1
+	partsField = 2
+)
+
+// Encode returns the form in which s is stored.
+func (s Spans) Encode() (b []byte) {
+	for _, span := range s {
+		b = appendNumbers(b, spanField, int64(span.Speaker), int64(span.Codec), int64(span.From), int64(span.To-span.From),
+			span.Bytes, int64(span.FirstPart), int64(span.EndPart))
+	}
+	return b
+}
+
+// DecodeSpans is the inverse of Encode.
+func DecodeSpans(data []byte) (Spans, error) {
+	s, err := decodeSummary(data)
+	return s.Spans, err
+}
+
+// SummaryInterval is how many parts lie between two that carry a Summary.
+const SummaryInterval = 64
+
+// A Summary describes all the speakers' media in the parts from First up to End. A mixer writes one of the parts that it
+// has committed in a row, so that a list need not read their tables. Parts that no summary covers are read one by one.
+type Summary struct {
+	First, End feed.Part
+	Spans      Spans
+}
+
+// Add takes in the spans of a chunk in one part.
+func (s *Summary) Add(part feed.Part, spans Spans) {
+	for _, span := range spans {
+		span.FirstPart, span.EndPart = part, part+1
+		s.Spans.Add(span)
+	}
+}
+
+// Encode returns the form in which a pack keeps s.
+func (s *Summary) Encode() []byte {
+	return appendNumbers(s.Spans.Encode(), partsField, int64(s.First), int64(s.End))
+}
+
+func decodeSummary(data []byte) (s Summary, err error) {
+	err = readFields(data, func(field protowire.Number, value numbers) {
+		switch field {
+		case spanField:
+			span := Span{Speaker: room.Speaker(value.next()), Codec: media.Codec(value.next()), From: clock.Time(value.next())}
+			span.To, span.Bytes = span.From+clock.Time(value.next()), value.next()
+			span.FirstPart, span.EndPart = feed.Part(value.next()), feed.Part(value.next())
+			if span.Codec < media.Codecs {
+				s.Spans = append(s.Spans, span)
+			}
+		case partsField:
+			s.First, s.End = feed.Part(value.next()), feed.Part(value.next())
+		}
+	})
+	return s, err
+}

@@ -1,0 +1,136 @@
+package track
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
+
+	"kiteline.dev/kiteline/internal/media"
+)
+
+const (
+	// Audio follows the packet before it without a click, while that is no more than
+	// audioEarly before its time of capture, nor audioLate after it.
+	audioEarly, audioLate = 20 * time.Millisecond, 60 * time.Millisecond
+	// interleave is how far the silence in a gap stays behind the video, so as to leave room for the audio that ends the gap.
+	interleave = 500 * time.Millisecond
+)
+
+// Write writes a file as Matroska, in one pass. Its time 0 is the feed's. Its audio starts then and has
+// silence in every gap, so that it stays in step even in a tool that pays no heed to timestamps.
+func (r *Recording) Write(ctx context.Context, w io.Writer, f File) error {
+	stops, err := r.stops(ctx, f)
+	if err != nil {
+		return err
+	}
+	l := timeline{audio: media.Opus}
+	if codec, ok := f.Codec(media.Audio); ok {
+		l.audio = codec
+	}
+	streams := []trackEntry{audioEntry(l.audio)}
+	if codec, ok := f.Codec(media.Video); ok {
+		key, err := r.firstKeyframe(ctx, stops, codec)
+		if err != nil {
+			return err
+		}
+		streams = append(streams, videoEntry(codec, key))
+	}
+	l.out = newMatroska(w, f, streams)
+	for packets, err := range r.frames(ctx, stops, f.Codecs) {
+		if err != nil {
+			return err
+		}
+		first := &packets[0]
+		switch frame := (Frame{first.Codec, r.feedTime(first.Capture), first.Key, join(packets)}); {
+		case l.out.err != nil:
+			return l.out.err
+		case len(frame.Data) == 0:
+		case frame.Codec.Kind() == media.Audio:
+			l.play(frame)
+		default:
+			l.show(frame, first)
+		}
+	}
+	l.fill(l.shownAt)
+	return l.out.flush()
+}
+
+// firstKeyframe returns the packets that describe a file's video, or nil if it has no whole keyframe.
+func (r *Recording) firstKeyframe(ctx context.Context, stops []stop, codec media.Codec) ([]Packet, error) {
+	for packets, err := range r.frames(ctx, stops, []media.Codec{codec}) {
+		if err != nil || packets[0].Key && join(packets) != nil {
+			return packets, err
+		}
+	}
+	return nil, nil
+}
+
+// A timeline lays frames at their times of capture, as far as their order allows. It leaves none out.
+type timeline struct {
+	out   *matroska
+	audio media.Codec
+
+	playedAt, playedTo time.Duration // where the last audio begins and ends
+
+	shown   Packet // opens the video frame that lies furthest on, at shownAt
+	shownAt time.Duration
+}
+
+func (l *timeline) play(f Frame) {
+	if f.At-l.playedTo > audioEarly {
+		l.fill(f.At)
+	}
+	if f.At = max(f.At, l.playedAt+time.Millisecond); l.playedTo-f.At <= audioLate {
+		f.At = l.playedTo
+	}
+	l.sound(f, false)
+}
+
+func (l *timeline) sound(f Frame, filler bool) {
+	f.Key = true
+	l.out.add(f, filler)
+	l.playedAt, l.playedTo = f.At, f.At+f.Duration()
+}
+
+// Duration returns the length of a frame of audio, or 0 for video.
+func (f Frame) Duration() time.Duration {
+	switch f.Codec {
+	case media.Opus:
+		return time.Duration(f.Codec.Time(opus.PacketDuration2(f.Data)))
+	case media.PCMU:
+		return time.Duration(f.Codec.Time(int64(len(f.Data))))
+	default:
+		return 0
+	}
+}
+
+// silences has each codec's silent packets of 120, 20 and 2.5 ms. Those of Opus are CELT frames with the silence flag (RFC 6716, section 4.3).
+var silences = [media.Codecs][][]byte{
+	media.Opus: {append([]byte{0xFB, 6}, bytes.Repeat([]byte{0xFF, 0xFE}, 6)...), {0xF8, 0xFF, 0xFE}, {0xE0, 0xFF, 0xFE}},
+	media.PCMU: {bytes.Repeat([]byte{0xFF}, 960), bytes.Repeat([]byte{0xFF}, 160), bytes.Repeat([]byte{0xFF}, 20)},
+}
+
+// fill adds silence up to a time.
+func (l *timeline) fill(to time.Duration) {
+	for _, data := range silences[l.audio] {
+		for f := (Frame{Codec: l.audio, Data: data}); l.playedTo+f.Duration() <= to && l.out.err == nil; {
+			f.At = l.playedTo
+			l.sound(f, true)
+		}
+	}
+}
+
+func (l *timeline) show(f Frame, first *Packet) {
+	l.fill(f.At - interleave)
+	before := time.Duration(f.Codec.Time(l.shown.Time - first.Time))
+	if reordered := first.Flow == l.shown.Flow && 0 < before && before < time.Second; reordered && !f.Key {
+		f.At = max(0, l.shownAt-before) // A B-frame.
+	} else {
+		f.At = max(f.At, l.shownAt+time.Millisecond)
+		l.shown, l.shownAt = *first, f.At
+	}
+	l.out.add(f, false)
+}
