@@ -26,36 +26,49 @@ type Track struct {
 	Note string // a few bytes that describe the track, in a form that its kind decides
 }
 
-// A Bundle is the table of a part's tracks. It lies in the same pack as they do, and the head keeps one
+// A Bundle is the table of a part's tracks. They lie end to end in a pack, directly before it, and the head keeps one
 // Ref to it, so they share a commit, a fence, a deletion and a recovery.
 // A part that has only its best rendition needs no table: the head points straight at that.
 type Bundle []Track
 
-// Encode returns the form in which a pack keeps b.
+// Add appends the row of a track that is in no pack yet.
+func (b *Bundle) Add(kind TrackKind, id uint32, note string, data []byte) {
+	*b = append(*b, Track{kind, id, Ref{Size: uint32(len(data)), CRC: Checksum(data)}, note})
+}
+
+// Encode returns the form in which a pack keeps b. It does not say where the tracks are, so a
+// bundled part, like any other, has the same checksum in whichever pack it is saved.
 func (b Bundle) Encode() []byte {
 	var e encoder
 	e.number(uint64(len(b)))
 	for _, t := range b {
-		e.number(uint64(t.Kind))
-		e.number(uint64(t.ID))
-		e.ref(t.Ref)
+		for _, n := range [...]uint32{uint32(t.Kind), t.ID, t.Ref.Size, t.Ref.CRC} {
+			e.number(uint64(n))
+		}
 		e.bytes([]byte(t.Note))
 	}
 	return e.buf
 }
 
-// DecodeBundle is the inverse of Encode.
-func DecodeBundle(data []byte) (Bundle, error) {
+// DecodeBundle is the inverse of Encode, for the table that is saved at a place.
+func DecodeBundle(at Ref, data []byte) (Bundle, error) {
 	d := decoder{buf: data}
 	b := make(Bundle, d.count())
+	var size uint64
 	for i := range b {
-		b[i] = Track{Kind: TrackKind(d.number()), ID: uint32(d.number()), Ref: d.ref(), Note: string(d.bytes())}
+		t := Track{Kind: TrackKind(d.number()), ID: uint32(d.number())}
+		t.Ref = Ref{Pack: at.Pack, Offset: uint32(size), Size: uint32(d.number()), CRC: uint32(d.number())}
+		t.Note = string(d.bytes())
+		b[i], size = t, size+uint64(t.Ref.Size)
 	}
 	for len(d.buf) > 0 {
 		d.field() // A later build's.
 	}
-	if !d.done() {
+	if !d.done() || size > uint64(at.Offset) {
 		return nil, errors.New("the table of a part's tracks is malformed")
+	}
+	for i := range b {
+		b[i].Ref.Offset += at.Offset - uint32(size)
 	}
 	return b, nil
 }
@@ -79,5 +92,18 @@ func Tracks(ref Ref, read func(Ref) ([]byte, error)) (Bundle, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the table of a part's tracks: %w", err)
 	}
-	return DecodeBundle(table)
+	return DecodeBundle(ref, table)
+}
+
+// Mix returns where the best rendition of the part at ref is, which is what viewers get of it.
+func Mix(ref Ref, read func(Ref) ([]byte, error)) (Ref, error) {
+	if !ref.Bundled {
+		return ref, nil
+	}
+	tracks, err := Tracks(ref, read)
+	mix, ok := tracks.Find(Rendition, 0)
+	if err == nil && !ok {
+		err = errors.New("the table of a part's tracks has no rendition")
+	}
+	return mix, err
 }

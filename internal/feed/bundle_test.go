@@ -48,11 +48,11 @@ func TestPartsOfAnotherLengthAreRefusedAndNotMisread(t *testing.T) {
 
 func TestTheTracksOfAPartAreFoundWithATableOrWithout(t *testing.T) {
 	head := sampleHead()
-	want := Bundle{{Kind: 200, Ref: head.Init}, {Kind: SpeakerMedia, ID: 3, Ref: head.Recent[1]}, {Kind: Rendition, Ref: head.Recent[0]}}
+	want := Bundle{{Kind: 200, Ref: head.Init}, {Kind: Rendition, Ref: head.Recent[0]}, {SpeakerMedia, 3, head.Recent[1], "note"}}
 	table := encoder{buf: want.Encode()}
 	table.field(1, func(e *encoder) { e.number(1) })
 	read := func(Ref) ([]byte, error) { return table.buf, nil }
-	for _, part := range []Ref{head.Recent[0], {Bundled: true}} {
+	for _, part := range []Ref{head.Recent[0], {Pack: head.Init.Pack, Offset: 24, Bundled: true}} {
 		tracks, err := Tracks(part, read)
 		if got, _ := tracks.Find(Rendition, 0); err != nil || got != head.Recent[0] {
 			t.Errorf("the rendition of %+v is %+v, %v", part, got, err)
@@ -61,7 +61,13 @@ func TestTheTracksOfAPartAreFoundWithATableOrWithout(t *testing.T) {
 			t.Errorf("%+v has the speaker's track: %v", part, found)
 		}
 	}
-	if _, err := DecodeBundle(table.buf[:10]); err == nil {
+	if got, err := DecodeBundle(Ref{Pack: head.Init.Pack, Offset: 24}, table.buf); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("the table became %+v, %v", got, err)
+	}
+	if _, err := DecodeBundle(Ref{Offset: 23}, table.buf); err == nil {
+		t.Error("a table was read whose tracks begin before their pack")
+	}
+	if _, err := DecodeBundle(Ref{Offset: 24}, table.buf[:10]); err == nil {
 		t.Error("half a table was read")
 	}
 }

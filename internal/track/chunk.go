@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -40,6 +41,12 @@ type Chunk struct {
 	Speaker room.Speaker
 	Spans   Spans // describe Data, and are kept beside the Ref to it
 	Data    []byte
+}
+
+// AddTo appends the chunk's row to a table, and its bytes to those of the table's other tracks.
+func (c Chunk) AddTo(table *feed.Bundle, data []byte) []byte {
+	table.Add(feed.SpeakerMedia, uint32(c.Speaker), string(c.Spans.Encode()), c.Data)
+	return append(data, c.Data...)
 }
 
 // A chunk is a series of protobuf fields of bytes. A reader passes over other fields, and over

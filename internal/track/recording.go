@@ -20,8 +20,8 @@ import (
 // tableReads is how many parts' tables are read at once.
 const tableReads = 32
 
-// A Piece is a saved chunk.
-type Piece struct {
+// A piece is a saved chunk.
+type piece struct {
 	Ref   feed.Ref
 	Spans Spans
 }
@@ -29,7 +29,7 @@ type Piece struct {
 // A Recording reads the tracks of one room, as of one head.
 type Recording struct {
 	Head    *feed.Head
-	Addenda []Piece // the chunks that are in no part
+	Addenda []feed.Ref // bundles of the chunks that are in no part
 	// Read returns the bytes that a Ref proves. It is called from several goroutines.
 	Read func(context.Context, feed.Ref) ([]byte, error)
 
@@ -133,7 +133,11 @@ func (r *Recording) speakers(ctx context.Context) ([][media.Kinds]Spans, error) 
 // spans walks back from the last part, and leaps over all that a summary covers.
 func (r *Recording) spans(ctx context.Context) (Spans, error) {
 	var all Summary
-	for _, piece := range r.Addenda {
+	addenda, err := r.addenda(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, piece := range addenda {
 		for _, span := range piece.Spans {
 			all.Spans.Add(span)
 		}
@@ -183,17 +187,33 @@ func (r *Recording) summary(ctx context.Context, ref feed.Ref, in feed.Part) (*S
 	return &s, nil
 }
 
-func piecesOf(table feed.Bundle) (pieces []Piece, err error) {
+func piecesOf(table feed.Bundle) (pieces []piece, err error) {
 	for _, t := range table {
 		if t.Kind == feed.SpeakerMedia {
 			spans, err := DecodeSpans([]byte(t.Note))
 			if err != nil {
 				return nil, err
 			}
-			pieces = append(pieces, Piece{t.Ref, spans})
+			pieces = append(pieces, piece{t.Ref, spans})
 		}
 	}
 	return pieces, nil
+}
+
+func (r *Recording) addenda(ctx context.Context) ([]piece, error) {
+	tables := make([]feed.Bundle, len(r.Addenda))
+	var group errgroup.Group
+	group.SetLimit(tableReads)
+	for i, ref := range r.Addenda {
+		group.Go(func() (err error) {
+			tables[i], err = feed.Tracks(ref, func(ref feed.Ref) ([]byte, error) { return r.Read(ctx, ref) })
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return piecesOf(slices.Concat(tables...))
 }
 
 // tables returns the tracks of the parts from first up to end.
@@ -226,7 +246,7 @@ type stop struct {
 // stops returns the chunks of a file, in the order in which they begin. However late one was saved, it is then read in its turn.
 func (r *Recording) stops(ctx context.Context, f File) ([]stop, error) {
 	var stops []stop
-	take := func(pieces []Piece) {
+	take := func(pieces []piece) {
 		for _, piece := range pieces {
 			from := never
 			for _, span := range piece.Spans {
@@ -252,9 +272,10 @@ func (r *Recording) stops(ctx context.Context, f File) ([]stop, error) {
 			take(pieces)
 		}
 	}
-	take(r.Addenda)
+	addenda, err := r.addenda(ctx)
+	take(addenda)
 	slices.SortStableFunc(stops, func(a, b stop) int { return cmp.Compare(a.from, b.from) })
-	return stops, nil
+	return stops, err
 }
 
 // longestOverhang bounds how far past the feed's end a file goes on in silence, for a frame that a wrong clock has dated.
