@@ -134,8 +134,7 @@ func TestARestoredEtcdOfTheOperatorsIsNotServedWhileTheStoresAreDown(t *testing.
 	others[0].awaitUnready("has gone backward")
 
 	etcd.restartOn(own)
-	awaitReady(etcd) // As it starts, it rewrites the certificates that the flags name.
-	c.vouch(c.flags...)
+	awaitReady(etcd)                      // As it starts, it rewrites the certificates that the flags name.
 	awaitReady(c.ofRole(ledger.Store)...) // They rejoin only now, and until then an edge rightly answers 503.
 	s.audit("the restore was undone")
 }

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"context"
 	"net/http"
 	"slices"
 	"strings"
@@ -12,8 +11,6 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/mesh"
-	"kiteline.dev/kiteline/internal/node"
 )
 
 // A cell that has yet to join its service knows that it cannot answer for the others' rooms. It must not deny them.
@@ -185,27 +182,13 @@ func TestADownloadFromAnotherCellDoesNotWaitForASilentEdge(t *testing.T) {
 	}
 }
 
-// awaitStandIns waits until the cell has named them, which takes it a few writes.
-func (c *manualCell) awaitStandIns() {
-	flags := node.Flags{Join: c.join}
-	kv := must(flags.DialLedger(must(mesh.NewIdentity(must(mesh.ReadSecret(c.secretFile())), "test"))))
-	defer kv.Close()
-	eventually(c.t, "the cell to have stand-ins", func() bool {
-		s, err := ledger.ReadStandIns(c.t.Context(), kv)
-		return err == nil && s.Settled
-	})
-}
-
 //e2e:cores 3
 func TestACellThatHasHadNoRoomIsDrainedWithoutItsStores(t *testing.T) {
 	main, b := startUnlimitedService(t)
-	main.awaitStandIns()
 	stores := main.ofRole(ledger.Store)[:2]
 	killNodes(stores...)
-	patience, cancel := context.WithTimeout(t.Context(), 15*time.Second)
-	defer cancel()
-	if _, err := b.operator.DrainCell(patience, "main"); err != nil {
-		t.Errorf("with its relay, mixer and edge up, the drain gets: %v", err)
+	if status, body := request(t, http.MethodPost, b.API[0]+"/v1/cells/main/drain", b.AdminToken, ""); status != http.StatusServiceUnavailable {
+		t.Errorf("with two of the cell's stores down, its drain gets %d: %s", status, body)
 	}
 	b.awaitCells("b active, main draining")
 	startNodes(stores...)

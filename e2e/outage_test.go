@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -72,12 +73,14 @@ func TestAnOutageLosesNothingFromBeforeAKickOrAnEnding(t *testing.T) {
 	stores := c.ofRole(ledger.Store)[:2]
 	killNodes(stores...)
 	time.Sleep(6 * time.Second)
-	must(c.operator.Change(t.Context(), first, room.Kick, room.Host+1))
 	kicked := time.Now()
-	time.Sleep(4 * time.Second)
-	must(c.operator.EndRoom(t.Context(), first))
+	repeatKick := c.kickUnconfirmed(first)
+	time.Sleep(time.Until(kicked.Add(4 * time.Second)))
 	ended := time.Now()
+	repeatEnd := c.wantUnconfirmed(first, http.MethodDelete, "", "", func(s room.Seats) bool { return s.Ended })
 	startNodes(stores...)
+	repeatKick()
+	repeatEnd()
 	moved := c.lastMoves(first)
 	expectUntil("the kicked guest's picture", moved[1], kicked)
 	expectUntil("the host's picture", moved[0], ended)

@@ -149,7 +149,6 @@ func TestOneRestoredStoreCannotVouchForARestoredLedger(t *testing.T) {
 		disks = append(disks, copyDir(t, n.dir))
 	}
 	startNodes(s.ofRole(ledger.Control, ledger.Store)...)
-	s.vouch()
 	awaitReady(s.ofRole(ledger.Control, ledger.Store)...)
 	clone := stores[0].dir
 	coldStartOn(s.nodes, disks...)

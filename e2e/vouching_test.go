@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/room"
@@ -209,7 +208,7 @@ func TestARestoredLedgerIsNotServedWhileTheStoresAreDown(t *testing.T) {
 	t.Log("On the real disks the cell starts, with one store down.")
 	killNodes(stores[2])
 	coldStartOn(controls, own...)
-	s.vouch()
+	awaitReady(stores[:2]...)
 	s.audit("the restore was undone")
 }
 
@@ -226,16 +225,11 @@ func TestACellStartsByItselfWithEmptyEdges(t *testing.T) {
 
 //e2e:cores 2
 func TestACellStartsByItselfWithOnlyItsControlNodesAndStoresIntact(t *testing.T) {
-	bug := knownbug.Expect(t, "A cell that has stopped waits for the folders of its relays, mixers and edges")
 	c := startOpenManualCell(t)
 	id, announced := c.recordShow(2)
 	killNodes(c.nodes...)
 	wipeNodes(c.ofRole(ledger.Relay, ledger.Mixer, ledger.Edge)...)
 	startNodes(c.nodes...)
-	if !within(10*time.Second, c.node("control-0").ready) {
-		bug.Errorf("the cell waits for its operator")
-		c.vouch()
-	}
 	awaitReady(c.nodes...)
 	c.wantServed(id, announced)
 }
@@ -316,61 +310,82 @@ func TestARollbackOfAMomentDoesNotUndoAKickOnS3(t *testing.T) {
 	c.wantKickHeld(id, 2)
 }
 
-// The kick is acknowledged while the stores are down, so other nodes stand in for them.
-//
+// wantUnconfirmed sends a request about a room in an outage of the stores. It must be answered as unavailable, and take effect all the same.
+// It returns a function that repeats the request until it is acknowledged.
+func (c *cell) wantUnconfirmed(id room.ID, method, path, body string, inForce func(room.Seats) bool) (repeat func()) {
+	c.t.Helper()
+	try := singleTry{method: method, url: c.API[0] + "/v1/rooms/" + string(id) + path, token: c.AdminToken, key: method + body, body: body}
+	if status := try.send().status; status != http.StatusServiceUnavailable {
+		c.t.Errorf("%s %s %s gets %d with the stores down", method, path, body, status)
+	}
+	if !inForce(must(c.operator.Room(c.t.Context(), id)).State) {
+		c.t.Errorf("%s %s %s has not taken effect", method, path, body)
+	}
+	return func() {
+		eventually(c.t, "the acknowledgement", func() bool { return try.send().status == http.StatusOK })
+	}
+}
+
+// kickUnconfirmed is wantUnconfirmed for a kick of speaker 2.
+func (c *cell) kickUnconfirmed(id room.ID) (repeat func()) {
+	c.t.Helper()
+	return c.wantUnconfirmed(id, http.MethodPost, "/changes", `{"op":"kick","speaker":2}`, func(s room.Seats) bool { return !s.Admits(2) })
+}
+
+// snapshotAndKickInAnOutage is snapshotAndKick with the stores down. They come back, and so the kick is acknowledged.
+func (c *manualCell) snapshotAndKickInAnOutage(id room.ID) (copies []string) {
+	killNodes(c.ofRole(ledger.Store)...)
+	copies = c.snapshot(c.node("control-0"))
+	repeat := c.kickUnconfirmed(id)
+	startNodes(c.ofRole(ledger.Store)...)
+	repeat()
+	killNodes(c.nodes...)
+	return copies
+}
+
 //e2e:cores 3
 func TestARollbackInAnOutageOfTheStoresDoesNotUndoAKick(t *testing.T) {
 	c := startManualCell(t)
 	id := c.openShow(3)
-	killNodes(c.ofRole(ledger.Store)...)
-	copies := c.snapshotAndKick(id, c.node("mixer-0"))
+	copies := c.snapshotAndKickInAnOutage(id)
 	startNodes(c.ofRole(ledger.Store, ledger.Relay, ledger.Mixer, ledger.Edge)...)
 	coldStartOn(c.ofRole(ledger.Control), copies...)
 	c.wantKickHeld(id, 2)
 }
 
-// The same, but the nodes that stood in for the stores come back on new folders.
+// The same, but the relay, the mixer and the edge come back on new folders.
 //
 //e2e:cores 3
 func TestARollbackInAnOutageOfTheStoresDoesNotUndoAKickWithNoOtherDiskLeft(t *testing.T) {
 	c := startManualCell(t)
 	id, others := c.openShow(3), c.ofRole(ledger.Relay, ledger.Mixer, ledger.Edge)
-	killNodes(c.ofRole(ledger.Store)...)
-	copies := c.snapshotAndKick(id, c.node("mixer-0"))
+	copies := c.snapshotAndKickInAnOutage(id)
 	wipeNodes(others...)
 	startNodes(append(others, c.ofRole(ledger.Store)...)...)
 	coldStartOn(c.ofRole(ledger.Control), copies...)
 	if c.showsInvited(id, 2, 30*time.Second) {
 		t.Errorf("the API shows the speaker as invited, after their kick was acknowledged")
 	}
-	c.node("control-0").awaitUnready("kiteline recover --vouch")
+	c.node("control-0").awaitUnready("has gone backward")
 	c.mustRecover()
 }
 
-// vouch tells a cell whose stand-ins have lost their folders that its control disks are the latest.
-func (c *manualCell) vouch(flags ...string) {
-	c.t.Helper()
-	must(runRecover(c.t, append([]string{"--vouch", "--secret-file", c.secretFile(), "--join", strings.Join(c.join, ",")}, flags...)...))
-}
-
-// The nodes that stood in for the stores keep their folders, and start last.
+// The stores start last.
 //
 //e2e:cores 3
-func TestARollbackInAnOutageOfTheStoresWaitsForTheirStandIns(t *testing.T) {
+func TestARollbackInAnOutageOfTheStoresWaitsForThem(t *testing.T) {
 	c := startManualCell(t)
-	id, controls := c.openShow(3), c.ofRole(ledger.Control)
-	killNodes(c.ofRole(ledger.Store)...)
-	copies := c.snapshotAndKick(id, c.node("mixer-0"))
-	startNodes(c.ofRole(ledger.Store)...)
+	id, controls, stores := c.openShow(3), c.ofRole(ledger.Control), c.ofRole(ledger.Store)
+	copies := c.snapshotAndKickInAnOutage(id)
 	own := coldStartOn(controls, copies...)
 	c.wantKickHeld(id, 2)
-	controls[0].awaitUnready("waits for edge-0, mixer-0, relay-0")
-	startNodes(c.node("mixer-0"), c.node("relay-0"))
+	controls[0].awaitUnready("waits for store-0, store-1, store-2")
+	startNodes(stores[:2]...)
 	controls[0].awaitUnready("has gone backward")
 
-	t.Log("On the real disks the cell starts, with one stand-in down.")
+	t.Log("On the real disks the cell starts, with one store and all other nodes down.")
 	coldStartOn(controls, own...)
-	awaitReady(c.ofRole(ledger.Control, ledger.Store, ledger.Mixer, ledger.Relay)...)
+	awaitReady(append(controls, stores[:2]...)...)
 }
 
 // A snapshot of the control disks is a moment older than a part's commit, and the cell then loses power.
@@ -403,7 +418,6 @@ func (c *manualCell) rollBackAPart() {
 
 	startNodes(c.ofRole(ledger.Store, ledger.Relay, ledger.Mixer, ledger.Edge)...)
 	coldStartOn(c.ofRole(ledger.Control), copies...)
-	c.vouch()
 	var served []byte
 	if within(15*time.Second, func() (ok bool) { served, ok = tryDownload(next); return ok }) && !bytes.Equal(served, announced) {
 		t.Errorf("%s is served with other bytes", hint[1])

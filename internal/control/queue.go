@@ -61,7 +61,8 @@ func (q *queue) submit(ctx context.Context, r *Request) *api.Error {
 			witnessed := make(chan error, 1) // A kick must reach the room's nodes though no witness answers.
 			go func() { witnessed <- q.awaitWitnesses(ctx) }()
 			if r.Refusal = q.notify(ctx, r); r.Refusal == nil && <-witnessed != nil {
-				r.Refusal = refuse(api.Unavailable, "the change was made, but neither the stores nor their stand-ins have confirmed it; ask again with the same %s", api.KeyHeader)
+				r.Refusal = refuse(api.Unavailable, "the change is in force, but the stores have not confirmed it; "+
+					"ask again with the same %s", api.KeyHeader)
 			}
 		}
 		q.metrics.answered(r.Refusal)

@@ -52,8 +52,6 @@ type Config struct {
 	// [Client.Bind]. Until then, and in the operator's tools, nothing is fenced.
 	Node  string
 	Stamp Stamp
-	// Successor says that every process that has ever written the Stamp's mark is dead, and that no other can be told so.
-	Successor bool
 	// BucketStamps returns the stamps in S3: the shared one, and those of the named control nodes.
 	// A control node of a cell on S3 needs it.
 	BucketStamps func(ctx context.Context, controls []string) ([]Stamp, error)
@@ -72,7 +70,7 @@ func Dial(cfg Config) (*Client, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{keys: keyspace(cfg.Prefix), stop: stop, tls: cfg.TLS}
 	c.fence = &fence{witness: witness{name: cfg.Node, bucketStamps: cfg.BucketStamps, bucketHost: cfg.BucketHost}, stamp: cfg.Stamp, replaced: make(chan struct{})}
-	c.fence.othersStayed, c.fence.addr, c.fence.finisher, c.fence.successor = cfg.OthersStayed, cfg.Addr, cfg.Finisher, cfg.Successor
+	c.fence.othersStayed, c.fence.addr, c.fence.finisher = cfg.OthersStayed, cfg.Addr, cfg.Finisher
 	c.router = newRouter(ctx, func(ctx context.Context, e *endpoint) error { return c.fence.vet(ctx, connection{c.keys, e}) })
 	if err := c.SetEndpoints(cfg.Endpoints); err != nil {
 		c.Close()

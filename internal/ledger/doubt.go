@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,15 +15,15 @@ import (
 
 // A node's own stamp proves nothing if its folder is new, was restored together with the ledger,
 // or was last saved before the backup. So a ledger that may be new or restored is in doubt, and
-// the fence keeps every node out of it, until the stores and their stand-ins have vouched for it.
+// the fence keeps every node out of it, until the stores have vouched for it.
 //
-// Each node that meets the doubt checks its stamp, and leaves a voucher or an objection in the
-// ledger. A control node weighs them, and lifts the doubt. No node saves a mark of a ledger that is
-// in doubt, so every stamp that can vouch is of a ledger that was itself vouched for.
+// Each store that meets the doubt checks its stamp, and leaves a voucher or an objection in the ledger. A control
+// node weighs them, and lifts the doubt. Any other node may object, but none is waited for. No node saves a mark
+// of a ledger that is in doubt, so every stamp that can vouch is of a ledger that was itself vouched for.
 const (
 	// doubtKey holds a [Doubt] for as long as there is one.
 	doubtKey = "doubt"
-	// vouchersPrefix has a [voucher] for each node that has found no fault since the doubt was raised.
+	// vouchersPrefix has a [voucher] for each store that has found no fault since the doubt was raised.
 	vouchersPrefix = "vouchers/"
 	// objectionsPrefix has an [objection] for each node that has refused the ledger. A node that falls
 	// silent has not changed its mind, so only a later process of the same name, or the node's removal, takes it back.
@@ -41,7 +40,7 @@ const (
 	// WitnessQuorum is how many stores save each pack, and stamp each change before it is
 	// acknowledged. So if all stores but one vouch for a ledger, it lacks neither.
 	WitnessQuorum = 2
-	// objectionGrace is how long enough vouchers wait for the nodes that have not spoken.
+	// objectionGrace is how long enough vouchers wait for the stores that have not spoken.
 	// A running node finds a ledger in a tenth of it.
 	objectionGrace = time.Second
 )
@@ -95,7 +94,6 @@ func DropObjection(name string) Op { return Delete(objectionsPrefix + name) }
 func deleteAll(prefix string) Op { return DeleteRange(prefix, PrefixEnd(prefix)) }
 
 type voucher struct {
-	Role    Role   `json:"role"`
 	Storage string `json:"storage,omitempty"`
 	Addr    string `json:"addr,omitempty"`
 	// Witness says that the node has obeyed this lineage before. A new disk has seen nothing, and proves nothing.
@@ -117,7 +115,6 @@ type hearing struct {
 	doubt      Entry
 	hasRooms   bool
 	nodes      []Node
-	standIns   StandIns
 	vouchers   map[string]voucher
 	objections map[string]objection
 }
@@ -125,18 +122,17 @@ type hearing struct {
 func readHearing(ctx context.Context, kv KV) (h hearing, _ error) {
 	res, err := kv.Do(ctx, Txn{Then: []Op{
 		Get(doubtKey), Get(catalogKey), GetRange(HeadsPrefix, PrefixEnd(HeadsPrefix), 1),
-		GetPrefix(NodesPrefix), GetPrefix(vouchersPrefix), GetPrefix(objectionsPrefix), Get(standInsKey),
+		GetPrefix(NodesPrefix), GetPrefix(vouchersPrefix), GetPrefix(objectionsPrefix),
 	}})
 	if err != nil {
 		return h, fmt.Errorf("read who vouches for the ledger: %w", err)
 	}
 	h.rev, h.doubt, h.hasRooms = res.Rev, res.Ops[0].Entry(), len(res.Ops[1].Entries)+len(res.Ops[2].Entries) > 0
-	var errs [4]error
+	var errs [3]error
 	var nodes map[string]Node
 	nodes, errs[0] = decodeAll[Node](NodesPrefix, res.Ops[3].Entries)
 	h.vouchers, errs[1] = decodeAll[voucher](vouchersPrefix, res.Ops[4].Entries)
 	h.objections, errs[2] = decodeAll[objection](objectionsPrefix, res.Ops[5].Entries)
-	h.standIns, errs[3] = Decode[StandIns](res.Ops[6].Entry())
 	h.nodes = slices.SortedFunc(maps.Values(nodes), func(a, b Node) int { return strings.Compare(a.Name, b.Name) })
 	return h, errors.Join(errs[:]...)
 }
@@ -195,11 +191,11 @@ func (h hearing) stores() (count int) {
 	return count
 }
 
-// complete reports whether no node is left that might object. A ledger that has never had a room cannot know.
+// complete reports whether no store is left that might object. A ledger that has never had a room cannot know.
 func (h hearing) complete() bool {
 	return h.hasRooms && !slices.ContainsFunc(h.nodes, func(n Node) bool {
 		_, spoke := h.vouchers[n.Name]
-		return !spoke && n.Role != Control && n.State != Down
+		return !spoke && n.Role == Store && n.State != Down
 	})
 }
 
@@ -233,8 +229,10 @@ func (w *witness) testify(ctx context.Context, kv KV, stamp Stamp) (inspection, 
 	case found.doubt == nil:
 		return found, nil
 	}
-	if !stamp.HoldsLog {
+	if stamp.Role == Store {
 		err = w.vouch(ctx, kv, found, stamp)
+	} else if found.doubt.Disputed {
+		err = w.withdraw(ctx, kv, found)
 	}
 	switch {
 	case err != nil:
@@ -247,12 +245,21 @@ func (w *witness) testify(ctx context.Context, kv KV, stamp Stamp) (inspection, 
 
 func (w *witness) vouch(ctx context.Context, kv KV, found inspection, stamp Stamp) error {
 	key := vouchersPrefix + w.name
-	v := voucher{stamp.Role, stamp.Storage, w.addr, stamp.Mark.Key != "" && stamp.Lineage == found.identity.Lineage}
+	v := voucher{stamp.Storage, w.addr, stamp.Mark.Key != "" && stamp.Lineage == found.identity.Lineage}
 	e, err := read(ctx, kv, key)
 	if earlier, _ := Decode[voucher](e); err != nil || e.Rev != 0 && (earlier.Witness || !v.Witness) { // It may be back on its own disk.
 		return err
 	}
 	_, err = kv.Do(ctx, Txn{If: append(slices.Clip(found.unchanged), Present(doubtKey)), Then: []Op{PutJSON(key, v), DropObjection(w.name)}})
+	return err
+}
+
+// withdraw takes back the objection of an earlier process of the node, which had another disk.
+func (w *witness) withdraw(ctx context.Context, kv KV, found inspection) error {
+	e, err := read(ctx, kv, objectionsPrefix+w.name)
+	if err == nil && e.Rev != 0 {
+		_, err = kv.Do(ctx, Txn{If: found.unchanged, Then: []Op{DropObjection(w.name)}})
+	}
 	return err
 }
 
@@ -303,7 +310,7 @@ func (w *witness) judge(ctx context.Context, kv KV, found inspection, storage st
 	if err != nil || h.doubt.Rev == 0 {
 		return err
 	}
-	doubt := cmp.Or(w.weigh(ctx, kv, h, storage), h.awaitStandIns())
+	doubt := w.weigh(ctx, kv, h, storage)
 	t := Txn{If: append(slices.Clip(found.unchanged), Unchanged(doubtKey, h.doubt.Rev))}
 	switch {
 	case doubt != nil:
@@ -332,9 +339,12 @@ func (w *witness) judge(ctx context.Context, kv KV, found inspection, storage st
 func (w *witness) lift(ctx context.Context, kv inDoubt, h hearing, storage string) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), finishTimeout)
 	defer cancel()
-	err := w.finishCommits(ctx, kv, h, storage)
+	if err := w.finishCommits(ctx, kv, h, storage); err != nil {
+		return err
+	}
+	steps, err := nextTimeline(ctx, kv)
 	if err == nil {
-		_, err = kv.Do(ctx, Txn{Then: []Op{Delete(doubtKey), deleteAll(vouchersPrefix), Put(storageKey, []byte(storage))}})
+		_, err = kv.Do(ctx, Txn{Then: append(steps, Delete(doubtKey), deleteAll(vouchersPrefix), Put(storageKey, []byte(storage)))})
 	}
 	return err
 }
@@ -394,15 +404,10 @@ func (w *witness) askBucket(ctx context.Context, kv KV, h hearing) (stamped bool
 	return len(stamps) > 0, nil
 }
 
-// graceIsOver reports whether the nodes that have not spoken have had their time. Stores are often
+// graceIsOver reports whether the stores that have not spoken have had their time. Stores are often
 // started together, so each one that speaks gives the others more.
 func (w *witness) graceIsOver(h hearing) bool {
-	stores := 0
-	for _, v := range h.vouchers {
-		if v.Role == Store {
-			stores++
-		}
-	}
+	stores := len(h.vouchers)
 	if w.graceFor != h.doubt.Rev || w.graceStores != stores {
 		w.graceFor, w.graceStores, w.graceEnds = h.doubt.Rev, stores, time.Now().Add(objectionGrace)
 	}

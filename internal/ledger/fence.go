@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -36,7 +35,6 @@ type fence struct {
 	replaced     chan struct{}
 	replacedOnce sync.Once
 	othersStayed func(context.Context) bool // See [Config].
-	successor    bool                       // See [Config].
 
 	mu       sync.Mutex
 	stamp    Stamp
@@ -62,12 +60,8 @@ func (f *fence) bind(ctx context.Context, kv KV) error {
 		if found.doubt != nil && found.identity.Format == format.Version {
 			continue // It has been lifted since.
 		}
-		key, starting := MarksPrefix+rand.Text(), found.identity == Identity{}
-		older := found.identity.Format < format.Version
-		if f.successor && stamp.Identity == found.identity && found.markedAt > found.liftedAt {
-			key = stamp.Mark.Key
-		}
-		t := Txn{If: append(slices.Clip(found.unchanged), Absent(doubtKey), Unchanged(storageKey, found.liftedAt)), Then: []Op{Put(key, []byte(f.name)), DropObjection(f.name)}}
+		starting, older := found.identity == Identity{}, found.identity.Format < format.Version
+		key, t := f.firstMark(found, stamp.Role)
 		if older {
 			if stamp.Role != Control {
 				return errNoIdentity
@@ -96,6 +90,33 @@ func (f *fence) bind(ctx context.Context, kv KV) error {
 			return nil
 		}
 	}
+}
+
+// firstMark returns the key of the node's mark in a ledger's current timeline, and the transaction that writes it.
+func (f *fence) firstMark(found inspection, role Role) (key string, _ Txn) {
+	key = markKey(string(found.timeline.Value), role, f.name)
+	return key, Txn{
+		If:   append(slices.Clip(found.unchanged), Absent(doubtKey), Unchanged(timelineKey, found.timeline.Rev)),
+		Then: []Op{Put(key, []byte(f.name)), DropObjection(f.name)},
+	}
+}
+
+// followTimeline moves the mark of a bound fence to a ledger's current timeline. found is that ledger's inspection by stamp.
+func (f *fence) followTimeline(ctx context.Context, kv KV, found inspection, stamp Stamp) error {
+	key, t := f.firstMark(found, stamp.Role)
+	if key == stamp.Mark.Key {
+		return nil
+	}
+	res, err := kv.Do(ctx, t)
+	if err != nil || !res.OK {
+		return cmp.Or(err, errFenced)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.stamp.Mark.Key == stamp.Mark.Key { // The check of another member may have come first.
+		f.stamp.Mark = Mark{key, res.Rev}
+	}
+	return nil
 }
 
 // do runs t on kv, or returns errFenced.
@@ -183,12 +204,18 @@ func (f *fence) rejoin(ctx context.Context, kv KV, found inspection) error {
 func (f *fence) vet(ctx context.Context, kv KV) error {
 	stamp, bound := f.state()
 	found, err := f.testify(ctx, kv, stamp)
+	if err == nil && found.doubt != nil { // This node has lifted it, and so started a timeline.
+		found, err = f.testify(ctx, kv, stamp)
+	}
 	if _, mismatched := errors.AsType[*Mismatch](err); !mismatched && bound != nil && found.identity.Cell != "" && found.identity != stamp.Identity {
 		f.replacedOnce.Do(func() { close(f.replaced) })
 		return errFenced
 	}
 	if bound != nil && (err == nil || found.doubt != nil && !Refused(err)) && f.wasAbsent(kv) {
-		return cmp.Or(f.rejoin(ctx, kv, found), err)
+		err = cmp.Or(f.rejoin(ctx, kv, found), err)
 	}
-	return err
+	if bound == nil || err != nil {
+		return err
+	}
+	return f.followTimeline(ctx, kv, found, stamp)
 }

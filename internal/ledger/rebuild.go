@@ -219,7 +219,7 @@ func (h *Halt) Rebuild(ctx context.Context, from Remains, to Rebuilt) error {
 		If: append(from.unchanged(), h.holds()),
 		Then: []Op{
 			PutIdentity(to.Identity), PutJSON(catalogKey, to.Catalog), Put(deletionsKey, nil), Put(storageKey, []byte(to.Storage)), putSalts(to.Salts...),
-			PutJSON(recoveredKey, to.At), Delete(bucketStampedKey), Delete(standInsKey), PutJSON(unauditedKey, []uint64{}), deleteAll(lackingPrefix),
+			PutJSON(recoveredKey, to.At), Delete(bucketStampedKey), startTimeline(), PutJSON(unauditedKey, []uint64{}), deleteAll(lackingPrefix),
 			Delete(doubtKey), deleteAll(vouchersPrefix), deleteAll(objectionsPrefix), deleteAll(unrecoveredPrefix),
 			PutJSON(uptimeKey, Uptime{}), // It may not cover the recordings that were found.
 		},

@@ -10,24 +10,8 @@ import (
 	"kiteline.dev/kiteline/internal/format"
 )
 
-// A node must obey only the ledger that it has seen before, or a later state of it.
-// Revisions alone cannot prove that, because a ledger that was restored from a backup
-// soon reaches its old revisions again with other contents.
-//
-// So each process writes a key that no other process ever writes: its mark. It writes
-// the mark only to a ledger that holds its previous one, and saves it in its folder.
-// A ledger that lacks a saved mark is therefore another ledger or an older copy, and
-// it goes on lacking that mark however long it runs.
-//
-// A process may take over the key of one that is certainly dead, unless the ledger has been in doubt since that key was last written.
-// Only a ledger that has been in doubt can lack a later write of the key, so none that does ever has it renewed.
-const (
-	// IdentityKey holds the ledger's [Identity].
-	IdentityKey = "identity"
-	// MarksPrefix has one small key for each process that has joined the cell, and could not take one over.
-	// None is deleted, since a disk that comes back old may name any of them.
-	MarksPrefix = "marks/"
-)
+// IdentityKey holds the ledger's [Identity].
+const IdentityKey = "identity"
 
 // Identity says whose a ledger is. It is zero for a ledger that no control node has used yet.
 type Identity struct {
@@ -56,19 +40,6 @@ func ReadIdentity(ctx context.Context, kv KV) (Identity, error) {
 
 // PutIdentity is the step that replaces the ledger's identity. Every running node then restarts.
 func PutIdentity(id Identity) Op { return PutJSON(IdentityKey, id) }
-
-// A Mark is an acknowledged write of one process's own key. The zero Mark is held by every ledger.
-type Mark struct {
-	Key string `json:"key"`
-	Rev int64  `json:"rev"`
-}
-
-// HeldBy reports whether a ledger holds the mark, given the revision at which m.Key
-// was last written there, or 0 if it is absent.
-func (m Mark) HeldBy(modRev int64) bool { return modRev >= m.Rev }
-
-// held is HeldBy as a compare.
-func (m Mark) held() Compare { return Compare{Key: m.Key, Is: Greater, Rev: m.Rev - 1} }
 
 // A Stamp is what a node remembers of the ledger that it has obeyed. A node that
 // has never joined a cell has no Identity and no Mark, and matches any ledger that it can read.
@@ -131,16 +102,15 @@ type inspection struct {
 	doubt    *Doubt
 	storage  string
 	salts    Salts
-	// liftedAt and markedAt are the revisions of the last end of a doubt, and of the last write of the stamp's mark.
-	liftedAt, markedAt int64
+	timeline Entry
 	// unchanged holds for as long as the verdict does.
 	unchanged []Compare
 }
 
 func (s Stamp) inspect(ctx context.Context, kv KV) (found inspection, err error) {
-	gets := []Op{Get(IdentityKey), Get(doubtKey), Get(storageKey), Get(roomIDSaltKey)}
+	gets := []Op{Get(IdentityKey), Get(doubtKey), Get(storageKey), Get(roomIDSaltKey), Get(timelineKey)}
 	if s.Mark.Key != "" {
-		gets = append(gets, Get(s.Mark.Key))
+		gets = append(gets, Get(s.Mark.Key), Get(s.Mark.EndKey()))
 	}
 	res, err := kv.Do(ctx, Txn{Then: gets})
 	if err != nil {
@@ -155,9 +125,7 @@ func (s Stamp) inspect(ctx context.Context, kv KV) (found inspection, err error)
 		return inspection{}, err
 	}
 	found.storage, found.salts = string(res.Ops[2].Entry().Value), SaltsOf(res.Ops[3].Entry().Value)
-	if found.liftedAt = res.Ops[2].Entry().Rev; s.Mark.Key != "" {
-		found.markedAt = res.Ops[4].Entry().Rev
-	}
+	found.timeline = res.Ops[4].Entry()
 	if found.unchanged = []Compare{Absent(IdentityKey)}; entry.Rev != 0 {
 		found.unchanged[0] = ValueIs(IdentityKey, Equal, entry.Value)
 	}
@@ -165,8 +133,12 @@ func (s Stamp) inspect(ctx context.Context, kv KV) (found inspection, err error)
 	case found.identity.Format > format.Version:
 	case s.Mark.Key == "", s.recoveredInto(found.identity):
 		return found, nil
-	case s.Mark.HeldBy(found.markedAt):
-		found.unchanged = append(found.unchanged, s.Mark.held())
+	case s.Mark.HeldBy(res.Ops[5].Entry(), res.Ops[6].Entry()):
+		held := s.Mark.held()
+		if end := res.Ops[6].Entry(); end.Rev != 0 {
+			held = ValueIs(end.Key, Equal, end.Value)
+		}
+		found.unchanged = append(found.unchanged, held)
 		return found, nil
 	}
 	return found, &Mismatch{Stamp: s, Ledger: found.identity}

@@ -3,13 +3,13 @@ package ledger_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"kiteline.dev/kiteline/internal/format"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 )
@@ -154,58 +154,68 @@ func TestAStampKeepsASaltThatARecoveredLedgerLacks(t *testing.T) {
 	}
 }
 
-func TestStandInsChangeOnlyOnceNoCopyWithTheFormerOnesCanPass(t *testing.T) {
-	kv := memory.New()
-	step := func(stamped bool, up ...string) ledger.StandIns {
-		var nodes []ledger.Node
-		for _, name := range up {
-			nodes = append(nodes, ledger.Node{Name: name, Role: ledger.Relay, State: ledger.Up})
-		}
-		err := ledger.KeepStandIns(t.Context(), kv, nodes, func([]string) bool { return stamped }, func([]string) bool { return true })
-		s, unread := ledger.ReadStandIns(t.Context(), kv)
-		if err := errors.Join(err, unread); err != nil {
-			t.Fatal(err)
-		}
-		return s
-	}
-	write(t, kv, ledger.Put(ledger.HeadKey("room"), nil))
-	step(true, "a")
-	if s := step(true, "a"); !s.Settled {
-		t.Errorf("once the stores have stamped: %+v", s)
-	}
-	step(false, "b")
-	if s := step(false, "c"); s.Settled || !slices.Equal(s.Former, []string{"a"}) || !slices.Equal(s.Names, []string{"b"}) {
-		t.Errorf("while nobody has stamped: %+v", s)
-	}
-}
-
-// marksOfStarts returns how many marks some starts of one node leave.
-func marksOfStarts(t *testing.T, starts int, successor bool) int {
-	cfg := startMember(t)
-	operator := dial(t, cfg)
-	cfg.Node, cfg.Stamp.Role, cfg.Successor = "control", ledger.Control, successor
-	for range starts {
-		node := dial(t, cfg)
-		bind(t, node)
-		cfg.Stamp = node.Stamp()
-	}
-	res, err := operator.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.GetPrefix(ledger.MarksPrefix)}})
+func countKeys(t *testing.T, kv ledger.KV, prefix string) int {
+	t.Helper()
+	res, err := kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.GetPrefix(prefix)}})
 	must(t, err)
 	return len(res.Ops[0].Entries)
 }
 
-func TestRestartsOfANodeLeaveFewKeys(t *testing.T) {
+func TestRebootsAndNewFoldersAddNoKeys(t *testing.T) {
 	t.Parallel()
-	if marks := marksOfStarts(t, 20, true); marks != 1 {
-		t.Errorf("20 starts have left %d marks", marks)
+	cfg := startMember(t)
+	operator := dial(t, cfg)
+	start := func(name string, stamp ledger.Stamp) ledger.Stamp {
+		cfg.Node, cfg.Stamp = name, stamp
+		node := dial(t, cfg)
+		defer node.Close()
+		bind(t, node)
+		return node.Stamp()
+	}
+	kept := ledger.Stamp{Role: ledger.Control}
+	for i := range 20 {
+		kept = start("control", kept)
+		start("control", ledger.Stamp{Role: ledger.Control})
+		start(fmt.Sprint("edge-", i), ledger.Stamp{Role: ledger.Edge})
+	}
+	if marks := countKeys(t, operator, ledger.MarksPrefix); marks != 2 {
+		t.Errorf("40 starts of a control node, and 20 edges, have left %d marks", marks)
 	}
 }
 
-func TestRebootsOfANodeLeaveFewKeys(t *testing.T) {
+func TestEachEndedTimelineIsOneKeyThatHoldsItsMarksExactly(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "The ledger keeps a key for each reboot of a node")
-	if marks := marksOfStarts(t, 20, false); marks >= 20 {
-		bug.Errorf("20 reboots have left %d marks", marks)
+	cfg := startMember(t)
+	operator := dial(t, cfg)
+	var nodes []*ledger.Client
+	for _, role := range []ledger.Role{ledger.Control, ledger.Store, ledger.Mixer} {
+		cfg.Node, cfg.Stamp.Role = string(role), role
+		nodes = append(nodes, dial(t, cfg))
+		bind(t, nodes[len(nodes)-1])
+	}
+	const doubts = 2
+	var saved []ledger.Stamp
+	for range doubts {
+		for _, node := range nodes {
+			saved = append(saved, node.Stamp())
+		}
+		_, err := operator.Do(t.Context(), ledger.RaiseDoubt())
+		must(t, err)
+		for _, node := range nodes {
+			eventually(t, "a running node follows", func() bool { _, err := node.RenewStamp(t.Context()); return err == nil })
+		}
+	}
+	if marks, ends := countKeys(t, operator, ledger.MarksPrefix), countKeys(t, operator, "timeline-ends/"); marks != 3 || ends != doubts {
+		t.Errorf("three nodes and %d doubts have left %d marks and %d ends", doubts, marks, ends)
+	}
+	for _, stamp := range saved {
+		if _, err := stamp.Check(t.Context(), operator); err != nil {
+			t.Errorf("an old disk of the %s is told: %v", stamp.Role, err)
+		}
+		stamp.Mark.Rev++ // The mixer wrote last.
+		if _, err := stamp.Check(t.Context(), operator); stamp.Role == ledger.Mixer && !ledger.Refused(err) {
+			t.Errorf("a disk that has seen one write more is told: %v", err)
+		}
 	}
 }
 
@@ -214,7 +224,7 @@ func TestAnOldFolderRenewsNoMarkInARestoredLedger(t *testing.T) {
 	t.Parallel()
 	cfg := startMember(t)
 	operator := dial(t, cfg)
-	cfg.Node, cfg.Stamp.Role, cfg.Successor = "control", ledger.Control, true
+	cfg.Node, cfg.Stamp.Role = "control", ledger.Control
 	first := dial(t, cfg)
 	bind(t, first)
 	cfg.Stamp = first.Stamp()
@@ -227,41 +237,5 @@ func TestAnOldFolderRenewsNoMarkInARestoredLedger(t *testing.T) {
 	bind(t, dial(t, cfg))
 	if _, err := latest.Check(t.Context(), operator); !ledger.Refused(err) {
 		t.Errorf("the node's latest folder says of the copy: %v", err)
-	}
-}
-
-func TestNodesThatAreOnlyListedAsUpBecomeNoStandIns(t *testing.T) {
-	kv := memory.New()
-	write(t, kv, ledger.Put(ledger.HeadKey("a"), nil))
-	nodes := []ledger.Node{{Name: "relay", Role: ledger.Relay, State: ledger.Up}}
-	for _, running := range []bool{false, true} {
-		if err := ledger.KeepStandIns(t.Context(), kv, nodes, func([]string) bool { return true }, func([]string) bool { return running }); err != nil {
-			t.Fatal(err)
-		}
-		if s, err := ledger.ReadStandIns(t.Context(), kv); err != nil || (len(s.Names) > 0) != running {
-			t.Errorf("the relay runs: %v; the stand-ins are %v (%v)", running, s.Names, err)
-		}
-	}
-}
-
-func TestACellThatHasHadNoRoomGetsStandIns(t *testing.T) {
-	bug := knownbug.Expect(t, "A lone cell that has had no room acknowledges no drain while its stores are down")
-	named := func(cells ...ledger.Cell) bool {
-		kv, yes := memory.New(), func([]string) bool { return true }
-		_, err := ledger.UpdateDirectory(t.Context(), kv, func(ledger.Directory) (ledger.Directory, error) {
-			return ledger.Directory{Self: "a"}.Merge(cells...), nil
-		})
-		must(t, err)
-		must(t, ledger.KeepStandIns(t.Context(), kv, []ledger.Node{{Name: "relay", Role: ledger.Relay, State: ledger.Up}}, yes, yes))
-		s, err := ledger.ReadStandIns(t.Context(), kv)
-		must(t, err)
-		return len(s.Names) > 0
-	}
-	own, other := ledger.Cell{ID: "a", Name: "a", State: ledger.CellActive}, ledger.Cell{ID: "b", Name: "b", State: ledger.CellActive}
-	if !named(own, other) {
-		t.Error("a cell in a service has none")
-	}
-	if !named(own) {
-		bug.Errorf("a lone cell has none")
 	}
 }

@@ -89,7 +89,7 @@ func (w *witness) finishCommits(ctx context.Context, kv KV, h hearing, storage s
 	for all := true; w.finisher != nil && h.hasRooms; all = false {
 		var stores []string
 		for _, v := range h.vouchers {
-			if v.Role == Store && v.Storage == storage {
+			if v.Storage == storage {
 				stores = append(stores, v.Addr)
 			}
 		}

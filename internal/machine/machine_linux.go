@@ -18,10 +18,8 @@ func readText(path ...string) string {
 	return strings.TrimSpace(string(data))
 }
 
-// BootID returns the name of the running kernel, which all of its containers share.
-func BootID() string { return readText("/proc/sys/kernel/random/boot_id") }
-
-func id() string { return BootID() }
+// id returns the name of the running kernel, which all of its containers share.
+func id() string { return readText("/proc/sys/kernel/random/boot_id") }
 
 func affinity() CPUSet {
 	var set unix.CPUSet

@@ -9,9 +9,6 @@ import (
 	"time"
 )
 
-// BootID returns "", since only Linux names its boots.
-func BootID() string { return "" }
-
 func id() string {
 	name, _ := os.Hostname() // Without a name, the node counts as alone on its machine.
 	return name

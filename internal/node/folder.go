@@ -2,7 +2,6 @@ package node
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,7 +15,6 @@ import (
 
 	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/machine"
 )
 
 // StampFile is the file in a node's folder that holds its [ledger.Stamp].
@@ -30,7 +28,7 @@ const slotSize = 4096
 
 type slot struct {
 	ledger.Stamp
-	// Lock names the lock that was held by all who have written the mark.
+	// Lock is in the slots of formats 4 and 5, whose checksums cover it.
 	Lock   string `json:"lock,omitempty"`
 	Serial uint64 `json:"serial"` // counts the saves
 	CRC    uint32 `json:"crc"`    // of the line as it reads with a CRC of 0
@@ -54,11 +52,8 @@ func (s slot) encode() []byte {
 // A folder is a node's own directory, which no other process may use meanwhile.
 // Only one goroutine may save at a time.
 type folder struct {
-	dir  *os.File // holds the lock
-	lock string   // See lockName.
-	// successor says that the stamp that was found is of a process that held the same lock, and is therefore dead. A copy's may not be.
-	successor bool
-	saved     atomic.Pointer[slot]
+	dir   *os.File // holds the lock
+	saved atomic.Pointer[slot]
 }
 
 // openFolder locks a folder and reads its stamp, which is blank if it has none. It refuses,
@@ -92,21 +87,9 @@ func (f *folder) load(blank ledger.Stamp) error {
 	case saved.Role != blank.Role:
 		return fmt.Errorf("%s belongs to a %s node, and this is a %s node; choose another --dir", f.dir.Name(), saved.Role, blank.Role)
 	}
-	f.lock = lockName(f.dir)
-	f.successor = f.lock != "" && f.lock == saved.Lock
 	saved.Name, saved.Storage = blank.Name, blank.Storage
 	f.saved.Store(&saved)
 	return nil
-}
-
-// lockName returns a name that a folder's lock shares with no other that is held, on any machine, or "" if it has none.
-func lockName(dir *os.File) string {
-	var stat syscall.Stat_t
-	boot := machine.BootID()
-	if boot == "" || syscall.Fstat(int(dir.Fd()), &stat) != nil {
-		return ""
-	}
-	return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, boot, "/", stat.Dev, "/", stat.Ino))) // A slot has little space.
 }
 
 // readSlots returns the newest sound slot of a stamp file.
@@ -141,7 +124,7 @@ func (f *folder) stamp() ledger.Stamp { return f.saved.Load().Stamp }
 
 // save makes a stamp durable. After an error, stamp returns the new one all the same.
 func (f *folder) save(stamp ledger.Stamp) error {
-	next := slot{Stamp: stamp, Lock: f.lock, Serial: f.saved.Load().Serial + 1}
+	next := slot{Stamp: stamp, Serial: f.saved.Load().Serial + 1}
 	if len(next.line()) >= slotSize-len("4294967295") { // The CRC is still to come.
 		next.Roster = ""
 	}

@@ -7,7 +7,6 @@ import (
 
 	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/machine"
 )
 
 func TestAStampSurvivesAnyOneFlippedBit(t *testing.T) {
@@ -44,26 +43,5 @@ func TestAStampSurvivesAnyOneFlippedBit(t *testing.T) {
 	_ = os.WriteFile(path, make([]byte, len(data)), 0o600)
 	if _, err := openFolder(dir, ledger.Stamp{Role: ledger.Store}); err == nil {
 		t.Error("a folder whose stamp is unreadable passes for a new one")
-	}
-}
-
-func TestOnlyAProcessInTheSameFolderIsASuccessor(t *testing.T) {
-	start := func(dir string) (successor bool) {
-		f, err := openFolder(dir, ledger.Stamp{Role: ledger.Store})
-		if err == nil {
-			defer f.close()
-			err = f.save(f.stamp())
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-		return f.successor
-	}
-	dir, copied := t.TempDir(), t.TempDir()
-	if first, second := start(dir), start(dir); first || second != (machine.BootID() != "") {
-		t.Errorf("the first process is a successor: %v; the second: %v", first, second)
-	}
-	if err := os.CopyFS(copied, os.DirFS(dir)); err != nil || start(copied) {
-		t.Errorf("a process on a copy is a successor, though the original may still run (%v)", err)
 	}
 }

@@ -71,7 +71,7 @@ func (f *Flags) DialLedger(identity *mesh.Identity) (*ledger.Client, error) {
 
 // ledgerConfig returns what a node's client needs to check a ledger.
 func (n *Node) ledgerConfig() ledger.Config {
-	config := ledger.Config{Node: n.Name, Addr: n.Addr(), Stamp: n.Stamp(), Successor: n.folder.successor}
+	config := ledger.Config{Node: n.Name, Addr: n.Addr(), Stamp: n.Stamp()}
 	if n.bucket != nil {
 		config.BucketStamps, config.BucketHost = n.bucket.Stamps, n.BucketHost()
 	}

@@ -52,22 +52,21 @@ type Node struct {
 	// Webhook may be set before Announce, for the node's record.
 	Webhook bool
 
-	folder         *folder
-	restart        context.CancelCauseFunc // stops the role
-	refusal        atomic.Pointer[error]   // why the node does not obey the ledger that it reaches
-	renewals       *rounds                 // of the node's own stamp
-	witnessed      *rounds                 // of other nodes' stamps, for a change of this node's
-	bucket         StampBucket             // of a node that has packs in S3
-	bucketTurn     sync.Mutex              // of the writes of the node's own stamp there
-	soughtStandIns bool                    // It belongs to the goroutine that serves witnessed.
-	public         *http.Server            // of a control node or an edge
-	member         *member.Member          // of a control node, unless the ledger is in an etcd of the operator's
-	gate           gate
-	memberUp       atomic.Bool // The HTTP servers start first, and may use member once this is set.
-	memberList     atomic.Pointer[ledger.Members]
-	registered     atomic.Pointer[ledger.Node]
-	ledgerSeen     atomic.Pointer[time.Time] // when a write was last known to succeed
-	draining       chan struct{}
+	folder     *folder
+	restart    context.CancelCauseFunc // stops the role
+	refusal    atomic.Pointer[error]   // why the node does not obey the ledger that it reaches
+	renewals   *rounds                 // of the node's own stamp
+	witnessed  *rounds                 // of other nodes' stamps, for a change of this node's
+	bucket     StampBucket             // of a node that has packs in S3
+	bucketTurn sync.Mutex              // of the writes of the node's own stamp there
+	public     *http.Server            // of a control node or an edge
+	member     *member.Member          // of a control node, unless the ledger is in an etcd of the operator's
+	gate       gate
+	memberUp   atomic.Bool // The HTTP servers start first, and may use member once this is set.
+	memberList atomic.Pointer[ledger.Members]
+	registered atomic.Pointer[ledger.Node]
+	ledgerSeen atomic.Pointer[time.Time] // when a write was last known to succeed
+	draining   chan struct{}
 }
 
 // Options are the steps of a node's start that other packages supply. Each may be nil.
@@ -249,10 +248,7 @@ func (n *Node) catchUp(ctx, runtime context.Context) error {
 		n.admitControls(starting)
 	}
 	go n.keepStamp(runtime)
-	go n.witnessed.serve(runtime, nil, n.callWitnesses)
-	if n.Role == ledger.Control {
-		go n.keepStandIns(runtime)
-	}
+	go n.serveWitnessed(runtime)
 	if n.bucket != nil && n.Role != ledger.Edge {
 		go n.keepBucketStamp(runtime)
 	}

@@ -9,6 +9,8 @@ import (
 // rounds runs one job for many callers, as a group commit does: each waits for a run that began after its call.
 type rounds struct {
 	wanted chan struct{}
+	// overlapAfter is how long a run holds up the next. With 0, runs never overlap.
+	overlapAfter time.Duration
 
 	mu   sync.Mutex
 	next *round
@@ -57,7 +59,17 @@ func (r *rounds) serve(ctx context.Context, ticks <-chan time.Time, job func(con
 		default:
 		}
 		r.mu.Unlock()
-		current.err = job(ctx)
-		close(current.done)
+		go func() {
+			current.err = job(ctx)
+			close(current.done)
+		}()
+		var overdue <-chan time.Time
+		if r.overlapAfter > 0 {
+			overdue = time.After(r.overlapAfter)
+		}
+		select {
+		case <-current.done:
+		case <-overdue:
+		}
 	}
 }

@@ -14,10 +14,9 @@ import (
 const (
 	// renewRoute is where a node renews its mark, and answers once it has saved it.
 	renewRoute = "/stamp/renewed"
-	// standInsAfter is how long a change waits for the stores or S3 alone, and witnessTimeout how long any one node is waited for.
-	standInsAfter  = 400 * time.Millisecond
+	// witnessTimeout is how long any one store, or S3, is waited for.
 	witnessTimeout = 3 * time.Second
-	// witnessPause is the time before witnesses that have failed are asked again.
+	// witnessPause is the time before witnesses that have failed, or stores that are slow, are asked again.
 	witnessPause = 100 * time.Millisecond
 	// maxWitnesses is how many stores are asked, since each makes a write to the ledger.
 	maxWitnesses = 4
@@ -35,78 +34,33 @@ type StampBucket interface {
 // AwaitWitnesses returns once two stores, or S3, have a stamp that is later than all that the ledger
 // had done before the call. They then refuse any copy of the ledger that lacks it.
 //
-// A kick must not wait for an outage of the stores to end. So if they do not answer, most of the [ledger.StandIns] will do.
-// It fails only when ctx ends.
+// It fails only when ctx ends. What the ledger has done is in force all the same, but must not be acknowledged.
 func (n *Node) AwaitWitnesses(ctx context.Context) error {
 	for n.witnessed.await(ctx) != nil {
-		if ctx.Err() != nil {
+		if !clock.Sleep(ctx, witnessPause) {
 			return errUnwitnessed
 		}
 	}
 	return nil
 }
 
-var errUnwitnessed = errors.New("neither the stores nor their stand-ins have confirmed that it is saved")
+var errUnwitnessed = errors.New("the change is in force, but the stores have not confirmed that it is saved; ask again when they are up")
 
-func (n *Node) callWitnesses(ctx context.Context) error {
-	n.awaitFirstStandIns(ctx)
-	standIns := func() bool {
-		s, err := ledger.ReadStandIns(ctx, n.Ledger)
-		return err == nil && (s.Settled || n.callStandIns(ctx, s.Former)) && n.callStandIns(ctx, s.Names)
+// serveWitnessed runs the rounds of [Node.AwaitWitnesses] until ctx ends. A change does not queue behind a round that a slow
+// store holds up, which would double its wait.
+func (n *Node) serveWitnessed(ctx context.Context) {
+	if n.bucket == nil {
+		n.witnessed.overlapAfter = witnessPause
 	}
-	waiting, cancel := context.WithTimeout(ctx, witnessTimeout)
-	defer cancel()
-	stamped := make(chan struct{}, 2)
-	alone, callForHelp := context.WithTimeout(waiting, standInsAfter)
-	defer callForHelp()
-	keepCalling := func(call func() bool) {
-		for waiting.Err() == nil {
-			if call() {
-				stamped <- struct{}{}
-				return
-			}
-			callForHelp()
-			clock.Sleep(waiting, witnessPause)
+	n.witnessed.serve(ctx, nil, func(ctx context.Context) error {
+		if !n.CallStores(ctx) {
+			return errUnwitnessed
 		}
-	}
-	go keepCalling(func() bool { return n.CallStores(ctx) })
-	go func() {
-		<-alone.Done()
-		keepCalling(standIns)
-	}()
-	select {
-	case <-stamped:
-		cancel()
 		return nil
-	case <-waiting.Done():
-		return errUnwitnessed
-	}
+	})
 }
 
-// awaitFirstStandIns names the stand-ins at the first change that needs them, since the stores may fail as soon as that is acknowledged.
-// It stops waiting if a node goes down meanwhile, which may be one that it is waiting for.
-func (n *Node) awaitFirstStandIns(ctx context.Context) {
-	if n.soughtStandIns {
-		return
-	}
-	if n.soughtStandIns, _ = ledger.NeedsStandIns(ctx, n.Ledger); !n.soughtStandIns {
-		return
-	}
-	up := len(reachable(n.Mirror.Nodes()))
-	waiting, done := context.WithCancel(ctx)
-	go func() {
-		defer done()
-		if s, err := ledger.ReadStandIns(ctx, n.Ledger); err == nil && !s.Settled && s.Former == nil {
-			n.stepStandIns(ctx)
-			n.stepStandIns(ctx)
-		}
-	}()
-	for clock.Sleep(waiting, witnessPause) && len(reachable(n.Mirror.Nodes())) >= up {
-		continue
-	}
-}
-
-// CallStores is one try of [Node.AwaitWitnesses], without the stand-ins.
+// CallStores is one try of [Node.AwaitWitnesses].
 func (n *Node) CallStores(ctx context.Context) (stamped bool) {
 	if n.bucket == nil {
 		stores := n.Mirror.Nodes(ledger.Store)
@@ -124,38 +78,9 @@ func (n *Node) CallStores(ctx context.Context) (stamped bool) {
 	return err == nil && n.bucket.SaveStamp(ctx, n.Name, stamp) == nil
 }
 
-// callStandIns reports whether most of the named nodes have renewed their stamps.
-func (n *Node) callStandIns(ctx context.Context, names []string) bool {
-	var addrs []string
-	for _, name := range names {
-		if peer, listed := n.Mirror.Node(name); listed {
-			addrs = append(addrs, peer.Addr)
-		}
-	}
-	return n.renewAt(ctx, addrs, ledger.Majority(names), witnessTimeout)
-}
-
-// keepStandIns has the first control node that is up replace the stand-ins that are not, until ctx ends.
-func (n *Node) keepStandIns(ctx context.Context) {
-	for clock.Sleep(ctx, stampInterval/4) {
-		controls := n.Mirror.Nodes(ledger.Control)
-		if i := slices.IndexFunc(controls, func(c ledger.Node) bool { return c.State == ledger.Up }); i >= 0 && controls[i].Name == n.Name {
-			n.stepStandIns(ctx)
-		}
-	}
-}
-
-func (n *Node) stepStandIns(ctx context.Context) {
-	running := func(standIns []string) bool { return n.callStandIns(ctx, standIns) }
-	stamped := func(standIns []string) bool { return running(standIns) || n.CallStores(ctx) }
-	if err := ledger.KeepStandIns(ctx, n.Ledger, n.Mirror.Nodes(), stamped, running); err != nil {
-		n.Log.Debug("cannot keep the stores' stand-ins current", "err", err)
-	}
-}
-
 // reachable returns the addresses of the nodes that are not down.
-func reachable(nodes ...[]ledger.Node) (addrs []string) {
-	for _, peer := range slices.Concat(nodes...) {
+func reachable(nodes []ledger.Node) (addrs []string) {
+	for _, peer := range nodes {
 		if peer.State != ledger.Down {
 			addrs = append(addrs, peer.Addr)
 		}

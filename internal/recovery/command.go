@@ -34,9 +34,6 @@ type Command struct {
 	// Force brings a cell back without stores that are lost for good. There is no gain to measure. It is off because recordings may
 	// come back short, and deleted ones may return. Turn it on only when those stores cannot be started. See journal/recovery.md.
 	Force bool `help:"Go on although two or more stores are absent or empty, or saved data cannot be read."`
-	// Vouch starts a cell whose relays, mixers and edges have lost their folders. There is no gain to measure. It is off because restored control
-	// disks may lack an acknowledged change. Turn it on only if they were not restored. See journal/bugs/a-rollback-in-an-outage-undid-a-kick.md.
-	Vouch bool `env:"-" help:"Rebuild nothing, but say that the control disks are the latest, in place of relays, mixers and edges that cannot."`
 	// SameBucket lets nodes use a host of S3 that none of them can check. There is no gain to measure. It is off because what is saved to a replica
 	// is announced and cannot be served. Turn it on only for another way to the bucket itself. See journal/bugs/a-replica-passed-for-the-bucket.md.
 	SameBucket bool          `env:"-" help:"Rebuild nothing, but say that the host of --s3 leads to the cell's own bucket, and to no replica."`
@@ -47,7 +44,7 @@ type Command struct {
 
 // Run rebuilds the ledger.
 func (c *Command) Run(ctx context.Context) error {
-	if c.SecretFile == "" || len(c.Join)+len(c.Etcd) == 0 || len(c.Store) == 0 && c.S3 == "" && !c.Vouch {
+	if c.SecretFile == "" || len(c.Join)+len(c.Etcd) == 0 || len(c.Store) == 0 && c.S3 == "" {
 		return errors.New("give --secret-file, --join or --etcd, and --store or --s3")
 	}
 	secret, err := mesh.ReadSecret(c.SecretFile)
@@ -73,12 +70,7 @@ func (c *Command) Run(ctx context.Context) error {
 		return fmt.Errorf("start all the control nodes first: %w", errors.Join(err, kv.Trouble()))
 	}
 	if c.SameBucket {
-		if err := r.addBucketHost(ctx); err != nil || !c.Vouch {
-			return err
-		}
-	}
-	if c.Vouch {
-		return r.vouch(ctx)
+		return r.addBucketHost(ctx)
 	}
 	if c.S3 != "" {
 		err = c.openBucket(ctx, r, flags, peers)
@@ -98,17 +90,6 @@ func (c *Command) Run(ctx context.Context) error {
 		return err
 	}
 	c.awaitRestarts(ctx, r, peers)
-	return nil
-}
-
-func (r *recovery) vouch(ctx context.Context) error {
-	if r.dryRun {
-		return errors.New("--vouch has no --dry-run")
-	}
-	if err := r.write(ctx, func(ctx context.Context) error { return ledger.DismissStandIns(ctx, r.kv) }); err != nil {
-		return err
-	}
-	fmt.Fprintln(r.out, "The ledger is served as it is, once the stores have vouched for it too.")
 	return nil
 }
 

@@ -329,8 +329,9 @@ func (e *etcd) get(key string) (ledger.Entry, error) {
 
 // holds reports whether this etcd's database holds the write that mark names, if it names one.
 func (e *etcd) holds(mark ledger.Mark) bool {
-	entry, err := e.get(mark.Key)
-	return mark == ledger.Mark{} || err == nil && mark.HeldBy(entry.Rev)
+	own, ownErr := e.get(mark.Key)
+	end, endErr := e.get(mark.EndKey())
+	return mark == ledger.Mark{} || errors.Join(ownErr, endErr) == nil && mark.HeldBy(own, end)
 }
 
 func (e *etcd) members() (ledger.Members, error) {
