@@ -42,7 +42,7 @@ services:
   edge-0: {<<: *node, command: edge --name edge-0 --port 8000, volumes: ["secret:/secret:ro", "edge-0:/data"]}
   edge-1: {<<: *node, command: edge --name edge-1 --port 8100, volumes: ["secret:/secret:ro", "edge-1:/data"]}
 
-# Every node has one: a cell that has stopped starts only once most of its nodes have vouched from their folders.
+# A cell starts from those of its control nodes and stores. A relay's holds what an outage has kept from being saved.
 volumes:
   secret:
   control-0:

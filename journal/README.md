@@ -43,6 +43,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Wrong control disks](wrong-control-disks.md): a log wins a cold start only if it holds what a majority of the disks have seen.
 - [Changing the members](changing-the-members.md): only listed members vote, and a cold start waits for the list in the winning log.
 - [Stamps](stamps.md): a node obeys only a ledger that holds its own last write.
+- [Only the stores witness](only-the-stores-witness.md) a change, so a cell starts without the folders of its other nodes.
 - [The loss of the leader](leader-loss.md) pauses commits for 0.3 s.
 - [Knocking](knocking.md) at a silent member finds its return within 250 ms.
 - [The ledger's own links](the-ledgers-own-links.md): a cut that lasted twice as long for Raft, and a choked leader.

@@ -1,6 +1,6 @@
 # How does a node know that a ledger is its own, and has not gone backward?
 
-**The rule.** Each process writes a ledger key that no other process ever writes, its *mark*, with every write and at
+**The rule.** Each node writes a ledger key of the current [timeline](#timelines), its *mark*, with every write and at
 least once a second. It saves the mark's revision in its folder, with the cell's name, the ledger's lineage and the
 format: its *stamp*. Every transaction compares the mark. A ledger that lacks it is another cell's or an older copy, and
 the node obeys nothing until its own ledger is back. After a cold start the stores, or the S3 bucket, must also [vouch](bugs/a-restored-ledger-was-served.md) for the ledger.
@@ -14,7 +14,7 @@ recording because it did not know the format that led to it.
 
 ## Options
 
-Only the last was built. The others failed on paper.
+Only the last was built at first. The others failed on paper.
 
 | | why not |
 |---|---|
@@ -24,7 +24,24 @@ Only the last was built. The others failed on paper.
 | The first node that notices writes "halt" into the ledger | One store disk from a clone of the cell would stop the whole cell. |
 | **One key for each process** | Nobody renews a mark in a ledger that lacks it, so the verdict never changes with time, and needs no memory beyond the stamp. |
 
-Marks are never deleted, because a disk that comes back old may name any of them. They cost about 50 bytes each, and a node that merely restarts [takes its own over](bugs/marks-are-kept-for-ever.md).
+## Timelines
+
+Those marks could never be deleted, because a disk that comes back old may name any of them. So [each reboot and each new folder left a key](bugs/marks-are-kept-for-ever.md).
+
+Timelines had failed on paper since an operator's etcd is restored without our bootstrap. By format 5 that no longer held: every way of going backward led through a
+doubt, on such an etcd too. So each lifting of a doubt now draws a name, which marks have in their keys, and replaces the last timeline's marks by one key with the greatest of their
+revisions. A stamp is held if its own key, or the end of its timeline, has reached its revision.
+
+| | format 5 | now |
+|---|---|---|
+| keys after 20 reboots of a node | 20 | 1 |
+| keys for a cold start | one for each node | 1 |
+| compares in each transaction | 3 | 3 |
+
+The fence needed no new compare: a running node's key is deleted with its timeline, so its next transaction fails, and it checks its stamp and moves on. Taking over a dead process's key is gone, with the name of the folder's lock.
+
+One key for all nodes would be exact too, as long as no rollback escapes the doubt. Stores and control nodes keep their own, so that they would notice even one that did, such as a
+snapshot of the control machines' memory. The one key for each cold start must stay, for the reason that the marks had to.
 
 ## What the fence costs
 

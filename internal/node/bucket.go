@@ -116,7 +116,7 @@ func (c *bucketCheck) probe(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	peers := union(c.Join, reachable(slices.DeleteFunc(nodes, func(peer ledger.Node) bool { return peer.Role == ledger.Relay })))
+	peers := union(c.Join, addrsOf(reachable(slices.DeleteFunc(nodes, func(peer ledger.Node) bool { return peer.Role == ledger.Relay }))))
 	probe := ledger.Stamp{Identity: c.Stamp().Identity, Name: rand.Text()}
 	if err := c.bucket.SaveStamp(ctx, probeOwner(c.Name), probe); err != nil {
 		return err
@@ -145,4 +145,11 @@ func (n *Node) serveProbe(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	_ = json.NewEncoder(w).Encode(probeReply{n.Stamp().Identity, stamps}) // The peer will ask again.
+}
+
+func addrsOf(nodes []ledger.Node) (addrs []string) {
+	for _, n := range nodes {
+		addrs = append(addrs, n.Addr)
+	}
+	return addrs
 }

@@ -108,7 +108,9 @@ func (n *Node) considerDoubt(ctx context.Context) (settled bool, _ error) {
 // first, so a folder is never ahead of the ledger that it belongs to.
 func (n *Node) keepStamp(ctx context.Context) {
 	n.Mesh.Mux.HandleFunc("GET "+renewRoute, func(w http.ResponseWriter, r *http.Request) {
-		if err := n.renewals.await(r.Context()); err != nil {
+		if name := r.FormValue("node"); name != "" && name != n.Name {
+			http.Error(w, "this is "+n.Name, http.StatusMisdirectedRequest)
+		} else if err := n.renewals.await(r.Context()); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		}
 	})

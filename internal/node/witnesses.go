@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"net/url"
 	"slices"
 	"time"
 
@@ -78,28 +79,24 @@ func (n *Node) CallStores(ctx context.Context) (stamped bool) {
 	return err == nil && n.bucket.SaveStamp(ctx, n.Name, stamp) == nil
 }
 
-// reachable returns the addresses of the nodes that are not down.
-func reachable(nodes []ledger.Node) (addrs []string) {
-	for _, peer := range nodes {
-		if peer.State != ledger.Down {
-			addrs = append(addrs, peer.Addr)
-		}
-	}
-	return addrs
+// reachable returns the nodes that are not down.
+func reachable(nodes []ledger.Node) []ledger.Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(peer ledger.Node) bool { return peer.State == ledger.Down })
 }
 
 // renewAt asks some nodes to renew their stamps, and reports whether need of them have done so in time.
-func (n *Node) renewAt(ctx context.Context, addrs []string, need int, timeout time.Duration) bool {
-	answers := make(chan error, len(addrs))
-	for _, addr := range addrs {
+// A node answers only to its own name, if one is given, so one at the old address of another does not count twice.
+func (n *Node) renewAt(ctx context.Context, peers []ledger.Node, need int, timeout time.Duration) bool {
+	answers := make(chan error, len(peers))
+	for _, peer := range peers {
 		go func() { // It outlives the call, since a request that is abandoned costs its connection.
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
-			_, err := fetch.Get(ctx, n.Mesh.HTTP, "https://"+addr+renewRoute)
+			_, err := fetch.Get(ctx, n.Mesh.HTTP, "https://"+peer.Addr+renewRoute+"?node="+url.QueryEscape(peer.Name))
 			answers <- err
 		}()
 	}
-	for left := len(addrs); need > 0 && left > 0; left-- {
+	for left := len(peers); need > 0 && left > 0; left-- {
 		if <-answers == nil {
 			need--
 		}
@@ -128,7 +125,11 @@ func (n *Node) mustDoubt(ctx context.Context) (bool, error) {
 
 // othersStayed reports whether any node can renew its mark. One that is starting, or has been away from the ledger, cannot.
 func (n *Node) othersStayed(ctx context.Context, nodes []ledger.Node) bool {
-	return n.renewAt(ctx, union(reachable(nodes), n.Join), 1, ledger.MaxElection)
+	peers := reachable(nodes)
+	for _, addr := range n.Join {
+		peers = append(peers, ledger.Node{Addr: addr})
+	}
+	return n.renewAt(ctx, peers, 1, ledger.MaxElection)
 }
 
 // HasStorage reports whether the cell has had a place for packs. A ledger that no store has joined

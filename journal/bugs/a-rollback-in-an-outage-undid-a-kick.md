@@ -1,5 +1,7 @@
 # A restore of the control disks undid a kick that was made while the stores were down
 
+The stand-ins went with format 6: [only the stores witness](../only-the-stores-witness.md).
+
 **Found by** a review of [the stores' stamps](a-short-rollback-undid-a-kick.md).
 
 **How it showed.** The stores were killed, the control disks were copied, a kick was acknowledged, and the cell lost power. The relay, the mixer and the edge came back on empty folders, and the control nodes

@@ -1,5 +1,7 @@
 # The ledger kept a mark for each start of a node
 
+Since format 6 [timelines](../stamps.md#timelines) replace the fix below, and `TestRebootsAndNewFoldersAddNoKeys` is the test.
+
 **Found by** a reading of the ledger's code.
 
 **How it showed.** Twenty starts of one node left twenty keys under `marks/`, and a node that crashed every 10 s added 8,640 a day.

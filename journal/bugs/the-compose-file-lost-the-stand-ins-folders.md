@@ -1,5 +1,7 @@
 # The compose file lost the stand-ins' folders
 
+The stand-ins went with format 6: [only the stores witness](../only-the-stores-witness.md).
+
 **Found by** a review of the stand-ins.
 
 **How it showed.** Its relays and edges had no volumes. They are three of its five [stand-ins](a-rollback-in-an-outage-undid-a-kick.md), so after `docker compose down` or a new image the cell would have waited for `kiteline recover --vouch`.

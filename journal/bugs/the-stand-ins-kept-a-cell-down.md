@@ -1,5 +1,7 @@
 # The stand-ins kept a cell down for the loss of one node or one zone
 
+The stand-ins went with format 6: [only the stores witness](../only-the-stores-witness.md).
+
 **Found by** a second tester of the cells, in [the stand-ins](a-rollback-in-an-outage-undid-a-kick.md).
 
 **How it showed.** Two edges, two relays and two mixers were stopped a second apart. The last did not come back, and the cell waited for it. A cell with those nodes in two zones
