@@ -10,7 +10,6 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/mixer"
-	"kiteline.dev/kiteline/internal/mixer/spool"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/recovery"
 	"kiteline.dev/kiteline/internal/relay"
@@ -78,10 +77,7 @@ type edgeCmd struct {
 }
 
 func (c *edgeCmd) Run(ctx context.Context) error {
-	return play(ctx, ledger.Edge, c.Flags, c.Config, func(ctx context.Context, n *node.Node, config edge.Config) error {
-		go spool.Hold(ctx, n)
-		return edge.Run(ctx, n, config)
-	})
+	return play(ctx, ledger.Edge, c.Flags, c.Config, edge.Run)
 }
 
 type secretCmd struct {

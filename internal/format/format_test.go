@@ -22,7 +22,7 @@ var update = flag.Bool("update", false, "record the declarations as they are now
 
 // packages are those under internal/ that say what nodes store, or send to each other.
 var packages = []string{
-	"clock", "control/federation", "feed", "heartbeat", "ledger", "ledger/member", "mesh", "mixer/align", "mixer/publish", "mixer/spool",
+	"clock", "control/federation", "feed", "heartbeat", "ledger", "ledger/member", "mesh", "mixer/align", "mixer/publish",
 	"node", "presence", "relay/archivedir", "room", "store/bucket", "store/catalog", "store/disk", "store/pack", "tariff", "token", "trunk",
 }
 
@@ -32,7 +32,7 @@ var (
 	encoding  = regexp.MustCompile(`\.(Append|Put)(Uint\d+|Uvarint|Varint)\(|binary\.Append\(`)
 	// others is what the patterns miss: types that go into JSON with no tags, tables whose order is stored, and encoders that only call others.
 	others = []string{
-		"ledger/member.status", "ledger/member.pledge", "ledger/member.checksum", "mixer/publish.Copy",
+		"ledger/member.status", "ledger/member.pledge", "ledger/member.checksum",
 		"room.ops", "feed.untaggedHead", "feed.Bundle.Encode", "feed.Head.Encode",
 	}
 )

@@ -68,11 +68,9 @@ type Report struct {
 	// SaveLatency is how long a mixer's last pack took to become durable, or how long its oldest has
 	// been waiting for that if this is more. It is zero on a mixer that has nothing to save.
 	SaveLatency time.Duration `json:"save_latency,omitempty"`
-	// Backlog says that a mixer holds parts that have awaited their commit for longer than
-	// a relay could replay them to another mixer.
+	// Backlog says that a mixer holds parts that have awaited their commit for seconds.
+	// Another mixer would have to compose them again.
 	Backlog bool `json:"backlog,omitempty"`
-	// CopiedTo names the mixer that has a copy of that backlog, if one does.
-	CopiedTo string `json:"copied_to,omitempty"`
 	// Real says that a mixer has the real engine.
 	Real bool `json:"real,omitempty"`
 	// Late names speakers whose frames always reach a mixer too late to be mixed.

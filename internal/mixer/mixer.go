@@ -1,6 +1,6 @@
 // Package mixer is the role that turns each of its rooms into one feed.
 //
-// A mixer holds nothing that cannot be rebuilt, or found in another's spool. It is
+// A mixer holds nothing that cannot be rebuilt from the relays' packet logs. It is
 // given rooms by their placements, claims each one's head, pulls its packets from the relays from
 // where the head ends, and publishes part after part. So any mixer can continue
 // any other, and one that was paused or cut off finds its commits refused.
@@ -11,8 +11,6 @@ package mixer
 
 import (
 	"context"
-	"errors"
-	"hash/crc32"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -33,13 +31,8 @@ import (
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
-const (
-	// round is how often the mixer looks for rooms that are due.
-	round = 25 * time.Millisecond
-	// farewell is how long a mixer that has had to put off stopping stays once it may. Control must first hear that its
-	// backlog has a copy, or it would wait for the mixer to come back.
-	farewell = 1500 * time.Millisecond
-)
+// round is how often the mixer looks for rooms that are due.
+const round = 25 * time.Millisecond
 
 // Config is a mixer's own settings.
 type Config struct {
@@ -54,7 +47,6 @@ type mixer struct {
 	node      *node.Node
 	bucket    bucket.Client
 	publisher *publish.Service
-	spool     *spool.Spool
 	engines   engines
 	metrics   *metrics
 
@@ -98,7 +90,6 @@ type post struct {
 	claimed   bool
 	tapped    bool
 	bufferAt  clock.Time // when to subscribe although the claim is unanswered; 0 once that is done
-	leaving   bool       // the room has been given to another mixer, which has yet to claim it
 	over      bool       // the feed has ended, or a later epoch has it
 
 	// These say when to cut, and spare each round a look into every room.
@@ -118,9 +109,9 @@ type post struct {
 	room *Room
 }
 
-// Run mixes the rooms that are placed on this node, until it is drained, or asked ends and no backlog needs it.
-func Run(asked context.Context, n *node.Node, config Config) error {
-	ctx, stop := context.WithCancel(context.WithoutCancel(asked))
+// Run mixes the rooms that are placed on this node, until it is drained, or ctx ends.
+func Run(ctx context.Context, n *node.Node, config Config) error {
+	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	saved, err := bucket.Open(n)
 	if err != nil {
@@ -135,35 +126,20 @@ func Run(asked context.Context, n *node.Node, config Config) error {
 	m.cutters.carryOut = m.cut
 	n.ChildCPU = real.CPUTime
 	n.Unready = func() error { return bucket.Lacking(n, saved, bucket.Quorum) }
-	m.spool = spool.Open(filepath.Join(n.Dir, spool.Folder), n.Mesh.Mux, n.Mesh.HTTP, func() []ledger.Node { return append(m.otherMixers(), m.edges()...) })
-	m.spool.CannotSave = func() bool { return n.Unready() != nil }
-	go m.spool.Run(ctx, n.Ledger)
-	m.publisher = publish.NewService(n.Ledger, m.bucket, m.spool, n.Clock, n.Metrics)
+	m.publisher = publish.NewService(n.Ledger, m.bucket, spool.Open(filepath.Join(n.Dir, spool.Folder)), n.Clock, n.Metrics)
 	go m.publisher.Run(ctx, func(outcomes []publish.Outcome) { m.outcomes.add(outcomes...) })
 
 	m.report()
 	changes := n.Mirror.Subscribe()
 	defer changes.Close()
-	announced := context.AfterFunc(asked, stop)
 	if err := n.Announce(ctx, m.heartbeat); err != nil {
 		return err
 	}
-	announced()
-	var needed time.Time // when we last could not have stopped
-	explain := sync.OnceFunc(func() {
-		n.Log.Warn("mixing on through an outage, as no other mixer can take these rooms yet; a second signal stops at once")
-	})
 	rounds := time.NewTicker(round)
 	defer rounds.Stop()
 	for !m.drained() {
-		if <-rounds.C; asked.Err() != nil {
-			if m.indispensable() {
-				explain()
-				needed = time.Now()
-			}
-			if errors.Is(context.Cause(asked), node.ErrRestart) || time.Since(needed) > farewell {
-				return asked.Err()
-			}
+		if <-rounds.C; ctx.Err() != nil {
+			return ctx.Err()
 		}
 		m.follow(ctx, changes.Take())
 		m.hearReceipts()
@@ -188,53 +164,6 @@ func (m *mixer) drained() bool {
 		}
 	}
 	return true
-}
-
-// indispensable reports whether stopping now would lose speech: some room has a backlog that
-// is new or still gains some, and no other mixer could both claim the room and find that backlog.
-func (m *mixer) indispensable() bool {
-	if m.node.Ledger.Lost() == 0 && m.spool.Holder() != "" {
-		return false
-	}
-	now := m.node.Clock.Now()
-	hearing := slices.ContainsFunc(slices.Collect(maps.Values(m.relays)), func(r *relay) bool { return !r.silent() })
-	for _, p := range m.posts {
-		if !p.over && hasBacklog(now, p.backlog) && (now.Sub(p.backlog) < feed.MaxBacklog || hearing && p.due != 0) {
-			return true
-		}
-	}
-	return false
-}
-
-// otherMixers returns them with those of other zones first, and within that in a circle from this one, so that each holds one's copies.
-func (m *mixer) otherMixers() []ledger.Node {
-	others := slices.DeleteFunc(slices.Clone(m.node.Mirror.Nodes(ledger.Mixer)), func(n ledger.Node) bool { return n.Name == m.node.Name })
-	rank := func(n ledger.Node) (rank int) {
-		if n.Zone == m.node.Zone {
-			rank += 2
-		}
-		if n.Name < m.node.Name {
-			rank++
-		}
-		return rank
-	}
-	slices.SortStableFunc(others, func(a, b ledger.Node) int { return rank(a) - rank(b) })
-	return others
-}
-
-// edges returns them with those of other zones first, and within that from one that differs among the mixers.
-func (m *mixer) edges() []ledger.Node {
-	var elsewhere, here []ledger.Node
-	edges := m.node.Mirror.Nodes(ledger.Edge)
-	first := int(crc32.ChecksumIEEE([]byte(m.node.Name)) >> 1)
-	for i := range edges {
-		if n := edges[(first+i)%len(edges)]; n.Zone == m.node.Zone {
-			here = append(here, n)
-		} else {
-			elsewhere = append(elsewhere, n)
-		}
-	}
-	return append(elsewhere, here...)
 }
 
 // follow brings the trunks and the posts into line with the ledger.
@@ -278,15 +207,10 @@ func (m *mixer) followRelays(ctx context.Context) (changed bool) {
 func (m *mixer) followRoom(id room.ID, state ledger.Room) {
 	p, placement := m.posts[id], state.Placement
 	ours := placement.Mixer.HeldBy(m.node.Name, m.node.Run)
-	switch {
-	case p == nil || p.placement.Mixer == placement.Mixer:
-	case ours || !p.claimed || p.over:
+	if p != nil && p.placement.Mixer != placement.Mixer {
 		m.retire(p)
 		delete(m.posts, id)
 		p = nil
-	case !p.leaving:
-		p.leaving = true
-		m.publisher.HandOver(id)
 	}
 	if !ours || m.engines.of(placement) == nil {
 		return
@@ -350,7 +274,7 @@ func (m *mixer) change(p *post, apply func(now clock.Time)) {
 	}
 }
 
-// buffer subscribes to a room that cannot resume yet: an outage of the ledger holds its claim up, or its copies are being looked for.
+// buffer subscribes to a room that cannot resume yet: an outage of the ledger holds its claim up.
 func (m *mixer) buffer(p *post) {
 	if p.claimed || p.over || p.bufferAt == 0 {
 		return
@@ -388,16 +312,12 @@ func (m *mixer) hearOutcomes() {
 		p := m.posts[o.Room]
 		switch {
 		case p == nil || p.placement.Mixer.Epoch != o.Epoch:
-		case o.Kind == publish.Searching:
-			m.buffer(p)
 		case o.Kind == publish.Deposed || o.Head.Ended:
 			if o.Head.Ended {
 				now := m.node.Clock.Now()
 				p.taps.report(progress{now, now.Add(progressStep)})
 			}
-			if m.retire(p); p.leaving {
-				delete(m.posts, p.id)
-			}
+			m.retire(p)
 		default:
 			if p.claimed = true; o.Kind == publish.Resume {
 				p.urgency.Resume()

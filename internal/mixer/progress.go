@@ -10,5 +10,5 @@ import (
 const progressStep = time.Second
 
 // progress is what a room's relays are told: its next part needs the packets since one time, and they must keep those from safe on.
-// Only a commit makes a part safe: the nodes that have its copies may all be away when the room is next claimed.
+// Only a commit makes a part safe.
 type progress struct{ since, safe clock.Time }

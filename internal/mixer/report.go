@@ -12,7 +12,7 @@ import (
 // maxLate bounds the late guests in a heartbeat.
 const maxLate = 64
 
-// HasBacklog reports whether the room has uncommitted parts that no other mixer could compose again.
+// HasBacklog reports whether the room has seconds of uncommitted parts, which another mixer would have to compose again.
 func (r *Room) HasBacklog(now clock.Time) bool { return hasBacklog(now, r.backlogSince(now)) }
 
 // backlogSince returns when the room's first uncommitted part was due, or 0 if few parts await their commit.
@@ -50,7 +50,6 @@ func (m *mixer) report() {
 	var syntheticRooms, realRooms majority
 	for _, p := range m.posts {
 		if !p.claimed || p.over {
-			r.Backlog = r.Backlog || !p.over && p.bufferAt == 0 // It keeps packets that the relays do not.
 			continue
 		}
 		r.Backlog = r.Backlog || hasBacklog(now, p.backlog)
@@ -77,9 +76,7 @@ func (m *mixer) report() {
 			r.Late = append(r.Late, heartbeat.Guest{Room: p.id, Speaker: who})
 		}
 	}
-	if r.Lateness = max(r.Lateness, syntheticRooms.lateness(), realRooms.lateness()); r.Backlog {
-		r.CopiedTo = m.spool.Holder()
-	}
+	r.Lateness = max(r.Lateness, syntheticRooms.lateness(), realRooms.lateness())
 	for name, relay := range m.relays {
 		// Ticks wait behind a replay, so their delay then says nothing against the relay.
 		late := relay.heard != 0 && now.Sub(relay.heard) > 2*silence

@@ -75,7 +75,7 @@ func (s *show) witnessPart(ref feed.Ref) {
 	if k.encoder.show != s || k.Part != n || k.At != s.head.CapturedAt(n) {
 		c.breach(Numbers, "room %s: part %d was cut as part %d of %s, for %v", s.id, n, k.Part, k.encoder.show.id, k.At.Sub(startTime))
 	}
-	if k.encoder.epoch != s.head.Epoch && !slices.Contains(k.offeredTo, s.head.Epoch) {
+	if k.encoder.epoch != s.head.Epoch {
 		c.breach(Ownership, "room %s: epoch %d's part %d is in the head of epoch %d", s.id, k.encoder.epoch, n, s.head.Epoch)
 	}
 	if k.follows != nil && k.follows != s.parts[n-1].cut {

@@ -38,8 +38,6 @@ type cut struct {
 	seats int
 	// follows is the part that its first frame depends on, or nil for a keyframe.
 	follows *cut
-	// offeredTo are the epochs that have found it in a spool.
-	offeredTo []uint64
 }
 
 // handle returns the bytes that stand for the i-th frame or cut of a run, and lookUp is its inverse.

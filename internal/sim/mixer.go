@@ -45,7 +45,6 @@ type assignment struct {
 	assigned  clock.Time
 	claimed   bool // The ledger has answered its claim.
 	urgency   mixer.Urgency
-	leaving   bool // It has been given to another mixer, which has yet to claim it.
 	over      bool // It was deposed, or its feed has ended.
 	taps      []*tap
 	ready     clock.Time // Since when its next part has waited only for the cutter, or 0.
@@ -54,7 +53,7 @@ type assignment struct {
 func (c *cell) bootMixer(p *process) {
 	m := &mixerNode{process: p, cell: c, mirror: c.share(p), publisher: publish.New(c.Uint64()), cutter: server{owner: p}}
 	m.changes = m.mirror.Subscribe()
-	m.publisher.UseSpool(spool{m})
+	m.publisher.UseSpool(spool{})
 	c.register(p, m.report, func(self ledger.Node) {
 		m.self = self
 		p.every(mixerRound, m.round)
@@ -157,14 +156,9 @@ func (m *mixerNode) assignment(id room.ID) *assignment {
 func (m *mixerNode) follow(id room.ID, state ledger.Room) {
 	p, assigned := m.assignment(id), state.Placement.Mixer
 	ours := assigned.HeldBy(m.self.Name, m.self.Run)
-	switch {
-	case p == nil || p.placement.Mixer == assigned:
-	case ours || !p.claimed || p.over:
+	if p != nil && p.placement.Mixer != assigned {
 		m.retire(p)
 		m.assignments, p = slices.DeleteFunc(m.assignments, func(other *assignment) bool { return other == p }), nil
-	case !p.leaving:
-		p.leaving = true
-		m.publisher.HandOver(id)
 	}
 	if !ours {
 		return
@@ -182,7 +176,7 @@ func (m *mixerNode) follow(id room.ID, state ledger.Room) {
 
 func (m *mixerNode) hear(o publish.Outcome) {
 	p := m.assignment(o.Room)
-	if p == nil || p.placement.Mixer.Epoch != o.Epoch || o.Kind == publish.Searching {
+	if p == nil || p.placement.Mixer.Epoch != o.Epoch {
 		return
 	}
 	if o.Kind == publish.Resume {

@@ -38,7 +38,6 @@ import (
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
-	"kiteline.dev/kiteline/internal/mixer/publish"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/bucket"
 )
@@ -162,7 +161,6 @@ type cell struct {
 	opened   []*show
 	frames   []*frame // Payloads and parts are only handles of these.
 	cuts     []*cut
-	copies   []publish.Copy
 
 	// kv and bucket are how a task reaches the ledger and the stores. Tests plant
 	// bugs here.

@@ -1,45 +1,26 @@
 package sim
 
 import (
-	"context"
-	"slices"
-	"time"
-
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/mixer/publish"
-	"kiteline.dev/kiteline/internal/room"
+	"bytes"
+	"io/fs"
+	"maps"
 )
 
-// spool is all the mixers' spools as one mixer reaches them. It forgets no copy, so a
-// successor is offered those of every turn of every epoch. In a run with faults it misses some.
-type spool struct{ *mixerNode }
+// A spool is one mixer's batches.
+type spool map[uint64][]byte
 
-func (s spool) Put(copies []publish.Copy) bool {
-	s.cell.copies = append(s.cell.copies, copies...)
-	return false
+func (s spool) Write(batch uint64, chunks [][]byte) error {
+	s[batch] = bytes.Join(chunks, nil)
+	return nil
 }
 
-func (s spool) Load(_ context.Context, keys []publish.Key) (map[publish.Key][]byte, bool) {
-	found := map[publish.Key][]byte{}
-	for _, c := range s.cell.copies {
-		if slices.Contains(keys, c.Key()) {
-			found[c.Key()] = c.Data
-		}
+func (s spool) Read(batch uint64, offset, size int) ([]byte, error) {
+	if s[batch] == nil {
+		return nil, fs.ErrNotExist
 	}
-	return found, false
+	return bytes.Clone(s[batch][offset:][:size]), nil
 }
 
-func (s spool) Get(_ context.Context, from map[room.ID]feed.Part, _ time.Duration) ([]publish.Copy, time.Duration) {
-	c := s.cell
-	return slices.DeleteFunc(slices.Clone(c.copies), func(offered publish.Copy) bool {
-		first, wanted := from[offered.Room]
-		if !wanted || offered.Number < first || c.result.Faults > 0 && c.chance(0.05) {
-			return true
-		}
-		if p := s.assignment(offered.Room); p != nil {
-			k := lookUp(c.cuts, offered.Data)
-			k.offeredTo = append(k.offeredTo, p.placement.Mixer.Epoch)
-		}
-		return false
-	}), 0
+func (s spool) Erase(before uint64) {
+	maps.DeleteFunc(s, func(batch uint64, _ []byte) bool { return batch < before })
 }

@@ -176,7 +176,6 @@ func (s *survey) observeBacklogs() {
 	for _, t := range s.roles[ledger.Mixer] {
 		t.afterOutage = t.report.Backlog && (t.afterOutage || !keepingUp)
 		t.observed.afterOutage = t.afterOutage
-		t.observed.copied = slices.ContainsFunc(s.current[ledger.Mixer], func(other *track) bool { return other.Name == t.report.CopiedTo })
 	}
 }
 

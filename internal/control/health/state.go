@@ -24,8 +24,8 @@ const (
 	// A symptom may go only because the node's rooms have. So the recovery doubles each time that a node
 	// is degraded again within relapseMemory, up to that long.
 	relapseMemory = time.Minute
-	// BacklogGrace is how long a mixer may be silent or cut off while it holds the only copy of
-	// some parts. After an outage the mixers find the ledger and the stores again one by one.
+	// BacklogGrace is how long a mixer may be cut off while it has a backlog, which another would have to
+	// compose again. After an outage the mixers find the ledger and the stores again one by one.
 	BacklogGrace = 4 * time.Second
 )
 
@@ -48,9 +48,8 @@ type observation struct {
 	ofCPU, starved bool
 	// doubtful says that another node of its role was in trouble a moment ago.
 	doubtful bool
-	// backlog says that it is a mixer with parts that no relay could replay, afterOutage that no mixer
-	// was keeping up when it got them, and copied that a mixer which is heard has them too.
-	backlog, afterOutage, copied bool
+	// backlog says that it is a mixer with seconds of uncommitted parts, and afterOutage that no mixer was keeping up when it got them.
+	backlog, afterOutage bool
 }
 
 // Status is one control node's judgement of a node.
@@ -129,12 +128,10 @@ func decide(last Status, recorded ledger.State, o observation, now time.Duration
 // confirmation returns for how long a node must look this bad before that is acted on.
 func (o observation) confirmation() time.Duration {
 	switch {
-	case o.silent && o.copied:
-		return 0 // Its successor takes the copies, and must subscribe while the relays still have the rest.
-	case o.backlog && (o.silent || o.cutOff):
-		return BacklogGrace
 	case o.silent:
 		return 0 // The timeout was its confirmation.
+	case o.backlog && o.cutOff:
+		return BacklogGrace
 	case o.afterOutage:
 		return feed.MaxBacklog // Committing a backlog may fill a mixer's link, and one that takes longer than this can follow its rooms.
 	case o.doubtful:

@@ -86,7 +86,7 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 	if len(p.unclaimed) > 0 && due(p.claimAt) {
 		jobs = p.claims()
 	}
-	for _, job := range [...]Job{p.seatCheck(now), p.copyBacklogs(now), p.load(now), p.search(now), p.watchHandovers(now)} {
+	for _, job := range [...]Job{p.seatCheck(now), p.spill(now)} {
 		if job != nil {
 			jobs = append(jobs, job)
 		}
@@ -111,8 +111,8 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 			jobs = append(jobs, fl.job)
 		}
 	}
-	// A room that waits for its turn, a copy or a check may add no part that would have us polled.
-	if len(p.gathering)+len(p.backlogged)+len(p.leaving)+len(p.searching)+len(p.unloaded)+len(p.flights) > 0 {
+	// A room that waits for its turn, the spool or a check may add no part that would have us polled.
+	if len(p.gathering)+len(p.backlogged)+len(p.flights) > 0 || p.spooling.erased < p.spooling.written {
 		due(now.Add(packInterval))
 	}
 	return jobs, wake
@@ -143,7 +143,7 @@ func (f *feedState) packable() bool { return f.packed < len(f.parts) && !f.parts
 
 // enqueue lines a room up for a pack, if it has parts that are in none.
 func (p *Publisher) enqueue(f *feedState) {
-	if !f.queued && !f.leaving && f.packable() {
+	if !f.queued && f.packable() {
 		f.queued, p.gathering = true, append(p.gathering, f)
 	}
 }
@@ -317,7 +317,6 @@ func (p *Publisher) committed(s share, n int) {
 	f.headSeatsRev = f.parts[n-1].SeatsRev
 	clear(f.parts[:n])
 	f.parts, f.packed = f.parts[n:], f.packed-n
-	p.wantLoad(f)
 	f.pagePacked = f.pagePacked && s.page.Size == 0
 	p.counts.Committed += uint64(n)
 	p.checkpointIfBehind(f, s.checkpoint)

@@ -55,9 +55,7 @@ func (j *claimJob) finish(p *Publisher, now clock.Time) {
 			if f.head = j.heads[i]; f.head.Ended {
 				p.checkpointIfBehind(f, 0) // its mixer may have died just after the last commit
 			}
-			if !p.lookForCopies(f, now) {
-				p.resume(f, 0)
-			}
+			p.resume(f, 0)
 		}
 	}
 }

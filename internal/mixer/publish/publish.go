@@ -3,8 +3,8 @@
 //
 // A room is claimed, and is then told where to resume. From there it adds parts
 // in order, without waiting for each. The publisher keeps every part until it is
-// committed, so an outage of the ledger or the stores only delays them. Meanwhile
-// it copies them to a spool, from which a successor can take them, and where all but the first of a long backlog live.
+// committed, so an outage of the ledger or the stores only delays them. All but the first
+// parts of a long backlog wait in a spool on disk.
 //
 // If a part was composed under seats from which a speaker has since gone off the
 // air, and cannot be shown to precede that, it and those behind it are dropped, and the
@@ -52,10 +52,8 @@ type Part struct {
 	Last    bool
 	EndedAt clock.Time
 
-	lent   bool   // an abandoned pack or a spool may still be reading Data
-	copied bool   // to the spool
-	sum    uint32 // of Data, once that has been spilled
-	epoch  uint64 // of the mixer that composed it, if that was another
+	lent  bool  // an abandoned pack or the spool may still be reading Data
+	place place // of Data, once that has been spilled
 }
 
 // Kind says what has become of a room's claim or parts.
@@ -71,8 +69,6 @@ const (
 	// Deposed says that a later epoch has the room, or that its feed has ended.
 	// The publisher has forgotten it.
 	Deposed
-	// Searching says that the room is ours, but that Resume may be some time in coming. It should keep its packets from now on.
-	Searching
 	// Spooled says that the room's [Window] has moved on, although nothing has been committed.
 	Spooled
 )
@@ -83,7 +79,7 @@ type Outcome struct {
 	Epoch uint64 // of the claim that this answers
 	Kind  Kind
 	Head  feed.Head // shares memory with the publisher, and must not be changed
-	// Spooled is the number before which all uncommitted parts are in a spool.
+	// Spooled is the number before which the uncommitted parts do not count toward the [Window].
 	Spooled feed.Part
 
 	// These are for Resume.
@@ -114,18 +110,7 @@ type Publisher struct {
 	checkedAt clock.Time // when the last seat check began
 	checking  bool
 
-	// See copies.go.
-	spool               Spool
-	searching           []*feedState // claimed, and not resumed until we have looked for copies
-	leaving             []*feedState
-	copiedAt, watchedAt clock.Time
-	copying, watching   bool
-	spoolFull           bool
-
-	// See spill.go.
-	unloaded []*feedState
-	loadAt   clock.Time
-	loading  bool
+	spooling spooling
 
 	checkpoints []checkpoint // heads that go in the next pack, whichever rooms it holds
 
@@ -157,11 +142,7 @@ type feedState struct {
 	seats    room.Seats
 	seatsRev int64
 
-	// claimedAt is when the search for its copies began, and searchAt when it may go on.
-	claimedAt, searchAt clock.Time
-	// The parts before spooled are on some spool's disk, and those before uncopied are in our own spool.
-	spooled, uncopied feed.Part
-	missingSince      clock.Time // since when no spool has had a spilled part, or 0
+	spooled feed.Part // follows the last part that was spilled
 
 	// packing changes whenever the room's flights are abandoned.
 	packing    uint64
@@ -170,8 +151,6 @@ type feedState struct {
 	queued     bool // it is in the publisher's gathering, waiting or backlogged
 	saved      bool // a pack of it is durable, and has not been committed
 	committing bool // a commit has been sent, and its outcome is not known
-	leaving    bool // it has been handed over
-	loading    bool // it is in the publisher's unloaded
 	initPacked bool
 	pagePacked bool
 }
@@ -183,7 +162,6 @@ func (f *feedState) next() feed.Part { return f.head.Next + feed.Part(len(f.part
 type Counts struct {
 	Packs      uint64 // sealed
 	Committed  uint64 // parts
-	Adopted    uint64 // parts that an earlier mixer had composed
 	Refused    uint64 // times that a room had to compose parts again
 	Overflowed uint64 // parts beyond the window, or out of order
 	Retried    uint64 // claims, writes and commits
@@ -260,7 +238,7 @@ func (p *Publisher) resume(f *feedState, seatsRev int64) {
 		return
 	}
 	p.turns++
-	f.turn, f.spooled, f.uncopied = p.turns, min(f.spooled, f.next()), min(f.uncopied, f.next())
+	f.turn, f.spooled = p.turns, min(f.spooled, f.next())
 	head := f.head.Head
 	for _, part := range f.parts {
 		if !part.Last {

@@ -159,7 +159,7 @@ func (m *mixer) settle() string {
 	}
 	var lines []string
 	for _, o := range m.Outcomes() {
-		if o.Kind == Searching || o.Kind == Spooled {
+		if o.Kind == Spooled {
 			continue
 		}
 		if o.Kind == Resume {

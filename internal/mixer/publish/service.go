@@ -47,7 +47,6 @@ func NewService(kv ledger.KV, b bucket.Bucket, spool Spool, c *clock.Clock, metr
 	counts := &s.publisher.counts
 	count("packs_total", "Packs sealed.", &counts.Packs)
 	count("parts_committed_total", "Parts saved and announced.", &counts.Committed)
-	count("parts_adopted_total", "Parts that an earlier mixer had composed, and that were taken from a spool.", &counts.Adopted)
 	count("commits_refused_total", "Times that a room's parts were refused, and composed again.", &counts.Refused)
 	count("parts_overflowed_total", "Parts dropped because their room had too many under way.", &counts.Overflowed)
 	count("publish_retries_total", "Claims, writes and commits that were tried again.", &counts.Retried)
@@ -73,9 +72,6 @@ func (s *Service) Add(part Part) { s.change(func(p *Publisher) { p.Add(part) }) 
 func (s *Service) Seat(id room.ID, seats room.Seats, rev int64) {
 	s.change(func(p *Publisher) { p.Seat(id, seats, rev) })
 }
-
-// HandOver is [Publisher.HandOver].
-func (s *Service) HandOver(id room.ID) { s.change(func(p *Publisher) { p.HandOver(id) }) }
 
 // Release is [Publisher.Release].
 func (s *Service) Release(id room.ID) { s.change(func(p *Publisher) { p.Release(id) }) }

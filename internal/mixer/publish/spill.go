@@ -1,10 +1,10 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
@@ -12,22 +12,48 @@ import (
 	"kiteline.dev/kiteline/internal/store/bucket"
 )
 
-// Only the first [Window] of a room's uncommitted parts stay in memory. A later one is spilled once it has been copied:
-// the publisher keeps its description, by which it is fenced, and loads its bytes from a spool when its commit draws near.
+// In a long outage only the first of a room's uncommitted parts stay in memory. A later one is spilled: the publisher keeps
+// its description, by which it is fenced, and loads its bytes from the spool when its commit draws near.
+//
+// The spool is a cache that saves encoding twice. The relays keep all packets until the commit, so a part that is lost is composed again.
 
-const (
-	// recopyShare is how many of a room's adopted and spilled parts are loaded for each copyInterval, to be
-	// copied again. Their last mixer has probably taken one of their copies with it.
-	recopyShare = 4
-	// missingFor is how long every spool must answer without a spilled part before it is given up.
-	missingFor = 5 * time.Second
-)
+// nearParts is how many of a room's first uncommitted parts are not spilled.
+const nearParts = Window / 2
+
+// A Spool is a mixer's private space for spilled parts, in numbered batches. Its methods are called one at a time.
+type Spool interface {
+	// Write makes a batch of some chunks, end to end. It keeps none of their memory.
+	Write(batch uint64, chunks [][]byte) error
+	// Read returns some bytes of a batch.
+	Read(batch uint64, offset, size int) ([]byte, error)
+	// Erase removes the batches before a number.
+	Erase(before uint64)
+}
+
+// A place is where the spool has a part's bytes. Batch 0 is none.
+type place struct {
+	batch        uint64
+	offset, size int
+	sum          uint32
+}
+
+// spooling is the publisher's state for its spool.
+type spooling struct {
+	spool Spool
+	// The batches after erased and up to written may exist.
+	erased, written uint64
+	busy            bool
+	startedAt       clock.Time // of the last job
+}
+
+// UseSpool has the publisher spill long backlogs to s.
+func (p *Publisher) UseSpool(s Spool) { p.spooling.spool = s }
 
 func (part *Part) spilled() bool { return len(part.Data) == 0 && !part.Last }
 
 func (part *Part) checksum() uint32 {
 	if part.spilled() {
-		return part.sum
+		return part.place.sum
 	}
 	return feed.Checksum(part.Data)
 }
@@ -37,111 +63,125 @@ func (f *feedState) from(n feed.Part) int {
 	return int(min(max(n, f.head.Next), f.next()) - f.head.Next)
 }
 
-// spill lets go of the bytes of the copied parts from a number on, unless their commit is near.
-func (f *feedState) spill(from feed.Part) {
-	for i := max(f.from(from), f.packed, Window); i < len(f.parts); i++ {
-		if part := &f.parts[i]; part.copied {
-			part.sum, part.Data = part.checksum(), nil
-		}
-	}
+// A spoolJob loads the spilled parts whose commit is near, spills the new ones, and erases the batches that no part is in.
+type spoolJob struct {
+	spool         Spool
+	loads, spills []transfer
+	batch, oldest uint64
+
+	writeErr error
 }
 
-// noteSpooled lets the room cut a window of parts beyond those that are in a spool.
-func (p *Publisher) noteSpooled(f *feedState) {
-	was, i := f.spooled, f.from(f.spooled)
-	for i < len(f.parts) && (f.parts[i].copied || f.parts[i].spilled()) {
-		i++
-	}
-	if f.spooled = f.head.Next + feed.Part(i); f.spooled > was && len(f.parts) > Window/2 {
-		p.tell(f, Outcome{Kind: Spooled})
-	}
+// A transfer is one part on its way to or from the spool.
+type transfer struct {
+	feed   *feedState
+	turn   uint64
+	number feed.Part
+	place  place
+	data   []byte
 }
 
-// wanted returns the indexes of the spilled parts to load: those whose commit is near, and the next to be copied again.
-func (f *feedState) wanted() (indexes []int) {
-	uncopied := f.from(f.uncopied)
-	for _, span := range [...][2]int{{0, Window}, {max(uncopied, Window), uncopied + recopyShare}} {
-		for i := span[0]; i < min(span[1], len(f.parts)); i++ {
-			if f.parts[i].spilled() {
-				indexes = append(indexes, i)
-			}
-		}
-	}
-	return indexes
+// index returns the part's among its room's uncommitted ones, unless it has been committed or dropped meanwhile.
+func (t *transfer) index() (int, bool) {
+	i, parts := t.feed.from(t.number), t.feed.parts
+	return i, i < len(parts) && parts[i].Number == t.number && parts[i].Turn == t.turn
 }
 
-// wantLoad lines a room up for a loadJob, if it needs one.
-func (p *Publisher) wantLoad(f *feedState) {
-	if !f.loading && len(f.wanted()) > 0 {
-		f.loading, p.unloaded = true, append(p.unloaded, f)
-	}
-}
-
-// A loadJob fetches the bytes of spilled parts.
-type loadJob struct {
-	spool Spool
-	feeds []*feedState
-	keys  []Key
-
-	found map[Key][]byte
-	away  bool
-}
-
-// load returns the next loadJob, or nil if none is due. Each is as large as a pack may be, so that none delays a commit for long.
-func (p *Publisher) load(now clock.Time) Job {
-	if wait := p.loadAt.Sub(now); p.loading || wait > 0 && wait <= copyInterval {
+// spill returns the next spoolJob, or nil if none is due.
+func (p *Publisher) spill(now clock.Time) Job {
+	s := &p.spooling
+	if s.spool == nil || s.busy || now.Sub(s.startedAt).Abs() < packInterval {
 		return nil
 	}
-	job := &loadJob{spool: p.spool}
-	for ; len(p.unloaded) > 0 && len(job.keys) < ledger.HeadsPerTxn*maxShare; p.unloaded = p.unloaded[1:] {
-		f := p.unloaded[0]
-		f.loading, job.feeds = false, append(job.feeds, f)
-		for _, i := range f.wanted() {
-			job.keys = append(job.keys, f.parts[i].key())
+	s.startedAt = now
+	job := &spoolJob{spool: s.spool, batch: s.written + 1, oldest: s.written + 1}
+	var long []*feedState
+	for _, f := range p.feeds {
+		if len(f.parts) > nearParts || f.spooled > f.head.Next {
+			long = append(long, f)
 		}
 	}
-	if p.loading = len(job.keys) > 0; !p.loading {
+	slices.SortFunc(long, func(a, b *feedState) int { return cmp.Compare(a.bid.Room, b.bid.Room) })
+	for _, f := range long {
+		job.take(f)
+	}
+	if len(job.spills) > 0 {
+		s.written = job.batch
+	}
+	if s.busy = len(job.loads)+len(job.spills) > 0 || job.oldest > s.erased+1; !s.busy {
 		return nil
 	}
 	return job
 }
 
-func (part *Part) key() Key { return Key{part.Room, part.Number, part.sum} }
-
-func (j *loadJob) Run(ctx context.Context, _ ledger.KV, _ bucket.Bucket) error {
-	j.found, j.away = j.spool.Load(ctx, j.keys)
-	if i := slices.IndexFunc(j.keys, func(k Key) bool { return j.found[k] == nil }); i >= 0 {
-		return fmt.Errorf("no spool in reach has part %d of room %s; start the nodes that are down, or remove them if they are lost", j.keys[i].Number, j.keys[i].Room)
+// take adds what one room needs of the spool.
+func (j *spoolJob) take(f *feedState) {
+	near := min(len(f.parts), max(nearParts, f.packed))
+	transferOf := func(part *Part) transfer { return transfer{f, part.Turn, part.Number, part.place, part.Data} }
+	for i := range f.parts {
+		if part := &f.parts[i]; part.spilled() {
+			if j.oldest = min(j.oldest, part.place.batch); i >= near {
+				break // The later parts are in no earlier batch.
+			}
+			j.loads = append(j.loads, transferOf(part))
+		}
 	}
-	return nil
+	for i := max(near, f.from(f.spooled)); i < len(f.parts); i++ {
+		if part := &f.parts[i]; len(part.Data) > 0 {
+			part.lent, j.spills = true, append(j.spills, transferOf(part))
+		}
+	}
 }
 
-// finish gives a part up only if no node is away that might have it. Until then the feed holds, and the room records on.
-func (j *loadJob) finish(p *Publisher, now clock.Time) {
-	if p.loading = false; len(j.found) == 0 {
-		p.loadAt = now.Add(copyInterval)
-	}
-	for _, f := range j.feeds {
-		missing := -1
-		for _, i := range f.wanted() {
-			part := &f.parts[i]
-			if data := j.found[part.key()]; data != nil {
-				part.Data = data
-			} else if missing < 0 && slices.Contains(j.keys, part.key()) {
-				missing = i
-			}
+func (j *spoolJob) Run(context.Context, ledger.KV, bucket.Bucket) (err error) {
+	j.spool.Erase(j.oldest)
+	for i := range j.loads {
+		t := &j.loads[i]
+		data, readErr := j.spool.Read(t.place.batch, t.place.offset, t.place.size)
+		if readErr == nil && feed.Checksum(data) == t.place.sum {
+			t.data = data
+		} else {
+			err = fmt.Errorf("the spool has lost part %d of a room, which is composed again", t.number)
 		}
-		switch {
-		case missing < 0 || j.away:
-			f.missingSince = 0
-		case f.missingSince == 0:
-			f.missingSince = now
-		case now.Sub(f.missingSince) >= missingFor:
-			f.parts, f.missingSince = slices.Delete(f.parts, missing, len(f.parts)), 0
+	}
+	if len(j.spills) == 0 {
+		return err
+	}
+	var chunks [][]byte
+	offset := 0
+	for i := range j.spills {
+		t := &j.spills[i]
+		t.place = place{j.batch, offset, len(t.data), feed.Checksum(t.data)}
+		chunks, offset = append(chunks, t.data), offset+len(t.data)
+	}
+	if j.writeErr = j.spool.Write(j.batch, chunks); j.writeErr != nil {
+		return fmt.Errorf("the spool takes no more, so mixing waits for the commits: %w", j.writeErr)
+	}
+	return err
+}
+
+func (j *spoolJob) finish(p *Publisher, _ clock.Time) {
+	p.spooling.busy, p.spooling.erased = false, j.oldest-1
+	for _, t := range j.loads {
+		switch i, ok := t.index(); {
+		case !ok:
+		case t.data != nil:
+			t.feed.parts[i].Data = t.data
+			p.enqueue(t.feed)
+		default:
+			f := t.feed
+			f.parts = slices.Delete(f.parts, i, len(f.parts))
 			f.cleared = min(f.cleared, f.next())
 			p.resume(f, 0)
 		}
-		p.enqueue(f)
-		p.wantLoad(f)
+	}
+	if j.writeErr != nil {
+		return
+	}
+	for _, t := range j.spills {
+		if i, ok := t.index(); ok && i >= max(nearParts, t.feed.packed) {
+			t.feed.parts[i].place, t.feed.parts[i].Data, t.feed.spooled = t.place, nil, t.number+1
+			p.tell(t.feed, Outcome{Kind: Spooled})
+		}
 	}
 }
