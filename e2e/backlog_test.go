@@ -12,6 +12,7 @@ import (
 	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media/synthetic"
+	"kiteline.dev/kiteline/internal/mixer/spool"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -46,10 +47,10 @@ func (c *manualCell) expectWhole(id room.ID) {
 	expectKeptUntil(c.t, moved[0], asked, answered)
 	expectKeptUntil(c.t, moved[1], asked, answered)
 	c.expectNoHole(id)
-	eventually(c.t, "the spools to be emptied", func() bool {
-		return !slices.ContainsFunc(c.ofRole(ledger.Mixer, ledger.Edge), func(n *manualNode) bool {
-			files, _ := os.ReadDir(filepath.Join(n.dir, "spool")) // There may never have been one.
-			return n.running() && len(files) > 0
+	eventually(c.t, "the mixers' spools and the relays' logs to be emptied", func() bool {
+		return !slices.ContainsFunc(c.ofRole(ledger.Mixer, ledger.Relay), func(n *manualNode) bool {
+			files, _ := os.ReadDir(filepath.Join(n.dir, spool.Folder)) // There may never have been one.
+			return n.running() && len(files)+archivesOf(n) > 0
 		})
 	})
 }
@@ -87,7 +88,7 @@ func TestABacklogOutlivesTheRestartOfTheOnlyMixer(t *testing.T) {
 // No other mixer can claim the room until control is back.
 //
 //e2e:cores 2
-func TestAMixerThatIsAskedToStopMixesThroughAnOutageOfControl(t *testing.T) {
+func TestAMixerThatStopsInAnOutageOfControlLeavesNoGap(t *testing.T) {
 	c, id, mixer := showOnMixers(t, 2)
 	suspendFor(18*time.Second, c.ofRole(ledger.Control)[:2]...)
 	time.Sleep(6 * time.Second)
@@ -274,7 +275,7 @@ func TestAMixersPauseInAnOutageOfControlLeavesNoGap(t *testing.T) {
 }
 
 //e2e:cores 2
-func TestABacklogOutlivesBothMixersThatHoldIt(t *testing.T) {
+func TestABacklogOutlivesTwoMixers(t *testing.T) {
 	c, id, mixer := showOnMixers(t, 3)
 	if skipped := c.skippedWithout(id, mixer); skipped > 0 {
 		t.Errorf("the recording leaves out %v", skipped)
@@ -282,23 +283,25 @@ func TestABacklogOutlivesBothMixersThatHoldIt(t *testing.T) {
 }
 
 //e2e:cores 2
-func TestABacklogOutlivesAllThreeNodesThatHoldIt(t *testing.T) {
+func TestABacklogOutlivesTwoMixersAndAnEdge(t *testing.T) {
 	c, id, mixer := showOnMixers(t, 3)
 	if skipped := c.skippedWithout(id, mixer, c.node("edge-0")); skipped > 0 {
 		t.Errorf("the recording leaves out %v", skipped)
 	}
 }
 
-// skippedWithout kills the mixers that hold a room's backlog 10 s into an outage of 18 s, and restarts some edges on empty
+// withNextMixer returns a mixer and the one after it.
+func (c *manualCell) withNextMixer(mixer *manualNode) []*manualNode {
+	mixers := c.ofRole(ledger.Mixer)
+	return []*manualNode{mixer, mixers[(slices.Index(mixers, mixer)+1)%len(mixers)]}
+}
+
+// skippedWithout kills a room's mixer and another 10 s into an outage of 18 s, and restarts some edges on empty
 // folders. It returns how much the recording skips, or has with a seat missing.
 func (c *manualCell) skippedWithout(id room.ID, mixer *manualNode, edges ...*manualNode) time.Duration {
 	suspendFor(18*time.Second, c.ofRole(ledger.Store)[:2]...)
 	time.Sleep(10 * time.Second)
-	holders := slices.DeleteFunc(c.ofRole(ledger.Mixer), func(n *manualNode) bool {
-		_, err := os.Stat(filepath.Join(n.dir, "spool"))
-		return n != mixer && err != nil
-	})
-	killNodes(append(holders, edges...)...)
+	killNodes(append(c.withNextMixer(mixer), edges...)...)
 	wipeNodes(edges...)
 	startNodes(edges...)
 	time.Sleep(8 * time.Second)
@@ -317,7 +320,7 @@ func TestARecordingOutlastsAnOutageOfAnyLength(t *testing.T) {
 	}
 }
 
-// The successor adopts more than it keeps in memory, and the room ends before any of that is saved.
+// The successor composes more than it keeps in memory, and the room ends before any of that is saved.
 //
 //e2e:cores 2
 func TestALongBacklogOutlivesItsMixerAndItsRoom(t *testing.T) {
@@ -361,18 +364,15 @@ func TestPicturesOutliveARelayAndAMixerThatDieTogether(t *testing.T) {
 	}
 }
 
-// The mixers that hold a backlog restart while a third has the room. They are back, with their spools, long before the stores.
+// A room's mixer and another restart, and a third takes the room. They are back long before the stores.
 //
 //e2e:cores 3
-func TestABacklogOutlivesTheRestartOfBothOfItsMixers(t *testing.T) {
-	c, id, _ := showOnMixers(t, 3)
+func TestABacklogOutlivesTheRestartOfTwoMixers(t *testing.T) {
+	c, id, mixer := showOnMixers(t, 3)
 	stores := c.ofRole(ledger.Store)[:2]
 	killNodes(stores...)
 	time.Sleep(12 * time.Second)
-	holders := slices.DeleteFunc(c.ofRole(ledger.Mixer), func(n *manualNode) bool {
-		files, _ := os.ReadDir(filepath.Join(n.dir, "spool"))
-		return len(files) == 0
-	})
+	holders := c.withNextMixer(mixer)
 	stopNodes(holders...)
 	time.Sleep(2 * time.Second)
 	startNodes(holders...)
@@ -383,10 +383,10 @@ func TestABacklogOutlivesTheRestartOfBothOfItsMixers(t *testing.T) {
 	c.expectWhole(id)
 }
 
-// The only mixer is asked to stop in an outage of the stores, and mixes on until another has been started.
+// The only mixer is asked to stop in an outage of the stores, and another is started.
 //
 //e2e:cores 2
-func TestAMixerThatWaitsForASuccessorHandsOverWithoutAHole(t *testing.T) {
+func TestTheOnlyMixerIsReplacedInAnOutageWithoutAHole(t *testing.T) {
 	c, id, mixer := showOnMixers(t, 1)
 	stores := c.ofRole(ledger.Store)[:2]
 	killNodes(stores...)

@@ -125,7 +125,7 @@ func TestAnAcknowledgedUnmuteIsRecordedThoughTheMixerHasLostTheLedger(t *testing
 	expectKeptUntil(t, c.lastMoves(id)[1], asked, answered)
 }
 
-// The mixer restarts as the cut ends, so the feed continues from the parts in its spool.
+// The mixer restarts as the cut ends, so the feed continues from the relay's packet log.
 //
 //e2e:cores 2
 func TestAMuteWhileTheMixerIsCutOffErasesNobodyElse(t *testing.T) {

@@ -211,11 +211,6 @@ func TestAMixerKeepsItsRoomsThroughAnOutage(t *testing.T) {
 			w.Pass(8 * time.Second)
 			w.Node("mixer-1").Report.LedgerLost = 0
 		},
-		"although it falls silent as the outage ends": func(w *World) {
-			w.Pass(time.Second)
-			w.Now = w.Now.Add(8 * time.Second)
-			w.Node("mixer-0").Dead = true
-		},
 		"although it is drained": func(w *World) {
 			storesDead(w, true)
 			w.Pass(8 * time.Second)
@@ -236,6 +231,18 @@ func TestAMixerKeepsItsRoomsThroughAnOutage(t *testing.T) {
 			w.Want(ByMixer, Counts{"mixer-1": 10})
 		})
 	}
+}
+
+// Its successor composes the backlog again from the relays, so waiting would save nothing.
+func TestAMixerThatFallsSilentWithABacklogIsNotWaitedFor(t *testing.T) {
+	w := NewWorld(t, Config{}, 2, 2)
+	w.Open(10, Pairs)
+	w.Node("mixer-0").Report.Backlog = true
+	w.Pass(time.Second)
+	w.Now = w.Now.Add(8 * time.Second)
+	w.Node("mixer-0").Dead = true
+	w.Pass(health.BacklogGrace - time.Second)
+	w.Want(ByMixer, Counts{"mixer-1": 10})
 }
 
 func TestADrainedMixerKeepsItsRoomsUntilItsBacklogIsCommitted(t *testing.T) {
