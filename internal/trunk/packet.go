@@ -176,6 +176,10 @@ type Run struct {
 	Spare   bool   // a second copy, in case the speaker's relay dies together with the mixer
 	States  bool   // the records are LayerStates, and not packets
 	Encoder bool   // tells a mixer that the speaker is one, and so has no other relay
+	Saved   bool   // their source's committed offset has passed them, so they come only as context for decoding
+	Stored  bool   // from a subscription of the scope Log
+	// Arrived is a watermark of their source that covers them all. It is for the other relay, and a mixer may get 0.
+	Arrived clock.Time
 	Records []byte // see Packet.Append
 }
 

@@ -136,6 +136,11 @@ const (
 	// sourceSize is that of the source which follows the header of Packets. They have no Loop, and that byte
 	// holds this size, or 0 in a file of format 5.
 	sourceSize = 8
+	// logSize takes its place if a run's Arrived, and a byte with its Saved and Stored, follow too.
+	logSize = sourceSize + 9
+
+	savedBit  = 0x01
+	storedBit = 0x02
 
 	replayBit  = 0x80
 	spareBit   = 0x40
@@ -173,13 +178,26 @@ func (m Message) Append(b []byte) []byte {
 	if m.Kind >= Tick {
 		value = uint64(m.UpTo)
 	}
-	if m.Kind == Packets {
+	var logBits byte
+	if m.Run.Saved {
+		logBits |= savedBit
+	}
+	if m.Run.Stored {
+		logBits |= storedBit
+	}
+	logged := logBits != 0 || m.Run.Arrived != 0
+	if logged {
+		m.Loop = logSize
+	} else if m.Kind == Packets {
 		m.Loop = sourceSize
 	}
 	b = le.AppendUint16(append(b, kind, m.Loop), uint16(len(m.Run.Records)))
 	b = le.AppendUint32(le.AppendUint32(b, m.ID), uint32(m.Run.Speaker))
 	if b = le.AppendUint64(b, value); m.Kind == Packets {
 		b = le.AppendUint64(b, m.Run.Source)
+	}
+	if logged {
+		b = append(le.AppendUint64(b, uint64(m.Run.Arrived)), logBits)
 	}
 	return append(b, m.Run.Records...)
 }
@@ -207,6 +225,11 @@ func (m *Message) Read(b []byte) (int, error) {
 		}
 		if b[1] >= sourceSize {
 			m.Run.Source = le.Uint64(b[messageHeader:])
+		}
+		if b[1] >= logSize {
+			logBits := b[messageHeader+logSize-1]
+			m.Run.Arrived = clock.Time(le.Uint64(b[messageHeader+sourceSize:]))
+			m.Run.Saved, m.Run.Stored = logBits&savedBit != 0, logBits&storedBit != 0
 		}
 	case Tick, Resumes, Reached, Silence:
 		m.UpTo = clock.Time(value)
