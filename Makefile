@@ -4,11 +4,9 @@ LINT := bin/tools/golangci-lint
 LINT_VERSION := v2.15.0
 # For the WHIP encoder of the end-to-end tests.
 GSTREAMER := python3-gi gir1.2-gst-plugins-bad-1.0 $(addprefix gstreamer1.0-,nice plugins-base plugins-good plugins-bad plugins-ugly)
-# How many cells the end-to-end tests run at once: one for every eight cores, up to four.
-CELLS := $(shell n=$$(getconf _NPROCESSORS_ONLN); echo $$((n < 16 ? 1 : n > 32 ? 4 : n / 8)))
 HLS := web/static/vendor/hls.min.js
 
-.PHONY: help run build test lint unit e2e mutants bench tools clean
+.PHONY: help run build test quick lint unit e2e mutants bench tools clean
 
 help: ## Show this list
 	@awk -F ':.*## ' '/^[a-z0-9]+:.*## / {printf "make %-8s %s\n", $$1, $$2}' Makefile
@@ -20,8 +18,11 @@ run: build ## Start a whole cell with a demo room, and print where to watch it
 build: $(HLS) ## Build bin/kiteline, its codec and bin/kitelab
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
-test: lint unit e2e ## Run everything below
+test: lint unit e2e ## Lint, and run every test
 	@echo "$$(grep -rh --include='*_test.go' 'knownbug\.Expect' e2e internal | wc -l) tests show the README's known issues, and are expected to fail."
+
+quick: lint unit build ## Lint, test the packages and the simulation, and run a score of end-to-end tests. It takes five minutes
+	go run ./scripts/e2e -quick
 
 lint: $(LINT) $(HLS) ## Check format and style
 	go mod tidy -diff
@@ -33,7 +34,6 @@ unit: tools ## Test the packages, under the race detector
 	go test ./internal/sim # It has one thread to a seed, and the detector would make it ten times slower.
 
 e2e: build tools ## Test real cells, with real clients and faults
-	go test -count=1 -p 1 -parallel $(CELLS) -timeout 60m -skip "$$(go run ./scripts/e2e -pattern)" ./e2e/...
 	go run ./scripts/e2e
 
 mutants: build ## Plant bugs in the servers, and show that the lab catches each. It takes about ten minutes
@@ -43,7 +43,7 @@ bench: build ## Print the figures that we judge speed by. It takes 32 quiet core
 	@scripts/bench
 
 tools:
-	@scripts/need ffmpeg chromium espeak-ng varnish firefox-esr iproute2 nftables $(GSTREAMER)
+	@scripts/need ffmpeg chromium espeak-ng varnish firefox-esr iproute2 nftables ceph-mon ceph-osd radosgw curl openssl etcd-server $(GSTREAMER)
 
 clean: ## Remove what was built. Recordings in data/ are kept
 	rm -rf bin web/node_modules web/static/vendor

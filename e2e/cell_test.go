@@ -105,12 +105,16 @@ func (c *cell) reread() bool {
 	return err == nil && json.Unmarshal(text, &c.Cluster) == nil
 }
 
+// stopPatience is how long a process may take to stop.
+const stopPatience = time.Minute
+
 // stop presses Ctrl-C.
 func (c *cell) stop() {
 	if c.cmd.Process == nil || c.cmd.ProcessState != nil {
 		return
 	}
 	_ = c.cmd.Process.Signal(os.Interrupt)
+	defer time.AfterFunc(stopPatience, func() { _ = c.cmd.Process.Kill() }).Stop()
 	if err := c.cmd.Wait(); err != nil {
 		c.t.Errorf("kiteline up: %v", err)
 	}

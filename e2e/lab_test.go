@@ -91,29 +91,37 @@ func demandNoWrongAnswer(t *testing.T, path, output string) report.Report {
 	return r
 }
 
-func TestSmallScenariosKeepEveryPromise(t *testing.T) {
-	// Without a network namespace each, two runs would want the same ports.
-	namespaces := exec.Command("unshare", "--map-root-user", "--net", "true").Run() == nil
-	for _, name := range []string{"steady", "failover", "zombies", "disks", "lossy", "outage", "stock", "cells"} {
-		t.Run(name, func(t *testing.T) {
-			if namespaces {
-				t.Parallel()
-			}
-			dir, path := t.TempDir(), filepath.Join(t.TempDir(), "report.json")
-			code, output := runLab(t, "run", "../scenarios/extra/small-"+name+".yaml", "--dir", dir, "--report", path)
-			if code == 2 {
-				skipIfUnsupported(t, output)
-			}
-			demandPass(t, code, output)
-			for key, promise := range readReport(path).Promises {
-				if promise.Checked == 0 && (key != "absent" || name != "lossy") {
-					t.Errorf("%s was never put to the test", key)
-				}
-			}
-			if left := must(os.ReadDir(dir)); len(left) > 0 {
-				t.Errorf("the run left %v behind", left)
-			}
-		})
+func TestSmallSteadyScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "steady") }
+
+//e2e:quick
+func TestSmallFailoverScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "failover") }
+
+func TestSmallZombiesScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "zombies") }
+
+func TestSmallDisksScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "disks") }
+
+func TestSmallLossyScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "lossy") }
+
+func TestSmallOutageScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "outage") }
+
+func TestSmallStockScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "stock") }
+
+func TestSmallCellsScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "cells") }
+
+func playSmall(t *testing.T, name string) {
+	dir, path := t.TempDir(), filepath.Join(t.TempDir(), "report.json")
+	code, output := runLab(t, "run", "../scenarios/extra/small-"+name+".yaml", "--dir", dir, "--report", path)
+	if code == 2 {
+		skipIfUnsupported(t, output)
+	}
+	demandPass(t, code, output)
+	for key, promise := range readReport(path).Promises {
+		if promise.Checked == 0 && (key != "absent" || name != "lossy") {
+			t.Errorf("%s was never put to the test", key)
+		}
+	}
+	if left := must(os.ReadDir(dir)); len(left) > 0 {
+		t.Errorf("the run left %v behind", left)
 	}
 }
 

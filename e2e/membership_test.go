@@ -160,7 +160,7 @@ func TestEveryMemberIsReplacedWhileARoomPlays(t *testing.T) {
 		t.Fatalf("the drains were answered %q", codes)
 	}
 	drained := []*manualNode{d, e}[slices.Index(codes, "")]
-	<-drained.exited
+	drained.awaitStop()
 	drained.start()
 	awaitReady(drained)
 

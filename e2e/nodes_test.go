@@ -246,6 +246,17 @@ func signalAndWait(signal os.Signal, nodes []*manualNode) {
 		_ = n.cmd.Process.Signal(signal)
 	}
 	for _, n := range nodes {
+		n.awaitStop()
+	}
+}
+
+// awaitStop waits for the process of a node that has been told to stop. One that does not is killed, and fails the test.
+func (n *manualNode) awaitStop() {
+	select {
+	case <-n.exited:
+	case <-time.After(stopPatience):
+		n.cell.t.Errorf("%s has not stopped in %v", n.name, stopPatience)
+		_ = n.cmd.Process.Kill()
 		<-n.exited
 	}
 }

@@ -177,7 +177,7 @@ func TestANodeRefusesWhatIsNotItsOwnOrIsTooNew(t *testing.T) {
 		t.Helper()
 		n.start()
 		n.awaitLog(why)
-		if <-n.exited; n.cmd.ProcessState.Success() {
+		if n.awaitStop(); n.cmd.ProcessState.Success() {
 			t.Errorf("%s exits with success", n.name)
 		}
 	}

@@ -1,15 +1,19 @@
-// Command e2e runs the end-to-end tests that ask for cores of their own, side by side.
+// Command e2e runs the end-to-end tests side by side, the longest first.
 //
-// A test asks with the directive "//e2e:cores N" in its comment. It then gets a process, N cores
-// and a network namespace to itself. From the project's root, after `make build`:
+// Each test gets a process, a network namespace and some cores to itself. Directives in its comment say more:
+//
+//	//e2e:cores N   it needs N cores, and not the usual 8
+//	//e2e:quick     it is one of the few that `make quick` runs; this goes on the line above e2e:cores
+//
+// From the project's root, after `make build`:
 //
 //	go run ./scripts/e2e             # runs them all
 //	go run ./scripts/e2e -run Drain  # runs some
-//	go run ./scripts/e2e -pattern    # prints their names, for `go test -skip`
+//	go run ./scripts/e2e -record     # also notes in e2e/testdata/seconds.json how long each took
 package main
 
 import (
-	"cmp"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -25,78 +29,67 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	folder  = "e2e"
-	timeout = 10 * time.Minute // of one test
-)
-
-var directive = regexp.MustCompile(`(?m)^//e2e:cores (\d+)\nfunc (Test\w+)\(`)
-
-type test struct {
-	name  string
-	cores int
-}
+// timeout bounds one test.
+const timeout = 8 * time.Minute
 
 type result struct {
 	test
-	cpus   []string
-	took   time.Duration
-	output string
-	err    error
+	cpus      []string
+	took, cpu time.Duration
+	output    string
+	err       error
 }
 
 func main() {
 	only := flag.String("run", "", "run only the tests whose names match this regular expression")
-	pattern := flag.Bool("pattern", false, "print a regular expression that matches the tests, and run none")
+	quick := flag.Bool("quick", false, "run only the tests that have the directive e2e:quick")
+	record := flag.Bool("record", false, "note how long each test took to pass, for the order of later runs")
 	flag.Parse()
 	log.SetFlags(0)
 
-	tests, err := find(regexp.MustCompile(*only))
-	if err == nil && *pattern {
-		var names []string
-		for _, t := range tests {
-			names = append(names, t.name)
-		}
-		fmt.Printf("^(%s)$\n", strings.Join(names, "|"))
-	} else if err == nil {
-		err = runAll(tests)
+	tests, err := find()
+	if err != nil {
+		log.Fatal(err)
+	}
+	pattern := regexp.MustCompile(*only)
+	chosen := slices.DeleteFunc(slices.Clone(tests), func(t test) bool { return !pattern.MatchString(t.name) || *quick && !t.quick })
+	results, err := runAll(chosen)
+	if *record {
+		err = errors.Join(err, recordSeconds(tests, results))
 	}
 	if err != nil {
 		log.Fatal(err)
 	}
 }
 
-// find returns the tests that have the directive, the widest first.
-func find(only *regexp.Regexp) (tests []test, _ error) {
-	paths, err := filepath.Glob(filepath.Join(folder, "*_test.go"))
-	for _, path := range paths {
-		source, err := os.ReadFile(path)
-		if err != nil {
-			return nil, err
+// build compiles the packages of the tests into dir, and returns each one's binary by its folder.
+func build(tests []test, dir string) (map[string]string, error) {
+	binaries := map[string]string{}
+	for _, t := range tests {
+		if binaries[t.folder] != "" {
+			continue
 		}
-		for _, match := range directive.FindAllStringSubmatch(string(source), -1) {
-			if cores, _ := strconv.Atoi(match[1]); only.MatchString(match[2]) {
-				tests = append(tests, test{match[2], cores})
-			}
+		binaries[t.folder] = filepath.Join(dir, filepath.Base(t.folder)+".test")
+		if out, err := exec.Command("go", "test", "-c", "-o", binaries[t.folder], "./"+t.folder).CombinedOutput(); err != nil {
+			return nil, fmt.Errorf("build the tests: %w\n%s", err, out)
 		}
 	}
-	slices.SortStableFunc(tests, func(a, b test) int { return cmp.Compare(b.cores, a.cores) })
-	return tests, err
+	return binaries, nil
 }
 
-func runAll(tests []test) error {
+func runAll(tests []test) (done []result, _ error) {
 	dir, err := os.MkdirTemp("", "e2e")
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	binary := filepath.Join(dir, "e2e.test")
-	if out, err := exec.Command("go", "test", "-c", "-o", binary, "./"+folder).CombinedOutput(); err != nil {
-		return fmt.Errorf("build the tests: %w\n%s", err, out)
+	binaries, err := build(tests, dir)
+	if err != nil {
+		return nil, err
 	}
 	free, err := allowedCPUs()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	all, isolate := len(free), isolation()
 	results, tally := make(chan result), map[string]int{}
@@ -106,17 +99,17 @@ func runAll(tests []test) error {
 			t, share := waiting[0], min(waiting[0].cores, all)
 			cpus := slices.Clone(free[:share])
 			waiting, free, running = waiting[1:], free[share:], running+1
-			go func() { results <- t.run(binary, isolate, cpus) }()
+			go func() { results <- t.run(binaries[t.folder], isolate, cpus) }()
 		}
 		r := <-results
-		free, running = append(free, r.cpus...), running-1
+		done, free, running = append(done, r), append(free, r.cpus...), running-1
 		tally[r.report()]++
 	}
 	fmt.Printf("%d passed, %d failed, %d skipped\n", tally["PASS"], tally["FAIL"], tally["SKIP"])
 	if tally["FAIL"] > 0 {
-		return fmt.Errorf("%d of %d tests failed", tally["FAIL"], len(tests))
+		return done, fmt.Errorf("%d of %d tests failed", tally["FAIL"], len(tests))
 	}
-	return nil
+	return done, nil
 }
 
 func allowedCPUs() (cpus []string, _ error) {
@@ -147,9 +140,13 @@ func (t test) run(binary string, isolate, cpus []string) result {
 		[]string{binary, "-test.v", "-test.parallel=1", "-test.timeout=" + timeout.String(), "-test.run=^" + t.name + "$"})
 	var output strings.Builder
 	cmd, began := exec.Command("taskset", args...), time.Now()
-	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.WaitDelay = folder, &output, &output, 10*time.Second
+	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.WaitDelay = t.folder, &output, &output, 10*time.Second
 	err := cmd.Run()
-	return result{t, cpus, time.Since(began), output.String(), err}
+	r := result{test: t, cpus: cpus, took: time.Since(began), output: output.String(), err: err}
+	if state := cmd.ProcessState; state != nil {
+		r.cpu = state.UserTime() + state.SystemTime()
+	}
+	return r
 }
 
 // report prints the outcome, and returns it. Of a test that passed it shows only what that said of known bugs.
@@ -162,7 +159,7 @@ func (r result) report() (outcome string) {
 	default:
 		outcome = "PASS"
 	}
-	fmt.Printf("%s %s (%.0fs)\n", outcome, r.name, r.took.Seconds())
+	fmt.Printf("%s %s (%.0fs, %.1f of %d cores)\n", outcome, r.name, r.took.Seconds(), r.cpu.Seconds()/r.took.Seconds(), len(r.cpus))
 	for line := range strings.Lines(r.output) {
 		if outcome != "PASS" || strings.Contains(line, "known bug") {
 			fmt.Print(line)
