@@ -71,6 +71,9 @@ func TestWhatFormat3StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 3) }
 //e2e:cores 2
 func TestWhatFormat4StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 4) }
 
+//e2e:cores 2
+func TestWhatFormat5StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 5) }
+
 // upgradeFrom takes the steps of "Upgrading across a format" in docs/operating.md. Its archive holds the folders of a cell
 // that the last build of a format ran and stopped, and what that cell answered. If KITELINE_OLD names such a build, the archive is made anew.
 func upgradeFrom(t *testing.T, version int) {
