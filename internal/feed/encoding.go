@@ -24,6 +24,8 @@ const (
 	fieldPartsPerSegment = iota + 1
 	fieldEndedAt
 	fieldOffsets
+	fieldAddenda
+	fieldAirLog
 )
 
 // bundledBit marks a Ref as Bundled, in its encoded size. No pack is that large.
@@ -63,6 +65,12 @@ func (h *Head) encodeFields() []byte {
 				e.number(uint64(o.Before))
 			}
 		})
+	}
+	if len(h.Addenda) > 0 {
+		e.field(fieldAddenda, func(e *encoder) { e.refs(h.Addenda) })
+	}
+	if h.AirLog != (Ref{}) {
+		e.field(fieldAirLog, func(e *encoder) { e.ref(h.AirLog) })
 	}
 	return append(e.buf, h.Unknown...)
 }
@@ -110,6 +118,10 @@ func (h *Head) decodeFields(d decoder) error {
 			for len(value.buf) > 0 {
 				h.Offsets = append(h.Offsets, Offset{Source: value.number(), Before: clock.Time(value.number())})
 			}
+		case fieldAddenda:
+			h.Addenda = value.refs()
+		case fieldAirLog:
+			h.AirLog = value.ref()
 		default:
 			h.Unknown = append(h.Unknown, rest[:len(rest)-len(d.buf)]...)
 		}

@@ -63,6 +63,11 @@ type Head struct {
 	// Offsets say how much of each source's packet log the saved parts have dealt with.
 	Offsets Offsets
 
+	// Addenda are bundles of the speakers' media that came too late for any part. AirLog says who was on air when, which decides
+	// what a further addendum may hold. Until the room has been retired, both are in the ledger beside the head.
+	Addenda []Ref
+	AirLog  Ref
+
 	// Unknown holds the encoded fields of a later build, which this one passes on as they are.
 	Unknown []byte
 }
@@ -85,6 +90,16 @@ func (o Offsets) Of(source uint64) clock.Time {
 		}
 	}
 	return 0
+}
+
+// AddAddenda lists those of some addenda that h lacks. It writes to no memory that h shares with its copies.
+func (h *Head) AddAddenda(addenda ...Ref) {
+	h.Addenda = slices.Clip(h.Addenda)
+	for _, ref := range addenda {
+		if !slices.Contains(h.Addenda, ref) {
+			h.Addenda = append(h.Addenda, ref)
+		}
+	}
 }
 
 // End returns when the saved parts end on the room clock, or 0 if there are none.

@@ -107,7 +107,8 @@ func MoveToCatalog(ctx context.Context, kv KV, feeds []Feed, from Catalog, root 
 		Then: []Op{PutJSON(catalogKey, root), Put(packKey(keptPrefix, pack), nil)},
 	}
 	for _, f := range feeds {
-		t.If, t.Then = append(t.If, Unchanged(HeadKey(f.Room), f.Rev)), append(t.Then, Delete(HeadKey(f.Room)), forgetAnswers(f.Room))
+		t.If = append(t.If, Unchanged(HeadKey(f.Room), f.Rev))
+		t.Then = append(t.Then, Nest(Txn{Then: []Op{Delete(HeadKey(f.Room)), forgetAnswers(f.Room), forgetAnnex(f.Room)}}))
 	}
 	if _, err := kv.Do(ctx, t); err != nil {
 		return fmt.Errorf("move %d heads to the catalog: %w", len(feeds), err)

@@ -55,6 +55,7 @@ type File struct {
 	shards   map[string][]byte // of the filters, by key
 	salts    Salts
 	head     Entry
+	version  uint64 // of the seats as they were read
 	// Deleted says that the room's recording has been.
 	Deleted bool
 	// Retired says that the room has ended and only its feed is left.
@@ -138,6 +139,7 @@ func decodeFile(id room.ID, got Result) (File, error) {
 	f.head, f.Deleted = head, head.Rev != 0 && len(head.Value) == 0
 	if got.OK {
 		f.Room, errs[2] = decodeRoom(id, rest)
+		f.version = f.Seats.Version
 	} else {
 		f.Retired, f.CellClosed, f.InService = head.Rev != 0, rest[2].Entry().Rev != 0, rest[3].Entry().Rev != 0
 		f.Catalog, errs[2] = decodeCatalog(rest[0].Entry())
@@ -222,6 +224,7 @@ func (a *Amendment) txn() Txn {
 	}
 	if a.Reseated {
 		t.Then = append(t.Then, PutJSON(SeatsKey(a.ID), a.Seats))
+		t.Then = append(t.Then, logAir(a.ID, a.version, &a.Seats)...)
 	}
 	if a.Exits {
 		t.Then = append(t.Then, Put(ExitKey(a.ID), nil))
@@ -253,7 +256,7 @@ func Place(id room.ID, from int64, p room.Placement) Txn {
 func Vacate(r Room, seats room.Seats) Txn {
 	return Txn{
 		If:   []Compare{Unchanged(SeatsKey(r.ID), r.SeatsRev), Unchanged(PlaceKey(r.ID), r.PlacementRev)},
-		Then: []Op{PutJSON(SeatsKey(r.ID), seats), Put(ExitKey(r.ID), nil)},
+		Then: append(logAir(r.ID, r.Seats.Version, &seats), PutJSON(SeatsKey(r.ID), seats), Put(ExitKey(r.ID), nil)),
 	}
 }
 

@@ -37,7 +37,7 @@ type recording struct {
 	head feed.Head
 	// headless says that the room has parts but no head, as after a build of format 1.
 	headless bool
-	// lostParts counts the parts that head covers and that no pack holds.
+	// lostParts counts the parts and addenda that head covers, and that no pack holds.
 	lostParts int
 }
 
@@ -104,6 +104,13 @@ func (inv *inventory) resolve(ctx context.Context, r *recording) error {
 			return fmt.Errorf("read a proposed head of room %s: %w", r.room, err)
 		}
 	}
+	// An addendum that no store has would make all of the room's tracks unreadable. A later recovery finds it if it turns up.
+	for _, ref := range r.head.Addenda {
+		if !inv.holds(ref.Pack) {
+			r.lostParts++
+		}
+	}
+	r.head.Addenda, r.head.AirLog = traces.addenda, traces.airLog
 	return inv.countLost(ctx, r)
 }
 

@@ -60,6 +60,8 @@ type roomTraces struct {
 	checkpoints []pack.Entry // the furthest first
 	proposals   []pack.Entry // those that no checkpoint has passed
 	cataloged   []pack.Entry // its entries in any version of the catalog
+	addenda     []feed.Ref   // committed or not: each was trimmed to what was on air before it was written
+	airLog      feed.Ref     // any copy; it is written only once it is final
 }
 
 func newInventory(sources []source) *inventory {
@@ -219,6 +221,11 @@ func (inv *inventory) room(id room.ID) *roomTraces {
 
 func (t *roomTraces) note(e pack.Entry) {
 	switch {
+	case e.Kind == pack.Bundle && e.Part == pack.Late:
+		e.Ref.Bundled = true
+		t.addenda = append(t.addenda, e.Ref)
+	case e.Kind == pack.AirLog:
+		t.airLog = e.Ref
 	case e.Kind == pack.Head:
 		e.Room = ""
 		t.cataloged = append(t.cataloged, e)

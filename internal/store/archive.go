@@ -98,6 +98,9 @@ func (a *archivist) move(ctx context.Context, feeds []ledger.Feed) error {
 		return err
 	}
 	b := pack.NewBuilder(a.next)
+	if feeds, err = foldAnnexes(ctx, a.kv, feeds, b); err != nil {
+		return err
+	}
 	root, err := a.catalog.Amend(ctx, current.Root, feeds, b)
 	if err != nil {
 		return err

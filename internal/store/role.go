@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"kiteline.dev/kiteline/internal/addendum"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/node"
@@ -81,6 +82,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	n.Mesh.Mux.Handle("POST "+addendum.Route, addendum.Handler(newIntake(n.Ledger, d, n.Log, n.Metrics).save))
 	if err := n.Announce(ctx, d.report); err != nil {
 		return err
 	}

@@ -49,7 +49,11 @@ const (
 	Namings     // how the cells named their rooms whose marks the pack's CatalogPages have, as JSON
 	Bundle      // the table of a part's tracks, if it has more than its Part
 	Track       // a speaker's own media, in a Bundle
+	AirLog      // of a room in the catalog, as JSON
 )
+
+// Late stands for the number of the part in the labels of an addendum, which belongs to none.
+const Late = ^feed.Part(0)
 
 // A Label says whose an entry is.
 type Label struct {

@@ -1,0 +1,130 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// Only its mixer writes a live room's head. So until the room is retired, what others add to its recording is kept beside
+// the head, in the room's annex. The annex is folded into the head when that moves to the catalog.
+const (
+	annexPrefix = "annex/" // ROOM/air/VERSION holds a [room.AirLog], and ROOM/late/PACK the Ref of an addendum
+	// airLogVersions bounds an air log to a room's latest changes. Media from before those cannot be handed in.
+	airLogVersions = 10_000
+)
+
+func annexKey(id room.ID, name string) string { return annexPrefix + string(id) + "/" + name }
+
+func airKey(id room.ID, version uint64) string {
+	return annexKey(id, fmt.Sprintf("air/%016x", version))
+}
+
+// logAir returns the steps that record the exits and the video pauses which seats have gained since a version.
+func logAir(id room.ID, since uint64, seats *room.Seats) []Op {
+	added := seats.AirLogAfter(since)
+	if added.Empty() {
+		return nil
+	}
+	steps := []Op{PutJSON(airKey(id, seats.Version), added)}
+	if seats.Version > airLogVersions {
+		steps = append(steps, DeleteRange(airKey(id, 0), airKey(id, seats.Version-airLogVersions)))
+	}
+	return steps
+}
+
+func forgetAnnex(id room.ID) Op { return deletePrefix(annexKey(id, "")) }
+
+// An Annex is what the ledger holds of a recording beside its head, with the room's state as of the same read.
+type Annex struct {
+	Room    room.ID
+	AirLog  room.AirLog
+	Addenda []feed.Ref
+	// Seats is nil once the room has been retired. Its annex no longer grows then.
+	Seats *room.Seats
+	// Head has no Rev if it is in the Catalog, or nowhere.
+	Head    Head
+	Catalog Catalog
+
+	lastDeletion int64
+}
+
+// ReadAnnex returns a room's annex, with every change that was acknowledged before the call.
+func ReadAnnex(ctx context.Context, kv KV, id room.ID) (Annex, error) {
+	res, err := kv.Do(ctx, Txn{Then: []Op{
+		Get(SeatsKey(id)), Get(HeadKey(id)), Get(catalogKey), Get(deletionsKey), GetPrefix(annexKey(id, "air/")), GetPrefix(annexKey(id, "late/")),
+	}})
+	if err != nil {
+		return Annex{}, fmt.Errorf("read the annex of room %s: %w", id, err)
+	}
+	a, errs := Annex{Room: id, lastDeletion: res.Ops[3].Entry().Rev}, make([]error, 3)
+	a.Seats, errs[0] = Decode[*room.Seats](res.Ops[0].Entry())
+	a.Head, errs[1] = decodeHead(res.Ops[1].Entry())
+	a.Catalog, errs[2] = decodeCatalog(res.Ops[2].Entry())
+	for _, e := range res.Ops[4].Entries {
+		added, err := Decode[room.AirLog](e)
+		a.AirLog.Add(added)
+		errs = append(errs, err)
+	}
+	a.Addenda, err = decodeAddenda(res.Ops[5].Entries)
+	return a, errors.Join(append(errs, err)...)
+}
+
+// Addenda returns those of a room's addenda that its head does not list yet. Read the head afterwards, and none is missed.
+func Addenda(ctx context.Context, kv KV, id room.ID) ([]feed.Ref, error) {
+	res, err := kv.Do(ctx, Txn{Then: []Op{GetPrefix(annexKey(id, "late/"))}})
+	if err != nil {
+		return nil, fmt.Errorf("read the addenda of room %s: %w", id, err)
+	}
+	return decodeAddenda(res.Ops[0].Entries)
+}
+
+func decodeAddenda(entries []Entry) (refs []feed.Ref, _ error) {
+	for _, e := range entries {
+		ref, err := Decode[feed.Ref](e)
+		if err != nil {
+			return nil, err
+		}
+		refs = append(refs, ref)
+	}
+	return refs, nil
+}
+
+// An Addendum is a bundle of late media, to be added to a recording.
+type Addendum struct {
+	// Annex is as it was read, but for a Head that was in the catalog, which the caller has filled in.
+	Annex
+	Ref feed.Ref
+}
+
+// CommitAddenda adds the addenda in a durable pack, of a writer that is enrolled, to the recordings of up to [MovesPerTxn] rooms.
+// It adds none if a recording has been deleted, retired or moved since its annex was read. The pack is then collected.
+//
+// Exits need no fence here. The media had arrived before the annex was read, and so before any exit that this missed.
+func CommitAddenda(ctx context.Context, kv KV, pack feed.PackID, addenda []Addendum) error {
+	t := Txn{If: []Compare{Absent(packKey(voidPrefix, pack))}, Then: []Op{Put(packKey(keptPrefix, pack), nil)}}
+	for _, a := range addenda {
+		if a.Seats != nil {
+			t.If = append(t.If, Present(SeatsKey(a.Room)), Unchanged(deletionsKey, a.lastDeletion))
+			t.Then = append(t.Then, PutJSON(annexKey(a.Room, "late/"+pack.String()), a.Ref))
+			continue
+		}
+		// A head that was in the catalog comes back, and moves there again.
+		if t.If = append(t.If, Unchanged(HeadKey(a.Room), a.Head.Rev)); a.Head.Rev == 0 {
+			t.If = append(t.If, Unchanged(catalogKey, a.Catalog.Rev))
+		}
+		a.Head.AddAddenda(a.Ref)
+		t.Then = append(t.Then, Put(HeadKey(a.Room), a.Head.Encode()))
+	}
+	res, err := kv.Do(ctx, t)
+	if err == nil && !res.OK {
+		err = errors.New("a recording has changed meanwhile")
+	}
+	if err != nil {
+		return fmt.Errorf("commit the addenda in pack %s: %w", pack, err)
+	}
+	return nil
+}

@@ -1,0 +1,62 @@
+package room
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+)
+
+// airMargin allows for the difference between one relay's clock and those that dated an exit.
+const airMargin = 300 * time.Millisecond
+
+const never = clock.Time(math.MaxInt64)
+
+// An AirLog says when each of a room's on-air intervals ended, and when video was off in them. The seats
+// forget that once the feed has passed it. The log lasts as long as the recording, for media that turns up later.
+type AirLog struct {
+	Exits  []Exit       `json:"exits,omitempty"`
+	Pauses []VideoPause `json:"pauses,omitempty"`
+}
+
+// Empty reports whether the log says nothing.
+func (l *AirLog) Empty() bool { return len(l.Exits)+len(l.Pauses) == 0 }
+
+// Add appends another log, which may overlap l.
+func (l *AirLog) Add(more AirLog) {
+	l.Exits, l.Pauses = append(l.Exits, more.Exits...), append(l.Pauses, more.Pauses...)
+}
+
+// AirLogAfter returns what the changes after a version have added to the room's log.
+func (s *Seats) AirLogAfter(version uint64) AirLog {
+	return AirLog{
+		Exits:  slices.DeleteFunc(slices.Clone(s.Exits.Latest), func(x Exit) bool { return x.Version <= version }),
+		Pauses: slices.DeleteFunc(slices.Clone(s.VideoPauses), func(p VideoPause) bool { return p.Version <= version }),
+	}
+}
+
+// AddPresent adds what the seats remember, and for each speaker who is on air an exit that never comes.
+func (l *AirLog) AddPresent(s Seats) {
+	emptied := s
+	emptied.Version, emptied.Seat = s.Version+1, [MaxSeats]Seat{}
+	emptied.noteExits(&s)
+	emptied.PlaceExits(s.Version, Position{Relayed: never})
+	l.Add(emptied.AirLogAfter(0))
+}
+
+// OnAir reports whether a packet of the interval that x ends, which reached a relay at a time, surely came before x.
+func (x *Exit) OnAir(arrived clock.Time) bool { return arrived.Add(airMargin) <= x.Relayed }
+
+// VideoOn reports whether the speaker's video was on when they captured a frame, in the interval that x ends.
+func (l *AirLog) VideoOn(x *Exit, captured clock.Time) bool {
+	hides := func(p VideoPause) bool {
+		return p.Speaker == x.Speaker && p.From < captured.Add(airMargin) && captured < p.To
+	}
+	last := VideoPause{Speaker: x.Speaker, From: x.VideoOffAt, To: never}
+	if x.VideoStopped {
+		last.To = last.From.Add(StopTime)
+	}
+	offAtExit := x.Video == NoVideo && hides(last)
+	return !offAtExit && !slices.ContainsFunc(l.Pauses, hides)
+}

@@ -1,0 +1,169 @@
+package store
+
+import (
+	"context"
+	"log/slog"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/addendum"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/store/pack"
+	"kiteline.dev/kiteline/internal/track"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// A show is a room with one guest, whose relay hands in its log late. Times are in seconds.
+type show struct {
+	*cell
+	intake *intake
+	server *httptest.Server
+}
+
+const showID, guest = room.ID("show"), room.Speaker(2)
+
+func second(n float64) clock.Time { return clock.Time(0).Add(time.Duration(n * float64(time.Second))) }
+
+func newShow(t *testing.T) *show {
+	s := &show{cell: newCell(t, 3)}
+	s.intake = newIntake(s.kv, duties{bucket: s.client, catalog: catalog.New(s.client.Read)}, slog.New(slog.DiscardHandler), nil)
+	s.server = httptest.NewTLSServer(addendum.Handler(s.intake.save))
+	t.Cleanup(s.server.Close)
+	_, err := s.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.PutJSON(ledger.SeatsKey(showID), room.Seats{}), ledger.NewFeed(showID, feed.Thin)}})
+	s.must(err)
+	s.change(room.Invite, room.Host, 0)
+	return s
+}
+
+// change writes a change about the guest as control does, and returns its version.
+func (s *show) change(op room.Op, by room.Speaker, at float64) uint64 {
+	files, err := ledger.ReadFiles(s.t.Context(), s.kv, []room.ID{showID})
+	s.must(err)
+	a, before := ledger.Amendment{File: files[0], Reseated: true}, files[0].Seats
+	a.Seats.MakeRoom(second(at))
+	a.Seats, _, err = a.Seats.Apply(room.Change{Op: op, Speaker: guest, By: by})
+	s.must(err)
+	a.Seats.Date(&before, second(at))
+	a.Seats.PlaceExits(before.Version, room.Position{Relayed: second(at)})
+	_, _, err = ledger.Amend(s.t.Context(), s.kv, ledger.Warrant{}, []ledger.Amendment{a})
+	s.must(err)
+	return a.Seats.Version
+}
+
+func (s *show) retire() {
+	s.end(showID, 1)
+	_, err := s.kv.Do(s.t.Context(), ledger.Retire(showID))
+	s.must(err)
+}
+
+// sent returns a run of one packet, whose payload is a letter. Capitals are video.
+func sent(letter byte, since uint64, at float64) addendum.Run {
+	p := trunk.Packet{Video: letter < 'a', Marker: true, Seq: int64(at * 100), Payload: []byte{letter}}
+	p.Capture = second(at)
+	return addendum.Run{Run: trunk.Run{Speaker: guest, Stream: trunk.NewStream(since, 7), Records: p.Append(nil)}, Arrived: second(at)}
+}
+
+func (s *show) handIn(runs ...addendum.Run) error {
+	logs := []addendum.Log{{Room: showID, Runs: runs[:1]}, {Room: "unknown", Runs: runs}, {Room: showID, Runs: runs[1:]}}
+	return addendum.Upload(s.t.Context(), s.server.Client(), s.server.Listener.Addr().String(), logs)
+}
+
+func (s *show) wantSaved(want string) {
+	s.t.Helper()
+	annex, err := s.intake.annex(s.t.Context(), showID)
+	s.must(err)
+	read := func(ref feed.Ref) ([]byte, error) { return s.client.Read(s.t.Context(), ref) }
+	var got string
+	for _, ref := range append(annex.Addenda, annex.Head.Addenda...) {
+		table, err := feed.Tracks(ref, read)
+		s.must(err)
+		data, err := read(table[0].Ref)
+		s.must(err)
+		packets, err := track.Decode(data)
+		s.must(err)
+		for _, p := range packets {
+			got += string(p.Payload)
+		}
+	}
+	if got != want {
+		s.t.Errorf("the addenda hold %q, want %q", got, want)
+	}
+}
+
+func TestOnlyWhatWasOnAirIsSavedHoweverLateItIsHandedIn(t *testing.T) {
+	s := newShow(t)
+	joined := s.change(room.Join, guest, 1)
+	s.change(room.VideoOff, guest, 4)
+	s.change(room.CameraOn, guest, 6)
+	s.change(room.Mute, room.Host, 10)
+	for i := range 20 { // The seats forget the first mute.
+		s.change(room.Unmute, room.Host, 20+float64(i))
+		s.change(room.Mute, room.Host, 20.5+float64(i))
+	}
+	unmuted := s.change(room.Unmute, room.Host, 50)
+	s.change(room.VideoOff, guest, 55)
+	log := []addendum.Run{
+		sent('A', joined, 2), sent('X', joined, 5), sent('b', joined, 5), sent('C', joined, 7),
+		sent('x', joined, 9.9), sent('x', joined, 11), sent('x', joined, 51), // This relay has missed the mute.
+		sent('D', unmuted, 52), sent('X', unmuted, 56), sent('e', unmuted, 56),
+	}
+	s.must(s.handIn(log...))
+	s.wantSaved("AbCDe")
+
+	s.change(room.Kick, room.Host, 60)
+	s.change(room.End, room.Host, 70)
+	s.retire()
+	log = append(log, sent('x', unmuted, 61))
+	s.must(s.handIn(log...))
+	s.wantSaved("AbCDeAbCDe")
+
+	s.must(s.archivist(s.kv).archive(t.Context()))
+	s.wantNothingInTheLedger()
+	s.must(s.handIn(log...))
+	s.wantSaved("AbCDeAbCDeAbCDe")
+	s.must(s.archivist(s.kv).archive(t.Context()))
+	s.wantNothingInTheLedger()
+	s.wantSaved("AbCDeAbCDeAbCDe")
+
+	s.delete(showID)
+	s.must(s.handIn(log...))
+	s.wantSaved("")
+}
+
+func (s *show) wantNothingInTheLedger() {
+	s.t.Helper()
+	if a, err := ledger.ReadAnnex(s.t.Context(), s.kv, showID); err != nil || a.Head.Rev != 0 || !a.AirLog.Empty() || a.Addenda != nil {
+		s.t.Errorf("the ledger still has %+v, %v", a, err)
+	}
+}
+
+func TestAnUploadThatADeletionOvertakesIsNotCommitted(t *testing.T) {
+	for _, place := range []string{"beside its seats", "in the ledger", "in the catalog"} {
+		s := newShow(t)
+		joined := s.change(room.Join, guest, 1)
+		s.change(room.End, room.Host, 10)
+		if place != "beside its seats" {
+			s.retire()
+		}
+		if place == "in the catalog" {
+			s.must(s.archivist(s.kv).archive(t.Context()))
+		}
+		s.intake.write = func(ctx context.Context, p pack.Pack) error {
+			s.delete(showID)
+			s.must(s.archivist(s.kv).archive(ctx))
+			return s.client.Write(ctx, p)
+		}
+		if s.handIn(sent('a', joined, 2)) == nil {
+			t.Errorf("with the head %s, the upload was committed", place)
+		}
+		statuses, err := s.intake.catalog.Statuses(t.Context(), s.kv, []room.ID{showID})
+		if err != nil || statuses[0] != catalog.Deleted {
+			t.Errorf("with the head %s, the recording's status became %v, %v", place, statuses, err)
+		}
+	}
+}
