@@ -21,6 +21,7 @@ func (b *browser) says(words string) {
 
 func TestAClientThatCannotConnectSaysWhyAndHoldsNoSeat(t *testing.T) {
 	t.Parallel()
+	needDefaultRoute(t) // A Chromium that has been refused the camera cannot connect without one.
 	c := startCell(t)
 	r := must(c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic, Speakers: room.MaxSeats}))
 	invite := func(id room.ID) string { return must(c.operator.Invite(t.Context(), id)).Token }

@@ -25,9 +25,22 @@ type machines struct {
 	holders map[*manualNode]*exec.Cmd // Each keeps a namespace alive.
 }
 
+func hasOnlyLoopback() bool {
+	return !slices.ContainsFunc(must(net.Interfaces()), func(i net.Interface) bool { return i.Flags&(net.FlagUp|net.FlagLoopback) == net.FlagUp })
+}
+
+// needDefaultRoute gives a network of the test's own a default route, by a link that leads nowhere.
+func needDefaultRoute(t *testing.T) {
+	if hasOnlyLoopback() {
+		c := &machines{manualCell: &manualCell{cell: &cell{t: t}}}
+		c.shell(nil, "ip link add out type veth peer name end; ip link set out up; ip link set end up")
+		c.shell(nil, "ip addr add 10.9.9.1/24 dev out; ip route add default dev out")
+	}
+}
+
 // needOwnNetwork demands a network of the test's own, which `go run ./scripts/e2e` gives it.
 func needOwnNetwork(t *testing.T) {
-	if slices.ContainsFunc(must(net.Interfaces()), func(i net.Interface) bool { return i.Flags&(net.FlagUp|net.FlagLoopback) == net.FlagUp }) {
+	if !hasOnlyLoopback() {
 		t.Skip("this test changes the network, so run it with `go run ./scripts/e2e`")
 	}
 }

@@ -1,0 +1,47 @@
+# Media that turns up after the feed has gone on
+
+**The rule.** A relay that holds packets which no mixer will take hands them in to a store. The store keeps those that the room's
+air log shows to have been on air, and commits them as an addendum, which only the speakers' tracks show. The feed never changes.
+
+## The problem
+
+A feed may hold for 3 s, and a relay that is silent for that long looks dead. So the feed goes on without it. If it was only paused or cut
+off, it has speech that other speakers heard and no mixer got. Format 5 threw that away once the head had passed its time. Four known issues
+were cases of this, each with a wait of its own that made the loss rarer.
+
+## Options
+
+None but the last was built, so there are no figures to compare. They were judged by the states that each needs.
+
+| | needs | why not |
+|---|---|---|
+| The room's mixer drains a late source into its next part | A subscription to each dismissed relay for as long as it might return, and a list of sources that cannot be pruned | An ended room has no mixer and no next part, so a second path is needed anyway |
+| Reopen an ended room on a mixer | A placement for a room that has no seats, and a head that grows after its end | "Ended" is final for edges, caches and the retention |
+| Every leftover goes by upload | Receipts from the mixer, and a commit for each room with a poor link every few seconds | The common case would load the ledger |
+| **The mixer saves what it gets, and a relay uploads the rest** | One route on the stores, and the air log | Chosen. Live and ended rooms take the same path, and no mixer waits for a late source |
+
+## Who was on air
+
+A relay that was cut off may have missed a kick, so the store must trim. The seats forget an exit once the feed has passed it, and go altogether
+with the room. Three places for a lasting record were considered.
+
+- **In the parts' bundles.** That would survive the loss of the ledger. But finding the end of one interval means reading forward
+  through the parts, 7,200 for an hour without an exit.
+- **In the seats, until each source is drained.** A relay that never returns would pin them, and at 200 a room refuses every unmute.
+- **A ledger key for each write that has an exit**, in the same transaction, folded into one pack entry when the head moves to the catalog.
+  Chosen. It is one more put beside the three or more that such a change makes, and the keys leave with the room.
+
+The price of the choice: a recovery from the loss of the ledger loses the air logs of the rooms that were not yet in the catalog. What their
+relays hand in afterwards is refused, since nobody can know any more who had been kicked.
+
+The upload needs no fence against exits. Its bytes have arrived before the store reads the log, so any exit that the read misses was acknowledged
+after they were captured. It does need one against deletion, which is a compare in its commit.
+
+Trimming goes by the time of arrival, not of capture. A frame is captured before it arrives whatever the sender claims.
+
+## Wrong guesses
+
+- The first sketch put each addendum into the head at once. A live head has one writer, and any other change refuses that mixer's next commit, which
+  then composes its parts again. Hence the annex beside the head.
+- Adding a field to `feed.Ref` looked harmless, since heads encode it by hand. The catalog's pages were written by reflection over that type, so
+  every older page would have been misread. It was found by reading, minutes later. The pages now have a layout of their own.
