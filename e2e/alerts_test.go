@@ -10,6 +10,7 @@ import (
 
 // An alert on a metric that was renamed would never fire, and never complain.
 //
+//e2e:quick
 //e2e:cores 4
 func TestEveryMetricInTheAlertRulesIsExported(t *testing.T) {
 	c := startCell(t)

@@ -65,6 +65,7 @@ func throughAnOutageOfTheStores(t *testing.T, mixers int, befall func(*manualNod
 	c.expectWhole(id)
 }
 
+//e2e:quick
 //e2e:cores 2
 func TestABacklogOutlivesAMixerThatIsKilled(t *testing.T) {
 	throughAnOutageOfTheStores(t, 3, func(mixer *manualNode) { killNodes(mixer) })
@@ -334,6 +335,7 @@ func TestALongBacklogOutlivesItsMixerAndItsRoom(t *testing.T) {
 	c.expectWhole(id)
 }
 
+//e2e:quick
 //e2e:cores 2
 func TestPicturesOutliveARelayAndAMixerThatDieTogether(t *testing.T) {
 	c := planCell(t)

@@ -57,6 +57,7 @@ func (c *cell) expectSpeakers(id room.ID, count int) {
 	})
 }
 
+//e2e:quick
 func TestChromiumTakesASeatAndKeepsItThroughARelaysDeath(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)

@@ -78,6 +78,7 @@ func TestAnEncoderOutlivesRebalancing(t *testing.T) {
 
 // The room's relay is drained, as for an upgrade. The drain ends when the encoder has posted again.
 //
+//e2e:quick
 //e2e:cores 2
 func TestAnEncoderOutlivesADrain(t *testing.T) {
 	c := planOpenCell(t)

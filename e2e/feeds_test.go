@@ -20,6 +20,7 @@ func fetchWith(t *testing.T, method, url string, header http.Header) (*http.Resp
 	return res, must(io.ReadAll(res.Body))
 }
 
+//e2e:quick
 //e2e:cores 4
 func TestAnotherCellsEdgeAnswersAsTheRoomsOwnDoes(t *testing.T) {
 	far, home := startService(t)

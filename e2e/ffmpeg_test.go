@@ -49,6 +49,7 @@ func (c *cell) end(id room.ID) (segments int) {
 	return segments
 }
 
+//e2e:quick
 func TestFFmpegDecodesEveryFrameAndTheExactSamples(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)

@@ -28,6 +28,7 @@ func (s *auditedShow) takesChange(patience time.Duration) bool {
 	return false
 }
 
+//e2e:quick
 //e2e:cores 3
 func TestTwoControlNodesServeWhileTheThirdIsDead(t *testing.T) {
 	s := startManualCell(t).openAuditedShow(3)

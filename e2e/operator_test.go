@@ -24,6 +24,7 @@ func (c *cell) verb(line string) (string, error) {
 	return strings.Join(strings.Fields(string(out)), " "), err
 }
 
+//e2e:quick
 func TestTheOperatorRunsARoomAndTheWebhookHearsOfItThroughADeath(t *testing.T) {
 	t.Parallel()
 	var mu sync.Mutex

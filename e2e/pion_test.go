@@ -21,6 +21,8 @@ import (
 // A stock PeerConnection, with pion's default codecs and interceptors, sits in a
 // room with two synthetic speakers. Each must get the others' sound, and their
 // pictures in a chain that can be decoded.
+//
+//e2e:quick
 func TestPionTakesASeat(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)

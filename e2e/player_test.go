@@ -72,6 +72,7 @@ func (p player) watchFor(d time.Duration) showing {
 	return s
 }
 
+//e2e:quick
 func TestAStockPlayerIsUnderFourSecondsBehind(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)

@@ -70,6 +70,7 @@ func (c *cell) neighbours(of room.ID) (ids []room.ID) {
 	return ids
 }
 
+//e2e:quick
 //e2e:cores 4
 func TestARecordingIsDownloadedAndDeleted(t *testing.T) {
 	c := startCell(t)

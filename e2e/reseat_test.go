@@ -20,6 +20,7 @@ import (
 // A guest runs their RTP timestamps two centuries ahead, sends one odd report, and is kicked.
 // The next guest in that seat must be heard.
 //
+//e2e:quick
 //e2e:cores 2
 func TestAKickedGuestCannotSilenceTheNextInTheirSeat(t *testing.T) {
 	c := startOpenManualCell(t).cell

@@ -168,6 +168,7 @@ func TestOneRestoredStoreCannotVouchForARestoredLedger(t *testing.T) {
 	s.auditPacks()
 }
 
+//e2e:quick
 //e2e:cores 4
 func TestANodeRefusesWhatIsNotItsOwnOrIsTooNew(t *testing.T) {
 	c := startManualCell(t)

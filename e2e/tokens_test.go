@@ -86,6 +86,7 @@ func (r *hostileRoom) expect(what string, got apiReply, want api.Code) {
 	}
 }
 
+//e2e:quick
 func TestNoTokenHolderCanTakeWhatIsAnothers(t *testing.T) {
 	t.Parallel()
 	c := startManualCell(t)

@@ -23,6 +23,7 @@ import (
 
 func alive(pid int) bool { return syscall.Kill(pid, 0) == nil }
 
+//e2e:quick
 //e2e:cores 4
 func TestCtrlCLeavesNothingRunningAndASecondStartFindsTheRecordings(t *testing.T) {
 	c := startCell(t)

@@ -71,6 +71,7 @@ func TestWhatFormat3StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 3) }
 //e2e:cores 2
 func TestWhatFormat4StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 4) }
 
+//e2e:quick
 //e2e:cores 2
 func TestWhatFormat5StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 5) }
 

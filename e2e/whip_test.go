@@ -4,6 +4,8 @@ import "testing"
 
 // The encoder is a bare RTCPeerConnection that follows RFC 9725, with its default
 // codecs and none of our client.
+//
+//e2e:quick
 func TestAWHIPEncoderTakesASeatAndGivesItBack(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)

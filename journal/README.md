@@ -105,6 +105,8 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [The watch page on a machine with no network](watch-page-offline.md): only the edges' answers count, and not the browser's word that it is offline.
 - [A new viewer's first picture](first-picture.md) has one long wait, not three.
 - [A lane past net/http](edge-lane.md) takes a third off an edge's CPU.
+- [Format 6](format-6.md): a part is a bundle of tracks, new fields are additive, and the wire has its own version.
+- [Addenda](addenda.md): a relay hands in to a store what no mixer will take.
 
 ## Knowing that it works
 
