@@ -2,6 +2,9 @@ module kiteline.dev/kiteline
 
 go 1.26.8
 
+// FFmpeg makes DTLS certificates with negative serial numbers. Only their fingerprints are relied on.
+godebug x509negativeserial=1
+
 require (
 	github.com/alecthomas/kong v1.17.0
 	github.com/anishathalye/porcupine v1.3.1

@@ -280,7 +280,7 @@ func (c *manualCell) connectRaw(t *testing.T, r api.CreatedRoom) *rawSpeaker {
 	send := func(b []byte) { _, _ = a.conn.Write(b) }
 	send(rtc.Check(a.ours, a.theirs, rtc.Transaction{}))
 	var connected atomic.Bool
-	handshake := identity.Connect(answer.Fingerprint, send, func(cipher *rtc.Cipher, err error) {
+	handshake := identity.Connect(answer.Fingerprint, rtc.EagerFlights, send, func(cipher *rtc.Cipher, err error) {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		a.cipher = cipher

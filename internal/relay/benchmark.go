@@ -87,6 +87,7 @@ func newBenchmark() (b *benchmark, err error) {
 			if err != nil {
 				return b, err
 			}
+			socket.SetGRO(true)
 			if err := b.connect(trunk.Offer{Room: ch.room, Speaker: seat.Speaker}, socket); err != nil {
 				return b, err
 			}

@@ -67,6 +67,7 @@ type conn struct {
 	early       []rtc.Datagram   // SRTP that has overtaken the end of the handshake
 	rank        int              // how many of the room's speakers were queued shortly before it
 	handshake   handshake        // from its turn in the queue until the first SRTP
+	hangUp      func()           // sends an encoder a close_notify; nil for other speakers, whom signaling tells
 	greeted     clock.Time       // when it was queued, and then when its handshake started
 	secured     clock.Time
 	cipher      *rtc.Cipher

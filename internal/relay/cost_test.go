@@ -117,6 +117,7 @@ func (n *bench) listen() *rtc.Socket {
 	if err != nil {
 		n.Fatal(err)
 	}
+	socket.SetGRO(true)
 	n.Cleanup(func() { _ = socket.Close() })
 	return socket
 }

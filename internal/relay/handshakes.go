@@ -148,3 +148,11 @@ func (c *conn) priority() int {
 	}
 	return len(c.stage.seats) + c.rank
 }
+
+// dismiss closes a connection, if there is one, and tells it so if it is an encoder's. OBS then posts a new offer.
+// That is why one which a later client has replaced is only closed: the two would take the seat from each other for ever.
+func (c *core) dismiss(conn *conn) {
+	if c.close(conn); conn != nil && conn.hangUp != nil {
+		conn.hangUp()
+	}
+}

@@ -54,6 +54,7 @@ type loop struct {
 	filter   filter       // the one on the socket
 	pipes    []*trunkPipe // of the core's subscribers
 	public   netip.AddrPort
+	sources  replySources
 	mailbox  chan func(now clock.Time)
 	// booked is the weight of the loop's rooms, by the name of their primary relay. Each primary's rooms are spread
 	// evenly over the loops, so the loops stay even whichever relay dies. relay.mu guards it.
@@ -85,6 +86,7 @@ type roomRun struct {
 func newLoop(r *relay, index int, socket *rtc.Socket, public netip.AddrPort) *loop {
 	l := &loop{relay: r, clock: clock.New(), socket: socket, batch: rtc.NewBatch(readBatch), public: public, booked: map[string]int{}}
 	socket.TimeArrivals()
+	l.sources = replySources{}
 	l.readUpTo = l.clock.Now()
 	l.lateness.nextStep.Store(int64(l.readUpTo))
 	l.mailbox = make(chan func(clock.Time), mailboxSize)
@@ -128,6 +130,7 @@ func (l *loop) run(ctx context.Context) {
 		}
 		if began.Sub(trimmed) >= trimEvery {
 			l.core.spare, l.spare, trimmed = nil, inbox{}, began
+			l.sources.trim(l.core)
 		}
 		worked := now().Sub(began)
 		l.relay.steps.Observe(worked.Seconds())
@@ -248,6 +251,7 @@ func (l *loop) read(began clock.Time) (backlog time.Duration) {
 			// Those are on the wall clock, and the lower bound guards against its steps.
 			l.readUpTo = max(now.Add(-d.Waited), l.readUpTo)
 			l.core.receive(l.readUpTo, d)
+			l.sources.learn(l.core, d)
 		}
 		if len(datagrams) < readBatch {
 			l.readUpTo = max(l.readUpTo, before)
@@ -291,6 +295,7 @@ func (l *loop) takeInbox(now clock.Time) {
 func (l *loop) late() bool { return l.clock.Now().Sub(l.readUpTo) > maxLateness }
 
 func (l *loop) write(datagrams []rtc.Datagram) {
+	l.sources.apply(datagrams)
 	l.core.counts[countUnsent] += uint64(l.socket.Write(datagrams))
 }
 
@@ -306,10 +311,16 @@ func (l *loop) accept(c *conn) handshake {
 			l.core.secure(now, c, cipher)
 		})
 	}
+	start := l.relay.identity.Accept
 	if c.passive {
-		return l.relay.identity.Connect(c.fingerprint, send, done)
+		start = l.relay.identity.Connect
 	}
-	return l.relay.identity.Accept(c.fingerprint, send, done)
+	if !c.sendOnly() {
+		return start(c.fingerprint, rtc.EagerFlights, send, done)
+	}
+	h := start(c.fingerprint, rtc.PatientFlights, send, done)
+	c.hangUp = h.HangUp
+	return h
 }
 
 func (l *loop) follow(peer string, id room.ID, scope trunk.Scope, since clock.Time) link {

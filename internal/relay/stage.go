@@ -111,7 +111,7 @@ func (s *stage) update(now clock.Time, to assignment) {
 	for i := range s.seats {
 		seat, next := &s.seats[i], to.seats[i]
 		if next.Speaker != seat.Speaker {
-			s.core.close(seat.conn)
+			s.core.dismiss(seat.conn)
 			s.core.close(seat.pending)
 			seat.requests = requestLimit{}
 			seat.contact, seat.codecs = s.newContact(now), videoCodecs{}
@@ -355,7 +355,9 @@ func (s *stage) tidy(now clock.Time) {
 	for i := range s.seats {
 		seat := &s.seats[i]
 		seat.endStreams(func(st *stream) bool { return !st.tidy(now) })
-		if c := seat.conn; c != nil && (now.Sub(c.heard) > consentLife || c.superseded(now)) {
+		if c := seat.conn; c != nil && now.Sub(c.heard) > consentLife {
+			s.core.dismiss(c)
+		} else if c != nil && c.superseded(now) {
 			s.core.close(c)
 		} else if c != nil && now.Sub(c.secured) > overlapLife {
 			c.closePredecessor()

@@ -9,11 +9,13 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/pion/dtls/v3"
 	"github.com/pion/dtls/v3/pkg/crypto/elliptic"
 	"github.com/pion/dtls/v3/pkg/crypto/selfsign"
+	"github.com/pion/dtls/v3/pkg/protocol"
 	"github.com/pion/logging"
 	"github.com/pion/transport/v5/deadline"
 )
@@ -22,14 +24,25 @@ const (
 	// handshakeLife is how long a handshake may take. The accepting end stays for
 	// all of it unless closed, in case its last flight was lost and is asked for again.
 	handshakeLife = 10 * time.Second
-	// flightInterval is the wait before a flight is sent again. DTLS's own second,
-	// doubling, would make a join that loses a flight miss its 2 s.
-	flightInterval = 200 * time.Millisecond
-	// flightCopies of each datagram are sent, so that one handshake in a hundred has
-	// to wait for that at 5% loss, and not one in five. DTLS drops the duplicate.
-	flightCopies = 2
+	// closeCopies of a close_notify are sent, since nothing acknowledges it.
+	closeCopies = 3
 	// inboxSize holds a few flights. On overflow a datagram is dropped, which DTLS repairs.
 	inboxSize = 16
+)
+
+// Flights says how a handshake sends its flights.
+type Flights struct {
+	copies   int           // of each datagram
+	interval time.Duration // before a flight is sent again
+}
+
+var (
+	// EagerFlights suit a speaker who must join in 2 s over a lossy link. With two copies, one handshake
+	// in a hundred waits for a retransmission at 5% loss, and not one in five. DTLS drops the duplicate.
+	EagerFlights = Flights{copies: 2, interval: 200 * time.Millisecond}
+	// PatientFlights repeat nothing that may still be on its way over a round trip of 1 s. They suit encoders:
+	// FFmpeg's WHIP muxer stalls for good if any DTLS datagram reaches it after its handshake has ended.
+	PatientFlights = Flights{copies: 1, interval: 1200 * time.Millisecond}
 )
 
 // A Fingerprint is the SHA-256 of a certificate. Signaling vouches for it.
@@ -51,22 +64,26 @@ func NewIdentity() (*Identity, error) {
 }
 
 // A Handshake agrees on SRTP keys by DTLS, on goroutines of its own, which are
-// gone once it is closed or ten seconds old. Nothing of DTLS is kept after that.
+// gone once it is closed or ten seconds old. Only a sealed close_notify is kept after that.
 type Handshake struct {
 	inbox chan []byte
 	stop  context.CancelFunc
+	send  func([]byte)
+
+	ended       chan struct{}
+	closeNotify []byte // set before ended is closed, unless the handshake failed
 }
 
 // Accept starts the passive end of a handshake, which is usually the relay's. Both
 // callbacks run on other goroutines and must not block: send gets each datagram
 // for the peer, to keep; done gets the outcome, once, even after Close.
-func (id *Identity) Accept(peer Fingerprint, send func([]byte), done func(*Cipher, error)) *Handshake {
-	return id.start(false, peer, send, done)
+func (id *Identity) Accept(peer Fingerprint, f Flights, send func([]byte), done func(*Cipher, error)) *Handshake {
+	return id.start(false, peer, f, send, done)
 }
 
 // Connect is like Accept for the active end.
-func (id *Identity) Connect(peer Fingerprint, send func([]byte), done func(*Cipher, error)) *Handshake {
-	return id.start(true, peer, send, done)
+func (id *Identity) Connect(peer Fingerprint, f Flights, send func([]byte), done func(*Cipher, error)) *Handshake {
+	return id.start(true, peer, f, send, done)
 }
 
 // Feed hands over a copy of a DTLS datagram, and reports whether there was room.
@@ -83,12 +100,25 @@ func (h *Handshake) Feed(b []byte) bool {
 // call it at the first authentic SRTP or SRTCP, which shows that the peer is done.
 func (h *Handshake) Close() { h.stop() }
 
-func (id *Identity) start(active bool, peer Fingerprint, send func([]byte), done func(*Cipher, error)) *Handshake {
-	ctx, stop := context.WithTimeout(context.Background(), handshakeLife)
-	h := &Handshake{inbox: make(chan []byte, inboxSize), stop: stop}
+// HangUp tells the peer that the connection is over, by a close_notify through the send callback. It may follow Close.
+func (h *Handshake) HangUp() {
+	h.stop()
 	go func() {
+		<-h.ended
+		for i := 0; i < closeCopies && h.closeNotify != nil; i++ {
+			h.send(h.closeNotify)
+		}
+	}()
+}
+
+func (id *Identity) start(active bool, peer Fingerprint, f Flights, send func([]byte), done func(*Cipher, error)) *Handshake {
+	ctx, stop := context.WithTimeout(context.Background(), handshakeLife)
+	h := &Handshake{inbox: make(chan []byte, inboxSize), stop: stop, send: send, ended: make(chan struct{})}
+	go func() {
+		defer close(h.ended)
 		defer stop()
-		conn, err := id.open(active, peer, &pipe{ctx: ctx, inbox: h.inbox, send: send, deadline: deadline.New()})
+		p := &pipe{ctx: ctx, inbox: h.inbox, send: send, deadline: deadline.New(), flights: f}
+		conn, err := id.open(active, peer, p)
 		if err != nil {
 			done(nil, fmt.Errorf("starting DTLS: %w", err))
 			return
@@ -100,6 +130,9 @@ func (id *Identity) start(active bool, peer Fingerprint, send func([]byte), done
 		}
 		stop() // mutes the pipe: a close_notify would end the peer's SRTP too
 		_ = conn.Close()
+		if alert := p.withheld.Load(); alert != nil && err == nil {
+			h.closeNotify = *alert
+		}
 	}()
 	return h
 }
@@ -113,10 +146,11 @@ func (id *Identity) open(active bool, peer Fingerprint, p *pipe) (*dtls.Conn, er
 	}
 	shared := []dtls.Option{
 		dtls.WithCertificates(id.certificate),
-		dtls.WithEllipticCurves(elliptic.P256), // every WebRTC stack has it (RFC 8827), and it costs Go less than X25519
+		// Every WebRTC stack has P-256 (RFC 8827), and it costs Go less than X25519. P-384 is for certificates on that curve.
+		dtls.WithEllipticCurves(elliptic.P256, elliptic.P384),
 		dtls.WithSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_128_GCM, dtls.SRTP_AES128_CM_HMAC_SHA1_80),
 		dtls.WithInsecureSkipVerify(true), dtls.WithVerifyPeerCertificate(verify), // the fingerprint stands in for a chain
-		dtls.WithFlightInterval(flightInterval), dtls.WithDisableRetransmitBackoff(true),
+		dtls.WithFlightInterval(p.flights.interval), dtls.WithDisableRetransmitBackoff(true),
 		dtls.WithLoggerFactory(&logging.DefaultLoggerFactory{DefaultLogLevel: logging.LogLevelDisabled}),
 	}
 	var client []dtls.ClientOption
@@ -159,6 +193,8 @@ type pipe struct {
 	inbox    <-chan []byte
 	send     func([]byte)
 	deadline *deadline.Deadline
+	flights  Flights
+	withheld atomic.Pointer[[]byte] // the last alert that was written after ctx had ended
 }
 
 func (p *pipe) ReadFrom(b []byte) (int, net.Addr, error) {
@@ -167,14 +203,15 @@ func (p *pipe) ReadFrom(b []byte) (int, net.Addr, error) {
 		return copy(b, datagram), p.LocalAddr(), nil
 	case <-p.deadline.Done():
 		return 0, nil, context.DeadlineExceeded
-	case <-p.ctx.Done():
-		return 0, nil, p.ctx.Err()
 	}
 }
 
 func (p *pipe) WriteTo(b []byte, _ net.Addr) (int, error) {
-	for i := 0; i < flightCopies && p.ctx.Err() == nil; i++ {
+	for i := 0; i < p.flights.copies && p.ctx.Err() == nil; i++ {
 		p.send(slices.Clone(b))
+	}
+	if p.ctx.Err() != nil && protocol.ContentType(b[0]) == protocol.ContentTypeAlert {
+		p.withheld.Store(new(slices.Clone(b)))
 	}
 	return len(b), nil
 }

@@ -83,12 +83,13 @@ type Checker struct {
 	mac  hash.Hash
 }
 
-// NewChecker returns the Checker of one connection. Its tie-breaker is the lowest, so it never takes the peer's role.
+// NewChecker returns the Checker of one connection. Its tie-breaker is 1, so it never takes the peer's role.
+// It is not 0, which libjuice before 1.7.5, and so OBS, takes for a missing attribute.
 func NewChecker(ours, theirs Credentials) Checker {
 	m := stun.MustBuild(
 		stun.BindingRequest, stun.NewUsername(theirs.Ufrag+":"+ours.Ufrag),
 		stun.RawAttribute{Type: stun.AttrPriority, Value: be.AppendUint32(nil, peerReflexivePriority)},
-		stun.RawAttribute{Type: stun.AttrICEControlled, Value: make([]byte, 8)},
+		stun.RawAttribute{Type: stun.AttrICEControlled, Value: be.AppendUint64(nil, 1)},
 	)
 	return Checker{m.Raw, hmac.New(sha1.New, []byte(theirs.Password))}
 }

@@ -55,10 +55,12 @@ const (
 	refused role = iota
 	uplink
 	downlink
+	// unused is a section that is accepted and carries nothing. It may be the one whose transport the BUNDLE shares.
+	unused
 )
 
 // A session is a description whose transport has been read. All its sections
-// are bundled, so the first one's speaks for them all.
+// are bundled, so that of the first in use speaks for them all.
 type session struct {
 	sdp.SessionDescription
 	credentials Credentials
@@ -77,25 +79,34 @@ func parseSession(text string) (*session, error) {
 		return nil, fmt.Errorf("the SDP has %d media sections, and must have 1 to %d", n, maxSections)
 	}
 	// These outlive the text, and must not keep all of it in memory.
-	d.credentials = Credentials{Ufrag: strings.Clone(d.attribute("ice-ufrag")), Password: strings.Clone(d.attribute("ice-pwd"))}
+	d.credentials = Credentials{Ufrag: strings.Clone(d.attribute("ice-ufrag", "")), Password: strings.Clone(d.attribute("ice-pwd", ""))}
 	if d.credentials.Ufrag == "" || d.credentials.Password == "" || len(d.credentials.Ufrag) > 256 {
 		return nil, errors.New("the SDP needs an a=ice-ufrag and an a=ice-pwd")
 	}
-	hash, digits, _ := strings.Cut(d.attribute("fingerprint"), " ")
+	_, digits, _ := strings.Cut(d.attribute("fingerprint", "sha-256"), " ")
 	sum, err := hex.DecodeString(strings.ReplaceAll(digits, ":", ""))
-	if err != nil || !strings.EqualFold(hash, "sha-256") || len(sum) != len(d.fingerprint) {
+	if err != nil || len(sum) != len(d.fingerprint) {
 		return nil, errors.New("the SDP needs an a=fingerprint of sha-256")
 	}
 	d.fingerprint = Fingerprint(sum)
 	return d, nil
 }
 
-func (d *session) attribute(key string) string {
-	value, ok := d.MediaDescriptions[0].Attribute(key)
-	if !ok {
-		value, _ = d.Attribute(key)
+// attribute returns the first value of one of the transport's attributes that has a prefix, in either case.
+func (d *session) attribute(key, prefix string) string {
+	first := max(0, slices.IndexFunc(d.MediaDescriptions, inUse))
+	for _, a := range slices.Concat(d.MediaDescriptions[first].Attributes, d.Attributes) {
+		if a.Key == key && strings.HasPrefix(strings.ToLower(a.Value), prefix) {
+			return a.Value
+		}
 	}
-	return value
+	return ""
+}
+
+// inUse reports whether a section's author has not disabled it, as a browser does that of a stopped transceiver.
+func inUse(m *sdp.MediaDescription) bool {
+	_, bundleOnly := m.Attribute("bundle-only")
+	return m.MediaName.Port.Value != 0 || bundleOnly
 }
 
 // bundles reports whether one BUNDLE group has all these sections.
@@ -171,6 +182,10 @@ func (w *writer) section(mid string, kind Kind, maxBitrate int, formats []format
 		w.line("b=TIAS:%d", maxBitrate)
 	}
 	w.line("a=mid:%s", mid)
+	w.formats(formats)
+}
+
+func (w *writer) formats(formats []format) {
 	for _, f := range formats {
 		w.line("a=rtpmap:%d %s", f.payloadType, f.name)
 		if f.parameters != "" {

@@ -89,7 +89,7 @@ func ParseOffer(text string, audio Codec) (*Offer, error) {
 	if err != nil {
 		return nil, err
 	}
-	o := &Offer{Credentials: d.credentials, Fingerprint: d.fingerprint, PreferredVideo: H264, Passive: d.attribute("setup") == "passive"}
+	o := &Offer{Credentials: d.credentials, Fingerprint: d.fingerprint, PreferredVideo: H264, Passive: d.attribute("setup", "") == "passive"}
 	for _, m := range d.MediaDescriptions {
 		if err := o.add(m, audio); err != nil {
 			return nil, err
@@ -100,6 +100,11 @@ func ParseOffer(text string, audio Codec) (*Offer, error) {
 		return nil, errors.New("the offer has no audio or video")
 	case len(mids) > 1 && !d.bundles(mids):
 		return nil, errors.New("the offer must have all its sections in one a=group:BUNDLE: set the bundle policy to max-bundle")
+	}
+	// A browser gathers candidates only for the first section of its BUNDLE, and takes no answer that rejects that one.
+	first := &o.sections[slices.IndexFunc(d.MediaDescriptions, inUse)]
+	if first.role == refused && d.bundles(append(o.mids(), first.mid())) {
+		first.role = unused
 	}
 	return o, nil
 }
@@ -145,7 +150,7 @@ func (o *Offer) assign(m *sdp.MediaDescription) section {
 	s := section{MediaDescription: m, kind: kind, role: refused, formats: readFormats(m)}
 	hasUplink := slices.ContainsFunc(o.sections, func(other section) bool { return other.role == uplink && other.kind == kind })
 	switch {
-	case !known || s.has("inactive", ""):
+	case !known || !inUse(m) || s.has("inactive", ""):
 	case !s.has("recvonly", "") && !hasUplink:
 		s.role = uplink
 	case !s.has("sendonly", "") && o.Slots[kind] < room.Slots:
@@ -271,25 +276,47 @@ func (o *Offer) Answer(ours Credentials, id *Identity, udp, tcp netip.AddrPort) 
 	w.line("a=ice-lite")
 	for _, s := range o.sections {
 		if s.role == refused {
-			w.line("m=%s 0 %s %s", s.MediaName.Media, strings.Join(s.MediaName.Protos, "/"), strings.Join(s.MediaName.Formats, " "))
-			w.line("c=IN IP4 0.0.0.0")
-			w.line("a=mid:%s", s.mid())
+			s.echo(w, 0)
 			continue
 		}
-		formats := o.Formats.listAudio(s.role)
-		if s.kind == Video {
+		var formats []format
+		switch {
+		case s.role == unused:
+			s.answerUnused(w)
+		case s.kind == Video:
 			formats = o.Formats.listVideo(s.role, o.PreferredVideo, &o.parameters[s.role])
+		default:
+			formats = o.Formats.listAudio(s.role)
 		}
-		w.section(s.mid(), s.kind, o.maxBitrate(s), formats)
+		if s.role != unused {
+			w.section(s.mid(), s.kind, o.maxBitrate(s), formats)
+			o.answerSection(w, s, formats)
+		}
 		w.transport(ours, setup)
 		if s.mid() == mids[0] {
 			w.line("a=candidate:1 1 udp 2130706431 %s %d typ host", udp.Addr(), udp.Port())
 			w.line("a=candidate:2 1 tcp 1671430143 %s %d typ host tcptype passive", tcp.Addr(), tcp.Port())
 			w.line("a=end-of-candidates")
 		}
-		o.answerSection(w, s, formats)
 	}
 	return w.String()
+}
+
+// echo opens the answer to a section with the offer's own m-line. A port of 0 rejects it.
+func (s section) echo(w *writer, port int) {
+	w.line("m=%s %d %s %s", s.MediaName.Media, port, strings.Join(s.MediaName.Protos, "/"), strings.Join(s.MediaName.Formats, " "))
+	w.line("c=IN IP4 0.0.0.0")
+	w.line("a=mid:%s", s.mid())
+}
+
+// answerUnused accepts a section so that nothing flows in it. A data channel stays connecting.
+func (s section) answerUnused(w *writer) {
+	if s.echo(w, 9); s.MediaName.Media == "application" {
+		w.line("a=sctp-port:5000")
+		return
+	}
+	w.formats(s.formats)
+	w.line("a=inactive")
 }
 
 func (o *Offer) maxBitrate(s section) int {

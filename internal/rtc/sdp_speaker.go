@@ -97,7 +97,7 @@ func ParseAnswer(text string) (Answer, error) {
 	if err != nil {
 		return Answer{}, err
 	}
-	candidate := d.attribute("candidate")
+	candidate := d.attribute("candidate", "")
 	if fields := strings.Fields(candidate); len(fields) >= 6 {
 		ip, badIP := netip.ParseAddr(fields[4])
 		port, badPort := strconv.ParseUint(fields[5], 10, 16)

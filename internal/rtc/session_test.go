@@ -109,8 +109,8 @@ func shake(t *testing.T, client, server *Identity, expected Fingerprint) (active
 		}
 	}
 	active, passive = make(chan outcome, 1), make(chan outcome, 1)
-	ends[1].Store(server.Accept(expected, to(0), func(c *Cipher, err error) { passive <- outcome{c, err} }))
-	ends[0].Store(client.Connect(server.Fingerprint, to(1), func(c *Cipher, err error) { active <- outcome{c, err} }))
+	ends[1].Store(server.Accept(expected, EagerFlights, to(0), func(c *Cipher, err error) { passive <- outcome{c, err} }))
+	ends[0].Store(client.Connect(server.Fingerprint, EagerFlights, to(1), func(c *Cipher, err error) { active <- outcome{c, err} }))
 	t.Cleanup(func() { ends[0].Load().Close(); ends[1].Load().Close() })
 	return active, passive
 }
@@ -142,8 +142,8 @@ func BenchmarkHandshake(b *testing.B) {
 	for b.Loop() {
 		toClient, toServer, done := make(chan []byte, inboxSize), make(chan []byte, inboxSize), make(chan error, 2)
 		finish := func(_ *Cipher, err error) { done <- err }
-		passive := server.Accept(client.Fingerprint, func(d []byte) { toClient <- d }, finish)
-		active := client.Connect(server.Fingerprint, func(d []byte) { toServer <- d }, finish)
+		passive := server.Accept(client.Fingerprint, EagerFlights, func(d []byte) { toClient <- d }, finish)
+		active := client.Connect(server.Fingerprint, EagerFlights, func(d []byte) { toServer <- d }, finish)
 		for ended := 0; ended < 2; {
 			select {
 			case d := <-toClient:

@@ -27,7 +27,7 @@ const (
 // A Datagram is what is read from, or written to, one address.
 type Datagram struct {
 	Addr netip.AddrPort
-	// Local is our own end, on a socket from ListenEverywhere.
+	// Local is our own end, on a socket that listens on all of the host's addresses.
 	Local netip.Addr
 	Data  []byte
 	// Segment, if not 0, makes Data a GSO batch of datagrams of this size, of which
@@ -47,8 +47,22 @@ type Socket struct {
 	native
 }
 
-// Listen binds a socket. With port 0 the system chooses one.
+// Listen binds a relay's socket. With port 0 the system chooses one.
+//
+// The socket does without GRO. That would append a speaker's audio to a batch of their video, and
+// [Socket.DropVideo] sees only the first header of a batch.
 func Listen(addr netip.AddrPort) (*Socket, error) {
+	s, err := open(addr)
+	if err != nil || !addr.Addr().IsUnspecified() {
+		return s, err
+	}
+	if err := s.reportLocal(); err != nil {
+		return nil, errors.Join(fmt.Errorf("asking for the addresses of datagrams: %w", err), s.Close())
+	}
+	return s, nil
+}
+
+func open(addr netip.AddrPort) (*Socket, error) {
 	family := unix.AF_INET6
 	if addr.Addr().Is4() {
 		family = unix.AF_INET
@@ -89,10 +103,11 @@ func Dial(to netip.AddrPort) (*Socket, error) {
 	if to.Addr().Is4() {
 		local = netip.IPv4Unspecified()
 	}
-	s, err := Listen(netip.AddrPortFrom(local, 0))
+	s, err := open(netip.AddrPortFrom(local, 0))
 	if err != nil {
 		return nil, err
 	}
+	s.SetGRO(true)
 	// A relay that can't be reached just now is no reason to give up the socket.
 	s.peer, s.connected = to, unix.Connect(s.fd, s.sockaddr(to)) == nil
 	return s, nil
@@ -121,7 +136,7 @@ func (s *Socket) writeApart(d Datagram) (dropped int) {
 		if d.Segment > 0 {
 			n = min(n, d.Segment)
 		}
-		if unix.Sendto(s.fd, data[:n], 0, to) != nil {
+		if unix.Sendmsg(s.fd, data[:n], sourceControl(d.Local), to, 0) != nil {
 			dropped++
 		}
 		data = data[n:]

@@ -24,14 +24,14 @@ type mmsghdr struct {
 // An envelope is the memory that one mmsghdr points at, apart from the data.
 type envelope struct {
 	iovec   unix.Iovec
-	control [2]control // a size of segment, and either a time or an address
+	control [2]control // any two of a size of segment, a time and an address
 	name    [unix.SizeofSockaddrInet6]byte
 }
 
 // A control has room for any one of our control messages.
 type control struct {
 	unix.Cmsghdr
-	value [2]uint64
+	value [3]uint64
 }
 
 // controlAt returns the control message that begins so many bytes into the envelope's.
@@ -85,13 +85,37 @@ type native struct {
 }
 
 func (s *Socket) tune() {
-	_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_UDP, unix.UDP_GRO, 1)
 	// With CAP_NET_ADMIN we get the whole buffer, whatever net.core.rmem_max says.
 	_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, socketBuffer)
 }
 
-// DisableGRO has the kernel split each GSO batch before it reaches the socket, as it does for a browser's.
-func (s *Socket) DisableGRO() { _ = unix.SetsockoptInt(s.fd, unix.IPPROTO_UDP, unix.UDP_GRO, 0) }
+// SetGRO says whether a GSO batch reaches the socket whole. Otherwise the kernel splits it, as it does for a browser's.
+func (s *Socket) SetGRO(on bool) {
+	value := 0
+	if on {
+		value = 1
+	}
+	_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_UDP, unix.UDP_GRO, value)
+}
+
+// reportLocal has Read say to which of the host's addresses each datagram came.
+func (s *Socket) reportLocal() error {
+	if s.addr.Addr().Is4() {
+		return unix.SetsockoptInt(s.fd, unix.IPPROTO_IP, unix.IP_PKTINFO, 1)
+	}
+	return unix.SetsockoptInt(s.fd, unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1)
+}
+
+// sourceControl returns the control message that has a datagram leave from an address, if that is valid.
+func sourceControl(local netip.Addr) []byte {
+	switch {
+	case local.Is4():
+		return unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: local.As4()})
+	case local.Is6():
+		return unix.PktInfo6(&unix.Inet6Pktinfo{Addr: local.As16()})
+	}
+	return nil
+}
 
 // ListenEverywhere returns a socket that has one port on all of this host's IPv4
 // addresses. Each of its datagrams names one of those as Local.
@@ -104,9 +128,7 @@ func ListenEverywhere() (*Socket, error) {
 	if size, _ := unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF); size < socketBuffer/2 {
 		return nil, errors.Join(fmt.Errorf("a UDP socket may hold only %d bytes; raise net.core.rmem_max", size), s.Close())
 	}
-	if err := unix.SetsockoptInt(s.fd, unix.IPPROTO_IP, unix.IP_PKTINFO, 1); err != nil {
-		return nil, errors.Join(fmt.Errorf("asking for the addresses of datagrams: %w", err), s.Close())
-	}
+	s.SetGRO(true)
 	// Datagrams that are never to be fragmented spare the kernel the drawing of an id for each.
 	_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DO)
 	return s, nil
@@ -158,6 +180,8 @@ func (s *Socket) Read(b *Batch) []Datagram {
 				d.Waited = max(0, time.Duration(b.Taken.UnixNano()-valueOf[unix.Timespec](c).Nano()))
 			case unix.IPPROTO_IP:
 				d.Local = netip.AddrFrom4(valueOf[unix.Inet4Pktinfo](c).Addr)
+			case unix.IPPROTO_IPV6:
+				d.Local = netip.AddrFrom16(valueOf[unix.Inet6Pktinfo](c).Addr).Unmap()
 			case unix.IPPROTO_UDP:
 				segment = max(1, int(*valueOf[int32](c)))
 			}
@@ -186,18 +210,16 @@ func (s *Socket) Write(datagrams []Datagram) (dropped int) {
 			if d.Segment > 0 && d.Segment < len(d.Data) {
 				size += put(e.controlAt(size), unix.IPPROTO_UDP, unix.UDP_SEGMENT, uint16(d.Segment))
 			}
-			if d.Local.IsValid() {
+			if d.Local.Is4() {
 				size += put(e.controlAt(size), unix.IPPROTO_IP, unix.IP_PKTINFO, unix.Inet4Pktinfo{Spec_dst: d.Local.As4()})
+			} else if d.Local.Is6() {
+				size += put(e.controlAt(size), unix.IPPROTO_IPV6, unix.IPV6_PKTINFO, unix.Inet6Pktinfo{Addr: d.Local.As16()})
 			}
 			h.SetControllen(size)
 		}
 		sent := s.out.transfer(unix.SYS_SENDMMSG, s.fd, n)
 		if sent < n {
-			if refused := datagrams[sent]; refused.Local.IsValid() {
-				dropped++ // rather than let it leave from another address
-			} else {
-				dropped += s.writeApart(refused) // the route may be one that can't take a GSO batch
-			}
+			dropped += s.writeApart(datagrams[sent]) // the route may be one that can't take a GSO batch
 			sent++
 		}
 		datagrams = datagrams[sent:]

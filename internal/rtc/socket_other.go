@@ -5,6 +5,7 @@ package rtc
 import (
 	"errors"
 	"maps"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -17,8 +18,12 @@ type native struct{}
 
 func (native) tune() {}
 
-// DisableGRO does nothing, as only Linux has receive offload.
-func (*Socket) DisableGRO() {}
+// SetGRO does nothing, as only Linux has receive offload.
+func (*Socket) SetGRO(bool) {}
+
+func (native) reportLocal() error { return nil }
+
+func sourceControl(netip.Addr) []byte { return nil }
 
 // ListenEverywhere is not to be had on this system.
 func ListenEverywhere() (*Socket, error) { return nil, errors.ErrUnsupported }

@@ -222,7 +222,7 @@ func (c *connection) checked(now, asked clock.Time) {
 	s, sample := c.speaker, now.Sub(asked)
 	if c.handshake == nil {
 		c.rtt = sample
-		c.handshake = s.loop.identity.Connect(c.relay.Fingerprint, c.sendFlight, c.secured)
+		c.handshake = s.loop.identity.Connect(c.relay.Fingerprint, rtc.EagerFlights, c.sendFlight, c.secured)
 	}
 	c.rtt += (sample - c.rtt) / 4
 

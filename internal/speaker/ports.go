@@ -79,7 +79,7 @@ func (p *ports) open(c *connection, relay netip.AddrPort, alone bool) (n int, er
 	if alone || p.shared == nil || n >= p.addresses || !relay.Addr().Is4() {
 		if port.socket, err = rtc.Dial(relay); err == nil {
 			if c.stock != nil {
-				port.socket.DisableGRO()
+				port.socket.SetGRO(false)
 			}
 			err = p.poller.Add(port.socket, n)
 		}
