@@ -67,6 +67,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 
 - [Costly input](costly-input.md) is charged for the work that it asks for, at the relay and at the mixer.
 - [The codec's sandbox](codec-sandbox.md) is a seccomp allowlist, and without one there are no real rooms.
+- [Long paths](long-paths.md): the handshake tells a path from a queue, and a far speaker is mixed at once.
 - [Capture times](capture-times.md): relays report bounds, and one estimator for each speaker places the frames.
 - [Encoders](encoders.md) that we did not write: what GStreamer met, and what a send-only connection is spared.
 - [A speaker's own devices](devices.md) are in the room's order, and audio never stops.

@@ -5,7 +5,7 @@ sender report left the sender after our report left us. Each packet carries the 
 on the sender's own clock. On the mixer, one estimator for each speaker (`estimator.go`) intersects the intervals of all their tracks and connections through that clock,
 and places each frame in the middle. It is rebuilt after a takeover from the replay and the committed cursor.
 
-- **Doubt.** A frame that might be mixed over 300 ms from its capture is left out.
+- **Doubt.** A frame that might be mixed over 300 ms from its capture is left out, unless [a long path](long-paths.md) is the only reason.
 - **ICE checks** [stand in for echoes](bugs/senders-without-rtcp-could-not-be-placed.md) that are slow to come, [unless exact reports are expected](bugs/an-answer-overtook-exact-reports.md). The losses below were measured before that.
 - **Encoders** are [placed by their arrivals](encoders.md) and those checks.
 - **Discontinuity.** Bounds that miss each other by over 150 ms do not describe one clock, so the older ones are given up.

@@ -44,6 +44,9 @@ type Stamp struct {
 	// Unbounded says that the packet may have been captured long before Capture. Otherwise
 	// it was captured no earlier than Capture-Error.
 	Unbounded bool
+	// LongPath says that the bounds are wide because of the path's length, and not of a queue. A path
+	// is about as long both ways, so the truth is near Capture however great the Error is.
+	LongPath bool
 }
 
 // Earliest returns the lower bound on the capture time, unless the stamp is Unbounded.

@@ -15,12 +15,12 @@ const (
 	// they are within rttJitter of the least RTT, and not much over longRTT, which is a poor link's.
 	rttJitter = 25 * time.Millisecond
 	longRTT   = 200 * time.Millisecond
-	// A longer RTT may be a queue that every echo has met. After settleTime it counts as the length
+	// An RTT that is longer than the [path] may be a queue that every echo has met. After settleTime it counts as the length
 	// of the path. After twice that, so does a queue that is known to be one, but has not drained.
 	settleTime = 5 * time.Second
 	// The least RTT rises by one part in rttCreep with each echo, so that it follows a route that has become longer.
 	rttCreep = 128
-	// Bounds further apart than maxWidth are of no use at all: no time is within 300 ms of both.
+	// Bounds further apart than maxWidth are of no use unless the path explains them: no time is within 300 ms of both.
 	maxWidth = 600 * time.Millisecond
 
 	// A path is steady once the delays of steadyFrames frames in a row have stayed within steadyJitter.
@@ -72,6 +72,7 @@ type Connection struct {
 	layers []track // of simulcast, after the first to arrive. Each has timestamps of its own.
 	early  [rtc.Kinds]earlyReport
 
+	path      path
 	minRTT    time.Duration // DefaultRTT before the first echo
 	echoed    bool
 	steady    int        // how many frames in a row have had a steady delay
@@ -104,6 +105,7 @@ type earlyReport struct {
 func NewConnection(now clock.Time, audio rtc.Codec, handshake time.Duration) Connection {
 	return Connection{
 		tracks:  [rtc.Kinds]track{rtc.Audio: {codec: audio}, rtc.Video: {codec: rtc.H264}},
+		path:    path{least: handshake},
 		minRTT:  DefaultRTT,
 		echoDue: now.Add(handshakeMultiple * (handshake + DefaultRTT)),
 	}
@@ -165,6 +167,7 @@ func (c *Connection) AudioLate() bool {
 // It may also overtake the frames. That does an exact report no harm, so if one is expected, the answer does not count.
 func (c *Connection) Answered(now clock.Time, rtt time.Duration) {
 	c.Heard(now)
+	c.path.measure(rtt)
 	if c.answeredAt = now; c.expectsExact {
 		return
 	}
@@ -191,6 +194,13 @@ func (c *Connection) believed(now clock.Time) bool {
 // our media, so no queue explains a sender that has reported on the media and has never named a report.
 func (c *Connection) mayYetEcho() bool {
 	return c.answeredAt != 0 || c.receives && (c.echoed || !c.deaf)
+}
+
+// Overloaded notes that the relay is behind. Its own queue must not pass for the length of the path.
+func (c *Connection) Overloaded() {
+	if !c.path.long() {
+		c.path = path{least: c.path.least}
+	}
 }
 
 // NoEcho notes a reception report on our media that names none of our sender reports.
@@ -231,6 +241,7 @@ func (c *Connection) RTCP(now clock.Time, reports []Report, echo *Echo) {
 	if echo != nil && !c.sendOnly {
 		rtt := echo.RTT + echo.Held/driftDivisor // the sender measured Held by their own clock
 		c.measure(rtt)
+		c.path.measure(rtt)
 		if c.echoedAt, c.ignored = now, 0; len(reports) > 0 {
 			c.exactAt = now
 		}
@@ -425,24 +436,37 @@ func (c *Connection) pair(t *track, transit clock.Time) {
 func (c *Connection) converge(now clock.Time, t *track) {
 	width, waited := t.offset.width(), now.Sub(t.wideAt)
 	unqueued, short := width <= c.minRTT+rttJitter, width <= longRTT+2*rttJitter
-	if width > maxWidth {
+	switch {
+	case c.path.explains(width):
+		t.converged = true
+	case width > maxWidth:
 		t.converged, t.wideAt = false, now
-	} else if unqueued && (short || waited >= settleTime) || waited >= 2*settleTime {
+	case unqueued && (short || waited >= settleTime), waited >= 2*settleTime:
 		t.converged = true
 	}
 }
 
-func (c *Connection) stamp(now clock.Time, t *track, media clock.Time) Stamp {
-	width := t.offset.width()
-	if !t.converged {
+// width returns how far apart the bounds of a track's stamps are, and whether that is the length of a long path.
+func (c *Connection) width(now clock.Time, t *track) (width time.Duration, longPath bool) {
+	switch width = t.offset.width(); {
+	case t.converged && c.path.explains(width):
+		return max(width, c.path.least), true
+	case !t.converged && c.path.long() && c.path.least > maxPath:
+		return c.path.least, false // for the speaker's own track, since none of it is mixed
+	case !t.converged:
 		width = min(c.minRTT, longRTT)
-	} else if !t.exact {
+	case !t.exact:
 		width = max(width, c.minRTT) // the frames around an echo were not the quickest ever
 	}
-	if now.Sub(t.wideAt) < settleTime {
+	if now.Sub(t.wideAt) < settleTime && (!t.converged || !c.path.long()) {
 		width = min(width, longRTT) // what is over may yet be a queue, which is more often on the way down
 	}
-	s := Stamp{Capture: (media + t.offset.hi).Add(-width / 2), Error: width / 2, Unbounded: !t.converged}
+	return width, false
+}
+
+func (c *Connection) stamp(now clock.Time, t *track, media clock.Time) Stamp {
+	width, longPath := c.width(now, t)
+	s := Stamp{Capture: (media + t.offset.hi).Add(-width / 2), Error: width / 2, Unbounded: !t.converged, LongPath: longPath}
 	if width < 0 || s.Capture > now {
 		return Stamp{Capture: now, Unbounded: true} // Timestamps that are centuries ahead overflow the bounds.
 	}

@@ -41,7 +41,7 @@ func (e *Estimator) predict(kind rtc.Kind, s Stamp) (Stamp, bool) {
 }
 
 // Place returns the tightest bounds on a packet that its relay stamped own. They are Unbounded, and the
-// packet is to be left out, unless its Capture is within tolerance of the truth.
+// packet is to be left out, unless its Capture is within tolerance of the truth or it has come over a long path.
 //
 // Hindsight is what the newest packet of the same track implies for this one (see [Stamp.After]).
 // The relay had learned more by then, which matters most to a track's first packets.
@@ -58,6 +58,9 @@ func (e *Estimator) Place(own, hindsight Stamp, tolerance time.Duration) Stamp {
 		if known, ok := e.predict(kind, placed); ok {
 			placed = intersect(placed, known)
 		}
+	}
+	if placed.LongPath {
+		return placed
 	}
 	// A sender's clock that stepped back at a move looks just like a queue on the new
 	// path. So the result must also be near the bound that the packet's own arrivals gave.
@@ -88,6 +91,7 @@ func intersect(a, b Stamp) Stamp {
 	if !b.Unbounded && (a.Unbounded || b.Error < a.Error) {
 		a.Error, a.Unbounded = b.Error, false
 	}
+	a.LongPath = a.LongPath || b.LongPath
 	if a.Capture = latest.Add(-a.Error); a.Sender == 0 {
 		a.Sender = b.Sender
 	}

@@ -103,6 +103,9 @@ const (
 	flagVP8
 )
 
+// A level has seven bits, and the eighth is a flag.
+const flagLongPath = 1 << 7
+
 // The top two bits of a record's flags are its Layer.
 const layerShift = 6
 
@@ -133,7 +136,11 @@ func (p *Packet) Append(b []byte) []byte {
 	b = le.AppendUint64(b, uint64(p.Time))
 	b = le.AppendUint32(le.AppendUint64(b, uint64(p.Capture)), uint32(p.Sender))
 	b = le.AppendUint16(b, uint16(min(p.Error/errorUnit, math.MaxUint16)))
-	return append(append(b, p.Level), p.Payload...)
+	level := p.Level &^ flagLongPath
+	if p.LongPath {
+		level |= flagLongPath
+	}
+	return append(append(b, level), p.Payload...)
 }
 
 // Read sets p from the record that opens b and returns the record's size, or 0
@@ -156,7 +163,8 @@ func (p *Packet) Read(b []byte) int {
 	p.Capture = clock.Time(le.Uint64(b[captureAt:]))
 	p.Sender = capture.SenderTime(le.Uint32(b[senderAt:]))
 	p.Error = time.Duration(le.Uint16(b[errorAt:])) * errorUnit
-	p.Level, p.Payload = b[levelAt], b[RecordHeader:size:size]
+	p.LongPath = b[levelAt]&flagLongPath != 0
+	p.Level, p.Payload = b[levelAt]&^flagLongPath, b[RecordHeader:size:size]
 	return size
 }
 

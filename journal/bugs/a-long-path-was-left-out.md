@@ -15,6 +15,8 @@ And the mixer took the whole window in which a video frame might be shown off it
 
 ## What cannot be had
 
+This section's conclusion was later given up for [a better rule](../long-paths.md), and its three tests pass.
+
 Take two speakers with an RTT of 700 ms. One's way up takes no time, and the other's takes all of it. If the second's clock is 700 ms ahead of the first's, the relay gets the same packets from both at the same times, whatever it
 sends them. A frame that arrives at *t* belongs within 300 ms of *t* for the first, and of *t* − 700 ms for the second, and no place is both. To mix the first is therefore to mix the second over 300 ms late, and an exit's
 position relies on that bound. Only a sender's clock that we could trust would tell them apart. So past 600 ms, less 50 for audio's slack, the relay's clock and drift, both are left out.

@@ -7,10 +7,10 @@ import (
 	"kiteline.dev/kiteline/internal/lab/record"
 )
 
-// A noShow is a speaker that was not back within 3 s of an outage of its link.
+// A noShow is a speaker that was not back within 3 s of an outage of its link, or of going on air.
 type noShow struct {
 	Speaker int
-	At      record.Time // the end of the outage
+	At      record.Time // when those 3 s began
 	Where   string
 }
 

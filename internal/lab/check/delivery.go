@@ -19,6 +19,7 @@ var (
 	groupShare   = [rtc.Kinds]int{99, 99}
 	speakerShare = [rtc.Kinds]int{95, 95}
 	poorShare    = [rtc.Kinds]int{rtc.Audio: 80, rtc.Video: 50}
+	longShare    = [rtc.Kinds]int{rtc.Audio: 90, rtc.Video: 50}
 )
 
 // A share counts the frames of one kind that were due somewhere, and those that missed.
@@ -70,6 +71,7 @@ func (j *judgment) shares(r *roomTally, f *flow, troubles record.Spans, excused 
 type path struct {
 	from, to scenario.Class
 	toFeed   bool
+	long     bool // from a long link
 }
 
 var (
@@ -78,9 +80,13 @@ var (
 	poorToGood = path{from: scenario.Poor, to: scenario.Good}
 	goodToFeed = path{from: scenario.Good, toFeed: true}
 	poorToFeed = path{from: scenario.Poor, toFeed: true}
+	longToFeed = path{from: scenario.Worse, toFeed: true, long: true}
 )
 
 func (p path) String() string {
+	if p.long {
+		return "long to feed"
+	}
 	if p.toFeed {
 		return fmt.Sprintf("%v to feed", p.from)
 	}
@@ -89,7 +95,7 @@ func (p path) String() string {
 
 func (r *roomTally) path(f *flow) path {
 	if f.To == theFeed {
-		return path{from: r.Speakers[f.From].Class, toFeed: true}
+		return path{from: r.Speakers[f.From].Class, toFeed: true, long: r.Speakers[f.From].Long}
 	}
 	return path{from: r.Speakers[f.From].Class, to: r.Speakers[f.To].Class}
 }

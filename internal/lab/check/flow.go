@@ -46,7 +46,7 @@ func (r *roomTally) spells(f *flow) []spell {
 	var both []spell
 	for _, a := range r.Speakers[f.From].Spells {
 		for _, b := range r.Speakers[f.To].Spells {
-			s := spell{a.Within(b.Span), max(a.ShowsFrom, b.ShowsFrom), a.Announced}
+			s := spell{a.Within(b.Span), max(a.ShowsFrom, b.ShowsFrom), a.Announced, max(a.Granted, b.Granted)}
 			if b.To < a.To {
 				s.Announced = b.Announced
 			}

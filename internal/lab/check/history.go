@@ -79,6 +79,8 @@ type spell struct {
 	ShowsFrom record.Time
 	// Announced is the capture time up to which the feed had been announced when the spell ended.
 	Announced record.Time
+	// Granted is when the join or the unmute was answered.
+	Granted record.Time
 }
 
 // seated returns when a speaker had a seat. A client goes when it has asked to, whether or not it hears the answer.
@@ -108,7 +110,7 @@ func (h *history) spells(who room.Speaker, went record.Time, feed []record.Part)
 		switch c.Op {
 		case room.Join, room.Unmute:
 			if !onAir {
-				spells = append(spells, spell{record.Span{From: c.Asked, To: record.Never}, h.showsFrom(c, ended), record.Never})
+				spells = append(spells, spell{record.Span{From: c.Asked, To: record.Never}, h.showsFrom(c, ended), record.Never, c.Answered})
 			}
 			onAir = true
 		case room.Mute, room.Kick, room.Leave, room.End:

@@ -1,6 +1,8 @@
 package check
 
 import (
+	"time"
+
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/scenario"
@@ -13,9 +15,14 @@ var (
 	mixGroup  = clause{"mix_complete", "99% of the frames from good links are in the feed, in each group"}
 	mixFloor  = clause{"mix_complete", "no speaker on a good link has under 95% in the feed"}
 	mixPoor   = clause{"mix_complete", "80% of the audio and 50% of the video from a poor link are in the feed"}
+	mixLong   = clause{"mix_complete", "90% of the audio and 50% of the video from a long link are in the feed"}
+	mixEnters = clause{"mix_complete", "a speaker on a long link is in the feed within 3 s of their first frame on air"}
 	mixBack   = clause{"mix_complete", "a speaker is back in the feed within 3 s of an outage of its link"}
 	mixJoined = clause{"mix_complete", "a seated speaker gets a connection to send its frames on"}
 )
+
+// enterWithin is how soon after their first frame on air a speaker on a long link must be in the feed.
+const enterWithin = 3 * time.Second
 
 // findMixed notes where in the feed each speaker's frames first are. An audio packet is in the feed once all of it is.
 func (s *study) findMixed() {
@@ -45,7 +52,9 @@ func (s *study) findMixed() {
 func (s *study) mixComplete() {
 	for from, sender := range s.record.Speakers {
 		mixed := s.mixed[sender.ID]
-		if sender.Link.Class() == scenario.Worse {
+		if sender.Link.Long() {
+			s.noteEntries(from)
+		} else if sender.Link.Class() == scenario.Worse {
 			s.noteReturnsToFeed(from)
 			continue
 		}
@@ -66,6 +75,27 @@ func (s *study) mixComplete() {
 			s.noteUnseen(&f, spell)
 		}
 		s.room.Mixes = append(s.room.Mixes, f)
+	}
+}
+
+// noteEntries looks at each of a speaker's joins and unmutes. Their first frame on air is the first that was captured after the answer.
+func (s *study) noteEntries(index int) {
+	who := s.record.Speakers[index]
+	for _, spell := range s.room.Speakers[index].Spells {
+		first, entered := record.Never, record.Never
+		for kind := range who.Captured {
+			for number, at := range who.Captured[kind].All() {
+				if at >= spell.Granted && at < spell.To {
+					first, entered = min(first, at), min(entered, s.mixed[who.ID][kind].At(number))
+				}
+			}
+		}
+		if first > min(spell.To-beforeLeaving, s.judged.To)-enterWithin {
+			continue
+		}
+		if s.checked(mixEnters, 1); entered > first+enterWithin {
+			s.room.Unentered = append(s.room.Unentered, noShow{Speaker: index, At: first})
+		}
 	}
 }
 
@@ -114,7 +144,7 @@ func (s *study) noteReturnsToFeed(index int) {
 	who := s.record.Speakers[index]
 	between := who.Link
 	between.Outage = scenario.Outage{}
-	if between.Class() == scenario.Worse {
+	if between.Class() == scenario.Worse && !between.Long() {
 		return
 	}
 	for _, due := range comebackTimes(who, s.judged) {
@@ -136,16 +166,31 @@ func (j *judgment) mixComplete() {
 			j.judgeJoined(r, f, troubles, excused)
 			shares := j.shares(r, f, troubles, excused)
 			j.addToPath(r, f, shares)
-			if r.Speakers[f.From].Class == scenario.Good {
+			switch who := &r.Speakers[f.From]; {
+			case who.Class == scenario.Good:
 				j.judgeFloor(mixFloor, r, f.From, "on a good link", shares, speakerShare)
-			} else {
+			case who.Long:
+				j.judgeFloor(mixLong, r, f.From, "on a long link", shares, longShare)
+			default:
 				j.judgeFloor(mixPoor, r, f.From, "on a poor link", shares, poorShare)
 			}
 		}
 		j.judgeComebacks(mixBack, r, r.Unmixed, record.Union(excused...))
+		j.judgeEntries(r, record.Union(excused...))
 	}
 	j.judgePath(mixGroup, goodToFeed, groupShare, 1)
 	j.judgePath(mixPoor, poorToFeed, poorShare, floorFrames)
+	j.judgePath(mixLong, longToFeed, longShare, floorFrames)
+}
+
+func (j *judgment) judgeEntries(r *roomTally, excused record.Spans) {
+	for _, late := range r.Unentered {
+		if excused.Touches(record.Span{From: late.At, To: late.At + enterWithin}) {
+			j.excused(mixEnters, 1)
+		} else {
+			j.broken(mixEnters, r.Name, late.At, "speaker %d was not", r.Speakers[late.Speaker].ID)
+		}
+	}
 }
 
 // judgeJoined looks at a speaker who sent nothing. A camera starts with the first connection, so one that never got

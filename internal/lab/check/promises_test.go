@@ -261,11 +261,37 @@ func TestMixComplete(t *testing.T) {
 		{"47% of a poor link's video", func(s *sample) { unmix(s.quiet, rtc.Video, during(2, 19), s.poor) }, nothing},
 		{"53% of a poor link's video", func(s *sample) { unmix(s.quiet, rtc.Video, during(2, 21), s.poor) }, mixPoor},
 		{"25% of a poor link's audio", func(s *sample) { unmix(s.quiet, rtc.Audio, during(2, 11.5), s.poor) }, mixPoor},
+		{"a long link", far(450, always), nothing},
+		{"47% of a long link's video", far(450, during(2, 19), rtc.Video), nothing},
+		{"53% of a long link's video", far(450, during(2, 21), rtc.Video), mixLong},
+		{"a little of a long link's audio", far(91, during(2, 3.5), rtc.Audio), nothing},
+		{"a sixth of a long link's audio", far(91, during(2, 8), rtc.Audio), mixLong},
+		{"all from a long link", far(450, always, rtc.Audio, rtc.Video), mixLong},
+		{"all from a link that is longer still", far(451, always, rtc.Audio, rtc.Video), nothing},
+		{"a long link's first 2.8 s", entersAfter(2.8), nothing},
+		{"a long link's first 3.1 s", entersAfter(3.1), mixEnters},
 		{"not back after an outage", func(s *sample) {
 			unmix(s.tunnel, rtc.Audio, during(10, 30), s.tunnel.Speakers[1])
 			unmix(s.tunnel, rtc.Video, during(10, 30), s.tunnel.Speakers[1])
 		}, mixBack},
 	})
+}
+
+// far gives a guest a clean link with so many ms of delay, and takes some of their frames out of the feed.
+func far(delay time.Duration, span record.Span, kinds ...rtc.Kind) func(*sample) {
+	return func(s *sample) {
+		s.good[1].Link = scenario.Link{Loss: 0.01, Delay: delay * time.Millisecond, Jitter: 40 * time.Millisecond}
+		for _, kind := range kinds {
+			unmix(s.quiet, kind, span, s.good[1])
+		}
+	}
+}
+
+func entersAfter(seconds float64) func(*sample) {
+	return func(s *sample) {
+		first, _ := framesOf(&s.good[1].Captured[rtc.Video]).first()
+		far(300, record.Span{From: -record.Never, To: first + sec(seconds)}, rtc.Audio, rtc.Video)(s)
+	}
 }
 
 func behind(from, to, peak float64) func(*sample) {

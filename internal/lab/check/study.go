@@ -22,6 +22,7 @@ type roomTally struct {
 
 	Flows, Mixes     []flow   // to other speakers, and to the feed
 	Unheard, Unmixed []noShow // likewise
+	Unentered        []noShow // in the feed, after their first frame on air
 	Played, Relayed  []linger // by a listener, and by its relay
 	Omissions        []omission
 	Reaches          []reach
@@ -37,6 +38,7 @@ type roomTally struct {
 type speakerTally struct {
 	ID     room.Speaker
 	Class  scenario.Class
+	Long   bool // see scenario.Link.Long
 	Seated record.Span
 	Spells []spell
 	Sent   [rtc.Kinds]frames
@@ -105,7 +107,7 @@ func (s *study) keepChanges() {
 func (s *study) addSpeaker(who *record.Speaker) {
 	s.speakers[who.ID], s.mixed[who.ID] = who, new(record.Tracks)
 	t := speakerTally{ID: who.ID, Class: who.Link.Class(), Rebinds: who.Rebinds, Controls: who.Controls, Relays: who.Relays}
-	t.Seated = s.history.seated(who.ID)
+	t.Long, t.Seated = who.Link.Long(), s.history.seated(who.ID)
 	t.Spells = s.history.spells(who.ID, t.Seated.To, s.record.Feed)
 	for kind := range t.Sent {
 		t.Sent[kind] = framesOf(&who.Captured[kind])

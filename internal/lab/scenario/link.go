@@ -30,7 +30,7 @@ type Class uint8
 const (
 	Good  Class = iota // every promise holds
 	Poor               // most of the sound and half of the pictures get through
-	Worse              // nothing is promised, except to be back soon after an outage
+	Worse              // nothing is promised, except to be back soon after an outage, and the feed to a [Link.Long]
 )
 
 func (c Class) String() string { return [...]string{"good", "poor", "worse"}[c] }
@@ -46,4 +46,11 @@ func (l Link) Class() Class {
 		return Poor
 	}
 	return Worse
+}
+
+// Long reports whether the link is clean but far, as across an ocean. Its speaker is promised a place in the feed, and nothing else.
+func (l Link) Long() bool {
+	clean := l.Loss <= 0.01 && l.Burst == 0 && l.Jitter <= 40*time.Millisecond
+	unlimited := l.Outage == Outage{} && l.Kbps == 0
+	return clean && unlimited && l.Delay > 90*time.Millisecond && l.Delay <= 450*time.Millisecond
 }

@@ -359,7 +359,7 @@ func (a *Aligner) Wants() (wants trunk.Wants) {
 	return wants
 }
 
-// Late returns the speakers on air whose video frames have kept coming too late to be mixed.
+// Late returns the speakers on air whose audio or video has kept coming too late to be mixed.
 func (a *Aligner) Late() (late []room.Speaker) {
 	for _, spell := range a.spells {
 		if spell.since != 0 && a.speaker(spell.speaker).late {

@@ -29,12 +29,16 @@ func (t *audioTrack) lostBefore(p *packet) int64 {
 }
 
 // decodeAudio decodes the packets that begin within the part, or before it, and fills in for those that were lost.
-func (s *stream) decodeAudio(to *speaker, g *grid, report *Report) {
+// It returns how many there were, and how many of them no part can hold.
+func (s *stream) decodeAudio(to *speaker, g *grid, report *Report) (due, late int) {
 	t := &s.audio
-	t.place(&to.estimator, maxDoubt-audioSlack)
-	to.placeByHandover(s, maxDoubt-audioSlack)
-	due := t.due(g.at.Add(g.length() + audioSlack))
+	t.place(&to.estimator, audioFit)
+	to.placeByHandover(s)
+	due = t.due(g.at.Add(g.length() + audioSlack))
 	for i := range due {
+		if placed := t.packets[i].placed; placed.Unbounded || placed.Capture < g.at.Add(-audioSlack) {
+			late++
+		}
 		s.decodePacket(&t.packets[i], to, g, report)
 	}
 	// If the part's last packets were lost, the one after them has their FEC.
@@ -45,6 +49,7 @@ func (s *stream) decodeAudio(to *speaker, g *grid, report *Report) {
 		}
 	}
 	t.drop(due)
+	return due, late
 }
 
 func (s *stream) decodePacket(p *packet, to *speaker, g *grid, report *Report) {

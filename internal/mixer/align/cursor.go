@@ -69,7 +69,7 @@ func (c *cursor) admits(last *mark, p place, s *speaker) bool {
 		timed := p.Sender != 0 && last.Sender != 0
 		return p.Capture > last.Capture && last.Precedes(p.Stamp) && (timed || p.Earliest() > last.Latest())
 	}
-	if !p.stream.Within(c.since) || min(p.Capture, p.Earliest().Add(entryMargin)) < c.from {
+	if !p.stream.Within(c.since) || min(p.Capture, p.earliest().Add(entryMargin)) < c.from {
 		return false
 	}
 	// A clock has been set back, or is another device's, if it says that p is older than anything that we hold, or

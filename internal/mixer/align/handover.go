@@ -35,7 +35,7 @@ func implied(p, by *trunk.Packet) capture.Stamp {
 // placeByHandover places the audio that a speaker's new relay can neither bound nor date, as when their downlink is dead.
 //
 // A speaker sends on one stream at a time. So a run that begins as another ends was captured after that one's last packet.
-func (s *speaker) placeByHandover(to *stream, tolerance time.Duration) {
+func (s *speaker) placeByHandover(to *stream) {
 	first := to.audio.run.first
 	if !first.Unbounded || first.Sender != 0 {
 		return
@@ -50,7 +50,7 @@ func (s *speaker) placeByHandover(to *stream, tolerance time.Duration) {
 		first.Stamp = capture.Stamp{Capture: latest.Add(-width / 2), Error: width / 2}
 		for i := range to.audio.packets {
 			if p := &to.audio.packets[i]; p.placed.Unbounded && p.Unbounded && p.Sender == 0 && p.Seq >= first.Seq {
-				p.placed = s.estimator.Place(p.Stamp, implied(&p.Packet, &first), tolerance)
+				p.placed = audioFit.place(&s.estimator, p.Stamp, implied(&p.Packet, &first))
 			}
 		}
 		return

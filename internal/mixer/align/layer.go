@@ -47,7 +47,7 @@ func (l *layer) continuesWithin(from, to clock.Time) bool {
 // them: one that is too late to be shown is still needed by the next. Frames
 // behind a gap stay, until it is filled or a keyframe passes them.
 func (l *layer) decode(to *speaker, g *grid, report *Report) {
-	l.place(&to.estimator, maxDoubt)
+	l.place(&to.estimator, g.videoFit())
 	l.skipStale(g.at.Add(-stale))
 	packets, due, done := l.packets, l.due(g.frame(g.frames-1).Add(g.window)), 0
 	for i := 0; i < due; {
@@ -138,6 +138,9 @@ func (l *layer) decodeFrame(packets []packet, to *speaker, g *grid, report *Repo
 	}
 	placed := first.placed
 	window := min(g.window, maxDoubt-max(placed.Error, first.Latest().Sub(placed.Capture)))
+	if placed.LongPath {
+		window = g.window // Its place allows for all of it.
+	}
 	if placed.Unbounded || placed.Capture < g.at.Add(-g.window) || g.offFrame(placed.Capture) > window {
 		report.Late++
 	}

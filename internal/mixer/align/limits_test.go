@@ -11,8 +11,13 @@ import (
 )
 
 // playAlone runs a show of one sender, who has at most one move.
-func (s *sender) playAlone(t *testing.T, seed uint64) {
-	s.rig = newRig(t, feed.Standard, &s.guest)
+func (s *sender) playAlone(t *testing.T, seed uint64) { s.playAloneIn(t, feed.Standard, seed) }
+
+func (s *sender) playAloneIn(t *testing.T, profile feed.Profile, seed uint64) {
+	if s.farUp+s.farDown > 0 {
+		s.up, s.down = append(s.up, standing(s.farUp)...), append(s.down, standing(s.farDown)...)
+	}
+	s.rig = newRig(t, profile, &s.guest)
 	s.rig.random = rand.New(rand.NewPCG(seed, 9))
 	var conns []*connection
 	from := time.Duration(0)
@@ -48,7 +53,7 @@ func TestASpeakerOnALongPathIsInTheFeed(t *testing.T) {
 	}
 }
 
-// The RTT is split between the directions in any way, and is too long for some of the seeds.
+// The path has become longer since the handshake. The RTT is split between the directions in any way, and is too long for some of the seeds.
 func TestALongPathIsSeenAndHeardAndNeverMisplaced(t *testing.T) {
 	forFirstSeeds(t, *seeds/2, func(t *testing.T, seed uint64) {
 		random := rand.New(rand.NewPCG(seed, 10))
@@ -71,33 +76,84 @@ func standing(depth time.Duration) episodes {
 	return episodes{{from: -second, to: 2 * showLength, depth: max(1, depth)}}
 }
 
-// The first has a quick way up, so all that it sends is in time. The relay sees the same of the second.
+// The first has a quick way up, so all that it sends is in time. Only the handshake tells it from the second, which has a queue.
 func TestASpeakerOnAVeryLongPathIsInTheFeed(t *testing.T) {
-	bug := knownbug.Expect(t, "A speaker on a long path is missing from the feed")
-	inTime, late := &sender{client: app, down: standing(700 * ms)}, &sender{client: app, up: standing(700 * ms)}
+	inTime, late := &sender{client: app, farDown: 700 * ms}, &sender{client: app, up: standing(700 * ms)}
 	if late.playAlone(t, 1); late.worst > maxShift {
 		t.Errorf("a late speaker was mixed %v from their capture", late.worst)
 	}
-	if inTime.playAlone(t, 1); inTime.lastMixed < showLength-second {
-		bug.Errorf("nothing captured after %v was mixed, though all of it came before the deadline", inTime.lastMixed)
+	if inTime.playAlone(t, 1); inTime.lastMixed < showLength-second || inTime.worst > maxShift {
+		t.Errorf("what was captured up to %v was mixed, up to %v from its capture", inTime.lastMixed, inTime.worst)
+	}
+}
+
+// farSender draws a sender whose round trip, jitter included, is from 200 ms to 1 s.
+func farSender(random *rand.Rand) *sender {
+	s := &sender{client: client(random.IntN(int(whip) + 1)), answers: true, delay: 100*ms + upTo(random, 380*ms)}
+	s.offset, s.ppm, s.phase = upTo(random, time.Hour), 400*random.Float64()-200, upTo(random, 200*ms)
+	return s
+}
+
+func TestAPathOfUpToASecondIsMixedWholeAndOnTime(t *testing.T) {
+	forSeeds(t, func(t *testing.T, seed uint64) {
+		s, profile := farSender(rand.New(rand.NewPCG(seed, 11))), []feed.Profile{feed.Standard, feed.Thin}[seed%2]
+		s.playAloneIn(t, profile, seed)
+		audio, video := time.Duration(s.mixed[media.Audio])*20*ms, profile.FrameTime(uint64(s.mixed[media.Video]))
+		if s.worst > maxShift || min(audio, video) < showLength-2*second {
+			t.Errorf("at %v each way, client %d had %v of audio and %v of video mixed, up to %v off", s.delay, s.client, audio, video, s.worst)
+		}
+	})
+}
+
+// The rig fails the test if a frame repeats or runs backward.
+func TestNoQueueOrMoveOnALongPathMisplacesAFrame(t *testing.T) {
+	forSeeds(t, func(t *testing.T, seed uint64) {
+		random := rand.New(rand.NewPCG(seed, 12))
+		s := farSender(random)
+		s.stall, s.up, s.down = drawEpisodes(random, 0), drawEpisodes(random, 0), drawEpisodes(random, 0)
+		for at := 2*second + upTo(random, 8*second); s.client != whip && at < showLength-8*second; at += 340*ms + upTo(random, 4*second) {
+			s.moves = append(s.moves, at)
+		}
+		s.excuse()
+		if s.playAloneIn(t, []feed.Profile{feed.Standard, feed.Thin}[seed%2], seed); s.worst > maxShift {
+			t.Errorf("at %v each way, client %d was mixed %v from its capture", s.delay, s.client, s.worst)
+		}
+	})
+}
+
+func TestASpeakerWhoIsOverASecondAwayIsLate(t *testing.T) {
+	for client := range whip + 1 {
+		s := &sender{client: client, answers: true, delay: 520 * ms}
+		if s.playAlone(t, 1); s.lastMixed != 0 || len(s.rig.aligner.Late()) != 1 {
+			t.Errorf("client %d was mixed up to %v, and the late speakers are %v", client, s.lastMixed, s.rig.aligner.Late())
+		}
+	}
+}
+
+func TestASpeakerWithNoVideoIsFoundLateToo(t *testing.T) {
+	r := newRig(t, feed.Standard, &guest{link: func(s *sending, _ *rand.Rand) {
+		if s.arrives += second; s.Video {
+			s.copies = 0
+		}
+	}})
+	if r.runTo(8 * second); len(r.aligner.Late()) != 1 {
+		t.Error("nobody is late")
 	}
 }
 
 func TestASpeakerOnALongPathIsInTheFeedFromTheStart(t *testing.T) {
-	bug := knownbug.Expect(t, "A speaker on a long path is missing from the feed")
 	s := &sender{client: app, delay: 150 * ms}
 	if s.playAlone(t, 1); s.firstMixed > second {
-		bug.Errorf("nothing captured before %v was mixed", s.firstMixed)
+		t.Errorf("nothing captured before %v was mixed", s.firstMixed)
 	}
 }
 
 func TestAVideoOfAnyPhaseOnALongPathIsInTheFeed(t *testing.T) {
-	bug := knownbug.Expect(t, "A speaker on a long path is missing from the feed")
 	for phase := time.Duration(0); phase < feed.Standard.FrameTime(1); phase += 11 * ms {
 		s := &sender{client: whip, answers: true, delay: 258 * ms}
 		s.phase = phase
 		if s.playAlone(t, 1); feed.Standard.FrameTime(uint64(s.mixed[media.Video])) < time.Duration(s.mixed[media.Audio])*20*ms/2 {
-			bug.Errorf("at a phase of %v, %d frames were mixed with %d packets of audio", phase, s.mixed[media.Video], s.mixed[media.Audio])
+			t.Errorf("at a phase of %v, %d frames were mixed with %d packets of audio", phase, s.mixed[media.Video], s.mixed[media.Audio])
 		}
 	}
 }
@@ -105,6 +161,15 @@ func TestAVideoOfAnyPhaseOnALongPathIsInTheFeed(t *testing.T) {
 func TestASlowEncoderBehindALongUplinkIsMixedNearItsCapture(t *testing.T) {
 	bug := knownbug.Expect(t, "A slow video encoder behind a long uplink is mixed over 300 ms late")
 	s := &sender{client: whip, answers: true, encoding: 100 * ms, up: standing(450 * ms)}
+	if s.playAlone(t, 1); s.worst > maxShift {
+		bug.Errorf("it was mixed %v from its capture", s.worst)
+	}
+}
+
+// The relay sees the same of this speaker as of one whose way down is the slow one.
+func TestAPathThatIsLongOnlyOnTheWayUpIsMixedNearItsCapture(t *testing.T) {
+	bug := knownbug.Expect(t, "A slow video encoder behind a long uplink is mixed over 300 ms late")
+	s := &sender{client: app, farUp: 700 * ms}
 	if s.playAlone(t, 1); s.worst > maxShift {
 		bug.Errorf("it was mixed %v from its capture", s.worst)
 	}

@@ -76,6 +76,7 @@ type sender struct {
 
 	offset          time.Duration // of its clock
 	delay           time.Duration // each way, before 20 ms of jitter
+	farUp, farDown  time.Duration // what a long path adds to that
 	encoding        time.Duration // of each video frame
 	stall, up, down episodes      // in the sender itself, and on each direction of the path
 	moves           []time.Duration
@@ -107,14 +108,16 @@ func (s *sender) connect(from, to time.Duration) *connection {
 	random := s.rig.random
 	c := &connection{base: [rtc.Kinds]uint32{random.Uint32(), random.Uint32()}, skew: upTo(random, 10*ms) - 5*ms}
 	c.asked, c.checked, c.luck = -time.Hour, -time.Hour, rand.New(rand.NewPCG(uint64(c.base[0]), 0))
-	c.Connection = capture.NewConnection(origin.Add(from-time.Minute), rtc.PCMU, 4*s.delay)
+	c.Connection = capture.NewConnection(origin.Add(from-time.Minute), rtc.PCMU, 4*s.delay+s.farUp+s.farDown)
 	for range 30 {
 		if c.SentReport(false); s.client == app {
 			c.RTCP(origin.Add(from-time.Minute), nil, &capture.Echo{RTT: s.leg(s.up, from) + s.leg(s.down, from)})
 		}
 	}
 	if c.SentReport(s.client != whip); s.answers {
-		c.Answered(origin.Add(from-time.Minute), 2*s.delay)
+		for range 8 {
+			c.Answered(origin.Add(from-time.Minute), 2*s.delay+s.farUp+s.farDown)
+		}
 	}
 	send := func(at time.Duration, echoes bool, kinds ...rtc.Kind) {
 		at = s.stall.after(at)

@@ -176,18 +176,27 @@ func (s *speaker) decode(g *grid, report *Report) {
 	}
 	s.audioWork = max(0, s.audioWork-audioSpeed*g.samples)
 	decoded, late := report.Decoded, report.Late
+	audio, lateAudio := 0, 0
 	for _, st := range s.streams {
-		st.decodeAudio(s, g, report)
+		due, missed := st.decodeAudio(s, g, report)
+		audio, lateAudio = audio+due, lateAudio+missed
 		for _, l := range st.layers {
 			l.decode(s, g, report)
 		}
 	}
-	if decoded, late = report.Decoded-decoded, report.Late-late; 2*late > decoded {
+	if decoded, late = report.Decoded-decoded, report.Late-late; 2*late > decoded || 2*lateAudio > audio {
 		s.lateness = min(lateParts, s.lateness+1)
-	} else if decoded > 0 {
+	} else if decoded > 0 || audio > 0 && !s.sendsVideo(g.at) {
 		s.lateness = max(0, s.lateness-1)
 	}
 	s.late = s.lateness == lateParts || s.late && s.lateness > 0
+}
+
+// sendsVideo reports whether any of the speaker's video was captured shortly before a time.
+func (s *speaker) sendsVideo(at clock.Time) bool {
+	return slices.ContainsFunc(s.streams, func(st *stream) bool {
+		return slices.ContainsFunc(st.layers, func(l *layer) bool { return at.Sub(l.latest) < maxHold })
+	})
 }
 
 // show gives each feed frame the speaker's earliest frame within its window that the feed has

@@ -62,8 +62,8 @@ func (in *inbox) drop(n int) {
 }
 
 // place has the speaker's estimator place each waiting packet, by all that has come so far.
-// Whatever may be further than tolerance from its place is left out of the mix.
-func (in *inbox) place(e *capture.Estimator, tolerance time.Duration) {
+// Whatever may be too far from its place is left out of the mix.
+func (in *inbox) place(e *capture.Estimator, f fit) {
 	if len(in.packets) == 0 {
 		return
 	}
@@ -75,7 +75,7 @@ func (in *inbox) place(e *capture.Estimator, tolerance time.Duration) {
 	var next *packet // the first after p whose age is not in doubt
 	for i := len(in.packets) - 1; i >= 0; i-- {
 		p := &in.packets[i]
-		p.placed = e.Place(p.Stamp, newest.After(time.Duration(float64(p.Time-newest.Time)*tick)), tolerance)
+		p.placed = f.place(e, p.Stamp, newest.After(time.Duration(float64(p.Time-newest.Time)*tick)))
 		switch {
 		case !p.MayBeFresh:
 			next = p

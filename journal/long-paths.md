@@ -1,0 +1,50 @@
+# A long path is a path
+
+**The rule.** A connection's path is its quickest round trip, the DTLS handshake included, which ends before any media can queue. Its length counts as known once
+six round trips in a row have been within 100 ms of that, while the relay's loop was not late (`internal/capture/path.go`). Bounds on a capture time that are no wider than
+such a path count at once, up to a round trip of 1 s, and their stamp says so. Wider bounds still mean a queue.
+
+The mixer takes such a path to be as long both ways (`internal/mixer/align/longpath.go`). It mixes a frame 240 ms before its quickest arrival, but never before the middle of its
+bounds, nor more than 250 ms after it. Past 1 s the speaker is late, is told so, and is only in their own track.
+
+## The problem
+
+A guest with a round trip of over 250 ms was missing from the feed for their first 5 s, and one with over 550 ms [for good](bugs/a-long-path-was-left-out.md).
+That followed from "no frame is mixed over 300 ms from its capture", read for a path whose whole length may lie in either direction. Real long paths, across an ocean or by way of
+a satellite, are nearly symmetric, so the rule left out real guests to be right about a link that hardly exists. The lab promised such guests nothing, and passed
+`scenarios/faraway.yaml` without looking at them.
+
+## The options
+
+| option | result |
+|---|---|
+| Leave out whatever may be 300 ms off | The problem. |
+| Never leave out for doubt | Not built. Doubt about a queue is what [keeps frames from being mixed seconds late](capture-times.md). |
+| Mix in the middle of the bounds | Not built. At 450 ms each way, the last 110 ms of every 500 ms part would miss its deadline. |
+| Trust the handshake alone | Not built. A lost flight adds a second to it, and in a failover it waits in the same socket as everyone's media. |
+| Always 240 ms before the arrival | Not built. At 450 ms each way, a frame of the thin profile may be shown 115 ms after its place, which is 325 ms late. |
+| **A path that later round trips confirm, and a place that is bounded on both sides** | Kept. |
+
+Of the frames from long links, these were in the feed, through the death of a relay and of a mixer. Every promise held in each run, `content` unchanged.
+
+| `faraway.yaml` | seed | apps: audio, video | stock clients: audio, video |
+|---|---|---|---|
+| as it is: 150 to 430 ms each way | 7101 | 99.7%, 98.2% | 99.9%, 96.6% |
+| with 450 ms, 40 ms of jitter and 1% loss | 7102 | 99.6%, 97.3% | 100%, 87.3% |
+| the same, thin | 7103 | 99.9%, 98.1% | 99.9%, 100% |
+
+In virtual time, 600 senders of four kinds with round trips from 200 ms to 1 s each had over 22 of their 24 s mixed. In 600 more shows with queues and moves on such paths,
+no frame ran backward or was over 300 ms off. `scenarios/extra/queued.sh`, whose handshakes do meet queues of seconds, had no breach of `content` (seed 5).
+
+## Exits still hold
+
+An exit's position relies on this: a part holds nothing that was captured over 300 ms after its end. Audio is placed at most 280 ms before its arrival. A part's last picture is
+a frame interval before its end, so video may be shown that much earlier still, which is what lets the thin profile's wide window fit. Both follow from arrivals alone.
+The check at an unmute uses the true lower bound, and not the shifted one.
+
+## What it costs
+
+- A far guest is mixed late by their way up less 240 ms: 190 ms at 430 ms each way. The others heard them later still.
+- A path that is long only on the way up is now mixed late, where it was left out. `TestAPathThatIsLongOnlyOnTheWayUpIsMixedNearItsCapture` shows it, and is expected to fail.
+  One of nearly 1 s that is long only on the way down can have pictures, and no sound, over 300 ms early.
+- A queue that has stood unchanged since before the handshake passes for a path.
