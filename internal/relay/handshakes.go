@@ -151,8 +151,9 @@ func (c *conn) priority() int {
 
 // dismiss closes a connection, if there is one, and tells it so if it is an encoder's. OBS then posts a new offer.
 // That is why one which a later client has replaced is only closed: the two would take the seat from each other for ever.
+// A peer that answers no ICE checks reads nothing after its handshake. FFmpeg would hang on the alert, and gives up by itself.
 func (c *core) dismiss(conn *conn) {
-	if c.close(conn); conn != nil && conn.hangUp != nil {
+	if c.close(conn); conn != nil && conn.hangUp != nil && conn.checkedAt != 0 {
 		conn.hangUp()
 	}
 }

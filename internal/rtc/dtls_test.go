@@ -50,7 +50,6 @@ func TestAnEncoderOnALongPathGetsNoDatagramTwiceAndIsToldOfTheEnd(t *testing.T) 
 			if err := conn.HandshakeContext(ctx); err != nil {
 				t.Fatal(err)
 			}
-			h.Close()
 			if time.Sleep(time.Minute); len(sent) != 2 {
 				t.Errorf("the relay's two flights took %d datagrams", len(sent))
 			}
