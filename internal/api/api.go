@@ -233,12 +233,14 @@ type Recording struct {
 	Until    time.Time `json:"until,omitzero" doc:"When the last saved part was captured."`
 	Segments uint64    `json:"segments" doc:"Each is one second long."`
 	Bytes    int64     `json:"bytes" doc:"An estimate of the size of one copy."`
+	Cursor   string    `json:"cursor" doc:"Pass it as after, to list the recordings that follow this one."`
 }
 
-// RecordingList holds the oldest recordings, in the order in which they end.
+// RecordingList holds a page of the recordings, in the order in which their rooms ended. Live rooms come last.
 type RecordingList struct {
 	Partial
 	Recordings []Recording `json:"recordings"`
+	Next       string      `json:"next,omitempty" doc:"The last cursor, if the page is full. Pass it as after, for the next page."`
 }
 
 // Deletion answers a request to delete a recording.

@@ -106,10 +106,22 @@ func (c *Client) DeleteRecording(ctx context.Context, id room.ID) (Deletion, err
 	return call[Deletion](ctx, c, http.MethodDelete, roomPath(id)+"/recording", nil)
 }
 
-// Recordings lists up to limit recordings, oldest first. It takes the operator's token.
+// Recordings lists up to limit recordings, oldest first, in as many pages as that needs. It takes the operator's token.
 func (c *Client) Recordings(ctx context.Context, limit int) ([]Recording, error) {
-	list, err := call[RecordingList](ctx, c, http.MethodGet, c.inCell(fmt.Sprint("/v1/recordings?limit=", limit)), nil)
-	return list.Recordings, list.or(err)
+	const maxPage = 1000
+	all := []Recording{}
+	var partial error
+	for after := ""; ; {
+		path := fmt.Sprintf("/v1/recordings?limit=%d&after=%s", min(limit-len(all), maxPage), after)
+		page, err := call[RecordingList](ctx, c, http.MethodGet, c.inCell(path), nil)
+		if err != nil {
+			return nil, err
+		}
+		all, after, partial = append(all, page.Recordings...), page.Next, cmp.Or(partial, page.or(nil))
+		if after == "" || len(all) >= limit {
+			return all, partial
+		}
+	}
 }
 
 // Invite names a new guest. It takes the host's token, or the operator's.

@@ -11,6 +11,7 @@ import (
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/control/federation"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/store/catalog"
 )
 
 // This file has the operator's routes for whole cells. A cell changes its own state, so that the change is
@@ -162,7 +163,7 @@ func (s *server) mayStop(ctx context.Context, abandonRecordings bool) *api.Error
 	case abandonRecordings:
 		return s.checkTold(ctx)
 	}
-	switch recorded, refusal := s.ownRecordings(ctx, 1); {
+	switch recorded, refusal := s.ownRecordings(ctx, catalog.Position{}, 1); {
 	case refusal != nil:
 		return refusal
 	case len(recorded.Recordings) > 0:

@@ -11,6 +11,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/store/catalog"
 )
 
 // This file has the operator's lists. Each covers every cell of the service, and names those that could not be asked.
@@ -100,18 +101,23 @@ func (s *server) ownRooms(ctx context.Context) (list api.RoomList, _ *api.Error)
 
 func (s *server) listRecordings(ctx context.Context, in *struct {
 	InCell
-	Limit int `query:"limit" default:"100" minimum:"1" maximum:"1000"`
+	Limit int    `query:"limit" default:"100" minimum:"1" maximum:"1000"`
+	After string `query:"after" doc:"The next of the page before, or any recording's cursor. By default the list begins with the oldest."`
 },
 ) (*output[api.RecordingList], error) {
-	own := func() (api.RecordingList, *api.Error) { return s.ownRecordings(ctx, in.Limit) }
-	lists, partial, refusal := gather(ctx, s, in.InCell, fmt.Sprint("/v1/recordings?limit=", in.Limit), own)
+	after, err := catalog.ParsePosition(in.After)
+	if err != nil {
+		return nil, reply(refuse(api.BadRequest, "after: %v", err))
+	}
+	own := func() (api.RecordingList, *api.Error) { return s.ownRecordings(ctx, after, in.Limit) }
+	lists, partial, refusal := gather(ctx, s, in.InCell, fmt.Sprintf("/v1/recordings?limit=%d&after=%s", in.Limit, after), own)
 	all := api.RecordingList{Recordings: []api.Recording{}, Partial: partial}
 	for _, list := range lists {
 		all.Recordings = append(all.Recordings, list.Recordings...)
 	}
-	if len(lists) > 1 {
-		slices.SortStableFunc(all.Recordings, func(a, b api.Recording) int { return a.Until.Compare(b.Until) })
-		all.Recordings = all.Recordings[:min(in.Limit, len(all.Recordings))]
+	slices.SortFunc(all.Recordings, func(a, b api.Recording) int { return cmp.Compare(a.Cursor, b.Cursor) })
+	if len(all.Recordings) >= in.Limit {
+		all.Recordings, all.Next = all.Recordings[:in.Limit], all.Recordings[in.Limit-1].Cursor
 	}
 	return respond(all, refusal)
 }

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -11,7 +12,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/token"
 )
 
@@ -51,6 +55,26 @@ func TestANodeWhoseMirrorIsBehindAnswersNoReadFromIt(t *testing.T) {
 	for request, want := range lists {
 		if status, body := ask(request, operator, time.Minute); status != http.StatusOK || !strings.Contains(body, want) {
 			t.Errorf("%s: got %d %s, want %s", request, status, body, want)
+		}
+	}
+}
+
+func TestTheRecordingsArePagedToTheirEnd(t *testing.T) {
+	const count = 2500
+	f := newFront(t, Config{})
+	for i := range count {
+		head := feed.Head{Profile: feed.Standard, Ended: true, EndedAt: clock.Time(1 + i)}
+		must(f.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(room.ID(fmt.Sprint(i))), head.Encode())}}))
+	}
+	for _, limit := range []int{1, 1000, 1001, 5000} {
+		list := must(f.operator.Recordings(t.Context(), limit))
+		for i, r := range list {
+			if string(r.ID) != fmt.Sprint(i) {
+				t.Fatalf("recording %s is at place %d", r.ID, i)
+			}
+		}
+		if len(list) != min(limit, count) {
+			t.Errorf("a list of up to %d has %d", limit, len(list))
 		}
 	}
 }

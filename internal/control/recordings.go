@@ -111,8 +111,8 @@ func (s *server) deleteRecording(ctx context.Context, in *InRoom) (*output[api.D
 	return respond(api.Deletion{Deleted: recorded}, refusalOf(in.Room, err))
 }
 
-func (s *server) ownRecordings(ctx context.Context, limit int) (list api.RecordingList, _ *api.Error) {
-	feeds, err := s.catalog.Oldest(ctx, s.ledger, limit)
+func (s *server) ownRecordings(ctx context.Context, after catalog.Position, limit int) (list api.RecordingList, _ *api.Error) {
+	feeds, err := s.catalog.List(ctx, s.ledger, after, limit)
 	if err != nil {
 		return list, refuse(api.Unavailable, "list the recordings: %v", err)
 	}
@@ -121,7 +121,7 @@ func (s *server) ownRecordings(ctx context.Context, limit int) (list api.Recordi
 		return list, refusal
 	}
 	for _, f := range feeds {
-		r := api.Recording{ID: f.Room, Segments: f.Next.Segment()}
+		r := api.Recording{ID: f.Room, Segments: f.Next.Segment(), Cursor: f.Position.String()}
 		state, known := s.mirror.Room(f.Room)
 		r.Live = known && !state.Seats.Ended
 		for _, ref := range f.Recent { // The last parts stand for all.

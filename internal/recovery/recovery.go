@@ -36,8 +36,6 @@ import (
 )
 
 const (
-	// recordsPerPack keeps a pack of the catalog small enough for a store that is full.
-	recordsPerPack = 400
 	// progressInterval is the time between two lines of progress.
 	progressInterval = 2 * time.Second
 	// maxListed bounds each list of rooms or packs in the report.
@@ -469,18 +467,18 @@ func (r *recovery) report(inv *inventory, recordings []*recording) (losses bool)
 
 // writeCatalog saves a new catalog in packs of a new writer, and returns its root.
 func (r *recovery) writeCatalog(ctx context.Context, inv *inventory, records []catalog.Record) (root feed.Ref, err error) {
-	w, tree := inv.writer(rand.Uint64(), 0), catalog.New(inv.read)
-	for batch := range slices.Chunk(records, recordsPerPack) {
+	w := inv.writer(rand.Uint64(), 0)
+	return catalog.New(inv.read).Build(ctx, records, func(ctx context.Context, fill func(*pack.Builder) error) error {
 		b := pack.NewBuilder(feed.PackID{Writer: w.ID, Seq: w.Settled})
-		if root, err = tree.Enter(ctx, root, batch, b); err != nil {
-			return root, err
+		if err := fill(b); err != nil {
+			return err
 		}
 		if err := r.save(ctx, b.Finish()); err != nil {
-			return root, fmt.Errorf("save the catalog: %w", err)
+			return fmt.Errorf("save the catalog: %w", err)
 		}
 		w.Settled++
-	}
-	return root, nil
+		return nil
+	})
 }
 
 // save writes a pack to every source. The stores drop the copies that they do not need once they are running.

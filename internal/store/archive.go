@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -53,6 +54,7 @@ func (c chore) onDuty(name string, cell *ledger.Mirror, period time.Duration) ch
 }
 
 func (a *archivist) archive(ctx context.Context) error {
+	unordered := a.addTimeline(ctx) // Heads must leave the ledger even if this fails.
 	ended, err := a.time.advance(ctx)
 	if err != nil {
 		return err
@@ -66,7 +68,7 @@ func (a *archivist) archive(ctx context.Context) error {
 			return err
 		}
 	}
-	return ledger.ForgetRefusals(ctx, a.kv, a.now())
+	return errors.Join(unordered, ledger.ForgetRefusals(ctx, a.kv, a.now()))
 }
 
 // retired leaves out the feeds whose rooms control has yet to retire, for which it needs

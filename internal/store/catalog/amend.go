@@ -38,6 +38,24 @@ func (c *Catalog) Amend(ctx context.Context, root feed.Ref, feeds []ledger.Feed,
 
 // Enter is Amend for records, which can name a deleted room by its key alone.
 func (c *Catalog) Enter(ctx context.Context, root feed.Ref, records []Record, b *pack.Builder) (feed.Ref, error) {
+	changes := addEntries(records, b)
+	if !HasTimeline(root) || len(changes) == 0 {
+		amended, err := c.amend(ctx, slot{Ref: root}, 0, changes, b)
+		return amended.Ref, err
+	}
+	timeline, err := c.amendTimeline(ctx, root, changes, b)
+	if err != nil {
+		return feed.Ref{}, err
+	}
+	p, err := c.amendPage(ctx, slot{Ref: root}, 0, changes, b)
+	if err != nil {
+		return feed.Ref{}, err
+	}
+	return saveRoot(p, timeline, b), nil
+}
+
+// addEntries adds the records' heads to b, and returns their slots.
+func addEntries(records []Record, b *pack.Builder) []slot {
 	changes := make([]slot, len(records))
 	for i, r := range records {
 		if changes[i] = (slot{Key: r.Key, Ended: math.MaxInt64}); r.Room != "" {
@@ -46,25 +64,40 @@ func (c *Catalog) Enter(ctx context.Context, root feed.Ref, records []Record, b 
 			changes[i].Ended = r.Ended
 		}
 	}
-	amended, err := c.amend(ctx, slot{Ref: root}, 0, changes, b)
-	return amended.Ref, err
+	return changes
 }
+
+// removalOf is the change that leaves nothing of a key, not even the mark of a deletion.
+func removalOf(k Key) slot { return slot{Key: k} }
 
 // amend returns what takes the place of s.
 func (c *Catalog) amend(ctx context.Context, s slot, depth int, changes []slot, b *pack.Builder) (slot, error) {
 	if len(changes) == 0 {
 		return s, nil
 	}
+	if change := changes[0]; depth > 0 && len(changes) == 1 && (s.empty() || s.Key == change.Key) {
+		if change == removalOf(change.Key) {
+			return slot{}, nil
+		}
+		return change, nil
+	}
+	p, err := c.amendPage(ctx, s, depth, changes, b)
+	if err != nil || *p == (page{}) {
+		return slot{}, err
+	}
+	return p.save(b), nil
+}
+
+// amendPage is amend where a page takes the place of s. It does not save that page.
+func (c *Catalog) amendPage(ctx context.Context, s slot, depth int, changes []slot, b *pack.Builder) (*page, error) {
 	var p page
 	switch {
 	case s.isPage():
 		old, err := c.page(ctx, s.Ref)
 		if err != nil {
-			return slot{}, err
+			return nil, err
 		}
 		p = *old
-	case depth > 0 && len(changes) == 1 && (s.empty() || s.Key == changes[0].Key):
-		return changes[0], nil
 	case !s.empty(): // The room has company now, and moves down a page.
 		p[s.Key.digit(depth)] = s
 	}
@@ -77,10 +110,10 @@ func (c *Catalog) amend(ctx context.Context, s slot, depth int, changes []slot, 
 	for i, share := range shares {
 		var err error
 		if p[i], err = c.amend(ctx, p[i], depth+1, share, b); err != nil {
-			return slot{}, err
+			return nil, err
 		}
 	}
-	return p.save(b), nil
+	return &p, nil
 }
 
 // save returns the slot that leads to p, which is not empty.

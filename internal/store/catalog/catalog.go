@@ -10,10 +10,12 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/maypok86/otter/v2"
 
@@ -25,8 +27,8 @@ import (
 const (
 	// With sixteen slots a page is under a kilobyte, and a million rooms are five pages deep.
 	pageSlots = 16
-	// The pages near the root are on the way to every room, and worth keeping.
-	cachedPages = 1024
+	// The pages near the root are on the way to every room, and worth keeping. The first four levels have 4,369.
+	cachedPages = 8192
 )
 
 // A Key leads to a room, by one hex digit for each page on the way. It is a hash,
@@ -159,22 +161,16 @@ func (c *Catalog) EndedBefore(ctx context.Context, root feed.Ref, t clock.Time, 
 	for _, id := range except {
 		passed[KeyOf(id)] = true
 	}
-	for todo := []slot{{Ref: root}}; len(todo) > 0; todo = todo[1:] {
-		switch s := todo[0]; {
-		case !s.recorded() || s.Ended >= t || passed[s.Key]:
-		case s.isPage():
-			p, err := c.page(ctx, s.Ref)
-			if err != nil {
-				return ids, err
-			}
-			todo = append(todo, p[:]...)
-		default:
-			id, _, err := c.entry(ctx, s.Ref)
-			if err != nil {
-				return ids, err
-			}
-			ids = append(ids, id)
-		}
+	due, err := c.search(ctx, root, func(s slot) bool { return s.recorded() && s.Ended < t && !passed[s.Key] })
+	if err != nil {
+		return nil, err
 	}
-	return ids, nil
+	for batch := range slices.Chunk(due, parallelReads) { // An entry that cannot be read holds up only its batch.
+		read, failure := readEach(ctx, batch, func(ctx context.Context, s slot) (room.ID, error) {
+			id, _, err := c.entry(ctx, s.Ref)
+			return id, err
+		})
+		ids, err = append(ids, read...), cmp.Or(err, failure)
+	}
+	return ids, err
 }

@@ -105,7 +105,7 @@ func DeletedKeys(kind pack.Kind, data []byte) (keys []Key, _ error) {
 		for key := range slices.Chunk(data, len(Key{})) {
 			keys = append(keys, Key(key))
 		}
-	case kind == pack.CatalogPage && len(data) == pageSize:
+	case kind == pack.CatalogPage && len(data) >= pageSize:
 		var p page
 		_ = p.decode(data) // It fails only if data is too short.
 		for _, s := range p {

@@ -16,8 +16,6 @@ import (
 const (
 	// keysPerList bounds the pages that one call reads from the stores, at about 1,500.
 	keysPerList = 4096
-	// marksPerPack keeps a pack small enough for a store that is full.
-	marksPerPack = 400
 	// copyPrefix begins the key of a mark that was copied from another cell. A mark looks like
 	// a deleted recording, so it must not have the key of a room, which may come back to its own cell.
 	copyPrefix = "copied"
@@ -93,7 +91,7 @@ func (m *Marks) Copy(ctx context.Context, keys []Key, namings ...ledger.Naming) 
 		marks[i] = k.copied()
 	}
 	slices.SortFunc(marks, Key.compare)
-	for batch := range slices.Chunk(slices.Compact(marks), marksPerPack) {
+	for batch := range slices.Chunk(slices.Compact(marks), recordsPerPack) {
 		for done := false; !done; {
 			var err error
 			if done, err = m.enter(ctx, batch, namings); err != nil {

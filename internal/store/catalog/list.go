@@ -1,0 +1,56 @@
+package catalog
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+// A Listed is a recording, with its place in the list of all.
+type Listed struct {
+	ledger.Feed
+	Position Position
+}
+
+// List returns up to limit recordings that follow a position, wherever their heads are, in the order in which their rooms ended.
+// Those of live rooms come last. It reads the ledger's heads, limit entries of the catalog, and about half as many pages.
+func (c *Catalog) List(ctx context.Context, kv ledger.KV, after Position, limit int) ([]Listed, error) {
+	// The ledger is read first, so that a head that moves to the catalog meanwhile is not missed.
+	feeds, err := ledger.Feeds(ctx, kv)
+	if err != nil {
+		return nil, err
+	}
+	current, err := ledger.ReadCatalog(ctx, kv)
+	if err != nil {
+		return nil, err
+	}
+	var list []Listed
+	inLedger := map[uint64]bool{}
+	for _, f := range feeds {
+		ended := clock.Time(math.MaxInt64)
+		if f.Ended {
+			ended = f.RetainedFrom()
+		}
+		p := positionOf(ended, KeyOf(f.Room))
+		if inLedger[p.room()] = true; !f.Deleted && !f.Damaged && p.compare(after) > 0 {
+			list = append(list, Listed{f, p})
+		}
+	}
+	slots, err := c.following(ctx, current.Root, after, limit, func(p Position) bool { return !inLedger[p.room()] })
+	if err != nil {
+		return nil, err
+	}
+	cataloged, err := readEach(ctx, slots, func(ctx context.Context, s slot) (Listed, error) {
+		id, head, err := c.entry(ctx, s.Ref)
+		return Listed{ledger.Feed{Room: id, Head: ledger.Head{Head: head}}, s.position()}, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	list = append(list, cataloged...)
+	slices.SortFunc(list, func(a, b Listed) int { return a.Position.compare(b.Position) })
+	return list[:min(limit, len(list))], nil
+}
