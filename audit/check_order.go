@@ -12,15 +12,32 @@ import (
 type seating struct {
 	version, guests, spotlight int
 	seats                      [9]seatState
-	invited, asking, silenced  uint64
+	invited, asking            uint64
+	offAir, silenced           uint64 // under their own mute, and under the host's, seated or not
 	ended                      bool
 }
 
 type seatState struct {
 	Speaker int
-	MutedBy int  `json:"muted_by"`
+	MutedBy int `json:"muted_by"`
+	Mutes   mutes
 	MicOff  bool `json:"mic_off"`
 	Video   string
+}
+
+// mutes says who keeps a speaker off the air.
+type mutes struct{ Self, Host, Operator bool }
+
+// showMutes brings a seat in line with its speaker's mutes, and returns those.
+func (s *seating) showMutes(i int) mutes {
+	seat := &s.seats[i]
+	seat.Mutes, seat.MutedBy = mutes{Self: s.offAir>>seat.Speaker&1 != 0, Host: s.silenced>>seat.Speaker&1 != 0}, 0
+	if seat.Mutes.Host {
+		seat.MutedBy = host
+	} else if seat.Mutes.Self {
+		seat.MutedBy = seat.Speaker
+	}
+	return seat.Mutes
 }
 
 func (s seating) String() string {
@@ -60,7 +77,7 @@ func (s seating) apply(c change) (next seating, e event, codes string) {
 		return s, e, "forbidden"
 	}
 	s.version++
-	e = event{s.version, c.Speaker, c.By, seat, c.Op}
+	e = event{s.version, c.Speaker, c.By, seat, c.Op, mutes{}}
 	switch {
 	case c.Op == "invite" || c.Op == "ask":
 		s.guests++
@@ -90,9 +107,8 @@ func (s seating) apply(c change) (next seating, e event, codes string) {
 		case c.Speaker != host && e.Seat == 0:
 			codes = "full"
 		}
-		if s.seats[e.Seat] = (seatState{Speaker: c.Speaker}); s.silenced&who != 0 {
-			s.seats[e.Seat].MutedBy = host
-		}
+		s.seats[e.Seat] = seatState{Speaker: c.Speaker}
+		e.Mutes = s.showMutes(e.Seat)
 	case c.Op == "kick":
 		if s.invited&who == 0 {
 			codes = "not_invited forbidden"
@@ -109,17 +125,23 @@ func (s seating) apply(c change) (next seating, e event, codes string) {
 	case c.Op == "spotlight":
 		s.spotlight = c.Speaker
 	case c.Op == "mute":
-		if s.seats[seat].MutedBy != host {
-			s.seats[seat].MutedBy = c.By
-		}
-		if c.By == host && c.Speaker != host {
+		if c.By == c.Speaker {
+			s.offAir |= who
+		} else {
 			s.silenced |= who
 		}
-	case c.Op == "unmute":
-		if s.seats[seat].MutedBy == host && c.By != host {
+		e.Mutes = s.showMutes(seat)
+	case c.Op == "unmute" && c.By == c.Speaker:
+		if s.offAir &^= who; s.silenced&who != 0 {
 			codes = "forbidden"
 		}
-		s.seats[seat].MutedBy, s.silenced = 0, s.silenced&^who
+		e.Mutes = s.showMutes(seat)
+	case c.Op == "unmute":
+		if s.offAir&^s.silenced&who != 0 {
+			codes = "forbidden"
+		}
+		s.silenced &^= who
+		e.Mutes = s.showMutes(seat)
 	case strings.HasPrefix(c.Op, "mic"):
 		s.seats[seat].MicOff = c.Op == "mic_off"
 	default:

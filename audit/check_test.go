@@ -11,7 +11,9 @@ const second = time.Second
 // faultless is the record of half a minute in which a host and a guest join, and the guest is muted after 10 s.
 func faultless() *record {
 	room := &roomRecord{ID: "a", Real: true, Whole: true, Voices: []*voice{{Speaker: host, Tone: hostTone, To: 30 * second}, {Speaker: 2, To: 30 * second}}}
-	for i, e := range []event{{1, 1, 1, 0, "join"}, {2, 2, 1, -1, "invite"}, {3, 2, 2, 1, "join"}, {4, 2, 1, 1, "mute"}} {
+	for i, e := range []event{
+		{1, 1, 1, 0, "join", mutes{}}, {2, 2, 1, -1, "invite", mutes{}}, {3, 2, 2, 1, "join", mutes{}}, {4, 2, 1, 1, "mute", mutes{Host: true}},
+	} {
 		at := []moment{0, 10, 20, 10000}[i] * time.Millisecond
 		room.Changes = append(room.Changes, change{e.Op, e.By, e.Speaker, at, at + time.Millisecond, []answer{{Event: e}, {Event: e}}})
 		room.Told[0], room.Told[1] = append(room.Told[0], e), append(room.Told[1], e)

@@ -69,6 +69,12 @@ func (r *room) trespass(other *room) {
 	r.claim("for_good", "a guest cannot undo the host's mute by leaving and joining", false, onAir)
 	r.change(host, "kick", guest)
 	r.claim("for_good", "a kicked guest cannot come back", "403 not_invited", r.change(guest, "join", guest).Refusal)
+	r.change(second, "mute", second)
+	r.change(host, "mute", second)
+	r.change(host, "unmute", second)
+	r.change(second, "leave", second)
+	r.claim("for_good", "a guest's own mute outlasts the host's, and a leave", true, r.change(second, "join", second).Event.Mutes.Self)
+	r.claim("for_good", "the host cannot lift a guest's own mute", "403 forbidden", r.change(host, "unmute", second).Refusal)
 	r.change(host, "kick", second)
 }
 

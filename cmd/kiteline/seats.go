@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -22,8 +23,8 @@ type seatCmd struct {
 	List      seatListCmd   `cmd:"" help:"List a room's speakers, and the viewers who ask for a seat."`
 	Invite    seatInviteCmd `cmd:"" help:"Name a new guest, and print their token."`
 	Accept    seatChangeCmd `cmd:"" help:"Let a viewer who asked take a seat."`
-	Mute      seatChangeCmd `cmd:"" help:"Take a speaker's sound and picture off the air."`
-	Unmute    seatChangeCmd `cmd:"" help:"Put them back."`
+	Mute      seatChangeCmd `cmd:"" help:"Take a speaker's sound and picture off the air. The host cannot undo that."`
+	Unmute    seatChangeCmd `cmd:"" help:"Lift the operator's mute and the host's. A speaker who chose to be off air stays so."`
 	Spotlight seatChangeCmd `cmd:"" help:"Fill the feed with one speaker, or with speaker 0 show the grid."`
 	Kick      seatChangeCmd `cmd:"" help:"Remove a guest for good, or decline a viewer who asked."`
 }
@@ -44,7 +45,9 @@ func printSeats(w io.Writer, seats seating) {
 		case slices.Contains(seats.Disconnected, seat.Speaker):
 			state = "disconnected"
 		case !seat.Live():
-			state = "muted"
+			m := seat.Mutes
+			sides := either(m.Operator, " and the operator", "") + either(m.Host, " and the host", "") + either(m.Self, " and the speaker", "")
+			state = "muted by" + strings.TrimPrefix(sides, " and")
 		case seat.Speaker == seats.Spotlight:
 			state = "in the spotlight"
 		}

@@ -79,9 +79,9 @@ type Invitation struct {
 
 // SeatChange asks for a change of one speaker's seat.
 type SeatChange struct {
-	Op      room.Op      `json:"op" enum:"join,leave,kick,mute,unmute,accept,spotlight,mic_on,mic_off,camera_on,screen_on,video_off" doc:"With the last five, a speaker tells the room of their own devices."`
+	Op      room.Op      `json:"op" enum:"join,leave,kick,mute,unmute,accept,spotlight,rename,mic_on,mic_off,camera_on,screen_on,video_off" doc:"With the last five, a speaker tells the room of their own devices."`
 	Speaker room.Speaker `json:"speaker,omitempty" doc:"Whom the change is about. The default is whoever asks, and for a spotlight nobody, which shows the grid."`
-	Name    string       `json:"name,omitempty" maxLength:"40" doc:"What to call a speaker who joins."`
+	Name    string       `json:"name,omitempty" maxLength:"40" doc:"What to call the speaker, with join or rename."`
 	Stopped bool         `json:"stopped,omitempty" doc:"With video_off: this client sends no video while it is off. Any that comes later is then shown, also if its camera_on is held up."`
 	Client  string       `json:"client,omitempty" maxLength:"64" doc:"As in an offer. Once another client has joined with the same token, this one's leave is refused as not_seated, and its changes of devices as seated."`
 }

@@ -134,10 +134,11 @@ func (u *update) noteDepartures(e room.Event, next *room.Seats) {
 // exitOps are the changes that can take someone off the air.
 var exitOps = []room.Op{room.Kick, room.Mute, room.Leave, room.End}
 
-// withdraws reports whether a change that leads to next takes someone off the air or out
+// withdraws reports whether a change that leads to next adds a mute, or takes someone out
 // of the room. No budget refuses that. It stays bounded, as it undoes a change that had a budget.
 func (u *update) withdraws(op room.Op, next *room.Seats) bool {
-	return op == room.End || op == room.Kick || op == room.Leave || next.Silences(&u.Seats)
+	addsMute := op == room.Mute && next.Seat != u.Seats.Seat
+	return op == room.End || op == room.Kick || op == room.Leave || addsMute
 }
 
 // digest tells apart the changes that may be asked for under one key.

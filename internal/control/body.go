@@ -4,8 +4,13 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
+	"net/url"
+	"slices"
 
 	"github.com/danielgtaylor/huma/v2"
+
+	"kiteline.dev/kiteline/internal/api"
 )
 
 // huma decodes a body twice: into a map, which it checks against the schema, and into the handler's struct.
@@ -43,4 +48,43 @@ func refuseRepeats(d *json.Decoder) error {
 	}
 	_, err = d.Token()
 	return err
+}
+
+// anyRouteParams are read before a request reaches its handler, so no operation need declare them.
+var anyRouteParams = []string{cellParam, api.RelayParam, "access_token"}
+
+// refuseUnread refuses input that the operation would not read, and whose sender would take it to have had an effect.
+func refuseUnread(ctx huma.Context, next func(huma.Context)) {
+	if refusal := unreadInput(ctx); refusal != nil {
+		writeRefusal(ctx, refusal)
+	} else {
+		next(ctx)
+	}
+}
+
+func unreadInput(ctx huma.Context) *api.Error {
+	op := ctx.Operation()
+	query, err := url.ParseQuery(ctx.URL().RawQuery)
+	if err != nil {
+		return refuse(api.BadRequest, "the URL's query is malformed: %.100v", err)
+	}
+	for name, values := range query {
+		declared := slices.ContainsFunc(op.Parameters, func(p *huma.Param) bool { return p.In == "query" && p.Name == name })
+		if !declared && !slices.Contains(anyRouteParams, name) {
+			return refuse(api.BadRequest, "%s %s has no parameter %.40q", op.Method, op.Path, name)
+		}
+		if len(slices.Compact(values)) > 1 {
+			return refuse(api.BadRequest, "the parameter %q has several values", name)
+		}
+	}
+	if op.RequestBody != nil {
+		return nil
+	}
+	const longestEmpty = 64 // Many clients send an empty object, or null, for no body.
+	body, err := io.ReadAll(io.LimitReader(ctx.BodyReader(), longestEmpty+1))
+	empty := slices.Contains([]string{"", "{}", "null"}, string(bytes.Join(bytes.Fields(body), nil)))
+	if err != nil || !empty || len(body) > longestEmpty {
+		return refuse(api.BadRequest, "%s %s takes no body, and has done nothing; GET /openapi.json says what each route takes", op.Method, op.Path)
+	}
+	return nil
 }

@@ -56,3 +56,43 @@ func TestAKickedGuestCannotWriteToTheRoom(t *testing.T) {
 		t.Errorf("the room changed:\n%s", diff)
 	}
 }
+
+func TestNoRouteDropsInputInSilence(t *testing.T) {
+	f := newFront(t, Config{Admission: "off"})
+	id, credentials := f.cast()
+	var spec struct {
+		Paths map[string]map[string]struct{ RequestBody any }
+	}
+	_, text := f.raw("GET /openapi.json", "", "", "")
+	if err := json.Unmarshal([]byte(text), &spec); err != nil || len(spec.Paths) == 0 {
+		t.Fatalf("no routes: %v", err)
+	}
+	const bad = http.StatusBadRequest
+	before := must(f.kv.Do(t.Context(), ledger.Txn{})).Rev
+	for path, operations := range spec.Paths {
+		for method, op := range operations {
+			route := strings.ToUpper(method) + " " + strings.NewReplacer("{room}", string(id), "{", "", "}", "").Replace(path)
+			if res, said := f.raw(route+"?nmae=Ben", credentials["operator"], "", ""); res.StatusCode != bad || !strings.Contains(said, "nmae") {
+				t.Errorf("%s with an unknown parameter: %s", route, said)
+			}
+			if op.RequestBody != nil {
+				continue
+			}
+			if res, said := f.raw(route, credentials["operator"], "", `{"name":"Ben"}`); res.StatusCode != bad || !strings.Contains(said, "no body") {
+				t.Errorf("%s with a body: %s", route, said)
+			}
+		}
+	}
+	at := "POST /v1/rooms/" + string(id)
+	if res, said := f.raw(at+"/changes", credentials["operator"], "", `{"op":"spotlight","name":"Ben"}`); res.StatusCode != bad {
+		t.Errorf("a spotlight with a name: %s", said)
+	}
+	if after := must(f.kv.Do(t.Context(), ledger.Txn{})).Rev; after != before {
+		t.Errorf("the refused requests made %d writes", after-before)
+	}
+	for _, empty := range []string{"", "{ }\n", "null"} {
+		if res, said := f.raw(at+"/invitations", credentials["operator"], "", empty); res.StatusCode != http.StatusCreated {
+			t.Errorf("an invitation with the body %q: %s", empty, said)
+		}
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"slices"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -140,6 +141,7 @@ func (s *server) change(ctx context.Context, id room.ID, k Keyed, c room.Change)
 func (s *server) submit(ctx context.Context, r *Request) (room.Event, *api.Error) {
 	id := r.Room
 	r.Caller = holder(ctx).caller()
+	r.Change.Operator = r.Caller.Role == token.Operator
 	if refusal := s.queue.submit(ctx, r); refusal != nil {
 		return room.Event{}, cmp.Or(s.forgotten(ctx, id, refusal), s.recall(ctx, id, refusal))
 	}
@@ -152,6 +154,9 @@ func (s *server) endRoom(ctx context.Context, in *keyedInRoom) (*output[room.Eve
 
 func (s *server) changeSeat(ctx context.Context, in *keyedBody[api.SeatChange]) (*output[room.Event], error) {
 	c := room.Change{Op: in.Body.Op, Speaker: in.Body.Speaker, Name: in.Body.Name, Stopped: in.Body.Stopped}
+	if c.Name != c.GivenName() && !slices.Contains(exitOps, c.Op) { // Nobody stays on air because of a spare field.
+		return nil, reply(refuse(api.BadRequest, "only join and rename take a name, and %s does not", c.Op))
+	}
 	if c.Op != room.Spotlight {
 		c.Speaker = cmp.Or(c.Speaker, holder(ctx).Speaker)
 	}

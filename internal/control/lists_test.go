@@ -35,7 +35,8 @@ func TestANodeWhoseMirrorIsBehindAnswersNoReadFromIt(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), patience)
 		defer cancel()
 		method, path, _ := strings.Cut(request, " ")
-		w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, method, path, strings.NewReader("a=end-of-candidates"))
+		body := map[string]string{http.MethodPatch: "a=end-of-candidates"}[method]
+		w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, method, path, strings.NewReader(body))
 		r.Header.Set("Authorization", "Bearer "+bearer)
 		routes.ServeHTTP(w, r)
 		return w.Code, w.Body.String()

@@ -84,13 +84,13 @@ func (s *server) route(pattern string, least token.Role, summary string) huma.Op
 		OperationID:  strings.ToLower(strings.ReplaceAll(summary, " ", "-")),
 		MaxBodyBytes: maxJSON,
 		Security:     []map[string][]string{{"token": {}}},
-		Middlewares:  huma.Middlewares{s.guard(least), s.forward},
+		Middlewares:  huma.Middlewares{s.guard(least), refuseUnread, s.forward},
 	}
 }
 
 // anyCell marks an operation whose handler finds its own way to the cell that it needs.
 func anyCell(op huma.Operation) huma.Operation {
-	op.Middlewares = op.Middlewares[:1]
+	op.Middlewares = op.Middlewares[:len(op.Middlewares)-1]
 	return op
 }
 

@@ -271,7 +271,8 @@ func TestARoomInTheCatalogIsStillKnown(t *testing.T) {
 		{"DELETE /v1/rooms/" + string(id) + "/recording", "", `"deleted":false`},
 		{"GET /v1/rooms/unknown", "", string(api.NotFound)},
 	} {
-		if _, body := f.raw(step.request, operator, step.key, synthetic); !strings.Contains(body, step.want) {
+		sent := map[string]string{"POST /v1/rooms": synthetic}[step.request]
+		if _, body := f.raw(step.request, operator, step.key, sent); !strings.Contains(body, step.want) {
 			t.Errorf("%s: got %s, want %s", step.request, body, step.want)
 		}
 	}

@@ -32,7 +32,7 @@ const (
 	offerUnused  room.Op = "offer_unused"
 )
 
-// checkSession refuses the leave of a session that no longer has the seat, and what it says of its devices.
+// checkSession refuses the leave of a session that no longer has the seat, and what it says of its devices or its name.
 func (u *update) checkSession(c room.Change, session uint64) error {
 	if c.Op == offerRefused || c.Op == offerTaken || c.Op == offerUnused {
 		return room.ErrSeated
@@ -45,7 +45,7 @@ func (u *update) checkSession(c room.Change, session uint64) error {
 	case session == s.Latest || session == s.Earlier && s.Refused:
 	case c.Op == room.Leave:
 		return errReplaced
-	case c.Op.SwitchesDevice():
+	case c.Op.SwitchesDevice() || c.Op == room.Rename:
 		return trunk.ErrReplaced
 	}
 	return nil

@@ -7,11 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/member"
 	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/textfile"
 )
 
 // EtcdFlags name an etcd that the operator runs, in place of the embedded one.
@@ -46,7 +46,7 @@ func (f *EtcdFlags) tls() (*tls.Config, error) {
 	if f.EtcdCA == "" {
 		return nil, nil
 	}
-	pem, err := os.ReadFile(f.EtcdCA)
+	pem, err := textfile.Read(f.EtcdCA)
 	if err != nil {
 		return nil, fmt.Errorf("read --etcd-ca: %w", err)
 	}
@@ -55,7 +55,7 @@ func (f *EtcdFlags) tls() (*tls.Config, error) {
 		return nil, fmt.Errorf("--etcd-ca: there is no PEM certificate in %s", f.EtcdCA)
 	}
 	if f.EtcdCert != "" {
-		cert, err := tls.LoadX509KeyPair(f.EtcdCert, f.EtcdKey)
+		cert, err := textfile.KeyPair(f.EtcdCert, f.EtcdKey)
 		if err != nil {
 			return nil, fmt.Errorf("read --etcd-cert and --etcd-key: %w", err)
 		}

@@ -14,16 +14,29 @@ const Remembered = 64
 // memory. That is why it is packed.
 //
 // An event is its op, its seat, its speaker in four bytes, and its name after a
-// byte of length. Two flags beside the op say who asked: the host, the cell, or else the speaker.
+// byte of length. Flags beside the op say who asked: the host, the operator as the host, the cell, or else the speaker.
+// Flags beside a seat hold the event's mutes.
 type History []byte
 
 const (
 	eventHeader = 7
 	byHost      = 0x80
 	byCell      = 0x40
+	byOperator  = 0x20
+
+	selfMute     = 0x10
+	hostMute     = 0x20
+	operatorMute = 0x40
 )
 
-var ops = []Op{Invite, Join, Leave, Kick, Mute, Unmute, Ask, Accept, Spotlight, End, MicOn, MicOff, CameraOn, ScreenOn, VideoOff}
+var ops = []Op{Invite, Join, Leave, Kick, Mute, Unmute, Ask, Accept, Spotlight, End, MicOn, MicOff, CameraOn, ScreenOn, VideoOff, Rename}
+
+func flagIf(set bool, flag byte) byte {
+	if set {
+		return flag
+	}
+	return 0
+}
 
 // split returns the packed events.
 func (h History) split() (events []History) {
@@ -37,11 +50,8 @@ func (h History) split() (events []History) {
 // with returns a copy of h that ends with e.
 func (h History) with(e Event) History {
 	packed := History{byte(slices.Index(ops, e.Op)), byte(e.Seat)}
-	if e.By == Host {
-		packed[0] |= byHost
-	} else if e.Reason != "" {
-		packed[0] |= byCell
-	}
+	packed[0] |= flagIf(e.By == Host, byHost) | flagIf(e.Operator, byOperator) | flagIf(e.Reason != "", byCell)
+	packed[1] |= flagIf(e.Mutes.Self, selfMute) | flagIf(e.Mutes.Host, hostMute) | flagIf(e.Mutes.Operator, operatorMute)
 	packed = append(binary.BigEndian.AppendUint32(packed, uint32(e.Speaker)), byte(len(e.Name)))
 	if events := h.split(); len(events) == Remembered {
 		h = h[len(events[0]):]
@@ -51,6 +61,7 @@ func (h History) with(e Event) History {
 
 // Public returns s as a client is shown it, without its hidden fields or the origins of its asks.
 func (s Seats) Public() Seats {
+	s.upgradeMutes()
 	s.History, s.Exits, s.Witnesses, s.EndedAt, s.Asking = nil, Exits{}, nil, 0, slices.Clone(s.Asking)
 	s.Takeovers, s.VideoPauses = [MaxSeats]Takeover{}, nil
 	clear(s.OnAirAt[:])
@@ -72,8 +83,12 @@ func (s *Seats) EventsAfter(version uint64) (events []Event, ok bool) {
 	for _, b := range packed[len(packed)-int(s.Version-version):] {
 		version++
 		e := Event{
-			Version: version, Op: ops[b[0]&^(byHost|byCell)], Seat: int(int8(b[1])),
+			Version: version, Op: ops[b[0]&^(byHost|byCell|byOperator)], Seat: -1, Operator: b[0]&byOperator != 0,
 			Speaker: Speaker(binary.BigEndian.Uint32(b[2:])), Name: string(b[eventHeader:]),
+		}
+		if hasSeat := int8(b[1]) >= 0; hasSeat {
+			e.Seat = int(b[1] &^ (selfMute | hostMute | operatorMute))
+			e.Mutes = Mutes{Self: b[1]&selfMute != 0, Host: b[1]&hostMute != 0, Operator: b[1]&operatorMute != 0}
 		}
 		switch {
 		case b[0]&byHost != 0:
@@ -82,6 +97,9 @@ func (s *Seats) EventsAfter(version uint64) (events []Event, ok bool) {
 			e.Reason = reasons[e.Op]
 		case e.Op != Ask:
 			e.By = e.Speaker
+		}
+		if e.Op == Mute {
+			e.Mutes = e.Mutes.with(e) // An event from before format 6 has no such flags.
 		}
 		events = append(events, e)
 	}

@@ -23,8 +23,9 @@ const (
 	Leave  Op = "leave"  // gives up the seat; the invitation stands
 	Kick   Op = "kick"   // takes away the seat, if any, and the invitation, for good
 	Mute   Op = "mute"   // removes sound and picture; the seat stays
-	Unmute Op = "unmute"
-	End    Op = "end" // empties the room; nothing follows
+	Unmute Op = "unmute" // lifts the mute of the caller's side; see [Mutes]
+	Rename Op = "rename" // gives the speaker's own seat another name
+	End    Op = "end"    // empties the room; nothing follows
 
 	Ask       Op = "ask"       // names a new guest, who waits for the host; a kick declines, a leave withdraws
 	Accept    Op = "accept"    // invites a guest who asked
@@ -49,9 +50,11 @@ type Change struct {
 	Speaker Speaker
 	// By is who asks. The operator acts as the Host, and a viewer as Nobody.
 	By Speaker
+	// Operator says that the operator asks, and not the host.
+	Operator bool
 	// Origin is where an Ask comes from. Other changes ignore it.
 	Origin Origin
-	// Name is what to call whoever joins or asks. Other changes ignore it.
+	// Name is what to call whoever joins, asks or is renamed. Other changes ignore it.
 	Name string
 	// Stopped, in a VideoOff, is the speaker's word that they send video only while it is on. Other changes ignore it.
 	Stopped bool
@@ -71,9 +74,9 @@ func (c Change) Digest() uint64 {
 	return xxhash.Sum64(text)
 }
 
-// GivenName returns the name that c gives someone. Only a join and an ask do.
+// GivenName returns the name that c gives someone. Only a join, an ask and a rename do.
 func (c Change) GivenName() string {
-	if c.Op == Join || c.Op == Ask {
+	if c.Op == Join || c.Op == Ask || c.Op == Rename {
 		return c.Name
 	}
 	return ""
@@ -81,18 +84,20 @@ func (c Change) GivenName() string {
 
 // An Event is a change that happened, at its place in the room's order.
 type Event struct {
-	Version uint64  `json:"version" doc:"The change's place in the room's order, from 1, with no gaps."`
-	Op      Op      `json:"op" enum:"invite,join,leave,kick,mute,unmute,end,ask,accept,spotlight,mic_on,mic_off,camera_on,screen_on,video_off"`
-	Speaker Speaker `json:"speaker,omitempty" doc:"Whom the change is about."`
-	By      Speaker `json:"by" doc:"Who asked for it. The operator acts as the host, speaker 1, and a viewer or the cell itself as 0."`
-	Seat    int     `json:"seat" doc:"The seat that changed, or -1 if none did."`
-	Name    string  `json:"name,omitempty" doc:"What to call whoever joined or asked."`
-	Reason  Reason  `json:"reason,omitempty" enum:"disconnected,empty" doc:"Set if a timeout made the change: the leave of a speaker who was disconnected for too long, who may join again, or the end of an empty room."`
+	Version  uint64  `json:"version" doc:"The change's place in the room's order, from 1, with no gaps."`
+	Op       Op      `json:"op" enum:"invite,join,leave,kick,mute,unmute,end,ask,accept,spotlight,rename,mic_on,mic_off,camera_on,screen_on,video_off"`
+	Speaker  Speaker `json:"speaker,omitempty" doc:"Whom the change is about."`
+	By       Speaker `json:"by" doc:"Who asked for it. The operator acts as the host, speaker 1, and a viewer or the cell itself as 0."`
+	Seat     int     `json:"seat" doc:"The seat that changed, or -1 if none did."`
+	Name     string  `json:"name,omitempty" doc:"What to call whoever joined, asked or was renamed."`
+	Operator bool    `json:"operator,omitempty" doc:"The operator asked for it, and not the host."`
+	Mutes    Mutes   `json:"mutes,omitzero" doc:"Of a join, a mute or an unmute: who keeps the speaker off the air afterwards, if anyone does."`
+	Reason   Reason  `json:"reason,omitempty" enum:"disconnected,empty" doc:"Set if a timeout made the change: the leave of a speaker who was disconnected for too long, who may join again, or the end of an empty room."`
 }
 
 // Change returns the change that, applied to the version before, makes e.
 func (e Event) Change() Change {
-	return Change{Op: e.Op, Speaker: e.Speaker, By: e.By, Name: e.Name, Timeout: e.Reason}
+	return Change{Op: e.Op, Speaker: e.Speaker, By: e.By, Operator: e.Operator, Name: e.Name, Timeout: e.Reason}
 }
 
 // Why a change is refused.
@@ -103,7 +108,7 @@ var (
 	ErrSeated      = errors.New("that speaker has a seat already")
 	ErrNotSeated   = errors.New("that speaker has no seat")
 	ErrForbidden   = errors.New("only the host may do that")
-	ErrNotOwn      = errors.New("only a speaker may switch their own microphone or video; the host can mute them instead")
+	ErrNotOwn      = errors.New("only a speaker may change their own name, microphone or video; the host can mute them instead")
 	ErrKickHost    = errors.New("the host cannot be kicked; end the room instead")
 	ErrWaiting     = errors.New("the host has not accepted the request for a seat yet")
 	ErrNotAsking   = errors.New("that guest is not asking for a seat")
@@ -130,8 +135,9 @@ type Asker struct {
 type Seat struct {
 	Speaker Speaker `json:"speaker,omitempty"`
 	Name    string  `json:"name,omitempty"`
-	// MutedBy is who muted the seat, or Nobody. A guest can undo only their own mute.
+	// MutedBy sums up Mutes: the Host for the host's or the operator's, else the speaker for their own, else Nobody.
 	MutedBy Speaker `json:"muted_by,omitempty"`
+	Mutes   Mutes   `json:"mutes,omitzero"`
 	// Since is the version of the join or unmute that began the current spell on
 	// air. It tells a reader that skipped versions whether the spell was broken.
 	Since uint64 `json:"since,omitempty"`
@@ -148,12 +154,13 @@ func (s Seat) endsIn(later Seat) bool { return s.Live() && (!later.Live() || lat
 type Seats struct {
 	Version   uint64             `json:"version"`
 	Seat      [MaxSeats]Seat     `json:"seats"`
-	Invited   []Speaker          `json:"invited,omitempty"`   // the guests who may join, oldest first
-	Silenced  []Speaker          `json:"silenced,omitempty"`  // guests who left under the host's mute, and would join under it
-	Asking    []Asker            `json:"asking,omitempty"`    // oldest first
-	Spotlight Speaker            `json:"spotlight,omitempty"` // who fills the feed, or Nobody for the grid
-	Guests    uint32             `json:"guests,omitempty"`    // how many were ever named
-	Peak      int                `json:"peak,omitempty"`      // the most seats that were ever taken at once
+	Invited   []Speaker          `json:"invited,omitempty"`    // the guests who may join, oldest first
+	Silenced  []Speaker          `json:"silenced,omitempty"`   // guests who left under the host's or the operator's mute
+	LeftMuted map[Speaker]Mutes  `json:"left_muted,omitempty"` // the mutes of those who have left, and may join again
+	Asking    []Asker            `json:"asking,omitempty"`     // oldest first
+	Spotlight Speaker            `json:"spotlight,omitempty"`  // who fills the feed, or Nobody for the grid
+	Guests    uint32             `json:"guests,omitempty"`     // how many were ever named
+	Peak      int                `json:"peak,omitempty"`       // the most seats that were ever taken at once
 	Ended     bool               `json:"ended,omitempty"`
 	EndedAt   clock.Time         `json:"ended_at,omitempty" hidden:"true"`  // set by whoever writes the end; format 2 has none
 	Witnesses []Speaker          `json:"witnesses,omitempty" hidden:"true"` // the guests who were invited or asking at the end
@@ -220,8 +227,9 @@ func (s Seats) Apply(c Change) (Seats, Event, error) {
 		return s, Event{}, err
 	}
 	next := s
+	next.upgradeMutes()
 	next.Version++
-	e := Event{Version: next.Version, Op: c.Op, Speaker: c.Speaker, By: c.By, Seat: s.Find(c.Speaker), Reason: c.Timeout}
+	e := Event{Version: next.Version, Op: c.Op, Speaker: c.Speaker, By: c.By, Operator: c.Operator, Seat: s.Find(c.Speaker), Reason: c.Timeout}
 
 	if err := next.change(&e, c.Name, c.Origin); err != nil {
 		return s, Event{}, err
@@ -237,11 +245,11 @@ func (s Seats) Apply(c Change) (Seats, Event, error) {
 	return next, e, nil
 }
 
-// permit lets the host do anything but switch a guest's devices, a guest look after their own seat,
+// permit lets the host do anything but change a guest's devices or name, a guest look after their own seat,
 // a viewer ask, and the cell make the change that a reason stands for.
 func (s *Seats) permit(c Change) error {
-	device := c.Op.SwitchesDevice()
-	own := c.Speaker == c.By && (device || slices.Contains([]Op{Join, Leave, Mute, Unmute}, c.Op))
+	personal := c.Op.SwitchesDevice() || c.Op == Rename
+	own := c.Speaker == c.By && (personal || slices.Contains([]Op{Join, Leave, Mute, Unmute}, c.Op))
 	switch {
 	case s.Ended:
 		return ErrEnded
@@ -253,7 +261,7 @@ func (s *Seats) permit(c Change) error {
 		return nil
 	case !s.Knows(c.By):
 		return ErrNotInvited
-	case device && !own:
+	case personal && !own:
 		return ErrNotOwn
 	case c.By != Host && !own:
 		return ErrForbidden
@@ -281,8 +289,11 @@ func (s *Seats) change(e *Event, name string, origin Origin) (err error) {
 		s.Asking = without(s.Asking, asker)
 		err = s.invite(e.Speaker)
 	case Join:
+		e.Name, e.Mutes = name, s.takeMutes(e.Speaker)
+		e.Seat, err = s.join(e.Speaker, name, e.Mutes)
+	case Rename:
 		e.Name = name
-		e.Seat, err = s.join(e.Speaker, name)
+		err = s.alter(e)
 	case Kick, Leave:
 		switch {
 		case asker >= 0:
@@ -290,10 +301,10 @@ func (s *Seats) change(e *Event, name string, origin Origin) (err error) {
 		case e.Op == Kick:
 			err = s.kick(e.Speaker)
 		default:
-			err = s.alter(*e)
+			err = s.alter(e)
 		}
 	case Mute, Unmute, MicOn, MicOff, CameraOn, ScreenOn, VideoOff:
-		err = s.alter(*e)
+		err = s.alter(e)
 	case Spotlight:
 		if e.Seat < 0 && e.Speaker != Nobody {
 			return ErrNotSeated
@@ -328,7 +339,7 @@ func (s *Seats) invite(guest Speaker) error {
 	return nil
 }
 
-func (s *Seats) join(who Speaker, name string) (seat int, err error) {
+func (s *Seats) join(who Speaker, name string, mutes Mutes) (seat int, err error) {
 	switch {
 	case s.asker(who) >= 0:
 		return -1, ErrWaiting
@@ -343,9 +354,7 @@ func (s *Seats) join(who Speaker, name string) (seat int, err error) {
 		}
 	}
 	s.Seat[seat] = Seat{Speaker: who, Name: name, Since: s.Version}
-	if i := slices.Index(s.Silenced, who); i >= 0 {
-		s.Seat[seat].MutedBy, s.Silenced = Host, without(s.Silenced, i)
-	}
+	s.Seat[seat].setMutes(mutes)
 	return seat, nil
 }
 
@@ -358,6 +367,7 @@ func (s *Seats) kick(who Speaker) error {
 		return ErrNotInvited
 	}
 	s.Invited = without(s.Invited, i)
+	s.takeMutes(who) // Only those who could still join are kept, which bounds the record.
 	if seat := s.Find(who); seat >= 0 {
 		s.Seat[seat] = Seat{}
 	}
@@ -366,26 +376,26 @@ func (s *Seats) kick(who Speaker) error {
 
 // alter changes a taken seat. Muting the muted and unmuting the live succeed,
 // and take a place in the order: whoever asked has what they wanted.
-func (s *Seats) alter(e Event) error {
+func (s *Seats) alter(e *Event) (err error) {
 	if e.Seat < 0 {
 		return ErrNotSeated
 	}
-	seat := &s.Seat[e.Seat]
-	switch {
-	case e.Op == Leave:
-		if seat.MutedBy == Host && seat.Speaker != Host {
-			// Only those who could still join are kept, which bounds the list.
-			s.Silenced = slices.DeleteFunc(slices.Concat(s.Silenced, []Speaker{seat.Speaker}), func(g Speaker) bool { return !s.Admits(g) })
-		}
+	switch seat := &s.Seat[e.Seat]; e.Op {
+	case Leave:
+		s.keepMutes(seat.Speaker, seat.Mutes)
 		*seat = Seat{}
-	case e.Op == Mute && seat.MutedBy != Host:
-		seat.MutedBy = e.By
-	case e.Op == Unmute && seat.MutedBy == Host && e.By != Host:
-		return ErrForbidden
-	case e.Op == Unmute && seat.MutedBy != Nobody:
-		seat.MutedBy, seat.Since = Nobody, s.Version
+	case Mute:
+		e.Mutes = seat.Mutes.with(*e)
+		seat.setMutes(e.Mutes)
+	case Unmute:
+		if e.Mutes, err = seat.Mutes.without(*e); !seat.Live() && !e.Mutes.Any() {
+			seat.Since = s.Version
+		}
+		seat.setMutes(e.Mutes)
+	case Rename:
+		seat.Name = e.Name
 	default:
 		seat.apply(e.Op)
 	}
-	return nil
+	return err
 }

@@ -37,10 +37,10 @@ func TestAnEveningInARoom(t *testing.T) {
 		{by: ann, op: Unmute, who: ann, seat: 2},
 		{by: Host, op: Mute, who: ann, seat: 2},
 		{by: ann, op: Mute, who: ann, seat: 2}, // does not make the mute her own
-		{by: ann, op: Unmute, who: ann, err: ErrForbidden},
+		{by: ann, op: Unmute, who: ann, err: ErrHostsMute},
 		{by: ann, op: Leave, who: ann, seat: 2},
 		{by: ann, op: Join, who: ann, seat: 2}, // nor does leaving shake it off
-		{by: ann, op: Unmute, who: ann, err: ErrForbidden},
+		{by: ann, op: Unmute, who: ann, err: ErrHostsMute},
 
 		{by: bob, op: Leave, who: bob, seat: 1},
 		{by: bob, op: Join, who: bob, seat: 1},

@@ -62,3 +62,36 @@ export function explain(error) {
   const words = error.code === "unauthorized" ? `${link}. Ask for a new one` : error.message.replace(/^room \S+: /, "");
   return words[0].toUpperCase() + words.slice(1).replace(/\.?$/, ".");
 }
+
+/**
+ * Returns an object whose fields outlive a reload of this tab. A browser that refuses storage, as it may in a
+ * frame of another site, keeps them only until then.
+ */
+export function remembered(name) {
+  const attempt = (use) => {
+    try {
+      return use(sessionStorage);
+    } catch {
+      return undefined;
+    }
+  };
+  const key = `kiteline ${name}`;
+  return new Proxy(attempt((storage) => JSON.parse(storage.getItem(key))) ?? {}, {
+    set(fields, field, value) {
+      fields[field] = value;
+      attempt((storage) => storage.setItem(key, JSON.stringify(fields)));
+      return true;
+    },
+  });
+}
+
+// By the second click of a double click, the button under the pointer may do the opposite, or be about somebody else.
+// So it is with a key that is held down.
+for (const type of ["click", "keydown"]) {
+  addEventListener(type, (event) => {
+    const repeated = event.detail > 1 || (event.repeat && event.key === "Enter");
+    if (!repeated || !event.target.closest?.("button")) return;
+    event.preventDefault();
+    event.stopPropagation();
+  }, { capture: true });
+}

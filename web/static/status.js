@@ -1,6 +1,6 @@
 // The operator's view of the service, looked at often enough to watch a failover happen.
 
-import { cell, controlFor, link, make, say, trying, ui } from "./page.js";
+import { cell, controlFor, explain, link, make, say, ui } from "./page.js";
 
 const LOOK_MS = 500;
 // Each room that is listed is followed like a viewer would, so a large service shows a sample.
@@ -8,6 +8,8 @@ const ROOMS_SHOWN = 20;
 // The whole list of a large service is megabytes. It is fetched at this many rooms a second.
 const ROOMS_PER_SECOND = 2000;
 const LOG_LINES = 30;
+// An answer that is overdue by this much is no longer shown. That is longer than a request takes to pass over a dead node.
+const OVERDUE_MS = 4000;
 
 const last = new Map();
 const percent = (share) => `${Math.round(100 * share)}%`;
@@ -36,6 +38,10 @@ function cellCard({ name, state, reachable, rooms, rooms_left: left }) {
   return card(state, `cell ${name}`, left < 0 || state !== "active" ? undefined : rooms / (rooms + left || 1), `${rooms} live, ${state === "active" ? spaceFor(left) : state}`);
 }
 
+function kindCard({ engine, profile, speakers, rooms_left: left }, i) {
+  return card("", `${engine}, ${profile}${i === 0 ? " (default)" : ""}`, undefined, `${spaceFor(left)}, of ${speakers} speakers each`);
+}
+
 function nodeCard({ cell, name, role, state, rooms, standbys, fill }, where) {
   note(`${cell} ${name}`, state, `${name}${where} is ${state}`);
   const work = { relay: `, ${rooms} + ${standbys} standby`, mixer: `, ${rooms} mixed` }[role] ?? "";
@@ -44,8 +50,11 @@ function nodeCard({ cell, name, role, state, rooms, standbys, fill }, where) {
 
 async function drawNodes(control) {
   const [{ cells }, { nodes, unreachable = [] }, capacity] = await Promise.all(["cells", "nodes", "capacity"].map((list) => control.request("GET", `/v1/${list}`)));
+  note("service", true, "the service answers again");
+  say("");
+  ui.kinds.replaceChildren(...(capacity.kinds ?? []).map(kindCard));
   const lacking = capacity.unreachable?.map(({ cell }) => cell).join(" and ");
-  ui.summary.textContent = `${capacity.rooms} live, and ${spaceFor(capacity.rooms_left)}${lacking ? `, not counting cell ${lacking}` : ""}`;
+  ui.summary.textContent = `${capacity.rooms} live, and ${spaceFor(capacity.rooms_left)} of the default kind${lacking ? `, not counting cell ${lacking}` : ""}`;
   ui.cells.replaceChildren(...(cells.length > 1 ? cells.map(cellCard) : []));
   ui.nodes.replaceChildren(...cells.flatMap(({ name }) => {
     const where = cells.length > 1 ? ` in cell ${name}` : "";
@@ -87,13 +96,38 @@ async function drawRooms(control) {
   return (1000 * rooms.length) / ROOMS_PER_SECOND;
 }
 
-async function keep(draw, control) {
-  for (;;) {
-    let pause = 0;
-    await trying(async () => (pause = await draw(control)))();
-    await new Promise((done) => setTimeout(done, LOOK_MS + (pause ?? 0)));
+/** Takes away the nodes and the capacity, and says what can still be found out. */
+async function forgetNodes(since) {
+  for (const list of [ui.cells, ui.kinds, ui.nodes]) list.replaceChildren();
+  note("service", false, "the service does not answer");
+  ui.summary.textContent = `state unknown: no answer since ${since.toLocaleTimeString()}`;
+  const probe = (url) => fetch(`${url}/static/cell.json`, { cache: "no-store", signal: AbortSignal.timeout(2 * LOOK_MS) });
+  const reached = (await Promise.allSettled(cell.control.map(probe))).filter(({ value }) => value?.ok).length;
+  if (!last.get("service")) say(`The service does not answer. This page reaches ${reached} of ${cell.control.length} control nodes.`, true);
+}
+
+function forgetRooms(_, failure) {
+  const why = failure ? explain(failure) : "The service does not answer.";
+  ui.rooms.replaceChildren(make("tr", {}, make("td", { colSpan: 8, className: "bad" }, `Unknown. ${why}`)));
+}
+
+/** Draws a part of the page again and again, and calls forget while that is overdue. It ends if the token is refused. */
+async function keep(draw, forget) {
+  let since = new Date(), pause = 0, failure;
+  const watchdog = setInterval(() => Date.now() - since > pause + OVERDUE_MS && forget(since, failure), LOOK_MS);
+  try {
+    for (const control = controlFor(link.get("token")); ; await new Promise((done) => setTimeout(done, LOOK_MS + pause))) {
+      await draw(control).then(
+        (wait = 0) => ([since, pause, failure] = [new Date(), wait, undefined]),
+        (error) => (["unauthorized", "forbidden"].includes(error.code) ? Promise.reject(error) : (failure = error)),
+      );
+    }
+  } catch (error) {
+    clearInterval(watchdog);
+    for (const part of [ui.summary, ui.cells, ui.kinds, ui.nodes, ui.rooms]) part.replaceChildren();
+    say(explain(error), true);
   }
 }
 
-if (link.has("token")) for (const draw of [drawNodes, drawRooms]) keep(draw, controlFor(link.get("token")));
+if (link.has("token")) await Promise.all([keep(drawNodes, forgetNodes), keep(drawRooms, forgetRooms)]);
 else say("This page needs the operator's token. `kiteline pages` prints a link that has it.", true);

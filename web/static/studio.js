@@ -2,7 +2,7 @@
 // guest's it takes a seat in theirs.
 
 import { HOST, openDevice, Speaker } from "./client/kiteline.js";
-import { controlFor, explain, link, make, renewCell, say, show, trying, ui } from "./page.js";
+import { controlFor, explain, link, make, remembered, renewCell, say, show, trying, ui } from "./page.js";
 
 // A show may outlast every node that the page knows.
 setInterval(() => renewCell().catch(() => {}), 10000);
@@ -29,26 +29,49 @@ const FAREWELLS = {
   failed: "You could not be connected, so your seat was given back.",
 };
 
-let control, speaker, micOff = false, shownError;
+// A click this soon after a list has shifted was aimed at whoever was there before.
+const AIM_MS = 500;
+
+// The person's choices: microphoneOff, cameraOff and offAir. Also the seat that this tab holds.
+const kept = remembered("studio");
+let control, speaker, shownError;
 const tracks = {}; // by source
 const tiles = new Map();
+const seatKey = ({ speaker, name = "" }) => `${control.room} ${speaker} ${name}`;
 const isHost = () => control.speaker === HOST;
 const nameOf = ({ name, speaker }) => name || (speaker === HOST ? "Host" : `Guest ${speaker - HOST}`);
 
 async function openLobby() {
   if (!link.has("token")) throw new Error("this page needs a link from a host. To host a show yourself, run `kiteline pages`");
   control = controlFor(link.get("token"));
-  ui.go.textContent = control.room ? "Take a seat" : "Start the show";
+  ui.go.textContent = "Start the show";
   ui.name.value ||= link.get("name") ?? "";
-  if (control.room) await control.show(); // A link that no longer works is refused before the person is asked for a camera.
+  // A link that no longer works is refused before the person is asked for a camera.
+  if (control.room) warnIfOccupied(await control.show());
   show(ui.lobby);
   await openDevices();
 }
 
-/** Opens the microphone and the camera. If one fails the other is still opened, and can be joined with. */
+/** Says whom the person would put out of the seat, as when a guest's link was passed on. It reports whether that is news. */
+function warnIfOccupied(room) {
+  const seat = room.state.seats.find((seat) => seat.speaker === control.speaker);
+  const occupied = seat !== undefined && kept.seat !== seatKey(seat);
+  const news = occupied && ui.occupied.hidden;
+  ui.occupied.hidden = !occupied;
+  if (occupied) {
+    ui.occupied.textContent = `${nameOf(seat)} is already in this link's seat. If that is you on another device, take it over. ` +
+      "If not, ask the host for a link of your own: taking the seat would put them out.";
+  }
+  ui.go.textContent = occupied ? "Take over the seat" : "Take a seat";
+  ui.name.placeholder = seat?.name ?? "";
+  return news;
+}
+
+/** Opens the microphone and the camera, unless they were turned off. If one fails, the other can still be joined with. */
 async function openDevices() {
   const failures = [];
-  for (const source of ["microphone", "camera"]) await turnOn(source).catch((error) => failures.push(error));
+  const wanted = ["microphone", "camera"].filter((source) => !kept[`${source}Off`]);
+  for (const source of wanted) await turnOn(source).catch((error) => failures.push(error));
   if (failures.length > 0) throw new Error(failures.map(explain).join(" "));
 }
 
@@ -72,13 +95,13 @@ async function turnOn(source) {
   if (source === "microphone") showLevel(new MediaStream([tracks.microphone]));
 }
 
-const isOn = (source) => tracks[source]?.readyState === "live" && !(source === "microphone" && micOff);
+const isOn = (source) => tracks[source]?.readyState === "live" && !kept[`${source}Off`];
 
 /** A camera is stopped, so that its light goes out. A microphone stays open, so that no first word is lost. */
 async function toggle(source) {
   const on = !isOn(source);
-  if (source === "microphone") micOff = !on;
-  else tracks[source]?.stop();
+  kept[`${source}Off`] = !on;
+  if (source !== "microphone") tracks[source]?.stop();
   if (on && !isOn(source)) await turnOn(source);
   else useDevice(source);
 }
@@ -109,7 +132,7 @@ function showLevel(stream) {
     if (!stream.active || ui.lobby.hidden) return clearInterval(timer), audio.close();
     audio.resume();
     analyser.getFloatTimeDomainData(samples);
-    ui.level.value = micOff ? 0 : Math.max(...samples);
+    ui.level.value = kept.microphoneOff ? 0 : Math.max(...samples);
   }, 80);
 }
 
@@ -130,11 +153,13 @@ async function takeSeat() {
   }
   control.onrenew = keepToken;
   const room = await control.show();
+  if (warnIfOccupied(room)) return;
   ui.watch.href = room.watch[0];
   ui.watch.hidden = false;
   speaker = new Speaker(control, new MediaStream(["microphone", "camera"].filter(isOn).map((source) => tracks[source])), { iceServers: room.ice_servers ?? [] });
   speaker.addEventListener("change", draw);
-  await speaker.join(ui.name.value);
+  await speaker.setOffAir(kept.offAir === control.room);
+  await speaker.join(ui.name.value.trim());
   for (const element of document.querySelectorAll("[data-host]")) element.hidden = !isHost();
   show(ui.stage);
 }
@@ -144,19 +169,53 @@ function draw() {
   if (error !== shownError) say(error && state === "seated" ? `${explain(error)} Trying again…` : "", true);
   shownError = error;
   const own = seats.find(({ self }) => self);
-  ui.onAir.hidden = !own || own.mutedBy !== 0 || own.disconnected || !speaker.relay;
+  drawOwnState(own);
   for (const [id, tile] of tiles) {
     if (!seats.some((seat) => seat.speaker === id)) tile.remove(), tiles.delete(id);
   }
   if (state !== "seated") return farewell(state);
+  if (own && kept.seat !== seatKey(own)) kept.seat = seatKey(own);
   seats.forEach(drawTile);
   drawAsking();
-
-  const mutedByHost = own?.mutedBy === HOST && !isHost();
-  ui.mute.textContent = mutedByHost ? "The host has muted you" : own?.mutedBy ? "Go on air" : "Go off air";
-  ui.mute.disabled = mutedByHost;
-  ui.mute.dataset.op = own?.mutedBy ? "unmute" : "mute";
+  noteMoves();
   ui.grid.ariaPressed = !seats.some(({ spotlit }) => spotlit);
+}
+
+const whoMuted = ({ operator, host } = {}) => (operator ? "operator" : host ? "host" : "");
+
+function drawOwnState(own) {
+  const muter = whoMuted(own?.mutes);
+  ui.onAir.hidden = !speaker.onAir;
+  ui.notOnAir.hidden = speaker.onAir || !own;
+  ui.notOnAir.textContent = own?.mutedBy ? "OFF AIR" : "NOT CONNECTED";
+  // Someone who is muted can still choose to stay off the air once that is lifted.
+  ui.mute.textContent = speaker.offAir ? "Go on air" : muter ? "Stay off air" : "Go off air";
+  ui.mute.disabled = speaker.offAir && Boolean(muter);
+  const notice = [
+    muter && `The ${muter} has muted you. When they lift that, you ${speaker.offAir ? "stay off air" : "are seen and heard again"}.`,
+    own && speaker.outOfTouch && "The service does not answer, so the seats shown may be out of date. Your own switches still work.",
+  ].filter(Boolean).join(" ");
+  if (ui.notice.textContent !== notice) ui.notice.textContent = notice; // A screen reader speaks each assignment.
+}
+
+/** Where each person's card is, and when it last moved, by speaker. */
+let places = new Map();
+
+function noteMoves() {
+  const cards = [...ui.tiles.children, ...ui.asking.children];
+  places = new Map(cards.map((card) => {
+    const [place, before] = [`${card.offsetLeft} ${card.offsetTop}`, places.get(card.speaker)];
+    return [card.speaker, { place, movedAt: before && before.place !== place ? performance.now() : before?.movedAt }];
+  }));
+}
+
+/** Makes the change of a button on someone's card, unless the card has only just come under the pointer. */
+function actOn(person, op, event) {
+  const byPointer = event.detail > 0;
+  if (byPointer && performance.now() - places.get(person.speaker)?.movedAt < AIM_MS) {
+    throw new Error("the list moved as you clicked, so nothing was done; click again");
+  }
+  return control.change(op, person.speaker);
 }
 
 function drawTile(seat) {
@@ -168,10 +227,15 @@ function drawTile(seat) {
   tile.classList.toggle("screen", seat.video === "screen" && seat.showsVideo && !seat.self);
   video.classList.toggle("mirror", seat.self && seat.video === "camera");
   tile.style.order = seat.seat;
+  if (tile.ariaLabel !== nameOf(seat)) {
+    tile.ariaLabel = nameOf(seat);
+    tile.querySelector(".picture").dataset.initial = [...nameOf(seat)][0];
+    tile.querySelector("b").textContent = nameOf(seat) + (seat.self ? " (you)" : "");
+  }
   [note.textContent, note.className] =
     seat.disconnected ? [seat.self ? "reconnecting…" : "disconnected", "bad"]
-    : seat.mutedBy ? ["muted", "quiet"]
-    : !speaker.relay ? ["connecting…", "warn"]
+    : seat.mutedBy ? [describeMutes(seat.mutes), "quiet"]
+    : !speaker.connected ? ["connecting…", "warn"]
     : seat.late ? ["too late for the feed: viewers miss them", "bad"]
     : seat.undecodable ? ["no video: you have no codec in common", "bad"]
     : seat.cannotSeeUs ? ["cannot see you: no codec in common", "warn"]
@@ -180,7 +244,12 @@ function drawTile(seat) {
 
   const [spotlight, mute] = tile.querySelectorAll("button");
   spotlight.ariaPressed = seat.spotlit;
-  [mute.textContent, mute.dataset.op] = seat.mutedBy ? ["Unmute", "unmute"] : ["Mute", "mute"];
+  [mute.textContent, mute.dataset.op] = whoMuted(seat.mutes) ? ["Unmute", "unmute"] : ["Mute", "mute"];
+  mute.disabled = Boolean(seat.mutes.operator);
+}
+
+function describeMutes(mutes) {
+  return [whoMuted(mutes) && `muted by the ${whoMuted(mutes)}`, mutes.self && "chose to be off air"].filter(Boolean).join(", ");
 }
 
 function describe({ talking, micOff, video, showsVideo }) {
@@ -191,13 +260,11 @@ function describe({ talking, micOff, video, showsVideo }) {
 function addTile(seat) {
   const tile = ui.tile.content.firstElementChild.cloneNode(true);
   tile.querySelector("video").muted = seat.self;
-  tile.querySelector(".picture").dataset.initial = [...nameOf(seat)][0];
-  tile.ariaLabel = nameOf(seat);
-  tile.querySelector("b").textContent = nameOf(seat) + (seat.self ? " (you)" : "");
+  tile.speaker = seat.speaker;
   tile.querySelector("[data-host]").hidden = !isHost();
   for (const button of tile.querySelectorAll("button")) {
     button.hidden = seat.self && button.dataset.op !== "spotlight";
-    button.onclick = trying(() => control.change(button.dataset.op, seat.speaker));
+    button.onclick = trying((event) => actOn(seat, button.dataset.op, event));
   }
   tiles.set(seat.speaker, tile);
   ui.tiles.append(tile);
@@ -209,13 +276,15 @@ function drawAsking() {
   const key = asking.map((asker) => asker.speaker).join();
   if (ui.asking.dataset.key === key) return; // redrawing would take the focus from a button
   ui.asking.dataset.key = key;
-  const answer = (asker, op, textContent, className) => make("button", { textContent, className, onclick: trying(() => control.change(op, asker.speaker)) });
+  const answer = (asker, op, textContent, className) =>
+    make("button", { textContent, className, onclick: trying((event) => actOn(asker, op, event)) });
   ui.asking.replaceChildren(...asking.map((asker) =>
-    make("li", {}, make("div", { className: "row" }, `${nameOf(asker)} asks for a seat`, answer(asker, "accept", "Accept", "main push"), answer(asker, "kick", "Decline", "")))));
+    make("li", { speaker: asker.speaker }, make("div", { className: "row" }, `${nameOf(asker)} asks for a seat`, answer(asker, "accept", "Accept", "main push"), answer(asker, "kick", "Decline", "")))));
 }
 
 function farewell(state) {
   closeDevices();
+  if (state === "replaced") kept.seat = undefined;
   ui.why.textContent = FAREWELLS[speaker.reason ?? state];
   ui.detail.textContent = state === "failed" || state === "refused" ? explain(speaker.error) : "";
   ui.again.hidden = !["left", "failed", "replaced"].includes(state);
@@ -235,7 +304,7 @@ ui.enter.onsubmit = trying(async () => {
   ui.go.disabled = true;
   await takeSeat().finally(() => (ui.go.disabled = false));
 });
-ui.videoinput.onchange = trying(() => turnOn("camera"));
+ui.videoinput.onchange = trying(() => kept.cameraOff || turnOn("camera"));
 ui.audioinput.onchange = trying(() => turnOn("microphone"));
 for (const button of document.querySelectorAll("[data-source]")) {
   button.hidden = button.dataset.source === "screen" && !navigator.mediaDevices?.getDisplayMedia;
@@ -244,7 +313,10 @@ for (const button of document.querySelectorAll("[data-source]")) {
     await toggle(button.dataset.source).finally(() => ((button.disabled = false), button.focus()));
   });
 }
-ui.mute.onclick = trying(() => control.change(ui.mute.dataset.op));
+ui.mute.onclick = trying(() => {
+  kept.offAir = speaker.offAir ? undefined : control.room; // The room may not hear of it before a reload.
+  return speaker.setOffAir(!speaker.offAir);
+});
 ui.invite.onclick = trying(async () => share("This link seats one guest", `${location.origin}/studio`, (await control.invite()).token));
 ui.share.onclick = trying(async () => share("Viewers with this link can ask for a seat", ui.watch.href, await control.audienceToken()));
 ui.grid.onclick = trying(() => control.change("spotlight", 0));

@@ -1,7 +1,7 @@
 // Plays the room that the page's path names: live, or with ?replay from its start.
 // A link that holds the room's audience token also lets the viewer ask for a seat.
 
-import { cell, controlFor, link, say, trying, ui } from "./page.js";
+import { cell, controlFor, link, remembered, say, trying, ui } from "./page.js";
 
 const room = location.pathname.split("/").pop();
 const replay = new URLSearchParams(location.search).has("replay");
@@ -51,6 +51,41 @@ function jumpToLiveIfFarBehind(hls) {
   ui.feed.currentTime = hls.liveSyncPosition;
 }
 
+// A playlist grows twice a second. One that has not for longer than a failover may hold is not live, whatever it says.
+const STILL_MS = 1000 * LONGEST_HOLD_S + 500;
+const BADGE_MS = 250;
+
+/** Keeps the badge and the delay true. A player that waits for the feed fires no events, so this goes by the clock. */
+function keepBadge(hls) {
+  let end, grewAt = -Infinity;
+  const began = performance.now();
+  const timer = setInterval(draw, BADGE_MS);
+  hls.on(Hls.Events.LEVEL_UPDATED, (_, { details }) => {
+    if (end !== undefined && details.edge > end) grewAt = performance.now();
+    end = details.edge;
+    draw();
+  });
+  hls.on(Hls.Events.DESTROYING, () => {
+    clearInterval(timer);
+    [ui.badge.hidden, ui.behind.textContent] = [true, ""];
+  });
+
+  function state({ live }) {
+    if (replay || !live) return replay ? "REPLAY" : "ENDED";
+    if (performance.now() - grewAt > STILL_MS) return performance.now() - began > STILL_MS ? "WAITING FOR THE FEED" : "CONNECTING";
+    return ui.feed.paused && ui.feed.played.length ? "PAUSED" : "LIVE";
+  }
+
+  function draw() {
+    const details = hls.latestLevelDetails;
+    if (!details) return;
+    Object.assign(ui.badge, { hidden: false, textContent: state(details) });
+    ui.badge.classList.toggle("live", ui.badge.textContent === "LIVE");
+    const captured = details.live && !replay && hls.playingDate;
+    ui.behind.textContent = captured ? `${((Date.now() - captured) / 1000).toFixed(1)} s behind` : "";
+  }
+}
+
 // Plays the live end of the feed, or a replay from its start.
 function play() {
   const hls = new Hls({
@@ -80,9 +115,6 @@ function play() {
   });
   hls.on(Hls.Events.LEVEL_LOADED, (_, { details }) => {
     live = details.live && !replay;
-    ui.badge.hidden = false;
-    ui.badge.classList.toggle("live", live);
-    ui.badge.textContent = live ? "LIVE" : replay ? "REPLAY" : "ENDED";
     ui.other.hidden = replay && !details.live;
     ui.ask.hidden = !details.live || !link.has("token");
   });
@@ -102,37 +134,51 @@ function play() {
     clearTimeout(retrying);
     retrying = setTimeout(resume, 1000 + 1000 * Math.random(), error);
   });
-  ui.feed.ontimeupdate = () => {
-    const captured = live && hls.playingDate;
-    ui.behind.textContent = captured ? `${((Date.now() - captured) / 1000).toFixed(1)} s behind` : "";
-  };
+  keepBadge(hls);
   hls.loadSource(source);
   hls.attachMedia(ui.feed);
 }
 
+const ASKED = "The host has been asked. Keep watching: you will be taken to the studio when they accept.";
+const DECLINED = "The host has no seat for you this time.";
+
 function sayIfMuted() {
-  if (!ui.askButton.disabled) say(ui.feed.muted ? "The sound is off until you turn it on." : "");
+  if (kept.ask) say(ASKED);
+  else if (ui.status.textContent !== DECLINED) say(ui.feed.muted ? "The sound is off until you turn it on." : "");
 }
 
+// The ask that waits for the host's answer. Only its token can take the seat, so it must outlive a reload.
+const kept = remembered(`ask ${room}`);
+
 async function askForSeat() {
-  const { token } = await controlFor(link.get("token")).ask(ui.asker.value);
-  const guest = controlFor(token);
-  const stop = new AbortController();
   ui.askButton.disabled = true;
-  say("The host has been asked. Keep watching: you will be taken to the studio when they accept.");
   try {
-    await guest.follow(({ seats, event }) => {
-      if (!seats?.invited?.includes(guest.speaker) && !(event?.op === "accept" && event.speaker === guest.speaker)) return;
-      stop.abort();
-      location.href = `/studio#${new URLSearchParams({ token, name: ui.asker.value })}`;
-    }, stop.signal);
-    if (!stop.signal.aborted) say("The host has no seat for you this time.");
+    const name = ui.asker.value.trim();
+    if (!name) throw new Error("give a name, so that the host knows who asks");
+    kept.ask ??= { token: (await controlFor(link.get("token")).ask(name)).token, name };
+    say(ASKED);
+    const ask = kept.ask;
+    const accepted = await hostAccepts(controlFor(ask.token)).finally(() => (kept.ask = undefined));
+    if (accepted) location.href = `/studio#${new URLSearchParams(ask)}`;
+    else say(DECLINED);
   } finally {
     ui.askButton.disabled = false;
   }
 }
 
+async function hostAccepts(guest) {
+  const stop = new AbortController();
+  await guest.follow(({ seats, event }) => {
+    if (seats?.invited?.includes(guest.speaker) || (event?.op === "accept" && event.speaker === guest.speaker)) stop.abort();
+  }, stop.signal).catch((error) => error.code === "not_invited" || Promise.reject(error));
+  return stop.signal.aborted;
+}
+
 ui.ask.onsubmit = trying(askForSeat);
+if (kept.ask) {
+  ui.asker.value = kept.ask.name;
+  ui.ask.onsubmit();
+}
 ui.other.textContent = replay ? "Watch live" : "Watch from the start";
 ui.other.href = location.pathname + (replay ? "" : "?replay") + location.hash;
 ui.feed.onplaying = ui.feed.onvolumechange = sayIfMuted;

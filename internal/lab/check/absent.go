@@ -49,7 +49,8 @@ func (h *history) bans() (bans []ban) {
 			// A lift that raced with the ban counts if it may have come second.
 			later := lift.Outcome == record.Done && lift.Event.Version > c.Event.Version ||
 				lift.Outcome == record.Unknown && lift.Answered >= c.Asked
-			if later && lift.Speaker == b.Speaker && (lift.Op == room.Unmute || lift.Op == room.Join) {
+			putsOnAir := (lift.Op == room.Unmute || lift.Op == room.Join) && !lift.Event.Mutes.Any()
+			if later && lift.Speaker == b.Speaker && putsOnAir {
 				b.To = min(b.To, lift.Asked)
 			}
 		}

@@ -109,6 +109,9 @@ func (h *history) spells(who room.Speaker, went record.Time, feed []record.Part)
 		}
 		switch c.Op {
 		case room.Join, room.Unmute:
+			if c.Event.Mutes.Any() { // The model of the seats checks that it is so.
+				continue
+			}
 			if !onAir {
 				spells = append(spells, spell{record.Span{From: c.Asked, To: record.Never}, h.showsFrom(c, ended), record.Never, c.Answered})
 			}

@@ -116,6 +116,7 @@ func TestSeatOrder(t *testing.T) {
 			c.Asked, c.Answered = sec(37), sec(37.1)
 		}, orderLinear},
 		{"a refusal without cause", func(s *sample) { s.request(unmuteHost, record.NotSeated, 0) }, orderLinear},
+		{"a mute of the wrong side", func(s *sample) { s.change(room.Mute).Event.Mutes = room.Mutes{Operator: true} }, orderLinear},
 		{"a room called full", func(s *sample) { s.change(room.Join).Outcome = record.Full }, orderLinear},
 		{"a refusal with cause", func(s *sample) { s.request(room.Change{Op: room.Kick, Speaker: 3, By: 2}, record.Forbidden, 0) }, nothing},
 		{"a change is left out", func(s *sample) { *signals(s) = slices.Delete(*signals(s), 3, 4) }, orderTold},

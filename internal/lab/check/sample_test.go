@@ -41,6 +41,7 @@ func loadSample(t *testing.T) *sample {
 	}
 	for _, r := range s.Rooms {
 		*map[string]**record.Room{"quiet": &s.quiet, "busy": &s.busy, "tunnel": &s.tunnel}[r.Group] = r
+		nameMutingSides(r)
 	}
 	s.audience = s.Audiences[slices.IndexFunc(s.Audiences, func(a *record.Audience) bool { return a.Room == s.quiet.Name })]
 	for _, who := range s.quiet.Speakers {
@@ -51,6 +52,23 @@ func loadSample(t *testing.T) *sample {
 		}
 	}
 	return s
+}
+
+// nameMutingSides adds what the sample, which was recorded before format 6, lacks. No speaker in it is under two mutes at once.
+func nameMutingSides(r *record.Room) {
+	name := func(e *room.Event) {
+		if e != nil && e.Op == room.Mute {
+			e.Mutes = room.Mutes{Self: e.By == e.Speaker, Host: e.By != e.Speaker}
+		}
+	}
+	for i := range r.Changes {
+		name(&r.Changes[i].Event)
+	}
+	for _, who := range r.Speakers {
+		for _, signal := range who.Signals {
+			name(signal.Event)
+		}
+	}
 }
 
 // judge gives each room and each audience to a process of its own, and merges what they save.

@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"strings"
 
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/room"
@@ -12,7 +13,7 @@ import (
 type seats struct {
 	version uint64
 	sitting [room.MaxSeats]room.Speaker
-	mutedBy [room.MaxSeats]room.Speaker
+	mutes   string // for each speaker number, seated or not, a byte with ownMute and hostsMute; the lab never acts as the operator
 	guests  string // for each guest so far, whether the invitation stands
 	ended   bool
 }
@@ -20,7 +21,36 @@ type seats struct {
 const (
 	invited = "i"
 	kicked  = "k"
+
+	ownMute, hostsMute byte = 1, 2
 )
+
+func (s seats) mutesOn(who room.Speaker) byte {
+	if int(who) < len(s.mutes) {
+		return s.mutes[who]
+	}
+	return 0
+}
+
+func (s *seats) setMutes(who room.Speaker, mutes byte) {
+	all := append([]byte(s.mutes), make([]byte, who+1)...)
+	all[who] = mutes
+	s.mutes = strings.TrimRight(string(all), "\x00")
+}
+
+// shownMutes returns a speaker's mutes as the API gives them: each by itself, and summed up as muted_by.
+func (s seats) shownMutes(who room.Speaker) (room.Mutes, room.Speaker) {
+	mutes := s.mutesOn(who)
+	return room.Mutes{Self: mutes&ownMute != 0, Host: mutes&hostsMute != 0}, [...]room.Speaker{room.Nobody, who, room.Host, room.Host}[mutes]
+}
+
+// sideOf returns the mute that a change sets or lifts.
+func sideOf(c room.Change) byte {
+	if c.By == c.Speaker {
+		return ownMute
+	}
+	return hostsMute
+}
 
 // guest returns a speaker's place in guests.
 func (s seats) guest(who room.Speaker) int { return int(who) - int(room.Host) - 1 }
@@ -58,7 +88,9 @@ func (s seats) objections(c room.Change) (reasons []record.Outcome) {
 		object(!s.admits(c.Speaker), record.NotInvited)
 	case room.Leave, room.Mute, room.Unmute:
 		object(seat < 0, record.NotSeated)
-		object(c.Op == room.Unmute && seat >= 0 && s.mutedBy[seat] == room.Host && c.By != room.Host, record.Forbidden)
+		mutes, side := s.mutesOn(c.Speaker), sideOf(c)
+		outranked, onlyAnothers := mutes&hostsMute != 0 && side == ownMute, mutes != 0 && mutes&side == 0
+		object(c.Op == room.Unmute && seat >= 0 && (outranked || onlyAnothers), record.Forbidden)
 	}
 	return reasons
 }
@@ -77,19 +109,20 @@ func (s seats) apply(c room.Change) (seats, room.Event) {
 			e.Seat = 1 + slices.Index(s.sitting[1:], room.Nobody)
 		}
 		s.sitting[e.Seat] = c.Speaker
+		e.Mutes, _ = s.shownMutes(c.Speaker)
 	case room.Mute:
-		if s.mutedBy[e.Seat] != room.Host {
-			s.mutedBy[e.Seat] = c.By
-		}
+		s.setMutes(c.Speaker, s.mutesOn(c.Speaker)|sideOf(c))
+		e.Mutes, _ = s.shownMutes(c.Speaker)
 	case room.Unmute:
-		s.mutedBy[e.Seat] = room.Nobody
+		s.setMutes(c.Speaker, s.mutesOn(c.Speaker)&^sideOf(c))
+		e.Mutes, _ = s.shownMutes(c.Speaker)
 	case room.Kick, room.Leave:
 		if c.Op == room.Kick {
 			i := s.guest(c.Speaker)
 			s.guests = s.guests[:i] + kicked + s.guests[i+1:]
 		}
 		if e.Seat >= 0 {
-			s.sitting[e.Seat], s.mutedBy[e.Seat] = room.Nobody, room.Nobody
+			s.sitting[e.Seat] = room.Nobody
 		}
 	case room.End:
 		s = seats{version: s.version, ended: true}
@@ -117,7 +150,7 @@ func (s seats) step(c record.Change) (bool, seats) {
 // shows reports whether a snapshot that a speaker was sent is of this state.
 func (s seats) shows(snapshot *room.Seats) bool {
 	for i, seat := range snapshot.Seat {
-		if seat.Speaker != s.sitting[i] || seat.MutedBy != s.mutedBy[i] {
+		if mutes, by := s.shownMutes(s.sitting[i]); seat.Speaker != s.sitting[i] || seat.MutedBy != by || seat.Mutes != mutes {
 			return false
 		}
 	}

@@ -1,11 +1,13 @@
 // The HTTP API and the signaling of a cell, through whichever control node answers.
 
 /**
- * @typedef {"invite" | "join" | "leave" | "kick" | "mute" | "unmute" | "ask" | "accept" | "spotlight" | "end" | DeviceOp} Op
+ * @typedef {"invite" | "join" | "leave" | "kick" | "mute" | "unmute" | "ask" | "accept" | "spotlight" | "rename" | "end" | DeviceOp} Op
  * @typedef {"mic_on" | "mic_off" | "camera_on" | "screen_on" | "video_off"} DeviceOp
- * @typedef {{version: number, op: Op, speaker?: number, by: number, seat: number, name?: string, reason?: "disconnected" | "empty"}} SeatEvent
+ * @typedef {{self?: boolean, host?: boolean, operator?: boolean}} Mutes
+ * @typedef {{version: number, op: Op, speaker?: number, by: number, operator?: boolean, seat: number, name?: string, mutes?: Mutes,
+ *   reason?: "disconnected" | "empty"}} SeatEvent
  * @typedef {{speaker?: number, name?: string}} Person
- * @typedef {{version: number, seats: (Person & {muted_by?: number, mic_off?: boolean, video?: "screen" | "off"})[], invited?: number[], silenced?: number[], asking?: Person[], spotlight?: number, ended?: boolean}} Seats
+ * @typedef {{version: number, seats: (Person & {muted_by?: number, mutes?: Mutes, mic_off?: boolean, video?: "screen" | "off"})[], invited?: number[], silenced?: number[], asking?: Person[], spotlight?: number, ended?: boolean}} Seats
  * @typedef {{node: string, run: number, epoch: number}} Post
  * @typedef {{version: number, primary?: Post, standby?: Post, turn_ms?: number}} Relays
  * @typedef {{speaker: number, codec: "VP8" | "H264", unseen_by?: number[]}} CodecChoice
@@ -75,8 +77,8 @@ function claimsOf(token) {
   }
 }
 
-/** Speaks to a cell's control nodes with one token. */
-export class Control {
+/** Speaks to a cell's control nodes with one token. It fires "ownmute" as it asks to mute or unmute the token's holder. */
+export class Control extends EventTarget {
   /** Called with each token that signaling gives in place of the last. Keep it, to come back with. @type {((token: string) => void) | undefined} */
   onrenew;
 
@@ -93,6 +95,7 @@ export class Control {
    * @param {() => Promise<string[]>} [discover] Returns the present URLs. It is called when all have failed, as nodes may have been replaced.
    */
   constructor(urls, token, discover) {
+    super();
     this.#urls = urls;
     this.#discover = discover;
     this.#token = token;
@@ -101,6 +104,13 @@ export class Control {
     this.room = claims.room;
     /** The token's holder. @type {number} */
     this.speaker = claims.speaker;
+    /** @type {"operator" | "host" | "guest" | "audience"} */
+    this.role = claims.role;
+  }
+
+  /** When signaling last said anything, by performance.now. */
+  get heardAt() {
+    return this.#heardAt;
   }
 
   /** @returns {Promise<{state: Seats, disconnected: number[], feeds: string[], watch: string[], ice_servers: RTCIceServer[] | null}>} */
@@ -133,15 +143,19 @@ export class Control {
 
   /**
    * Changes a seat, and returns the change's place in the room's order.
-   * @param {"join" | "leave" | "kick" | "mute" | "unmute" | "accept" | "spotlight" | DeviceOp} op
+   * @param {"join" | "leave" | "kick" | "mute" | "unmute" | "accept" | "spotlight" | "rename" | DeviceOp} op
    * @param {number} speaker Whom it is about. To spotlight 0 shows the grid.
-   * @param {string} [name] What to call whoever joins.
+   * @param {string} [name] What to call whoever joins, or is renamed.
    * @param {string} [client] As in an offer. It then cannot change a seat that a later client has joined.
    * @param {boolean} [stopped] With video_off: no video is sent while it is off, so the feed may show any that comes.
    * @returns {Promise<SeatEvent>}
    */
   change(op, speaker = this.speaker, name, client, stopped) {
-    return this.request("POST", `/v1/rooms/${this.room}/changes`, { op, speaker, name, client, stopped });
+    const answer = this.request("POST", `/v1/rooms/${this.room}/changes`, { op, speaker, name, client, stopped });
+    if (speaker === this.speaker && (op === "mute" || op === "unmute")) {
+      this.dispatchEvent(new CustomEvent("ownmute", { detail: { muted: op === "mute", answer } }));
+    }
+    return answer;
   }
 
   /** @returns {Promise<SeatEvent>} */

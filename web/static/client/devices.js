@@ -33,7 +33,7 @@ export async function openDevice(source, constraints = {}) {
 
 /**
  * The tracks that a speaker has, and the stream that is made of them. The tracks belong to the page,
- * which stops them. One that has ended counts as off.
+ * which stops them and may send them elsewhere too, so they are never disabled here. One that has ended counts as off.
  *
  * The stream always has audio, if only silence. RTP is what tells a relay that we listen there and keeps
  * our clock known, so a speaker with everything off still moves between relays like any other.
@@ -46,6 +46,12 @@ export class Devices {
   #tracks = {};
   /** @type {AudioContext | undefined} */
   #silence;
+  /** @type {MediaStreamTrack | undefined} */
+  #silent;
+  /** The microphone that was sent last. @type {MediaStreamTrack | undefined} */
+  #lastMicrophone;
+  /** Our own disabled clone of that. @type {MediaStreamTrack | undefined} */
+  #disabled;
 
   /** @param {Source} source @param {MediaStreamTrack | null} track */
   set(source, track) {
@@ -71,14 +77,12 @@ export class Devices {
 
   /** Brings the stream up to date, and reports whether it is a new one. @param {boolean} muted The seat is. */
   update(muted) {
-    // A microphone that is turned off goes on, disabled, while it lives. Its timestamps then have no break.
-    const audio = this.#live("microphone") ?? this.stream.getAudioTracks().find((track) => track.readyState === "live") ?? this.#silentTrack();
-    const source = this.#live("screen") ?? this.#live("camera");
-    // The relay enforces a mute. Not to send at all is for our own peace of mind.
-    audio.enabled = !muted && !this.micOff;
-    if (source) source.enabled = !muted;
-    // A sender in Firefox keeps the last frame of a disabled track as it was captured, and opens its next video with that.
-    const video = muted ? undefined : source;
+    const microphone = muted ? undefined : this.#live("microphone");
+    const audio = microphone ?? this.#disabledMicrophone() ?? this.#silentTrack();
+    const spent = this.#lastMicrophone?.readyState !== "live" || (microphone && microphone !== this.#lastMicrophone);
+    if (spent) this.#dropDisabled();
+    if (microphone) this.#lastMicrophone = microphone;
+    const video = muted ? undefined : (this.#live("screen") ?? this.#live("camera"));
     // A browser may have kept the silence from starting until the person has touched the page.
     if (this.#silence?.state === "suspended") this.#silence.resume();
 
@@ -87,16 +91,30 @@ export class Devices {
     return true;
   }
 
+  /** Returns silence from the last microphone while that lives, so that the audio's timestamps have no break. */
+  #disabledMicrophone() {
+    if (this.#lastMicrophone?.readyState !== "live") return undefined;
+    return (this.#disabled ??= Object.assign(this.#lastMicrophone.clone(), { enabled: false }));
+  }
+
+  /** A clone would keep the device open after the page has stopped its track. */
+  #dropDisabled() {
+    this.#disabled?.stop();
+    this.#disabled = undefined;
+  }
+
   #silentTrack() {
+    if (this.#silent) return this.#silent;
     const context = (this.#silence ??= new AudioContext());
     const source = new ConstantSourceNode(context, { offset: 0 });
     const destination = new MediaStreamAudioDestinationNode(context, { channelCount: 1 });
     source.connect(destination);
     source.start();
-    return destination.stream.getAudioTracks()[0];
+    return (this.#silent = destination.stream.getAudioTracks()[0]);
   }
 
   close() {
+    this.#dropDisabled();
     this.#silence?.close();
   }
 }
