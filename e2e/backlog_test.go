@@ -47,6 +47,11 @@ func (c *manualCell) expectWhole(id room.ID) {
 	expectKeptUntil(c.t, moved[0], asked, answered)
 	expectKeptUntil(c.t, moved[1], asked, answered)
 	c.expectNoHole(id)
+	c.awaitNoBacklog()
+}
+
+func (c *manualCell) awaitNoBacklog() {
+	c.t.Helper()
 	eventually(c.t, "the mixers' spools and the relays' logs to be emptied", func() bool {
 		return !slices.ContainsFunc(c.ofRole(ledger.Mixer, ledger.Relay), func(n *manualNode) bool {
 			files, _ := os.ReadDir(filepath.Join(n.dir, spool.Folder)) // There may never have been one.

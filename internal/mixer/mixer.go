@@ -126,6 +126,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	m.cutters.carryOut = m.cut
 	n.ChildCPU = real.CPUTime
 	n.Unready = func() error { return bucket.Lacking(n, saved, bucket.Quorum) }
+	m.commitOldBacklog(ctx)
 	m.publisher = publish.NewService(n.Ledger, m.bucket, spool.Open(filepath.Join(n.Dir, spool.Folder)), n.Clock, n.Metrics)
 	go m.publisher.Run(ctx, func(outcomes []publish.Outcome) { m.outcomes.add(outcomes...) })
 

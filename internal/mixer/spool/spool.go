@@ -80,7 +80,11 @@ func (s *Spool) Write(number uint64, chunks [][]byte) error {
 
 // Read returns some bytes of a batch.
 func (s *Spool) Read(number uint64, offset, size int) ([]byte, error) {
-	file, err := os.Open(s.path(number))
+	return readAt(s.path(number), offset, size)
+}
+
+func readAt(path string, offset, size int) ([]byte, error) {
+	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
