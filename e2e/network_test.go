@@ -107,6 +107,8 @@ type network struct {
 	link *link.Link
 	// downlink, if not nil, sees each datagram from a relay, and returns what decides at the link's end whether it arrives.
 	downlink func(datagram []byte) (arrives func() bool)
+	// uplink, if not nil, is a queue that each datagram to a relay passes. It is called with mu held.
+	uplink func(datagram []byte) (queued time.Duration, passes bool)
 }
 
 // detour returns a port that leads to a relay's.
@@ -145,6 +147,12 @@ func (n *network) carry(socket *net.UDPConn, path *link.Path, route func(from ne
 		}
 		n.mu.Lock()
 		delays, copies := path.Pass(time.Now(), size)
+		if path == n.link.Up && n.uplink != nil {
+			queued, passes := n.uplink(buffer[:size])
+			if delays[0] += queued; !passes {
+				copies = 0
+			}
+		}
 		n.mu.Unlock()
 		datagram, send := slices.Clone(buffer[:size]), route(from)
 		arrives := func() bool { return true }

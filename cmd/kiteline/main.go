@@ -31,6 +31,7 @@ type cli struct {
 	Pages    pagesCmd    `cmd:"" group:"Operate a cell" help:"Print links to the studio and to the status page."`
 	Room     roomCmd     `cmd:"" group:"Operate a cell" help:"List, show, create and end rooms."`
 	Seat     seatCmd     `cmd:"" group:"Operate a cell" help:"Invite, accept, mute, spotlight and kick, as a room's host would."`
+	Track    trackCmd    `cmd:"" group:"Operate a cell" help:"List and download the speakers' own saved tracks."`
 	Node     nodeCmd     `cmd:"" group:"Operate a cell" help:"List, drain and remove nodes, and change the ledger's members."`
 	Cell     cellCmd     `cmd:"" group:"Operate a cell" help:"List, add, drain and remove the cells of a service."`
 	Capacity capacityCmd `cmd:"" group:"Operate a cell" help:"Show how much more the service will admit."`

@@ -151,10 +151,13 @@ type roomCreateCmd struct {
 	Site     string       `placeholder:"NAME" help:"Use a relay at this site, if one has space."`
 	Relay    string       `placeholder:"NODE" help:"Start on this relay, if it has room."`
 	Mixer    string       `placeholder:"NODE" help:"Start on this mixer, if it has room."`
+
+	WholeTracks bool `help:"Save all that each speaker sends in their own track, and not only what the mix leaves out."`
 }
 
 func (c *roomCreateCmd) Run(ctx context.Context) error {
 	ask := api.NewRoom{Profile: c.Profile, Engine: c.Engine, Speakers: c.Speakers, Site: c.Site, Relay: c.Relay, Mixer: c.Mixer}
+	ask.WholeTracks = c.WholeTracks
 	return operate(&c.operator,
 		func(cell *api.Client) (api.CreatedRoom, error) { return cell.CreateRoom(ctx, ask) },
 		func(w io.Writer, r api.CreatedRoom) {

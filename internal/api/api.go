@@ -24,6 +24,8 @@ type NewRoom struct {
 	Site     string       `json:"site,omitempty" maxLength:"64" doc:"The site nearest to the host. The room gets a relay there if one has space. Otherwise it gets any relay, and moves to the site once there is space."`
 	Relay    string       `json:"relay,omitempty" maxLength:"64" doc:"The relay to use, if it is up and has room."`
 	Mixer    string       `json:"mixer,omitempty" maxLength:"64" doc:"The mixer to use, if it is up and has room."`
+
+	WholeTracks bool `json:"whole_tracks,omitempty" doc:"Save all that each speaker sends on air in their own track, and not only what the mix leaves out. It takes about three times the storage."`
 }
 
 // Room is a live room, and the nodes that carry it.
@@ -37,6 +39,8 @@ type Room struct {
 	Standby  string       `json:"standby,omitempty" doc:"The relay that speakers move to when the first goes silent."`
 	Mixer    string       `json:"mixer"`
 	Speakers int          `json:"speakers" doc:"How many seats are taken."`
+
+	WholeTracks bool `json:"whole_tracks,omitempty" doc:"All that each speaker sends on air is saved."`
 }
 
 // CreatedRoom is a new room. Its seats are empty: the host joins like anyone else.
@@ -232,7 +236,7 @@ type Recording struct {
 	Live     bool      `json:"live" doc:"The room must be ended before its recording can be deleted."`
 	Until    time.Time `json:"until,omitzero" doc:"When the last saved part was captured."`
 	Segments uint64    `json:"segments" doc:"Each is one second long."`
-	Bytes    int64     `json:"bytes" doc:"An estimate of the size of one copy."`
+	Bytes    int64     `json:"bytes" doc:"The size of one copy, with the speakers' tracks. It is an estimate for a recording from before format 6."`
 	Cursor   string    `json:"cursor" doc:"Pass it as after, to list the recordings that follow this one."`
 }
 

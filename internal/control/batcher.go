@@ -328,7 +328,10 @@ func missing(f ledger.File) *api.Error {
 func terms(ask api.NewRoom) room.Placement {
 	return room.Placement{
 		Profile: cmp.Or(ask.Profile, feed.Standard), Engine: cmp.Or(ask.Engine, room.Real),
-		Booking: room.Booking{Speakers: cmp.Or(ask.Speakers, admission.UsualSpeakers), Relay: ask.Relay, Mixer: ask.Mixer, Site: ask.Site},
+		Booking: room.Booking{
+			Speakers: cmp.Or(ask.Speakers, admission.UsualSpeakers), Relay: ask.Relay, Mixer: ask.Mixer, Site: ask.Site,
+			WholeTracks: ask.WholeTracks,
+		},
 	}
 }
 

@@ -140,13 +140,18 @@ func (s *server) proxy(ctx huma.Context, to ledger.Cell) *api.Error {
 	defer cancel()
 	// The query is encoded afresh, since a request that cannot be sent would count against the other cell's node.
 	path := r.URL.EscapedPath() + "?" + r.URL.Query().Encode()
-	res, err := s.cells.Forward(request, to, federation.Request{Method: r.Method, Path: path, Header: header, Body: body})
+	forwarding := federation.Request{Method: r.Method, Path: path, Header: header, Body: body}
+	if isDownload(r) {
+		forwarding.Via = s.peers
+	}
+	res, err := s.cells.Forward(request, to, forwarding)
 	if err != nil {
 		return api.AsRefusal(err)
 	}
 	defer res.Body.Close()
 	streaming := res.Header.Get("Content-Type") == "text/event-stream"
-	if !streaming {
+	downloading := isDownload(r) && res.StatusCode == http.StatusOK
+	if !streaming && !downloading {
 		if body, err = io.ReadAll(res.Body); err != nil {
 			return refuse(api.Unavailable, "cell %s broke off its answer: %v", to.Name, err)
 		}
@@ -162,9 +167,15 @@ func (s *server) proxy(ctx huma.Context, to ledger.Cell) *api.Error {
 	}
 	w.Header()[api.ControlHeader] = to.URLs(ledger.Control)
 	w.WriteHeader(res.StatusCode)
-	if streaming {
+	switch {
+	case streaming:
 		relayStream(w, res.Body, connlimit.FromContext(request), trust)
-	} else {
+	case downloading:
+		s.sendDownload(w, r, func(w io.Writer) error {
+			_, err := io.Copy(w, res.Body)
+			return err
+		})
+	default:
 		_, _ = w.Write(body) // The client may have gone.
 	}
 	return nil

@@ -46,6 +46,9 @@ var credentialTable = map[string]struct{ body, allowed string }{
 	"GET /v1/rooms/{room}":              {"", "operator host guest asker in-the-URL"},
 	"GET /v1/rooms/{room}/signals":      {"", "operator host guest asker in-the-URL"},
 	"POST /v1/rooms/{room}/asks":        {`{"name":"Ann"}`, "operator host audience viewer"},
+
+	"GET /v1/rooms/{room}/tracks":        {"", "operator host"},
+	"GET /v1/rooms/{room}/tracks/{name}": {"", "operator host"},
 }
 
 // The routes are read from the API's own description, so a new one fails this
@@ -77,6 +80,8 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 			refused = refused || name == "asker" && res.StatusCode == api.NotSeated.Status()
 			// The room is live, so whoever gets past the guard to its recording is told to wait.
 			passed = passed || strings.HasSuffix(route, "/recording") && res.StatusCode == api.Live.Status()
+			// Nobody has sent anything, so there is no track to download.
+			passed = passed || strings.HasSuffix(route, "/tracks/{name}") && res.StatusCode == api.NotFound.Status()
 			// A ledger in memory, like an operator's own etcd, has no members to list or change.
 			passed = passed || strings.HasSuffix(route, "/members") && res.StatusCode == api.BadRequest.Status()
 			// There is no other cell to add, and the only one cannot be removed.

@@ -72,7 +72,7 @@ func (s *server) describe(r ledger.Room) api.Room {
 	relay, _ := s.mirror.Node(p.Relay.Node)
 	return api.Room{
 		ID: r.ID, Cell: s.cells.Name(), Profile: p.Profile, Engine: p.Engine, Speakers: r.Seats.Taken(),
-		Site: relay.Site, Relay: p.Relay.Node, Standby: p.Standby.Node, Mixer: p.Mixer.Node,
+		Site: relay.Site, Relay: p.Relay.Node, Standby: p.Standby.Node, Mixer: p.Mixer.Node, WholeTracks: p.Booking.WholeTracks,
 	}
 }
 

@@ -35,7 +35,7 @@ func (s *server) underPressure(next http.Handler) http.Handler {
 		refused[class] = s.metrics.shed.WithLabelValues(class.String())
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !strings.HasSuffix(r.URL.Path, "/signals") { // A stream has no deadline.
+		if !strings.HasSuffix(r.URL.Path, "/signals") && !isDownload(r) { // A stream has no deadline.
 			ctx, cancel := context.WithTimeout(r.Context(), timeoutOf(r))
 			defer cancel()
 			r = r.WithContext(ctx)
@@ -83,7 +83,7 @@ func (s *server) classOf(r *http.Request) shed.Class {
 	switch {
 	case !inRoom && r.Method != http.MethodGet && r.URL.Path != "/v1/rooms":
 		return shed.Speaker // An operator who drains or replaces a node may be ending the overload.
-	case !inRoom, action == "recording":
+	case !inRoom, action == "recording", strings.HasPrefix(action, "tracks"):
 		return shed.Background
 	case elsewhere:
 		return shed.Standby // A storm in another cell must not delay this cell's speakers. That cell ranks the request again.

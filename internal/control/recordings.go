@@ -124,8 +124,8 @@ func (s *server) ownRecordings(ctx context.Context, after catalog.Position, limi
 		r := api.Recording{ID: f.Room, Segments: f.Next.Segment(), Cursor: f.Position.String()}
 		state, known := s.mirror.Room(f.Room)
 		r.Live = known && !state.Seats.Ended
-		for _, ref := range f.Recent { // The last parts stand for all.
-			r.Until, r.Bytes = f.End().UTC(), r.Bytes+int64(ref.Size)*int64(f.Next)/int64(len(f.Recent))
+		if f.Next > 0 {
+			r.Until, r.Bytes = f.End().UTC(), int64(f.Size())
 		}
 		list.Recordings = append(list.Recordings, r)
 	}

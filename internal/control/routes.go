@@ -45,6 +45,8 @@ func (s *server) routes() http.Handler {
 	huma.Register(a, s.route("DELETE /v1/rooms/{room}", token.Host, "End a room"), s.endRoom)
 	huma.Register(a, s.route("DELETE /v1/rooms/{room}/recording", token.Operator, "Delete a recording"), s.deleteRecording)
 	huma.Register(a, s.route("GET /v1/recordings", token.Operator, "List the recordings, oldest first"), s.listRecordings)
+	huma.Register(a, s.route("GET /v1/rooms/{room}/tracks", token.Host, "List the saved tracks"), s.listTracks)
+	huma.Register(a, downloaded(s.route("GET /v1/rooms/{room}/tracks/{name}", token.Host, "Download a track")), s.downloadTrack)
 	huma.Register(a, created(s.route("POST /v1/rooms/{room}/invitations", token.Host, "Invite a guest")), s.invite)
 	huma.Register(a, created(s.route("POST /v1/rooms/{room}/asks", token.Audience, "Ask for a seat")), s.ask)
 	huma.Register(a, created(s.route("POST /v1/rooms/{room}/tokens", token.Host, "Renew a token")), s.renew)

@@ -18,7 +18,7 @@ const downloadSilence = time.Second
 func (d *downloads) forward(w http.ResponseWriter, r *http.Request, u *upstream) {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
-	progress, release := d.admit(w, r)
+	progress, release := d.active.AdmitDownload(w, r)
 	defer release()
 	proxy := httputil.ReverseProxy{
 		Transport: routedTransport{u, d.mesh},

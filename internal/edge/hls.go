@@ -313,7 +313,7 @@ func (s *hls) part(ctx context.Context, v *view, part feed.Part) ([]byte, error)
 		}
 		return s.cache.read(ctx, ref)
 	}
-	ref, err := feed.Locate(&v.Head, part, read)
+	ref, err := feed.LocateMix(&v.Head, part, read)
 	if err != nil {
 		return nil, err
 	}

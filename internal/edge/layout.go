@@ -29,7 +29,7 @@ type layout struct {
 }
 
 // layouts works out each recording's layout once. That takes a store read for every four
-// seconds of the recording, which a HEAD or a range of one byte would otherwise cost each time.
+// seconds of the recording, and one for each bundled part, which a HEAD or a range of one byte would otherwise cost each time.
 type layouts struct {
 	cache     *cache
 	known     *otter.Cache[room.ID, layout]
@@ -80,7 +80,7 @@ func (ls *layouts) extend(ctx context.Context, id room.ID, head *feed.Head, part
 	for first := located; first < parts; first += locatorParts {
 		group.Go(func() (err error) {
 			for part := first; part < min(first+locatorParts, parts) && err == nil && ctx.Err() == nil; part++ {
-				l.refs[1+part], err = feed.Locate(head, part, page)
+				l.refs[1+part], err = feed.LocateMix(head, part, page)
 			}
 			return cmp.Or(err, ctx.Err())
 		})

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -62,7 +61,7 @@ func (d *downloads) serveOwn(w http.ResponseWriter, r *http.Request) {
 		r.Header.Del("Range")
 	}
 
-	progress, release := d.admit(w, r)
+	progress, release := d.active.AdmitDownload(w, r)
 	defer release()
 	file := &recording{layout: l, read: func(ref feed.Ref) ([]byte, error) {
 		data, err := d.read(r.Context(), ref)
@@ -75,18 +74,6 @@ func (d *downloads) serveOwn(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("ETag", fmt.Sprintf(`"%x-%d"`, l.refs[len(l.refs)-1].CRC, len(l.refs)))
 	d.hls.served.Add(1)
 	http.ServeContent(w, r, "", time.Time{}, io.NewSectionReader(file, 0, l.ends[len(l.ends)-1]))
-}
-
-// admit counts a download among the active ones. It may be evicted unless it calls progress now and then.
-func (d *downloads) admit(w http.ResponseWriter, r *http.Request) (progress, release func()) {
-	conn, deadline := connlimit.FromContext(r.Context()), &writeDeadline{w: w}
-	slot := d.active.Admit(conn.Source(), deadline.expire)
-	progress = func() {
-		slot.Progress(connlimit.Anonymous)
-		conn.Progress(connlimit.Anonymous)
-		deadline.renew()
-	}
-	return progress, func() { deadline.detach(); slot.Release() }
 }
 
 func (d *downloads) layoutOf(ctx context.Context, id room.ID) (layout, error) {
@@ -111,27 +98,6 @@ func (d *downloads) read(ctx context.Context, ref feed.Ref) ([]byte, error) {
 	}
 	defer d.reads.Release(1)
 	return d.hls.cache.fetch(ctx, ref)
-}
-
-// A writeDeadline lets another goroutine interrupt a response that is blocked in a write.
-type writeDeadline struct {
-	mu sync.Mutex
-	w  http.ResponseWriter // nil once the deadline is final, or the handler has returned
-}
-
-func (d *writeDeadline) renew()  { d.set(time.Now().Add(connlimit.WriteTimeout), false) }
-func (d *writeDeadline) expire() { d.set(time.Unix(0, 0), true) }
-func (d *writeDeadline) detach() { d.set(time.Now().Add(connlimit.WriteTimeout), true) }
-
-func (d *writeDeadline) set(t time.Time, final bool) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.w != nil {
-		_ = http.NewResponseController(d.w).SetWriteDeadline(t) // If the connection has gone, the write says so.
-	}
-	if final {
-		d.w = nil
-	}
 }
 
 // A recording is saved pieces, read as one file by one reader.

@@ -107,3 +107,12 @@ func Mix(ref Ref, read func(Ref) ([]byte, error)) (Ref, error) {
 	}
 	return mix, err
 }
+
+// LocateMix is [Locate] and then [Mix].
+func LocateMix(h *Head, part Part, read func(Ref) ([]byte, error)) (Ref, error) {
+	ref, err := Locate(h, part, read)
+	if err != nil {
+		return Ref{}, err
+	}
+	return Mix(ref, read)
+}

@@ -26,6 +26,8 @@ const (
 	fieldOffsets
 	fieldAddenda
 	fieldAirLog
+	fieldSettled
+	fieldBytes
 )
 
 // bundledBit marks a Ref as Bundled, in its encoded size. No pack is that large.
@@ -71,6 +73,12 @@ func (h *Head) encodeFields() []byte {
 	}
 	if h.AirLog != (Ref{}) {
 		e.field(fieldAirLog, func(e *encoder) { e.ref(h.AirLog) })
+	}
+	if len(h.Settled) > 0 {
+		e.field(fieldSettled, func(e *encoder) { e.bytes(h.Settled) })
+	}
+	if h.Bytes != 0 {
+		e.field(fieldBytes, func(e *encoder) { e.number(h.Bytes) })
 	}
 	return append(e.buf, h.Unknown...)
 }
@@ -122,6 +130,10 @@ func (h *Head) decodeFields(d decoder) error {
 			h.Addenda = value.refs()
 		case fieldAirLog:
 			h.AirLog = value.ref()
+		case fieldSettled:
+			h.Settled = value.bytes()
+		case fieldBytes:
+			h.Bytes = value.number()
 		default:
 			h.Unknown = append(h.Unknown, rest[:len(rest)-len(d.buf)]...)
 		}

@@ -62,6 +62,10 @@ type Head struct {
 	Cursors []byte
 	// Offsets say how much of each source's packet log the saved parts have dealt with.
 	Offsets Offsets
+	// Settled says which of the packets past the offsets need no saving. Only mixers read it.
+	Settled []byte
+	// Bytes is the size of all the parts, with all their tracks. It is 0 if they are all from before format 6. See Size.
+	Bytes uint64
 
 	// Addenda are bundles of the speakers' media that came too late for any part. AirLog says who was on air when, which decides
 	// what a further addendum may hold. Until the room has been retired, both are in the ledger beside the head.
@@ -108,6 +112,18 @@ func (h *Head) End() clock.Time {
 		return 0
 	}
 	return h.CapturedAt(h.Next)
+}
+
+// Size returns Bytes, or an estimate for a feed of an older format, whose last parts stand for all.
+func (h *Head) Size() uint64 {
+	if h.Bytes != 0 {
+		return h.Bytes
+	}
+	var size uint64
+	for _, ref := range h.Recent {
+		size += uint64(ref.Size) * uint64(h.Next) / uint64(len(h.Recent))
+	}
+	return size
 }
 
 // RetainedFrom returns the time from which an ended feed's retention counts.

@@ -139,6 +139,8 @@ type Usage struct {
 	// Crashes counts the decoders that crashed or hung while they were decoding the video. It is not shown before BannedUntil.
 	Crashes     int
 	BannedUntil feed.Part
+	// Unshown says that a part lacks a picture that its composition has. The mixer reads and clears it between two parts.
+	Unshown bool
 }
 
 // A Span lays a stretch of one speaker's sound on a part's samples.

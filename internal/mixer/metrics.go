@@ -15,6 +15,8 @@ type metrics struct {
 	lag   prometheus.Histogram
 
 	decoded, late, undecodable, concealed, overflowed, overLimit, keyframes, jumps prometheus.Counter
+
+	mixBytes, trackBytes prometheus.Counter
 }
 
 func newMetrics(r prometheus.Registerer) *metrics {
@@ -35,6 +37,8 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		overflowed:  counter("packets_overflowed", "Packets dropped because their speaker sent more than a share."),
 		overLimit:   counter("frames_over_limit", "Video frames and audio packets refused because decoding them would cost more than a speaker's share."),
 		keyframes:   counter("keyframe_requests", "Keyframes asked for, because a hole in a stream was never filled."),
+		mixBytes:    counter("mix_bytes", "Bytes of the feeds that were encoded."),
+		trackBytes:  counter("track_bytes", "Bytes that were put in the speakers' own tracks."),
 		jumps:       counter("jumps", "Outages too long to fill, after which a feed went on from the present."),
 	}
 }
@@ -48,6 +52,8 @@ func (m *metrics) count(part publish.Part, lag time.Duration, r align.Report) {
 	m.overflowed.Add(float64(r.Overflowed))
 	m.overLimit.Add(float64(r.OverLimit))
 	m.keyframes.Add(float64(len(r.Stuck)))
+	m.mixBytes.Add(float64(len(part.Mix())))
+	m.trackBytes.Add(float64(len(part.Data) - len(part.Mix())))
 	if part.Anchor != 0 && part.Number > 0 {
 		m.jumps.Inc()
 	}

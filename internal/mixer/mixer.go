@@ -236,6 +236,9 @@ func (m *mixer) take(id room.ID, placement room.Placement) *post {
 		p.room.Watermark(run.Source, watermark)
 		p.room.Receive(run)
 	}}
+	if placement.Booking.WholeTracks {
+		p.room.KeepWholeTracks()
+	}
 	p.room.opened, m.posts[id] = placement.Booking.At, p
 	m.publisher.Claim(ledger.Bid{Room: id, Epoch: placement.Mixer.Epoch}, engine.Init())
 	return p

@@ -121,7 +121,7 @@ func (s *realShow) commit() {
 		if p.Anchor != 0 {
 			s.head.Anchors = append(s.head.Anchors, feed.Anchor{Segment: p.Number.Segment(), At: p.Anchor})
 		}
-		s.head.Next, s.head.Cursors, s.feed = p.Number+1, p.Cursors, append(s.feed, p.Data...)
+		s.head.Next, s.head.Cursors, s.feed = p.Number+1, p.Cursors, append(s.feed, p.Mix()...)
 	}
 	if len(s.pending) > 0 {
 		s.room.Hear(s.now, publish.Outcome{Kind: publish.Committed, Head: s.head})

@@ -3,6 +3,7 @@ package mixer
 import (
 	"cmp"
 	"hash/crc32"
+	"math"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -11,6 +12,7 @@ import (
 	"kiteline.dev/kiteline/internal/mixer/align"
 	"kiteline.dev/kiteline/internal/mixer/publish"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/track"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -38,6 +40,7 @@ type Room struct {
 	profile feed.Profile
 	engine  media.Engine
 	aligner *align.Aligner
+	tracks  tracks
 
 	// kept is the aligner that has the input from droppedTo on, while refused parts from before that
 	// are composed again from the relays' archive. Otherwise it is nil.
@@ -104,6 +107,7 @@ func NewRoom(id room.ID, profile feed.Profile, engine media.Engine) *Room {
 func (r *Room) Seat(now clock.Time, seats room.Seats, rev int64) {
 	if rev > r.seatsRev {
 		r.seats, r.seatsRev = seats, rev
+		r.tracks.Seat(now, &r.seats)
 		if r.aligner.Seat(now, &r.seats); r.kept != nil {
 			r.kept.Seat(now, &r.seats)
 		}
@@ -112,6 +116,7 @@ func (r *Room) Seat(now clock.Time, seats room.Seats, rev int64) {
 
 // Receive takes packets from a relay, and keeps none of the run's memory.
 func (r *Room) Receive(run trunk.Run) {
+	r.tracks.Receive(run)
 	r.aligner.Receive(run)
 	if first := (trunk.Packet{}); r.kept != nil && first.Read(run.Records) > 0 && first.Capture >= r.droppedTo {
 		r.kept.Receive(run)
@@ -171,7 +176,7 @@ func (r *Room) Hear(now clock.Time, o publish.Outcome) (resubscribe bool) {
 		t.committed, t.committedTo = o.Head.Next, o.Head.CapturedAt(o.Head.Next)
 		t.headEnd = t.committedTo
 	}
-	return resubscribe
+	return r.tracks.hear(now, &o, r.aligner) || resubscribe
 }
 
 // phase spreads rooms that open together over a segment, and their work with them.
@@ -261,6 +266,8 @@ type Draft struct {
 	publish.Part
 	encoder     media.Encoder
 	composition *media.Composition
+	chunks      []track.Chunk
+	summary     []byte // see track.Summary
 }
 
 // Encode returns the part, encoded onto buf. It touches nothing of the room's, which
@@ -268,6 +275,7 @@ type Draft struct {
 func (d Draft) Encode(buf []byte) publish.Part {
 	if !d.Last {
 		d.Data = d.encoder.Encode(buf, d.composition)
+		d.bundle()
 	}
 	return d.Part
 }
@@ -280,11 +288,13 @@ func (r *Room) Cut(now clock.Time) Draft {
 	opens := t.next.Index() == 0
 	if r.seats.Ended && opens && t.next > 0 && (r.adrift(now) && !r.Replaying() || !r.aligner.Lingers(r.start(t.next+1))) {
 		t.number, p.Last, p.EndedAt = 0, true, r.seats.EndedAt
+		p.Offsets = r.tracks.End(now, r.passed())
 		return p
 	}
 	if !opens && r.postdated(now) { // Only a segment can jump, and the aligner would drop all that it holds as stale.
 		p.composition, p.Cursors, p.Position.Relayed = r.aligner.Blank(t.next, r.start(t.next)), r.aligner.Cursors(), r.reached
 		t.next++
+		r.addTracks(now, &p)
 		return p
 	}
 	var skip time.Duration
@@ -324,6 +334,7 @@ func (r *Room) Cut(now clock.Time) Draft {
 	t.next++
 	r.reached = max(r.reached, r.start(t.next).Add(Deadline))
 	p.Cursors, p.Position.Relayed = r.aligner.Cursors(), r.reached
+	r.addTracks(now, &p)
 	return p
 }
 
@@ -351,7 +362,15 @@ func (r *Room) astray(now clock.Time) time.Duration {
 func (r *Room) Report() align.Report { return r.aligner.Report() }
 
 // Wants returns what the relays need to know to choose each speaker's simulcast layers.
-func (r *Room) Wants() trunk.Wants { return r.aligner.Wants() }
+func (r *Room) Wants() trunk.Wants {
+	wants := r.aligner.Wants()
+	for seat := range wants {
+		if r.tracks.Whole {
+			wants[seat] = trunk.Want{Width: math.MaxUint16, Height: math.MaxUint16} // No layer fills that, so the largest is sent.
+		}
+	}
+	return wants
+}
 
 // Late returns the speakers whose media keeps coming too late to be mixed.
 func (r *Room) Late() []room.Speaker { return r.aligner.Late() }

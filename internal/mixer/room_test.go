@@ -105,7 +105,7 @@ func (s *show) commit() (lines []string) {
 			lines = append(lines, "end")
 			break
 		}
-		part, err := s.reader.Read(p.Data)
+		part, err := s.reader.Read(p.Mix())
 		if err != nil || part.Number != s.head.Next {
 			s.t.Fatalf("after %d parts, part %d: %v", s.head.Next, p.Number, err)
 		}

@@ -61,10 +61,19 @@ func (s *show) witnessHead(h feed.Head) {
 	}
 }
 
+// readMix returns what viewers get of a part.
+func (c *cell) readMix(part feed.Ref) ([]byte, error) {
+	mix, err := feed.Mix(part, c.read)
+	if err != nil {
+		return nil, err
+	}
+	return c.read(mix)
+}
+
 // witnessPart checks the feed's next part as it is announced.
 func (s *show) witnessPart(ref feed.Ref) {
 	c, n := s.cell, feed.Part(len(s.parts))
-	data, err := c.read(ref)
+	data, err := c.readMix(ref)
 	if err != nil {
 		c.breach(Saved, "room %s: part %d is announced, but %v", s.id, n, err)
 		return
@@ -171,7 +180,7 @@ func (s *show) checkSaved() {
 	for n, part := range s.parts {
 		ref, err := feed.Locate(&s.head, feed.Part(n), c.read)
 		if err == nil {
-			_, err = c.read(ref)
+			_, err = c.readMix(ref)
 		}
 		if err != nil || ref != part.ref {
 			c.breach(Saved, "room %s: part %d is lost or changed: %v", s.id, n, err)

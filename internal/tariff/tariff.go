@@ -18,6 +18,8 @@ type Tariff struct {
 	Encode, Decode   int64 // A mixer's CPU for the feed, and for each speaker.
 	Store            int64 // The stores' CPU for all copies.
 	Stream, Feed     int64 // One speaker's packets, with headers and repair at 5% loss, and one copy of the feed.
+	// Track is one copy of a speaker's whole track, or 0. What the mix leaves out of other rooms is within admission's slack.
+	Track int64
 	// largeTiles is how many speakers each listener is priced for. With more cameras they get smaller layers, which cost less in all.
 	largeTiles int
 }
@@ -40,13 +42,18 @@ const Copies = 3
 
 // Of returns the tariff of a room.
 func Of(p *room.Placement) *Tariff {
+	t := &standardTariff
 	switch {
 	case p.Engine == room.Real:
-		return &realTariff
+		t = &realTariff
 	case p.Profile == feed.Thin:
-		return &thinTariff
+		t = &thinTariff
 	}
-	return &standardTariff
+	if p.Booking.WholeTracks {
+		t = new(*t)
+		t.Track = t.Stream
+	}
+	return t
 }
 
 // A Cost is what a room takes from the nodes of one role, in their busier direction.
@@ -66,8 +73,15 @@ func (t *Tariff) Relay(speakers int) Cost {
 
 // Mixer returns a mixer's price.
 func (t *Tariff) Mixer(speakers int) Cost {
-	return Cost{t.Encode + t.Decode*int64(speakers), max(t.Stream*int64(speakers), Copies*t.Feed)}
+	return Cost{t.Encode + t.Decode*int64(speakers), max(t.Stream*int64(speakers), Copies*t.saved(speakers))}
 }
+
+// Stores returns the stores' CPU for all copies, and the bytes of one.
+func (t *Tariff) Stores(speakers int) Cost {
+	return Cost{t.Store * t.saved(speakers) / t.Feed, t.saved(speakers)}
+}
+
+func (t *Tariff) saved(speakers int) int64 { return t.Feed + t.Track*int64(speakers) }
 
 const (
 	// tolerance is how many times its price a room may cost before the rest is counted. A price is a mean,

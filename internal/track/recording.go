@@ -142,6 +142,9 @@ func (r *Recording) spans(ctx context.Context) (Spans, error) {
 			all.Spans.Add(span)
 		}
 	}
+	if r.Head.Bytes == 0 {
+		return all.Spans, nil // Its parts are from before there were tracks.
+	}
 	var ahead *Summary // the one that the walk has found, and not yet reached
 	for end := r.Head.Next; end > 0; {
 		first := end - min(end, tableReads)

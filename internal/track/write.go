@@ -15,6 +15,8 @@ const (
 	// Audio follows the packet before it without a click, while that is no more than
 	// audioEarly before its time of capture, nor audioLate after it.
 	audioEarly, audioLate = 20 * time.Millisecond, 60 * time.Millisecond
+	// videoDrift is how far a frame's RTP time may take it from its time of capture. B-frames do so by a few frames.
+	videoDrift = 300 * time.Millisecond
 	// interleave is how far the silence in a gap stays behind the video, so as to leave room for the audio that ends the gap.
 	interleave = 500 * time.Millisecond
 )
@@ -123,13 +125,16 @@ func (l *timeline) fill(to time.Duration) {
 	}
 }
 
+// show spaces the frames after a keyframe by their RTP times, which also puts B-frames in their order.
 func (l *timeline) show(f Frame, first *Packet) {
 	l.fill(f.At - interleave)
-	before := time.Duration(f.Codec.Time(l.shown.Time - first.Time))
-	if reordered := first.Flow == l.shown.Flow && 0 < before && before < time.Second; reordered && !f.Key {
-		f.At = max(0, l.shownAt-before) // A B-frame.
+	byRTP := l.shownAt + time.Duration(f.Codec.Time(first.Time-l.shown.Time))
+	if !f.Key && first.Flow == l.shown.Flow && (byRTP-f.At).Abs() < videoDrift {
+		f.At = max(0, byRTP)
 	} else {
 		f.At = max(f.At, l.shownAt+time.Millisecond)
+	}
+	if f.At > l.shownAt {
 		l.shown, l.shownAt = *first, f.At
 	}
 	l.out.add(f, false)

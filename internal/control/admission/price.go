@@ -56,8 +56,9 @@ func price(p *room.Placement, speakers int) (u usage) {
 	} else {
 		u[syntheticCPU] = relay.CPU
 	}
-	u[storeCPU], u[storeBytes] = t.Store, copies*t.Feed
-	u[edgeBytes], u[feedBytes], u[roomCount] = t.Feed, t.Feed, 1
+	stores := t.Stores(speakers)
+	u[storeCPU], u[storeBytes] = stores.CPU, copies*stores.Bytes
+	u[edgeBytes], u[feedBytes], u[roomCount] = t.Feed, stores.Bytes, 1
 	return u
 }
 

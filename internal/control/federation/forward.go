@@ -77,6 +77,8 @@ type Request struct {
 	Path   string // with the query
 	Header http.Header
 	Body   []byte
+	// Via replaces the client of Config.HTTP. A long response that is read slowly would fill the one window of that client's connection.
+	Via *http.Client
 }
 
 // Forward sends a request to a member of the service, with ctx's deadline, and returns the response of the first of

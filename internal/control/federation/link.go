@@ -2,6 +2,7 @@ package federation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -207,7 +208,7 @@ func (f *Federation) send(ctx context.Context, addr, cell string, r Request) (*h
 	}
 	req.Header.Set(cellHeader, cell)
 	api.SetTimeout(ctx, req.Header)
-	res, err := f.config.HTTP.Do(req)
+	res, err := cmp.Or(r.Via, f.config.HTTP).Do(req)
 	if err != nil {
 		return nil, fmt.Errorf("%s does not answer: %w", addr, errors.Unwrap(err))
 	}

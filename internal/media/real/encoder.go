@@ -80,6 +80,9 @@ func (e *encoder) video(c *media.Composition) []job.Frame {
 		}
 		slog.Warn("a room's codec failed", "part", c.Part, "err", err)
 		e.codec = nil
+		for _, tile := range slices.Concat(c.Frames...) {
+			tile.Usage.Unshown = true
+		}
 	}
 	return make([]job.Frame, len(c.Frames))
 }
@@ -107,6 +110,7 @@ func (e *encoder) try(c *media.Composition) (_ []job.Frame, err error) {
 	e.took = outcome.total
 	for id, tile := range cast {
 		surcharge(tile.Usage, e.charged[id], outcome.took[id])
+		tile.Usage.Unshown = tile.Usage.Unshown || outcome.refused[id]
 		switch {
 		case err != nil && outcome.decoding[id]:
 			blame(tile, c.Part, len(outcome.decoding) == 1)
@@ -163,6 +167,9 @@ func (e *encoder) scene(c *media.Composition, tiles []media.Tile) (scene job.Sce
 			t.Place = places[i]
 			scene.Tiles, decoded[shown.camera] = append(scene.Tiles, t), shown
 		}
+	}
+	for _, tile := range tiles {
+		tile.Usage.Unshown = tile.Usage.Unshown || decoded[cameraOf(tile)] != tile.Picture
 	}
 	// A delta frame would leave a ghost of whoever has gone.
 	for cam := range e.decoded {

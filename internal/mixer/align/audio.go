@@ -75,13 +75,13 @@ func (s *stream) decodePacket(p *packet, to *speaker, g *grid, report *Report) {
 		t.expected = audioFrame{}
 		return
 	}
-	frame := audioFrame{place{stream: s.id, seq: p.Seq, Stamp: p.placed, relayed: p.Capture}, p.Time * int64(g.sampleRate) / int64(p.AudioRate()), decoded}
+	frame := audioFrame{place{stream: s.id, seq: p.Seq, Stamp: p.placed, relayed: p.Capture}, p.Time * int64(g.sampleRate) / int64(p.AudioRate()), decoded, false}
 	to.audio = insert(to.audio, frame)
 	if p.Opus && g.sampleRate == p.AudioRate() {
 		length := time.Duration(len(decoded.PCM)) * time.Second / time.Duration(g.sampleRate)
 		t.expected = audioFrame{
 			place:   place{stream: s.id, seq: p.Seq + 1, Stamp: p.placed.After(length), relayed: p.Capture.Add(length)},
-			rtpTime: frame.rtpTime + int64(len(decoded.PCM)),
+			rtpTime: frame.rtpTime + int64(len(decoded.PCM)), concealed: true,
 		}
 	}
 }

@@ -63,6 +63,7 @@ type audioFrame struct {
 	place
 	rtpTime int64
 	media.Sound
+	concealed bool // made up for a packet that had not come
 }
 
 func (p place) captured() clock.Time { return p.Capture }
@@ -88,6 +89,8 @@ type speaker struct {
 	streams []*stream
 	frames  []videoFrame
 	audio   []audioFrame
+	// receipts are for what has been mixed in full since they were last taken.
+	receipts []Receipt
 
 	estimator  capture.Estimator
 	resumption resumption
@@ -215,7 +218,7 @@ func (s *speaker) show(c *media.Composition, tile media.Tile, source room.VideoS
 		p := s.choose(rest, cur, g.frame(i), g)
 		if p != nil {
 			cur.video.advance(p.place)
-			image, p.shown = p.image, true
+			image, p.shown, s.receipts = p.image, true, append(s.receipts, p.receipt(true))
 		}
 		heard := cur.video.Capture
 		if source == room.Screen {
@@ -287,7 +290,9 @@ func (s *speaker) play(c *media.Composition, seat int, cur *cursor, g *grid) {
 			break
 		}
 		if start+len(a.PCM) > max(0, end) {
-			lay(a, start, max(0, end))
+			if lay(a, start, max(0, end)); start >= max(0, end) && !a.concealed {
+				s.receipts = append(s.receipts, a.receipt(false))
+			}
 			end = start + len(a.PCM)
 			cur.audio.advance(a.place)
 			cur.audioEnd, cur.audioEndRTP = g.firstSample+int64(end), a.rtpTime+int64(len(a.PCM))

@@ -31,7 +31,7 @@ func (f *feedState) checkpoint() checkpoint { return checkpoint{room: f.bid.Room
 
 func (c checkpoint) packAs(kind pack.Kind, b *pack.Builder) {
 	if kind == pack.Checkpoint {
-		c.head.Cursors = nil // a recovered room is never resumed
+		c.head.Cursors, c.head.Settled = nil, nil // a recovered room is never resumed
 	}
 	b.Add(pack.Label{Room: c.room, Kind: kind, Part: c.head.Next}, c.head.Encode())
 }

@@ -22,7 +22,7 @@ const (
 	// maxShare is the most parts of one room in a pack. Each commit folds as many out of
 	// the head, which therefore stays small while a backlog drains.
 	maxShare = 8
-	// packFull closes a pack early. One more room's share still fits the format.
+	// packFull closes a pack early. A share ends at twice that, where one more part with all its tracks still fits the format.
 	packFull = pack.MaxSize / 4
 	// maxFlights bounds the packs under way. Beyond it parts wait in memory,
 	// and leave in fuller packs.
@@ -216,9 +216,13 @@ func (f *feedState) pack(b *pack.Builder) share {
 			s.page, f.pagePacked = b.Add(pack.Label{Room: f.bid.Room, Kind: pack.IndexPage}, page), true
 		}
 	}
-	for ; len(s.refs) < maxShare && f.packable(); f.packed++ {
+	for ; len(s.refs) < maxShare && f.packable() && b.Size() < 2*packFull; f.packed++ {
 		part := &f.parts[f.packed]
-		s.refs = append(s.refs, b.Add(pack.Label{Room: f.bid.Room, Kind: pack.Part, Part: part.Number}, part.Data))
+		if label := (pack.Label{Room: f.bid.Room, Kind: pack.Part, Part: part.Number}); part.Table == nil {
+			s.refs = append(s.refs, b.Add(label, part.Data))
+		} else {
+			s.refs = append(s.refs, b.AddBundle(label, part.Table, part.Data))
+		}
 	}
 	s.fence = f.fence(f.packed)
 	f.draining = f.draining && f.packed < len(f.parts)
@@ -257,12 +261,18 @@ func (s share) extend(h feed.Head, parts []Part) feed.Head {
 	for i, ref := range s.refs {
 		part := parts[i]
 		if h.Ended, h.EndedAt = part.Last, part.EndedAt; ref.Size > 0 {
+			h.Bytes = h.Size() + uint64(ref.Size)
+			for _, t := range part.Table {
+				h.Bytes += uint64(t.Ref.Size)
+			}
 			h.Recent = append(slices.Clip(h.Recent), ref)
 			extend(&h, part)
+		} else {
+			h.Offsets = part.Offsets
 		}
 	}
 	if h.Ended {
-		h.Cursors = nil // the head stays for the replay, and nobody will resume it
+		h.Cursors, h.Settled = nil, nil // the head stays for the replay, and nobody will resume it
 	}
 	return h
 }

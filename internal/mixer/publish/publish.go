@@ -43,17 +43,28 @@ type Part struct {
 	// Data passes to the publisher, and is best taken from [Buffer]. With no
 	// Data and Last set, the feed ends before Number.
 	Data []byte
+	// Table, unless nil, lists the tracks that lie end to end in Data, the mix first.
+	Table feed.Bundle
 	// Anchor, unless zero, is when the part's first frame was captured. The
 	// feed's first part must have one, and only a segment's first may.
 	Anchor clock.Time
-	// Cursors become the head's. They must not be changed afterwards.
-	Cursors []byte
+	// These become the head's, and must not be changed afterwards. With Last set there are only Offsets.
+	Cursors, Settled []byte
+	Offsets          feed.Offsets
 	// Last ends the feed, of a room that ended at EndedAt.
 	Last    bool
 	EndedAt clock.Time
 
 	lent  bool  // an abandoned pack or the spool may still be reading Data
 	place place // of Data, once that has been spilled
+}
+
+// Mix returns the bytes that viewers get of the part.
+func (part *Part) Mix() []byte {
+	if part.Table == nil {
+		return part.Data
+	}
+	return part.Data[:part.Table[0].Ref.Size]
 }
 
 // Kind says what has become of a room's claim or parts.
@@ -258,7 +269,7 @@ func extend(h *feed.Head, part Part) {
 	if part.Anchor != 0 {
 		h.Anchors = append(slices.Clip(h.Anchors), feed.Anchor{Segment: part.Number.Segment(), At: part.Anchor})
 	}
-	h.Next, h.Cursors = part.Number+1, part.Cursors
+	h.Next, h.Cursors, h.Settled, h.Offsets = part.Number+1, part.Cursors, part.Settled, part.Offsets
 }
 
 // refuse drops the room's parts that have passed no seat check, and has it compose them again.

@@ -51,7 +51,11 @@ func (p *Publisher) UseSpool(s Spool) { p.spooling.spool = s }
 
 func (part *Part) spilled() bool { return len(part.Data) == 0 && !part.Last }
 
+// checksum returns that of the part's Ref.
 func (part *Part) checksum() uint32 {
+	if part.Table != nil {
+		return feed.Checksum(part.Table.Encode())
+	}
 	if part.spilled() {
 		return part.place.sum
 	}

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+)
+
+type trackCmd struct {
+	List     trackListCmd     `cmd:"" help:"List the speakers' saved tracks in a live or ended room."`
+	Download trackDownloadCmd `cmd:"" help:"Save tracks as Matroska files, which play in step with the room's feed."`
+}
+
+type trackListCmd struct{ inRoom }
+
+func (c *trackListCmd) Run(ctx context.Context) error {
+	moment := func(seconds float64) time.Duration { return time.Duration(seconds*10) * time.Second / 10 }
+	return operate(&c.operator,
+		func(cell *api.Client) ([]api.Track, error) { return cell.Tracks(ctx, c.Room) },
+		func(w io.Writer, tracks []api.Track) {
+			fmt.Fprintln(w, "TRACK\tSPEAKER\tAUDIO\tVIDEO\tFROM\tTO\tSIZE")
+			for _, t := range tracks {
+				audio, video := cmp.Or(t.Audio, "-"), cmp.Or(t.Video, "-")
+				fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%v\t%v\t%s\n", t.Name, t.Speaker, audio, video, moment(t.From), moment(t.To), mebibytes(t.Bytes))
+			}
+		})
+}
+
+type trackDownloadCmd struct {
+	inRoom
+	Tracks []string `arg:"" optional:"" name:"track" help:"Names from 'kiteline track list'. By default, all."`
+	Into   string   `default:"." type:"path" env:"-" placeholder:"DIR" help:"The folder for the files, which are named ROOM-TRACK (${default})."`
+}
+
+func (c *trackDownloadCmd) Run(ctx context.Context) error {
+	return operate(&c.operator, func(cell *api.Client) ([]string, error) { return c.saveAll(ctx, cell) }, func(w io.Writer, paths []string) {
+		if len(paths) == 0 {
+			fmt.Fprintf(w, "Room %s has no saved tracks.\n", c.Room)
+		}
+		for _, path := range paths {
+			fmt.Fprintln(w, path)
+		}
+	})
+}
+
+func (c *trackDownloadCmd) saveAll(ctx context.Context, cell *api.Client) ([]string, error) {
+	if len(c.Tracks) == 0 {
+		tracks, err := cell.Tracks(ctx, c.Room)
+		if err != nil {
+			return nil, err
+		}
+		for _, t := range tracks {
+			c.Tracks = append(c.Tracks, t.Name)
+		}
+	}
+	paths := make([]string, len(c.Tracks))
+	for i, name := range c.Tracks {
+		paths[i] = filepath.Join(c.Into, filepath.Base(string(c.Room)+"-"+name))
+		if err := c.save(ctx, cell, name, paths[i]); err != nil {
+			return nil, fmt.Errorf("download %s: %w", name, err)
+		}
+	}
+	return paths, nil
+}
+
+// save replaces the file at path only with a whole one.
+func (c *trackDownloadCmd) save(ctx context.Context, cell *api.Client, name, path string) error {
+	body, err := cell.OpenTrack(ctx, c.Room, name)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	if err := os.MkdirAll(c.Into, 0o755); err != nil {
+		return err
+	}
+	partial, err := os.CreateTemp(c.Into, ".kiteline-track-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(partial.Name())
+	_, err = io.Copy(partial, body)
+	if err := errors.Join(err, partial.Sync(), partial.Close()); err != nil {
+		return err
+	}
+	return os.Rename(partial.Name(), path)
+}

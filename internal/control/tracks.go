@@ -1,0 +1,192 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"golang.org/x/sync/semaphore"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/connlimit"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/shed"
+	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/track"
+)
+
+const (
+	// maxTrackDownloads bounds the memory of a node's downloads. One more evicts the one that has been stalled longest.
+	maxTrackDownloads = 64
+	// maxTrackReads bounds the store reads of all lists and downloads together, so that they cannot crowd out the live feeds.
+	maxTrackReads = 32
+)
+
+// trackReaders is what the requests for speakers' tracks share.
+type trackReaders struct {
+	fetch     func(context.Context, feed.Ref) ([]byte, error)
+	reads     *semaphore.Weighted
+	downloads *connlimit.Pool
+}
+
+func newTrackReaders(fetch func(context.Context, feed.Ref) ([]byte, error)) *trackReaders {
+	return &trackReaders{fetch, semaphore.NewWeighted(maxTrackReads), connlimit.NewPool(maxTrackDownloads)}
+}
+
+func (t *trackReaders) read(ctx context.Context, ref feed.Ref) ([]byte, error) {
+	if err := t.reads.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer t.reads.Release(1)
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return t.fetch(ctx, ref)
+}
+
+// isDownload reports whether a request is for a track's file. It has no deadline, since the client sets its pace.
+func isDownload(r *http.Request) bool {
+	return r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/tracks/") && strings.HasSuffix(r.URL.Path, ".mkv")
+}
+
+func downloaded(op huma.Operation) huma.Operation {
+	op.Responses = map[string]*huma.Response{"200": {
+		Description: "A Matroska file whose time 0 is the start of the feed. If it cannot be completed, the response is broken off.",
+		Content:     map[string]*huma.MediaType{track.ContentType: {Schema: &huma.Schema{Type: huma.TypeString, Format: "binary"}}},
+	}}
+	return op
+}
+
+// recordingOf returns a live or ended room's tracks, with all that was saved before the call.
+func (s *server) recordingOf(ctx context.Context, id room.ID) (*track.Recording, *api.Error) {
+	heads, current, err := ledger.FindHeads(ctx, s.ledger, []room.ID{id})
+	if err != nil {
+		return nil, refusalOf(id, err)
+	}
+	head, found := heads[0].Head, heads[0].Rev != 0 && !heads[0].Deleted
+	if heads[0].Rev == 0 {
+		head, found, err = s.catalog.Head(ctx, current.Root, id)
+	} else if heads[0].Damaged {
+		err = errors.New("its head in the ledger is damaged")
+	}
+	switch {
+	case err != nil:
+		return nil, tracksUnreadable(id, err)
+	case found:
+		return &track.Recording{Head: &head, Read: s.tracks.read}, nil
+	}
+	// A room has no head until a mixer claims it.
+	if refusal := s.catchUp(ctx); refusal != nil {
+		return nil, refusal
+	} else if state, known := s.mirror.Room(id); known && !state.Seats.Ended {
+		return &track.Recording{Head: new(feed.Head)}, nil
+	}
+	return nil, s.recall(ctx, id, refuse(api.NotFound, "there is no recording of room %q; it was deleted, or the room was never opened", id))
+}
+
+func tracksUnreadable(id room.ID, err error) *api.Error {
+	return refuse(api.Unavailable, "cannot read the tracks of room %s just now: %v", id, err)
+}
+
+func (s *server) listTracks(ctx context.Context, in *InRoom) (*output[api.TrackList], error) {
+	recording, refusal := s.recordingOf(ctx, in.Room)
+	if refusal != nil {
+		return nil, reply(refusal)
+	}
+	files, err := recording.Files(ctx)
+	if err != nil {
+		return nil, reply(tracksUnreadable(in.Room, err))
+	}
+	list := api.TrackList{Tracks: make([]api.Track, len(files))}
+	for i, f := range files {
+		codec := func(kind media.Kind) string {
+			if codec, ok := f.Codec(kind); ok {
+				return codec.String()
+			}
+			return ""
+		}
+		list.Tracks[i] = api.Track{
+			Name: f.Name(), Speaker: f.Speaker, Audio: codec(media.Audio), Video: codec(media.Video),
+			From: float64(f.From.Milliseconds()) / 1000, To: float64(f.To.Milliseconds()) / 1000, Bytes: f.Bytes,
+		}
+	}
+	return respond(list, nil)
+}
+
+func (s *server) downloadTrack(ctx context.Context, in *struct {
+	InRoom
+	Name string `path:"name" maxLength:"64" doc:"As the list of tracks gives it."`
+},
+) (*huma.StreamResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	recording, refusal := s.recordingOf(ctx, in.Room)
+	if refusal != nil {
+		return nil, reply(refusal)
+	}
+	file, found, err := recording.Find(ctx, in.Name)
+	if err != nil {
+		return nil, reply(tracksUnreadable(in.Room, err))
+	} else if !found {
+		return nil, reply(refuse(api.NotFound, "room %s has no track %q; GET /v1/rooms/%[1]s/tracks lists them", in.Room, in.Name))
+	}
+	return &huma.StreamResponse{Body: func(ctx huma.Context) {
+		r, w := humago.Unwrap(ctx)
+		w.Header().Set("Content-Type", track.ContentType)
+		w.Header().Set("Content-Disposition", fmt.Sprintf(`attachment; filename="%s-%s"`, in.Room, file.Name()))
+		w.Header().Set("Cache-Control", "no-store")
+		s.sendDownload(w, r, func(w io.Writer) error {
+			return recording.Write(r.Context(), s.untilDeleted(r.Context(), in.Room, w), file)
+		})
+	}}, nil
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
+
+// sendDownload has write make a response's body, behind all other work. If that fails it
+// breaks the connection, so that no client takes a part of a file for the whole.
+func (s *server) sendDownload(w http.ResponseWriter, r *http.Request, write func(io.Writer) error) {
+	progress, release := s.tracks.downloads.AdmitDownload(w, r)
+	defer release()
+	err := write(writerFunc(func(p []byte) (int, error) {
+		if err := s.turns.Wait(r.Context(), shed.Background); err != nil {
+			return 0, err
+		}
+		progress()
+		return w.Write(p)
+	}))
+	if err != nil {
+		slog.Info("a download was broken off", "path", r.URL.Path, "err", err)
+		panic(http.ErrAbortHandler)
+	}
+}
+
+// untilDeleted passes writes on while the recording exists. As on an edge, that is never
+// assumed for longer than the lease that a deletion waits out before it is acknowledged.
+func (s *server) untilDeleted(ctx context.Context, id room.ID, w io.Writer) io.Writer {
+	var checked time.Time
+	return writerFunc(func(p []byte) (int, error) {
+		if time.Since(checked) > ledger.HeadLease/2 {
+			checked = time.Now()
+			ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+			defer cancel()
+			if status, err := s.statusOf(ctx, id); err != nil {
+				return 0, err
+			} else if status != catalog.Recorded {
+				return 0, errors.New("the recording has been deleted")
+			}
+		}
+		return w.Write(p)
+	})
+}

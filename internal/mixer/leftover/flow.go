@@ -1,0 +1,188 @@
+package leftover
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"kiteline.dev/kiteline/internal/capture"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/mixer/align"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+const (
+	// maxContext bounds the settled packets that a flow keeps because they lead from its last keyframe. It is
+	// 13 s of a camera at 6 Mbit/s. Without them a frame is still saved, but shows no sound picture.
+	maxContext = 8192
+	// maxRanges bounds what a flow remembers of the packets that it has forgotten. One that comes again after that is saved twice.
+	maxRanges = 64
+)
+
+// These stand for the number of a part in which a packet was settled or saved.
+const (
+	open      = math.MaxInt64 // in none yet
+	inherited = -1            // in one that will not be cut again
+)
+
+type packet struct {
+	trunk.Packet
+	origin
+	seen               clock.Time // by when we had it
+	settledIn, savedIn int64
+	mixed              bool
+}
+
+// A sender is what the flows of one speaker share.
+type sender struct {
+	id        room.Speaker
+	estimator capture.Estimator
+}
+
+// A seqRange is the sequence numbers from first up to end.
+type seqRange struct{ first, end int64 }
+
+func (r seqRange) has(seq int64) bool { return r.first <= seq && seq < r.end }
+
+// A flow holds the packets of a stream's audio, or of one layer of its video, in the order of their numbers.
+type flow struct {
+	align.Flow
+	sender  *sender // nil until a packet comes
+	packets []packet
+	seen    clock.Time // when the last one came
+	area    int        // of its last keyframe, in pixels, if it is a simulcast layer
+
+	gone      []seqRange // settled, and forgotten
+	inherited seqRange   // settled by another mixer, as is the rest of the frame that the last one opens
+}
+
+func (f *flow) search(seq int64) (int, bool) {
+	i := len(f.packets)
+	if i > 0 && f.packets[i-1].Seq >= seq {
+		i = sort.Search(i, func(i int) bool { return f.packets[i].Seq >= seq })
+	}
+	return i, i < len(f.packets) && f.packets[i].Seq == seq
+}
+
+// add keeps p unless it is a duplicate.
+func (f *flow) add(p packet) {
+	i, found := f.search(p.Seq)
+	if f.seen = p.seen; found || slices.ContainsFunc(f.gone, func(r seqRange) bool { return r.has(p.Seq) }) {
+		return
+	}
+	f.sender.estimator.Observe(p.Codec().Kind(), p.Stamp)
+	if p.Key && f.Layer != trunk.OnlyLayer {
+		size := rtc.FrameSize(p.Codec(), p.Payload)
+		f.area = size.X * size.Y
+	}
+	if f.inherited.has(p.Seq) || i > 0 && f.packets[i-1].settledIn == inherited && f.endsInheritance(&f.packets[i-1], &p) {
+		p.settledIn = inherited
+	}
+	p.block.users++
+	f.packets = slices.Insert(f.packets, i, p)
+}
+
+// endsInheritance reports whether p follows a packet of the last frame that another mixer mixed, and is of that frame too.
+func (f *flow) endsInheritance(before, p *packet) bool {
+	frame := f.frameAt(f.inherited.end - 1)
+	return f.Video && f.inherited.has(f.inherited.end-1) && len(frame) > 0 && before.Seq+1 == p.Seq && frame[0].Time == p.Time
+}
+
+// frameAt returns what has come of the frame that a packet opens.
+func (f *flow) frameAt(seq int64) []packet {
+	first, found := f.search(seq)
+	if !found {
+		return nil
+	}
+	end := first + 1
+	for ; f.Video && end < len(f.packets) && !f.packets[end-1].Marker; end++ {
+		if p := &f.packets[end]; p.Time != f.packets[first].Time && len(p.Payload) > 0 {
+			break
+		}
+	}
+	return f.packets[first:end]
+}
+
+// chain returns the index of the last keyframe's first packet up to packet i, and whether none is missing
+// from there on. If no keyframe is held, it returns i.
+func (f *flow) chain(i int) (key int, intact bool) {
+	for key = i; key >= 0 && !f.packets[key].Key; key-- { //nolint:revive // The loop's clauses do the work.
+	}
+	if key < 0 {
+		return i, false
+	}
+	for key > 0 && f.packets[key-1].Time == f.packets[key].Time { // The frame may open with a delimiter.
+		key--
+	}
+	return key, f.packets[i].Seq-f.packets[key].Seq == int64(i-key)
+}
+
+// implied returns the stamp of packet i by that of another in the flow.
+func (f *flow) implied(i int, by *packet) capture.Stamp {
+	return by.After(time.Duration(by.Codec().Time(f.packets[i].Time - by.Time)))
+}
+
+// stamp returns the bounds that its relay put on packet i. Their upper one is never too early.
+func (f *flow) stamp(i int) capture.Stamp {
+	p := &f.packets[i]
+	if !p.MayBeFresh {
+		return p.Stamp
+	}
+	for j := i; j < len(f.packets); j++ {
+		if next := &f.packets[j]; !next.MayBeFresh {
+			return capture.Refresh(p.Stamp, f.implied(i, next))
+		}
+	}
+	return capture.Stamp{Capture: p.Capture, Error: max(p.Error, p.seen.Sub(p.Capture))}
+}
+
+// place returns the best bounds on packet i, by all that has come from its speaker. They are those that the mix would use.
+func (f *flow) place(i int) capture.Stamp {
+	return f.sender.estimator.Place(f.stamp(i), f.implied(i, &f.packets[len(f.packets)-1]), memory)
+}
+
+// reopen has the packets that were settled in a part, or later, settled anew.
+func (f *flow) reopen(part int64) {
+	for i := range f.packets {
+		if p := &f.packets[i]; p.settledIn >= part {
+			p.settledIn, p.mixed = open, false
+		}
+	}
+}
+
+// rewind undoes what the parts from a number on did.
+func (f *flow) rewind(part int64) {
+	f.reopen(part)
+	for i := range f.packets {
+		if p := &f.packets[i]; p.savedIn >= part {
+			p.savedIn = open
+		}
+	}
+}
+
+// forget drops the first packets, if they were settled before a part. Unless the flow
+// is idle, it keeps those that a later frame may need, which are those from a keyframe on.
+func (f *flow) forget(part int64, idle bool, from *blocks) {
+	n := 0
+	for n < len(f.packets) && f.packets[n].settledIn < part && (f.packets[n].savedIn < part || f.packets[n].savedIn == open) {
+		n++
+	}
+	if f.Video && !idle && n > 0 {
+		if key, _ := f.chain(min(n, len(f.packets)-1)); n-key <= maxContext {
+			n = key
+		}
+	}
+	for i := range f.packets[:n] {
+		p := &f.packets[i]
+		if last := len(f.gone) - 1; last >= 0 && f.gone[last].end == p.Seq {
+			f.gone[last].end++
+		} else {
+			f.gone = append(f.gone[max(0, len(f.gone)+1-maxRanges):], seqRange{p.Seq, p.Seq + 1})
+		}
+		from.release(p.block)
+	}
+	f.packets = slices.Delete(f.packets, 0, n)
+}

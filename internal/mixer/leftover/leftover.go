@@ -1,0 +1,285 @@
+// Package leftover decides what each part saves in the speakers' own tracks.
+//
+// It holds a copy of each packet that a room receives, until a part settles it in one of three ways. The mix has
+// a receipt for it. Or it must not be saved: it is from after an exit or from a camera that is off, it is padding, or
+// another simulcast layer has its picture. Or else it is saved, video together with the frames back to its
+// keyframe. So this package need not know why the mix passes over a frame, and a new reason loses nothing.
+//
+// A source's offset never passes a packet that is not settled, and the relays keep all that is past the offset.
+//
+// A Keeper is a state machine with no clock, and is not safe for concurrent use.
+package leftover
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/mixer/align"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/track"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+const (
+	// MaxPartBytes bounds the tracks of one part. It is twice what nine speakers at 5 Mbit/s need. The rest waits for the next.
+	MaxPartBytes = 6 << 20
+	// maxHeld bounds a room's copies, in bytes. Past it they are all dropped, and the relays are asked for them again.
+	maxHeld = 256 << 20
+	// The packets of a part are kept until its commit, in case it is refused. In an outage that
+	// holds only for the last recentParts, once the room has more than spareBytes.
+	recentParts, spareBytes = 6, 2 << 20
+	// memory is how long a flow, a pause of a camera, or a stream that no seat explains, is remembered after its time.
+	memory = time.Minute
+)
+
+// A Keeper keeps one room's packets.
+type Keeper struct {
+	// Whole has it save the packets that are mixed too.
+	Whole bool
+
+	air    air
+	blocks blocks
+	runs   []heldRun // not sorted into flows yet
+	flows  []*flow
+
+	watermarks feed.Offsets
+	offsets    feed.Offsets // of the last part that was cut
+
+	committed feed.Part
+	// forgotten is the first part that can still be cut again without a replay.
+	forgotten  feed.Part
+	overflowed bool
+}
+
+type heldRun struct {
+	trunk.Run
+	origin
+}
+
+// An origin is where a packet came from, and where its bytes are.
+type origin struct {
+	source uint64
+	after  clock.Time // the source's watermark when it came, so it reached the relay no earlier
+	block  *block
+}
+
+// Seat takes the room's seats, which were learned just now.
+func (k *Keeper) Seat(now clock.Time, seats *room.Seats) { k.air.update(now, seats) }
+
+// Watermark takes the word that each packet past a source's offset has been received, if it reached that relay before a time.
+func (k *Keeper) Watermark(source uint64, upTo clock.Time) {
+	i := slices.IndexFunc(k.watermarks, func(o feed.Offset) bool { return o.Source == source })
+	switch {
+	case i >= 0:
+		k.watermarks[i].Before = max(k.watermarks[i].Before, upTo)
+	case source != 0 && upTo != 0 && !k.overflowed:
+		k.watermarks = newest(append(k.watermarks, feed.Offset{Source: source, Before: upTo}))
+	}
+}
+
+// newest keeps the sources that a placement can still list.
+func newest(offsets feed.Offsets) feed.Offsets {
+	slices.SortFunc(offsets, func(a, b feed.Offset) int { return cmp.Compare(a.Source, b.Source) })
+	return offsets[max(0, len(offsets)-room.MaxSources):]
+}
+
+// Receive keeps a copy of a run.
+func (k *Keeper) Receive(run trunk.Run) {
+	if k.blocks.bytes() > maxHeld {
+		k.clear()
+		k.overflowed = true
+	}
+	if !k.overflowed {
+		held := heldRun{run, origin{source: run.Source, after: k.watermarks.Of(run.Source)}}
+		held.Records, held.block = k.blocks.put(run.Records)
+		k.runs = append(k.runs, held)
+	}
+}
+
+// Overflowed reports whether the keeper has dropped its packets since it was last asked. No
+// offset has moved meanwhile. The caller must subscribe anew, so that the relays send them again.
+func (k *Keeper) Overflowed() bool {
+	overflowed := k.overflowed
+	k.overflowed = false
+	return overflowed
+}
+
+func (k *Keeper) clear() {
+	k.blocks, k.runs, k.flows, k.watermarks = blocks{}, nil, nil, nil
+}
+
+// sort puts each packet that has come in its flow. As in package align, that is cheaper for a part's packets at once.
+func (k *Keeper) sort(now clock.Time) {
+	for _, run := range k.runs {
+		var f *flow
+		settledIn := int64(open)
+		if run.Saved {
+			settledIn = inherited
+		}
+		for p := range run.Packets() {
+			if id := (align.Flow{Stream: run.Stream, Layer: p.Layer, Video: p.Video}); f == nil || f.Flow != id {
+				f = k.flow(id)
+				k.introduce(f, run.Speaker)
+			}
+			f.add(packet{Packet: p, origin: run.origin, seen: now, settledIn: settledIn, savedIn: open})
+		}
+		k.blocks.release(run.block)
+	}
+	clear(k.runs)
+	k.runs = k.runs[:0]
+}
+
+func (k *Keeper) find(id align.Flow) *flow {
+	for _, f := range k.flows {
+		if f.Flow == id {
+			return f
+		}
+	}
+	return nil
+}
+
+func (k *Keeper) flow(id align.Flow) *flow {
+	f := k.find(id)
+	if f == nil {
+		f = &flow{Flow: id}
+		k.flows = append(k.flows, f)
+	}
+	return f
+}
+
+// introduce gives a flow its speaker, and the estimator that it shares with their other flows.
+func (k *Keeper) introduce(f *flow, speaker room.Speaker) {
+	if f.sender != nil {
+		return
+	}
+	f.sender = &sender{id: speaker}
+	for _, other := range k.flows {
+		if other.sender != nil && other.sender.id == speaker {
+			f.sender = other.sender
+		}
+	}
+}
+
+// A Cut is a part that the mix has just composed.
+type Cut struct {
+	Part feed.Part
+	Now  clock.Time
+	// Passed is the time of capture before which no later part can mix anything.
+	Passed clock.Time
+	// Mixed is what the part has of the speakers, and Marks where the feed stands after it.
+	Mixed, Marks []align.Receipt
+	// Unshown are the speakers whose video the encoder of the part before could not show after all.
+	Unshown []room.Speaker
+}
+
+// A Result is what goes into a part beside the mix.
+type Result struct {
+	Chunks  []track.Chunk
+	Offsets feed.Offsets
+	Settled []byte // see feed.Head
+}
+
+// Cut settles all the packets that the part has mixed, and those that no later one can.
+func (k *Keeper) Cut(c Cut) Result {
+	k.sort(c.Now)
+	part := int64(c.Part)
+	for _, f := range k.flows {
+		if f.Video && f.sender != nil && slices.Contains(c.Unshown, f.sender.id) {
+			f.reopen(part - 1)
+		}
+	}
+	var f *flow
+	for _, r := range c.Mixed {
+		if f == nil || f.Flow != r.Flow {
+			f = k.flow(r.Flow)
+		}
+		frame := f.frameAt(r.Seq)
+		for i := range frame {
+			frame[i].mixed = frame[i].mixed || frame[i].settledIn == open
+		}
+	}
+	s := settlement{Keeper: k, Cut: c}
+	// Speech goes first, in case the part has no room for everything.
+	for _, video := range [...]bool{false, true} {
+		for _, f := range k.flows {
+			if f.Video == video {
+				s.settle(f)
+			}
+		}
+	}
+	k.advanceOffsets()
+	result := Result{s.out.Finish(), k.offsets, k.describe(c.Marks)}
+
+	if k.forgotten = max(k.forgotten, k.committed); k.blocks.bytes() > spareBytes {
+		k.forgotten = max(k.forgotten, feed.Part(max(0, part+1-recentParts)))
+	}
+	k.air.forget(c.Passed.Add(-memory))
+	k.flows = slices.DeleteFunc(k.flows, func(f *flow) bool {
+		idle := c.Now.Sub(f.seen).Abs() > memory
+		f.forget(int64(k.forgotten), idle, &k.blocks)
+		return idle && len(f.packets) == 0
+	})
+	return result
+}
+
+func (k *Keeper) advanceOffsets() {
+	next := slices.Clone(k.watermarks)
+	for _, f := range k.flows {
+		for i := range f.packets {
+			if p := &f.packets[i]; p.settledIn == open {
+				for j := range next {
+					if next[j].Source == p.source {
+						next[j].Before = min(next[j].Before, p.after)
+					}
+				}
+			}
+		}
+	}
+	for _, last := range k.offsets {
+		if i := slices.IndexFunc(next, func(o feed.Offset) bool { return o.Source == last.Source }); i >= 0 {
+			next[i].Before = max(next[i].Before, last.Before)
+		} else {
+			next = append(next, last)
+		}
+	}
+	k.offsets = newest(next)
+}
+
+// End returns the offsets of a feed that ends without another part. As at any exit, the last instant
+// before the end is not saved. Whatever is from before that and still open holds its offset back, and the relay hands it in.
+func (k *Keeper) End(now, passed clock.Time) feed.Offsets {
+	k.sort(now)
+	for _, f := range k.flows {
+		for i := range f.packets {
+			interval := k.air.interval(f.sender.id, f.Stream)
+			if p := &f.packets[i]; len(p.Payload) == 0 || p.Latest() >= min(interval.until, max(passed, interval.until.Add(-feed.SegmentDuration))) {
+				p.settledIn = inherited
+			}
+		}
+	}
+	k.advanceOffsets()
+	k.forgotten = math.MaxInt64
+	return k.offsets
+}
+
+// Commit takes the word that the parts before a number are committed.
+func (k *Keeper) Commit(next feed.Part) { k.committed = next }
+
+// Resume makes the next part follow a head, whose last pending parts await their commit, and whose cursors give the marks.
+// It reports whether the keeper has forgotten packets that it now needs. The caller must then subscribe anew.
+func (k *Keeper) Resume(now clock.Time, head *feed.Head, pending int, marks []align.Receipt) (resubscribe bool) {
+	if resubscribe = head.Next < k.forgotten; resubscribe {
+		k.clear()
+		k.forgotten = 0
+	}
+	for _, f := range k.flows {
+		f.rewind(int64(head.Next))
+	}
+	k.committed, k.offsets = head.Next-feed.Part(pending), head.Offsets
+	k.inherit(now, head, marks)
+	return resubscribe
+}

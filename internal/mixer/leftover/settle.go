@@ -1,0 +1,124 @@
+package leftover
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/track"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// postdated is how far in the future a packet's time must be, for it to be saved without waiting for its part.
+const postdated = 5 * time.Second
+
+// A settlement is the work of one Cut.
+type settlement struct {
+	*Keeper
+	Cut
+	out track.Builder
+}
+
+// settle settles those of a flow's packets whose turn has come.
+func (s *settlement) settle(f *flow) {
+	if len(f.packets) == 0 {
+		return
+	}
+	part, interval := int64(s.Part), s.air.interval(f.sender.id, f.Stream)
+	chained := 0 // the packets before this have been considered as context
+	for i := range f.packets {
+		p := &f.packets[i]
+		if p.settledIn != open {
+			continue
+		}
+		if p.mixed && !s.Whole {
+			p.settledIn = part
+			continue
+		}
+		if !p.mixed && !s.due(f.stamp(i).Latest(), interval) {
+			continue
+		}
+		if len(p.Payload) > 0 && s.onAir(f, i, interval) && !s.inOtherLayer(f, i) {
+			for j := s.contextFrom(f, i, chained, interval); j <= i; j++ {
+				if !s.save(f, j) {
+					return
+				}
+			}
+			chained = i + 1
+		}
+		p.settledIn = part
+	}
+}
+
+// due reports whether it is time to settle a packet that the mix has not used, and that was captured by some time.
+//
+// The ledger may accept a part for its time alone, though its mixer had not heard of a later exit. So a part
+// saves nothing that is newer than itself, unless it is known to precede the speaker's exit.
+func (s *settlement) due(latest clock.Time, interval interval) bool {
+	if interval.unknown {
+		return s.Passed.Sub(latest).Abs() > memory
+	}
+	return latest < s.Passed || latest.Sub(s.Now) > postdated
+}
+
+// contextFrom returns the first of the packets that are to be saved with packet i. Those before chained need no second look.
+func (s *settlement) contextFrom(f *flow, i, chained int, interval interval) int {
+	if !f.Video || chained == i {
+		return i
+	}
+	key, _ := f.chain(i)
+	first := max(key, chained)
+	for j := first; j < i; j++ {
+		if len(f.packets[j].Payload) > 0 && !s.onAir(f, j, interval) {
+			return i
+		}
+	}
+	return first
+}
+
+// save reports false if the part is full.
+func (s *settlement) save(f *flow, i int) bool {
+	p := &f.packets[i]
+	if p.savedIn != open || s.Whole && p.settledIn == inherited && f.Layer == trunk.OnlyLayer {
+		return true
+	}
+	if s.out.Size()+len(p.Payload) > MaxPartBytes {
+		return false
+	}
+	saved := p.Packet
+	saved.Stamp, p.savedIn = f.place(i), int64(s.Part)
+	if i+1 < len(f.packets) && f.Video { // A reader may lack the next packet, and some senders set no marker.
+		next := &f.packets[i+1]
+		saved.Marker = p.Marker || next.Seq == p.Seq+1 && next.Time != p.Time && min(len(p.Payload), len(next.Payload)) > 0
+	}
+	s.out.Add(f.sender.id, f.Stream, &saved)
+	return true
+}
+
+func (s *settlement) onAir(f *flow, i int, interval interval) bool {
+	latest := f.stamp(i).Latest()
+	return latest <= interval.until && !(f.Video && s.air.hides(f.sender.id, interval, f.place(i), latest))
+}
+
+// inOtherLayer reports whether another simulcast layer has the picture of packet i: in the mix, or larger and decodable.
+func (s *settlement) inOtherLayer(f *flow, i int) bool {
+	for _, other := range s.flows {
+		if !f.Video || !other.Video || other == f || other.Stream != f.Stream {
+			continue
+		}
+		for j := len(other.packets) - 1; j >= 0; j-- {
+			q := &other.packets[j]
+			if q.Capture.Sub(f.packets[i].Capture).Abs() > track.SamePicture {
+				continue
+			}
+			if q.mixed && !s.Whole {
+				return true
+			}
+			if q.Marker && other.area > f.area {
+				if _, intact := other.chain(j); intact {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}

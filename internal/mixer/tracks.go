@@ -1,0 +1,100 @@
+package mixer
+
+import (
+	"slices"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/mixer/align"
+	"kiteline.dev/kiteline/internal/mixer/leftover"
+	"kiteline.dev/kiteline/internal/mixer/publish"
+	"kiteline.dev/kiteline/internal/track"
+)
+
+// maxSummary is how many spans a summary may have before the next starts afresh. It is about 4 KB.
+const maxSummary = 128
+
+// tracks is what a room keeps in order to save its speakers' own tracks.
+type tracks struct {
+	leftover.Keeper
+	offsets  feed.Offsets // of the committed head
+	receipts []align.Receipt
+
+	summary track.Summary   // of the committed parts that we have cut, in a row
+	pending [][]track.Spans // of the chunks in each part that was cut after those
+}
+
+// KeepWholeTracks has the room save all that its speakers send on air, in their best simulcast layers.
+func (r *Room) KeepWholeTracks() { r.tracks.Whole = true }
+
+// Watermark takes the word that the room has received each packet that reached a source before upTo, and is past that source's
+// committed offset. The driver gives it ahead of each of the source's runs, and ahead of each cut. It may repeat, or go back.
+func (r *Room) Watermark(source uint64, upTo clock.Time) { r.tracks.Watermark(source, upTo) }
+
+// Offsets returns the offsets of the room's committed head. The caller must not change them.
+func (r *Room) Offsets() feed.Offsets { return r.tracks.offsets }
+
+// hear follows an outcome, after the aligner has. It reports whether the driver must subscribe anew.
+func (t *tracks) hear(now clock.Time, o *publish.Outcome, aligner *align.Aligner) (resubscribe bool) {
+	if o.Kind != publish.Resume && o.Kind != publish.Committed || o.Head.Ended {
+		return false
+	}
+	committed := o.Head.Next - feed.Part(o.Pending)
+	if cut := t.summary.End + feed.Part(len(t.pending)); committed < t.summary.End || o.Head.Next > cut {
+		t.summary, t.pending = track.Summary{First: o.Head.Next, End: o.Head.Next}, nil
+	}
+	for ; t.summary.End < committed; t.summary.End++ {
+		for _, spans := range t.pending[0] {
+			t.summary.Add(t.summary.End, spans)
+		}
+		t.pending = t.pending[1:]
+	}
+	if t.Commit(committed); o.Pending == 0 {
+		t.offsets = o.Head.Offsets
+	}
+	if o.Kind == publish.Resume {
+		t.pending = t.pending[:o.Head.Next-t.summary.End]
+		resubscribe = t.Resume(now, &o.Head, o.Pending, aligner.Marks())
+	}
+	return t.Overflowed() || resubscribe
+}
+
+// passed returns the time of capture before which the next part can mix nothing.
+func (r *Room) passed() clock.Time { return r.start(r.turn.next).Add(-r.aligner.Window()) }
+
+// addTracks completes the draft of the part that has just been composed.
+func (r *Room) addTracks(now clock.Time, d *Draft) {
+	t := &r.tracks
+	t.receipts = r.aligner.Receipts(t.receipts[:0])
+	result := t.Cut(leftover.Cut{
+		Part: d.Number, Now: now, Passed: min(now, r.passed()), Mixed: t.receipts, Marks: r.aligner.Marks(), Unshown: r.aligner.Unshown(),
+	})
+	d.chunks, d.Offsets, d.Settled = result.Chunks, result.Offsets, result.Settled
+
+	var spans []track.Spans
+	for _, c := range d.chunks {
+		spans = append(spans, c.Spans)
+	}
+	t.pending = append(t.pending, spans)
+	if d.Number%track.SummaryInterval == 0 && t.summary.End > t.summary.First {
+		if d.summary = t.summary.Encode(); len(t.summary.Spans) > maxSummary {
+			t.summary = track.Summary{First: t.summary.End, End: t.summary.End}
+		}
+	}
+}
+
+// bundle adds the draft's other tracks to its encoded mix, if it has any.
+func (d *Draft) bundle() {
+	if len(d.chunks) == 0 && d.summary == nil {
+		return
+	}
+	d.Table = slices.Grow(feed.Bundle(nil), len(d.chunks)+2)
+	d.Table.Add(feed.Rendition, 0, "", d.Data)
+	for _, c := range d.chunks {
+		d.Data = c.AddTo(&d.Table, d.Data)
+	}
+	if d.summary != nil {
+		d.Table.Add(feed.TrackSummary, 0, "", d.summary)
+		d.Data = append(d.Data, d.summary...)
+	}
+}
