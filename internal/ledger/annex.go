@@ -105,7 +105,7 @@ type Addendum struct {
 //
 // Exits need no fence here. The media had arrived before the annex was read, and so before any exit that this missed.
 func CommitAddenda(ctx context.Context, kv KV, pack feed.PackID, addenda []Addendum) error {
-	t := Txn{If: []Compare{Absent(packKey(voidPrefix, pack))}, Then: []Op{Put(packKey(keptPrefix, pack), nil)}}
+	t := Txn{Then: []Op{Put(packKey(keptPrefix, pack), nil)}}
 	for _, a := range addenda {
 		if a.Seats != nil {
 			t.If = append(t.If, Present(SeatsKey(a.Room)), Unchanged(deletionsKey, a.lastDeletion))
@@ -119,7 +119,7 @@ func CommitAddenda(ctx context.Context, kv KV, pack feed.PackID, addenda []Adden
 		a.Head.AddAddenda(a.Ref)
 		t.Then = append(t.Then, Put(HeadKey(a.Room), a.Head.Encode()))
 	}
-	res, err := kv.Do(ctx, t)
+	res, err := commitPack(ctx, kv, pack, t)
 	if err == nil && !res.OK {
 		err = errors.New("a recording has changed meanwhile")
 	}

@@ -212,8 +212,8 @@ type Verdict struct {
 	Exit LastExit
 }
 
-// ErrVoid says that a pack was given up for lost before it was committed. None
-// of its rooms has advanced, or ever will by it.
+// ErrVoid says that a pack was given up for lost before it was committed. No room
+// will ever advance by it, and none has, unless a later epoch has since taken that room.
 var ErrVoid = errors.New("the pack is void")
 
 // Commit announces what a pack holds for up to [HeadsPerTxn] rooms, each of
@@ -234,16 +234,10 @@ func Commit(ctx context.Context, kv KV, pack feed.PackID, advances []Advance) ([
 			Else: []Op{Get(head), Get(ExitKey(a.Room)), Get(SeatsKey(a.Room))},
 		})
 	}
-	if len(advances) == 0 {
-		ops = append(ops, enrol(pack.Writer)) // a writer of checkpoints alone may never have won a claim
-	}
 	kept := packKey(keptPrefix, pack)
-	res, err := kv.Do(ctx, Txn{
-		If:   []Compare{Absent(packKey(voidPrefix, pack))},
-		Then: append(ops, Nest(Txn{If: []Compare{Absent(kept)}, Then: []Op{Put(kept, nil)}})),
-	})
-	if err == nil && !res.OK {
-		err = ErrVoid
+	res, err := commitPack(ctx, kv, pack, Txn{Then: append(ops, Nest(Txn{If: []Compare{Absent(kept)}, Then: []Op{Put(kept, nil)}}))})
+	if errors.Is(err, ErrVoid) {
+		res, err = repeatSettled(ctx, kv, advances, ops)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("commit pack %s: %w", pack, err)
@@ -261,4 +255,27 @@ func Commit(ctx context.Context, kv KV, pack feed.PackID, advances []Advance) ([
 		verdicts[i] = Verdict{Committed: bytes.Equal(found.Value, values[i]), Head: head, Exit: lastExit(res.Ops[i].Ops[1:])}
 	}
 	return verdicts, nil
+}
+
+// repeatSettled runs the steps of a commit whose pack is settled, if the heads show that they cannot point into a void pack:
+// either an earlier try has advanced a room, or every head has changed, so that all are refused. Otherwise it returns [ErrVoid].
+func repeatSettled(ctx context.Context, kv KV, advances []Advance, steps []Op) (Result, error) {
+	ids := make([]room.ID, len(advances))
+	for i, a := range advances {
+		ids[i] = a.Room
+	}
+	heads, err := Heads(ctx, kv, ids)
+	if err != nil {
+		return Result{}, err
+	}
+	advanced, allChanged := false, len(heads) > 0
+	for i, h := range heads {
+		changed := h.Rev != advances[i].From
+		advanced = advanced || changed && bytes.Equal(h.Encode(), advances[i].Head.Encode())
+		allChanged = allChanged && changed
+	}
+	if !advanced && !allChanged {
+		return Result{}, ErrVoid
+	}
+	return kv.Do(ctx, Txn{Then: steps})
 }

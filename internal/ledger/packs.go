@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -10,11 +11,11 @@ import (
 )
 
 // Every pack ends up kept, because a commit may point into it, or void, because
-// none ever can. A commit marks its pack as kept unless it is void, and Settle
+// none ever can. A commit marks its pack as kept unless it is settled, and Settle
 // makes a pack void unless it is marked, so the two exclude each other whatever
 // their timing. Settle also sweeps the marks into one number for each writer,
-// below which all is kept that is not void. What remains grows with restarts
-// and faults, not with time.
+// below which all is kept that is not void. A void pack's key stays until the pack has
+// been collected: see [ForgetVoids]. So one key remains for each writer.
 const (
 	settledPrefix = "packs/settled/" // WRITER: how many of its packs are settled
 	keptPrefix    = "packs/kept/"    // WRITER/SEQ
@@ -26,6 +27,9 @@ const (
 const voidsPerTxn = 100
 
 func settledKey(writer uint64) string { return fmt.Sprintf("%s%016x", settledPrefix, writer) }
+
+// settledValue is a number in JSON, padded so that values compare as the numbers do.
+func settledValue(packs uint64) []byte { return fmt.Appendf(nil, "%20d", packs) }
 
 func closedKey(writer uint64) string { return fmt.Sprintf("%s%016x", closedPrefix, writer) }
 
@@ -44,7 +48,7 @@ func parsePackKey(prefix, key string) (id feed.PackID, err error) {
 // listed, so a disk that meets the wrong ledger loses nothing.
 func enrol(writer uint64) Op {
 	key := settledKey(writer)
-	return Nest(Txn{If: []Compare{Absent(key)}, Then: []Op{Put(key, []byte("0"))}})
+	return Nest(Txn{If: []Compare{Absent(key)}, Then: []Op{Put(key, settledValue(0))}})
 }
 
 // Enrol lists a writer before its first pack, so that one whose write fails halfway is collected.
@@ -53,6 +57,27 @@ func Enrol(ctx context.Context, kv KV, writer uint64) error {
 		return fmt.Errorf("enrol writer %x: %w", writer, err)
 	}
 	return nil
+}
+
+// commitPack runs a transaction that makes something point into a pack, and that marks it. It has no Else.
+// If the pack is settled, as void or by an earlier try, it changes nothing and returns [ErrVoid].
+func commitPack(ctx context.Context, kv KV, pack feed.PackID, t Txn) (Result, error) {
+	key := settledKey(pack.Writer)
+	unsettled := ValueIs(key, Less, settledValue(pack.Seq+1))
+	t.If, t.Else = append([]Compare{unsettled}, t.If...), []Op{Get(key), enrol(pack.Writer)}
+	for {
+		res, err := kv.Do(ctx, t)
+		if err != nil || res.OK {
+			return res, err
+		}
+		switch settled := res.Ops[0].Entry(); {
+		case settled.Rev == 0: // The writer has only now been enrolled.
+		case bytes.Compare(settled.Value, unsettled.Value) >= 0:
+			return res, ErrVoid
+		default:
+			return res, nil
+		}
+	}
 }
 
 // Writer is what the ledger knows of the packs of one run of a mixer.
@@ -129,7 +154,7 @@ func Writers(ctx context.Context, kv KV) ([]Writer, error) {
 				return nil, err
 			}
 		}
-		// A commit that is repeated late marks its pack again.
+		// In format 5 and before, a commit that was repeated late marked its pack again.
 		w.Marked = slices.DeleteFunc(marked[w.ID], func(seq uint64) bool { return seq < w.Settled })
 		w.finished = finished[w.ID]
 		writers = append(writers, w)
@@ -158,7 +183,7 @@ func Settle(ctx context.Context, kv KV, w Writer, keepBefore, voidBefore uint64)
 		return nil
 	}
 	t.Then = append(t.Then,
-		PutJSON(settledKey(w.ID), next.Seq),
+		Put(settledKey(w.ID), settledValue(next.Seq)),
 		DeleteRange(packKey(keptPrefix, feed.PackID{Writer: w.ID}), packKey(keptPrefix, next)))
 	if _, err := kv.Do(ctx, t); err != nil {
 		return fmt.Errorf("settle the packs before %s: %w", next, err)

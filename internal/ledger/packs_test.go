@@ -36,6 +36,7 @@ func TestAPackIsNeverBothCommittedAndVoid(t *testing.T) {
 		}
 		read()
 		committed := map[uint64]bool{}
+		var forgotten []uint64
 		bound := rapid.Uint64Range(0, packs)
 		t.Repeat(map[string]func(*rapid.T){
 			"read": func(*rapid.T) { read() },
@@ -46,6 +47,13 @@ func TestAPackIsNeverBothCommittedAndVoid(t *testing.T) {
 					committed[seq] = true
 				}
 			},
+			"forget": func(*rapid.T) {
+				voids, err := ledger.ReadVoids(ctx, kv)
+				must(errors.Join(err, ledger.ForgetVoids(ctx, kv, voids.UpTo(voids.Rev))))
+				for _, v := range voids.Packs {
+					forgotten = append(forgotten, v.ID.Seq)
+				}
+			},
 			"settle": func(t *rapid.T) {
 				must(ledger.Settle(ctx, kv, rapid.SampledFrom(readings).Draw(t, "reading"), bound.Draw(t, "keep"), bound.Draw(t, "void")))
 			},
@@ -54,6 +62,7 @@ func TestAPackIsNeverBothCommittedAndVoid(t *testing.T) {
 		must(ledger.Settle(ctx, kv, read(), packs, packs))
 		voids, err := ledger.Voids(ctx, kv, writer, 0, packs)
 		must(err)
+		voids = append(voids, forgotten...)
 		for seq := range uint64(packs) {
 			if slices.Contains(voids, seq) == committed[seq] {
 				t.Fatalf("pack %d: committed is %v, and the void are %v", seq, committed[seq], voids)
@@ -63,4 +72,23 @@ func TestAPackIsNeverBothCommittedAndVoid(t *testing.T) {
 			t.Fatalf("in the end the writer is %+v", w)
 		}
 	})
+}
+
+func TestACommitThatIsRepeatedAfterItsPackWasSettledGetsTheRightAnswer(t *testing.T) {
+	ctx, kv := t.Context(), memory.New()
+	res, err := kv.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.NewFeed("r", feed.Standard)}})
+	kept, void := feed.PackID{Writer: 1}, feed.PackID{Writer: 1, Seq: 1}
+	first := []ledger.Advance{{Room: "r", From: res.Rev, Head: feed.Head{Profile: feed.Standard, Epoch: 1}}}
+	verdicts, failure := ledger.Commit(ctx, kv, kept, first)
+	writers, _ := ledger.Writers(ctx, kv)
+	if err = errors.Join(err, failure, ledger.Settle(ctx, kv, writers[0], 10, 10), ledger.ForgetVoids(ctx, kv, []feed.PackID{void})); err != nil {
+		t.Fatal(err)
+	}
+	second := []ledger.Advance{{Room: "r", From: verdicts[0].Head.Rev, Head: feed.Head{Profile: feed.Standard, Epoch: 2}}}
+	if _, err := ledger.Commit(ctx, kv, void, second); !errors.Is(err, ledger.ErrVoid) {
+		t.Errorf("the commit of a void pack that was forgotten gives %v", err)
+	}
+	if again, err := ledger.Commit(ctx, kv, kept, first); err != nil || !again[0].Committed || again[0].Head.Rev != verdicts[0].Head.Rev {
+		t.Errorf("a repeat gives %+v (%v)", again, err)
+	}
 }

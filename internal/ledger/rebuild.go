@@ -167,7 +167,7 @@ func CloseWriter(ctx context.Context, kv KV, w Writer) error {
 		from := fmt.Sprintf("%s%016x/", prefix, w.ID)
 		return DeleteRange(from, PrefixEnd(from))
 	}
-	steps := []Op{PutJSON(settledKey(w.ID), w.Settled), PutJSON(closedKey(w.ID), w.Missing), all(keptPrefix), all(voidPrefix)}
+	steps := []Op{Put(settledKey(w.ID), settledValue(w.Settled)), PutJSON(closedKey(w.ID), w.Missing), all(keptPrefix), all(voidPrefix)}
 	if _, err := kv.Do(ctx, Txn{Then: steps}); err != nil {
 		return fmt.Errorf("record the packs of writer %x: %w", w.ID, err)
 	}

@@ -103,14 +103,14 @@ const MovesPerTxn = HeadsPerTxn / 2
 // if a head or the catalog is not as it was read, or if the pack is void.
 func MoveToCatalog(ctx context.Context, kv KV, feeds []Feed, from Catalog, root feed.Ref, pack feed.PackID) error {
 	t := Txn{
-		If:   []Compare{Unchanged(catalogKey, from.Rev), Absent(packKey(voidPrefix, pack))},
+		If:   []Compare{Unchanged(catalogKey, from.Rev)},
 		Then: []Op{PutJSON(catalogKey, root), Put(packKey(keptPrefix, pack), nil)},
 	}
 	for _, f := range feeds {
 		t.If = append(t.If, Unchanged(HeadKey(f.Room), f.Rev))
 		t.Then = append(t.Then, Nest(Txn{Then: []Op{Delete(HeadKey(f.Room)), forgetAnswers(f.Room), forgetAnnex(f.Room)}}))
 	}
-	if _, err := kv.Do(ctx, t); err != nil {
+	if _, err := commitPack(ctx, kv, pack, t); err != nil && !errors.Is(err, ErrVoid) {
 		return fmt.Errorf("move %d heads to the catalog: %w", len(feeds), err)
 	}
 	return nil
@@ -151,18 +151,13 @@ func BegunDeletions(ctx context.Context, kv KV) (ids []room.ID, err error) {
 // and is otherwise collected.
 func DeleteRecordings(ctx context.Context, kv KV, tombstones feed.PackID, ids ...room.ID) error {
 	t := Txn{
-		If:   []Compare{Absent(packKey(voidPrefix, tombstones))},
 		Then: []Op{Put(deletionsKey, nil), Put(packKey(keptPrefix, tombstones), nil)},
 	}
 	for _, id := range ids {
 		t.Then = append(t.Then, Put(HeadKey(id), nil), Delete(deletingPrefix+string(id)))
 	}
-	res, err := kv.Do(ctx, t)
-	switch {
-	case err != nil:
-		return fmt.Errorf("delete %d recordings: %w", len(ids), err)
-	case !res.OK:
-		return fmt.Errorf("save the tombstones of %d recordings in pack %s: %w", len(ids), tombstones, ErrVoid)
+	if _, err := commitPack(ctx, kv, tombstones, t); err != nil {
+		return fmt.Errorf("delete %d recordings, with their tombstones in pack %s: %w", len(ids), tombstones, err)
 	}
 	return nil
 }

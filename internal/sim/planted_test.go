@@ -26,7 +26,7 @@ func (f kvFunc) Do(ctx context.Context, t ledger.Txn) (ledger.Result, error) { r
 
 // isCommit tells a commit of heads from every other transaction.
 func isCommit(t ledger.Txn) bool {
-	return len(t.If) == 1 && strings.HasPrefix(t.If[0].Key, "packs/void/")
+	return len(t.If) == 1 && strings.HasPrefix(t.If[0].Key, "packs/settled/") && t.If[0].Value != nil
 }
 
 // withoutCompare strips the compares of keys under prefix from what is nested in

@@ -104,12 +104,8 @@ func (a *auditor) finish(ctx context.Context) {
 func (a *auditor) survey(ctx context.Context) (plans []shelfPlan, wanting int, err error) {
 	writers, err := ledger.Writers(ctx, a.kv)
 	for _, w := range writers {
-		for first := uint64(0); first < w.Settled; first += pack.ShelfSize {
-			shelf, end := pack.Shelf{Writer: w.ID, First: first}, min(first+pack.ShelfSize, w.Settled)
-			if !a.stock.startAudit(shelf, end) {
-				continue
-			}
-			plan, failure := a.planShelf(ctx, w, shelf, end)
+		for _, shelf := range a.stock.startAudit(w.ID, w.Settled) {
+			plan, failure := a.planShelf(ctx, w, shelf, min(shelf.First+pack.ShelfSize, w.Settled))
 			if plans, wanting = append(plans, plan), wanting+len(plan.wanted); failure != nil {
 				a.stock.auditAgain(shelf)
 				err = cmp.Or(err, failure)
@@ -181,7 +177,7 @@ func (a *auditor) planShelf(ctx context.Context, w ledger.Writer, shelf pack.She
 		a.gapped[shelf] = true
 		return slices.Concat(slices.Collect(maps.Values(a.listPeers(ctx, shelf)))...)
 	})
-	collect := slices.ContainsFunc(voids, func(seq uint64) bool { return has(held, seq) })
+	collect := slices.ContainsFunc(voids, func(seq uint64) bool { return a.disk.HasFile(shelf.Pack(seq)) })
 	if collect && a.witness.confirmVoids(ctx, a.kv, shelf.Writer, voids) != nil {
 		collect = false
 		a.stock.auditAgain(shelf)
@@ -190,8 +186,8 @@ func (a *auditor) planShelf(ctx context.Context, w ledger.Writer, shelf pack.She
 		id := shelf.Pack(seq)
 		switch here := has(held, seq); {
 		case has(voids, seq):
-			if here && collect {
-				err = errors.Join(err, a.delete(id, a.metrics.collected))
+			if collect && a.disk.HasFile(id) {
+				err = errors.Join(err, a.delete(id, a.disk.DeleteFile, a.metrics.collected))
 			}
 		case a.stock.isDamaged(id):
 			plan.wanted = append(plan.wanted, id)
@@ -242,7 +238,7 @@ func (a *auditor) restore(ctx context.Context, id feed.PackID) error {
 	data, err := a.peers.Fetch(ctx, id)
 	if _, unreadable := pack.Contents(id, data); errors.Is(err, bucket.ErrNoCopy) && unreadable == nil && !a.stock.isDamaged(id) {
 		// The entries that are sound need their copies all the same.
-		defer a.eraser.invalidate(pack.ShelfOf(id))
+		defer a.eraser.arrived(id)
 		defer a.check(id)
 		return errors.Join(err, save(id, data))
 	} else if err != nil {
@@ -252,7 +248,7 @@ func (a *auditor) restore(ctx context.Context, id feed.PackID) error {
 		return err
 	}
 	a.stock.cleared(id)
-	a.eraser.invalidate(pack.ShelfOf(id))
+	a.eraser.arrived(id)
 	a.metrics.restored.Inc()
 	return a.pace.WaitN(ctx, len(data))
 }
@@ -275,7 +271,7 @@ func (a *auditor) shed(ctx context.Context, shelf pack.Shelf, ids []feed.PackID)
 		case slices.ContainsFunc(homes, lacking):
 			a.stock.auditAgain(shelf)
 		default:
-			err = errors.Join(err, a.delete(id, a.metrics.shed))
+			err = errors.Join(err, a.delete(id, a.disk.Delete, a.metrics.shed))
 		}
 	}
 	return err
@@ -294,8 +290,8 @@ func (s *store) listPeers(ctx context.Context, shelf pack.Shelf) map[string][]ui
 	return holdings
 }
 
-func (a *auditor) delete(id feed.PackID, count interface{ Inc() }) error {
-	if err := a.disk.Delete(id); err != nil {
+func (a *auditor) delete(id feed.PackID, remove func(feed.PackID) error, count interface{ Inc() }) error {
+	if err := remove(id); err != nil {
 		return err
 	}
 	a.stock.cleared(id)

@@ -42,7 +42,9 @@ type bucketAuditor struct {
 	wanting prometheus.Gauge
 	// changed is called when the bucket is found to lack more packs, or fewer.
 	changed func()
-	why     atomic.Pointer[error]
+	// inTurn is called with each old shelf whose turn has come.
+	inTurn func(pack.Shelf)
+	why    atomic.Pointer[error]
 
 	reached map[uint64]uint64 // each writer's Reach at the last audit that was finished; nil before the first
 	turn    pack.Shelf        // the next of the old shelves
@@ -52,6 +54,7 @@ var errUnaudited = errors.New("this store has yet to read whether the bucket lac
 
 func newBucketAuditor(kv ledger.KV, s3 *bucket.S3, log *slog.Logger, wanting prometheus.Gauge, changed func()) *bucketAuditor {
 	a := &bucketAuditor{kv: kv, s3: s3, log: log, wanting: wanting, changed: changed, turn: pack.Shelf{Writer: rand.Uint64()}}
+	a.inTurn = func(pack.Shelf) {}
 	a.why.Store(&errUnaudited)
 	return a
 }
@@ -108,7 +111,9 @@ func (a *bucketAuditor) audit(ctx context.Context) error {
 		}
 	}
 	for range oldAudited {
-		due[a.takeTurn(writers)] = true
+		shelf := a.takeTurn(writers)
+		due[shelf] = true
+		a.inTurn(shelf)
 	}
 	if err := a.check(ctx, slices.Collect(maps.Keys(due)), short); err != nil {
 		return err

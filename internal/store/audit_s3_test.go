@@ -3,18 +3,12 @@ package store
 import (
 	"bytes"
 	"context"
-	"encoding/xml"
 	"fmt"
-	"io"
 	"log/slog"
 	"maps"
-	"net/http"
-	"net/http/httptest"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -22,79 +16,40 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
-	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/bucket"
+	"kiteline.dev/kiteline/internal/store/bucket/s3test"
 	"kiteline.dev/kiteline/internal/store/catalog"
 	"kiteline.dev/kiteline/internal/store/pack"
 )
 
 // An s3Cell is a ledger and an S3 service in memory.
 type s3Cell struct {
-	t  *testing.T
+	t  testing.TB
 	kv *memory.Ledger
 	s3 *bucket.S3
-
-	mu      sync.Mutex
-	objects map[string][]byte
-	// beforeList runs once, before the next listing is answered.
-	beforeList func()
+	*s3test.Server
 }
 
-func newS3Cell(t *testing.T) *s3Cell {
-	t.Setenv("AWS_ACCESS_KEY_ID", "key")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
-	c := &s3Cell{t: t, kv: memory.New(), objects: map[string][]byte{}}
-	server := httptest.NewServer(c)
-	t.Cleanup(server.Close)
+func newS3Cell(t testing.TB) *s3Cell {
+	c := &s3Cell{t: t, kv: memory.New(), Server: s3test.Start(t)}
 	var err error
-	c.s3, err = bucket.OpenS3(&node.Node{Flags: node.Flags{S3: server.URL + "/feeds", S3Region: "here"}, Metrics: prometheus.NewRegistry()})
+	c.s3, err = bucket.OpenS3(c.Node())
 	c.check(err)
 	return c
+}
+
+// janitor returns a store that has just started, and that sees some others up.
+func (c *s3Cell) janitor(name string, others ...string) *janitor {
+	j := newJanitor(c.kv, c.s3, func() team { return team{name, others} }, bucketLimits, 1, slog.New(slog.DiscardHandler))
+	j.witness = witnessed
+	return j
 }
 
 func (c *s3Cell) check(err error) {
 	c.t.Helper()
 	if err != nil {
 		c.t.Fatal(err)
-	}
-}
-
-func (c *s3Cell) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	body, err := io.ReadAll(r.Body)
-	if err != nil {
-		return
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	key := strings.TrimPrefix(r.URL.Path, "/feeds/")
-	w.Header().Set("ETag", `"0"`)
-	switch data, found := c.objects[key]; {
-	case r.Method == http.MethodPut:
-		c.objects[key] = body
-	case r.Method == http.MethodDelete:
-		delete(c.objects, key)
-		w.WriteHeader(http.StatusNoContent)
-	case key == "":
-		if c.beforeList != nil {
-			c.beforeList()
-			c.beforeList = nil
-		}
-		var list struct {
-			XMLName  xml.Name `xml:"ListBucketResult"`
-			Contents []struct{ Key string }
-		}
-		for _, name := range slices.Sorted(maps.Keys(c.objects)) {
-			if strings.HasPrefix(name, r.URL.Query().Get("prefix")) && name > r.URL.Query().Get("start-after") {
-				list.Contents = append(list.Contents, struct{ Key string }{name})
-			}
-		}
-		_ = xml.NewEncoder(w).Encode(list)
-	case !found:
-		w.WriteHeader(http.StatusNotFound)
-		fmt.Fprint(w, "<Error><Code>NoSuchKey</Code></Error>")
-	default:
-		http.ServeContent(w, r, "", time.Unix(1e9, 0), bytes.NewReader(data))
 	}
 }
 
@@ -106,7 +61,7 @@ func (c *s3Cell) commit(writer, from, to uint64, id room.ID) {
 		b := pack.NewBuilder(feed.PackID{Writer: writer, Seq: seq})
 		b.Add(pack.Label{Room: id, Kind: pack.Part}, []byte("part"))
 		p := b.Finish()
-		c.change(func() { c.objects[objectOf(writer, seq)] = bytes.Join(p.Chunks, nil) })
+		c.Locked(func() { c.Objects[objectOf(writer, seq)] = bytes.Join(p.Chunks, nil) })
 		_, err := ledger.Commit(c.t.Context(), c.kv, p.ID, nil)
 		c.check(err)
 	}
@@ -118,12 +73,6 @@ func (c *s3Cell) settle() {
 	for _, w := range writers {
 		c.check(ledger.Settle(c.t.Context(), c.kv, w, w.Reach(), w.Reach()))
 	}
-}
-
-func (c *s3Cell) change(do func()) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	do()
 }
 
 func (c *s3Cell) auditor() *bucketAuditor {
@@ -148,17 +97,17 @@ func TestABucketThatGoesBackUnderARunningCellIsNoticed(t *testing.T) {
 	a := c.auditor()
 	c.commit(1, 0, 1000, "room")
 	var replica, whole map[string][]byte
-	c.change(func() { replica = maps.Clone(c.objects) })
+	c.Locked(func() { replica = maps.Clone(c.Objects) })
 	c.commit(1, 1000, 2100, "room")
 	c.settle()
 	c.wantLacking(a, 1, 0)
 
-	c.change(func() { whole, c.objects = c.objects, replica })
+	c.Locked(func() { whole, c.Objects = c.Objects, replica })
 	c.commit(1, 2100, 3200, "room")
 	c.settle()
 	c.wantLacking(a, 1, 1100)
 
-	c.change(func() { maps.Copy(c.objects, whole) })
+	c.Locked(func() { maps.Copy(c.Objects, whole) })
 	c.wantLacking(a, 1, 0)
 }
 
@@ -170,7 +119,7 @@ func TestAnOldPackThatTheBucketHasLostIsNoticed(t *testing.T) {
 	}
 	a := c.auditor()
 	c.wantLacking(a, 1, 0)
-	c.change(func() { delete(c.objects, objectOf(0, 7)) })
+	c.Locked(func() { delete(c.Objects, objectOf(0, 7)) })
 	c.wantLacking(a, 4, 1)
 }
 
@@ -184,8 +133,7 @@ func TestNoPackThatWasRightlyRemovedIsWanted(t *testing.T) {
 	c.wantLacking(a, 1, 0)
 
 	c.check(catalog.NewDeleter(c.kv, c.s3.Write).Delete(t.Context(), "deleted"))
-	j := &janitor{kv: c.kv, s3: c.s3, erased: map[time.Time][]feed.PackID{}}
-	c.check(newEraser(c.kv, catalog.New(c.s3.Read), j, a.log).erase(t.Context()))
+	c.check(c.janitor("store").eraser.erase(t.Context()))
 	if held, err := c.s3.List(t.Context(), 1, 0, 10); err != nil || len(held) != 4 {
 		t.Fatalf("the bucket holds %v (%v)", held, err)
 	}
@@ -193,15 +141,19 @@ func TestNoPackThatWasRightlyRemovedIsWanted(t *testing.T) {
 
 	t.Log("A pack is disowned and collected while it is looked for.")
 	c.commit(1, 10, 11, "kept")
-	c.change(func() {
-		c.beforeList = func() {
-			_ = ledger.Disown(t.Context(), c.kv, feed.PackID{Writer: 1, Seq: 10})
-			delete(c.objects, objectOf(1, 10))
-		}
+	collect := sync.OnceFunc(func() {
+		_ = ledger.Disown(t.Context(), c.kv, feed.PackID{Writer: 1, Seq: 10})
+		c.Locked(func() { delete(c.Objects, objectOf(1, 10)) })
 	})
+	c.Before = func(method, _ string) int {
+		if method == "LIST" {
+			collect()
+		}
+		return 0
+	}
 	c.wantLacking(a, 1, 0)
 
-	c.change(func() { delete(c.objects, objectOf(1, 1)) })
+	c.Locked(func() { delete(c.Objects, objectOf(1, 1)) })
 	c.wantLacking(a, 1, 1)
 }
 
@@ -210,10 +162,11 @@ func TestAVoidPackIsNotDeletedIfTheLedgerGoesBackFirst(t *testing.T) {
 	c.commit(1, 0, 2, "room")
 	c.check(ledger.Disown(t.Context(), c.kv, feed.PackID{Writer: 1}))
 	c.settle()
-	j := &janitor{kv: c.kv, s3: c.s3, witness: func(ctx context.Context) bool {
+	j := c.janitor("store")
+	j.witness = func(ctx context.Context) bool {
 		_, err := c.kv.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.DeleteRange("packs/void/", ledger.PrefixEnd("packs/void/"))}})
 		return err == nil
-	}}
+	}
 	_ = j.collect(t.Context())
 	if held, err := c.s3.List(t.Context(), 1, 0, 2); len(held) != 2 {
 		t.Errorf("the bucket holds %v (%v)", held, err)
@@ -227,12 +180,12 @@ func TestPacksThatAnOlderFormatErasedAreNotWanted(t *testing.T) {
 	c := newS3Cell(t)
 	c.commit(1, 0, 5, "deleted")
 	c.check(catalog.NewDeleter(c.kv, c.s3.Write).Delete(t.Context(), "deleted"))
-	c.change(func() { delete(c.objects, objectOf(1, 4)) })
+	c.Locked(func() { delete(c.Objects, objectOf(1, 4)) })
 	a := c.auditor()
 	c.wantLacking(a, 1, 0)
 
 	c.commit(2, 0, 5, "room")
-	c.change(func() { delete(c.objects, objectOf(2, 4)) })
+	c.Locked(func() { delete(c.Objects, objectOf(2, 4)) })
 	c.wantLacking(a, 1, 1)
 }
 
@@ -261,10 +214,10 @@ func TestALostPackOfAnOlderFormatIsNoticedBesideADeletion(t *testing.T) {
 				c.check(newArchivist(c.kv, c.s3, catalog.New(c.s3.Read), clock.New().Now).archive(t.Context()))
 			}
 			var saved []byte
-			c.change(func() {
-				saved = c.objects[objectOf(1, lost)]
+			c.Locked(func() {
+				saved = c.Objects[objectOf(1, lost)]
 				for _, seq := range []uint64{0, 1, lost} {
-					delete(c.objects, objectOf(1, seq))
+					delete(c.Objects, objectOf(1, seq))
 				}
 			})
 			a := c.auditor()
@@ -272,7 +225,7 @@ func TestALostPackOfAnOlderFormatIsNoticedBesideADeletion(t *testing.T) {
 			if c.check(a.audit(t.Context())); a.report(t.Context()) == nil {
 				t.Errorf("the bucket lacks pack %d of a recording, and the store is ready", lost)
 			}
-			c.change(func() { c.objects[objectOf(1, lost)] = saved })
+			c.Locked(func() { c.Objects[objectOf(1, lost)] = saved })
 			c.check(a.baseline(t.Context()))
 			c.wantLacking(a, 1, 0)
 		}
@@ -285,15 +238,16 @@ func TestAPackThatReturnsToTheBucketIsErasedIfItsRecordingWasDeletedMeanwhile(t 
 	c.commit(1, 1, 2, "deleted")
 	c.settle()
 	a := c.auditor()
-	e := newEraser(c.kv, catalog.New(c.s3.Read), &janitor{kv: c.kv, s3: c.s3, erased: map[time.Time][]feed.PackID{}}, a.log)
-	a.changed = e.summaries.Clear
+	j := c.janitor("store")
+	e := j.eraser
+	a.changed = func() { j.distrusted.Store(true) }
 	var lacking []byte
-	c.change(func() { lacking = c.objects[objectOf(1, 1)]; delete(c.objects, objectOf(1, 1)) })
+	c.Locked(func() { lacking = c.Objects[objectOf(1, 1)]; delete(c.Objects, objectOf(1, 1)) })
 	c.wantLacking(a, 1, 1)
 	c.check(catalog.NewDeleter(c.kv, c.s3.Write).Delete(t.Context(), "deleted"))
 	c.check(e.erase(t.Context()))
 
-	c.change(func() { c.objects[objectOf(1, 1)] = lacking })
+	c.Locked(func() { c.Objects[objectOf(1, 1)] = lacking })
 	c.wantLacking(a, 1, 0)
 	c.check(e.erase(t.Context()))
 	if held, err := c.s3.List(t.Context(), 1, 0, 2); err != nil || len(held) != 1 {

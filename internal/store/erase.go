@@ -6,232 +6,155 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
+	"maps"
 	"slices"
-	"sync"
-	"sync/atomic"
-
-	"golang.org/x/time/rate"
 
 	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/catalog"
 	"kiteline.dev/kiteline/internal/store/pack"
 )
 
-// eraseRate, in bytes a second, leaves a disk most of its time. A pack is
-// rewritten whole, so that a crash cannot harm the other rooms in it.
-const eraseRate = 64 << 20
-
-// storage is where an eraser finds packs: on a disk, or in S3. A pack that has
-// gone meanwhile gives fs.ErrNotExist.
-type storage interface {
-	list(ctx context.Context, shelf pack.Shelf) ([]uint64, error)
-	// tail returns the last size bytes of a pack, or all if it is shorter.
-	tail(ctx context.Context, id feed.PackID, size int) ([]byte, error)
-	// erase applies pack.Erase, and returns how many bytes it read. It may leave a spent pack, of which nothing is wanted, to discard.
-	erase(ctx context.Context, id feed.PackID, gone func(room.ID) bool) (size int, spent bool, _ error)
-	discard(ctx context.Context, spent []feed.PackID) error
+// A shelfVisit is an eraser's work on one shelf. It leaves the shelf's summary true, whichever step fails.
+type shelfVisit struct {
+	shelfTask
+	*summary
+	uncovered []*packVisit
+	err       error
 }
 
-// An eraser takes the bytes of deleted recordings out of the packs. It goes by the
-// packs' own tables, not by a feed's index, so it also finds parts that were
-// refused, and those on a disk that has come back old.
-type eraser struct {
-	kv      ledger.KV
-	catalog *catalog.Catalog
-	storage storage
-	log     *slog.Logger
-	pace    *rate.Limiter
-	// summaries holds a *shelfSummary for each shelf, so that a deletion costs reads only
-	// on the shelves that it touches.
-	summaries sync.Map
-	// strays are the shelves of a disk that a recovery has not seen, and to which no writer in the ledger leads.
-	strays atomic.Pointer[[]pack.Shelf]
+// A packVisit is its work on a pack that the summary does not cover.
+type packVisit struct {
+	id    feed.PackID
+	rooms []catalog.Key
+	// others says that the pack has entries which are no room's.
+	others bool
+	// erased says that the pack had a deleted room, and spent that it had nothing else.
+	erased, spent bool
+	err           error
 }
 
-// A shelfSummary is what an eraser remembers of a shelf from its last pass.
-type shelfSummary struct {
-	packs   int
-	rooms   []room.ID // in order; those in the shelf's packs that were not deleted
-	checked int64     // the last deletion that has been carried out here
-	settled uint64    // the packs before this one had all arrived by then
-	// listed is settled, from when a pass begins. It alone is read by other goroutines.
-	listed atomic.Uint64
-}
-
-func newEraser(kv ledger.KV, c *catalog.Catalog, s storage, log *slog.Logger) *eraser {
-	return &eraser{kv: kv, catalog: c, storage: s, log: log, pace: rate.NewLimiter(eraseRate, pack.MaxSize)}
-}
-
-// invalidate drops a shelf's summary. The shelf has received a pack from another store, which may not have erased it yet.
-func (e *eraser) invalidate(shelf pack.Shelf) { e.summaries.Delete(shelf) }
-
-// arrived invalidates a pack's shelf if the pack has come later than the eraser expects any to.
-func (e *eraser) arrived(id feed.PackID) {
-	if entry, ok := e.summaries.Load(pack.ShelfOf(id)); ok && id.Seq < entry.(*shelfSummary).listed.Load() {
-		e.invalidate(pack.ShelfOf(id))
+// visit brings some shelves' summaries up to date, and takes every deleted room out of their packs.
+func (e *eraser) visit(ctx context.Context, visits []*shelfVisit) {
+	eachAtOnce(e.atOnce, visits, func(v *shelfVisit) { v.err = e.load(ctx, v) })
+	var rooms []catalog.Key
+	for _, v := range visits {
+		rooms = slices.AppendSeq(rooms, maps.Keys(v.rooms))
 	}
-}
+	gone, err := e.deletedAmong(ctx, rooms)
+	eachAtOnce(e.atOnce, visits, func(v *shelfVisit) {
+		if v.err = cmp.Or(v.err, err); v.err == nil {
+			v.forget(gone)
+			v.err = e.list(ctx, v)
+		}
+	})
 
-func (e *eraser) erase(ctx context.Context) error {
-	last, err := ledger.LastDeletion(ctx, e.kv)
-	if last == 0 {
-		return err
+	var packs []*packVisit
+	for _, v := range visits {
+		packs = append(packs, v.uncovered...)
 	}
-	writers, err := ledger.Writers(ctx, e.kv)
-	for _, w := range writers {
-		for first := uint64(0); first <= w.Reach() && ctx.Err() == nil; first += pack.ShelfSize {
-			shelf := pack.Shelf{Writer: w.ID, First: first}
-			entry, _ := e.summaries.LoadOrStore(shelf, &shelfSummary{})
-			d, settled := entry.(*shelfSummary), max(first, min(w.Settled, first+pack.ShelfSize))
-			d.listed.Store(settled)
-			var failure error
-			if d.checked < last {
-				failure = e.eraseShelf(ctx, shelf, d, first, nil)
-			} else if d.settled < settled {
-				// A mixer that full stores held up saves a room's parts after the room was deleted.
-				failure = e.eraseShelf(ctx, shelf, d, d.settled, d.rooms)
-			}
-			if err = cmp.Or(err, failure); failure == nil {
-				d.checked, d.settled = last, settled
-			}
+	e.erasePacks(ctx, packs)
+
+	for _, v := range visits {
+		if v.err == nil {
+			v.err = e.finish(ctx, v)
+			e.index.add(v.shelf, maps.Keys(v.rooms))
 		}
 	}
-	return cmp.Or(err, e.eraseStrays(ctx, last))
 }
 
-func (e *eraser) eraseStrays(ctx context.Context, last int64) (err error) {
-	for _, shelf := range *cmp.Or(e.strays.Load(), &[]pack.Shelf{}) {
-		entry, _ := e.summaries.LoadOrStore(shelf, &shelfSummary{})
-		if d := entry.(*shelfSummary); d.checked < last {
-			failure := e.eraseShelf(ctx, shelf, d, shelf.First, nil)
-			if err = cmp.Or(err, failure); failure == nil {
-				d.checked = last
-			}
+// load gives a visit its summary: the one in memory, the saved one, or one that covers nothing.
+func (e *eraser) load(ctx context.Context, v *shelfVisit) (err error) {
+	if v.summary == nil {
+		var data []byte
+		if data, err = e.storage.loadSummary(ctx, v.shelf); errors.Is(err, fs.ErrNotExist) {
+			err = nil
 		}
+		v.summary = decodeSummary(v.shelf, e.lineage, data)
 	}
+	v.uncover(v.reread.has)
 	return err
 }
 
-// eraseShelf erases a shelf's packs from number from on. The rooms in known, which is sorted,
-// have been looked up since the last deletion, and are not deleted.
-func (e *eraser) eraseShelf(ctx context.Context, shelf pack.Shelf, d *shelfSummary, from uint64, known []room.ID) error {
-	seqs, err := e.storage.list(ctx, shelf)
+// deletedAmong looks up the rooms that the index does not hold. Those that it does are not deleted.
+func (e *eraser) deletedAmong(ctx context.Context, rooms []catalog.Key) (map[catalog.Key]bool, error) {
+	return e.deletions.Among(ctx, e.index.unknown(rooms))
+}
+
+func (e *eraser) list(ctx context.Context, v *shelfVisit) error {
+	if v.covered == everyPack {
+		return nil
+	}
+	seqs, err := e.storage.list(ctx, v.shelf)
 	if err != nil {
 		return err
 	}
-	packs := len(seqs)
-	if packs == d.packs && known == nil {
-		if gone, _, err := e.splitDeleted(ctx, d.rooms); len(gone) == 0 {
-			return err
-		}
-	}
-	var ids []feed.PackID
+	v.uncover(func(seq uint64) bool { return !has(seqs, v.shelf.First+seq) }) // It may return with other bytes.
 	for _, seq := range seqs {
-		if seq >= from {
-			ids = append(ids, shelf.Pack(seq))
+		if !v.covered.has(seq) {
+			v.uncovered = append(v.uncovered, &packVisit{id: v.shelf.Pack(seq)})
 		}
 	}
-	kept, err := e.erasePacks(ctx, ids, known)
-	if err == nil {
-		d.packs, d.rooms = packs, slices.Sorted(slices.Values(slices.Concat(known, kept)))
+	return nil
+}
+
+// erasePacks reads some packs' tables, and rewrites those that hold both a deleted room and something else.
+func (e *eraser) erasePacks(ctx context.Context, packs []*packVisit) {
+	eachAtOnce(e.atOnce, packs, func(p *packVisit) {
+		var entries []pack.Entry
+		entries, p.err = pack.ReadTable(ctx, p.id, e.storage.tail)
+		p.rooms = roomsIn(entries)
+		p.others = slices.ContainsFunc(entries, func(e pack.Entry) bool { return e.Room == "" && e.Kind != pack.Erased })
+	})
+	var rooms []catalog.Key
+	for _, p := range packs {
+		rooms = append(rooms, p.rooms...)
+	}
+	gone, err := e.deletedAmong(ctx, rooms)
+	var shared []*packVisit
+	for _, p := range packs {
+		held := len(p.rooms)
+		p.rooms, p.err = slices.DeleteFunc(p.rooms, func(k catalog.Key) bool { return gone[k] }), cmp.Or(p.err, err)
+		p.erased = len(p.rooms) < held
+		if p.spent = p.erased && len(p.rooms) == 0 && !p.others; p.erased && !p.spent {
+			shared = append(shared, p)
+		}
+	}
+	eachAtOnce(e.rewrites, shared, func(p *packVisit) {
+		size, err := e.storage.rewrite(ctx, p.id, func(id room.ID) bool { return gone[catalog.KeyOf(id)] })
+		p.err = cmp.Or(err, e.pace.WaitN(ctx, size))
+	})
+}
+
+func roomsIn(entries []pack.Entry) (rooms []catalog.Key) {
+	for i, e := range entries {
+		if e.Room != "" && (i == 0 || e.Room != entries[i-1].Room) {
+			rooms = append(rooms, catalog.KeyOf(e.Room))
+		}
+	}
+	return rooms
+}
+
+// finish discards a shelf's spent packs, and covers the others that are now free of deleted rooms.
+func (e *eraser) finish(ctx context.Context, v *shelfVisit) (err error) {
+	var spent []uint64
+	erased := false
+	for _, p := range v.uncovered {
+		switch erased = erased || p.erased; {
+		case errors.Is(p.err, fs.ErrNotExist):
+		case p.err != nil:
+			err = cmp.Or(err, fmt.Errorf("look for deleted recordings in pack %s: %w", p.id, p.err))
+		case p.spent:
+			spent = append(spent, p.id.Seq)
+		default:
+			v.cover(p.id.Seq, p.rooms)
+		}
+	}
+	if len(spent) > 0 {
+		err = cmp.Or(e.storage.discard(ctx, v.shelf, spent), err)
+	}
+	if erased && err == nil {
+		e.log.Info("erased deleted recordings", "from", v.shelf.Pack(v.shelf.First))
 	}
 	return err
 }
-
-// erasePacks takes the deleted rooms out of some packs, and returns the others that they hold, but for the known.
-func (e *eraser) erasePacks(ctx context.Context, ids []feed.PackID, known []room.ID) (kept []room.ID, _ error) {
-	tables := make([][]room.ID, len(ids))
-	unread := inParallel(len(ids), func(i int) (err error) {
-		tables[i], err = e.roomsIn(ctx, ids[i])
-		return err
-	})
-	rooms := slices.Compact(slices.Sorted(slices.Values(slices.Concat(tables...))))
-	gone, kept, err := e.splitDeleted(ctx, slices.DeleteFunc(rooms, func(id room.ID) bool { return has(known, id) }))
-	if err != nil {
-		return nil, err
-	}
-	isGone := func(id room.ID) bool { return gone[id] }
-	var spent []feed.PackID
-	var mu sync.Mutex
-	unerased := inParallel(len(ids), func(i int) error {
-		if !slices.ContainsFunc(tables[i], isGone) {
-			return nil
-		}
-		size, isSpent, err := e.storage.erase(ctx, ids[i], isGone)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("erase deleted recordings from pack %s: %w", ids[i], err)
-		}
-		if isSpent {
-			mu.Lock()
-			spent = append(spent, ids[i])
-			mu.Unlock()
-		}
-		return e.pace.WaitN(ctx, size)
-	})
-	if err = cmp.Or(unread, unerased, e.storage.discard(ctx, spent)); err == nil && len(gone) > 0 {
-		e.log.Info("erased deleted recordings", "rooms", len(gone), "from", ids[0])
-	}
-	return kept, err
-}
-
-func (e *eraser) roomsIn(ctx context.Context, id feed.PackID) ([]room.ID, error) {
-	entries, err := pack.ReadTable(ctx, id, e.storage.tail)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	var rooms []room.ID
-	for _, entry := range entries {
-		if entry.Room != "" {
-			rooms = append(rooms, entry.Room)
-		}
-	}
-	return slices.Compact(rooms), err
-}
-
-// splitDeleted separates the rooms whose deletion is on record from all others. A room that
-// the ledger does not know is kept.
-func (e *eraser) splitDeleted(ctx context.Context, rooms []room.ID) (gone map[room.ID]bool, kept []room.ID, err error) {
-	statuses, err := e.catalog.Statuses(ctx, e.kv, rooms)
-	gone = map[room.ID]bool{}
-	for i, status := range statuses {
-		if status == catalog.Deleted {
-			gone[rooms[i]] = true
-		} else {
-			kept = append(kept, rooms[i])
-		}
-	}
-	return gone, kept, err
-}
-
-// onDisk is a store's own storage.
-type onDisk struct{ *store }
-
-func (d onDisk) list(_ context.Context, shelf pack.Shelf) ([]uint64, error) {
-	return d.disk.List(shelf)
-}
-
-func (d onDisk) tail(_ context.Context, id feed.PackID, size int) ([]byte, error) {
-	return d.disk.Tail(id, size)
-}
-
-// erase keeps a pack with nothing left in it, since the ledger still counts it. The disk needs no file for that.
-func (d onDisk) erase(_ context.Context, id feed.PackID, gone func(room.ID) bool) (int, bool, error) {
-	buf, err := d.disk.Get(id)
-	if err != nil {
-		return 0, false, err
-	}
-	defer buf.Release()
-	erased, _, damage := pack.Erase(id, buf.Data, gone)
-	if damage != nil {
-		defer d.check(id)
-	}
-	if erased == nil {
-		return len(buf.Data), false, damage
-	}
-	return len(buf.Data), false, d.disk.Replace(id, erased)
-}
-
-func (onDisk) discard(context.Context, []feed.PackID) error { return nil }

@@ -3,16 +3,15 @@ package store
 import (
 	"context"
 	"errors"
-	"maps"
+	"log/slog"
 	"math"
-	"sync"
+	"slices"
 	"time"
 
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
-	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/bucket"
 	"kiteline.dev/kiteline/internal/store/catalog"
 	"kiteline.dev/kiteline/internal/store/pack"
@@ -22,22 +21,21 @@ import (
 // mixer sent after their time. S3 charges for each request, so it is seldom.
 const revisitAfter = time.Hour
 
-// lookAgainAfter is when a pack that was erased is read again. S3 may carry out a PUT of its
-// earlier bytes long after the sender has given that up.
-var lookAgainAfter = []time.Duration{30 * time.Second, 15 * time.Minute}
-
 // A janitor is a store in a cell whose packs are in S3, which keeps copies and
 // finds rot by itself. What is left is to settle, collect, erase and audit, and no feed
 // waits for that.
 type janitor struct {
-	kv      ledger.KV
-	s3      *bucket.S3
+	*inBucket
 	witness witness
 	visits  map[uint64]*visit
 	started time.Time
+	voids   []feed.PackID // those deleted since then
+}
 
-	mu     sync.Mutex
-	erased map[time.Time][]feed.PackID // by when to read them again
+func newJanitor(kv ledger.KV, s3 *bucket.S3, team func() team, limits eraseLimits, lineage uint64, log *slog.Logger) *janitor {
+	b := &inBucket{kv: kv, s3: s3, team: team, erased: map[time.Time][]feed.PackID{}}
+	b.eraser = newEraser(kv, catalog.New(s3.Read), b, limits, lineage, log)
+	return &janitor{inBucket: b}
 }
 
 // A visit is what a janitor knows of one writer.
@@ -47,26 +45,28 @@ type visit struct {
 	reach     uint64 // one past the highest pack found
 }
 
-func janitorDuties(n *node.Node) (duties, error) {
+func janitorDuties(n *node.Node, cfg Config) (duties, error) {
 	s3, err := bucket.OpenS3(n)
 	if err != nil {
 		return duties{}, err
 	}
-	j, recordings := &janitor{kv: n.Ledger, s3: s3, witness: n.CallStores, erased: map[time.Time][]feed.PackID{}}, catalog.New(s3.Read)
+	team := func() team { return teamOf(n.Name, n.Mirror) }
+	j := newJanitor(n.Ledger, s3, team, cfg.limit(bucketLimits), n.Ledger.Stamp().Lineage, n.Log)
+	j.witness = n.CallStores
+	j.eraser.publish(n.Metrics)
 	settler := newSettler(n.Ledger, func(writer uint64) uint64 { return j.visit(writer).reach })
 	// These two share the visits, so they take turns.
 	tidy := func(ctx context.Context) error { return errors.Join(j.collect(ctx), settler.settle(ctx)) }
-	eraser := newEraser(n.Ledger, recordings, j, n.Log)
 	// A bucket that has gone back may also hold what was erased, and so may packs that return to it.
-	auditor := newBucketAuditor(n.Ledger, s3, n.Log, newWantingGauge(n.Metrics), eraser.summaries.Clear)
-	n.Unready = auditor.unready
+	auditor := newBucketAuditor(n.Ledger, s3, n.Log, newWantingGauge(n.Metrics), func() { j.distrusted.Store(true) })
+	n.Unready, auditor.inTurn = auditor.unready, j.revisit
 	return duties{
 		chores: []chore{
-			tidy, eraser.erase, func(ctx context.Context) error { return j.lookAgain(ctx, eraser) },
+			tidy, j.eraser.erase,
 			auditor.report, chore(auditor.audit).onDuty(n.Name, n.Mirror, bucketAuditEvery),
 			chore(auditor.baseline).onDuty(n.Name, n.Mirror, baselineEvery),
 		},
-		bucket: s3, catalog: recordings,
+		bucket: s3, catalog: j.eraser.catalog,
 		report: func() heartbeat.Report { return heartbeat.Report{} },
 		drain:  func(context.Context) {},
 		finish: func(context.Context) {},
@@ -82,10 +82,14 @@ func (j *janitor) visit(writer uint64) *visit {
 
 func (j *janitor) collect(ctx context.Context) error {
 	if time.Since(j.started) > revisitAfter {
-		j.visits, j.started = map[uint64]*visit{}, time.Now()
+		if err := j.delete(ctx, j.voids); err != nil {
+			j.eraser.log.Warn("void packs that were saved late may stay until their rooms are deleted", "err", err)
+		}
+		j.visits, j.voids, j.started = map[uint64]*visit{}, nil, time.Now()
 	}
 	writers, err := ledger.Writers(ctx, j.kv)
-	for _, w := range writers {
+	team := j.team()
+	for _, w := range slices.DeleteFunc(writers, func(w ledger.Writer) bool { return !team.owns(pack.Shelf{Writer: w.ID}) }) {
 		if v := j.visit(w.ID); v.collected < w.Settled {
 			err = errors.Join(err, j.deleteVoids(ctx, w, v))
 		} else if !v.listed {
@@ -110,12 +114,17 @@ func (j *janitor) deleteVoids(ctx context.Context, w ledger.Writer, v *visit) er
 	if err != nil {
 		return err
 	}
-	for _, seq := range voids {
-		if err := j.s3.Delete(ctx, feed.PackID{Writer: w.ID, Seq: seq}); err != nil {
-			return err
-		}
+	ids := make([]feed.PackID, len(voids))
+	for i, seq := range voids {
+		ids[i] = feed.PackID{Writer: w.ID, Seq: seq}
 	}
-	v.collected, v.listed = w.Settled, false
+	if err := j.delete(ctx, ids); err != nil {
+		return err
+	}
+	if err := ledger.ForgetVoids(ctx, j.kv, ids); err != nil {
+		return err
+	}
+	v.collected, v.listed, j.voids = w.Settled, false, append(j.voids, ids...)
 	return nil
 }
 
@@ -126,71 +135,4 @@ func (j *janitor) search(ctx context.Context, w ledger.Writer, v *visit) error {
 		v.reach = seqs[len(seqs)-1] + 1
 	}
 	return err
-}
-
-func (j *janitor) list(ctx context.Context, shelf pack.Shelf) ([]uint64, error) {
-	return j.s3.List(ctx, shelf.Writer, shelf.First, shelf.First+pack.ShelfSize)
-}
-
-func (j *janitor) tail(ctx context.Context, id feed.PackID, size int) ([]byte, error) {
-	return j.s3.Tail(ctx, id, size)
-}
-
-// erase may overwrite another janitor's work with an older version of the pack.
-// This one then has that deletion still to come, and erases it in its turn.
-func (j *janitor) erase(ctx context.Context, id feed.PackID, gone func(room.ID) bool) (int, bool, error) {
-	data, err := j.s3.Tail(ctx, id, pack.MaxSize)
-	if err != nil {
-		return 0, false, err
-	}
-	erased, left, err := pack.Erase(id, data, gone)
-	if erased == nil {
-		return len(data), false, err
-	}
-	if !left {
-		return len(data), true, nil
-	}
-	defer j.lookAgainAt(id)
-	return len(data), false, j.s3.Write(ctx, pack.Pack{ID: id, Chunks: [][]byte{erased}})
-}
-
-// discard deletes packs once the bucket has a record of that, without which an audit would take them for lost.
-func (j *janitor) discard(ctx context.Context, spent []feed.PackID) error {
-	for shelf, spans := range bucket.SpansOf(spent) {
-		if err := j.s3.NoteAbsent(ctx, shelf, spans); err != nil {
-			return err
-		}
-	}
-	return inParallel(len(spent), func(i int) error {
-		defer j.lookAgainAt(spent[i])
-		return j.s3.Delete(ctx, spent[i])
-	})
-}
-
-func (j *janitor) lookAgainAt(id feed.PackID) {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	for _, wait := range lookAgainAfter {
-		due := time.Now().Add(wait).Truncate(round)
-		j.erased[due] = append(j.erased[due], id)
-	}
-}
-
-// lookAgain erases the packs that are due once more, if they have come back.
-func (j *janitor) lookAgain(ctx context.Context, e *eraser) error {
-	j.mu.Lock()
-	batches := maps.Clone(j.erased)
-	j.mu.Unlock()
-	for due, ids := range batches {
-		if time.Now().Before(due) {
-			continue
-		}
-		if _, err := e.erasePacks(ctx, ids, nil); err != nil {
-			return err
-		}
-		j.mu.Lock()
-		delete(j.erased, due)
-		j.mu.Unlock()
-	}
-	return nil
 }

@@ -153,3 +153,14 @@ func newWantingGauge(r prometheus.Registerer) prometheus.Gauge {
 	g.Set(math.NaN())
 	return g
 }
+
+func (e *eraser) publish(r prometheus.Registerer) {
+	opts := prometheus.GaugeOpts{
+		Name: "kiteline_store_erase_backlog",
+		Help: "Ranges of 1,024 packs that wait to be searched for deleted recordings. It falls after a start, and then stays near 0.",
+	}
+	promauto.With(r).NewGaugeFunc(opts, func() float64 {
+		due, old := e.waiting()
+		return float64(due + old)
+	})
+}

@@ -12,6 +12,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,6 +37,13 @@ type Config struct {
 	// Retention frees 367 MB on each of three disks for every hour of a standard room. It is off because a deletion cannot be undone.
 	// Turn it on when recordings need not outlive a known time. See journal/deleting-recordings.md.
 	Retention time.Duration `placeholder:"DURATION" help:"Delete each recording this long after its room ended, such as 720h. By default nothing is deleted. The shortest setting of any store holds for the cell."`
+	EraseRate uint          `placeholder:"MIB" help:"Rewrite at most this many MiB a second to erase deleted recordings (64 on a disk, 512 on S3)."`
+}
+
+// limit returns a storage's limits, with the operator's rate if there is one.
+func (c *Config) limit(l eraseLimits) eraseLimits {
+	l.rate = cmp.Or(rate.Limit(c.EraseRate)*(1<<20), l.rate)
+	return l
 }
 
 // Validate refuses settings that cannot work.
@@ -75,7 +83,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	var d duties
 	var err error
 	if n.S3 != "" {
-		d, err = janitorDuties(n)
+		d, err = janitorDuties(n, cfg)
 	} else {
 		d, err = diskDuties(ctx, n, cfg)
 	}
@@ -123,6 +131,8 @@ func diskDuties(ctx context.Context, n *node.Node, cfg Config) (duties, error) {
 	n.Unready = s.unready
 	auditor := newAuditor(s, n.CallStores)
 	chores := []chore{newSettler(s.kv, s.stock.reachOf).settle, auditor.audit, newScrubber(s).scrub, s.eraser.erase, s.tendDisk}
+	chores = append(chores, chore(auditor.forgetVoids).every(forgetEvery))
+	s.eraser.publish(n.Metrics)
 	if n.Stamp().Lineage > 1 {
 		chores = append(chores, s.checkRecovery)
 	}
@@ -143,9 +153,20 @@ func (c chore) repeat(ctx context.Context, n *node.Node) {
 const parallelPacks = 8
 
 // inParallel does all of n jobs, whichever fail, and returns the first error.
-func inParallel(n int, do func(i int) error) error {
+func inParallel(n int, do func(i int) error) error { return atOnce(parallelPacks, n, do) }
+
+// eachAtOnce is atOnce for jobs that keep their own errors.
+func eachAtOnce[T any](limit int, items []T, do func(T)) {
+	_ = atOnce(limit, len(items), func(i int) error {
+		do(items[i])
+		return nil
+	})
+}
+
+// atOnce is inParallel with another limit.
+func atOnce(limit, n int, do func(i int) error) error {
 	var group errgroup.Group
-	group.SetLimit(parallelPacks)
+	group.SetLimit(limit)
 	for i := range n {
 		group.Go(func() error { return do(i) })
 	}

@@ -17,6 +17,10 @@ import (
 const (
 	strollRate = 8 << 20
 	runRate    = 200 << 20
+	// leastCharge is what a smaller pack counts as, or a disk with many of those would be read with a whole core.
+	leastCharge = 32 << 10
+	// shelfCharge stands for the audit of a shelf, which a retention may have left with no file.
+	shelfCharge = 1 << 20
 )
 
 // A scrubber reads the disk over and over, for damage that no viewer has met yet.
@@ -44,12 +48,12 @@ func (s *scrubber) scrub(ctx context.Context) error {
 		return err
 	}
 	for _, shelf := range shelves {
-		seqs, err := s.disk.List(shelf)
+		seqs, err := s.disk.Files(shelf)
 		if err != nil {
 			return err
 		}
 		for _, seq := range seqs {
-			if err := s.pace.WaitN(ctx, s.check(shelf.Pack(seq))); err != nil {
+			if err := s.pace.WaitN(ctx, max(s.check(shelf.Pack(seq)), leastCharge)); err != nil {
 				return err
 			}
 			if !running && s.stock.damageFound() > finds {
@@ -58,6 +62,9 @@ func (s *scrubber) scrub(ctx context.Context) error {
 		}
 		// This is how a file that has vanished from under us is noticed.
 		s.stock.auditAgain(shelf)
+		if err := s.pace.WaitN(ctx, shelfCharge); err != nil {
+			return err
+		}
 	}
 	s.stock.auditAllBut(shelves) // And a whole shelf.
 	return nil
@@ -73,6 +80,10 @@ func (s *store) check(id feed.PackID) int {
 	buf, err := s.disk.Get(id)
 	if err == nil {
 		size, err = len(buf.Data), pack.Verify(id, buf.Data)
+		// A saved summary cannot know of an older file that was copied over the pack.
+		if entries, _ := pack.Contents(id, buf.Data); len(s.eraser.index.unknown(roomsIn(entries))) > 0 {
+			s.eraser.arrived(id)
+		}
 		buf.Release()
 	}
 	s.metrics.scrubbed.Add(float64(size))

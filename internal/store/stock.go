@@ -1,7 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 
 	"kiteline.dev/kiteline/internal/feed"
@@ -15,9 +18,9 @@ type stock struct {
 	mu sync.Mutex
 	// reach is, for each writer, one past the highest pack that has been here.
 	reach map[uint64]uint64
-	// audited holds the shelves that were in order when last audited, and how far
-	// the ledger had settled them then.
-	audited map[pack.Shelf]uint64
+	// audited is, for each writer, how many of its packs have been audited. again holds its shelves among those that need another audit.
+	audited map[uint64]uint64
+	again   map[uint64]map[pack.Shelf]bool
 	damaged map[feed.PackID]bool
 	// finds counts the damaged packs ever found.
 	finds int
@@ -25,7 +28,8 @@ type stock struct {
 
 // take starts the stock from what is on d.
 func (s *stock) take(d *disk.Disk) error {
-	s.reach, s.audited, s.damaged = map[uint64]uint64{}, map[pack.Shelf]uint64{}, map[feed.PackID]bool{}
+	s.reach, s.audited, s.damaged = map[uint64]uint64{}, map[uint64]uint64{}, map[feed.PackID]bool{}
+	s.again = map[uint64]map[pack.Shelf]bool{}
 	shelves, err := d.Shelves()
 	if err != nil {
 		return fmt.Errorf("list the packs on the disk: %w", err)
@@ -51,7 +55,7 @@ func (s *stock) added(id feed.PackID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.reach[id.Writer] = max(s.reach[id.Writer], id.Seq+1)
-	delete(s.audited, pack.ShelfOf(id))
+	s.doubt(pack.ShelfOf(id))
 }
 
 func (s *stock) reachOf(writer uint64) uint64 {
@@ -60,32 +64,46 @@ func (s *stock) reachOf(writer uint64) uint64 {
 	return s.reach[writer]
 }
 
-// startAudit reports whether a shelf needs an audit up to end, and if so counts
-// it as done: whatever happens to the shelf meanwhile then calls for another.
-func (s *stock) startAudit(shelf pack.Shelf, end uint64) bool {
+// startAudit returns those of a writer's shelves with settled packs that need an audit, and counts
+// them as done: whatever happens to one meanwhile then calls for another.
+func (s *stock) startAudit(writer, settled uint64) []pack.Shelf {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	due := s.audited[shelf] < end
-	s.audited[shelf] = end
-	return due
+	due := slices.AppendSeq(shelvesOf(writer, s.audited[writer], settled), maps.Keys(s.again[writer]))
+	s.audited[writer] = settled
+	delete(s.again, writer)
+	slices.SortFunc(due, func(a, b pack.Shelf) int { return cmp.Compare(a.First, b.First) })
+	return slices.DeleteFunc(slices.Compact(due), func(shelf pack.Shelf) bool { return shelf.First >= settled })
 }
 
 func (s *stock) auditAgain(shelf pack.Shelf) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.audited, shelf)
+	s.doubt(shelf)
+}
+
+// doubt is auditAgain for a caller who holds the lock.
+func (s *stock) doubt(shelf pack.Shelf) {
+	if s.again[shelf.Writer] == nil {
+		s.again[shelf.Writer] = map[pack.Shelf]bool{}
+	}
+	s.again[shelf.Writer][shelf] = true
 }
 
 func (s *stock) auditAllBut(shelves []pack.Shelf) {
+	spared := map[pack.Shelf]bool{}
+	for _, shelf := range shelves {
+		spared[shelf] = true
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	kept := map[pack.Shelf]uint64{}
-	for _, shelf := range shelves {
-		if end, ok := s.audited[shelf]; ok {
-			kept[shelf] = end
+	for writer, end := range s.audited {
+		for _, shelf := range shelvesOf(writer, 0, end) {
+			if !spared[shelf] {
+				s.doubt(shelf)
+			}
 		}
 	}
-	s.audited = kept
 }
 
 // spoiled notes a damaged pack, and reports whether that is news.
@@ -97,7 +115,7 @@ func (s *stock) spoiled(id feed.PackID) bool {
 	}
 	s.damaged[id] = true
 	s.finds++
-	delete(s.audited, pack.ShelfOf(id))
+	s.doubt(pack.ShelfOf(id))
 	return true
 }
 

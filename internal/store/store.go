@@ -74,7 +74,7 @@ func open(ctx context.Context, n *node.Node, kv ledger.KV, cfg Config) (*store, 
 		fresh: freshPacks{buffers: map[feed.PackID]*disk.Buffer{}}, warnings: rate.Sometimes{Interval: retry.LogInterval},
 	}
 	s.lineage = s.peers.Lineage()
-	s.eraser = newEraser(kv, catalog.New(s.peers.Read), onDisk{s}, n.Log)
+	s.eraser = newEraser(kv, catalog.New(s.peers.Read), &onDisk{store: s}, cfg.limit(diskLimits), s.lineage, n.Log)
 	if err := s.stock.take(d); err != nil {
 		return nil, err
 	}

@@ -22,7 +22,6 @@ import (
 type findings struct {
 	segments map[room.ID]uint64 // how many of each room were committed
 	deleted  []catalog.Key
-	strays   []pack.Shelf // see eraser.strays
 }
 
 // checkRecovery is the chore that compares the disk with a rebuilt ledger, once in each run.
@@ -33,7 +32,6 @@ func (s *store) checkRecovery(ctx context.Context) error {
 	found, err := s.readUnrecovered(ctx)
 	var lacks string
 	if err == nil {
-		s.eraser.strays.Store(&found.strays)
 		lacks, err = s.firstLacking(ctx, found)
 	}
 	if err == nil {
@@ -72,9 +70,6 @@ func (s *store) readUnrecovered(ctx context.Context) (findings, error) {
 		if !w.Closed || len(w.Missing) == 0 && shelf.First+pack.ShelfSize <= w.Settled {
 			continue
 		}
-		if shelf.First >= w.Settled {
-			found.strays = append(found.strays, shelf)
-		}
 		seqs, err := s.disk.List(shelf)
 		for _, seq := range seqs {
 			if err == nil && (seq >= w.Settled || w.Misses(seq)) {
@@ -90,7 +85,7 @@ func (s *store) readUnrecovered(ctx context.Context) (findings, error) {
 
 // readFindings adds what one pack says. One that is gone or damaged says nothing.
 func (s *store) readFindings(ctx context.Context, id feed.PackID, found *findings) error {
-	entries, err := pack.ReadTable(ctx, id, onDisk{s}.tail)
+	entries, err := pack.ReadTable(ctx, id, s.tail)
 	for _, e := range entries {
 		switch e.Kind {
 		case pack.Checkpoint:

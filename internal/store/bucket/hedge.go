@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/retry"
 )
 
@@ -37,7 +38,7 @@ func newBudget(metrics prometheus.Registerer, call string) *retry.Budget {
 		opts := prometheus.CounterOpts{Name: "kiteline_bucket_" + name, Help: help, ConstLabels: prometheus.Labels{"call": call}}
 		promauto.With(metrics).NewCounterFunc(opts, func() float64 { return float64(total()) })
 	}
-	count("hedges_total", "Calls that were sent again because the first try was late.", budget.Spent)
+	count("hedges_total", "Calls that were sent again because the first try was late, or was told to slow down.", budget.Spent)
 	count("hedges_denied_total", "Hedges that were put off, because too few calls have lately succeeded.", budget.Denied)
 	return budget
 }
@@ -49,7 +50,8 @@ func (p *patience) limit() time.Duration {
 func (p *patience) note(took time.Duration) { p.usual.Add((int64(took) - p.usual.Load()) / 8) }
 
 // hedge makes up to n tries, each as soon as the one before has failed, or is late and the budget
-// allows it. It returns nil when one reports that the work is done. Others may then still be running.
+// allows it. After a 429 or a 503 the next needs the budget too, and waits first.
+// It returns nil when one reports that the work is done. Others may then still be running.
 func (p *patience) hedge(ctx context.Context, n int, running *sync.WaitGroup, late func(i int), try func(i int) (done bool, err error)) error {
 	type result struct {
 		done bool
@@ -79,6 +81,12 @@ func (p *patience) hedge(ctx context.Context, n int, running *sync.WaitGroup, la
 				return nil
 			}
 			ended, failures, due = ended+1, errors.Join(failures, r.err), true
+			if toldToSlowDown(r.err) {
+				due = started < n && p.budget.Spend() && clock.Sleep(ctx, jittered(p.limit()))
+			}
+			if !due && ended == started {
+				return failures
+			}
 		case <-overdue.C:
 			late(started - 1)
 			if due = started < n && p.budget.Spend(); !due && started < n {

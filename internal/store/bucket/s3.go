@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -31,6 +30,8 @@ const (
 	s3Timeout = 30 * time.Second
 	// s3Tries is a request and its hedge, which is likely to meet another server.
 	s3Tries = 2
+	// MaxS3Calls is for how many requests at once a node keeps connections.
+	MaxS3Calls = 256
 )
 
 // S3 is a [Bucket] in an S3 service, which must not answer a PUT before the object
@@ -69,12 +70,9 @@ func dialS3(n *node.Node) (*S3, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--s3: %w", err)
 	}
-	transport.MaxIdleConnsPerHost = maxCalls
+	transport.MaxIdleConnsPerHost = MaxS3Calls
 	client, err := minio.NewCore(u.Host, &minio.Options{
-		Secure: u.Scheme == "https", Region: n.S3Region, Transport: transport,
-		Creds: credentials.NewChainCredentials([]credentials.Provider{
-			&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{},
-		}),
+		Secure: u.Scheme == "https", Region: n.S3Region, Transport: newThrottle(transport), Creds: newCredentials(),
 		MaxRetries: 1, // our callers know better when to try again
 	})
 	if err != nil {
@@ -102,10 +100,15 @@ func (s *S3) Write(ctx context.Context, pk pack.Pack) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	err := s.writes.hedge(ctx, s3Tries, new(sync.WaitGroup), func(int) {}, func(int) (bool, error) {
-		_, err := insist(ctx, s.watchdog, func(ctx context.Context) (any, error) { return nil, s.put(ctx, s.key(pk.ID), data) })
+		err := s.putInsisting(ctx, s.key(pk.ID), data)
 		return err == nil, err
 	})
 	return s.explain("write", pk.ID, err)
+}
+
+func (s *S3) putInsisting(ctx context.Context, key string, data []byte) error {
+	_, err := insist(ctx, s.watchdog, func(ctx context.Context) (any, error) { return nil, s.put(ctx, key, data) })
+	return err
 }
 
 func (s *S3) put(ctx context.Context, key string, data []byte) error {
@@ -150,20 +153,25 @@ func (s *S3) Tail(ctx context.Context, id feed.PackID, size int) ([]byte, error)
 }
 
 func (s *S3) get(ctx context.Context, id feed.PackID, span string) ([]byte, error) {
-	return insist(ctx, s.watchdog, func(ctx context.Context) ([]byte, error) { return s.getOnce(ctx, id, span) })
+	data, err := s.getInsisting(ctx, s.key(id), span)
+	return data, s.explain("read", id, err)
 }
 
-func (s *S3) getOnce(ctx context.Context, id feed.PackID, span string) ([]byte, error) {
+func (s *S3) getInsisting(ctx context.Context, key, span string) ([]byte, error) {
+	return insist(ctx, s.watchdog, func(ctx context.Context) ([]byte, error) { return s.getOnce(ctx, key, span) })
+}
+
+func (s *S3) getOnce(ctx context.Context, key, span string) ([]byte, error) {
 	var options minio.GetObjectOptions
 	options.Set("Range", span)
-	body, info, _, err := s.client.GetObject(ctx, s.bucket, s.key(id), options)
+	body, info, _, err := s.client.GetObject(ctx, s.bucket, key, options)
 	if err != nil {
-		return nil, s.explain("read", id, err)
+		return nil, err
 	}
 	defer body.Close()
 	data := make([]byte, min(max(info.Size, 0), pack.MaxSize))
 	_, err = io.ReadFull(body, data)
-	return data, s.explain("read", id, err)
+	return data, err
 }
 
 // List returns, in order, which of a writer's packs in [from, to) exist.

@@ -2,6 +2,7 @@
 //
 //	packs/WRITER-FIRST/SEQ
 //	packs/WRITER-FIRST/emptied   the shelf's packs that hold nothing any more, and have no file
+//	packs/WRITER-FIRST/summary   a cache of which rooms are in them
 //	reserve/                     space that is set aside for deleting recordings on a full disk
 //
 // A file gets its name only after its bytes are synced, so a pack that is listed
@@ -92,7 +93,7 @@ func (d *Disk) Replace(id feed.PackID, data []byte) error { return d.write(id, d
 
 func (d *Disk) write(id feed.PackID, data []byte, p priority) error {
 	if bytes.Equal(data, emptyPack(id)) {
-		return d.space.use(emptiedSize, replacement, func() error { return d.markEmptied(id) })
+		return d.Empty(pack.ShelfOf(id), id.Seq)
 	}
 	holes, size := pack.Holes(id, data), len(data)
 	for _, hole := range holes {
@@ -229,7 +230,7 @@ func (d *Disk) open(id feed.PackID) (f *os.File, length int, err error) {
 func (d *Disk) Delete(id feed.PackID) error {
 	err := os.Remove(d.Path(id))
 	if d.isEmptied(id) {
-		return d.writeMark(id, 0)
+		return d.writeMarks(pack.ShelfOf(id), []uint64{id.Seq}, func(feed.PackID) uint32 { return 0 })
 	}
 	return err
 }
@@ -274,18 +275,24 @@ func (d *Disk) ShelvesWhere(wanted func(pack.Shelf) bool) (shelves []pack.Shelf,
 
 // List returns, in order, the sequence numbers of the packs on a shelf.
 func (d *Disk) List(s pack.Shelf) ([]uint64, error) {
+	seqs, err := d.Files(s)
+	// The marks are read second, so that a pack that is emptied meanwhile is not missed.
+	seqs = append(seqs, d.emptied(s)...)
+	slices.Sort(seqs)
+	return slices.Compact(seqs), err
+}
+
+// Files is List without the packs that are only marks.
+func (d *Disk) Files(s pack.Shelf) (seqs []uint64, _ error) {
 	entries, err := os.ReadDir(d.folder(s))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	var seqs []uint64
 	for _, e := range entries {
 		if seq, err := strconv.ParseUint(e.Name(), 10, 64); err == nil {
 			seqs = append(seqs, seq)
 		}
 	}
-	// The marks are read second, so that a pack that is emptied meanwhile is not missed.
-	seqs = append(seqs, d.emptied(s)...)
 	slices.Sort(seqs)
-	return slices.Compact(seqs), err
+	return seqs, err
 }

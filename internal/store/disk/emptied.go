@@ -52,27 +52,48 @@ func (d *Disk) emptied(s pack.Shelf) (seqs []uint64) {
 	return seqs
 }
 
-// markEmptied replaces a pack's file by a mark. The mark is durable before the file is removed.
-func (d *Disk) markEmptied(id feed.PackID) error {
-	shelf := pack.ShelfOf(id)
+// Empty puts empty packs in the place of some on a shelf, whether it has those or not. It works on a disk that is full.
+func (d *Disk) Empty(shelf pack.Shelf, seqs ...uint64) error {
+	return d.space.use(emptiedSize, replacement, func() error { return d.markEmptied(shelf, seqs) })
+}
+
+// markEmptied replaces packs' files by marks. The marks are durable before a file is removed.
+func (d *Disk) markEmptied(shelf pack.Shelf, seqs []uint64) error {
 	if err := os.MkdirAll(d.folder(shelf), 0o700); err != nil {
 		return err
 	}
-	if err := errors.Join(d.writeMark(id, markOf(id)), d.syncShelf(shelf)); err != nil {
+	if err := errors.Join(d.writeMarks(shelf, seqs, markOf), d.syncShelf(shelf)); err != nil {
 		return err
 	}
-	if err := os.Remove(d.Path(id)); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	for _, seq := range seqs {
+		if err := d.DeleteFile(shelf.Pack(seq)); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-func (d *Disk) writeMark(id feed.PackID, mark uint32) error {
-	shelf := pack.ShelfOf(id)
+func (d *Disk) writeMarks(shelf pack.Shelf, seqs []uint64, mark func(feed.PackID) uint32) error {
 	f, err := os.OpenFile(d.emptiedPath(shelf), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = f.WriteAt(binary.BigEndian.AppendUint32(nil, mark), markSize*int64(id.Seq-shelf.First))
+	for i := 0; i < len(seqs) && err == nil; i++ {
+		_, err = f.WriteAt(binary.BigEndian.AppendUint32(nil, mark(shelf.Pack(seqs[i]))), markSize*int64(seqs[i]-shelf.First))
+	}
 	return errors.Join(err, f.Sync(), f.Close())
+}
+
+// HasFile reports whether a pack is here, and not as a mark alone.
+func (d *Disk) HasFile(id feed.PackID) bool {
+	_, err := os.Stat(d.Path(id))
+	return err == nil
+}
+
+// DeleteFile removes a pack's file, if it has one, and leaves its mark.
+func (d *Disk) DeleteFile(id feed.PackID) error {
+	if err := os.Remove(d.Path(id)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }

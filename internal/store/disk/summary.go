@@ -1,0 +1,27 @@
+package disk
+
+import (
+	"os"
+	"path/filepath"
+
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+const summaryName = "summary"
+
+// Summary returns what [Disk.SaveSummary] last saved for a shelf, unverified.
+func (d *Disk) Summary(s pack.Shelf) ([]byte, error) {
+	return os.ReadFile(filepath.Join(d.folder(s), summaryName))
+}
+
+// SaveSummary keeps some bytes with a shelf's packs, so that a copy of the folder has both. A full disk refuses them.
+func (d *Disk) SaveSummary(s pack.Shelf, data []byte) error {
+	return d.space.use(len(data), media, func() error {
+		temp, err := d.writeTemp(data, nil)
+		if err != nil {
+			return err
+		}
+		defer os.Remove(temp) //nolint:errcheck // it is gone unless the rename failed
+		return os.Rename(temp, filepath.Join(d.folder(s), summaryName))
+	})
+}

@@ -1,0 +1,204 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/bucket"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+// lookAgainAfter is when a pack that was erased is looked at again. S3 may carry out a PUT of its
+// earlier bytes long after the sender has given that up.
+var lookAgainAfter = []time.Duration{30 * time.Second, 15 * time.Minute}
+
+// bucketLimits let one store keep up with a cell of 4,000 standard rooms, which saves 408 MB and 150 packs a second, at 100 ms
+// a request. A summary is saved only after the last look, so a store that restarts before that looks at once.
+var bucketLimits = eraseLimits{atOnce: bucket.MaxS3Calls, rewrites: 48, rate: 512 << 20, quiet: 16 * time.Minute}
+
+// inBucket is S3 as an eraser's storage. The stores that are not down divide its shelves among them.
+type inBucket struct {
+	kv     ledger.KV
+	s3     *bucket.S3
+	eraser *eraser
+	team   func() team
+
+	owners team              // as of the last discovery
+	seen   map[uint64]uint64 // how many of each writer's packs were settled then
+	// distrusted says that the bucket has gone back or come forward, so that no summary holds.
+	distrusted atomic.Bool
+	rereading  bool // The backlog is from such a time.
+
+	mu     sync.Mutex
+	erased map[time.Time][]feed.PackID // by when to look at them again
+}
+
+// A team is the stores that share a bucket's chores, as one of them sees it.
+type team struct {
+	self   string
+	others []string
+}
+
+func teamOf(self string, cell *ledger.Mirror) team {
+	t := team{self: self}
+	for _, s := range cell.Nodes(ledger.Store) {
+		if s.State == ledger.Up && s.Name != self {
+			t.others = append(t.others, s.Name)
+		}
+	}
+	return t
+}
+
+// owns reports whether a shelf is this store's. Stores that disagree on the team do some work twice, or leave it until they agree.
+func (t team) owns(shelf pack.Shelf) bool {
+	first := shelf.Pack(shelf.First)
+	return !slices.ContainsFunc(t.others, func(other string) bool { return bucket.Weight(first, other) > bucket.Weight(first, t.self) })
+}
+
+func (b *inBucket) owns(shelf pack.Shelf) bool { return b.owners.owns(shelf) }
+
+func (b *inBucket) discover(ctx context.Context) error {
+	b.lookAgain(time.Now())
+	writers, err := ledger.Writers(ctx, b.kv)
+	if err != nil {
+		return err
+	}
+	if _, old := b.eraser.waiting(); old == 0 && len(b.seen) == len(writers) {
+		b.rereading = false
+	}
+	owners, distrusted := b.team(), b.distrusted.Swap(false)
+	shrunk := slices.ContainsFunc(b.owners.others, func(name string) bool { return !slices.Contains(owners.others, name) })
+	if b.owners = owners; b.seen == nil || shrunk || distrusted {
+		b.seen, b.rereading = map[uint64]uint64{}, b.rereading || distrusted
+		b.eraser.dropBacklog()
+	}
+	for _, w := range writers {
+		from, known := b.seen[w.ID]
+		switch {
+		case !known:
+			if failure := b.findShelves(ctx, w); failure != nil {
+				err = cmp.Or(err, failure)
+				continue
+			}
+		case from < w.Settled:
+			for _, shelf := range shelvesOf(w.ID, from, w.Reach()) {
+				if b.owns(shelf) {
+					b.eraser.changed(shelf, packSet{})
+				}
+			}
+		}
+		b.seen[w.ID] = w.Settled
+	}
+	return err
+}
+
+// findShelves adds a writer's shelves to the backlog, but not those at the start that a retention has emptied.
+func (b *inBucket) findShelves(ctx context.Context, w ledger.Writer) (err error) {
+	var first uint64
+	if w.Reach() > pack.ShelfSize {
+		if first, err = b.s3.FirstPack(ctx, w.ID); err != nil {
+			return err
+		}
+	}
+	if shelves := shelvesOf(w.ID, first, w.Reach()); b.rereading { // The other stores may not know.
+		b.eraser.found(shelves, everyPack)
+	} else {
+		b.eraser.found(slices.DeleteFunc(shelves, func(s pack.Shelf) bool { return !b.owns(s) }), packSet{})
+	}
+	return nil
+}
+
+// shelvesOf returns the shelves of a writer's packs in [from, to).
+func shelvesOf(writer, from, to uint64) (shelves []pack.Shelf) {
+	for s := pack.ShelfOf(feed.PackID{Writer: writer, Seq: from}); from < to && s.First < to; s.First += pack.ShelfSize {
+		shelves = append(shelves, s)
+	}
+	return shelves
+}
+
+// revisit is for a shelf whose turn has come in an audit, whoever owns it. That finds a pack which was put there very late.
+func (b *inBucket) revisit(shelf pack.Shelf) {
+	if _, old := b.eraser.waiting(); old < shelvesAtOnce {
+		b.eraser.found([]pack.Shelf{shelf}, packSet{})
+	}
+}
+
+func (b *inBucket) list(ctx context.Context, shelf pack.Shelf) ([]uint64, error) {
+	return b.s3.List(ctx, shelf.Writer, shelf.First, shelf.First+pack.ShelfSize)
+}
+
+func (b *inBucket) tail(ctx context.Context, id feed.PackID, size int) ([]byte, error) {
+	return b.s3.Tail(ctx, id, size)
+}
+
+// rewrite may overwrite another store's work with an older version of the pack. This one then finds that when it looks again.
+func (b *inBucket) rewrite(ctx context.Context, id feed.PackID, gone func(room.ID) bool) (int, error) {
+	data, err := b.s3.Tail(ctx, id, pack.MaxSize)
+	if err != nil {
+		return 0, err
+	}
+	erased, _, err := pack.Erase(id, data, gone)
+	if erased == nil {
+		return len(data), err
+	}
+	defer b.lookAgainAt(id)
+	return len(data), b.s3.Rewrite(ctx, id, erased)
+}
+
+// discard deletes packs once the bucket has a record of that, without which an audit would take them for lost.
+func (b *inBucket) discard(ctx context.Context, shelf pack.Shelf, seqs []uint64) error {
+	spent := make([]feed.PackID, len(seqs))
+	for i, seq := range seqs {
+		spent[i] = shelf.Pack(seq)
+	}
+	if err := b.s3.NoteAbsent(ctx, shelf, bucket.SpansOf(spent)[shelf]); err != nil {
+		return err
+	}
+	return b.delete(ctx, spent)
+}
+
+func (b *inBucket) delete(ctx context.Context, ids []feed.PackID) error {
+	return atOnce(bucketLimits.atOnce, len(ids), func(i int) error {
+		defer b.lookAgainAt(ids[i])
+		return b.s3.Delete(ctx, ids[i])
+	})
+}
+
+func (b *inBucket) loadSummary(ctx context.Context, shelf pack.Shelf) ([]byte, error) {
+	return b.s3.Summary(ctx, shelf)
+}
+
+func (b *inBucket) saveSummary(ctx context.Context, shelf pack.Shelf, data []byte) error {
+	return b.s3.SaveSummary(ctx, shelf, data)
+}
+
+func (b *inBucket) lookAgainAt(id feed.PackID) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, wait := range lookAgainAfter {
+		due := time.Now().Add(wait).Truncate(round)
+		b.erased[due] = append(b.erased[due], id)
+	}
+}
+
+// lookAgain has the eraser read the packs that are due, if they are there.
+func (b *inBucket) lookAgain(now time.Time) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for due, ids := range b.erased {
+		if now.Before(due) {
+			continue
+		}
+		for _, id := range ids {
+			b.eraser.arrived(id)
+		}
+		delete(b.erased, due)
+	}
+}

@@ -1,0 +1,213 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+const (
+	// shelvesAtOnce bounds the tables in memory, and how long new deletions wait behind older work.
+	shelvesAtOnce = 16
+	// maxPass is when a pass with much to do stops, so that the shelves that have failed get their next try.
+	maxPass = 30 * time.Second
+)
+
+// storage is where an eraser finds packs: on a disk, or in S3. What has gone meanwhile gives fs.ErrNotExist.
+type storage interface {
+	// discover tells the eraser of the shelves that it has yet to hear of.
+	discover(ctx context.Context) error
+	// owns reports whether this store is to erase new deletions from a shelf.
+	owns(shelf pack.Shelf) bool
+	list(ctx context.Context, shelf pack.Shelf) ([]uint64, error)
+	// tail returns the last size bytes of a pack, or all if it is shorter.
+	tail(ctx context.Context, id feed.PackID, size int) ([]byte, error)
+	// rewrite applies pack.Erase, and returns how many bytes it read.
+	rewrite(ctx context.Context, id feed.PackID, gone func(room.ID) bool) (size int, _ error)
+	// discard drops packs of which nothing is wanted.
+	discard(ctx context.Context, shelf pack.Shelf, seqs []uint64) error
+	loadSummary(ctx context.Context, shelf pack.Shelf) ([]byte, error)
+	saveSummary(ctx context.Context, shelf pack.Shelf, data []byte) error
+}
+
+// eraseLimits suit an eraser to its storage.
+type eraseLimits struct {
+	// atOnce bounds the small requests under way, and rewrites the whole packs in memory.
+	atOnce, rewrites int
+	// rate bounds the bytes a second that are rewritten. A pack is rewritten whole, so that a crash cannot harm the other rooms in it.
+	rate rate.Limit
+	// quiet is how long a shelf must have been left alone before its summary is saved.
+	quiet time.Duration
+}
+
+// An eraser takes the bytes of deleted recordings out of the packs. It goes by the packs' own tables, not by a
+// feed's index, so it also finds parts that were refused, what was saved late, and what is on a disk that has come back old.
+//
+// It reads each table once, soon after the pack is saved, into the shelf's [summary]. Its index leads from a room to those shelves.
+// A deletion takes the room out of the index and has its shelves visited, so it costs what the recording is long, whatever else is kept.
+type eraser struct {
+	eraseLimits
+	catalog   *catalog.Catalog
+	deletions *catalog.Deletions
+	storage   storage
+	log       *slog.Logger
+	pace      *rate.Limiter
+	lineage   uint64
+	index     roomIndex
+	// open holds the summaries of the shelves that have changed lately.
+	open map[pack.Shelf]*summary
+
+	mu sync.Mutex
+	// due holds the shelves with new packs or deletions. They go before the backlog, which has each old shelf after a start.
+	due     map[pack.Shelf]packSet
+	backlog []shelfTask
+}
+
+// A shelfTask asks for a visit to a shelf.
+type shelfTask struct {
+	shelf pack.Shelf
+	// reread has the packs that may differ from what the summary says.
+	reread packSet
+	// old says that the shelf is not expected to change.
+	old bool
+}
+
+func newEraser(kv ledger.KV, c *catalog.Catalog, s storage, limits eraseLimits, lineage uint64, log *slog.Logger) *eraser {
+	return &eraser{
+		eraseLimits: limits, catalog: c, deletions: catalog.NewDeletions(kv, c), storage: s, log: log, lineage: lineage,
+		pace: rate.NewLimiter(limits.rate, pack.MaxSize), index: roomIndex{runs: map[catalog.Key][]shelfRun{}},
+		open: map[pack.Shelf]*summary{}, due: map[pack.Shelf]packSet{},
+	}
+}
+
+// changed asks for a prompt visit to a shelf.
+func (e *eraser) changed(shelf pack.Shelf, reread packSet) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.due[shelf] = e.due[shelf].union(reread)
+}
+
+// arrived says that a pack is new, or has been replaced by a copy that may hold more.
+func (e *eraser) arrived(id feed.PackID) {
+	var one packSet
+	one.set(id.Seq, true)
+	e.changed(pack.ShelfOf(id), one)
+}
+
+// found adds old shelves to the backlog.
+func (e *eraser) found(shelves []pack.Shelf, reread packSet) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, shelf := range shelves {
+		e.backlog = append(e.backlog, shelfTask{shelf, reread, true})
+	}
+}
+
+// dropBacklog is for a storage that is about to find all of its shelves again.
+func (e *eraser) dropBacklog() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.backlog = nil
+}
+
+// waiting counts the shelves that are yet to be visited.
+func (e *eraser) waiting() (due, old int) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return len(e.due), len(e.backlog)
+}
+
+// next takes the tasks of one batch. The backlog always gets a share.
+func (e *eraser) next() (visits []*shelfVisit) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	tasks := map[pack.Shelf]shelfTask{}
+	for shelf, reread := range e.due {
+		if len(tasks) == shelvesAtOnce*3/4 {
+			break
+		}
+		tasks[shelf] = shelfTask{shelf, reread, false}
+		delete(e.due, shelf)
+	}
+	for ; len(e.backlog) > 0 && len(tasks) < shelvesAtOnce; e.backlog = e.backlog[1:] {
+		task := e.backlog[0]
+		if other, taken := tasks[task.shelf]; taken {
+			task.reread, task.old = task.reread.union(other.reread), other.old
+		}
+		tasks[task.shelf] = task
+	}
+	for _, task := range tasks {
+		visits = append(visits, &shelfVisit{shelfTask: task, summary: e.open[task.shelf]})
+	}
+	return visits
+}
+
+// erase is the chore. It goes on while work is waiting.
+func (e *eraser) erase(ctx context.Context) (err error) {
+	var failed []shelfTask
+	defer func() {
+		for _, task := range failed {
+			e.changed(task.shelf, task.reread)
+		}
+	}()
+	for began, more := time.Now(), true; more && len(failed) < 4*shelvesAtOnce && time.Since(began) < maxPass; {
+		if err := e.followDeletions(ctx); err != nil {
+			return err
+		}
+		err = cmp.Or(e.storage.discover(ctx), err)
+		due, old := e.waiting()
+		visits := e.next()
+		e.visit(ctx, visits)
+		for _, v := range visits {
+			if e.open[v.shelf] = v.summary; !v.old || len(v.uncovered) > 0 || v.err != nil {
+				v.touched = time.Now()
+			}
+			if v.err != nil {
+				err, failed = cmp.Or(err, v.err), append(failed, shelfTask{shelf: v.shelf})
+			}
+		}
+		e.closeQuiet(ctx)
+		more = due+old > len(visits)
+	}
+	return err
+}
+
+func (e *eraser) followDeletions(ctx context.Context) error {
+	deleted, err := e.deletions.Update(ctx)
+	for _, key := range deleted {
+		for _, shelf := range e.index.remove(key) {
+			if e.storage.owns(shelf) {
+				e.changed(shelf, packSet{})
+			}
+		}
+	}
+	return err
+}
+
+// closeQuiet saves the summaries of the shelves that have been left alone, and drops them from memory.
+func (e *eraser) closeQuiet(ctx context.Context) {
+	var unsaved []shelfVisit
+	for shelf, s := range e.open {
+		if time.Since(s.touched) < e.quiet {
+			continue
+		}
+		if delete(e.open, shelf); s.unsaved {
+			unsaved = append(unsaved, shelfVisit{shelfTask: shelfTask{shelf: shelf}, summary: s})
+		}
+	}
+	eachAtOnce(e.atOnce, unsaved, func(v shelfVisit) {
+		if err := e.storage.saveSummary(ctx, v.shelf, v.encode(v.shelf, e.lineage)); err != nil {
+			e.log.Debug("cannot save a summary, so the next visit will read more tables", "err", err)
+		}
+	})
+}

@@ -1,0 +1,74 @@
+package store
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/store/bucket"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+// forgetEvery lets many void packs share the syncs that it takes to forget them.
+const forgetEvery = 15 * time.Second
+
+// forgetVoids is the chore that takes the keys of void packs out of the ledger. Such a pack then counts as kept, so each
+// store first puts an empty one in its place. A store that is down meanwhile may keep the real one, until its rooms are deleted.
+func (a *auditor) forgetVoids(ctx context.Context) error {
+	voids, err := ledger.ReadVoids(ctx, a.kv)
+	if err != nil || len(voids.Packs) == 0 {
+		return err
+	}
+	shelves := map[pack.Shelf][]uint64{}
+	for _, v := range voids.Packs {
+		if v.Rev > voids.Emptied[a.name] {
+			shelves[pack.ShelfOf(v.ID)] = append(shelves[pack.ShelfOf(v.ID)], v.ID.Seq)
+		}
+	}
+	for shelf, seqs := range shelves {
+		if err := a.emptyVoids(ctx, shelf, seqs); err != nil {
+			return err
+		}
+	}
+	stores := a.mirror.Nodes(ledger.Store)
+	voids.Emptied[a.name] = voids.Rev
+	needed, upTo := min(bucket.Quorum, max(1, len(stores))), map[string]int64{}
+	for _, s := range stores {
+		if s.State != ledger.Down {
+			upTo[s.Name] = voids.Emptied[s.Name]
+		}
+	}
+	if len(upTo) >= needed {
+		err = ledger.ForgetVoids(ctx, a.kv, voids.UpTo(slices.Min(slices.Collect(maps.Values(upTo)))))
+	}
+	if err != nil || len(shelves) == 0 {
+		return err
+	}
+	return voids.NoteEmptied(ctx, a.kv, a.name, stores)
+}
+
+func (a *auditor) emptyVoids(ctx context.Context, shelf pack.Shelf, seqs []uint64) error {
+	if err := a.witness.confirmVoids(ctx, a.kv, shelf.Writer, seqs); err != nil {
+		return err
+	}
+	for _, seq := range seqs {
+		if a.disk.HasFile(shelf.Pack(seq)) { // The audit has not come to it yet.
+			a.metrics.collected.Inc()
+		}
+	}
+	return a.disk.Empty(shelf, seqs...)
+}
+
+// every returns a chore that runs c once a period.
+func (c chore) every(period time.Duration) chore {
+	last := time.Now()
+	return func(ctx context.Context) error {
+		if time.Since(last) < period {
+			return nil
+		}
+		last = time.Now()
+		return c(ctx)
+	}
+}
