@@ -50,10 +50,11 @@ type mixer struct {
 	engines   engines
 	metrics   *metrics
 
-	relays map[string]*relay
-	posts  map[room.ID]*post
-	due    []*post
-	orders []order
+	relays    relays
+	posts     map[room.ID]*post
+	due       []*post
+	orders    []order
+	isolation isolation
 
 	cutters cutters
 	// These need no bound of their own: a room has one receipt, and at most a window's worth of outcomes.
@@ -86,9 +87,8 @@ func (p *pile[T]) take() (items []T) {
 type post struct {
 	id        room.ID
 	placement room.Placement
-	taps      taps
+	intake    intake
 	claimed   bool
-	tapped    bool
 	bufferAt  clock.Time // when to subscribe although the claim is unanswered; 0 once that is done
 	over      bool       // the feed has ended, or a later epoch has it
 
@@ -97,6 +97,7 @@ type post struct {
 	backlog, since clock.Time // see Room.backlogSince and Room.Unmixed
 	ready          clock.Time // since when its next part has waited only for a cutter, or 0
 	adrift         bool       // see Room.adrift
+	catchingUp     bool       // see cut.Part
 	punctual       time.Time  // when it was last on time
 	urgency        Urgency
 	pace           pace
@@ -119,7 +120,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	}
 	m := &mixer{
 		node: n, bucket: saved, metrics: newMetrics(n.Metrics),
-		relays: map[string]*relay{}, posts: map[room.ID]*post{},
+		relays: relays{}, posts: map[room.ID]*post{},
 		engines: openEngines(ctx, n.Log, config),
 	}
 	n.Benchmark(measureRoomsPerCore)
@@ -169,7 +170,7 @@ func (m *mixer) drained() bool {
 
 // follow brings the trunks and the posts into line with the ledger.
 func (m *mixer) follow(ctx context.Context, changes ledger.Changes) {
-	if changes.Nodes && m.followRelays(ctx) {
+	if changes.Nodes && m.relays.follow(ctx, m.node.Mesh, m.node.Mirror.Nodes(ledger.Relay)) {
 		changes.Rooms = slices.AppendSeq(changes.Rooms, maps.Keys(m.posts))
 	}
 	if m.engines.gained() {
@@ -181,28 +182,6 @@ func (m *mixer) follow(ctx context.Context, changes ledger.Changes) {
 		state, _ := m.node.Mirror.Room(id)
 		m.followRoom(id, state)
 	}
-}
-
-// followRelays keeps a trunk to every relay, with or without rooms there. So a
-// takeover waits for no handshake, and control knows whom we cannot reach before
-// it gives us a room. It reports whether any trunk is new.
-func (m *mixer) followRelays(ctx context.Context) (changed bool) {
-	for _, r := range m.relays {
-		r.alive, r.irreplaceable, r.removed = false, false, true // unless it is still listed
-	}
-	listed := m.node.Mirror.Nodes(ledger.Relay)
-	allDown := !slices.ContainsFunc(listed, func(n ledger.Node) bool { return n.State != ledger.Down })
-	for _, n := range listed {
-		if old := m.relays[n.Name]; old == nil || old.run != n.Run {
-			if old != nil {
-				old.close()
-			}
-			m.relays[n.Name], changed = connect(ctx, m.node.Mesh, n), true
-		}
-		r := m.relays[n.Name]
-		r.alive, r.irreplaceable, r.removed = n.State != ledger.Down, allDown, false
-	}
-	return changed
 }
 
 func (m *mixer) followRoom(id room.ID, state ledger.Room) {
@@ -230,7 +209,7 @@ func (m *mixer) followRoom(id room.ID, state ledger.Room) {
 func (m *mixer) take(id room.ID, placement room.Placement) *post {
 	engine := m.engines.of(placement)
 	p := &post{id: id, room: NewRoom(id, placement.Profile, engine), bufferAt: m.node.Clock.Now().Add(feed.Replayable)}
-	p.taps = taps{room: id, epoch: placement.Mixer.Epoch, deliver: func(run trunk.Run, watermark clock.Time) {
+	p.intake = intake{room: id, epoch: placement.Mixer.Epoch, deliver: func(run trunk.Run, watermark clock.Time) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.room.Watermark(run.Source, watermark)
@@ -246,7 +225,7 @@ func (m *mixer) take(id room.ID, placement room.Placement) *post {
 
 func (m *mixer) retire(p *post) {
 	p.over, p.due, p.late = true, 0, nil
-	p.taps.close()
+	p.intake.close()
 	m.publisher.Release(p.id)
 }
 
@@ -256,24 +235,21 @@ func (m *mixer) change(p *post, apply func(now clock.Time)) {
 	defer p.mu.Unlock()
 	now := m.node.Clock.Now()
 	apply(now)
-	p.taps.want(p.room.Wants())
+	p.intake.want(p.room.Wants())
 	if p.claimed && !p.over {
 		p.due, _ = p.room.Due(now)
 		p.backlog, p.since = p.room.backlogSince(now), p.room.Unmixed(now)
-		p.taps.ended = p.room.seats.Ended
-		p.adrift, p.taps.replaying = p.room.adrift(now), p.room.Replaying() || now.Sub(p.since) > longestFill
-		p.taps.offsets = p.room.Offsets()
-		p.taps.report(progress{p.since, p.room.Uncommitted()})
-		m.tap(p, p.since)
+		p.adrift, p.catchingUp = p.room.adrift(now), p.room.Replaying() || now.Sub(p.since) > longestFill
+		p.intake.offsets = p.room.Offsets()
+		p.intake.report(progress{p.since, p.room.Uncommitted()})
+		p.intake.follow(&p.placement, m.relays, p.since)
 		// Before the room skips any time, the relays are asked for it. If no time has passed, it is the room clock that has stepped.
 		if now.Sub(p.since) < longestFill/2 {
-			p.punctual = time.Now()
-			p.taps.search(nil, 0)
+			p.punctual, p.intake.rewound = time.Now(), false
 		} else if p.room.Replaying() || p.adrift && time.Since(p.punctual) > feed.Replayable {
-			if p.adrift {
-				p.taps.rewind(p.since, p.room.Replaying())
+			if p.intake.rewound = true; p.adrift {
+				p.intake.rewind(p.since, p.room.Replaying())
 			}
-			p.taps.search(slices.Collect(maps.Values(m.relays)), p.since)
 		}
 	}
 }
@@ -284,31 +260,7 @@ func (m *mixer) buffer(p *post) {
 		return
 	}
 	p.bufferAt = 0
-	m.change(p, func(now clock.Time) { m.tap(p, p.room.Buffer(now)) })
-}
-
-// tap subscribes at a room's relays from since, where it has not yet.
-func (m *mixer) tap(p *post, since clock.Time) {
-	first := !p.tapped
-	p.tapped = true
-	p.taps.follow(m.relayAt(p.placement.Relay), m.relayAt(p.placement.Standby), since)
-	if first && p.placement.Relay.Epoch > 1 { // Otherwise the primary has had the room since it opened.
-		p.taps.inherit(slices.Collect(maps.Values(m.relays)), since)
-	}
-	for _, tp := range p.taps.all() {
-		for _, s := range p.placement.Sources {
-			if s.Run == tp.relay.run {
-				tp.source.Store(s.ID)
-			}
-		}
-	}
-}
-
-func (m *mixer) relayAt(post room.Post) *relay {
-	if r := m.relays[post.Node]; r != nil && r.run == post.Run {
-		return r
-	}
-	return nil
+	m.change(p, func(now clock.Time) { p.intake.follow(&p.placement, m.relays, p.room.Buffer(now)) })
 }
 
 func (m *mixer) hearOutcomes() {
@@ -319,7 +271,7 @@ func (m *mixer) hearOutcomes() {
 		case o.Kind == publish.Deposed || o.Head.Ended:
 			if o.Head.Ended {
 				now := m.node.Clock.Now()
-				p.taps.report(progress{now, now.Add(progressStep)})
+				p.intake.report(progress{now, now.Add(progressStep)})
 			}
 			m.retire(p)
 		default:
@@ -329,7 +281,7 @@ func (m *mixer) hearOutcomes() {
 			}
 			m.change(p, func(now clock.Time) {
 				if p.room.Hear(now, o) {
-					p.taps.close()
+					p.intake.close()
 				}
 			})
 		}

@@ -1,90 +1,24 @@
 package mixer
 
 import (
-	"context"
-	"net"
 	"slices"
-	"sync"
-	"sync/atomic"
-	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/mixer/cut"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
-// A farEnd speaks a relay's side of a trunk, for one room.
-type farEnd struct {
-	mu      sync.Mutex
-	cut     bool
-	behind  time.Duration
-	talking bool
-	encoder bool       // its speaker is one
-	queued  bool       // its replay has not been sent
-	unknown bool       // it does not know the room
-	oldest  clock.Time // of its archive, if it is to say so
-	silence bool       // it knows that nobody sent before that
-	archive clock.Time // what oldest becomes at the next subscription
-	linked  clock.Time // how far it has the other relay's speakers, if that is not up to the present
-	id      uint32
-	scopes  []trunk.Scope // of the subscriptions so far
-}
-
-func (f *farEnd) set(change func(*farEnd)) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	change(f)
-}
-
-func (f *farEnd) Dial(context.Context, string, string) (net.Conn, error) {
-	near, far := net.Pipe()
-	go func() {
-		for r, err := trunk.ReadRequest(far); err == nil; r, err = trunk.ReadRequest(far) {
-			if r.Verb == trunk.Subscribe {
-				f.set(func(f *farEnd) { f.id, f.scopes, f.oldest = r.ID, append(f.scopes, r.Scope), max(f.oldest, f.archive) })
-			}
-		}
-	}()
-	go func() {
-		for err := error(nil); err == nil; _, err = far.Write(f.batch()) {
-			time.Sleep(50 * time.Millisecond)
-		}
-	}()
-	return near, nil
-}
-
-func (f *farEnd) batch() (b []byte) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.cut {
-		return nil
-	}
-	if f.talking {
-		b = trunk.Message{Kind: trunk.Packets, ID: f.id, Run: trunk.Run{Encoder: f.encoder}}.Append(b)
-	}
-	if f.silence {
-		b = trunk.Message{Kind: trunk.Silence, ID: f.id, UpTo: f.oldest}.Append(b)
-	} else if f.oldest != 0 {
-		b = trunk.Message{Kind: trunk.Resumes, ID: f.id, UpTo: f.oldest}.Append(b)
-	}
-	if f.unknown {
-		b = trunk.Message{Kind: trunk.Unknown, ID: f.id}.Append(b)
-	} else if f.linked != 0 && f.scopes[len(f.scopes)-1] == trunk.Everything {
-		b = trunk.Message{Kind: trunk.Reached, ID: f.id, UpTo: f.linked}.Append(b)
-	} else if !f.queued {
-		b = trunk.Message{Kind: trunk.Current, ID: f.id}.Append(b)
-	}
-	return trunk.Message{Kind: trunk.Tick, UpTo: clock.At(time.Now().Add(-f.behind))}.Append(b)
-}
+// longestWait is the most that a live feed may wait for what it can do without.
+const longestWait = 2 * time.Second
 
 func TestAPartWaitsForItsRelaysOnlyWhileThatCanHelp(t *testing.T) {
 	const ms = time.Millisecond
-	cut := func(f *farEnd) { f.cut = true }
+	silent := func(f *farEnd) { f.cut = true }
 	slow := func(f *farEnd) { f.behind = time.Second }
 	well := func(*farEnd) {}
 	tests := []struct {
@@ -95,14 +29,14 @@ func TestAPartWaitsForItsRelaysOnlyWhileThatCanHelp(t *testing.T) {
 	}{
 		{"all is well", well, well, 0, 100 * ms, [2]bool{}},
 		{"the primary is behind", slow, well, time.Second, 1100 * ms, [2]bool{}},
-		{"the primary is silent", cut, well, 250 * ms, 450 * ms, [2]bool{false, true}},
-		{"a standby that nobody uses is silent", well, cut, 250 * ms, 400 * ms, [2]bool{}},
-		{"a standby that nobody uses is behind", well, slow, 250 * ms, 400 * ms, [2]bool{}},
-		{"a standby in use is behind", well, func(f *farEnd) { f.talking = true; slow(f) }, time.Second, 1100 * ms, [2]bool{}},
+		{"the primary is silent", silent, well, 250 * ms, 450 * ms, [2]bool{false, true}},
+		{"a standby that nobody uses is silent", well, silent, 250 * ms, 400 * ms, [2]bool{true}},
+		{"a standby that nobody uses is behind", well, slow, 250 * ms, 400 * ms, [2]bool{true}},
+		{"a standby in use is behind", well, func(f *farEnd) { f.talking = true; slow(f) }, time.Second, 1100 * ms, [2]bool{true}},
 	}
 	for _, tt := range tests {
 		t.Run(tt.name, func(t *testing.T) {
-			withTaps(t, func(ends [2]*farEnd, _ *taps, wait func() time.Duration) {
+			withRig(t, func(ends [2]*farEnd, _ *rig, wait func() time.Duration) {
 				ends[0].set(tt.primary)
 				ends[1].set(tt.standby)
 				if waited := wait(); waited < tt.least || waited > tt.most {
@@ -110,7 +44,7 @@ func TestAPartWaitsForItsRelaysOnlyWhileThatCanHelp(t *testing.T) {
 				}
 				for i, end := range ends {
 					end.set(func(f *farEnd) {
-						if slices.Contains(f.scopes, trunk.Everything) != tt.widened[i] {
+						if slices.Contains(f.scopes, trunk.Copies) != tt.widened[i] {
 							t.Errorf("relay %d was asked for scopes %v", i, f.scopes)
 						}
 					})
@@ -121,10 +55,10 @@ func TestAPartWaitsForItsRelaysOnlyWhileThatCanHelp(t *testing.T) {
 }
 
 func TestAPartWaitsOnlySoLongForARelayThatWasPrimary(t *testing.T) {
-	for behind, want := range map[time.Duration]time.Duration{800 * time.Millisecond: 800 * time.Millisecond, 5 * time.Second: lastWords} {
-		withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
+	for behind, want := range map[time.Duration]time.Duration{800 * time.Millisecond: 800 * time.Millisecond, 5 * time.Second: cut.LiveGrace} {
+		withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
 			ends[0].set(func(f *farEnd) { f.behind = behind })
-			taps.follow(taps.standby.relay, taps.primary.relay, 0)
+			r.appoint(r.standby, r.primary)
 			if waited := wait(); waited < want || waited > want+4*round {
 				t.Errorf("waited %v for one that is %v behind, want %v", waited, behind, want)
 			}
@@ -133,11 +67,11 @@ func TestAPartWaitsOnlySoLongForARelayThatWasPrimary(t *testing.T) {
 }
 
 func TestAPartWaitsLongerForAReplayThatIsWaitingItsTurn(t *testing.T) {
-	for delay, want := range map[time.Duration]time.Duration{3 * time.Second: 3 * time.Second, 5 * time.Second: longestReplay} {
-		withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
+	for delay, want := range map[time.Duration]time.Duration{3 * time.Second: 3 * time.Second, 5 * time.Second: cut.ReplayGrace} {
+		withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
 			ends[0].set(func(f *farEnd) { f.queued = true })
 			defer time.AfterFunc(delay, func() { ends[0].set(func(f *farEnd) { f.queued = false }) }).Stop()
-			taps.subscribe(taps.primary, trunk.Local, 0)
+			r.resubscribe()
 			if waited := wait(); waited < want || waited > want+4*round {
 				t.Errorf("waited %v for a replay that takes %v, want %v", waited, delay, want)
 			}
@@ -151,16 +85,15 @@ func TestOnlyAReplayThatMayComeIsWaitedForLonger(t *testing.T) {
 		primary, standby func(*farEnd)
 		want             time.Duration
 	}{
-		{"a standby's, for a silent primary", func(f *farEnd) { f.cut = true }, func(f *farEnd) { f.queued = true }, longestReplay},
-		{"a standby's, beside a sound primary", func(*farEnd) {}, func(f *farEnd) { f.queued, f.talking = true, true }, longestWait},
-		{"one from a relay that does not know the room", func(f *farEnd) { f.unknown = true }, func(*farEnd) {}, longestWait},
+		{"a standby's, for a silent primary", func(f *farEnd) { f.cut = true }, func(f *farEnd) { f.queued = true }, cut.ReplayGrace},
+		{"a standby's, beside a sound primary", func(f *farEnd) { f.linked = 1 }, func(f *farEnd) { f.queued, f.talking = true, true }, cut.LiveGrace},
+		{"one from a relay that does not know the room", func(f *farEnd) { f.unknown = true }, func(*farEnd) {}, 0},
 	}
 	for _, tt := range tests {
-		withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
+		withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
 			ends[0].set(tt.primary)
 			ends[1].set(tt.standby)
-			taps.subscribe(taps.primary, trunk.Local, 0)
-			taps.subscribe(taps.standby, trunk.Local, 0)
+			r.resubscribe()
 			if waited := wait(); waited < tt.want || waited > tt.want+4*round {
 				t.Errorf("waited %v for %s, want %v", waited, tt.name, tt.want)
 			}
@@ -169,11 +102,11 @@ func TestOnlyAReplayThatMayComeIsWaitedForLonger(t *testing.T) {
 }
 
 func TestAFeedGoesOnWithoutRelaysAfterOneWait(t *testing.T) {
-	withTaps(t, func(ends [2]*farEnd, _ *taps, wait func() time.Duration) {
+	withRig(t, func(ends [2]*farEnd, _ *rig, wait func() time.Duration) {
 		for _, end := range ends {
 			end.set(func(f *farEnd) { f.cut = true })
 		}
-		if first, second := wait(), wait(); first < 2*silence || first > 2*silence+4*round || second > round {
+		if first, second := wait(), wait(); first < 2*cut.Silence || first > 2*cut.Silence+4*round || second > round {
 			t.Errorf("waited %v for one part and %v for the next", first, second)
 		}
 	})
@@ -181,15 +114,15 @@ func TestAFeedGoesOnWithoutRelaysAfterOneWait(t *testing.T) {
 
 func TestAFeedThatNobodyCanWatchWaitsForItsRelays(t *testing.T) {
 	for name, test := range map[string]struct {
-		state func(*taps)
+		state func(*rig)
 		want  time.Duration
 	}{
-		"without the ledger":                    {func(t *taps) { t.unannounced = true }, time.Minute},
-		"far behind a relay that control hears": {func(t *taps) { t.replaying, t.standby.relay.alive = true, true }, time.Minute},
-		"far behind":                            {func(t *taps) { t.replaying = true }, longestCatchUp},
+		"without the ledger":                    {func(r *rig) { r.ledgerLost = true }, time.Minute},
+		"far behind a relay that control hears": {func(r *rig) { r.catchingUp, r.standby.alive = true, true }, time.Minute},
+		"far behind":                            {func(r *rig) { r.catchingUp = true }, cut.RestartGrace},
 	} {
-		withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
-			test.state(taps)
+		withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
+			test.state(r)
 			for _, end := range ends {
 				end.set(func(f *farEnd) { f.cut = true })
 				defer time.AfterFunc(time.Minute, func() { end.set(func(f *farEnd) { f.cut = false }) }).Stop()
@@ -202,24 +135,24 @@ func TestAFeedThatNobodyCanWatchWaitsForItsRelays(t *testing.T) {
 }
 
 func TestALiveFeedWaitsForARelayThatHasTheSpeech(t *testing.T) {
-	cut, slow := func(f *farEnd) { f.cut = true }, func(f *farEnd) { f.behind = time.Hour }
+	silent, slow := func(f *farEnd) { f.cut = true }, func(f *farEnd) { f.behind = time.Hour }
 	well, alive := func(*farEnd) {}, func(r *relay) { r.alive = true }
 	for name, test := range map[string]struct {
 		primary, standby func(*farEnd)
 		state            func(*relay)
 		waits            bool
 	}{
-		"relays that control hears":         {cut, cut, alive, true},
-		"relays that no other can replace":  {cut, cut, func(r *relay) { r.irreplaceable = true }, true},
+		"relays that control hears":         {silent, silent, alive, true},
+		"relays that no other can replace":  {silent, silent, func(r *relay) { r.irreplaceable = true }, true},
 		"a primary that is behind":          {slow, well, alive, true},
-		"a standby that covers, and lags":   {cut, slow, alive, true},
-		"a primary that the standby covers": {cut, well, alive, false},
+		"a standby that covers, and lags":   {silent, slow, alive, true},
+		"a primary that the standby covers": {silent, well, alive, false},
 		"a primary that lacks the room":     {func(f *farEnd) { f.unknown = true }, well, alive, false},
 		"a standby beside a sound primary":  {well, func(f *farEnd) { f.talking = true; slow(f) }, alive, false},
 	} {
-		withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
-			test.state(taps.primary.relay)
-			test.state(taps.standby.relay)
+		withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
+			test.state(r.primary)
+			test.state(r.standby)
 			ends[0].set(test.primary)
 			ends[1].set(test.standby)
 			for _, end := range ends {
@@ -232,21 +165,19 @@ func TestALiveFeedWaitsForARelayThatHasTheSpeech(t *testing.T) {
 	}
 }
 
-func TestARelayThatLosesItsPostIsTappedUntilItLetsTheRoomGo(t *testing.T) {
-	withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
-		var runs atomic.Int64
-		old, next := taps.primary.relay, taps.standby.relay
-		taps.close()
-		taps.deliver = func(trunk.Run, clock.Time) { runs.Add(1) }
-		taps.follow(old, nil, 0)
-		taps.follow(next, nil, 0)
-		if wait(); runs.Load() == 0 {
+func TestARelayThatIsNoLongerListedIsReadUntilItLetsTheRoomGo(t *testing.T) {
+	withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
+		r.appoint(r.standby, nil)
+		ends[0].set(func(*farEnd) { r.placement.Sources = r.placement.Sources[1:] })
+		r.appoint(r.standby, nil)
+		r.runs.Store(0)
+		if wait(); r.runs.Load() == 0 {
 			t.Error("those who still send to it are not heard")
 		}
 		ends[0].set(func(f *farEnd) { f.unknown = true })
 		time.Sleep(time.Second)
-		if taps.follow(next, nil, 0); len(taps.all()) != 1 {
-			t.Error("it is still tapped")
+		if r.appoint(r.standby, nil); len(r.readers) != 1 {
+			t.Error("it is still read")
 		}
 	})
 }
@@ -255,13 +186,14 @@ func TestAFeedWaitsAWhileForAnEncodersRelayThatHasLostItsPost(t *testing.T) {
 	for _, test := range []struct {
 		encoder     bool
 		pause, want time.Duration
-	}{{true, 2 * time.Second, 2 * time.Second}, {true, time.Minute, encoderWait}, {false, 2 * time.Second, 0}} {
-		withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
+	}{{true, 2 * time.Second, 2 * time.Second}, {true, time.Minute, cut.EncoderGrace}, {false, 2 * time.Second, cut.Silence}} {
+		withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
 			ends[0].set(func(f *farEnd) { f.encoder = test.encoder })
+			ends[1].set(func(f *farEnd) { f.linked = 1 })
 			time.Sleep(time.Second)
 			ends[0].set(func(f *farEnd) { f.cut = true })
 			defer time.AfterFunc(test.pause, func() { ends[0].set(func(f *farEnd) { f.cut = false }) }).Stop()
-			taps.follow(taps.standby.relay, nil, 0)
+			r.appoint(r.standby, nil)
 			if waited := wait(); waited < test.want || waited > test.want+5*round {
 				t.Errorf("it waited %v in %+v", waited, test)
 			}
@@ -270,46 +202,38 @@ func TestAFeedWaitsAWhileForAnEncodersRelayThatHasLostItsPost(t *testing.T) {
 }
 
 func TestANewMixerWaitsAMomentForTheReplayOfARelayThatHasLostItsPost(t *testing.T) {
-	withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
-		old, next := taps.primary.relay, taps.standby.relay
-		taps.close()
+	withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
 		ends[0].set(func(f *farEnd) { f.queued = true })
-		taps.follow(next, nil, 0)
-		taps.inherit([]*relay{old, next}, 0)
-		if waited := wait(); waited < 2*silence || waited > 2*silence+4*round {
-			t.Errorf("it waited %v, want %v", waited, 2*silence)
+		ends[1].set(func(f *farEnd) { f.linked = 1 })
+		r.appoint(r.standby, nil)
+		r.resubscribe()
+		if waited := wait(); waited < 2*cut.Silence || waited > 2*cut.Silence+4*round {
+			t.Errorf("it waited %v, want %v", waited, 2*cut.Silence)
 		}
 	})
 }
 
-type closedPort struct{}
-
-func (closedPort) Dial(context.Context, string, string) (net.Conn, error) {
-	return nil, syscall.ECONNREFUSED
-}
-
 func TestARelayThatIsDownAndRefusesIsNotAwaited(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := connect(t.Context(), closedPort{}, ledger.Node{})
-		synctest.Wait()
-		if r.irreplaceable = true; r.awaited() {
-			t.Error("the feed would wait for it")
+	withRig(t, func(_ [2]*farEnd, r *rig, wait func() time.Duration) {
+		only := r.add(&farEnd{refuses: true})
+		only.irreplaceable = true
+		if r.appoint(only, nil); wait() > 2*cut.Silence {
+			t.Error("the feed waits for it")
 		}
-		r.trunk.Close()
-		time.Sleep(time.Second)
 	})
 }
 
 func TestAFeedThatIsFarBehindWaitsForASilentStandby(t *testing.T) {
-	withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
-		taps.replaying = true
+	withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
+		r.catchingUp = true
+		ends[0].set(func(f *farEnd) { f.linked = 1 })
 		ends[1].set(func(f *farEnd) { f.cut = true })
 		time.Sleep(time.Second)
-		for !taps.standby.relay.silent() {
-			taps.standby.relay.listen()
+		for !r.standby.silent() {
+			r.standby.listen()
 		}
-		if waited := wait(); waited < longestCatchUp-time.Second || waited > longestCatchUp {
-			t.Errorf("it waited %v, want about %v", waited, longestCatchUp)
+		if waited := wait(); waited < cut.ReplayGrace-time.Second || waited > cut.ReplayGrace {
+			t.Errorf("it waited %v, want about %v", waited, cut.ReplayGrace)
 		}
 	})
 }
@@ -317,24 +241,27 @@ func TestAFeedThatIsFarBehindWaitsForASilentStandby(t *testing.T) {
 // After a pause of the mixer the room counts its input as held, so no relay has been asked for a replay from long ago.
 func TestAFeedThatIsFarBehindAndHasItsPacketsPassesAStandbyThatIsCutOff(t *testing.T) {
 	var waited time.Duration
-	withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
-		taps.primary.relay.alive, taps.standby.relay.alive = true, true
+	withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
+		r.primary.alive, r.standby.alive = true, true
 		ends[1].set(func(f *farEnd) { f.cut = true })
 		defer time.AfterFunc(time.Minute, func() { ends[1].set(func(f *farEnd) { f.cut = false }) }).Stop()
 		wait()
 		ends[0].set(func(f *farEnd) { f.archive = clock.Time(time.Second) })
-		taps.replaying = true
+		r.catchingUp = true
 		waited = wait()
 	})
-	if waited > longestCatchUp+time.Second {
+	if waited > time.Second {
 		t.Errorf("it waited %v, until the cut was mended, although the primary had delivered", waited)
 	}
 }
 
 // waitForTheOnlyArchive returns for how long a feed waits for a primary that is silent for a minute. The standby is new, and has no archive.
 func waitForTheOnlyArchive(t *testing.T, controlHears bool) (waited time.Duration) {
-	withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
-		taps.replaying, taps.primary.relay.alive = true, controlHears
+	withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
+		r.catchingUp, r.primary.alive = true, controlHears
+		r.since = clock.At(time.Now()) - 1
+		ends[1].set(func(f *farEnd) { f.cut = true })
+		r.appoint(r.primary, r.add(&farEnd{linked: 1}))
 		ends[0].set(func(f *farEnd) { f.cut = true })
 		defer time.AfterFunc(time.Minute, func() { ends[0].set(func(f *farEnd) { f.cut = false }) }).Stop()
 		waited = wait()
@@ -349,24 +276,22 @@ func TestAFeedThatIsFarBehindWaitsForTheOnlyArchive(t *testing.T) {
 }
 
 func TestAFeedThatIsFarBehindWaitsForAnOnlyArchiveThatNobodyHears(t *testing.T) {
-	bug := knownbug.Expect(t, "What is said with no mixer is only on the room's relays")
 	if waited := waitForTheOnlyArchive(t, false); waited < time.Minute {
-		bug.Errorf("after %v it went on without the primary", waited)
+		t.Errorf("after %v it went on without the primary", waited)
 	}
 }
 
 func TestAfterACutATrunkGetsTimeToFollowTheLedger(t *testing.T) {
-	withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
+	withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
 		for _, end := range ends {
 			end.set(func(f *farEnd) { f.cut = true })
 		}
-		taps.unannounced = true
-		for due := clock.At(time.Now()); clock.At(time.Now()).Sub(due) < 3*time.Second; taps.delivered(clock.At(time.Now()), due) {
-			time.Sleep(round)
-			taps.primary.relay.listen()
-			taps.standby.relay.listen()
+		r.ledgerLost = true
+		due := clock.At(time.Now())
+		for range 3 * time.Second / round {
+			r.round(due)
 		}
-		taps.unannounced = false
+		r.ledgerLost = false
 		if waited := wait(); waited < longestWait || waited > longestWait+4*round {
 			t.Errorf("it waited %v, want %v", waited, longestWait)
 		}
@@ -374,28 +299,28 @@ func TestAfterACutATrunkGetsTimeToFollowTheLedger(t *testing.T) {
 }
 
 func TestAPauseOfOurOwnIsNotCountedAgainstTheRelays(t *testing.T) {
-	withTaps(t, func(ends [2]*farEnd, taps *taps, _ func() time.Duration) {
+	withRig(t, func(ends [2]*farEnd, r *rig, _ func() time.Duration) {
 		ends[0].set(func(f *farEnd) { f.behind = time.Hour })
 		time.Sleep(2 * round)
 		due := clock.At(time.Now())
-		taps.delivered(due, due)
+		r.round(due)
 		time.Sleep(3 * time.Second)
-		if taps.delivered(clock.At(time.Now()), due) {
+		if r.round(due) {
 			t.Error("after a pause, a part is cut before its relay has had the time to deliver")
 		}
 	})
 }
 
 func TestTheDetourEndsWhenThePrimaryIsHeardAgain(t *testing.T) {
-	withTaps(t, func(ends [2]*farEnd, _ *taps, wait func() time.Duration) {
-		for _, cut := range []bool{true, false, false} {
-			ends[0].set(func(f *farEnd) { f.cut = cut })
+	withRig(t, func(ends [2]*farEnd, _ *rig, wait func() time.Duration) {
+		for _, silent := range []bool{true, false, false} {
+			ends[0].set(func(f *farEnd) { f.cut = silent })
 			time.Sleep(100 * time.Millisecond)
 			wait()
 		}
 		ends[1].set(func(f *farEnd) {
-			if want := []trunk.Scope{trunk.Local, trunk.Everything, trunk.Local}; !slices.Equal(f.scopes, want) {
-				t.Errorf("the standby was asked for scopes %v, want %v", f.scopes, want)
+			if want := []trunk.Scope{trunk.Local, trunk.Copies}; !slices.Equal(f.scopes, want) || len(f.open) != 1 {
+				t.Errorf("the standby was asked for scopes %v, want %v, and still sends %v", f.scopes, want, f.open)
 			}
 		})
 	})
@@ -403,12 +328,12 @@ func TestTheDetourEndsWhenThePrimaryIsHeardAgain(t *testing.T) {
 
 // The standby's link had a gap, and the primary's replay waits for the feed.
 func TestTheDetourEndsWhenThePrimaryIsAheadOfIt(t *testing.T) {
-	withTaps(t, func(ends [2]*farEnd, taps *taps, _ func() time.Duration) {
-		ends[1].set(func(f *farEnd) { f.behind = time.Minute })
-		ends[0].set(func(f *farEnd) { f.behind = time.Second })
-		taps.subscribe(taps.standby, trunk.Everything, 0)
-		time.Sleep(100 * time.Millisecond)
-		if taps.reroute(clock.At(time.Now()), 0); taps.standby.scope != trunk.Local {
+	withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
+		r.primary.alive, r.standby.alive = true, true
+		ends[1].set(func(f *farEnd) { f.linked = 1 })
+		ends[0].set(func(f *farEnd) { f.cut, f.behind = true, time.Second })
+		defer time.AfterFunc(5*time.Second, func() { ends[0].set(func(f *farEnd) { f.cut = false }) }).Stop()
+		if wait() > 5*time.Second+4*round {
 			t.Error("the feed still waits for the primary's speakers by way of the standby")
 		}
 	})
@@ -416,12 +341,12 @@ func TestTheDetourEndsWhenThePrimaryIsAheadOfIt(t *testing.T) {
 
 func TestAnEndedRoomWaitsForItsPrimaryOnlyWhileThatIsAlive(t *testing.T) {
 	for _, alive := range []bool{false, true} {
-		withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
-			taps.ended, taps.primary.relay.alive, taps.standby.relay.alive = true, alive, true
+		withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
+			r.primary.alive, r.standby.alive = alive, true
 			ends[0].set(func(f *farEnd) { f.cut = true })
-			ends[1].set(func(f *farEnd) { f.talking, f.behind = true, time.Hour })
-			defer time.AfterFunc(time.Minute, func() { ends[1].set(func(f *farEnd) { f.behind = 0 }) }).Stop()
-			if waited := wait(); alive && waited < time.Minute || !alive && waited > longestWait+2*silence {
+			ends[1].set(func(f *farEnd) { f.talking, f.linked = true, 1 })
+			defer time.AfterFunc(time.Minute, func() { ends[1].set(func(f *farEnd) { f.linked = 0 }) }).Stop()
+			if waited := wait(); alive && waited < time.Minute || !alive && waited > longestWait+2*cut.Silence {
 				t.Errorf("it waited %v for a primary that is alive: %v", waited, alive)
 			}
 		})
@@ -429,16 +354,16 @@ func TestAnEndedRoomWaitsForItsPrimaryOnlyWhileThatIsAlive(t *testing.T) {
 }
 
 // waitForAStandby returns for how long a feed waits for a standby that has a speaker, and that neither the mixer nor the primary hears for 4 s.
-func waitForAStandby(t *testing.T, used bool, after func(*taps)) (waited time.Duration) {
-	withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
-		taps.primary.relay.alive, taps.standby.relay.alive, taps.absent = true, true, !used
+func waitForAStandby(t *testing.T, used bool, after func(*rig)) (waited time.Duration) {
+	withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
+		r.primary.alive, r.standby.alive = true, true
 		ends[1].set(func(f *farEnd) { f.talking = used })
 		wait()
 		ends[0].set(func(f *farEnd) { f.linked = clock.At(time.Now()) })
 		ends[1].set(func(f *farEnd) { f.cut = true })
 		defer time.AfterFunc(4*time.Second, func() { ends[1].set(func(f *farEnd) { f.cut = false }) }).Stop()
 		time.Sleep(100 * time.Millisecond)
-		after(taps)
+		after(r)
 		waited = wait()
 	})
 	return waited
@@ -447,17 +372,16 @@ func waitForAStandby(t *testing.T, used bool, after func(*taps)) (waited time.Du
 // The speaker may have moved there only in the cut.
 func TestAFeedWaitsForAStandbyThatIsInUse(t *testing.T) {
 	for _, used := range []bool{true, false} {
-		if waited := waitForAStandby(t, used, func(*taps) {}); waited < 3*time.Second {
+		if waited := waitForAStandby(t, used, func(*rig) {}); waited < 3*time.Second {
 			t.Errorf("after %v it went on without the standby's speakers (it had had some: %v)", waited, used)
 		}
 	}
 }
 
 func TestAFeedGoesOnWithoutAStandbyThatIsDownThoughThePrimaryStillWaits(t *testing.T) {
-	if waited := waitForAStandby(t, true, func(taps *taps) {
-		taps.subscribe(taps.primary, trunk.Everything, 0)
-		taps.standby.relay.alive = false
-	}); waited > longestWait+silence {
+	if waited := waitForAStandby(t, true, func(r *rig) {
+		r.standby.alive = false
+	}); waited > longestWait+cut.Silence {
 		t.Errorf("it waited %v", waited)
 	}
 }
@@ -465,79 +389,45 @@ func TestAFeedGoesOnWithoutAStandbyThatIsDownThoughThePrimaryStillWaits(t *testi
 // The standby is only paused, and has what its speaker sent before they moved.
 func TestAFeedWaitsForAStandbyThatHasLostItsPost(t *testing.T) {
 	bug := knownbug.Expect(t, "What only a relay that loses its post has is not recorded")
-	if waited := waitForAStandby(t, true, func(taps *taps) { taps.follow(taps.primary.relay, nil, 0) }); waited < 3*time.Second {
+	if waited := waitForAStandby(t, true, func(r *rig) { r.appoint(r.primary, nil) }); waited < 3*time.Second {
 		bug.Errorf("after %v it went on without the standby's speakers", waited)
 	}
 }
 
 func TestAFeedIsStalledByAStandbyThatThePrimaryDoesNotCoverFor(t *testing.T) {
-	withTaps(t, func(ends [2]*farEnd, taps *taps, _ func() time.Duration) {
-		taps.primary.relay.alive, taps.standby.relay.alive = true, true
+	withRig(t, func(ends [2]*farEnd, r *rig, _ func() time.Duration) {
+		r.primary.alive, r.standby.alive = true, true
 		due := clock.At(time.Now())
 		ends[0].set(func(f *farEnd) { f.linked = due - 1 })
 		ends[1].set(func(f *farEnd) { f.cut = true })
 		for range 2 * failoverTime / round {
-			time.Sleep(round)
-			taps.primary.relay.listen()
-			taps.standby.relay.listen()
-			taps.reroute(clock.At(time.Now()), due)
+			r.round(due)
 		}
-		if !taps.stalled(clock.At(time.Now()), due) || taps.unheard() != taps.standby.relay {
+		if r.stalledBy(0) || !r.stalledBy(1) {
 			t.Error("the mixer would not say that it waits")
 		}
 	})
 }
 
 func TestAFeedIsStalledOnlyByAPrimaryThatNoStandbyCoversFor(t *testing.T) {
-	for _, behind := range []time.Duration{0, time.Hour} {
-		withTaps(t, func(ends [2]*farEnd, taps *taps, _ func() time.Duration) {
-			taps.primary.relay.alive, taps.standby.relay.alive = true, true
+	for _, linked := range []clock.Time{0, 1} {
+		withRig(t, func(ends [2]*farEnd, r *rig, _ func() time.Duration) {
+			r.primary.alive, r.standby.alive = true, true
 			ends[0].set(func(f *farEnd) { f.cut = true })
-			ends[1].set(func(f *farEnd) { f.talking, f.behind = true, behind })
-			due := clock.At(time.Now())
-			for now := due; now.Sub(due) < 2*failoverTime; now = clock.At(time.Now()) {
-				taps.primary.relay.listen()
-				taps.standby.relay.listen()
-				if taps.reroute(now, due); taps.stalled(now, due) {
-					if behind == 0 || now.Sub(due) < failoverTime-2*round {
-						t.Errorf("stalled after %v, with a standby that is %v behind", now.Sub(due), behind)
+			ends[1].set(func(f *farEnd) { f.talking, f.linked = true, linked })
+			for due := time.Now(); time.Since(due) < 2*failoverTime; {
+				if r.round(clock.At(due)); r.stalledBy(0) {
+					if linked == 0 || time.Since(due) < failoverTime-2*round {
+						t.Errorf("stalled after %v, with a standby that covers: %v", time.Since(due), linked == 0)
 					}
 					return
 				}
-				time.Sleep(round)
 			}
-			if behind != 0 {
+			if linked != 0 {
 				t.Error("the mixer would not say that it waits")
 			}
 		})
 	}
-}
-
-// withTaps runs a test in virtual time. wait runs rounds until a part that is due now may be cut.
-func withTaps(t *testing.T, test func(ends [2]*farEnd, taps *taps, wait func() time.Duration)) {
-	synctest.Test(t, func(t *testing.T) {
-		ctx, stop := context.WithCancel(t.Context())
-		defer time.Sleep(time.Second) // for the trunks to end
-		defer stop()
-		ends := [2]*farEnd{{talking: true}, {}}
-		primary, standby := connect(ctx, ends[0], ledger.Node{}), connect(ctx, ends[1], ledger.Node{})
-		taps := taps{room: "r", deliver: func(trunk.Run, clock.Time) {}}
-		taps.follow(primary, standby, 0)
-		wait := func() time.Duration {
-			for due := clock.At(time.Now()); ; {
-				time.Sleep(round)
-				now := clock.At(time.Now())
-				primary.listen()
-				standby.listen()
-				if taps.reroute(now, due); taps.delivered(now, due) {
-					return now.Sub(due)
-				}
-			}
-		}
-		wait()
-		time.Sleep(10 * time.Millisecond)
-		test(ends, &taps, wait)
-	})
 }
 
 func TestCatchingUpGoesFirstUntilOthersHaveWaitedOutTheirCourtesy(t *testing.T) {
@@ -569,18 +459,17 @@ func TestAPauseOfOurOwnIsNotCountedAgainstTheStandby(t *testing.T) {
 		"one that may have the archive":     {replaying: true, reading: 3 * time.Second},
 		"a former primary with the archive": {led: true, used: true, replaying: true, reading: 3 * time.Second},
 	} {
-		withTaps(t, func(ends [2]*farEnd, taps *taps, _ func() time.Duration) {
-			taps.standby.used.Store(test.used)
-			taps.standby.led, taps.replaying = test.led, test.replaying
-			ends[1].set(func(f *farEnd) { f.behind = time.Minute })
+		withRig(t, func(ends [2]*farEnd, r *rig, _ func() time.Duration) {
+			ends[0].set(func(f *farEnd) { f.linked = 1 })
+			r.sources[1].Led, r.catchingUp = test.led, test.replaying
+			ends[1].set(func(f *farEnd) { f.talking, f.behind = test.used, time.Minute })
 			due := clock.At(time.Now())
 			time.Sleep(3 * time.Second)
 			for range test.reading / round {
-				if taps.delivered(clock.At(time.Now()), due) {
+				if r.round(due) {
 					t.Errorf("a part is cut without %s", name)
 					return
 				}
-				time.Sleep(round)
 			}
 		})
 	}
@@ -589,10 +478,10 @@ func TestAPauseOfOurOwnIsNotCountedAgainstTheStandby(t *testing.T) {
 // The primary has died in our pause, with packets that we had not read. We hear of the failover before we find it silent.
 func TestAMixerThatWakesAfterAFailoverFetchesTheStandbysCopy(t *testing.T) {
 	for _, died := range []bool{true, false} {
-		withTaps(t, func(ends [2]*farEnd, taps *taps, wait func() time.Duration) {
+		withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
 			ends[0].set(func(f *farEnd) { f.cut = died })
 			time.Sleep(3 * time.Second)
-			taps.follow(taps.standby.relay, nil, 0)
+			r.appoint(r.standby, nil)
 			wait()
 			wait()
 			ends[1].set(func(f *farEnd) {
@@ -602,4 +491,35 @@ func TestAMixerThatWakesAfterAFailoverFetchesTheStandbysCopy(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Control has made it the standby for its lossy links, and keeps it since a speaker still sends to it. Both of its trunks stall for 7 s.
+func TestAFeedDoesNotStandStillForARelayThatControlHasDemoted(t *testing.T) {
+	withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
+		r.primary.alive, r.standby.alive = true, true
+		r.appoint(r.standby, r.primary)
+		ends[0].set(func(f *farEnd) { f.cut = true })
+		ends[1].set(func(f *farEnd) { f.linked = 1 })
+		defer time.AfterFunc(7*time.Second, func() { ends[0].set(func(f *farEnd) { f.cut = false }) }).Stop()
+		if waited := wait(); waited < cut.LiveGrace || waited > cut.LiveGrace+4*round {
+			t.Errorf("it waited %v, want %v", waited, cut.LiveGrace)
+		}
+	})
+}
+
+func TestARelayThatHasBeenRemovedIsDialedNoMore(t *testing.T) {
+	withRig(t, func(_ [2]*farEnd, r *rig, _ func() time.Duration) {
+		end, cell := &farEnd{rig: r, refuses: true}, relays{}
+		cell.follow(r.ctx, end, []ledger.Node{{Name: "scaled-in", Run: 9}})
+		time.Sleep(time.Second)
+		changed := cell.follow(r.ctx, end, nil)
+		time.Sleep(time.Second)
+		end.set(func(f *farEnd) { f.dials = 0 })
+		time.Sleep(time.Minute)
+		end.set(func(f *farEnd) {
+			if !changed || len(cell) > 0 || f.dials > 0 {
+				t.Errorf("the rooms are told: %v; %d trunks are left, and dial %d times a minute", changed, len(cell), f.dials)
+			}
+		})
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/heartbeat"
+	"kiteline.dev/kiteline/internal/mixer/cut"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -64,13 +65,12 @@ func (m *mixer) report() {
 		default:
 			syntheticRooms.add(p.pace.behind(now))
 		}
-		for _, tp := range [...]*tap{p.taps.primary, p.taps.standby} {
-			if tp != nil && tp.sub.Queued() {
-				replaying[tp.relay] = true
+		for i, s := range p.intake.sources {
+			if s.To == 0 && s.reader != nil {
+				at := s.reader.relay
+				replaying[at] = replaying[at] || s.reader.sentTo() == 0
+				awaited[at] = awaited[at] || p.due != 0 && p.intake.stalledBy(i)
 			}
-		}
-		if p.due != 0 && p.taps.stalled(now, p.due) {
-			awaited[p.taps.unheard()] = true
 		}
 		for _, who := range p.late[:min(len(p.late), maxLate-len(r.Late))] {
 			r.Late = append(r.Late, heartbeat.Guest{Room: p.id, Speaker: who})
@@ -79,14 +79,14 @@ func (m *mixer) report() {
 	r.Lateness = max(r.Lateness, syntheticRooms.lateness(), realRooms.lateness())
 	for name, relay := range m.relays {
 		// Ticks wait behind a replay, so their delay then says nothing against the relay.
-		late := relay.heard != 0 && now.Sub(relay.heard) > 2*silence
+		late := relay.heard != 0 && now.Sub(relay.heard) > 2*cut.Silence
 		if relay.silent() || late && !replaying[relay] {
 			r.Unreachable = append(r.Unreachable, name)
 		}
 		if awaited[relay] {
 			r.Awaited = append(r.Awaited, name)
 		}
-		if late && now.Sub(relay.heard) > relay.quiet+silence {
+		if late && now.Sub(relay.heard) > relay.quiet+cut.Silence {
 			r.Delayed = append(r.Delayed, name)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/mixer/cut"
 	"kiteline.dev/kiteline/internal/mixer/publish"
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -52,6 +53,7 @@ func byUrgency(now clock.Time) func(a, b *post) int {
 // been begun by the next round takes its place in that one's order.
 func (m *mixer) cutDue() {
 	now, lost := m.node.Clock.Now(), m.node.Ledger.Lost() > 0
+	isolated := m.isolation.observe(lost)
 	m.due, m.orders = m.due[:0], m.orders[:0]
 	for _, p := range m.posts {
 		if now >= p.bufferAt {
@@ -64,10 +66,9 @@ func (m *mixer) cutDue() {
 		if p.ready = 0; p.due == 0 || p.due > now || p.cutting.Load() {
 			continue
 		}
-		p.taps.unannounced, p.taps.absent = lost, p.missesSpeaker()
-		p.taps.reroute(now, p.since)
-		delivered := p.taps.delivered(now, p.due)
-		if from, news := p.taps.resumes(); news { // It comes before what the replay delivers.
+		part := cut.Part{Since: p.since, Due: p.due, CatchingUp: p.catchingUp, Isolated: isolated}
+		delivered := p.intake.delivered(now, part)
+		if from, news := p.intake.resumes(); news { // It comes before what the replay delivers.
 			m.change(p, func(clock.Time) { p.room.Replay(from) })
 		} else if delivered {
 			p.ready, m.due = ready, append(m.due, p)
@@ -88,21 +89,9 @@ func (m *mixer) cutDue() {
 func (p *post) passWatermarks() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, tp := range p.taps.all() {
-		if source := tp.source.Load(); source != 0 {
-			p.room.Watermark(source, tp.sub.UpTo())
-		}
+	for source, upTo := range p.intake.watermarks {
+		p.room.Watermark(source, upTo)
 	}
-}
-
-// missesSpeaker reports whether the standby is silent, and someone has sent nothing for the end of the next part.
-func (p *post) missesSpeaker() bool {
-	if p.taps.standby == nil || !p.taps.standby.relay.silent() {
-		return false
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.room.aligner.Misses(p.room.start(p.room.turn.next + 1))
 }
 
 // cut runs on a cutter.
@@ -153,7 +142,7 @@ func (m *mixer) hearReceipts() {
 			m.node.Log.Warn("dropping some of a speaker's media", "room", p.id, "speaker", e.Speaker, "kind", e.Kind, "why", e.Reason)
 		}
 		for _, source := range r.report.Stuck {
-			p.taps.requestKeyframe(source)
+			p.intake.requestKeyframe(source)
 		}
 	}
 }

@@ -223,6 +223,9 @@ func (s *stage) firstSince(now, since clock.Time) clock.Time {
 func (s *subscription) exportArchive(to *subscriber) {
 	sent := map[*archivedTrack]position{}
 	for _, t := range s.stage.archive.tracks {
+		if !s.covers(t.local) {
+			continue
+		}
 		at, begun := s.archived[t]
 		if !begun {
 			at = t.seek(t.neededFrom(s.since))
@@ -244,15 +247,12 @@ func (s *subscription) advance(now, since clock.Time, to *subscriber) {
 		return
 	}
 	first := s.stage.firstSince(now, since)
-	skips, kind := first.Sub(since) > lookahead, trunk.Resumes
+	skips := first.Sub(since) > lookahead
 	if skips {
-		if s.stage.hasAll(since, first) {
-			kind = trunk.Silence
-		}
 		since = first
 	}
 	if skips || s.until == 0 {
-		to.say(trunk.Message{Kind: kind, ID: s.id, UpTo: since.Add(s.stage.core.lead)})
+		to.say(trunk.Message{Kind: trunk.Resumes, ID: s.id, UpTo: since.Add(s.stage.core.lead)})
 	}
 	if s.since, s.until = max(s.since, since), max(s.until, since.Add(lookahead)); s.until >= now {
 		s.until = never

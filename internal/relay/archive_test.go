@@ -9,9 +9,9 @@ import (
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
-// mixer subscribes as the mixer of an epoch does.
+// mixer subscribes as the mixer of an epoch does when it catches up.
 func (r *testRelay) mixer(epoch uint64, since clock.Time) *tap {
-	return r.subscribe(trunk.Request{Epoch: epoch}, since.Add(-captureError))
+	return r.subscribe(trunk.Request{Epoch: epoch, Scope: bothScopes}, since.Add(-captureError))
 }
 
 func (t *tap) progress(since, safe clock.Time) {
@@ -105,7 +105,7 @@ func TestTheStandbyKeepsTheSoundOfADeadPrimary(t *testing.T) {
 	c.relays[primary].dead = true
 	c.run(time.Second)
 	since, until := died.Add(-1200*ms), died.Add(-500*ms)
-	successor := c.relays[standby].tap(trunk.Local, since.Add(-captureError))
+	successor := c.relays[standby].tap(trunk.Copies, since.Add(-captureError))
 	c.run(100 * ms)
 	for _, g := range guests {
 		if audio := successor.missed(g, false, since, until); audio > 0 {

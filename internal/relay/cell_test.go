@@ -100,8 +100,8 @@ func (c *cell) change(op room.Op, who room.Speaker) room.Event {
 func (c *cell) announce() {
 	for i, r := range c.relays {
 		ch := assignment{room: testRoom, seats: c.seats.Seat, primary: i == c.lead, epoch: r.epoch, thin: c.thin, real: c.real}
-		if !c.alone {
-			ch.peer = relayNames[1-i]
+		if ch.source = uint64(1 + i); !c.alone {
+			ch.peer, ch.peerSource = relayNames[1-i], uint64(2-i)
 		}
 		r.core.carry(c.now, ch)
 	}
@@ -155,7 +155,9 @@ type tap struct {
 	relay            *testRelay
 	subscriber       *subscriber
 	deliver          func(trunk.Run)
-	stalled, silence bool
+	stalled          bool
+	both             bool       // it has a second subscription, for the copies
+	copied, covered  clock.Time // of the other relay, as it was last told them
 	current          bool
 	upTo             clock.Time
 	resumes, reached clock.Time // as a mixer was last told them
@@ -186,7 +188,15 @@ func (r *testRelay) subscribe(request trunk.Request, since clock.Time) *tap {
 	return t
 }
 
+// bothScopes has a tap subscribe to Local and to Copies.
+const bothScopes = trunk.Backup + 1
+
 func (t *tap) ask(r trunk.Request) {
+	if t.both = t.both || r.Scope == bothScopes; t.both {
+		copies := r
+		r.Scope, copies.Scope, copies.ID = trunk.Local, trunk.Copies, 1
+		t.relay.cell.after(0, func() { t.relay.core.request(t.relay.cell.now, t.subscriber, copies) })
+	}
 	t.relay.cell.after(0, func() { t.relay.core.request(t.relay.cell.now, t.subscriber, r) })
 }
 
@@ -196,8 +206,6 @@ func (t *tap) UpTo() clock.Time {
 	}
 	return t.upTo.Add(t.relay.core.lead)
 }
-
-func (t *tap) Heard() clock.Time { return t.UpTo() }
 
 func (t *tap) Want(w trunk.Wants)             { t.ask(trunk.Request{Verb: trunk.Choose, Wants: w}) }
 func (t *tap) RequestKeyframe(s trunk.Source) { t.ask(trunk.Request{Verb: trunk.Keyframe, Source: s}) }
@@ -219,8 +227,12 @@ func (t *tap) send(batch []byte) []byte {
 				t.deliver(m.Run)
 			case m.Kind == trunk.Tick && t.current:
 				t.upTo = m.UpTo.Add(-t.relay.core.lead)
-			case m.Kind == trunk.Resumes || m.Kind == trunk.Silence:
-				t.resumes, t.silence = m.UpTo.Add(-t.relay.core.lead), m.Kind == trunk.Silence
+			case m.Kind == trunk.Resumes:
+				t.resumes = m.UpTo.Add(-t.relay.core.lead)
+			case m.Kind == trunk.Copied:
+				t.copied = m.UpTo.Add(-t.relay.core.lead)
+			case m.Kind == trunk.Covered:
+				t.covered = m.UpTo.Add(-t.relay.core.lead)
 			case m.Kind == trunk.Reached:
 				t.reached = m.UpTo.Add(-t.relay.core.lead)
 			default:

@@ -128,7 +128,7 @@ func TestTheRelayEnforcesSeats(t *testing.T) {
 			c.run(time.Second)
 			stubborn, at := guests[1], c.now
 			c.change(op, stubborn.id)
-			late := c.relays[standby].tap(trunk.Everything, epoch)
+			late := c.relays[standby].tap(bothScopes, epoch)
 			c.run(2 * time.Second)
 
 			for _, g := range guests {
@@ -388,7 +388,7 @@ func TestKeyframeRequestsAreMergedAndPaced(t *testing.T) {
 	c, guests := start(t, clean, clean, clean)
 	guests[0].keyEvery = 0
 	guests[2].move(standby)
-	mixer, since := c.relays[standby].tap(trunk.Everything, c.now), c.now
+	mixer, since := c.relays[standby].tap(bothScopes, c.now), c.now
 	for range 200 {
 		for _, g := range guests[1:] {
 			g.active.sendRTCP(rtc.AppendPLI(nil, rtc.AudioSSRC, rtc.SlotSSRC(0, rtc.Video)))
@@ -511,7 +511,7 @@ func TestAReplayOpensOnTheKeyframeBefore(t *testing.T) {
 	for range 8 {
 		c.run(1300 * ms)
 		since, until := c.now.Add(-replayTime), c.now.Add(-50*ms)
-		mixer := c.relays[primary].tap(trunk.Everything, since)
+		mixer := c.relays[primary].tap(bothScopes, since)
 		for mixer.upTo == 0 {
 			c.run(ms)
 		}
@@ -537,7 +537,7 @@ func TestAStepOfTheRoomClockReachesOnlySubscribers(t *testing.T) {
 	for _, r := range c.relays {
 		r.core.lead -= 2 * roomLead
 	}
-	mixer := c.relays[primary].tap(trunk.Everything, since)
+	mixer := c.relays[primary].tap(bothScopes, since)
 	c.run(time.Second)
 	c.expectAll(since, 125*ms, guests...)
 	expectTapped(c, slices.DeleteFunc(mixer.got, func(p tapped) bool { return p.Captured < since }), since, since.Add(time.Second), 10*ms, guests...)

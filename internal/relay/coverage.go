@@ -2,10 +2,12 @@ package relay
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/trunk"
 )
 
 const (
@@ -13,95 +15,115 @@ const (
 	longestMediaGap = 500 * time.Millisecond
 	// regroupTime is how long speakers take to leave a relay that has died. One who goes to the standby stays there for longer.
 	regroupTime = time.Second
-	// linkOverdue is how far a link may be behind as its room is shelved, and still have brought all up to the room's end.
-	linkOverdue = room.MoveTime - 500*time.Millisecond
+	// maxSpans bounds a list of spans. To forget the oldest only makes a feed wait where it need not.
+	maxSpans = 16
 )
 
-// coverage says for which times a relay has all that was sent to either of a room's relays: those that
-// its link has brought, and those in which all who were on air sent to it. A mixer that cannot hear
-// the other relay is told no more than that.
-type coverage struct {
-	upTo    clock.Time
-	current bool // upTo keeps up with the present, whatever the link does
-	// What was sent to the other relay between gapFrom and gapTo may be only there. Gaps that the feed has not passed are merged.
-	gapFrom, gapTo clock.Time
-	// gathered is since when all who are on air have sent here, or never. If that is by regroupBy, none was elsewhere meanwhile.
-	gathered, regroupBy clock.Time
-	// failedOver is when the room's posts last changed. The feed must then go on, so no earlier gap holds it.
-	failedOver clock.Time
-}
+// spans are disjoint stretches of time, oldest first.
+type spans []struct{ from, to clock.Time }
 
-// reach returns up to when all is covered from a time on, which is never if that is so up to the present.
-func (c *coverage) reach(since clock.Time) clock.Time {
-	switch {
-	case c.gapTo > max(since, c.failedOver):
-		return max(c.gapFrom, c.failedOver)
-	case c.current:
-		return never
+func (s *spans) add(from, to clock.Time) {
+	i := len(*s)
+	for i > 0 && (*s)[i-1].to >= from {
+		i--
 	}
-	return c.upTo
-}
-
-// hasAll reports whether all of a span has come here, and none of it has left the memory. Its last moment may still be on the link.
-func (s *stage) hasAll(from, to clock.Time) bool {
-	c := &s.coverage
-	return from >= s.archive.whole && (from >= c.gapTo || to <= c.gapFrom) && to.Add(-2*spareEvery) <= c.upTo
-}
-
-// skipTo goes on from a time, and leaves a gap before it.
-func (s *stage) skipTo(t clock.Time) {
-	c := &s.coverage
-	if c.gapTo <= s.archive.safe {
-		c.gapFrom = c.upTo
+	j := i
+	for ; j < len(*s) && (*s)[j].from <= to; j++ {
+		from, to = min(from, (*s)[j].from), max(to, (*s)[j].to)
 	}
-	c.gapTo, c.upTo = t, t
-}
-
-// coverTo goes on to a time. After a long break only the other relay's archive has the rest, and a link gets none of that.
-func (s *stage) coverTo(t clock.Time) {
-	if t.Sub(s.coverage.upTo) >= replayTime {
-		s.skipTo(t)
+	if *s = slices.Replace(*s, i, j, struct{ from, to clock.Time }{from, to}); len(*s) > maxSpans {
+		*s = slices.Delete(*s, 0, 1)
 	}
-	s.coverage.upTo = max(s.coverage.upTo, t)
 }
 
-// repost notes a change of the room's posts.
-func (s *stage) repost(now clock.Time, from, to *assignment) {
-	switch c := &s.coverage; {
-	case to.shelved && !from.shelved:
-		if c.current = now.Sub(c.upTo) <= linkOverdue; c.current && from.ended {
-			c.upTo = never
+// reach returns the end of the stretch that holds a time, or 0 if none does.
+func (s spans) reach(t clock.Time) clock.Time {
+	for _, span := range s {
+		if span.from <= t && t <= span.to {
+			return span.to
 		}
-	case to.shelved:
-	case to.peer != from.peer || to.primary && !from.primary || from.shelved:
-		s.coverTo(now)
-		c.failedOver = now
+	}
+	return 0
+}
+
+// A coverage says how far this relay can stand in for another of the room's sources.
+type coverage struct {
+	source uint64
+	// copied are the times for which a link has brought all of its packets.
+	copied spans
+	// covered adds those in which all who were on air sent here, so that no part need wait for it.
+	covered spans
+	// linkedTo is where the present link's copy has got to.
+	linkedTo clock.Time
+}
+
+// peerCoverage returns that of the room's other relay, or nil if it has none.
+func (s *stage) peerCoverage() *coverage {
+	if i := slices.IndexFunc(s.coverage, func(c coverage) bool { return c.source == s.assignment.peerSource }); i >= 0 {
+		return &s.coverage[i]
+	}
+	return nil
+}
+
+// reassign starts the coverage of a relay that is new to us, and ends all at the room's end.
+func (s *stage) reassign(now clock.Time, from *assignment) {
+	if to := &s.assignment; to.peerSource != 0 && s.peerCoverage() == nil {
+		c := coverage{source: to.peerSource}
+		if to.peerSource > to.source || to.epoch == firstEpoch { // It cannot have had any packets yet.
+			c.copied.add(0, now)
+			c.covered.add(0, now)
+		}
+		s.coverage = append(s.coverage[max(0, len(s.coverage)+1-room.MaxSources):], c)
+	}
+	if s.assignment.shelved && from.ended {
+		for i := range s.coverage {
+			s.coverage[i].covered.add(now.Add(longestMediaGap-room.MoveTime), never)
+		}
 	}
 }
 
 // cover brings the coverage up to date.
 func (s *stage) cover(now clock.Time) {
-	c, primary := &s.coverage, s.assignment.primary
-	if s.assignment.shelved {
+	if c, l := s.peerCoverage(), cmp.Or(s.link, s.backupLink); c != nil && l != nil {
+		c.follow(s.linkShown)
+		s.linkShown = l.UpTo().Add(-s.core.lead) // Its packets reach us a step after it shows them as delivered.
+	}
+	s.gather(now)
+}
+
+// A gathering is the latest stretch of time in which all who were on air sent here.
+type gathering struct {
+	from, to clock.Time
+	lasts    bool
+}
+
+// gather covers every other source for as long as all who are on air send here. One who is back within regroupTime was
+// not elsewhere meanwhile. At a standby that time is covered in any case: its feed must go on if the primary dies while control is down.
+func (s *stage) gather(now clock.Time) {
+	g, all := &s.gathering, s.hasAllSpeakers(now)
+	if all && !g.lasts && now.Sub(g.to) > regroupTime {
+		if g.from = now; !s.assignment.primary {
+			g.from = now.Add(-regroupTime)
+		}
+	}
+	if g.lasts = all; all {
+		g.to = now
+		for i := range s.coverage {
+			s.coverage[i].covered.add(g.from, now)
+		}
+	}
+}
+
+// follow takes the time up to which the link has delivered. After a long break it has missed what had left the other relay's histories.
+func (c *coverage) follow(upTo clock.Time) {
+	if upTo <= c.linkedTo {
 		return
 	}
-	if c.gathered = min(c.gathered, now); !s.hasAllSpeakers(now) {
-		c.gathered = never
+	if from := max(c.linkedTo, c.copied.reach(c.linkedTo)); upTo.Sub(from) < replayTime {
+		c.copied.add(c.linkedTo, upTo)
+		c.covered.add(c.linkedTo.Add(-regroupTime), upTo) // A change of link leaves a short gap.
 	}
-	if l := cmp.Or(s.link, s.backupLink); l != nil {
-		s.coverTo(l.UpTo().Add(-s.core.lead))
-	}
-	if !primary {
-		c.regroupBy = max(c.regroupBy, c.upTo.Add(regroupTime))
-	}
-	if c.gathered != never && c.gathered > max(c.upTo, c.regroupBy) && now.Sub(c.upTo) >= replayTime {
-		s.skipTo(c.gathered)
-	}
-	alone := primary && (s.assignment.peer == "" || now.Sub(c.failedOver) < room.MoveTime)
-	if c.current = alone || c.gathered <= max(c.upTo, c.regroupBy); c.current {
-		s.coverTo(now) // We may have been paused.
-		c.regroupBy = now.Add(regroupTime)
-	}
+	c.linkedTo = upTo
 }
 
 // hasAllSpeakers reports whether everybody who is on air sends here. At a standby, somebody must.
@@ -112,4 +134,22 @@ func (s *stage) hasAllSpeakers(now clock.Time) bool {
 		}
 	}
 	return s.assignment.primary || s.listeners() > 0
+}
+
+// reportCopies gives a mixer that has asked for our copies the watermarks of their sources.
+func (s *subscription) reportCopies(now clock.Time, to *subscriber) {
+	if s.scope != trunk.Copies {
+		return
+	}
+	s.stage.gather(now)
+	lead := s.stage.core.lead
+	say := func(kind trunk.Kind, source uint64, upTo clock.Time) {
+		if upTo != 0 {
+			to.say(trunk.Message{Kind: kind, ID: s.id, Source: source, UpTo: min(upTo, never/2).Add(lead)})
+		}
+	}
+	for _, c := range s.stage.coverage {
+		say(trunk.Copied, c.source, c.copied.reach(max(0, s.offsets.Of(c.source).Add(-lead))))
+		say(trunk.Covered, c.source, c.covered.reach(s.next))
+	}
 }

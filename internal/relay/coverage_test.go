@@ -21,15 +21,18 @@ func (r *testRelay) cutLink() (mend func()) {
 
 // detour subscribes as a mixer that cannot hear the other relay.
 func (r *testRelay) detour(since clock.Time) *tap {
-	return r.subscribe(trunk.Request{Epoch: 1, Scope: trunk.Everything}, since)
+	return r.subscribe(trunk.Request{Epoch: 1, Scope: trunk.Copies}, since)
 }
+
+// mayGoOn reports whether a mixer is told that its feed need not wait for the other relay.
+func (t *tap) mayGoOn() bool { return t.covered > t.relay.cell.now.Add(-2*exportEvery) }
 
 // expectHeldAt fails unless a mixer is told that it has all up to about a time, and no further.
 func (t *tap) expectHeldAt(at clock.Time) {
 	c := t.relay.cell
 	c.Helper()
-	if t.current || t.reached.Sub(at).Abs() > longestMediaGap+spareEvery {
-		c.Errorf("the mixer may go on (%v), or as far as %v past where the relay lacks speech", t.current, t.reached.Sub(at))
+	if t.mayGoOn() || t.covered.Sub(at).Abs() > longestMediaGap+spareEvery {
+		c.Errorf("the mixer may go on (%v), or as far as %v past where the relay lacks speech", t.mayGoOn(), t.covered.Sub(at))
 	}
 }
 
@@ -46,11 +49,6 @@ func TestAPrimaryVouchesOnlyForWhatItHasOfTheStandby(t *testing.T) {
 	guests[1].move(primary)
 	c.run(2 * replayTime)
 	mixer.expectHeldAt(cutAt)
-	c.alone = true
-	c.announce()
-	if c.run(200 * ms); !mixer.current {
-		t.Error("it holds the feed for a standby that has lost its post")
-	}
 }
 
 func TestAPrimaryNeedsNoLinkWhileAllSendToIt(t *testing.T) {
@@ -61,15 +59,13 @@ func TestAPrimaryNeedsNoLinkWhileAllSendToIt(t *testing.T) {
 	c.run(2 * replayTime)
 	guests[1].active = nil
 	c.run(time.Second)
-	mixer.current = false
 	guests[1].move(primary)
-	if c.run(200 * ms); !mixer.current {
+	if c.run(200 * ms); !mixer.mayGoOn() {
 		t.Error("it holds the feed for a guest whose link was out for a moment")
 	}
 	movedAt := c.now
 	guests[1].move(standby)
 	c.run(room.MoveTime)
-	mixer.current = false
 	guests[1].move(primary)
 	c.run(time.Second)
 	mixer.expectHeldAt(movedAt)
@@ -87,11 +83,6 @@ func TestAReplayFromLongAgoStopsWhereOnlyTheOtherRelayHasTheSpeech(t *testing.T)
 	mixer := r.detour(cutAt.Add(-time.Second))
 	c.run(time.Second)
 	mixer.expectHeldAt(cutAt)
-	c.lead = standby
-	c.announce()
-	if c.run(200 * ms); mixer.reached.Sub(cutAt) < replayTime {
-		t.Error("it holds the feed after a failover")
-	}
 }
 
 func TestAStandbyThatIsAskedAnewAfterTheEndVouchesOnlyForWhatItHad(t *testing.T) {
@@ -106,6 +97,9 @@ func TestAStandbyThatIsAskedAnewAfterTheEndVouchesOnlyForWhatItHad(t *testing.T)
 	mixer.expectHeldAt(cutAt)
 }
 
+// skipsSilence reports whether the other relay has nothing of the time that a replay skips, but for the last moment before its death.
+func (t *tap) skipsSilence() bool { return t.covered >= t.resumes.Add(-2*spareEvery) }
+
 // Nobody sends to the primary for a while, and then the standby dies.
 func TestARelayCallsAGapSilenceOnlyIfTheOtherHasNothingEither(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -116,7 +110,6 @@ func TestARelayCallsAGapSilenceOnlyIfTheOtherHasNothingEither(t *testing.T) {
 		"its link was cut":     {func(_ *cell, r *testRelay) { r.cutLink() }, false},
 		"it was paused":        {func(_ *cell, r *testRelay) { r.dead = true }, false},
 		"it had lost its post": {func(c *cell, r *testRelay) { r.core.carry(c.now, assignment{room: testRoom, shelved: true}) }, false},
-		"it has dropped some":  {func(c *cell, r *testRelay) { r.core.stagesByRoom[testRoom].archive.whole = c.now.Add(time.Second) }, false},
 	} {
 		c, guests := withArchives(t, 1<<30)
 		r := c.relays[primary]
@@ -135,8 +128,8 @@ func TestARelayCallsAGapSilenceOnlyIfTheOtherHasNothingEither(t *testing.T) {
 		}
 		c.run(time.Second)
 		mixer := r.mixer(1, since)
-		if c.run(100 * ms); mixer.resumes.Sub(since) < lookahead || mixer.silence != test.silence {
-			t.Errorf("%s, and it skips %v, as silence: %v", name, mixer.resumes.Sub(since), mixer.silence)
+		if c.run(100 * ms); mixer.resumes.Sub(since) < lookahead || mixer.skipsSilence() != test.silence {
+			t.Errorf("%s, and it skips %v, as silence: %v", name, mixer.resumes.Sub(since), mixer.skipsSilence())
 		}
 	}
 }
@@ -154,8 +147,24 @@ func TestARelayKnowsThatNobodySendsAfterAnEnd(t *testing.T) {
 		r.core.carry(c.now, assignment{room: testRoom, shelved: true})
 		c.run(2 * lookahead)
 		mixer := r.mixer(1, since)
-		if c.run(100 * ms); mixer.silence != ended {
-			t.Errorf("the room has ended: %v; the time since is silence: %v", ended, mixer.silence)
+		if c.run(100 * ms); mixer.skipsSilence() != ended {
+			t.Errorf("the room has ended: %v; the time since is silence: %v", ended, mixer.skipsSilence())
 		}
+	}
+}
+
+// The primary is only paused, and has the last moment before the speakers left it. Its offset must not pass that.
+func TestACopysWatermarkStopsWhereItsLinkDid(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	mixer := c.relays[standby].detour(c.now.Add(-time.Second))
+	c.run(time.Second)
+	paused := c.now
+	c.relays[primary].dead = true
+	c.run(300 * ms)
+	for _, g := range guests {
+		g.move(standby)
+	}
+	if c.run(2 * time.Second); !mixer.mayGoOn() || mixer.copied > paused || paused.Sub(mixer.copied) > spareEvery {
+		t.Errorf("the feed may go on: %v; the copy is called whole up to %v before the pause", mixer.mayGoOn(), paused.Sub(mixer.copied))
 	}
 }

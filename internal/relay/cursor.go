@@ -26,7 +26,7 @@ func (s *subscription) export(now clock.Time, to *subscriber, replay bool) {
 	}
 	for i := range s.cursors {
 		c := &s.cursors[i]
-		run := trunk.Run{Speaker: c.stream.speaker, Stream: c.stream.id, Replay: replay, Spare: s.scope == trunk.Backup || !s.covers(c.stream)}
+		run := trunk.Run{Speaker: c.stream.speaker, Stream: c.stream.id, Replay: replay, Spare: s.scope == trunk.Backup || !c.stream.local}
 		run.Source = c.stream.source
 		if conn := s.stage.seats[c.stream.seat].conn; s.epoch != 0 && c.stream.local && conn != nil {
 			run.Encoder = conn.sendOnly()

@@ -9,7 +9,6 @@ import (
 
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
-	"kiteline.dev/kiteline/internal/trunk"
 )
 
 // The guests fail the test if an SRTP nonce is used for two different packets. Here they NACK packets that they have,
@@ -72,7 +71,7 @@ func TestREDCarriesNoAudioFromAMuteIntoTheUnmute(t *testing.T) {
 	c, guests := startStock(t, rtc.StockFormats, lossy, lossy)
 	listener, talker := guests[0], guests[1]
 	talker.silent = true
-	mixer := c.relays[primary].tap(trunk.Everything, c.now)
+	mixer := c.relays[primary].tap(bothScopes, c.now)
 	var earlier []rtc.REDBlock
 	muted, frame := map[uint32]bool{}, uint32(1<<20)
 	for turn := range 60 {

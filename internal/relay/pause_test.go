@@ -47,30 +47,25 @@ func TestWhatWaitedThroughAPauseGoesOnlyToTheFeed(t *testing.T) {
 func TestAStandbyVouchesOnlyForWhatItHasOfThePrimary(t *testing.T) {
 	for _, cut := range []time.Duration{time.Second, 2 * replayTime} {
 		c, guests := start(t, clean, clean)
-		mixer := c.relays[standby].subscribe(trunk.Request{Epoch: 1, Scope: trunk.Everything}, c.now)
+		mixer := c.relays[standby].subscribe(trunk.Request{Epoch: 1, Scope: trunk.Copies}, c.now)
 		c.run(time.Second)
 		link, cutAt := c.relays[standby].core.stagesByRoom[testRoom].link.(*tap), c.now
 		link.stalled = true
-		if c.run(cut); mixer.reached > cutAt || cutAt.Sub(mixer.reached) > 2*spareEvery {
-			t.Errorf("it vouches up to %v before its link was cut", cutAt.Sub(mixer.reached))
+		if c.run(cut); mixer.covered > cutAt || cutAt.Sub(mixer.covered) > 2*spareEvery {
+			t.Errorf("it vouches up to %v before its link was cut", cutAt.Sub(mixer.covered))
 		}
 		link.stalled = false
-		if c.run(time.Second); mixer.reached > cutAt != (cut < replayTime) {
-			t.Errorf("after a cut of %v, it vouches for %v more", cut, mixer.reached.Sub(cutAt))
+		if c.run(time.Second); mixer.covered > cutAt != (cut < replayTime) {
+			t.Errorf("after a cut of %v, it vouches for %v more", cut, mixer.covered.Sub(cutAt))
 		}
-		mixer.current = false
 		guests[0].move(standby)
-		if c.run(200 * ms); mixer.current {
+		link.stalled = true
+		if c.run(200 * ms); mixer.mayGoOn() {
 			t.Error("it vouches for a speaker who is still on the primary")
 		}
 		guests[1].move(standby)
-		if c.run(200 * ms); mixer.current != (cut < replayTime) {
-			t.Errorf("after a cut of %v, and with all speakers at it, it lets the feed go on: %v", cut, mixer.current)
-		}
-		c.lead = standby
-		c.announce()
-		if c.run(200 * ms); !mixer.current {
-			t.Errorf("after a cut of %v, it still holds the feed up when it has become the primary", cut)
+		if c.run(200 * ms); mixer.mayGoOn() != (cut < replayTime) {
+			t.Errorf("after a cut of %v, and with all speakers at it, it lets the feed go on: %v", cut, mixer.mayGoOn())
 		}
 	}
 }
@@ -79,13 +74,14 @@ func TestAStandbyVouchesForAnEndOnlyIfItHadThatOfThePrimary(t *testing.T) {
 	for _, cut := range []bool{false, true} {
 		c, _ := start(t, clean, clean)
 		r := c.relays[standby]
-		mixer := r.subscribe(trunk.Request{Epoch: 1, Scope: trunk.Everything}, c.now)
+		mixer := r.subscribe(trunk.Request{Epoch: 1, Scope: trunk.Copies}, c.now)
 		c.run(time.Second)
-		r.core.stagesByRoom[testRoom].link.(*tap).stalled, mixer.current = cut, false
+		r.core.stagesByRoom[testRoom].link.(*tap).stalled = cut
+		r.core.stagesByRoom[testRoom].assignment.ended = true
 		c.run(room.MoveTime)
 		r.core.carry(c.now, assignment{room: testRoom, shelved: true})
-		if c.run(3 * time.Second); mixer.current == cut {
-			t.Errorf("its link was cut: %v; it vouches for the end: %v", cut, mixer.current)
+		if c.run(3 * time.Second); mixer.mayGoOn() == cut {
+			t.Errorf("its link was cut: %v; it vouches for the end: %v", cut, mixer.mayGoOn())
 		}
 	}
 }

@@ -70,7 +70,9 @@ func (s *subscription) restore(to *subscriber) bool {
 			return false
 		}
 		for _, run := range runs {
-			to.say(trunk.Message{Kind: trunk.Packets, ID: s.id, Run: run})
+			if s.covers(!run.Spare) {
+				to.say(trunk.Message{Kind: trunk.Packets, ID: s.id, Run: run})
+			}
 		}
 		to.reads--
 	}

@@ -104,7 +104,7 @@ func TestSlotsAndTheMixerFallBackWhenALayerStops(t *testing.T) {
 		c, cam, listener := startSimulcast(t, clean, 1)
 		cam.keyEvery = 0
 		listener.move(relay)
-		mixer := c.relays[relay].tile(trunk.Everything, c.now, high)
+		mixer := c.relays[relay].tile(bothScopes, c.now, high)
 		c.run(4 * time.Second)
 		cam.receiveKeyframeRequest(0) // so that one is held
 		c.run(time.Second)

@@ -50,7 +50,6 @@ type assignment struct {
 // A link is our subscription at the other relay. It is a *trunk.Subscription.
 type link interface {
 	UpTo() clock.Time
-	Heard() clock.Time
 	RequestKeyframe(trunk.Source)
 	Want(trunk.Wants)
 	Close()
@@ -78,7 +77,8 @@ type stage struct {
 	admissions    admissions
 	subscriptions []*subscription
 	archive       archive
-	coverage      coverage
+	coverage      []coverage
+	gathering     gathering
 	presence      roomPresence
 	talkers       bwe.Talkers
 	usage         usage
@@ -86,6 +86,7 @@ type stage struct {
 
 	link       link
 	linkNeeded clock.Time
+	linkShown  clock.Time  // how far either link had delivered at the last tick
 	linkWants  trunk.Wants // what the link was last told
 	// backupLink takes the link's place on a relay that needs none. What the feed has not
 	// committed is otherwise only on the other relay and the mixer, and both may die at once.
@@ -94,7 +95,7 @@ type stage struct {
 
 // update applies the ledger's word. A speaker's streams end with their spell on air, whatever they go on sending.
 func (s *stage) update(now clock.Time, to assignment) {
-	if to.peer != s.assignment.peer {
+	if to.peer != s.assignment.peer || to.peerSource != s.assignment.peerSource {
 		unlink(&s.link)
 		unlink(&s.backupLink)
 	}
@@ -106,8 +107,8 @@ func (s *stage) update(now clock.Time, to assignment) {
 	if to.unknown {
 		s.keepEncoders(&to)
 	}
-	s.repost(now, &from, &to)
 	s.assignment = to
+	s.reassign(now, &from)
 	for i := range s.seats {
 		seat, next := &s.seats[i], to.seats[i]
 		if next.Speaker != seat.Speaker {
@@ -199,7 +200,8 @@ func (s *stage) listeners() (n int) {
 // to us although we are only the standby. Sender reports do not count, as they go on in a connection that has been left.
 // A standby that hears neither its encoder nor the primary may hear nothing at all, and the feed must not wait for it.
 func (s *stage) shelters(now clock.Time) bool {
-	cutOff := !s.assignment.primary && now.Sub(s.coverage.upTo) > standbyLife
+	peer := s.peerCoverage()
+	cutOff := !s.assignment.primary && (peer == nil || now.Sub(peer.linkedTo) > standbyLife)
 	for i := range s.seats {
 		for _, c := range [...]*conn{s.seats[i].conn, s.seats[i].pending} {
 			if c != nil && (c.sendOnly() && (!cutOff || now.Sub(c.heard) < standbyLife) || !s.assignment.primary && c.listening && now.Sub(c.rtpAt) < standbyLife) {
@@ -368,7 +370,7 @@ func (s *stage) tidy(now clock.Time) {
 	}
 	s.allocate(now, elapsed)
 	for _, sub := range s.subscriptions {
-		if sub.scope == trunk.Everything {
+		if sub.scope == trunk.Copies {
 			s.needLink(now, now)
 		}
 	}
@@ -394,8 +396,8 @@ func (s *stage) follow(l *link, scope trunk.Scope, since clock.Time) {
 	if *l == nil && s.assignment.peer != "" {
 		*l = s.core.driver.follow(s.assignment.peer, s.assignment.room, scope, since.Add(s.core.lead))
 		s.linkWants = trunk.Wants{}
-		if since.Sub(s.coverage.upTo) > regroupTime {
-			s.skipTo(since)
+		if c := s.peerCoverage(); c != nil {
+			c.linkedTo, s.linkShown = since, 0
 		}
 	}
 }

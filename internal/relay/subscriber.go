@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/relay/archivedir"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -29,10 +30,6 @@ const (
 	// Replays leave in batches of about replayBatch bytes. A larger one would take fresh
 	// memory, and the loop would wait for the system to supply it.
 	replayBatch = 128 << 10
-
-	// linkWait is how long a replay of the scope Everything waits for the other relay's part. If that relay's
-	// ticks were overdue before the request came, as they are after its death, the wait counts from then.
-	linkWait = 200 * time.Millisecond
 )
 
 // A pipe carries batches of messages to one subscriber, and never waits.
@@ -65,16 +62,16 @@ type subscription struct {
 	stage   *stage
 	cursors []cursor
 	wants   trunk.Wants
-	asked   clock.Time
 	since   clock.Time // from when the next export must be decodable
-	ready   bool       // for its replay
 	ended   bool
 
 	// These are for a mixer, which has an epoch. Its replay goes no further than until, and has been sent up to reached.
 	epoch          uint64
 	until, reached clock.Time
 	archived       map[*archivedTrack]position
-	next, vouched  clock.Time // from when its next part needs packets, and up to when it was last told that it has all
+	next, vouched  clock.Time   // from when its next part needs packets, and up to when it was last told that it has all
+	vouchedAs      uint64       // the source that we then were
+	offsets        feed.Offsets // from which its replay began
 	fromDisk       *archivedir.Replay
 }
 
@@ -89,10 +86,11 @@ func (s *subscriber) say(m trunk.Message) {
 	s.batch = m.Append(s.batch)
 }
 
-func (s *subscription) covers(st *stream) bool { return st.local || s.scope == trunk.Everything }
+// covers reports whether the subscription is for packets that came here straight from their speaker, or for those that did not.
+func (s *subscription) covers(local bool) bool { return local != (s.scope == trunk.Copies) }
 
 func (s *subscription) follow(st *stream) {
-	if s.covers(st) {
+	if s.covers(st.local) {
 		s.cursors = append(s.cursors, cursor{stream: st})
 	}
 }
@@ -144,7 +142,8 @@ func (s *subscriber) subscribe(now clock.Time, stage *stage, r trunk.Request) {
 		s.say(trunk.Message{Kind: trunk.Unknown, ID: r.ID})
 		return
 	}
-	sub := &subscription{id: r.ID, scope: r.Scope, stage: stage, asked: now, since: r.Since, next: r.Since, epoch: r.Epoch, until: never}
+	sub := &subscription{id: r.ID, scope: r.Scope, stage: stage, since: r.Since, next: r.Since, epoch: r.Epoch, until: never}
+	sub.offsets = r.Offsets
 	if disk := stage.core.archives.disk; disk != nil && sub.epoch != 0 {
 		sub.fromDisk = disk.Replay(r.Room)
 	}
@@ -155,12 +154,12 @@ func (s *subscriber) subscribe(now clock.Time, stage *stage, r trunk.Request) {
 	for i := range stage.seats {
 		seat := &stage.seats[i]
 		for _, st := range seat.streams {
-			if sub.covers(st) || r.Scope == trunk.Local { // Ours may be the last copy of the other relay's streams.
+			if sub.covers(st.local) {
 				sub.cursors = append(sub.cursors, sub.replayOf(seat, st, r.Since))
 			}
 		}
 	}
-	if r.Scope == trunk.Everything {
+	if r.Scope == trunk.Copies {
 		stage.needLink(now, r.Since)
 	}
 	stage.subscriptions = append(stage.subscriptions, sub)
@@ -228,26 +227,22 @@ func (s *subscriber) exportLive(now clock.Time, sub *subscription) bool {
 	}
 	if !sub.ended {
 		sub.export(now, s, false)
+		sub.reportCopies(now, s)
 		sub.vouch(s)
 	}
 	return !sub.ended
 }
 
-// vouch says how far the subscriber has had all packets, if that has changed: as far as its replay has got, or else
-// as our ticks say. A mixer that gets the other relay's speakers from us has them only as far as we do.
+// vouch says how far the subscriber has had all packets, if that has changed: as far as its replay has got, or else as our ticks say.
 func (s *subscription) vouch(to *subscriber) {
-	upTo := s.reached
-	if s.epoch != 0 && s.scope == trunk.Everything {
-		upTo = min(upTo, s.stage.coverage.reach(s.next))
-	}
-	switch core := s.stage.core; upTo {
-	case s.vouched:
-	case never:
-		to.say(trunk.Message{Kind: trunk.Current, ID: s.id, Loop: core.index})
+	switch core, source := s.stage.core, s.stage.assignment.source; {
+	case s.reached == s.vouched && source == s.vouchedAs:
+	case s.reached == never:
+		to.say(trunk.Message{Kind: trunk.Current, ID: s.id, Source: source, Loop: core.index})
 	default:
-		to.say(trunk.Message{Kind: trunk.Reached, ID: s.id, UpTo: upTo.Add(core.lead)})
+		to.say(trunk.Message{Kind: trunk.Reached, ID: s.id, Source: source, UpTo: s.reached.Add(core.lead)})
 	}
-	s.vouched = upTo
+	s.vouched, s.vouchedAs = s.reached, s.stage.assignment.source
 }
 
 func (c *core) replay(now clock.Time, s *subscriber) {
@@ -260,12 +255,9 @@ func (c *core) replay(now clock.Time, s *subscriber) {
 			sub.until = never
 		}
 		if sub.reached == sub.until {
-			sub.vouch(s)
-			return false
-		}
-		if link := sub.stage.link; !sub.ready && sub.scope == trunk.Everything && link != nil {
-			// The link's packets reach us a step after it shows them as delivered.
-			sub.ready = link.UpTo() != 0 || now.Sub(min(sub.asked, c.nextTick(link))) > linkWait
+			if now >= s.due {
+				sub.reportCopies(now, s)
+			}
 			return false
 		}
 		if left > 0 && len(s.batch) >= replayBatch {
@@ -281,12 +273,12 @@ func (c *core) replay(now clock.Time, s *subscriber) {
 			sub.exportArchive(s)
 		}
 		sub.export(now, s, true)
+		sub.reportCopies(now, s)
 		sub.reached = sub.until
 		if sub.vouch(s); sub.until != never {
 			return false
 		}
 		sub.archived, sub.fromDisk = nil, nil
-		sub.cursors = slices.DeleteFunc(sub.cursors, func(c cursor) bool { return !sub.covers(c.stream) })
 		if sub.scope == trunk.Peer {
 			s.prompt = append(s.prompt, sub)
 		} else {
@@ -295,12 +287,4 @@ func (c *core) replay(now clock.Time, s *subscriber) {
 		c.counts[countReplayed]++
 		return true
 	})
-}
-
-// nextTick returns when the other relay's next tick is due, or never if it has sent none.
-func (c *core) nextTick(l link) clock.Time {
-	if heard := l.Heard(); heard != 0 {
-		return heard.Add(spareEvery - c.lead)
-	}
-	return never
 }

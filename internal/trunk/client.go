@@ -60,7 +60,8 @@ type Subscription struct {
 	deliver func(Run, clock.Time)
 	loop    atomic.Pointer[atomic.Int64] // nil until the first replay has ended, or waits for progress
 	resumes atomic.Int64
-	silence atomic.Int64 // the end of the last
+	source  atomic.Uint64
+	copies  copies
 	refused atomic.Bool
 	// progress is the last that was reported, if its Verb is set. client.mu guards it.
 	progress Request
@@ -100,7 +101,7 @@ func (c *Client) Subscribe(id room.ID, scope Scope, since clock.Time, wants Want
 
 // Mix is Subscribe for the mixer of an epoch, which must report its progress. The replay includes what
 // speakers sent before they went off the air, so the mixer must go by the positions of their exits.
-// With each run comes the subscription's UpTo as it was just before.
+// With each run comes the watermark that its source had just before.
 func (c *Client) Mix(r Request, deliver func(Run, clock.Time)) *Subscription {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -122,9 +123,6 @@ func (s *Subscription) UpTo() clock.Time {
 	return 0
 }
 
-// Heard returns the time of the relay's newest tick to any subscription. See [Client.Heard].
-func (s *Subscription) Heard() clock.Time { return s.client.Heard() }
-
 // Queued reports whether the first replay has yet to end, and the relay has not
 // said that it does not know the room.
 func (s *Subscription) Queued() bool { return s.loop.Load() == nil }
@@ -134,9 +132,6 @@ func (s *Subscription) Refused() bool { return s.refused.Load() }
 
 // Resumes returns the time from which the relay last said that a replay from long ago goes on, or 0.
 func (s *Subscription) Resumes() clock.Time { return clock.Time(s.resumes.Load()) }
-
-// Silence returns up to when the relay last said that nobody had sent, from the mixer's progress on, or 0.
-func (s *Subscription) Silence() clock.Time { return clock.Time(s.silence.Load()) }
 
 // Progress tells the relay that the mixer's next part needs the packets since one time, and that no mixer will need those before safe.
 func (s *Subscription) Progress(since, safe clock.Time, offsets feed.Offsets) {
@@ -315,21 +310,22 @@ func (c *Client) dispatch(m *Message, loops *[MaxLoops]atomic.Int64) {
 	case m.Kind == Current:
 		loop := &loops[m.Loop]
 		loop.CompareAndSwap(0, int64(s.UpTo())) // until a new connection's first tick
+		s.source.Store(m.Source)
 		s.loop.Store(loop)
 		s.refused.Store(false)
 	case m.Kind == Unknown:
 		s.refused.Store(true)
 		s.standAt(s.UpTo())
 	case m.Kind == Reached:
+		s.source.Store(m.Source)
 		s.standAt(m.UpTo)
-	case m.Kind == Silence:
-		s.silence.Store(int64(m.UpTo))
-		fallthrough
+	case m.Kind == Copied || m.Kind == Covered:
+		s.copies.set(m.Kind, m.Source, m.UpTo)
 	case m.Kind == Resumes:
 		s.resumes.Store(int64(m.UpTo))
 		s.refused.Store(false)
 	default:
-		s.deliver(m.Run, s.UpTo())
+		s.deliver(m.Run, s.watermark(m.Run.Source))
 	}
 }
 

@@ -20,8 +20,8 @@ type Scope uint8
 const (
 	// Local is the streams that come to this relay straight from their speakers.
 	Local Scope = iota
-	// Everything adds those that it gets from the room's other relay.
-	Everything
+	// Copies is all else that it holds: what it has got from the room's other relays, and what its earlier runs left on its disk.
+	Copies
 	// Peer is Local for the other relay, whose speakers are waiting: packets are
 	// sent as they come, where a mixer gets them in larger and cheaper batches.
 	Peer
@@ -109,7 +109,7 @@ type Kind uint8
 const (
 	// Packets carries a Run, of at most MaxRun bytes, for subscription ID.
 	Packets Kind = iota + 1
-	// Current says that the replay for ID is over, and that Loop's ticks cover it.
+	// Current says that the replay for ID is over, and that Loop's ticks cover it. Source is the relay's own, as in Reached.
 	Current
 	// Unknown ends subscription ID because the relay does not carry its room, or
 	// not yet. The client asks again.
@@ -120,10 +120,12 @@ const (
 	// mixer's progress and then. It opens such a replay, and comes again before each long gap.
 	Resumes
 	// Reached says that the replay for ID has had all that the relay had at time UpTo, and waits for Progress.
-	// For the scope Everything it also says how far the relay has the other's speakers. Either way, no tick covers ID until Current.
+	// No tick covers ID until Current.
 	Reached
-	// Silence is Resumes from a relay that knows that the room's other relay has nothing of that time either.
-	Silence
+	// Copied says that the relay's copy of Source is whole from the mixer's offset to UpTo. ID has had it as far as it has had anything.
+	Copied
+	// Covered says likewise that no part from the mixer's progress to UpTo need wait for Source. That is also so while nobody sends to it.
+	Covered
 )
 
 const (
@@ -153,16 +155,17 @@ const (
 // A relay serves each room on one of its loops. The loops share
 // the connection and tick separately, so a busy one holds back only its own rooms.
 type Message struct {
-	Kind Kind
-	Loop uint8
-	ID   uint32
-	UpTo clock.Time
-	Run  Run
+	Kind   Kind
+	Loop   uint8
+	ID     uint32
+	UpTo   clock.Time
+	Source uint64 // the ID of a [room.Source]; the wire has 32 bits for it
+	Run    Run
 }
 
 // Append appends the message to b.
 func (m Message) Append(b []byte) []byte {
-	kind, value := byte(m.Kind), uint64(m.Run.Stream)
+	kind, subject, value := byte(m.Kind), uint32(m.Run.Speaker), uint64(m.Run.Stream)
 	if m.Run.Replay {
 		kind |= replayBit
 	}
@@ -175,8 +178,8 @@ func (m Message) Append(b []byte) []byte {
 	if m.Run.Encoder {
 		kind |= encoderBit
 	}
-	if m.Kind >= Tick {
-		value = uint64(m.UpTo)
+	if m.Kind != Packets {
+		subject, value = uint32(m.Source), uint64(m.UpTo)
 	}
 	var logBits byte
 	if m.Run.Saved {
@@ -192,7 +195,7 @@ func (m Message) Append(b []byte) []byte {
 		m.Loop = sourceSize
 	}
 	b = le.AppendUint16(append(b, kind, m.Loop), uint16(len(m.Run.Records)))
-	b = le.AppendUint32(le.AppendUint32(b, m.ID), uint32(m.Run.Speaker))
+	b = le.AppendUint32(le.AppendUint32(b, m.ID), subject)
 	if b = le.AppendUint64(b, value); m.Kind == Packets {
 		b = le.AppendUint64(b, m.Run.Source)
 	}
@@ -231,9 +234,8 @@ func (m *Message) Read(b []byte) (int, error) {
 			m.Run.Arrived = clock.Time(le.Uint64(b[messageHeader+sourceSize:]))
 			m.Run.Saved, m.Run.Stored = logBits&savedBit != 0, logBits&storedBit != 0
 		}
-	case Tick, Resumes, Reached, Silence:
-		m.UpTo = clock.Time(value)
-	case Current, Unknown:
+	case Current, Unknown, Tick, Resumes, Reached, Copied, Covered:
+		m.Source, m.UpTo = uint64(le.Uint32(b[8:])), clock.Time(value)
 	default:
 		return 0, fmt.Errorf("the relay sent a message of unknown kind %d", m.Kind)
 	}

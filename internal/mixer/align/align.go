@@ -169,18 +169,6 @@ func (a *Aligner) Lingers(end clock.Time) bool {
 	return slices.ContainsFunc(a.ended, func(e endedSpell) bool { return end <= e.until })
 }
 
-// Misses reports whether the part that ends at a time holds anyone from whom nothing as late as that has come.
-func (a *Aligner) Misses(end clock.Time) bool {
-	a.sortArena()
-	for seat := range a.spells {
-		spell, _ := a.spellAt(seat, end)
-		if spell.since != 0 && !slices.ContainsFunc(a.speaker(spell.speaker).streams, func(st *stream) bool { return st.latest >= end }) {
-			return true
-		}
-	}
-	return false
-}
-
 // Unseated reports whether a stream has come that began with a join or an unmute of which we have not been told.
 func (a *Aligner) Unseated() bool {
 	a.sortArena()

@@ -1,0 +1,271 @@
+package mixer
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/mixer/cut"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// An intake pulls one room's packets from its sources, and tells package cut what each has delivered.
+type intake struct {
+	room  room.ID
+	epoch uint64
+	// deliver takes a run, and the watermark that its source had before it.
+	deliver func(trunk.Run, clock.Time)
+
+	sources []source
+	readers []*reader
+	// awaited are the sources for which the next part last had to wait, and facts what that was decided by.
+	awaited cut.Set
+	facts   []cut.Source
+
+	wants    trunk.Wants
+	progress progress
+	offsets  feed.Offsets
+	// rewound says that the room takes its input from a replay from long ago.
+	rewound bool
+}
+
+// A source is one of the placement's, with our state for it.
+type source struct {
+	room.Source
+	primary bool
+	reader  *reader // nil if its relay has been removed
+	// waited is for how long parts have been due without it since it was last up to date.
+	// It is counted in rounds, so that a pause of our own is not.
+	waited time.Duration
+	// hedged says that other relays are asked for their copies of it.
+	hedged bool
+}
+
+// over reports whether the run that the source was has ended. Its packets are then only in copies, such as on its relay's disk.
+// A trunk may reach the next run before the ledger has told us of that.
+func (s *source) over() bool {
+	if s.reader == nil || s.reader.relay.run != s.Run {
+		return true
+	}
+	return !s.reader.own.Queued() && s.reader.own.Source() != s.ID
+}
+
+// follow reads from the relay of each of a placement's sources. New subscriptions start at since.
+// A relay that is no longer listed is read until it lets the room go, since it may not have heard of its dismissal.
+func (in *intake) follow(p *room.Placement, cell relays, since clock.Time) {
+	in.readers = slices.DeleteFunc(in.readers, func(r *reader) bool {
+		listed := slices.ContainsFunc(p.Sources, func(s room.Source) bool { return s.Node == r.relay.name })
+		done := cell[r.relay.name] != r.relay || !listed && (r.own.Refused() || r.relay.silent())
+		if done {
+			r.close()
+		}
+		return done
+	})
+	sources := make([]source, len(p.Sources))
+	for i, listed := range p.Sources {
+		s := &sources[i]
+		if j := slices.IndexFunc(in.sources, func(old source) bool { return old.ID == listed.ID }); j >= 0 {
+			*s = in.sources[j]
+		}
+		s.Source, s.primary, s.reader = listed, listed.Holds(p.Relay), in.readerAt(cell[listed.Node], since)
+	}
+	in.sources, in.awaited = sources, 0
+}
+
+func (in *intake) readerAt(at *relay, since clock.Time) *reader {
+	if at == nil {
+		return nil
+	}
+	if i := slices.IndexFunc(in.readers, func(r *reader) bool { return r.relay == at }); i >= 0 {
+		return in.readers[i]
+	}
+	r := &reader{relay: at}
+	r.own, in.readers = in.subscribe(r, trunk.Local, since), append(in.readers, r)
+	return r
+}
+
+func (in *intake) subscribe(r *reader, scope trunk.Scope, since clock.Time) *subscription {
+	request := trunk.Request{Room: in.room, Epoch: in.epoch, Scope: scope, Since: since, Wants: in.wants, Offsets: in.offsets}
+	sub := r.relay.trunk.Mix(request, func(run trunk.Run, watermark clock.Time) {
+		r.relay.busy.Store(true)
+		if run.Encoder {
+			r.encoderAt.Store(int64(r.relay.trunk.Heard()))
+		}
+		in.deliver(run, watermark)
+	})
+	if in.progress.since != 0 {
+		sub.Progress(in.progress.since, in.progress.safe, in.offsets)
+	}
+	return &subscription{Subscription: sub, since: since}
+}
+
+func (in *intake) close() {
+	for _, r := range in.readers {
+		r.close()
+	}
+	in.sources, in.readers, in.awaited = nil, nil, 0
+}
+
+// subscriptions yields all that are open.
+func (in *intake) subscriptions(yield func(*subscription) bool) {
+	for _, r := range in.readers {
+		for s := range r.subscriptions {
+			if !yield(s) {
+				return
+			}
+		}
+	}
+}
+
+// rewind has the relays replay from a time, unless they have been asked to. If one's replay is under way,
+// only those are asked that have not answered.
+func (in *intake) rewind(since clock.Time, underWay bool) {
+	again := func(s *subscription) bool { return s != nil && s.since != since && (!underWay || s.Resumes() == 0) }
+	for _, r := range in.readers {
+		if again(r.own) {
+			r.own.Close()
+			r.own = in.subscribe(r, trunk.Local, since)
+		}
+		if again(r.copies) {
+			r.copies.Close()
+			r.copies = nil // The next round asks anew.
+		}
+	}
+}
+
+// delivered reports whether a part that is due may be cut. It must be asked once in each round.
+func (in *intake) delivered(now clock.Time, part cut.Part) bool {
+	for i := range in.sources {
+		in.sources[i].observe(now, part)
+	}
+	in.hedge(part)
+	in.facts = in.facts[:0]
+	for i := range in.sources {
+		in.facts = append(in.facts, in.describe(now, part, &in.sources[i]))
+	}
+	in.awaited = cut.Awaited(part, in.facts)
+	return in.awaited == 0
+}
+
+// observe counts a round against a source that is behind, and notes whether copies of it would help. They would not for
+// a primary that is heard: its replay may only be waiting its turn, and the copies would add to the load that delays it.
+func (s *source) observe(now clock.Time, part cut.Part) {
+	if s.reader == nil {
+		return
+	}
+	switch upTo := s.reader.sentTo(); {
+	case upTo < part.Due:
+		s.waited += round
+		s.hedged = s.hedged || s.reader.relay.silent() || !s.primary && s.waited > cut.Silence && s.reader.own.UpTo() < part.Due
+	case upTo > now.Add(-cut.Silence) || part.CatchingUp:
+		s.waited, s.hedged = 0, false
+	}
+}
+
+// hedge subscribes to the copies of each relay that may hold some that a part needs, and to no others.
+// In a replay from long ago any may be needed, since a relay drops what it has neither memory nor disk for.
+func (in *intake) hedge(part cut.Part) {
+	for _, r := range in.readers {
+		needed := slices.ContainsFunc(in.sources, func(s source) bool {
+			wanted := s.over() || s.reader != r && (s.hedged || in.rewound)
+			return wanted && !s.Passed(part.Since) && in.overlaps(r, &s)
+		})
+		if needed && r.copies == nil && !r.relay.silent() {
+			r.copies = in.subscribe(r, trunk.Copies, part.Since)
+		} else if !needed && r.copies != nil {
+			r.copies.Close()
+			r.copies = nil
+		}
+	}
+}
+
+// overlaps reports whether a relay may have a copy of a source. One that came later has only what it has fetched of a backlog.
+func (in *intake) overlaps(r *reader, s *source) bool {
+	return slices.ContainsFunc(in.sources, func(holder source) bool {
+		return holder.reader == r && (s.To == 0 || holder.From < s.To || in.rewound)
+	})
+}
+
+func (in *intake) describe(now clock.Time, part cut.Part, s *source) cut.Source {
+	r := s.reader
+	if r == nil {
+		return cut.Source{Source: s.Source, Removed: true}
+	}
+	facts := cut.Source{
+		Source: s.Source, Watermark: r.sentTo(), Quiet: r.relay.quiet, Late: s.waited,
+		Offers: r.offers(in.progress.since.Add(progressStep + feed.SegmentDuration)),
+	}
+	if !part.CatchingUp {
+		facts.Late = min(s.waited, now.Sub(part.Due))
+	}
+	if !s.over() {
+		// A relay whose port refuses takes nothing in. But with no other relay up, a feed that is far behind has nothing better to do.
+		expected := r.relay.irreplaceable && (part.CatchingUp || !r.relay.trunk.Gone())
+		facts.Primary, facts.Alive, facts.Encoder = s.primary, r.relay.alive || expected, r.hasEncoder()
+	}
+	for _, holder := range in.readers {
+		if holder.copies != nil {
+			facts.Covered = max(facts.Covered, holder.copies.Covered(s.ID))
+		}
+	}
+	return facts
+}
+
+// stalledBy reports whether the feed holds for the source at an index, whose relay is alive and cut off from us.
+func (in *intake) stalledBy(i int) bool {
+	s := &in.sources[i]
+	return in.awaited.Has(i) && s.reader.relay.alive && s.reader.relay.quiet > failoverTime && s.waited > cut.LiveGrace
+}
+
+// watermarks yields how far each source's log has been delivered, by its own relay or from a copy.
+func (in *intake) watermarks(yield func(source uint64, upTo clock.Time) bool) {
+	for s := range in.subscriptions {
+		for source, upTo := range s.Watermarks {
+			if !yield(source, upTo) {
+				return
+			}
+		}
+	}
+}
+
+// want tells the relays the sizes of the tiles, if they have changed.
+func (in *intake) want(wants trunk.Wants) {
+	if wants == in.wants {
+		return
+	}
+	in.wants = wants
+	for s := range in.subscriptions {
+		s.Want(wants)
+	}
+}
+
+// resumes returns the earliest time from which a relay's replay from long ago goes on, and whether any has just said so.
+func (in *intake) resumes() (from clock.Time, news bool) {
+	for s := range in.subscriptions {
+		if own := s.Resumes(); own != 0 {
+			from, news, s.resumes = min(cmp.Or(from, own), own), news || own != s.resumes, own
+		}
+	}
+	return from, news
+}
+
+// report tells the relays how far the room has got, if that has changed by enough to matter.
+func (in *intake) report(p progress) {
+	if p.since.Sub(in.progress.since).Abs() < progressStep && p.safe.Sub(in.progress.safe).Abs() < progressStep {
+		return
+	}
+	in.progress = p
+	for s := range in.subscriptions {
+		s.Progress(p.since, p.safe, in.offsets)
+	}
+}
+
+// requestKeyframe asks every relay, since only one that sends us the stream will act on it.
+func (in *intake) requestKeyframe(layer trunk.Source) {
+	for s := range in.subscriptions {
+		s.RequestKeyframe(layer)
+	}
+}

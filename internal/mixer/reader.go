@@ -1,0 +1,65 @@
+package mixer
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// A reader pulls one room's packets from one relay.
+type reader struct {
+	relay *relay
+	// own brings what speakers send to that relay. copies brings what it holds of the room's
+	// other sources, and is nil unless one of those cannot speak for itself.
+	own, copies *subscription
+	encoderAt   atomic.Int64 // the relay's latest tick when it last passed on an encoder's packets
+}
+
+type subscription struct {
+	*trunk.Subscription
+	since   clock.Time
+	resumes clock.Time // its Resumes, when the room was last told
+}
+
+// subscriptions yields those that are open.
+func (r *reader) subscriptions(yield func(*subscription) bool) {
+	if yield(r.own) && r.copies != nil {
+		yield(r.copies)
+	}
+}
+
+func (r *reader) close() {
+	for s := range r.subscriptions {
+		s.Close()
+	}
+}
+
+// sentTo returns up to when the relay has sent all that we have asked for. One that does not know the room has nothing to send.
+func (r *reader) sentTo() clock.Time {
+	upTo := clock.Time(math.MaxInt64)
+	for s := range r.subscriptions {
+		if !s.Refused() || r.relay.silent() {
+			upTo = min(upTo, s.UpTo())
+		}
+	}
+	return upTo
+}
+
+// offers reports whether the relay has said that its replay from long ago begins by a time.
+func (r *reader) offers(by clock.Time) bool {
+	for s := range r.subscriptions {
+		if from := s.Resumes(); from != 0 && from <= by {
+			return true
+		}
+	}
+	return false
+}
+
+// hasEncoder reports whether an encoder was sending to the relay as far as that has delivered, and may have gone on.
+func (r *reader) hasEncoder() bool {
+	last := clock.Time(r.encoderAt.Load())
+	return last != 0 && r.own.UpTo().Sub(last) < time.Second && !r.relay.trunk.Gone()
+}
