@@ -68,6 +68,10 @@ func downloaded(op huma.Operation) huma.Operation {
 
 // recordingOf returns a live or ended room's tracks, with all that was saved before the call.
 func (s *server) recordingOf(ctx context.Context, id room.ID) (*track.Recording, *api.Error) {
+	addenda, err := ledger.Addenda(ctx, s.ledger, id)
+	if err != nil {
+		return nil, refusalOf(id, err)
+	}
 	heads, current, err := ledger.FindHeads(ctx, s.ledger, []room.ID{id})
 	if err != nil {
 		return nil, refusalOf(id, err)
@@ -82,7 +86,8 @@ func (s *server) recordingOf(ctx context.Context, id room.ID) (*track.Recording,
 	case err != nil:
 		return nil, tracksUnreadable(id, err)
 	case found:
-		return &track.Recording{Head: &head, Read: s.tracks.read}, nil
+		head.AddAddenda(addenda...)
+		return &track.Recording{Head: &head, Addenda: head.Addenda, Read: s.tracks.read}, nil
 	}
 	// A room has no head until a mixer claims it.
 	if refusal := s.catchUp(ctx); refusal != nil {

@@ -1,6 +1,7 @@
 package room
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -175,6 +176,11 @@ type Seats struct {
 	VideoStopped [MaxSeats]bool `json:"video_stopped,omitzero" hidden:"true"`
 	// VideoPauses are those that are over, and that the saved feed has not passed. Whoever writes the change adds to them.
 	VideoPauses []VideoPause `json:"video_pauses,omitempty" hidden:"true"`
+
+	// Layout and Identities are reserved for a layout of the feed, and for who each speaker is to the application.
+	// This build sets neither. It carries them through each change, so it loses nothing of a later build's during an upgrade.
+	Layout     json.RawMessage `json:"layout,omitempty" hidden:"true"`
+	Identities json.RawMessage `json:"identities,omitempty" hidden:"true"`
 }
 
 // A Takeover is the last time that an encoder replaced another client in a seat. An encoder connects
