@@ -172,5 +172,5 @@ func TestVP8AndHighCamerasShareARoomAndItsFeed(t *testing.T) {
 	firefox.until(`[...tiles.children].sort((a, b) => a.style.order - b.style.order).map((tile) =>
 		tile.innerText.includes("no codec in common") ? "told" : tile.classList.contains("dark") ? "dark" : "shown").join() === "shown,shown,shown,told,shown"`)
 	b.until(`await sending() === "video/VP8"`)
-	c.expectLog("has B-frames")
+	c.expectColours(r.ID, red, green, blue)
 }

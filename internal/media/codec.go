@@ -41,3 +41,10 @@ func (c Codec) Time(ticks int64) clock.Time {
 
 // Ticks is the inverse of Time.
 func (c Codec) Ticks(t clock.Time) int64 { return int64(t)/1e9*c.rate() + int64(t)%1e9*c.rate()/1e9 }
+
+// A Colour says what the samples of a picture mean, in the code points of ITU-T H.273. Whatever is zero or
+// unspecified is taken to be as browsers and FFmpeg send it: BT.601's matrix and limited range, on BT.709's primaries.
+type Colour struct {
+	Primaries, Transfer, Matrix uint8
+	FullRange                   bool
+}

@@ -54,14 +54,22 @@ type Layout interface {
 	Tiles(n, spotlight int) []image.Rectangle
 }
 
-// ErrOverLimit is wrapped by a decoder's error when a speaker's media would cost more than their share.
-var ErrOverLimit = errors.New("over a limit")
+// A decoder's error wraps one of these, unless the media is damaged. Its text is fit to show to the speaker.
+var (
+	// ErrOverLimit is for media that would cost more than the speaker's share.
+	ErrOverLimit = errors.New("over a limit")
+	// ErrUnsupported is for media that may be legal, in a form that the engine does not take.
+	ErrUnsupported = errors.New("not supported")
+	// ErrNeedsKeyframe is for frames that depend on some that the decoder has not had.
+	ErrNeedsKeyframe = errors.New("the video does not decode without a keyframe")
+)
 
 // A VideoDecoder follows one camera.
 type VideoDecoder interface {
 	// Decode takes the RTP payloads of one whole frame, and keeps none of them.
 	// The caller gives frames in order with none left out, starting at a
 	// keyframe, and after an error starts at a keyframe again. The codec may change at any keyframe.
+	// A frame that has only parameters for later ones yields no picture, and no error.
 	Decode(codec Codec, payloads [][]byte) (Picture, error)
 }
 
@@ -69,6 +77,14 @@ type VideoDecoder interface {
 type ChainKeeper interface {
 	// WantsKeyframe reports whether it is time to ask for one. Frames still decode for a good while.
 	WantsKeyframe() bool
+	// Refusal returns why the encoder has left out a picture since the last call, or nil. Frames are only decoded there.
+	Refusal() error
+}
+
+// A Colourist is a VideoDecoder that can be told the colour of a stream whose frames do not say it, as VP8's cannot.
+type Colourist interface {
+	// SetColour holds from the next frame on.
+	SetColour(Colour)
 }
 
 // An AudioDecoder follows one microphone.

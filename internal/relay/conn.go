@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"time"
 
+	"kiteline.dev/kiteline/internal/avc"
 	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/rtc"
@@ -89,6 +90,7 @@ type conn struct {
 	receivers []*rtc.Receiver
 	inline    [1 + rtc.MaxLayers]*rtc.Receiver // the memory of receivers
 	simulcast *rtc.Simulcast                   // nil if the video has one layer
+	ingresses []avc.Ingress                    // one for each layer
 	arrivals  rtc.Arrivals
 	capture   capture.Connection
 	lastAudio capture.Stamp
@@ -119,6 +121,7 @@ func newConn(now clock.Time, s *stage, seat int, offer *rtc.Offer, ours rtc.Cred
 	if c.simulcast = offer.Simulcast; c.simulcast != nil {
 		c.receivers = c.inline[:1+c.simulcast.Layers()]
 	}
+	c.ingresses = newIngresses(offer, len(c.receivers)-1)
 	for i := range c.receivers {
 		c.receivers[i] = rtc.NewReceiver(kindOfReceiver(i), offer.Formats)
 	}
@@ -254,15 +257,7 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 func (c *conn) receiveMedia(now clock.Time, receiver *rtc.Receiver, kind rtc.Kind, layer trunk.Layer, p rtc.Packet) {
 	packet := trunk.Packet{Video: kind == rtc.Video, Layer: layer, Marker: p.Marker, Seq: int64(p.Seq), Payload: p.Payload}
 	packet.Opus = c.formats.Codec(kind) == rtc.Opus
-	if codec, ok := c.formats.Camera.Find(p.Type); ok && packet.Video {
-		packet.Key = rtc.StartsKeyframe(codec, p.Payload)
-		if !packet.Key {
-			receiver.NoOpening(now, p.Seq)
-		}
-		if packet.VP8 = codec == rtc.VP8; packet.VP8 {
-			packet.Payload = rtc.AppendPlainVP8(c.core().vp8[:0], p.Payload)
-		}
-	}
+	lead := c.readVideo(now, &p, &packet)
 	if kind == rtc.Audio {
 		if level := p.Extension(c.formats.AudioLevel); len(level) > 0 {
 			c.audioLevel = level[0] & 0x7f
@@ -270,6 +265,7 @@ func (c *conn) receiveMedia(now clock.Time, receiver *rtc.Receiver, kind rtc.Kin
 		packet.Level = c.audioLevel
 	}
 	packet.Time, packet.Stamp = c.capture.DatedPacket(now, kind, p.Header, p.Retransmitted, p.CaptureTime(c.formats.CaptureTime[kind]))
+	packet.Time += lead
 
 	if kind == rtc.Audio {
 		c.lastAudio = packet.Stamp

@@ -63,6 +63,8 @@ type Offer struct {
 	Passive bool
 	// Simulcast is nil unless the camera comes in layers.
 	Simulcast *Simulcast
+	// ParameterSets are the H.264 units that the offer gives for the camera.
+	ParameterSets [][]byte
 	// MaxVideoBitrate, unless it is 0, is the limit in bits a second that the answer sets for the camera.
 	MaxVideoBitrate int
 	// PreferredVideo is the video codec that the answer lists first. The caller may change it.

@@ -1,9 +1,11 @@
 package rtc
 
 import (
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // h264Profiles are the starts of the profile-level-ids that we accept, the most widely decodable first:
@@ -25,6 +27,10 @@ func (o *Offer) chooseVideo(s section) error {
 	}
 	for _, codec := range VideoCodecs {
 		payloadType, parameters := s.findVideo(codec)
+		parameters, sets := cutParameterSets(parameters)
+		if s.role == uplink && codec == H264 {
+			o.ParameterSets = sets
+		}
 		rtx, _ := s.findFormat("rtx/90000", fmt.Sprintf("apt=%d;", payloadType))
 		if payloadType = s.agree(agreed[codec].Type, payloadType); payloadType == 0 {
 			agreed[codec] = VideoFormat{}
@@ -47,6 +53,24 @@ func (o *Offer) chooseVideo(s section) error {
 		f.SlotPlayoutDelay = s.agree(f.SlotPlayoutDelay, s.extensionID(playoutDelayURI))
 	}
 	return nil
+}
+
+// cutParameterSets takes sprop-parameter-sets (RFC 6184, section 8.1) out of an a=fmtp, and returns the NAL units that it has.
+func cutParameterSets(parameters string) (rest string, units [][]byte) {
+	var others []string
+	for parameter := range strings.SplitSeq(parameters, ";") {
+		name, list, _ := strings.Cut(strings.TrimSpace(parameter), "=")
+		if !strings.EqualFold(name, "sprop-parameter-sets") {
+			others = append(others, parameter)
+			continue
+		}
+		for text := range strings.SplitSeq(list, ",") {
+			if unit, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(text, "=")); err == nil {
+				units = append(units, unit)
+			}
+		}
+	}
+	return strings.Join(others, ";"), units
 }
 
 // findVideo returns a section's payload type for a video codec, or 0, and its parameters.

@@ -5,6 +5,8 @@ import (
 	"image"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+
+	"kiteline.dev/kiteline/internal/avc"
 )
 
 // VideoCodecs are the video codecs that a relay forwards.
@@ -29,7 +31,7 @@ func (v *VideoFormats) Find(payloadType uint8) (_ Codec, ok bool) {
 	return 0, false
 }
 
-// StartsKeyframe reports whether a video payload opens a keyframe.
+// StartsKeyframe reports whether a video payload opens a keyframe. H.264 must have passed an [avc.Ingress].
 func StartsKeyframe(c Codec, payload []byte) bool {
 	switch {
 	case len(payload) == 0:
@@ -39,7 +41,7 @@ func StartsKeyframe(c Codec, payload []byte) bool {
 		n := vp8DescriptorSize(payload)
 		return payload[0]&(vp8Start|vp8Partition) == vp8Start && n < len(payload) && payload[n]&deltaBit == 0
 	}
-	return findSPS(payload) != nil
+	return avc.FindSPS(payload) != nil
 }
 
 // FrameSize returns the size in pixels of the keyframe that a payload opens, or zero if that cannot be read.
@@ -57,29 +59,10 @@ func FrameSize(c Codec, payload []byte) image.Point {
 		return image.Pt(int(binary.LittleEndian.Uint16(sizes)&sizeMask), int(binary.LittleEndian.Uint16(sizes[2:])&sizeMask))
 	}
 	var sps h264.SPS
-	if sps.Unmarshal(findSPS(payload)) != nil {
+	if sps.Unmarshal(avc.FindSPS(payload)) != nil {
 		return image.Point{}
 	}
 	return image.Pt(sps.Width(), sps.Height())
-}
-
-// findSPS returns the sequence parameter set in an H.264 payload (RFC 6184) that is not empty, or nil.
-// WebRTC senders put one before every keyframe.
-func findSPS(payload []byte) []byte {
-	const typeMask, sps, stapA = 0x1f, 7, 24
-	switch payload[0] & typeMask {
-	case sps:
-		return payload
-	case stapA:
-		for b := payload[1:]; len(b) > 2; {
-			end := min(len(b), 2+int(be.Uint16(b)))
-			if b[2]&typeMask == sps {
-				return b[2:end]
-			}
-			b = b[end:]
-		}
-	}
-	return nil
 }
 
 // The fields of the first byte of a VP8 payload descriptor (RFC 7741, section 4.2).

@@ -1,11 +1,14 @@
 package track
 
 import (
+	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/pion/rtp/codecs"
 
+	"kiteline.dev/kiteline/internal/avc"
 	"kiteline.dev/kiteline/internal/media"
 )
 
@@ -24,14 +27,14 @@ func join(packets []Packet) (data []byte) {
 	if first.Codec.Kind() == media.Audio {
 		return first.Payload
 	}
-	var depacketizer interface {
-		Unmarshal([]byte) ([]byte, error)
-		IsPartitionHead([]byte) bool
-	} = &codecs.H264Packet{IsAVC: true}
-	if first.Codec == media.VP8 {
-		depacketizer = new(codecs.VP8Packet)
+	if !last.Marker || last.Seq-first.Seq != int64(len(packets)-1) {
+		return nil
 	}
-	if !last.Marker || last.Seq-first.Seq != int64(len(packets)-1) || !depacketizer.IsPartitionHead(first.Payload) {
+	if first.Codec == media.H264 {
+		return joinH264(packets)
+	}
+	var depacketizer codecs.VP8Packet
+	if !depacketizer.IsPartitionHead(first.Payload) {
 		return nil
 	}
 	for _, p := range packets {
@@ -44,10 +47,25 @@ func join(packets []Packet) (data []byte) {
 		}
 		data = append(data, more...)
 	}
-	if first.Codec == media.H264 && !opensPicture(data) {
+	return data
+}
+
+func joinH264(packets []Packet) []byte {
+	payloads := make([][]byte, len(packets))
+	for i, p := range packets {
+		payloads[i] = p.Payload
+	}
+	units, err := avc.Join(payloads)
+	data, _ := h264.AVCC(units).Marshal() // It cannot fail.
+	if err != nil || !opensPicture(data) {
 		return nil
 	}
 	return data
+}
+
+// fromKey returns a frame from the packet that opens it as a keyframe, if one does. A delimiter may precede that.
+func fromKey(frame []Packet) []Packet {
+	return frame[max(0, slices.IndexFunc(frame, func(p Packet) bool { return p.Key })):]
 }
 
 // opensPicture reports whether the first slice in H.264 data begins at macroblock 0, which is coded as a single set bit.
@@ -58,11 +76,10 @@ func opensPicture(data []byte) bool {
 
 // findUnit returns the first NAL unit whose type is in a range, or nil.
 func findUnit(data []byte, lowest, highest h264.NALUType) []byte {
-	var units h264.AVCC
-	if units.Unmarshal(data) != nil {
-		return nil
-	}
-	for _, unit := range units {
+	for len(data) > 4 { // The library's reader takes no more than 50 units.
+		end := min(len(data), 4+max(1, int(binary.BigEndian.Uint32(data))))
+		unit := data[4:end]
+		data = data[end:]
 		if kind := h264.NALUType(unit[0] & 0x1F); lowest <= kind && kind <= highest {
 			return unit
 		}

@@ -182,5 +182,5 @@ func (m *merger) take(q *queue) []Packet {
 	if video {
 		m.video, m.shownTo = q, frame[0].Capture
 	}
-	return frame
+	return fromKey(frame)
 }

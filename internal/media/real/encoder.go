@@ -3,6 +3,7 @@ package real
 import (
 	"bytes"
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -24,6 +25,8 @@ const (
 	// each time after, so that a hostile one costs its room less and less.
 	firstBan = 4 * feed.PartsPerSegment
 )
+
+var errBanned = overLimit("the video crashed or hung the decoder")
 
 // An encoder writes one feed. It starts a codec when it has none.
 type encoder struct {
@@ -117,7 +120,7 @@ func (e *encoder) try(c *media.Composition) (_ []job.Frame, err error) {
 		case outcome.refused[id] && outcome.took[id] >= j.Terms[id].Budget:
 			cameraOf(tile).fail(overLimit("the video takes too much CPU time to decode; lower its bitrate, resolution or frame rate"))
 		case outcome.refused[id]:
-			cameraOf(tile).fail(errNeedsKey)
+			cameraOf(tile).fail(errDamaged)
 		}
 	}
 	return frames, err
@@ -147,7 +150,7 @@ func blame(tile media.Tile, part feed.Part, alone bool) {
 	u := tile.Usage
 	if alone {
 		u.BannedUntil = part + firstBan<<min(u.Crashes, 16)
-		cameraOf(tile).fail(overLimit("the video crashed or hung the decoder"))
+		cameraOf(tile).fail(errBanned)
 	}
 	u.Crashes++
 }
@@ -161,10 +164,15 @@ func (e *encoder) scene(c *media.Composition, tiles []media.Tile) (scene job.Sce
 	decoded := map[*camera]*picture{}
 	for i, tile := range tiles {
 		if c.Part < tile.Usage.BannedUntil {
+			cameraOf(tile).refuse(errBanned)
 			continue
 		}
 		if t, shown := e.advance(tile, c.Part, len(tiles)); shown != nil {
-			t.Place = places[i]
+			if t.Look = shown.look; shown.number >= shown.camera.wholeFrom {
+				t.Place = places[i]
+			} else {
+				shown.camera.refuse(media.ErrNeedsKeyframe)
+			}
 			scene.Tiles, decoded[shown.camera] = append(scene.Tiles, t), shown
 		}
 	}
@@ -189,30 +197,62 @@ func (e *encoder) advance(tile media.Tile, part feed.Part, tiles int) (job.Tile,
 	if p == last || p.unaffordable {
 		return held, last
 	}
-	// A decoder knows one geometry only, or slices could make it switch between old ones uncharged.
-	reset, chain := last == nil || last.geometry != p.geometry, p.since(last)
-	var cost, paid int
-	for i, q := range chain {
-		work := q.cost()
-		if reset && i == 0 {
-			work += p.geometry.setupCost()
-		}
-		if cost += work; q.chargedBy != 0 && q.chargedBy != e.id {
-			paid += work
-		}
+	chain, follows := p.since(last)
+	if len(chain) == 0 {
+		p.camera.fail(media.ErrNeedsKeyframe)
+		return held, last
 	}
-	if err := charge(tile.Usage, part, tiles, cost-paid); err != nil {
+	// A decoder knows one geometry only, or slices could make it switch between old ones uncharged.
+	reset := last == nil || last.geometry != p.geometry || !follows && chain[0].open
+	// A new decoder may be a long GOP behind. It takes as many parts as it needs to catch up, and
+	// leaves a part's share for the frames that follow. Its tile is empty meanwhile.
+	affordable, catchingUp := math.MaxInt, last == nil || last.number < p.camera.wholeFrom
+	if earn(tile.Usage, part, tiles); catchingUp {
+		affordable = max(0, savings(tile.Usage, tiles)-share(tiles))
+	}
+	n, cost, unpaid := e.price(chain, reset, affordable)
+	if n == 0 {
+		if last == nil {
+			p.camera.refuse(errOverShare(tiles))
+		}
+		return held, last
+	}
+	if err := charge(tile.Usage, part, tiles, unpaid); err != nil {
 		p.unaffordable = true
 		p.camera.fail(err)
 		return held, last
+	}
+	if !follows {
+		p.camera.wholeFrom = chain[0].number + chain[0].recovery
+	}
+	if n < len(chain) {
+		p.camera.wholeFrom = max(p.camera.wholeFrom, p.number)
 	}
 	if e.charged == nil {
 		e.charged = map[uint64]int{}
 	}
 	e.charged[p.camera.id] += cost
-	frames := make([][]byte, len(chain))
-	for i, q := range chain {
+	frames := make([][]byte, n)
+	for i, q := range chain[:n] {
 		frames[i], q.chargedBy = q.data, e.id
 	}
-	return job.Tile{Camera: p.camera.id, Codec: p.geometry.codec, Frames: frames, Reset: reset}, p
+	return job.Tile{Camera: p.camera.id, Codec: p.geometry.codec, Frames: frames, Reset: reset, Midstream: reset && chain[0].open}, chain[n-1]
+}
+
+// price returns how many of a chain's pictures a speaker can afford, their cost, and how much of that is yet to be charged.
+func (e *encoder) price(chain []*picture, reset bool, affordable int) (n, cost, unpaid int) {
+	for _, q := range chain {
+		work := q.cost()
+		if reset && n == 0 {
+			work += q.geometry.setupCost()
+		}
+		if q.chargedBy == 0 || q.chargedBy == e.id {
+			if unpaid+work > affordable {
+				break
+			}
+			unpaid += work
+		}
+		n, cost = n+1, cost+work
+	}
+	return n, cost, unpaid
 }

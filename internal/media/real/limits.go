@@ -34,7 +34,7 @@ const (
 	nanosPerMB = 2000
 )
 
-// overLimit returns an error that has the mixer log and count why a speaker's media is refused.
+// overLimit returns an error that has the mixer report and count why a speaker's media is refused.
 func overLimit(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", media.ErrOverLimit, fmt.Sprintf(format, args...))
 }
@@ -42,17 +42,26 @@ func overLimit(format string, args ...any) error {
 // share returns the MBs that each speaker earns in a part with that many tiles.
 func share(tiles int) int { return min(speakerRate, roomRate/max(1, tiles)) / feed.PartsPerSegment }
 
+// earn has time pay off a speaker's work, up to a part with that many tiles.
+func earn(u *media.Usage, part feed.Part, tiles int) {
+	if part > u.Part {
+		u.Work, u.Part = max(0, u.Work-int(part-u.Part)*share(tiles)), part
+	}
+}
+
 // charge books the decoding of cost MBs in a part with that many tiles, unless the speaker has had their share.
 func charge(u *media.Usage, part feed.Part, tiles, cost int) error {
 	perPart := share(tiles)
-	if part > u.Part {
-		u.Work, u.Part = max(0, u.Work-int(part-u.Part)*perPart), part
-	}
+	earn(u, part, tiles)
 	if cost > 0 && u.Work+cost > burstParts*perPart {
-		return overLimit("the video needs more than %d macroblocks a second; lower its resolution or frame rate", perPart*feed.PartsPerSegment)
+		return errOverShare(tiles)
 	}
 	u.Work += cost
 	return nil
+}
+
+func errOverShare(tiles int) error {
+	return overLimit("the video needs more than %d macroblocks a second; lower its resolution or frame rate", share(tiles)*feed.PartsPerSegment)
 }
 
 // savings returns the MBs that a speaker could still be charged, in a part with that many tiles.
@@ -89,9 +98,14 @@ func (g geometry) check() error {
 
 // An accessUnit is one compressed frame that is within the limits.
 type accessUnit struct {
-	data     []byte
+	data []byte
+	sets [][]byte // in place of data, the NAL units of a frame that has no picture
+	// key says that a new decoder can start here. Its picture is whole after recovery more frames.
 	key      bool
+	recovery int
+	open     bool // a running decoder needs the frames before it all the same
 	geometry geometry
+	look     job.Look
 }
 
 // cost returns the work of decoding the frame, in MBs.

@@ -18,6 +18,10 @@ import (
 	"kiteline.dev/kiteline/internal/tariff"
 )
 
+func refusedByRule(err error) bool {
+	return errors.Is(err, media.ErrOverLimit) || errors.Is(err, media.ErrUnsupported)
+}
+
 func TestAFrameThatIsOverALimitNeverReachesTheCodec(t *testing.T) {
 	v, small := hostile.FullHD(), &hostile.Video{Width: 2, Height: 2}
 	parameters, _, _ := bytes.Cut(small.Keyframe(), []byte{0, 0, 0, 1, 0x65})
@@ -27,16 +31,16 @@ func TestAFrameThatIsOverALimitNeverReachesTheCodec(t *testing.T) {
 		"over 1080p":            (&hostile.Video{Width: 1, Height: 8000}).Keyframe(),
 		"16 reference frames":   (&hostile.Video{Width: 120, Height: 68, References: 16}).Keyframe(),
 		"Main or High":          bytes.Replace(small.Keyframe(), []byte{0x67, 66}, []byte{0x67, 88}, 1),
-		"NALU count":            v.Skips(60),
+		"too many slices":       v.OverlappingSkips(600),
 	} {
 		c := newCamera()
 		must(c.Decode(media.H264, hostile.Payloads(v.Keyframe())))
-		if _, err := c.Decode(media.H264, hostile.Payloads(frame)); !errors.Is(err, media.ErrOverLimit) || !strings.Contains(err.Error(), want) {
+		if _, err := c.Decode(media.H264, hostile.Payloads(frame)); !refusedByRule(err) || !strings.Contains(err.Error(), want) {
 			t.Errorf("%v; want an error about %q", err, want)
 		}
 	}
 	subsetSPS := []byte{0, 0, 0, 1, 0x6f, 83, 0, 51}
-	if a := must(inspect(slices.Concat(subsetSPS, small.Keyframe()), geometry{})); bytes.Contains(a.data, subsetSPS) {
+	if a := must(readH264(hostile.Payloads(slices.Concat(subsetSPS, small.Keyframe())), new(accessUnit))); bytes.Contains(a.data, subsetSPS) {
 		t.Error("a unit of SVC was passed on")
 	}
 }

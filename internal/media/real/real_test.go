@@ -119,8 +119,10 @@ func (s *show) run(parts int, spans ...media.Span) {
 
 func (s *show) receive(seat int, frame [][]byte) {
 	p, err := s.decoders[seat].Decode(s.codecs[seat], frame)
-	if err == nil {
+	if p != nil {
 		s.pictures[seat] = p
+	}
+	if err == nil {
 		return
 	}
 	if s.refusals[seat] = err; errors.Is(err, media.ErrOverLimit) {
@@ -133,19 +135,19 @@ func (s *show) receive(seat int, frame [][]byte) {
 func (s *show) colours(t *testing.T) (frames []string) {
 	pixels := ffmpeg(t, s.feed, "-i", "-", "-fps_mode", "passthrough", "-vf", "crop=iw:8,scale=16:2", "-pix_fmt", "rgb24", "-f", "rawvideo")
 	for frame := range slices.Chunk(pixels, 16*2*3) {
-		name := func(x int) string {
-			rgb := frame[3*x:][:3]
-			if slices.Max(rgb) < 100 {
-				return "-"
-			}
-			return string("RGB"[slices.Index(rgb, slices.Max(rgb))])
-		}
-		frames = append(frames, name(4)+name(12))
+		frames = append(frames, colourName(frame[3*4:][:3])+colourName(frame[3*12:][:3]))
 	}
 	if want := int(profile.FirstFrame(s.next)); len(frames) != want {
 		t.Fatalf("the feed has %d frames, not %d", len(frames), want)
 	}
 	return frames
+}
+
+func colourName(rgb []byte) string {
+	if slices.Max(rgb) < 100 {
+		return "-"
+	}
+	return string("RGB"[slices.Index(rgb, slices.Max(rgb))])
 }
 
 func expectRuns(t *testing.T, frames []string, want ...string) {

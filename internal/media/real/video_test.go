@@ -85,7 +85,6 @@ func TestVideoThatWeCannotShowIsRefusedWithItsReason(t *testing.T) {
 	huge := record(t, source, "vp8")
 	binary.LittleEndian.PutUint32(huge.frames[0][0][bytes.Index(huge.frames[0][0], []byte{0x9d, 1, 0x2a})+3:], 0x3fff3fff)
 	for want, c := range map[string]clip{
-		"B-frames":     record(t, source, "main", "-bf", "2"),
 		"Main or High": record(t, source, "high444", "-pix_fmt", "yuv444p"),
 		"4:2:0":        record(t, source, "high", "-pix_fmt", "gray"),
 		"over 1080p":   huge,
@@ -94,7 +93,7 @@ func TestVideoThatWeCannotShowIsRefusedWithItsReason(t *testing.T) {
 		for i := 0; err == nil && i < len(c.frames); i++ {
 			_, err = cam.Decode(c.codec, c.frames[i])
 		}
-		if !errors.Is(err, media.ErrOverLimit) || !strings.Contains(err.Error(), want) {
+		if !refusedByRule(err) || !strings.Contains(err.Error(), want) {
 			t.Errorf("%v; want an error about %q", err, want)
 		}
 	}

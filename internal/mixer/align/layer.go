@@ -127,14 +127,16 @@ func (l *layer) decodeFrame(packets []packet, to *speaker, g *grid, report *Repo
 		report.Undecodable++
 		return false
 	}
+	if decoded == nil {
+		return true
+	}
 	report.Decoded++
 	first := &packets[0]
-	if first.Key {
-		l.keyed = first.placed.Capture
-	}
-	if first.Key && l.Layer != trunk.OnlyLayer {
-		size := rtc.FrameSize(first.Codec(), first.Payload)
-		l.area = size.X * size.Y
+	if key := slices.IndexFunc(packets, func(p packet) bool { return p.Key }); key >= 0 {
+		if l.keyed = first.placed.Capture; l.Layer != trunk.OnlyLayer {
+			size := rtc.FrameSize(first.Codec(), packets[key].Payload)
+			l.area = size.X * size.Y
+		}
 	}
 	placed := first.placed
 	window := min(g.window, maxDoubt-max(placed.Error, first.Latest().Sub(placed.Capture)))

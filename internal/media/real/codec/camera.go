@@ -14,8 +14,10 @@ import (
 // A camera decodes one stream, and scales it for its tile.
 type camera struct {
 	*compositor
-	decoder *decoder // nil before the first frame
-	scaler  scaler
+	decoder  *decoder // nil before the first frame
+	scaler   scaler
+	palette  *palette // for the last picture's colour
+	unturned image.YCbCr
 	// scaled is the decoder's picture as it fits a tile of size fitted.
 	scaled *image.YCbCr
 	fitted image.Point
@@ -61,12 +63,12 @@ func (c *camera) update(terms job.Terms, tile job.Tile, buffer *image.YCbCr) tim
 	ok := true
 	for i := 0; ok && i < len(tile.Frames); i++ {
 		if c.reply(job.Reply{Decoding: tile.Camera}); c.decoder == nil {
-			c.decoder = c.lib.newDecoder(tile.Codec)
+			c.decoder = c.lib.newDecoder(tile.Codec, tile.Midstream)
 		}
 		ok = c.decoder != nil && spent() < terms.Budget && c.decoder.decode(tile.Frames[i])
 	}
 	c.scaled, c.fitted = nil, tile.Place.Size()
-	if c.decoder != nil && c.lib.fit(&c.scaler, buffer, c.fitted, c.decoder.shown) {
+	if c.decoder != nil && c.present(buffer, tile.Look) {
 		c.scaled = buffer
 	}
 	took := spent()

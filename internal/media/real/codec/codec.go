@@ -104,7 +104,7 @@ func (c *compositor) draw(tiles []job.Tile, pictures map[uint64]chan *image.YCbC
 		c.clear()
 	}
 	for _, tile := range tiles {
-		if picture := <-pictures[tile.Camera]; moved || len(tile.Frames) > 0 {
+		if picture := <-pictures[tile.Camera]; (moved || len(tile.Frames) > 0) && !tile.Place.Empty() {
 			paste(c.encoder.canvas(), tile.Place, picture)
 		}
 	}

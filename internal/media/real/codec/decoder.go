@@ -20,10 +20,16 @@ type decoder struct {
 }
 
 // newDecoder returns nil if there is no memory for one.
-func (lib *Library) newDecoder(codec media.Codec) *decoder {
+func (lib *Library) newDecoder(codec media.Codec, midstream bool) *decoder {
+	strictness := "explode"
+	if midstream {
+		strictness = "0"
+	}
 	context, err := lib.openContext(lib.findDecoder(decoderNames[codec]), map[string]string{
 		// A damaged frame is refused, and is not concealed, which can cost many times what decoding does.
-		"err_detect": "explode", "ec": "0",
+		"err_detect": strictness, "ec": "0",
+		// Cropping is exact, and the mixer decides from when a picture that began at a recovery point is whole.
+		"flags": "unaligned+output_corrupt", "flags2": "showall",
 		// This holds even if libavcodec reads a header differently from the mixer. The extra quarter is for its padding of rows.
 		"max_pixels": strconv.Itoa(job.MaxMacroblocks * 16 * 16 * 5 / 4),
 	})
@@ -43,7 +49,7 @@ func (d *decoder) decode(frame []byte) bool {
 	if d.lib.sendPacket(d.context, d.packet) < 0 {
 		return false
 	}
-	// A good frame may yield no picture: VP8 has frames that are only for reference.
+	// A good frame may yield no picture: VP8 has frames that are only for reference, and B-frames make H.264 hold some back.
 	for d.lib.receiveFrame(d.context, d.next) >= 0 {
 		if d.next.format != formatYUV420 && d.next.format != formatYUV420FullRange {
 			return false

@@ -59,23 +59,3 @@ func paste(dst *image.YCbCr, place image.Rectangle, src *image.YCbCr) {
 }
 
 func even(p image.Point) image.Point { return image.Pt(p.X&^1, p.Y&^1) }
-
-// fit sets dst to src, as large as it will go in space, whole and in its own shape. It reports whether it could.
-func (lib *Library) fit(s *scaler, dst *image.YCbCr, space image.Point, src *avFrame) bool {
-	w, h := int(src.width), int(src.height)
-	if w == 0 || h == 0 {
-		return false
-	}
-	size := even(image.Pt(min(space.X, w*space.Y/h), min(space.Y, h*space.X/w)))
-	if size.X == 0 || size.Y == 0 {
-		return false
-	}
-	if dst.Rect.Size() != size {
-		// libswscale writes whole vectors, so rows are padded to 32 bytes of chroma, and a spare pair follows the last.
-		*dst = *image.NewYCbCr(image.Rect(0, 0, (size.X+63)&^63, size.Y+2), image.YCbCrSubsampleRatio420)
-		dst.Rect.Max = size
-	}
-	*s = lib.prepareScaler(*s, uintptr(w), uintptr(h), uintptr(src.format), uintptr(size.X), uintptr(size.Y), formatYUV420, scaleByArea, 0, 0, 0)
-	planes, strides := [8]*byte{&dst.Y[0], &dst.Cb[0], &dst.Cr[0]}, [8]int32{int32(dst.YStride), int32(dst.CStride), int32(dst.CStride)}
-	return *s != 0 && lib.scale(*s, &src.planes, &src.strides, 0, src.height, &planes, &strides) > 0
-}

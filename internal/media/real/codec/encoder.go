@@ -27,6 +27,7 @@ func (lib *Library) newEncoder(f job.Format) (*encoder, error) {
 		"video_size": fmt.Sprintf("%dx%d", f.Width, f.Height), "pixel_format": "yuv420p", "time_base": fmt.Sprint("1/", f.FrameRate),
 		// journal/codec-libraries.md compares the presets.
 		"b": rate, "maxrate": rate, "bufsize": rate, "preset": "superfast", "tune": "zerolatency",
+		"colorspace": "bt709", "color_primaries": "bt709", "color_trc": "bt709", "color_range": "tv",
 		// The mixer alone decides where keyframes go. Each must fit the feed's one initialization
 		// section, so the parameter sets may not depend on the content ("stitchable").
 		"forced-idr": "1", "x264-params": "keyint=infinite:scenecut=0:stitchable=1",
@@ -53,8 +54,9 @@ func (e *encoder) canvas() *image.YCbCr {
 }
 
 func (e *encoder) encode(key bool) (job.Frame, error) {
-	if e.frame.pictureType = pictureAny; key {
-		e.frame.pictureType = pictureIntra
+	pictureType := &e.frame.pictureType[e.lib.pictureTypeAt]
+	if *pictureType = pictureAny; key {
+		*pictureType = pictureIntra
 	}
 	if e.lib.sendFrame(e.context, e.frame) < 0 || e.lib.receivePacket(e.context, e.packet) < 0 {
 		return job.Frame{}, errors.New("x264 failed to encode a frame")

@@ -10,9 +10,14 @@ import (
 	"kiteline.dev/kiteline/internal/media"
 )
 
-// releases has the libraries' versions in FFmpeg 7, 6 and 5, in all of which avFrame and avPacket have the layouts below.
+// releases has the libraries' versions in FFmpeg 9 down to 5, in all of which avFrame and avPacket have the layouts below.
 // The codec context's layout differs among them, so it is only ever set by the names of its options.
-var releases = []struct{ avcodec, swscale int }{{61, 8}, {60, 7}, {59, 6}}
+var releases = []release{{63, 10, 0}, {62, 9, 0}, {61, 8, 1}, {60, 7, 1}, {59, 6, 1}}
+
+type release struct {
+	avcodec, swscale int
+	pictureTypeAt    int // in avFrame.pictureType. Until FFmpeg 8, key_frame came first.
+}
 
 // avFrame is the start of libavutil's AVFrame.
 type avFrame struct {
@@ -22,8 +27,7 @@ type avFrame struct {
 	width, height int32
 	_             int32
 	format        int32
-	_             int32
-	pictureType   int32
+	pictureType   [2]int32
 	_             [2]int32
 	pts           int64
 }
@@ -52,6 +56,8 @@ type scaler uintptr
 
 // A Library is libavcodec and libswscale, loaded. The functions that return a status return a negative one for failure.
 type Library struct {
+	release
+
 	findEncoder, findDecoder func(name string) uintptr
 
 	newContext  func(codec uintptr) uintptr
@@ -80,11 +86,11 @@ type Library struct {
 
 // Load opens the libraries. Nothing in this package needs a file after that.
 func Load() (*Library, error) {
-	avcodec, swscale, err := openLibraries()
+	found, avcodec, swscale, err := openLibraries()
 	if err != nil {
-		return nil, fmt.Errorf("the libraries of FFmpeg 5, 6 or 7 are not installed (on Debian, `apt-get install ffmpeg`): %w", err)
+		return nil, fmt.Errorf("the libraries of FFmpeg 5 to 9 are not installed (on Debian, `apt-get install ffmpeg`): %w", err)
 	}
-	lib := new(Library)
+	lib := &Library{release: found}
 	var setLogLevel func(int32)
 	for name, function := range map[string]any{
 		"avcodec_find_encoder_by_name": &lib.findEncoder, "avcodec_find_decoder_by_name": &lib.findDecoder,
@@ -107,15 +113,15 @@ func Load() (*Library, error) {
 	return lib, nil
 }
 
-func openLibraries() (avcodec, swscale uintptr, err error) {
+func openLibraries() (r release, avcodec, swscale uintptr, err error) {
 	pattern := map[string]string{"linux": "lib%s.so.%d", "darwin": "lib%s.%d.dylib"}[runtime.GOOS]
-	for _, r := range releases {
+	for _, r = range releases {
 		if avcodec, err = purego.Dlopen(fmt.Sprintf(pattern, "avcodec", r.avcodec), purego.RTLD_NOW); err == nil {
 			swscale, err = purego.Dlopen(fmt.Sprintf(pattern, "swscale", r.swscale), purego.RTLD_NOW)
 			break
 		}
 	}
-	return avcodec, swscale, err
+	return r, avcodec, swscale, err
 }
 
 // openContext returns the context of an encoder or a decoder. That runs on its caller's thread

@@ -6,6 +6,7 @@ import (
 	"image"
 	"time"
 
+	"kiteline.dev/kiteline/internal/avc"
 	"kiteline.dev/kiteline/internal/media"
 )
 
@@ -55,5 +56,17 @@ type Tile struct {
 	Frames [][]byte
 	// Reset has the frames go to a new decoder, which knows no earlier parameter sets.
 	Reset bool
-	Place image.Rectangle // with even coordinates
+	// Midstream says of a new decoder that its first frame is a recovery point, so the next may refer to some that it lacks.
+	Midstream bool
+	// Place has even coordinates. If it is empty, the frames are only decoded.
+	Place image.Rectangle
+	Look  Look
+}
+
+// A Look is what a stream says of how its pictures are to be shown.
+type Look struct {
+	media.Colour
+	avc.Orientation
+	// Sample is the shape of a pixel, as width to height. The zero value is a square.
+	Sample image.Point
 }

@@ -1,0 +1,89 @@
+package codec
+
+import (
+	"image"
+
+	"kiteline.dev/kiteline/internal/avc"
+	"kiteline.dev/kiteline/internal/media/real/job"
+)
+
+// present sets dst to the decoder's picture as its stream describes it, in the feed's colour,
+// whole and as large as it will go in the camera's tile. It reports whether it could.
+func (c *camera) present(dst *image.YCbCr, look job.Look) bool {
+	src, sideways := c.decoder.shown, look.Turns%2 == 1
+	shape := image.Pt(int(src.width), int(src.height))
+	if look.Sample.X > 0 && look.Sample.Y > 0 {
+		shape = image.Pt(shape.X*look.Sample.X, shape.Y*look.Sample.Y)
+	}
+	size := fit(shape, transposed(c.fitted, sideways))
+	scaled := dst
+	if look.Orientation != (avc.Orientation{}) {
+		scaled = &c.unturned
+	}
+	if size.X == 0 || size.Y == 0 || !c.scale(scaled, size, src) {
+		return false
+	}
+	if scaled != dst {
+		resize(dst, transposed(size, sideways))
+		turn(dst, scaled, look.Orientation)
+	}
+	if c.palette == nil || c.palette.from != look.Colour {
+		c.palette = newPalette(look.Colour)
+	}
+	c.palette.convert(dst)
+	return true
+}
+
+// fit returns the largest even size of a shape that goes in a space.
+func fit(shape, space image.Point) image.Point {
+	if shape.X == 0 || shape.Y == 0 {
+		return image.Point{}
+	}
+	return even(image.Pt(min(space.X, shape.X*space.Y/shape.Y), min(space.Y, shape.Y*space.X/shape.X)))
+}
+
+func transposed(p image.Point, sideways bool) image.Point {
+	if sideways {
+		return image.Pt(p.Y, p.X)
+	}
+	return p
+}
+
+func resize(p *image.YCbCr, size image.Point) {
+	if p.Rect.Size() != size {
+		// libswscale writes whole vectors, so rows are padded to 32 bytes of chroma, and a spare pair follows the last.
+		*p = *image.NewYCbCr(image.Rect(0, 0, (size.X+63)&^63, size.Y+2), image.YCbCrSubsampleRatio420)
+		p.Rect.Max = size
+	}
+}
+
+// scale leaves the samples' meaning as it is, their range included.
+func (c *camera) scale(dst *image.YCbCr, size image.Point, src *avFrame) bool {
+	resize(dst, size)
+	c.scaler = c.lib.prepareScaler(c.scaler,
+		uintptr(src.width), uintptr(src.height), formatYUV420, uintptr(size.X), uintptr(size.Y), formatYUV420, scaleByArea, 0, 0, 0)
+	planes, strides := [8]*byte{&dst.Y[0], &dst.Cb[0], &dst.Cr[0]}, [8]int32{int32(dst.YStride), int32(dst.CStride), int32(dst.CStride)}
+	return c.scaler != 0 && c.lib.scale(c.scaler, &src.planes, &src.strides, 0, src.height, &planes, &strides) > 0
+}
+
+// turn copies src to dst, which has the size that the orientation gives it.
+func turn(dst, src *image.YCbCr, o avc.Orientation) {
+	sources := planesOf(src, src.Rect)
+	for i, to := range planesOf(dst, dst.Rect) {
+		// The first sample of the result lies at origin in the source. Its neighbours are across and down from there.
+		from := sources[i]
+		origin, across, down, width, height := 0, 1, from.stride, from.width, from.height
+		if o.Mirrored {
+			origin, across = width-1, -1
+		}
+		for range o.Turns {
+			origin, across, down, width, height = origin+(width-1)*across, down, -across, height, width
+		}
+		for y := range to.height {
+			row, at := to.row(y), origin+y*down
+			for x := range row {
+				row[x] = from.pixels[at+x*across]
+			}
+		}
+	}
+}

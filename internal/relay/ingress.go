@@ -1,0 +1,38 @@
+package relay
+
+import (
+	"kiteline.dev/kiteline/internal/avc"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// newIngresses returns one for each of an offer's layers.
+func newIngresses(offer *rtc.Offer, layers int) []avc.Ingress {
+	ingresses := make([]avc.Ingress, layers)
+	for i := range ingresses {
+		ingresses[i].UseSets(offer.ParameterSets)
+	}
+	return ingresses
+}
+
+// readVideo fills in what a video packet's codec says of it, and sets p's timestamp to its decoding time, from which its capture
+// time follows. It returns by how many ticks the sender's own timestamp is later, which is 0 unless the video has B-frames.
+func (c *conn) readVideo(now clock.Time, p *rtc.Packet, packet *trunk.Packet) (lead int64) {
+	switch codec, ok := c.formats.Camera.Find(p.Type); {
+	case !ok || !packet.Video:
+		return 0
+	case codec == rtc.VP8:
+		packet.VP8, packet.Key = true, rtc.StartsKeyframe(codec, p.Payload)
+		packet.Payload = rtc.AppendPlainVP8(c.core().vp8[:0], p.Payload)
+	default:
+		read := avc.Packet{Seq: packet.Seq, Time: p.Time, Marker: p.Marker, Payload: p.Payload}
+		packet.Key = c.ingresses[max(1, packet.Layer)-1].Take(&read)
+		packet.Marker, packet.Payload = read.Marker, read.Payload
+		lead, p.Time = int64(int32(p.Time-read.Time)), read.Time
+	}
+	if !packet.Key {
+		c.videoReceiver(packet.Layer).NoOpening(now, p.Seq)
+	}
+	return lead
+}
