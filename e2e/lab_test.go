@@ -102,6 +102,8 @@ func TestSmallDisksScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "disks
 
 func TestSmallLossyScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "lossy") }
 
+func TestSmallFarawayScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "faraway") }
+
 func TestSmallOutageScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "outage") }
 
 func TestSmallStockScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "stock") }

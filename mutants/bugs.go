@@ -99,4 +99,11 @@ var mutants = []mutant{
 		old:  "PCM: expand(payload)",
 		new:  "PCM: expand(payload[:len(payload)*55/100])",
 	},
+	{
+		// A mixer tells the relays that it has disposed of the sound that it left out, and saves none of it.
+		name: "unsaved-speech", scenario: "late-guests.yaml", breaks: "kept",
+		file: "internal/mixer/leftover/settle.go",
+		old:  "s.out.Add(f.sender.id, f.Stream, &saved)",
+		new:  "if f.Video { s.out.Add(f.sender.id, f.Stream, &saved) }",
+	},
 }

@@ -75,6 +75,8 @@ type Observer interface {
 	// Discarded is called instead of Played once signaling has said that the
 	// frame's speaker is muted or gone.
 	Discarded(f Frame, relay string, at time.Time)
+	// Undecodable reports a video frame that is whole, while the one before it is missing. It may yet be Played.
+	Undecodable(f Frame, at time.Time)
 	// Told is called for every signal, in order.
 	Told(s api.Signal, at time.Time)
 	// Requested is called for every HTTP request to the control node at host.
@@ -121,6 +123,7 @@ type Unobserved struct{}
 
 func (Unobserved) Sent(Frame, time.Time, time.Time)    {}
 func (Unobserved) Played(Frame, time.Time)             {}
+func (Unobserved) Undecodable(Frame, time.Time)        {}
 func (Unobserved) Discarded(Frame, string, time.Time)  {}
 func (Unobserved) Told(api.Signal, time.Time)          {}
 func (Unobserved) Requested(string, time.Time)         {}

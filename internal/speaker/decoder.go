@@ -35,10 +35,10 @@ func (p *pendingFrame) whole() bool {
 }
 
 // add takes a packet that it has not had before, and calls play for each frame
-// that this makes decodable.
-func (d *decoder) add(now clock.Time, packet *packet, play func(synthetic.Shot)) {
+// that this makes decodable. If it completes a frame that is not, it returns that frame's stamp.
+func (d *decoder) add(now clock.Time, packet *packet, play func(synthetic.Shot)) (waiting synthetic.Stamp) {
 	if packet.size == 0 {
-		return
+		return waiting
 	}
 	if now.Sub(d.heard) > rtc.Patience/2 {
 		d.stuckSince = 0 // whoever stopped in mid-frame, what follows a pause opens afresh
@@ -56,7 +56,11 @@ func (d *decoder) add(now clock.Time, packet *packet, play func(synthetic.Shot))
 			d.stuckSince = now
 		}
 	}
-	for more := p.whole(); more; {
+	whole := p.whole()
+	if whole && !d.decodable(*p) {
+		waiting = p.shot.Stamp
+	}
+	for more := whole; more; {
 		i := slices.IndexFunc(d.pending, d.decodable)
 		if more = i >= 0; more {
 			d.decoded.add(d.pending[i].shot.Stamp)
@@ -64,6 +68,7 @@ func (d *decoder) add(now clock.Time, packet *packet, play func(synthetic.Shot))
 			d.pending, d.stuckSince = slices.Delete(d.pending, i, i+1), 0
 		}
 	}
+	return waiting
 }
 
 func (d *decoder) frameAt(now clock.Time, rtpTime uint32) *pendingFrame {

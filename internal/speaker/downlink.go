@@ -134,7 +134,9 @@ func (c *connection) decode(now clock.Time, t *track, p *packet) {
 	if !p.shot.Key {
 		t.receiver.NoOpening(now, p.Seq)
 	}
-	t.decoder.add(now, p, func(shot synthetic.Shot) { s.play(c, t, shot.Stamp) })
+	if waiting := t.decoder.add(now, p, func(shot synthetic.Shot) { s.play(c, t, shot.Stamp) }); waiting.Source != 0 {
+		s.observer.Undecodable(Frame{room.Speaker(waiting.Source - s.sources), t.kind, waiting.Index}, s.loop.wall)
+	}
 	if c == s.active && t.decoder.wantsKeyframe(now, s.client.stuckFor) {
 		s.loop.plain = rtc.AppendPLI(s.loop.plain[:0], rtc.AudioSSRC, p.SSRC)
 		c.sendRTCP(s.loop.plain)

@@ -12,6 +12,7 @@ import (
 
 var (
 	absentFeed    = clause{"absent", "no part that begins after a kick or mute is acknowledged holds that speaker"}
+	absentSaved   = clause{"absent", "no saved track holds a frame that was captured after a kick or under a mute"}
 	absentPlayed  = clause{"absent", "speakers on good links stop playing a kicked or muted speaker within 1 s"}
 	absentRelayed = clause{"absent", "a relay without a fault stops forwarding a kicked or muted speaker within 1 s"}
 )
@@ -28,6 +29,13 @@ type ban struct {
 	record.Span
 	Op      room.Op
 	Speaker room.Speaker
+}
+
+// bannedFrames are those of one kind that a speaker captured in a ban.
+type bannedFrames struct {
+	Ban  ban
+	Kind rtc.Kind
+	record.Range
 }
 
 // A linger is a banned speaker's last frame at a listener, where it came over a second into the ban.
@@ -68,6 +76,7 @@ func (h *history) bans() (bans []ban) {
 func (s *study) absent() {
 	for _, b := range s.history.bans() {
 		s.absentFromFeed(b)
+		s.noteBannedFrames(b)
 		for i, listener := range s.record.Speakers {
 			if sender := s.speakers[b.Speaker]; sender != nil && sender != listener {
 				s.absentAtListener(b, i, sender)
@@ -89,6 +98,34 @@ func (s *study) absentFromFeed(b ban) {
 			s.breach(absentFeed, b.From, "%v begins %s after the %s of speaker %d was acknowledged, and holds them",
 				part.File, brief(s.firstCaptured(part)-b.From), b.Op, b.Speaker)
 			return
+		}
+	}
+}
+
+func (s *study) noteBannedFrames(b ban) {
+	sender := s.speakers[b.Speaker]
+	if sender == nil {
+		return
+	}
+	for kind := range rtc.Kind(rtc.Kinds) {
+		var numbers record.Numbers
+		for number, at := range sender.Captured[kind].All() {
+			if b.Has(at) {
+				numbers.Add(number)
+			}
+		}
+		if len(numbers) > 0 {
+			s.room.Banned = append(s.room.Banned, bannedFrames{b, kind, record.Range{First: numbers[0].First, Last: numbers[len(numbers)-1].Last}})
+		}
+	}
+}
+
+func (j *judgment) absentFromTracks(r *roomTally, saved *record.SavedTracks) {
+	for _, b := range r.Banned {
+		j.checked(absentSaved, 1)
+		if held, found := saved.Of(b.Ban.Speaker).Held[b.Kind].FirstIn(b.Range); found {
+			j.broken(absentSaved, r.Name, b.Ban.From, "that of speaker %d has %v frames %d to %d, and frame %d was the first after their %s",
+				b.Ban.Speaker, b.Kind, held.First, held.Last, b.First, b.Ban.Op)
 		}
 	}
 }
@@ -146,6 +183,9 @@ func (s *study) absentAtListener(b ban, index int, sender *record.Speaker) {
 
 func (j *judgment) absent() {
 	for _, r := range j.Rooms {
+		if saved := j.Tracks[r.Name]; saved != nil {
+			j.absentFromTracks(r, saved)
+		}
 		for _, l := range r.Played {
 			listener, took := &r.Speakers[l.Listener], l.At-l.Ban.From
 			if took <= stopWithoutControl && j.failed(listener.Controls, record.Span{From: l.Ban.From, To: l.At}) {

@@ -88,6 +88,7 @@ func (t *Tally) judge(run record.Run, e excuses) *report.Report {
 	j.absent()
 	j.speakerDelay()
 	j.mixComplete()
+	j.kept()
 	j.live()
 	j.hold()
 	j.calm()

@@ -470,6 +470,7 @@ func TestValidity(t *testing.T) {
 			s.poor.Captured[rtc.Video] = captured
 		}},
 		"a room is not read back": {plant: func(s *sample) { s.audience.Replay = nil }},
+		"nor are its tracks":      {plant: func(s *sample) { s.tracksUnread = true }},
 		"a node crashes":          {plant: func(s *sample) { s.Crashes = []string{"relay-0"} }, valid: true},
 		"memory grows":            {plant: func(s *sample) { s.Gauges = map[string][]float64{"heap": {1, 10, 11, 12}} }, valid: true},
 		"a cache fills":           {func(s *sample) { s.Gauges = map[string][]float64{"heap": {1, 10, 11, 11}} }, true, true},

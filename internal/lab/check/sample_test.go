@@ -27,6 +27,11 @@ type sample struct {
 	audience *record.Audience  // of the quiet room
 	good     []*record.Speaker // in it
 	poor     *record.Speaker
+
+	// The run saved no tracks, so judge makes them up. See wholeTracks.
+	saves         saving
+	tracksFailure string
+	tracksUnread  bool
 }
 
 func loadSample(t *testing.T) *sample {
@@ -88,6 +93,9 @@ func (s *sample) judge(t *testing.T) *report.Report {
 	}
 	for _, r := range s.Rooms {
 		carry(func(t *Tally) { t.AddRoom(r) })
+		if !s.tracksUnread {
+			carry(func(t *Tally) { t.AddTracks(s.wholeTracks(r)) })
+		}
 	}
 	for _, a := range s.Audiences {
 		carry(func(t *Tally) { t.AddAudience(a) })

@@ -24,6 +24,7 @@ type roomTally struct {
 	Unheard, Unmixed []noShow // likewise
 	Unentered        []noShow // in the feed, after their first frame on air
 	Played, Relayed  []linger // by a listener, and by its relay
+	Banned           []bannedFrames
 	Omissions        []omission
 	Reaches          []reach
 	Freezes          []record.Span // as the probe showed them
@@ -42,6 +43,7 @@ type speakerTally struct {
 	Seated record.Span
 	Spells []spell
 	Sent   [rtc.Kinds]frames
+	Owed   debt
 
 	Rebinds          []record.Time
 	Requests         []record.Time // of signaling, within the judged time
@@ -87,6 +89,7 @@ func studyRoom(sc *scenario.Scenario, r *record.Room) *sums {
 	s.absent()
 	s.speakerDelay()
 	s.mixComplete()
+	s.kept()
 	s.freezes()
 	s.calm()
 	s.capacity()

@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"sync"
 
 	"kiteline.dev/kiteline/internal/lab/record"
@@ -29,8 +30,9 @@ import (
 type Tally struct {
 	scenario *scenario.Scenario
 
-	mu   sync.Mutex
-	sums *sums
+	mu      sync.Mutex
+	sums    *sums
+	studied map[string]*roomTally // the rooms that were added here, by name
 }
 
 // sums is the content of a tally.
@@ -39,6 +41,7 @@ type sums struct {
 	Rooms     []*roomTally
 	Audiences []*record.Audience
 	Shared    map[string]map[record.File]*record.Copies // of the rooms that several processes watch
+	Tracks    map[string]*record.SavedTracks            // by room
 
 	Delays                            map[string]*[rtc.Kinds]record.Histogram // between good links, by group
 	FirstPictures                     record.Histogram
@@ -55,14 +58,28 @@ type sums struct {
 func newSums() *sums {
 	return &sums{
 		Verdicts: verdicts{}, Shared: map[string]map[record.File]*record.Copies{}, Delays: map[string]*[rtc.Kinds]record.Histogram{},
+		Tracks: map[string]*record.SavedTracks{},
 	}
 }
 
 // NewTally returns an empty tally for a run of the scenario.
-func NewTally(s *scenario.Scenario) *Tally { return &Tally{scenario: s, sums: newSums()} }
+func NewTally(s *scenario.Scenario) *Tally {
+	return &Tally{scenario: s, sums: newSums(), studied: map[string]*roomTally{}}
+}
 
 // AddRoom takes in a room, admitted or not, whose speakers and probe have stopped. The record is not needed after.
-func (t *Tally) AddRoom(r *record.Room) { t.add(studyRoom(t.scenario, r)) }
+func (t *Tally) AddRoom(r *record.Room) {
+	found := studyRoom(t.scenario, r)
+	t.add(found)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.studied[r.Name] = found.Rooms[0]
+}
+
+// AddTracks takes in what was read back of a room's saved tracks, in place of any earlier reading.
+func (t *Tally) AddTracks(saved *record.SavedTracks) {
+	t.add(&sums{Tracks: map[string]*record.SavedTracks{saved.Room: saved}})
+}
 
 // AddAudience takes in an audience, after its read-back if it makes one.
 func (t *Tally) AddAudience(a *record.Audience) {
@@ -118,6 +135,7 @@ func (t *Tally) add(other *sums) {
 	s := t.sums
 	s.Verdicts.merge(other.Verdicts)
 	s.Rooms, s.Audiences = append(s.Rooms, other.Rooms...), append(s.Audiences, other.Audiences...)
+	maps.Copy(s.Tracks, other.Tracks)
 	for room, files := range other.Shared {
 		s.addShared(room, files)
 	}

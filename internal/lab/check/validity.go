@@ -62,10 +62,8 @@ func (j *judgment) validity() {
 	r.LabSent, r.LabLag, behind = j.keptUp()
 	r.Invalid = append(r.Invalid, behind...)
 	unread := slices.IndexFunc(j.Rooms, func(room *roomTally) bool {
-		return room.Opening.Outcome == record.Done &&
-			!slices.ContainsFunc(j.audiences[room.Name], func(a *record.Audience) bool {
-				return a.Probed && a.Replay != nil
-			})
+		read := slices.ContainsFunc(j.audiences[room.Name], func(a *record.Audience) bool { return a.Probed && a.Replay != nil })
+		return room.Opening.Outcome == record.Done && (!read || j.Tracks[room.Name] == nil)
 	})
 	if unread >= 0 {
 		r.Invalid = append(r.Invalid, "the lab did not probe and read back every room, such as "+j.Rooms[unread].Name)

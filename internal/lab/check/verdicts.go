@@ -15,7 +15,7 @@ type clause struct{ promise, says string }
 
 // neverExcused reports whether no fault, and no lack of CPU, excuses a breach of c.
 func (c clause) neverExcused() bool {
-	return slices.Contains([]string{"saved", "numbers", "content", "absent"}, c.promise) || c == orderLinear || c == orderTold
+	return slices.Contains([]string{"saved", "kept", "numbers", "content", "absent"}, c.promise) || c == orderLinear || c == orderTold
 }
 
 // keptExamples is enough to show whether a breach has one cause or several.

@@ -15,6 +15,7 @@ import (
 type Archive struct {
 	Rooms     []*Room
 	Audiences []*Audience
+	Tracks    []*SavedTracks // a later one of a room replaces an earlier
 }
 
 // Save writes the archive to a file.

@@ -21,6 +21,7 @@ type Speaker struct {
 
 	Captured Tracks                   // each frame that it sent
 	Heard    map[room.Speaker]*Tracks // each frame of another that it played
+	Unplayed map[room.Speaker]*Tracks // each that came whole, and that it discarded or could not decode at once
 	Ignored  map[room.Speaker]Spans   // when frames came of a seat that it had discarded
 	// IgnoredFrom is the same for each relay. A speaker also receives from one that it no longer sends to.
 	IgnoredFrom map[Source]Spans
@@ -65,7 +66,8 @@ var _ speaker.Observer = (*Speaker)(nil)
 func (r *Room) Speaker(clock Clock, id room.Speaker, settings scenario.Link) *Speaker {
 	s := &Speaker{
 		ID: id, Link: settings, FirstOutage: Never, room: r, clock: clock,
-		Heard: map[room.Speaker]*Tracks{}, Ignored: map[room.Speaker]Spans{}, IgnoredFrom: map[Source]Spans{},
+		Heard: map[room.Speaker]*Tracks{}, Unplayed: map[room.Speaker]*Tracks{},
+		Ignored: map[room.Speaker]Spans{}, IgnoredFrom: map[Source]Spans{},
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -96,14 +98,23 @@ func (s *Speaker) Played(f speaker.Frame, at time.Time) {
 
 func (s *Speaker) file() {
 	for _, p := range s.unfiled {
-		tracks := s.Heard[p.frame.Speaker]
-		if tracks == nil {
-			tracks = new(Tracks)
-			s.Heard[p.frame.Speaker] = tracks
-		}
-		tracks[p.frame.Kind].Set(p.frame.Number, p.at)
+		p.fileIn(s.Heard)
 	}
 	s.unfiled = s.unfiled[:0]
+}
+
+func (p playing) fileIn(speakers map[room.Speaker]*Tracks) {
+	tracks := speakers[p.frame.Speaker]
+	if tracks == nil {
+		tracks = new(Tracks)
+		speakers[p.frame.Speaker] = tracks
+	}
+	tracks[p.frame.Kind].Set(p.frame.Number, p.at)
+}
+
+// Undecodable records a frame that is whole, and lacks the one before it.
+func (s *Speaker) Undecodable(f speaker.Frame, at time.Time) {
+	playing{f, s.clock.Of(at)}.fileIn(s.Unplayed)
 }
 
 // ignoredGap is the longest pause within one span of discarded frames. It is longer than any frame.
@@ -112,6 +123,7 @@ const ignoredGap = 250 * time.Millisecond
 // Discarded records that a relay forwarded a frame of a speaker who is muted or gone.
 func (s *Speaker) Discarded(f speaker.Frame, relay string, at time.Time) {
 	t, source := s.clock.Of(at), Source{f.Speaker, relay}
+	playing{f, t}.fileIn(s.Unplayed)
 	s.Ignored[f.Speaker], s.IgnoredFrom[source] = extend(s.Ignored[f.Speaker], t), extend(s.IgnoredFrom[source], t)
 }
 

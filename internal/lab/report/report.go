@@ -10,8 +10,8 @@ import (
 
 // Promises lists the keys of the promises, in the order of docs/scenarios.md.
 var Promises = []string{
-	"saved", "numbers", "content", "seat_order", "absent", "speaker_delay", "mix_complete", "live", "hold", "calm",
-	"capacity",
+	"saved", "numbers", "content", "seat_order", "absent", "speaker_delay", "mix_complete", "kept", "live", "hold",
+	"calm", "capacity",
 }
 
 // Roles lists whose costs are reported.

@@ -68,15 +68,22 @@ func (c *Camera) Capture(captured int64) (Shot, [][]byte) {
 	}
 	c.buf, c.payloads = c.buf[:0], c.payloads[:0]
 	c.note = c.note[:0].add(stamped).addStamp(shot.Stamp).add(bit(shot.Key)).addChecksum()
-	if len(c.slice) < maxPayload/2 {
+	if fragments := c.fragments(); fragments == 0 {
 		c.aggregate(size, shot.Key, c.slice)
 	} else {
-		fragments := divideUp(len(c.slice)-1, maxPayload-2)
 		c.aggregate(size-(len(c.slice)-1+2*fragments), shot.Key, nil)
 		c.fragment(fragments)
 	}
 	seal(c.payloads)
 	return shot, c.payloads
+}
+
+// fragments returns how many FU-A payloads the slice needs, or 0 if it is small enough to share a STAP-A.
+func (c *Camera) fragments() int {
+	if len(c.slice) < maxPayload/2 {
+		return 0
+	}
+	return divideUp(len(c.slice)-1, maxPayload-2)
 }
 
 // aggregate adds size bytes in STAP-A payloads of even size. The first has the

@@ -1,0 +1,183 @@
+package check
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+var (
+	keptFrames = clause{"kept", "every frame on air that another speaker received is in the feed or its speaker's saved track"}
+	keptBack   = clause{"kept", "saved tracks can be read back after the restart, and hold only their speakers' frames"}
+)
+
+const (
+	// What reached a relay within beforeDeath of its death is excused. So is what did
+	// within beforeLoneDeath, unless the room's other relay outlived it by as long.
+	beforeDeath     = 500 * time.Millisecond
+	beforeLoneDeath = 2 * time.Second
+)
+
+// A debt is the frames of one speaker that another received and the feed lacks, so that their saved track must have them.
+type debt struct {
+	Captured record.Tracks
+	Relayed  record.Tracks // by when each had reached a relay
+}
+
+// kept finds what each speaker's saved track must hold.
+func (s *study) kept() {
+	for i, who := range s.record.Speakers {
+		tally, due := &s.room.Speakers[i], s.keptTimes(i)
+		receipts := s.receipts(who)
+		for kind := range who.Captured {
+			received := 0
+			for number, at := range who.Captured[kind].All() {
+				relayed := record.Never
+				for _, r := range receipts {
+					if got := r.frames[kind].At(number); got != record.Never {
+						relayed = min(relayed, got-r.delay)
+					}
+				}
+				if relayed == record.Never || !due.Has(at) {
+					continue
+				}
+				if received++; s.mixed[who.ID][kind].At(number) == record.Never {
+					tally.Owed.Captured[kind].Set(number, at)
+					tally.Owed.Relayed[kind].Set(number, max(at, relayed))
+				}
+			}
+			s.checked(keptFrames, received)
+		}
+	}
+}
+
+// A receipt says when one listener got a speaker's frames, over a link that takes at least so long.
+type receipt struct {
+	frames *record.Tracks
+	delay  time.Duration
+}
+
+func (s *study) receipts(sender *record.Speaker) (receipts []receipt) {
+	for _, listener := range s.record.Speakers {
+		for _, frames := range [...]*record.Tracks{listener.Heard[sender.ID], listener.Unplayed[sender.ID]} {
+			if frames != nil && listener != sender {
+				receipts = append(receipts, receipt{frames, listener.Link.Delay})
+			}
+		}
+	}
+	return receipts
+}
+
+// keptTimes returns when a speaker was on air, less the 1.5 s before each exit. An unmute may have been asked for within those.
+func (s *study) keptTimes(index int) record.Spans {
+	who := &s.room.Speakers[index]
+	var onAir, leaving []record.Span
+	for _, spell := range who.Spells {
+		onAir = append(onAir, record.Span{From: spell.ShowsFrom, To: spell.To - beforeLeaving})
+	}
+	for _, c := range s.history.done {
+		if c.Op == room.Mute && c.Event.Speaker == who.ID {
+			leaving = append(leaving, record.Span{From: c.Asked - beforeLeaving, To: c.Answered})
+		}
+	}
+	return record.Union(onAir...).Without(leaving...)
+}
+
+// unpaid yields the number and the capture time of each frame of a kind that a saved track lacks.
+func (d *debt) unpaid(kind rtc.Kind, saved *record.SavedTrack) iter.Seq2[uint32, record.Time] {
+	return func(yield func(uint32, record.Time) bool) {
+		for number, at := range d.Captured[kind].All() {
+			if !saved.Playable[kind].Has(number) && !yield(number, at) {
+				return
+			}
+		}
+	}
+}
+
+// Lacks returns how many frames the saved tracks of a room lack, excused or not. The room must have been added to this very tally.
+func (t *Tally) Lacks(saved *record.SavedTracks) (count int) {
+	t.mu.Lock()
+	r := t.studied[saved.Room]
+	t.mu.Unlock()
+	for i := range r.Speakers {
+		for kind := range rtc.Kind(rtc.Kinds) {
+			for range r.Speakers[i].Owed.unpaid(kind, saved.Of(r.Speakers[i].ID)) {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func (j *judgment) kept() {
+	for _, r := range j.Rooms {
+		saved := j.Tracks[r.Name]
+		if saved == nil {
+			continue // It was refused, or else the run is invalid.
+		}
+		if j.checked(keptBack, 1); saved.Failure != "" {
+			j.broken(keptBack, r.Name, min(r.Closed, j.judged.To), "%s", saved.Failure)
+		}
+		for i := range r.Speakers {
+			for kind := range rtc.Kind(rtc.Kinds) {
+				j.judgeDebt(r, &r.Speakers[i], kind, saved.Of(r.Speakers[i].ID))
+			}
+		}
+	}
+}
+
+// judgeDebt reports each run of lost frames as one breach.
+func (j *judgment) judgeDebt(r *roomTally, who *speakerTally, kind rtc.Kind, saved *record.SavedTrack) {
+	var lost record.Numbers
+	for number, at := range who.Owed.unpaid(kind, saved) {
+		if j.diedWithItsRelay(r, who, record.Span{From: at, To: who.Owed.Relayed[kind].At(number)}) {
+			j.excused(keptFrames, 1)
+		} else {
+			lost.Add(number)
+		}
+	}
+	for _, run := range lost {
+		from, to := who.Owed.Captured[kind].At(run.First), who.Owed.Captured[kind].At(run.Last)
+		fate := "are in neither"
+		if saved.Held[kind].Has(run.First) {
+			fate = "are not in the feed, and do not decode in the track"
+		}
+		j.broken(keptFrames, r.Name, from, "%v frames %d to %d of speaker %d, captured from %s to %s and sent to %v, %s",
+			kind, run.First, run.Last, who.ID, brief(from), brief(to), visitedIn(who.Relays, record.Span{From: from, To: to}), fate)
+	}
+}
+
+// diedWithItsRelay reports whether a frame that reached its speaker's relay within a span is excused by that relay's death.
+func (j *judgment) diedWithItsRelay(r *roomTally, who *speakerTally, arrival record.Span) bool {
+	return slices.ContainsFunc(j.faults, func(f fault) bool {
+		before := f.At - arrival.To - j.run.ClockError
+		if !f.Do.Kills() || arrival.From > f.At+j.run.ClockError || before > beforeLoneDeath {
+			return false
+		}
+		return slices.ContainsFunc(f.Nodes, func(relay string) bool {
+			return record.Visited(who.Relays, relay, arrival) && (before <= beforeDeath || !j.outlived(r, relay, f.At))
+		})
+	})
+}
+
+// outlived reports whether a room had another relay when one died, which lived for beforeLoneDeath more.
+func (j *judgment) outlived(r *roomTally, dead string, died record.Time) bool {
+	then := record.Span{From: died, To: died}
+	return slices.ContainsFunc(append(visitedIn(r.Relays, then), visitedIn(r.Standbys, then)...), func(other string) bool {
+		return other != dead && !j.relayDied([]record.Visit{{At: died, Node: other}}, record.Span{From: died, To: died + beforeLoneDeath - 1})
+	})
+}
+
+// visitedIn returns the nodes that were in use at any time in span.
+func visitedIn(visits []record.Visit, span record.Span) (nodes []string) {
+	for _, v := range visits {
+		if v.Node != "" && !slices.Contains(nodes, v.Node) && record.Visited(visits, v.Node, span) {
+			nodes = append(nodes, v.Node)
+		}
+	}
+	return nodes
+}

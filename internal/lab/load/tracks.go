@@ -1,0 +1,149 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/media/synthetic"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/speaker"
+	"kiteline.dev/kiteline/internal/track"
+)
+
+const (
+	// handInTime is how long a relay that has just been restarted may take to add what only it had to a recording.
+	handInTime = 5 * time.Second
+	// tracksPatience is how long a room's tracks may go on being unavailable.
+	tracksPatience = 20 * time.Second
+)
+
+// readTracks reads back the speakers' saved tracks of the worker's rooms. Those that lack
+// a frame are read again after handInTime, and so on for as long as that brings any more.
+func (w *Worker) readTracks(ctx context.Context) {
+	lacking := map[*audience]*int{}
+	for _, a := range w.audiences {
+		if a.home {
+			lacking[a] = new(-1)
+		}
+	}
+	for {
+		var gained, lacks atomic.Bool
+		var reading errgroup.Group
+		reading.SetLimit(readers)
+		for a, count := range lacking {
+			if *count == 0 {
+				continue
+			}
+			reading.Go(func() error {
+				saved := w.readRoomTracks(ctx, a)
+				if now := w.tallies[a.cell].Lacks(saved); *count < 0 || now < *count {
+					w.keepTracks(a.cell, saved)
+					*count = now
+					gained.Store(true)
+				}
+				lacks.CompareAndSwap(false, *count > 0)
+				return nil
+			})
+		}
+		_ = reading.Wait() // a failure to read is part of the record
+		if !gained.Load() || !lacks.Load() || !w.clock.Reach(ctx, w.clock.Now()+handInTime) {
+			return
+		}
+	}
+}
+
+func (w *Worker) keepTracks(cell int, saved *record.SavedTracks) {
+	w.tallies[cell].AddTracks(saved)
+	if w.job.Raw != "" {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.raw.Tracks = append(w.raw.Tracks, saved)
+	}
+}
+
+// readRoomTracks tries again after any failure but a clear refusal.
+func (w *Worker) readRoomTracks(ctx context.Context, a *audience) *record.SavedTracks {
+	for began, node := time.Now(), int(speaker.Source(a.ID, room.Nobody)); ; node++ {
+		files, err := downloadTracks(ctx, w.operators[a.cell].Via(node%len(w.job.Cells[a.cell].API)), a.ID)
+		if err == nil {
+			return inspectTracks(feed.Profile(w.job.Scenario.Profile), a.Name, a.ID, files)
+		}
+		refused := api.CodeOf(err) != "" && api.CodeOf(err) != api.Unavailable
+		if refused || time.Since(began) > tracksPatience || !w.clock.Reach(ctx, w.clock.Now()+time.Second/4) {
+			return &record.SavedTracks{Room: a.Name, Failure: err.Error()}
+		}
+	}
+}
+
+func downloadTracks(ctx context.Context, control *api.Client, id room.ID) (map[room.Speaker][]track.Frame, error) {
+	list, err := control.Tracks(ctx, id)
+	if err != nil {
+		return nil, fmt.Errorf("listing them: %w", err)
+	}
+	files := map[room.Speaker][]track.Frame{}
+	for _, listed := range list {
+		file, err := control.OpenTrack(ctx, id, listed.Name)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", listed.Name, err)
+		}
+		frames, err := track.Parse(file)
+		if _ = file.Close(); err != nil {
+			return nil, fmt.Errorf("%s: %w", listed.Name, err)
+		}
+		files[listed.Speaker] = append(files[listed.Speaker], frames...)
+	}
+	return files, nil
+}
+
+// A savedFrame is what a frame in a file says of itself.
+type savedFrame struct {
+	synthetic.Shot
+	kind   rtc.Kind
+	intact bool
+}
+
+func readSavedFrame(profile feed.Profile, f track.Frame) savedFrame {
+	if f.Codec.Kind() == media.Video {
+		shot, _ := synthetic.ReadSavedShot(f.Data)
+		return savedFrame{shot, rtc.Video, synthetic.IntactSavedShot(f.Data)}
+	}
+	stamp, ok := synthetic.ReadSound(f.Data)
+	return savedFrame{synthetic.Shot{Stamp: stamp, Key: true}, rtc.Audio, ok && synthetic.IntactSound(profile, stamp, f.Data)}
+}
+
+func inspectTracks(profile feed.Profile, name string, id room.ID, files map[room.Speaker][]track.Frame) *record.SavedTracks {
+	saved := &record.SavedTracks{Room: name, Speakers: map[room.Speaker]*record.SavedTrack{}}
+	for who, file := range files {
+		frames := make([]savedFrame, 0, len(file))
+		for _, f := range file {
+			switch frame := readSavedFrame(profile, f); frame.Source {
+			case speaker.Source(id, who):
+				frames = append(frames, frame)
+			case 0: // Its first packet, which has the stamp and none of the picture, never reached a relay.
+			default:
+				saved.Failure = fmt.Sprintf("the %v at %v in the file of speaker %d is another's", frame.kind, f.At, who)
+			}
+		}
+		slices.SortFunc(frames, func(a, b savedFrame) int { return cmp.Compare(a.Index, b.Index) })
+		t := new(record.SavedTrack)
+		for _, f := range frames {
+			t.Held[f.kind].Add(f.Index)
+			if f.intact && (f.Key || t.Playable[f.kind].Has(f.Index-1)) {
+				t.Playable[f.kind].Add(f.Index)
+			}
+		}
+		saved.Speakers[who] = t
+	}
+	return saved
+}
