@@ -227,7 +227,7 @@ func TestThreeBrowsersHostAShowAndAFourthWatches(t *testing.T) {
 	}
 
 	host.press(cyd.name, "Mute")
-	asker.until(`mute.disabled && onAir.hidden`)
+	asker.until(`notice.innerText.includes("The host has muted you") && mute.innerText === "Stay off air" && onAir.hidden`)
 	c.expectFeed(id, "AnnBob")
 
 	// The test kicks by itself, so that it knows the moment of the acknowledgement.

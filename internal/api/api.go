@@ -111,13 +111,13 @@ type Token struct {
 // own version was lost, so this is later than any. It is the largest whole number that JavaScript reads exactly.
 const RecoveredVersion = 1<<53 - 1
 
-// A Delivery is the body of a webhook: what has happened in one room since the
-// last that was accepted. One may come twice; versions tell which events are new.
+// A Delivery is the body of a webhook: the next thing that has happened in one room.
+// One may come twice, and then has the same Webhook-Id.
 type Delivery struct {
 	Room Room `json:"room"`
-	// Opened is set in a room's first delivery.
+	// Opened is set in a room's first delivery, which has nothing else.
 	Opened bool `json:"opened,omitempty"`
-	// Events follow on from the last delivery's. If the receiver has been away for
+	// Events has the one that follows the last delivery's. If the receiver has been away for
 	// more than room.Remembered of them, State stands in their place.
 	Events []room.Event `json:"events,omitempty"`
 	State  *room.Seats  `json:"state,omitempty"`
@@ -204,30 +204,6 @@ type MemberList struct {
 type MemberChange struct {
 	Add    string `json:"add,omitempty" maxLength:"300" doc:"The name or HOST:PORT of a control node that is running."`
 	Remove string `json:"remove,omitempty" maxLength:"300" doc:"The name or HOST:PORT of a member. If it is running, it goes on serving the API."`
-}
-
-// Capacity is how much more the service, or one cell, will admit.
-type Capacity struct {
-	Partial
-	Rooms     int        `json:"rooms" doc:"The live rooms."`
-	RoomsLeft int        `json:"rooms_left" doc:"How many more rooms like them would be admitted, or -1 if nothing limits that."`
-	Resources []Resource `json:"resources"`
-	Sites     []Site     `json:"sites,omitempty" doc:"The sites that have relays, by name."`
-}
-
-// Site is how much space the relays at one site have.
-type Site struct {
-	Name      string `json:"name"`
-	RoomsLeft int    `json:"rooms_left" doc:"How many more rooms would get a relay at this site, or -1 if nothing limits that."`
-}
-
-// Resource is one thing that a cell can run out of.
-type Resource struct {
-	Cell     string  `json:"cell,omitempty"`
-	Name     string  `json:"name" enum:"relay,mixer,store,disk,inodes,ledger,edge,cores,network,engine"`
-	Fill     float64 `json:"fill" doc:"The share that is spoken for, after the reserve. New rooms are refused at 1."`
-	Reserve  string  `json:"reserve" doc:"The loss that the reserve covers."`
-	Shortage string  `json:"shortage,omitempty" doc:"If this resource keeps new rooms out: why, and what to do."`
 }
 
 // Recording is what has been saved of a room's feed.

@@ -10,14 +10,15 @@ import (
 
 // Cell is one cell of the service.
 type Cell struct {
-	Name      string   `json:"name"`
-	State     string   `json:"state" enum:"active,draining,removed" doc:"A draining cell gets no new rooms."`
-	Reachable bool     `json:"reachable" doc:"Whether the node that was asked hears from a control node there that is ready."`
-	Reason    string   `json:"reason,omitempty" doc:"Why it is not reachable."`
-	Rooms     int      `json:"rooms" doc:"Its live rooms, as of half a second ago. 0 if it is not reachable."`
-	RoomsLeft int      `json:"rooms_left" doc:"How many more it would admit, or -1 if nothing limits that."`
-	Sites     []Site   `json:"sites,omitempty"`
-	Control   []string `json:"control" doc:"The URLs of its control nodes."`
+	Name      string     `json:"name"`
+	State     string     `json:"state" enum:"active,draining,removed" doc:"A draining cell gets no new rooms."`
+	Reachable bool       `json:"reachable" doc:"Whether the node that was asked hears from a control node there that is ready."`
+	Reason    string     `json:"reason,omitempty" doc:"Why it is not reachable."`
+	Rooms     int        `json:"rooms" doc:"Its live rooms, as of half a second ago. 0 if it is not reachable."`
+	RoomsLeft int        `json:"rooms_left" doc:"How many more of the default kind it would admit, or -1 if nothing limits that."`
+	Kinds     []RoomKind `json:"kinds,omitempty" doc:"The same for each kind of room, the default first."`
+	Sites     []Site     `json:"sites,omitempty"`
+	Control   []string   `json:"control" doc:"The URLs of its control nodes."`
 }
 
 // CellList holds the cells of the service, ordered by name.

@@ -72,7 +72,7 @@ func TestNoRouteDropsInputInSilence(t *testing.T) {
 	for path, operations := range spec.Paths {
 		for method, op := range operations {
 			route := strings.ToUpper(method) + " " + strings.NewReplacer("{room}", string(id), "{", "", "}", "").Replace(path)
-			if res, said := f.raw(route+"?nmae=Ben", credentials["operator"], "", ""); res.StatusCode != bad || !strings.Contains(said, "nmae") {
+			if res, said := f.raw(route+"?alias=Ben", credentials["operator"], "", ""); res.StatusCode != bad || !strings.Contains(said, "alias") {
 				t.Errorf("%s with an unknown parameter: %s", route, said)
 			}
 			if op.RequestBody != nil {
