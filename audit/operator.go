@@ -9,12 +9,16 @@ import (
 	"strings"
 )
 
-func (c *cell) askToDrain(n *node) response {
+func (c *cell) askToDrain(n *node) (resp response) {
 	path := "/nodes/" + n.name + "/drain"
 	if n.cell != "" {
 		path += "?cell=" + n.cell
 	}
-	return c.insist(request{method: "POST", path: path, token: c.admin})
+	eventually(func() bool { // With 202 no run has confirmed it yet.
+		resp = c.insist(request{method: "POST", path: path, token: c.admin})
+		return resp.status != 202
+	})
+	return resp
 }
 
 // command runs a verb that needs only the secret.

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,7 +10,6 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
@@ -56,6 +56,20 @@ func TestAnAcknowledgedDrainOutlastsASilence(t *testing.T) {
 	expectExit(mixer)
 }
 
+// drainPaused runs the command for a process that is paused, and then wakes that. Until then the drain must not be answered as done.
+func (n *manualNode) drainPaused() {
+	t := n.cell.t
+	eventually(t, "the drain to be recorded", func() bool {
+		drain, err := n.cell.operator.Drain(t.Context(), n.name)
+		if drain.Confirmed {
+			t.Error("the drain of a paused process is answered as confirmed")
+		}
+		return err == nil
+	})
+	time.AfterFunc(1500*time.Millisecond, func() { signalNodes(syscall.SIGCONT, n) })
+	n.cell.run("node drain " + n.name)
+}
+
 //e2e:cores 2
 func TestADrainReachesAProcessThatIsStarting(t *testing.T) {
 	c := startManualCell(t)
@@ -67,8 +81,7 @@ func TestADrainReachesAProcessThatIsStarting(t *testing.T) {
 		edge.awaitUnready("")
 		signalNodes(syscall.SIGSTOP, edge)
 		signalNodes(syscall.SIGCONT, controls...)
-		eventually(t, "the drain to be acknowledged", func() bool { _, err := c.operator.Drain(t.Context(), edge.name); return err == nil })
-		signalNodes(syscall.SIGCONT, edge)
+		edge.drainPaused()
 		if !within(20*time.Second, func() bool { return !edge.running() }) {
 			t.Fatal("the drained process still runs")
 		}
@@ -89,8 +102,7 @@ func TestADrainReachesAProcessThatIsPausedAtItsStart(t *testing.T) {
 	edge.start()
 	signalNodes(syscall.SIGSTOP, edge)
 	time.Sleep(time.Second)
-	must(c.operator.Drain(t.Context(), edge.name))
-	signalNodes(syscall.SIGCONT, edge)
+	edge.drainPaused()
 	if !within(20*time.Second, func() bool { return !edge.running() }) {
 		t.Error("the drained process still runs")
 	}
@@ -167,7 +179,6 @@ func TestALateDrainOfAControlNodeLeavesAQuorum(t *testing.T) {
 //
 //e2e:cores 2
 func TestANodeDoesNotInheritADrainFromALauncherWithNoChild(t *testing.T) {
-	bug := knownbug.Expect(t, "A node can inherit a drain from its launcher")
 	c := startManualCell(t)
 	edge, drained := c.node("edge-0"), filepath.Join(t.TempDir(), "drained")
 	killNodes(edge)
@@ -175,9 +186,16 @@ func TestANodeDoesNotInheritADrainFromALauncherWithNoChild(t *testing.T) {
 	edge.wrapper = []string{"sh", "-c", `read line <"$0"; exec "$@"`, drained}
 	edge.start()
 	time.Sleep(time.Second)
-	must(c.operator.Drain(t.Context(), edge.name))
-	check(os.WriteFile(drained, []byte("\n"), 0o600))
-	if within(time.Minute, func() bool { return !edge.running() }) {
-		bug.Errorf("the node has exited for a drain from before its start")
+	if status, body := request(t, http.MethodPost, c.API[0]+"/v1/nodes/edge-0/drain", c.AdminToken, ""); status != http.StatusAccepted {
+		t.Errorf("the drain of a node that is not running gets %d: %s", status, body)
 	}
+	c.expectRefusal("node drain edge-0 --wait 5s", "has not confirmed it")
+	check(os.WriteFile(drained, []byte("\n"), 0o600))
+	awaitReady(edge)
+	edge.awaitState(ledger.Up)
+
+	t.Log("A drain that its run has confirmed is answered as done again, after the process has gone.")
+	c.run("node drain edge-0")
+	eventually(t, "the edge to exit", func() bool { return !edge.running() })
+	c.run("node drain edge-0")
 }

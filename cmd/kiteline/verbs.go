@@ -10,6 +10,7 @@ import (
 	"os"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/feed"
@@ -202,13 +203,16 @@ func (c *nodeListCmd) Run(ctx context.Context) error {
 
 type nodeDrainCmd struct {
 	operator
-	Node string `arg:""`
+	Node string        `arg:""`
+	Wait time.Duration `default:"20s" help:"How long to wait for the node to confirm that it will stop (${default})."`
 }
 
 func (c *nodeDrainCmd) Run(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, c.Wait)
+	defer cancel()
 	return operate(&c.operator,
-		func(cell *api.Client) (api.Node, error) { return cell.Drain(ctx, c.Node) },
-		func(w io.Writer, n api.Node) { printNodes(w, []api.Node{n}) })
+		func(cell *api.Client) (api.Drain, error) { return cell.DrainUntilConfirmed(ctx, c.Node) },
+		func(w io.Writer, d api.Drain) { printNodes(w, []api.Node{d.Node}) })
 }
 
 type capacityCmd struct{ operator }

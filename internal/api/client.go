@@ -163,12 +163,6 @@ func (c *Client) Nodes(ctx context.Context) ([]Node, error) {
 	return list.Nodes, list.or(err)
 }
 
-// Drain asks a node to hand over its work and stop, and returns without waiting
-// for that. It takes the operator's token.
-func (c *Client) Drain(ctx context.Context, name string) (Node, error) {
-	return call[Node](ctx, c, http.MethodPost, c.inCell("/v1/nodes/"+url.PathEscape(name)+"/drain"), nil)
-}
-
 // RemoveNode makes the cell forget a node that is down. It takes the operator's token.
 func (c *Client) RemoveNode(ctx context.Context, name string) (Removal, error) {
 	return call[Removal](ctx, c, http.MethodDelete, c.inCell("/v1/nodes/"+url.PathEscape(name)), nil)

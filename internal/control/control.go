@@ -129,7 +129,8 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		Salts: s.roomIDSalts, Marks: catalog.NewMarks(n.Ledger, s.catalog, saved.Write), AwaitWitnesses: n.AwaitWitnesses,
 		Turn: func(ctx context.Context) error { return s.turns.Wait(ctx, shed.Background) },
 	})
-	n.Unready = s.cells.Standing
+	hearing := newHearing()
+	n.Unready = func() error { return cmp.Or(s.cells.Standing(), *hearing.Load()) }
 	s.ledgerLost, s.queue.awaitWitnesses = n.Ledger.Lost, n.AwaitWitnesses
 	s.sendSeats, s.queue.notify = n.SendSeats, s.notify
 	s.memberStates, s.onS3, s.wall = n.MemberStates, n.S3 != "", n.Wall
@@ -152,6 +153,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	}
 	s.awaitHeartbeats(ctx)
 	go s.work(work)
+	go s.watchHearing(work, hearing)
 	go func() {
 		select {
 		case <-ctx.Done():

@@ -295,41 +295,6 @@ func (s *server) changeMembers(ctx context.Context, in *struct {
 	return respond(c.describe(), refusal)
 }
 
-// drain marks a node, and leaves the rest to it and to the planner. A node that
-// is down is marked too, since it may only be silent for a moment.
-func (s *server) drain(ctx context.Context, in *NamedNode) (*output[api.Node], error) {
-	c, refusal := s.readNodes(ctx, ifMember(in.Name))
-	n, ok := c.named(in.Name)
-	n.DrainedAt = s.clock.Now()
-	switch {
-	case refusal != nil:
-	case !ok:
-		refusal = refuse(api.NotFound, "there is no node %q; GET /v1/nodes lists them", in.Name)
-	case n.Drain: // That run may have gone, and the next be starting.
-		again := ledger.SetState(n, n.State)
-		refusal = s.commit(ctx, c, again.If, again.Then...)
-	default:
-		if n.Drain = true; n.State != ledger.Down {
-			n.State = ledger.Draining
-		}
-		mark := ledger.SetState(n, n.State)
-		if refusal = c.mayDrain(n); n.Role == ledger.Store && !s.onS3 {
-			mark.If, refusal = c.mayDrainStore(n)
-		}
-		if refusal == nil {
-			refusal = s.commit(ctx, c, mark.If, mark.Then...)
-		}
-	}
-	drained := api.Node{Name: n.Name, Role: string(n.Role), Zone: n.Zone, Site: n.Site, URL: n.URL}
-	for _, known := range s.admission.Nodes() {
-		if known.Name == n.Name {
-			drained = known
-		}
-	}
-	drained.State = string(n.State)
-	return respond(drained, refusal)
-}
-
 // removeNode deletes the record of a node that has stopped, and has a member
 // leave the ledger.
 func (s *server) removeNode(ctx context.Context, in *NamedNode) (*output[api.Removal], error) {

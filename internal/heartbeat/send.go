@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/dial"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
@@ -97,7 +98,7 @@ func (s *sender) serve(ctx context.Context, addr string, reports <-chan Report) 
 		case report := <-reports:
 			var err error
 			if conn == nil {
-				conn, err = new(net.Dialer).DialContext(ctx, "udp", addr)
+				conn, err = dial.Context(ctx, "udp", addr)
 			}
 			if err == nil {
 				err = s.write(conn, report, &seq)

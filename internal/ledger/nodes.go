@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/machine"
 )
 
@@ -55,8 +54,8 @@ type Node struct {
 	State State  `json:"state"`
 	// Drain says that the operator has asked this run to stop. Whenever it is not down, it is draining.
 	Drain bool `json:"drain,omitempty"`
-	// DrainedAt is when the operator last asked that.
-	DrainedAt clock.Time `json:"drained_at,omitempty"`
+	// DrainConfirmed says that the run has heard of that. Only the run itself sets it.
+	DrainConfirmed bool `json:"drain_confirmed,omitempty"`
 	// Rev is the revision of the record, to compare when changing it.
 	Rev int64 `json:"-"`
 }
@@ -71,12 +70,6 @@ func DecodeNode(e Entry) (Node, error) {
 // Register records n as up under a new Run, and returns the record. It may be
 // called again after an error.
 func Register(ctx context.Context, kv KV, n Node) (Node, error) {
-	return RegisterStarted(ctx, kv, n, func(clock.Time) bool { return false })
-}
-
-// RegisterStarted is [Register] for a process that took time to start. A drain that was asked
-// for while it ran is meant for it, although it stands in the record of the run before.
-func RegisterStarted(ctx context.Context, kv KV, n Node, ranAt func(clock.Time) bool) (Node, error) {
 	// A revision belongs to one transaction, so a write of our own yields a
 	// number that nobody else has or will have.
 	res, err := kv.Do(ctx, Txn{Then: []Op{Put(runKey, nil), Get(NodeKey(n.Name))}})
@@ -84,9 +77,6 @@ func RegisterStarted(ctx context.Context, kv KV, n Node, ranAt func(clock.Time) 
 		return Node{}, fmt.Errorf("register %s: %w", n.Name, err)
 	}
 	n.Run, n.State = uint64(res.Rev), Up
-	if before, _ := DecodeNode(res.Ops[1].Entry()); before.Drain && before.Role == n.Role && ranAt(before.DrainedAt) {
-		n.State, n.Drain, n.DrainedAt = Draining, true, before.DrainedAt
-	}
 	// The compare keeps a try that timed out from landing after a later one.
 	res, err = kv.Do(ctx, Txn{
 		If:   []Compare{Unchanged(NodeKey(n.Name), res.Ops[1].Entry().Rev)},

@@ -5,9 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -107,21 +105,4 @@ func linkSpeedIn(sysfs string, nic *net.Interface) (mbps float64) {
 	}
 	_, _ = fmt.Sscan(readText(dir, "speed"), &mbps) // A driver that does not know its speed gives -1 or an error.
 	return max(0, mbps)
-}
-
-// ProcessAge returns how long ago this process was forked, at least, or 0 if the kernel does not say. It is 0 too
-// if the process has waited for children: it was then a script until its exec, and may be far older than its program.
-func ProcessAge() time.Duration {
-	const tick = 10 * time.Millisecond // USER_HZ is 100 everywhere.
-	stat := readText("/proc/self/stat")
-	fields := strings.Fields(stat[strings.LastIndexByte(stat, ')')+1:]) // They begin with the third: cminflt is at 8, and starttime at 19.
-	var now unix.Timespec
-	if len(fields) < 20 || fields[8] != "0" || unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) != nil {
-		return 0
-	}
-	started, err := strconv.ParseInt(fields[19], 10, 64)
-	if err != nil || started == 0 {
-		return 0
-	}
-	return max(0, time.Duration(now.Nano())-time.Duration(started+1)*tick)
 }

@@ -6,7 +6,6 @@ import (
 	"net"
 	"os"
 	"runtime"
-	"time"
 )
 
 func id() string {
@@ -29,6 +28,3 @@ func quota() (cores float64, cgroup uint64) { return 0, 0 }
 func Memory() int64 { return usualMemory }
 
 func linkSpeed(*net.Interface) float64 { return 0 }
-
-// ProcessAge returns 0, for unknown.
-func ProcessAge() time.Duration { return 0 }

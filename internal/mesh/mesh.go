@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/connlimit"
+	"kiteline.dev/kiteline/internal/dial"
 	"kiteline.dev/kiteline/internal/retry"
 )
 
@@ -38,7 +39,7 @@ func New(id *Identity) *Mesh {
 	return &Mesh{
 		Mux: http.NewServeMux(),
 		HTTP: &http.Client{Transport: &http.Transport{
-			DialContext:         (&net.Dialer{Timeout: connlimit.HandshakeTimeout}).DialContext,
+			DialContext:         dialForRequests,
 			TLSClientConfig:     id.TLS(),
 			TLSHandshakeTimeout: connlimit.HandshakeTimeout,
 			MaxIdleConnsPerHost: idlePerPeer,
@@ -46,7 +47,7 @@ func New(id *Identity) *Mesh {
 			DisableCompression:  true,
 		}},
 		Multiplexed: &http.Client{Transport: &http.Transport{
-			DialContext:         (&net.Dialer{Timeout: connlimit.HandshakeTimeout}).DialContext,
+			DialContext:         dialForRequests,
 			TLSClientConfig:     id.TLS(),
 			TLSHandshakeTimeout: connlimit.HandshakeTimeout,
 			ForceAttemptHTTP2:   true,
@@ -56,6 +57,13 @@ func New(id *Identity) *Mesh {
 		}},
 		identity: id,
 	}
+}
+
+// dialForRequests bounds a dial, which net/http lets outlive the request that began it.
+func dialForRequests(ctx context.Context, network, addr string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connlimit.HandshakeTimeout)
+	defer cancel()
+	return dial.Context(ctx, network, addr)
 }
 
 // multiplexing closes a connection whose other end has been silent for as long as a handshake may take.
@@ -73,7 +81,7 @@ func (m *Mesh) Handle(protocol string, serve func(net.Conn)) { m.streams.Store(p
 
 // Dial opens a stream to the node at addr. The result is a *tls.Conn.
 func (m *Mesh) Dial(ctx context.Context, addr, protocol string) (net.Conn, error) {
-	wire, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	wire, err := dial.Context(ctx, "tcp", addr)
 	if err != nil {
 		return nil, fmt.Errorf("dial %s at %s: %w", protocol, addr, err)
 	}

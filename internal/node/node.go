@@ -26,7 +26,6 @@ import (
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/member"
-	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/mesh"
 )
 
@@ -189,6 +188,7 @@ func prepare(role ledger.Role, flags Flags) (*Node, *mesh.Identity, error) {
 		renewals: newRounds(), witnessed: newRounds(),
 	}
 	n.serveStamp()
+	n.Mesh.Mux.HandleFunc("GET "+runRoute, n.serveRun)
 	if role == ledger.Store {
 		n.Mesh.Mux.Handle("POST "+member.PledgePath, member.Witness(flags.Dir, n.Stamp))
 	}
@@ -277,15 +277,6 @@ func (n *Node) catchUp(ctx, runtime context.Context) error {
 	return nil
 }
 
-// started is when this process began, which may be long before Go could run it.
-var started = func() time.Time {
-	age := machine.ProcessAge() // first, so that a pause here makes the start later, and never earlier
-	return time.Now().Add(-age)
-}()
-
-// clockError is far more than the room clocks of two nodes differ by. A time that is further ahead is from before the clock was set back.
-const clockError = time.Second
-
 // Announce enters the node in the ledger, sets Run, and sends heartbeats with what report
 // returns until ctx ends. report is called from another goroutine.
 func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) error {
@@ -293,9 +284,8 @@ func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) err
 	if n.public != nil {
 		record.URL = n.url()
 	}
-	ranAt := func(t clock.Time) bool { return n.Clock.When(started) < t && t <= n.Clock.Now().Add(clockError) }
 	for {
-		registered, err := ledger.RegisterStarted(ctx, n.Ledger, record, ranAt)
+		registered, err := ledger.Register(ctx, n.Ledger, record)
 		if err == nil {
 			n.Run = registered.Run
 			n.ledgerSeen.Store(new(time.Now()))
@@ -309,37 +299,6 @@ func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) err
 		}
 		if !clock.Sleep(ctx, 100*time.Millisecond) {
 			return ctx.Err()
-		}
-	}
-}
-
-// Draining is closed when the operator asks this node to hand over and stop.
-func (n *Node) Draining() <-chan struct{} { return n.draining }
-
-// IsDraining reports whether Draining is closed.
-func (n *Node) IsDraining() bool {
-	select {
-	case <-n.draining:
-		return true
-	default:
-		return false
-	}
-}
-
-func (n *Node) watchForDrain(ctx context.Context) {
-	changes := n.Mirror.Subscribe()
-	defer changes.Close()
-	for {
-		if self, _ := n.Mirror.Node(n.Name); self.Run == n.Run && self.Drain {
-			n.Log.Info("draining")
-			close(n.draining)
-			return
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-changes.C:
-			changes.Take()
 		}
 	}
 }

@@ -62,8 +62,9 @@ type relay struct {
 	peers    peers
 	archives archiveBudget
 	// publicTCP is where speakers who have no UDP reach any of the loops.
-	publicTCP netip.AddrPort
-	stranded  atomic.Pointer[[]room.ID] // see heartbeat.Report
+	publicTCP  netip.AddrPort
+	advertised atomic.Pointer[netip.Addr] // see followOwnName
+	stranded   atomic.Pointer[[]room.ID]  // see heartbeat.Report
 
 	mu    sync.Mutex
 	rooms map[room.ID]*posting
@@ -214,6 +215,8 @@ func (r *relay) listen(loops int) error {
 	if err != nil {
 		return err
 	}
+	r.advertised.Store(&public)
+	go r.followOwnName()
 	for index := range loops {
 		port := uint16(r.node.Port + index)
 		socket, err := rtc.Listen(netip.AddrPortFrom(local, port))
@@ -435,5 +438,5 @@ func (r *relay) answer(ctx context.Context, o trunk.Offer) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return offer.Answer(credentials, r.identity, l.public, r.publicTCP), nil
+	return offer.Answer(credentials, r.identity, r.candidate(l.public), r.candidate(r.publicTCP)), nil
 }

@@ -188,6 +188,22 @@ func (m *Monitor) Unheard() (names []string) {
 	return names
 }
 
+// Audible counts the other nodes of which this very control node has lately had a heartbeat, and returns the rest, down or not.
+func (m *Monitor) Audible(now clock.Time) (heard int, silent []ledger.Node) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for t := range m.all {
+		switch {
+		case t.Name == m.self:
+		case t.heard && now.Sub(t.arrived) <= timeout(ledger.Store)+m.lateness:
+			heard++
+		default:
+			silent = append(silent, t.Node)
+		}
+	}
+	return heard, silent
+}
+
 // Report returns this control node's own report at time now, given the revision of the last change in its mirror.
 func (m *Monitor) Report(now clock.Time, rev int64) heartbeat.Report {
 	m.mu.Lock()

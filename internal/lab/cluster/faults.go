@@ -193,7 +193,7 @@ func (c *Cluster) strike(ctx context.Context, f *fault, n *node) error {
 	case f.Do == scenario.Drain && n.process != nil:
 		n.draining = true
 		go func() {
-			if _, err := c.operators[n.cell].Drain(ctx, n.name); err != nil && ctx.Err() == nil {
+			if _, err := c.operators[n.cell].DrainUntilConfirmed(ctx, n.name); err != nil && ctx.Err() == nil {
 				slog.Warn("the drain was not accepted", "node", n.name, "err", err)
 			}
 		}()

@@ -1,0 +1,72 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/fetch"
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+// runRoute is where a node tells its peers its run. It is empty until the node has registered.
+const runRoute = "/run"
+
+func (n *Node) serveRun(w http.ResponseWriter, _ *http.Request) {
+	if registered := n.registered.Load(); registered != nil {
+		fmt.Fprint(w, registered.Run)
+	}
+}
+
+// Answers reports whether the very run of a record answers at its address.
+func Answers(ctx context.Context, mesh *http.Client, record ledger.Node) bool {
+	ctx, cancel := context.WithTimeout(ctx, fetch.PeerTimeout)
+	defer cancel()
+	run, err := fetch.Get(ctx, mesh, "https://"+record.Addr+runRoute)
+	return err == nil && string(run) == fmt.Sprint(record.Run)
+}
+
+// Draining is closed when the operator has asked this run to hand over and stop, and the run has confirmed that.
+func (n *Node) Draining() <-chan struct{} { return n.draining }
+
+// IsDraining reports whether Draining is closed.
+func (n *Node) IsDraining() bool {
+	select {
+	case <-n.draining:
+		return true
+	default:
+		return false
+	}
+}
+
+func (n *Node) watchForDrain(ctx context.Context) {
+	changes := n.Mirror.Subscribe()
+	defer changes.Close()
+	for ctx.Err() == nil {
+		switch self, _ := n.Mirror.Node(n.Name); {
+		case self.Run != n.Run || !self.Drain:
+			select {
+			case <-ctx.Done():
+			case <-changes.C:
+				changes.Take()
+			}
+		case n.confirmDrain(ctx, self):
+			n.Log.Info("draining")
+			close(n.draining)
+			return
+		default:
+			clock.Sleep(ctx, ledger.ProbeInterval)
+		}
+	}
+}
+
+// confirmDrain reports whether the node's record now says that this run has heard of its drain.
+func (n *Node) confirmDrain(ctx context.Context, self ledger.Node) bool {
+	if self.DrainConfirmed {
+		return true
+	}
+	self.DrainConfirmed = true
+	res, err := n.Ledger.Do(ctx, ledger.SetState(self, self.State))
+	return err == nil && res.OK
+}
