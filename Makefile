@@ -2,6 +2,7 @@
 
 LINT := bin/tools/golangci-lint
 LINT_VERSION := v2.15.0
+ETCD := bin/tools/etcd
 # For the WHIP encoder of the end-to-end tests.
 GSTREAMER := python3-gi gir1.2-gst-plugins-bad-1.0 $(addprefix gstreamer1.0-,nice plugins-base plugins-good plugins-bad plugins-ugly)
 HLS := web/static/vendor/hls.min.js
@@ -33,7 +34,7 @@ unit: tools ## Test the packages, under the race detector
 	go test -race $$(go list ./audit ./mutants ./cmd/... ./internal/... | grep -v /sim$$)
 	go test ./internal/sim # It has one thread to a seed, and the detector would make it ten times slower.
 
-e2e: build tools ## Test real cells, with real clients and faults
+e2e: build tools $(ETCD) ## Test real cells, with real clients and faults
 	go run ./scripts/e2e
 
 mutants: build ## Plant bugs in the servers, and show that the lab catches each. It takes about ten minutes
@@ -55,3 +56,6 @@ $(HLS): web/package-lock.json
 
 $(LINT):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION)
+
+$(ETCD): go.mod
+	go build -o $@ go.etcd.io/etcd/server/v3 && touch $@

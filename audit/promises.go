@@ -109,6 +109,9 @@ var promises = []promise{
 	{"A bucket that lost packs is noticed", "", "all of it"},
 	{"A removed cell hands over its keys and events", "", "all of it"},
 	{"A recovery tells the webhook", "", "all of it"},
+	{"The ledger is back soon after its majority", "", "all of it"},
+	{"Nodes are followed to new addresses", "", "all of it"},
+	{"Only the stores witness a change", "", "all of it"},
 }
 
 func (p promise) restsOn(check, run string) bool {

@@ -18,7 +18,7 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// startEtcd runs Debian's etcd for as long as the test, and returns its folder and
+// startEtcd runs scripts/etcd for as long as the test, and returns its folder and
 // the flags that lead to it.
 func startEtcd(t *testing.T) (dir string, flags []string) {
 	dir = t.TempDir()

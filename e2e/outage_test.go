@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media/synthetic"
@@ -74,10 +75,13 @@ func TestAnOutageLosesNothingFromBeforeAKickOrAnEnding(t *testing.T) {
 	killNodes(stores...)
 	time.Sleep(6 * time.Second)
 	kicked := time.Now()
-	repeatKick := c.kickUnconfirmed(first)
+	repeatKick := c.kickUnconfirmed(first, room.Host+1)
 	time.Sleep(time.Until(kicked.Add(4 * time.Second)))
 	ended := time.Now()
-	repeatEnd := c.wantUnconfirmed(first, http.MethodDelete, "", "", func(s room.Seats) bool { return s.Ended })
+	repeatEnd := c.wantUnconfirmed(first, http.MethodDelete, "", "", func() bool {
+		_, err := c.operator.Room(t.Context(), first)
+		return api.CodeOf(err) == api.Ended
+	})
 	startNodes(stores...)
 	repeatKick()
 	repeatEnd()

@@ -210,10 +210,12 @@ func TestRecoverRebuildsTheLedgerFromTheStores(t *testing.T) {
 	keyed := c.openWithKey("once").ID
 	mustRefuse("nothing to recover", "--force")
 	// While the stores are frozen, the parts with the guest in them wait to be saved. The kick then fences them off.
-	kickBehindTheStores := func(guest room.Speaker, frozen ...*manualNode) {
+	kickBehindTheStores := func(guest room.Speaker, frozen ...*manualNode) (asked time.Time) {
 		signalNodes(syscall.SIGSTOP, frozen...)
 		time.Sleep(2 * time.Second)
-		must(c.operator.Change(t.Context(), kicked, room.Kick, guest))
+		asked = time.Now()
+		c.kickUnconfirmed(kicked, guest)
+		return asked
 	}
 	kickBehindTheStores(3, stores...)
 	signalNodes(syscall.SIGCONT, stores...)
@@ -231,8 +233,7 @@ func TestRecoverRebuildsTheLedgerFromTheStores(t *testing.T) {
 	}
 
 	before := c.announced(kicked)
-	kickBehindTheStores(2, stores[:2]...)
-	kickedAt := time.Now()
+	kickedAt := kickBehindTheStores(2, stores[:2]...).Add(api.HedgeAfter) // An answer would be overdue by then.
 	announced, _ := c.segments(kicked)
 	killNodes(controls...)
 	signalNodes(syscall.SIGCONT, stores[:2]...)

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -312,13 +313,13 @@ func TestARollbackOfAMomentDoesNotUndoAKickOnS3(t *testing.T) {
 
 // wantUnconfirmed sends a request about a room in an outage of the stores. It must be answered as unavailable, and take effect all the same.
 // It returns a function that repeats the request until it is acknowledged.
-func (c *cell) wantUnconfirmed(id room.ID, method, path, body string, inForce func(room.Seats) bool) (repeat func()) {
+func (c *cell) wantUnconfirmed(id room.ID, method, path, body string, inForce func() bool) (repeat func()) {
 	c.t.Helper()
 	try := singleTry{method: method, url: c.API[0] + "/v1/rooms/" + string(id) + path, token: c.AdminToken, key: method + body, body: body}
 	if status := try.send().status; status != http.StatusServiceUnavailable {
 		c.t.Errorf("%s %s %s gets %d with the stores down", method, path, body, status)
 	}
-	if !inForce(must(c.operator.Room(c.t.Context(), id)).State) {
+	if !inForce() {
 		c.t.Errorf("%s %s %s has not taken effect", method, path, body)
 	}
 	return func() {
@@ -326,17 +327,18 @@ func (c *cell) wantUnconfirmed(id room.ID, method, path, body string, inForce fu
 	}
 }
 
-// kickUnconfirmed is wantUnconfirmed for a kick of speaker 2.
-func (c *cell) kickUnconfirmed(id room.ID) (repeat func()) {
+// kickUnconfirmed is wantUnconfirmed for a kick.
+func (c *cell) kickUnconfirmed(id room.ID, who room.Speaker) (repeat func()) {
 	c.t.Helper()
-	return c.wantUnconfirmed(id, http.MethodPost, "/changes", `{"op":"kick","speaker":2}`, func(s room.Seats) bool { return !s.Admits(2) })
+	kicked := func() bool { r := must(c.operator.Room(c.t.Context(), id)); return !r.State.Admits(who) }
+	return c.wantUnconfirmed(id, http.MethodPost, "/changes", fmt.Sprintf(`{"op":"kick","speaker":%d}`, who), kicked)
 }
 
 // snapshotAndKickInAnOutage is snapshotAndKick with the stores down. They come back, and so the kick is acknowledged.
 func (c *manualCell) snapshotAndKickInAnOutage(id room.ID) (copies []string) {
 	killNodes(c.ofRole(ledger.Store)...)
 	copies = c.snapshot(c.node("control-0"))
-	repeat := c.kickUnconfirmed(id)
+	repeat := c.kickUnconfirmed(id, 2)
 	startNodes(c.ofRole(ledger.Store)...)
 	repeat()
 	killNodes(c.nodes...)

@@ -44,6 +44,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Changing the members](changing-the-members.md): only listed members vote, and a cold start waits for the list in the winning log.
 - [Stamps](stamps.md): a node obeys only a ledger that holds its own last write.
 - [Only the stores witness](only-the-stores-witness.md) a change, so a cell starts without the folders of its other nodes.
+- [A drain names a run](a-drain-names-a-run.md), and is done only when that run has confirmed it.
 - [The loss of the leader](leader-loss.md) pauses commits for 0.3 s.
 - [Knocking](knocking.md) at a silent member finds its return within 250 ms.
 - [The ledger's own links](the-ledgers-own-links.md): a cut that lasted twice as long for Raft, and a choked leader.

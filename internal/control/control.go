@@ -114,7 +114,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	s := newServer(config, n.Name, n.Secret, n.Ledger, n.Mirror, n.Clock, n.Mesh.HTTP, n.Metrics)
 	s.catalog, s.deleter = catalog.New(saved.Read), catalog.NewDeleter(n.Ledger, saved.Write)
 	s.tracks = newTrackReaders(saved.Read)
-	n.Webhook = config.Webhook != ""
+	n.Webhook, n.Peers = config.Webhook != "", config.Peer
 	s.register = catalog.NewRegistrar(n.Ledger, saved.Write).Register
 	capacity := func() api.Capacity {
 		c := s.admission.Capacity()

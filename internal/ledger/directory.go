@@ -36,6 +36,8 @@ const (
 type Endpoint struct {
 	Addr string `json:"addr"` // of its mesh port
 	URL  string `json:"url"`  // for the public
+	// NoPeer says that a control node has no --peer in another cell.
+	NoPeer bool `json:"no_peer,omitempty"`
 }
 
 // Cell is the directory's record of one cell. Only that cell writes it, except to remove it, forget it or add it back, and to join two records that a recovery has parted.

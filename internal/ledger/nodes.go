@@ -46,6 +46,8 @@ type Node struct {
 	URL string `json:"url,omitempty"`
 	// Webhook says that a control node has one, which whoever deletes a recording must know.
 	Webhook bool `json:"webhook,omitempty"`
+	// Peers is a control node's --peer.
+	Peers []string `json:"peers,omitempty"`
 	// Resources is what the process has to work with.
 	Resources machine.Resources `json:"resources,omitzero"`
 	// Run names this life of the process. It grows with every restart, whatever

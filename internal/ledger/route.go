@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -56,6 +57,8 @@ type endpoint struct {
 	refused atomic.Bool
 	// refusal is why the last such check failed, if the member answered it.
 	refusal atomic.Pointer[error]
+	// unfit is why the member's version of etcd cannot be used, by its last answer.
+	unfit atomic.Pointer[error]
 }
 
 // view is what a member said when it was last probed. It is zero if the member
@@ -127,6 +130,11 @@ func (e *endpoint) probe(timeout time.Duration) (view, error) {
 		}
 	}).Stop()
 	s, err := pb.NewMaintenanceClient(e.conn.Load()).Status(ctx, &pb.StatusRequest{})
+	if unfit := checkEtcd(e.addr, s.GetVersion(), err); unfit != nil {
+		e.unfit.Store(&unfit)
+		return view{}, nil
+	}
+	e.unfit.Store(nil)
 	return view{term: s.GetRaftTerm(), self: s.GetHeader().GetMemberId(), leader: s.GetLeader()}, err
 }
 
@@ -241,7 +249,7 @@ func (r *router) reconsider(e *endpoint, v view) {
 // refusal returns why some member that answers is refused, or nil.
 func (r *router) refusal() error {
 	for _, e := range r.all() {
-		if refusal := e.refusal.Load(); refusal != nil {
+		if refusal := cmp.Or(e.unfit.Load(), e.refusal.Load()); refusal != nil {
 			return *refusal
 		}
 	}

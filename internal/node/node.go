@@ -48,8 +48,9 @@ type Node struct {
 	ChildCPU func() time.Duration
 	// Unready may be set before Announce. It returns why the role cannot do its job now, or nil.
 	Unready func() error
-	// Webhook may be set before Announce, for the node's record.
+	// Webhook and Peers may be set before Announce, for the node's record.
 	Webhook bool
+	Peers   []string
 
 	folder     *folder
 	restart    context.CancelCauseFunc // stops the role
@@ -280,7 +281,8 @@ func (n *Node) catchUp(ctx, runtime context.Context) error {
 // Announce enters the node in the ledger, sets Run, and sends heartbeats with what report
 // returns until ctx ends. report is called from another goroutine.
 func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) error {
-	record := ledger.Node{Name: n.Name, Role: n.Role, Zone: n.Zone, Site: n.Site, Addr: n.Addr(), Webhook: n.Webhook, Resources: n.resources()}
+	record := ledger.Node{Name: n.Name, Role: n.Role, Zone: n.Zone, Site: n.Site, Addr: n.Addr(), Resources: n.resources()}
+	record.Webhook, record.Peers = n.Webhook, n.Peers
 	if n.public != nil {
 		record.URL = n.url()
 	}

@@ -177,6 +177,12 @@ func (c *Command) plan(adminToken string) *cell {
 	for i := range max(c.Cells, 1) {
 		if join := c.planCell(cl, cellName(i), peers); i == 0 {
 			peers = join
+		} else if i == 1 {
+			for _, p := range cl.processes {
+				if p.role == ledger.Control && p.cell == room.DefaultCell {
+					p.args = append(p.args, "--peer", strings.Join(join, ","))
+				}
+			}
 		}
 	}
 	return cl

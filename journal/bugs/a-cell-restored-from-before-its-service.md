@@ -1,14 +1,23 @@
 # A cell that is restored from before its service takes keys alone
 
-**Found by** a tester of the runbooks. It is open.
+**Found by** a tester of the runbooks.
 
 **How it showed.** `main` was backed up while it was alone. A second cell joined, and a key opened a room there. `main` lost every disk, and was recovered from the backup while it was cut off. The key opened a second room.
 
 **Cause.** The backup, the flags and the silence of the network are exactly those of a cell that has always been alone, which must take keys. So only the operator can tell it, or another cell, which polls it twice a second at its old addresses.
 
-**Fix.** None in the code. With `--peer` the restored cell refused the key while it was cut off, and then gave the first room. The runbook now asks for that.
+**Fix.** The proof below assumes equal flags in both histories, so the second history now needs the flag. While a cell that had rooms when it was alone has a control node with no `--peer` in another cell, no key opens a room in
+any other. If it is restored, no key then has a room that has outlived it. With the flag, a restored cell waits for its peer. `kiteline up` gives the flag.
 
-**Test.** `TestAFirstCellFromABackupOlderThanItsServiceOpensNoSecondRoom`, which is expected to fail.
+| option | why not |
+|---|---|
+| A cell without the flag accepts no peer. | Every documented way of adding a second cell would fail, and the first cell would have to restart, and wait, before the second exists. |
+| A recovery needs the word that the cell is alone. | It burdens every lone cell, and misses a restore of all the disks. |
+| The rule covers cells that never had a room while alone, too. | Their backups of that time hold nothing. To start one from those without `--peer` is to start a new service, which nothing can prevent. |
+
+**Cost.** Until the flag is given, keyed openings, which are all of our own clients', fill the first cell before they are sent on. The log says so. A `--peer` that is another name of the cell's own node passes for another cell's.
+
+**Test.** `TestAFirstCellFromABackupOlderThanItsServiceOpensNoSecondRoom`.
 
 ## What cannot be had
 

@@ -1,5 +1,7 @@
 # A drain missed a node that was starting
 
+Since format 6 [a drain names a run](../a-drain-names-a-run.md), in place of the fix below.
+
 **Found by** the audit, in `cells-chaos`.
 
 **How it showed.** A mixer was killed and started again. Its drain was acknowledged before the new process had registered. That process was then given rooms, and never exited.
@@ -8,7 +10,7 @@
 
 **Fix.** The record has the time of the drain, and a process takes over a drain that was asked for in its own lifetime. One that starts later does not, as the runbooks need.
 At first that lifetime began when Go had initialized its packages, and a second tester of control lost a drain in the 30 ms before, or in a pause then. On Linux it now begins at the fork, by the kernel's record, to within 10 ms.
-A script that waited for a drain, and then became the node by `exec`, would inherit it. So a process that has run other programs still counts from the initialization. A launcher that runs none counts as the node, which is [a known issue](../../docs/known-issues.md#a-node-can-inherit-a-drain-from-its-launcher).
+A script that waited for a drain, and then became the node by `exec`, would inherit it. So a process that has run other programs still counts from the initialization. A launcher that runs none counts as the node, which was a known issue.
 
 **Cost.** A new field in a node's record. A repeated drain is written again.
 

@@ -145,9 +145,7 @@ func (f *Federation) Start(ctx, runtime context.Context) error {
 	go ledger.WatchDirectory(runtime, f.config.Ledger, func(d ledger.Directory) { f.adopt(runtime, d) })
 	go f.keepRecord(runtime)
 	go f.keepKeys(runtime)
-	for _, addr := range f.config.Peers {
-		go f.join(runtime, addr)
-	}
+	go f.joinAll(runtime)
 	return nil
 }
 
@@ -222,8 +220,12 @@ func (f *Federation) registered() bool {
 func isShared(d ledger.Directory) bool { return len(d.Cells) > 1 && !d.Recalled }
 
 func (f *Federation) endpoints(role ledger.Role) (endpoints []ledger.Endpoint) {
-	for _, n := range f.config.Mirror.Nodes(role) {
-		endpoints = append(endpoints, ledger.Endpoint{Addr: n.Addr, URL: n.URL})
+	nodes := f.config.Mirror.Nodes(role)
+	own := func(addr string) bool {
+		return slices.ContainsFunc(nodes, func(n ledger.Node) bool { return n.Addr == addr })
+	}
+	for _, n := range nodes {
+		endpoints = append(endpoints, ledger.Endpoint{Addr: n.Addr, URL: n.URL, NoPeer: role == ledger.Control && every(n.Peers, own)})
 	}
 	return endpoints
 }
@@ -239,6 +241,9 @@ func (f *Federation) adopt(ctx context.Context, d ledger.Directory) {
 	}
 	f.view.Store(next)
 	close(old.replaced)
+	if ids := next.undeclared(); len(ids) > 0 && !slices.Equal(ids, old.undeclared()) {
+		slog.Warn("while a cell that has served alone has no --peer, idempotency keys open rooms in no other; "+declareAdvice, "cell", next.names(ids))
+	}
 	for _, p := range old.peers {
 		for _, l := range p.links {
 			if kept := next.peer(p.ID); kept == nil || !slices.Contains(kept.links, l) {

@@ -213,7 +213,20 @@ func (f *Federation) join(ctx context.Context, addr string) {
 			return
 		}
 	}
-	// The --peer may be of this very cell, which then has no other to wait for.
+}
+
+// joinAll joins every --peer. They may all be of this very cell, which then has no other to wait for.
+func (f *Federation) joinAll(ctx context.Context) {
+	if len(f.config.Peers) == 0 {
+		return
+	}
+	var all sync.WaitGroup
+	for _, addr := range f.config.Peers {
+		all.Go(func() { f.join(ctx, addr) })
+	}
+	if all.Wait(); ctx.Err() != nil {
+		return
+	}
 	for f.Directory().Unjoined() {
 		_, err := ledger.UpdateDirectory(ctx, f.config.Ledger, func(d ledger.Directory) (ledger.Directory, error) {
 			d.Joining = false

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -392,13 +393,29 @@ func TestAKeyWhoseRegistrarsAllHaveOtherPlansOpensItsRoomAtOnce(t *testing.T) {
 	}
 }
 
+// Without --peer the restored cell takes every key, so none may have a room that has outlived the cell's disks.
 func TestAFirstCellFromABackupOlderThanItsServiceOpensNoSecondRoom(t *testing.T) {
-	bug := knownbug.Expect(t, "A first cell that is restored from before its service takes keys alone")
 	s, restored := newTestService(t, 1), newTestService(t, 1)
+	first := s.cells["c0"]
+	first.record.Control = []ledger.Endpoint{{Addr: "c0", NoPeer: true}}
+	s.expect("c0", "backed up", "")
 	s.grow(1)
-	s.open(0, "key", "c1")
-	if restored.tryAnyhow(restored.cells["c0"], "key", "") == nil {
-		bug.Errorf("the key has rooms in c1 and c0")
+	if cell := s.open(1, "key", "c1"); cell != "c0" && restored.tryAnyhow(restored.cells["c0"], "key", "") == nil {
+		t.Errorf("the key has rooms in %s and c0", cell)
+	}
+	if cell := s.open(0, "", "c1"); cell != "c1" {
+		t.Errorf("an opening without a key goes to %s", cell)
+	}
+
+	first.record.State, first.record.Turns = ledger.CellDraining, 1
+	s.connect()
+	_, err := s.try(1, "while it drains", "")
+	if refusal := api.AsRefusal(err); refusal == nil || refusal.Instead != "c1" || !strings.Contains(refusal.Reason, "--peer") {
+		t.Errorf("while the first cell drains, a key gets %v", err)
+	}
+	first.record.Control = []ledger.Endpoint{{Addr: "c0"}}
+	if s.connect(); s.open(1, "with the flag", "") != "c1" {
+		t.Error("with the flag, a key still opens no room in the second cell")
 	}
 }
 

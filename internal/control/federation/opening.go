@@ -194,7 +194,7 @@ var errMembership = errors.New("the directory of cells is changing")
 // Open opens the room of an idempotency key, or finds it.
 func (f *Federation) Open(ctx context.Context, o Opening) (api.CreatedRoom, error) {
 	if o.Key == "" { // No other try can exist, so there is nothing to agree on or to find again.
-		return f.follow(ctx, o, f.propose(o.Ask), ledger.Directory{})
+		return f.follow(ctx, o, propose(f.view.Load().members(), o.Ask), ledger.Directory{})
 	}
 	patience, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
@@ -208,7 +208,8 @@ func (f *Federation) Open(ctx context.Context, o Opening) (api.CreatedRoom, erro
 	if err != nil {
 		return api.CreatedRoom{}, err
 	}
-	return f.follow(ctx, o, plan, before)
+	created, err := f.follow(ctx, o, plan, before)
+	return created, f.explainFull(o, err)
 }
 
 // follow asks the cells of a plan in turn, until one has space. Each must still have the ledger that it had before the plan was agreed.
@@ -250,21 +251,21 @@ func (f *Federation) inDoubt(o Opening, p *peer, why error) error {
 		return why
 	}
 	refusal := api.Refusal(api.Unavailable, "whether that idempotency key has opened a room cannot be told without cell %s (%v); ask again with the same key", p.Name, why)
-	others := slices.DeleteFunc(f.propose(o.Ask), func(id string) bool { return id == p.ID })
+	others := slices.DeleteFunc(propose(f.view.Load().members(), o.Ask), func(id string) bool { return id == p.ID })
 	other, _ := f.Directory().ByID(others[0])
 	refusal.Instead = other.Name
 	return refusal
 }
 
-func (f *Federation) propose(ask api.NewRoom) []string {
-	return append(choose(f.view.Load().members(), ask, rand.New(rand.NewPCG(rand.Uint64(), 0))), endOfPlan)
+func propose(members []Member, ask api.NewRoom) []string {
+	return append(choose(members, ask, rand.New(rand.NewPCG(rand.Uint64(), 0))), endOfPlan)
 }
 
 // proposeProbed is propose with a first cell that has just answered. The polls take over a second to give
 // a silent cell up, and a key whose plan begins with that cell must wait for its return.
 func (f *Federation) proposeProbed(ctx context.Context, ask api.NewRoom) []string {
 	for {
-		plan := f.propose(ask)
+		plan := propose(f.view.Load().mayTakeKeys(), ask)
 		p := f.view.Load().peer(plan[0])
 		if p == nil {
 			return plan
