@@ -73,7 +73,7 @@ func (f *Flags) DialLedger(identity *mesh.Identity) (*ledger.Client, error) {
 func (n *Node) ledgerConfig() ledger.Config {
 	config := ledger.Config{Node: n.Name, Addr: n.Addr(), Stamp: n.Stamp()}
 	if n.bucket != nil {
-		config.BucketStamps, config.BucketHost = n.bucket.Stamps, n.BucketHost()
+		config.BucketStamps, config.BucketHost = n.bucketStamps, n.BucketHost()
 	}
 	if !n.embedded() {
 		config.OthersStayed = func(ctx context.Context) bool { return n.othersStayed(ctx, n.Mirror.Nodes()) }

@@ -14,7 +14,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -58,7 +57,7 @@ type Node struct {
 	renewals   *rounds                 // of the node's own stamp
 	witnessed  *rounds                 // of other nodes' stamps, for a change of this node's
 	bucket     StampBucket             // of a node that has packs in S3
-	bucketTurn sync.Mutex              // of the writes of the node's own stamp there
+	ownStamps  stampRotation           // of the node's own stamps there
 	public     *http.Server            // of a control node or an edge
 	member     *member.Member          // of a control node, unless the ledger is in an etcd of the operator's
 	gate       gate
@@ -251,7 +250,7 @@ func (n *Node) catchUp(ctx, runtime context.Context) error {
 	go n.keepStamp(runtime)
 	go n.serveWitnessed(runtime)
 	if n.bucket != nil && n.Role != ledger.Edge {
-		go n.keepBucketStamp(runtime)
+		go keepSharedStamp(runtime, n.bucket, n.Ledger.Stamp, newStampLog(n).saved)
 	}
 	if err := n.followMembers(ctx, runtime); err != nil {
 		return err

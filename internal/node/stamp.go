@@ -143,21 +143,6 @@ func (n *Node) peerAmong(stores []ledger.Node) ledger.StorePeer {
 	return ledger.StorePeer{}
 }
 
-// keepBucketStamp copies the node's stamp to S3, until ctx ends. Every node that writes there does,
-// so the bucket's stamp is as recent as its packs, whichever nodes are down.
-func (n *Node) keepBucketStamp(ctx context.Context) {
-	log := newStampLog(n)
-	var saved ledger.Stamp
-	for again := true; again; again = clock.Sleep(ctx, stampInterval) {
-		if stamp := n.Ledger.Stamp(); stamp != saved {
-			err := n.bucket.SaveStamp(ctx, "", stamp)
-			if log.saved(err); err == nil {
-				saved = stamp
-			}
-		}
-	}
-}
-
 // A stampLog tells the operator about the node's stamp, and repeats what lasts.
 type stampLog struct {
 	*Node

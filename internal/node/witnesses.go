@@ -23,15 +23,6 @@ const (
 	maxWitnesses = 4
 )
 
-// A StampBucket keeps stamps in S3. The nodes of a cell on S3 may all have new disks, and the
-// bucket is then the only witness.
-type StampBucket interface {
-	// SaveStamp replaces the stamp that belongs to a control node or a store, or with no owner the shared one.
-	SaveStamp(ctx context.Context, owner string, stamp ledger.Stamp) error
-	// Stamps returns those of the shared stamp and of the owners' that exist.
-	Stamps(ctx context.Context, owners []string) ([]ledger.Stamp, error)
-}
-
 // AwaitWitnesses returns once two stores, or S3, have a stamp that is later than all that the ledger
 // had done before the call. They then refuse any copy of the ledger that lacks it.
 //
@@ -68,15 +59,7 @@ func (n *Node) CallStores(ctx context.Context) (stamped bool) {
 		up, need := reachable(stores), min(ledger.WitnessQuorum, len(stores))
 		return len(up) >= need && n.renewAt(ctx, up[:min(len(up), maxWitnesses)], need, witnessTimeout)
 	}
-	// A slower write might replace the stamp with an older one. So they take turns, and the shared stamp would not do.
-	if !n.bucketTurn.TryLock() {
-		return false
-	}
-	defer n.bucketTurn.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
-	defer cancel()
-	stamp, err := n.Ledger.RenewStamp(ctx)
-	return err == nil && n.bucket.SaveStamp(ctx, n.Name, stamp) == nil
+	return n.stampBucket(ctx)
 }
 
 // reachable returns the nodes that are not down.
