@@ -9,8 +9,9 @@ import (
 
 // When an outage ends, every room has a backlog. Saved all at once, the backlogs fill the
 // stores' cores and the network, and then every viewer downloads the live end at the same
-// moment. Where roles share machines, that makes speakers late. So rooms take turns: they
-// start at even intervals, and each then drains as fast as the stores allow.
+// moment. Where roles share machines, that makes speakers late. So rooms take turns, at even
+// intervals. A room's first turn is one share of a pack, which its viewers can play while the
+// other rooms have theirs. In its second it drains as fast as the stores allow.
 const (
 	// drainSpeed is how many times faster than real time a mixer works off its backlog.
 	drainSpeed = 3
@@ -28,7 +29,13 @@ func (p *Publisher) startDrains(now clock.Time) {
 	for len(p.backlogged) > 0 && p.drainAt <= now {
 		f := p.backlogged[0]
 		p.backlogged, p.waiting, f.draining = p.backlogged[1:], append(p.waiting, f), true
-		backlog := time.Duration(len(f.parts)) * feed.SegmentDuration / feed.PartsPerSegment
-		p.drainAt = p.drainAt.Add(min(backlog/drainSpeed, maxDrainTime) / time.Duration(max(1, len(p.feeds))))
+		timeFor := func(parts int) time.Duration {
+			return time.Duration(parts) * feed.SegmentDuration / feed.PartsPerSegment / drainSpeed
+		}
+		round := timeFor(maxShare)
+		if f.drainTurns++; f.drainTurns > 1 {
+			round = min(timeFor(len(f.parts)), maxDrainTime-round)
+		}
+		p.drainAt = p.drainAt.Add(round / time.Duration(max(1, len(p.feeds))))
 	}
 }

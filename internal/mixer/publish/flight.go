@@ -225,7 +225,10 @@ func (f *feedState) pack(b *pack.Builder) share {
 		}
 	}
 	s.fence = f.fence(f.packed)
-	f.draining = f.draining && f.packed < len(f.parts)
+	if f.packed == len(f.parts) {
+		f.drainTurns = 0
+	}
+	f.draining = f.draining && f.drainTurns > 1
 	return s
 }
 

@@ -159,6 +159,7 @@ type feedState struct {
 	packing    uint64
 	packedAt   clock.Time
 	draining   bool // it has had its turn among the backlogged, and has not caught up yet
+	drainTurns int  // that its present backlog has had
 	queued     bool // it is in the publisher's gathering, waiting or backlogged
 	saved      bool // a pack of it is durable, and has not been committed
 	committing bool // a commit has been sent, and its outcome is not known

@@ -251,8 +251,11 @@ func TestBacklogsDrainInTurnAndHoldUpNoLiveRoom(t *testing.T) {
 		m.add(id, strings.Repeat("a", 40))
 	}
 	m.add("live", "x")
-	m.want("live committed 1, red committed 8, red committed 16, red committed 24, red committed 32")
-	for range maxDrainTime / (10 * packInterval) {
+	m.want("live committed 1, red committed 8, green committed 8, blue committed 8")
+	if second := m.settle(); !strings.HasPrefix(second, "red committed 16, red committed 24, red committed 32") || strings.Contains(second, "blue") {
+		t.Errorf("the second turns begin with: %s", second)
+	}
+	for range maxDrainTime/(10*packInterval) - 1 {
 		m.settle()
 	}
 	w.wantFeed("blue", "^"+strings.Repeat("a", 40))
