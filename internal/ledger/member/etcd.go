@@ -61,6 +61,8 @@ type etcd struct {
 	peerHandler http.Handler
 	clients     *grpc.Server
 	serving     atomic.Bool
+	stopping    context.Context // It ends when stop is called, and with it all that etcd or gRPC would wait for.
+	beginStop   context.CancelFunc
 	pacing      sync.Mutex
 	tickPeriod  time.Duration // See paceTicks.
 	unused      chan struct{} // Closed once neither we nor any client will read the database again.
@@ -133,7 +135,8 @@ func (m *Member) start(cfg config.ServerConfig) (_ *etcd, err error) {
 	}
 	e := &etcd{EtcdServer: server, unused: make(chan struct{}), peerHandler: etcdhttp.NewPeerHandler(cfg.Logger, server)}
 	e.checksums = keepChecksum(server)
-	m.replaceDialers(server, e.verify)
+	e.stopping, e.beginStop = context.WithCancel(context.Background())
+	m.replaceDialers(e.stopping, server, e.verify)
 	server.PauseSending()
 	server.Start()
 	// An etcd that is removed from its cluster stops by itself, and a read of the database that
@@ -210,7 +213,7 @@ func (m *Member) serve(e *etcd) error {
 		return err
 	}
 	reads := shed.NewQueue(readsPerRound)
-	e.clients = v3rpc.Server(e.EtcdServer, nil, nil, append(clientPortOptions(m.tls),
+	e.clients = v3rpc.Server(e.EtcdServer, nil, nil, append(clientPortOptions(e.stopping, m.tls),
 		grpc.StaticStreamWindowSize(4<<20), grpc.StaticConnWindowSize(16<<20), grpc.WaitForHandlers(true),
 		grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (_ any, err error) {
 			defer e.catchIfRemoved(&err)
@@ -370,6 +373,7 @@ func (e *etcd) passLead(to uint64) {
 }
 
 func (e *etcd) stop() {
+	e.beginStop()
 	if e.serving.Swap(false) {
 		e.clients.Stop()
 	}

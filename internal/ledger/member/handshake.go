@@ -1,6 +1,7 @@
 package member
 
 import (
+	"context"
 	"crypto/tls"
 	"net"
 	"net/http"
@@ -25,23 +26,38 @@ func releasePeer(conn net.Conn, state http.ConnState) {
 }
 
 // clientPortOptions do the same for the client port.
-func clientPortOptions(config *tls.Config) []grpc.ServerOption {
+func clientPortOptions(stopping context.Context, config *tls.Config) []grpc.ServerOption {
 	return []grpc.ServerOption{
-		grpc.Creds(releasingCredentials{credentials.NewTLS(config)}),
+		grpc.Creds(releasingCredentials{credentials.NewTLS(config), stopping}),
 		grpc.ConnectionTimeout(connlimit.HandshakeTimeout),
 		// gRPC sets TCP_USER_TIMEOUT only on a bare TCP connection, so pings must find dead clients.
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
 	}
 }
 
+// releasingCredentials also close every connection when the server stops. gRPC would wait for each handshake that is under way.
 type releasingCredentials struct {
 	credentials.TransportCredentials
+	stopping context.Context
 }
 
 func (c releasingCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	forget := context.AfterFunc(c.stopping, func() { _ = raw.Close() })
 	conn, info, err := c.TransportCredentials.ServerHandshake(raw)
-	if err == nil {
-		connlimit.SlotOf(raw).Release()
+	if err != nil {
+		forget()
+		return nil, nil, err
 	}
-	return conn, info, err
+	connlimit.SlotOf(raw).Release()
+	return clientConn{conn, forget}, info, nil
+}
+
+type clientConn struct {
+	net.Conn
+	forget func() bool
+}
+
+func (c clientConn) Close() error {
+	defer c.forget()
+	return c.Conn.Close()
 }

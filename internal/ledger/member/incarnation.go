@@ -257,6 +257,7 @@ func (m *Member) run(ctx context.Context, in incarnation) error {
 	m.publish(in)
 	e.ResumeSending()
 	led, committed, saved := time.Now(), e.CommittedIndex(), in.list.Version
+	var outvoted time.Time // when too few voters last answered for an election
 	for followed := led; ctx.Err() == nil; clock.Sleep(ctx, pollInterval) {
 		if e.Leader() != 0 {
 			followed = time.Now()
@@ -276,11 +277,17 @@ func (m *Member) run(ctx context.Context, in incarnation) error {
 			m.forced.Store(nil)
 		case time.Since(led) > ledger.MaxElection/2:
 			p := m.pollWidely(ctx, in.list)
+			// Voters that have just found each other again elect a leader sooner than they could start cold.
+			electing := !p.led() && time.Since(outvoted) < 2*e.maxElection()
+			if r := e.roster(); p.answering(r) < quorumOf(r.voters()) {
+				outvoted, electing = time.Now(), false
+			}
+			overdue := time.Since(led) > m.electionWait(p, e) && !electing
 			if leader, invited := p.invitation(m.cfg.Self); invited && leader.EtcdCluster != uint64(e.Cluster().ID()) {
 				return errors.New("the ledger has started anew while this member was joining it")
 			} else if invited && m.forced.Load() == nil {
 				led = time.Now()
-			} else if time.Since(led) > m.electionWait(p, e) && (p.stranded(m.cfg.Self) || p.blocksColdStart(m.cfg.Self, e) || m.forced.Load() != nil) {
+			} else if overdue && (p.stranded(m.cfg.Self) || p.blocksColdStart(m.cfg.Self, e) || m.forced.Load() != nil) {
 				return fmt.Errorf("it has had no leader for %v, and will get none", time.Since(led).Round(time.Millisecond))
 			}
 		}

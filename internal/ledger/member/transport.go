@@ -32,11 +32,12 @@ func init() { rafthttp.ConnReadTimeout = streamTimeout }
 //
 // etcd's have no timeouts, so a connection that a firewall has forgotten would hold up Raft
 // until TCP gave up, which takes minutes.
-func (m *Member) replaceDialers(server *etcdserver.EtcdServer, verify func() error) {
+func (m *Member) replaceDialers(stopping context.Context, server *etcdserver.EtcdServer, verify func() error) {
 	t := (*unexported[rafthttp.Transporter](server, "r", "transport")).(*rafthttp.Transport)
 	t.RemoveAllPeers() // Each has a goroutine that dials.
 	*unexported[http.RoundTripper](t, "streamRt") = m.raftTransport(streamTimeout)
 	*unexported[http.RoundTripper](t, "pipelineRt") = snapshotGuard{m.raftTransport(0), verify}
+	*unexported[http.RoundTripper](server, "peerRt") = untilStopped{m.raftTransport(0), stopping}
 	t.Raft = promptRaft{server, t, *unexported[raft.Node](server, "r", "raftNodeConfig", "Node"), &m.synced}
 	for _, peer := range server.Cluster().Members() {
 		if peer.ID != server.MemberID() {
@@ -109,6 +110,19 @@ func (c timedConn) Read(b []byte) (int, error) {
 func (c timedConn) Write(b []byte) (int, error) {
 	_ = c.SetWriteDeadline(time.Now().Add(connTimeout))
 	return c.Conn.Write(b)
+}
+
+// untilStopped ends the requests with which a leader asks for its peers' versions. etcd's stop would wait
+// five seconds for each silent peer, and the other members would wait for that stop.
+type untilStopped struct {
+	http.RoundTripper
+	stopping context.Context
+}
+
+func (u untilStopped) RoundTrip(r *http.Request) (*http.Response, error) {
+	ctx, cancel := context.WithTimeout(u.stopping, connTimeout)
+	context.AfterFunc(r.Context(), cancel) // The body is read after this returns.
+	return u.RoundTripper.RoundTrip(r.WithContext(ctx))
 }
 
 // A snapshotGuard breaks off a snapshot just before its end, unless the database that it was read
