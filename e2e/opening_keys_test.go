@@ -113,7 +113,6 @@ func TestAnOldKeyOpensNoSecondRoomWhileItsCellsStoresAreDown(t *testing.T) {
 //e2e:cores 3
 func TestANodeThatWasPausedWhileACellJoinedDoesNotAnswerAlone(t *testing.T) {
 	main := startUnlimited(planCell(t))
-	awaitOpenings(main)
 	paused := main.node("control-2")
 	signalNodes(syscall.SIGSTOP, paused)
 	b := startUnlimited(main.planPeer("b"))
@@ -244,6 +243,18 @@ func TestNewKeysOpenRoomsWhileACellThatWasAloneIsDown(t *testing.T) {
 	for _, registry := range []string{"cells=main", `cells="main, b"`} {
 		c.awaitLogOfAny(ledger.Control, "earlier registrars now", registry)
 	}
+	for i := range 12 {
+		if r := openSmallRoom(b, b.API[0]+"/v1/rooms", fmt.Sprint("before the flag ", i)); r.ID.Cell() != "main" {
+			t.Errorf("while main has no --peer, a key gets %v", r)
+		}
+	}
+	for _, n := range main.ofRole(ledger.Control) {
+		stopNodes(n)
+		n.flags = append(slices.Clip(n.flags), "--peer", b.join[0])
+		n.start()
+		awaitReady(n)
+	}
+	b.openIn("b")
 	killNodes(main.nodes...)
 	b.awaitCells("b active, c active, main unreachable")
 	b.openIn("b")
