@@ -164,6 +164,7 @@ func TestAWholeTrackObeysAMuteAndAKickAndLastsAsLongAsItsRecording(t *testing.T)
 	_, kicked := change(room.Kick)
 	c.letRun(r.ID, 2)
 	c.end(r.ID)
+	c.checkRecording(r.ID, len(c.announced(r.ID)))
 
 	for kind, stamps := range c.savedStamps(r.ID, guest.Speaker) {
 		for i, s := range stamps {
@@ -255,4 +256,26 @@ func TestSpeechThatANarrowedUplinkDelaysIsInTheFeedOrTheSpeakersTrack(t *testing
 	if lost > dropped+10*step {
 		t.Errorf("%v of speech is in neither the feed nor the track, and the link dropped only %v", lost, dropped)
 	}
+}
+
+// The camera shares the feed with another, so its tile needs only a smaller layer.
+//
+//e2e:cores 4
+func TestAWholeTrackHasTheBestSimulcastLayer(t *testing.T) {
+	c := startOpenCell(t)
+	r := must(c.operator.CreateRoom(t.Context(), api.NewRoom{WholeTracks: true}))
+	c.join(must(c.operator.Invite(t.Context(), r.ID)).Token)
+	eval[any](openBrowser(t, c.API[0]+"/openapi.json"), stripedCamera+`
+		const {Control, Speaker} = await import(%q);
+		await new Speaker(new Control(%s, %q), media).join();`, c.Edges[0]+"/static/client/kiteline.js", must(json.Marshal(c.API)), r.HostToken)
+	eventually(t, "the track to end with 30 pictures of 720 lines", func() bool {
+		time.Sleep(time.Second)
+		files := c.trackFiles(r.ID, room.Host)
+		if len(files) == 0 {
+			return false
+		}
+		probe := exec.Command("ffprobe", strings.Fields("-v error -select_streams v -show_entries frame=height -of default=nw=1:nk=1 -")...)
+		probe.Stdin, probe.Stderr = bytes.NewReader(files[0]), t.Output()
+		return bytes.HasSuffix(must(probe.Output()), bytes.Repeat([]byte("720\n"), 30))
+	})
 }

@@ -18,7 +18,7 @@ const maxSummary = 128
 type tracks struct {
 	leftover.Keeper
 	offsets  feed.Offsets // of the committed head
-	receipts []align.Receipt
+	receipts []leftover.Receipt
 
 	summary track.Summary   // of the committed parts that we have cut, in a row
 	pending [][]track.Spans // of the chunks in each part that was cut after those

@@ -18,7 +18,8 @@ type Tariff struct {
 	Encode, Decode   int64 // A mixer's CPU for the feed, and for each speaker.
 	Store            int64 // The stores' CPU for all copies.
 	Stream, Feed     int64 // One speaker's packets, with headers and repair at 5% loss, and one copy of the feed.
-	// Track is one copy of a speaker's whole track, or 0. What the mix leaves out of other rooms is within admission's slack.
+	// Track is one copy of a speaker's saved track. Late frames alone are within admission's slack. But the feed leaves out
+	// every other frame of a camera at 30 a second, so a real speaker is priced as our client's middle layer, saved whole.
 	Track int64
 	// largeTiles is how many speakers each listener is priced for. With more cameras they get smaller layers, which cost less in all.
 	largeTiles int
@@ -30,7 +31,10 @@ var (
 	// A seat is booked before we know what will be sent. On a mixer a real speaker is priced as a camera of 720p at 30 frames/s
 	// and 2.5 Mbit/s that has no smaller layer (journal/codec-libraries.md). On a relay they are priced as our client's three
 	// simulcast layers, of which each listener gets the largest (journal/simulcast.md).
-	realTariff = Tariff{Receive: 1400, Forward: 750, Encode: 140_000, Decode: 90_000, Store: 1800, Stream: 210_000, Feed: 200_000, largeTiles: room.MaxLargeTiles}
+	realTariff = Tariff{
+		Receive: 1400, Forward: 750, Encode: 140_000, Decode: 90_000, Store: 1800,
+		Stream: 210_000, Feed: 200_000, Track: 44_000, largeTiles: room.MaxLargeTiles,
+	}
 )
 
 // StockSurcharge is how much more a synthetic room costs a relay if it has stock clients, who need a short tick,

@@ -209,8 +209,13 @@ func TestACameraThatBringsTheCodecDownIsShutOutForAWhile(t *testing.T) {
 	s.run(2)
 	blue := s.pictures[1].(*picture).camera
 	s.encoder.codec.replies = crashAt(s.encoder.codec.replies, blue.id)
-	s.run(firstBan + 2)
+	s.run(1)
+	s.usage[0].Unshown, s.usage[1].Unshown = false, false
+	s.run(firstBan + 1)
 	expectRuns(t, s.colours(t), "RB", "R-", "RB")
+	if s.usage[0].Unshown || !s.usage[1].Unshown {
+		t.Errorf("the mixer is not told whose video to save: %+v", s.usage[:2])
+	}
 }
 
 func TestWithNoCodecAtAllTheFeedGoesOn(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/mixer/leftover"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -90,7 +91,7 @@ type speaker struct {
 	frames  []videoFrame
 	audio   []audioFrame
 	// receipts are for what has been mixed in full since they were last taken.
-	receipts []Receipt
+	receipts []leftover.Receipt
 
 	estimator  capture.Estimator
 	resumption resumption

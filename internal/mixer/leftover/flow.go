@@ -8,7 +8,6 @@ import (
 
 	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/mixer/align"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -49,7 +48,7 @@ func (r seqRange) has(seq int64) bool { return r.first <= seq && seq < r.end }
 
 // A flow holds the packets of a stream's audio, or of one layer of its video, in the order of their numbers.
 type flow struct {
-	align.Flow
+	Flow
 	sender  *sender // nil until a packet comes
 	packets []packet
 	seen    clock.Time // when the last one came

@@ -5,7 +5,6 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/mixer/align"
 )
 
 // An offset trails the mix by about a part, so a successor is sent packets that its predecessor has settled. To save those
@@ -16,7 +15,7 @@ import (
 const maxDepth = 1<<14 - 1
 
 // describe returns a head's Settled.
-func (k *Keeper) describe(marks []align.Receipt) []byte {
+func (k *Keeper) describe(marks []Receipt) []byte {
 	settled := make([]byte, 0, 2*len(marks))
 	for _, mark := range marks {
 		var depth int64
@@ -43,7 +42,7 @@ func (f *flow) settledUpTo(last int64) int64 {
 }
 
 // inherit takes over what a head says is settled, of the flows that we have not followed ourselves.
-func (k *Keeper) inherit(now clock.Time, head *feed.Head, marks []align.Receipt) {
+func (k *Keeper) inherit(now clock.Time, head *feed.Head, marks []Receipt) {
 	settled := head.Settled
 	for _, mark := range marks {
 		depth, size := binary.Uvarint(settled)

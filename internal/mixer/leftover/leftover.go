@@ -18,7 +18,6 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/mixer/align"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/track"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -35,6 +34,19 @@ const (
 	// memory is how long a flow, a pause of a camera, or a stream that no seat explains, is remembered after its time.
 	memory = time.Minute
 )
+
+// A Flow is the packets that share a numbering: a stream's audio, or one layer of its video.
+type Flow struct {
+	Stream trunk.Stream
+	Layer  trunk.Layer
+	Video  bool
+}
+
+// A Receipt names a packet of audio, or the first packet of a frame of video.
+type Receipt struct {
+	Flow
+	Seq int64
+}
 
 // A Keeper keeps one room's packets.
 type Keeper struct {
@@ -121,7 +133,7 @@ func (k *Keeper) sort(now clock.Time) {
 			settledIn = inherited
 		}
 		for p := range run.Packets() {
-			if id := (align.Flow{Stream: run.Stream, Layer: p.Layer, Video: p.Video}); f == nil || f.Flow != id {
+			if id := (Flow{Stream: run.Stream, Layer: p.Layer, Video: p.Video}); f == nil || f.Flow != id {
 				f = k.flow(id)
 				k.introduce(f, run.Speaker)
 			}
@@ -133,7 +145,7 @@ func (k *Keeper) sort(now clock.Time) {
 	k.runs = k.runs[:0]
 }
 
-func (k *Keeper) find(id align.Flow) *flow {
+func (k *Keeper) find(id Flow) *flow {
 	for _, f := range k.flows {
 		if f.Flow == id {
 			return f
@@ -142,7 +154,7 @@ func (k *Keeper) find(id align.Flow) *flow {
 	return nil
 }
 
-func (k *Keeper) flow(id align.Flow) *flow {
+func (k *Keeper) flow(id Flow) *flow {
 	f := k.find(id)
 	if f == nil {
 		f = &flow{Flow: id}
@@ -171,7 +183,7 @@ type Cut struct {
 	// Passed is the time of capture before which no later part can mix anything.
 	Passed clock.Time
 	// Mixed is what the part has of the speakers, and Marks where the feed stands after it.
-	Mixed, Marks []align.Receipt
+	Mixed, Marks []Receipt
 	// Unshown are the speakers whose video the encoder of the part before could not show after all.
 	Unshown []room.Speaker
 }
@@ -256,7 +268,9 @@ func (k *Keeper) End(now, passed clock.Time) feed.Offsets {
 	for _, f := range k.flows {
 		for i := range f.packets {
 			interval := k.air.interval(f.sender.id, f.Stream)
-			if p := &f.packets[i]; len(p.Payload) == 0 || p.Latest() >= min(interval.until, max(passed, interval.until.Add(-feed.SegmentDuration))) {
+			p := &f.packets[i]
+			lastInstant := p.Latest() >= passed && !interval.OnAir(p.Latest().Add(feed.SegmentDuration))
+			if len(p.Payload) == 0 || lastInstant || !interval.OnAir(p.Latest()) {
 				p.settledIn = inherited
 			}
 		}
@@ -271,7 +285,7 @@ func (k *Keeper) Commit(next feed.Part) { k.committed = next }
 
 // Resume makes the next part follow a head, whose last pending parts await their commit, and whose cursors give the marks.
 // It reports whether the keeper has forgotten packets that it now needs. The caller must then subscribe anew.
-func (k *Keeper) Resume(now clock.Time, head *feed.Head, pending int, marks []align.Receipt) (resubscribe bool) {
+func (k *Keeper) Resume(now clock.Time, head *feed.Head, pending int, marks []Receipt) (resubscribe bool) {
 	if resubscribe = head.Next < k.forgotten; resubscribe {
 		k.clear()
 		k.forgotten = 0

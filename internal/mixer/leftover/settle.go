@@ -23,7 +23,7 @@ func (s *settlement) settle(f *flow) {
 	if len(f.packets) == 0 {
 		return
 	}
-	part, interval := int64(s.Part), s.air.interval(f.sender.id, f.Stream)
+	part, interval := int64(s.Part), new(s.air.interval(f.sender.id, f.Stream))
 	chained := 0 // the packets before this have been considered as context
 	for i := range f.packets {
 		p := &f.packets[i]
@@ -52,8 +52,8 @@ func (s *settlement) settle(f *flow) {
 // due reports whether it is time to settle a packet that the mix has not used, and that was captured by some time.
 //
 // The ledger may accept a part for its time alone, though its mixer had not heard of a later exit. So a part
-// saves nothing that is newer than itself, unless it is known to precede the speaker's exit.
-func (s *settlement) due(latest clock.Time, interval interval) bool {
+// saves nothing that is newer than itself.
+func (s *settlement) due(latest clock.Time, interval *interval) bool {
 	if interval.unknown {
 		return s.Passed.Sub(latest).Abs() > memory
 	}
@@ -61,7 +61,7 @@ func (s *settlement) due(latest clock.Time, interval interval) bool {
 }
 
 // contextFrom returns the first of the packets that are to be saved with packet i. Those before chained need no second look.
-func (s *settlement) contextFrom(f *flow, i, chained int, interval interval) int {
+func (s *settlement) contextFrom(f *flow, i, chained int, interval *interval) int {
 	if !f.Video || chained == i {
 		return i
 	}
@@ -94,9 +94,9 @@ func (s *settlement) save(f *flow, i int) bool {
 	return true
 }
 
-func (s *settlement) onAir(f *flow, i int, interval interval) bool {
+func (s *settlement) onAir(f *flow, i int, interval *interval) bool {
 	latest := f.stamp(i).Latest()
-	return latest <= interval.until && !(f.Video && s.air.hides(f.sender.id, interval, f.place(i), latest))
+	return interval.OnAir(latest) && (!f.Video || s.air.cameraOn(interval, f.place(i), latest))
 }
 
 // inOtherLayer reports whether another simulcast layer has the picture of packet i: in the mix, or larger and decodable.

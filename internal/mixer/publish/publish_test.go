@@ -92,7 +92,7 @@ func (w *world) wantFeed(id room.ID, want string) ledger.Head {
 	w.must(err)
 	got = bytes.Clone(got)
 	for part := range heads[0].Next {
-		ref, err := feed.Locate(&heads[0].Head, part, read)
+		ref, err := feed.LocateMix(&heads[0].Head, part, read)
 		w.must(err)
 		data, err := read(ref)
 		w.must(err)

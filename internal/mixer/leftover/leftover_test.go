@@ -1,0 +1,172 @@
+package leftover
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/track"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// Package mixer tests a keeper together with the mix. These are the cases that it does not reach.
+
+const (
+	opening      = clock.Time(1_800_000_000e9)
+	small, large = trunk.Layer(1), trunk.Layer(2)
+)
+
+var stream = trunk.NewStream(1, 1)
+
+type rig struct {
+	Keeper
+	t    *testing.T
+	next feed.Part
+	last Result
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{t: t}
+	r.Seat(opening, &room.Seats{Version: 1, Seat: [room.MaxSeats]room.Seat{{Speaker: room.Host, Since: 1}}})
+	return r
+}
+
+func frameTime(n int64) clock.Time { return opening.Add(time.Duration(n) * 100 * time.Millisecond) }
+
+// film delivers VP8 frames of one packet each, ten to a second and to a keyframe.
+func (r *rig) film(layer trunk.Layer, size int, frames ...int64) {
+	for _, n := range frames {
+		p := trunk.Packet{Video: true, VP8: true, Layer: layer, Key: n%10 == 0, Marker: true, Seq: n, Time: 9000 * n, Payload: make([]byte, size)}
+		p.Capture = frameTime(n)
+		copy(p.Payload, []byte{0x10, 0, 0, 0, 0x9d, 0x01, 0x2a, 0, byte(layer), 0, byte(layer)})
+		r.Watermark(1, p.Capture)
+		r.Receive(trunk.Run{Speaker: room.Host, Stream: stream, Source: 1, Records: p.Append(nil)})
+		r.Watermark(1, p.Capture+1)
+	}
+}
+
+func shown(layer trunk.Layer, frames ...int64) (receipts []Receipt) {
+	for _, n := range frames {
+		receipts = append(receipts, Receipt{Flow{stream, layer, true}, n})
+	}
+	return receipts
+}
+
+// cut commits a part that all frames are too late for, and returns the layer and the number of each that it saves.
+func (r *rig) cut(c Cut) string {
+	c.Part, c.Now, c.Passed = r.next, opening.Add(30*time.Second), opening.Add(30*time.Second)
+	r.last, r.next = r.Cut(c), r.next+1
+	r.Commit(r.next)
+	var saved []string
+	for _, chunk := range r.last.Chunks {
+		packets, err := track.Decode(chunk.Data)
+		if err != nil {
+			r.t.Fatal(err)
+		}
+		for _, p := range packets {
+			saved = append(saved, fmt.Sprintf("%c%d", "-sL"[p.Layer], p.Seq))
+		}
+	}
+	return strings.Join(saved, " ")
+}
+
+func (r *rig) want(c Cut, want string) {
+	r.t.Helper()
+	if got := r.cut(c); got != want {
+		r.t.Errorf("part %d saves %q, want %q", r.next-1, got, want)
+	}
+}
+
+func TestOfSimulcastTheLargestLayerThatDecodesIsSaved(t *testing.T) {
+	for name, c := range map[string]struct {
+		whole bool
+		large []int64
+		mixed []Receipt
+		want  string
+	}{
+		"the large one is mixed":    {false, []int64{0, 1, 2}, shown(large, 0, 1, 2), ""},
+		"the small one stands in":   {false, []int64{0, 1, 2}, append(shown(large, 0), shown(small, 1, 2)...), ""},
+		"both are late":             {false, []int64{0, 1, 2}, shown(large, 0), "L0 L1 L2"},
+		"the large one has stopped": {false, []int64{0}, shown(large, 0), "s0 s1 s2"},
+		"the large one has a hole":  {false, []int64{0, 2}, nil, "s0 s1 s2 L0 L2"},
+		"whole tracks":              {true, []int64{0, 1, 2}, shown(small, 0, 1, 2), "L0 L1 L2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.Whole = c.whole
+			r.film(small, 20, 0, 1, 2)
+			r.film(large, 20, c.large...)
+			r.want(Cut{Mixed: c.mixed}, c.want)
+		})
+	}
+}
+
+func TestVideoThatTheEncoderCouldNotShowIsSavedWithTheNextPart(t *testing.T) {
+	r := newRig(t)
+	r.film(0, 20, 0, 1)
+	r.want(Cut{Mixed: shown(0, 0, 1)}, "")
+	r.film(0, 20, 10)
+	r.want(Cut{Mixed: shown(0, 10), Unshown: []room.Speaker{room.Host}}, "-0 -1")
+}
+
+func TestAPacketThatComesAgainAfterItWasForgottenIsNotSaved(t *testing.T) {
+	r := newRig(t)
+	r.film(0, 20, 0, 1, 10)
+	r.want(Cut{Mixed: shown(0, 0, 1, 10)}, "")
+	r.want(Cut{}, "")
+	r.film(0, 20, 0, 1, 2, 10)
+	r.want(Cut{}, "-2")
+}
+
+func TestAStreamThatTheSeatsDoNotExplainYetHoldsTheOffsetAndIsSavedOnceTheyDo(t *testing.T) {
+	r := &rig{t: t}
+	r.film(0, 20, 0, 1)
+	if r.want(Cut{}, ""); r.last.Offsets.Of(1) != opening {
+		t.Errorf("the offsets are %v", r.last.Offsets)
+	}
+	r.air = newRig(t).air
+	r.want(Cut{}, "-0 -1")
+}
+
+func TestWhatAPartHasNoRoomForHoldsTheOffsetAndGoesInTheNext(t *testing.T) {
+	const size, fits = 60_000, MaxPartBytes / 60_000
+	r := newRig(t)
+	for n := range int64(fits + 2) {
+		r.film(0, size, n)
+	}
+	if r.cut(Cut{}); len(r.last.Chunks[0].Data) > MaxPartBytes || r.last.Offsets.Of(1) != frameTime(fits) {
+		t.Errorf("the part has %d bytes, and its offset is at %v", len(r.last.Chunks[0].Data), r.last.Offsets.Of(1).Sub(opening))
+	}
+	r.want(Cut{}, fmt.Sprintf("-%d -%d", fits, fits+1))
+}
+
+func TestAKeeperThatOverflowsMovesNoOffsetUntilItsPacketsComeAgain(t *testing.T) {
+	r := newRig(t)
+	r.film(0, 20, 0)
+	r.cut(Cut{})
+	r.film(0, 20, 1)
+	r.blocks.inUse += maxHeld / trunk.MaxRun
+	r.film(0, 20, 2, 3)
+	if r.want(Cut{}, ""); r.last.Offsets.Of(1) != opening+1 || !r.Overflowed() {
+		t.Errorf("the offsets are %v", r.last.Offsets)
+	}
+	r.film(0, 20, 1, 2, 3)
+	r.want(Cut{}, "-1 -2 -3")
+}
+
+func TestAKeeperHoldsLittleHoweverLongTheShow(t *testing.T) {
+	r := newRig(t)
+	for n := range int64(280) {
+		r.film(0, 10_000, n)
+		if r.want(Cut{Mixed: shown(0, n)}, ""); r.blocks.inUse > 3 {
+			t.Fatalf("after %d frames it holds %d blocks", n, r.blocks.inUse)
+		}
+	}
+	if r.Cut(Cut{Part: r.next, Now: opening.Add(2 * memory)}); len(r.flows) > 0 || r.blocks.inUse > 1 {
+		t.Errorf("long after its last packet it holds %d flows and %d blocks", len(r.flows), r.blocks.inUse)
+	}
+}
