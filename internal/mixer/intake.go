@@ -3,6 +3,7 @@ package mixer
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -16,8 +17,9 @@ import (
 type intake struct {
 	room  room.ID
 	epoch uint64
-	// deliver takes a run, and the watermark that its source had before it.
+	// deliver takes a run, and the watermark that its source had before it. It is called with lock held.
 	deliver func(trunk.Run, clock.Time)
+	lock    sync.Locker
 
 	sources []source
 	readers []*reader
@@ -94,7 +96,11 @@ func (in *intake) subscribe(r *reader, scope trunk.Scope, since clock.Time) *sub
 		if run.Encoder {
 			r.encoderAt.Store(int64(r.relay.trunk.Heard()))
 		}
-		in.deliver(run, watermark)
+		in.lock.Lock()
+		defer in.lock.Unlock()
+		if !r.closed.Load() { // The room may since have dropped what that watermark stands for.
+			in.deliver(run, watermark)
+		}
 	})
 	if in.progress.since != 0 {
 		sub.Progress(in.progress.since, in.progress.safe, in.offsets)
@@ -171,7 +177,7 @@ func (in *intake) hedge(part cut.Part) {
 	for _, r := range in.readers {
 		needed := slices.ContainsFunc(in.sources, func(s source) bool {
 			wanted := s.over() || s.reader != r && (s.hedged || in.rewound)
-			return wanted && !s.Passed(part.Since) && in.overlaps(r, &s)
+			return wanted && part.Needs(s.Source) && in.overlaps(r, &s)
 		})
 		if needed && r.copies == nil && !r.relay.silent() {
 			r.copies = in.subscribe(r, trunk.Copies, part.Since)

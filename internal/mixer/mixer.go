@@ -209,9 +209,7 @@ func (m *mixer) followRoom(id room.ID, state ledger.Room) {
 func (m *mixer) take(id room.ID, placement room.Placement) *post {
 	engine := m.engines.of(placement)
 	p := &post{id: id, room: NewRoom(id, placement.Profile, engine), bufferAt: m.node.Clock.Now().Add(feed.Replayable)}
-	p.intake = intake{room: id, epoch: placement.Mixer.Epoch, deliver: func(run trunk.Run, watermark clock.Time) {
-		p.mu.Lock()
-		defer p.mu.Unlock()
+	p.intake = intake{room: id, epoch: placement.Mixer.Epoch, lock: &p.mu, deliver: func(run trunk.Run, watermark clock.Time) {
 		p.room.Watermark(run.Source, watermark)
 		p.room.Receive(run)
 	}}

@@ -15,6 +15,7 @@ type reader struct {
 	// own brings what speakers send to that relay. copies brings what it holds of the room's
 	// other sources, and is nil unless one of those cannot speak for itself.
 	own, copies *subscription
+	closed      atomic.Bool
 	encoderAt   atomic.Int64 // the relay's latest tick when it last passed on an encoder's packets
 }
 
@@ -32,6 +33,7 @@ func (r *reader) subscriptions(yield func(*subscription) bool) {
 }
 
 func (r *reader) close() {
+	r.closed.Store(true)
 	for s := range r.subscriptions {
 		s.Close()
 	}

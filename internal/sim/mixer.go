@@ -10,14 +10,13 @@ import (
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mixer"
+	cutrule "kiteline.dev/kiteline/internal/mixer/cut"
 	"kiteline.dev/kiteline/internal/mixer/publish"
 	"kiteline.dev/kiteline/internal/room"
 )
 
 const (
 	mixerRound = 40 * time.Millisecond
-	// trunkTimeout is how long a part that is due waits for a relay's ticks.
-	trunkTimeout = 300 * time.Millisecond
 	// bufferAfter is when a mixer subscribes to a room although its claim is unanswered.
 	bufferAfter = 2 * time.Second
 )
@@ -94,6 +93,7 @@ func (m *mixerNode) round() {
 			continue
 		}
 		m.resubscribe(p, p.Since(now))
+		p.listen(now)
 		for _, source := range p.Report().Stuck {
 			for _, t := range p.taps {
 				t.requestKeyframe(source.Stream)
@@ -113,7 +113,7 @@ func (m *mixerNode) cutNext() {
 		if p == m.cutting {
 			continue
 		}
-		if !p.claimed || p.over || !p.readyToCut(now) {
+		if !p.claimed || p.over || !m.readyToCut(p, now) {
 			p.ready = 0
 			continue
 		}
@@ -138,11 +138,44 @@ func (m *mixerNode) cutNext() {
 	})
 }
 
-// readyToCut reports whether the next part is due, and has been waited for long enough.
-func (p *assignment) readyToCut(now clock.Time) bool {
+// readyToCut reports whether a room's next part is due, and the real rule lets it be cut.
+func (m *mixerNode) readyToCut(p *assignment, now clock.Time) bool {
 	due, ok := p.Due(now)
-	behind := len(p.taps) == 0 || slices.ContainsFunc(p.taps, func(t *tap) bool { return t.upTo < due })
-	return ok && due <= now && (!behind || now.Sub(due) > trunkTimeout)
+	if !ok || due > now {
+		return false
+	}
+	var sources []cutrule.Source
+	for _, listed := range p.placement.Sources {
+		s := cutrule.Source{Source: listed, Primary: listed.Holds(p.placement.Relay)}
+		if t := p.tapAt(m.cell.relays[listed.Run]); t != nil {
+			s.Watermark, s.Quiet, s.Late = t.upTo, t.quiet, min(t.waited, now.Sub(due))
+		} else {
+			s.Removed = true // Its process never learned of that run.
+		}
+		n, _ := m.mirror.Node(listed.Node)
+		s.Alive = n.Run == listed.Run && n.State != ledger.Down
+		sources = append(sources, s)
+	}
+	return cutrule.Awaited(cutrule.Part{Since: p.Since(now), Due: due}, sources) == 0
+}
+
+func (p *assignment) tapAt(r *relay) *tap {
+	if i := slices.IndexFunc(p.taps, func(t *tap) bool { return t.relay == r }); i >= 0 {
+		return p.taps[i]
+	}
+	return nil
+}
+
+// listen counts a round against each of the room's relays that is silent or behind.
+func (p *assignment) listen(now clock.Time) {
+	due, _ := p.Due(now)
+	for _, t := range p.taps {
+		if t.quiet += mixerRound; due <= now && t.upTo < due {
+			t.waited += mixerRound
+		} else if now.Sub(t.upTo) < cutrule.Silence {
+			t.waited = 0
+		}
+	}
 }
 
 func (m *mixerNode) assignment(id room.ID) *assignment {
@@ -201,15 +234,18 @@ func (m *mixerNode) retire(p *assignment) {
 	m.publisher.Release(p.id)
 }
 
-// resubscribe subscribes at the room's relays, and nowhere else.
+// resubscribe subscribes at the room's sources, and nowhere else.
 func (m *mixerNode) resubscribe(p *assignment, since clock.Time) {
-	relays := []*relay{m.cell.relays[p.placement.Relay.Run], m.cell.relays[p.placement.Standby.Run]}
+	var relays []*relay
+	for _, s := range p.placement.Sources {
+		relays = append(relays, m.cell.relays[s.Run])
+	}
 	p.taps = slices.DeleteFunc(p.taps, func(t *tap) bool {
 		t.closed = !slices.Contains(relays, t.relay)
 		return t.closed
 	})
 	for _, r := range relays {
-		if r != nil && !slices.ContainsFunc(p.taps, func(t *tap) bool { return t.relay == r }) {
+		if r != nil && p.tapAt(r) == nil {
 			p.taps = append(p.taps, r.subscribe(m.process, p.id, since, p.Receive))
 		}
 	}

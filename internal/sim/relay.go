@@ -18,6 +18,8 @@ const (
 	relayTick = 50 * time.Millisecond
 	// replayWindow is how much of a stream a relay holds.
 	replayWindow = 6 * time.Second
+	// captureError is the least by which a real relay doubts a capture time at a join or an unmute.
+	captureError = 20 * time.Millisecond
 	// socketBuffer is how long a packet can wait for a busy relay before it is lost.
 	socketBuffer = time.Second
 	// A replay costs this many times less than forwarding the same packets to the listeners did.
@@ -70,8 +72,10 @@ func (s *relayedStream) receive(a arrival) {
 		kind = rtc.Video
 	}
 	p.Time, p.Stamp = s.capture.Packet(a.at, kind, rtc.Header{SSRC: uint32(kind), Seq: rtc.Seq(p.Seq), Time: uint32(p.Time)}, false)
-	if s.since != 0 && p.Capture >= s.from {
+	if s.since != 0 && p.Capture.Add(-captureError) >= s.from {
 		s.held = append(s.held, p)
+	} else if s.since != 0 && p.Key { // A real relay asks until it has one.
+		s.wantsKeyframe = true
 	}
 }
 
@@ -82,7 +86,9 @@ type tap struct {
 	room    room.ID
 	receive func(trunk.Run)
 	upTo    clock.Time // As far as the mixer has heard.
-	closed  bool
+	// See cut.Source.
+	quiet, waited time.Duration
+	closed        bool
 }
 
 func (c *cell) bootRelay(p *process) {
@@ -140,7 +146,7 @@ func (r *relay) tick() {
 	r.cpu.charge(time.Duration(len(active)) * r.cell.costOfRoom(min(now.Sub(r.ticked), socketBuffer)))
 	r.ticked = now
 	for _, t := range r.taps {
-		t.send(func() { t.upTo = now })
+		t.send(func() { t.upTo, t.quiet = now, 0 })
 	}
 }
 

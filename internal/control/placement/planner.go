@@ -5,6 +5,7 @@ package placement
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -39,6 +40,7 @@ type Planner struct {
 	events uint64 // The cell's count at the last sweep.
 	wrote  int64  // Nothing is planned until the cell shows this revision.
 	cursor int    // The first of the rooms that the next sweep may rebalance.
+	pruned int    // The first of the rooms whose sources the next sweep may prune.
 	ended  map[room.ID]ending
 }
 
@@ -76,6 +78,7 @@ func NewPlanner(c *cell.Cell, self string, webhook bool) *Planner {
 // After an error, the next call plans afresh.
 func (p *Planner) Step(ctx context.Context, kv ledger.KV, now clock.Time) ([]Action, error) {
 	plan, retirements := p.plan(now)
+	prunable := p.prunable(now, plan)
 	var done []Action
 	for batch := range slices.Chunk(plan, ledger.RoomsPerTxn) {
 		did, err := p.carryOut(ctx, kv, batch)
@@ -88,7 +91,7 @@ func (p *Planner) Step(ctx context.Context, kv ledger.KV, now clock.Time) ([]Act
 		}
 	}
 	retired, err := p.retire(ctx, kv, retirements)
-	return append(done, retired...), err
+	return append(done, retired...), errors.Join(err, p.prune(ctx, kv, prunable))
 }
 
 func (p *Planner) carryOut(ctx context.Context, kv ledger.KV, actions []Action) (done []Action, _ error) {

@@ -40,6 +40,9 @@ type Part struct {
 	Isolated bool
 }
 
+// Needs reports whether a source may have media of the part.
+func (p Part) Needs(s room.Source) bool { return s.To == 0 || s.From < p.Due && !s.Passed(p.Since) }
+
 // A Source is what a mixer knows of one of a room's sources. Its durations leave out any pause of the mixer itself.
 type Source struct {
 	room.Source
@@ -67,9 +70,6 @@ type Source struct {
 // Silent reports whether the mixer does not hear the source's relay.
 func (s *Source) Silent() bool { return s.Removed || s.Quiet > Silence }
 
-// Covers reports whether the source may have media of a part.
-func (s *Source) Covers(p Part) bool { return s.To == 0 || s.From < p.Due && !s.Passed(p.Since) }
-
 // A Set has a bit for each index in a list of sources.
 type Set uint32
 
@@ -79,7 +79,7 @@ func (s Set) Has(i int) bool { return s&(1<<i) != 0 }
 // Awaited returns the sources for which a part must still wait. It may be cut when there are none.
 func Awaited(p Part, sources []Source) (awaited Set) {
 	for i := range sources {
-		if s := &sources[i]; s.Covers(p) && !s.Removed && !s.delivered(p) && s.inGrace(p, othersOf(s, p, sources)) {
+		if s := &sources[i]; p.Needs(s.Source) && !s.Removed && !s.delivered(p) && s.inGrace(p, othersOf(s, p, sources)) {
 			awaited |= 1 << i
 		}
 	}
@@ -102,7 +102,7 @@ type others struct {
 
 func othersOf(s *Source, p Part, sources []Source) (o others) {
 	for i := range sources {
-		if other := &sources[i]; other != s && other.Covers(p) && !other.Silent() {
+		if other := &sources[i]; other != s && p.Needs(other.Source) && !other.Silent() {
 			o.heard = true
 			o.primary = o.primary || other.Primary
 			o.offer = o.offer || other.Offers

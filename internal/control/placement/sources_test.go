@@ -1,0 +1,63 @@
+package placement_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	. "kiteline.dev/kiteline/internal/control/controltest"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// bySources names a room's sources, those that have been dismissed in brackets.
+func bySources(p room.Placement) string {
+	var names []string
+	for _, s := range p.Sources {
+		if names = append(names, s.Node); s.To != 0 {
+			names[len(names)-1] = fmt.Sprintf("(%s)", s.Node)
+		}
+	}
+	return strings.Join(names, " ")
+}
+
+func commitTo(w *World, id room.ID, end clock.Time) {
+	head := feed.Head{Profile: feed.Standard, Next: 2, Recent: make([]feed.Ref, 2)}
+	head.Anchors = []feed.Anchor{{At: end.Add(-feed.SegmentDuration)}}
+	w.Do(ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(id), head.Encode())}})
+}
+
+func TestADismissedSourceIsListedUntilTheHeadHasPassedIt(t *testing.T) {
+	w := NewWorld(t, Config{}, 3, 1)
+	id := w.Open(1, Pairs)[0]
+	w.Want(bySources, Counts{"relay-0 relay-1": 1})
+	w.Pass(time.Second)
+	w.Node("relay-0").Dead = true
+	commitTo(w, id, w.Now.Add(room.MoveTime))
+	w.Pass(time.Minute)
+	w.Want(bySources, Counts{"(relay-0) relay-1 relay-2": 1})
+	commitTo(w, id, w.Now)
+	w.Pass(time.Second)
+	w.Want(bySources, Counts{"relay-1 relay-2": 1})
+}
+
+func TestARoomOfFormat5GetsTheRelaysThatMayHaveItOnDiskAsSources(t *testing.T) {
+	for epoch, want := range map[uint64]string{1: "(relay-0) (relay-1) relay-", 2: "(relay-2) (relay-0) (relay-1) relay-"} {
+		w := NewWorld(t, Config{}, 3, 1)
+		id := w.Open(1, Pairs)[0]
+		r, _ := w.Mirror.Room(id)
+		r.Placement.Sources, r.Placement.Version, r.Placement.Relay.Epoch = nil, epoch, epoch
+		w.Do(ledger.Place(id, r.PlacementRev, r.Placement))
+		for i := range 3 {
+			w.Start(ledger.Relay, i, fmt.Sprint("z", i))
+		}
+		w.Pass(time.Second)
+		if r, _ = w.Mirror.Room(id); !strings.HasPrefix(bySources(r.Placement), want) {
+			t.Errorf("with a primary of epoch %d its sources are %s, want %s...", epoch, bySources(r.Placement), want)
+		}
+	}
+}
