@@ -248,12 +248,7 @@ func TestNewKeysOpenRoomsWhileACellThatWasAloneIsDown(t *testing.T) {
 			t.Errorf("while main has no --peer, a key gets %v", r)
 		}
 	}
-	for _, n := range main.ofRole(ledger.Control) {
-		stopNodes(n)
-		n.flags = append(slices.Clip(n.flags), "--peer", b.join[0])
-		n.start()
-		awaitReady(n)
-	}
+	main.declarePeer(b)
 	b.openIn("b")
 	killNodes(main.nodes...)
 	b.awaitCells("b active, c active, main unreachable")

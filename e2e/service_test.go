@@ -34,6 +34,16 @@ func (c *manualCell) planPeer(name string) *manualCell {
 	return peer
 }
 
+// declarePeer restarts the control nodes of a cell that has served alone, one at a time, with a --peer in another.
+func (c *manualCell) declarePeer(other *manualCell) {
+	for _, n := range c.ofRole(ledger.Control) {
+		stopNodes(n)
+		n.flags = append(slices.Clip(n.flags), "--peer", other.join[0])
+		n.start()
+		awaitReady(n)
+	}
+}
+
 func (c *manualCell) flagControl(flags ...string) {
 	for _, n := range c.ofRole(ledger.Control) {
 		n.flags = flags
@@ -241,6 +251,9 @@ func TestACellIsAddedDrainedRecoveredAndRemovedWhileTheOthersRun(t *testing.T) {
 		t.Errorf("the key of room %s now gives %+v", old.ID, again)
 	}
 
+	main.declarePeer(b)
+	main.awaitCells("b active, main active")
+	b.awaitCells("b active, main active")
 	r, _ := main.openIn("b")
 	main.expectVerb("cell remove b", "still takes new rooms", true)
 	main.expectVerb("cell drain b", "Cell b is draining.", false)
