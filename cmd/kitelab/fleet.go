@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -12,6 +13,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/lab/fleet"
 	"kiteline.dev/kiteline/internal/lab/scenario"
+	"kiteline.dev/kiteline/internal/textfile"
 )
 
 type planCmd struct {
@@ -32,12 +34,11 @@ func (c *planCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	list, err := os.Open(c.Machines)
+	list, err := textfile.Read(c.Machines)
 	if err != nil {
 		return err
 	}
-	defer list.Close()
-	machines, err := fleet.ReadMachines(list)
+	machines, err := fleet.ReadMachines(bytes.NewReader(list))
 	if err != nil {
 		return err
 	}

@@ -6,13 +6,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"kiteline.dev/kiteline/internal/lab"
 	"kiteline.dev/kiteline/internal/lab/cluster"
 	"kiteline.dev/kiteline/internal/lab/fleet"
 	"kiteline.dev/kiteline/internal/lab/report"
+	"kiteline.dev/kiteline/internal/textfile"
 )
 
 // shardFlags turn a run into one machine's share of the load on a cluster that is running already.
@@ -53,7 +53,7 @@ func (c *runCmd) runShard(ctx context.Context) (err error) {
 }
 
 func readAccess(path string) (cell cluster.Access, _ error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err == nil {
 		err = json.Unmarshal(text, &cell)
 	}
@@ -89,7 +89,7 @@ func (c *checkCmd) judge() (*report.Report, error) {
 	}
 	outside := lab.Outside{ClockError: c.ClockError}
 	if c.Faults != "" {
-		text, err := os.ReadFile(c.Faults)
+		text, err := textfile.Read(c.Faults)
 		if err != nil {
 			return nil, err
 		}
