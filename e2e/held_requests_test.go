@@ -34,7 +34,7 @@ func TestAResumedNodeDoesNotRepeatAnUnmute(t *testing.T) {
 		for range 10 {
 			r := openSmallRoom(c, c.API[0]+"/v1/rooms", "")
 			must(operator.As(must(operator.Invite(t.Context(), r.ID)).Token).JoinAs(t.Context(), r.ID, "Ben"))
-			must(operator.Change(t.Context(), r.ID, room.Mute, 2))
+			must(operator.As(r.HostToken).Change(t.Context(), r.ID, room.Mute, 2))
 			rooms = append(rooms, r)
 		}
 		pauseAmidRequests(t, c, node, rooms, func(host *api.Client, r singleReply) {

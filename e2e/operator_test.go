@@ -48,6 +48,7 @@ func TestTheOperatorRunsARoomAndTheWebhookHearsOfItThroughADeath(t *testing.T) {
 		t.Fatalf("room create printed %s", out)
 	}
 	must(c.operator.As(r.HostToken).JoinAs(t.Context(), r.ID, "Ada"))
+	c.connectBare(r.ID, r.HostToken, false) // Without media she would be listed as disconnected after 3 s.
 	must(c.operator.As(r.AudienceToken).Ask(t.Context(), r.ID, "Ben"))
 	c.kill("control-0")
 

@@ -38,16 +38,16 @@ type seating struct {
 func printSeats(w io.Writer, seats seating) {
 	fmt.Fprintln(w, "SEAT\tSPEAKER\tNAME\tSTATE")
 	for i, seat := range seats.Seat {
-		state := "on air"
+		state, disconnected := "on air", slices.Contains(seats.Disconnected, seat.Speaker)
 		switch {
 		case seat.Speaker == room.Nobody:
 			continue
-		case slices.Contains(seats.Disconnected, seat.Speaker):
+		case disconnected && seat.Live():
 			state = "disconnected"
 		case !seat.Live():
 			m := seat.Mutes
 			sides := either(m.Operator, " and the operator", "") + either(m.Host, " and the host", "") + either(m.Self, " and the speaker", "")
-			state = "muted by" + strings.TrimPrefix(sides, " and")
+			state = either(disconnected, "disconnected, ", "") + "muted by" + strings.TrimPrefix(sides, " and")
 		case seat.Speaker == seats.Spotlight:
 			state = "in the spotlight"
 		}
