@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // A delivery is one webhook.
@@ -49,7 +50,7 @@ func (s *trial) learnHookKey() error {
 	return err
 }
 
-// receiveHooks takes the webhooks, checks their signatures, and refuses one in twenty.
+// receiveHooks takes the webhooks, checks their ids and signatures, and refuses one in twenty.
 func (s *trial) receiveHooks() error {
 	if err := s.learnHookKey(); err != nil {
 		return err
@@ -58,9 +59,16 @@ func (s *trial) receiveHooks() error {
 	if err != nil {
 		return err
 	}
+	var ids sync.Map // by room and version
 	go func() {
 		_ = http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 			body, err := io.ReadAll(req.Body)
+			d := decode[delivery](response{body: body})
+			for _, e := range d.Events {
+				id := req.Header.Get("Webhook-Id")
+				first, _ := ids.LoadOrStore(fmt.Sprint(d.Room.ID, " ", e.Version), id)
+				s.expect("signed", first == id, "an event has come under the ids %s and %s", first, id)
+			}
 			if err != nil || rand.IntN(20) == 0 {
 				w.WriteHeader(http.StatusInternalServerError)
 				return
@@ -68,7 +76,6 @@ func (s *trial) receiveHooks() error {
 			mac := hmac.New(sha256.New, *s.hookKey.Load())
 			fmt.Fprintf(mac, "%s.%s.%s", req.Header.Get("Webhook-Id"), req.Header.Get("Webhook-Timestamp"), body)
 			s.expect("signed", strings.Contains(req.Header.Get("Webhook-Signature"), base64.StdEncoding.EncodeToString(mac.Sum(nil))), "a webhook is not signed: %s", body)
-			d := decode[delivery](response{body: body})
 			note(s.hooked(d.Room.ID), d)
 		}))
 	}()

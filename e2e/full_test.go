@@ -202,7 +202,7 @@ func TestAnOperatorEmptiesFullStores(t *testing.T) {
 			c.awaitDisks("ok", stores...)
 			awaitReady(stores...)
 			for _, url := range c.API { // Each control node hears heartbeats on its own.
-				c.awaitOutput("capacity --api "+url, ` [1-9]\d* more would be admitted`)
+				c.awaitOutput("capacity --api "+url, `synthetic +standard +4 +[1-9]`)
 			}
 			c.openQuietRoom()
 			c.wantUnchanged(held, heldBefore)

@@ -43,7 +43,7 @@ func (c *cell) recordKeyed(key string, seconds int) (api.CreatedRoom, [][]byte) 
 	c.t.Helper()
 	eventually(c.t, "capacity", func() bool { // A refusal would be remembered under the key.
 		capacity, err := api.NewClient(c.API[:1], c.AdminToken, nil).Capacity(c.t.Context())
-		return err == nil && capacity.RoomsLeft > 0
+		return err == nil && capacity.For(api.NewRoom{Engine: room.Synthetic}).RoomsLeft > 0
 	})
 	var created api.CreatedRoom
 	eventually(c.t, "the room to open", func() (ok bool) { created, ok = c.tryOpen(key); return ok })

@@ -71,7 +71,7 @@ func (c *manualCell) awaitCells(want string) {
 			for _, cell := range cells {
 				if !cell.Reachable {
 					cell.State = "unreachable"
-				} else if cell.State == "active" && cell.RoomsLeft == 0 {
+				} else if cell.State == "active" && !slices.ContainsFunc(cell.Kinds, api.RoomKind.Fits) {
 					return false
 				}
 				got = append(got, cell.Name+" "+cell.State)

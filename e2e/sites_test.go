@@ -23,6 +23,7 @@ func TestARoomGetsARelayAtItsSiteAndReturnsThere(t *testing.T) {
 	for node := range c.API {
 		eventually(t, "both sites to have space", func() bool {
 			capacity, _ := c.operator.Via(node).Capacity(ctx)
+			capacity = capacity.For(api.NewRoom{Engine: room.Synthetic})
 			return len(capacity.Sites) == 2 && !slices.ContainsFunc(capacity.Sites, func(s api.Site) bool { return s.RoomsLeft <= 0 })
 		})
 	}

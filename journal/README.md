@@ -71,6 +71,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Long paths](long-paths.md): the handshake tells a path from a queue, and a far speaker is mixed at once.
 - [Capture times](capture-times.md): relays report bounds, and one estimator for each speaker places the frames.
 - [Encoders](encoders.md) that we did not write: what GStreamer met, and what a send-only connection is spared.
+- [Webhooks](webhook-ids.md) carry one event each, so that a retry keeps its id.
 - [Mutes](mutes.md): the speaker, the host and the operator have one each.
 - [A speaker's own devices](devices.md) are in the room's order, and audio never stops.
 - [Keyframe requests](keyframe-requests.md) have a local limit, and each is three FIRs.

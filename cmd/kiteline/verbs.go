@@ -214,35 +214,3 @@ func (c *nodeDrainCmd) Run(ctx context.Context) error {
 		func(cell *api.Client) (api.Drain, error) { return cell.DrainUntilConfirmed(ctx, c.Node) },
 		func(w io.Writer, d api.Drain) { printNodes(w, []api.Node{d.Node}) })
 }
-
-type capacityCmd struct{ operator }
-
-func (c *capacityCmd) Run(ctx context.Context) error {
-	return operate(&c.operator,
-		func(cell *api.Client) (api.Capacity, error) { return cell.Capacity(ctx) },
-		func(w io.Writer, capacity api.Capacity) {
-			left := fmt.Sprint(capacity.RoomsLeft)
-			if capacity.RoomsLeft < 0 {
-				left = "any number of"
-			}
-			fmt.Fprintf(w, "%d rooms are live, and %s more would be admitted.\n\nRESOURCE\tFILL\tRESERVE\tCELL\n", capacity.Rooms, left)
-			for _, r := range capacity.Resources {
-				fmt.Fprintf(w, "%s\t%.0f%%\t%s\t%s\n", r.Name, 100*r.Fill, r.Reserve, r.Cell)
-			}
-			if len(capacity.Sites) > 0 {
-				fmt.Fprintln(w, "\nSITE\tROOMS LEFT")
-			}
-			for _, site := range capacity.Sites {
-				if site.RoomsLeft < 0 {
-					fmt.Fprintf(w, "%s\tany number\n", site.Name)
-				} else {
-					fmt.Fprintf(w, "%s\t%d\n", site.Name, site.RoomsLeft)
-				}
-			}
-			for _, r := range capacity.Resources {
-				if r.Shortage != "" {
-					fmt.Fprintf(w, "\nNew rooms are refused: %s (cell %s).\n", r.Shortage, r.Cell)
-				}
-			}
-		})
-}

@@ -23,15 +23,15 @@ type NamedCell struct {
 }
 
 func describeCell(m federation.Member) api.Cell {
+	if m.State != ledger.CellActive {
+		m.Capacity = m.Capacity.Closed()
+	}
 	c := api.Cell{
 		Name: m.Name, State: string(m.State), Reachable: m.Err == nil, Control: m.URLs(ledger.Control),
-		Rooms: m.Capacity.Rooms, RoomsLeft: m.Capacity.RoomsLeft, Sites: m.Capacity.Sites,
+		Rooms: m.Capacity.Rooms, RoomsLeft: m.Capacity.RoomsLeft, Kinds: m.Capacity.Kinds, Sites: m.Capacity.Sites,
 	}
 	if m.Err != nil {
 		c.Reason = m.Err.Error()
-	}
-	if m.State != ledger.CellActive {
-		c.RoomsLeft, c.Sites = 0, nil
 	}
 	return c
 }

@@ -66,6 +66,8 @@ type Config struct {
 	// Webhook tells an application of every room's events without a stream for each. The gain was not measured. It is off because it needs
 	// a receiver, and ended rooms wait for that. Turn it on when there is one. See journal/signaling.md.
 	Webhook string `placeholder:"URL" help:"Post every room's events here, in order, signed with the secret that 'kiteline token webhook' prints."`
+	// WebhookTimeout's default is the least that Standard Webhooks recommends.
+	WebhookTimeout time.Duration `default:"15s" help:"How long the webhook's receiver may take to answer (${default})."`
 	// TURN reaches speakers whose network blocks both UDP and TCP to the relays. How many that is was not measured, and no journal entry
 	// covers it. It is off because it needs servers of the operator's. Turn it on for speakers behind strict firewalls.
 	TURN       []string `name:"turn" and:"turn" placeholder:"URL" help:"TURN servers for speakers whose network blocks the relays, such as turns:turn.example.com:443."`
@@ -91,6 +93,9 @@ func (c *Config) Validate() error {
 	}
 	if u, err := url.Parse(c.Webhook); c.Webhook != "" && (err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https") {
 		return errors.New("--webhook must be an http or https URL")
+	}
+	if c.Webhook != "" && c.WebhookTimeout <= 0 {
+		return errors.New("--webhook-timeout must be positive")
 	}
 	return c.Timeouts.Validate()
 }
@@ -119,7 +124,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	capacity := func() api.Capacity {
 		c := s.admission.Capacity()
 		if bucket.Lacking(n, saved, bucket.Quorum) != nil { // No opening can be saved, so new rooms must go to other cells.
-			c.RoomsLeft, c.Sites = 0, nil
+			c = c.Closed()
 		}
 		return c
 	}

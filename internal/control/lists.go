@@ -158,7 +158,7 @@ func (s *server) capacity(ctx context.Context, in *InCell) (*output[api.Capacity
 		}
 		own := s.admission.Capacity()
 		if state := s.cells.Directory().Own().State; state == ledger.CellDraining || state == ledger.CellRemoved {
-			own.RoomsLeft, own.Sites = 0, nil
+			own = own.Closed()
 		}
 		for i := range own.Resources {
 			own.Resources[i].Cell = s.cells.Name()
@@ -167,22 +167,7 @@ func (s *server) capacity(ctx context.Context, in *InCell) (*output[api.Capacity
 	})
 	all := api.Capacity{Partial: partial}
 	for _, c := range cells {
-		all.Rooms, all.RoomsLeft, all.Resources = all.Rooms+c.Rooms, addLeft(all.RoomsLeft, c.RoomsLeft), append(all.Resources, c.Resources...)
-		for _, site := range c.Sites {
-			if i := slices.IndexFunc(all.Sites, func(other api.Site) bool { return other.Name == site.Name }); i >= 0 {
-				all.Sites[i].RoomsLeft = addLeft(all.Sites[i].RoomsLeft, site.RoomsLeft)
-			} else {
-				all.Sites = append(all.Sites, site)
-			}
-		}
+		all = all.Plus(c)
 	}
 	return respond(all, refusal)
-}
-
-// addLeft adds two numbers of rooms that are left, where -1 is no limit.
-func addLeft(a, b int) int {
-	if a < 0 || b < 0 {
-		return -1
-	}
-	return a + b
 }

@@ -53,7 +53,8 @@ type census struct{ admission *admission.Controller }
 
 var (
 	roomsDesc = prometheus.NewDesc("kiteline_control_rooms", "The cell's live rooms.", nil, nil)
-	leftDesc  = prometheus.NewDesc("kiteline_control_rooms_left", "How many more rooms would be admitted, or -1 if nothing limits that.", nil, nil)
+	leftDesc  = prometheus.NewDesc("kiteline_control_rooms_left", "How many more default rooms would be admitted, or -1 for any number.", nil, nil)
+	kindDesc  = prometheus.NewDesc("kiteline_control_kind_rooms_left", "The same for each kind of room.", []string{"engine", "profile"}, nil)
 	nodesDesc = prometheus.NewDesc("kiteline_control_nodes", "The cell's nodes.", []string{"role", "state"}, nil)
 	diskDesc  = prometheus.NewDesc("kiteline_control_disk_fill", "How full a store's or a control node's disk is, in bytes or in inodes. At 1 it no longer counts for admission.", []string{"node", "role"}, nil)
 	fullDesc  = prometheus.NewDesc("kiteline_control_disk_full", "1 if a store refuses media, or a member of the ledger cannot start, for lack of space.", []string{"node", "role"}, nil)
@@ -63,6 +64,7 @@ var (
 func (census) Describe(descs chan<- *prometheus.Desc) {
 	descs <- roomsDesc
 	descs <- leftDesc
+	descs <- kindDesc
 	descs <- fillDesc
 	descs <- nodesDesc
 	descs <- diskDesc
@@ -73,6 +75,9 @@ func (r census) Collect(out chan<- prometheus.Metric) {
 	capacity := r.admission.Capacity()
 	out <- prometheus.MustNewConstMetric(roomsDesc, prometheus.GaugeValue, float64(capacity.Rooms))
 	out <- prometheus.MustNewConstMetric(leftDesc, prometheus.GaugeValue, float64(capacity.RoomsLeft))
+	for _, k := range capacity.Kinds {
+		out <- prometheus.MustNewConstMetric(kindDesc, prometheus.GaugeValue, float64(k.RoomsLeft), string(k.Engine), string(k.Profile))
+	}
 	for _, resource := range capacity.Resources {
 		out <- prometheus.MustNewConstMetric(fillDesc, prometheus.GaugeValue, resource.Fill, resource.Name)
 	}

@@ -1,53 +1,36 @@
 package control
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"maps"
 	"net/http"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/retry"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/shed"
 )
 
 const (
 	// deliveryInterval is how often the rooms with undelivered events are looked at.
 	deliveryInterval = 100 * time.Millisecond
-	// deliveryTimeout bounds one POST to the receiver.
-	deliveryTimeout = 5 * time.Second
+	// recordWithin is for how long a delivery goes on starting POSTs. The other nodes see progress only once it is recorded.
+	recordWithin = 2 * time.Second
 	// maxDeliveryBackoff is the ceiling of the backoff after a room's delivery has failed.
 	maxDeliveryBackoff = 30 * time.Second
-	// standInAfter is how long the other nodes leave a room to the first, which may be unable to reach the receiver.
-	standInAfter = 2 * deliveryTimeout
 	// maxDeliveries bounds those in flight. Each room has at most one, which keeps its events in order.
 	maxDeliveries = 3 * ledger.RoomsPerTxn
 )
-
-const webhookPurpose = "webhooks"
-
-// WebhookSecret returns the secret with which a receiver checks deliveries, in
-// the form that libraries for Standard Webhooks take.
-func WebhookSecret(secret mesh.Secret) string {
-	return "whsec_" + base64.StdEncoding.EncodeToString(secret.Key(webhookPurpose))
-}
 
 // A webhook tells the operator's server of each room's events, in order and at
 // least once.
@@ -58,16 +41,18 @@ func WebhookSecret(secret mesh.Secret) string {
 type webhook struct {
 	*server
 	client *http.Client
-	behind map[room.ID]backoff // The rooms that may have something to tell.
+	// pausedUntil is the end of the wait that the receiver has last asked for.
+	pausedUntil atomic.Pointer[time.Time]
+	behind      map[room.ID]backoff // The rooms that may have something to tell.
 
 	inFlight map[room.ID]bool
 	done     chan delivery // It has space for all that are in flight.
 }
 
-// A delivery is the outcome of one POST to the receiver.
+// A delivery is the outcome of one room's POSTs to the receiver.
 type delivery struct {
 	room   room.ID
-	record ledger.Txn // Records that the receiver accepted it.
+	record *ledger.Txn // Records those that the receiver accepted, if it accepted any.
 	err    error
 }
 
@@ -86,10 +71,13 @@ func (s *server) newWebhook() *webhook {
 	// A redirect would turn the POST into a GET, whose success would mean nothing.
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	return &webhook{
-		server: s, client: &http.Client{Transport: transport, Timeout: deliveryTimeout, CheckRedirect: stay},
+		server: s, client: &http.Client{Transport: transport, Timeout: s.config.WebhookTimeout, CheckRedirect: stay},
 		behind: map[room.ID]backoff{}, inFlight: map[room.ID]bool{}, done: make(chan delivery, maxDeliveries),
 	}
 }
+
+// standInAfter is how long the other nodes leave a room to the first, which may be unable to reach the receiver.
+func (w *webhook) standInAfter() time.Duration { return w.config.WebhookTimeout + 2*recordWithin }
 
 func (s *server) isFirst() bool {
 	s.cell.Open()
@@ -134,7 +122,7 @@ func (s *server) tellOfRecovery(ctx context.Context) {
 			left, advanced = len(untold), time.Now()
 		}
 		for ids := range slices.Chunk(slices.Collect(maps.Keys(untold)), ledger.RoomsPerTxn) {
-			if err == nil && (s.isFirst() || time.Since(advanced) > standInAfter) {
+			if err == nil && (s.isFirst() || time.Since(advanced) > w.standInAfter()) {
 				err = w.tellEnds(ctx, ids, untold)
 			}
 		}
@@ -148,7 +136,7 @@ func (w *webhook) tellEnds(ctx context.Context, ids []room.ID, strikeOff map[roo
 	for i, id := range ids {
 		posts.Go(func() {
 			ended := ledger.Room{ID: id, Seats: room.Seats{Version: api.RecoveredVersion, Ended: true}}
-			if w.config.Webhook == "" || w.deliver(ctx, ended, ledger.Told{Rev: 1}) == nil {
+			if w.config.Webhook == "" || w.deliver(ctx, ended, ledger.Told{Rev: 1}).err == nil {
 				accepted[i].Then = strikeOff[id]
 			}
 		})
@@ -188,7 +176,7 @@ func (s *server) checkTold(ctx context.Context) *api.Error {
 func (w *webhook) start(ctx context.Context, first bool) error {
 	var due []room.ID
 	for id, r := range w.behind {
-		if !w.inFlight[id] && time.Now().After(r.at) && (first || time.Since(r.stalledAt) > standInAfter) {
+		if !w.inFlight[id] && time.Now().After(r.at) && (first || time.Since(r.stalledAt) > w.standInAfter()) {
 			due = append(due, id)
 		}
 	}
@@ -211,7 +199,7 @@ func (w *webhook) start(ctx context.Context, first bool) error {
 				continue
 			}
 			w.inFlight[id] = true
-			go func() { w.done <- delivery{id, ledger.Tell(id, told[i], r.Seats.Version), w.deliver(ctx, r, told[i])} }()
+			go func() { w.done <- w.deliver(ctx, r, told[i]) }()
 		}
 	}
 	return nil
@@ -223,14 +211,19 @@ func (w *webhook) finish(ctx context.Context) (err error) {
 	for range len(w.done) {
 		d := <-w.done
 		delete(w.inFlight, d.room)
+		if d.record != nil {
+			// The room stays behind until the next read shows that this was recorded.
+			accepted, w.behind[d.room] = append(accepted, *d.record), backoff{}
+		}
 		if d.err != nil {
 			b := w.behind[d.room]
-			b.at, b.failures = time.Now().Add(retry.BackoffUpTo(maxDeliveryBackoff, b.failures)), b.failures+1
+			wait := retry.BackoffUpTo(maxDeliveryBackoff, b.failures)
+			if errors.Is(d.err, errGone) {
+				wait = longestPause
+			}
+			b.at, b.failures = time.Now().Add(wait), b.failures+1
 			w.behind[d.room], err = b, d.err
-			continue
 		}
-		// The room stays behind until the next read shows that this was recorded.
-		accepted, w.behind[d.room] = append(accepted, d.record), backoff{}
 	}
 	for batch := range slices.Chunk(accepted, ledger.RoomsPerTxn) {
 		if _, _, err := ledger.DoEach(ctx, w.ledger, batch); err != nil {
@@ -241,48 +234,45 @@ func (w *webhook) finish(ctx context.Context) (err error) {
 	return err
 }
 
-func (w *webhook) deliver(ctx context.Context, r ledger.Room, told ledger.Told) error {
-	if err := w.turns.Wait(ctx, shed.Background); err != nil {
-		return fmt.Errorf("tell the webhook of room %s: %w", r.ID, err)
-	}
-	d := api.Delivery{Room: w.describe(r), Opened: told.Rev == 0}
-	var remembered bool
-	if d.Events, remembered = r.Seats.EventsAfter(told.Version); !remembered {
-		d.State = new(r.Seats.Public())
-	}
-	body, _ := json.Marshal(d) // A Delivery always encodes.
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, w.config.Webhook, bytes.NewReader(body))
-	if err != nil {
-		return err
-	}
-	w.sign(req.Header, fmt.Sprintf("%s-%d", r.ID, r.Seats.Version), body)
-	res, err := w.client.Do(req)
-	if err == nil {
-		_, _ = io.CopyN(io.Discard, res.Body, 4<<10) // A body that is read lets the connection be used again.
-		res.Body.Close()
-		if res.StatusCode/100 != 2 {
-			err = fmt.Errorf("the receiver answered %s", res.Status)
-		}
-	}
-	w.metrics.hooks.WithLabelValues(strconv.FormatBool(err == nil)).Inc()
-	if err != nil {
-		return fmt.Errorf("tell the webhook of room %s: %w", r.ID, err)
-	}
-	return nil
+// A message is one POST's content. Its id follows from that alone, so every try of every node gives it the same.
+type message struct {
+	id      string
+	version uint64 // how far the receiver has been told once it has accepted this
+	api.Delivery
 }
 
-// sign adds the headers of Standard Webhooks, with a signature for each line of
-// the cell's secret.
-func (w *webhook) sign(h http.Header, id string, body []byte) {
-	sent := strconv.FormatInt(w.wall().Unix(), 10) // A receiver compares it with its own wall clock.
-	var signatures []string
-	for _, secret := range w.secret.All() {
-		mac := hmac.New(sha256.New, secret.Key(webhookPurpose))
-		fmt.Fprintf(mac, "%s.%s.%s", id, sent, body)
-		signatures = append(signatures, "v1,"+base64.StdEncoding.EncodeToString(mac.Sum(nil)))
+// untold returns what the receiver has yet to accept of a room. Each event is a message of its own: how
+// events were grouped would depend on when they were sent, and a retry could not repeat that.
+func (w *webhook) untold(r ledger.Room, told ledger.Told) (messages []message) {
+	add := func(id string, version uint64, d api.Delivery) {
+		d.Room = w.describe(r)
+		messages = append(messages, message{fmt.Sprintf("%s-%s%d", r.ID, id, version), version, d})
 	}
-	h.Set("Content-Type", "application/json")
-	h.Set("Webhook-Id", id)
-	h.Set("Webhook-Timestamp", sent)
-	h.Set("Webhook-Signature", strings.Join(signatures, " "))
+	if told.Rev == 0 {
+		add("", 0, api.Delivery{Opened: true})
+	}
+	events, remembered := r.Seats.EventsAfter(told.Version)
+	if !remembered {
+		add("state-", r.Seats.Version, api.Delivery{State: new(r.Seats.Public())})
+	}
+	for _, e := range events {
+		add("", e.Version, api.Delivery{Events: []room.Event{e}})
+	}
+	return messages
+}
+
+// deliver posts a room's untold messages in order, until one fails or it is time to record those that were accepted.
+func (w *webhook) deliver(ctx context.Context, r ledger.Room, told ledger.Told) delivery {
+	d, began := delivery{room: r.ID}, time.Now()
+	for _, m := range w.untold(r, told) {
+		body, _ := json.Marshal(m.Delivery) // A Delivery always encodes.
+		if err := w.post(ctx, m.id, body); err != nil {
+			d.err = fmt.Errorf("tell the webhook of room %s: %w", r.ID, err)
+			break
+		}
+		if d.record = new(ledger.Tell(r.ID, told, m.version)); time.Since(began) > recordWithin {
+			break
+		}
+	}
+	return d
 }

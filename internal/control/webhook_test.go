@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -107,5 +108,97 @@ func TestACellStaysInItsServiceUntilTheWebhookHasHeardAll(t *testing.T) {
 		if time.Since(began) > time.Minute {
 			t.Fatal("the removal is refused for good")
 		}
+	}
+}
+
+// The receiver acts on each id once, as the standard advises. Its answers are lost until the first node has died.
+func TestARetriedWebhookKeepsItsID(t *testing.T) {
+	type post struct {
+		id string
+		api.Delivery
+	}
+	posts := make(chan post, 1000)
+	var answering atomic.Bool
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		p := post{id: r.Header.Get("Webhook-Id")}
+		if json.NewDecoder(r.Body).Decode(&p.Delivery) != nil {
+			return // The node has died.
+		}
+		if len(p.Events) > 0 && !answering.Load() {
+			w.WriteHeader(http.StatusInternalServerError)
+		}
+		posts <- p
+	}))
+	t.Cleanup(receiver.Close)
+	seen, version := map[string]bool{}, uint64(0)
+	actUntil := func(last uint64) {
+		for version < last {
+			select {
+			case p := <-posts:
+				for _, e := range p.Events {
+					if seen[p.id] {
+						break
+					}
+					if version++; e.Version != version {
+						t.Fatalf("%s is a new id with event %d, where %d is next", p.id, e.Version, version)
+					}
+				}
+				seen[p.id] = true
+			case <-time.After(time.Minute):
+				t.Fatalf("heard nothing after event %d", version)
+			}
+		}
+	}
+
+	f := newFront(t, Config{Webhook: receiver.URL})
+	first, die := context.WithCancel(t.Context())
+	go f.servers[0].callWebhook(first)
+	id, _ := f.show(0)
+	actUntil(1)
+	must(f.operator.Invite(t.Context(), id))
+	die()
+	answering.Store(true)
+	go f.servers[1].callWebhook(t.Context())
+	actUntil(must(f.operator.EndRoom(t.Context(), id)).Version)
+}
+
+func TestTheWebhookWaitsAsItsReceiverAsks(t *testing.T) {
+	for _, c := range []struct {
+		status     int
+		retryAfter string
+		want       time.Duration
+	}{
+		{http.StatusTooManyRequests, "", time.Second},
+		{http.StatusServiceUnavailable, "2", 2 * time.Second},
+		{http.StatusTooManyRequests, time.Now().Add(time.Hour).UTC().Format(http.TimeFormat), longestPause},
+		{http.StatusGone, "", longestPause},
+	} {
+		t.Run(fmt.Sprint(c.status, " ", c.want), func(t *testing.T) {
+			t.Parallel()
+			tries := make(chan time.Time, 100)
+			receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				tries <- time.Now()
+				w.Header().Set("Retry-After", c.retryAfter)
+				w.WriteHeader(c.status)
+			}))
+			t.Cleanup(receiver.Close)
+			f := newFront(t, Config{Webhook: receiver.URL})
+			go f.servers[0].callWebhook(t.Context())
+			f.show(0)
+			first, watch := <-tries, time.Minute
+			if c.want == longestPause {
+				watch = 3 * time.Second
+			}
+			select {
+			case second := <-tries:
+				if second.Sub(first) < c.want {
+					t.Errorf("it tried again after %v", second.Sub(first))
+				}
+			case <-time.After(watch):
+				if c.want < watch {
+					t.Error("it never tried again")
+				}
+			}
+		})
 	}
 }

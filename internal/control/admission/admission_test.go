@@ -150,7 +150,7 @@ func TestWhatLimitsAdmission(t *testing.T) {
 			c.setUp(w)
 			w.Pass(15 * time.Second)
 			w.Rush(300, sixes)
-			if got := w.Admission.Capacity(); got.Rooms != int(c.want) || got.RoomsLeft > 0 {
+			if got := w.Admission.Capacity().For(sixes); got.Rooms != int(c.want) || got.RoomsLeft >= 0 && admitted(w, sixes) != got.RoomsLeft {
 				t.Errorf("admitted %d rooms with %d left, want %.0f", got.Rooms, got.RoomsLeft, c.want)
 			}
 		})
@@ -187,7 +187,7 @@ func TestNoRoomOpensWhileMostNodesOfARoleAreLate(t *testing.T) {
 		}
 		setLateness(1, time.Second)
 		setLateness(2, time.Second)
-		if r := w.Rush(1, sixes)[0]; r.Refusal == nil || !strings.Contains(r.Refusal.Reason, "running late") || w.Admission.Capacity().RoomsLeft != 0 {
+		if r := w.Rush(1, sixes)[0]; r.Refusal == nil || !strings.Contains(r.Refusal.Reason, "running late") || w.Admission.Capacity().AdmitsAny() {
 			t.Errorf("with all %ss late, a new room got %v", role, r.Refusal)
 		}
 		if code := w.Seat(live[0]); code != "" {
@@ -197,7 +197,7 @@ func TestNoRoomOpensWhileMostNodesOfARoleAreLate(t *testing.T) {
 		setLateness(1, 0)
 		setLateness(2, 0)
 		w.Pass(10 * time.Second)
-		if after := w.Admission.Capacity(); after.RoomsLeft < before.RoomsLeft-4 {
+		if before, after := before.For(sixes), w.Admission.Capacity().For(sixes); after.RoomsLeft < before.RoomsLeft-4 {
 			t.Errorf("%d more rooms fitted before the %ss were late, and %d afterwards", before.RoomsLeft, role, after.RoomsLeft)
 		}
 	}
@@ -385,7 +385,7 @@ func TestCapacityIsNoneWhileARoleHasNoNodeUp(t *testing.T) {
 			w.Node(role + "-0").Dead = true
 			w.Pass(2 * time.Second)
 			says := func(r api.Resource) bool { return r.Shortage == "no "+role+" is up; start one" }
-			if c := w.Admission.Capacity(); c.RoomsLeft != 0 || !slices.ContainsFunc(c.Resources, says) {
+			if c := w.Admission.Capacity(); c.AdmitsAny() || !slices.ContainsFunc(c.Resources, says) {
 				t.Errorf("with %+v and no %s, the capacity is %+v", config, role, c)
 			}
 		}
@@ -416,6 +416,26 @@ func TestEightCoresOfRelaysAdmitFourHundredRoomsOfStockClients(t *testing.T) {
 			bug.Errorf("%d rooms opened", opened)
 		default:
 			t.Errorf("%d rooms opened, on cores that carry %.0f each", opened, roomsPerCore)
+		}
+	}
+}
+
+// admitted opens rooms of a kind, with the usual speakers, until one is refused, and returns how many it has opened.
+func admitted(w *World, kind api.NewRoom) int {
+	return len(w.Open(1000, api.NewRoom{Engine: kind.Engine, Profile: kind.Profile}))
+}
+
+func TestCapacityCountsWhatWouldBeAdmittedOfEachKind(t *testing.T) {
+	for i, ask := range []api.NewRoom{{}, {Profile: "thin"}, {Engine: room.Synthetic}, {Engine: room.Synthetic, Profile: "thin"}} {
+		w := NewWorld(t, Config{}, 2, 4)
+		for i := range 4 {
+			w.Node(fmt.Sprint("mixer-", i)).Report.Real = true
+		}
+		w.Pass(time.Second)
+		w.Open(3, sixes)
+		c := w.Admission.Capacity()
+		if got := admitted(w, ask); got == 0 || got != c.Kinds[i].RoomsLeft || c.RoomsLeft != c.Kinds[0].RoomsLeft {
+			t.Errorf("%d rooms like %+v were admitted, and the capacity was %d, %+v", got, ask, c.RoomsLeft, c.Kinds)
 		}
 	}
 }

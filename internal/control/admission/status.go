@@ -8,60 +8,103 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/control/cell"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
+
+// kinds are the kinds of room, the default first. Their prices differ so much that no one count could stand for all.
+var kinds = []room.Placement{
+	{Engine: room.Real, Profile: feed.Standard}, {Engine: room.Real, Profile: feed.Thin},
+	{Engine: room.Synthetic, Profile: feed.Standard}, {Engine: room.Synthetic, Profile: feed.Thin},
+}
 
 // Capacity says how much more the cell will admit. It opens the cell.
 func (c *Controller) Capacity() api.Capacity {
 	c.cell.Open()
 	defer c.cell.Close()
-	now, usual := c.usage(), c.surcharged(price(&room.Placement{}, UsualSpeakers))
-	sample := c.surcharged(c.booked) // Further rooms are assumed to be like the live ones.
-	if sample[roomCount] == 0 {
-		sample = usual
-	}
-	left := math.Inf(1)
-	var resources []api.Resource
-	// Of the limits that have the same name, only the fullest is shown.
-	show := func(r api.Resource) {
-		if i := slices.IndexFunc(resources, func(other api.Resource) bool { return other.Name == r.Name }); i < 0 {
-			resources = append(resources, r)
-		} else if r.Fill > resources[i].Fill {
-			resources[i] = r
+	now, limits := c.usage(), c.limits()
+	resources, closed := c.resources(limits, now)
+	capacity := api.Capacity{Rooms: int(c.booked[roomCount]), Resources: resources}
+	for _, p := range kinds {
+		kind, cost := api.RoomKind{Engine: p.Engine, Profile: p.Profile, Speakers: UsualSpeakers}, c.usualPrice(p)
+		switch {
+		case closed, p.Engine == room.Real && !c.hasRealEngine():
+		case c.Enforced():
+			kind.RoomsLeft = roomsLeft(limits, now, cost)
+		default:
+			kind.RoomsLeft = -1
 		}
+		kind.Sites = c.sites(cost, kind.RoomsLeft)
+		capacity.Kinds = append(capacity.Kinds, kind)
 	}
-	for _, l := range c.limits() {
+	return capacity.For(api.NewRoom{})
+}
+
+func (c *Controller) usualPrice(kind room.Placement) usage {
+	return c.surcharged(price(&kind, UsualSpeakers))
+}
+
+func (c *Controller) hasRealEngine() bool {
+	return slices.ContainsFunc(c.cell.Available(ledger.Mixer), func(n *cell.Node) bool { return n.Report.Real })
+}
+
+// roomsLeft returns how many rooms of a price fit within the limits, or -1 for any number.
+func roomsLeft(limits []limit, now, cost usage) int {
+	left := math.Inf(1)
+	for _, l := range limits {
+		spare := l.size - l.use(now)
+		if spare <= 0 {
+			return 0
+		}
+		left = min(left, spare/(l.use(cost)-l.base))
+	}
+	if math.IsInf(left, 1) {
+		return -1
+	}
+	return int(left)
+}
+
+// resources describes the limits. closed says that no room would be admitted, whatever its price.
+func (c *Controller) resources(limits []limit, now usage) (resources []api.Resource, closed bool) {
+	// Of the limits that have the same name, only the fullest is shown, with the shortage of any.
+	show := func(r api.Resource) {
+		i := slices.IndexFunc(resources, func(other api.Resource) bool { return other.Name == r.Name })
+		if i < 0 {
+			resources = append(resources, r)
+			return
+		}
+		if r.Fill > resources[i].Fill {
+			resources[i], r = r, resources[i]
+		}
+		resources[i].Shortage = cmp.Or(resources[i].Shortage, r.Shortage)
+	}
+	for _, l := range limits {
 		r := api.Resource{Name: l.name, Fill: l.shownFill(now), Reserve: l.reserve}
-		if l.fill(now.plus(usual, 1)) > 1 {
+		if slices.ContainsFunc(kinds, func(kind room.Placement) bool { return l.fill(now.plus(c.usualPrice(kind), 1)) > 1 }) {
 			r.Shortage = l.shortage
 		}
 		show(r)
-		if spare := l.size - l.use(now); spare <= 0 {
-			left = 0
-		} else {
-			left = min(left, spare*float64(sample[roomCount])/(l.use(sample)-l.base))
-		}
 	}
 	if role, why := c.brake(); why != "" && c.forecasts() {
-		left = 0
+		closed = true
 		resources[slices.IndexFunc(resources, func(r api.Resource) bool { return r.Name == string(role) })].Shortage = why
-	}
-	if math.IsInf(left, 1) || !c.Enforced() {
-		left = -1
 	}
 	for _, role := range []ledger.Role{ledger.Relay, ledger.Mixer} {
 		if len(c.cell.Available(role)) == 0 {
-			resources = slices.DeleteFunc(resources, func(r api.Resource) bool { return r.Name == string(role) })
-			left, resources = 0, append(resources, api.Resource{Name: string(role), Fill: 1, Reserve: noReserve(role), Shortage: fmt.Sprintf("no %s is up; start one", role)})
+			closed, resources = true, slices.DeleteFunc(resources, func(r api.Resource) bool { return r.Name == string(role) })
+			show(api.Resource{Name: string(role), Fill: 1, Reserve: noReserve(role), Shortage: fmt.Sprintf("no %s is up; start one", role)})
 		}
 	}
-	return api.Capacity{Rooms: int(c.booked[roomCount]), RoomsLeft: int(left), Resources: resources, Sites: c.sites(sample, int(left))}
+	if !closed && !c.hasRealEngine() {
+		show(api.Resource{Name: "engine", Reserve: "none", Shortage: "no mixer has the real engine; a mixer's log says what it lacks"})
+	}
+	return resources, closed
 }
 
-// sites says how many more rooms like those in sample would get a relay at each site, if the cell admits cellLeft more.
-func (c *Controller) sites(sample usage, cellLeft int) (sites []api.Site) {
-	weight := float64(sample[c.weightTerm(ledger.Relay)]) / float64(sample[roomCount])
+// sites says how many more rooms of a price would get a relay at each site, if the cell admits cellLeft more.
+func (c *Controller) sites(cost usage, cellLeft int) (sites []api.Site) {
+	weight := float64(cost[c.weightTerm(ledger.Relay)])
 	sited := where(c.cell.Nodes(ledger.Relay), func(n *cell.Node) bool { return n.Site != "" })
 	for _, relays := range groupBy(sited, func(n *cell.Node) string { return n.Site }) {
 		left := 0

@@ -37,6 +37,9 @@ func choose(members []Member, ask api.NewRoom, random *rand.Rand) (ids []string)
 	if len(members) == 0 {
 		return nil
 	}
+	for i := range members { // They are a copy by now.
+		members[i].Capacity = members[i].Capacity.For(ask)
+	}
 	spacious := func(m Member) bool { return m.left() > 0 }
 	members = preferring(members, spacious)
 	near := preferring(members, func(m Member) bool {

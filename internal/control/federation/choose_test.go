@@ -23,6 +23,8 @@ func TestChoose(t *testing.T) {
 	half.Nodes, draining.Nodes = []string{"relay-h"}, []string{"relay-d"}
 	half.Capacity.Sites = []api.Site{{Name: "paris", RoomsLeft: 3}, {Name: "oslo"}}
 	light.Capacity.Sites = []api.Site{{Name: "oslo", RoomsLeft: -1}}
+	noCodec := member("no-codec", 0, 0)
+	noCodec.Capacity.Kinds = []api.RoomKind{{Engine: "real", Profile: "standard"}, {Engine: "synthetic", Profile: "standard", RoomsLeft: 9}}
 	all := []Member{draining, full, half, light, silent}
 	for _, c := range []struct {
 		members []Member
@@ -36,6 +38,8 @@ func TestChoose(t *testing.T) {
 		{all, api.NewRoom{Relay: "relay-h"}, []string{"half"}},
 		{all, api.NewRoom{Relay: "relay-d"}, []string{""}},
 		{[]Member{draining, full, silent}, api.NewRoom{}, []string{"full"}},
+		{[]Member{full, noCodec}, api.NewRoom{Engine: "synthetic"}, []string{"no-codec"}},
+		{[]Member{half, noCodec}, api.NewRoom{}, []string{"half"}},
 	} {
 		var got []string
 		for seed := range uint64(100) {

@@ -111,7 +111,7 @@ func (p *peer) reachable() bool {
 // takesRooms reports whether the cell is ready, and has space.
 func (p *peer) takesRooms() bool {
 	s, err := p.status()
-	return errors.Is(err, errUnpolled) || err == nil && s.Capacity.RoomsLeft != 0
+	return errors.Is(err, errUnpolled) || err == nil && s.Capacity.AdmitsAny()
 }
 
 // A link is the way to one control node. It is a circuit breaker: it fails with a poll or a request,

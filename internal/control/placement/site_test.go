@@ -41,7 +41,7 @@ func TestARoomGoesElsewhereUntilItsSiteHasSpace(t *testing.T) {
 	w.Pass(time.Second)
 	wantLeft := func(n int) {
 		t.Helper()
-		if got, want := w.Admission.Capacity().Sites, []api.Site{{Name: "oslo", RoomsLeft: n}}; !slices.Equal(got, want) {
+		if got, want := w.Admission.Capacity().For(at("oslo")).Sites, []api.Site{{Name: "oslo", RoomsLeft: n}}; !slices.Equal(got, want) {
 			t.Fatalf("the sites are %v, want %v", got, want)
 		}
 	}

@@ -205,7 +205,7 @@ func (c *Cluster) ready(ctx context.Context) error {
 	}
 	for cell, operator := range c.operators {
 		capacity, err := operator.Capacity(ctx)
-		if err == nil && capacity.Rooms == 0 && capacity.RoomsLeft == 0 {
+		if err == nil && capacity.Rooms == 0 && !capacity.AdmitsAny() {
 			err = fmt.Errorf("control would admit no room: %+v", capacity.Resources)
 		}
 		if err == nil && len(c.Cells) > 1 {
@@ -225,7 +225,9 @@ func (c *Cluster) joined(ctx context.Context, cell int) error {
 		if err != nil {
 			return err
 		}
-		usable := slices.DeleteFunc(listed, func(other api.Cell) bool { return !other.Reachable || other.Rooms == 0 && other.RoomsLeft == 0 })
+		usable := slices.DeleteFunc(listed, func(other api.Cell) bool {
+			return !other.Reachable || other.Rooms == 0 && !slices.ContainsFunc(other.Kinds, api.RoomKind.Fits)
+		})
 		if len(usable) < len(c.Cells) {
 			return fmt.Errorf("the control node at %s can use %d of the %d cells", url, len(usable), len(c.Cells))
 		}

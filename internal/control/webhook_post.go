@@ -1,0 +1,104 @@
+package control
+
+import (
+	"bytes"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/shed"
+)
+
+// This file is the wire of Standard Webhooks: one signed POST, and what the receiver's answer asks for.
+
+// longestPause bounds the wait that a receiver can ask for. It leaves many tries within [ledger.TellFor].
+const longestPause = 5 * time.Minute
+
+// errGone is a receiver's word that it wants no more. The standard has the sender stop. But events that were dropped
+// could not be told again, and a proxy's mistake looks the same, so the room is only tried far less often.
+var errGone = errors.New("the receiver answered 410 Gone; change or remove --webhook")
+
+const webhookPurpose = "webhooks"
+
+// WebhookSecret returns the secret with which a receiver checks deliveries, in
+// the form that libraries for Standard Webhooks take.
+func WebhookSecret(secret mesh.Secret) string {
+	return "whsec_" + base64.StdEncoding.EncodeToString(secret.Key(webhookPurpose))
+}
+
+// post sends one message, once any wait that the receiver has asked for is over. It returns nil if that accepted it.
+func (w *webhook) post(ctx context.Context, id string, body []byte) error {
+	if until := w.pausedUntil.Load(); until != nil {
+		clock.Sleep(ctx, time.Until(*until))
+	}
+	if err := w.turns.Wait(ctx, shed.Background); err != nil {
+		return err
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, w.config.Webhook, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	w.sign(req.Header, id, body)
+	res, err := w.client.Do(req)
+	if err == nil {
+		_, _ = io.CopyN(io.Discard, res.Body, 4<<10) // A body that is read lets the connection be used again.
+		res.Body.Close()
+		err = w.heed(res)
+	}
+	w.metrics.hooks.WithLabelValues(strconv.FormatBool(err == nil)).Inc()
+	return err
+}
+
+// heed returns the error of an answer that is no success, and holds back every room for as long as it asks.
+func (w *webhook) heed(res *http.Response) error {
+	switch {
+	case res.StatusCode/100 == 2:
+		return nil
+	case res.StatusCode == http.StatusGone:
+		return errGone
+	}
+	if wait := w.waitAskedBy(res); wait > 0 {
+		w.pausedUntil.Store(new(time.Now().Add(min(wait, longestPause))))
+	}
+	return fmt.Errorf("the receiver answered %s", res.Status)
+}
+
+func (w *webhook) waitAskedBy(res *http.Response) time.Duration {
+	after := res.Header.Get("Retry-After")
+	if seconds, err := strconv.ParseUint(after, 10, 32); err == nil {
+		return time.Duration(seconds) * time.Second
+	}
+	if date, err := http.ParseTime(after); err == nil {
+		return date.Sub(w.wall())
+	}
+	if res.StatusCode == http.StatusTooManyRequests {
+		return time.Second
+	}
+	return 0
+}
+
+// sign adds the headers of Standard Webhooks, with a signature for each line of
+// the cell's secret.
+func (w *webhook) sign(h http.Header, id string, body []byte) {
+	sent := strconv.FormatInt(w.wall().Unix(), 10) // A receiver compares it with its own wall clock.
+	var signatures []string
+	for _, secret := range w.secret.All() {
+		mac := hmac.New(sha256.New, secret.Key(webhookPurpose))
+		fmt.Fprintf(mac, "%s.%s.%s", id, sent, body)
+		signatures = append(signatures, "v1,"+base64.StdEncoding.EncodeToString(mac.Sum(nil)))
+	}
+	h.Set("Content-Type", "application/json")
+	h.Set("Webhook-Id", id)
+	h.Set("Webhook-Timestamp", sent)
+	h.Set("Webhook-Signature", strings.Join(signatures, " "))
+}
