@@ -12,7 +12,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/mesh"
-	"kiteline.dev/kiteline/internal/relay/archivedir"
+	"kiteline.dev/kiteline/internal/relay/packetlog"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/token"
 )
@@ -267,7 +267,7 @@ func TestALongPauseOfTheOnlyRelayLeavesNoGap(t *testing.T) {
 }
 
 func archivesOf(n *manualNode) int {
-	files, _ := os.ReadDir(filepath.Join(n.dir, archivedir.Folder)) // There may never have been one.
+	files, _ := os.ReadDir(filepath.Join(n.dir, packetlog.Folder)) // There may never have been one.
 	return len(files)
 }
 

@@ -23,7 +23,7 @@ var update = flag.Bool("update", false, "record the declarations as they are now
 // packages are those under internal/ that say what nodes store, or send to each other.
 var packages = []string{
 	"clock", "control/federation", "feed", "heartbeat", "ledger", "ledger/member", "mesh", "mixer/align", "mixer/publish",
-	"node", "presence", "relay/archivedir", "room", "store/bucket", "store/catalog", "store/disk", "store/pack", "tariff", "token", "trunk",
+	"node", "presence", "relay/packetlog", "room", "store/bucket", "store/catalog", "store/disk", "store/pack", "tariff", "token", "trunk",
 }
 
 var (
@@ -33,6 +33,7 @@ var (
 	// others is what the patterns miss: types that go into JSON with no tags, tables whose order is stored, and encoders that only call others.
 	others = []string{
 		"ledger/member.status", "ledger/member.pledge", "ledger/member.checksum",
+		"relay/packetlog.entry", "relay/packetlog.summary", "relay/packetlog.extent",
 		"room.ops", "feed.untaggedHead", "feed.Bundle.Encode", "feed.Head.Encode",
 	}
 )

@@ -78,8 +78,8 @@ func (c *cell) run(d time.Duration) {
 			if !r.dead && c.now.Sub(epoch)%r.stepEvery == 0 {
 				r.served = 0
 				r.core.step(c.now)
-				if disk := r.core.archives.disk; disk != nil && !r.diskHangs {
-					disk.Work()
+				if store := r.core.store; store != nil && !r.diskHangs {
+					store.Work()
 				}
 			}
 		}
@@ -117,6 +117,8 @@ type testRelay struct {
 	ends          map[netip.AddrPort]*end
 	dead          bool
 	diskHangs     bool
+	dir           string
+	memory        int64 // of its store
 	// punctual is for how many rooms in each step the loop is not yet late, or negative for all. served counts them.
 	punctual, served int
 	spy              func(*end, []byte) // sees what arrives
@@ -189,7 +191,7 @@ func (r *testRelay) subscribe(request trunk.Request, since clock.Time) *tap {
 }
 
 // bothScopes has a tap subscribe to Local and to Copies.
-const bothScopes = trunk.Backup + 1
+const bothScopes = trunk.Log + 1
 
 func (t *tap) ask(r trunk.Request) {
 	if t.both = t.both || r.Scope == bothScopes; t.both {

@@ -524,8 +524,8 @@ func TestAReplayOpensOnTheKeyframeBefore(t *testing.T) {
 		}
 		mixer.Close()
 	}
-	if pages := len(c.relays[primary].core.stages[0].seats[0].video.history.pages); pages*pageSize > 300<<10 {
-		t.Errorf("a history has grown to %d pages", pages)
+	if size := c.relays[primary].core.stages[0].seats[0].video.history.Size(); size > 300<<10 {
+		t.Errorf("a history has grown to %d bytes", size)
 	}
 }
 
@@ -730,7 +730,7 @@ func TestADroppedRoomLeavesNothingBehind(t *testing.T) {
 	core, mixer := c.relays[primary].core, c.relays[primary].tap(trunk.Local, c.now)
 	c.run(100 * ms)
 	stage := weak.Make(core.stages[0])
-	core.drop(testRoom)
+	core.drop(c.now, testRoom)
 	c.run(100 * ms)
 	if n := len(core.stages) + len(core.byAddr) + len(core.byUfrag) + core.pending + len(mixer.subscriber.byID); n != 0 {
 		t.Errorf("%d things are left", n)

@@ -72,7 +72,7 @@ func TestAPrimaryNeedsNoLinkWhileAllSendToIt(t *testing.T) {
 }
 
 func TestAReplayFromLongAgoStopsWhereOnlyTheOtherRelayHasTheSpeech(t *testing.T) {
-	c, _ := withArchives(t, 1<<30)
+	c, _ := withStores(t, 1<<30)
 	r := c.relays[standby]
 	r.detour(c.now)
 	mend := r.cutLink()
@@ -111,7 +111,7 @@ func TestARelayCallsAGapSilenceOnlyIfTheOtherHasNothingEither(t *testing.T) {
 		"it was paused":        {func(_ *cell, r *testRelay) { r.dead = true }, false},
 		"it had lost its post": {func(c *cell, r *testRelay) { r.core.carry(c.now, assignment{room: testRoom, shelved: true}) }, false},
 	} {
-		c, guests := withArchives(t, 1<<30)
+		c, guests := withStores(t, 1<<30)
 		r := c.relays[primary]
 		for _, g := range guests {
 			g.active = nil
@@ -136,7 +136,7 @@ func TestARelayCallsAGapSilenceOnlyIfTheOtherHasNothingEither(t *testing.T) {
 
 func TestARelayKnowsThatNobodySendsAfterAnEnd(t *testing.T) {
 	for _, ended := range []bool{true, false} {
-		c, guests := withArchives(t, 1<<30)
+		c, guests := withStores(t, 1<<30)
 		r := c.relays[primary]
 		for _, g := range guests {
 			g.active = nil

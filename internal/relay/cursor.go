@@ -4,30 +4,30 @@ import (
 	"slices"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/relay/packetlog"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
 // A cursor is how far one subscription has got in one stream.
 type cursor struct {
 	stream *stream
-	at     position // in the stream's own history
+	at     packetlog.Position // in the stream's own history
 
 	// Each simulcast layer has a history of its own, and the subscriber gets only those that it follows.
 	following trunk.LayerSet
 	revision  uint32 // of the layers' state, when a relay was last told it
-	layerAt   [trunk.Layers]position
+	layerAt   [trunk.Layers]packetlog.Position
 }
 
 // export sends what is new in each of the room's streams.
 func (s *subscription) export(now clock.Time, to *subscriber, replay bool) {
 	s.cursors = slices.DeleteFunc(s.cursors, func(c cursor) bool { return c.stream.ended })
 	if s.scope == trunk.Backup {
-		s.wants = s.stage.archive.wants
+		s.wants = s.stage.mixerWants
 	}
 	for i := range s.cursors {
 		c := &s.cursors[i]
 		run := trunk.Run{Speaker: c.stream.speaker, Stream: c.stream.id, Replay: replay, Spare: s.scope == trunk.Backup || !c.stream.local}
-		run.Source = c.stream.source
 		if conn := s.stage.seats[c.stream.seat].conn; s.epoch != 0 && c.stream.local && conn != nil {
 			run.Encoder = conn.sendOnly()
 		}
@@ -42,13 +42,16 @@ func (s *subscription) export(now clock.Time, to *subscriber, replay bool) {
 }
 
 // send sends the records of a history from a position on, and moves the position past them.
-func (s *subscription) send(to *subscriber, run trunk.Run, from *history, at *position) {
+func (s *subscription) send(to *subscriber, run trunk.Run, from *packetlog.History, at *packetlog.Position) {
+	if run.Source = from.Source; s.epoch == 0 {
+		run.Arrived = from.Arrived(s.stage.core.watermark, s.stage.core.lead)
+	}
 	for {
-		records, next := from.after(*at)
-		if records == nil || s.until != never && firstCapture(records) > s.until {
+		records, next, saved := from.After(*at)
+		if records == nil || s.until != never && packetlog.FirstCapture(records) > s.until {
 			return
 		}
-		run.Records, *at = records, next
+		run.Records, run.Saved, *at = records, saved, next
 		to.say(trunk.Message{Kind: trunk.Packets, ID: s.id, Run: run})
 		trunk.Shift(to.batch[len(to.batch)-len(records):], s.stage.core.lead)
 	}
@@ -60,7 +63,8 @@ func (s *subscription) send(to *subscriber, run trunk.Run, from *history, at *po
 // leaves no gap. If no keyframe is held, one is requested, and the subscriber keeps its present layers until then.
 func (s *subscription) exportLayers(now clock.Time, to *subscriber, run trunk.Run, c *cursor) {
 	st, core := c.stream, s.stage.core
-	if st != s.stage.seats[st.seat].video && st.captured() < s.since.Add(-skipAfter) {
+	owed := run.Replay && c.following != 0
+	if st != s.stage.seats[st.seat].video && st.captured() < s.since.Add(-skipAfter) && !owed {
 		return // Another stream has taken over, or this one has yet to show a frame.
 	}
 	if s.scope == trunk.Peer && c.revision != st.revision {

@@ -7,15 +7,13 @@ import (
 
 	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/relay/packetlog"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
 const (
-	// replayTime is for how long a history holds a packet, after which only the room's archive may. It reaches
-	// back to the keyframe before that, if there is one within keyframeReach.
-	replayTime    = 4 * time.Second
-	keyframeReach = 4 * time.Second
+	replayTime = packetlog.Window
 	// maxKeyframes bounds the list of a layer's keyframes. The oldest is forgotten.
 	maxKeyframes = 32
 	// A keyframe is known by its SPS. Up to maxLeadIn packets of the frame may precede that, and the first
@@ -23,8 +21,8 @@ const (
 	maxLeadIn, maxOvertaking = 4, 64
 
 	// skipAfter is how old a layer's last whole frame must be before we give up a gap
-	// for a later keyframe. It leaves time for three rounds of retransmission.
-	skipAfter = 700 * time.Millisecond
+	// for a later keyframe.
+	skipAfter = packetlog.RepairTime
 
 	// bitrateWindow is the time constant of a layer's bitrate. It is one usual GOP, so that keyframes average out.
 	bitrateWindow = 2 * time.Second
@@ -57,7 +55,7 @@ type keyframe struct {
 	seq int64
 	capture.Stamp
 	arrived clock.Time
-	from    position // no packet that is needed to decode from this frame on lies earlier in the history
+	from    packetlog.Position // no packet that is needed to decode from this frame on lies earlier in the history
 }
 
 // A chain is the frames that can be decoded from what we hold. Listeners get
@@ -98,7 +96,7 @@ func (l *layer) add(now clock.Time, p *trunk.Packet) bool {
 }
 
 // firstOfFrame returns the earliest position of any packet of p's frame or a later one. They may have overtaken p.
-func (l *layer) firstOfFrame(p *trunk.Packet) position {
+func (l *layer) firstOfFrame(p *trunk.Packet) packetlog.Position {
 	seq, first := p.Seq, *l.entry(p.Seq)
 	for earlier := new(trunk.Packet); l.get(seq-1, earlier) && earlier.Time == p.Time && p.Seq-seq < maxLeadIn; {
 		seq--
@@ -167,8 +165,8 @@ func (l *layer) scan() (grew bool) {
 
 // replayFrom returns where a replay must begin for all that was captured since t to decode. It goes by the keyframes'
 // positions, since the packets of one frame differ in capture time while a new stream's bounds narrow.
-func (l *layer) replayFrom(t clock.Time) position {
-	from := l.history.seek(t)
+func (l *layer) replayFrom(t clock.Time) packetlog.Position {
+	from := l.history.Seek(t)
 	for _, key := range slices.Backward(l.keyframes) {
 		if from = min(from, key.from); key.Latest() <= t {
 			return from
@@ -185,13 +183,13 @@ func (l *layer) forget(now clock.Time) {
 	keep := now.Add(-replayTime)
 	for len(l.keyframes) > 0 {
 		superseded := len(l.keyframes) > 1 && l.keyframes[1].arrived <= keep
-		if !superseded && keep.Sub(l.keyframes[0].arrived) < keyframeReach {
-			keep = min(keep, l.keyframes[0].arrived, l.history.written(l.keyframes[0].from))
+		if !superseded && now.Sub(l.keyframes[0].arrived) < packetlog.Reach {
+			keep = min(keep, l.keyframes[0].arrived, l.history.Written(l.keyframes[0].from))
 			break
 		}
 		l.keyframes = slices.Delete(l.keyframes, 0, 1)
 	}
-	l.stream.forget(l, keep)
+	l.history.Forget(keep)
 }
 
 // A meter measures a bitrate. It keeps sums of bits and of time that decay together, so it is right from its first reading.

@@ -91,7 +91,7 @@ func newLoop(r *relay, index int, socket *rtc.Socket, public netip.AddrPort) *lo
 	l.lateness.nextStep.Store(int64(l.readUpTo))
 	l.mailbox = make(chan func(clock.Time), mailboxSize)
 	l.core = newCore(l, uint8(index), trunk.Stream(rand.Uint64()))
-	l.core.archives = &r.archives
+	l.core.store = r.store
 	return l
 }
 
@@ -117,6 +117,7 @@ func ask[T any](ctx context.Context, l *loop, f func(now clock.Time, c *core) T)
 
 func (l *loop) run(ctx context.Context) {
 	now := l.clock.Now
+	defer func() { l.core.flushLogs(now()) }()
 	var busy load
 	for began, reported, trimmed := now(), now(), now(); ctx.Err() == nil; {
 		var waited time.Duration

@@ -3,8 +3,8 @@
 //
 // It guarantees that only seated, unmuted speakers are passed on; that each of a
 // listener's slots is numbered without a break, and names whoever is behind it; that every
-// packet bears its capture time on the room clock; and that whatever no mixer has
-// called safe can be had again, as far as memory and the disk allow. It waits for no other node: with the
+// packet bears its capture time on the room clock; and that no packet is let go
+// before it is saved (see package packetlog). It waits for no other node: with the
 // ledger gone it carries on with the seats that it last saw there, or was sent by control.
 //
 // A loop for each core owns a UDP port and some rooms, and drives a core, which
@@ -23,7 +23,6 @@ import (
 	"maps"
 	"net"
 	"net/netip"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -36,10 +35,9 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/presence"
-	"kiteline.dev/kiteline/internal/relay/archivedir"
+	"kiteline.dev/kiteline/internal/relay/packetlog"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -60,7 +58,7 @@ type relay struct {
 	counters *counters
 	loops    []*loop
 	peers    peers
-	archives archiveBudget
+	store    *packetlog.Store
 	// publicTCP is where speakers who have no UDP reach any of the loops.
 	publicTCP  netip.AddrPort
 	advertised atomic.Pointer[netip.Addr] // see followOwnName
@@ -85,7 +83,7 @@ type posting struct {
 	primary string
 	weight  int
 	told    toldSeats
-	// shelved says that the room has ended or is no longer ours. We keep only the archive, until the feed has passed expires.
+	// shelved says that the room has ended or is no longer ours. We keep only its log, until the feed has passed expires.
 	shelved bool
 }
 
@@ -145,8 +143,9 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	var loops sync.WaitGroup
 	ctx, stop := context.WithCancel(ctx)
 	r := &relay{ctx: ctx, node: n, identity: identity, counters: newCounters(n.Metrics), steps: newSteps(n.Metrics), rooms: map[room.ID]*posting{}}
-	r.offers, r.archives.bytes = map[seated]tokenBucket{}, machine.Memory()/archiveDivisor
-	r.archives.disk = archivedir.Open(filepath.Join(n.Dir, archivedir.Folder), n.Clock.Now())
+	store, stopStore := openStore(n)
+	defer stopStore()
+	r.offers, r.store = map[seated]tokenBucket{}, store
 	r.peers.clients = map[string]*trunk.Client{}
 	r.peers.connect = func(addr string) *trunk.Client { return trunk.Connect(ctx, n.Mesh, addr) }
 	defer func() {
@@ -163,8 +162,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	for _, l := range r.loops {
 		loops.Go(func() { l.run(ctx) })
 	}
-	r.shelveSaved()
-	loops.Go(func() { r.archives.disk.Run(ctx) })
+	r.shelveStored()
 	if err := r.listenTCP(&loops); err != nil {
 		return err
 	}
@@ -179,8 +177,8 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	if err != nil {
 		return err
 	}
-	loops.Go(r.releaseArchives)
-	loops.Go(r.eraseSaved)
+	loops.Go(r.followHeads)
+	loops.Go(r.handIn)
 	return r.followLedger()
 }
 
@@ -264,7 +262,7 @@ func (r *relay) followLedger() error {
 			switch left := r.sweep(); {
 			case !r.node.IsDraining():
 				draining = time.Now()
-			case left == 0 && r.archives.disk.Empty():
+			case left == 0 && r.store.Empty():
 				return nil
 			case time.Since(draining) > drainNotice && r.report().Shelters != nil:
 				draining = time.Now()

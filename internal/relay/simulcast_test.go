@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/relay/packetlog"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -193,7 +194,7 @@ func TestAMixerKeepsItsLayerUntilTheNextHasAKeyframe(t *testing.T) {
 	c, cam, _ := startSimulcast(t, clean, 1)
 	cam.keyEvery = 0
 	mixer := c.relays[primary].tile(trunk.Local, c.now, middle)
-	c.run(2 * (replayTime + keyframeReach))
+	c.run(2 * packetlog.Reach)
 	since := c.now
 	mixer.Want(tileFor(high))
 	c.run(time.Second)
@@ -317,7 +318,7 @@ func TestACameraOverTheLimitKeepsItsAudioAndIsLoggedOnce(t *testing.T) {
 }
 
 func TestAnIndexThatGrowsTakesNoSequenceNumberTwice(t *testing.T) {
-	tr := newStream(1, room.Host, &archive{spare: new(sparePages)}).layer(trunk.OnlyLayer)
+	tr := newStream(packetlog.Origin{}, packetlog.New(0, testRoom, new(packetlog.Pool), nil)).layer(trunk.OnlyLayer)
 	now, seq := epoch, int64(0)
 	for ; len(tr.index) == firstVideoIndex; seq++ {
 		if seq < 2*firstVideoIndex {

@@ -6,6 +6,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/bwe"
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/relay/packetlog"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -37,7 +38,7 @@ type assignment struct {
 	real    bool   // its engine is
 	thin    bool   // its profile is
 	ended   bool   // the room has
-	shelved bool   // the room has ended or moved, and we keep only its archive
+	shelved bool   // the room has ended or moved, and we keep only its log
 	unknown bool   // the ledger no longer tells us of the room
 	peer    string // the mesh address of the room's other relay, if it has one
 	// source is the ID of the [room.Source] that we are, or were last. peerSource is that of the other relay.
@@ -65,7 +66,6 @@ type stage struct {
 	tidied   clock.Time
 	dear     bool // it takes much more CPU than its price, so it is served after the rooms that do not
 	stock    bool // at the last tick, one of its speakers was a client that sends no FEC
-	unsaved  bool // the disk is due more of the archive
 
 	// inherited is when we were assigned a running room, which another relay may have carried.
 	inherited clock.Time
@@ -76,7 +76,8 @@ type stage struct {
 	seats         [room.MaxSeats]seat
 	admissions    admissions
 	subscriptions []*subscription
-	archive       archive
+	log           *packetlog.Log
+	mixerWants    trunk.Wants // as its latest mixer has said
 	coverage      []coverage
 	gathering     gathering
 	presence      roomPresence
@@ -91,6 +92,9 @@ type stage struct {
 	// backupLink takes the link's place on a relay that needs none. What the feed has not
 	// committed is otherwise only on the other relay and the mixer, and both may die at once.
 	backupLink link
+	// fetch brings what those links have missed before copiedTo, which is on the room clock. See fetchLog.
+	fetch    link
+	copiedTo clock.Time
 }
 
 // update applies the ledger's word. A speaker's streams end with their spell on air, whatever they go on sending.
@@ -98,6 +102,7 @@ func (s *stage) update(now clock.Time, to assignment) {
 	if to.peer != s.assignment.peer || to.peerSource != s.assignment.peerSource {
 		unlink(&s.link)
 		unlink(&s.backupLink)
+		unlink(&s.fetch)
 	}
 	if to.epoch > max(s.assignment.epoch, firstEpoch) {
 		s.inherited = now
@@ -144,7 +149,7 @@ func (s *stage) update(now clock.Time, to assignment) {
 		seat.Seat = next
 		for _, st := range seat.streams {
 			if st.local {
-				st.source = to.source // An encoder's stream may outlast a source.
+				st.setSource(to.source) // An encoder's stream may outlast a source.
 			}
 		}
 	}
@@ -167,8 +172,8 @@ func (s *stage) open(i int, id trunk.Stream, local bool) *stream {
 		oldest := seat.streams[0]
 		seat.endStreams(func(st *stream) bool { return st == oldest })
 	}
-	st := newStream(id, seat.Speaker, &s.archive)
-	st.seat, st.local, st.source = uint8(i), local, s.assignment.source
+	st := newStream(packetlog.Origin{Source: s.assignment.source, Speaker: seat.Speaker, Stream: id}, s.log)
+	st.seat, st.local = uint8(i), local
 	seat.streams = append(seat.streams, st)
 	for _, sub := range s.subscriptions {
 		sub.follow(st)
@@ -238,6 +243,9 @@ func (s *stage) receiveRun(now clock.Time, run trunk.Run) {
 	i, ok := s.seatOf(run.Speaker)
 	seat := &s.seats[i]
 	if !ok || !seat.Live() {
+		if !run.States { // Either relay may be the later to hear of a change, and a mixer decides what was on air.
+			s.log.Copy(now, run)
+		}
 		return
 	}
 	if !run.Replay && !run.States {
@@ -246,7 +254,7 @@ func (s *stage) receiveRun(now clock.Time, run trunk.Run) {
 		}
 	}
 	if run.Spare {
-		s.receiveBackup(now, i, run)
+		s.log.Copy(now, run)
 		return
 	}
 	from := s.remote(i, run)
@@ -262,16 +270,8 @@ func (s *stage) receiveRun(now clock.Time, run trunk.Run) {
 			c.elsewhere = true
 		}
 	}
-}
-
-// receiveBackup keeps a copy that no listener is to get. Its video needs no index and no chain.
-func (s *stage) receiveBackup(now clock.Time, seat int, run trunk.Run) {
-	for p := range run.Packets() {
-		if p.Video {
-			s.archive.add(now, run.Speaker, run.Stream, false, &p)
-		} else {
-			s.remote(seat, run).audio.add(now, &p)
-		}
+	for h := range from.histories {
+		h.Mark(now, run.Arrived)
 	}
 }
 
@@ -281,7 +281,7 @@ func (s *stage) remote(seat int, run trunk.Run) *stream {
 	if st == nil {
 		st = s.open(seat, run.Stream, false)
 	}
-	st.source = run.Source
+	st.setSource(run.Source)
 	return st
 }
 
@@ -290,11 +290,9 @@ func (s *stage) tick(now clock.Time) {
 	s.ticked, s.due = now, now.Add(idleTick)
 	s.warm()
 	s.cover(now)
+	s.tickLog(now)
 	if now.Sub(s.tidied) >= tidyEvery {
 		s.tidy(now)
-	}
-	if s.unsaved && s.withheld == 0 {
-		s.unsaved = s.save()
 	}
 	s.stock = false
 	for i := range s.seats {
@@ -349,14 +347,10 @@ func (s *stage) tidy(now clock.Time) {
 	s.tidied = now
 	s.readUsage(elapsed)
 	s.notePresence(now)
-	wasOverdue := s.archive.overdue
-	if s.archive.tidy(now, s.core.archives); s.archive.overdue && !wasOverdue {
-		s.keyArchive()
-	}
-	s.unsaved = s.archive.saving
+	s.fetchLog()
 	for i := range s.seats {
 		seat := &s.seats[i]
-		seat.endStreams(func(st *stream) bool { return !st.tidy(now) })
+		seat.endStreams(func(st *stream) bool { return !st.tidy(now, s.mixerWants[i]) })
 		if c := seat.conn; c != nil && now.Sub(c.heard) > consentLife {
 			s.core.dismiss(c)
 		} else if c != nil && c.superseded(now) {
@@ -380,7 +374,7 @@ func (s *stage) tidy(now clock.Time) {
 	if s.link != nil {
 		unlink(&s.backupLink)
 	} else {
-		s.follow(&s.backupLink, trunk.Backup, now.Add(-time.Second))
+		s.follow(&s.backupLink, trunk.Backup, now.Add(-packetlog.Overdue))
 	}
 }
 

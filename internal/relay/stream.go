@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/relay/packetlog"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -15,7 +16,6 @@ import (
 // an unmute and the next mute.
 type stream struct {
 	id      trunk.Stream
-	source  uint64 // see trunk.Run
 	speaker room.Speaker
 	seat    uint8
 	local   bool // it came from the speaker, not from the other relay
@@ -24,8 +24,8 @@ type stream struct {
 	revision uint32
 
 	// history holds what every subscriber gets: the audio, and the video too unless that is simulcast.
-	history history
-	archive *archive // the room's
+	history packetlog.History
+	log     *packetlog.Log // the room's
 	audio   track
 	layers  []*layer   // lowest first
 	keyed   clock.Time // the capture time of the latest whole keyframe, in any layer
@@ -35,9 +35,10 @@ type stream struct {
 	first  layer
 }
 
-func newStream(id trunk.Stream, speaker room.Speaker, archive *archive) *stream {
-	s := &stream{id: id, speaker: speaker, history: history{spare: archive.spare}, archive: archive}
-	s.audio, s.layers = track{history: &s.history, index: make([]position, firstAudioIndex)}, s.ranked[:0]
+func newStream(origin packetlog.Origin, log *packetlog.Log) *stream {
+	s := &stream{id: origin.Stream, speaker: origin.Speaker, log: log}
+	log.Open(&s.history, origin)
+	s.audio, s.layers = track{history: &s.history, index: make([]packetlog.Position, firstAudioIndex)}, s.ranked[:0]
 	return s
 }
 
@@ -62,9 +63,10 @@ func (s *stream) layer(id trunk.Layer) *layer {
 	if len(s.layers) > 0 {
 		l = new(layer)
 	}
-	*l = layer{stream: s, id: id, track: track{history: &s.history, index: make([]position, firstVideoIndex)}}
+	*l = layer{stream: s, id: id, track: track{history: &s.history, index: make([]packetlog.Position, firstVideoIndex)}}
 	if l.simulcast() {
-		l.history = &history{spare: s.history.spare}
+		l.history = new(packetlog.History)
+		s.log.Open(l.history, s.history.Origin)
 	}
 	s.layers = append(s.layers, l)
 	s.rank()
@@ -149,58 +151,42 @@ func (s *stream) captured() (t clock.Time) {
 	return t
 }
 
-// tidy measures the layers, drops what no replay can need, and reports whether anything is left.
-func (s *stream) tidy(now clock.Time) (holds bool) {
+// tidy measures the layers, drops what no replay can need, and reports whether anything is left. The room's mixer has a want of it.
+func (s *stream) tidy(now clock.Time, want trunk.Want) (holds bool) {
 	for _, l := range s.layers {
 		if s.local || !l.simulcast() {
 			l.bitrate = l.meter.read(now)
 		}
 		l.forget(now)
-		holds = holds || len(l.history.pages) > 0
+		l.history.Unwanted = l.simulcast() && !l.stopped && !s.layersFor(want).Has(l.id)
+		holds = holds || !l.history.Empty()
 	}
 	if len(s.layers) == 0 || s.simulcast() {
-		s.forget(nil, now.Add(-replayTime))
+		s.history.Forget(now.Add(-replayTime))
 	}
 	s.revision++
-	return holds || len(s.history.pages) > 0
+	return holds || !s.history.Empty()
 }
 
-// forget drops the pages in which nothing has arrived since t from the history of a layer, or the stream's own
-// if that is nil. They go to the archive if a mixer may still need them.
-func (s *stream) forget(l *layer, t clock.Time) {
-	h := s.historyOf(l)
-	if (s.ended || s.archive.overdue) && s.archives(l) {
-		s.archive.take(s, h, h.before(t))
-	}
-	h.forget(t)
-}
-
-func (s *stream) historyOf(l *layer) *history {
-	if l == nil {
-		return &s.history
-	}
-	return l.history
-}
-
-// archives reports whether a mixer may need a layer, or the stream's own history if that is nil.
-func (s *stream) archives(l *layer) bool {
-	return l == nil || !l.simulcast() || l.stopped || s.layersFor(s.archive.wants[s.seat]).Has(l.id)
-}
-
-// archiveAll has the archive take a copy of all that a mixer may need, up to the newest packet.
-func (s *stream) archiveAll() {
-	s.archive.take(s, &s.history, len(s.history.pages))
+// histories yields the stream's own, and those of its simulcast layers.
+func (s *stream) histories(yield func(*packetlog.History) bool) {
+	more := yield(&s.history)
 	for _, l := range s.layers {
-		if s.archives(l) {
-			s.archive.take(s, l.history, len(l.history.pages))
+		more = more && (!l.simulcast() || yield(l.history))
+	}
+}
+
+func (s *stream) setSource(source uint64) {
+	if source != s.history.Source {
+		for h := range s.histories {
+			h.SetSource(source)
 		}
 	}
 }
 
 func (s *stream) end() {
 	s.ended = true
-	s.forget(nil, never)
-	for _, l := range s.layers {
-		s.forget(l, never)
+	for h := range s.histories {
+		h.Close()
 	}
 }

@@ -7,7 +7,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/relay/archivedir"
+	"kiteline.dev/kiteline/internal/relay/packetlog"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -51,7 +51,7 @@ type subscriber struct {
 	prompt  []*subscription // of the scope Peer, which are served at every step
 	batched []*subscription // all others
 	relay   bool
-	reads   int // from the disk, for its replays
+	ticked  clock.Time // its last watermark
 }
 
 // A subscription is a cursor in each of a room's streams, so a replay and the
@@ -62,17 +62,18 @@ type subscription struct {
 	stage   *stage
 	cursors []cursor
 	wants   trunk.Wants
+	began   clock.Time
 	since   clock.Time // from when the next export must be decodable
 	ended   bool
 
 	// These are for a mixer, which has an epoch. Its replay goes no further than until, and has been sent up to reached.
 	epoch          uint64
 	until, reached clock.Time
-	archived       map[*archivedTrack]position
+	closed         map[*packetlog.History]packetlog.Position
 	next, vouched  clock.Time   // from when its next part needs packets, and up to when it was last told that it has all
 	vouchedAs      uint64       // the source that we then were
 	offsets        feed.Offsets // from which its replay began
-	fromDisk       *archivedir.Replay
+	stored         *packetlog.Replay
 }
 
 func newSubscriber(p pipe) *subscriber {
@@ -87,7 +88,9 @@ func (s *subscriber) say(m trunk.Message) {
 }
 
 // covers reports whether the subscription is for packets that came here straight from their speaker, or for those that did not.
-func (s *subscription) covers(local bool) bool { return local != (s.scope == trunk.Copies) }
+func (s *subscription) covers(local bool) bool {
+	return s.scope != trunk.Log && local != (s.scope == trunk.Copies)
+}
 
 func (s *subscription) follow(st *stream) {
 	if s.covers(st.local) {
@@ -109,7 +112,7 @@ func (c *core) request(now clock.Time, from *subscriber, r trunk.Request) {
 	case r.Verb == trunk.Choose:
 		sub.want(r.Wants)
 	case r.Verb == trunk.Progress:
-		sub.stage.archive.hear(sub.epoch, r.Since.Add(-c.lead), r.Safe.Add(-c.lead))
+		sub.stage.log.Commit(sub.epoch, r.Safe, r.Offsets, c.lead)
 		sub.next = max(sub.next, r.Since.Add(-c.lead))
 		sub.advance(now, r.Since.Add(-c.lead), from)
 	default:
@@ -119,7 +122,7 @@ func (c *core) request(now clock.Time, from *subscriber, r trunk.Request) {
 
 func (s *subscription) want(wants trunk.Wants) {
 	if s.wants = wants; s.epoch != 0 {
-		s.stage.archive.wants = wants
+		s.stage.mixerWants = wants
 	}
 }
 
@@ -143,9 +146,8 @@ func (s *subscriber) subscribe(now clock.Time, stage *stage, r trunk.Request) {
 		return
 	}
 	sub := &subscription{id: r.ID, scope: r.Scope, stage: stage, since: r.Since, next: r.Since, epoch: r.Epoch, until: never}
-	sub.offsets = r.Offsets
-	if disk := stage.core.archives.disk; disk != nil && sub.epoch != 0 {
-		sub.fromDisk = disk.Replay(r.Room)
+	if sub.began, sub.offsets = now, r.Offsets; sub.epoch != 0 || r.Scope == trunk.Log {
+		sub.stored = stage.core.store.Replay(stage.assignment.room, sub.coversSource)
 	}
 	if sub.want(r.Wants); sub.epoch != 0 && now.Sub(r.Since) > replayTime {
 		sub.until = 0
@@ -164,19 +166,29 @@ func (s *subscriber) subscribe(now clock.Time, stage *stage, r trunk.Request) {
 	}
 	stage.subscriptions = append(stage.subscriptions, sub)
 	place, _ := slices.BinarySearchFunc(s.waiting, r.Since+1, func(w *subscription, t clock.Time) int { return cmp.Compare(w.since, t) })
-	s.byID[r.ID], s.waiting, s.relay = sub, slices.Insert(s.waiting, place, sub), r.Scope == trunk.Peer || r.Scope == trunk.Backup
+	s.byID[r.ID], s.waiting, s.relay = sub, slices.Insert(s.waiting, place, sub), r.Scope >= trunk.Peer
 }
 
-// replayOf returns the cursor with which the replay of one of a seat's streams begins.
+// replayOf returns the cursor with which the replay of one of a seat's streams begins. It has all that was captured since a
+// time, and whatever its capture all that is not saved: for a mixer all of that, and for a relay what has arrived since that time.
 func (s *subscription) replayOf(seat *seat, st *stream, since clock.Time) cursor {
+	// This suffices if its own history has only audio, or another stream had taken over by then.
+	c := cursor{stream: st, at: st.history.Seek(since)}
 	if len(st.layers) > 0 && !st.simulcast() && (st == seat.video || st.keyed == 0 || st.captured() >= since) {
-		return cursor{stream: st, at: st.layers[0].replayFrom(since)}
+		c.at = st.layers[0].replayFrom(since)
 	}
-	// Its own history has only audio, or another stream had taken over by then.
-	c := cursor{stream: st, at: st.history.seek(since)}
+	var had clock.Time
+	if s.epoch == 0 {
+		had = since.Add(s.stage.core.lead - 2*spareEvery) // Its last link had brought no more.
+	}
+	if at, ok := st.history.Unsaved(had); ok {
+		c.at = min(c.at, at)
+	}
 	for _, l := range st.layers {
-		if s.epoch != 0 && st.archive.find(trackID{st.speaker, l.source(), true, st.local}) != nil {
-			c.following = c.following.With(l.id) // It goes on from the archive, and may have no keyframe of its own.
+		taken := s.epoch != 0 && !l.history.Unwanted || l == st.layerFor(0)
+		if at, ok := l.history.Unsaved(had); ok && l.simulcast() && taken {
+			c.following, c.layerAt[l.id] = c.following.With(l.id), min(at, l.replayFrom(since))
+			l.demand.wanted = l.demand.wanted || len(l.keyframes) == 0 && l.running() && l.chain.open
 		}
 	}
 	return c
@@ -186,9 +198,7 @@ func (s *subscriber) end(sub *subscription) {
 	if sub == nil {
 		return
 	}
-	if sub.ended = true; sub.fromDisk != nil && sub.fromDisk.Reading() {
-		s.reads--
-	}
+	sub.ended = true
 	sub.stage.subscriptions = slices.DeleteFunc(sub.stage.subscriptions, func(other *subscription) bool { return other == sub })
 	delete(s.byID, sub.id)
 }
@@ -209,7 +219,8 @@ func (c *core) export(now clock.Time, s *subscriber) {
 		c.replay(now, s)
 	}
 	if due {
-		s.say(trunk.Message{Kind: trunk.Tick, Loop: c.index, UpTo: now.Add(c.lead - c.shedder.backlog)})
+		s.ticked = c.watermarkAt(now)
+		s.say(trunk.Message{Kind: trunk.Tick, Loop: c.index, UpTo: s.ticked})
 		if s.due = now.Add(exportEvery); s.relay {
 			s.due = now.Add(spareEvery)
 		}
@@ -225,7 +236,13 @@ func (s *subscriber) exportLive(now clock.Time, sub *subscription) bool {
 		s.say(trunk.Message{Kind: trunk.Unknown, ID: sub.id})
 		s.end(sub)
 	}
+	if !sub.ended && sub.lapsed(now) {
+		s.renew(now, sub)
+	}
 	if !sub.ended {
+		if sub.scope == trunk.Copies && sub.epoch != 0 {
+			sub.exportClosed(s)
+		}
 		sub.export(now, s, false)
 		sub.reportCopies(now, s)
 		sub.vouch(s)
@@ -266,11 +283,18 @@ func (c *core) replay(now clock.Time, s *subscriber) {
 				left = 0
 			}
 		}
-		if left <= 0 || !sub.restore(s) {
+		switch {
+		case left <= 0:
 			return false
-		}
-		if sub.epoch != 0 {
-			sub.exportArchive(s)
+		case sub.scope == trunk.Log: // It gets a step only with each tick, so that the other relay's disk keeps up.
+			if now < s.due || !sub.exportLog(s) {
+				return false
+			}
+		case sub.epoch != 0:
+			if !sub.exportStored(now, s) {
+				return false
+			}
+			sub.exportClosed(s)
 		}
 		sub.export(now, s, true)
 		sub.reportCopies(now, s)
@@ -278,7 +302,9 @@ func (c *core) replay(now clock.Time, s *subscriber) {
 		if sub.vouch(s); sub.until != never {
 			return false
 		}
-		sub.archived, sub.fromDisk = nil, nil
+		if sub.stored = nil; sub.scope != trunk.Copies {
+			sub.closed = nil
+		}
 		if sub.scope == trunk.Peer {
 			s.prompt = append(s.prompt, sub)
 		} else {

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/relay/packetlog"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -16,8 +17,8 @@ const (
 
 // A track is the packets of one RTP stream in a history, indexed by sequence number.
 type track struct {
-	history *history
-	index   []position // a ring; 0 for a packet that has not come
+	history *packetlog.History
+	index   []packetlog.Position // a ring; 0 for a packet that has not come
 	newest  int64
 
 	// The ring has taken so many packets since filling began.
@@ -26,10 +27,10 @@ type track struct {
 }
 
 // forgotten is the entry of a packet that may have come, and is not held.
-const forgotten position = 1
+const forgotten packetlog.Position = 1
 
 // entry returns where the position of packet seq is kept, or nil if that is out of the index's reach.
-func (t *track) entry(seq int64) *position {
+func (t *track) entry(seq int64) *packetlog.Position {
 	if size := int64(len(t.index)); seq <= t.newest && seq > t.newest-size {
 		return &t.index[seq&(size-1)]
 	}
@@ -48,7 +49,7 @@ func (t *track) add(now clock.Time, p *trunk.Packet) bool {
 	if entry == nil || *entry != 0 {
 		return false
 	}
-	*entry = t.history.append(now, p)
+	*entry = t.history.Append(now, p)
 	t.fit(now)
 	return true
 }
@@ -67,7 +68,7 @@ func (t *track) fit(now clock.Time) {
 		t.added = 0
 		return
 	}
-	larger := make([]position, 2*size)
+	larger := make([]packetlog.Position, 2*size)
 	for seq := t.newest - size + 1; seq <= t.newest; seq++ {
 		larger[seq&(2*size-1)], larger[(seq-size)&(2*size-1)] = t.index[seq&(size-1)], forgotten
 	}
@@ -77,5 +78,5 @@ func (t *track) fit(now clock.Time) {
 // get sets p from the packet of that number, if it is held.
 func (t *track) get(seq int64, p *trunk.Packet) bool {
 	entry := t.entry(seq)
-	return entry != nil && t.history.read(*entry, p)
+	return entry != nil && t.history.Read(*entry, p)
 }

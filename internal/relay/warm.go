@@ -88,16 +88,16 @@ func (s *stream) warm(kind rtc.Kind) {
 	if kind == rtc.Video {
 		t = &s.first.track
 	}
-	if t.history != nil && len(t.history.pages) > 0 {
-		prefetch.Of(&t.history.pages[len(t.history.pages)-1])
+	if t.history != nil && !t.history.Empty() {
+		t.history.Warm()
 		prefetch.Of(t.entry(t.newest))
 	}
 }
 
 func (s *stream) warmLastFrame() {
 	const frame = 2200 // of the standard profile, with its sound
-	if s != nil && len(s.history.pages) > 0 {
-		records := s.history.pages[len(s.history.pages)-1].records
+	if s != nil {
+		records := s.history.Tail()
 		prefetch.Slice(records[max(0, len(records)-frame):])
 	}
 }

@@ -27,6 +27,8 @@ const (
 	Peer
 	// Backup is what the mixer gets of Local, in rare batches, for the standby to keep.
 	Backup
+	// Log is what the relay's store holds of all the room's sources, for the other relay to keep. It has no live packets.
+	Log
 )
 
 // A Verb is what a subscriber asks for.
@@ -96,7 +98,7 @@ func ReadRequest(r io.Reader) (Request, error) {
 	for o := range slices.Chunk(rest[:nameAt], offsetSize) {
 		req.Offsets = append(req.Offsets, feed.Offset{Source: le.Uint64(o), Before: clock.Time(le.Uint64(o[8:]))})
 	}
-	if req.Verb < Subscribe || req.Verb > Progress || req.Scope > Backup {
+	if req.Verb < Subscribe || req.Verb > Progress || req.Scope > Log {
 		return Request{}, fmt.Errorf("unknown trunk request %d with scope %d", req.Verb, req.Scope)
 	}
 	return req, nil

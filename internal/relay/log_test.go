@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -14,9 +15,13 @@ func (r *testRelay) mixer(epoch uint64, since clock.Time) *tap {
 	return r.subscribe(trunk.Request{Epoch: epoch, Scope: bothScopes}, since.Add(-captureError))
 }
 
-func (t *tap) progress(since, safe clock.Time) {
+// progress reports a head that has saved all which reached either relay before safe.
+func (t *tap) progress(since, safe clock.Time) { t.commit(since, safe, safe) }
+
+func (t *tap) commit(since, safe, offset clock.Time) {
 	lead := t.relay.core.lead
-	t.ask(trunk.Request{Verb: trunk.Progress, Since: since.Add(lead), Safe: safe.Add(lead)})
+	offsets := feed.Offsets{{Source: 1, Before: offset.Add(lead)}, {Source: 2, Before: offset.Add(lead)}}
+	t.ask(trunk.Request{Verb: trunk.Progress, Since: since.Add(lead), Safe: safe.Add(lead), Offsets: offsets})
 }
 
 // catchUp follows a replay to its end, as a mixer that takes all that it is sent.
@@ -53,26 +58,34 @@ func (t *tap) expectAll(since, until clock.Time, guests ...*guest) {
 	}
 }
 
-// withArchives returns a room of three on relays that have so much memory for archives.
-func withArchives(t *testing.T, bytes int64) (*cell, []*guest) {
-	c, guests := start(t, clean, clean, clean)
-	for _, r := range c.relays {
-		r.core.archives.bytes = bytes
+// withStores returns a room of three on relays whose stores have so much memory. All that was said so far is saved.
+func withStores(t *testing.T, bytes int64) (*cell, []*guest) {
+	c := newCell(t)
+	c.openStores(bytes)
+	guests := []*guest{c.join(clean), c.join(clean), c.join(clean)}
+	local := trunk.Request{Epoch: 1}
+	mixers := []*tap{c.relays[primary].subscribe(local, c.now), c.relays[standby].subscribe(local, c.now)}
+	c.keepUp(3*time.Second, 0, mixers...)
+	for _, mixer := range mixers {
+		mixer.Close()
 	}
 	return c, guests
 }
 
-func (r *testRelay) archivedBytes() (bytes int64) {
-	for _, t := range r.core.stages[0].archive.tracks {
-		bytes += int64(len(t.pages)) * pageSize
+// keepUp runs on with mixers that commit twice a second, some time behind.
+func (c *cell) keepUp(d, behind time.Duration, mixers ...*tap) {
+	for range d / (500 * ms) {
+		c.run(500 * ms)
+		for _, mixer := range mixers {
+			mixer.progress(c.now, c.now.Add(-behind))
+		}
 	}
-	return bytes
 }
 
 // A mixer that dies with the primary has committed all but the last second or so.
 func TestTheStandbyKeepsTheAudioAndVideoOfADeadPrimary(t *testing.T) {
 	for phase := range time.Duration(8) {
-		c, guests := withArchives(t, 1<<30)
+		c, guests := withStores(t, 1<<30)
 		mixer := c.relays[standby].mixer(1, c.now)
 		for range 20 + phase {
 			mixer.progress(c.now, c.now.Add(-1200*ms))
@@ -98,14 +111,14 @@ func TestTheStandbyKeepsTheAudioAndVideoOfADeadPrimary(t *testing.T) {
 	}
 }
 
-// The sound needs neither an archive nor a mixer's word.
+// The sound needs neither a store nor a mixer's word.
 func TestTheStandbyKeepsTheSoundOfADeadPrimary(t *testing.T) {
 	c, guests := start(t, clean, clean, clean)
 	died := c.now
 	c.relays[primary].dead = true
 	c.run(time.Second)
 	since, until := died.Add(-1200*ms), died.Add(-500*ms)
-	successor := c.relays[standby].tap(trunk.Copies, since.Add(-captureError))
+	successor := c.relays[standby].mixer(1, since)
 	c.run(100 * ms)
 	for _, g := range guests {
 		if audio := successor.missed(g, false, since, until); audio > 0 {
@@ -115,7 +128,7 @@ func TestTheStandbyKeepsTheSoundOfADeadPrimary(t *testing.T) {
 }
 
 func TestBothRelaysKeepWhatNoMixerHasCalledSafe(t *testing.T) {
-	c, guests := withArchives(t, 1<<30)
+	c, guests := withStores(t, 1<<30)
 	since := c.now
 	c.run(30 * time.Second)
 	until := c.now.Add(-500 * ms)
@@ -131,22 +144,19 @@ func TestBothRelaysKeepWhatNoMixerHasCalledSafe(t *testing.T) {
 	}
 }
 
-func TestAnArchiveHoldsNothingThatIsSafe(t *testing.T) {
-	c, _ := withArchives(t, 1<<30)
+func TestTheStoreHoldsNothingThatIsSaved(t *testing.T) {
+	c, _ := withStores(t, 1<<30)
 	c.run(20 * time.Second)
 	r := c.relays[primary]
 	mixer := r.mixer(1, c.now)
-	for range 12 {
-		mixer.progress(c.now, c.now.Add(-2*time.Second))
-		c.run(time.Second)
-	}
-	if bytes, rooms := r.archivedBytes(), r.core.archives.rooms.Load(); bytes > 0 || rooms > 0 {
-		t.Errorf("it holds %d bytes, and %d rooms share the budget", bytes, rooms)
+	c.keepUp(12*time.Second, time.Second, mixer)
+	if counts := r.core.store.Counts(); counts.InMemory > 0 || bytesIn(r.dir) > 0 || counts.Written == 0 {
+		t.Errorf("the disk has %d bytes, after %+v", bytesIn(r.dir), counts)
 	}
 }
 
 func TestADeposedMixerReleasesNothing(t *testing.T) {
-	c, guests := withArchives(t, 1<<30)
+	c, guests := withStores(t, 1<<30)
 	r, since := c.relays[primary], c.now
 	deposed := r.mixer(1, since)
 	r.mixer(2, since).progress(since, since)
@@ -159,14 +169,15 @@ func TestADeposedMixerReleasesNothing(t *testing.T) {
 	successor.expectAll(since, c.now.Add(-500*ms), guests...)
 }
 
-func TestAFullArchiveGivesUpVideoBeforeAudioAndTheOldestFirst(t *testing.T) {
+func TestAFullStoreGivesUpVideoBeforeAudioAndTheOldestFirst(t *testing.T) {
 	const budget = 2 << 20
 	for length, audioKept := range map[time.Duration]time.Duration{40 * time.Second: 40 * time.Second, 2 * time.Minute: 45 * time.Second} {
-		c, guests := withArchives(t, budget)
+		c, guests := withStores(t, budget)
 		r, since := c.relays[primary], c.now
+		r.core.store.Space = withFree(0)
 		c.run(length)
-		if bytes := r.archivedBytes(); bytes > budget*5/4 {
-			t.Errorf("after %v the archive holds %d bytes", length, bytes)
+		if bytes := r.core.store.Counts().InMemory; bytes > budget {
+			t.Errorf("after %v the store holds %d bytes", length, bytes)
 		}
 		until := c.now.Add(-500 * ms)
 		mixer := r.mixer(1, since)
@@ -181,9 +192,8 @@ func TestAFullArchiveGivesUpVideoBeforeAudioAndTheOldestFirst(t *testing.T) {
 	}
 }
 
-func TestAnArchiveOutlastsAnyTimeWithoutAMixer(t *testing.T) {
-	c, guests := withArchives(t, 1<<20)
-	c.relays[primary].openDisk(t.TempDir())
+func TestTheLogOutlastsAnyTimeWithoutAMixer(t *testing.T) {
+	c, guests := withStores(t, 1<<20)
 	since := c.now
 	c.run(time.Minute)
 	mixer := c.relays[primary].mixer(1, since)
@@ -194,7 +204,7 @@ func TestAnArchiveOutlastsAnyTimeWithoutAMixer(t *testing.T) {
 }
 
 func TestAReplaySkipsALongTimeInWhichNobodyWasOnAir(t *testing.T) {
-	c, guests := withArchives(t, 1<<30)
+	c, guests := withStores(t, 1<<30)
 	since := c.now
 	c.run(10 * time.Second)
 	muted := c.now
@@ -223,7 +233,7 @@ func TestAReplaySkipsALongTimeInWhichNobodyWasOnAir(t *testing.T) {
 }
 
 func TestOnlyAMixerIsReplayedWhatWasSaidBeforeAKick(t *testing.T) {
-	c, guests := withArchives(t, 1<<30)
+	c, guests := withStores(t, 1<<30)
 	r, since, kicked := c.relays[primary], c.now.Add(-time.Second), c.now
 	c.change(room.Kick, guests[1].id)
 	c.run(10 * time.Second)
@@ -243,12 +253,10 @@ func TestOnlyAMixerIsReplayedWhatWasSaidBeforeAKick(t *testing.T) {
 }
 
 // With no mixer, nobody asks a browser for keyframes.
-func TestAnArchiveKeepsTheChainsOfTheMixersLayers(t *testing.T) {
+func TestTheLogKeepsTheChainsOfTheMixersLayers(t *testing.T) {
 	c := newRealCell(newCell(t))
+	c.openStores(1 << 30)
 	cam := c.joinWithCamera(clean, low, middle, high)
-	for _, r := range c.relays {
-		r.core.archives.bytes = 1 << 30
-	}
 	c.run(3 * time.Second)
 	first := c.relays[primary].subscribe(trunk.Request{Epoch: 1, Wants: tileFor(middle)}, c.now)
 	c.run(3 * time.Second)
@@ -283,18 +291,90 @@ func TestAnArchiveKeepsTheChainsOfTheMixersLayers(t *testing.T) {
 	}
 }
 
-func TestAnArchiveGetsAKeyframeFromASenderThatMakesNoneUnasked(t *testing.T) {
-	c, guests := withArchives(t, 1<<30)
+func TestTheLogGetsAKeyframeFromASenderThatMakesNoneUnasked(t *testing.T) {
+	c, guests := withStores(t, 1<<30)
 	g := guests[1]
 	g.keyEvery = 0
 	mixer := c.relays[primary].mixer(1, c.now)
-	for range 20 {
-		mixer.progress(c.now, c.now.Add(-time.Second))
-		c.run(time.Second)
-	}
+	c.keepUp(20*time.Second, time.Second, mixer)
 	g.keyRequests = nil
 	died := c.now
 	if c.run(20 * time.Second); len(g.keyRequests) != 1 || g.keyRequests[0].Sub(died) > replayTime {
 		t.Errorf("after the mixer's death at %v, keyframes were requested at %v", died, g.keyRequests)
+	}
+}
+
+// The packets of a stall arrive long after the feed has passed their time.
+func TestASuccessorIsReplayedWhatIsPastTheOffsetWhateverItsCapture(t *testing.T) {
+	for which := range relayNames {
+		c, guests := withStores(t, 1<<30)
+		r, late := c.relays[which], guests[1]
+		first := r.mixer(1, c.now)
+		late.up.delay = 3 * time.Second
+		c.keepUp(6*time.Second, time.Second, first)
+		head := c.now.Add(-time.Second)
+		c.run(300 * ms)
+		successor := r.mixer(2, head)
+		saved := map[bool]int{}
+		deliver := successor.deliver
+		successor.deliver = func(run trunk.Run) {
+			for p := range run.Packets() {
+				if s := readStamp(p.Payload); run.Saved && s.Captured.Add(c.guests[s.Speaker-room.Host].up.delay) > head {
+					t.Fatalf("the %s calls %+v saved", relayNames[which], s)
+				}
+			}
+			saved[run.Saved]++
+			deliver(run)
+		}
+		c.run(100 * ms)
+		if successor.expectAll(head.Add(-late.up.delay), head.Add(time.Second-late.up.delay), late); saved[true] == 0 {
+			t.Errorf("the %s has marked no context", relayNames[which])
+		}
+	}
+}
+
+func TestAMixerWhoseTrunkStallsMissesNothing(t *testing.T) {
+	for _, stall := range []time.Duration{2 * time.Second, 3 * replayTime} {
+		c, guests := withStores(t, 1<<30)
+		mixer, since := c.relays[primary].mixer(1, c.now), c.now
+		c.run(500 * ms)
+		mixer.stalled = true
+		c.run(stall)
+		muted := c.now
+		c.change(room.Mute, guests[1].id)
+		mixer.stalled, mixer.current = false, false
+		mixer.catchUp()
+		mixer.expectAll(since, muted.Add(-100*ms), guests...)
+	}
+}
+
+func TestAStandbyFetchesTheLogThatItHasMissed(t *testing.T) {
+	for name, miss := range map[string]func(*cell, *testRelay){
+		"before it was appointed": func(c *cell, r *testRelay) {
+			c.run(30 * time.Second)
+			r.core.drop(c.now, testRoom)
+			r.dir, r.epoch = c.TempDir(), firstEpoch+1
+			r.restart()
+			c.announce()
+		},
+		"while its link was cut": func(c *cell, r *testRelay) {
+			link := r.core.stagesByRoom[testRoom].backupLink.(*tap)
+			link.stalled = true
+			c.run(30 * time.Second)
+			link.stalled = false
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, guests := withStores(t, 4<<20)
+			r, since := c.relays[standby], c.now
+			miss(c, r)
+			c.run(3 * time.Second)
+			until := c.now.Add(-600 * ms)
+			c.relays[primary].dead = true
+			r.restart()
+			mixer := r.mixer(1, since)
+			mixer.catchUp()
+			mixer.expectAll(since, until, guests...)
+		})
 	}
 }

@@ -1,0 +1,128 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"kiteline.dev/kiteline/internal/addendum"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/relay/packetlog"
+	"kiteline.dev/kiteline/internal/retry"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// A mixer tells the relays that it reads what is committed. For the rooms that a relay has lost, and for those in its
+// store of which no mixer tells it, it reads the heads itself. What a feed has passed without saving, it hands in to a store.
+
+const (
+	// headsEvery is how often it does either.
+	headsEvery = time.Second
+	// uploadTimeout is how long a store may take over an upload before another is tried.
+	uploadTimeout = 10 * time.Second
+)
+
+func (p *posting) isShelved() bool { return p.shelved }
+func (p *posting) isLost() bool    { return p.expires != never }
+
+func (r *relay) roomsThat(are func(*posting) bool) (ids []room.ID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for id, p := range r.rooms {
+		if are(p) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// shelveStored takes up the rooms that an earlier process has left in the store. No mixer may be answered before that.
+func (r *relay) shelveStored() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	last := r.store.Rooms()
+	for i, id := range slices.Sorted(maps.Keys(last)) {
+		state, _ := r.node.Mirror.Room(id)
+		p := &posting{loop: r.loops[i%len(r.loops)], shelved: true, expires: last[id]}
+		p.told, r.rooms[id] = toldSeats{mixer: state.Placement.Mixer, layout: layoutOf(&state.Seats)}, p
+		p.loop.post(func(now clock.Time) {
+			p.loop.core.carry(now, assignment{room: id, opened: state.Placement.Booking.At, shelved: true})
+		})
+	}
+}
+
+func (r *relay) followHeads() {
+	for clock.Sleep(r.ctx, headsEvery) {
+		ids := slices.Compact(slices.Sorted(slices.Values(append(r.roomsThat((*posting).isLost), r.store.Unheard()...))))
+		heads, _ := ledger.Heads(r.ctx, r.node.Ledger, ids) // Without the ledger we keep all.
+		for i := range heads {
+			r.followHead(ids[i], &heads[i])
+		}
+	}
+}
+
+// followHead tells a room's log what is committed, and drops a shelved room once its feed has passed our last packet.
+func (r *relay) followHead(id room.ID, head *ledger.Head) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	over, p := head.Ended || head.Rev == 0, r.rooms[id]
+	if p != nil && p.shelved && (over || head.End() > p.expires.Add(tidyEvery)) {
+		l := p.loop
+		l.post(func(now clock.Time) { l.core.drop(now, id) })
+		delete(r.rooms, id)
+		p = nil
+	}
+	safe := head.End().Add(-feed.SegmentDuration)
+	switch {
+	case over:
+		r.store.End(id, head.Offsets)
+	case p == nil: // No mixer can ask us for context any more.
+		r.store.Commit(id, head.End().Add(packetlog.Reach), head.Offsets)
+	case p.isLost():
+		p.loop.post(func(clock.Time) {
+			if s := p.loop.core.stagesByRoom[id]; s != nil {
+				s.log.Commit(head.Epoch, safe, head.Offsets, p.loop.core.lead)
+			}
+		})
+	default:
+		r.store.Commit(id, safe, head.Offsets)
+	}
+}
+
+// handIn makes one upload at a time, and rests for as long as each took.
+func (r *relay) handIn() {
+	warn := rate.Sometimes{Interval: retry.LogInterval}
+	for rest, rooms := headsEvery, addendum.MaxRooms; clock.Sleep(r.ctx, rest); {
+		began, upload := time.Now(), r.store.Late(rooms)
+		if rest = tidyEvery; upload == nil {
+			continue
+		}
+		if err := r.upload(upload.Logs); err != nil {
+			warn.Do(func() { r.node.Log.Warn("media that its feed has passed is not saved yet", "err", err) })
+			rest, rooms = headsEvery, max(1, len(upload.Logs)/2) // One room may be at fault.
+			continue
+		}
+		r.store.HandedIn(upload)
+		rest, rooms = time.Since(began), min(2*rooms, addendum.MaxRooms)
+	}
+}
+
+func (r *relay) upload(logs []addendum.Log) error {
+	stores := slices.DeleteFunc(slices.Clone(r.node.Mirror.Nodes(ledger.Store)), func(n ledger.Node) bool { return n.State == ledger.Down })
+	switch {
+	case len(logs) == 0:
+		return nil
+	case len(stores) == 0:
+		return errors.New("no store is up")
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, uploadTimeout)
+	defer cancel()
+	return addendum.Upload(ctx, r.node.Mesh.HTTP, stores[rand.IntN(len(stores))].Addr, logs)
+}

@@ -1,0 +1,101 @@
+package packetlog
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// blockSize closes a block early, and is about the most that is read for one replay at a time.
+const blockSize = 1 << 20
+
+// A block is some runs of one source in one room, as trunk messages end to end. The store's lock guards it.
+type block struct {
+	summary
+	room   *roomLog
+	serial uint64
+	// born is when the first of its unsaved packets came into this process's histories, or 0 if they never did.
+	born clock.Time
+
+	data      []byte // nil unless it is in memory; never written to
+	audioOnly bool   // data has lost its video
+
+	segment *segment // nil until it is on disk
+	extent
+
+	handedIn, released bool
+}
+
+// A summary is what is known of a block without reading it.
+type summary struct {
+	Source      uint64
+	First, Last clock.Time // bound its packets' capture times, and First their arrival too
+	Arrived     clock.Time // the latest of its runs'
+}
+
+// A draft is a block that is being made.
+type draft struct {
+	summary
+	born clock.Time
+	data []byte
+}
+
+// add appends a run, and moves its capture times on by lead.
+func (d *draft) add(run trunk.Run, lead time.Duration) {
+	if d.data == nil {
+		d.summary, d.born = summary{Source: run.Source, First: never}, never
+	}
+	d.data = appendRun(d.data, run)
+	run.Records = d.data[len(d.data)-len(run.Records):]
+	trunk.Shift(run.Records, lead)
+	d.First, d.Arrived = min(d.First, run.Arrived), max(d.Arrived, run.Arrived)
+	for p := range run.Packets() {
+		d.First, d.Last = min(d.First, p.Capture), max(d.Last, p.Capture)
+	}
+}
+
+func (d *draft) full() bool { return len(d.data) >= blockSize }
+
+// appendRun leaves out the flags that only concern one subscription.
+func appendRun(data []byte, r trunk.Run) []byte {
+	run := trunk.Run{Speaker: r.Speaker, Stream: r.Stream, Source: r.Source, Arrived: r.Arrived, Records: r.Records}
+	return trunk.Message{Kind: trunk.Packets, Run: run}.Append(data)
+}
+
+func runsOf(data []byte) iter.Seq[trunk.Run] {
+	return func(yield func(trunk.Run) bool) {
+		var m trunk.Message
+		for rest := data; ; {
+			size, _ := m.Read(rest) // It is 0 with any error.
+			if size == 0 || !yield(m.Run) {
+				return
+			}
+			rest = rest[size:]
+		}
+	}
+}
+
+// filter returns a run with only some of its packets.
+func filter(run trunk.Run, keep func(*trunk.Packet) bool) trunk.Run {
+	var records []byte
+	for p := range run.Packets() {
+		if keep(&p) {
+			records = p.Append(records)
+		}
+	}
+	run.Records = records
+	return run
+}
+
+// withoutVideo returns the data of a block with only its audio.
+func withoutVideo(data []byte) (audio []byte) {
+	for run := range runsOf(data) {
+		if run = filter(run, func(p *trunk.Packet) bool { return !p.Video }); run.Records != nil {
+			audio = appendRun(audio, run)
+		}
+	}
+	return slices.Clone(audio) // It then takes no more memory than it is charged.
+}

@@ -1,0 +1,291 @@
+package packetlog
+
+import (
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/prefetch"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+const (
+	// pageSize holds half a second of the standard profile.
+	pageSize = 16 << 10
+	// maxPages bounds a history at 8 MiB, which is the longest replay at the most that a
+	// speaker may send. Beyond that, the oldest page is dropped early.
+	maxPages = 512
+	// maxSparePages is how many free pages a loop keeps for reuse.
+	maxSparePages = 512
+)
+
+// A Position is a place in a history. Positions only grow, and 0 is before all.
+type Position int64
+
+// A History is the recent packets of a stream or of a simulcast layer, as trunk records in order of arrival.
+// Forwarding, retransmissions and subscriptions all read this one copy.
+// It is made of pages, so its memory follows the stream's rate.
+type History struct {
+	pool    *Pool
+	pages   []page
+	dropped int64 // how many pages came before those
+
+	Origin
+	// Unwanted says that it is a simulcast layer which no mixer takes. The log does not wait for those to be saved.
+	Unwanted bool
+
+	video     bool         // it has had some
+	overdue   bool         // its source is
+	closed    bool         // only the log still has it
+	keyframes []clock.Time // the upper bounds on their capture times, but for those that closely follow another
+	saved     mark         // the last that the source's offset has passed
+	marks     []mark       // the later ones
+	stored    Position     // how far the records have been copied to the store
+}
+
+// An Origin says whose packets a history has.
+type Origin struct {
+	Source  uint64 // see trunk.Run
+	Speaker room.Speaker
+	Stream  trunk.Stream
+}
+
+type page struct {
+	records []byte
+	written clock.Time // when its last record arrived
+	newest  clock.Time // no capture time in it is later
+}
+
+// A mark places the records before end in their source's log.
+type mark struct {
+	end     Position
+	arrived clock.Time // a watermark of the source that covers them
+	made    clock.Time
+}
+
+// A Pool has free pages, for the histories of one loop.
+type Pool [][]byte
+
+func (p *Pool) take() (b []byte) {
+	if len(*p) == 0 {
+		return make([]byte, 0, pageSize)
+	}
+	b, *p = (*p)[len(*p)-1], (*p)[:len(*p)-1]
+	return b[:0]
+}
+
+func (h *History) position(page, offset int) Position {
+	return Position((h.dropped+int64(page)+1)*pageSize + int64(offset))
+}
+
+// locate is the inverse of position. The page is negative if it has been dropped.
+func (h *History) locate(at Position) (page, offset int) {
+	return int(int64(at)/pageSize - 1 - h.dropped), int(at % pageSize)
+}
+
+// Append adds a packet, and returns where it is.
+func (h *History) Append(now clock.Time, p *trunk.Packet) Position {
+	if n := len(h.pages); n == 0 || len(h.pages[n-1].records)+trunk.RecordHeader+len(p.Payload) >= pageSize {
+		if n == maxPages {
+			h.drop(1)
+		}
+		h.pages = append(h.pages, page{records: h.pool.take()})
+	}
+	last := &h.pages[len(h.pages)-1]
+	at := h.position(len(h.pages)-1, len(last.records))
+	last.records = p.Append(last.records)
+	last.written, last.newest, h.video = max(last.written, now), max(last.newest, p.Capture), h.video || p.Video
+	if p.Key && (len(h.keyframes) == 0 || p.Latest().Sub(h.keyframes[len(h.keyframes)-1]) > RepairTime) {
+		h.keyframes = append(h.keyframes, p.Latest())
+	}
+	return at
+}
+
+// Mark notes that a watermark of the history's source covers all of its records. The log marks those of the relay's own source.
+func (h *History) Mark(now, arrived clock.Time) {
+	marked := h.saved.end
+	if n := len(h.marks); n > 0 {
+		marked = h.marks[n-1].end
+	}
+	if end := h.position(len(h.pages)-1, len(h.Tail())); !h.Empty() && end > marked {
+		h.marks = append(h.marks, mark{end, arrived, now})
+	}
+}
+
+// Arrived returns the least watermark that covers all the records of a history of the relay's own source, if the last watermark
+// was ticked. It is no earlier than their arrival, and later than any watermark that was given without them.
+func (h *History) Arrived(ticked clock.Time, lead time.Duration) clock.Time {
+	if h.Empty() {
+		return 0
+	}
+	return max(ticked+1, h.pages[len(h.pages)-1].written.Add(lead))
+}
+
+// pass takes the source's committed offset.
+func (h *History) pass(offset clock.Time) {
+	n := 0
+	for ; n < len(h.marks) && h.marks[n].arrived <= offset; n++ {
+		h.saved = h.marks[n]
+	}
+	h.marks = slices.Delete(h.marks, 0, n)
+}
+
+// SetSource is for a stream that outlasts its source, as an encoder's may. What is not saved passes to the new one.
+func (h *History) SetSource(source uint64) {
+	if source != h.Source {
+		h.Source, h.stored = source, 0
+	}
+}
+
+// Read sets p from the record at a position, if that is still held.
+func (h *History) Read(at Position, p *trunk.Packet) bool {
+	i, offset := h.locate(at)
+	return i >= 0 && p.Read(h.pages[i].records[offset:]) > 0
+}
+
+// After returns the next records from a position on, or from the oldest held if that is later, the position
+// after them, and whether they are saved. It returns none at the end.
+func (h *History) After(at Position) (records []byte, next Position, saved bool) {
+	if at < h.saved.end {
+		if records, next = h.between(at, h.saved.end); records != nil {
+			return records, next, true
+		}
+	}
+	records, next = h.between(at, h.position(len(h.pages), 0))
+	return records, next, false
+}
+
+// between returns the first records that are held between two positions, and the position after them.
+func (h *History) between(from, to Position) ([]byte, Position) {
+	i, offset := h.locate(from)
+	if i < 0 {
+		i, offset = 0, 0
+	}
+	for ; i < len(h.pages); i, offset = i+1, 0 {
+		records := h.pages[i].records
+		if end := min(len(records), int(to-h.position(i, 0))); offset < end {
+			return records[offset:end], h.position(i, end)
+		}
+	}
+	return nil, from
+}
+
+// Seek returns the position of the first record captured at t or later, or the end.
+func (h *History) Seek(t clock.Time) (at Position) {
+	var p trunk.Packet
+	for i, page := range h.pages {
+		for offset := 0; page.newest >= t && offset < len(page.records); {
+			size := p.Read(page.records[offset:])
+			if p.Capture >= t {
+				return h.position(i, offset)
+			}
+			offset += size
+		}
+		at = h.position(i, len(page.records))
+	}
+	return at
+}
+
+// Unsaved returns the position of the first record that is not saved, and that a watermark does not cover, and whether there is any.
+func (h *History) Unsaved(watermark clock.Time) (Position, bool) {
+	at := h.saved.end
+	for i := 0; i < len(h.marks) && h.marks[i].arrived <= watermark; i++ {
+		at = h.marks[i].end
+	}
+	records, _, _ := h.After(at)
+	return at, records != nil
+}
+
+// ReplayFrom returns where a replay must begin to have all that is not saved, and for all that was captured since t to decode.
+func (h *History) ReplayFrom(t clock.Time) Position { return min(h.saved.end, h.Seek(h.contextOf(t))) }
+
+// contextOf returns the time from which packets are needed for all that was captured since t to decode,
+// or 0 for all that there are. A keyframe's packets may overtake each other, and differ in capture time.
+func (h *History) contextOf(t clock.Time) clock.Time {
+	if !h.video {
+		return t
+	}
+	for _, key := range slices.Backward(h.keyframes) {
+		if key <= t {
+			return key.Add(-RepairTime)
+		}
+	}
+	return 0
+}
+
+// needed returns the position from which a log must keep the records, if no mixer needs what was captured before safe.
+func (h *History) needed(safe clock.Time) Position {
+	if unsaved, _, _ := h.After(h.saved.end); unsaved != nil {
+		safe = min(safe, FirstCapture(unsaved))
+	} else if !slices.ContainsFunc(h.pages, func(p page) bool { return p.newest >= safe }) {
+		return h.position(len(h.pages)-1, len(h.Tail()))
+	}
+	return h.ReplayFrom(safe)
+}
+
+// Written returns when the page that holds a position was last written to, or the end of time if it has been dropped.
+func (h *History) Written(at Position) clock.Time {
+	if i, _ := h.locate(at); i >= 0 {
+		return h.pages[i].written
+	}
+	return never
+}
+
+// FirstCapture returns the capture time of the first of some records.
+func FirstCapture(records []byte) clock.Time {
+	var p trunk.Packet
+	p.Read(records)
+	return p.Capture
+}
+
+// Empty reports whether the history holds no record.
+func (h *History) Empty() bool { return len(h.pages) == 0 }
+
+// Size returns the bytes of memory that its pages take.
+func (h *History) Size() int { return len(h.pages) * pageSize }
+
+// Tail returns the records of the last page.
+func (h *History) Tail() []byte {
+	if h.Empty() {
+		return nil
+	}
+	return h.pages[len(h.pages)-1].records
+}
+
+// Warm prefetches what Append looks at first.
+func (h *History) Warm() {
+	if !h.Empty() {
+		prefetch.Of(&h.pages[len(h.pages)-1])
+	}
+}
+
+// Forget drops the first pages, in which nothing has arrived since t. That must be at least [Window] ago.
+// An overdue history keeps a little more, in case the store has to drop video.
+func (h *History) Forget(t clock.Time) {
+	if h.overdue {
+		t = t.Add(-Overdue)
+	}
+	n := 0
+	for n < len(h.pages) && h.pages[n].written < t {
+		n++
+	}
+	h.drop(n)
+}
+
+// Close leaves the history to its log, which keeps what a mixer may need.
+func (h *History) Close() { h.closed = true }
+
+func (h *History) drop(n int) {
+	if n <= 0 {
+		return
+	}
+	for _, page := range h.pages[:min(n, maxSparePages-len(*h.pool))] {
+		*h.pool = append(*h.pool, page.records)
+	}
+	gone := h.pages[n-1].newest
+	h.pages = slices.Delete(h.pages, 0, n)
+	h.dropped += int64(n)
+	h.marks = slices.DeleteFunc(h.marks, func(m mark) bool { return m.end <= h.position(0, 0) })
+	h.keyframes = slices.DeleteFunc(h.keyframes, func(key clock.Time) bool { return key.Add(RepairTime) < gone })
+}

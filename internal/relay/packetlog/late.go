@@ -1,0 +1,143 @@
+package packetlog
+
+import (
+	"cmp"
+	"slices"
+
+	"kiteline.dev/kiteline/internal/addendum"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// An Upload is packets that the feed has passed without saving them. No mixer will take those any more.
+type Upload struct {
+	Logs []addendum.Log
+
+	shares []share
+}
+
+// A share is what an upload has of one room.
+type share struct {
+	room    *roomLog
+	offsets feed.Offsets
+	blocks  []*block
+}
+
+// Late returns the next upload, of at most so many rooms, or nil if nothing is late. It may wait for the disk.
+// Until HandedIn is called, the same packets stay late.
+func (s *Store) Late(rooms int) *Upload {
+	u := &Upload{shares: s.lateShares(rooms)}
+	if len(u.shares) == 0 {
+		return nil
+	}
+	for _, sh := range u.shares {
+		var runs []trunk.Run
+		for _, b := range sh.blocks {
+			runs = slices.AppendSeq(runs, runsOf(s.load(b)))
+		}
+		slices.SortStableFunc(runs, func(a, b trunk.Run) int { return cmp.Compare(a.Arrived, b.Arrived) })
+		if unsaved := withContext(runs, sh.offsets); len(unsaved) > 0 {
+			u.Logs = append(u.Logs, addendum.Log{Room: sh.room.id, Runs: unsaved})
+		}
+	}
+	return u
+}
+
+// lateShares takes the rooms in no fixed order, so that none holds up the others.
+func (s *Store) lateShares(rooms int) (shares []share) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	left := addendum.MaxBytes
+	for _, r := range s.rooms {
+		sh := share{room: r, offsets: slices.Clone(r.offsets)}
+		for _, b := range r.late() {
+			if left -= max(len(b.data), int(b.Size)); left < 0 {
+				break
+			}
+			sh.blocks = append(sh.blocks, b)
+		}
+		if len(sh.blocks) > 0 {
+			shares = append(shares, sh)
+		}
+		if left < 0 || len(shares) == rooms {
+			break
+		}
+	}
+	return shares
+}
+
+// late returns, of each source that owes a block which no mixer needs, all from before the head's end that has not been handed in.
+func (r *roomLog) late() (blocks []*block) {
+	var sources []uint64
+	for _, b := range r.blocks {
+		if r.passed(b) && r.owes(b) && !slices.Contains(sources, b.Source) {
+			sources = append(sources, b.Source)
+		}
+	}
+	if sources == nil {
+		return nil
+	}
+	for _, b := range r.blocks {
+		if !b.handedIn && b.Arrived < r.safe && slices.Contains(sources, b.Source) {
+			blocks = append(blocks, b)
+		}
+	}
+	slices.SortStableFunc(blocks, byFirst)
+	return blocks
+}
+
+// withContext returns the runs that are not saved, and the saved video that is needed to decode them.
+func withContext(runs []trunk.Run, offsets feed.Offsets) (kept []addendum.Run) {
+	saved := func(run trunk.Run) bool { return run.Arrived <= offsets.Of(run.Source) }
+	// For each layer, these are the number of its first packet that is not saved, and the last keyframe up to there.
+	first, keyframes := map[trunk.Source]int64{}, map[trunk.Source]trunk.Packet{}
+	layerOf := func(run trunk.Run, p *trunk.Packet) trunk.Source {
+		return trunk.Source{Stream: run.Stream, Layer: p.Layer}
+	}
+	for _, run := range runs {
+		for p := range run.Packets() {
+			if seq, ok := first[layerOf(run, &p)]; p.Video && !saved(run) && (!ok || p.Seq < seq) {
+				first[layerOf(run, &p)] = p.Seq
+			}
+		}
+	}
+	for _, run := range runs {
+		for p := range run.Packets() {
+			layer := layerOf(run, &p)
+			if seq, ok := first[layer]; ok && p.Key && p.Seq <= seq {
+				if last, ok := keyframes[layer]; !ok || p.Seq > last.Seq {
+					keyframes[layer] = p
+				}
+			}
+		}
+	}
+	for _, run := range runs {
+		if saved(run) {
+			run = filter(run, func(p *trunk.Packet) bool {
+				key, ok := keyframes[layerOf(run, p)]
+				return ok && p.Video && (p.Seq >= key.Seq || p.Time == key.Time)
+			})
+		}
+		if run.Records != nil {
+			kept = append(kept, addendum.Run{Run: run, Arrived: run.Arrived})
+		}
+	}
+	return kept
+}
+
+// HandedIn lets go of an upload that a store has taken.
+func (s *Store) HandedIn(u *Upload) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, log := range u.Logs {
+		for _, run := range log.Runs {
+			s.counts.HandedIn += int64(len(run.Records))
+		}
+	}
+	for _, sh := range u.shares {
+		for _, b := range sh.blocks {
+			b.handedIn = true
+		}
+		s.tidy(sh.room)
+	}
+}

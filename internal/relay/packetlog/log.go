@@ -1,0 +1,276 @@
+// Package packetlog keeps the packets that no committed part has yet. It is the only replicated copy of unsaved media.
+//
+// It guarantees that a packet is let go only when its source's committed offset has passed it, or a store has taken it as an
+// addendum, and no mixer needs it for decoding; and that a packet which is not saved within [Overdue] is synced to disk.
+// Both hold as far as memory and the disk allow: see [Store].
+//
+// A [Log] is one room's, and is a state machine that is handed the time. While commits keep up, it only notes places in the
+// histories that forwarding keeps anyway, and holds the copies of the other relay's streams. Once a source is overdue it
+// copies that source's packets to the relay's [Store], which serves long replays, a new standby, and the hand-in.
+//
+// A Log's times are those of its loop, which never step. Watermarks, offsets and all of a Store's times are on the room clock.
+package packetlog
+
+import (
+	"iter"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+const (
+	// Overdue is how long a packet may be unsaved before its source's log goes to disk. A healthy commit is heard of
+	// sooner, and what is left of 2 s is for the write. See journal/packet-log.md.
+	Overdue = 1600 * time.Millisecond
+	// Window is for how long a stream's history holds a packet. It reaches back to the keyframe before that, if one is within Reach.
+	Window = 4 * time.Second
+	// Reach is the most decoding context that is kept.
+	Reach = 8 * time.Second
+	// RepairTime is how far apart the packets of one frame may arrive. It leaves time for three rounds of retransmission.
+	RepairTime = 700 * time.Millisecond
+
+	// grain is how finely places in a log are noted, and the least time between two syncs.
+	grain = 50 * time.Millisecond
+	// An overdue source gets a new block in the store after every marksPerBlock grains.
+	marksPerBlock = 4
+
+	never = clock.Time(math.MaxInt64)
+)
+
+// A Log is what one relay holds of one room, from all sources. It is not safe for concurrent use.
+type Log struct {
+	room  room.ID
+	pool  *Pool
+	store *Store
+
+	histories []*History
+	copies    map[trunk.Source]*History // those that Copy has made
+	fetched   []draft
+
+	epoch   uint64     // of the latest mixer that has spoken
+	safe    clock.Time // no mixer needs what was captured earlier
+	offsets feed.Offsets
+
+	began, marked clock.Time
+	ticks         int
+	overdue       []uint64 // the sources whose packets all go to the store
+}
+
+// New returns a room's log. One with no store, like the benchmark's, waits for no mixer.
+func New(now clock.Time, id room.ID, pool *Pool, store *Store) *Log {
+	return &Log{room: id, pool: pool, store: store, began: now, safe: now.Add(-Overdue), copies: map[trunk.Source]*History{}}
+}
+
+// Open makes h an empty history of the log's. Its owner appends to it and has it forget, until it closes it.
+func (l *Log) Open(h *History, origin Origin) {
+	*h = History{pool: l.pool, Origin: origin}
+	l.histories = append(l.histories, h)
+}
+
+// Copy keeps a run from the room's other relay that no listener is to get. Its capture times are the loop's.
+func (l *Log) Copy(now clock.Time, run trunk.Run) {
+	var p trunk.Packet
+	if p.Read(run.Records) == 0 {
+		return
+	}
+	key := trunk.Source{Stream: run.Stream, Layer: p.Layer}
+	h := l.copies[key]
+	if h == nil {
+		h = new(History)
+		l.Open(h, Origin{run.Source, run.Speaker, run.Stream})
+		h.closed, l.copies[key] = true, h
+	}
+	for p := range run.Packets() {
+		h.Append(now, &p)
+	}
+	h.SetSource(run.Source)
+	h.Mark(now, run.Arrived)
+}
+
+// Restore keeps a run that the other relay has read from its store. Its capture times are on the room clock.
+func (l *Log) Restore(run trunk.Run) {
+	if n := len(l.fetched); n == 0 || l.fetched[n-1].Source != run.Source || l.fetched[n-1].full() {
+		l.fetched = append(l.fetched, draft{})
+	}
+	l.fetched[len(l.fetched)-1].add(run, 0)
+}
+
+// Commit takes the word of a room's head, from the mixer of an epoch or from the ledger, unless a later mixer has spoken.
+// No mixer needs what was captured before safe, which is on the room clock, and that is ahead of the loop's by lead.
+func (l *Log) Commit(epoch uint64, safe clock.Time, offsets feed.Offsets, lead time.Duration) {
+	if epoch >= l.epoch {
+		l.epoch, l.safe, l.offsets = epoch, safe.Add(-lead), raise(l.offsets, offsets)
+		l.store.hear(l.room, safe, l.offsets)
+		for _, h := range l.histories {
+			h.pass(l.offsets.Of(h.Source))
+		}
+	}
+}
+
+// raise moves offsets on to any later ones. A head forgets its oldest sources, and so do they.
+func raise(offsets, to feed.Offsets) feed.Offsets {
+	for _, o := range to {
+		if i := slices.IndexFunc(offsets, func(known feed.Offset) bool { return known.Source == o.Source }); i >= 0 {
+			offsets[i].Before = max(offsets[i].Before, o.Before)
+		} else {
+			offsets = append(offsets, o)
+		}
+	}
+	return offsets[max(0, len(offsets)-2*room.MaxSources):]
+}
+
+// Safe returns the capture time before which no mixer needs packets.
+func (l *Log) Safe() clock.Time { return l.safe }
+
+// Closed yields the histories that are no stream's any more, and the copies.
+func (l *Log) Closed() iter.Seq[*History] {
+	return func(yield func(*History) bool) {
+		for _, h := range l.histories {
+			if h.closed && !h.Unwanted && !yield(h) {
+				return
+			}
+		}
+	}
+}
+
+// FirstSince returns the capture time of the first packet in memory from a time on, or now if there is none.
+func (l *Log) FirstSince(now, since clock.Time) clock.Time {
+	first := now
+	for _, h := range l.histories {
+		if records, _, _ := h.After(h.Seek(since)); records != nil {
+			first = min(first, FirstCapture(records))
+		}
+	}
+	return first
+}
+
+// HeldSince returns since when all that has arrived, and is not saved, is still in the histories.
+func (l *Log) HeldSince(now clock.Time) clock.Time { return max(l.began, now.Add(-Window)) }
+
+// A Moment is what a log is told of the present.
+type Moment struct {
+	Now    clock.Time
+	Lead   time.Duration // of the room clock
+	Own    uint64        // the source that the relay is
+	Ticked clock.Time    // the last watermark that any subscriber may have been given
+}
+
+// Tick must be called about once in 50 ms, and just before any history is told to forget.
+// It reports whether the relay's own source has just become overdue.
+func (l *Log) Tick(at Moment) (fellDue bool) {
+	now, lead, own := at.Now, at.Lead, at.Own
+	if now.Sub(l.marked) < grain {
+		return false
+	}
+	// The new records may be as old as the last tick, which after a pause of the loop is long ago.
+	made, paused := max(l.marked, l.began), now.Sub(l.marked) > marksPerBlock*grain
+	l.marked, l.ticks = now, l.ticks+1
+	was, periodic := l.overdue, paused || l.ticks%marksPerBlock == 0
+	l.overdue = nil
+	for _, h := range l.histories {
+		if h.Source == own {
+			h.Mark(made, h.Arrived(at.Ticked, lead))
+		}
+		h.pass(l.offsets.Of(h.Source))
+		if h.overdue = l.isOverdue(now, h); h.overdue && !slices.Contains(l.overdue, h.Source) {
+			l.overdue = append(l.overdue, h.Source)
+		}
+	}
+	for _, source := range l.overdue {
+		if periodic || !slices.Contains(was, source) {
+			l.spill(lead, source)
+		}
+	}
+	if periodic {
+		l.storeFetched()
+		l.release(now)
+	}
+	return slices.Contains(l.overdue, own) && !slices.Contains(was, own)
+}
+
+// isOverdue also goes by the head's end, since an offset says nothing of the packets that came after the room clock was set back.
+func (l *Log) isOverdue(now clock.Time, h *History) bool {
+	if l.store == nil || h.Unwanted || h.Empty() {
+		return false
+	}
+	return len(h.marks) > 0 && now.Sub(h.marks[0].made) >= Overdue || now.Sub(l.safe) >= 2*Overdue
+}
+
+// spill copies to the store all that it has not had of a source, and that is not saved or is needed as context.
+func (l *Log) spill(lead time.Duration, source uint64) {
+	var d draft
+	for _, h := range l.histories {
+		if h.Source != source || h.Unwanted || h.Empty() {
+			continue
+		}
+		h.stored = max(h.stored, h.needed(l.safe))
+		copyUpTo := func(m mark) {
+			run := trunk.Run{Speaker: h.Speaker, Stream: h.Stream, Source: source, Arrived: m.arrived}
+			for run.Records, h.stored = h.between(h.stored, m.end); run.Records != nil; run.Records, h.stored = h.between(h.stored, m.end) {
+				if d.add(run, lead); m != h.saved {
+					d.born = min(d.born, m.made.Add(lead))
+				}
+				if d.full() {
+					l.store.add(l.room, &d)
+				}
+			}
+		}
+		copyUpTo(h.saved)
+		for _, m := range h.marks {
+			copyUpTo(m)
+		}
+	}
+	l.store.add(l.room, &d)
+}
+
+func (l *Log) storeFetched() {
+	for i := range l.fetched {
+		l.fetched[i].born = 0
+		l.store.add(l.room, &l.fetched[i])
+	}
+	l.fetched = nil
+}
+
+// release drops what no mixer needs of the closed histories, and what has been in the store for seconds.
+func (l *Log) release(now clock.Time) {
+	emptied := false
+	for _, h := range l.histories {
+		if !h.closed {
+			continue
+		}
+		if h.Forget(now.Add(-Reach)); h.Unwanted {
+			h.drop(len(h.pages))
+		} else if !h.Empty() {
+			// A copy's next packets may need all since its last keyframe.
+			page, _ := h.locate(min(h.needed(l.safe), h.ReplayFrom(l.safe)))
+			h.drop(page)
+		}
+		emptied = emptied || h.Empty()
+	}
+	if emptied {
+		l.histories = slices.DeleteFunc(l.histories, func(h *History) bool { return h.closed && h.Empty() })
+		maps.DeleteFunc(l.copies, func(_ trunk.Source, h *History) bool { return h.Empty() })
+	}
+}
+
+// Flush copies to the store all that is not saved, as the relay lets the room go or stops.
+func (l *Log) Flush(at Moment) {
+	for _, h := range l.histories {
+		if h.Source == at.Own {
+			h.Mark(at.Now, h.Arrived(at.Ticked, at.Lead))
+		}
+		h.pass(l.offsets.Of(h.Source))
+	}
+	for _, h := range l.histories {
+		if len(h.marks) > 0 && !h.Unwanted {
+			l.spill(at.Lead, h.Source)
+		}
+	}
+	l.storeFetched()
+}

@@ -1,0 +1,165 @@
+package packetlog
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// maxReads bounds the reads that wait for the disk. A replay that finds no place tries again.
+const maxReads = 32
+
+// A Replay reads what a store has of one room, in steps and about in order of capture. It never waits for the disk.
+// It is not safe for concurrent use.
+type Replay struct {
+	store  *Store
+	room   room.ID
+	covers func(source uint64) bool
+
+	seen    uint64    // the serial of the last block that was looked at
+	queue   []*block  // by First
+	sent    []summary // of those that the reader may not have passed
+	pending *read
+}
+
+// A read is some blocks' data, once it is done.
+type read struct {
+	blocks  []*block
+	offsets feed.Offsets
+	data    [][]byte
+	done    atomic.Bool
+}
+
+// A Span says what a replay is to have next.
+type Span struct {
+	// It has all that is not saved, and all that was captured from Since on, with its context; but only as far as Until.
+	Since, Until clock.Time
+	// What came into the histories from HeldSince on may be left out, as the caller has it from there.
+	HeldSince clock.Time
+	// What had reached its source before ArrivedSince is left out.
+	ArrivedSince clock.Time
+}
+
+// Replay returns one that has read nothing yet, of the sources for which covers is true. The store may be nil.
+func (s *Store) Replay(id room.ID, covers func(source uint64) bool) *Replay {
+	return &Replay{store: s, room: id, covers: covers}
+}
+
+func byFirst(a, b *block) int { return cmp.Compare(a.First, b.First) }
+
+// refresh queues the room's new blocks, and drops the first ones if they are not needed. The caller holds the store's lock.
+func (r *Replay) refresh(span Span) {
+	if log := r.store.rooms[r.room]; log != nil {
+		first, queued := sort.Search(len(log.blocks), func(i int) bool { return log.blocks[i].serial > r.seen }), len(r.queue)
+		for _, b := range log.blocks[first:] {
+			r.seen, r.queue = b.serial, append(r.queue, b)
+		}
+		if !slices.IsSortedFunc(r.queue[max(0, queued-1):], byFirst) {
+			slices.SortStableFunc(r.queue, byFirst)
+		}
+	}
+	for len(r.queue) > 0 && !span.needs(r.queue[0]) {
+		shift(&r.queue)
+	}
+}
+
+func (s Span) needs(b *block) bool {
+	return !b.released && b.Arrived >= s.ArrivedSince && (b.Last.Add(Reach) >= s.Since || b.room.owes(b))
+}
+
+// FirstSince returns the capture time of the first packet from a time on, or of somewhat before that, and whether there is any.
+// The time must not go back from call to call.
+func (r *Replay) FirstSince(since clock.Time) (first clock.Time, ok bool) {
+	if r.store == nil {
+		return 0, false
+	}
+	r.store.mu.Lock()
+	defer r.store.mu.Unlock()
+	r.refresh(Span{Since: since})
+	first, r.sent = never, slices.DeleteFunc(r.sent, func(s summary) bool { return s.Last < since })
+	for _, s := range r.sent {
+		first = min(first, s.First)
+	}
+	if i := slices.IndexFunc(r.queue, func(b *block) bool { return b.Last >= since && !b.released }); i >= 0 {
+		first = min(first, r.queue[i].First)
+	}
+	return max(first, since), first != never
+}
+
+// Step calls send with some runs of the span, and reports whether it has now sent all that the store has of it.
+func (r *Replay) Step(span Span, send func(trunk.Run)) (done bool) {
+	if r.store == nil {
+		return true
+	}
+	if r.pending == nil {
+		done = r.start(span)
+	}
+	if r.pending == nil || !r.pending.done.Load() {
+		return done && r.pending == nil
+	}
+	for _, data := range r.pending.data {
+		for run := range runsOf(data) {
+			run.Replay, run.Saved = true, run.Arrived <= r.pending.offsets.Of(run.Source)
+			send(run)
+		}
+	}
+	r.pending = nil
+	return done
+}
+
+// start begins to read the span's next blocks, if it may, and reports whether there are no more after those.
+func (r *Replay) start(span Span) (last bool) {
+	s := r.store
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r.refresh(span)
+	next, onDisk, bytes := new(read), false, 0
+	// Held blocks are passed over only if no others are left, as the caller then reads the histories at once.
+	wanted := func(b *block) bool {
+		held := span.HeldSince != 0 && b.born >= span.HeldSince
+		return !held && r.covers(b.Source) && span.needs(b)
+	}
+	if span.HeldSince != 0 && !slices.ContainsFunc(r.queue, wanted) {
+		return true
+	}
+	more := func() bool { return len(r.queue) > 0 && r.queue[0].First <= span.Until }
+	for ; more() && bytes < blockSize && (r.queue[0].data != nil || len(s.reads) < maxReads); r.refresh(span) {
+		b := shift(&r.queue)
+		if r.sent = append(r.sent, b.summary); r.covers(b.Source) {
+			next.blocks, next.data = append(next.blocks, b), append(next.data, b.data)
+			onDisk, bytes = onDisk || b.data == nil, bytes+max(len(b.data), int(b.Size))
+		}
+	}
+	if len(next.blocks) == 0 {
+		return !more()
+	}
+	if r.pending, next.offsets = next, slices.Clone(next.blocks[0].room.offsets); onDisk {
+		s.reads = append(s.reads, next)
+		wake(s.wakeReader)
+	} else {
+		next.done.Store(true)
+	}
+	return !more()
+}
+
+// read does the reads that replays have asked for.
+func (s *Store) read() {
+	s.mu.Lock()
+	reads := s.reads
+	s.reads = nil
+	s.mu.Unlock()
+	for _, r := range reads {
+		for i, b := range r.blocks {
+			if r.data[i] == nil {
+				r.data[i] = s.load(b)
+			}
+		}
+		r.done.Store(true)
+	}
+}

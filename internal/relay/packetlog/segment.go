@@ -1,0 +1,203 @@
+package packetlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/space"
+)
+
+const (
+	// Folder is the store's, within its relay's.
+	Folder = "archive"
+	// segmentName has a segment's number.
+	segmentName = "%016x.log"
+)
+
+// A segment is a file that all rooms share, so that one sync serves them all. It is batches, end to end.
+//
+// A batch is the size and the checksum of its table, that table, and its blocks' data. For each block the table has an
+// entry and the room's name. So a start reads only the tables, and damage to a block costs only that block.
+type segment struct {
+	number uint64
+	size   int64
+	file   *os.File // while it is being written
+	blocks []*block
+	live   int // how many of those are not released; the store's lock guards it
+}
+
+// An extent is where a segment has a block's data.
+type extent struct {
+	Offset    int64
+	Size, Sum uint32
+}
+
+type entry struct {
+	Summary  summary
+	Extent   extent
+	NameSize uint8
+}
+
+const batchHeader = 8
+
+var (
+	le        = binary.LittleEndian
+	entrySize = binary.Size(entry{})
+
+	errDamaged = errors.New("its checksum is wrong")
+)
+
+func (s *Store) pathOf(g *segment) string {
+	return filepath.Join(s.dir, fmt.Sprintf(segmentName, g.number))
+}
+
+// A write is one block on its way to the disk.
+type write struct {
+	*block
+	id     room.ID
+	bytes  []byte
+	placed extent
+}
+
+// encodeBatch returns the batch of some writes that is to lie at an offset, and places each.
+func encodeBatch(offset int64, writes []write) []byte {
+	tableSize, dataSize := 0, 0
+	for _, w := range writes {
+		tableSize, dataSize = tableSize+entrySize+len(w.id), dataSize+len(w.bytes)
+	}
+	batch := make([]byte, batchHeader+tableSize, batchHeader+tableSize+dataSize)
+	table := batch[batchHeader:batchHeader]
+	for i := range writes {
+		w := &writes[i]
+		w.placed = extent{offset + int64(len(batch)), uint32(len(w.bytes)), feed.Checksum(w.bytes)}
+		table, _ = binary.Append(table, le, entry{w.summary, w.placed, uint8(len(w.id))}) // It fails only for types of no fixed size.
+		table, batch = append(table, w.id...), append(batch, w.bytes...)
+	}
+	le.PutUint32(batch, uint32(len(table)))
+	le.PutUint32(batch[4:], feed.Checksum(table))
+	return batch
+}
+
+// scan lists the blocks of the folder's segments.
+func (s *Store) scan() {
+	files, _ := os.ReadDir(s.dir) // It is made with the first segment.
+	for _, file := range files {
+		g := new(segment)
+		if _, err := fmt.Sscanf(file.Name(), segmentName, &g.number); err != nil || file.Name() != filepath.Base(s.pathOf(g)) {
+			continue
+		}
+		s.segments = append(s.segments, g)
+		switch err := s.scanSegment(g); {
+		case errors.Is(err, errDamaged):
+			slog.Warn("the end of a file of the packet log is torn or damaged, and is left out", "file", s.pathOf(g))
+		case err != nil:
+			g.live++ // It is never removed, so that a later process can try again.
+			slog.Error("a file of the packet log cannot be read; mend the disk and restart the relay", "file", s.pathOf(g), "err", err)
+		}
+		s.take(space.Amount{Bytes: g.size, Inodes: 1})
+	}
+	s.convert(files)
+}
+
+func (s *Store) scanSegment(g *segment) error {
+	file, err := os.Open(s.pathOf(g))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if g.size, err = file.Seek(0, io.SeekEnd); err != nil {
+		return err
+	}
+	for offset := int64(0); offset < g.size; {
+		table, err := readTable(file, offset, g.size-offset)
+		if err != nil {
+			return err
+		}
+		for len(table) > 0 {
+			var e entry
+			if _, err := binary.Decode(table, le, &e); err != nil || entrySize+int(e.NameSize) > len(table) || e.Extent.Offset < offset {
+				return errDamaged
+			}
+			if offset = e.Extent.Offset + int64(e.Extent.Size); offset > g.size {
+				return errDamaged
+			}
+			b := &block{summary: e.Summary}
+			s.list(room.ID(table[entrySize:][:e.NameSize]), b)
+			g.place(b, e.Extent)
+			table = table[entrySize+int(e.NameSize):]
+		}
+	}
+	return nil
+}
+
+// readTable returns that of the batch at an offset, after which the file has some bytes left.
+func readTable(file *os.File, offset, left int64) ([]byte, error) {
+	var header [batchHeader]byte
+	if left < batchHeader {
+		return nil, errDamaged
+	}
+	if _, err := file.ReadAt(header[:], offset); err != nil {
+		return nil, err
+	}
+	table := extent{offset + batchHeader, le.Uint32(header[:]), le.Uint32(header[4:])}
+	if table.Size == 0 || int64(table.Size) > left-batchHeader {
+		return nil, errDamaged
+	}
+	return table.read(file)
+}
+
+func (e extent) read(file *os.File) ([]byte, error) {
+	data := make([]byte, e.Size)
+	if _, err := file.ReadAt(data, e.Offset); err != nil {
+		return nil, err
+	}
+	if feed.Checksum(data) != e.Sum {
+		return nil, errDamaged
+	}
+	return data, nil
+}
+
+// place notes that the segment has a block. The caller holds the store's lock.
+func (g *segment) place(b *block, at extent) {
+	b.segment, b.extent, g.blocks = g, at, append(g.blocks, b)
+	if b.room.remains++; !b.released {
+		g.live++
+	}
+}
+
+// readTries is how often a block is tried before it is given up.
+const readTries = 3
+
+// load returns a block's data, from memory or from the disk. It returns none of one that has been released, or that the disk has lost.
+func (s *Store) load(b *block) []byte {
+	var err error
+	for range readTries {
+		s.mu.Lock()
+		data, released, g, at := b.data, b.released, b.segment, b.extent
+		s.mu.Unlock()
+		if data != nil || released || g == nil {
+			return data
+		}
+		var file *os.File
+		if file, err = os.Open(s.pathOf(g)); err == nil {
+			data, err = at.read(file)
+			if file.Close(); err == nil {
+				return data
+			}
+		}
+	}
+	s.warn.Do(func() {
+		slog.Error("some of a room's packet log cannot be read, and its recording may lack that", "room", b.room.id, "err", err)
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.counts.Dropped += int64(b.Size)
+	return nil
+}

@@ -1,0 +1,252 @@
+package packetlog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/space"
+)
+
+// blockOverhead is about how many bytes of memory a block takes without its data.
+const blockOverhead = 160
+
+// A Store holds the overdue logs of all of a relay's rooms, in memory and in the relay's folder. It is safe for
+// concurrent use, and of its methods only Run, Work and Late wait for the disk.
+//
+// Its memory is bounded. It first lets go of what is on disk. If the disk is full, has failed or hangs, it then drops the oldest
+// video, and only when that is gone the oldest audio.
+type Store struct {
+	// Space measures the disk. It may be replaced before the store is used.
+	Space func(path string) (free, size space.Amount, err error)
+
+	dir                    string
+	memory                 int64
+	wakeWriter, wakeReader chan struct{}
+	warn                   rate.Sometimes
+
+	// These belong to the goroutine that writes.
+	segments []*segment // oldest first
+	taken    space.Amount
+
+	mu     sync.Mutex
+	rooms  map[room.ID]*roomLog
+	serial uint64
+	blocks int64 // that are not released
+	// The blocks whose data is in memory, oldest first: those on disk, and the others without and with their video.
+	cached, thinned, whole []*block
+	reads                  []*read
+	wipes                  []*roomLog
+	counts                 Counts
+}
+
+// Counts are a store's figures, in bytes.
+type Counts struct {
+	InMemory, OnDisk           int64
+	Written, HandedIn, Dropped int64 // in all
+}
+
+// A roomLog is one room's blocks, and what is known of its head.
+type roomLog struct {
+	id      room.ID
+	blocks  []*block // those that are not released, by serial
+	remains int      // how many are in files, released or not
+	safe    clock.Time
+	offsets feed.Offsets
+	heard   bool // the room's log has told of its head since the last call of Unheard
+}
+
+// Open returns the store in a folder, with whatever an earlier process left there. It may take so many bytes of memory.
+func Open(dir string, memory int64) *Store {
+	s := &Store{
+		Space: space.Of, dir: dir, memory: memory, rooms: map[room.ID]*roomLog{},
+		wakeWriter: make(chan struct{}, 1), wakeReader: make(chan struct{}, 1), warn: rate.Sometimes{Interval: time.Minute},
+	}
+	s.scan()
+	return s
+}
+
+func wake(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// Counts returns the figures so far.
+func (s *Store) Counts() Counts {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.counts
+}
+
+// Empty reports whether the store has let go of everything.
+func (s *Store) Empty() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.blocks == 0
+}
+
+// Rooms returns the time of the last packet of each room that has any.
+func (s *Store) Rooms() map[room.ID]clock.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	last := map[room.ID]clock.Time{}
+	for id, r := range s.rooms {
+		for _, b := range r.blocks {
+			last[id] = max(last[id], b.Last)
+		}
+	}
+	return last
+}
+
+// Unheard returns the rooms of whose heads no log has told since the last call. The caller reads those, for Commit.
+func (s *Store) Unheard() []room.ID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.rooms)), func(id room.ID) (heard bool) {
+		heard, s.rooms[id].heard = s.rooms[id].heard, false
+		return heard
+	})
+}
+
+// add takes over a draft, and leaves it empty.
+func (s *Store) add(id room.ID, d *draft) {
+	b := &block{summary: d.summary, born: d.born, data: d.data}
+	if *d = (draft{}); s == nil || b.data == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.list(id, b)
+	s.whole = append(s.whole, b)
+	s.counts.InMemory += int64(cap(b.data))
+	s.fit()
+	wake(s.wakeWriter)
+}
+
+// list makes a block its room's latest.
+func (s *Store) list(id room.ID, b *block) {
+	if s.rooms[id] == nil {
+		s.rooms[id] = &roomLog{id: id}
+	}
+	s.serial++
+	s.blocks++
+	b.room, b.serial = s.rooms[id], s.serial
+	b.room.blocks = append(b.room.blocks, b)
+}
+
+func (s *Store) setData(b *block, data []byte) {
+	s.counts.InMemory += int64(cap(data) - cap(b.data))
+	b.data = data
+}
+
+// shift takes the first block out of a queue.
+func shift(queue *[]*block) (b *block) {
+	b, (*queue)[0] = (*queue)[0], nil
+	*queue = (*queue)[1:]
+	return b
+}
+
+// fit brings the memory within its bound.
+func (s *Store) fit() {
+	for s.counts.InMemory+s.blocks*blockOverhead > s.memory {
+		switch {
+		case len(s.cached) > 0:
+			b := shift(&s.cached)
+			s.counts.Dropped += int64(max(0, len(b.data)-int(b.Size)))
+			s.setData(b, nil)
+		case len(s.whole) > 0:
+			b := shift(&s.whole)
+			audio := withoutVideo(b.data)
+			s.counts.Dropped += int64(len(b.data) - len(audio))
+			s.setData(b, audio)
+			b.audioOnly, s.thinned = true, append(s.thinned, b)
+		case len(s.thinned) > 0:
+			b := shift(&s.thinned)
+			s.counts.Dropped += int64(len(b.data))
+			s.release(b.room, func(other *block) bool { return other == b })
+		default:
+			return
+		}
+	}
+}
+
+// hear is Commit for a room's log, which may have no store.
+func (s *Store) hear(id room.ID, safe clock.Time, offsets feed.Offsets) {
+	if s != nil {
+		s.commit(id, safe, offsets, true)
+	}
+}
+
+// Commit takes the word of a room's head: no mixer needs what was captured before safe, and these are its offsets.
+func (s *Store) Commit(id room.ID, safe clock.Time, offsets feed.Offsets) {
+	s.commit(id, safe, offsets, false)
+}
+
+// End is Commit for a feed that has ended. Once the rest is handed in, no byte of the room stays on the disk.
+func (s *Store) End(id room.ID, offsets feed.Offsets) { s.commit(id, never, offsets, false) }
+
+func (s *Store) commit(id room.ID, safe clock.Time, offsets feed.Offsets, heard bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := s.rooms[id]
+	if r == nil {
+		return
+	}
+	moved := safe != r.safe || slices.ContainsFunc(offsets, func(o feed.Offset) bool { return o.Before > r.offsets.Of(o.Source) })
+	if r.safe, r.offsets, r.heard = safe, raise(r.offsets, offsets), heard; moved || !heard {
+		s.tidy(r)
+	}
+}
+
+// owes reports whether some of a block is neither saved nor handed in.
+func (r *roomLog) owes(b *block) bool { return !b.handedIn && b.Arrived > r.offsets.Of(b.Source) }
+
+// passed reports whether no mixer needs a block, not even as context.
+func (r *roomLog) passed(b *block) bool { return max(b.Last, b.Arrived).Add(Reach) < r.safe }
+
+// tidy releases the blocks that are saved, and are the context of nothing that is still needed.
+func (s *Store) tidy(r *roomLog) {
+	owedFrom := map[uint64]clock.Time{}
+	for _, b := range r.blocks {
+		if b.First < r.safe && r.owes(b) {
+			owedFrom[b.Source] = min(cmp.Or(owedFrom[b.Source], never), b.First)
+		}
+	}
+	s.release(r, func(b *block) bool {
+		return r.passed(b) && !r.owes(b) && (b.handedIn || b.Last.Add(Reach) < cmp.Or(owedFrom[b.Source], never))
+	})
+}
+
+// release lets go of some of a room's blocks.
+func (s *Store) release(r *roomLog, done func(*block) bool) {
+	r.blocks = slices.DeleteFunc(r.blocks, func(b *block) bool {
+		if b.released = done(b); b.released {
+			s.blocks--
+			if s.setData(b, nil); b.segment != nil {
+				b.segment.live--
+				wake(s.wakeWriter)
+			}
+		}
+		return b.released
+	})
+	if len(r.blocks) == 0 && r.remains > 0 && r.safe == never {
+		r.remains, s.wipes = 0, append(s.wipes, r)
+		wake(s.wakeWriter)
+	}
+	s.forgetIfDone(r)
+}
+
+func (s *Store) forgetIfDone(r *roomLog) {
+	if len(r.blocks) == 0 && r.remains <= 0 && s.rooms[r.id] == r {
+		delete(s.rooms, r.id)
+	}
+}

@@ -1,0 +1,259 @@
+package packetlog
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/space"
+)
+
+const (
+	// A segment is closed at segmentSize bytes, so that it can be removed once its own blocks are released.
+	segmentSize = 64 << 20
+	// batchSize closes a batch.
+	batchSize = 16 << 20
+)
+
+// A store, the ledger or a mixer's spool may share the disk, and the log is of use only if those can go on.
+// So it leaves leaveFree, or leaveShare of the disk if that is more, and of the rest at most half is taken by
+// audio and video together. Video stops at a quarter, so that audio can go on for over ten times as long.
+var (
+	leaveFree  = space.Amount{Bytes: 1 << 30, Inodes: 10_000}
+	leaveShare = 0.025
+)
+
+var errFull = errors.New("the disk is nearly full")
+
+// Run writes and reads until ctx ends, and then writes what is left. A read never delays a sync.
+func (s *Store) Run(ctx context.Context) {
+	go func() {
+		for ; ctx.Err() == nil; s.read() {
+			select {
+			case <-ctx.Done():
+			case <-s.wakeReader:
+			}
+		}
+	}()
+	for again := time.Tick(Overdue); ctx.Err() == nil; clock.Sleep(ctx, grain) {
+		select {
+		case <-ctx.Done():
+		case <-again:
+		case <-s.wakeWriter:
+		}
+		s.flush()
+	}
+	s.flush()
+}
+
+// Work does once what Run does. It is for a caller that keeps its own time.
+func (s *Store) Work() {
+	s.flush()
+	s.read()
+}
+
+// flush erases what has been released, and makes the other blocks durable.
+func (s *Store) flush() {
+	s.erase()
+	for more := true; more; {
+		var err error
+		if more, err = s.writeBatch(); err != nil {
+			s.warn.Do(func() {
+				slog.Warn("what is not in the recordings yet stays in memory, where the oldest may be dropped; "+
+					"bring back the mixers and the stores, or free the disk", "dir", s.dir, "err", err)
+			})
+		}
+	}
+}
+
+// writeBatch writes the oldest blocks that are not on disk, and reports whether to go on at once.
+func (s *Store) writeBatch() (more bool, _ error) {
+	s.mu.Lock()
+	// Each block on disk takes some memory too.
+	idle, indexFull := len(s.thinned)+len(s.whole) == 0, s.blocks*blockOverhead > s.memory/2
+	s.mu.Unlock()
+	if idle {
+		return false, nil
+	}
+	audio, video := s.hasSpace()
+	if !audio || indexFull {
+		return false, errFull
+	}
+	writes, more := s.nextWrites()
+	var short error
+	if !video {
+		for i := range writes {
+			writes[i].bytes, short = withoutVideo(writes[i].bytes), errFull
+		}
+	}
+	g, err := s.write(writes)
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var thinned, whole []*block
+	for _, w := range writes {
+		switch {
+		case err == nil:
+			g.place(w.block, w.placed)
+			s.cached = append(s.cached, w.block)
+			s.counts.Written += int64(len(w.bytes))
+		case w.audioOnly:
+			thinned = append(thinned, w.block)
+		default:
+			whole = append(whole, w.block)
+		}
+	}
+	if err != nil {
+		s.thinned, s.whole = append(thinned, s.thinned...), append(whole, s.whole...)
+		return false, err
+	}
+	return more, short
+}
+
+// nextWrites takes a batch out of the queues, and reports whether any blocks are left in them.
+func (s *Store) nextWrites() (writes []write, more bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	size := 0
+	for _, queue := range [...]*[]*block{&s.thinned, &s.whole} {
+		for len(*queue) > 0 && size < batchSize {
+			if b := shift(queue); !b.released {
+				writes, size = append(writes, write{block: b, id: b.room.id, bytes: b.data}), size+len(b.data)
+			}
+		}
+	}
+	return writes, len(s.thinned)+len(s.whole) > 0
+}
+
+func (s *Store) hasSpace() (audio, video bool) {
+	free, size, err := s.Space(filepath.Dir(s.dir))
+	leave := space.Amount{Bytes: max(leaveFree.Bytes, size.Times(leaveShare).Bytes), Inodes: leaveFree.Inodes}
+	return err == nil && free.Covers(leave.Plus(s.taken)), err == nil && free.Covers(leave.Plus(s.taken.Times(3)))
+}
+
+// take books some of the disk, or gives it back.
+func (s *Store) take(amount space.Amount) {
+	s.taken = s.taken.Plus(amount)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.counts.OnDisk = s.taken.Bytes
+}
+
+// write appends a batch to the latest segment or a new one, and syncs it. After an error nothing more goes into that segment.
+func (s *Store) write(writes []write) (*segment, error) {
+	if len(writes) == 0 {
+		return nil, nil
+	}
+	g, err := s.openSegment()
+	if err != nil {
+		return nil, err
+	}
+	n, err := g.file.Write(encodeBatch(g.size, writes))
+	if err == nil {
+		err = g.file.Sync()
+	}
+	s.take(space.Amount{Bytes: int64(n)})
+	if g.size += int64(n); err != nil || g.size >= segmentSize {
+		g.close()
+	}
+	return g, err
+}
+
+func (g *segment) close() {
+	if g.file != nil {
+		_ = g.file.Close() // All that counts has been synced.
+		g.file = nil
+	}
+}
+
+func (s *Store) openSegment() (g *segment, err error) {
+	g = &segment{number: 1}
+	if n := len(s.segments); n > 0 && s.segments[n-1].file != nil {
+		return s.segments[n-1], nil
+	} else if n > 0 {
+		g.number = s.segments[n-1].number + 1
+	}
+	if err := os.MkdirAll(s.dir, 0o700); err != nil {
+		return nil, err
+	}
+	if g.file, err = os.OpenFile(s.pathOf(g), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600); err != nil {
+		return nil, err
+	}
+	s.segments = append(s.segments, g)
+	s.take(space.Amount{Inodes: 1})
+	if err = errors.Join(syncDir(s.dir), syncDir(filepath.Dir(s.dir))); err != nil {
+		g.close()
+	}
+	return g, err
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// erase removes the segments whose blocks are all released, and overwrites in the others what is left of feeds that have ended.
+func (s *Store) erase() {
+	var dead []*segment
+	s.mu.Lock()
+	s.segments = slices.DeleteFunc(s.segments, func(g *segment) bool {
+		if g.live == 0 {
+			dead = append(dead, g)
+			for _, b := range g.blocks {
+				b.room.remains--
+				s.forgetIfDone(b.room)
+			}
+		}
+		return g.live == 0
+	})
+	for _, queue := range [...]*[]*block{&s.cached, &s.thinned, &s.whole} {
+		if int64(len(*queue)) > 2*s.blocks {
+			*queue = slices.DeleteFunc(*queue, func(b *block) bool { return b.released })
+		}
+	}
+	ended := map[*roomLog]bool{}
+	for _, r := range s.wipes {
+		ended[r] = true
+	}
+	s.wipes = nil
+	s.mu.Unlock()
+
+	for _, g := range dead {
+		g.close()
+		_ = os.Remove(s.pathOf(g)) // One that stays is found again by the next process.
+		s.take(space.Amount{Bytes: -g.size, Inodes: -1})
+	}
+	if len(ended) == 0 {
+		return
+	}
+	for _, g := range s.segments {
+		if err := s.wipe(g, ended); err != nil {
+			slog.Warn("some media of ended rooms stays in the packet log until its file is removed", "file", s.pathOf(g), "err", err)
+		}
+	}
+}
+
+// wipe overwrites with zeros what a segment has of some rooms.
+func (s *Store) wipe(g *segment, rooms map[*roomLog]bool) error {
+	if !slices.ContainsFunc(g.blocks, func(b *block) bool { return rooms[b.room] }) {
+		return nil
+	}
+	file, err := os.OpenFile(s.pathOf(g), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	for _, b := range g.blocks {
+		if rooms[b.room] && err == nil {
+			_, err = file.WriteAt(make([]byte, b.Size), b.Offset)
+		}
+	}
+	return errors.Join(err, file.Close())
+}
