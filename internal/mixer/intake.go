@@ -30,6 +30,7 @@ type intake struct {
 	wants    trunk.Wants
 	progress progress
 	offsets  feed.Offsets
+	reported feed.Offsets // as the relays were last told them
 	// rewound says that the room takes its input from a replay from long ago.
 	rewound bool
 }
@@ -259,11 +260,13 @@ func (in *intake) resumes() (from clock.Time, news bool) {
 }
 
 // report tells the relays how far the room has got, if that has changed by enough to matter.
+// New offsets always do: a relay that has not heard of them in time writes its log to disk.
 func (in *intake) report(p progress) {
-	if p.since.Sub(in.progress.since).Abs() < progressStep && p.safe.Sub(in.progress.safe).Abs() < progressStep {
+	moved := p.since.Sub(in.progress.since).Abs() >= progressStep || p.safe.Sub(in.progress.safe).Abs() >= progressStep
+	if !moved && slices.Equal(in.offsets, in.reported) {
 		return
 	}
-	in.progress = p
+	in.progress, in.reported = p, in.offsets
 	for s := range in.subscriptions {
 		s.Progress(p.since, p.safe, in.offsets)
 	}

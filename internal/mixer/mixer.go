@@ -269,6 +269,7 @@ func (m *mixer) hearOutcomes() {
 		case o.Kind == publish.Deposed || o.Head.Ended:
 			if o.Head.Ended {
 				now := m.node.Clock.Now()
+				p.intake.offsets = o.Head.Offsets
 				p.intake.report(progress{now, now.Add(progressStep)})
 			}
 			m.retire(p)
