@@ -69,6 +69,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Costly input](costly-input.md) is charged for the work that it asks for, at the relay and at the mixer.
 - [The codec's sandbox](codec-sandbox.md) is a seccomp allowlist, and without one there are no real rooms.
 - [Long paths](long-paths.md): the handshake tells a path from a queue, and a far speaker is mixed at once.
+- [An unmute fails closed](an-unmute-fails-closed.md): an offer states its encoding time, and what cannot be dated yet is held.
 - [Capture times](capture-times.md): relays report bounds, and one estimator for each speaker places the frames.
 - [Encoders](encoders.md) that we did not write: what GStreamer met, and what a send-only connection is spared.
 - [Webhooks](webhook-ids.md) carry one event each, so that a retry keeps its id.

@@ -32,16 +32,17 @@ parser.add_argument("--passive", action="store_true", help="wait for the other e
 parser.add_argument("--nack", action="store_true", help="offer RTX, and answer NACKs")
 parser.add_argument("--careless", action="store_true", help="never tell the pipeline its latency, which makes its sender reports wrong by seconds")
 parser.add_argument("--wait", type=float, default=0, help="seconds between the start of the pipeline and the offer")
+parser.add_argument("--cued", action="store_true", help="be dark and silent until SIGUSR1")
 parser.add_argument("--no-loopback", action="store_true", help="for a cell on another machine")
 args = parser.parse_args()
 
 video = f"""
-    videotestsrc is-live=true pattern=snow foreground-color=0xffff0000 background-color=0xffc00000
+    videotestsrc name=camera is-live=true pattern=snow foreground-color=0xffff0000 background-color=0xffc00000
     ! video/x-raw,format=I420,width={args.height * 16 // 9},height={args.height},framerate=30/1
     ! x264enc bitrate={args.kbps} key-int-max=60 {args.x264} ! video/x-h264,profile={args.profile}
     ! rtph264pay config-interval=-1 mtu=1200 pt=96 ! queue ! peer."""
 audio = f"""
-    audiotestsrc is-live=true freq={args.hertz} volume=0.3 ! audio/x-raw,rate=48000,channels=2
+    audiotestsrc name=microphone is-live=true freq={args.hertz} volume=0.3 ! audio/x-raw,rate=48000,channels=2
     ! opusenc ! rtpopuspay pt=111 ! queue ! peer."""
 
 Gst.init(None)
@@ -98,6 +99,14 @@ def negotiate_when_ready():
     return GLib.SOURCE_REMOVE
 
 
+def perform(on):
+    Gst.util_set_object_arg(pipeline.get_by_name("camera"), "pattern", "snow" if on else "black")
+    pipeline.get_by_name("microphone").props.volume = 0.3 if on else 0
+
+
+if args.cued:
+    perform(False)
+    GLib.unix_signal_add(GLib.PRIORITY_DEFAULT, signal.SIGUSR1, perform, True)
 pipeline.get_bus().add_signal_watch()
 if not args.careless:
     pipeline.get_bus().connect("message::latency", lambda *_: pipeline.recalculate_latency())

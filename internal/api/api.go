@@ -130,6 +130,8 @@ type Offer struct {
 	// Client and AgeMS keep two clients with one token from taking the connection from each other for ever.
 	Client string `json:"client,omitempty" maxLength:"64" doc:"Random text that is the same in all the offers of one client."`
 	AgeMS  int64  `json:"age_ms,omitempty" minimum:"0" maximum:"1000000000000" doc:"For how long the client has had the seat. The offer is refused as seated while a younger client has a live connection to this relay."`
+
+	EncodingMS *int64 `json:"encoding_ms,omitempty" minimum:"0" maximum:"10000" doc:"The longest that a frame of video takes from its capture until it is sent; 1000 by default. Video goes on air that long after an unmute. State 0 if you send nothing while muted."`
 }
 
 // Answer is a relay's answer to an Offer.

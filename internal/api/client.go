@@ -187,11 +187,13 @@ func (c *Client) Capacity(ctx context.Context) (Capacity, error) {
 
 // Offer passes a seated speaker's SDP offer to one of the room's relays. It replaces
 // their connection there. After a failure, wait a while and make a fresh offer.
+// It states no encoding time, so the speaker must send each frame as it is captured, or none while muted.
 func (c *Client) Offer(ctx context.Context, id room.ID, relay, sdp string) (Answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, offerLimit)
 	defer cancel()
 	path := roomPath(id) + "/offers?" + url.Values{RelayParam: {relay}}.Encode()
-	return hedge(ctx, c, request{method: http.MethodPost, path: path, body: Offer{Relay: relay, SDP: sdp}}, race[Answer]{hedgeAfter: offerPatience, once: true})
+	offer := Offer{Relay: relay, SDP: sdp, EncodingMS: new(int64(0))}
+	return hedge(ctx, c, request{method: http.MethodPost, path: path, body: offer}, race[Answer]{hedgeAfter: offerPatience, once: true})
 }
 
 func roomPath(id room.ID) string { return "/v1/rooms/" + url.PathEscape(string(id)) }

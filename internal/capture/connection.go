@@ -75,16 +75,17 @@ type Connection struct {
 	path      path
 	minRTT    time.Duration // DefaultRTT before the first echo
 	echoed    bool
-	steady    int        // how many frames in a row have had a steady delay
-	ignored   int        // our reports since the last echo
-	receives  bool       // the sender has media to receive
-	sendOnly  bool       // it never will
-	deaf      bool       // it has reported on that media without an echo, so it does not read our reports
-	echoDue   clock.Time // no first echo is overdue before this
-	idleAt    clock.Time // when the sender was first heard in the latest silence of their audio
-	awayAt    clock.Time // when they were first known to send to the other relay in that silence
-	resumedAt clock.Time // when that silence ended
-	resumedIn clock.Time // the transit of the packet that ended it
+	steady    int           // how many frames in a row have had a steady delay
+	ignored   int           // our reports since the last echo
+	receives  bool          // the sender has media to receive
+	sendOnly  bool          // it never will
+	videoLag  time.Duration // see LipSync
+	deaf      bool          // it has reported on that media without an echo, so it does not read our reports
+	echoDue   clock.Time    // no first echo is overdue before this
+	idleAt    clock.Time    // when the sender was first heard in the latest silence of their audio
+	awayAt    clock.Time    // when they were first known to send to the other relay in that silence
+	resumedAt clock.Time    // when that silence ended
+	resumedIn clock.Time    // the transit of the packet that ended it
 
 	echoedAt   clock.Time // the last echo of a report
 	exactAt    clock.Time // the last that came with a sender report
@@ -188,6 +189,13 @@ func (c *Connection) WantsReport(now clock.Time, ssrc uint32) bool {
 
 func (c *Connection) believed(now clock.Time) bool {
 	return now > c.echoDue && (c.ignored >= ignoredByReceiver || c.ignored >= ignoredReports && !c.mayYetEcho())
+}
+
+// Assumed returns how much older than its stamps a track's packets may be. In a sender
+// that has to be believed, a standing queue is taken for timestamps that have slipped.
+func (c *Connection) Assumed(ssrc uint32) time.Duration {
+	t := c.trackOf(ssrc)
+	return max(0, t.offset.hi.Sub(t.proven))
 }
 
 // mayYetEcho reports whether a queue could explain why a sender has not echoed. Our reports travel with
@@ -311,6 +319,7 @@ func (c *Connection) report(now clock.Time, t *track, r Report, sent interval) {
 		t.pairedToSender = t.toSender
 	}
 	t.reported, t.exact = r.NTP != 0, exact
+	t.reading.take(now-media, t.toSender)
 }
 
 // Packet returns an RTP packet's timestamp, widened so that it never wraps, and its stamp.
@@ -411,7 +420,11 @@ func (c *Connection) frame(now clock.Time, t *track, transit clock.Time) {
 	if w.echoed && !t.exact && c.steady >= steadyFrames {
 		c.pair(t, transit)
 	}
+	if t.proven = min(t.proven, t.offset.hi); !c.believed(now) {
+		t.proven = t.offset.hi
+	}
 	c.converge(now, t)
+	c.measureLag()
 }
 
 // pair bounds a track by its window: on a steady path, the quickest frame took no longer than the echo's RTT.

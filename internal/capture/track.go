@@ -32,10 +32,12 @@ type track struct {
 	updated     clock.Time // drift is allowed for up to here
 	wideAt      clock.Time // when offset was last too wide to be of any use
 	converged   bool
-	jumpedAfter rtc.Seq // the last packet before a discontinuity
-	pausedAfter rtc.Seq // and before a pause
+	proven      clock.Time // offset.hi, but for any slip that no round trip has confirmed
+	jumpedAfter rtc.Seq    // the last packet before a discontinuity
+	pausedAfter rtc.Seq    // and before a pause
 
 	reported       bool
+	reading        reading
 	exact          bool       // the last sender report came with an echo
 	toSender       clock.Time // from media time to the sender's clock
 	pairedToSender clock.Time // that, when the frames last agreed with an echo
@@ -73,6 +75,7 @@ func (t *track) widen(timestamp uint32) int64 {
 func (t *track) drift(now clock.Time) {
 	if by := now.Sub(t.updated) / driftDivisor; by > 0 {
 		t.offset, t.updated = interval{max(-unknown, t.offset.lo.Add(-by)), min(unknown, t.offset.hi.Add(by))}, now
+		t.proven = min(unknown, t.proven.Add(by))
 	}
 }
 
@@ -106,7 +109,7 @@ func (t *track) keptSenderClock() bool {
 
 // resume starts the track as on a new connection. Unlike a discontinuity, a pause casts no doubt on the sender's clock.
 func (t *track) resume(now clock.Time) {
-	t.updated = now
+	t.updated, t.proven = now, unknown
 	t.restart()
 	t.pausedAfter, t.jumpedAfter, t.senderBefore = t.seq, -unknown, interval{-unknown, unknown}
 }

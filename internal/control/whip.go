@@ -80,8 +80,9 @@ func (u *update) trackSession(r *Request, a ledger.Answer) {
 type whipOffer struct {
 	InRoom
 	Keyed
-	Name    string `query:"name" maxLength:"40" doc:"What to call the speaker."`
-	RawBody []byte `contentType:"application/sdp"`
+	Name       string `query:"name" maxLength:"40" doc:"What to call the speaker."`
+	EncodingMS int64  `query:"encoding_ms" minimum:"0" maximum:"10000" default:"1000" doc:"The longest that a frame of video takes from its capture until it is sent. Video goes on air that long after an unmute."`
+	RawBody    []byte `contentType:"application/sdp"`
 }
 
 type whipSession struct {
@@ -94,7 +95,7 @@ type whipSession struct {
 // whip opens a session. An encoder has no standby; when its relay dies it posts again, and still has its seat.
 func (s *server) whip(ctx context.Context, in *whipOffer) (*whipSession, error) {
 	e := encoder{s, in.Room, holder(ctx).Speaker, in.key()}
-	answer, refusal := e.seat(ctx, in.Name, string(in.RawBody))
+	answer, refusal := e.seat(ctx, in.Name, api.Offer{SDP: string(in.RawBody), EncodingMS: &in.EncodingMS})
 	if refusal != nil {
 		// Most encoders show their user only the status.
 		slog.Warn("refused a WHIP offer", "room", in.Room, "speaker", holder(ctx).Speaker, "reason", refusal.Reason)
@@ -131,9 +132,9 @@ func (e encoder) do(ctx context.Context, op room.Op, name string) *api.Error {
 }
 
 // seat takes a seat, unless the speaker has one, and returns the relay's answer to the offer.
-func (e encoder) seat(ctx context.Context, name, offer string) (string, *api.Error) {
+func (e encoder) seat(ctx context.Context, name string, offer api.Offer) (string, *api.Error) {
 	// The relay will parse the offer in the same way, but by then a refusal would have taken a seat.
-	if _, err := rtc.ParseOffer(offer, rtc.Opus); err != nil {
+	if _, err := rtc.ParseOffer(offer.SDP, rtc.Opus); err != nil {
 		return "", badOffer(e.room, err)
 	}
 	began := time.Now()
@@ -142,7 +143,8 @@ func (e encoder) seat(ctx context.Context, name, offer string) (string, *api.Err
 	if !joined && refusal.Code != api.Seated {
 		return "", refusal
 	}
-	answer, refusal := e.connect(ctx, e.room, Keyed{e.key}, api.Offer{SDP: offer, AgeMS: time.Since(began).Milliseconds()})
+	offer.AgeMS = time.Since(began).Milliseconds()
+	answer, refusal := e.connect(ctx, e.room, Keyed{e.key}, offer)
 	switch {
 	case refusal == nil && joined:
 	case refusal == nil:

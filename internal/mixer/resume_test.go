@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -23,56 +22,38 @@ func (s *show) mixFor(d time.Duration) {
 	}
 }
 
-// The guest says video_off at picture 6, sends on from picture 26, and says camera_on at 66.
-func TestVideoThatIsOffIsShownOnlyIfItComesBackInAnOutage(t *testing.T) {
-	for name, test := range map[string]struct{ stops, outage, refused, shown bool }{
-		"in an outage":          {true, true, false, true},
-		"and composed again":    {true, true, true, true},
-		"with the ledger":       {true, false, false, false},
-		"if it has not stopped": {false, true, false, false},
+// The guest says video_off at picture 6 without the word that it has stopped, sends on from picture 26, and says camera_on at 66.
+func TestVideoThatIsOffIsShownOnlyOnceItIsSaidToBeOn(t *testing.T) {
+	for name, test := range map[string]struct{ stops, outage, refused bool }{
+		"in an outage":          {true, true, false},
+		"and composed again":    {true, true, true},
+		"with the ledger":       {true, false, false},
+		"if it has not stopped": {false, true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := started(t)
 			s.switchVideo(room.VideoOff)
 			s.dark = test.stops
 			s.mixFor(4 * time.Second)
-			s.room.aligner.Outage(test.outage)
 			s.dark = false
 			s.cameras[1].RequestKeyframe()
-			s.mixFor(6 * time.Second)
-			s.room.aligner.Outage(false)
+			for range 30 {
+				s.wait(200 * time.Millisecond)
+				s.obey(test.outage)
+			}
 			s.mixFor(2 * time.Second)
 			if s.switchVideo(room.CameraOn); test.refused {
 				s.refuse()
 			}
 			s.mixFor(3 * time.Second)
 			got := strings.Join(s.commit(), "\n")
-			expectPictures(t, got, "[%d]", 7, 26)
-			if expectPictures(t, got, "[%d %[1]d]", 67, 75); test.shown {
-				expectPictures(t, got, "[%d %[1]d]", 26, 67)
-			} else {
-				expectPictures(t, got, "[%d]", 26, 66)
-			}
+			expectPictures(t, got, "[%d]", 7, 66)
+			expectPictures(t, got, "[%d %[1]d]", 67, 75)
 		})
 	}
 }
 
-func TestVideoThatIsStillOffLongAfterAnOutageIsNotShown(t *testing.T) {
-	s := started(t)
-	s.switchVideo(room.VideoOff)
-	s.dark = true
-	s.mixFor(4 * time.Second)
-	s.room.aligner.Outage(true)
-	s.dark = false
-	s.cameras[1].RequestKeyframe()
-	s.mixFor(4 * time.Second)
-	s.room.aligner.Outage(false)
-	s.mixFor(20 * time.Second)
-	expectPictures(t, strings.Join(s.commit(), "\n"), "[%d]", 125, 140)
-}
-
-func TestVideoThatIsTurnedOnWithNoMixerInAnOutageIsRecorded(t *testing.T) {
-	bug := knownbug.Expect(t, "Video that is turned on while control cannot be told may not be recorded")
+func TestALateMixerShowsVideoFromTheSameWord(t *testing.T) {
 	s := started(t)
 	s.switchVideo(room.VideoOff)
 	s.dark = true
@@ -81,9 +62,10 @@ func TestVideoThatIsTurnedOnWithNoMixerInAnOutageIsRecorded(t *testing.T) {
 	s.cameras[1].RequestKeyframe()
 	s.wait(8 * time.Second)
 	s.switchVideo(room.CameraOn)
-	if !strings.Contains(s.takeOverLate(opening), "[40 40]") {
-		bug.Errorf("the feed lacks the guest's video")
-	}
+	s.wait(3 * time.Second)
+	got := s.takeOverLate(opening)
+	expectPictures(t, got, "[%d]", 7, 66)
+	expectPictures(t, got, "[%d %[1]d]", 67, 75)
 }
 
 // The guest stops at picture 6 and says so, sends on from picture 26, and may not reach control before 66.

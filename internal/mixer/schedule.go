@@ -121,7 +121,6 @@ func (o order) compose(now clock.Time) (Draft, receipt) {
 	if due, ok := p.room.Due(now); !ok || due > o.due && !skips || p.room.awaitsSeats(now, o.outage) {
 		return Draft{}, receipt{post: p}
 	}
-	p.room.aligner.Outage(o.outage)
 	draft := p.room.Cut(now)
 	return draft, receipt{p, true, now.Sub(o.due), p.room.Report(), p.room.Late(), 0}
 }

@@ -1,10 +1,10 @@
 package relay
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -26,8 +26,12 @@ func TestACopyOfAReplacedOfferGetsItsAnswerAndChangesNothing(t *testing.T) {
 		if offer("first") != first || offer("later") != later {
 			t.Error("a copy gets another answer")
 		}
-		if core.byUfrag[later.Ufrag] == nil || core.byUfrag[first.Ufrag] != nil {
-			t.Error("the copy has replaced the later offer")
+		if core.byUfrag[later.Ufrag] == nil {
+			t.Fatal("the copy has replaced the later offer")
+		}
+		finishHandshake(c, later)
+		if offer("first") != first || core.byUfrag[later.Ufrag] == nil || core.byUfrag[first.Ufrag] != nil {
+			t.Error("the copy can still connect after the later offer has")
 		}
 	}
 }
@@ -79,11 +83,38 @@ func TestACopyOfAnOfferThatTimedOutGetsItsAnswerAndAConnection(t *testing.T) {
 
 // The time that a request spends in the socket of a paused node is not in its age.
 func TestAnOfferWhoseOnlyTryWasHeldLeavesALaterOneAlone(t *testing.T) {
-	bug := knownbug.Expect(t, "An offer that a paused control node has held can replace a later one")
 	c, guests := start(t, clean)
 	later := offerUnder(t, c, guests[0], "later")
 	c.run(100 * time.Millisecond)
 	if offerUnder(t, c, guests[0], "held"); c.relays[primary].core.byUfrag[later.Ufrag] == nil {
-		bug.Errorf("the later offer cannot connect")
+		t.Error("the later offer cannot connect")
+	}
+}
+
+func finishHandshake(c *cell, ours rtc.Credentials) {
+	core := c.relays[primary].core
+	_, server := rtc.NewCiphers(rtc.Secret{})
+	core.secure(c.now, core.byUfrag[ours.Ufrag], server)
+}
+
+func TestAnOfferTakesTheSeatOnlyByFinishingItsHandshake(t *testing.T) {
+	c, guests := start(t, clean)
+	core := c.relays[primary].core
+	later, held := offerUnder(t, c, guests[0], "later"), offerUnder(t, c, guests[0], "held")
+	finishHandshake(c, later)
+	c.run(deliveryLife + time.Second)
+	if conn := core.stages[0].seats[0].conn; conn == nil || conn.credentials != later || core.byUfrag[held.Ufrag] != nil || core.pending != 0 {
+		t.Errorf("the seat has another connection, or %d are still pending", core.pending)
+	}
+}
+
+func TestASeatKeepsOnlyItsLatestOffersPending(t *testing.T) {
+	c, guests := start(t, clean)
+	var last rtc.Credentials
+	for i := range 3 * maxOwnAdmissions {
+		last = offerUnder(t, c, guests[0], fmt.Sprint(i))
+	}
+	if core := c.relays[primary].core; core.pending != maxOwnAdmissions || core.byUfrag[last.Ufrag] == nil {
+		t.Errorf("%d are pending, or the last is not", core.pending)
 	}
 }

@@ -54,7 +54,7 @@ type sentAudio struct {
 
 // forward returns the header with which to send p, unless p is from before the slot took up its stream.
 func (s *audioSlot) forward(now clock.Time, from *stream, p *trunk.Packet) (rtc.Header, bool) {
-	onRoomClock := uint32(p.Codec().Ticks(p.Capture))
+	onRoomClock := uint32(p.Codec().Ticks(min(p.Capture, now))) // A listener is not to wait for a slow encoder's video.
 	if s.from != from || rtc.Seq(p.Seq+s.seqOffset)-s.newest > maxAudioGap {
 		var tail rtc.Seq
 		if s.former = nil; s.from != nil && s.from != from && !s.from.ended && s.from.speaker == from.speaker {

@@ -94,6 +94,8 @@ type conn struct {
 	arrivals  rtc.Arrivals
 	capture   capture.Connection
 	lastAudio capture.Stamp
+	encoding  time.Duration // see trunk.Offer
+	held      hold
 	stream    *stream // nil before the first packet
 	// audioLevel is the last that the speaker sent. It stands in for that of a packet that is recovered from RED.
 	audioLevel uint8
@@ -105,6 +107,7 @@ type conn struct {
 	checkRTT time.Duration // of the last ICE check of ours to be answered
 	// checkedAt is when the latest check to be answered left, or 0. Whatever arrives now left the speaker after that.
 	checkedAt clock.Time
+	echoedAt  clock.Time // likewise, of our sender reports
 	reports   reports
 	fir       fir
 	// requested is when our last keyframe request left, or 0 once a later round trip has ended.
@@ -266,48 +269,7 @@ func (c *conn) receiveMedia(now clock.Time, receiver *rtc.Receiver, kind rtc.Kin
 	}
 	packet.Time, packet.Stamp = c.capture.DatedPacket(now, kind, p.Header, p.Retransmitted, p.CaptureTime(c.formats.CaptureTime[kind]))
 	packet.Time += lead
-
-	if kind == rtc.Audio {
-		c.lastAudio = packet.Stamp
-	}
-
-	seat := &c.stage.seats[c.seat]
-	if !seat.onAir(min(c.earliest(packet.Stamp), c.earliest(packet.BeforeEncoding(c.lastAudio)))) {
-		c.core().counts[countMuted]++
-		return
-	}
-	if kind == rtc.Audio && !c.admitAudio(now) {
-		c.core().counts[countFlood]++
-		return
-	}
-	if c.stream == nil || c.stream.ended {
-		before := c.stream
-		c.stream = c.stage.open(c.seat, c.core().nextStream(seat.Since), true)
-		c.stream.inherit(before)
-	}
-	packet.MayBeFresh = kind == rtc.Audio && c.capture.MayBeFresh(now, packet.Time, packet.Stamp) // It is on air either way.
-	if seat.accept(now, c.stream, &packet, false) {
-		c.stage.hurry()
-	}
-}
-
-// earliest returns the earliest time at which a packet may have been captured. A stamp alone does not say that if it is
-// Unbounded, or if its sender echoes no reports. But no packet is on its way for longer than an RTT, or than the handshake took,
-// unless the link has stalled since. Only an ICE check that was answered later rules that out: see [conn.probeOnAir].
-func (c *conn) earliest(s capture.Stamp) clock.Time {
-	rtt := c.path.least
-	switch {
-	case c.path.samples == 0:
-		handshake := min(c.secured.Sub(c.greeted), rtc.Patience) // A longer one has waited for a lost flight, or for the peer.
-		rtt = max(handshake, c.checkRTT, capture.DefaultRTT)
-	case s.Unbounded:
-		rtt = max(c.path.latest, c.path.smooth)
-	}
-	earliest := min(s.Capture.Add(-captureError), s.Earliest(), s.Latest().Add(-rtt))
-	if s.Unbounded && c.checkedAt != 0 {
-		return min(earliest, max(c.checkedAt, s.Capture.Add(-consentLife))) // No connection outlasts a longer stall.
-	}
-	return earliest
+	c.passOn(now, &packet, p.SSRC)
 }
 
 // receiveRTCP takes only the reports of a stale datagram. It is too late to act on its feedback.
@@ -364,7 +326,9 @@ func (c *conn) receiveRTCP(now clock.Time, d rtc.Datagram, stale bool) count {
 		c.capture.RTCP(now, reports, nil)
 	} else {
 		c.capture.RTCP(now, reports, &echo)
-		c.confirmRequest(now.Add(-echo.RTT-echo.Held), echo.RTT)
+		sent := now.Add(-echo.RTT - echo.Held)
+		c.echoedAt = max(c.echoedAt, sent)
+		c.confirmRequest(sent, echo.RTT)
 		c.measure(now, echo)
 	}
 	return countReceived

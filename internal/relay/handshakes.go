@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -88,6 +87,22 @@ var (
 	errNoDTLS = errors.New("ICE succeeded, but the DTLS handshake did not finish")
 )
 
+// abandonSilent closes the seat's pending connections that have not been heard for long.
+func (s *seat) abandonSilent(now clock.Time) {
+	for _, c := range slices.Backward(s.pending) {
+		if now.Sub(c.heard) > deliveryLife {
+			c.abandon()
+		}
+	}
+}
+
+// closePending closes some of a seat's pending connections, each of which leaves that list.
+func (c *core) closePending(conns []*conn) {
+	for _, conn := range slices.Backward(conns) {
+		c.close(conn)
+	}
+}
+
 // abandon closes a connection that has fallen silent while it was being set up.
 func (c *conn) abandon() {
 	if len(c.checked) == 0 {
@@ -102,8 +117,11 @@ func (c *conn) abandon() {
 // that a guest who joins a settled room does not wait behind every speaker of a failover.
 func (s *stage) newcomers(now clock.Time) (n int) {
 	for i := range s.seats {
-		if c := cmp.Or(s.seats[i].pending, s.seats[i].conn); c != nil && c.greeted != 0 && now.Sub(c.greeted) < deliveryLife {
-			n++
+		for c := range s.seats[i].conns {
+			if c.greeted != 0 && now.Sub(c.greeted) < deliveryLife {
+				n++
+				break
+			}
 		}
 	}
 	return n
@@ -112,7 +130,7 @@ func (s *stage) newcomers(now clock.Time) (n int) {
 // connecting reports whether any of the room's speakers has a connection that is being set up.
 func (s *stage) connecting() bool {
 	for i := range s.seats {
-		if s.seats[i].pending != nil {
+		if len(s.seats[i].pending) > 0 {
 			return true
 		}
 	}

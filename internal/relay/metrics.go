@@ -11,6 +11,7 @@ const (
 	countGarbage
 	countFlood
 	countMuted
+	countUndated
 	countStale
 	countForwarded
 	countRetransmitted
@@ -37,6 +38,7 @@ var countNames = [counts]struct{ name, help string }{
 	countGarbage:           {"garbage_datagrams", "Datagrams dropped as malformed, forged or from a stranger."},
 	countFlood:             {"flood_datagrams", "Datagrams dropped because their sender was over its limit."},
 	countMuted:             {"muted_packets", "Packets dropped because their seat was muted."},
+	countUndated:           {"undated_packets", "Packets dropped after an unmute, because too many were waiting for a round trip to date them."},
 	countStale:             {"stale_datagrams", "Datagrams that waited through a pause of the process. Only the feed gets their media."},
 	countForwarded:         {"forwarded_packets", "Media packets sent to listeners for the first time."},
 	countRetransmitted:     {"resent_packets", "Media packets sent to listeners again."},

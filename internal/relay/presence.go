@@ -45,10 +45,7 @@ func (s *stage) notePresence(now clock.Time) {
 			continue
 		}
 		last := &seat.contact
-		for _, c := range [...]*conn{seat.conn, seat.pending} {
-			if c == nil {
-				continue
-			}
+		for c := range seat.conns {
 			// Until its first STUN check, a connection's heard is the time of its offer.
 			if last.expected = max(last.expected, c.heard); len(c.checked) > 0 {
 				last.received = max(last.received, c.heard)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 )
@@ -208,9 +207,8 @@ func TestNothingSaidWhileMutedIsForwardedAfterAStall(t *testing.T) {
 }
 
 func TestAStallLetsOutNoMutedSpeechOfASenderThatIgnoresChecks(t *testing.T) {
-	bug := knownbug.Expect(t, "A sender that answers no ICE checks depends on its RTCP")
-	if leaked, _ := stallThroughAnUnmute(t, false, false); leaked > 0 {
-		bug.Errorf("a listener got %.0f%% of the muted speech", 100*leaked)
+	if leaked, heard := stallThroughAnUnmute(t, false, false); leaked > 0 || heard < 1 {
+		t.Errorf("a listener got %.0f%% of the muted speech, and %.0f%% of what followed", 100*leaked, 100*heard)
 	}
 }
 
@@ -227,23 +225,6 @@ func TestAMoveAfterAnUnmuteLosesNothingThoughTheDownlinkIsDead(t *testing.T) {
 	c.run(3 * time.Second)
 	if heard := c.guests[0].share(talker, false, moved, c.now.Add(-time.Second), time.Second); heard < 1 {
 		t.Errorf("a listener got %.0f%%", 100*heard)
-	}
-}
-
-func TestAnUnmuteTakesEffectThoughTheDownlinkIsDead(t *testing.T) {
-	bug := knownbug.Expect(t, "A speaker who is unmuted while their downlink is dead may stay off air")
-	c, talker := withoutRTCP(t, false, clean)
-	c.run(5 * time.Second)
-	c.change(room.Mute, talker.id)
-	c.run(5 * time.Second)
-	talker.down.loss = 1
-	c.change(room.Unmute, talker.id)
-	c.run(300 * time.Millisecond)
-	talker.move(standby)
-	moved := c.now
-	c.run(3 * time.Second)
-	if heard := c.guests[0].share(talker, false, moved, c.now.Add(-time.Second), time.Second); heard < 1 {
-		bug.Errorf("a listener got %.0f%%", 100*heard)
 	}
 }
 

@@ -118,7 +118,7 @@ func (s *stage) update(now clock.Time, to assignment) {
 		seat, next := &s.seats[i], to.seats[i]
 		if next.Speaker != seat.Speaker {
 			s.core.dismiss(seat.conn)
-			s.core.close(seat.pending)
+			s.core.closePending(seat.pending)
 			seat.requests = requestLimit{}
 			seat.contact, seat.codecs = s.newContact(now), videoCodecs{}
 		}
@@ -127,7 +127,7 @@ func (s *stage) update(now clock.Time, to assignment) {
 			if seat.conn != nil && !seat.conn.sendOnly() {
 				s.core.close(seat.conn)
 			}
-			s.core.close(seat.pending)
+			s.core.closePending(seat.pending)
 			seat.takenOver = now
 		}
 		if s.inherited == now {
@@ -138,10 +138,7 @@ func (s *stage) update(now clock.Time, to assignment) {
 		}
 		if !next.Live() || next.Since != seat.Since {
 			seat.endStreams(func(*stream) bool { return true })
-			seat.onAirSince = now
-			if at := to.onAirAt[i]; s.inherited == now && at != 0 { // The keyframe with which they move here must not pass for muted.
-				seat.onAirSince = min(now, at.Add(maxClockError-s.core.lead))
-			}
+			seat.onAirSince = s.unmutedBy(now, to.onAirAt[i], next.Speaker != seat.Speaker)
 		}
 		if !next.Live() && seat.conn != nil {
 			seat.conn.elsewhere = false // we can no longer see where they send
@@ -208,8 +205,8 @@ func (s *stage) shelters(now clock.Time) bool {
 	peer := s.peerCoverage()
 	cutOff := !s.assignment.primary && (peer == nil || now.Sub(peer.linkedTo) > standbyLife)
 	for i := range s.seats {
-		for _, c := range [...]*conn{s.seats[i].conn, s.seats[i].pending} {
-			if c != nil && (c.sendOnly() && (!cutOff || now.Sub(c.heard) < standbyLife) || !s.assignment.primary && c.listening && now.Sub(c.rtpAt) < standbyLife) {
+		for c := range s.seats[i].conns {
+			if c.sendOnly() && (!cutOff || now.Sub(c.heard) < standbyLife) || !s.assignment.primary && c.listening && now.Sub(c.rtpAt) < standbyLife {
 				return true
 			}
 		}
@@ -251,6 +248,7 @@ func (s *stage) receiveRun(now clock.Time, run trunk.Run) {
 	if !run.Replay && !run.States {
 		if seat.remoteAt = now; seat.conn != nil {
 			seat.conn.capture.Away(now)
+			seat.conn.releaseBy(now, run)
 		}
 	}
 	if run.Spare {
@@ -358,9 +356,7 @@ func (s *stage) tidy(now clock.Time) {
 		} else if c != nil && now.Sub(c.secured) > overlapLife {
 			c.closePredecessor()
 		}
-		if c := seat.pending; c != nil && now.Sub(c.heard) > deliveryLife {
-			c.abandon()
-		}
+		seat.abandonSilent(now)
 	}
 	s.allocate(now, elapsed)
 	for _, sub := range s.subscriptions {

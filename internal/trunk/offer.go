@@ -35,6 +35,8 @@ type Offer struct {
 	// Client names the program that made it, and Age is for how long that has had the seat.
 	Client string        `json:"client,omitempty"`
 	Age    time.Duration `json:"age,omitempty"`
+	// Encoding is the longest that the speaker may take to encode a frame of video.
+	Encoding time.Duration `json:"encoding,omitempty"`
 	// Takeovers is the Count of the seat's [room.Takeover]. The relay must know of that too, lest it close this connection later.
 	Takeovers uint64 `json:"takeovers,omitempty"`
 	// Revision is one at which the ledger showed the seat and the placement. The

@@ -57,12 +57,31 @@ type Packet struct {
 	Key    bool // the first packet of a keyframe
 	// MayBeFresh says of audio that only a later packet will show whether it is as old as its stamp. See [capture.Refresh].
 	MayBeFresh bool
-	Level      uint8 // of audio, in dB below full scale (RFC 6464); 0 if the sender gave none
-	Layer      Layer // of video
-	Seq        int64 // the sequence number, widened so that it never wraps
-	Time       int64 // the RTP timestamp, widened likewise, in the codec's own ticks
+	// Held says of audio that its relay has kept it back until it could date it, so it is too old for listeners.
+	Held bool
+	// Postponed is how much later than its own bounds some audio is stamped, at least. See [capture.Connection.LipSync].
+	Postponed Postponement
+	Level     uint8 // of audio, in dB below full scale (RFC 6464); 0 if the sender gave none
+	Layer     Layer // of video
+	Seq       int64 // the sequence number, widened so that it never wraps
+	Time      int64 // the RTP timestamp, widened likewise, in the codec's own ticks
 	capture.Stamp
 	Payload []byte // without padding; empty if the packet was only padding
+}
+
+// A Postponement is a number of half seconds.
+type Postponement uint8
+
+const postponementUnit = 500 * time.Millisecond
+
+// PostponedBy returns the longest Postponement that is no longer than d.
+func PostponedBy(d time.Duration) Postponement {
+	return Postponement(min(d/postponementUnit, heldAudio-1))
+}
+
+// SentBy returns a time by which the packet had left its speaker, given the upper bound of its stamp. An exit after that does not concern it.
+func (p *Packet) SentBy(latest clock.Time) clock.Time {
+	return latest.Add(-time.Duration(p.Postponed) * postponementUnit)
 }
 
 // Codec returns the codec of the packet's payload.
@@ -109,6 +128,9 @@ const flagLongPath = 1 << 7
 // The top two bits of a record's flags are its Layer.
 const layerShift = 6
 
+// Audio has no layers and is never VP8, so its top three bits are its Postponement, or else heldAudio.
+const postponementShift, heldAudio = 5, 7
+
 // Append appends the packet's record to b. A relay keeps its history in this
 // form, so that serving a subscriber is a plain copy.
 func (p *Packet) Append(b []byte) []byte {
@@ -130,6 +152,11 @@ func (p *Packet) Append(b []byte) []byte {
 	}
 	if p.VP8 {
 		flags |= flagVP8
+	}
+	if !p.Video && p.Held {
+		flags |= heldAudio << postponementShift
+	} else if !p.Video {
+		flags |= byte(p.Postponed) << postponementShift
 	}
 	b = append(le.AppendUint16(b, uint16(len(p.Payload))), flags)
 	b = le.AppendUint64(b, uint64(p.Seq))
@@ -157,7 +184,10 @@ func (p *Packet) Read(b []byte) int {
 	p.Key, p.MayBeFresh = p.Key && p.Video, p.Key && !p.Video
 	p.Opus, p.VP8 = b[2]&flagOpus != 0, b[2]&flagVP8 != 0
 	p.Unbounded = b[2]&flagUnbounded != 0
-	p.Layer = Layer(b[2] >> layerShift)
+	p.Layer, p.Postponed, p.Held = Layer(b[2]>>layerShift), 0, false
+	if top := Postponement(b[2] >> postponementShift); !p.Video && top != 0 {
+		p.VP8, p.Layer, p.Postponed, p.Held = false, OnlyLayer, top%heldAudio, top == heldAudio
+	}
 	p.Seq = int64(le.Uint64(b[3:]))
 	p.Time = int64(le.Uint64(b[11:]))
 	p.Capture = clock.Time(le.Uint64(b[captureAt:]))

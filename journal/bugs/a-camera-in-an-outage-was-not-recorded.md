@@ -8,9 +8,8 @@
 
 **Fix.** While a mixer lacks the ledger, it takes video that had stopped for 1 s and comes back to have been turned on, and gives the client 15 s after the outage to say so. Video that a client has gone on sending after `video_off` stays out.
 
-**What is left.** A mixer that has the ledger, or mixes that time later, goes by the seats, unless the client [has said that its video stops](video-that-could-not-be-announced.md): [a known issue](../../docs/known-issues.md#video-that-is-turned-on-while-control-cannot-be-told-may-not-be-recorded).
-To apply the rule always would show [video that is off](video-that-was-off-is-shown.md) after every stall of a client that goes on sending.
+**That fix was a guess, and is gone.** It showed a client that sent on against its word, if its video stalled and came back in an outage. And the same packets and seats gave two recordings, by whether a mixer was there at the time.
+A client can [say that its video stops](video-that-could-not-be-announced.md), and is then shown from its return, outage or not. One that does not say so has asked to be hidden until `camera_on` is written, so leaving it out is right.
+To refuse a `video_off` that lacks the field would be as exact, but would break every client that omits it.
 
-**Cost.** Such a client is shown if its video stalls and then comes back in an outage. A screen has no large tile until the seats say that it is one.
-
-**Test.** `TestVideoThatIsOffIsShownOnlyIfItComesBackInAnOutage` in the mixer.
+**Test.** `TestVideoThatIsOffIsShownOnlyOnceItIsSaidToBeOn`, `TestALateMixerShowsVideoFromTheSameWord` and `TestVideoThatHadStoppedIsRecordedFromItsReturn` in the mixer.

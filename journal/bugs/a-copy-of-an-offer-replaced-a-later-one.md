@@ -16,5 +16,9 @@ A speaker's latest offer still gets a new connection if its own has timed out, s
 ## What is left
 
 An offer whose only try was held has a key that the relay has never seen, and an age that leaves out the pause. So the relay gets the very same messages as when the client has made the two offers in the other order,
-and then the second must replace the first. To tell them apart, clients would have to number their offers, or a seat would have to keep several connections pending. Neither was tried.
-`TestAnOfferWhoseOnlyTryWasHeldLeavesALaterOneAlone` is expected to fail.
+and then the second must replace the first. To tell them apart, clients would have to number their offers, or a seat would have to keep several connections pending.
+
+**Fix.** The second: an offer displaces nothing. A seat keeps up to 16 connections pending, and one takes the seat only by finishing DTLS. Nobody uses a held offer's answer, so it expires. Numbers would have left out every client that sends none.
+A connection that finishes closes those that were offered before it, so an old client's slow handshake cannot take the seat back. A loop that is full of pending connections first closes the seat's own, as before.
+
+**Test.** `TestAnOfferWhoseOnlyTryWasHeldLeavesALaterOneAlone` and the two after it.

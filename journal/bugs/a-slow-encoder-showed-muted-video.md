@@ -9,7 +9,7 @@ A live mixer has a margin of 100 ms. One that came late did not know when the sp
 
 **Fix.** The relay also dates a frame by the sender's last audio packet, by way of their sender reports, if that makes it over 40 ms older. The seats say when each spell began, so a late mixer has the same margin.
 
-**What cannot be had.** Nothing bounds the encoder's time if a sender has no audio, or no reports that are dated by capture. That is [a known issue](../../docs/known-issues.md#a-slow-video-encoder-with-no-sender-reports-can-show-a-moment-from-before-an-unmute).
+**What cannot be had.** Nothing bounds the encoder's time if a sender has no audio, or no reports that are dated by capture. So [an offer now states it](../an-unmute-fails-closed.md).
 An encoder that takes 300 ms sends the same packets at the same times as a prompt one whose camera runs 300 ms later, so whatever keeps the first's frames out takes as much of the second's.
 A margin of 400 ms for undated video was tried. It spared the feed an encoder of 300 ms, and one of 500 ms or 1 s still showed 67 and 533 ms from before the unmute.
 A prompt encoder then lacked 467 ms after each unmute, where it lacks 133, and `TestASlowEncoderShowsNothingFromBeforeAnUnmute` allows 200. So it was taken back.

@@ -25,6 +25,8 @@ And a sender of exact reports was sent just one check, which might be lost.
 
 ## What is left
 
+Both were later mended by [holding what cannot be dated](../an-unmute-fails-closed.md).
+
 A first version also counted echoes, and held for all. But a sender that ignores checks may echo nothing on an idle connection,
 and could then lose the keyframe of any move in the 30 s after an unmute. `TestAStallLetsOutNoMutedSpeechOfASenderThatIgnoresChecks` is expected to fail.
 

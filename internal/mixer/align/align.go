@@ -47,7 +47,6 @@ type Aligner struct {
 	pauses  []room.VideoPause
 	version uint64 // of the seats
 	cursors [room.MaxSeats]cursor
-	outage  bool // see Outage
 	rewound bool // the cursors may be another mixer's
 
 	composition media.Composition
@@ -195,10 +194,7 @@ func (a *Aligner) spellAt(seat int, end clock.Time) (spell, videoState) {
 // videoFrom returns the capture time from which a speaker's video may be shown in the part that ends at a time.
 func (a *Aligner) videoFrom(s *speaker, end clock.Time) (from clock.Time) {
 	for _, pause := range a.pauses {
-		if shownUntil := pause.From.Add(-maxShift); pause.Speaker == s.id && end > shownUntil {
-			if r := &s.resumption; r.shown && r.off.shownUntil == shownUntil {
-				pause.To = min(pause.To, r.began)
-			}
+		if pause.Speaker == s.id && end > pause.From.Add(-maxShift) {
 			from = max(from, pause.To)
 		}
 	}
@@ -290,9 +286,6 @@ func (a *Aligner) Compose(now clock.Time, part feed.Part, at clock.Time) *media.
 		video, from := state.at(end), a.videoFrom(s, end)
 		if video == room.NoVideo && state.stopped {
 			video, from = room.Camera, max(from, state.shownUntil.Add(maxShift+room.StopTime))
-		}
-		if video == room.NoVideo && s.resumes(state, at, cur.audio.Capture, a.outage) {
-			video, from = room.Camera, max(from, s.resumption.began)
 		}
 		if video == room.NoVideo {
 			cur.showing = false // The last frame is not held, as it is for video that may only be late.

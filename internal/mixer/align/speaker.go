@@ -93,8 +93,7 @@ type speaker struct {
 	// receipts are for what has been mixed in full since they were last taken.
 	receipts []leftover.Receipt
 
-	estimator  capture.Estimator
-	resumption resumption
+	estimator capture.Estimator
 
 	credit    [trunk.Layers]int // video frames that may be decoded
 	audioWork int               // samples decoded, less those that time has paid off

@@ -269,8 +269,9 @@ func (k *Keeper) End(now, passed clock.Time) feed.Offsets {
 		for i := range f.packets {
 			interval := k.air.interval(f.sender.id, f.Stream)
 			p := &f.packets[i]
-			lastInstant := p.Latest() >= passed && !interval.OnAir(p.Latest().Add(feed.SegmentDuration))
-			if len(p.Payload) == 0 || lastInstant || !interval.OnAir(p.Latest()) {
+			sent := p.SentBy(p.Latest())
+			lastInstant := sent >= passed && !interval.OnAir(sent.Add(feed.SegmentDuration))
+			if len(p.Payload) == 0 || lastInstant || !interval.OnAir(sent) {
 				p.settledIn = inherited
 			}
 		}

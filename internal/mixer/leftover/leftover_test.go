@@ -170,3 +170,17 @@ func TestAKeeperHoldsLittleHoweverLongTheShow(t *testing.T) {
 		t.Errorf("long after its last packet it holds %d flows and %d blocks", len(r.flows), r.blocks.inUse)
 	}
 }
+
+func TestAudioThatWasPostponedPastAnExitIsSaved(t *testing.T) {
+	r := newRig(t)
+	seats := room.Seats{Version: 2}
+	seats.Exits.Latest = []room.Exit{{Version: 2, Speaker: room.Host, Since: 1}}
+	seats.Exits.Latest[0].Relayed = frameTime(50)
+	r.Seat(frameTime(50), &seats)
+	for _, n := range []int64{45, 51} {
+		p := trunk.Packet{Seq: n, Postponed: trunk.PostponedBy(2 * time.Second), Payload: []byte{1}}
+		p.Time, p.Capture = 800*n, frameTime(n).Add(2*time.Second)
+		r.Receive(trunk.Run{Speaker: room.Host, Stream: stream, Source: 1, Records: p.Append(nil)})
+	}
+	r.want(Cut{}, "-45")
+}

@@ -95,7 +95,7 @@ func (s *settlement) save(f *flow, i int) bool {
 }
 
 func (s *settlement) onAir(f *flow, i int, interval *interval) bool {
-	latest := f.stamp(i).Latest()
+	latest := f.packets[i].SentBy(f.stamp(i).Latest())
 	return interval.OnAir(latest) && (!f.Video || s.air.cameraOn(interval, f.place(i), latest))
 }
 

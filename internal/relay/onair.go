@@ -1,0 +1,176 @@
+package relay
+
+import (
+	"slices"
+
+	"kiteline.dev/kiteline/internal/capture"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// This file decides which of a speaker's packets are on air. A speaker may send through a mute, so
+// after the unmute a packet passes only once it is sure to have been captured later.
+
+// maxHeldBytes bounds the packets of one connection that await their date. It is 30 s of a 1 Mbit/s
+// camera. Past it no more are held, and video stops a quarter short of that, to leave room for the audio.
+const maxHeldBytes = 5 << 20
+
+// A hold has the packets that are from after an unmute unless their link has stalled, in order of arrival.
+type hold struct {
+	packets []trunk.Packet
+	bytes   int
+	since   uint64 // see room.Seat
+}
+
+// A dating ties a packet to the earliest time at which it can have been captured.
+type dating struct {
+	*trunk.Packet
+	earliest clock.Time
+}
+
+// unmutedBy returns a seat's onAirSince, given when the ledger says that it went on air, and whether its speaker is new to us.
+func (s *stage) unmutedBy(now, onAirAt clock.Time, newcomer bool) clock.Time {
+	switch {
+	case s.inherited == now && onAirAt != 0: // The keyframe with which they move here must not pass for muted.
+		return min(now, onAirAt.Add(maxClockError-s.core.lead))
+	case s.inherited != now && newcomer:
+		return 0
+	}
+	return now
+}
+
+// passOn takes a stamped packet from the speaker, and drops it, holds it or puts it on air.
+func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
+	if !p.Video {
+		c.lastAudio = p.Stamp
+	}
+	seat := &c.stage.seats[c.seat]
+	if !seat.Live() || c.held.since != seat.Since {
+		c.held = hold{since: seat.Since}
+	}
+	unstalled, earliest := now, now
+	if now.Sub(seat.onAirSince) < 2*consentLife || len(c.held.packets) > 0 { // Later, nothing from before the unmute is still on its way.
+		unstalled, earliest = c.earliest(p, ssrc)
+	}
+	p.MayBeFresh = !p.Video && c.capture.MayBeFresh(now, p.Time, p.Stamp) // It is on air either way.
+	if delay := c.capture.LipSync(kindOf(p)); delay > 0 {
+		p.Capture, p.Postponed = p.Capture.Add(delay), trunk.PostponedBy(delay)
+	}
+	switch {
+	case !seat.onAir(unstalled):
+		c.core().counts[countMuted]++
+	case !p.Video && !c.admitAudio(now):
+		c.core().counts[countFlood]++
+	case !seat.onAir(earliest):
+		c.hold(p)
+	default:
+		c.release(now, dating{p, earliest}, true)
+		c.accept(now, p)
+	}
+}
+
+func (c *conn) accept(now clock.Time, p *trunk.Packet) {
+	seat := &c.stage.seats[c.seat]
+	if c.stream == nil || c.stream.ended {
+		before := c.stream
+		c.stream = c.stage.open(c.seat, c.core().nextStream(seat.Since), true)
+		c.stream.inherit(before)
+	}
+	if seat.accept(now, c.stream, p, false) {
+		c.stage.hurry()
+	}
+}
+
+// earliest returns the earliest time at which a packet can have been captured if its link has not stalled, and the earliest in any case.
+// They differ for a packet without bounds. Only a round trip rules out a stall before it: see [conn.probeOnAir].
+func (c *conn) earliest(p *trunk.Packet, ssrc uint32) (unstalled, earliest clock.Time) {
+	left := c.left(p.Stamp)
+	stalled := left.Add(-min(c.capture.Assumed(ssrc), consentLife))
+	if p.Unbounded {
+		stalled = p.Capture.Add(-consentLife) // No connection outlasts a longer stall.
+	}
+	unstalled, earliest = left, min(left, max(stalled, c.greeted, c.checkedAt, c.echoedAt))
+	if !p.Video {
+		return unstalled, earliest
+	}
+	encoding, byAudio := max(c.encoding, c.capture.Encoding(rtc.Video)), c.left(p.BeforeEncoding(c.lastAudio))
+	return min(unstalled.Add(-encoding), byAudio), min(earliest.Add(-encoding), byAudio)
+}
+
+// left returns the earliest time at which a packet can have left its sender, unless the link has stalled. A stamp alone does not say
+// that if it is Unbounded, or if its sender echoes no reports. But no packet is on its way for longer than an RTT, or than the handshake took.
+func (c *conn) left(s capture.Stamp) clock.Time {
+	rtt := c.path.least
+	switch {
+	case c.path.samples == 0:
+		handshake := min(c.secured.Sub(c.greeted), rtc.Patience) // A longer one has waited for a lost flight, or for the peer.
+		rtt = max(handshake, c.checkRTT, capture.DefaultRTT)
+	case s.Unbounded:
+		rtt = max(c.path.latest, c.path.smooth)
+	}
+	return min(s.Capture.Add(-captureError), s.Earliest(), s.Latest().Add(-rtt))
+}
+
+func (c *conn) hold(p *trunk.Packet) {
+	limit, size := maxHeldBytes, trunk.RecordHeader+len(p.Payload)
+	if p.Video {
+		limit -= maxHeldBytes / 4
+	}
+	if c.held.bytes+size > limit {
+		c.core().counts[countUndated]++
+		return
+	}
+	kept := *p
+	kept.Payload, kept.Held = slices.Clone(p.Payload), true
+	c.held.packets, c.held.bytes = append(c.held.packets, kept), c.held.bytes+size
+}
+
+// release dates held packets by a later one of the same speaker, and puts those on air that prove to be from after the unmute.
+// Within a track of this connection the timestamps tell how much older they are. Otherwise only the sender's own clock can.
+func (c *conn) release(now clock.Time, by dating, ours bool) {
+	if len(c.held.packets) == 0 {
+		return
+	}
+	var tracks [rtc.Kinds][trunk.Layers]dating
+	if ours {
+		tracks[kindOf(by.Packet)][by.Layer] = by
+	}
+	for _, p := range slices.Backward(c.held.packets) {
+		if track := &tracks[kindOf(&p)][p.Layer]; track.Packet == nil && !ours && p.Sender != 0 && by.Sender != 0 {
+			*track = dating{&p, by.earliest.Add(p.Sender.Sub(by.Sender))}
+			if p.Video {
+				track.earliest = track.earliest.Add(-c.encoding)
+			}
+		}
+	}
+	seat := &c.stage.seats[c.seat]
+	c.held.packets = slices.DeleteFunc(c.held.packets, func(p trunk.Packet) bool {
+		track := tracks[kindOf(&p)][p.Layer]
+		if track.Packet == nil {
+			return false
+		}
+		// A date that is after the packet's own arrival shows that a clock has jumped since.
+		earliest := capture.Stamp{Capture: track.earliest}.After(p.Codec().Time(p.Time).Sub(p.Codec().Time(track.Time))).Earliest()
+		if c.held.since == seat.Since && seat.onAir(earliest) && earliest <= p.Latest() {
+			c.accept(now, &p)
+		} else {
+			c.core().counts[countMuted]++
+		}
+		c.held.bytes -= trunk.RecordHeader + len(p.Payload)
+		return true
+	})
+}
+
+// releaseBy dates the held packets of a speaker who has moved on, by what they send to the other relay.
+func (c *conn) releaseBy(now clock.Time, run trunk.Run) {
+	if len(c.held.packets) == 0 {
+		return
+	}
+	for p := range run.Packets() {
+		if !p.Unbounded && p.Sender != 0 {
+			c.release(now, dating{&p, p.Earliest()}, false)
+			return
+		}
+	}
+}

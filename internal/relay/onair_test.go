@@ -1,0 +1,160 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// share returns how many of the frames that a guest captured in a span the subscriber got, and how far off its worst stamp is.
+func (t *tap) share(g *guest, video bool, since, until clock.Time) (share float64, off time.Duration) {
+	got, all := map[uint32]bool{}, 0
+	for _, p := range t.got {
+		if p.Speaker == g.id && p.Video == video && p.Captured >= since && p.Captured < until {
+			got[p.Frame], off = true, max(off, p.capture.Sub(p.Captured).Abs())
+		}
+	}
+	for id, at := range g.captured {
+		if id.video == video && at >= since && at < until {
+			all++
+		}
+	}
+	return float64(len(got)) / float64(all), off
+}
+
+// unmuteWithNoDownlink returns a speaker who has been unmuted without a downlink, and has just moved to the standby.
+func unmuteWithNoDownlink(t *testing.T) (*cell, *guest, *tap) {
+	c, talker := withoutRTCP(t, false, clean)
+	mixer := c.relays[standby].tap(trunk.Local, c.now)
+	c.run(5 * time.Second)
+	c.change(room.Mute, talker.id)
+	c.run(5 * time.Second)
+	talker.down.loss = 1
+	c.change(room.Unmute, talker.id)
+	c.run(300 * ms)
+	talker.move(standby)
+	c.run(ms)
+	return c, talker, mixer
+}
+
+func TestWhatFollowsAnUnmuteBehindADeadDownlinkReachesTheMixerOnceItIsDated(t *testing.T) {
+	for _, outage := range []time.Duration{3 * time.Second, 25 * time.Second} {
+		c, talker, mixer := unmuteWithNoDownlink(t)
+		moved := c.now
+		c.run(outage)
+		talker.down.loss = 0
+		back := c.now
+		c.run(4 * time.Second)
+		for _, video := range []bool{false, true} {
+			if got, off := mixer.share(talker, video, moved, c.now.Add(-time.Second)); got < 1 || off > 40*ms {
+				t.Errorf("after %v, the mixer has %.1f%% (video: %v), stamped up to %v off", outage, 100*got, video, off)
+			}
+			if heard := c.guests[0].share(talker, video, back.Add(2*time.Second), c.now.Add(-time.Second), 400*ms); heard < 1 {
+				t.Errorf("after %v, a listener gets %.0f%% (video: %v)", outage, 100*heard, video)
+			}
+		}
+		if stale := c.guests[0].share(talker, false, moved, back.Add(-400*ms), time.Minute); stale > 0 {
+			t.Errorf("a listener was played %.0f%% of the old speech", 100*stale)
+		}
+	}
+}
+
+func TestHeldPacketsAreDatedByWhatTheirSpeakerSendsToTheOtherRelay(t *testing.T) {
+	c, talker, mixer := unmuteWithNoDownlink(t)
+	moved := c.now
+	report := func() {
+		c.run(time.Second)
+		reading := rtc.Reading{NTP: rtc.NTPAt(c.now), Time: talker.audioTime()}
+		talker.active.send(talker.active.cipher.SealRTCP(nil, rtc.AppendSenderReport(nil, rtc.AudioSSRC, reading)))
+		c.run(2 * time.Second)
+	}
+	report()
+	left := c.now
+	talker.move(primary)
+	report()
+	if got, _ := mixer.share(talker, false, moved, left); got < 1 {
+		t.Errorf("the mixer has %.0f%%", 100*got)
+	}
+}
+
+func TestAConnectionHoldsOnlySoMuchAndAudioLongest(t *testing.T) {
+	c, talker, _ := unmuteWithNoDownlink(t)
+	c.run(100 * ms)
+	conn := c.relays[standby].core.byAddr[talker.active.addr]
+	for range 2 * maxHeldBytes / rtc.MaxPayload {
+		conn.hold(&trunk.Packet{Video: true, Payload: make([]byte, rtc.MaxPayload)})
+	}
+	before := len(conn.held.packets)
+	if c.run(time.Second); conn.held.bytes > maxHeldBytes || len(conn.held.packets) < before+45 || conn.core().counts[countUndated] == 0 {
+		t.Errorf("it holds %d bytes, and took %d packets in a second", conn.held.bytes, len(conn.held.packets)-before)
+	}
+	c.change(room.Mute, talker.id)
+	if c.run(100 * ms); conn.held.bytes > 0 {
+		t.Errorf("it holds %d bytes under the next mute", conn.held.bytes)
+	}
+}
+
+// joinDeafEncoder seats an encoder that hears nothing: no check, no report and no request for a keyframe.
+func joinDeafEncoder(t *testing.T, link wire) (*cell, *guest) {
+	c, encoder := withoutRTCP(t, true, link)
+	encoder.down.loss = 1
+	return c, encoder
+}
+
+func TestAStandingQueueLetsOutNoMutedSpeechOfAnEncoderThatAnswersNothing(t *testing.T) {
+	c, encoder := joinDeafEncoder(t, clean)
+	c.run(5 * time.Second)
+	c.change(room.Mute, encoder.id)
+	muted := c.now
+	encoder.up.delay = 2 * time.Second
+	c.run(10 * time.Second)
+	c.change(room.Unmute, encoder.id)
+	unmuted := c.now
+	c.run(8 * time.Second)
+	leaked := c.guests[0].share(encoder, false, muted, unmuted, time.Minute)
+	if heard := c.guests[0].share(encoder, false, unmuted.Add(200*ms), c.now.Add(-3*time.Second), time.Minute); leaked > 0 || heard < 1 {
+		t.Errorf("a listener got %.0f%% of the muted speech, and %.0f%% of what followed", 100*leaked, 100*heard)
+	}
+}
+
+// Nothing but its offer shows how long this sender takes to encode.
+func TestNoVideoFromUnderAMuteOutlastsTheEncodingTimeOfItsOffer(t *testing.T) {
+	for _, takes := range []time.Duration{0, 300 * ms, time.Second} {
+		c, talker := withoutRTCP(t, true, wire{delay: 10 * ms})
+		talker.keyEvery, talker.spread, talker.encoding = 1, 0, takes
+		c.relays[primary].core.byAddr[talker.ends[primary].addr].encoding = time.Second
+		mixer := c.relays[primary].tap(trunk.Local, c.now)
+		c.run(5 * time.Second)
+		c.change(room.Mute, talker.id)
+		muted := c.now
+		c.run(3 * time.Second)
+		c.change(room.Unmute, talker.id)
+		unmuted := c.now
+		c.run(5 * time.Second)
+		leaked, _ := mixer.share(talker, true, muted, unmuted)
+		seen, _ := mixer.share(talker, true, unmuted.Add(1200*ms-takes), c.now.Add(-2*time.Second))
+		heard, _ := mixer.share(talker, false, unmuted.Add(100*ms), c.now.Add(-time.Second))
+		if leaked > 0 || seen < 1 || heard < 1 {
+			t.Errorf("at %v, the mixer has %.2f of the muted video, and then %.2f of the video and %.2f of the audio", takes, leaked, seen, heard)
+		}
+	}
+}
+
+func TestAnEncoderIsSeenFromItsOpeningKeyframe(t *testing.T) {
+	for _, delay := range []time.Duration{0, 5 * ms, 40 * ms} {
+		c, encoder := joinDeafEncoder(t, wire{delay: delay})
+		encoder.keyEvery = 250
+		c.relays[primary].core.byAddr[encoder.ends[primary].addr].encoding = time.Second
+		mixer := c.relays[primary].tap(trunk.Local, c.now)
+		c.run(3 * time.Second)
+		for _, video := range []bool{false, true} {
+			if got, _ := mixer.share(encoder, video, epoch, c.now.Add(-time.Second)); got < 1 {
+				t.Errorf("%v away, the mixer has %.0f%% (video: %v)", delay, 100*got, video)
+			}
+		}
+	}
+}

@@ -1,0 +1,36 @@
+# An unmute fails closed, and destroys nothing
+
+**The rule** (`internal/relay/onair.go`). After an unmute, a packet is on air only if it cannot have been captured before. One that is sure to be older is dropped.
+One that is later unless its link has stalled is held, until another packet dates it. A join has no such check, since nothing was muted before it.
+
+## The problem
+
+The check had three ways to fail open, and two to destroy what it should have passed.
+
+| case | what happened | now |
+|---|---|---|
+| A slow video encoder whose reports do not show it | Frames from under the mute were shown. Only the mixer's margin of 100 ms stood against that. | The offer states `encoding_ms`, 1 s by default. An encoder's reports can only raise it. |
+| A sender that answers no ICE checks, after a stall | It was exempt from the wait for a round trip, and its muted speech got out. | The handshake is its first round trip, and an echo counts as one too. |
+| The same, behind a standing queue | The queue is taken for timestamps that have slipped, so muted speech passed for later. | Such a slip places frames, and does not count at an unmute. |
+| An unmute behind a dead downlink | No round trip could end, so all was dropped until the downlink was back. | It is held, and goes to the mixer once it is dated. |
+| An encoder's opening keyframe | It came within an assumed RTT of the join, and was taken for muted. With a keyframe every 250 frames, the picture began 8 s late. | Passed. With libdatachannel, picture and sound begin together. |
+
+## The options
+
+| option | result |
+|---|---|
+| A fixed margin for undated video | [Tried before](bugs/a-slow-encoder-showed-muted-video.md): any margin is too short for some and too long for all others. Only the sender knows, so it states it. |
+| Exempt senders with reports from the default | Not built. pion dates its reports by the sending, and those look just like true ones. |
+| Refuse senders that answer no checks | Not built. FFmpeg's WHIP muxer is one. Its steady frames have bounds, so it is on air after an unmute like any other. |
+| Pass on what cannot be dated | The relay gets the same packets as from a link that stalled under the mute. To play muted speech is the worse fault. |
+| **Hold it** | Kept. In virtual time, the mixer got every frame of outages of 3 and 25 s, stamped within 9 ms. |
+
+## What went wrong on the way
+
+- The first version released the held audio like any other. The speaker's own relay kept it from the listeners, but the other relay played all of it to its own, seconds late. It is now marked on the trunk.
+- A client with a dead downlink moves back and forth, so the relay that holds its packets may never get another. The sender's own clock then dates them, by what it sends to the other relay.
+
+## What it costs
+
+A client that states nothing is seen a second later after each unmute. It is heard as soon as before. Held packets are lost if their connection ends first, if there is no
+round trip for 30 s, or if the speaker has moved on and never reported their clock. No listener had heard those.
