@@ -144,8 +144,8 @@ func TestAskersCannotGetAGuestsNewKeyRefused(t *testing.T) {
 		}
 	}
 	prefix := "answers/" + string(id) + "/filter/"
-	if kept := len(w.Do(ledger.Txn{Then: []ledger.Op{ledger.GetRange(prefix, ledger.PrefixEnd(prefix), 1000)}}).Ops[0].Entries); kept > 512+room.MaxAsking {
-		t.Errorf("the filters have %d keys", kept)
+	if kept := keysUnder(w, prefix) - keysUnder(w, prefix+"0:"); kept > room.MaxAsking {
+		t.Errorf("the askers' traces have %d keys", kept)
 	}
 }
 
@@ -194,8 +194,9 @@ func TestARoomsAnswersAreBoundedAndLeaveWithIt(t *testing.T) {
 	w := NewWorld(t, Config{}, 1, 1)
 	id := w.Open(1, Pairs)[0]
 	crowdAsks(w, id, 5*ledger.AnswersKept-500)
-	if n := keysUnder(w, "answers/"); n > 3*ledger.AnswersKept { // two generations, and the accounts of one
-		t.Errorf("the room has %d keys", n)
+	shards := keysUnder(w, "answers/"+string(id)+"/filter/0:")
+	if n := keysUnder(w, "answers/") - shards; n > 3*ledger.AnswersKept || shards > 4096 { // two generations, and the accounts of one
+		t.Errorf("the room has %d keys, and %d for the crowd's traces", n, shards)
 	}
 	w.Do(ledger.Retire(id))
 	feeds, err := ledger.Feeds(t.Context(), w.KV)

@@ -260,6 +260,9 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 	if budgets[class].side != ledger.Hosts && c.Op != room.Leave && u.MayHaveForgotten(q) {
 		return room.Event{}, refuse(api.KeyReused, "that idempotency key may have been used long ago, and room %s no longer has the answer; use a new one", u.ID)
 	}
+	if budgets[class].side == ledger.Viewers && c.Op != room.Leave && !u.CanTrace(q) {
+		return room.Event{}, refuse(api.Full, "room %s has had as many requests from this asker, or from its audience, as it can remember", u.ID)
+	}
 	side, tooMany := u.afford(q.Caller, class, c, err == nil && u.withdraws(c.Op, &next))
 	if tooMany != nil {
 		return room.Event{}, tooMany

@@ -84,11 +84,11 @@ func (q Question) keyIn(side Side, generation int) string {
 
 func (q Question) accountKey(side Side) string { return accountsOf(q.Room, side) + q.Caller.name() }
 
-// reads returns the reads of q's shard of the filter, and then for each side those of the caller's
+// reads returns the reads of the two keys that may hold q's trace, and then for each side those of the caller's
 // account and of the two keys that may hold the answer.
 func (q Question) reads(salts Salts) []Op {
-	shard, _ := q.trace(salts)
-	reads := []Op{Get(shard)}
+	t := q.trace(salts)
+	reads := []Op{Get(t.shard), Get(t.bloom)}
 	for _, side := range q.Caller.sides() {
 		reads = append(reads, Get(q.accountKey(side)), Get(q.keyIn(side, 0)), Get(q.keyIn(side, 1)))
 	}
@@ -176,9 +176,9 @@ func (t Tally) Old(now clock.Time) bool { return now.Sub(t.At) > room.AnswerLife
 
 // learn takes in the results of q's reads.
 func (f *File) learn(q Question, found []Result) (err error) {
-	shard, _ := q.trace(f.salts)
-	f.shards[shard] = found[0].Entry().Value
-	for side := range slices.Chunk(found[1:], 3) {
+	t := q.trace(f.salts)
+	f.shards[t.shard], f.shards[t.bloom] = found[0].Entry().Value, found[1].Entry().Value
+	for side := range slices.Chunk(found[2:], 3) {
 		if e := side[0].Entry(); e.Rev != 0 && err == nil {
 			f.Accounts[q.Caller], err = Decode[Account](e)
 		}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
@@ -10,65 +11,100 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// Any number of viewers may ask for a seat, so a room cannot keep all their answers. But it keeps a trace of each
-// in a Bloom filter, which is not cleared while they may ask. A question that the filter lacks is surely new.
+// Any number of viewers may ask for a seat, so a room cannot keep all their answers. But it keeps a hash of
+// each question, its trace, for as long as they may ask. A question that has no trace is surely new.
 //
-// The crowd's filter is in shards, so that a question reads and writes one small key. It mistakes a new question for an old one
-// in under 1 of 100,000 cases after 20,000 answers, in 1 of 1,000 after 100,000, and in 1 of 15 after 370,000.
+// The crowd's traces are in shards, so that a question reads and writes one small key.
 const (
-	shardBits  = 12 // A shard has 4,096 bits,
-	shardsBits = 9  // and a filter 512 shards.
-	filterBits = 4  // A question sets so many.
+	traceBytes  = 8
+	crowdShards = 4096
+	// shardTraces bounds a shard at 4 KiB, and so a room's crowd at about two million asks.
+	shardTraces = 512
 )
 
-// filterOf returns the key of the filter of someone who has waited for a seat. It is still consulted when they are
-// a guest, and a flood can fill a filter, so they share it with nobody. It has one shard.
+// filterOf begins the keys of the traces of someone who has waited for a seat, who has one shard, or with Nobody of the crowd's.
 func filterOf(id room.ID, who room.Speaker) string {
 	return fmt.Sprintf("%sfilter/%d", answersOf(id), who)
 }
 
-// trace returns the key of q's shard, and its bits there. The ledger's salts hide both from
-// viewers, who could otherwise choose keys that fill one shard. A rebuilt ledger has new salts, and no filters.
-func (q Question) trace(salts Salts) (key string, bits [filterBits]uint64) {
+func shardKey(id room.ID, who room.Speaker, shard uint16) string {
+	return fmt.Sprintf("%s:%x", filterOf(id, who), shard)
+}
+
+// A trace is a question's hash, with the keys that may hold it.
+type trace struct {
+	hash  []byte
+	shard string
+	// bloom is the key of the Bloom filter that formats before 6 kept in place of the shard. It is only read.
+	bloom string
+}
+
+// trace returns q's trace. The ledger's salts hide it from viewers, who could otherwise
+// choose keys that fill one shard. A rebuilt ledger has new salts, and no traces.
+func (q Question) trace(salts Salts) trace {
 	mac := hmac.New(sha256.New, []byte(salts))
 	fmt.Fprint(mac, answersOf(q.Room), q.name())
-	hash := binary.BigEndian.Uint64(mac.Sum(nil))
-	for i := range bits {
-		bits[i], hash = hash%(1<<shardBits), hash>>shardBits
+	sum := mac.Sum(nil)
+	t := trace{hash: sum[:traceBytes], bloom: filterOf(q.Room, q.Caller.By)}
+	var shard uint16
+	if q.Caller.By == room.Nobody {
+		shard = binary.BigEndian.Uint16(sum[traceBytes:]) % crowdShards
+		t.bloom += fmt.Sprintf(".%x", binary.BigEndian.Uint16(sum)%bloomShards)
 	}
-	if key = filterOf(q.Room, q.Caller.By); q.Caller.By == room.Nobody {
-		key += fmt.Sprintf(".%x", hash%(1<<shardsBits))
+	t.shard = shardKey(q.Room, q.Caller.By, shard)
+	return t
+}
+
+// The shape of the older formats' filters.
+const bloomShards, bloomBits, bloomProbes = 512, 4096, 4
+
+func (t trace) inBloom(filter []byte) bool {
+	hash := binary.BigEndian.Uint64(t.hash)
+	for range bloomProbes {
+		if bit := hash % bloomBits; len(filter) != bloomBits/8 || filter[bit/8]&(1<<(bit%8)) == 0 {
+			return false
+		}
+		hash /= bloomBits
 	}
-	return key, bits
+	return true
+}
+
+func (t trace) inShard(shard []byte) bool {
+	for hash := range slices.Chunk(shard, traceBytes) {
+		if bytes.Equal(hash, t.hash) {
+			return true
+		}
+	}
+	return false
 }
 
 // MayHaveForgotten reports whether q, which has no answer in the file, may once have had one. If so, it always will.
 func (f *File) MayHaveForgotten(q Question) bool {
-	key, bits := q.trace(f.salts)
-	shard := f.shards[key]
-	return f.Tally.Sides[Viewers].Number > 1 && len(shard) == 1<<shardBits/8 &&
-		!slices.ContainsFunc(bits[:], func(bit uint64) bool { return shard[bit/8]&(1<<(bit%8)) == 0 })
+	t := q.trace(f.salts)
+	return f.Tally.Sides[Viewers].Number > 1 && (t.inShard(f.shards[t.shard]) || t.inBloom(f.shards[t.bloom]))
 }
 
-// traces returns the steps that add the viewers' decisions to the filters. Someone who has departed
+// CanTrace reports whether there is space for the trace of a viewer's question. Once there is none, there never is again.
+func (f *File) CanTrace(q Question) bool {
+	return len(f.shards[q.trace(f.salts).shard]) < shardTraces*traceBytes
+}
+
+// traces returns the steps that add the viewers' decisions to the shards. Someone who has departed
 // needs none, as the room refuses them everything from then on. Nor does a decline of the host's.
 func (a *Amendment) traces() (steps []Op) {
 	for _, who := range a.Departed {
-		steps = append(steps, Delete(filterOf(a.ID, who)))
+		steps = append(steps, Delete(shardKey(a.ID, who, 0)))
 	}
 	for _, d := range a.Decisions {
 		if d.Side != Viewers || d.Caller.By == room.Host || slices.Contains(a.Departed, d.Caller.By) {
 			continue
 		}
-		key, bits := d.trace(a.salts)
-		i := slices.IndexFunc(steps, func(step Op) bool { return step.Key == key })
+		t := d.trace(a.salts)
+		i := slices.IndexFunc(steps, func(step Op) bool { return step.Key == t.shard })
 		if i < 0 {
-			i, steps = len(steps), append(steps, Put(key, make([]byte, 1<<shardBits/8)))
-			copy(steps[i].Value, a.shards[key])
+			i, steps = len(steps), append(steps, Put(t.shard, a.shards[t.shard]))
 		}
-		for _, bit := range bits {
-			steps[i].Value[bit/8] |= 1 << (bit % 8)
-		}
+		steps[i].Value = slices.Concat(steps[i].Value, t.hash)
 	}
 	return steps
 }

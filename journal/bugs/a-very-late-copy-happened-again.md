@@ -22,6 +22,9 @@ A live room that is upgraded from format 3 has no trace of its viewers' earlier 
 the most was 37,000 (calculated). The archivist deletes those 4,096 at a time. A host's change reads three more keys. A viewer's answer writes 512 bytes more, and the crowd's filter takes up to 256 KB, and that of an asker, or of a guest who was one, 512 bytes. A viewer's new key is refused in 1 of 1,000 cases after 100,000 asks,
 and 1 of 15 after 370,000, which is a day's flood from anonymous viewers (calculated), and no choice of keys hastens it. Another key gets through. Speed was not measured. Format 4.
 
-No attempt has been made on those refusals. A larger filter would only put them off.
+**Format 6 keeps hashes in place of the filter,** which ends those refusals: 8 bytes for each key. After 100,000 asks, 0 of 100,000 new keys are refused, and the largest
+of 4,096 shards has 320 bytes. The filter's 512 shards would each hold 11 KB after a day's flood, and every ask rewrites one, so a round of 100 asks would near the limit of a
+transaction (calculated). A shard stops at 4 KiB, and its keys are then told `full`: about two million asks, or 16 MB. The costs: up to 3,584 more keys in such a room, and one more
+read for each change, of the old filter, which a room that was live at the upgrade still needs.
 
 **Test.** `TestACopyOfARequestChangesNothingAfterAnyNumberOfOthers`, `TestAViewersRequestWhoseAnswerWasForgottenDoesNotHappenAgain`, `TestAskersCannotGetAGuestsNewKeyRefused`, `TestViewersCannotGetAnothersNewKeyRefused`, `TestAViewersShardOfTheFilterDependsOnTheSalts`, `TestAHostWhoHasFilledTheirQuotaCanDeclineAnAsker` and `TestACallerWhoHasFilledTheirQuotaIsRefusedAloneAndNeverAnExit`.
