@@ -27,7 +27,7 @@ const writer = 0x5eed
 
 // A cell is real stores on real sockets and disks, whose chores the test runs by hand.
 type cell struct {
-	t      *testing.T
+	t      testing.TB
 	kv     *memory.Ledger
 	mirror *ledger.Mirror
 	stores []*member
@@ -43,7 +43,7 @@ type member struct {
 	auditor *auditor
 }
 
-func newCell(t *testing.T, stores int) *cell {
+func newCell(t testing.TB, stores int) *cell {
 	c := &cell{t: t, kv: memory.New(), mirror: ledger.NewMirror(), stores: make([]*member, stores)}
 	c.client = bucket.OpenDisks(c.node("mixer", ""))
 	for i := range stores {

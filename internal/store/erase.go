@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"slices"
 
 	"kiteline.dev/kiteline/internal/feed"
@@ -19,6 +18,8 @@ import (
 type shelfVisit struct {
 	shelfTask
 	*summary
+	// loaded is the checksum of the summary, if it was read from the storage.
+	loaded    uint32
 	uncovered []*packVisit
 	err       error
 }
@@ -36,18 +37,18 @@ type packVisit struct {
 
 // visit brings some shelves' summaries up to date, and takes every deleted room out of their packs.
 func (e *eraser) visit(ctx context.Context, visits []*shelfVisit) {
-	eachAtOnce(e.atOnce, visits, func(v *shelfVisit) { v.err = e.load(ctx, v) })
-	var rooms []catalog.Key
-	for _, v := range visits {
-		rooms = slices.AppendSeq(rooms, maps.Keys(v.rooms))
-	}
-	gone, err := e.deletedAmong(ctx, rooms)
 	eachAtOnce(e.atOnce, visits, func(v *shelfVisit) {
-		if v.err = cmp.Or(v.err, err); v.err == nil {
-			v.forget(gone)
+		if v.err = e.load(ctx, v); v.err == nil {
 			v.err = e.list(ctx, v)
 		}
 	})
+	for _, v := range visits {
+		if delete(e.deleted, v.shelf); v.loaded != 0 && v.loaded != e.indexed[v.shelf] {
+			rooms := v.rooms()
+			e.unchecked, e.indexed[v.shelf] = append(e.unchecked, e.index.unknown(rooms)...), v.loaded
+			e.index.add(v.shelf, rooms)
+		}
+	}
 
 	var packs []*packVisit
 	for _, v := range visits {
@@ -58,7 +59,6 @@ func (e *eraser) visit(ctx context.Context, visits []*shelfVisit) {
 	for _, v := range visits {
 		if v.err == nil {
 			v.err = e.finish(ctx, v)
-			e.index.add(v.shelf, maps.Keys(v.rooms))
 		}
 	}
 }
@@ -70,15 +70,11 @@ func (e *eraser) load(ctx context.Context, v *shelfVisit) (err error) {
 		if data, err = e.storage.loadSummary(ctx, v.shelf); errors.Is(err, fs.ErrNotExist) {
 			err = nil
 		}
-		v.summary = decodeSummary(v.shelf, e.lineage, data)
+		v.summary, v.loaded = decodeSummary(v.shelf, e.lineage, data)
 	}
 	v.uncover(v.reread.has)
+	v.forget(e.deleted[v.shelf])
 	return err
-}
-
-// deletedAmong looks up the rooms that the index does not hold. Those that it does are not deleted.
-func (e *eraser) deletedAmong(ctx context.Context, rooms []catalog.Key) (map[catalog.Key]bool, error) {
-	return e.deletions.Among(ctx, e.index.unknown(rooms))
 }
 
 func (e *eraser) list(ctx context.Context, v *shelfVisit) error {
@@ -110,7 +106,7 @@ func (e *eraser) erasePacks(ctx context.Context, packs []*packVisit) {
 	for _, p := range packs {
 		rooms = append(rooms, p.rooms...)
 	}
-	gone, err := e.deletedAmong(ctx, rooms)
+	gone, err := e.deletions.Among(ctx, e.index.unknown(rooms))
 	var shared []*packVisit
 	for _, p := range packs {
 		held := len(p.rooms)
@@ -138,6 +134,7 @@ func roomsIn(entries []pack.Entry) (rooms []catalog.Key) {
 // finish discards a shelf's spent packs, and covers the others that are now free of deleted rooms.
 func (e *eraser) finish(ctx context.Context, v *shelfVisit) (err error) {
 	var spent []uint64
+	var clean []*packVisit
 	erased := false
 	for _, p := range v.uncovered {
 		switch erased = erased || p.erased; {
@@ -147,9 +144,11 @@ func (e *eraser) finish(ctx context.Context, v *shelfVisit) (err error) {
 		case p.spent:
 			spent = append(spent, p.id.Seq)
 		default:
-			v.cover(p.id.Seq, p.rooms)
+			clean = append(clean, p)
+			e.index.add(v.shelf, p.rooms)
 		}
 	}
+	v.cover(clean)
 	if len(spent) > 0 {
 		err = cmp.Or(e.storage.discard(ctx, v.shelf, spent), err)
 	}

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
-	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -251,48 +250,5 @@ func TestAnOlderFileThatIsCopiedOverAPackIsErasedAgain(t *testing.T) {
 	c.must(c.stores[0].eraser.erase(t.Context()))
 	if data, _ := os.ReadFile(path); bytes.Contains(data, []byte("part 0")) || !bytes.Contains(data, []byte("first")) {
 		t.Error("the deleted recording is back on the disk, or the other is gone")
-	}
-}
-
-func heapBytes() float64 {
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	return float64(stats.HeapAlloc)
-}
-
-// BenchmarkHistory has storage in memory, so its times are the CPU's. Run it with -benchtime 100x.
-func BenchmarkHistory(b *testing.B) {
-	for _, recordings := range []int{2_000, 20_000, 200_000} {
-		h := newHistory(b, recordings)
-		first := h.start()
-		h.e = nil
-		before := heapBytes()
-		again := h.start()
-		perRecording := (heapBytes() - before) / float64(recordings)
-		b.Run(fmt.Sprint("list/", recordings), func(b *testing.B) {
-			h.work = work{}
-			var after catalog.Position
-			for b.Loop() {
-				page, err := catalog.New(h.Read).List(b.Context(), h.kv, after, 1000)
-				if h.check(err); page[999].Room == roomNumber(recordings-1) {
-					page[999].Position = catalog.Position{}
-				}
-				after = page[999].Position
-			}
-			b.ReportMetric(float64(h.work.pages)/float64(b.N), "reads/op")
-		})
-		b.Run(fmt.Sprint("delete/", recordings), func(b *testing.B) {
-			reads := 0
-			for i := 0; b.Loop(); i++ {
-				h.delete(roomNumber(i * 7919 % recordings))
-				h.archive()
-				w := h.erase()
-				reads += w.pages + w.lists + w.tables + w.summaries
-			}
-			b.ReportMetric(float64(reads)/float64(b.N), "reads/op")
-			b.ReportMetric(perRecording, "index-B/recording")
-			b.Logf("the first start takes %+v, and a later one %+v", first, again)
-		})
 	}
 }

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"kiteline.dev/kiteline/internal/feed"
@@ -21,6 +23,10 @@ const (
 	shelvesAtOnce = 16
 	// maxPass is when a pass with much to do stops, so that the shelves that have failed get their next try.
 	maxPass = 30 * time.Second
+	// maxUnchecked rooms are gathered before they are looked up, so that each page of the catalog is read for several.
+	maxUnchecked = 1 << 20
+	// checkedAtOnce is how many of those a page that cannot be read holds up.
+	checkedAtOnce = 1024
 )
 
 // storage is where an eraser finds packs: on a disk, or in S3. What has gone meanwhile gives fs.ErrNotExist.
@@ -66,6 +72,12 @@ type eraser struct {
 	index     roomIndex
 	// open holds the summaries of the shelves that have changed lately.
 	open map[pack.Shelf]*summary
+	// indexed has the checksum of each saved summary whose rooms have been added to the index.
+	indexed map[pack.Shelf]uint32
+	// unchecked lists the rooms that the index has from those, and that may have been deleted long ago.
+	unchecked []catalog.Key
+	// deleted has the rooms that are yet to be erased from each shelf.
+	deleted map[pack.Shelf][]catalog.Key
 
 	mu sync.Mutex
 	// due holds the shelves with new packs or deletions. They go before the backlog, which has each old shelf after a start.
@@ -87,6 +99,7 @@ func newEraser(kv ledger.KV, c *catalog.Catalog, s storage, limits eraseLimits, 
 		eraseLimits: limits, catalog: c, deletions: catalog.NewDeletions(kv, c), storage: s, log: log, lineage: lineage,
 		pace: rate.NewLimiter(limits.rate, pack.MaxSize), index: roomIndex{runs: map[catalog.Key][]shelfRun{}},
 		open: map[pack.Shelf]*summary{}, due: map[pack.Shelf]packSet{},
+		indexed: map[pack.Shelf]uint32{}, deleted: map[pack.Shelf][]catalog.Key{},
 	}
 }
 
@@ -178,6 +191,10 @@ func (e *eraser) erase(ctx context.Context) (err error) {
 		}
 		e.closeQuiet(ctx)
 		more = due+old > len(visits)
+		if old < shelvesAtOnce || len(e.unchecked) >= maxUnchecked {
+			found, failure := e.checkOldRooms(ctx)
+			more, err = more || found, cmp.Or(err, failure)
+		}
 	}
 	return err
 }
@@ -187,27 +204,56 @@ func (e *eraser) followDeletions(ctx context.Context) error {
 	for _, key := range deleted {
 		for _, shelf := range e.index.remove(key) {
 			if e.storage.owns(shelf) {
-				e.changed(shelf, packSet{})
+				e.eraseFrom(shelf, key)
+			} else { // Should the shelf become this store's, it starts from what the owner has saved.
+				delete(e.open, shelf)
+				delete(e.indexed, shelf)
 			}
 		}
 	}
 	return err
 }
 
+func (e *eraser) eraseFrom(shelf pack.Shelf, key catalog.Key) {
+	e.deleted[shelf] = append(e.deleted[shelf], key)
+	e.changed(shelf, packSet{})
+}
+
+// checkOldRooms looks up the unchecked rooms, and reports whether any was deleted.
+func (e *eraser) checkOldRooms(ctx context.Context) (found bool, err error) {
+	slices.SortFunc(e.unchecked, catalog.Key.Compare)
+	var left []catalog.Key
+	for keys := range slices.Chunk(e.unchecked, checkedAtOnce) {
+		gone, failure := e.deletions.Among(ctx, keys)
+		if failure != nil {
+			left, err = append(left, keys...), failure
+		}
+		for key := range gone {
+			for _, shelf := range e.index.remove(key) {
+				e.eraseFrom(shelf, key)
+				found = true
+			}
+		}
+	}
+	e.unchecked = left
+	return found, err
+}
+
 // closeQuiet saves the summaries of the shelves that have been left alone, and drops them from memory.
 func (e *eraser) closeQuiet(ctx context.Context) {
-	var unsaved []shelfVisit
+	var saves errgroup.Group
+	saves.SetLimit(e.atOnce)
 	for shelf, s := range e.open {
 		if time.Since(s.touched) < e.quiet {
 			continue
 		}
 		if delete(e.open, shelf); s.unsaved {
-			unsaved = append(unsaved, shelfVisit{shelfTask: shelfTask{shelf: shelf}, summary: s})
+			data, checksum := s.encode(shelf, e.lineage)
+			e.indexed[shelf] = checksum
+			saves.Go(func() error { return e.storage.saveSummary(ctx, shelf, data) })
 		}
 	}
-	eachAtOnce(e.atOnce, unsaved, func(v shelfVisit) {
-		if err := e.storage.saveSummary(ctx, v.shelf, v.encode(v.shelf, e.lineage)); err != nil {
-			e.log.Debug("cannot save a summary, so the next visit will read more tables", "err", err)
-		}
-	})
+	if err := saves.Wait(); err != nil {
+		e.log.Debug("cannot save a summary, so the next visit will read more tables", "err", err)
+	}
 }

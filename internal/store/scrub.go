@@ -18,7 +18,7 @@ const (
 	strollRate = 8 << 20
 	runRate    = 200 << 20
 	// leastCharge is what a smaller pack counts as, or a disk with many of those would be read with a whole core.
-	leastCharge = 32 << 10
+	leastCharge = 128 << 10
 	// shelfCharge stands for the audit of a shelf, which a retention may have left with no file.
 	shelfCharge = 1 << 20
 )

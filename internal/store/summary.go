@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"iter"
 	"maps"
 	"slices"
 	"sync"
@@ -38,26 +37,49 @@ func (s packSet) union(other packSet) packSet {
 // It has the rooms' keys, so a deleted recording's name does not outlast it here.
 type summary struct {
 	covered packSet
-	rooms   map[catalog.Key]extent
+	rows    []summaryRow // in the order of their rooms
 	unsaved bool
 	touched time.Time
 }
 
-// An extent is the places on a shelf of a room's first pack and its last.
-type extent struct{ First, Last uint16 }
+// A summaryRow has the places on the shelf of a room's first pack and its last.
+type summaryRow struct {
+	room        catalog.Key
+	first, last uint16
+}
 
-// cover adds a pack's table.
-func (s *summary) cover(seq uint64, rooms []catalog.Key) {
-	place := uint16(seq % pack.ShelfSize)
-	for _, key := range rooms {
-		e, known := s.rooms[key]
-		if !known {
-			e.First = place
+func (r summaryRow) compare(other summaryRow) int { return r.room.Compare(other.room) }
+
+// cover adds some packs' tables.
+func (s *summary) cover(packs []*packVisit) {
+	sorted, added := len(s.rows), map[catalog.Key]int{}
+	for _, p := range packs {
+		place := uint16(p.id.Seq % pack.ShelfSize)
+		for _, key := range p.rooms {
+			i, known := added[key]
+			if !known {
+				i, known = slices.BinarySearchFunc(s.rows[:sorted], summaryRow{room: key}, summaryRow.compare)
+			}
+			if known {
+				s.rows[i] = summaryRow{key, min(s.rows[i].first, place), max(s.rows[i].last, place)}
+			} else {
+				added[key], s.rows = len(s.rows), append(s.rows, summaryRow{key, place, place})
+			}
 		}
-		s.rooms[key] = extent{min(e.First, place), max(e.Last, place)}
+		s.covered.set(p.id.Seq, true)
+		s.unsaved = true
 	}
-	s.covered.set(seq, true)
-	s.unsaved = true
+	if len(added) > 0 {
+		slices.SortFunc(s.rows, summaryRow.compare)
+	}
+}
+
+func (s *summary) rooms() []catalog.Key {
+	keys := make([]catalog.Key, len(s.rows))
+	for i, row := range s.rows {
+		keys[i] = row.room
+	}
+	return keys
 }
 
 // uncover has the packs at some places read again.
@@ -71,65 +93,67 @@ func (s *summary) uncover(at func(place uint64) bool) {
 }
 
 // forget drops some rooms, and uncovers every pack that may hold one.
-func (s *summary) forget(gone map[catalog.Key]bool) {
-	for key, e := range s.rooms {
-		if gone[key] {
-			s.uncover(func(place uint64) bool { return uint64(e.First) <= place && place <= uint64(e.Last) })
-			delete(s.rooms, key)
+func (s *summary) forget(gone []catalog.Key) {
+	dropped := map[catalog.Key]bool{}
+	for _, key := range gone {
+		if i, found := slices.BinarySearchFunc(s.rows, summaryRow{room: key}, summaryRow.compare); found {
+			s.uncover(func(place uint64) bool { return uint64(s.rows[i].first) <= place && place <= uint64(s.rows[i].last) })
+			dropped[key], s.unsaved = true, true
 		}
 	}
+	if len(dropped) > 0 {
+		s.rows = slices.DeleteFunc(s.rows, func(row summaryRow) bool { return dropped[row.room] })
+	}
 }
 
-// A saved summary is a checksum of all that follows, a header, and a row for each room.
-type (
-	summaryHeader struct {
-		Shelf pack.Shelf
-		// Lineage is that of the ledger. A recovery may follow a merger of backups, so no earlier summary is believed.
-		Lineage uint64
-		Covered packSet
-	}
-	summaryRow struct {
-		Room   catalog.Key
-		Extent extent
-	}
+// A saved summary is a checksum of all that follows, this header, and the rows.
+type summaryHeader struct {
+	Shelf pack.Shelf
+	// Lineage is that of the ledger. A recovery may follow a merger of backups, so no earlier summary is believed.
+	Lineage uint64
+	Covered packSet
+}
+
+const (
+	checksumSize = 4
+	keySize      = len(catalog.Key{})
+	rowSize      = keySize + 4
 )
 
-const checksumSize = 4
+var order = binary.BigEndian
 
-func (s *summary) encode(shelf pack.Shelf, lineage uint64) []byte {
-	rows := make([]summaryRow, 0, len(s.rooms))
-	for key, e := range s.rooms {
-		rows = append(rows, summaryRow{key, e})
+func (s *summary) encode(shelf pack.Shelf, lineage uint64) (data []byte, checksum uint32) {
+	// This fails only for a type of no fixed size.
+	data, _ = binary.Append(make([]byte, checksumSize), order, summaryHeader{shelf, lineage, s.covered})
+	data = slices.Grow(data, rowSize*len(s.rows))
+	for _, row := range s.rows {
+		data = order.AppendUint16(order.AppendUint16(append(data, row.room[:]...), row.first), row.last)
 	}
-	// These fail only for a type of no fixed size.
-	data, _ := binary.Append(make([]byte, checksumSize), binary.BigEndian, summaryHeader{shelf, lineage, s.covered})
-	data, _ = binary.Append(data, binary.BigEndian, rows)
-	binary.BigEndian.PutUint32(data, feed.Checksum(data[checksumSize:]))
-	return data
+	checksum = feed.Checksum(data[checksumSize:])
+	order.PutUint32(data, checksum)
+	return data, checksum
 }
 
-// decodeSummary returns one that covers nothing, unless data is sound and was saved for that shelf in that lineage.
-func decodeSummary(shelf pack.Shelf, lineage uint64, data []byte) *summary {
-	s := &summary{rooms: map[catalog.Key]extent{}}
-	if len(data) < checksumSize || binary.BigEndian.Uint32(data) != feed.Checksum(data[checksumSize:]) {
-		return s
+// decodeSummary returns one that covers nothing, and 0, unless data is sound and was saved for that shelf in that lineage.
+func decodeSummary(shelf pack.Shelf, lineage uint64, data []byte) (_ *summary, checksum uint32) {
+	if len(data) < checksumSize || order.Uint32(data) == 0 || order.Uint32(data) != feed.Checksum(data[checksumSize:]) {
+		return new(summary), 0
 	}
 	var header summaryHeader
-	n, err := binary.Decode(data[checksumSize:], binary.BigEndian, &header)
+	n, err := binary.Decode(data[checksumSize:], order, &header)
+	rows := data[checksumSize+n:]
 	if err != nil || header.Shelf != shelf || header.Lineage != lineage {
-		return s
+		return new(summary), 0
 	}
-	data = data[checksumSize+n:]
-	rows := make([]summaryRow, len(data)/binary.Size(summaryRow{}))
-	_, _ = binary.Decode(data, binary.BigEndian, rows) // It fails only if data is too short.
-	for _, row := range rows {
-		s.rooms[row.Room] = row.Extent
+	s := &summary{covered: header.Covered, rows: make([]summaryRow, len(rows)/rowSize)}
+	for i := range s.rows {
+		row := rows[i*rowSize:]
+		s.rows[i] = summaryRow{catalog.Key(row), order.Uint16(row[keySize:]), order.Uint16(row[keySize+2:])}
 	}
-	s.covered = header.Covered
-	return s
+	return s, order.Uint32(data)
 }
 
-// A roomIndex leads from each room that is not deleted to the shelves on which it has been seen.
+// A roomIndex leads from each room that is not known to be deleted to the shelves on which it has been seen.
 type roomIndex struct {
 	mu   sync.Mutex
 	runs map[catalog.Key][]shelfRun
@@ -141,12 +165,12 @@ type shelfRun struct {
 	first, last uint32
 }
 
-func (x *roomIndex) add(shelf pack.Shelf, rooms iter.Seq[catalog.Key]) {
+func (x *roomIndex) add(shelf pack.Shelf, rooms []catalog.Key) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	n := uint32(shelf.First / pack.ShelfSize)
 	adjoins := func(r shelfRun) bool { return r.writer == shelf.Writer && r.first <= n+1 && n <= r.last+1 }
-	for key := range rooms {
+	for _, key := range rooms {
 		runs := x.runs[key]
 		if i := slices.IndexFunc(runs, adjoins); i >= 0 {
 			runs[i].first, runs[i].last = min(runs[i].first, n), max(runs[i].last, n)

@@ -105,7 +105,7 @@ func (l *library) wantAll(limit int, live ...room.ID) (most int64) {
 	}
 	want := slices.SortedFunc(maps.Keys(l.ended), func(a, b room.ID) int {
 		if l.ended[a] == l.ended[b] {
-			return KeyOf(a).compare(KeyOf(b))
+			return KeyOf(a).Compare(KeyOf(b))
 		}
 		return cmp.Compare(l.ended[a], l.ended[b])
 	})
@@ -151,7 +151,7 @@ func TestPagesListEveryRecordingOnceAndAViewMissesNoDeletion(t *testing.T) {
 		news, err := view.Update(t.Context())
 		l.check(err)
 		gone, err := view.Among(t.Context(), append(news, KeyOf("live"), KeyOf("unknown")))
-		if l.check(err); len(gone) != len(slices.Compact(slices.SortedFunc(slices.Values(news), Key.compare))) {
+		if l.check(err); len(gone) != len(slices.Compact(slices.SortedFunc(slices.Values(news), Key.Compare))) {
 			t.Fatalf("in round %d, %d of the %d new deletions are in view", round, len(gone), len(news))
 		}
 		if slices.ContainsFunc(deleted, func(k Key) bool { return !gone[k] }) {
@@ -169,7 +169,7 @@ func (l *library) fill(count int) {
 		at += clock.Time(random.ExpFloat64() * 5e8)
 		l.ended[id], records = at, append(records, Record{Key: KeyOf(id), Room: id, Head: *endedAt(at), Ended: at})
 	}
-	slices.SortFunc(records, func(a, b Record) int { return a.Key.compare(b.Key) })
+	slices.SortFunc(records, func(a, b Record) int { return a.Key.Compare(b.Key) })
 	l.replace(nil, func(feed.Ref) (feed.Ref, error) { return New(l.read).Build(l.Context(), records, l.save) })
 }
 

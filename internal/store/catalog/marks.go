@@ -29,7 +29,8 @@ func (k Key) copied() (c Key) {
 	return c
 }
 
-func (k Key) compare(other Key) int { return bytes.Compare(k[:], other[:]) }
+// Compare orders keys.
+func (k Key) Compare(other Key) int { return bytes.Compare(k[:], other[:]) }
 
 // Marks hands the ids that one cell has used over to the catalog of another.
 type Marks struct {
@@ -70,7 +71,7 @@ func (m *Marks) List(ctx context.Context, after Key) (keys []Key, next Key, _ er
 // appendKeys appends, in order, the keys behind s that follow after, until there are keysPerList.
 func (c *Catalog) appendKeys(ctx context.Context, keys []Key, s slot, depth int, after Key) ([]Key, error) {
 	if !s.isPage() {
-		if s.Key.compare(after) > 0 {
+		if s.Key.Compare(after) > 0 {
 			keys = append(keys, s.Key)
 		}
 		return keys, nil
@@ -90,7 +91,7 @@ func (m *Marks) Copy(ctx context.Context, keys []Key, namings ...ledger.Naming) 
 	for i, k := range keys {
 		marks[i] = k.copied()
 	}
-	slices.SortFunc(marks, Key.compare)
+	slices.SortFunc(marks, Key.Compare)
 	for batch := range slices.Chunk(slices.Compact(marks), recordsPerPack) {
 		for done := false; !done; {
 			var err error

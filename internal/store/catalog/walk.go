@@ -54,7 +54,7 @@ func (c *Catalog) pagesOf(ctx context.Context, slots []slot) (map[feed.Ref]*page
 // findAll is findKey for many keys.
 func (c *Catalog) findAll(ctx context.Context, root feed.Ref, keys []Key) (map[Key]slot, error) {
 	found := map[Key]slot{}
-	for batch := range slices.Chunk(slices.SortedFunc(slices.Values(keys), Key.compare), pagesAtOnce) { // Neighbours share their pages.
+	for batch := range slices.Chunk(slices.SortedFunc(slices.Values(keys), Key.Compare), pagesAtOnce) { // Neighbours share their pages.
 		slots := slices.Repeat([]slot{{Ref: root}}, len(batch))
 		for depth := 0; slices.ContainsFunc(slots, slot.isPage); depth++ {
 			pages, err := c.pagesOf(ctx, slots)
