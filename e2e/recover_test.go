@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -329,8 +330,11 @@ func (c *cell) recoverOnS3(s3 ceph, kept recordings, deleted room.ID) {
 		// While S3 is frozen, the parts with the guest in them wait to be saved. The kick then fences them off.
 		check(s3.gateway.Signal(syscall.SIGSTOP))
 		time.Sleep(2 * time.Second)
-		must(c.operator.Change(t.Context(), live, room.Kick, 2))
+		kicking, giveUp := context.WithCancel(t.Context())
+		go c.operator.Change(kicking, live, room.Kick, 2) //nolint:errcheck // It is not acknowledged while S3 is frozen.
+		eventually(t, "the kick to be in force", func() bool { r := must(c.operator.Room(t.Context(), live)); return !r.State.Admits(2) })
 		kickedAt := time.Now()
+		giveUp()
 		announced, _ := c.segments(live)
 		for _, dir := range controls {
 			check(syscall.Kill(c.pid(filepath.Base(dir)), syscall.SIGSTOP))

@@ -101,6 +101,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Deleting a recording](deleting-recordings.md) rewrites the packs that held it.
 - [Full disks](full-disks.md): each node owns a reserve, and nothing that frees space waits for a mixer.
 - [The catalog](catalog.md) takes ended rooms' heads out of the ledger.
+- [The cost of history](cost-of-history.md): a timeline for lists, an index for erasing, and void packs that are forgotten.
 - [Recovery](recovery.md) rebuilds the ledger from checkpoints and tombstones in the packs.
 - [A recovery only appends](a-recovery-only-appends.md), and a writer from before it saves nothing.
 - [Two stores](two-stores.md) cannot go on with one, and keep the first promise.

@@ -26,5 +26,4 @@ brought a deleted room back.
 ## What it costs
 
 Calculated: a mixer with 267 rooms puts about 53 in a pack, so deleting one room rewrites about 53 times its own size. A
-retention therefore deletes in batches, at the same moments on every store. A store reads all its tables once after each
-start, if anything has ever been deleted, and remembers which rooms are on each shelf of 1,024 packs.
+retention therefore deletes in batches, at the same moments on every store. A store finds a room's packs by [an index](cost-of-history.md).

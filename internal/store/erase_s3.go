@@ -19,8 +19,8 @@ import (
 // earlier bytes long after the sender has given that up.
 var lookAgainAfter = []time.Duration{30 * time.Second, 15 * time.Minute}
 
-// bucketLimits let one store keep up with a cell of 4,000 standard rooms, which saves 408 MB and 150 packs a second, at 100 ms
-// a request. A summary is saved only after the last look, so a store that restarts before that looks at once.
+// bucketLimits are sized for a cell of 4,000 standard rooms, which saves 408 MB and 150 packs a second, at 100 ms a request.
+// A summary is saved only after the last look, so a store that restarts before that looks at once.
 var bucketLimits = eraseLimits{atOnce: bucket.MaxS3Calls, rewrites: 64, rate: 768 << 20, quiet: 16 * time.Minute}
 
 // inBucket is S3 as an eraser's storage. The stores that are not down divide its shelves among them.
