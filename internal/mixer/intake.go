@@ -2,9 +2,12 @@ package mixer
 
 import (
 	"cmp"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
@@ -23,9 +26,7 @@ type intake struct {
 
 	sources []source
 	readers []*reader
-	// awaited are the sources for which the next part last had to wait, and facts what that was decided by.
-	awaited cut.Set
-	facts   []cut.Source
+	facts   []cut.Source // reused by each round
 
 	wants    trunk.Wants
 	progress progress
@@ -45,6 +46,8 @@ type source struct {
 	waited time.Duration
 	// hedged says that other relays are asked for their copies of it.
 	hedged bool
+	// missing says that the last part that was due lacked it, and silent that its relay then was.
+	missing, silent bool
 }
 
 // over reports whether the run that the source was has ended. Its packets are then only in copies, such as on its relay's disk.
@@ -69,13 +72,13 @@ func (in *intake) follow(p *room.Placement, cell relays, since clock.Time) {
 	})
 	sources := make([]source, len(p.Sources))
 	for i, listed := range p.Sources {
-		s := &sources[i]
-		if j := slices.IndexFunc(in.sources, func(old source) bool { return old.ID == listed.ID }); j >= 0 {
+		s, r := &sources[i], in.readerAt(cell[listed.Node], since)
+		if j := slices.IndexFunc(in.sources, func(old source) bool { return old.ID == listed.ID && old.reader == r }); j >= 0 {
 			*s = in.sources[j]
 		}
-		s.Source, s.primary, s.reader = listed, listed.Holds(p.Relay), in.readerAt(cell[listed.Node], since)
+		s.Source, s.primary, s.reader = listed, listed.Holds(p.Relay), r
 	}
-	in.sources, in.awaited = sources, 0
+	in.sources = sources
 }
 
 func (in *intake) readerAt(at *relay, since clock.Time) *reader {
@@ -94,6 +97,9 @@ func (in *intake) subscribe(r *reader, scope trunk.Scope, since clock.Time) *sub
 	request := trunk.Request{Room: in.room, Epoch: in.epoch, Scope: scope, Since: since, Wants: in.wants, Offsets: in.offsets}
 	sub := r.relay.trunk.Mix(request, func(run trunk.Run, watermark clock.Time) {
 		r.relay.busy.Store(true)
+		if scope == trunk.Local {
+			r.speakerAt.Store(int64(r.relay.trunk.Heard()))
+		}
 		if run.Encoder {
 			r.encoderAt.Store(int64(r.relay.trunk.Heard()))
 		}
@@ -113,7 +119,7 @@ func (in *intake) close() {
 	for _, r := range in.readers {
 		r.close()
 	}
-	in.sources, in.readers, in.awaited = nil, nil, 0
+	in.sources, in.readers = nil, nil
 }
 
 // subscriptions yields all that are open.
@@ -152,10 +158,21 @@ func (in *intake) delivered(now clock.Time, part cut.Part) bool {
 	in.facts = in.facts[:0]
 	for i := range in.sources {
 		in.facts = append(in.facts, in.describe(now, part, &in.sources[i]))
+		in.sources[i].missing = !in.facts[i].Delivered(part)
 	}
-	in.awaited = cut.Awaited(part, in.facts)
-	return in.awaited == 0
+	awaited := cut.Awaited(part, in.facts)
+	for i := range in.facts {
+		if s := &in.facts[i]; awaited.Has(i) && s.Quiet > cut.ReplayGrace {
+			explainWait.Do(func() {
+				slog.Warn("feeds wait for a relay that may have the only copy of what was said; "+
+					"start it or mend the network, or remove it if it is lost", "room", in.room, "peer", s.Node)
+			})
+		}
+	}
+	return awaited == 0
 }
+
+var explainWait = rate.Sometimes{Interval: time.Minute}
 
 // observe counts a round against a source that is behind, and notes whether copies of it would help. They would not for
 // a primary that is heard: its replay may only be waiting its turn, and the copies would add to the load that delays it.
@@ -163,10 +180,15 @@ func (s *source) observe(now clock.Time, part cut.Part) {
 	if s.reader == nil {
 		return
 	}
+	back := s.silent && !s.reader.relay.silent()
+	if s.silent = s.reader.relay.silent(); back && now.Sub(part.Due) > cut.EncoderGrace {
+		s.waited = 0 // The feed has stood still for longer than any live grace, and the relay now needs a moment to replay.
+	}
 	switch upTo := s.reader.sentTo(); {
 	case upTo < part.Due:
 		s.waited += round
-		s.hedged = s.hedged || s.reader.relay.silent() || !s.primary && s.waited > cut.Silence && s.reader.own.UpTo() < part.Due
+		lags := s.waited > cut.Silence && s.reader.own.UpTo() < part.Due
+		s.hedged = s.hedged || s.silent || lags && !s.primary
 	case upTo > now.Add(-cut.Silence) || part.CatchingUp:
 		s.waited, s.hedged = 0, false
 	}
@@ -211,7 +233,8 @@ func (in *intake) describe(now clock.Time, part cut.Part, s *source) cut.Source 
 	if !s.over() {
 		// A relay whose port refuses takes nothing in. But with no other relay up, a feed that is far behind has nothing better to do.
 		expected := r.relay.irreplaceable && (part.CatchingUp || !r.relay.trunk.Gone())
-		facts.Primary, facts.Alive, facts.Encoder = s.primary, r.relay.alive || expected, r.hasEncoder()
+		facts.Primary, facts.Alive = s.primary, r.relay.alive || expected
+		facts.InUse, facts.Encoder = r.stillSends(&r.speakerAt), r.stillSends(&r.encoderAt)
 	}
 	for _, holder := range in.readers {
 		if holder.copies != nil {
@@ -221,10 +244,10 @@ func (in *intake) describe(now clock.Time, part cut.Part, s *source) cut.Source 
 	return facts
 }
 
-// stalledBy reports whether the feed holds for the source at an index, whose relay is alive and cut off from us.
+// stalledBy reports whether the feed lacks the source at an index, whose relay is alive and cut off from us.
 func (in *intake) stalledBy(i int) bool {
 	s := &in.sources[i]
-	return in.awaited.Has(i) && s.reader.relay.alive && s.reader.relay.quiet > failoverTime && s.waited > cut.LiveGrace
+	return s.missing && s.reader.relay.alive && s.reader.relay.quiet > failoverTime && s.waited > cut.LiveGrace
 }
 
 // watermarks yields how far each source's log has been delivered, by its own relay or from a copy.

@@ -16,7 +16,8 @@ type reader struct {
 	// other sources, and is nil unless one of those cannot speak for itself.
 	own, copies *subscription
 	closed      atomic.Bool
-	encoderAt   atomic.Int64 // the relay's latest tick when it last passed on an encoder's packets
+	// These are the relay's latest tick when it last passed on packets of its own speakers, and of an encoder.
+	speakerAt, encoderAt atomic.Int64
 }
 
 type subscription struct {
@@ -60,8 +61,8 @@ func (r *reader) offers(by clock.Time) bool {
 	return false
 }
 
-// hasEncoder reports whether an encoder was sending to the relay as far as that has delivered, and may have gone on.
-func (r *reader) hasEncoder() bool {
-	last := clock.Time(r.encoderAt.Load())
+// stillSends reports whether the sender of speakerAt or encoderAt was sending as far as the relay has delivered, and may have gone on.
+func (r *reader) stillSends(at *atomic.Int64) bool {
+	last := clock.Time(at.Load())
 	return last != 0 && r.own.UpTo().Sub(last) < time.Second && !r.relay.trunk.Gone()
 }

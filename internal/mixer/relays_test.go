@@ -353,11 +353,13 @@ func TestAnEndedRoomWaitsForItsPrimaryOnlyWhileThatIsAlive(t *testing.T) {
 	}
 }
 
-// waitForAStandby returns for how long a feed waits for a standby that has a speaker, and that neither the mixer nor the primary hears for 4 s.
+// waitForAStandby returns for how long a feed waits for a standby that has all the speakers, and that neither the mixer nor the primary hears for 4 s.
 func waitForAStandby(t *testing.T, used bool, after func(*rig)) (waited time.Duration) {
 	withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
 		r.primary.alive, r.standby.alive = true, true
+		ends[0].set(func(f *farEnd) { f.talking = false })
 		ends[1].set(func(f *farEnd) { f.talking = used })
+		time.Sleep(time.Second)
 		wait()
 		ends[0].set(func(f *farEnd) { f.linked = clock.At(time.Now()) })
 		ends[1].set(func(f *farEnd) { f.cut = true })
@@ -521,5 +523,34 @@ func TestARelayThatHasBeenRemovedIsDialedNoMore(t *testing.T) {
 				t.Errorf("the rooms are told: %v; %d trunks are left, and dial %d times a minute", changed, len(cell), f.dials)
 			}
 		})
+	})
+}
+
+// Control does not dismiss a standby that somebody sends to, however bad its links are.
+func TestAGuestOnAStandbyThatIsCutOffDoesNotHoldTheOthers(t *testing.T) {
+	waited := waitForAStandby(t, true, func(r *rig) { r.ends[0].set(func(f *farEnd) { f.talking = true }) })
+	if waited < cut.LiveGrace || waited > cut.LiveGrace+4*round {
+		t.Errorf("it waited %v, want %v", waited, cut.LiveGrace)
+	}
+}
+
+// Its ticks are back before its replay is, and before control hears it.
+func TestARelayThatHasLongBeenWaitedForGetsTimeToReplay(t *testing.T) {
+	withRig(t, func(ends [2]*farEnd, r *rig, _ func() time.Duration) {
+		r.primary.irreplaceable = true
+		ends[0].set(func(f *farEnd) { f.cut, f.queued = true, true })
+		ends[1].set(func(f *farEnd) { f.linked = 1 })
+		r.resubscribe()
+		due := clock.At(time.Now())
+		for range time.Minute / round {
+			r.round(due)
+		}
+		ends[0].set(func(f *farEnd) { f.cut = false })
+		for range time.Second / round {
+			if r.round(due) {
+				t.Fatal("a part is cut without it")
+			}
+			r.primary.irreplaceable = r.primary.silent()
+		}
 	})
 }

@@ -54,8 +54,8 @@ type Source struct {
 	Covered clock.Time
 	// Offers says that its relay is replaying a log which has the part's time.
 	Offers bool
-	// Encoder says that an encoder was sending to it, as far as it has delivered.
-	Encoder bool
+	// InUse says that somebody was sending to it as far as it has delivered, and Encoder that an encoder was.
+	InUse, Encoder bool
 
 	// Alive says that it may be taking in media, and that control sees no cause to fail it over, or no way.
 	Alive bool
@@ -79,15 +79,15 @@ func (s Set) Has(i int) bool { return s&(1<<i) != 0 }
 // Awaited returns the sources for which a part must still wait. It may be cut when there are none.
 func Awaited(p Part, sources []Source) (awaited Set) {
 	for i := range sources {
-		if s := &sources[i]; p.Needs(s.Source) && !s.Removed && !s.delivered(p) && s.inGrace(p, othersOf(s, p, sources)) {
+		if s := &sources[i]; p.Needs(s.Source) && !s.Removed && !s.Delivered(p) && s.inGrace(p, othersOf(s, p, sources)) {
 			awaited |= 1 << i
 		}
 	}
 	return awaited
 }
 
-// delivered reports whether the part has all of the source's packets. A relay that is heard gets a moment to say so itself.
-func (s *Source) delivered(p Part) bool {
+// Delivered reports whether the part has all of the source's packets. A relay that is heard gets a moment to say so itself.
+func (s *Source) Delivered(p Part) bool {
 	byProxy := s.Silent() || s.Late > Silence && !p.CatchingUp
 	return s.Watermark >= p.Due || byProxy && s.Covered >= p.Due
 }
@@ -96,6 +96,7 @@ func (s *Source) delivered(p Part) bool {
 type others struct {
 	heard   bool // one of them is
 	primary bool // the primary is heard
+	inUse   bool // one that is heard has speakers
 	offer   bool // one offers the part
 	witness bool // one that had the room as early has sent all that it holds
 }
@@ -105,6 +106,7 @@ func othersOf(s *Source, p Part, sources []Source) (o others) {
 		if other := &sources[i]; other != s && p.Needs(other.Source) && !other.Silent() {
 			o.heard = true
 			o.primary = o.primary || other.Primary
+			o.inUse = o.inUse || other.InUse
 			o.offer = o.offer || other.Offers
 			o.witness = o.witness || other.Watermark >= p.Due && other.From <= max(s.From, p.Since)
 		}
@@ -114,27 +116,29 @@ func othersOf(s *Source, p Part, sources []Source) (o others) {
 
 // inGrace reports whether a source that has not delivered is still worth the wait.
 func (s *Source) inGrace(p Part, o others) bool {
-	if s.Encoder && s.Late <= EncoderGrace {
+	countedOn := s.To == 0 && s.Alive
+	switch {
+	case countedOn && !s.dispensable(p, o):
 		return true
+	case s.Encoder && s.Late <= EncoderGrace, countedOn && s.Late <= LiveGrace:
+		return true
+	case s.Silent():
+		return s.Quiet <= s.silenceGrace(p, o)
 	}
-	if !s.Silent() {
-		return s.Late <= s.lagGrace(p, o)
-	}
-	if s.To == 0 && s.Alive {
-		// Control leaves a failing primary as the standby, and may never dismiss it.
-		if demoted := s.Led && o.primary; !demoted || s.Late <= LiveGrace {
-			return true
-		}
-	}
-	return s.Quiet <= s.silenceGrace(p, o)
+	return s.Late <= s.lagGrace(p, o)
+}
+
+// dispensable reports whether the source is a standby that must not hold the feed. Control keeps a standby for as long
+// as anyone sends to it, even one that has lost the primary's post for its faults, and viewers are owed the other speakers.
+func (s *Source) dispensable(p Part, o others) bool {
+	watched := !p.CatchingUp && !p.Isolated
+	return o.primary && (s.Led || o.inUse && watched)
 }
 
 // lagGrace returns how late the feed may become for a source that is heard.
 func (s *Source) lagGrace(p Part, o others) time.Duration {
 	leads := s.To == 0 && !o.primary
 	switch {
-	case leads && s.Alive:
-		return forever
 	case p.CatchingUp && !o.offer:
 		return RestartGrace
 	case p.CatchingUp || leads:
@@ -145,7 +149,7 @@ func (s *Source) lagGrace(p Part, o others) time.Duration {
 	return LiveGrace
 }
 
-// silenceGrace returns for how long a source may be silent if control does not count on it.
+// silenceGrace returns for how long a source may have been silent.
 func (s *Source) silenceGrace(p Part, o others) time.Duration {
 	lacking := p.CatchingUp && !o.offer
 	switch {
