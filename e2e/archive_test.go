@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/relay/packetlog"
@@ -155,7 +155,7 @@ func TestAStandbyInUseThatIsCutOffFromTheMixerAndThePrimaryLeavesNoGap(t *testin
 	c.letRun(id, 2)
 	r := must(c.operator.Room(t.Context(), id))
 	primary, standby := c.node(r.Relay), c.node(r.Standby)
-	shell(t, "nft add table ip media; nft add chain ip media out '{ type filter hook output priority 0; }'; nft add rule ip media out udp sport %d drop", primary.port)
+	muffle(t, primary)
 	c.letRun(id, 3)
 	c.cutTCP(primary, standby)
 	c.cutTCP(mixer, standby)
@@ -196,16 +196,13 @@ func TestAPauseOfACellsTwoRelaysLeavesNoGap(t *testing.T) {
 
 //e2e:cores 2
 func TestAPauseOfBothRelaysBesideAThirdLeavesNoGap(t *testing.T) {
-	bug := knownbug.Expect(t, "What is said as both of a room's relays fail is not recorded")
 	c, id, _ := showOnRelays(t, 3, 1)
 	c.letRun(id, 2)
 	r := must(c.operator.Room(t.Context(), id))
 	suspendFor(5*time.Second, c.node(r.Relay), c.node(r.Standby))
 	c.awaitProgress(id, 8)
 	c.end(id)
-	if lost := c.lacking(id); lost > 0 {
-		bug.Errorf("the recording lacks %v", lost)
-	}
+	c.expectKept(id, media.Video, room.Host, room.Host+1)
 }
 
 // The guest's client goes on sending video after it has said that it is off.
