@@ -13,6 +13,10 @@ groups:
         expr: kiteline_ledger_refused > 0
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} refuses the ledger, which is another cell's, has gone backward or is too new. Its log says what to do."}
+      - alert: KitelineRelayDropsUnsavedMedia
+        expr: increase(kiteline_relay_log_dropped_bytes_total[5m]) > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has neither disk nor memory for media that is not saved. Free its disk, and bring back the mixers and the stores."}
       - alert: KitelineDiskRots
         expr: increase(kiteline_store_damaged_packs_total[1h]) > 0
         labels: {severity: ticket}

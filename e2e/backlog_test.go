@@ -201,7 +201,7 @@ func TestWhatIsSaidWithNoMixerIsRecordedUpToEachExit(t *testing.T) {
 
 //e2e:cores 2
 func TestWhatIsSaidWithNoMixerOutlivesTheRelay(t *testing.T) {
-	bug := knownbug.ExpectByChance(t, "What is said with no mixer is only on the room's relays")
+	bug := knownbug.ExpectByChance(t, "What only a room's relays hold is lost with all of them")
 	c, id, mixer := showOnMixers(t, 1)
 	relay := c.node("relay-0")
 	killNodes(mixer)

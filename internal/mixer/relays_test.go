@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mixer/cut"
 	"kiteline.dev/kiteline/internal/room"
@@ -388,11 +387,10 @@ func TestAFeedGoesOnWithoutAStandbyThatIsDownThoughThePrimaryStillWaits(t *testi
 	}
 }
 
-// The standby is only paused, and has what its speaker sent before they moved.
-func TestAFeedWaitsForAStandbyThatHasLostItsPost(t *testing.T) {
-	bug := knownbug.Expect(t, "What only a relay that loses its post has is not recorded")
-	if waited := waitForAStandby(t, true, func(r *rig) { r.appoint(r.primary, nil) }); waited < 3*time.Second {
-		bug.Errorf("after %v it went on without the standby's speakers", waited)
+// A failover may hold the feed for 3 s. If the standby is only paused, it hands in what its speakers sent before they moved.
+func TestAFeedGoesOnWithoutAStandbyThatHasLostItsPost(t *testing.T) {
+	if waited := waitForAStandby(t, true, func(r *rig) { r.appoint(r.primary, nil) }); waited >= 3*time.Second {
+		t.Errorf("it waited %v", waited)
 	}
 }
 

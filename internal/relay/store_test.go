@@ -152,7 +152,7 @@ func TestWhatHadArrivedTwoSecondsBeforeARelaysDeathIsOnItsDisk(t *testing.T) {
 }
 
 func TestTheLastInstantOutlivesTheMixerAndEveryRelay(t *testing.T) {
-	bug := knownbug.Expect(t, "What is said with no mixer is only on the room's relays")
+	bug := knownbug.Expect(t, "What only a room's relays hold is lost with all of them")
 	if missed := missedAfterDeaths(t, time.Second, 0); missed > 0 {
 		bug.Errorf("%d audio frames are lost", missed)
 	}

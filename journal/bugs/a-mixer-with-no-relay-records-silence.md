@@ -19,7 +19,7 @@ about 0.9 s, where it waited 0.3 to 0.6. A feed that comes by way of the standby
 ## What cannot be had
 
 Relays that are paused, or cut off from control and the mixer, look as dead ones do for as long as that lasts. After a death the feed must go on within 3 s, and its parts are in order and never change. So where the room can
-fail over, what only those relays got is left out. It is [a known issue](../../docs/known-issues.md#what-is-said-as-both-of-a-rooms-relays-fail-is-not-recorded).
+fail over, what only those relays got is left out. It is [a known issue](../packet-log.md).
 
 Where it cannot fail over, a pause of both relays once seemed to keep only its first 10 or 11 s. That was the lab's speaker, which closes a connection after 12 s of silence and sends nothing until it has another.
 With that limit at 30 s, the recording had all of a pause of 25 s. The JavaScript client keeps its old connection beside a new one.

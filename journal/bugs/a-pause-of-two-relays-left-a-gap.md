@@ -8,8 +8,8 @@
 
 **Fix.** It takes in the sender and receiver reports too, at their times of arrival. It still ignores NACKs, keyframe requests and transport feedback that are so old.
 
-**What is left.** [A standby that wakes seconds after the primary](../../docs/known-issues.md#what-only-a-relay-that-loses-its-post-has-is-not-recorded) is not waited for,
-and [a pause keeps only its first 10 s](../../docs/known-issues.md#what-is-said-as-both-of-a-rooms-relays-fail-is-not-recorded). The cause of that has not been traced.
+**What is left.** [A standby that wakes seconds after the primary](../packet-log.md) is not waited for,
+and [a pause keeps only its first 10 s](../packet-log.md). The cause of that has not been traced.
 
 **Cost.** None that was measured.
 

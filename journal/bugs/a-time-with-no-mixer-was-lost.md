@@ -7,7 +7,7 @@ and of any time in which a cell had no mixer.
 
 **Cause.** No other mixer can claim a room without the ledger, and a relay kept 4 s whether or not anyone had mixed them.
 
-**Fix.** A mixer tells both relays how far its feed is safe, and they keep the rest in [an archive](../../docs/relay.md#the-archive). Before a room skips any time, its mixer asks for that time, and mixes what there is.
+**Fix.** A mixer tells both relays how far its feed is safe, and they keep the rest in [an archive](../../docs/relay.md#the-packet-log). Before a room skips any time, its mixer asks for that time, and mixes what there is.
 
 - The replay runs 8 s ahead of the mixer, so neither a relay's loop nor a mixer's memory takes it all at once.
 - What a speaker said before a mute, a kick or the end is kept too, for mixers alone. The position of the exit keeps them out of every later part, as it does in any feed that is behind.
@@ -23,7 +23,7 @@ The same tester went on to find [three more](an-archive-was-dropped-or-skipped.m
 The other design was a mixer that goes on without a claim: the holder of the copies, when they stop coming. Its feed would be live at once. But it needs a second mixer, and copies that had begun before the death,
 and does nothing for a cell with no mixer. The archive has since been [put on disk](an-archive-died-with-its-relay.md).
 
-**What is left.** [The archive is only on two relays](../../docs/known-issues.md#what-is-said-with-no-mixer-is-only-on-the-rooms-relays), and is bounded.
+**What is left.** [The archive is only on two relays](../packet-log.md), and is bounded.
 
 **Cost.** A relay may take a quarter of its machine's memory while mixers are away. It copies each packet once more then, and a speaker's last seconds at each mute. A mixer sends each relay a request a second for each room.
 The feed is live again only when the missed time has been mixed: at up to 20 times real time, or [as fast as spare CPU allows](../../docs/known-issues.md#a-feed-that-has-fallen-far-behind-takes-as-long-again-to-be-live). It used to jump to the present at once.

@@ -7,7 +7,7 @@
 **Cause.** What the feed had not committed was on those two alone. The standby kept only the audio, since the video [had been judged too dear](../relay-and-mixer-together.md).
 
 **Fix.** The standby is sent all that the mixer is, every 200 ms: of simulcast, the layer that fills the mixer's tile and the lowest. It puts the video straight into the room's
-[archive](../../docs/relay.md#the-archive), with no index and no chain, so no listener can get it. It keeps it from the keyframe before the time that the mixer has called safe, and adds it to a mixer's replay.
+[archive](../../docs/relay.md#the-packet-log), with no index and no chain, so no listener can get it. It keeps it from the keyframe before the time that the mixer has called safe, and adds it to a mixer's replay.
 
 **Cost.** Two relays had 60 standard rooms of six at 5% loss, in two runs of each build, in turn, on four cores of a shared machine.
 

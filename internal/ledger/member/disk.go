@@ -29,6 +29,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/space"
 )
 
 const (
@@ -161,7 +162,7 @@ func (d *disk) saveList(list ledger.Members) error {
 	if err := ioutil.WriteAndSyncFile(path+draftSuffix, withChecksum(text), 0o600); err != nil {
 		return fmt.Errorf("save the member list: %w", err)
 	}
-	return errors.Join(os.Rename(path+draftSuffix, path), syncDirs(d.dir))
+	return errors.Join(os.Rename(path+draftSuffix, path), space.Sync(d.dir))
 }
 
 func withChecksum(text []byte) []byte {
@@ -170,7 +171,7 @@ func withChecksum(text []byte) []byte {
 
 // confirm makes the provisional log in dir count in later cold starts.
 func confirm(dir string) error {
-	return errors.Join(os.Remove(filepath.Join(dir, provisionalFile)), syncDirs(dir))
+	return errors.Join(os.Remove(filepath.Join(dir, provisionalFile)), space.Sync(dir))
 }
 
 func (d *disk) read(dir string) (raftLog, error) {
@@ -260,10 +261,10 @@ func reissue(from, to string, self membership.Member, term uint64) (err error) {
 	if err := reissueLog(draft, log, applied, self, term); err != nil {
 		return err
 	}
-	if err := errors.Join(os.WriteFile(filepath.Join(draft, provisionalFile), nil, 0o600), syncDirs(datadir.ToSnapDir(draft), draft)); err != nil {
+	if err := errors.Join(os.WriteFile(filepath.Join(draft, provisionalFile), nil, 0o600), space.Sync(datadir.ToSnapDir(draft), draft)); err != nil {
 		return err
 	}
-	return errors.Join(os.Rename(draft, to), syncDirs(filepath.Dir(to)))
+	return errors.Join(os.Rename(draft, to), space.Sync(filepath.Dir(to)))
 }
 
 // reissueDatabase copies and verifies the database, with self for its roster, and returns
@@ -345,19 +346,5 @@ func makeDurably(dir string) error {
 	if err := os.MkdirAll(datadir.ToSnapDir(dir), 0o700); err != nil {
 		return err
 	}
-	return syncDirs(datadir.ToMemberDir(dir), dir, filepath.Dir(dir))
-}
-
-// syncDirs makes the names in each folder durable.
-func syncDirs(dirs ...string) error {
-	for _, dir := range dirs {
-		f, err := os.Open(dir)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(f.Sync(), f.Close()); err != nil {
-			return err
-		}
-	}
-	return nil
+	return space.Sync(datadir.ToMemberDir(dir), dir, filepath.Dir(dir))
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/space"
 )
 
 // Each cold start begins an era, whose terms are above those of the eras before it. Before its log
@@ -128,7 +129,7 @@ func (p *pledges) save() error {
 		return err
 	}
 	_, err = f.Write(withChecksum(fmt.Appendf(nil, "%-*s", pledgeSize, text)))
-	return errors.Join(err, f.Sync(), f.Close(), syncDirs(filepath.Dir(p.path)))
+	return errors.Join(err, f.Sync(), f.Close(), space.Sync(filepath.Dir(p.path)))
 }
 
 // serve answers a request for a pledge of one scope.

@@ -1,6 +1,7 @@
 package packetlog
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -53,7 +54,7 @@ func (s *Store) convertFile(id room.ID, path string) error {
 		writes = append(writes, write{block: &block{summary: d.summary}, id: id, bytes: d.data})
 	}
 	g, err := s.write(writes)
-	if err != nil {
+	if err = errors.Join(err, s.sync()); err != nil {
 		return err
 	}
 	for _, w := range writes {

@@ -27,10 +27,10 @@ type Store struct {
 	// Space measures the disk. It may be replaced before the store is used.
 	Space func(path string) (free, size space.Amount, err error)
 
-	dir                    string
-	memory                 int64
-	wakeWriter, wakeReader chan struct{}
-	warn                   rate.Sometimes
+	dir                                string
+	memory                             int64
+	wakeWriter, wakeSyncer, wakeReader chan struct{}
+	warn                               rate.Sometimes
 
 	// These belong to the goroutine that writes.
 	segments []*segment // oldest first
@@ -42,6 +42,7 @@ type Store struct {
 	blocks int64 // that are not released
 	// The blocks whose data is in memory, oldest first: those on disk, and the others without and with their video.
 	cached, thinned, whole []*block
+	unsynced               []string // paths
 	reads                  []*read
 	wipes                  []*roomLog
 	counts                 Counts
@@ -67,7 +68,8 @@ type roomLog struct {
 func Open(dir string, memory int64) *Store {
 	s := &Store{
 		Space: space.Of, dir: dir, memory: memory, rooms: map[room.ID]*roomLog{},
-		wakeWriter: make(chan struct{}, 1), wakeReader: make(chan struct{}, 1), warn: rate.Sometimes{Interval: time.Minute},
+		wakeWriter: make(chan struct{}, 1), wakeSyncer: make(chan struct{}, 1), wakeReader: make(chan struct{}, 1),
+		warn: rate.Sometimes{Interval: time.Minute},
 	}
 	s.scan()
 	return s

@@ -3,10 +3,12 @@ package packetlog
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -30,16 +32,19 @@ var (
 
 var errFull = errors.New("the disk is nearly full")
 
-// Run writes and reads until ctx ends, and then writes what is left. A read never delays a sync.
+// Run works until ctx ends, and then makes durable what is left. Writes, syncs and reads do not wait for each other.
 func (s *Store) Run(ctx context.Context) {
-	go func() {
-		for ; ctx.Err() == nil; s.read() {
+	whenWoken := func(woken chan struct{}, work func()) {
+		for ; ctx.Err() == nil; work() {
 			select {
 			case <-ctx.Done():
-			case <-s.wakeReader:
+			case <-woken:
 			}
 		}
-	}()
+	}
+	var syncer sync.WaitGroup
+	syncer.Go(func() { whenWoken(s.wakeSyncer, func() { s.report(s.sync()) }) })
+	go whenWoken(s.wakeReader, s.read)
 	for again := time.Tick(Overdue); ctx.Err() == nil; clock.Sleep(ctx, grain) {
 		select {
 		case <-ctx.Done():
@@ -48,27 +53,55 @@ func (s *Store) Run(ctx context.Context) {
 		}
 		s.flush()
 	}
-	s.flush()
+	s.Work()
+	syncer.Wait()
 }
 
 // Work does once what Run does. It is for a caller that keeps its own time.
 func (s *Store) Work() {
 	s.flush()
+	s.report(s.sync())
 	s.read()
 }
 
-// flush erases what has been released, and makes the other blocks durable.
+// flush erases what has been released, and writes the other blocks.
 func (s *Store) flush() {
 	s.erase()
 	for more := true; more; {
 		var err error
-		if more, err = s.writeBatch(); err != nil {
-			s.warn.Do(func() {
-				slog.Warn("what is not in the recordings yet stays in memory, where the oldest may be dropped; "+
-					"bring back the mixers and the stores, or free the disk", "dir", s.dir, "err", err)
-			})
+		more, err = s.writeBatch()
+		s.report(err)
+	}
+}
+
+func (s *Store) report(err error) {
+	if err != nil {
+		s.warn.Do(func() {
+			slog.Warn("what is not in the recordings yet stays in memory, where the oldest may be dropped; "+
+				"bring back the mixers and the stores, or free the disk", "dir", s.dir, "err", err)
+		})
+	}
+}
+
+// sync makes durable all that has been written.
+func (s *Store) sync() (failed error) {
+	s.mu.Lock()
+	paths := s.unsynced
+	s.unsynced = nil
+	s.mu.Unlock()
+	for _, path := range paths {
+		if err := space.Sync(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			failed = err
 		}
 	}
+	return failed
+}
+
+func (s *Store) wantSync(paths ...string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unsynced = slices.Compact(append(s.unsynced, paths...))
+	wake(s.wakeSyncer)
 }
 
 // writeBatch writes the oldest blocks that are not on disk, and reports whether to go on at once.
@@ -144,7 +177,7 @@ func (s *Store) take(amount space.Amount) {
 	s.counts.OnDisk = s.taken.Bytes
 }
 
-// write appends a batch to the latest segment or a new one, and syncs it. After an error nothing more goes into that segment.
+// write appends a batch to the latest segment or a new one. After an error nothing more goes into that segment.
 func (s *Store) write(writes []write) (*segment, error) {
 	if len(writes) == 0 {
 		return nil, nil
@@ -154,8 +187,8 @@ func (s *Store) write(writes []write) (*segment, error) {
 		return nil, err
 	}
 	n, err := g.file.Write(encodeBatch(g.size, writes))
-	if err == nil {
-		err = g.file.Sync()
+	if s.wantSync(s.pathOf(g)); g.size == 0 {
+		s.wantSync(s.dir, filepath.Dir(s.dir))
 	}
 	s.take(space.Amount{Bytes: int64(n)})
 	if g.size += int64(n); err != nil || g.size >= segmentSize {
@@ -166,7 +199,7 @@ func (s *Store) write(writes []write) (*segment, error) {
 
 func (g *segment) close() {
 	if g.file != nil {
-		_ = g.file.Close() // All that counts has been synced.
+		_ = g.file.Close() // The sync reports any error.
 		g.file = nil
 	}
 }
@@ -186,18 +219,7 @@ func (s *Store) openSegment() (g *segment, err error) {
 	}
 	s.segments = append(s.segments, g)
 	s.take(space.Amount{Inodes: 1})
-	if err = errors.Join(syncDir(s.dir), syncDir(filepath.Dir(s.dir))); err != nil {
-		g.close()
-	}
-	return g, err
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return g, nil
 }
 
 // erase removes the segments whose blocks are all released, and overwrites in the others what is left of feeds that have ended.

@@ -26,6 +26,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/space"
 	"kiteline.dev/kiteline/internal/store/pack"
 )
 
@@ -46,7 +47,7 @@ func ReadOnly(dir string) *Disk {
 // once less than keepFree, a share of the file system's bytes or of its inodes, is left.
 func Open(dir string, keepFree float64) (*Disk, error) {
 	d := ReadOnly(dir)
-	err := errors.Join(os.MkdirAll(d.incoming, 0o700), os.MkdirAll(d.packs, 0o700), syncDir(dir), syncDir(filepath.Dir(dir)))
+	err := errors.Join(os.MkdirAll(d.incoming, 0o700), os.MkdirAll(d.packs, 0o700), space.Sync(dir), space.Sync(filepath.Dir(dir)))
 	unfinished, _ := os.ReadDir(d.incoming) // If this fails, so will every write.
 	for _, e := range unfinished {
 		err = errors.Join(err, os.RemoveAll(filepath.Join(d.incoming, e.Name())))
@@ -148,20 +149,12 @@ func (d *Disk) shelve(temp string, id feed.PackID) error {
 // syncShelf makes the names on a shelf durable, and the shelf's own.
 func (d *Disk) syncShelf(s pack.Shelf) error {
 	if _, ok := d.built.Load(s); !ok {
-		if err := syncDir(d.packs); err != nil {
+		if err := space.Sync(d.packs); err != nil {
 			return err
 		}
 		d.built.Store(s, true)
 	}
-	return syncDir(d.folder(s))
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return space.Sync(d.folder(s))
 }
 
 // ReadAt fills buf from a pack, unverified.

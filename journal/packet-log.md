@@ -1,0 +1,71 @@
+# The packet log
+
+**The rule.** The logs of a room's two relays are the only replicated copy of media that is not saved. A packet leaves them when its source's committed
+offset has passed it, or a store has taken it as an [addendum](addenda.md). One that is unsaved after 1.6 s goes to disk, with all of its source that
+follows. A mixer's backlog is a cache. [The manual](../docs/relay.md#the-packet-log) has the invariants.
+
+## The problem
+
+Unsaved media was replicated twice, and still thrown away.
+
+- Encoded parts were copied to a second mixer and to an edge, on the premise that a relay can replay only seconds. That had been false since relays began to keep
+  everything until the commit. Yet a feed could wait without limit for such a copy, and a mixer refused to stop until it had one.
+- A relay let go of a packet when the head had passed its *capture time*, whether or not any part had it. So all that a paused or cut-off relay held was destroyed as
+  soon as the feed went on. Three known issues were that one rule.
+- The log went to disk after 5 s *unmixed*, and was never synced. In an outage of the stores all is mixed, so it stayed in memory.
+
+## When to write
+
+The check `kept` excuses 2 s before the death of a room's last relay. A healthy cell should not touch the disk. So the threshold must lie between the age of the oldest unsaved packet
+when its relay hears of the commit, and 2 s less a write. We logged that age at each commit, in 16 rooms with the links and seat changes of `main.yaml`, for 25 s.
+
+| profile, disks | commits | p50 | p99 | most | written by each relay |
+|---|---|---|---|---|---|
+| standard, in memory | 886 | 934 ms | 1,081 ms | 1,112 ms | 0 |
+| thin, in memory | 908 | 948 ms | 1,156 ms | 1,172 ms | 0 |
+| standard, on a busy disk, with one gap of 2.5 s between announcements | 903 | 970 ms | 2,541 ms | 2,894 ms | 15 MB |
+
+1.6 s leaves 0.4 s on either side. It needs the mixer to report each commit: it used to report once a second, which would add up to half a second to these ages.
+
+A source is overdue by itself. We first had one flag for a room, but a dead primary's last packets may stay past its offset for seconds, and would have
+sent all the survivor's rooms to disk in each failover.
+
+## One file for all rooms
+
+Each room had its own files, which was cheap only because nothing was synced. One round of 6 KB for each of 1,000 rooms, on ext4, three times:
+
+| | a round takes |
+|---|---|
+| a file and an fsync for each room | 430 to 565 ms |
+| one file and one fsync | 6 to 9 ms |
+
+A round is due every 200 ms, so rooms share segments. The price is that a room cannot be erased by removing a file. When its feed has ended, what is left of it in a
+segment that others still need is overwritten. `syncfs` would have kept the old files, but it also flushes whatever else shares the disk.
+
+At first the writer synced each batch before it wrote the next. A disk that stalls a sync for 2 s would then have made a mere *process's* death lose 2 s, which
+it did not before. So another goroutine syncs behind the writes.
+
+## Where a packet is in the log
+
+An offset is a watermark, and a packet's place must be later than every watermark that was given without it. Its time of arrival does not do: a packet that reaches the kernel
+just after the loop's last read is older than that step's tick. Nor does the time of the next tick: after a pause that is seconds late, and a store would trim, as after the room's end, what the other
+speakers had heard. The place is the later of the arrival and the last watermark. It is noted for each history once in 50 ms, so a packet costs nothing more.
+
+## Who decides that a log is late
+
+The relay could wait until control has pruned its source. But a standby that is cut off keeps its post, and a restarted relay is no source at all.
+So it goes by the head alone: what is still past the offset when no mixer could need it, even as context, is handed in. That is right in every case, since a duplicate is harmless.
+
+The cost is such duplicates. A restarted relay does not know that its old log has no gaps, so it gives no watermark for it. Unless the other relay does, what a mixer
+then mixes from that log is also handed in, and lands in the speakers' tracks.
+
+## What the copies on mixers bought
+
+A successor now composes an outage's backlog again, at the pace that its CPU allows, and a room that loses both of its relays' disks and its mixer loses what a spool might have kept.
+With the copies deleted and nothing else changed, the 25 end-to-end tests of backlogs and outages that we ran passed.
+
+## The upgrade
+
+After a stop in an outage, a cell of format 5 has what was mixed only in the spools. So a mixer commits its old spool before it announces itself, under the epoch that each head
+already has. With three mixers or more, one that holds no copy could be given the room first and skip that time. Asking the others would bring the search back, so the
+upgrade's steps start the relays last, and a spool whose feed has gone on without it is kept and reported.
