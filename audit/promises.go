@@ -112,6 +112,8 @@ var promises = []promise{
 	{"The ledger is back soon after its majority", "", "all of it"},
 	{"Nodes are followed to new addresses", "", "all of it"},
 	{"Only the stores witness a change", "", "all of it"},
+	{"A later recovery only appends", "", "all of it"},
+	{"No cost grows with the recordings", "", "all of it"},
 }
 
 func (p promise) restsOn(check, run string) bool {

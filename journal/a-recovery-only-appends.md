@@ -42,4 +42,6 @@ deposed mixer's proposal is still left out.
 - `TestTheRealStoresBringBackALastPackAfterARecoveryWithAStoreAway` and `TestALastPackComesBackAfterARecoveryOfAnOlderFormat`.
 - `TestNoStoreTakesAPackFromBeforeTheLastRecovery`, `TestAPackThatIsSavedAfterARecoveryLengthensNoRecordingOnS3` and
   `TestAnUploadThatIsPausedThroughARecoveryIsNotFinished` replace the marked test that wrote straight to the disks.
+- `TestAMixerThatSleepsThroughARecoveryLengthensNoRecording` and its twin on S3 pause a real mixer with unsaved packs. With the fences taken out, the second recovery
+  grew a recording of 303,186 bytes to 375,538 on disks, and to 504,546 on S3.
 - One case of `TestASecondRecoveryKeepsWhatTheFirstHasServed` changed from "abc" to "abcd": the store that was away had a proposal which continues the feed.
