@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/problem"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -121,6 +122,8 @@ type Delivery struct {
 	// more than room.Remembered of them, State stands in their place.
 	Events []room.Event `json:"events,omitempty"`
 	State  *room.Seats  `json:"state,omitempty"`
+	// Problems is in a delivery of its own whenever they change, and has all of the room's. An empty list says that none is left.
+	Problems []problem.Problem `json:"problems,omitzero"`
 }
 
 // Offer is a seated speaker's WebRTC offer to one of the room's relays.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/problem"
 	"kiteline.dev/kiteline/internal/retry"
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -39,16 +40,18 @@ type Signal struct {
 	Token    string      `json:"token,omitempty" doc:"A new token, to use from now on. A seated speaker gets one when theirs has under 12 hours left. A stream ends when its client's newest token expires."`
 }
 
-// Presence says who has a seat but no media connection, and whose video codecs differ. It is an
-// observation, and has no place in the room's order.
+// Presence says who has a seat but no media connection, whose video codecs differ, and whose media
+// is not carried. It is an observation, and has no place in the room's order.
 type Presence struct {
 	Disconnected []room.Speaker     `json:"disconnected" nullable:"false" doc:"The seated speakers from whom no relay has received anything for 3 s. Each keeps their seat until the cell's seat timeout, a minute by default."`
 	Codecs       []room.CodecChoice `json:"codecs,omitempty" doc:"Has an entry for each speaker who offered to send a video codec that another cannot decode. Any other speaker may send any of theirs."`
+	Problems     []problem.Problem  `json:"problems,omitempty" doc:"What is not carried just now, and why. A guest's signal has only their own."`
 }
 
 // Equal reports whether p and q say the same.
 func (p Presence) Equal(q Presence) bool {
-	return slices.Equal(p.Disconnected, q.Disconnected) && slices.EqualFunc(p.Codecs, q.Codecs, room.CodecChoice.Equal)
+	return slices.Equal(p.Disconnected, q.Disconnected) && slices.Equal(p.Problems, q.Problems) &&
+		slices.EqualFunc(p.Codecs, q.Codecs, room.CodecChoice.Equal)
 }
 
 // Relays names the two relays to which a speaker holds connections. A connection
@@ -61,7 +64,8 @@ type Relays struct {
 }
 
 // A Notice says that a speaker's frames have begun, or ceased, to come always
-// too late for the feed. It lapses with its stream; the next repeats it if it holds.
+// too late for the feed, which is a [problem.Late].
+// It lapses with its stream; the next repeats it if it holds.
 type Notice struct {
 	Speaker room.Speaker `json:"speaker"`
 	Late    bool         `json:"late"`

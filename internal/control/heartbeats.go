@@ -46,9 +46,6 @@ func (s *server) passOnHealth(ctx context.Context) {
 		s.signals.cutOff.Store(!s.hasLedger() && s.health.Isolated(now))
 		s.signals.shortOfCPU.Store(health.ShortOfCPU(s.health.Report(now, 0)))
 		s.signals.setBehind(s.health.Behind(now, s.mirror.Rev()))
-		for mixer, late := range s.health.LateGuests() {
-			s.signals.setLate(mixer, late)
-		}
 	}
 }
 

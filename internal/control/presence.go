@@ -13,10 +13,11 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/presence"
+	"kiteline.dev/kiteline/internal/problem"
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// presenceInterval is how often the relays are asked for their reports. Three or
+// presenceInterval is how often the relays and mixers are asked for their reports. Three or
 // four in a row must go unanswered to break a count.
 const presenceInterval = presence.MaxReportAge / 4
 
@@ -41,9 +42,9 @@ func (s *server) trackPresence(ctx context.Context) {
 		case r := <-reports:
 			tracker.Hear(r.asked, r.relay, r.Report)
 		case <-ask.C:
-			for _, relay := range s.mirror.Nodes(ledger.Relay) {
-				if relay.State != ledger.Down { // One that is down may not know the seats.
-					go s.askRelay(ctx, s.monotonic.Now(), relay, reports)
+			for _, n := range slices.Concat(s.mirror.Nodes(ledger.Relay), s.mirror.Nodes(ledger.Mixer)) {
+				if n.State != ledger.Down { // One that is down may not know the seats.
+					go s.askRelay(ctx, s.monotonic.Now(), n, reports)
 				}
 			}
 			step.Reset(presenceInterval / 5) // An answer that takes longer serves the next step.
@@ -62,7 +63,7 @@ func (s *server) trackPresence(ctx context.Context) {
 	}
 }
 
-// askRelay sends a relay's report to reports, if the relay answers in time.
+// askRelay sends a relay's or a mixer's report to reports, if the node answers in time.
 func (s *server) askRelay(ctx context.Context, now clock.Time, relay ledger.Node, reports chan<- relayReport) {
 	ctx, cancel := context.WithTimeout(ctx, presence.MaxReportAge)
 	defer cancel()
@@ -153,7 +154,7 @@ func (s *signals) setPresence(latest presence.Outcome) {
 	was := s.presence
 	s.presence = latest
 	for _, outcome := range [...]presence.Outcome{was, latest} {
-		for _, rooms := range [...]iter.Seq[room.ID]{maps.Keys(outcome.Disconnected), maps.Keys(outcome.Codecs)} {
+		for _, rooms := range [...]iter.Seq[room.ID]{maps.Keys(outcome.Disconnected), maps.Keys(outcome.Codecs), maps.Keys(outcome.Problems)} {
 			for id := range rooms {
 				if !presenceOf(was, id).Equal(presenceOf(latest, id)) {
 					s.wake(id)
@@ -164,7 +165,7 @@ func (s *signals) setPresence(latest presence.Outcome) {
 }
 
 func presenceOf(outcome presence.Outcome, id room.ID) api.Presence {
-	return api.Presence{Disconnected: outcome.Disconnected[id], Codecs: outcome.Codecs[id]}
+	return api.Presence{Disconnected: outcome.Disconnected[id], Codecs: outcome.Codecs[id], Problems: outcome.Problems[id]}
 }
 
 // presenceIn returns the presence of a room's seated speakers. Its Disconnected is never nil.
@@ -174,5 +175,20 @@ func (s *signals) presenceIn(r *ledger.Room) api.Presence {
 	p := presenceOf(s.presence, r.ID)
 	p.Disconnected = slices.DeleteFunc(append([]room.Speaker{}, p.Disconnected...), func(who room.Speaker) bool { return r.Seats.Find(who) < 0 })
 	p.Codecs = slices.DeleteFunc(slices.Clone(p.Codecs), func(c room.CodecChoice) bool { return r.Seats.Find(c.Speaker) < 0 })
+	p.Problems = onAir(p.Problems, &r.Seats)
 	return p
+}
+
+// onAir returns the problems with media that is meant to be on air, each under its speaker's number.
+func onAir(problems []problem.Problem, seats *room.Seats) (list []problem.Problem) {
+	for _, seat := range seats.Seat {
+		for _, p := range problems {
+			theirs := p.Speaker == seat.Speaker || p.Speaker == room.Nobody
+			if off := p.Media == problem.Video && seat.Video == room.NoVideo; theirs && seat.Live() && !off {
+				p.Speaker = seat.Speaker
+				list = append(list, p)
+			}
+		}
+	}
+	return list
 }

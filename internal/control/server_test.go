@@ -25,6 +25,8 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/presence"
+	"kiteline.dev/kiteline/internal/problem"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/catalog"
 	"kiteline.dev/kiteline/internal/store/pack"
@@ -340,7 +342,8 @@ func TestSignalingResumesAtAnotherNodeAndEndsWithAKick(t *testing.T) {
 	for _, hears := range []func(...string){host, guest, other} {
 		hears("seats 5", "on relay-0")
 	}
-	f.servers[0].signals.setLate("mixer-0", []heartbeat.Guest{{Room: id, Speaker: 2}})
+	late := map[room.ID][]problem.Problem{id: {{Speaker: 2, Media: problem.Audio, Reason: problem.Late}}}
+	f.servers[0].signals.setPresence(presence.Outcome{Problems: late})
 	host("{Speaker:2 Late:true}")
 	guest("{Speaker:2 Late:true}")
 
@@ -363,7 +366,7 @@ func TestAClientTooFarBehindGetsTheWholeState(t *testing.T) {
 		r.Seats, _, _ = r.Seats.Apply(room.Change{Op: room.Invite, By: room.Host})
 	}
 	for after, want := range []string{`id: 65` + "\n" + `data: {"seats":`, `id: 2` + "\n" + `data: {"event":`} {
-		if text, _ := newStream("r", room.Host, int64(after)).news(0, &r, nil, api.Presence{}); !strings.HasPrefix(string(text), want) {
+		if text, _ := newStream("r", room.Host, int64(after)).news(0, &r, api.Presence{}); !strings.HasPrefix(string(text), want) {
 			t.Errorf("after version %d, it hears %.60q", after, text)
 		}
 	}

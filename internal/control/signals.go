@@ -14,9 +14,9 @@ import (
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/connlimit"
-	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/presence"
+	"kiteline.dev/kiteline/internal/problem"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -56,7 +56,6 @@ type signals struct {
 
 	mu      sync.Mutex
 	streams map[room.ID][]*stream
-	late    map[string][]heartbeat.Guest // By mixer.
 	// presence is the latest from trackPresence.
 	presence presence.Outcome
 }
@@ -64,7 +63,7 @@ type signals struct {
 func newSignals(mirror *ledger.Mirror, clock *clock.Clock, m *metrics) *signals {
 	return &signals{
 		mirror: mirror, clock: clock, metrics: m, closed: make(chan struct{}),
-		streams: map[room.ID][]*stream{}, late: map[string][]heartbeat.Guest{},
+		streams: map[room.ID][]*stream{},
 	}
 }
 
@@ -119,22 +118,6 @@ func (s *signals) setBehind(behind bool) {
 	}
 }
 
-// setLate takes note of the speakers whom a mixer finds late.
-func (s *signals) setLate(node string, late []heartbeat.Guest) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	before := s.late[node]
-	if slices.Equal(before, late) {
-		return
-	}
-	s.late[node] = late
-	for _, g := range slices.Concat(before, late) {
-		if slices.Contains(before, g) != slices.Contains(late, g) {
-			s.wake(g.Room)
-		}
-	}
-}
-
 func (s *signals) wake(id room.ID) {
 	for _, st := range s.streams[id] {
 		select {
@@ -142,18 +125,6 @@ func (s *signals) wake(id room.ID) {
 		default:
 		}
 	}
-}
-
-// lateIn returns the speakers whom a room's mixer finds late.
-func (s *signals) lateIn(r *ledger.Room) (late []room.Speaker) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, g := range s.late[r.Placement.Mixer.Node] {
-		if g.Room == r.ID {
-			late = append(late, g.Speaker)
-		}
-	}
-	return late
 }
 
 func (s *signals) add(st *stream) (remove func()) {
@@ -205,7 +176,7 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 				trust = connlimit.Authenticated
 			}
 			st.lease.renewable = !st.operator && r.Seats.Find(st.who) >= 0
-			text, last = st.news(s.clock.Now(), &r, s.lateIn(&r), s.presenceIn(&r))
+			text, last = st.news(s.clock.Now(), &r, s.presenceIn(&r))
 		case due := <-ping.C:
 			if s.cutOff.Load() {
 				ping.Reset(4 * pingGrid)
@@ -275,7 +246,7 @@ func newStream(id room.ID, who room.Speaker, seats int64) *stream {
 }
 
 // news returns what the client has yet to hear of r, and whether that is the last.
-func (st *stream) news(now clock.Time, r *ledger.Room, late []room.Speaker, present api.Presence) (text []byte, last bool) {
+func (st *stream) news(now clock.Time, r *ledger.Room, present api.Presence) (text []byte, last bool) {
 	text = st.appendSeats(nil, &r.Seats)
 	if r.Seats.Ended || !r.Seats.Knows(st.who) {
 		return append(text, api.Farewell+"\ndata:\n\n"...), true
@@ -287,8 +258,15 @@ func (st *stream) news(now clock.Time, r *ledger.Room, late []room.Speaker, pres
 		}
 		text = api.AppendSignal(text, api.Signal{Relays: &st.relays})
 	}
+	present.Problems = slices.DeleteFunc(present.Problems, func(p problem.Problem) bool { return st.who != p.Speaker && st.who != room.Host })
+	var late []room.Speaker
+	for _, p := range present.Problems {
+		if p.Reason == problem.Late && !slices.Contains(late, p.Speaker) {
+			late = append(late, p.Speaker)
+		}
+	}
 	for _, who := range slices.Concat(st.late, late) {
-		if is := slices.Contains(late, who); is != slices.Contains(st.late, who) && (st.who == who || st.who == room.Host) {
+		if is := slices.Contains(late, who); is != slices.Contains(st.late, who) {
 			text = api.AppendSignal(text, api.Signal{Notice: &api.Notice{Speaker: who, Late: is}})
 		}
 	}

@@ -87,6 +87,7 @@ func (s *server) isFirst() bool {
 
 func (s *server) callWebhook(ctx context.Context) {
 	w := s.newWebhook()
+	go w.tellOfProblems(ctx)
 	changes := s.mirror.Subscribe()
 	defer changes.Close()
 	for tick := time.Tick(deliveryInterval); ; {

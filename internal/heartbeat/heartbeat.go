@@ -70,18 +70,13 @@ func sign(key, body []byte) []byte {
 	return mac.Sum(nil)
 }
 
-// seal returns h as JSON followed by its HMAC. It leaves out the late guests that do not fit.
+// seal returns h as JSON followed by its HMAC.
 func (k Keys) seal(h Heartbeat) ([]byte, error) {
-	for {
-		body, err := json.Marshal(h)
-		if err != nil {
-			return nil, fmt.Errorf("encode a heartbeat: %w", err)
-		}
-		if len(body)+sha256.Size <= maxDatagram || len(h.Late) == 0 {
-			return append(body, sign(k[0], body)...), nil
-		}
-		h.Late = h.Late[:len(h.Late)*7/8]
+	body, err := json.Marshal(h)
+	if err != nil {
+		return nil, fmt.Errorf("encode a heartbeat: %w", err)
 	}
+	return append(body, sign(k[0], body)...), nil
 }
 
 var errForged = errors.New("the heartbeat is not signed with this cell's secret")

@@ -33,14 +33,6 @@ func TestOnlyTheCellsOwnHeartbeatsAreOpened(t *testing.T) {
 	}
 }
 
-func TestLateGuestsDoNotFragmentAHeartbeat(t *testing.T) {
-	late := slices.Repeat([]Guest{{"abcdefghijklmnop", 12}}, 200)
-	datagram, _ := keys.seal(Heartbeat{Report: Report{Late: late}})
-	if h, err := keys.open(datagram); err != nil || len(datagram) > maxDatagram || len(h.Late) < 40 || h.Late[0] != late[0] {
-		t.Errorf("%d bytes hold %d guests (%v)", len(datagram), len(h.Late), err)
-	}
-}
-
 // The receiver does not read for a while, as if it were starved. Another control node has no address at all.
 func TestAHeartbeatIsTimedByItsArrival(t *testing.T) {
 	r, err := Listen("127.0.0.1:0", keys)

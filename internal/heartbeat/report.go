@@ -1,9 +1,6 @@
 package heartbeat
 
 import (
-	"fmt"
-	"strconv"
-	"strings"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -73,8 +70,6 @@ type Report struct {
 	Backlog bool `json:"backlog,omitempty"`
 	// Real says that a mixer has the real engine.
 	Real bool `json:"real,omitempty"`
-	// Late names speakers whose frames always reach a mixer too late to be mixed.
-	Late []Guest `json:"late,omitempty"`
 }
 
 // SetDisk fills in the fields that describe the node's disk.
@@ -88,25 +83,6 @@ type View struct {
 	Overdue []string `json:"overdue,omitempty"`
 	// Rev is the revision of the last change to the ledger's state that has arrived here.
 	Rev int64 `json:"rev"`
-}
-
-// Guest names a speaker across the cell.
-type Guest struct {
-	Room    room.ID
-	Speaker room.Speaker
-}
-
-// MarshalText writes ROOM/SPEAKER, so that some fifty guests fit in a datagram.
-func (g Guest) MarshalText() ([]byte, error) {
-	return fmt.Appendf(nil, "%s/%d", g.Room, g.Speaker), nil
-}
-
-// UnmarshalText reads what MarshalText wrote.
-func (g *Guest) UnmarshalText(text []byte) error {
-	id, speaker, _ := strings.Cut(string(text), "/")
-	n, err := strconv.ParseUint(speaker, 10, 32)
-	*g = Guest{room.ID(id), room.Speaker(n)}
-	return err
 }
 
 // MaxStranded rooms fit in a heartbeat beside a full [RoomSet].

@@ -7,7 +7,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/mixer/align"
-	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/problem"
 )
 
 // roomsPerCutter keeps a round from waking every core for a room or two each.
@@ -25,12 +25,12 @@ type order struct {
 
 // A receipt says that an order is done with.
 type receipt struct {
-	post   *post
-	cut    bool // unless the room had changed meanwhile
-	lag    time.Duration
-	report align.Report
-	late   []room.Speaker
-	took   time.Duration // see Draft.took
+	post     *post
+	cut      bool // unless the room had changed meanwhile
+	lag      time.Duration
+	report   align.Report
+	problems []problem.Problem
+	took     time.Duration // see Draft.took
 }
 
 // cutters carry out orders, on as many cores as those are worth. Nobody waits for

@@ -25,6 +25,8 @@ import (
 	"kiteline.dev/kiteline/internal/mixer/publish"
 	"kiteline.dev/kiteline/internal/mixer/spool"
 	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/presence"
+	"kiteline.dev/kiteline/internal/problem"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/bucket"
 	"kiteline.dev/kiteline/internal/tariff"
@@ -103,7 +105,7 @@ type post struct {
 	pace           pace
 	usage          tariff.Meter
 	speakers       int // who are seated
-	late           []room.Speaker
+	problems       []problem.Problem
 	cutting        atomic.Bool // from when a cutter takes the room until its receipt is heard
 
 	mu   sync.Mutex // keeps the trunks' deliveries and the cutters out
@@ -132,6 +134,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	go m.publisher.Run(ctx, func(outcomes []publish.Outcome) { m.outcomes.add(outcomes...) })
 
 	m.report()
+	n.Mesh.Mux.Handle("GET "+presence.Path, presence.Handler(m.reportProblems))
 	changes := n.Mirror.Subscribe()
 	defer changes.Close()
 	if err := n.Announce(ctx, m.heartbeat); err != nil {
@@ -222,7 +225,7 @@ func (m *mixer) take(id room.ID, placement room.Placement) *post {
 }
 
 func (m *mixer) retire(p *post) {
-	p.over, p.due, p.late = true, 0, nil
+	p.over, p.due, p.problems = true, 0, nil
 	p.intake.close()
 	m.publisher.Release(p.id)
 }

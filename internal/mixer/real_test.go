@@ -35,7 +35,7 @@ type realShow struct {
 	pending []publish.Part
 	head    feed.Head
 	feed    []byte
-	excess  []error
+	excess  []string
 }
 
 func runFFmpeg(t *testing.T, stdin []byte, args ...string) []byte {
@@ -110,8 +110,8 @@ func (s *realShow) run(d time.Duration, commit bool) {
 func (s *realShow) cut() {
 	for due, ok := s.room.Due(s.now); ok && due <= s.now; due, ok = s.room.Due(s.now) {
 		s.pending = append(s.pending, s.room.Cut(s.now).Encode(nil))
-		for _, e := range s.room.Report().Excesses {
-			s.excess = append(s.excess, e.Reason)
+		for _, e := range s.room.Problems() {
+			s.excess = slices.Compact(append(s.excess, e.Message))
 		}
 	}
 }

@@ -1,17 +1,17 @@
 package mixer
 
 import (
+	"context"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/mixer/cut"
+	"kiteline.dev/kiteline/internal/presence"
+	"kiteline.dev/kiteline/internal/problem"
 	"kiteline.dev/kiteline/internal/room"
 )
-
-// maxLate bounds the late guests in a heartbeat.
-const maxLate = 64
 
 // HasBacklog reports whether the room has seconds of uncommitted parts, which another mixer would have to compose again.
 func (r *Room) HasBacklog(now clock.Time) bool { return hasBacklog(now, r.backlogSince(now)) }
@@ -32,7 +32,8 @@ func hasBacklog(now, since clock.Time) bool { return since != 0 && now.Sub(since
 // A roundReport is what one round leaves for the heartbeats.
 type roundReport struct {
 	heartbeat.Report
-	made time.Time
+	troubled []problem.InRoom
+	made     time.Time
 }
 
 // heartbeat returns the latest report. It waits for nothing, and shows a round that is stuck as lateness.
@@ -43,11 +44,22 @@ func (m *mixer) heartbeat() heartbeat.Report {
 	return report
 }
 
+// reportProblems returns the mixer's report for control, as of the last round.
+func (m *mixer) reportProblems(context.Context) (presence.Report, error) {
+	return presence.Report{Problems: problem.NewReport(m.latest.Load().troubled)}, nil
+}
+
+func (p *post) setProblems(problems []problem.Problem) {
+	problem.Log(p.id, p.problems, problems)
+	p.problems = problems
+}
+
 // report ends a round.
 func (m *mixer) report() {
 	now := m.node.Clock.Now()
 	r := heartbeat.Report{Real: m.engines.real != nil, Unreachable: m.bucket.Unreachable(), SaveLatency: m.publisher.SaveLatency()}
 	replaying, awaited := map[*relay]bool{}, map[*relay]bool{}
+	var troubled []problem.InRoom
 	var syntheticRooms, realRooms majority
 	for _, p := range m.posts {
 		if !p.claimed || p.over {
@@ -72,8 +84,8 @@ func (m *mixer) report() {
 				awaited[at] = awaited[at] || p.due != 0 && p.intake.stalledBy(i)
 			}
 		}
-		for _, who := range p.late[:min(len(p.late), maxLate-len(r.Late))] {
-			r.Late = append(r.Late, heartbeat.Guest{Room: p.id, Speaker: who})
+		if len(p.problems) > 0 {
+			troubled = append(troubled, problem.InRoom{Room: p.id, Problems: p.problems})
 		}
 	}
 	r.Lateness = max(r.Lateness, syntheticRooms.lateness(), realRooms.lateness())
@@ -91,5 +103,5 @@ func (m *mixer) report() {
 		}
 	}
 	m.metrics.rooms.Set(float64(len(m.posts)))
-	m.latest.Store(&roundReport{r, time.Now()})
+	m.latest.Store(&roundReport{r, troubled, time.Now()})
 }

@@ -11,6 +11,7 @@ import (
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/mixer/align"
 	"kiteline.dev/kiteline/internal/mixer/publish"
+	"kiteline.dev/kiteline/internal/problem"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/track"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -372,5 +373,5 @@ func (r *Room) Wants() trunk.Wants {
 	return wants
 }
 
-// Late returns the speakers whose media keeps coming too late to be mixed.
-func (r *Room) Late() []room.Speaker { return r.aligner.Late() }
+// Problems returns what the feed has lately left out of its speakers' media.
+func (r *Room) Problems() []problem.Problem { return r.aligner.Problems() }

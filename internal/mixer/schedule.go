@@ -122,7 +122,7 @@ func (o order) compose(now clock.Time) (Draft, receipt) {
 		return Draft{}, receipt{post: p}
 	}
 	draft := p.room.Cut(now)
-	return draft, receipt{p, true, now.Sub(o.due), p.room.Report(), p.room.Late(), 0}
+	return draft, receipt{p, true, now.Sub(o.due), p.room.Report(), p.room.Problems(), 0}
 }
 
 func (m *mixer) hearReceipts() {
@@ -136,10 +136,7 @@ func (m *mixer) hearReceipts() {
 		}
 		p.urgency.Cut(r.lag)
 		p.meter(&r, coreSpeed(m.node.RoomsPerCore))
-		p.late = r.late
-		for _, e := range r.report.Excesses {
-			m.node.Log.Warn("dropping some of a speaker's media", "room", p.id, "speaker", e.Speaker, "kind", e.Kind, "why", e.Reason)
-		}
+		p.setProblems(r.problems)
 		for _, source := range r.report.Stuck {
 			p.intake.requestKeyframe(source)
 		}

@@ -6,7 +6,7 @@
 // reach us. After any break the count starts again from zero. An outage of the
 // cell is such a break, so it frees no seat and ends no room.
 //
-// Relays serve a [Report] on the mesh, and each control node feeds those to a
+// Relays and mixers serve a [Report] on the mesh, and each control node feeds those to a
 // [Tracker]. Nothing is written to the ledger until a timeout expires.
 package presence
 
@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/fetch"
+	"kiteline.dev/kiteline/internal/problem"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -29,8 +30,8 @@ const (
 	// reports for Silence, which is longer, so an unbroken run of reports cannot miss a return.
 	MaxReportAge = 2 * time.Second
 
-	// Path is where a relay serves its report on the mesh.
-	Path = "/relay/presence"
+	// Path is where a node serves its report on the mesh.
+	Path = "/presence"
 )
 
 // A Report is what one relay knows of its speakers just now. It names only the
@@ -43,6 +44,8 @@ type Report struct {
 	Silent map[room.ID][]room.Speaker `json:"silent,omitempty"`
 	// Codecs has the choices for the rooms of which the relay is the primary, and whose clients differ in their video codecs.
 	Codecs map[room.ID][]room.CodecChoice `json:"codecs,omitempty"`
+	// Problems says whose media the node does not carry. A mixer reports nothing else.
+	Problems problem.Report `json:"problems,omitempty"`
 	// Receiving says that some speaker, in any room, has reached the relay within Silence.
 	Receiving bool `json:"receiving,omitempty"`
 	// Expecting says that some speaker was connected, or sent an SDP offer, so recently
@@ -54,7 +57,7 @@ type Report struct {
 // may be trying to reach it, and none does.
 func (r *Report) unreachable() bool { return r.Expecting && !r.Receiving }
 
-// Fetch returns the report of the relay at the mesh address addr. A dead relay
+// Fetch returns the report of the node at the mesh address addr. A dead relay
 // does not answer, so ctx needs a deadline.
 func Fetch(ctx context.Context, client *http.Client, addr string) (r Report, _ error) {
 	body, err := fetch.Get(ctx, client, "https://"+addr+Path)
@@ -62,7 +65,7 @@ func Fetch(ctx context.Context, client *http.Client, addr string) (r Report, _ e
 		err = json.Unmarshal(body, &r)
 	}
 	if err != nil {
-		return Report{}, fmt.Errorf("ask the relay at %s which speakers are silent: %w", addr, err)
+		return Report{}, fmt.Errorf("ask the node at %s about its speakers: %w", addr, err)
 	}
 	return r, nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/problem"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -38,7 +39,7 @@ type Tracker struct {
 	isolation isolation
 }
 
-// A witness is a relay whose latest report is still valid.
+// A witness is a relay or a mixer whose latest report is still valid.
 type witness struct {
 	Report
 	// The relay's reports have been unbroken from since to until.
@@ -68,6 +69,8 @@ type Outcome struct {
 	Disconnected map[room.ID][]room.Speaker
 	// Codecs has, by room, what its primary reports.
 	Codecs map[room.ID][]room.CodecChoice
+	// Problems has, by room, what its relays and its mixer report, in order and with none twice.
+	Problems map[room.ID][]problem.Problem
 	// Expired repeats at each step, until the changes show in the rooms.
 	Expired []Expiry
 }
@@ -77,7 +80,7 @@ func NewTracker(timeouts Timeouts) *Tracker {
 	return &Tracker{timeouts: timeouts, relays: map[string]*witness{}}
 }
 
-// Hear takes the report that a relay gave when it was asked at a time.
+// Hear takes the report that a node gave when it was asked at a time.
 func (t *Tracker) Hear(asked clock.Time, relay string, r Report) {
 	w := t.relays[relay]
 	if w != nil && asked < w.until {
@@ -96,6 +99,7 @@ func (t *Tracker) Step(now clock.Time, c Conditions, lookUp func(room.ID) (ledge
 	maps.DeleteFunc(t.relays, func(_ string, w *witness) bool { return now.Sub(w.until) > MaxReportAge })
 
 	out := Outcome{Disconnected: map[room.ID][]room.Speaker{}, Codecs: map[room.ID][]room.CodecChoice{}}
+	out.Problems = t.problems(lookUp)
 	rooms := make(map[room.ID]*absence, len(t.rooms))
 	receiving := false
 	for name, w := range t.relays {
@@ -129,6 +133,28 @@ func (t *Tracker) Step(now clock.Time, c Conditions, lookUp func(room.ID) (ledge
 		t.outage, out.Expired = now, nil
 	}
 	return out
+}
+
+// problems gathers the reports' problems. A node's word on a room counts only while it has a post there.
+func (t *Tracker) problems(lookUp func(room.ID) (ledger.Room, bool)) map[room.ID][]problem.Problem {
+	rooms := map[room.ID][]problem.Problem{}
+	for name, w := range t.relays {
+		for _, group := range w.Problems {
+			for _, id := range group.Rooms {
+				r, _ := lookUp(id)
+				if p := &r.Placement; name == p.Relay.Node || name == p.Standby.Node || name == p.Mixer.Node {
+					rooms[id] = append(rooms[id], group.Problem)
+				}
+			}
+		}
+	}
+	for id, list := range rooms {
+		slices.SortFunc(list, func(a, b problem.Problem) int {
+			return cmp.Or(problem.Compare(a, b), cmp.Compare(a.Message, b.Message))
+		})
+		rooms[id] = slices.CompactFunc(list, func(a, b problem.Problem) bool { return problem.Compare(a, b) == 0 })
+	}
+	return rooms
 }
 
 // witnesses returns the relays of a room, or nil unless all of them report on it.

@@ -9,6 +9,7 @@ import (
 	"kiteline.dev/kiteline/internal/avc"
 	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/problem"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -227,7 +228,7 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 	c.stage.usage.bytes += trunkCopies * len(d.Data)
 	c.arrivals.Record(now, p, c.formats.TransportCC)
 	if !ok {
-		c.offend(unknownType)
+		c.report(now, problem.Unknown, problem.Unsupported, "the RTP has a payload type that was not negotiated; use a codec from the answer")
 		return countGarbage
 	}
 	receiver, layer := c.receivers[kind], trunk.OnlyLayer
@@ -236,7 +237,7 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 		if !ok && len(p.Payload) == 0 {
 			return countReceived // A browser's first probes have no rid.
 		} else if !ok {
-			c.offend(unknownLayer)
+			c.report(now, problem.Video, problem.Unsupported, "the video is of no simulcast layer; each SSRC must open with its rid")
 			return countGarbage
 		}
 		layer = trunk.Layer(i + 1)
@@ -247,6 +248,8 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 		if seat := &c.stage.seats[c.seat]; seat.Live() {
 			seat.requests.see(now)
 		}
+	} else if receiver.Foreign(p) {
+		c.report(now, problem.Of(kind), problem.Unsupported, "the RTP comes on a second SSRC; a new stream needs a new offer")
 	}
 	c.stage.scheduleNACKs(c.seat, kind, c.nackDue(kind))
 	if !c.listening {

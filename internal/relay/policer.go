@@ -1,27 +1,19 @@
 package relay
 
 import (
+	"fmt"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/problem"
 	"kiteline.dev/kiteline/internal/rtc"
-)
-
-// An offence is a reason for dropping a speaker's packets.
-type offence uint8
-
-const (
-	tooMuchMedia offence = iota
-	tooMuchAudio
-	tooMuchFeedback
-	unknownType
-	unknownLayer
 )
 
 // A policer holds one connection to its limits.
 type policer struct {
 	media, audio, feedback tokenBucket
-	logged                 uint8 // a bit for each offence
+	problems               problem.Set
+	loggedFeedback         bool
 }
 
 // admitMedia charges the speaker for an RTP datagram, and reports whether it is within their limit.
@@ -38,7 +30,7 @@ func (c *conn) admitMedia(now clock.Time, kind rtc.Kind, h rtc.Header, size int)
 	for _, r := range c.receivers {
 		r.Discard(h)
 	}
-	c.offend(tooMuchMedia)
+	c.report(now, problem.Of(kind), problem.Policed, tooMuchMedia[c.stage.assignment.real])
 	return false
 }
 
@@ -47,7 +39,7 @@ func (c *conn) admitAudio(now clock.Time) bool {
 	if c.policer.audio.take(now, audioFrameCost, connBurst) {
 		return true
 	}
-	c.offend(tooMuchAudio)
+	c.report(now, problem.Audio, problem.Policed, "the audio's frames are too short; they must be at least 10 ms long")
 	return false
 }
 
@@ -56,29 +48,32 @@ func (c *conn) admitFeedback(now clock.Time) bool {
 	if c.policer.feedback.take(now, feedbackCost, connBurst) {
 		return true
 	}
-	c.offend(tooMuchFeedback)
+	if !c.policer.loggedFeedback {
+		c.policer.loggedFeedback = true
+		c.logger().Warn("dropping RTCP from a speaker who sends too much of it", "limit_packets_s", int(time.Second/feedbackCost))
+	}
 	return false
 }
 
-// offend logs why a speaker's packets are dropped, once for each reason and connection.
-func (c *conn) offend(o offence) {
-	if c.policer.logged&(1<<o) != 0 {
-		return
+// report notes that some of the speaker's media is dropped, so that they and the operator are told. It is cheap enough for every packet.
+func (c *conn) report(now clock.Time, media problem.Media, reason problem.Reason, message string) {
+	c.policer.problems.Note(now, media, reason, message)
+}
+
+// reportHeld reports media that has awaited its date for longer than any round trip takes.
+func (c *conn) reportHeld(now clock.Time) {
+	const message = "the relay cannot tell that it is from after the unmute, since the sender answers none of its checks"
+	held := c.held.packets
+	if len(held) > 0 && now.Sub(held[0].Capture) > 2*rtc.Patience && now.Sub(held[len(held)-1].Capture) < rtc.Patience {
+		c.report(now, problem.Unknown, problem.Unverified, message)
 	}
-	c.policer.logged |= 1 << o
-	log := c.logger()
-	switch o {
-	case tooMuchMedia:
-		packetCost, byteCost := mediaCosts(c.stage.assignment.real)
-		log.Warn("dropping media from a speaker who sends more than the room allows; lower the encoder's bitrate",
-			"limit_kbit_s", int(8*time.Millisecond/byteCost), "limit_packets_s", int(time.Second/packetCost), "real_room", c.stage.assignment.real)
-	case tooMuchAudio:
-		log.Warn("dropping audio from a speaker whose frames are too short; they must be at least 10 ms long", "limit_frames_s", int(time.Second/audioFrameCost))
-	case tooMuchFeedback:
-		log.Warn("dropping RTCP from a speaker who sends too much of it", "limit_packets_s", int(time.Second/feedbackCost))
-	case unknownType:
-		log.Warn("dropping RTP of a payload type that was not negotiated; the sender must use a codec from the answer")
-	case unknownLayer:
-		log.Warn("dropping video that belongs to no simulcast layer; each SSRC must open with its rid in a header extension")
-	}
+}
+
+// tooMuchMedia has the message for a speaker who is over the limit of a synthetic room, and for one in a real room.
+var tooMuchMedia = map[bool]string{false: describeLimit(false), true: describeLimit(true)}
+
+func describeLimit(realRoom bool) string {
+	packetCost, byteCost := mediaCosts(realRoom)
+	return fmt.Sprintf("the room allows %d kbit and %d packets a second; lower the encoder's bitrate",
+		8*time.Millisecond/byteCost, time.Second/packetCost)
 }

@@ -7,6 +7,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/presence"
+	"kiteline.dev/kiteline/internal/problem"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -26,6 +27,8 @@ type roomPresence struct {
 	silent                       [room.MaxSeats]room.Speaker // by seat; Nobody where it is free, or its speaker is heard
 	vacant, receiving, expecting bool
 	codecs                       []room.CodecChoice
+	problems                     []problem.Problem
+	shared                       problem.Set // those that all of the room's speakers have
 }
 
 // newContact returns the contact of a speaker whom the ledger shows in a seat for the first time.
@@ -60,12 +63,30 @@ func (s *stage) notePresence(now clock.Time) {
 		// (RFC 7675). So one that is still running has sent a new offer by then.
 		p.expecting = p.expecting || now.Sub(last.expected) <= consentLife
 	}
+	s.noteProblems(now, &p)
 	s.presence = p
+}
+
+// noteProblems gathers what we do not carry of the room's media, and logs what has changed.
+func (s *stage) noteProblems(now clock.Time, p *roomPresence) {
+	p.shared = s.presence.shared
+	if sheds := s.shed(now) || s.core.shedder.dropped() > 0; sheds && s.listeners() > 0 {
+		p.shared.Note(now, problem.Video, problem.Shed, "the relay is overloaded, and gives up video to keep the audio")
+	}
+	p.problems = p.shared.Append(nil, now, room.Nobody)
+	for i := range s.seats {
+		if c := s.seats[i].conn; c != nil {
+			c.reportHeld(now)
+			p.problems = c.policer.problems.Append(p.problems, now, s.seats[i].Speaker)
+		}
+	}
+	problem.Log(s.assignment.room, s.presence.problems, p.problems)
 }
 
 // reportPresence returns the share of the relay's report that covers the core's rooms.
 func (c *core) reportPresence() presence.Report {
 	r := presence.Report{Silent: map[room.ID][]room.Speaker{}, Codecs: map[room.ID][]room.CodecChoice{}}
+	var troubled []problem.InRoom
 	for _, s := range c.stages {
 		if s.assignment.shelved {
 			continue
@@ -77,8 +98,12 @@ func (c *core) reportPresence() presence.Report {
 		if p.codecs != nil && s.assignment.primary {
 			r.Codecs[s.assignment.room] = p.codecs
 		}
+		if p.problems != nil {
+			troubled = append(troubled, problem.InRoom{Room: s.assignment.room, Problems: p.problems})
+		}
 		r.Receiving, r.Expecting = r.Receiving || p.receiving, r.Expecting || p.expecting
 	}
+	r.Problems = problem.NewReport(troubled)
 	return r
 }
 
@@ -101,6 +126,7 @@ func (r *relay) reportPresence(ctx context.Context) (presence.Report, error) {
 		case share := <-shares:
 			maps.Copy(all.Silent, share.Silent)
 			maps.Copy(all.Codecs, share.Codecs)
+			all.Problems = append(all.Problems, share.Problems...)
 			all.Receiving, all.Expecting = all.Receiving || share.Receiving, all.Expecting || share.Expecting
 		case <-ctx.Done():
 			return presence.Report{}, ctx.Err()

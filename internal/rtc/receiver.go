@@ -77,6 +77,13 @@ func (r *Receiver) Receive(now clock.Time, p Packet, deliver func(Packet)) (repa
 	return repair
 }
 
+// Foreign reports whether a packet is media of another stream than the Receiver's, which it ignores.
+func (r *Receiver) Foreign(p Packet) bool {
+	codec, video := r.formats.Camera.Find(p.Type)
+	repair := r.formats.FEC != 0 && p.Type == r.formats.FEC || video && p.Type == r.formats.Camera[codec].RTX
+	return !repair && p.SSRC != r.ssrc && len(p.Payload) > 0
+}
+
 // receiveRTX unwraps RTX (RFC 4588), and ignores the padding that is sent on it. A browser that has no RTX puts its
 // padding among its video and never retransmits it, so each lost one is a gap that nothing can fill.
 func (r *Receiver) receiveRTX(now clock.Time, p Packet, deliver func(Packet)) {

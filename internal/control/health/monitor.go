@@ -223,14 +223,3 @@ func (m *Monitor) Report(now clock.Time, rev int64) heartbeat.Report {
 
 // deaf reports whether the monitor's clock has stopped: it hears nobody, or is behind with its reading.
 func (m *Monitor) deaf(now clock.Time) bool { return now.Sub(m.arrived) > timeout(ledger.Mixer)/2 }
-
-// LateGuests returns the speakers whom each mixer finds late.
-func (m *Monitor) LateGuests() map[string][]heartbeat.Guest {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	late := map[string][]heartbeat.Guest{}
-	for _, mixer := range m.roles[ledger.Mixer] {
-		late[mixer.Name] = mixer.report.Late
-	}
-	return late
-}

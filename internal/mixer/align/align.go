@@ -103,16 +103,6 @@ type Report struct {
 	Concealed   int // gaps in audio that were filled from in-band FEC or by concealment
 	Overflowed  int // packets dropped because their speaker sent more than a share
 	OverLimit   int // frames and packets refused because decoding them would cost more than a share
-
-	// Excesses has the first reason for that, for each speaker's audio and video.
-	Excesses []Excess
-}
-
-// An Excess says why some of a speaker's audio or video was not decoded.
-type Excess struct {
-	Speaker room.Speaker
-	Kind    media.Kind
-	Reason  error
 }
 
 // New returns the aligner of an empty room.
@@ -338,16 +328,6 @@ func (a *Aligner) Wants() (wants trunk.Wants) {
 		wants[seat] = trunk.Want{Width: uint16(size.X), Height: uint16(size.Y)}
 	}
 	return wants
-}
-
-// Late returns the speakers on air whose audio or video has kept coming too late to be mixed.
-func (a *Aligner) Late() (late []room.Speaker) {
-	for _, spell := range a.spells {
-		if spell.since != 0 && a.speaker(spell.speaker).late {
-			late = append(late, spell.speaker)
-		}
-	}
-	return late
 }
 
 // Report returns what there is to say, and starts afresh.

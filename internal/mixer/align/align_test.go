@@ -442,8 +442,8 @@ func TestAGuestWhoIsAlwaysLateIsNamedUntilOnTime(t *testing.T) {
 		at   time.Duration
 		late []room.Speaker
 	}{{3 * second, nil}, {9 * second, []room.Speaker{2}}, {17 * second, nil}} {
-		if r.runTo(step.at); !slices.Equal(r.aligner.Late(), step.late) {
-			t.Errorf("at %v, %v are late; want %v", step.at, r.aligner.Late(), step.late)
+		if r.runTo(step.at); !slices.Equal(r.late(), step.late) {
+			t.Errorf("at %v, %v are late; want %v", step.at, r.late(), step.late)
 		}
 	}
 	if g.firstMixed > 11*second || r.keyframes > 0 {

@@ -64,14 +64,14 @@ func (s *stream) decodePacket(p *packet, to *speaker, g *grid, report *Report) {
 		t.expected = audioFrame{}
 		return
 	case to.audioWork > audioBurst*audioSpeed*g.samples:
-		to.exceed(media.Audio, errAudioRate, report)
+		to.refuse(g.at, media.Audio, errAudioRate, report)
 		t.expected = audioFrame{}
 		return
 	}
 	t.conceal(p, to, report)
 	decoded, err := t.decoder.Decode(p.Payload, p.Opus)
 	if to.audioWork += len(decoded.PCM); err != nil {
-		report.Undecodable++
+		to.refuse(g.at, media.Audio, err, report)
 		t.expected = audioFrame{}
 		return
 	}

@@ -1,7 +1,6 @@
 package align
 
 import (
-	"errors"
 	"math"
 	"slices"
 	"time"
@@ -109,7 +108,7 @@ func frameLength(packets []packet) (n int, whole bool) {
 func (l *layer) decodeFrame(packets []packet, to *speaker, g *grid, report *Report) bool {
 	if to.credit[l.Layer] == 0 {
 		report.Overflowed += len(packets)
-		to.exceed(media.Video, errFrameRate, report)
+		to.refuse(g.at, media.Video, errFrameRate, report)
 		return false
 	}
 	to.credit[l.Layer]--
@@ -120,11 +119,8 @@ func (l *layer) decodeFrame(packets []packet, to *speaker, g *grid, report *Repo
 		}
 	}
 	decoded, err := l.decoder.Decode(packets[0].Codec(), l.payloads)
-	if errors.Is(err, media.ErrOverLimit) {
-		to.exceed(media.Video, err, report)
-		return false
-	} else if err != nil {
-		report.Undecodable++
+	if err != nil {
+		to.refuse(g.at, media.Video, err, report)
 		return false
 	}
 	if decoded == nil {

@@ -124,8 +124,8 @@ func TestNoQueueOrMoveOnALongPathMisplacesAFrame(t *testing.T) {
 func TestASpeakerWhoIsOverASecondAwayIsLate(t *testing.T) {
 	for client := range whip + 1 {
 		s := &sender{client: client, answers: true, delay: 520 * ms}
-		if s.playAlone(t, 1); s.lastMixed != 0 || len(s.rig.aligner.Late()) != 1 {
-			t.Errorf("client %d was mixed up to %v, and the late speakers are %v", client, s.lastMixed, s.rig.aligner.Late())
+		if s.playAlone(t, 1); s.lastMixed != 0 || len(s.rig.late()) != 1 {
+			t.Errorf("client %d was mixed up to %v, and the late speakers are %v", client, s.lastMixed, s.rig.late())
 		}
 	}
 }
@@ -136,7 +136,7 @@ func TestASpeakerWithNoVideoIsFoundLateToo(t *testing.T) {
 			s.copies = 0
 		}
 	}})
-	if r.runTo(8 * second); len(r.aligner.Late()) != 1 {
+	if r.runTo(8 * second); len(r.late()) != 1 {
 		t.Error("nobody is late")
 	}
 }

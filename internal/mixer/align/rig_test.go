@@ -14,6 +14,7 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/problem"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -157,7 +158,7 @@ func (r *rig) runTo(end time.Duration) {
 		r.aligner.Forget(origin.Add(r.profile.Start(r.next + 1)))
 		report := r.aligner.Report()
 		r.overflowed += report.Overflowed
-		r.overLimit, r.excesses = r.overLimit+report.OverLimit, r.excesses+len(report.Excesses)
+		r.overLimit, r.excesses = r.overLimit+report.OverLimit, max(r.excesses, len(r.having(problem.OverLimit)))
 		for _, source := range report.Stuck {
 			r.guests[uint32(source.Stream)%room.MaxSeats].wantsKey = true
 			r.keyframes++

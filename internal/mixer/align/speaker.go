@@ -2,7 +2,6 @@ package align
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -44,9 +43,6 @@ const (
 	// maxDecoded bounds a speaker's decoded video frames, and their audio packets. The earliest make way.
 	// It is a full backlog of 10 ms packets, any of which may have to be composed again.
 	maxDecoded = 4096
-	// lateParts is how many more parts must have missed most of a speaker's frames
-	// than had them, before we call the speaker late. It is five seconds' worth.
-	lateParts = 10
 )
 
 // videoWindow is how far from its capture time a video frame may be shown.
@@ -98,23 +94,8 @@ type speaker struct {
 	credit    [trunk.Layers]int // video frames that may be decoded
 	audioWork int               // samples decoded, less those that time has paid off
 	usage     media.Usage
-	exceeded  [media.Kinds]bool // an Excess has been reported
 
-	lateness int
-	late     bool
-}
-
-var (
-	errFrameRate = fmt.Errorf("%w: the video has more than %d frames a second", media.ErrOverLimit, creditPerPart*feed.PartsPerSegment)
-	errAudioRate = fmt.Errorf("%w: the audio comes at more than %d times real time", media.ErrOverLimit, audioSpeed)
-)
-
-// exceed counts a frame or packet that is over a limit. Only the first reason is
-// reported, so a speaker cannot flood the log.
-func (s *speaker) exceed(kind media.Kind, reason error, report *Report) {
-	if report.OverLimit++; !s.exceeded[kind] {
-		s.exceeded[kind], report.Excesses = true, append(report.Excesses, Excess{s.id, kind, reason})
-	}
+	troubles
 }
 
 func (s *speaker) find(id trunk.Stream) *stream {
@@ -187,19 +168,9 @@ func (s *speaker) decode(g *grid, report *Report) {
 			l.decode(s, g, report)
 		}
 	}
-	if decoded, late = report.Decoded-decoded, report.Late-late; 2*late > decoded || 2*lateAudio > audio {
-		s.lateness = min(lateParts, s.lateness+1)
-	} else if decoded > 0 || audio > 0 && !s.sendsVideo(g.at) {
-		s.lateness = max(0, s.lateness-1)
-	}
-	s.late = s.lateness == lateParts || s.late && s.lateness > 0
-}
-
-// sendsVideo reports whether any of the speaker's video was captured shortly before a time.
-func (s *speaker) sendsVideo(at clock.Time) bool {
-	return slices.ContainsFunc(s.streams, func(st *stream) bool {
-		return slices.ContainsFunc(st.layers, func(l *layer) bool { return at.Sub(l.latest) < maxHold })
-	})
+	s.judge(g.at, media.Audio, audio, lateAudio)
+	s.judge(g.at, media.Video, report.Decoded-decoded, report.Late-late)
+	s.judgeDecoding(g.at, report.Decoded > decoded)
 }
 
 // show gives each feed frame the speaker's earliest frame within its window that the feed has

@@ -11,7 +11,9 @@
  * @typedef {{node: string, run: number, epoch: number}} Post
  * @typedef {{version: number, primary?: Post, standby?: Post, turn_ms?: number}} Relays
  * @typedef {{speaker: number, codec: "VP8" | "H264", unseen_by?: number[]}} CodecChoice
- * @typedef {{seats?: Seats, event?: SeatEvent, relays?: Relays, notice?: {speaker: number, late: boolean}, presence?: {disconnected: number[], codecs?: CodecChoice[]}, token?: string}} Signal
+ * @typedef {{speaker: number, media?: "audio" | "video", reason: string, message: string}} Problem
+ * @typedef {{seats?: Seats, event?: SeatEvent, relays?: Relays, notice?: {speaker: number, late: boolean},
+ *   presence?: {disconnected: number[], codecs?: CodecChoice[], problems?: Problem[]}, token?: string}} Signal
  */
 
 /** The speaker who hosts a room. */
