@@ -9,7 +9,7 @@ import (
 	"kiteline.dev/kiteline/internal/api"
 )
 
-// The encoder keeps each frame for a second. It starts dark and silent, and has sent its first reports by the time of its cue.
+// The encoder keeps each frame for a second. It starts blue and silent, and has sent its first reports by the time of its cue.
 //
 //e2e:cores 3
 func TestAnEncoderWithLookaheadIsSeenWhenItIsHeard(t *testing.T) {

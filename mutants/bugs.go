@@ -107,11 +107,11 @@ var mutants = []mutant{
 		new:  "if f.Video { s.out.Add(f.sender.id, f.Stream, &saved) }",
 	},
 	{
-		// A relay holds the sound that is sent under a mute, and passes it on at the unmute, when it is too old for all but the track.
+		// A relay holds the sound that a late guest sends under a mute, and passes it on at the unmute. Only their track takes it.
 		name: "saved-under-a-mute", scenario: "late-guests.yaml", breaks: "absent",
 		file: "internal/relay/onair.go",
 		old:  "case !seat.onAir(unstalled):",
-		new:  "case p.Video && !seat.onAir(unstalled):",
+		new:  "case (p.Video || !p.Unbounded) && !seat.onAir(unstalled):",
 		also: &mutant{
 			file: "internal/relay/onair.go", old: "c.held = hold{since: seat.Since}", new: "c.held.since = seat.Since",
 			also: &mutant{file: "internal/relay/onair.go", old: " && seat.onAir(earliest) && ", new: " && "},

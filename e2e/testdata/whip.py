@@ -32,7 +32,7 @@ parser.add_argument("--passive", action="store_true", help="wait for the other e
 parser.add_argument("--nack", action="store_true", help="offer RTX, and answer NACKs")
 parser.add_argument("--careless", action="store_true", help="never tell the pipeline its latency, which makes its sender reports wrong by seconds")
 parser.add_argument("--wait", type=float, default=0, help="seconds between the start of the pipeline and the offer")
-parser.add_argument("--cued", action="store_true", help="be dark and silent until SIGUSR1")
+parser.add_argument("--cued", action="store_true", help="be blue and silent until SIGUSR1")
 parser.add_argument("--no-loopback", action="store_true", help="for a cell on another machine")
 args = parser.parse_args()
 
@@ -100,7 +100,7 @@ def negotiate_when_ready():
 
 
 def perform(on):
-    Gst.util_set_object_arg(pipeline.get_by_name("camera"), "pattern", "snow" if on else "black")
+    Gst.util_set_object_arg(pipeline.get_by_name("camera"), "pattern", "snow" if on else "blue")
     pipeline.get_by_name("microphone").props.volume = 0.3 if on else 0
 
 
@@ -110,6 +110,8 @@ if args.cued:
 pipeline.get_bus().add_signal_watch()
 if not args.careless:
     pipeline.get_bus().connect("message::latency", lambda *_: pipeline.recalculate_latency())
+    # On a busy machine that may come before webrtcbin's sink is ready for it.
+    peer.connect("notify::connection-state", lambda *_: GLib.timeout_add(500, lambda: not pipeline.recalculate_latency()))
 GLib.timeout_add(10, negotiate_when_ready)
 GLib.unix_signal_add(GLib.PRIORITY_DEFAULT, signal.SIGINT, loop.quit)
 pipeline.set_state(Gst.State.PLAYING)
