@@ -114,6 +114,8 @@ var promises = []promise{
 	{"Only the stores witness a change", "", "all of it"},
 	{"A later recovery only appends", "", "all of it"},
 	{"No cost grows with the recordings", "", "all of it"},
+	{"What the mix leaves out is in a track", "", "all of it"}, // P100
+	{"Tracks are private, and last as the recording does", "", "all of it"},
 }
 
 func (p promise) restsOn(check, run string) bool {

@@ -113,6 +113,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [A new viewer's first picture](first-picture.md) has one long wait, not three.
 - [A lane past net/http](edge-lane.md) takes a third off an edge's CPU.
 - [Format 6](format-6.md): a part is a bundle of tracks, new fields are additive, and the wire has its own version.
+- [Saved tracks](saved-tracks.md): a mixer saves each packet that the mix has no receipt for, for 5% more bytes.
 - [Addenda](addenda.md): a relay hands in to a store what no mixer will take.
 
 ## Knowing that it works

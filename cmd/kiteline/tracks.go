@@ -36,7 +36,7 @@ func (c *trackListCmd) Run(ctx context.Context) error {
 type trackDownloadCmd struct {
 	inRoom
 	Tracks []string `arg:"" optional:"" name:"track" help:"Names from 'kiteline track list'. By default, all."`
-	Into   string   `default:"." type:"path" env:"-" placeholder:"DIR" help:"The folder for the files, which are named ROOM-TRACK (${default})."`
+	Into   string   `default:"." type:"path" env:"-" placeholder:"DIR" help:"The folder for the files, named ROOM-TRACK (${default})."`
 }
 
 func (c *trackDownloadCmd) Run(ctx context.Context) error {

@@ -146,11 +146,22 @@ func (s *server) downloadTrack(ctx context.Context, in *struct {
 	}
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		r, w := humago.Unwrap(ctx)
-		w.Header().Set("Content-Type", track.ContentType)
-		w.Header().Set("Content-Disposition", fmt.Sprintf(`attachment; filename="%s-%s"`, in.Room, file.Name()))
-		w.Header().Set("Cache-Control", "no-store")
-		s.sendDownload(w, r, func(w io.Writer) error {
-			return recording.Write(r.Context(), s.untilDeleted(r.Context(), in.Room, w), file)
+		s.sendDownload(w, r, func(body io.Writer) error {
+			begun := false
+			err := recording.Write(r.Context(), s.untilDeleted(r.Context(), in.Room, writerFunc(func(p []byte) (int, error) {
+				if !begun {
+					w.Header().Set("Content-Type", track.ContentType)
+					w.Header().Set("Content-Disposition", fmt.Sprintf(`attachment; filename="%s-%s"`, in.Room, file.Name()))
+					w.Header().Set("Cache-Control", "no-store")
+					begun = true
+				}
+				return body.Write(p)
+			})), file)
+			if err != nil && !begun {
+				writeRefusal(ctx, tracksUnreadable(in.Room, err))
+				return nil
+			}
+			return err
 		})
 	}}, nil
 }

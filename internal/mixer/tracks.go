@@ -21,7 +21,7 @@ type tracks struct {
 	receipts []leftover.Receipt
 
 	summary track.Summary   // of the committed parts that we have cut, in a row
-	pending [][]track.Spans // of the chunks in each part that was cut after those
+	pending []track.Summary // of each part that was cut after those
 }
 
 // KeepWholeTracks has the room save all that its speakers send on air, in their best simulcast layers.
@@ -40,21 +40,24 @@ func (t *tracks) hear(now clock.Time, o *publish.Outcome, aligner *align.Aligner
 		return false
 	}
 	committed := o.Head.Next - feed.Part(o.Pending)
-	if cut := t.summary.End + feed.Part(len(t.pending)); committed < t.summary.End || o.Head.Next > cut {
-		t.summary, t.pending = track.Summary{First: o.Head.Next, End: o.Head.Next}, nil
-	}
-	for ; t.summary.End < committed; t.summary.End++ {
-		for _, spans := range t.pending[0] {
-			t.summary.Add(t.summary.End, spans)
-		}
-		t.pending = t.pending[1:]
-	}
 	if t.Commit(committed); o.Pending == 0 {
 		t.offsets = o.Head.Offsets
 	}
 	if o.Kind == publish.Resume {
-		t.pending = t.pending[:o.Head.Next-t.summary.End]
+		// Parts that the head has gained without our being told may not be the ones that we cut last.
+		t.pending = slices.DeleteFunc(t.pending, func(p track.Summary) bool { return p.First < committed || p.End > o.Head.Next })
+		if committed < t.summary.End {
+			t.summary = track.Summary{}
+		}
 		resubscribe = t.Resume(now, &o.Head, o.Pending, aligner.Marks())
+	}
+	for ; len(t.pending) > 0 && t.pending[0].End <= committed; t.pending = t.pending[1:] {
+		part := t.pending[0]
+		if part.First != t.summary.End {
+			t.summary = track.Summary{First: part.First}
+		}
+		t.summary.Add(part.First, part.Spans)
+		t.summary.End = part.End
 	}
 	return t.Overflowed() || resubscribe
 }
@@ -71,11 +74,11 @@ func (r *Room) addTracks(now clock.Time, d *Draft) {
 	})
 	d.chunks, d.Offsets, d.Settled = result.Chunks, result.Offsets, result.Settled
 
-	var spans []track.Spans
+	var spans track.Spans
 	for _, c := range d.chunks {
-		spans = append(spans, c.Spans)
+		spans = append(spans, c.Spans...)
 	}
-	t.pending = append(t.pending, spans)
+	t.pending = append(t.pending, track.Summary{First: d.Number, End: d.Number + 1, Spans: spans})
 	if d.Number%track.SummaryInterval == 0 && t.summary.End > t.summary.First {
 		if d.summary = t.summary.Encode(); len(t.summary.Spans) > maxSummary {
 			t.summary = track.Summary{First: t.summary.End, End: t.summary.End}

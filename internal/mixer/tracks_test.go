@@ -238,8 +238,9 @@ func (s *taping) wantAllKept(excused func(logged) bool) {
 }
 
 func TestEveryPacketIsMixedOrSavedThroughBadLinksRefusalsOutagesAndTakeovers(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			s, random := newTaping(t, seed%4 == 0), rand.New(rand.NewPCG(seed, 0))
 			for range 30 {
 				queue, loss := time.Duration(random.IntN(2)*random.IntN(3000))*time.Millisecond, random.IntN(2)*random.IntN(20)

@@ -108,7 +108,7 @@ type picture struct {
 
 // seen returns a file's decoded pictures, as if it began at a time.
 func seen(t *testing.T, file []byte, from time.Duration) (pictures []picture) {
-	for line := range strings.Lines(string(ffmpeg(t, file, "-an -autoscale 0 -fps_mode passthrough -enc_time_base 1:1000 -f framecrc"))) {
+	for line := range strings.Lines(string(ffmpeg(t, file, "-an -noautoscale -fps_mode passthrough -enc_time_base 1:1000 -f framecrc"))) {
 		var stream, dts, pts, length, size int
 		var sum string
 		if n, _ := fmt.Sscanf(line, "%d, %d, %d, %d, %d, %s", &stream, &dts, &pts, &length, &size, &sum); n == 6 {
@@ -140,6 +140,9 @@ func TestFFmpegPlaysATrackInStepThroughGapsAndChangesOfSizeAndConnection(t *test
 				t.Errorf("the sound begins and ends at %v, want %v", got, want)
 			}
 			wantPictures(t, file, slices.Concat(seen(t, small, first), seen(t, large, second)))
+			if got := heard(t, ffmpeg(t, file, "-c:v mpeg4 -r 15 -c:a flac -f matroska")); !slices.Equal(got, heard(t, file)) {
+				t.Errorf("after a conversion of both streams, the sound begins and ends at %v", got)
+			}
 		})
 	}
 }

@@ -75,6 +75,9 @@ func (r *Recording) readSome(ctx context.Context, stops []stop) ([][]Packet, err
 			if err != nil {
 				return fmt.Errorf("read a track in pack %s: %w", s.ref.Pack, err)
 			}
+			for j := range chunks[i] {
+				chunks[i][j].Capture = chunks[i][j].Capture.Add(s.setBack)
+			}
 			return nil
 		})
 	}

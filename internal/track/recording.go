@@ -108,7 +108,7 @@ func (r *Recording) file(kinds [media.Kinds]Spans, audio, video int) (f File) {
 		}
 	}
 	f.Speaker, f.Bytes, f.firstPart, f.endPart = all.Speaker, all.Bytes, all.FirstPart, all.EndPart
-	f.From = r.feedTime(all.From)
+	f.From = r.feedTime(all.From.Add(r.setBack(all.FirstPart)))
 	f.To = max(f.From, r.feedTime(all.To))
 	return f
 }
@@ -242,14 +242,15 @@ func (r *Recording) tables(ctx context.Context, first, end feed.Part) ([]feed.Bu
 
 // A stop is a chunk that a file needs, from a time of capture on.
 type stop struct {
-	ref  feed.Ref
-	from clock.Time
+	ref     feed.Ref
+	from    clock.Time
+	setBack time.Duration // see Recording.setBack; from includes it
 }
 
 // stops returns the chunks of a file, in the order in which they begin. However late one was saved, it is then read in its turn.
 func (r *Recording) stops(ctx context.Context, f File) ([]stop, error) {
 	var stops []stop
-	take := func(pieces []piece) {
+	take := func(pieces []piece, part feed.Part) {
 		for _, piece := range pieces {
 			from := never
 			for _, span := range piece.Spans {
@@ -258,7 +259,7 @@ func (r *Recording) stops(ctx context.Context, f File) ([]stop, error) {
 				}
 			}
 			if from != never {
-				stops = append(stops, stop{piece.Ref, from})
+				stops = append(stops, stop{piece.Ref, from.Add(r.setBack(part)), r.setBack(part)})
 			}
 		}
 	}
@@ -267,16 +268,16 @@ func (r *Recording) stops(ctx context.Context, f File) ([]stop, error) {
 		if err != nil {
 			return nil, err
 		}
-		for _, table := range tables {
+		for i, table := range tables {
 			pieces, err := piecesOf(table)
 			if err != nil {
 				return nil, err
 			}
-			take(pieces)
+			take(pieces, first+feed.Part(i))
 		}
 	}
 	addenda, err := r.addenda(ctx)
-	take(addenda)
+	take(addenda, r.Head.Next)
 	slices.SortStableFunc(stops, func(a, b stop) int { return cmp.Compare(a.from, b.from) })
 	return stops, err
 }
@@ -284,13 +285,22 @@ func (r *Recording) stops(ctx context.Context, f File) ([]stop, error) {
 // longestOverhang bounds how far past the feed's end a file goes on in silence, for a frame that a wrong clock has dated.
 const longestOverhang = time.Hour
 
-// feedTime returns where the feed has, or would have had, what was captured at a time.
+// setBack returns by how much the room clock had been set back, in all, before a part.
+func (r *Recording) setBack(part feed.Part) (total time.Duration) {
+	for i := 1; i < len(r.Head.Anchors) && r.Head.Anchors[i].Segment <= part.Segment(); i++ {
+		before, anchor := r.Head.Anchors[i-1], r.Head.Anchors[i]
+		total += max(0, time.Duration(anchor.Segment-before.Segment)*feed.SegmentDuration-anchor.At.Sub(before.At))
+	}
+	return total
+}
+
+// feedTime returns where the feed has, or would have had, what was captured at a time that includes its setBack.
 // What was said while the feed skipped runs on from the place of the skip.
 func (r *Recording) feedTime(captured clock.Time) time.Duration {
 	var at time.Duration
 	for _, anchor := range r.Head.Anchors {
-		if anchor.At <= captured {
-			at = time.Duration(anchor.Segment)*feed.SegmentDuration + captured.Sub(anchor.At)
+		if began := anchor.At.Add(r.setBack(feed.FirstPart(anchor.Segment))); began <= captured {
+			at = time.Duration(anchor.Segment)*feed.SegmentDuration + captured.Sub(began)
 		}
 	}
 	return min(at, r.Head.Profile.Start(r.Head.Next)+longestOverhang)

@@ -218,6 +218,18 @@ func TestAFileSkipsTheTimeThatTheFeedSkips(t *testing.T) {
 	}
 }
 
+func TestAFileStaysInStepWhenTheRoomClockIsSetBack(t *testing.T) {
+	s := newShow(t)
+	s.head.Anchors = append(s.head.Anchors, feed.Anchor{Segment: 1, At: opening.Add(-time.Minute)})
+	s.addPart(nil)
+	s.addPart(chunksOf(1, speak(1, 0, time.Second)))
+	s.addPart(chunksOf(1, speak(2, -time.Minute+3*time.Second, time.Second)))
+	frames := parse(t, s.download("1-pcmu-h264.mkv"))
+	if last := frames[len(frames)-1]; len(frames) != 2*65 || frames[0].At > time.Millisecond || last.At != 4980*time.Millisecond {
+		t.Errorf("the file has %d frames, from %v to %v", len(frames), frames[0].At, last.At)
+	}
+}
+
 func TestAListOfALongShowReadsLittleAndMissesNothing(t *testing.T) {
 	const parts = 8 * 3600 * feed.PartsPerSegment
 	s := newShow(t)

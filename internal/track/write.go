@@ -109,7 +109,8 @@ func (f Frame) Duration() time.Duration {
 	}
 }
 
-// silences has each codec's silent packets of 120, 20 and 2.5 ms. Those of Opus are CELT frames with the silence flag (RFC 6716, section 4.3).
+// silences has each codec's silent packets of 120, 20 and 2.5 ms.
+// Those of Opus are CELT frames with the silence flag (RFC 6716, section 4.3).
 var silences = [media.Codecs][][]byte{
 	media.Opus: {append([]byte{0xFB, 6}, bytes.Repeat([]byte{0xFF, 0xFE}, 6)...), {0xF8, 0xFF, 0xFE}, {0xE0, 0xFF, 0xFE}},
 	media.PCMU: {bytes.Repeat([]byte{0xFF}, 960), bytes.Repeat([]byte{0xFF}, 160), bytes.Repeat([]byte{0xFF}, 20)},

@@ -44,6 +44,6 @@ if they are under 250 ms apart. In three cuts of 2 to 7 s, Firefox then lost at 
 
 The bound is wrong for a packet of an earlier stay at the new relay, which a stalled path has held until now. So the old stream must have run without a gap for 4 s, and the rule rests on
 the premise that no longer stall ends within 250 ms of a move and then drains at just the pace of speech. After a shorter stay, or a silence under DTX, the packet that came just now
-and one that was held look alike. `TestABrowserThatMovesAgainWithNoDownlinkIsRecorded` shows that, and is expected to fail.
+and one that was held look alike. `TestABrowserThatMovesAgainWithNoDownlinkIsRecorded` finds it in [the speaker's track](../saved-tracks.md).
 
-Audio that is so placed lacks one packet of 20 ms at the move in 804 seeds of 3,000. `TestABrowserThatMovesWithNoDownlinkLosesNoPacket` shows that, and is expected to fail.
+Audio that is so placed lacks one packet of 20 ms at the move in 804 seeds of 3,000. `TestABrowserThatMovesWithNoDownlinkLosesNoPacket` finds it in [the speaker's track](../saved-tracks.md).

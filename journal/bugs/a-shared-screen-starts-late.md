@@ -27,4 +27,4 @@ So nothing is lost that meets the deadline of 340 ms, and the loss grows with th
 A deadline of 1 s was tried, and lost no frame. But it puts every viewer of every room 660 ms further from live, and only moves the limit: the starved browser also sent nothing for 3.7 s. To show a late frame late
 would break the 300 ms from its capture, and a saved part is never changed. A frame that the browser discards reaches no node at all.
 
-**Test.** `TestVideoThatABrowserHoldsBackIsInTheFeed` in internal/mixer/align shows what such a queue costs, and is expected to fail.
+**Test.** Such video is now [saved in the speaker's track](../saved-tracks.md): `TestVideoThatABrowserHoldsBackIsInTheFeedOrItsTrack` in internal/mixer/align.

@@ -42,4 +42,4 @@ That costs two packets. It rests on the premise that held packets come in a burs
 
 Audio that seems under a second old may still make its part, so its stamp is kept. And a part that is cut within about 400 ms of the waking is cut before the relay knows.
 
-`TestABrowsersFirstWordAfterItWakesIsPlaced` shows the two packets, and is expected to fail.
+Those packets are now [saved in the speaker's track](../saved-tracks.md), where their timestamps put them. Test: `TestABrowsersFirstWordAfterItWakesIsMixedOrInItsTrack`.

@@ -6,16 +6,16 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/media"
 )
 
 // deafMove has a browser that dates no packet move at these times. Its downlink is dead for 5 s from just before the last.
-// It returns how much audio that costs, and how far from its capture anything is mixed.
-func deafMove(t *testing.T, seed uint64, moves ...time.Duration) (lost, worst time.Duration) {
+// It returns how much audio that costs the feed, and the speaker.
+func deafMove(t *testing.T, seed uint64, moves ...time.Duration) (unmixed time.Duration, _ *guest) {
 	random, last := rand.New(rand.NewPCG(seed, 11)), moves[len(moves)-1]
 	s := &sender{client: browser, answers: true, offset: time.Hour, delay: upTo(random, 40*ms), moves: moves}
 	s.down = episodes{{from: last - 400*ms, to: last + 5*second, depth: time.Hour}}
-	s.rig = newRig(t, feed.Standard, &s.guest)
+	s.rig = newRig(t, feed.Standard, &s.guest).keepTracks()
 	s.rig.random = random
 	var conns []*connection
 	from := time.Duration(0)
@@ -27,31 +27,33 @@ func deafMove(t *testing.T, seed uint64, moves ...time.Duration) (lost, worst ti
 	before, _ := s.missed()
 	s.rig.runTo(showLength)
 	after, _ := s.missed()
-	return time.Duration(after-before) * 20 * ms, s.worst
+	return time.Duration(after-before) * 20 * ms, &s.guest
 }
 
 func TestABrowserThatMovesWithNoDownlinkIsRecorded(t *testing.T) {
 	forFirstSeeds(t, *seeds/5, func(t *testing.T, seed uint64) {
-		if lost, worst := deafMove(t, seed, 12*second); lost > 20*ms || worst > 40*ms {
-			t.Errorf("%v of audio is left out, and the rest is mixed up to %v from its capture", lost, worst)
+		if lost, g := deafMove(t, seed, 12*second); lost > 20*ms || g.worst > 40*ms {
+			t.Errorf("%v of audio is left out, and the rest is mixed up to %v from its capture", lost, g.worst)
 		}
 	})
 }
 
 func TestABrowserThatMovesWithNoDownlinkLosesNoPacket(t *testing.T) {
-	bug := knownbug.Expect(t, "A browser that loses only its downlink is missing from the feed for seconds")
 	for seed := range uint64(20) {
-		if lost, _ := deafMove(t, seed, 12*second); lost > 0 {
-			bug.Errorf("%v of audio is left out", lost)
-		}
+		wantAllAudioKept(t, seed, 12*second)
 	}
 }
 
 func TestABrowserThatMovesAgainWithNoDownlinkIsRecorded(t *testing.T) {
-	bug := knownbug.Expect(t, "A browser that loses only its downlink is missing from the feed for seconds")
 	for seed := range uint64(5) {
-		if lost, _ := deafMove(t, seed, 10*second, 12*second); lost > 400*ms {
-			bug.Errorf("%v of audio is left out", lost)
-		}
+		wantAllAudioKept(t, seed, 10*second, 12*second)
+	}
+}
+
+func wantAllAudioKept(t *testing.T, seed uint64, moves ...time.Duration) {
+	t.Helper()
+	_, g := deafMove(t, seed, moves...)
+	if lost, worst := g.lost(media.Audio); lost > 0 || worst > maxShift || g.last[media.Audio].At < showLength-second {
+		t.Errorf("seed %d: %d packets up to %v are lost, and the rest are up to %v from their capture", seed, lost, g.lastMixed, worst)
 	}
 }

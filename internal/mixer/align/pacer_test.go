@@ -5,23 +5,21 @@ import (
 	"testing"
 
 	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/media"
 )
 
 // A browser holds its video for 900 ms, and lets its audio pass.
-func TestVideoThatABrowserHoldsBackIsInTheFeed(t *testing.T) {
-	bug := knownbug.Expect(t, "Video that a busy browser holds back is missing from the feed")
+func TestVideoThatABrowserHoldsBackIsInTheFeedOrItsTrack(t *testing.T) {
 	g := &guest{link: func(s *sending, _ *rand.Rand) {
 		if s.Video && between(2*second, 7*second)(s.truth.At) {
 			s.arrives += 900 * ms
 		}
 	}}
-	newRig(t, feed.Standard, g).runTo(10 * second)
-	audio, video := g.missed()
-	if audio > 0 {
+	newRig(t, feed.Standard, g).keepTracks().runTo(10 * second)
+	if audio, _ := g.missed(); audio > 0 {
 		t.Errorf("%d packets of audio are left out", audio)
 	}
-	if lost := feed.Standard.FrameTime(uint64(video)); lost > 2*second {
-		bug.Errorf("%v of video is left out", lost)
+	if lost, worst := g.lost(media.Video); lost > 0 || worst > 50*ms || g.last[media.Video].At < 9*second {
+		t.Errorf("%d frames up to %v are lost, and the rest are up to %v from their capture", lost, g.last[media.Video].At, worst)
 	}
 }

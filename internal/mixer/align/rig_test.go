@@ -14,6 +14,7 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/mixer/leftover"
 	"kiteline.dev/kiteline/internal/problem"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -105,8 +106,9 @@ type guest struct {
 	misplaced                  [media.Kinds]int64 // of those mixed, the ones over a second from their capture
 	heardTo                    int
 	showing, wantsKey          bool
-	worst                      time.Duration // the furthest from its capture that anything was mixed
-	earliest, latest           time.Duration // the range of that, for audio
+	worst                      time.Duration                        // the furthest from its capture that anything was mixed
+	earliest, latest           time.Duration                        // the range of that, for audio
+	kept                       [media.Kinds]map[int64]time.Duration // how far from its capture each frame is, in the feed or else in the track
 	firstMixed, lastMixed      time.Duration
 }
 
@@ -116,6 +118,7 @@ type rig struct {
 	t       *testing.T
 	profile feed.Profile
 	aligner *Aligner
+	keeper  *leftover.Keeper // nil unless the test reads the speakers' tracks
 	random  *rand.Rand
 	seats   room.Seats
 	guests  []*guest
@@ -155,6 +158,7 @@ func (r *rig) runTo(end time.Duration) {
 	for ; r.profile.Start(r.next+1) <= end; r.next++ {
 		r.advance(r.profile.Start(r.next+1) + deadline)
 		r.check(r.aligner.Compose(origin.Add(r.now), r.next, origin.Add(r.profile.Start(r.next))))
+		r.saveTracks()
 		r.aligner.Forget(origin.Add(r.profile.Start(r.next + 1)))
 		report := r.aligner.Report()
 		r.overflowed += report.Overflowed
@@ -238,7 +242,10 @@ func (r *rig) send(seat int, kind media.Kind, at time.Duration) {
 }
 
 func (r *rig) deliver(s sending) {
-	r.aligner.Receive(trunk.Run{Speaker: s.who, Stream: s.stream, Records: s.Append(nil)})
+	run := trunk.Run{Speaker: s.who, Stream: s.stream, Records: s.Append(nil)}
+	if r.aligner.Receive(run); r.keeper != nil {
+		r.keeper.Receive(run)
+	}
 }
 
 func (r *rig) check(c *media.Composition) {
@@ -280,6 +287,9 @@ func (r *rig) count(seat int, kind media.Kind, t truth, at time.Duration) {
 		r.t.Fatalf("at %v, seat %d is mixed though it is off air", at, seat)
 	}
 	g.last[kind], g.worst = t, max(g.worst, (at-t.At).Abs())
+	if r.keeper != nil {
+		g.kept[kind][t.Index] = (at - t.At).Abs()
+	}
 	if g.mixed[kind]++; kind == media.Audio {
 		g.earliest, g.latest = min(g.earliest, at-t.At), max(g.latest, at-t.At)
 	}

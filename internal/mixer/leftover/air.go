@@ -15,7 +15,8 @@ const unboundedAge = 3 * time.Second
 
 // air knows when each speaker was on air, and their camera on.
 type air struct {
-	room.AirLog        // Its pauses outlast those of the seats, which forget one as soon as the feed has passed it.
+	room.AirLog // It outlasts that of the seats, which may forget an entry as soon as the feed has passed it.
+	seats       room.AirLog
 	version     uint64 // of the seats
 }
 
@@ -27,18 +28,23 @@ type interval struct {
 }
 
 func (a *air) update(now clock.Time, seats *room.Seats) {
-	pauses := a.Pauses
-	for _, pause := range seats.AirLogAfter(a.version).Pauses {
-		pause.From, pause.To = min(now, pause.From), min(now, pause.To)
-		pauses = append(pauses, pause)
+	news := seats.AirLogAfter(a.version)
+	for i, pause := range news.Pauses {
+		news.Pauses[i].From, news.Pauses[i].To = min(now, pause.From), min(now, pause.To)
 	}
-	*a = air{version: seats.Version}
-	a.AddPresent(*seats)
-	a.Pauses = pauses
+	var all room.AirLog
+	all.AddPresent(*seats)
+	a.Exits = slices.DeleteFunc(a.Exits, func(x room.Exit) bool { return x.Version > a.version }) // They stood for those on air.
+	a.Exits = append(a.Exits, slices.DeleteFunc(all.Exits, func(x room.Exit) bool { return x.Version <= a.version })...)
+	a.Pauses, a.version, a.seats = append(a.Pauses, news.Pauses...), seats.Version, all
 }
 
 func (a *air) forget(before clock.Time) {
-	a.Pauses = slices.DeleteFunc(a.Pauses, func(p room.VideoPause) bool { return p.To < before })
+	a.Exits = slices.DeleteFunc(a.Exits, func(x room.Exit) bool { return x.Relayed < before && !slices.Contains(a.seats.Exits, x) })
+	a.Pauses = slices.DeleteFunc(a.Pauses, func(p room.VideoPause) bool {
+		same := func(q room.VideoPause) bool { return q.Version == p.Version }
+		return p.To < before && !slices.ContainsFunc(a.seats.Pauses, same)
+	})
 }
 
 // interval returns the one that a stream belongs to.

@@ -14,9 +14,11 @@ import (
 )
 
 const (
-	// maxContext bounds the settled packets that a flow keeps because they lead from its last keyframe. It is
-	// 13 s of a camera at 6 Mbit/s. Without them a frame is still saved, but shows no sound picture.
-	maxContext = 8192
+	// maxContext is for how long a flow keeps the settled packets that lead from its last keyframe.
+	// Without them a frame is still saved, but it does not decode.
+	maxContext = memory / 2
+	// A keyframe may open with up to maxPreamble packets, such as a delimiter, before the one that marks it. No frame has over maxFrame.
+	maxPreamble, maxFrame = 4, 1024
 	// maxRanges bounds what a flow remembers of the packets that it has forgotten. One that comes again after that is saved twice.
 	maxRanges = 64
 )
@@ -51,6 +53,7 @@ type flow struct {
 	Flow
 	sender  *sender // nil until a packet comes
 	packets []packet
+	keys    []int64    // the numbers of those that mark a keyframe, in order
 	seen    clock.Time // when the last one came
 	area    int        // of its last keyframe, in pixels, if it is a simulcast layer
 
@@ -73,21 +76,28 @@ func (f *flow) add(p packet) {
 		return
 	}
 	f.sender.estimator.Observe(p.Codec().Kind(), p.Stamp)
+	if p.Key {
+		at, _ := slices.BinarySearch(f.keys, p.Seq)
+		f.keys = slices.Insert(f.keys, at, p.Seq)
+	}
 	if p.Key && f.Layer != trunk.OnlyLayer {
 		size := rtc.FrameSize(p.Codec(), p.Payload)
 		f.area = size.X * size.Y
 	}
-	if f.inherited.has(p.Seq) || i > 0 && f.packets[i-1].settledIn == inherited && f.endsInheritance(&f.packets[i-1], &p) {
+	if f.inherited.has(p.Seq) || i > 0 && f.continuesInherited(&f.packets[i-1], &p) {
 		p.settledIn = inherited
 	}
 	p.block.users++
 	f.packets = slices.Insert(f.packets, i, p)
 }
 
-// endsInheritance reports whether p follows a packet of the last frame that another mixer mixed, and is of that frame too.
-func (f *flow) endsInheritance(before, p *packet) bool {
-	frame := f.frameAt(f.inherited.end - 1)
-	return f.Video && f.inherited.has(f.inherited.end-1) && len(frame) > 0 && before.Seq+1 == p.Seq && frame[0].Time == p.Time
+// continuesInherited reports whether p follows a packet of the last frame that another mixer mixed, and is of that frame too.
+func (f *flow) continuesInherited(before, p *packet) bool {
+	if !f.Video || before.settledIn != inherited || f.inherited == (seqRange{}) {
+		return false
+	}
+	last, found := f.search(f.inherited.end - 1)
+	return found && f.packets[last].Time == p.Time
 }
 
 // frameAt returns what has come of the frame that a packet opens.
@@ -97,7 +107,7 @@ func (f *flow) frameAt(seq int64) []packet {
 		return nil
 	}
 	end := first + 1
-	for ; f.Video && end < len(f.packets) && !f.packets[end-1].Marker; end++ {
+	for ; f.Video && end < min(len(f.packets), first+maxFrame) && !f.packets[end-1].Marker; end++ {
 		if p := &f.packets[end]; p.Time != f.packets[first].Time && len(p.Payload) > 0 {
 			break
 		}
@@ -108,12 +118,12 @@ func (f *flow) frameAt(seq int64) []packet {
 // chain returns the index of the last keyframe's first packet up to packet i, and whether none is missing
 // from there on. If no keyframe is held, it returns i.
 func (f *flow) chain(i int) (key int, intact bool) {
-	for key = i; key >= 0 && !f.packets[key].Key; key-- { //nolint:revive // The loop's clauses do the work.
-	}
-	if key < 0 {
+	after, _ := slices.BinarySearch(f.keys, f.packets[i].Seq+1)
+	if after == 0 {
 		return i, false
 	}
-	for key > 0 && f.packets[key-1].Time == f.packets[key].Time { // The frame may open with a delimiter.
+	key, _ = f.search(f.keys[after-1])
+	for first := max(0, key-maxPreamble); key > first && f.packets[key-1].Time == f.packets[key].Time; {
 		key--
 	}
 	return key, f.packets[i].Seq-f.packets[key].Seq == int64(i-key)
@@ -170,7 +180,7 @@ func (f *flow) forget(part int64, idle bool, from *blocks) {
 		n++
 	}
 	if f.Video && !idle && n > 0 {
-		if key, _ := f.chain(min(n, len(f.packets)-1)); n-key <= maxContext {
+		if key, _ := f.chain(min(n, len(f.packets)-1)); f.seen.Sub(f.packets[key].seen).Abs() <= maxContext {
 			n = key
 		}
 	}
@@ -181,7 +191,9 @@ func (f *flow) forget(part int64, idle bool, from *blocks) {
 		} else {
 			f.gone = append(f.gone[max(0, len(f.gone)+1-maxRanges):], seqRange{p.Seq, p.Seq + 1})
 		}
-		from.release(p.block)
+		if from.release(p.block); p.Key {
+			f.keys = f.keys[1:]
+		}
 	}
 	f.packets = slices.Delete(f.packets, 0, n)
 }

@@ -287,12 +287,16 @@ func (k *Keeper) Commit(next feed.Part) { k.committed = next }
 // Resume makes the next part follow a head, whose last pending parts await their commit, and whose cursors give the marks.
 // It reports whether the keeper has forgotten packets that it now needs. The caller must then subscribe anew.
 func (k *Keeper) Resume(now clock.Time, head *feed.Head, pending int, marks []Receipt) (resubscribe bool) {
-	if resubscribe = head.Next < k.forgotten; resubscribe {
+	ours := head.Next
+	if head.Next-feed.Part(pending) > k.committed { // Parts that it has gained without our being told may not be the ones that we cut last.
+		ours = k.committed
+	}
+	if resubscribe = ours < k.forgotten; resubscribe {
 		k.clear()
 		k.forgotten = 0
 	}
 	for _, f := range k.flows {
-		f.rewind(int64(head.Next))
+		f.rewind(int64(ours))
 	}
 	k.committed, k.offsets = head.Next-feed.Part(pending), head.Offsets
 	k.inherit(now, head, marks)

@@ -1,6 +1,7 @@
 package leftover
 
 import (
+	"sort"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -105,19 +106,15 @@ func (s *settlement) inOtherLayer(f *flow, i int) bool {
 		if !f.Video || !other.Video || other == f || other.Stream != f.Stream {
 			continue
 		}
-		for j := len(other.packets) - 1; j >= 0; j-- {
-			q := &other.packets[j]
-			if q.Capture.Sub(f.packets[i].Capture).Abs() > track.SamePicture {
-				continue
-			}
-			if q.mixed && !s.Whole {
-				return true
-			}
-			if q.Marker && other.area > f.area {
-				if _, intact := other.chain(j); intact {
-					return true
-				}
-			}
+		captured := f.packets[i].Capture
+		j := sort.Search(len(other.packets), func(j int) bool { return other.packets[j].Capture >= captured.Add(-track.SamePicture) })
+		if j == len(other.packets) || other.packets[j].Capture.Sub(captured).Abs() > track.SamePicture {
+			continue
+		}
+		last := j + len(other.frameAt(other.packets[j].Seq)) - 1
+		_, intact := other.chain(last)
+		if better := intact && other.packets[last].Marker && other.area > f.area; better || other.packets[last].mixed && !s.Whole {
+			return true
 		}
 	}
 	return false

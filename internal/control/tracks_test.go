@@ -1,0 +1,54 @@
+package control
+
+import (
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/capture"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/pack"
+	"kiteline.dev/kiteline/internal/track"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// recordTrack saves a recording whose one track is 29 MB long, nearly all of it silence.
+func (f *front) recordTrack(id room.ID) {
+	var chunks track.Builder
+	var table feed.Bundle
+	chunks.Add(room.Host, 1, &trunk.Packet{Stamp: capture.Stamp{Capture: clock.Time(time.Hour)}, Payload: make([]byte, 160)})
+	data, b := chunks.Finish()[0].AddTo(&table, nil), pack.NewBuilder(feed.PackID{})
+	head := feed.Head{Profile: feed.Standard, Next: 1, Bytes: 1, Anchors: []feed.Anchor{{At: 1}}}
+	head.Recent = []feed.Ref{b.AddBundle(pack.Label{Room: id}, table, data)}
+	f.pack = slices.Concat(b.Finish().Chunks...)
+	must(f.kv.Do(f.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(id), head.Encode())}}))
+}
+
+func TestADownloadThatIsUnderWayIsBrokenOffOnceItsRecordingIsGone(t *testing.T) {
+	t.Parallel()
+	f := newFront(t, Config{})
+	f.recordTrack("show")
+	body := must(f.operator.OpenTrack(t.Context(), "show", "1-pcmu.mkv"))
+	defer body.Close()
+	must(f.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Delete(ledger.HeadKey("show"))}}))
+	time.Sleep(ledger.HeadLease)
+	if n, err := io.Copy(io.Discard, body); err == nil {
+		t.Errorf("the download ended cleanly, after %d bytes", n)
+	}
+}
+
+func TestATrackThatCannotBeReadIsRefusedWithItsReason(t *testing.T) {
+	f := newFront(t, Config{})
+	f.recordTrack("show")
+	f.pack[0] = 0
+	_, err := f.operator.OpenTrack(t.Context(), "show", "1-pcmu.mkv")
+	if api.CodeOf(err) != api.Unavailable || !strings.Contains(err.Error(), "malformed") {
+		t.Errorf("got %v", err)
+	}
+}
