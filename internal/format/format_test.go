@@ -24,6 +24,7 @@ var update = flag.Bool("update", false, "record the declarations as they are now
 var packages = []string{
 	"clock", "control/federation", "feed", "heartbeat", "ledger", "ledger/member", "mesh", "mixer/align", "mixer/publish",
 	"node", "presence", "relay/packetlog", "room", "store/bucket", "store/catalog", "store/disk", "store/pack", "tariff", "token", "trunk",
+	"mixer/leftover", "track",
 }
 
 var (
@@ -35,6 +36,7 @@ var (
 		"ledger/member.status", "ledger/member.pledge", "ledger/member.checksum",
 		"relay/packetlog.entry", "relay/packetlog.summary", "relay/packetlog.extent",
 		"room.ops", "feed.untaggedHead", "feed.Bundle.Encode", "feed.Head.Encode",
+		"track.flowField", "track.spanField", "track.Builder.Add", "track.Spans.Encode", "track.Summary.Encode",
 	}
 )
 
