@@ -11,7 +11,8 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
-// sleepThroughARecovery has the mixers wake after a recovery with packs that an outage has kept them from saving. A second recovery must find nothing new.
+// sleepThroughARecovery has the mixers wake after a recovery with packs that an outage has kept them from saving.
+// A second recovery must find nothing new.
 func (c *manualCell) sleepThroughARecovery(outage func(down bool), recoverCell func()) {
 	id, mixers := c.openShow(1), c.ofRole(ledger.Mixer)
 	c.letRun(id, 2)

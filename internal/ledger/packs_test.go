@@ -81,7 +81,8 @@ func TestACommitThatIsRepeatedAfterItsPackWasSettledGetsTheRightAnswer(t *testin
 	first := []ledger.Advance{{Room: "r", From: res.Rev, Head: feed.Head{Profile: feed.Standard, Epoch: 1}}}
 	verdicts, failure := ledger.Commit(ctx, kv, kept, first)
 	writers, _ := ledger.Writers(ctx, kv)
-	if err = errors.Join(err, failure, ledger.Settle(ctx, kv, writers[0], 10, 10), ledger.ForgetVoids(ctx, kv, []feed.PackID{void})); err != nil {
+	err = errors.Join(err, failure, ledger.Settle(ctx, kv, writers[0], 10, 10), ledger.ForgetVoids(ctx, kv, []feed.PackID{void}))
+	if err != nil {
 		t.Fatal(err)
 	}
 	second := []ledger.Advance{{Room: "r", From: verdicts[0].Head.Rev, Head: feed.Head{Profile: feed.Standard, Epoch: 2}}}

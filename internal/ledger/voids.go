@@ -9,7 +9,8 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 )
 
-// emptiedPrefix has a key for each store with a disk. It holds a revision up to which that store has put an empty pack in the place of every void one.
+// emptiedPrefix has a key for each store with a disk. It holds a revision up to which that store
+// has put an empty pack in the place of every void one.
 const emptiedPrefix = "packs/emptied/"
 
 // A VoidPack is one whose key has not been forgotten yet.

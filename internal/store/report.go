@@ -131,7 +131,7 @@ func newMetrics(r prometheus.Registerer) metrics {
 		saved:      counter("saved_bytes", "Bytes of new packs synced."),
 		served:     counter("served_bytes", "Bytes read for edges."),
 		scrubbed:   counter("scrubbed_bytes", "Bytes read back to look for damage."),
-		refused:    counter("refused_packs", "Packs refused because the disk was full, failing or too far behind, or their writer is from before a recovery."),
+		refused:    counter("refused_packs", "Packs refused by a full, failing or lagging disk, or as from before a recovery."),
 		damaged:    counter("damaged_packs", "Packs found damaged on the disk."),
 		restored:   counter("restored_packs", "Missing or damaged packs copied from other stores."),
 		collected:  counter("collected_packs", "Packs deleted because they can never be committed."),

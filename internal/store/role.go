@@ -37,7 +37,7 @@ type Config struct {
 	// Retention frees 367 MB on each of three disks for every hour of a standard room. It is off because a deletion cannot be undone.
 	// Turn it on when recordings need not outlive a known time. See journal/deleting-recordings.md.
 	Retention time.Duration `placeholder:"DURATION" help:"Delete each recording this long after its room ended, such as 720h. By default nothing is deleted. The shortest setting of any store holds for the cell."`
-	EraseRate uint          `placeholder:"MIB" help:"Rewrite at most this many MiB a second to erase deleted recordings (64 on a disk, 768 on S3)."`
+	EraseRate uint          `placeholder:"MIB" help:"Erase deleted recordings at up to this many MiB a second (64 on a disk, 768 on S3)."`
 }
 
 // limit returns a storage's limits, with the operator's rate if there is one.

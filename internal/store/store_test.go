@@ -501,7 +501,8 @@ func TestPartsThatAreSavedAfterTheirDeletionAreErased(t *testing.T) {
 		c.converge(func(uint64) int { return 1 })
 		c.must(m.eraser.erase(t.Context()))
 		for _, ref := range c.refs {
-			if rooms, err := pack.ReadTable(t.Context(), ref.Pack, m.tail); err != nil || len(rooms) != 2 || rooms[0].Room != "" || rooms[1].Room != "last" {
+			rooms, err := pack.ReadTable(t.Context(), ref.Pack, m.tail)
+			if err != nil || len(rooms) != 2 || rooms[0].Room != "" || rooms[1].Room != "last" {
 				t.Fatalf("pack %s holds the rooms %v (%v)", ref.Pack, rooms, err)
 			}
 		}
