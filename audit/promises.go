@@ -116,6 +116,9 @@ var promises = []promise{
 	{"No cost grows with the recordings", "", "all of it"},
 	{"What the mix leaves out is in a track", "", "all of it"}, // P100
 	{"Tracks are private, and last as the recording does", "", "all of it"},
+	{"A far speaker is in the feed", "", "all of it"},
+	{"An unmute fails closed", "", "all of it"},
+	{"An offer displaces nothing", "", "all of it"},
 }
 
 func (p promise) restsOn(check, run string) bool {

@@ -42,3 +42,15 @@ We left these as they are, and `kitelab random` does not draw them.
 - A `degrade` or a `slow_disk` that lasts, on a role without a spare node. It excuses 3 s or nothing, and the work has
   nowhere to go. One slow store beside a dead one, of three, is the same case.
 - A `wipe`, `rewind` or `corrupt` of the only store. The file is legal, and `saved` is never excused.
+
+## `kept`
+
+A room's record is judged and dropped when the room ends, and its tracks can be read only after the final restart. So the study keeps just the debt: for each frame that a listener had and the feed lacks,
+its capture time and by when it had reached a relay, at two bytes each. A track comes back as ranges of frame numbers. Both travel in the tally, so shards need nothing more.
+In 30 rooms of `main.yaml` on 4 cores, the feeds took 2.2 s to read back and all the tracks 0.65 s. Of 387,930 judgments, 16 were of frames that died with their relay.
+
+- **When a frame reached its relay** cannot be seen by a client. We take the latest time that is possible, a link's delay before its first listener had it. That is lenient by a relay's tick, and by any repair on the way down.
+- **A saved picture must decode,** from a keyframe in the same speaker's files. A delta frame alone is of no use to whoever downloads it.
+- **A wrong guess.** The first version also called it a breach if a track had any frame that was not intact. The first failover found one whose stamp could not be read. A synthetic frame's first
+  packet holds only that stamp, so a track rightly takes the rest for a picture. The promise does not forbid it, so such a frame now just does not count.
+- **A relay that was down hands in after the restart,** and no client can tell when it has finished. So rooms that lack frames are read again every 5 s, until that brings nothing. A run with an excused loss takes 5 s longer.

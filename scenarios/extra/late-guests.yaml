@@ -6,9 +6,9 @@ duration: 15s
 cluster: {control: 1, relay: 2, mixer: 1, store: 3, edge: 1}
 rooms:
   - name: talk
-    count: 3
-    speakers: {3: 1}
+    count: 4
+    speakers: {2: 1}
     talking: 0.8
     odd_guests:
       - {rooms: 1, link: {delay: 600ms}}
-    seat_ops: {mute: 12, unmute: 30}
+    seat_ops: {mute: 20, unmute: 60}
