@@ -5,6 +5,9 @@ LINT_VERSION := v2.15.0
 ETCD := bin/tools/etcd
 # For the WHIP encoder of the end-to-end tests.
 GSTREAMER := python3-gi gir1.2-gst-plugins-bad-1.0 $(addprefix gstreamer1.0-,nice plugins-base plugins-good plugins-bad plugins-ugly)
+# Outside senders for the end-to-end tests, which run with those that could be installed.
+LIBDATACHANNEL := e2e/testdata/libdatachannel/node_modules
+FFMPEG_WHIP := bin/tools/_ffmpeg
 HLS := web/static/vendor/hls.min.js
 
 .PHONY: help run build test quick lint unit e2e mutants bench tools clean
@@ -34,7 +37,7 @@ unit: tools ## Test the packages, under the race detector
 	go test -race $$(go list ./audit ./mutants ./cmd/... ./internal/... | grep -v /sim$$)
 	go test ./internal/sim # It has one thread to a seed, and the detector would make it ten times slower.
 
-e2e: build tools $(ETCD) ## Test real cells, with real clients and faults
+e2e: build tools $(ETCD) $(LIBDATACHANNEL) $(FFMPEG_WHIP) ## Test real cells, with real clients and faults
 	go run ./scripts/e2e
 
 mutants: build ## Plant bugs in the servers, and show that the lab catches each. It takes about ten minutes
@@ -47,7 +50,7 @@ tools:
 	@scripts/need ffmpeg chromium espeak-ng varnish firefox-esr iproute2 nftables ceph-mon ceph-osd radosgw curl openssl etcd-server $(GSTREAMER)
 
 clean: ## Remove what was built. Recordings in data/ are kept
-	rm -rf bin web/node_modules web/static/vendor
+	rm -rf bin web/node_modules web/static/vendor $(LIBDATACHANNEL)
 
 $(HLS): web/package-lock.json
 	@scripts/need npm
@@ -59,3 +62,10 @@ $(LINT):
 
 $(ETCD): go.mod
 	go build -o $@ go.etcd.io/etcd/server/v3 && touch $@
+
+$(LIBDATACHANNEL): e2e/testdata/libdatachannel/package-lock.json
+	cd $(@D) && npm ci --no-audit --no-fund || echo "The tests run without libdatachannel."
+
+$(FFMPEG_WHIP):
+	command -v micromamba >/dev/null && timeout 600 micromamba create -q -y -p $(abspath $@) -c conda-forge 'ffmpeg=9.*=gpl*' || \
+		{ rm -rf $@; echo "The tests run without FFmpeg's WHIP muxer, which takes micromamba to install."; }
