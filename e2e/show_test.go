@@ -98,7 +98,7 @@ func (v voice) encode(c *cell, id room.ID, skip int) *exec.Cmd {
 	endpoint := fmt.Sprintf("%s/v1/rooms/%s/whip", c.API[0], id)
 	cmd := exec.CommandContext(c.t.Context(), ffmpegWHIP, strings.Fields(fmt.Sprintf(`-nostdin -v error
 		-re -f lavfi -i color=%s:640x360:r=30 -re -f lavfi -i %s -c:v libx264 -preset veryfast -tune zerolatency -pix_fmt yuv420p -g 60
-		-c:a libopus -ar 48000 -ac 2 -f whip -authorization %s %s`, v.colour, v.speech(skip), v.Token, endpoint))...)
+		-af pan=stereo|c0=c0|c1=c0 -c:a libopus -f whip -authorization %s %s`, v.colour, v.speech(skip), v.Token, endpoint))...)
 	if v.name == "libdatachannel" {
 		const packetSize = 160 // at 64 kbit/s
 		opus, file := v.record(c.t, skip, "-c:a libopus -vbr off -b:a 64k -map 0 -f data"), filepath.Join(c.t.TempDir(), "media.json")
@@ -124,17 +124,27 @@ func wordLevels(file []byte, words []int) map[int]float64 {
 			hann := math.Pow(math.Sin(math.Pi*float64(i)/float64(len(window))), 2)
 			window[i] = hann * float64(int16(binary.LittleEndian.Uint16(pcm[2*i:]))) / math.MaxInt16
 		}
-		for _, word := range words { // Goertzel's algorithm
-			var a, b float64
-			factor := 2 * math.Cos(2*math.Pi*float64(lowestWord+wordStep*word)/rate)
-			for _, sample := range window {
-				a, b = sample+factor*a-b, a
+		for _, word := range words {
+			// A cut that puts a drifting clock right shifts the phase, and so spreads a word over the nearest frequencies.
+			var power float64
+			for bin := -2.0; bin <= 2; bin++ {
+				power += powerAt(window, (float64(lowestWord+wordStep*word)+bin/wordLength.Seconds())/rate)
 			}
-			whole := wordLevel * float64(len(window)) * 3 / 16
-			levels[word] = max(levels[word], math.Sqrt(a*a+b*b-factor*a*b)/whole)
+			whole := wordLevel * float64(len(window)) * math.Sqrt(35.0/512)
+			levels[word] = max(levels[word], math.Sqrt(power)/whole)
 		}
 	}
 	return levels
+}
+
+// powerAt returns the power of a frequency, in cycles a sample, by Goertzel's algorithm.
+func powerAt(samples []float64, frequency float64) float64 {
+	var a, b float64
+	factor := 2 * math.Cos(2*math.Pi*frequency)
+	for _, sample := range samples {
+		a, b = sample+factor*a-b, a
+	}
+	return a*a + b*b - factor*a*b
 }
 
 // expectFaces waits for a segment of the feed that has the colour of each voice.

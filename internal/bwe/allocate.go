@@ -9,7 +9,7 @@ import (
 
 const (
 	// MaxLayers is how many simulcast layers a speaker may have.
-	MaxLayers = 3
+	MaxLayers = 4
 	// Paused is the layer of a slot that gets no video.
 	Paused = -1
 

@@ -25,7 +25,7 @@ const (
 	audioSize, audioEvery = 200, 20 * ms
 	frameEvery, keyFactor = 33 * ms, 6
 	feedbackEvery         = 100 * ms
-	topLayer              = MaxLayers - 1
+	topLayer              = 2
 )
 
 var layerRates = [MaxLayers]float64{150e3, 450e3, 1200e3}

@@ -1,6 +1,10 @@
 package media
 
-import "kiteline.dev/kiteline/internal/clock"
+import (
+	"slices"
+
+	"kiteline.dev/kiteline/internal/clock"
+)
 
 // A Codec is what a stream's RTP payloads hold.
 type Codec uint8
@@ -48,3 +52,31 @@ type Colour struct {
 	Primaries, Transfer, Matrix uint8
 	FullRange                   bool
 }
+
+// A ColourTag is one of the colours that cameras and screens have, in six bits. Its zero value is the zero Colour.
+type ColourTag uint8
+
+// taggedColours has the Colour of each tag.
+var taggedColours = func() (all []Colour) {
+	for _, primaries := range taggedPrimaries {
+		for _, transfer := range taggedTransfers {
+			for _, matrix := range taggedMatrices {
+				all = append(all, Colour{primaries, transfer, matrix, false}, Colour{primaries, transfer, matrix, true})
+			}
+		}
+	}
+	return all
+}()
+
+// After the default, these are BT.2020 and Display P3; PQ and HLG; BT.709 and BT.2020.
+var taggedPrimaries, taggedTransfers, taggedMatrices = []uint8{0, 9, 12}, []uint8{0, 16, 18}, []uint8{0, 1, 9}
+
+// Tag returns the colour's tag. A code point that no tag has is taken for the default.
+func (c Colour) Tag() ColourTag {
+	among := func(known []uint8, point uint8) uint8 { return known[max(0, slices.Index(known, point))] }
+	c = Colour{among(taggedPrimaries, c.Primaries), among(taggedTransfers, c.Transfer), among(taggedMatrices, c.Matrix), c.FullRange}
+	return ColourTag(slices.Index(taggedColours, c))
+}
+
+// Colour is the inverse of [Colour.Tag].
+func (t ColourTag) Colour() Colour { return taggedColours[int(t)%len(taggedColours)] }

@@ -9,6 +9,7 @@ import (
 	"kiteline.dev/kiteline/internal/avc"
 	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/problem"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -91,6 +92,7 @@ type conn struct {
 	receivers []*rtc.Receiver
 	inline    [1 + rtc.MaxLayers]*rtc.Receiver // the memory of receivers
 	simulcast *rtc.Simulcast                   // nil if the video has one layer
+	colour    media.ColourTag                  // the last that RTP has told
 	ingresses []avc.Ingress                    // one for each layer
 	arrivals  rtc.Arrivals
 	capture   capture.Connection

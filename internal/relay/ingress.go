@@ -31,7 +31,12 @@ func (c *conn) readVideo(now clock.Time, p *rtc.Packet, packet *trunk.Packet) (l
 		packet.Marker, packet.Payload = read.Marker, read.Payload
 		lead, p.Time = int64(int32(p.Time-read.Time)), read.Time
 	}
-	if !packet.Key {
+	if p.Marker {
+		if colour, ok := p.Colour(c.formats.ColourSpace); ok {
+			c.colour = colour.Tag()
+		}
+	}
+	if packet.Colour = c.colour; !packet.Key {
 		c.videoReceiver(packet.Layer).NoOpening(now, p.Seq)
 	}
 	return lead

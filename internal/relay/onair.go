@@ -75,7 +75,9 @@ func (c *conn) accept(now clock.Time, p *trunk.Packet) {
 	if c.stream == nil || c.stream.ended {
 		before := c.stream
 		c.stream = c.stage.open(c.seat, c.core().nextStream(seat.Since), true)
-		c.stream.inherit(before)
+		if c.stream.inherit(before); c.sendOnly() {
+			c.stream.reach = encoderReach
+		}
 	}
 	if seat.accept(now, c.stream, p, false) {
 		c.stage.hurry()

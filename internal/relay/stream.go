@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"image"
 	"slices"
+	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/relay/packetlog"
@@ -20,6 +21,7 @@ type stream struct {
 	seat    uint8
 	local   bool // it came from the speaker, not from the other relay
 	ended   bool
+	reach   time.Duration // for which its last keyframe is kept, if that is longer than usual
 	// revision changes with the state of any simulcast layer, of which the other relay must then be told.
 	revision uint32
 

@@ -1,6 +1,10 @@
 package rtc
 
-import "time"
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/media"
+)
 
 const (
 	// These open a block of header extensions (RFC 8285). The shorter form has ids up to maxOneByteID.
@@ -91,4 +95,14 @@ func (p Packet) CaptureTime(id uint8) NTP {
 		return NTP(be.Uint64(b))
 	}
 	return 0
+}
+
+// Colour returns what a packet has in the extension color-space, if it has that. Chromium ends each keyframe with one.
+func (p Packet) Colour(id uint8) (_ media.Colour, ok bool) {
+	const rangeShift, fullRange = 4, 2
+	b := p.Extension(id)
+	if len(b) < 4 {
+		return media.Colour{}, false
+	}
+	return media.Colour{Primaries: b[0], Transfer: b[1], Matrix: b[2], FullRange: b[3]>>rangeShift&3 == fullRange}, true
 }

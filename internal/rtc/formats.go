@@ -31,6 +31,7 @@ type Formats struct {
 	FEC         uint8 // the payload type of FlexFEC for video
 	TransportCC uint8 // the header extension of transport-wide sequence numbers
 	AudioLevel  uint8 // the header extension of audio levels
+	ColourSpace uint8 // the header extension of the video's colour
 	NoVideoNACK bool  // the sender does not retransmit video
 	FIR         bool  // keyframes may be requested by FIR, and not only by PLI
 	// CaptureTime has, for each kind, the header extension that dates packets by the sender's clock.

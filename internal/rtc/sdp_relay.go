@@ -19,6 +19,7 @@ const (
 	playoutDelayURI = "http://www.webrtc.org/experiments/rtp-hdrext/playout-delay"
 	audioLevelURI   = "urn:ietf:params:rtp-hdrext:ssrc-audio-level"
 	captureTimeURI  = "http://www.webrtc.org/experiments/rtp-hdrext/abs-capture-time"
+	colourSpaceURI  = "http://www.webrtc.org/experiments/rtp-hdrext/color-space"
 
 	// RelaySSRC is the sender of the relay's feedback.
 	RelaySSRC = 0x4b4c00ff
@@ -135,7 +136,7 @@ func (o *Offer) add(m *sdp.MediaDescription, audio Codec) error {
 		*id = s.agree(*id, s.extensionID(transportCCURI))
 	}
 	if s.role == uplink && s.kind == Video {
-		o.Simulcast = readSimulcast(s)
+		o.Simulcast, o.Formats.ColourSpace = readSimulcast(s), s.extensionID(colourSpaceURI)
 	}
 	switch {
 	case s.role == refused:
@@ -362,6 +363,9 @@ func (o *Offer) answerSection(w *writer, s section, formats []format) {
 		}
 		if id := s.extensionID(audioLevelURI); id != 0 {
 			w.line("a=extmap:%d %s", id, audioLevelURI)
+		}
+		if id := o.Formats.ColourSpace; id != 0 && s.kind == Video {
+			w.line("a=extmap:%d %s", id, colourSpaceURI)
 		}
 		if id := o.Formats.CaptureTime[s.kind]; id != 0 {
 			w.line("a=extmap:%d %s", id, captureTimeURI)

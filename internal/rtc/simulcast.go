@@ -5,8 +5,9 @@ import (
 	"strings"
 )
 
-// MaxLayers is how many simulcast layers of a camera are accepted. The answer leaves out any others.
-const MaxLayers = 3
+// MaxLayers is how many simulcast layers of a camera are accepted. OBS offers up to four,
+// and does not start unless the answer has them all. The answer leaves out any others.
+const MaxLayers = 4
 
 const (
 	midURI         = "urn:ietf:params:rtp-hdrext:sdes:mid"

@@ -23,13 +23,13 @@ func offerLayers(t *testing.T, lines string) *Offer {
 	return offer
 }
 
-func TestTheAnswerAcceptsUpToThreeLayers(t *testing.T) {
+func TestTheAnswerAcceptsUpToFourLayers(t *testing.T) {
 	const extensions = "a=extmap:4 a=extmap:10 a=extmap:11 "
 	for lines, want := range map[string]string{
-		simulcastExtensions + "a=simulcast:send l;m;h":               extensions + "a=rid:l a=rid:m a=rid:h a=simulcast:recv l;m;h",
-		simulcastExtensions + "a=simulcast:recv x send ~0,9;0;1;2;3": extensions + "a=rid:0 a=rid:1 a=rid:2 a=simulcast:recv ~0;1;2",
-		simulcastExtensions + "a=simulcast:recv l;h":                 "",
-		"a=simulcast:send l;h":                                       "", // Without the rid extension the layers cannot be told apart.
+		simulcastExtensions + "a=simulcast:send l;m;h":                 extensions + "a=rid:l a=rid:m a=rid:h a=simulcast:recv l;m;h",
+		simulcastExtensions + "a=simulcast:recv x send ~0,9;0;1;2;3;4": extensions + "a=rid:0 a=rid:1 a=rid:2 a=rid:3 a=simulcast:recv ~0;1;2;3",
+		simulcastExtensions + "a=simulcast:recv l;h":                   "",
+		"a=simulcast:send l;h":                                         "", // Without the rid extension the layers cannot be told apart.
 	} {
 		answer := offerLayers(t, lines).Answer(NewCredentials(), testIdentity(t), netip.AddrPort{}, netip.AddrPort{})
 		got := regexp.MustCompile(`a=extmap:(4|10|11)\b|a=rid:\w+|a=simulcast:[^\r]*`).FindAllString(answer, -1)

@@ -15,7 +15,7 @@ const (
 	// OnlyLayer is the video of a speaker who sends no simulcast.
 	OnlyLayer Layer = 0
 	// Layers counts the values of a Layer, for arrays with one element to each.
-	Layers = 4
+	Layers = 5
 )
 
 // A Source is one layer of one stream, which is what a decoder follows.

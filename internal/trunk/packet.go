@@ -61,10 +61,11 @@ type Packet struct {
 	Held bool
 	// Postponed is how much later than its own bounds some audio is stamped, at least. See [capture.Connection.LipSync].
 	Postponed Postponement
-	Level     uint8 // of audio, in dB below full scale (RFC 6464); 0 if the sender gave none
-	Layer     Layer // of video
-	Seq       int64 // the sequence number, widened so that it never wraps
-	Time      int64 // the RTP timestamp, widened likewise, in the codec's own ticks
+	Level     uint8           // of audio, in dB below full scale (RFC 6464); 0 if the sender gave none
+	Layer     Layer           // of video
+	Colour    media.ColourTag // of video, as RTP has told it
+	Seq       int64           // the sequence number, widened so that it never wraps
+	Time      int64           // the RTP timestamp, widened likewise, in the codec's own ticks
 	capture.Stamp
 	Payload []byte // without padding; empty if the packet was only padding
 }
@@ -125,8 +126,9 @@ const (
 // A level has seven bits, and the eighth is a flag.
 const flagLongPath = 1 << 7
 
-// The top two bits of a record's flags are its Layer.
-const layerShift = 6
+// The top two bits of a record's flags are the low bits of its Layer. Video has no level, and in place of
+// that it has the Layer's third bit, and its Colour.
+const layerShift, thirdLayerBit = 6, 1 << 6
 
 // Audio has no layers and is never VP8, so its top three bits are its Postponement, or else heldAudio.
 const postponementShift, heldAudio = 5, 7
@@ -164,6 +166,9 @@ func (p *Packet) Append(b []byte) []byte {
 	b = le.AppendUint32(le.AppendUint64(b, uint64(p.Capture)), uint32(p.Sender))
 	b = le.AppendUint16(b, uint16(min(p.Error/errorUnit, math.MaxUint16)))
 	level := p.Level &^ flagLongPath
+	if p.Video {
+		level = byte(p.Layer>>2)*thirdLayerBit | byte(p.Colour)
+	}
 	if p.LongPath {
 		level |= flagLongPath
 	}
@@ -195,6 +200,9 @@ func (p *Packet) Read(b []byte) int {
 	p.Error = time.Duration(le.Uint16(b[errorAt:])) * errorUnit
 	p.LongPath = b[levelAt]&flagLongPath != 0
 	p.Level, p.Payload = b[levelAt]&^flagLongPath, b[RecordHeader:size:size]
+	if p.Colour = 0; p.Video {
+		p.Layer, p.Colour, p.Level = p.Layer|Layer(p.Level/thirdLayerBit)<<2, media.ColourTag(p.Level%thirdLayerBit), 0
+	}
 	return size
 }
 

@@ -118,6 +118,9 @@ func (l *layer) decodeFrame(packets []packet, to *speaker, g *grid, report *Repo
 			l.payloads = append(l.payloads, p.Payload)
 		}
 	}
+	if colourist, ok := l.decoder.(media.Colourist); ok {
+		colourist.SetColour(packets[len(packets)-1].Colour.Colour())
+	}
 	decoded, err := l.decoder.Decode(packets[0].Codec(), l.payloads)
 	if err != nil {
 		to.refuse(g.at, media.Video, err, report)
