@@ -97,7 +97,7 @@ func (v voice) speakIn(c *cell, b *browser) *browser {
 func (v voice) encode(c *cell, id room.ID, skip int) *exec.Cmd {
 	endpoint := fmt.Sprintf("%s/v1/rooms/%s/whip", c.API[0], id)
 	cmd := exec.CommandContext(c.t.Context(), ffmpegWHIP, strings.Fields(fmt.Sprintf(`-nostdin -v error
-		-re -f lavfi -i color=%s:640x360:r=30 -re -f lavfi -i %s -c:v libx264 -preset veryfast -tune zerolatency -pix_fmt yuv420p -g 60
+		-f lavfi -i color=%s:640x360:r=30,realtime -f lavfi -i %s,arealtime -c:v libx264 -tune zerolatency -pix_fmt yuv420p -g 60
 		-af pan=stereo|c0=c0|c1=c0 -c:a libopus -f whip -authorization %s %s`, v.colour, v.speech(skip), v.Token, endpoint))...)
 	if v.name == "libdatachannel" {
 		const packetSize = 160 // at 64 kbit/s

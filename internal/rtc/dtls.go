@@ -32,7 +32,7 @@ const (
 
 // Flights says how a handshake sends its flights.
 type Flights struct {
-	copies   int           // of each datagram
+	copies   int           // of each datagram but the first, which is always sent twice
 	interval time.Duration // before a flight is sent again
 }
 
@@ -194,6 +194,7 @@ type pipe struct {
 	send     func([]byte)
 	deadline *deadline.Deadline
 	flights  Flights
+	opened   atomic.Bool
 	withheld atomic.Pointer[[]byte] // the last alert that was written after ctx had ended
 }
 
@@ -207,7 +208,11 @@ func (p *pipe) ReadFrom(b []byte) (int, net.Addr, error) {
 }
 
 func (p *pipe) WriteTo(b []byte, _ net.Addr) (int, error) {
-	for i := 0; i < p.flights.copies && p.ctx.Err() == nil; i++ {
+	copies := p.flights.copies
+	if !p.opened.Swap(true) {
+		copies = max(copies, 2) // FFmpeg takes the first for the end of ICE, and discards it.
+	}
+	for i := 0; i < copies && p.ctx.Err() == nil; i++ {
 		p.send(slices.Clone(b))
 	}
 	if p.ctx.Err() != nil && protocol.ContentType(b[0]) == protocol.ContentTypeAlert {

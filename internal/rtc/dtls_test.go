@@ -30,7 +30,7 @@ func TestACertificateMayHaveANegativeSerialNumber(t *testing.T) {
 	}
 }
 
-func TestAnEncoderOnALongPathGetsNoDatagramTwiceAndIsToldOfTheEnd(t *testing.T) {
+func TestAnEncoderOnALongPathGetsTheLastFlightOnceAndIsToldOfTheEnd(t *testing.T) {
 	for _, relayStarts := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
 			const oneWay = 500 * time.Millisecond
@@ -50,8 +50,8 @@ func TestAnEncoderOnALongPathGetsNoDatagramTwiceAndIsToldOfTheEnd(t *testing.T) 
 			if err := conn.HandshakeContext(ctx); err != nil {
 				t.Fatal(err)
 			}
-			if time.Sleep(time.Minute); len(sent) != 2 {
-				t.Errorf("the relay's two flights took %d datagrams", len(sent))
+			if time.Sleep(time.Minute); len(sent) != 3 {
+				t.Errorf("the relay's two flights, the first of them doubled, took %d datagrams", len(sent))
 			}
 			h.HangUp()
 			_ = conn.SetReadDeadline(time.Now().Add(time.Second))
