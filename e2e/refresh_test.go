@@ -117,4 +117,5 @@ func TestEveryWayOfSendingH264IsSeenAfterAnUnmuteAndAFailover(t *testing.T) {
 			return seen.has(0) && seen.has(2);
 		})(%q).catch(() => false)`, i+1, name)
 	}
+	b.until(`speaker.seats.filter((seat) => seat.problems.some(({message}) => message.includes("B-frames"))).length === 2`)
 }

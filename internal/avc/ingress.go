@@ -55,6 +55,9 @@ func (in *Ingress) UseSets(units [][]byte) {
 	}
 }
 
+// HasBFrames reports whether the stream has had any.
+func (in *Ingress) HasBFrames() bool { return in.order != nil }
+
 // Take reads a packet, and reports whether it opens a keyframe. A payload that it has wrapped is valid until the next call.
 // It sets the packet's time to its frame's decoding time, which rises with the sequence numbers even among B-frames.
 func (in *Ingress) Take(p *Packet) (key bool) {

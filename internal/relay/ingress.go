@@ -3,6 +3,7 @@ package relay
 import (
 	"kiteline.dev/kiteline/internal/avc"
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/problem"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -40,4 +41,16 @@ func (c *conn) readVideo(now clock.Time, p *rtc.Packet, packet *trunk.Packet) (l
 		c.videoReceiver(packet.Layer).NoOpening(now, p.Seq)
 	}
 	return lead
+}
+
+// reportBFrames reports video with B-frames while another speaker gets it. We forward them, but Chromium's WebRTC discards them.
+func (c *conn) reportBFrames(now clock.Time) {
+	if !c.ingresses[0].HasBFrames() || now.Sub(c.rtpAt) > videoPause {
+		return
+	}
+	for i := range c.stage.seats {
+		if i != c.seat && c.stage.seats[i].codecs.receives.has(rtc.H264) {
+			c.report(now, problem.Video, problem.Unsupported, "the feed plays B-frames, but the other speakers' browsers do not; turn them off")
+		}
+	}
 }

@@ -10,7 +10,26 @@ import (
 	"kiteline.dev/kiteline/internal/avc/avctest"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
 )
+
+func TestAnEncodersLastKeyframeIsKeptThroughALongGOP(t *testing.T) {
+	c := newCell(t)
+	c.offer = func() *rtc.Offer { return &rtc.Offer{Formats: rtc.SpeakerFormats} }
+	g := c.join(clean)
+	c.run(time.Second)
+	g.keyEvery, g.keyWanted = 0, true
+	c.run(11 * time.Second)
+	keyed := false
+	c.relays[primary].mixer(1, c.now.Add(-time.Second)).deliver = func(run trunk.Run) {
+		for p := range run.Packets() {
+			keyed = keyed || p.Key
+		}
+	}
+	if c.run(100 * ms); !keyed {
+		t.Error("a new mixer's replay has no keyframe")
+	}
+}
 
 func TestALossyListenerDecodesAfterAnUnmuteWhatSendsItsParameterSetsOnce(t *testing.T) {
 	for _, style := range []string{"sets once", "intra refresh sets once"} {

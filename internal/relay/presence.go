@@ -77,6 +77,7 @@ func (s *stage) noteProblems(now clock.Time, p *roomPresence) {
 	for i := range s.seats {
 		if c := s.seats[i].conn; c != nil {
 			c.reportHeld(now)
+			c.reportBFrames(now)
 			p.problems = c.policer.problems.Append(p.problems, now, s.seats[i].Speaker)
 		}
 	}
