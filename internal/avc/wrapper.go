@@ -11,8 +11,8 @@ import (
 // A wrapped payload is a byte of wrapperType, two bytes that give the size of a STAP-A payload, that payload, and
 // then the sender's own. It passes only between nodes and into saved tracks. A listener gets it as several packets.
 const (
-	wrapperType   h264.NALUType = 30 // RFC 6184 leaves it undefined
-	wrapperHeader               = 3
+	wrapperType   = h264.NALUType(30) // RFC 6184 leaves it undefined
+	wrapperHeader = 3
 )
 
 // unwrap returns the two payloads in a wrapped one. Any other has no prefix.

@@ -63,7 +63,9 @@ type mixer struct {
 	receipts pile[receipt]
 	outcomes pile[publish.Outcome]
 	latest   atomic.Pointer[roundReport]
-	composed atomic.Uint64 // parts; each is counted only once it has been composed
+
+	problemLog problem.Logger
+	composed   atomic.Uint64 // parts; each is counted only once it has been composed
 }
 
 // A pile is what other goroutines leave for the next round.

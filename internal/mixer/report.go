@@ -49,11 +49,6 @@ func (m *mixer) reportProblems(context.Context) (presence.Report, error) {
 	return presence.Report{Problems: problem.NewReport(m.latest.Load().troubled)}, nil
 }
 
-func (p *post) setProblems(problems []problem.Problem) {
-	problem.Log(p.id, p.problems, problems)
-	p.problems = problems
-}
-
 // report ends a round.
 func (m *mixer) report() {
 	now := m.node.Clock.Now()

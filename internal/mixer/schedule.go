@@ -136,7 +136,8 @@ func (m *mixer) hearReceipts() {
 		}
 		p.urgency.Cut(r.lag)
 		p.meter(&r, coreSpeed(m.node.RoomsPerCore))
-		p.setProblems(r.problems)
+		m.problemLog.Log(p.id, p.problems, r.problems)
+		p.problems = r.problems
 		for _, source := range r.report.Stuck {
 			p.intake.requestKeyframe(source)
 		}

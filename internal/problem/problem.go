@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"log/slog"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -101,25 +100,31 @@ func (s Set) Append(list []Problem, now clock.Time, who room.Speaker) []Problem 
 	return list
 }
 
-var (
-	// logLimit keeps a node that sheds thousands of rooms from spending its time on its log. unlogged counts what it has cost.
-	logLimit = rate.NewLimiter(20, 100)
-	unlogged atomic.Int64
-)
+// A Logger logs problems at a limited rate, so that a node which sheds thousands of rooms does not
+// spend its time on its log. The zero value is ready for use, by one goroutine.
+type Logger struct {
+	limit    *rate.Limiter
+	unlogged int
+}
 
 // Log logs the problems that have begun and those that have ended between two lists of a room's.
-func Log(id room.ID, before, after []Problem) {
+func (l *Logger) Log(id room.ID, before, after []Problem) {
+	const linesPerSecond, burst = 20, 100
+	if l.limit == nil {
+		l.limit = rate.NewLimiter(linesPerSecond, burst)
+	}
 	each := func(log func(string, ...any), text string, in, notIn []Problem) {
 		for _, p := range in {
 			switch {
 			case slices.ContainsFunc(notIn, func(q Problem) bool { return Compare(p, q) == 0 }):
-			case logLimit.Allow():
+			case l.limit.Allow():
 				log(text, "room", id, "speaker", p.Speaker, "kind", p.Media, "reason", p.Reason, "why", p.Message)
-				if n := unlogged.Swap(0); n > 0 {
-					slog.Warn("too many speakers' problems began or ended to log each; the rooms' state has them", "left_out", n)
+				if l.unlogged > 0 {
+					slog.Warn("too many speakers' problems began or ended to log each; the rooms' state has them", "left_out", l.unlogged)
+					l.unlogged = 0
 				}
 			default:
-				unlogged.Add(1)
+				l.unlogged++
 			}
 		}
 	}

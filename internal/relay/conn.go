@@ -245,7 +245,7 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 		layer = trunk.Layer(i + 1)
 		receiver = c.videoReceiver(layer)
 	}
-	if repair := receiver.Receive(now, p, func(p rtc.Packet) { c.receiveMedia(now, receiver, kind, layer, p) }); !repair {
+	if repair := receiver.Receive(now, p, func(p rtc.Packet) { c.receiveMedia(now, kind, layer, p) }); !repair {
 		c.rtpAt, c.mediaAt, c.elsewhere = now, now, false
 		if seat := &c.stage.seats[c.seat]; seat.Live() {
 			seat.requests.see(now)
@@ -262,7 +262,7 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 
 // receiveMedia takes each of the speaker's packets once. Those of a muted seat
 // keep the bounds on capture time up to date, and go no further.
-func (c *conn) receiveMedia(now clock.Time, receiver *rtc.Receiver, kind rtc.Kind, layer trunk.Layer, p rtc.Packet) {
+func (c *conn) receiveMedia(now clock.Time, kind rtc.Kind, layer trunk.Layer, p rtc.Packet) {
 	packet := trunk.Packet{Video: kind == rtc.Video, Layer: layer, Marker: p.Marker, Seq: int64(p.Seq), Payload: p.Payload}
 	packet.Opus = c.formats.Codec(kind) == rtc.Opus
 	lead := c.readVideo(now, &p, &packet)

@@ -81,7 +81,7 @@ func (s *stage) noteProblems(now clock.Time, p *roomPresence) {
 			p.problems = c.policer.problems.Append(p.problems, now, s.seats[i].Speaker)
 		}
 	}
-	problem.Log(s.assignment.room, s.presence.problems, p.problems)
+	s.core.problemLog.Log(s.assignment.room, s.presence.problems, p.problems)
 }
 
 // reportPresence returns the share of the relay's report that covers the core's rooms.

@@ -40,6 +40,23 @@ func TestASeatOffersItsLayersLowestFirstWithTheirBitrates(t *testing.T) {
 	}
 }
 
+func TestEachOfFourLayersReachesAListenerAtEitherRelay(t *testing.T) {
+	layers := []encoding{{"t", image.Pt(160, 90), 50, 2, 2_000}, low, middle, high}
+	c := newRealCell(newCell(t))
+	c.joinWithCamera(clean, layers...)
+	listener := c.join(clean)
+	for _, relay := range []int{primary, standby} {
+		c.run(time.Second)
+		listener.move(relay)
+		for target, e := range layers {
+			c.run(time.Second)
+			listener.aim(target)
+			c.run(3 * time.Second)
+			listener.expectHeight(e)
+		}
+	}
+}
+
 func TestASlotChangesLayerAtAKeyframeAndNeverBreaks(t *testing.T) {
 	for _, tt := range []struct {
 		link           wire
