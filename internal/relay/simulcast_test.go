@@ -329,7 +329,8 @@ func TestACameraOverTheLimitKeepsItsAudioAndIsLoggedOnce(t *testing.T) {
 	if counts[countFlood] < 1000 || counts[countNACKed] > 100 {
 		t.Errorf("%d packets were dropped, and %d NACKed", counts[countFlood], counts[countNACKed])
 	}
-	if text := log.String(); strings.Count(text, "\n") != 1 || !strings.Contains(text, fmt.Sprint("speaker=", cam.guest.id, " limit_kbit_s=8000")) {
+	want := fmt.Sprint("speaker=", cam.guest.id, ` kind=video reason=policed why="the room allows 8000 kbit`)
+	if text := log.String(); strings.Count(text, "\n") != 1 || !strings.Contains(text, want) {
 		t.Errorf("the log is:\n%s", text)
 	}
 }
