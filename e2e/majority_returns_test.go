@@ -10,7 +10,7 @@ import (
 )
 
 // returnTogether pauses one member until it has lost its vote, and cuts the other two apart. The paused one wakes
-// so long before the cut heals. It returns how long a change then takes to be acknowledged.
+// so long before the cut heals. The two must then elect a leader, and not start cold.
 func returnTogether(t *testing.T, early time.Duration) {
 	if !inOwnNetwork(t) {
 		return
@@ -38,7 +38,8 @@ func returnTogether(t *testing.T, early time.Duration) {
 		})
 		longest, last = max(longest, time.Since(last)), time.Now()
 	}
-	if t.Log("the longest wait for a change was", longest); longest > 2*time.Second {
+	t.Logf("the longest wait for a change was %v, and there were %d cold starts", longest, c.coldStarts())
+	if longest > 3*time.Second || c.coldStarts() > 0 { // The ledger has 2 s, and the stores one more to confirm.
 		t.Fail()
 	}
 	awaitReady(c.ofRole(ledger.Control)...)

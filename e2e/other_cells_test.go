@@ -187,7 +187,8 @@ func TestACellThatHasHadNoRoomIsDrainedWithoutItsStores(t *testing.T) {
 	main, b := startUnlimitedService(t)
 	stores := main.ofRole(ledger.Store)[:2]
 	killNodes(stores...)
-	if status, body := request(t, http.MethodPost, b.API[0]+"/v1/cells/main/drain", b.AdminToken, ""); status != http.StatusServiceUnavailable {
+	status, body := request(t, http.MethodPost, b.API[0]+"/v1/cells/main/drain", b.AdminToken, "")
+	if status != http.StatusServiceUnavailable {
 		t.Errorf("with two of the cell's stores down, its drain gets %d: %s", status, body)
 	}
 	b.awaitCells("b active, main draining")

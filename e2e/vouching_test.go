@@ -311,8 +311,8 @@ func TestARollbackOfAMomentDoesNotUndoAKickOnS3(t *testing.T) {
 	c.wantKickHeld(id, 2)
 }
 
-// wantUnconfirmed sends a request about a room in an outage of the stores. It must be answered as unavailable, and take effect all the same.
-// It returns a function that repeats the request until it is acknowledged.
+// wantUnconfirmed sends a request about a room in an outage of the stores. It must be answered as unavailable,
+// and take effect all the same. It returns a function that repeats the request until it is acknowledged.
 func (c *cell) wantUnconfirmed(id room.ID, method, path, body string, inForce func() bool) (repeat func()) {
 	c.t.Helper()
 	try := singleTry{method: method, url: c.API[0] + "/v1/rooms/" + string(id) + path, token: c.AdminToken, key: method + body, body: body}

@@ -46,6 +46,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Only the stores witness](only-the-stores-witness.md) a change, so a cell starts without the folders of its other nodes.
 - [A drain names a run](a-drain-names-a-run.md), and is done only when that run has confirmed it.
 - [The loss of the leader](leader-loss.md) pauses commits for 0.3 s.
+- [A majority returns](a-majority-returns.md): etcd stops at once, reunited voters elect, and every feed moves before any catches up.
 - [Knocking](knocking.md) at a silent member finds its return within 250 ms.
 - [The ledger's own links](the-ledgers-own-links.md): a cut that lasted twice as long for Raft, and a choked leader.
 - [One answer](one-answer.md) for each seat change, by compare-and-swap, with no leader among the control nodes.

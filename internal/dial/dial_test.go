@@ -11,7 +11,8 @@ import (
 func TestAConnectionEndsOnlyWhenItsNameHasLeftItsAddress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		answers := make(chan []netip.Addr)
-		f := follower{conns: map[string][]net.Conn{}, lookup: func(context.Context, string, string) ([]netip.Addr, error) { return <-answers, nil }}
+		f := follower{conns: map[string][]net.Conn{}}
+		f.lookup = func(context.Context, string, string) ([]netip.Addr, error) { return <-answers, nil }
 		conn, err := net.Dial("udp", "127.0.0.1:9")
 		if err != nil {
 			t.Fatal(err)

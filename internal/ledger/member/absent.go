@@ -118,6 +118,8 @@ func (p poll) answering(r roster) int {
 	return count(p.list.Addrs, func(addr string) bool { return r.votes(addr, p.of[addr].ID) })
 }
 
+func (p poll) canElect(r roster) bool { return p.answering(r) >= quorumOf(r.voters()) }
+
 // lost reports whether no member reaches the one at addr, and the ledger can do without it.
 func (p poll) lost(addr string, r roster) bool {
 	reaches := func(s status) bool { return s.Voting && !slices.Contains(s.Unreached, addr) }
@@ -155,7 +157,7 @@ func (p poll) blocksColdStart(self string, e *etcd) bool {
 	if v.IDs[self] != p.of[self].ID || len(p.where(func(s status) bool { return s.Waiting })) >= majority {
 		return true // It has no vote, or too few others have.
 	}
-	return err == nil && p.answering(r) < quorumOf(r.voters()) && p.accountsFor(v) && e.hasStores()
+	return err == nil && !p.canElect(r) && p.accountsFor(v) && e.hasStores()
 }
 
 // participants returns the members that a cold start counts on for its first majority.

@@ -279,7 +279,7 @@ func (m *Member) run(ctx context.Context, in incarnation) error {
 			p := m.pollWidely(ctx, in.list)
 			// Voters that have just found each other again elect a leader sooner than they could start cold.
 			electing := !p.led() && time.Since(outvoted) < 2*e.maxElection()
-			if r := e.roster(); p.answering(r) < quorumOf(r.voters()) {
+			if !p.canElect(e.roster()) {
 				outvoted, electing = time.Now(), false
 			}
 			overdue := time.Since(led) > m.electionWait(p, e) && !electing
@@ -331,10 +331,12 @@ func (m *Member) run(ctx context.Context, in incarnation) error {
 
 // electionWait returns how long a member with no leader waits for an election before it may stop for a cold start. One round will do
 // if some members are absent and the processes of all those have died, since none of them can then turn out to be only slow.
+// So it will if all answer, and too few of them still have the vote that they had.
 func (m *Member) electionWait(p poll, e *etcd) time.Duration {
 	absent := p.where(status.silent)
 	mayRun := func(addr string) bool { _, closed := m.streams.silence(addr); return !closed }
-	if len(absent) == 0 || slices.ContainsFunc(absent, mayRun) {
+	outlived := e.serving.Load() && !p.canElect(e.roster())
+	if len(absent) == 0 && !outlived || slices.ContainsFunc(absent, mayRun) {
 		return e.maxElection()
 	}
 	return e.maxElection() / 2
