@@ -99,6 +99,18 @@ Every void pack is settled, so a commit now needs its pack to be unsettled. The 
 compare it as bytes. A commit that is repeated after its pack was settled reads the heads to learn whether an earlier try got through. Each store
 then marks the pack as emptied, as it does one whose rooms are all deleted, and the key goes once all stores that are up have. S3 already had such a record.
 
+## On a running cell
+
+Twelve processes on three cores opened and ended thin rooms, which then moved to the catalog. 200,000 were not run this way.
+
+| rooms | keys in the ledger, from 29 | void packs | a page of 1,000 | the stores' CPU in the 6 s around a deletion |
+|---|---|---|---|---|
+| 2,000 | 45 | 0 | 0.13 s | 0.8 and 0.9 s |
+| 30,000 | 50 | 462 | 0.18 s | 0.9 s, twice |
+
+With no deletion those 6 s took 0.74 s among 2,000 recordings, and 0.44 s in the empty cell. The scrubber is the largest chore. A run of 2,000 beside other tests
+gave 0.46 s for the page, and 1.2 and 1.1 s around a deletion.
+
 ## What still grows
 
 - The ledger has a key for each writer, so it grows with restarts, though not with rooms. The stores read those keys each second.
