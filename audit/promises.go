@@ -119,6 +119,8 @@ var promises = []promise{
 	{"A far speaker is in the feed", "", "all of it"},
 	{"An unmute fails closed", "", "all of it"},
 	{"An offer displaces nothing", "", "all of it"},
+	{"What is not carried is reported", "", "all of it"},
+	{"Legal video is shown as it describes itself", "", "all of it"},
 }
 
 func (p promise) restsOn(check, run string) bool {

@@ -90,6 +90,9 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [The mixer's CPU](mixer-cpu.md) is 1.2 to 1.3 times its fixed work.
 - [A storm of takeovers](a-storm-of-takeovers.md): seven things between 2,000 rooms and their new mixer.
 - [The real engine](real-engine.md) runs its codec in a process for each room.
+- [Every keyframe stands alone](refreshing-h264.md), however its sender refreshes the picture.
+- [The feed is BT.709](colour.md), and each picture is converted as its stream describes it.
+- [What is not carried](problems.md) is noted where it is dropped, and travels with presence.
 - [A room has no codec](a-rooms-codec.md): each sender is told what the others can decode.
 - [Bandwidth](bandwidth.md) is measured while a queue stands, by our own estimator: pion's and LiveKit's take random loss for congestion.
 - [Huge pages](huge-pages.md), since a packet's cost is mostly waiting for memory.
