@@ -81,12 +81,15 @@ func recordOldBacklog(t *testing.T, binary string) {
 		must(c.operator.As(r.HostToken).Change(t.Context(), r.ID, room.Join, room.Host))
 		return r
 	}
-	old := backlogTestimony{Operator: token.ForOperator(must(mesh.ReadSecret(c.secretFile())), 24*time.Hour), Spoken: map[room.ID][2]time.Time{}}
+	old := backlogTestimony{Spoken: map[room.ID][2]time.Time{}}
+	old.Operator = token.ForOperator(must(mesh.ReadSecret(c.secretFile())), 24*time.Hour)
 	pool := must(speaker.NewPool(feed.Thin, 2))
 	speakThrough := func(r api.CreatedRoom, fault func()) {
 		speaking, hush := context.WithCancel(t.Context())
 		defer hush()
-		config := speaker.Config{Control: slices.Clone(c.API), Token: r.HostToken, Room: r.ID, Speaker: room.Host, Profile: feed.Thin, Talking: 1}
+		config := speaker.Config{
+			Control: slices.Clone(c.API), Token: r.HostToken, Room: r.ID, Speaker: room.Host, Profile: feed.Thin, Talking: 1,
+		}
 		go pool.Speak(speaking, config) //nolint:errcheck // It fails when it is hushed.
 		time.Sleep(3 * time.Second)
 		began := time.Now()

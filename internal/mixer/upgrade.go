@@ -23,7 +23,8 @@ func (m *mixer) commitOldBacklog(ctx context.Context) {
 	}
 	for err := upgrade.Run(ctx); err != nil && clock.Sleep(ctx, feed.SegmentDuration); err = upgrade.Run(ctx) {
 		if errors.Is(err, spool.ErrOvertaken) {
-			n.Log.Error("the spool's files are kept, as they have parts that no recording does; remove them by hand", "dir", upgrade.Dir, "err", err)
+			n.Log.Error("the spool's files are kept, as they have parts that no recording does; remove them by hand",
+				"dir", upgrade.Dir, "err", err)
 			return
 		}
 		n.Log.Warn("this mixer takes no room until its backlog from before the upgrade is saved", "dir", upgrade.Dir, "err", err)

@@ -67,7 +67,8 @@ func readRecords(paths []string) (map[room.ID][]record, error) {
 // continuing returns those of a room's records that continue its head, in order. Of two with one number, the later one counts.
 func continuing(head *feed.Head, records []record) (chain []record) {
 	slices.SortStableFunc(records, func(a, b record) int {
-		return cmp.Or(cmp.Compare(a.Number, b.Number), cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(b.Turn, a.Turn), cmp.Compare(b.Cleared, a.Cleared))
+		return cmp.Or(cmp.Compare(a.Number, b.Number), cmp.Compare(b.Epoch, a.Epoch),
+			cmp.Compare(b.Turn, a.Turn), cmp.Compare(b.Cleared, a.Cleared))
 	})
 	next, follows := head.Next, uint32(0)
 	if n := len(head.Recent); n > 0 {

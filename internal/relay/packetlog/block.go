@@ -3,6 +3,7 @@ package packetlog
 import (
 	"iter"
 	"slices"
+	"sync"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -43,9 +44,12 @@ type draft struct {
 	data []byte
 }
 
+// drafts keeps the memory in which blocks are made, so that each is allocated once, at its size.
+var drafts = sync.Pool{New: func() any { return new(draft) }}
+
 // add appends a run, and moves its capture times on by lead.
 func (d *draft) add(run trunk.Run, lead time.Duration) {
-	if d.data == nil {
+	if len(d.data) == 0 {
 		d.summary, d.born = summary{Source: run.Source, First: never}, never
 	}
 	d.data = appendRun(d.data, run)

@@ -20,11 +20,13 @@ import (
 func (s *Store) convert(files []os.DirEntry) {
 	for _, file := range files {
 		var id room.ID
-		if _, err := fmt.Sscanf(strings.Replace(file.Name(), ".", " ", 3), "%x %x %x %s", new(uint64), new(int64), new(int64), &id); err != nil {
+		fields := strings.Replace(file.Name(), ".", " ", 3)
+		if _, err := fmt.Sscanf(fields, "%x %x %x %s", new(uint64), new(int64), new(int64), &id); err != nil {
 			continue
 		}
 		if err := s.convertFile(id, filepath.Join(s.dir, file.Name())); err != nil {
-			slog.Error("a file from before the upgrade is not in the packet log; free the disk and restart the relay", "room", id, "err", err)
+			slog.Error("a file from before the upgrade is not in the packet log; free the disk and restart the relay",
+				"room", id, "err", err)
 		}
 	}
 }

@@ -204,7 +204,8 @@ func (l *Log) isOverdue(now clock.Time, h *History) bool {
 
 // spill copies to the store all that it has not had of a source, and that is not saved or is needed as context.
 func (l *Log) spill(lead time.Duration, source uint64) {
-	var d draft
+	d := drafts.Get().(*draft)
+	defer drafts.Put(d)
 	for _, h := range l.histories {
 		if h.Source != source || h.Unwanted || h.Empty() {
 			continue
@@ -217,7 +218,7 @@ func (l *Log) spill(lead time.Duration, source uint64) {
 					d.born = min(d.born, m.made.Add(lead))
 				}
 				if d.full() {
-					l.store.add(l.room, &d)
+					l.store.add(l.room, d)
 				}
 			}
 		}
@@ -226,7 +227,7 @@ func (l *Log) spill(lead time.Duration, source uint64) {
 			copyUpTo(m)
 		}
 	}
-	l.store.add(l.room, &d)
+	l.store.add(l.room, d)
 }
 
 func (l *Log) storeFetched() {

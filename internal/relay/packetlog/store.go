@@ -119,10 +119,10 @@ func (s *Store) Unheard() []room.ID {
 	})
 }
 
-// add takes over a draft, and leaves it empty.
+// add makes a block of a draft, and empties that.
 func (s *Store) add(id room.ID, d *draft) {
-	b := &block{summary: d.summary, born: d.born, data: d.data}
-	if *d = (draft{}); s == nil || b.data == nil {
+	b := &block{summary: d.summary, born: d.born, data: slices.Clone(d.data)}
+	if d.data = d.data[:0]; s == nil || len(b.data) == 0 {
 		return
 	}
 	s.mu.Lock()
