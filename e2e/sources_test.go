@@ -1,0 +1,34 @@
+package e2e
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+// Two relays are drained and left in the cell's list, as an autoscaler leaves them. Then the whole cell is down for so long
+// that the feed must ask for a replay.
+//
+//e2e:cores 2
+func TestAFeedWaitsForNoRelayThatNeverHadItsRoom(t *testing.T) {
+	c, id, _ := showOnRelays(t, 4, 1)
+	r := must(c.operator.Room(t.Context(), id))
+	for _, n := range c.ofRole(ledger.Relay) {
+		if n.name != r.Relay && n.name != r.Standby {
+			must(c.operator.Drain(t.Context(), n.name))
+			eventually(t, "a drained relay to exit", func() bool { return !n.running() })
+		}
+	}
+	segments := func() int { return bytes.Count(download(t, c.file(id, "replay.m3u8")), []byte("#EXTINF")) }
+	left, before := slices.DeleteFunc(slices.Clone(c.nodes), func(n *manualNode) bool { return !n.running() }), segments()
+	killNodes(left...)
+	time.Sleep(8 * time.Second)
+	startNodes(left...)
+	awaitReady(left...)
+	if !within(20*time.Second, func() bool { return segments() > before+3 }) {
+		t.Error("20 s after every node is ready, the feed still stands still")
+	}
+}
