@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -22,13 +21,13 @@ func TestAFeedWaitsForNoRelayThatNeverHadItsRoom(t *testing.T) {
 			eventually(t, "a drained relay to exit", func() bool { return !n.running() })
 		}
 	}
-	segments := func() int { return bytes.Count(download(t, c.file(id, "replay.m3u8")), []byte("#EXTINF")) }
-	left, before := slices.DeleteFunc(slices.Clone(c.nodes), func(n *manualNode) bool { return !n.running() }), segments()
+	left := slices.DeleteFunc(slices.Clone(c.nodes), func(n *manualNode) bool { return !n.running() })
 	killNodes(left...)
 	time.Sleep(8 * time.Second)
 	startNodes(left...)
 	awaitReady(left...)
-	if !within(20*time.Second, func() bool { return segments() > before+3 }) {
-		t.Error("20 s after every node is ready, the feed still stands still")
+	ready := time.Now()
+	if c.awaitProgress(id, 3); time.Since(ready) > 20*time.Second {
+		t.Errorf("the feed took %v to go on", time.Since(ready))
 	}
 }

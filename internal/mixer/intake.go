@@ -56,7 +56,8 @@ func (s *source) over() bool {
 	if s.reader == nil || s.reader.relay.run != s.Run {
 		return true
 	}
-	return !s.reader.own.Queued() && s.reader.own.Source() != s.ID
+	own := s.reader.own
+	return !own.Queued() && !own.Refused() && own.Source() != s.ID
 }
 
 // follow reads from the relay of each of a placement's sources. New subscriptions start at since.

@@ -552,3 +552,18 @@ func TestARelayThatHasLongBeenWaitedForGetsTimeToReplay(t *testing.T) {
 		}
 	})
 }
+
+func TestNoCopiesAreFetchedForAStandbyThatHasYetToLearnOfItsPost(t *testing.T) {
+	withRig(t, func(_ [2]*farEnd, r *rig, wait func() time.Duration) {
+		r.appoint(r.primary, r.add(&farEnd{unknown: true}))
+		wait()
+		time.Sleep(time.Second)
+		for i, end := range r.ends {
+			end.set(func(f *farEnd) {
+				if slices.Contains(f.scopes, trunk.Copies) {
+					t.Errorf("relay %d is asked for its copies", i)
+				}
+			})
+		}
+	})
+}
