@@ -70,6 +70,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Costly input](costly-input.md) is charged for the work that it asks for, at the relay and at the mixer.
 - [The codec's sandbox](codec-sandbox.md) is a seccomp allowlist, and without one there are no real rooms.
 - [The packet log](packet-log.md) is the only replicated copy of unsaved media, and goes to disk when a commit is overdue.
+- [One rule for cutting](one-rule-for-cutting.md): a room lists its sources, and one pure function decides from their watermarks.
 - [Long paths](long-paths.md): the handshake tells a path from a queue, and a far speaker is mixed at once.
 - [An unmute fails closed](an-unmute-fails-closed.md): an offer states its encoding time, and what cannot be dated yet is held.
 - [Capture times](capture-times.md): relays report bounds, and one estimator for each speaker places the frames.

@@ -31,4 +31,4 @@ Nothing is synced. Files from after the present, which a room clock that was set
 **Cost.** With no mixer, or in a long outage, a relay writes all that it carries, which at 1,000 standard rooms is 220 MB a second (calculated). It keeps its last seconds twice, and sends them twice. With healthy mixers it writes nothing.
 A feed that is far behind may hold for a minute beside two dead relays, and an ended room's until some relay is back. Each browser is asked for one more keyframe in an outage. The files are new in format 4.
 
-**Test.** `TestWhatIsSaidWithNoMixerOutlivesTheRelay` and `TestAnArchiveOnDiskIsWaitedForRecordedUpToAKickAndErased` in e2e; `save_test.go` and `archivedir` in the relay; `archives_test.go` in the mixer.
+**Test.** `TestWhatIsSaidWithNoMixerOutlivesTheRelay` and `TestAnArchiveOnDiskIsWaitedForRecordedUpToAKickAndErased` in e2e; `save_test.go` and `archivedir` in the relay; `catchup_test.go` in the mixer.
