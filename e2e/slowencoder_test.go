@@ -16,7 +16,8 @@ import (
 
 // filmSlowly sends synthetic keyframes until ctx ends, each so long after its capture.
 func (a *bareClient) filmSlowly(ctx context.Context, id room.ID, who room.Speaker, encoding time.Duration) {
-	camera, h := synthetic.NewCamera(feed.Standard, speaker.Source(id, who)), rtc.Header{SSRC: rtc.VideoSSRC, Type: rtc.SpeakerFormats.Media[rtc.Video]}
+	camera := synthetic.NewCamera(feed.Standard, speaker.Source(id, who))
+	h := rtc.Header{SSRC: rtc.VideoSSRC, Type: rtc.SpeakerFormats.Media[rtc.Video]}
 	keepCalling(ctx, 100*time.Millisecond, func() {
 		captured := time.Now().Add(-encoding).UnixNano()
 		camera.RequestKeyframe()

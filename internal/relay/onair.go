@@ -101,7 +101,8 @@ func (c *conn) earliest(p *trunk.Packet, ssrc uint32) (unstalled, earliest clock
 }
 
 // left returns the earliest time at which a packet can have left its sender, unless the link has stalled. A stamp alone does not say
-// that if it is Unbounded, or if its sender echoes no reports. But no packet is on its way for longer than an RTT, or than the handshake took.
+// that if it is Unbounded, or if its sender echoes no reports. But no packet is on its way for longer than an RTT,
+// or than the handshake took.
 func (c *conn) left(s capture.Stamp) clock.Time {
 	rtt := c.path.least
 	switch {

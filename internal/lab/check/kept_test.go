@@ -112,7 +112,8 @@ func TestALostFrameIsNamed(t *testing.T) {
 	lost(19, 20)(s)
 	s.fault(20, scenario.Pause, "relay")
 	e := s.judge(t).Promises["kept"].Breaches[0].Examples[0]
-	if e.Room != s.quiet.Name || !strings.HasPrefix(e.What, "video frames ") || !strings.Contains(e.What, "from 19.") || !strings.Contains(e.Fault, "pause") {
+	named := strings.HasPrefix(e.What, "video frames ") && strings.Contains(e.What, "from 19.")
+	if e.Room != s.quiet.Name || !named || !strings.Contains(e.Fault, "pause") {
 		t.Errorf("the breach is %+v", e)
 	}
 }
@@ -129,6 +130,9 @@ func TestAbsentFromSavedTracks(t *testing.T) {
 		{"the first after it", holds(room.Kick, 0, 0.067), absentSaved},
 		{"a later one", holds(room.Kick, 3, 3.067), absentSaved},
 		{"the first under a mute", holds(room.Mute, 0, 0.067), absentSaved},
-		{"in a relay's fault", func(s *sample) { holds(room.Kick, 0, 1)(s); s.fault(0, scenario.Cut, "relay").Undone = record.Never }, absentSaved},
+		{"in a relay's fault", func(s *sample) {
+			holds(room.Kick, 0, 1)(s)
+			s.fault(0, scenario.Cut, "relay").Undone = record.Never
+		}, absentSaved},
 	})
 }
