@@ -34,7 +34,8 @@ Of the frames from long links, these were in the feed, through the death of a re
 | the same, thin | 7103 | 99.9%, 98.1% | 99.9%, 100% |
 
 In virtual time, 600 senders of four kinds with round trips from 200 ms to 1 s each had over 22 of their 24 s mixed. In 600 more shows with queues and moves on such paths,
-no frame ran backward or was over 300 ms off. `scenarios/extra/queued.sh`, whose handshakes do meet queues of seconds, had no breach of `content` (seed 5).
+no frame ran backward or was over 300 ms off. `scenarios/extra/queued.sh`, whose handshakes do meet queues of seconds, had no frame over 300 ms off in five runs.
+In one of them, a room mixed two speakers 92 ms apart, as a shallow queue on a first connection always could. Whether the new rule had a part in that was not found out.
 
 ## Exits still hold
 

@@ -54,3 +54,6 @@ In 30 rooms of `main.yaml` on 4 cores, the feeds took 2.2 s to read back and all
 - **A wrong guess.** The first version also called it a breach if a track had any frame that was not intact. The first failover found one whose stamp could not be read. A synthetic frame's first
   packet holds only that stamp, so a track rightly takes the rest for a picture. The promise does not forbid it, so such a frame now just does not count.
 - **A relay that was down hands in after the restart,** and no client can tell when it has finished. So rooms that lack frames are read again every 5 s, until that brings nothing. A run with an excused loss takes 5 s longer.
+
+**What it has found.** Behind the queues of `scenarios/extra/queued.sh`, `kept` broke in all four runs. In the 34 breaches that were traced, the frames were over a second old, and reached their relay at about the moment of their speaker's exit.
+An exit trims by the upper bound of a frame's capture, less 300 ms, while the promise excuses 1.5 s from the true capture.
