@@ -27,8 +27,8 @@ when its relay hears of the commit, and 2 s less a write. We logged that age at 
 
 1.6 s leaves 0.4 s on either side. It needs the mixer to report each commit: it used to report once a second, which would add up to half a second to these ages.
 
-A source is overdue by itself. We first had one flag for a room, but a dead primary's last packets may stay past its offset for seconds, and would have
-sent all the survivor's rooms to disk in each failover.
+A source is overdue by itself. One flag for a room would not do: a dead primary's last packets may stay past its offset for seconds, and would
+send all the survivor's rooms to disk in each failover.
 
 ## One file for all rooms
 
@@ -62,7 +62,23 @@ then mixes from that log is also handed in, and lands in the speakers' tracks.
 ## What the copies on mixers bought
 
 A successor now composes an outage's backlog again, at the pace that its CPU allows, and a room that loses both of its relays' disks and its mixer loses what a spool might have kept.
-With the copies deleted and nothing else changed, the 25 end-to-end tests of backlogs and outages that we ran passed.
+With the copies deleted and nothing else changed, the 24 end-to-end tests of backlogs and outages that we ran passed.
+
+## What it costs
+
+| | before | after |
+|---|---|---|
+| A healthy room of six, in virtual time: pages on the primary | 1,414 KB | 1,414 KB |
+| The same, on the standby, which no longer indexes its copy of the audio | 1,035 KB | 777 KB |
+| `BenchmarkRoomsPerCore`, a primary: median and range of 15 alternating runs on a busy machine | 187 (155 to 194) | 182 (157 to 194) |
+
+The benchmark may show a cost of 2%, and cannot resolve it. In its profile, marking and forgetting take 0.3%.
+
+`kept` held in `small-outage`, `outage-with-exits`, `together`, `relay-restarts`, `power-loss`, `packet-log` and `outages`, of `scenarios/extra`. In `packet-log.yaml` the relays handed in 9.8 MB.
+
+**`outages.yaml` failed twice**, on four cores that were about 80% busy, where 3298f5c passed once. After the cold start, some viewers were live again up to seconds later than the 10 s that are allowed.
+Control took about 4 s of those to start. In virtual time, the drain of 24 s of backlog takes 5.4 s if each write and commit takes 20 ms, 6.0 s at 100 ms and 8.4 s at 250 ms, exactly the same with and
+without the spool. So that scenario has under a second to spare, and we have not found which change used it up. `maxDrainTime` is the figure that would give it more.
 
 ## The upgrade
 
