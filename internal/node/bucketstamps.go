@@ -1,8 +1,10 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -59,7 +61,8 @@ func (r *stampRotation) save(ctx context.Context, bucket StampBucket, stamp ledg
 	return bucket.SaveStamp(ctx, owner, stamp)
 }
 
-// bucketStamps returns the shared stamp, and all those of some nodes.
+// bucketStamps reads the shared stamp and those of some nodes, and returns the latest of each writer. A ledger that holds
+// that one holds the earlier ones, and each check of a stamp costs a cold start a round trip.
 func (n *Node) bucketStamps(ctx context.Context, nodes []string) ([]ledger.Stamp, error) {
 	var owners []string
 	for _, name := range nodes {
@@ -67,7 +70,12 @@ func (n *Node) bucketStamps(ctx context.Context, nodes []string) ([]ledger.Stamp
 			owners = append(owners, stampOwner(name, turn))
 		}
 	}
-	return n.bucket.Stamps(ctx, owners)
+	stamps, err := n.bucket.Stamps(ctx, owners)
+	writer := func(s ledger.Stamp) string { return s.Cell + "/" + s.Name }
+	slices.SortFunc(stamps, func(a, b ledger.Stamp) int {
+		return cmp.Or(cmp.Compare(writer(a), writer(b)), cmp.Compare(b.Lineage, a.Lineage), cmp.Compare(b.Mark.Rev, a.Mark.Rev))
+	})
+	return slices.CompactFunc(stamps, func(a, b ledger.Stamp) bool { return writer(a) == writer(b) }), err
 }
 
 // keepSharedStamp copies the node's stamp to the shared one for as long as no other node does, until ctx ends. Every node

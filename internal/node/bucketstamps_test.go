@@ -83,8 +83,8 @@ func TestANodesOwnStampsTakeTurnsAndAreAllRead(t *testing.T) {
 				t.Fatal(err)
 			}
 			stamps, _ := n.bucketStamps(t.Context(), []string{"a"})
-			if stamps[rev%stampNames].Mark.Rev != rev {
-				t.Fatalf("a cold start would not read the stamp of revision %d", rev)
+			if len(stamps) != 1 || stamps[0].Mark.Rev != rev {
+				t.Fatalf("a cold start would check %+v, and not just the stamp of revision %d", stamps, rev)
 			}
 		}
 		if _, _, tooSoon := bucket.take(); tooSoon > 0 {

@@ -7,6 +7,12 @@ import (
 	"time"
 )
 
+// newTimedCell returns a cell whose processes exit without the race detector's pause of a second.
+func newTimedCell(t *testing.T) *cell {
+	t.Setenv("GORACE", "atexit_sleep_ms=0")
+	return newCell(t)
+}
+
 // expectPromptStop fails if a member takes as long to stop as one of etcd's or gRPC's timeouts. A cold start would wait as long.
 func (c *cell) expectPromptStop(member int) {
 	began := time.Now()
@@ -17,7 +23,7 @@ func (c *cell) expectPromptStop(member int) {
 }
 
 func TestAClientInItsHandshakeHoldsUpNoStop(t *testing.T) {
-	c := newCell(t)
+	c := newTimedCell(t)
 	_, follower, _ := c.roles()
 	silent, err := net.Dial("tcp", c.endpoints[follower])
 	c.must(err)
@@ -28,7 +34,7 @@ func TestAClientInItsHandshakeHoldsUpNoStop(t *testing.T) {
 
 // A new leader at once asks its peers for their versions, the one that it has replaced too.
 func TestASilentPeerHoldsUpNoStop(t *testing.T) {
-	c := newCell(t)
+	c := newTimedCell(t)
 	paused, leader, other := c.roles()
 	c.pause(paused)
 	c.eventually("another leader", func() bool { return c.client.Leader() != "" && c.client.Leader() != c.endpoints[paused] })
