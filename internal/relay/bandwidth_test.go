@@ -106,6 +106,7 @@ func TestACappedListenerGetsAudioThenEveryoneThenTheTalkerSharp(t *testing.T) {
 }
 
 func TestRandomLossCostsABrowserNoLayer(t *testing.T) {
+	t.Parallel()
 	c, _, listener := startCameras(t, 2, wire{delay: 40 * ms, jitter: 60 * ms, loss: 0.15}, chromiumIDs)
 	c.run(20 * time.Second)
 	if counts := c.relays[primary].core.counts; counts[countCongestions] > 0 || counts[countProbeBytes] > 0 {
@@ -115,6 +116,7 @@ func TestRandomLossCostsABrowserNoLayer(t *testing.T) {
 }
 
 func TestAFullRoomStaysUnderTheCeiling(t *testing.T) {
+	t.Parallel()
 	c, _, listener := startCameras(t, room.Slots, lossy, chromiumIDs)
 	c.run(5 * time.Second)
 	received := listener.active.stock.bytes
@@ -136,6 +138,7 @@ func TestAFullRoomStaysUnderTheCeiling(t *testing.T) {
 
 // On so narrow a link the queue drops most of the sender reports whose echoes would show it.
 func TestWithoutTransportCCAFourfoldOverloadIsFoundInSeconds(t *testing.T) {
+	t.Parallel()
 	c, guests := start(t, clean, clean, clean, clean, clean)
 	listener, talker := guests[0], guests[3]
 	for _, g := range guests {
@@ -172,6 +175,7 @@ func stall(c *cell, g *guest, between int, spans ...time.Duration) {
 // A listener's link has no cap and loses nothing. They stall for 280 ms in all, which is too short for a move.
 // In one piece that is harmless.
 func TestAShortStallIsNotCongestion(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		between int
 		spans   []time.Duration

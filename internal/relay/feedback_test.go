@@ -38,6 +38,7 @@ func TestASenderWithoutRTCPIsPlacedSoonAfterAJoinAndAMove(t *testing.T) {
 }
 
 func TestAStandingQueueMisplacesNothingOfAnEncodersAndLetsNoMutedSpeechOut(t *testing.T) {
+	t.Parallel()
 	for _, from := range []time.Duration{0, 5 * time.Second} {
 		for _, queue := range []time.Duration{500 * ms, 1500 * ms, 4 * time.Second} {
 			c, g := withoutRTCP(t, true, clean)

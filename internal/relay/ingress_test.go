@@ -32,6 +32,7 @@ func TestAnEncodersLastKeyframeIsKeptThroughALongGOP(t *testing.T) {
 }
 
 func TestALossyListenerDecodesAfterAnUnmuteWhatSendsItsParameterSetsOnce(t *testing.T) {
+	t.Parallel()
 	for _, style := range []string{"sets once", "intra refresh sets once"} {
 		stream := avctest.Styles[style].Encode(t, "testsrc2=320x180:r=30", 240)
 		c := newCell(t)

@@ -38,6 +38,7 @@ func (c *cell) restart(relay int) {
 
 // Both relays want a keyframe, all the time or in fits. Each hears of swaps late or never.
 func TestNoMovesSwapsOrRestartsBringFourRequestsInThreeSeconds(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(100) {
 		c, g := seeded(t, seed, []wire{clean, lossy, {delay: 90 * ms, jitter: 80 * ms}}[seed%3])
 		g.obeys = seed%4 < 2
@@ -236,12 +237,14 @@ func bunchedByStalls(t *testing.T, moves bool) (bunched []uint64) {
 }
 
 func TestNoStallsBunchOneRelaysRequests(t *testing.T) {
+	t.Parallel()
 	if seeds := bunchedByStalls(t, false); len(seeds) > 0 {
 		t.Errorf("four requests came within 3 s with the seeds %v", seeds)
 	}
 }
 
 func TestNoStallsBunchTwoRelaysRequests(t *testing.T) {
+	t.Parallel()
 	bug := knownbug.ExpectByChance(t, "A speaker who changes relay on a queueing path can get four keyframe requests in 3 s")
 	if seeds := bunchedByStalls(t, true); len(seeds) > 0 {
 		bug.Errorf("four requests came within 3 s with the seeds %v", seeds)

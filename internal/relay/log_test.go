@@ -84,6 +84,7 @@ func (c *cell) keepUp(d, behind time.Duration, mixers ...*tap) {
 
 // A mixer that dies with the primary has committed all but the last second or so.
 func TestTheStandbyKeepsTheAudioAndVideoOfADeadPrimary(t *testing.T) {
+	t.Parallel()
 	for phase := range time.Duration(8) {
 		c, guests := withStores(t, 1<<30)
 		mixer := c.relays[standby].mixer(1, c.now)
@@ -128,6 +129,7 @@ func TestTheStandbyKeepsTheSoundOfADeadPrimary(t *testing.T) {
 }
 
 func TestBothRelaysKeepWhatNoMixerHasCalledSafe(t *testing.T) {
+	t.Parallel()
 	c, guests := withStores(t, 1<<30)
 	since := c.now
 	c.run(30 * time.Second)
@@ -170,6 +172,7 @@ func TestADeposedMixerReleasesNothing(t *testing.T) {
 }
 
 func TestAFullStoreGivesUpVideoBeforeAudioAndTheOldestFirst(t *testing.T) {
+	t.Parallel()
 	const budget = 2 << 20
 	for length, audioKept := range map[time.Duration]time.Duration{40 * time.Second: 40 * time.Second, 2 * time.Minute: 45 * time.Second} {
 		c, guests := withStores(t, budget)
@@ -193,6 +196,7 @@ func TestAFullStoreGivesUpVideoBeforeAudioAndTheOldestFirst(t *testing.T) {
 }
 
 func TestTheLogOutlastsAnyTimeWithoutAMixer(t *testing.T) {
+	t.Parallel()
 	c, guests := withStores(t, 1<<20)
 	since := c.now
 	c.run(time.Minute)
@@ -204,6 +208,7 @@ func TestTheLogOutlastsAnyTimeWithoutAMixer(t *testing.T) {
 }
 
 func TestAReplaySkipsALongTimeInWhichNobodyWasOnAir(t *testing.T) {
+	t.Parallel()
 	c, guests := withStores(t, 1<<30)
 	since := c.now
 	c.run(10 * time.Second)
@@ -292,6 +297,7 @@ func TestTheLogKeepsTheChainsOfTheMixersLayers(t *testing.T) {
 }
 
 func TestTheLogGetsAKeyframeFromASenderThatMakesNoneUnasked(t *testing.T) {
+	t.Parallel()
 	c, guests := withStores(t, 1<<30)
 	g := guests[1]
 	g.keyEvery = 0

@@ -14,6 +14,7 @@ import (
 // The guests fail the test if an SRTP nonce is used for two different packets. Here they NACK packets that they have,
 // and packets that are yet to be sent, while the sources move, are muted, stall, and change the depth of RED.
 func TestNoNACKMakesTheRelayReuseANonce(t *testing.T) {
+	t.Parallel()
 	const withoutRTX, withoutRED, withoutTransportCC, mixes = 1, 2, 4, 8
 	for mix := range uint64(mixes) {
 		t.Run(fmt.Sprint(mix), func(t *testing.T) {

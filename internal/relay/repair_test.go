@@ -39,6 +39,7 @@ func (g *guest) overhead(types ...uint8) (share float64) {
 }
 
 func TestStockClientsGetVideoInTimeFromABusyRelay(t *testing.T) {
+	t.Parallel()
 	c, guests := startStock(t, rtc.StockFormats, lossy, lossy, lossy, lossy)
 	c.relays[primary].core.tick = longTick
 	since := c.now
@@ -57,6 +58,7 @@ func TestStockClientsGetVideoInTimeFromABusyRelay(t *testing.T) {
 // Eight slots open at once, each with a held keyframe and the frames since. If their repair spends the budget, lost
 // packets are retransmitted late or only once, and the live frames behind them miss their deadline.
 func TestOpeningSlotsLeaveBudgetForRetransmissions(t *testing.T) {
+	t.Parallel()
 	c, _ := startStock(t, rtc.StockFormats, slices.Repeat([]wire{lossy}, room.Slots)...)
 	listener := c.join(lossy)
 	budget := &c.relays[primary].core.byUfrag[listener.ends[primary].credentials.Ufrag].downlink.repair.budget
@@ -112,6 +114,7 @@ func TestAConnectionsFirstPacketIsRetransmittedWithoutANACK(t *testing.T) {
 }
 
 func TestFECRepairsWhatARetransmissionWouldBeTooLateFor(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name     string
 		link     wire
@@ -135,6 +138,7 @@ func TestFECRepairsWhatARetransmissionWouldBeTooLateFor(t *testing.T) {
 }
 
 func TestREDIsAsDeepAsTheListenersLossCallsFor(t *testing.T) {
+	t.Parallel()
 	for loss, depth := range map[float64]float64{0: 0, 0.04: 1, 0.12: 2} {
 		c, guests := startStock(t, rtc.StockFormats, wire{delay: 40 * ms, loss: loss}, clean, clean)
 		c.run(10 * time.Second)
@@ -150,6 +154,7 @@ func TestREDIsAsDeepAsTheListenersLossCallsFor(t *testing.T) {
 
 // The guests fail the test if an SRTP nonce is used for two different packets.
 func TestEveryMixOfFormatsRepairsABurstyLink(t *testing.T) {
+	t.Parallel()
 	for name, without := range map[string]func(*rtc.Formats){
 		"everything":      func(*rtc.Formats) {},
 		"no RED or FEC":   func(f *rtc.Formats) { f.SlotRED, f.SlotFEC = [rtc.Codecs]uint8{}, 0 },
@@ -270,6 +275,7 @@ func TestAMoveLeavesNoGapInASlotAndLosesNoneOfItsLastPackets(t *testing.T) {
 
 // These clients are like pion's: no RTX or FEC, and feedback only every 100 ms.
 func TestClientsWithoutRTXGetVideoInTime(t *testing.T) {
+	t.Parallel()
 	formats := rtc.StockFormats
 	formats.SlotVideo[rtc.H264].RTX, formats.SlotFEC = 0, 0
 	c, guests := startStock(t, formats, lossy, lossy, lossy, lossy)

@@ -13,6 +13,7 @@ import (
 // A new stream's stamps move while its bounds narrow, and its packets overtake each other. Whenever a
 // mixer takes the room over, its replay must hold the whole of the keyframe that its first frame needs.
 func TestAReplayHoldsAllOfANewStreamsKeyframe(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		c := newCell(t)
 		c.random = rand.New(rand.NewPCG(seed, 3))

@@ -36,6 +36,7 @@ func TestARelayThatInheritsARoomMutesOnlyThoseWhoHaveJustGoneOnAir(t *testing.T)
 
 // A speaker goes on sending while muted, as an encoder does. Nothing that they said before the unmute may be passed on.
 func TestNothingSaidWhileMutedIsForwarded(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		up, down time.Duration
 		encoder  bool

@@ -14,6 +14,7 @@ import (
 )
 
 func TestALoopWithLongStepsIsStillInTime(t *testing.T) {
+	t.Parallel()
 	c, guests := start(t, lossy, lossy, lossy, lossy, lossy, lossy)
 	r := c.relays[primary]
 	r.core.tick = longTick
@@ -175,6 +176,7 @@ func TestALateLoopTakesItsOwnDelayForNoListenersQueue(t *testing.T) {
 
 // A loop that is late for 300 ms in every 400 must not answer its own lateness with FEC.
 func TestALateLoopSendsNoMoreFEC(t *testing.T) {
+	t.Parallel()
 	var sent [2]uint64
 	for i, late := range []bool{false, true} {
 		c := newCell(t)

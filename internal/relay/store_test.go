@@ -56,6 +56,7 @@ func bytesIn(dir string) (bytes int64) {
 }
 
 func TestTheLogOutlivesItsRelaysProcess(t *testing.T) {
+	t.Parallel()
 	for which := range relayNames {
 		c, guests := withStores(t, 1<<30)
 		r, since := c.relays[which], c.now
