@@ -1,7 +1,9 @@
 package media
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/flac"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
@@ -53,6 +55,9 @@ func FragmentHeaderSize(runs, samples int) int { return 32 + runs*64 + samples*1
 // samples, which follow run by run. An encoder can thus write the samples in
 // place, and the header into the space it left before them. A library that takes
 // the samples and copies them costs more than all the rest of our encoding.
+//
+// The header lists the runs in the order of their tracks, wherever their samples lie. Shaka Player
+// divides a fragment's first decode time by the video's clock rate, so video must come first.
 func AppendFragmentHeader(dst []byte, sequence uint32, runs ...Run) []byte {
 	const (
 		baseIsMoof    = 0x020000
@@ -61,30 +66,37 @@ func AppendFragmentHeader(dst []byte, sequence uint32, runs ...Run) []byte {
 		independent   = 0x02000000
 		needsPrevious = 0x01010000
 	)
-	samples := 0
-	for _, r := range runs {
-		samples += len(r.Samples)
+	type placedRun struct {
+		Run
+		offset uint32 // of its first sample, among the samples
 	}
+	placed, samples, size := make([]placedRun, 0, 2), 0, uint32(0)
+	for _, r := range runs {
+		placed, samples = append(placed, placedRun{r, size}), samples+len(r.Samples)
+		for _, s := range r.Samples {
+			size += s.Size
+		}
+	}
+	slices.SortFunc(placed, func(a, b placedRun) int { return cmp.Compare(a.Track, b.Track) })
+
 	header := uint32(FragmentHeaderSize(len(runs), samples))
 	dst = appendBox(dst, header-8, "moof")
 	dst = appendBox(dst, 16, "mfhd", 0, sequence)
-	offset := header
-	for _, r := range runs {
+	for _, r := range placed {
 		n := uint32(len(r.Samples))
 		dst = appendBox(dst, 64+12*n, "traf")
 		dst = appendBox(dst, 16, "tfhd", baseIsMoof, r.Track)
 		dst = appendBox(dst, 20, "tfdt", version1, uint32(r.Start>>32), uint32(r.Start))
-		dst = appendBox(dst, 20+12*n, "trun", runFields, n, offset)
+		dst = appendBox(dst, 20+12*n, "trun", runFields, n, header+r.offset)
 		for _, s := range r.Samples {
 			flags := uint32(needsPrevious)
 			if s.Key {
 				flags = independent
 			}
 			dst = appendWords(dst, s.Ticks, s.Size, flags)
-			offset += s.Size
 		}
 	}
-	return appendBox(dst, 8+offset-header, "mdat")
+	return appendBox(dst, 8+size, "mdat")
 }
 
 func appendBox(dst []byte, size uint32, name string, words ...uint32) []byte {

@@ -76,7 +76,10 @@ func readTracks(data []byte) (video, audio *fmp4.PartTrack, err error) {
 		return nil, nil, fmt.Errorf("not an fMP4 fragment: %w", err)
 	}
 	if len(parts) == 1 && len(parts[0].Tracks) == 2 {
-		audio, video = parts[0].Tracks[0], parts[0].Tracks[1]
+		video, audio = parts[0].Tracks[0], parts[0].Tracks[1]
+		if video.ID == media.AudioTrack { // as in the parts that formats 1 to 5 saved
+			video, audio = audio, video
+		}
 		if audio.ID == media.AudioTrack && video.ID == media.VideoTrack && len(video.Samples) > 0 {
 			return video, audio, nil
 		}
