@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"net/http"
 	"os"
@@ -14,17 +15,19 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// checkRecording has ffmpeg decode a room's download, which must be its segments joined, and then any parts that are named.
+// checkRecording has ffmpeg decode a room's download, which must be a header, its segments, and then any parts that are named.
 func (c *cell) checkRecording(id room.ID, segments int, parts ...string) {
 	c.t.Helper()
-	want := download(c.t, c.file(id, "init.mp4"))
+	var want []byte
 	for n := range segments {
 		want = append(want, download(c.t, c.file(id, fmt.Sprint(n, ".m4s")))...)
 	}
 	for _, name := range parts {
 		want = append(want, download(c.t, c.file(id, name))...)
 	}
-	if got := download(c.t, c.file(id, "recording.mp4")); !bytes.Equal(got, want) {
+	want = append(binary.BigEndian.AppendUint64([]byte("mdat"), uint64(16+len(want))), want...)
+	got := download(c.t, c.file(id, "recording.mp4"))
+	if !bytes.HasSuffix(got, want) {
 		c.t.Errorf("the download has %d bytes, and differs from the %d of the segments", len(got), len(want))
 	}
 	ffmpeg(c.t, c.file(id, "recording.mp4"), "-f", "null")

@@ -4,7 +4,7 @@
 // committed, and it never answers with an older feed than another edge has
 // shown. It fetches a part once and renders a playlist once, however many wait
 // for them, and does nothing for a room that nobody watches. It keeps no state
-// that matters, and its URLs name no viewer, so any CDN can stand in front.
+// that matters, and its URLs name no viewer, so a CDN can stand in front (docs/viewers.md).
 //
 // It serves the feeds of the service's other cells too, from their edges (cells.go).
 package edge
@@ -90,7 +90,7 @@ func (s *hls) routes() http.Handler {
 		w.WriteHeader(http.StatusNoContent)
 	})
 	web.Mount(mux, s.cell, func() ledger.Directory { return s.others.known.Load().directory })
-	return mux
+	return uncachedRefusals(mux)
 }
 
 func (s *hls) register(metrics prometheus.Registerer) {

@@ -24,14 +24,6 @@ const (
 	initName   = "init.mp4"
 )
 
-// How long a cache in front of us may keep each kind of answer.
-const (
-	forever = "public, max-age=31536000, immutable"
-	// A blocked reload's URL names a moment, so its answer stays good for a while.
-	briefly = "public, max-age=6"
-	never   = "no-cache"
-)
-
 // mostAhead is how many parts are fetched before they are asked for: a little more than the hold-back.
 const mostAhead = 6
 
@@ -134,8 +126,7 @@ func (s *hls) outcome(ctx context.Context, a answer, err error) answer {
 
 func (s *hls) refusal(err error) answer {
 	s.refused.Add(1)
-	// What is missing now may exist in a moment.
-	a := newAnswer("text/plain; charset=utf-8", "no-store", []byte(err.Error()+"\n"))
+	a := newAnswer("text/plain; charset=utf-8", refusedForNow, []byte(err.Error()+"\n"))
 	switch {
 	case errors.Is(err, errNoRoom), errors.Is(err, errNoFile):
 		a.status = http.StatusNotFound

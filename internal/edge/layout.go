@@ -3,33 +3,58 @@ package edge
 import (
 	"cmp"
 	"context"
-	"slices"
+	"fmt"
 
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/room"
 )
 
 const (
 	// locators read a recording's index side by side, each a run of locatorParts.
-	locators     = 8
-	locatorParts = 256
-	// maxLayoutParts bounds the cached layouts at about 100 MB, or twelve days of recordings.
-	maxLayoutParts = 2 << 20
+	locators     = 32
+	locatorParts = 64
+	// maxLayoutKB bounds the cached layouts. An hour of a recording takes up to 5 MB.
+	maxLayoutKB = 256 << 10
+	// pieceBytes is the memory of a layout's Ref and end.
+	pieceBytes = 40
 )
 
-// A layout says where each piece of a recording's file is saved: first the initialization
-// section, and then the parts. Its elements never change, so downloads share them.
+// A layout says how a recording's file is put together. Its elements never change, so downloads share them.
+//
+// The file is a movie's header, and then the parts. A recording that formats 1 to 5 made has no movie, since its
+// file must keep its bytes: those of its initialization section, and then the parts.
 type layout struct {
-	refs []feed.Ref
-	ends []int64 // of each piece, in the file
+	movie *media.Movie
+	parts feed.Part
+	refs  []feed.Ref // the saved pieces
+	ends  []int64    // of each, counted from the start of the first
 }
 
-// layouts works out each recording's layout once. That takes a store read for every four
-// seconds of the recording, and one for each bundled part, which a HEAD or a range of one byte would otherwise cost each time.
+func (l *layout) add(ref feed.Ref) {
+	l.refs, l.ends = append(l.refs, ref), append(l.ends, l.savedSize()+int64(ref.Size))
+}
+
+func (l *layout) headerSize() int64 {
+	if l.movie == nil {
+		return 0
+	}
+	return l.movie.HeaderSize()
+}
+
+func (l *layout) savedSize() int64 {
+	if len(l.ends) == 0 {
+		return 0
+	}
+	return l.ends[len(l.ends)-1]
+}
+
+// layouts works out each recording's layout once. That takes a store read for every four seconds of the
+// recording, and one for each bundled part, which a HEAD or a range of one byte would otherwise cost each time.
 type layouts struct {
 	cache     *cache
 	known     *otter.Cache[room.ID, layout]
@@ -38,15 +63,15 @@ type layouts struct {
 
 func newLayouts(c *cache) *layouts {
 	return &layouts{cache: c, known: otter.Must(&otter.Options[room.ID, layout]{
-		MaximumWeight: maxLayoutParts,
-		Weigher:       func(_ room.ID, l layout) uint32 { return uint32(len(l.refs)) },
+		MaximumWeight: maxLayoutKB,
+		Weigher:       func(_ room.ID, l layout) uint32 { return uint32((l.headerSize()+int64(len(l.refs))*pieceBytes)>>10) + 1 },
 	})}
 }
 
-// get returns the layout of a feed's first parts, which head must hold.
+// get returns a layout of at least so many of a feed's parts, which head must hold.
 func (ls *layouts) get(ctx context.Context, id room.ID, head *feed.Head, parts feed.Part) (layout, error) {
 	l, _ := ls.known.GetIfPresent(id)
-	for pieces := 1 + int(parts); len(l.refs) < pieces; {
+	for l.parts < parts {
 		// The work goes on if this client leaves, or each next one would begin it again.
 		extended := ls.extending.DoChan(string(id), func() (any, error) { return ls.extend(context.WithoutCancel(ctx), id, head, parts) })
 		select {
@@ -59,38 +84,86 @@ func (ls *layouts) get(ctx context.Context, id room.ID, head *feed.Head, parts f
 			l = result.Val.(layout)
 		}
 	}
-	return layout{l.refs[:1+parts], l.ends[:1+parts]}, nil
+	return l, nil
 }
 
 // extend locates the parts that the cached layout lacks.
 func (ls *layouts) extend(ctx context.Context, id room.ID, head *feed.Head, parts feed.Part) (layout, error) {
 	l, ok := ls.known.GetIfPresent(id)
-	if !ok {
-		l = layout{[]feed.Ref{head.Init}, []int64{int64(head.Init.Size)}}
-	}
-	located := feed.Part(len(l.refs) - 1)
-	if located >= parts {
+	if l.parts >= parts {
 		return l, nil
 	}
-	l.refs = slices.Grow(l.refs, int(parts-located))[:1+parts]
+	if continued := l.movie == nil && !head.BeforeFormat6(); !ok || continued {
+		var err error
+		if l, err = ls.begin(ctx, head); err != nil {
+			return layout{}, err
+		}
+	}
+	located, err := ls.locate(ctx, head, l.parts, parts)
+	if err != nil {
+		return layout{}, err
+	}
+	if l.movie != nil {
+		l.movie = new(*l.movie) // Downloads under way keep the shorter one.
+	}
+	for _, part := range located {
+		if l.add(part.mix); l.movie != nil {
+			if err := l.movie.Add(part.samples, part.mix.Size); err != nil {
+				return layout{}, fmt.Errorf("part %d of room %s: %w", l.parts, id, err)
+			}
+		}
+		l.parts++
+	}
+	ls.known.Set(id, l)
+	return l, nil
+}
 
+// begin returns a feed's layout with no parts.
+func (ls *layouts) begin(ctx context.Context, head *feed.Head) (l layout, err error) {
+	if head.BeforeFormat6() {
+		l.add(head.Init)
+		return l, nil
+	}
+	section, err := ls.cache.readCold(ctx, head.Init)
+	if err != nil {
+		return l, err
+	}
+	movie, err := media.NewMovie(section)
+	return layout{movie: &movie}, err
+}
+
+type locatedPart struct {
+	mix     feed.Ref
+	samples media.SampleTable
+}
+
+// locate finds the parts from one up to another.
+func (ls *layouts) locate(ctx context.Context, head *feed.Head, from, to feed.Part) ([]locatedPart, error) {
+	located := make([]locatedPart, to-from)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(locators)
-	page := func(ref feed.Ref) ([]byte, error) { return ls.cache.readCold(ctx, ref) }
-	for first := located; first < parts; first += locatorParts {
+	read := func(ref feed.Ref) ([]byte, error) { return ls.cache.readCold(ctx, ref) }
+	for first := from; first < to; first += locatorParts {
 		group.Go(func() (err error) {
-			for part := first; part < min(first+locatorParts, parts) && err == nil && ctx.Err() == nil; part++ {
-				l.refs[1+part], err = feed.LocateMix(head, part, page)
+			for part := first; part < min(first+locatorParts, to) && err == nil && ctx.Err() == nil; part++ {
+				located[part-from], err = locatePart(head, part, read)
 			}
 			return cmp.Or(err, ctx.Err())
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return layout{}, err
+	return located, group.Wait()
+}
+
+// locatePart reads the part itself only if the index lacks its sample table.
+// That is so for the feed's last few seconds, and for those before each change of mixer.
+func locatePart(head *feed.Head, part feed.Part, read func(feed.Ref) ([]byte, error)) (locatedPart, error) {
+	ref, samples, err := feed.LocateSamples(head, part, read)
+	if err == nil {
+		ref, err = feed.Mix(ref, read)
 	}
-	for _, ref := range l.refs[len(l.ends):] {
-		l.ends = append(l.ends, l.ends[len(l.ends)-1]+int64(ref.Size))
+	if err != nil || samples != nil || head.BeforeFormat6() {
+		return locatedPart{ref, samples}, err
 	}
-	ls.known.Set(id, l)
-	return l, nil
+	fragment, err := read(ref)
+	return locatedPart{ref, media.AppendSampleTable(nil, fragment)}, err
 }

@@ -20,13 +20,14 @@ const (
 	recordingName = "recording.mp4"
 	// downloadReads bounds the store reads of all downloads together, so that they cannot crowd
 	// out the live feeds. A download holds no place here while it waits for its client.
-	downloadReads = 8
+	downloadReads = 16
+	// downloadAhead is the most parts that one download reads before its client needs them.
+	downloadAhead = 8
 	// maxDownloads bounds their memory. One more evicts the one that has been stalled longest.
 	maxDownloads = 128
 )
 
-// downloads serves each feed's recorded parts as one fragmented MP4, which is its
-// initialization section and its parts joined. Ranges let a client seek and resume.
+// downloads serves each feed's recorded parts as one MP4. Ranges let a client seek and resume.
 type downloads struct {
 	hls     *hls
 	layouts *layouts
@@ -63,17 +64,18 @@ func (d *downloads) serveOwn(w http.ResponseWriter, r *http.Request) {
 
 	progress, release := d.active.AdmitDownload(w, r)
 	defer release()
-	file := &recording{layout: l, read: func(ref feed.Ref) ([]byte, error) {
-		data, err := d.read(r.Context(), ref)
-		progress()
-		return data, err
-	}}
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	file := &recording{layout: l, progress: progress, read: func(ref feed.Ref) ([]byte, error) { return d.read(ctx, ref) }}
+	if l.movie != nil {
+		file.header = l.movie.Header()
+	}
 	w.Header().Set("Content-Type", "video/mp4")
 	w.Header().Set("Content-Disposition", fmt.Sprintf(`attachment; filename="%s.mp4"`, id))
 	w.Header().Set("Cache-Control", never)
-	w.Header().Set("ETag", fmt.Sprintf(`"%x-%d"`, l.refs[len(l.refs)-1].CRC, len(l.refs)))
+	w.Header().Set("ETag", fmt.Sprintf(`"%x-%d"`, l.refs[len(l.refs)-1].CRC, 1+l.parts))
 	d.hls.served.Add(1)
-	http.ServeContent(w, r, "", time.Time{}, io.NewSectionReader(file, 0, l.ends[len(l.ends)-1]))
+	http.ServeContent(w, r, "", time.Time{}, io.NewSectionReader(file, 0, l.headerSize()+l.savedSize()))
 }
 
 func (d *downloads) layoutOf(ctx context.Context, id room.ID) (layout, error) {
@@ -100,32 +102,73 @@ func (d *downloads) read(ctx context.Context, ref feed.Ref) ([]byte, error) {
 	return d.hls.cache.fetch(ctx, ref)
 }
 
-// A recording is saved pieces, read as one file by one reader.
+// A recording is a layout, read as one file by one reader.
 type recording struct {
 	layout
-	read func(feed.Ref) ([]byte, error)
+	header   [][]byte
+	read     func(feed.Ref) ([]byte, error)
+	progress func() // is called when the reader comes to a new piece
 
-	// The piece that was read last.
-	ref  feed.Ref
+	// reads give the pieces from current on. streak counts the pieces that the reader has gone through in order.
+	reads           []*pieceRead
+	current, streak int
+}
+
+// A pieceRead has its outcome once done is closed.
+type pieceRead struct {
+	done chan struct{}
 	data []byte
+	err  error
 }
 
 // ReadAt implements io.ReaderAt, but not for concurrent use.
 func (f *recording) ReadAt(p []byte, offset int64) (n int, err error) {
-	for n < len(p) {
-		at := offset + int64(n)
-		i, _ := slices.BinarySearch(f.ends, at+1)
-		if i == len(f.refs) {
-			return n, io.EOF
-		}
-		if f.ref != f.refs[i] {
-			if f.data, err = f.read(f.refs[i]); err != nil {
-				f.ref = feed.Ref{}
-				return n, err
-			}
-			f.ref = f.refs[i]
-		}
-		n += copy(p[n:], f.data[at-f.ends[i]+int64(len(f.data)):])
+	for n < len(p) && err == nil {
+		var rest []byte
+		rest, err = f.restOfPiece(offset + int64(n))
+		n += copy(p[n:], rest)
 	}
-	return n, nil
+	return n, err
+}
+
+// restOfPiece returns the bytes from an offset in the file up to the end of the piece there.
+func (f *recording) restOfPiece(at int64) ([]byte, error) {
+	for _, piece := range f.header {
+		if at < int64(len(piece)) {
+			f.progress()
+			return piece[at:], nil
+		}
+		at -= int64(len(piece))
+	}
+	i, _ := slices.BinarySearch(f.ends, at+1)
+	if i == len(f.refs) {
+		return nil, io.EOF
+	}
+	if i != f.current || f.reads == nil {
+		f.moveTo(i)
+		defer f.progress()
+	}
+	piece := f.reads[0]
+	if <-piece.done; piece.err != nil {
+		return nil, piece.err
+	}
+	return piece.data[at-f.ends[i]+int64(len(piece.data)):], nil
+}
+
+// moveTo makes a piece the current one. It reads no more ahead than the reader has taken, so a short range costs the stores little.
+func (f *recording) moveTo(i int) {
+	if i == f.current+1 && f.reads != nil {
+		f.reads, f.streak = slices.Delete(f.reads, 0, 1), f.streak+1
+	} else {
+		f.reads, f.streak = nil, 0
+	}
+	f.current = i
+	for _, ref := range f.refs[i+len(f.reads) : min(i+1+min(f.streak, downloadAhead), len(f.refs))] {
+		piece := &pieceRead{done: make(chan struct{})}
+		f.reads = append(f.reads, piece)
+		go func() {
+			defer close(piece.done)
+			piece.data, piece.err = f.read(ref)
+		}()
+	}
 }

@@ -114,6 +114,9 @@ func (h *Head) End() clock.Time {
 	return h.CapturedAt(h.Next)
 }
 
+// BeforeFormat6 reports whether all of the feed's parts were saved by formats 1 to 5.
+func (h *Head) BeforeFormat6() bool { return h.Bytes == 0 }
+
 // Size returns Bytes, or an estimate for a feed of an older format, whose last parts stand for all.
 func (h *Head) Size() uint64 {
 	if h.Bytes != 0 {

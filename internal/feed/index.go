@@ -46,6 +46,32 @@ func (h *Head) NextPage() []byte {
 	return e.buf
 }
 
+// fieldSampleTables is a tagged field after a page's links. It holds the media.SampleTable of each part's mix.
+const fieldSampleTables = iota + 1
+
+// WithSampleTables adds its parts' sample tables to what NextPage returned. tableOf returns nil for one that is not known.
+func (h *Head) WithSampleTables(page []byte, tableOf func(Part) []byte) []byte {
+	e := encoder{buf: page}
+	e.field(fieldSampleTables, func(e *encoder) {
+		for i := range Part(pageParts) {
+			e.bytes(tableOf(h.Next - Part(len(h.Recent)) + i))
+		}
+	})
+	return e.buf
+}
+
+// sampleTable reads the tagged fields that end a page, and returns the sample table of one of its parts, or nil.
+func (d *decoder) sampleTable(part Part) (table []byte) {
+	for len(d.buf) > 0 {
+		if tag, tables := d.field(); tag == fieldSampleTables {
+			for range part%pageParts + 1 {
+				table = tables.bytes()
+			}
+		}
+	}
+	return table
+}
+
 // Fold replaces what NextPage returned by a Ref to it. It writes to no memory
 // that h shares with its copies.
 func (h *Head) Fold(page Ref) {
@@ -56,11 +82,17 @@ func (h *Head) Fold(page Ref) {
 // Locate returns where a part is. For one that is older than h.Recent it calls
 // read for a few pages, which never change and are worth caching.
 func Locate(h *Head, part Part, read func(Ref) ([]byte, error)) (Ref, error) {
+	ref, _, err := LocateSamples(h, part, read)
+	return ref, err
+}
+
+// LocateSamples is Locate, and also returns the part's sample table if its page has that.
+func LocateSamples(h *Head, part Part, read func(Ref) ([]byte, error)) (Ref, []byte, error) {
 	if part >= h.Next {
-		return Ref{}, ErrNotSaved
+		return Ref{}, nil, ErrNotSaved
 	}
 	if first := h.Next - Part(len(h.Recent)); part >= first {
-		return h.Recent[part-first], nil
+		return h.Recent[part-first], nil, nil
 	}
 	want := uint64(part)/pageParts + 1
 	for n, links := h.pages(), h.Index; ; n-- {
@@ -69,16 +101,17 @@ func Locate(h *Head, part Part, read func(Ref) ([]byte, error)) (Ref, error) {
 		}
 		page, err := read(links[len(links)-1])
 		if err != nil {
-			return Ref{}, fmt.Errorf("read index page %d: %w", n, err)
+			return Ref{}, nil, fmt.Errorf("read index page %d: %w", n, err)
 		}
 		d := decoder{buf: page}
 		parts := d.refs()
 		links = d.refs()
+		table := d.sampleTable(part)
 		if !d.done() || len(parts) != pageParts || len(links) != bits.TrailingZeros64(n) {
-			return Ref{}, fmt.Errorf("index page %d is malformed", n)
+			return Ref{}, nil, fmt.Errorf("index page %d is malformed", n)
 		}
 		if n == want {
-			return parts[part%pageParts], nil
+			return parts[part%pageParts], table, nil
 		}
 	}
 }

@@ -24,7 +24,7 @@ var update = flag.Bool("update", false, "record the declarations as they are now
 var packages = []string{
 	"clock", "control/federation", "feed", "heartbeat", "ledger", "ledger/member", "mesh", "mixer/align", "mixer/publish",
 	"node", "presence", "relay/packetlog", "room", "store/bucket", "store/catalog", "store/disk", "store/pack", "tariff", "token", "trunk",
-	"mixer/leftover", "track",
+	"mixer/leftover", "track", "media",
 }
 
 var (
@@ -35,7 +35,7 @@ var (
 	others = []string{
 		"ledger/member.status", "ledger/member.pledge", "ledger/member.checksum",
 		"relay/packetlog.entry", "relay/packetlog.summary", "relay/packetlog.extent",
-		"room.ops", "feed.untaggedHead", "feed.Bundle.Encode", "feed.Head.Encode",
+		"room.ops", "feed.untaggedHead", "feed.Bundle.Encode", "feed.Head.Encode", "feed.Head.WithSampleTables", "media.VideoTrack",
 		"track.flowField", "track.spanField", "track.Builder.Add", "track.Spans.Encode", "track.Summary.Encode",
 	}
 )

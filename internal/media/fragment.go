@@ -47,9 +47,26 @@ type Sample struct {
 	Key   bool
 }
 
+// A placedRun is a run, and the offset of its first sample.
+type placedRun struct {
+	Run
+	offset uint32
+}
+
+// The flags in a fragment's header, and its bytes for each run and for each sample.
+const (
+	baseIsMoof    = 0x020000
+	version1      = 0x01000000
+	runFields     = 0x000701 // an offset, and each sample's duration, size and flags
+	independent   = 0x02000000
+	needsPrevious = 0x01010000
+
+	runSize, sampleSize = 64, 12
+)
+
 // FragmentHeaderSize returns how many bytes AppendFragmentHeader appends for a
 // number of runs with a number of samples in all.
-func FragmentHeaderSize(runs, samples int) int { return 32 + runs*64 + samples*12 }
+func FragmentHeaderSize(runs, samples int) int { return 32 + runs*runSize + samples*sampleSize }
 
 // AppendFragmentHeader appends all of an fMP4 fragment that comes before its
 // samples, which follow run by run. An encoder can thus write the samples in
@@ -59,17 +76,6 @@ func FragmentHeaderSize(runs, samples int) int { return 32 + runs*64 + samples*1
 // The header lists the runs in the order of their tracks, wherever their samples lie. Shaka Player
 // divides a fragment's first decode time by the video's clock rate, so video must come first.
 func AppendFragmentHeader(dst []byte, sequence uint32, runs ...Run) []byte {
-	const (
-		baseIsMoof    = 0x020000
-		version1      = 0x01000000
-		runFields     = 0x000701 // an offset, and each sample's duration, size and flags
-		independent   = 0x02000000
-		needsPrevious = 0x01010000
-	)
-	type placedRun struct {
-		Run
-		offset uint32 // of its first sample, among the samples
-	}
 	placed, samples, size := make([]placedRun, 0, 2), 0, uint32(0)
 	for _, r := range runs {
 		placed, samples = append(placed, placedRun{r, size}), samples+len(r.Samples)
@@ -84,10 +90,10 @@ func AppendFragmentHeader(dst []byte, sequence uint32, runs ...Run) []byte {
 	dst = appendBox(dst, 16, "mfhd", 0, sequence)
 	for _, r := range placed {
 		n := uint32(len(r.Samples))
-		dst = appendBox(dst, 64+12*n, "traf")
+		dst = appendBox(dst, runSize+sampleSize*n, "traf")
 		dst = appendBox(dst, 16, "tfhd", baseIsMoof, r.Track)
 		dst = appendBox(dst, 20, "tfdt", version1, uint32(r.Start>>32), uint32(r.Start))
-		dst = appendBox(dst, 20+12*n, "trun", runFields, n, header+r.offset)
+		dst = appendBox(dst, 20+sampleSize*n, "trun", runFields, n, header+r.offset)
 		for _, s := range r.Samples {
 			flags := uint32(needsPrevious)
 			if s.Key {

@@ -142,7 +142,7 @@ func (r *Recording) spans(ctx context.Context) (Spans, error) {
 			all.Spans.Add(span)
 		}
 	}
-	if r.Head.Bytes == 0 {
+	if r.Head.BeforeFormat6() {
 		return all.Spans, nil // Its parts are from before there were tracks.
 	}
 	var ahead *Summary // the one that the walk has found, and not yet reached

@@ -3,6 +3,7 @@ package synthetic
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"image"
 	"image/color"
 	"os/exec"
@@ -12,6 +13,7 @@ import (
 	"github.com/pion/rtp/codecs"
 
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/media"
 )
 
 // These tests are what lets a Reader verify a feed by encoding it again: a decoder
@@ -141,4 +143,24 @@ func annexB(t *testing.T, payloads [][]byte) (stream []byte) {
 		stream = append(stream, units...)
 	}
 	return stream
+}
+
+func TestFFmpegFindsInAMovieThePacketsOfItsFragments(t *testing.T) {
+	for _, p := range profiles {
+		parts := show(t, p)
+		movie, err := media.NewMovie(NewEngine(p).Init())
+		for _, part := range parts {
+			err = errors.Join(err, movie.Add(media.AppendSampleTable(nil, part), uint32(len(part))))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		// This lists each packet's time, duration, checksum, and whether it is a keyframe.
+		packets := func(header ...[]byte) string {
+			return string(ffmpeg(t, slices.Concat(append(header, parts...)...), "-c", "copy", "-f", "framecrc"))
+		}
+		if got, want := packets(movie.Header()...), packets(NewEngine(p).Init()); got != want {
+			t.Errorf("the %s movie has\n%s\nand its fragments have\n%s", p, got, want)
+		}
+	}
 }

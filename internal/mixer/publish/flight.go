@@ -213,6 +213,7 @@ func (f *feedState) pack(b *pack.Builder) share {
 	}
 	if !f.pagePacked {
 		if page := f.head.NextPage(); page != nil {
+			page = f.head.WithSampleTables(page, f.samples.of)
 			s.page, f.pagePacked = b.Add(pack.Label{Room: f.bid.Room, Kind: pack.IndexPage}, page), true
 		}
 	}
@@ -323,6 +324,7 @@ func (f *feedState) reachedBy(h ledger.Head) bool {
 func (p *Publisher) committed(s share, n int) {
 	f := s.feed
 	for _, part := range f.parts[:n] {
+		f.samples.add(&part)
 		if !part.lent {
 			recycle(part.Data)
 		}

@@ -165,6 +165,8 @@ type feedState struct {
 	committing bool // a commit has been sent, and its outcome is not known
 	initPacked bool
 	pagePacked bool
+
+	samples sampleTables
 }
 
 // next returns the number of the part that the room should add.

@@ -1,0 +1,25 @@
+package publish
+
+import (
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/media"
+)
+
+// sampleTables holds the sample tables of a room's last committed parts, until they go into an index page.
+// It has none of the parts that another mixer committed. An edge reads those parts instead.
+type sampleTables [3 * maxShare]struct {
+	part  feed.Part
+	table media.SampleTable
+}
+
+func (s *sampleTables) add(part *Part) {
+	slot := &s[int(part.Number)%len(s)]
+	slot.part, slot.table = part.Number, media.AppendSampleTable(slot.table[:0], part.Data)
+}
+
+func (s *sampleTables) of(part feed.Part) []byte {
+	if slot := &s[int(part)%len(s)]; slot.part == part {
+		return slot.table
+	}
+	return nil
+}
