@@ -1,4 +1,4 @@
-# `make run` and `make test` do all their own set-up. They need Go and npm.
+# `make run` and `make test` do all their own set-up. They need Go, and the tests need npm.
 
 LINT := bin/tools/golangci-lint
 LINT_VERSION := v2.15.0
@@ -8,7 +8,8 @@ GSTREAMER := python3-gi gir1.2-gst-plugins-bad-1.0 $(addprefix gstreamer1.0-,nic
 # Outside senders for the end-to-end tests, which run with those that could be installed.
 LIBDATACHANNEL := e2e/testdata/libdatachannel/node_modules
 FFMPEG_WHIP := bin/tools/_ffmpeg
-HLS := web/static/vendor/hls.min.js
+# The type checker, and the stock players of the end-to-end tests.
+WEB_TOOLS := web/node_modules/.package-lock.json
 
 .PHONY: help run build test quick lint unit e2e mutants bench tools clean
 
@@ -19,7 +20,7 @@ run: build ## Start a whole cell with a demo room, and print where to watch it
 	@scripts/need ffmpeg || echo "Rooms of real cameras are off without FFmpeg's libraries. All else works."
 	@exec bin/kiteline up --demo-rooms 1
 
-build: $(HLS) ## Build bin/kiteline, its codec and bin/kitelab
+build: ## Build bin/kiteline, its codec and bin/kitelab
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
 test: lint unit e2e ## Lint, and run every test
@@ -28,16 +29,16 @@ test: lint unit e2e ## Lint, and run every test
 quick: lint unit build ## Lint, test the packages and the simulation, and run a score of end-to-end tests. It takes five minutes
 	go run ./scripts/e2e -quick
 
-lint: $(LINT) $(HLS) ## Check format and style
+lint: $(LINT) $(WEB_TOOLS) ## Check format and style
 	go mod tidy -diff
 	$(LINT) run ./...
 	cd web && npx tsc -p jsconfig.json
 
 unit: tools ## Test the packages, under the race detector
-	go test -race $$(go list ./audit ./mutants ./cmd/... ./internal/... | grep -v /sim$$)
+	go test -race $$(go list ./audit ./mutants ./cmd/... ./internal/... ./web | grep -v /sim$$)
 	go test ./internal/sim # It has one thread to a seed, and the detector would make it ten times slower.
 
-e2e: build tools $(ETCD) $(LIBDATACHANNEL) $(FFMPEG_WHIP) ## Test real cells, with real clients and faults
+e2e: build tools $(WEB_TOOLS) $(ETCD) $(LIBDATACHANNEL) $(FFMPEG_WHIP) ## Test real cells, with real clients and faults
 	go run ./scripts/e2e
 
 mutants: build ## Plant bugs in the servers, and show that the lab catches each. It takes about ten minutes
@@ -52,10 +53,9 @@ tools:
 clean: ## Remove what was built. Recordings in data/ are kept
 	rm -rf bin web/node_modules web/static/vendor $(LIBDATACHANNEL)
 
-$(HLS): web/package-lock.json
+$(WEB_TOOLS): web/package-lock.json
 	@scripts/need npm
 	cd web && npm ci --no-audit --no-fund
-	mkdir -p $(@D) && cp web/node_modules/hls.js/dist/hls.min.js $@
 
 $(LINT):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION)

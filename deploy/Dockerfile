@@ -1,7 +1,6 @@
 # docker build -f deploy/Dockerfile -t kiteline .
 
 FROM golang:1.26-bookworm AS build
-RUN apt-get update && apt-get install -y --no-install-recommends npm
 WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download

@@ -44,7 +44,7 @@ func TestTheFeedIsUnderFourSecondsBehindThroughVarnish(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)
 	cdn, _ := c.varnish()
-	p := play(t, fmt.Sprintf("%s/live/%s/index.m3u8", cdn, c.demo), cdn+"/static/style.css")
+	p := play(t, fmt.Sprintf("%s/live/%s/index.m3u8", cdn, c.demo), cdn+"/static/cell.json")
 	p.watchFor(5 * time.Second)
 	c.kill("edge-0")
 	if s := p.watchFor(5 * time.Second); s.MostBehindMS >= 4000 {

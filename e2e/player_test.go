@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -23,12 +25,23 @@ type showing struct {
 	Errors       []string
 }
 
+// load runs a stock player's script in the page.
+func (b *browser) load(script string) {
+	b.t.Helper()
+	source, err := os.ReadFile("../web/node_modules/" + script)
+	if err != nil {
+		b.t.Fatalf("`npm ci` in web/ installs the stock players: %v", err)
+	}
+	eval[any](b, `await new Promise((onload, onerror) => document.head.append(Object.assign(document.createElement("script"),
+		{src: URL.createObjectURL(new Blob([%s], {type: "text/javascript;charset=utf-8"})), onload, onerror})));`,
+		must(json.Marshal(string(source))))
+}
+
 func play(t *testing.T, playlist, page string) player {
 	t.Helper()
 	p := player{openBrowser(t, page)}
+	p.load("hls.js/dist/hls.min.js")
 	eval[any](p.browser, `
-		await new Promise((onload, onerror) => document.head.append(
-			Object.assign(document.createElement("script"), {src: "/static/vendor/hls.min.js", onload, onerror})));
 		const video = Object.assign(document.createElement("video"), {autoplay: true});
 		document.body.replaceChildren(video);
 		const hls = new Hls();
@@ -55,7 +68,7 @@ func play(t *testing.T, playlist, page string) player {
 
 // watch plays a room from one edge, on a page of the other, as another site would.
 func (c *cell) watch(id room.ID) player {
-	return play(c.t, c.file(id, "index.m3u8"), c.Edges[1]+"/static/style.css")
+	return play(c.t, c.file(id, "index.m3u8"), c.Edges[1]+"/static/cell.json")
 }
 
 // watchFor lets the player show more of the feed, and fails if it has ever

@@ -7,13 +7,12 @@ import (
 	"embed"
 	"encoding/json"
 	"net/http"
+	"net/url"
+	"strings"
 
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
-// static/vendor is filled from npm by `make build`. Without it the binary still
-// builds, and the page says what it lacks.
-//
 //go:embed static
 var embedded embed.FS
 
@@ -21,12 +20,16 @@ var embedded embed.FS
 // from framing the host's buttons.
 const policy = "script-src 'self'; worker-src blob:; object-src 'none'; base-uri 'none'; frame-ancestors 'self'"
 
+// caching lets a CDN take a crowd's requests for the pages, and still show an upgrade soon.
+const caching = "max-age=60"
+
 // Mount adds the pages to mux, with the files that they load.
 func Mount(mux *http.ServeMux, cell *ledger.Mirror, directory func() ledger.Directory) {
 	files := http.FileServerFS(embedded)
 	mux.HandleFunc("GET /static/", func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*") // other sites may import the client
 		w.Header().Set("Content-Security-Policy", policy)  // the pages are here too
+		w.Header().Set("Cache-Control", caching)
 		files.ServeHTTP(w, r)
 	})
 	// A page learns from us where else to turn. Were that in its link, whoever
@@ -37,12 +40,24 @@ func Mount(mux *http.ServeMux, cell *ledger.Mirror, directory func() ledger.Dire
 		w.Header().Set("Access-Control-Allow-Origin", "*") // a page asks another node when its own is gone
 		_ = json.NewEncoder(w).Encode(addressesOf(cell, directory()))
 	})
-	for route, page := range map[string]string{"/watch/{room}": "watch", "/studio": "studio", "/status": "status"} {
-		mux.HandleFunc("GET "+route, func(w http.ResponseWriter, r *http.Request) {
-			w.Header().Set("Content-Security-Policy", policy)
-			http.ServeFileFS(w, r, embedded, "static/"+page+".html")
-		})
+	mux.Handle("GET /{$}", page("index"))
+	for route, name := range map[string]string{"/watch/{room}": "watch", "/studio": "studio", "/status": "status"} {
+		mux.Handle("GET "+route, page(name))
+		mux.HandleFunc("GET "+route+"/{$}", dropTrailingSlash)
 	}
+}
+
+func page(name string) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Security-Policy", policy)
+		w.Header().Set("Cache-Control", caching)
+		http.ServeFileFS(w, r, embedded, "static/"+name+".html")
+	}
+}
+
+func dropTrailingSlash(w http.ResponseWriter, r *http.Request) {
+	to := url.URL{Path: strings.TrimSuffix(r.URL.Path, "/"), RawQuery: r.URL.RawQuery}
+	http.Redirect(w, r, to.String(), http.StatusMovedPermanently)
 }
 
 // addresses are the service's public addresses. Those of the cell that serves the page come first.

@@ -64,7 +64,9 @@ type layouts struct {
 func newLayouts(c *cache) *layouts {
 	return &layouts{cache: c, known: otter.Must(&otter.Options[room.ID, layout]{
 		MaximumWeight: maxLayoutKB,
-		Weigher:       func(_ room.ID, l layout) uint32 { return uint32((l.headerSize()+int64(len(l.refs))*pieceBytes)>>10) + 1 },
+		Weigher: func(_ room.ID, l layout) uint32 {
+			return uint32((l.headerSize()+int64(len(l.refs))*pieceBytes)>>10) + 1
+		},
 	})}
 }
 

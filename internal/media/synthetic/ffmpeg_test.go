@@ -157,7 +157,7 @@ func TestFFmpegFindsInAMovieThePacketsOfItsFragments(t *testing.T) {
 		}
 		// This lists each packet's time, duration, checksum, and whether it is a keyframe.
 		packets := func(header ...[]byte) string {
-			return string(ffmpeg(t, slices.Concat(append(header, parts...)...), "-c", "copy", "-f", "framecrc"))
+			return string(ffmpeg(t, slices.Concat(append(header, parts...)...), "-c:v", "copy", "-f", "framecrc"))
 		}
 		if got, want := packets(movie.Header()...), packets(NewEngine(p).Init()); got != want {
 			t.Errorf("the %s movie has\n%s\nand its fragments have\n%s", p, got, want)
