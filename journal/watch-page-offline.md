@@ -1,7 +1,7 @@
 # Why did the watch page freeze when its edge died? The browser said that it was offline
 
-**The rule.** The watch page judges the network only by the edges' answers, and sets `navigator.onLine` to true for itself.
-When no edge answers it says so and starts again, and a replay resumes where it was.
+**The rule.** The watch page judges the network only by the edges' answers. It had to override `navigator.onLine` for hls.js, which [our own player](our-own-player.md) has since replaced.
+When no edge answers it says so and goes on trying, and a replay resumes where it was.
 
 ## The problem
 
