@@ -62,6 +62,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Control under pressure](control-under-pressure.md) starts a few requests in each round of the scheduler, and nobody gives up on a node that is only slow.
 - [A starved ledger](a-starved-ledger.md) flushes its database seldom and gets only full packs; a window in the mixers was not needed.
 - [Admission](admission.md) goes by a benchmark that each node runs once, with a brake on lateness (trade-off 6).
+- [An allowance for each room](allowance.md): twice its price, or a loan from what its node has not booked.
 - [Fences](fences.md): only an exit refuses a commit, and openings race in eight lanes.
 - [One room clock](one-room-clock.md) for the whole cell.
 

@@ -8,6 +8,7 @@ package media
 
 import (
 	"errors"
+	"fmt"
 	"image"
 	"time"
 
@@ -58,6 +59,8 @@ type Layout interface {
 var (
 	// ErrOverLimit is for media that would cost more than the speaker's share.
 	ErrOverLimit = errors.New("over a limit")
+	// ErrOverAllowance is an ErrOverLimit that would not be one on a mixer with more to spare.
+	ErrOverAllowance = fmt.Errorf("%w: the room needs more than it has booked, and its mixer has no more to spare", ErrOverLimit)
 	// ErrUnsupported is for media that may be legal, in a form that the engine does not take.
 	ErrUnsupported = errors.New("not supported")
 	// ErrNeedsKeyframe is for frames that depend on some that the decoder has not had.
@@ -133,6 +136,14 @@ type Composition struct {
 	Frames [][]Tile
 	// Spans are added up to make the part's sound. Where there is none, it is silent.
 	Spans []Span
+	// Lender is asked if cameras need more than they are sure of. If it is nil, they get all that an engine's own limits allow.
+	Lender Lender
+}
+
+// A Lender lends a room what its mixer can spare. It is called by the room's Encoder.
+type Lender interface {
+	// Lend takes the CPU time a second that some cameras are sure of, and how much more they want. It returns how much more they get.
+	Lend(cameras int, have, want time.Duration) time.Duration
 }
 
 // A Tile is one speaker's place in one frame of the feed.
@@ -152,6 +163,9 @@ type Usage struct {
 	// Work is the decoding that time had not yet paid off at Part, in the engine's own unit.
 	Work int
 	Part feed.Part
+	// Loan is by how many times the speaker's share is raised in the present part. Denied says that they asked for more.
+	Loan   float64
+	Denied bool
 	// Crashes counts the decoders that crashed or hung while they were decoding the video. It is not shown before BannedUntil.
 	Crashes     int
 	BannedUntil feed.Part

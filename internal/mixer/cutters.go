@@ -21,6 +21,7 @@ type order struct {
 	// adrift allows the room to skip time, as the relays have said what they have of it.
 	adrift bool
 	outage bool // the ledger is out of reach
+	lender lender
 }
 
 // A receipt says that an order is done with.
@@ -31,6 +32,7 @@ type receipt struct {
 	report   align.Report
 	problems []problem.Problem
 	took     time.Duration // see Draft.took
+	saved    int           // the part's bytes, with the speakers' own tracks
 }
 
 // cutters carry out orders, on as many cores as those are worth. Nobody waits for

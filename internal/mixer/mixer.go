@@ -51,6 +51,7 @@ type mixer struct {
 	publisher *publish.Service
 	engines   engines
 	metrics   *metrics
+	pools     tariff.Pools
 
 	relays    relays
 	posts     map[room.ID]*post
@@ -106,7 +107,8 @@ type post struct {
 	urgency        Urgency
 	pace           pace
 	usage          tariff.Meter
-	speakers       int // who are seated
+	capped         bool // see trunk.Want
+	speakers       int  // who are seated
 	problems       []problem.Problem
 	cutting        atomic.Bool // from when a cutter takes the room until its receipt is heard
 
@@ -124,7 +126,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	}
 	m := &mixer{
 		node: n, bucket: saved, metrics: newMetrics(n.Metrics),
-		relays: relays{}, posts: map[room.ID]*post{},
+		relays: relays{}, posts: map[room.ID]*post{}, pools: tariff.NewPools(),
 		engines: openEngines(ctx, n.Log, config),
 	}
 	n.Benchmark(measureRoomsPerCore)
@@ -142,6 +144,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	if err := n.Announce(ctx, m.heartbeat); err != nil {
 		return err
 	}
+	m.resizePools()
 	rounds := time.NewTicker(round)
 	defer rounds.Stop()
 	for !m.drained() {
@@ -177,6 +180,9 @@ func (m *mixer) drained() bool {
 func (m *mixer) follow(ctx context.Context, changes ledger.Changes) {
 	if changes.Nodes && m.relays.follow(ctx, m.node.Mesh, m.node.Mirror.Nodes(ledger.Relay)) {
 		changes.Rooms = slices.AppendSeq(changes.Rooms, maps.Keys(m.posts))
+	}
+	if changes.Nodes {
+		m.resizePools()
 	}
 	if m.engines.gained() {
 		for _, r := range m.node.Mirror.Rooms() {
@@ -221,7 +227,7 @@ func (m *mixer) take(id room.ID, placement room.Placement) *post {
 	if placement.Booking.WholeTracks {
 		p.room.KeepWholeTracks()
 	}
-	p.room.opened, m.posts[id] = placement.Booking.At, p
+	p.room.opened, p.usage.Pools, m.posts[id] = placement.Booking.At, m.pools, p
 	m.publisher.Claim(ledger.Bid{Room: id, Epoch: placement.Mixer.Epoch}, engine.Init())
 	return p
 }
@@ -229,6 +235,7 @@ func (m *mixer) take(id room.ID, placement room.Placement) *post {
 func (m *mixer) retire(p *post) {
 	p.over, p.due, p.problems = true, 0, nil
 	p.intake.close()
+	p.usage.Close()
 	m.publisher.Release(p.id)
 }
 
@@ -238,7 +245,7 @@ func (m *mixer) change(p *post, apply func(now clock.Time)) {
 	defer p.mu.Unlock()
 	now := m.node.Clock.Now()
 	apply(now)
-	p.intake.want(p.room.Wants())
+	p.intake.want(p.wants())
 	if p.claimed && !p.over {
 		p.due, _ = p.room.Due(now)
 		p.backlog, p.since = p.room.backlogSince(now), p.room.Unmixed(now)

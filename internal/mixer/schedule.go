@@ -80,7 +80,7 @@ func (m *mixer) cutDue() {
 	}
 	slices.SortFunc(m.due, byUrgency(now))
 	for _, p := range m.due {
-		m.orders = append(m.orders, order{p, p.due, p.placement.Engine == room.Real, p.adrift, lost})
+		m.orders = append(m.orders, order{p, p.due, p.placement.Engine == room.Real, p.adrift, lost, p.lender(coreSpeed(m.node.RoomsPerCore))})
 	}
 	m.cutters.assign(m.orders)
 }
@@ -100,13 +100,15 @@ func (m *mixer) cut(o order) {
 	draft.Position.Mixer, draft.Position.Composed = m.node.Run, m.composed.Add(1)
 	finish := func() {
 		if r.cut {
-			m.publisher.Add(draft.Encode(publish.Buffer()))
-			r.took = draft.took()
+			part := draft.Encode(publish.Buffer())
+			r.took, r.saved = draft.took(), len(part.Data)
+			m.publisher.Add(part)
 			m.metrics.count(draft.Part, r.lag, r.report)
 		}
 		m.receipts.add(r)
 	}
 	if o.real {
+		draft.borrowFrom(o.lender)
 		go finish() // A codec takes a hundred times as long, and may hang. No other room waits for it.
 	} else {
 		finish()
@@ -122,7 +124,7 @@ func (o order) compose(now clock.Time) (Draft, receipt) {
 		return Draft{}, receipt{post: p}
 	}
 	draft := p.room.Cut(now)
-	return draft, receipt{p, true, now.Sub(o.due), p.room.Report(), p.room.Problems(), 0}
+	return draft, receipt{p, true, now.Sub(o.due), p.room.Report(), p.room.Problems(), 0, 0}
 }
 
 func (m *mixer) hearReceipts() {

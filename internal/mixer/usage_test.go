@@ -6,6 +6,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/mixer/align"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/tariff"
 )
 
 func TestOnlyADearRoomHasAnExcess(t *testing.T) {
@@ -44,5 +45,65 @@ func TestARoomsWorkReachesItsMeter(t *testing.T) {
 	draft.Encode(nil)
 	if r := s.room.Report(); draft.took() <= 0 || r.Packets == 0 || r.Bytes < r.Packets {
 		t.Errorf("the codec took %v for %d packets of %d bytes", draft.took(), r.Packets, r.Bytes)
+	}
+}
+
+func postsOn(size tariff.Cost, engine room.Engine, rooms, speakers int) (posts []*post) {
+	pools := tariff.NewPools()
+	pools.Resize(size)
+	for range rooms {
+		posts = append(posts, &post{placement: room.Placement{Engine: engine}, speakers: speakers, usage: tariff.Meter{Pools: pools}})
+	}
+	return posts
+}
+
+// The first room has a 1080p camera from the start. Then half of the rooms take all that they are lent.
+func TestDearCamerasGetOnlyWhatTheirMixerCanSpare(t *testing.T) {
+	const ms, encoding, sure, size = time.Millisecond, 140 * time.Millisecond, 180 * time.Millisecond, 2_800_000
+	posts := postsOn(tariff.Cost{CPU: size, Bytes: 1e9}, room.Real, 8, 1)
+	wants := []time.Duration{330 * ms, 90 * ms, 90 * ms, 90 * ms, 90 * ms, 90 * ms, 90 * ms, 90 * ms}
+	for part := range 120 {
+		if part == 20 {
+			copy(wants[4:], []time.Duration{600 * ms, 600 * ms, 600 * ms, 600 * ms})
+		}
+		var sum time.Duration
+		for i, p := range posts {
+			got := min(wants[i], sure)
+			if wants[i] > sure {
+				got += p.lender(1).Lend(1, sure, wants[i]-sure)
+			}
+			if i < 4 && got != wants[i] {
+				t.Fatalf("in part %d, room %d got %v of %v", part, i, got, wants[i])
+			}
+			sum += encoding + got
+			p.meter(&receipt{took: (encoding + got) / 2}, 1)
+		}
+		if part != 20 && sum.Microseconds() > size { // A loan that is recalled has already been spent on its part.
+			t.Fatalf("in part %d, the rooms took %v a second", part, sum)
+		}
+	}
+}
+
+func TestAFullMixerHasTheRelaysCapARoom(t *testing.T) {
+	for name, tt := range map[string]struct {
+		engine room.Engine
+		part   receipt
+		dear   bool
+	}{
+		"six who all talk":     {room.Synthetic, receipt{report: align.Report{Decoded: 45, Packets: 250, Bytes: 130_000}, saved: 51_000}, false},
+		"a flood of packets":   {room.Synthetic, receipt{report: align.Report{Decoded: 192, Packets: 1500}}, true},
+		"a flood of bytes":     {room.Real, receipt{report: align.Report{Packets: 2500, Bytes: 3e6}}, true},
+		"huge saved tracks":    {room.Real, receipt{report: align.Report{Packets: 1000, Bytes: 1e6}, saved: 1e6}, true},
+		"a codec that is slow": {room.Real, receipt{took: time.Second}, false},
+	} {
+		for _, size := range []tariff.Cost{{}, {CPU: 1e7, Bytes: 1e9}} {
+			p := postsOn(size, tt.engine, 1, 6)[0]
+			for range 20 {
+				p.meter(&tt.part, 1)
+			}
+			if p.capped != (tt.dear && size.CPU == 0) {
+				t.Errorf("%s on a mixer of %+v: capped is %v", name, size, p.capped)
+			}
+		}
 	}
 }

@@ -35,6 +35,8 @@ const (
 	Shed        Reason = "shed"        // the relay is short of CPU
 	Late        Reason = "late"        // it misses the live feed
 	Unverified  Reason = "unverified"  // it may have been captured before an unmute
+
+	OverAllowance Reason = "over_allowance" // the room costs more than its price, and its node cannot spare the rest
 )
 
 // Media is the kind that a problem affects.
@@ -55,7 +57,7 @@ type Problem struct {
 	// Between nodes, room.Nobody stands for all of a room's speakers.
 	Speaker room.Speaker `json:"speaker"`
 	Media   Media        `json:"media,omitempty" doc:"audio or video. It is absent if either may be affected."`
-	Reason  Reason       `json:"reason" doc:"Such as unsupported, undecodable, no_keyframe, over_limit, policed, shed, late or unverified."`
+	Reason  Reason       `json:"reason" doc:"Such as unsupported, undecodable, no_keyframe, over_limit, over_allowance, policed, shed, late or unverified."`
 	Message string       `json:"message" doc:"What is wrong and what to do, fit to show to the speaker."`
 }
 

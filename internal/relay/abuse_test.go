@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
@@ -181,11 +180,10 @@ func (n *abusedRoom) suffer(abusers int, next func(*abuser) []byte, every time.D
 
 // The work of a relay is mostly the packets that it sends.
 func TestAHostileRoomCostsAboutItsPrice(t *testing.T) {
-	bug := knownbug.Expect(t, "A hostile room can cost a relay more than its price")
 	honest, _ := forwardedInASecond(t, 3*time.Second, nil)
 	hostile, _ := forwardedInASecond(t, 3*time.Second, func(g *guest) { g.sendFrame(rtc.Video, nalDelta, 40) })
 	if hostile > 2*honest {
-		bug.Errorf("a hostile room sends %d packets a second, and an honest one %d", hostile, honest)
+		t.Errorf("a hostile room sends %d packets a second, and an honest one %d", hostile, honest)
 	}
 }
 

@@ -85,8 +85,7 @@ type conn struct {
 	elsewhere bool       // the other relay has had their media since mediaAt
 	listening bool
 
-	policer    policer
-	setupLimit tokenBucket
+	policer policer
 
 	// receivers has one for the audio, and then one for each layer of the video.
 	receivers []*rtc.Receiver

@@ -46,7 +46,7 @@ func TestEveryoneGetsEveryoneElse(t *testing.T) {
 }
 
 func TestAThinRoomKeepsTheLongTick(t *testing.T) {
-	c := newCell(t)
+	c := newCell(t).idle() // Its guests send the standard profile, which is five times a thin room's price.
 	c.thin = true
 	guests := []*guest{c.join(clean), c.join(clean), c.join(clean)}
 	c.run(2 * time.Second)

@@ -36,11 +36,10 @@ func (c *conn) receiveDTLS(now clock.Time, d rtc.Datagram) count {
 	if c.proven {
 		return countReceived // an alert or a repeated flight, which changes nothing
 	}
-	if !c.setupLimit.take(now, setupCost, connBurst) {
+	if !c.admitSetup(now, len(d.Data)) {
 		return countFlood
 	}
 	c.addr = d.Addr
-	c.stage.usage.cpu += dtlsTime
 	switch {
 	case c.handshake != nil && !c.handshake.Feed(d.Data):
 		return countFlood

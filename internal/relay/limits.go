@@ -20,7 +20,7 @@ const (
 	// Four bytes of a NACK name 17 packets, so a datagram pays feedbackCost again for
 	// each messagesPerCost reports and packets that it names.
 	messagesPerCost = 128
-	// ICE checks and DTLS datagrams may come at 50 a second.
+	// ICE checks and DTLS datagrams may come at 50 a second. All of a seat's pending connections count as one.
 	setupCost = 20 * time.Millisecond
 
 	// connBurst is the depth of each of those buckets.

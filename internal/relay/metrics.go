@@ -22,6 +22,7 @@ const (
 	countKeyframeAsked
 	countCongestions
 	countProbeBytes
+	countOverAllowance
 	countShed
 	countVideoDropped
 	countReplayed
@@ -36,7 +37,7 @@ const (
 var countNames = [counts]struct{ name, help string }{
 	countReceived:          {"received_datagrams", "Datagrams taken from speakers."},
 	countGarbage:           {"garbage_datagrams", "Datagrams dropped as malformed, forged or from a stranger."},
-	countFlood:             {"flood_datagrams", "Datagrams dropped because their sender was over its limit."},
+	countFlood:             {"flood_datagrams", "Datagrams dropped because their sender was over its limit, or its room over its allowance."},
 	countMuted:             {"muted_packets", "Packets dropped because their seat was muted."},
 	countUndated:           {"undated_packets", "Packets dropped after an unmute, because too many were waiting for a round trip to date them."},
 	countStale:             {"stale_datagrams", "Datagrams that waited through a pause of the process. Only the feed gets their media."},
@@ -49,6 +50,7 @@ var countNames = [counts]struct{ name, help string }{
 	countKeyframeAsked:     {"keyframe_requests", "Keyframe requests sent to speakers."},
 	countCongestions:       {"congestions", "Times that a listener's downlink was found full, and its bandwidth estimate was cut."},
 	countProbeBytes:        {"probe_bytes", "Bytes of padding sent to probe listeners' bandwidth."},
+	countOverAllowance:     {"allowance_overruns", "Times that a room went over its allowance, and lost video for that."},
 	countShed:              {"shed_rooms", "Times that a room's listeners were sent no video for over 1 s, because their loop was late."},
 	countVideoDropped:      {"video_drops", "Times that a loop that could not keep up stopped reading the video of another eighth of its speakers."},
 	countReplayed:          {"replays", "Subscriptions started with a replay."},

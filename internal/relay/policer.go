@@ -11,12 +11,17 @@ import (
 
 // A policer holds one connection to its limits.
 type policer struct {
-	media, audio, feedback tokenBucket
-	problems               problem.Set
-	loggedFeedback         bool
+	media, audio, feedback, checks tokenBucket
+	problems                       problem.Set
+	loggedFeedback                 bool
+
+	// These decide what is dropped while the room is over its allowance.
+	offered                                time.Duration // the media that has lately come, as its cost in the bucket
+	dearest                                bool
+	plainAudio, plainFrames, plainFeedback tokenBucket
 }
 
-// admitMedia charges the speaker for an RTP datagram, and reports whether it is within their limit.
+// admitMedia charges the speaker for an RTP datagram, and reports whether it is within their limit and their room's allowance.
 // Video cannot use the last tenth of a burst, so that a camera over the limit does not take the microphone with it.
 func (c *conn) admitMedia(now clock.Time, kind rtc.Kind, h rtc.Header, size int) bool {
 	packetCost, byteCost := mediaCosts(c.stage.assignment.real)
@@ -24,20 +29,23 @@ func (c *conn) admitMedia(now clock.Time, kind rtc.Kind, h rtc.Header, size int)
 	if kind == rtc.Video {
 		reserve = connBurst / 10
 	}
-	if c.policer.media.take(now.Add(-reserve), max(packetCost, time.Duration(size)*byteCost), connBurst-reserve) {
+	cost := max(packetCost, time.Duration(size)*byteCost)
+	c.policer.offered += cost
+	if !c.policer.media.take(now.Add(-reserve), cost, connBurst-reserve) {
+		c.report(now, problem.Of(kind), problem.Policed, tooMuchMedia[c.stage.assignment.real])
+	} else if c.stage.cutback == noCutback || c.affordsMedia(now, kind, size) {
 		return true
 	}
 	for _, r := range c.receivers {
 		r.Discard(h)
 	}
-	c.report(now, problem.Of(kind), problem.Policed, tooMuchMedia[c.stage.assignment.real])
 	return false
 }
 
 // admitAudio charges the speaker for a new frame of audio, and reports whether it is within their limit.
 func (c *conn) admitAudio(now clock.Time) bool {
 	if c.policer.audio.take(now, audioFrameCost, connBurst) {
-		return true
+		return c.stage.cutback == noCutback || c.affordsAudio(now, &c.policer.plainFrames, plainAudioCost)
 	}
 	c.report(now, problem.Audio, problem.Policed, "the audio's frames are too short; they must be at least 10 ms long")
 	return false
@@ -46,13 +54,26 @@ func (c *conn) admitAudio(now clock.Time) bool {
 // admitFeedback charges the speaker for some RTCP, and reports whether it is within their limit.
 func (c *conn) admitFeedback(now clock.Time) bool {
 	if c.policer.feedback.take(now, feedbackCost, connBurst) {
-		return true
+		return c.stage.cutback == noCutback || c.affordsFeedback(now)
 	}
 	if !c.policer.loggedFeedback {
 		c.policer.loggedFeedback = true
 		c.logger().Warn("dropping RTCP from a speaker who sends too much of it", "limit_packets_s", int(time.Second/feedbackCost))
 	}
 	return false
+}
+
+// admitSetup charges the speaker for an ICE check or a DTLS datagram, and reports whether it is within their limit.
+func (c *conn) admitSetup(now clock.Time, size int) bool {
+	limit := &c.policer.checks
+	if c.cipher == nil {
+		limit = &c.stage.seats[c.seat].setupLimit
+	}
+	if !limit.take(now, setupCost, connBurst) {
+		return false
+	}
+	c.stage.usage.received(size)
+	return true
 }
 
 // report notes that some of the speaker's media is dropped, so that they and the operator are told. It is cheap enough for every packet.

@@ -73,6 +73,9 @@ func (s *stage) noteProblems(now clock.Time, p *roomPresence) {
 	if sheds := s.shed(now) || s.core.shedder.dropped() > 0; sheds && s.listeners() > 0 {
 		p.shared.Note(now, problem.Video, problem.Shed, "the relay is overloaded, and gives up video to keep the audio")
 	}
+	if s.cutback >= allVideo {
+		p.shared.Note(now, problem.Video, problem.OverAllowance, overAllowance)
+	}
 	p.problems = p.shared.Append(nil, now, room.Nobody)
 	for i := range s.seats {
 		if c := s.seats[i].conn; c != nil {

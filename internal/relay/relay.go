@@ -40,6 +40,7 @@ import (
 	"kiteline.dev/kiteline/internal/relay/packetlog"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/tariff"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -59,6 +60,7 @@ type relay struct {
 	loops    []*loop
 	peers    peers
 	store    *packetlog.Store
+	link     tariff.Pool
 	// publicTCP is where speakers who have no UDP reach any of the loops.
 	publicTCP  netip.AddrPort
 	advertised atomic.Pointer[netip.Addr] // see followOwnName
@@ -244,6 +246,7 @@ const drainNotice = 10 * time.Second
 func (r *relay) followLedger() error {
 	changes := r.node.Mirror.Subscribe()
 	defer changes.Close()
+	r.resizePools()
 	sweep := time.NewTicker(tidyEvery)
 	defer sweep.Stop()
 	for draining := time.Now(); ; {
@@ -257,6 +260,7 @@ func (r *relay) followLedger() error {
 			}
 			if changed.Nodes {
 				r.updatePeers()
+				r.resizePools()
 			}
 		case <-sweep.C:
 			switch left := r.sweep(); {

@@ -311,7 +311,7 @@ func TestACameraOverTheLimitKeepsItsAudioAndIsLoggedOnce(t *testing.T) {
 	var log bytes.Buffer
 	defer slog.SetDefault(slog.Default())
 	slog.SetDefault(slog.New(slog.NewTextHandler(&log, nil)))
-	c := newRealCell(newCell(t))
+	c := newRealCell(newCell(t).idle())
 	cam, listener := c.joinWithCamera(clean, encoding{size: high.size, kbps: 12_000, every: 1, keyBytes: 100_000}), c.join(clean)
 	cam.kbps = 100_000
 	c.run(10 * time.Second)

@@ -65,6 +65,7 @@ type stage struct {
 	ticked   clock.Time
 	tidied   clock.Time
 	dear     bool // it takes much more CPU than its price, so it is served after the rooms that do not
+	cutback  cutback
 	stock    bool // at the last tick, one of its speakers was a client that sends no FEC
 
 	// inherited is when we were assigned a running room, which another relay may have carried.

@@ -13,23 +13,33 @@ import (
 const (
 	receiveTime     = 3 * time.Microsecond // a datagram, with its copies for the mixer and the standby
 	receiveByteTime = time.Nanosecond
-	dtlsTime        = 200 * time.Microsecond // a datagram of a handshake
-	messagesTime    = 7 * time.Microsecond   // messagesPerCost items of feedback
-	sendTime        = 800 * time.Nanosecond  // a packet
+	messagesTime    = 7 * time.Microsecond  // messagesPerCost items of feedback
+	sendTime        = 800 * time.Nanosecond // a packet
 	sendByteTime    = time.Nanosecond
 	// batchTime is for each GSO batch of a listener's tick beyond usualBatches, which are one of video and one of audio.
 	batchTime    = 5 * time.Microsecond
 	usualBatches = 2
+	// retransmitTime is for a retransmission, with the NACK for it.
+	retransmitTime = receiveTime + sendTime + batchTime
 	// trunkCopies is how often a packet leaves on a trunk: to the mixer, and to the standby.
 	trunkCopies = 2
 )
 
+// A poor link is nobody's choice. So retransmissions do not count against a room's allowance, up to
+// excusedLoss of the packets that it is sent, and up to excusedShare of its price.
+const excusedLoss, excusedShare = 0.15, 0.6
+
+// redundantSpeech is G.711 with two levels of RED, in bytes a second. That alone is three times the price of a thin stream.
+const redundantSpeech = 24_000
+
 // A usage is what one room costs this relay. Datagrams that are dropped unread are no part of it, as any stranger can send those.
 type usage struct {
-	cpu    time.Duration // since the last reading
-	bytes  int           // sent, likewise
-	meter  tariff.Meter
-	excess tariff.Cost // at the last reading
+	cpu     time.Duration // since the last reading
+	bytes   int           // sent, likewise
+	packets int           // likewise
+	repairs int           // those of them that were asked for again
+	meter   tariff.Meter
+	excess  tariff.Cost // at the last reading
 }
 
 func (u *usage) received(bytes int) {
@@ -39,9 +49,10 @@ func (u *usage) received(bytes int) {
 func (u *usage) sent(packets, batches, bytes int) {
 	u.cpu += time.Duration(packets)*sendTime + time.Duration(max(0, batches-usualBatches))*batchTime + time.Duration(bytes)*sendByteTime
 	u.bytes += bytes + packets*udpOverhead
+	u.packets += packets
 }
 
-// readUsage compares what the room has used in the time that has elapsed with its price.
+// readUsage compares what the room has used in the time that has elapsed with its allowance.
 func (s *stage) readUsage(elapsed time.Duration) {
 	speakers := 0
 	for i := range s.seats {
@@ -53,9 +64,16 @@ func (s *stage) readUsage(elapsed time.Duration) {
 	if s.stock && !s.assignment.real {
 		price.CPU += int64(tariff.StockSurcharge * float64(price.CPU))
 	}
-	u := &s.usage
-	u.meter.Observe(u.cpu, u.bytes, price, min(elapsed, time.Second))
-	u.cpu, u.bytes, u.excess = 0, 0, u.meter.Excess()
+	u, elapsed := &s.usage, min(elapsed, deliveryLife)
+	repair := min(float64(u.repairs), excusedLoss*float64(u.packets)) * float64(retransmitTime)
+	u.meter.Excuse(time.Duration(min(repair, excusedShare*float64(price.CPU)*float64(elapsed)/1e6)))
+	if u.meter.Speech = 0; s.thin() && !s.assignment.real {
+		u.meter.Speech = price.Bytes / s.assignment.tariff().Stream * redundantSpeech
+	}
+	u.meter.Capped = s.mixerWants.Capped()
+	u.meter.Standby = !s.assignment.primary || s.assignment.ended
+	s.cutBack(u.meter.Observe(u.cpu, u.bytes, price, elapsed))
+	u.cpu, u.bytes, u.packets, u.repairs, u.excess = 0, 0, 0, 0, u.meter.Excess()
 	s.dear = u.excess.CPU > 0
 }
 

@@ -1,8 +1,8 @@
-// Package tariff says what rooms are expected to cost, and measures by how much one costs more.
+// Package tariff says what rooms are expected to cost, and holds each to its allowance.
 //
 // Admission books each room at its price. Speakers choose what they send, so relays and mixers also meter
-// their rooms, and report the excess for admission to add. CPU is in microseconds a second on a core of
-// typical speed, and traffic in bytes a second.
+// their rooms ([Meter]). A room that needs more than its price borrows what its node has not booked ([Pool]),
+// and admission adds that. CPU is in microseconds a second on a core of typical speed, and traffic in bytes a second.
 package tariff
 
 import (
@@ -40,6 +40,9 @@ var (
 // StockSurcharge is how much more a synthetic room costs a relay if it has stock clients, who need a short tick,
 // downlink FEC and transport-cc. journal/admission.md has the measurement.
 const StockSurcharge = 0.4
+
+// Handshake is a relay's CPU time for one connection, from the offer to the keys, on a core of typical speed.
+const Handshake = 1700 * time.Microsecond
 
 // Copies is how many stores keep each pack.
 const Copies = 3
@@ -86,34 +89,3 @@ func (t *Tariff) Stores(speakers int) Cost {
 }
 
 func (t *Tariff) saved(speakers int) int64 { return t.Feed + t.Track*int64(speakers) }
-
-const (
-	// tolerance is how many times its price a room may cost before the rest is counted. A price is a mean,
-	// so it already covers the rooms that talk more or lose more than most.
-	tolerance = 1.5
-	// averagingTime is a Meter's time constant. It hides the handshakes and replays of a failover, in which no guest may be refused.
-	averagingTime = 5 * time.Second
-)
-
-// A Meter compares what one room costs with its price. The zero value is for a new room.
-type Meter struct{ cpu, bytes average }
-
-// Observe takes the CPU time and the bytes that the room used in some time, and its price meanwhile.
-func (m *Meter) Observe(cpu time.Duration, bytes int, price Cost, over time.Duration) {
-	m.cpu.observe(float64(cpu.Microseconds()), float64(price.CPU), over)
-	m.bytes.observe(float64(bytes), float64(price.Bytes), over)
-}
-
-// Excess returns what the room has lately cost beyond the tolerance of its price.
-func (m *Meter) Excess() Cost { return Cost{m.cpu.excess(), m.bytes.excess()} }
-
-// An average is of one resource. The price rises at once and falls no faster than the cost can, so speakers who leave make no excess.
-type average struct{ cost, price float64 }
-
-func (g *average) observe(used, price float64, over time.Duration) {
-	weight := over.Seconds() / (averagingTime + over).Seconds()
-	g.cost += used/(averagingTime+over).Seconds() - g.cost*weight
-	g.price = max(price, g.price+(price-g.price)*weight)
-}
-
-func (g *average) excess() int64 { return int64(max(0, g.cost-tolerance*g.price)) }

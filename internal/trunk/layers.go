@@ -3,6 +3,7 @@ package trunk
 import (
 	"image"
 	"iter"
+	"slices"
 
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -43,6 +44,13 @@ type Want struct {
 	Width, Height uint16
 	// Layers are those that another relay forwards.
 	Layers LayerSet
+	// Capped says that a mixer has no more to spare for the room, so that the relay should lend it nothing either.
+	Capped bool
+}
+
+// Capped reports whether any entry is.
+func (w *Wants) Capped() bool {
+	return slices.ContainsFunc(w[:], func(seat Want) bool { return seat.Capped })
 }
 
 // FilledBy reports whether a picture of some size reaches the tile's edges without being enlarged.
@@ -50,18 +58,22 @@ func (w Want) FilledBy(size image.Point) bool {
 	return size.X >= int(w.Width) || size.Y >= int(w.Height)
 }
 
-const wantSize = 5
+const wantSize = 6
 
 func (w *Wants) append(b []byte) []byte {
 	for _, seat := range w {
-		b = append(le.AppendUint16(le.AppendUint16(b, seat.Width), seat.Height), byte(seat.Layers))
+		var capped byte
+		if seat.Capped {
+			capped = 1
+		}
+		b = append(le.AppendUint16(le.AppendUint16(b, seat.Width), seat.Height), byte(seat.Layers), capped)
 	}
 	return b
 }
 
 func readWants(b []byte) (w Wants) {
 	for i := range w {
-		w[i], b = Want{le.Uint16(b), le.Uint16(b[2:]), LayerSet(b[4])}, b[wantSize:]
+		w[i], b = Want{le.Uint16(b), le.Uint16(b[2:]), LayerSet(b[4]), b[5] != 0}, b[wantSize:]
 	}
 	return w
 }

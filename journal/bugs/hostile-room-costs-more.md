@@ -24,10 +24,10 @@ Starvation, a short tick and catching up change none of these, and an average ov
 
 Datagrams that are dropped unread are not counted, since any stranger can send those.
 
-**What is left.** On a mixer nothing gives way, so cameras that turn dear after the cell has filled use up its reserve. No fixed limit can be near the price: an honest 1080p camera needs up to four times that.
-A limit that tightens while the mixer is full, or a lower priority for a dear room's codec, is untried. It stays a known issue.
+**What was left.** On a mixer nothing gives way, so cameras that turn dear after the cell has filled use up its reserve. No fixed limit can be near the price: an honest 1080p camera needs up to four times that.
+A limit that tightens while the mixer is full, or a lower priority for a dear room's codec, was untried. [An allowance for each room](../allowance.md) has since closed that.
 
 **Cost.** Opus frames of under 10 ms are no longer carried. A heartbeat has one more field. Honest rooms count too: nine who all talk on links that lose 15% take 1.8 rooms' place, and are the first to lose video on a late relay.
 
 **Test.** `TestAFloodOfAudioIsNotPassedOn`, `TestAHostileRoomCostsAboutWhatAdmissionCounts` and `TestADearRoomLosesItsVideoFirst` in internal/relay, `TestOnlyADearRoomHasAnExcess` in internal/mixer, and `TestWhatLimitsAdmission`.
-`TestAHostileRoomCostsAboutItsPrice` in internal/relay and `TestACameraIsHeldToAboutItsPrice` in internal/media/real are expected to fail.
+`TestAHostileRoomCostsAboutItsPrice` in internal/relay and `TestACameraIsHeldToAboutItsPrice` in internal/media/real were expected to fail until then.

@@ -7,11 +7,10 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/tariff"
 )
 
 const (
-	// handshakeCPU is a relay's CPU time for one connection, from the offer to the keys, on a core of typical speed.
-	handshakeCPU = 1700 * time.Microsecond
 	// ConnectTime is about how long a new room's speakers take to connect.
 	ConnectTime = time.Second
 	// handshakeShare is the share of the relays' spare CPU that the handshakes of new rooms may take.
@@ -31,9 +30,9 @@ func decay(age time.Duration) float64 { return math.Exp(-float64(age.Abs()) / fl
 // handshakes returns the core-seconds that it takes to connect a room's speakers to its relay and its standby.
 func handshakes(p *room.Placement) float64 {
 	if p.Standby.Vacant() {
-		return handshakeCPU.Seconds() * float64(p.Booking.Speakers)
+		return tariff.Handshake.Seconds() * float64(p.Booking.Speakers)
 	}
-	return 2 * handshakeCPU.Seconds() * float64(p.Booking.Speakers)
+	return 2 * tariff.Handshake.Seconds() * float64(p.Booking.Speakers)
 }
 
 // count adds a room's part, or with a sign of -1 takes it out again.

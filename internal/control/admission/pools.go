@@ -9,6 +9,7 @@ import (
 	"kiteline.dev/kiteline/internal/control/cell"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/machine"
+	"kiteline.dev/kiteline/internal/tariff"
 )
 
 // A band is the share of a resource that may be booked in a cell that has lost a node. Rooms are
@@ -21,16 +22,16 @@ func (b band) at(margin float64) float64 { return b.rooms + margin*(b.most-b.roo
 var (
 	cpuBand = map[ledger.Role]band{
 		// A relay must stay on time with a quarter of its CPU taken away, while its rooms cost a tenth more than their price.
-		ledger.Relay: {0.54, 0.61},
+		ledger.Relay: {0.54, tariff.RelayShare},
 		// A viewer's buffer hides the delays of the other roles. A guest adds little to a mixer's work.
-		ledger.Mixer: {0.9, 0.94},
+		ledger.Mixer: {0.9, tariff.MixerShare},
 		ledger.Store: {0.85, 0.85},
 		ledger.Edge:  {0.85, 0.85},
 		// Control's use is already capped at controlCores.
 		ledger.Control: {1, 1},
 	}
 	// The rest of a link is for keyframes, and for replays after a failover.
-	linkBand = band{0.8, 0.9}
+	linkBand = band{0.8, tariff.LinkShare}
 )
 
 // A pool is some cores or a network link, and the nodes that cannot use anything else.

@@ -99,6 +99,7 @@ func (e *encoder) try(c *media.Composition) (_ []job.Frame, err error) {
 	}
 	j := job.Job{Format: formatOf(e.profile)}
 	clear(e.charged)
+	e.borrow(c)
 	cast := map[uint64]media.Tile{} // by camera
 	for i, tiles := range c.Frames {
 		scene := e.scene(c, tiles)
@@ -118,7 +119,7 @@ func (e *encoder) try(c *media.Composition) (_ []job.Frame, err error) {
 		case err != nil && outcome.decoding[id]:
 			blame(tile, c.Part, len(outcome.decoding) == 1)
 		case outcome.refused[id] && outcome.took[id] >= j.Terms[id].Budget:
-			cameraOf(tile).fail(overLimit("the video takes too much CPU time to decode; lower its bitrate, resolution or frame rate"))
+			cameraOf(tile).fail(errOverShare(tile.Usage))
 		case outcome.refused[id]:
 			cameraOf(tile).fail(errDamaged)
 		}
@@ -138,7 +139,7 @@ func (e *encoder) terms(cast map[uint64]media.Tile) map[uint64]job.Terms {
 	}
 	for id, tile := range cast {
 		u := tile.Usage
-		affordable := e.charged[id] + savings(u, len(cameras))/cameras[u]
+		affordable := e.charged[id] + savings(u)/cameras[u]
 		terms[id] = job.Terms{Budget: time.Duration(affordable) * nanosPerMB, Alone: work < parallelWork || u.Crashes > 0}
 	}
 	return terms
@@ -167,7 +168,7 @@ func (e *encoder) scene(c *media.Composition, tiles []media.Tile) (scene job.Sce
 			cameraOf(tile).refuse(errBanned)
 			continue
 		}
-		if t, shown := e.advance(tile, c.Part, len(tiles)); shown != nil {
+		if t, shown := e.advance(tile, c.Part); shown != nil {
 			if t.Look = shown.look; shown.number >= shown.camera.wholeFrom {
 				t.Place = places[i]
 			} else {
@@ -191,7 +192,7 @@ func (e *encoder) scene(c *media.Composition, tiles []media.Tile) (scene job.Sce
 // speaker is over their share, that is the one from before, or nil. All that a codec decodes passes through
 // here, replays for a new codec included. But what an earlier encoder has charged for is free once more: that
 // one was replaced because a part was refused, which is not this speaker's doing.
-func (e *encoder) advance(tile media.Tile, part feed.Part, tiles int) (job.Tile, *picture) {
+func (e *encoder) advance(tile media.Tile, part feed.Part) (job.Tile, *picture) {
 	p := tile.Picture.(*picture)
 	last, held := e.decoded[p.camera], job.Tile{Camera: p.camera.id}
 	if p == last || p.unaffordable {
@@ -207,17 +208,17 @@ func (e *encoder) advance(tile media.Tile, part feed.Part, tiles int) (job.Tile,
 	// A new decoder may be a long GOP behind. It takes as many parts as it needs to catch up, and
 	// leaves a part's share for the frames that follow. Its tile is empty meanwhile.
 	affordable, catchingUp := math.MaxInt, last == nil || last.number < p.camera.wholeFrom
-	if earn(tile.Usage, part, tiles); catchingUp {
-		affordable = max(0, savings(tile.Usage, tiles)-share(tiles))
+	if earn(tile.Usage, part); catchingUp {
+		affordable = max(0, savings(tile.Usage)-shareOf(tile.Usage))
 	}
 	n, cost, unpaid := e.price(chain, reset, affordable)
 	if n == 0 {
 		if last == nil {
-			p.camera.refuse(errOverShare(tiles))
+			p.camera.refuse(errOverShare(tile.Usage))
 		}
 		return held, last
 	}
-	if err := charge(tile.Usage, part, tiles, unpaid); err != nil {
+	if err := charge(tile.Usage, unpaid); err != nil {
 		p.unaffordable = true
 		p.camera.fail(err)
 		return held, last

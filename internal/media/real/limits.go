@@ -7,7 +7,6 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/real/job"
-	"kiteline.dev/kiteline/internal/room"
 )
 
 // Ten bytes of video can ask for a whole picture, so a bitrate does not bound the work of decoding.
@@ -19,19 +18,19 @@ const (
 	maxSide         = 256
 	maxReferenceMBs = 34816
 
-	// A speaker may have 1080p at 30 frames/s decoded, and a room nine times 720p at 30, shared equally
-	// among its tiles. Both are in MBs a second, with a quarter more for senders that catch up.
-	speakerRate = maxPicture * 30 * 5 / 4
-	roomRate    = room.MaxSeats * 80 * 45 * 30 * 5 / 4
+	// Every speaker may have 720p at 30 frames/s decoded, and a quarter more for catching up. That is in MBs a second, and
+	// takes at most twice their price. If the mixer can spare it, they may have up to maxShares times as much, which is 0.6 cores.
+	pricedRate = 80 * 45 * 30 * 5 / 4
+	maxShares  = 3.4
 	// burstParts is how many parts' worth a speaker may save up. It lets a new codec catch up from a
-	// keyframe that is 3 s old at the highest rate, and from a far older one at any usual rate.
+	// keyframe that is 2.5 s old at 720p with no loan, and from a far older one with.
 	burstParts = 5
 
 	// A frame counts as at least minFrameCost, and as one MB for every bytesPerMB.
 	minFrameCost = 256
 	bytesPerMB   = 8
 	// nanosPerMB is the CPU time that one MB of work pays for. Honest 720p takes 500 to 1,600 on a busy server.
-	nanosPerMB = 2000
+	nanosPerMB = 1333
 )
 
 // overLimit returns an error that has the mixer report and count why a speaker's media is refused.
@@ -39,33 +38,37 @@ func overLimit(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", media.ErrOverLimit, fmt.Sprintf(format, args...))
 }
 
-// share returns the MBs that each speaker earns in a part with that many tiles.
-func share(tiles int) int { return min(speakerRate, roomRate/max(1, tiles)) / feed.PartsPerSegment }
+// share returns the MBs that a speaker earns in a part, if they have so many times pricedRate.
+func share(times float64) int { return int(times*pricedRate) / feed.PartsPerSegment }
 
-// earn has time pay off a speaker's work, up to a part with that many tiles.
-func earn(u *media.Usage, part feed.Part, tiles int) {
+func shareOf(u *media.Usage) int { return share(1 + u.Loan) }
+
+// earn has time pay off a speaker's work, up to a part.
+func earn(u *media.Usage, part feed.Part) {
 	if part > u.Part {
-		u.Work, u.Part = max(0, u.Work-int(part-u.Part)*share(tiles)), part
+		u.Work, u.Part = max(0, u.Work-int(part-u.Part)*shareOf(u)), part
 	}
 }
 
-// charge books the decoding of cost MBs in a part with that many tiles, unless the speaker has had their share.
-func charge(u *media.Usage, part feed.Part, tiles, cost int) error {
-	perPart := share(tiles)
-	earn(u, part, tiles)
-	if cost > 0 && u.Work+cost > burstParts*perPart {
-		return errOverShare(tiles)
+// charge books the decoding of cost MBs, unless the speaker has had their share.
+func charge(u *media.Usage, cost int) error {
+	if cost > savings(u) {
+		return errOverShare(u)
 	}
 	u.Work += cost
 	return nil
 }
 
-func errOverShare(tiles int) error {
-	return overLimit("the video needs more than %d macroblocks a second; lower its resolution or frame rate", share(tiles)*feed.PartsPerSegment)
+func errOverShare(u *media.Usage) error {
+	const advice = "lower the video's resolution, frame rate or bitrate"
+	if u.Denied {
+		return fmt.Errorf("%w; %s", media.ErrOverAllowance, advice)
+	}
+	return overLimit("decoding takes more than the time for %d macroblocks a second; %s", shareOf(u)*feed.PartsPerSegment, advice)
 }
 
-// savings returns the MBs that a speaker could still be charged, in a part with that many tiles.
-func savings(u *media.Usage, tiles int) int { return max(0, burstParts*share(tiles)-u.Work) }
+// savings returns the MBs that a speaker could still be charged.
+func savings(u *media.Usage) int { return max(0, burstParts*shareOf(u)-u.Work) }
 
 // surcharge books the CPU time that a job's frames took beyond the MBs that were charged for them.
 // Headers cannot show all work: the slices of an H.264 picture, for one, may each cover all of it.

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/real/hostile"
 	"kiteline.dev/kiteline/internal/media/real/job"
@@ -48,18 +47,18 @@ func TestAFrameThatIsOverALimitNeverReachesTheCodec(t *testing.T) {
 func TestRealEncodersFitTheLimits(t *testing.T) {
 	for _, c := range []struct {
 		size, profile string
-		tiles         int
-	}{{"1280x720", "high", room.MaxSeats}, {"1920x1080", "baseline", 3}} {
+		loan          float64
+	}{{"1280x720", "high", 0}, {"1920x1080", "baseline", 1.25}} {
 		stream := ffmpeg(t, nil, "-f", "lavfi", "-i", "testsrc2="+c.size, "-frames", "30", "-pix_fmt", "yuv420p", "-c:v", "libx264",
 			"-profile:v", c.profile, "-b:v", "6M", "-x264-params", "aud=1:bframes=0:slices=8:ref=4", "-f", "h264")
 		frames := bytes.Split(stream, []byte{0, 0, 0, 1, 9})[1:]
-		e, cam, usage := new(encoder), newCamera(), new(media.Usage)
+		e, cam, usage := new(encoder), newCamera(), &media.Usage{Loan: c.loan}
 		for n := range 10 * 30 { // at 30 frames/s
 			tile := media.Tile{Picture: must(cam.Decode(media.H264, hostile.Payloads(frames[n%30][1:]))), Usage: usage}
 			if n < 2*30 {
 				continue // as for a mixer that takes over, and has this much to catch up
 			}
-			_, shown := e.advance(tile, feed.Part(n/15), c.tiles)
+			_, shown := e.advance(tile, feed.Part(n/15))
 			if shown != tile.Picture {
 				t.Fatalf("%v: frame %d was not decoded", c, n)
 			}
@@ -87,15 +86,15 @@ func TestASavedUpChainCostsOnlyItsOwnTileUntilItsNextKeyframe(t *testing.T) {
 
 func TestNoConnectionOrCodecRenewsASpeakersShare(t *testing.T) {
 	const parts, perPart = 20, 15
-	v, usage, decoded := hostile.FullHD(), new(media.Usage), 0
+	v, usage, decoded := hostile.FullHD(), &media.Usage{Loan: 1}, 0
 	keyframe := hostile.Payloads(v.Keyframe())
 	for n := range parts * perPart {
 		tile := media.Tile{Picture: must(newCamera().Decode(media.H264, keyframe)), Usage: usage}
-		if _, shown := new(encoder).advance(tile, feed.Part(n/perPart), 1); shown != nil {
+		if _, shown := new(encoder).advance(tile, feed.Part(n/perPart)); shown != nil {
 			decoded += 3 * maxPicture // with the setting up of two frame buffers
 		}
 	}
-	if most := (parts + burstParts) * speakerRate / feed.PartsPerSegment; decoded > most || decoded < most*9/10 {
+	if most := (parts + burstParts) * share(2); decoded > most || decoded < most*9/10 {
 		t.Errorf("%d macroblocks were decoded, of a share of %d", decoded, most)
 	}
 }
@@ -115,10 +114,9 @@ func TestNineOfTheLargestCamerasFitTheSandbox(t *testing.T) {
 
 // Admission counts what a room costs, but cannot take back the rooms that it has let in.
 func TestACameraIsHeldToAboutItsPrice(t *testing.T) {
-	bug := knownbug.Expect(t, "Cameras that turn dear in a full cell use up the mixers' reserve")
 	price := time.Duration(tariff.Of(&room.Placement{Engine: room.Real}).Decode) * time.Microsecond
 	if allowed := time.Duration(share(1)*feed.PartsPerSegment) * nanosPerMB; allowed > 2*price {
-		bug.Errorf("a camera may take %v a second, and is priced at %v", allowed, price)
+		t.Errorf("a camera may take %v a second, and is priced at %v", allowed, price)
 	}
 }
 

@@ -56,8 +56,8 @@ func TestEveryWayOfRefreshingPlaysFromAnyKeyframeAndThroughATakeover(t *testing.
 
 func TestANewMixerCatchesUpWithALongGOP(t *testing.T) {
 	c := record(t, "color=red:1280x720", "baseline", "-frames", "400", "-g", "400")
-	s := newShowOf(clip{media.H264, c.frames[240:]})
-	for _, frame := range c.frames[:240] {
+	s := newShowOf(clip{media.H264, c.frames[330:]})
+	for _, frame := range c.frames[:330] {
 		s.receive(0, frame)
 	}
 	s.run(8)
@@ -77,7 +77,7 @@ func TestASenderWithOneKeyframeIsShownForAsLongAsTheCodecLives(t *testing.T) {
 			t.Fatalf("frame %d is not decoded", n)
 		}
 	}
-	if _, shown := new(encoder).advance(tile, 0, 1); shown != nil || cam.Refusal() == nil || len(cam.chain) > maxChain {
+	if _, shown := new(encoder).advance(tile, 0); shown != nil || cam.Refusal() == nil || len(cam.chain) > maxChain {
 		t.Errorf("a new codec was given frames without their keyframe, or nobody was told, or %d are held", len(cam.chain))
 	}
 }

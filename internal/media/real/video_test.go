@@ -139,7 +139,7 @@ func TestWorkThatHeadersHideIsChargedByItsCPUTime(t *testing.T) {
 	s, before := newShowOf(record(t, "color=red:640x360", "vp8"), overlapping()), CPUTime()
 	s.run(parts)
 	// The extra two parts' worth is for the rest of the room, and for the frame that uses a budget up.
-	took, most := CPUTime()-before, time.Duration((parts+burstParts+2)*share(2))*nanosPerMB
+	took, most := CPUTime()-before, time.Duration((parts+burstParts+2)*share(maxShares))*nanosPerMB
 	if took > most || len(s.excesses) == 0 || s.refusals[0] != nil {
 		t.Errorf("the codec took %v of at most %v; the cameras were refused for %v and %v", took, most, s.refusals[0], s.excesses)
 	}

@@ -46,7 +46,7 @@ func (a *Aligner) Problems() (list []problem.Problem) {
 
 // refuse counts and notes a frame or a packet that was not decoded.
 func (t *troubles) refuse(at clock.Time, kind media.Kind, err error, report *Report) {
-	if reason := t.note(at, kind, err); reason == problem.OverLimit || reason == problem.Unsupported {
+	if reason := t.note(at, kind, err); errors.Is(err, media.ErrOverLimit) || reason == problem.Unsupported {
 		report.OverLimit++
 	} else {
 		report.Undecodable++
@@ -59,6 +59,8 @@ func (t *troubles) refuse(at clock.Time, kind media.Kind, err error, report *Rep
 func (t *troubles) note(at clock.Time, kind media.Kind, err error) problem.Reason {
 	reason := problem.Undecodable
 	switch {
+	case errors.Is(err, media.ErrOverAllowance):
+		reason = problem.OverAllowance
 	case errors.Is(err, media.ErrOverLimit):
 		reason = problem.OverLimit
 	case errors.Is(err, media.ErrUnsupported):

@@ -1,0 +1,29 @@
+package node
+
+import (
+	"testing"
+
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/machine"
+	"kiteline.dev/kiteline/internal/tariff"
+)
+
+func TestPeersSplitWhatTheyShare(t *testing.T) {
+	ours := machine.Resources{Machine: "a", CPUs: machine.NewCPUSet(0, 1), Cores: 2, LinkMbps: 80, RoomsPerCore: 100}
+	elsewhere, pinned := ours, ours
+	elsewhere.Machine, pinned.CPUs = "b", machine.NewCPUSet(2, 3)
+	self := ledger.Node{Name: "self", Resources: ours}
+	for name, tt := range map[string]struct {
+		peer ledger.Node
+		want tariff.Cost
+	}{
+		"on another machine": {ledger.Node{Resources: elsewhere}, tariff.Cost{CPU: 100_000, Bytes: 9e6}},
+		"on other cores":     {ledger.Node{Resources: pinned}, tariff.Cost{CPU: 100_000, Bytes: 4.5e6}},
+		"on the same cores":  {ledger.Node{Resources: ours}, tariff.Cost{CPU: 50_000, Bytes: 4.5e6}},
+		"that is down":       {ledger.Node{Resources: ours, State: ledger.Down}, tariff.Cost{CPU: 100_000, Bytes: 9e6}},
+	} {
+		if got := capacity(self, []ledger.Node{self, tt.peer}, 0.5, tariff.Cost{CPU: 1000, Bytes: 1e6}); got != tt.want {
+			t.Errorf("with a peer %s: %+v, want %+v", name, got, tt.want)
+		}
+	}
+}

@@ -1,0 +1,118 @@
+package relay
+
+import (
+	"cmp"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/problem"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/tariff"
+)
+
+// A cutback is what a room goes without while it is over its allowance. Each includes those before it. A room goes one
+// further with each reading at which it still uses too much, and has everything back once it has made up for that.
+type cutback uint8
+
+const (
+	noCutback    cutback = iota
+	dearestVideo         // that of the speakers who send more than the room's mean
+	allVideo             // also what comes by the other relay
+	allButPlain          // audio and feedback beyond what a plain client sends
+)
+
+// These are what a plain client sends, as costs in a token bucket. So much is taken from a speaker whatever their room has used.
+const (
+	// Audio in frames of 20 ms with some retransmissions, at up to 250 kbit/s.
+	plainAudioCost, plainAudioByteCost = 16 * time.Millisecond, 32 * time.Microsecond
+	// Reports and transport-cc.
+	plainFeedbackCost = 40 * time.Millisecond
+	// A seat's connections: as many at once as a speaker may offer, and then one in 10 s.
+	plainOfferCost  = 10 * time.Second
+	plainOfferBurst = offerBurst / offerCost * plainOfferCost
+)
+
+const overAllowance = "the room needs more than it has booked, and its nodes have no more to spare; lower the bitrate, or turn a camera off"
+
+// resizePools gives each loop its part of the relay's cores, of which it can use at most one.
+func (r *relay) resizePools() {
+	price := tariff.Of(&room.Placement{}).Relay(benchmarkSpeakers)
+	size := r.node.Capacity(tariff.RelayShare, price)
+	oneCore := tariff.RelayShare * cmp.Or(r.node.RoomsPerCore*float64(price.CPU), 1e6)
+	size.CPU = min(size.CPU/int64(len(r.loops)), int64(oneCore))
+	for _, l := range r.loops {
+		l.core.pools.Resize(size)
+	}
+}
+
+// cutBack takes the room's standing at a reading.
+func (s *stage) cutBack(standing tariff.Standing) {
+	switch {
+	case standing == tariff.Within:
+		s.cutback = noCutback
+	case s.cutback == noCutback:
+		s.cutback = dearestVideo
+		s.core.counts[countOverAllowance]++
+		s.markDearest()
+	case standing == tariff.Over:
+		s.cutback = min(s.cutback+1, allButPlain)
+	}
+	for i := range s.seats {
+		if c := s.seats[i].conn; c != nil {
+			c.policer.offered -= c.policer.offered / 8 // It remembers about a GOP.
+		}
+	}
+}
+
+func (s *stage) markDearest() {
+	var sum, senders time.Duration
+	for i := range s.seats {
+		if c := s.seats[i].conn; c != nil {
+			sum, senders = sum+c.policer.offered, senders+1
+		}
+	}
+	for i := range s.seats {
+		if c := s.seats[i].conn; c != nil {
+			c.policer.dearest = c.policer.offered*senders >= sum
+		}
+	}
+}
+
+// affordsMedia reports whether a room that is cut back still takes an RTP datagram.
+func (c *conn) affordsMedia(now clock.Time, kind rtc.Kind, size int) bool {
+	switch {
+	case kind != rtc.Video:
+		return c.affordsAudio(now, &c.policer.plainAudio, max(plainAudioCost, time.Duration(size)*plainAudioByteCost))
+	case c.stage.cutback == dearestVideo && !c.policer.dearest:
+		return true
+	}
+	c.report(now, problem.Video, problem.OverAllowance, overAllowance)
+	return false
+}
+
+// affordsAudio is asked for each datagram, and again for each frame, since RED can bring several.
+func (c *conn) affordsAudio(now clock.Time, plain *tokenBucket, cost time.Duration) bool {
+	if plain.take(now, cost, connBurst) || c.stage.cutback < allButPlain {
+		return true
+	}
+	c.report(now, problem.Audio, problem.OverAllowance, overAllowance)
+	return false
+}
+
+// affordsFeedback reports whether a room that is cut back still takes some RTCP.
+func (c *conn) affordsFeedback(now clock.Time) bool {
+	return c.policer.plainFeedback.take(now, plainFeedbackCost, connBurst) || c.stage.cutback < allButPlain
+}
+
+// affordsConnection reports whether a seat may begin another connection. Those of a plain client are in the room's price.
+func (s *stage) affordsConnection(now clock.Time, seat *seat) bool {
+	if seat.plainOffers.take(now, plainOfferCost, plainOfferBurst) {
+		return true
+	}
+	if s.cutback != noCutback {
+		return false
+	}
+	s.usage.cpu += tariff.Handshake
+	return true
+}
