@@ -2,10 +2,10 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"math"
 	"net/http"
 	"net/http/httptest"
@@ -14,10 +14,17 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/pion/rtcp"
+	"github.com/pion/rtp"
+	"github.com/pion/webrtc/v4"
+	"github.com/pion/webrtc/v4/pkg/media/oggwriter"
+
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/lab/scenario"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/up"
@@ -54,8 +61,8 @@ func (v voice) record(t *testing.T, skip int, format string) []byte {
 	return ffmpegFrom(t, nil, append([]string{"-f", "lavfi", "-i", v.speech(skip), "-t", length}, strings.Fields(format)...)...)
 }
 
-// speakIn seats a voice in a browser. The page's `heard` has when it first heard each word of another speaker.
-func (v voice) speakIn(c *cell, b *browser) *browser {
+// speakIn seats a voice in a browser.
+func (v voice) speakIn(c *cell, b *browser) {
 	wav := v.record(c.t, 0, "-f wav")
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
@@ -63,34 +70,72 @@ func (v voice) speakIn(c *cell, b *browser) *browser {
 	}))
 	defer server.Close()
 	eval[any](b, paint+`
-		const {Control, Speaker} = await import(%q), audio = new AudioContext({sampleRate: 48000}), media = paint(%q);
-		const mouth = new AudioBufferSourceNode(audio, {loop: true, buffer: await audio.decodeAudioData(await (await fetch(%q)).arrayBuffer())});
-		media.addTrack(mouth.connect(audio.createMediaStreamDestination()).stream.getAudioTracks()[0]);
-		mouth.start();
-		await audio.resume();
+		const {Control, Speaker} = await import(%q), media = paint(%q);
+		window.mouth = Object.assign(new Audio(URL.createObjectURL(await (await fetch(%q)).blob())), {loop: true});
+		await new Promise((done) => (mouth.oncanplay = done));
+		const sound = (mouth.mozCaptureStream ?? mouth.captureStream).call(mouth);
+		await mouth.play();
+		media.addTrack(sound.getAudioTracks()[0]);
 		window.speaker = new Speaker(new Control(%s, %q), media);
-		const ear = new AnalyserNode(audio, {fftSize: 16384, smoothingTimeConstant: 0}), playing = new Map(), levels = new Float32Array(8192);
-		window.heard = {}, window.lastHeard = {};
-		setInterval(() => {
-			for (const {self, stream} of speaker.seats) {
-				const [track] = self || !stream ? [] : stream.getAudioTracks();
-				if (!track || playing.has(track)) continue;
-				const srcObject = new MediaStream([track]), source = audio.createMediaStreamSource(srcObject);
-				playing.set(track, [Object.assign(new Audio(), {srcObject, autoplay: true}), source, source.connect(ear)]);
+		await speaker.join();`, c.Edges[0]+"/static/client/kiteline.js", "#"+v.colour[2:], server.URL, must(json.Marshal(c.API)), v.Token)
+}
+
+var silentOpus = []byte{0xF8, 0xFF, 0xFE}
+
+// A heardPacket is some Opus that reached a listener.
+type heardPacket struct {
+	payload []byte
+	at      time.Time
+}
+
+// listenAt seats a muted guest at one relay, and returns what gives the packets that they have heard of a speaker.
+// A busy browser garbles some of its own words, so these are the measure of what was said.
+func (c *cell) listenAt(id room.ID, relay string) (heardOf func(room.Speaker) []heardPacket) {
+	ctx, guest := c.t.Context(), c.seatNewGuest(id)
+	must(c.operator.Change(ctx, id, room.Mute, guest.Speaker))
+	peer, _ := newPeer(nil)
+	context.AfterFunc(ctx, func() { _ = peer.Close() })
+	var mu sync.Mutex
+	heard := map[room.Speaker][]heardPacket{}
+	peer.OnTrack(func(track *webrtc.TrackRemote, _ *webrtc.RTPReceiver) {
+		for p, _, err := track.ReadRTP(); err == nil; p, _, err = track.ReadRTP() {
+			if track.Kind() == webrtc.RTPCodecTypeAudio {
+				mu.Lock()
+				heard[room.Speaker(p.CSRC[0])] = append(heard[room.Speaker(p.CSRC[0])], heardPacket{p.Payload, time.Now()})
+				mu.Unlock()
 			}
-			ear.getFloatFrequencyData(levels);
-			const level = (word) => levels[Math.round((%d + %d * word) * ear.fftSize / audio.sampleRate)];
-			for (let word = 0; word < %d; word++) {
-				if (level(word) > -35 && level(word) > Math.max(level(word - 1), level(word + 1)) + 10) {
-					lastHeard[word] = Date.now();
-					heard[word] ??= Date.now();
-				}
-			}
-		}, 40);
-		await speaker.join();`,
-		c.Edges[0]+"/static/client/kiteline.js", "#"+v.colour[2:],
-		server.URL, must(json.Marshal(c.API)), v.Token, lowestWord, wordStep, 4*wordsPerVoice)
-	return b
+		}
+	})
+	check(peer.SetLocalDescription(must(peer.CreateOffer(nil))))
+	answer := must(c.operator.As(guest.Token).Offer(ctx, id, relay, peer.LocalDescription().SDP))
+	check(peer.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeAnswer, SDP: answer.SDP}))
+	go func() {
+		for clock.Sleep(ctx, 250*time.Millisecond) { // A muted speaker's reports say where they listen.
+			_ = peer.WriteRTCP([]rtcp.Packet{&rtcp.SenderReport{SSRC: 1}})
+		}
+	}()
+	return func(who room.Speaker) []heardPacket {
+		mu.Lock()
+		defer mu.Unlock()
+		return slices.Clone(heard[who])
+	}
+}
+
+// decodePackets puts a silence wherever packets stopped coming, which keeps two words apart.
+func decodePackets(packets []heardPacket) sound {
+	var payloads [][]byte
+	for i, p := range packets {
+		if i > 0 && p.at.Sub(packets[i-1].at) >= 450*time.Millisecond {
+			payloads = append(payloads, slices.Repeat([][]byte{silentOpus}, 25)...)
+		}
+		payloads = append(payloads, p.payload)
+	}
+	var file bytes.Buffer
+	ogg := must(oggwriter.NewWith(&file, 48000, 2))
+	for i, payload := range payloads {
+		check(ogg.WriteRTP(&rtp.Packet{Header: rtp.Header{Timestamp: uint32(960 * (i + 1))}, Payload: payload}))
+	}
+	return decodeSound(file.Bytes())
 }
 
 // encode starts a voice's WHIP encoder, at one of its words. Neither kind heeds a request for a keyframe.
@@ -112,39 +157,53 @@ func (v voice) encode(c *cell, id room.ID, skip int) *exec.Cmd {
 	return cmd
 }
 
-// wordLevels returns how loud each word is at its best in a recording, as a share of how it was said.
-func wordLevels(file []byte, words []int) map[int]float64 {
-	const rate = 16000
+// A sound is a recording's samples, from -1 to 1, at soundRate.
+type sound []float64
+
+const soundRate = 16000
+
+func decodeSound(file []byte) (s sound) {
 	cmd := exec.Command("ffmpeg", strings.Fields("-v error -i - -vn -ac 1 -ar 16000 -f s16le -")...)
 	cmd.Stdin = bytes.NewReader(file)
 	pcm, _ := cmd.Output() // A track may have no audio.
-	window, levels := make([]float64, int(rate*wordLength.Seconds())), map[int]float64{}
-	for ; len(pcm) >= 2*len(window); pcm = pcm[len(window)/2:] {
-		for i := range window {
-			hann := math.Pow(math.Sin(math.Pi*float64(i)/float64(len(window))), 2)
-			window[i] = hann * float64(int16(binary.LittleEndian.Uint16(pcm[2*i:]))) / math.MaxInt16
-		}
-		for _, word := range words {
-			// A cut that puts a drifting clock right shifts the phase, and so spreads a word over the nearest frequencies.
-			var power float64
-			for bin := -2.0; bin <= 2; bin++ {
-				power += powerAt(window, (float64(lowestWord+wordStep*word)+bin/wordLength.Seconds())/rate)
-			}
-			whole := wordLevel * float64(len(window)) * math.Sqrt(35.0/512)
-			levels[word] = max(levels[word], math.Sqrt(power)/whole)
-		}
+	for sample := range slices.Chunk(pcm, 2) {
+		s = append(s, float64(int16(binary.LittleEndian.Uint16(sample)))/math.MaxInt16)
 	}
-	return levels
+	return slices.Concat(make(sound, soundRate), s, make(sound, soundRate))
 }
 
-// powerAt returns the power of a frequency, in cycles a sample, by Goertzel's algorithm.
-func powerAt(samples []float64, frequency float64) float64 {
-	var a, b float64
-	factor := 2 * math.Cos(2*math.Pi*frequency)
-	for _, sample := range samples {
-		a, b = sample+factor*a-b, a
+// powers returns the power at a word's pitch in Hann windows of some size, a quarter of that apart, by Goertzel's algorithm.
+func (s sound) powers(word, size int) (powers []float64) {
+	factor, hann := 2*math.Cos(2*math.Pi*float64(lowestWord+wordStep*word)/soundRate), make([]float64, size)
+	for i := range hann {
+		hann[i] = math.Pow(math.Sin(math.Pi*float64(i)/float64(size)), 2)
 	}
-	return a*a + b*b - factor*a*b
+	for ; len(s) >= size; s = s[size/4:] {
+		var a, b float64
+		for i, weight := range hann {
+			a, b = weight*s[i]+factor*a-b, a
+		}
+		powers = append(powers, a*a+b*b-factor*a*b)
+	}
+	return powers
+}
+
+// share returns how much of a word's energy is in the sound. Long windows tell it from the words before and
+// after it. Short ones measure it, since a gap that follows a sender's slow clock loses nothing, but shifts its phase.
+func (s sound) share(word int) (share float64) {
+	const long, short = int(soundRate * wordLength / time.Second), soundRate / 50
+	powers := s.powers(word, long)
+	start := slices.Index(powers, slices.Max(powers)) * long / 4
+	at := s[start:][:long]
+	for other := word - 8; other <= word+8; other++ {
+		if other != word && at.powers(other, long)[0] >= slices.Max(powers) {
+			return 0
+		}
+	}
+	for _, power := range s[start-long/2:][:2*long].powers(word, short) {
+		share += power / math.Pow(wordLevel*float64(short)/4, 2) * float64(short/4)
+	}
+	return share / (float64(long) * 3 / 8)
 }
 
 // expectFaces waits for a segment of the feed that has the colour of each voice.
@@ -180,38 +239,31 @@ func TestEveryWordOfARealShowIsKeptThroughTheDeathOfARelayAndAMixer(t *testing.T
 		v.Invitation, v.first = must(c.operator.Invite(t.Context(), id)), i*wordsPerVoice
 		voices = append(voices, v)
 	}
-	far := c.behind(scenario.Link{Delay: 300 * time.Millisecond}, 1, false)
-	near := openFirefox(t, c.API[0]+"/healthz", prefs{"media.cubeb.force_mock_context": true}) // Its Web Audio needs a sound card.
-	listeners, encoders := []*browser{voices[0].speakIn(c, far), voices[1].speakIn(c, near)}, map[voice]*exec.Cmd{}
+	placed := must(c.operator.Room(t.Context(), id))
+	heardOf := c.listenAt(id, placed.Standby)
+	far, near := c.behind(scenario.Link{Delay: 300 * time.Millisecond}, 1, false), openFirefox(t, c.API[0]+"/healthz", nil)
+	voices[0].speakIn(c, far)
+	voices[1].speakIn(c, near)
+	encoders := map[voice]*exec.Cmd{}
 	for _, v := range voices[2:] {
 		encoders[v] = v.encode(c, id, 0)
 	}
 
-	heard := map[int]time.Time{}
 	allAreHeard := func() {
 		t.Helper()
-		since := time.Now()
-		eventually(t, "six more words of every speaker", func() bool {
-			counts, lately := map[int]int{}, map[int]int64{}
-			for _, b := range listeners {
-				for word, at := range eval[map[int]int64](b, "return heard") {
-					heard[word] = time.UnixMilli(at) // The nearer listener's time stands.
-				}
-				maps.Copy(lately, eval[map[int]int64](b, "return lastHeard"))
-			}
-			for word, at := range lately {
-				if at > since.UnixMilli() {
-					counts[word/wordsPerVoice]++
-				}
-			}
-			return !slices.ContainsFunc(voices, func(v voice) bool { return counts[v.first/wordsPerVoice] < 6 })
-		})
+		before := map[voice]int{}
+		for _, v := range voices {
+			before[v] = len(heardOf(v.Speaker))
+		}
+		for _, v := range voices {
+			eventually(t, "4 s more of "+v.name, func() bool { return len(heardOf(v.Speaker)) >= before[v]+200 })
+		}
 		c.expectFaces(id, voices)
 	}
 	allAreHeard()
-	placed := must(c.operator.Room(t.Context(), id))
 	killed := time.Now()
 	c.kill(placed.Relay)
+	dead := time.Now()
 	eventually(t, "another relay", func() bool { return must(c.operator.Room(t.Context(), id)).Relay != placed.Relay })
 	for v, cmd := range encoders {
 		_ = cmd.Process.Kill()
@@ -221,20 +273,17 @@ func TestEveryWordOfARealShowIsKeptThroughTheDeathOfARelayAndAMixer(t *testing.T
 	c.kill(placed.Mixer)
 	c.letRun(id, 2)
 	allAreHeard()
-	c.letRun(id, 2) // What is said in the 1.5 s before the end may be left out.
+	c.letRun(id, 1)
+	ended := time.Now()
 	c.end(id)
 
-	recording := download(t, c.file(id, "recording.mp4"))
+	// Only the dead relay may have had its last 500 ms, and the 1.5 s before the end may be left out.
+	excused := func(p heardPacket) bool {
+		return killed.Sub(p.at) < 500*time.Millisecond && p.at.Before(dead) || ended.Sub(p.at) < 1500*time.Millisecond
+	}
+	feed := decodeSound(download(t, c.file(id, "recording.mp4")))
 	for _, v := range voices {
-		var words []int
-		for word, at := range heard {
-			// Only the dead relay may have had its last 500 ms. A word is heard up to 1 s after its start has passed there.
-			atDeath := at.Sub(killed) > -500*time.Millisecond && at.Sub(killed) < time.Second
-			if !atDeath && word/wordsPerVoice == v.first/wordsPerVoice {
-				words = append(words, word)
-			}
-		}
-		v.expectKept(c, id, recording, words)
+		v.expectKept(c, id, feed, slices.DeleteFunc(heardOf(v.Speaker), excused))
 		if v.name == "libdatachannel" {
 			timer := time.AfterFunc(20*time.Second, func() { _ = encoders[v].Process.Kill() })
 			if err := encoders[v].Wait(); !timer.Stop() {
@@ -244,23 +293,32 @@ func TestEveryWordOfARealShowIsKeptThroughTheDeathOfARelayAndAMixer(t *testing.T
 	}
 }
 
-// expectKept fails unless each of a voice's words is in the feed or in its saved track, or partly in each.
-func (v voice) expectKept(c *cell, id room.ID, recording []byte, words []int) {
-	const audible = 0.7
-	mixed, saved, inFeed := wordLevels(recording, words), map[int]float64{}, 0
-	for _, file := range c.trackFiles(id, v.Speaker) {
-		for word, level := range wordLevels(file, words) {
-			saved[word] += level
+// expectKept fails unless the feed has all that was heard of each of a voice's words, but for the very packets that are in its saved track.
+func (v voice) expectKept(c *cell, id room.ID, feed sound, packets []heardPacket) {
+	const tolerance = 0.2 // The feed's decoder has had other packets before than the listener's.
+	heard, saved := decodePackets(packets), map[string]bool{}
+	for _, frame := range c.savedTrack(id, v.Speaker) {
+		saved[string(frame.Data)] = true
+	}
+	for i, p := range packets {
+		if saved[string(p.payload)] {
+			packets[i].payload = silentOpus
 		}
 	}
-	for _, word := range words {
-		if mixed[word] >= audible {
+	unsaved, words, inFeed := decodePackets(packets), 0, 0
+	for word := v.first; word < v.first+wordsPerVoice; word++ {
+		said := min(1, heard.share(word))
+		if said < 0.5 {
+			continue
+		}
+		words++
+		if mixed := feed.share(word); mixed >= said-tolerance {
 			inFeed++
-		} else if mixed[word]+saved[word] < audible {
-			c.t.Errorf("word %d of %s was heard, and is at %.2f in the feed and %.2f in their track", word-v.first, v.name, mixed[word], saved[word])
+		} else if owed := min(said, unsaved.share(word)); mixed < owed-tolerance {
+			c.t.Errorf("of %s's word %d, %.2f was heard and is not in their track, and %.2f is in the feed", v.name, word-v.first, owed, mixed)
 		}
 	}
-	if c.t.Logf("%s: %d words were heard, and %d are in the feed", v.name, len(words), inFeed); 2*inFeed < len(words) {
-		c.t.Errorf("most of %s is missing from the feed", v.name)
+	if c.t.Logf("%s: %d words were heard, and %d are in the feed", v.name, words, inFeed); words < 12 || 2*inFeed < words {
+		c.t.Errorf("most of %s is missing", v.name)
 	}
 }

@@ -23,3 +23,9 @@ Only browsers, pion and GStreamer had been run against a relay. FFmpeg 9 and lib
 - **Clicks in FFmpeg's sound**, twice a second, looked like ours. Its timestamps ran 5% fast, which FFmpeg 9 does with `-re` on two inputs. With `-re` on one there was one click in 12 s, and with `-readrate_catchup 1` none.
 
 The mixer also loads FFmpeg 8 and 9 now. `pict_type` has moved there, and with the old offset 9 made no forced keyframe. 9 passed the engine's tests of composition, colour, shape and refresh. 8 was not run.
+
+## The show's first oracle was wrong
+
+`TestEveryWordOfARealShow...` first had the browsers listen by Web Audio, and wanted each word that they noticed to be whole in the recording. It failed on a loaded machine.
+Firefox's Web Audio needs a mock sound card there, whose clock ran at 75 to 81% of real time, so it was rightly mixed late. And whole tracks showed that a starved browser sends some words
+at 0.6 of their energy. The listener is now a stock PeerConnection at the standby. Each packet that it got must be in the saved track byte for byte, or its share of the word in the feed.
