@@ -55,6 +55,8 @@ type coverage struct {
 	covered spans
 	// linkedTo is where the present link's copy has got to.
 	linkedTo clock.Time
+	// storedTo is set for an earlier run of this relay. It is where its log in our folder ends, on the room clock.
+	storedTo clock.Time
 }
 
 // peerCoverage returns that of the room's other relay, or nil if it has none.
@@ -78,6 +80,19 @@ func (s *stage) reassign(now clock.Time, from *assignment) {
 	if s.assignment.shelved && from.ended {
 		for i := range s.coverage {
 			s.coverage[i].covered.add(now.Add(longestMediaGap-room.MoveTime), never)
+		}
+	}
+}
+
+// coverEarlierRuns lets the relay speak for the sources that it was before a restart, as far as its folder has their logs.
+// Their offsets would otherwise stand still, and what a mixer takes from those logs would be handed in as well.
+func (s *stage) coverEarlierRuns(name string, sources []room.Source) {
+	for _, source := range sources {
+		if source.Node != name {
+			continue
+		}
+		if upTo := s.core.store.Watermark(s.assignment.room, source.ID); upTo != 0 {
+			s.coverage = append(s.coverage, coverage{source: source.ID, storedTo: upTo})
 		}
 	}
 }
@@ -142,14 +157,21 @@ func (s *subscription) reportCopies(now clock.Time, to *subscriber) {
 		return
 	}
 	s.stage.gather(now)
-	lead := s.stage.core.lead
-	say := func(kind trunk.Kind, source uint64, upTo clock.Time) {
+	lead, lost := s.stage.core.lead, s.stage.core.store.LostUpTo()
+	say := func(kind trunk.Kind, source uint64, had spans, from clock.Time) {
+		upTo := had.reach(from)
+		if lost != 0 && lost > from.Add(lead) { // The source may still have what we have dropped. This takes back any earlier word.
+			upTo = min(upTo, from+1)
+		}
 		if upTo != 0 {
 			to.say(trunk.Message{Kind: kind, ID: s.id, Source: source, UpTo: min(upTo, never/2).Add(lead)})
 		}
 	}
 	for _, c := range s.stage.coverage {
-		say(trunk.Copied, c.source, c.copied.reach(max(0, s.offsets.Of(c.source).Add(-lead))))
-		say(trunk.Covered, c.source, c.covered.reach(s.next))
+		if c.storedTo != 0 {
+			c.copied = spans{{0, c.storedTo.Add(-lead)}}
+		}
+		say(trunk.Copied, c.source, c.copied, max(0, s.offsets.Of(c.source).Add(-lead)))
+		say(trunk.Covered, c.source, c.covered, s.next)
 	}
 }

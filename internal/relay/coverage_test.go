@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -166,5 +167,39 @@ func TestACopysWatermarkStopsWhereItsLinkDid(t *testing.T) {
 	}
 	if c.run(2 * time.Second); !mixer.mayGoOn() || mixer.copied > paused || paused.Sub(mixer.copied) > spareEvery {
 		t.Errorf("the feed may go on: %v; the copy is called whole up to %v before the pause", mixer.mayGoOn(), paused.Sub(mixer.copied))
+	}
+}
+
+// The primary may only be cut off from the mixer, with all of its log.
+func TestARelayThatHasDroppedSomeOfItsCopyDoesNotSpeakForTheOther(t *testing.T) {
+	for free, complete := range map[int64]bool{1 << 40: true, 0: false} {
+		c, _ := withStores(t, 1<<20)
+		r, since := c.relays[standby], c.now
+		r.core.store.Space = withFree(free)
+		c.run(30 * time.Second)
+		mixer := r.detour(since)
+		c.run(time.Second)
+		if later := since.Add(time.Second); mixer.copied > later != complete || mixer.covered > later != complete {
+			t.Errorf("with %d bytes free, it has copied %v and covers %v", free, mixer.copied.Sub(since), mixer.covered.Sub(since))
+		}
+	}
+}
+
+func TestARestartedRelayGivesTheWatermarkOfItsOwnOldLog(t *testing.T) {
+	c, guests := withStores(t, 1<<30)
+	r, since := c.relays[primary], c.now
+	c.run(5 * time.Second)
+	died := c.now
+	r.restart()
+	r.core.stagesByRoom[testRoom].coverEarlierRuns("own", []room.Source{{ID: 1, Node: "own"}, {ID: 2, Node: "other"}})
+	mixer := r.mixer(1, since)
+	c.run(time.Second)
+	if early := died.Sub(mixer.copied); early < 0 || early > 400*ms {
+		t.Fatalf("the watermark is %v before the relay's death", early)
+	}
+	mixer.expectAll(since, mixer.copied.Add(-100*ms), guests...)
+	r.core.store.End(testRoom, feed.Offsets{{Source: 1, Before: mixer.copied.Add(r.core.lead)}})
+	if u := r.core.store.Late(1); u != nil {
+		t.Error("what the mixer has had is handed in as well")
 	}
 }

@@ -54,6 +54,7 @@ func (r *relay) shelveStored() {
 		p.told, r.rooms[id] = toldSeats{mixer: state.Placement.Mixer, layout: layoutOf(&state.Seats)}, p
 		p.loop.post(func(now clock.Time) {
 			p.loop.core.carry(now, assignment{room: id, opened: state.Placement.Booking.At, shelved: true})
+			p.loop.core.stagesByRoom[id].coverEarlierRuns(r.node.Name, state.Placement.Sources)
 		})
 	}
 }

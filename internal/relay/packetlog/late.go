@@ -26,19 +26,24 @@ type share struct {
 // Late returns the next upload, of at most so many rooms, or nil if nothing is late. It may wait for the disk.
 // Until HandedIn is called, the same packets stay late.
 func (s *Store) Late(rooms int) *Upload {
-	u := &Upload{shares: s.lateShares(rooms)}
-	if len(u.shares) == 0 {
-		return nil
-	}
-	for _, sh := range u.shares {
+	u := new(Upload)
+	for _, sh := range s.lateShares(rooms) {
 		var runs []trunk.Run
-		for _, b := range sh.blocks {
-			runs = slices.AppendSeq(runs, runsOf(s.load(b)))
+		sh.blocks = slices.DeleteFunc(sh.blocks, func(b *block) (staysLate bool) {
+			data, err := s.load(b)
+			runs = slices.AppendSeq(runs, runsOf(data))
+			return err != nil
+		})
+		if len(sh.blocks) > 0 {
+			u.shares = append(u.shares, sh)
 		}
 		slices.SortStableFunc(runs, func(a, b trunk.Run) int { return cmp.Compare(a.Arrived, b.Arrived) })
 		if unsaved := withContext(runs, sh.offsets); len(unsaved) > 0 {
 			u.Logs = append(u.Logs, addendum.Log{Room: sh.room.id, Runs: unsaved})
 		}
+	}
+	if len(u.shares) == 0 {
+		return nil
 	}
 	return u
 }

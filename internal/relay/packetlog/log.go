@@ -122,7 +122,7 @@ func raise(offsets, to feed.Offsets) feed.Offsets {
 			offsets = append(offsets, o)
 		}
 	}
-	return offsets[max(0, len(offsets)-2*room.MaxSources):]
+	return offsets.Latest(2 * room.MaxSources)
 }
 
 // Safe returns the capture time before which no mixer needs packets.

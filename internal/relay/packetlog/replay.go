@@ -157,7 +157,7 @@ func (s *Store) read() {
 	for _, r := range reads {
 		for i, b := range r.blocks {
 			if r.data[i] == nil {
-				r.data[i] = s.load(b)
+				r.data[i], _ = s.load(b) // A feed does not wait for a disk that fails.
 			}
 		}
 		r.done.Store(true)

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/space"
@@ -42,6 +43,7 @@ type extent struct {
 type entry struct {
 	Summary  summary
 	Extent   extent
+	Lost     clock.Time // what LostUpTo is to say after a restart
 	NameSize uint8
 }
 
@@ -64,6 +66,7 @@ type write struct {
 	id     room.ID
 	bytes  []byte
 	placed extent
+	lost   clock.Time
 }
 
 // encodeBatch returns the batch of some writes that is to lie at an offset, and places each.
@@ -77,7 +80,7 @@ func encodeBatch(offset int64, writes []write) []byte {
 	for i := range writes {
 		w := &writes[i]
 		w.placed = extent{offset + int64(len(batch)), uint32(len(w.bytes)), feed.Checksum(w.bytes)}
-		table, _ = binary.Append(table, le, entry{w.summary, w.placed, uint8(len(w.id))}) // It fails only for types of no fixed size.
+		table, _ = binary.Append(table, le, entry{w.summary, w.placed, w.lost, uint8(len(w.id))}) // It fails only for types of no fixed size.
 		table, batch = append(table, w.id...), append(batch, w.bytes...)
 	}
 	le.PutUint32(batch, uint32(len(table)))
@@ -88,13 +91,16 @@ func encodeBatch(offset int64, writes []write) []byte {
 // scan lists the blocks of the folder's segments.
 func (s *Store) scan() {
 	files, _ := os.ReadDir(s.dir) // It is made with the first segment.
+	intact := true
 	for _, file := range files {
 		g := new(segment)
 		if _, err := fmt.Sscanf(file.Name(), segmentName, &g.number); err != nil || file.Name() != filepath.Base(s.pathOf(g)) {
 			continue
 		}
 		s.segments = append(s.segments, g)
-		switch err := s.scanSegment(g); {
+		err := s.scanSegment(g)
+		intact = intact && err == nil
+		switch {
 		case errors.Is(err, errDamaged):
 			slog.Warn("the end of a file of the packet log is torn or damaged, and is left out", "file", s.pathOf(g))
 		case err != nil:
@@ -102,6 +108,13 @@ func (s *Store) scan() {
 			slog.Error("a file of the packet log cannot be read; mend the disk and restart the relay", "file", s.pathOf(g), "err", err)
 		}
 		s.take(space.Amount{Bytes: g.size, Inodes: 1})
+	}
+	if !intact { // Nothing says from when the missing blocks were.
+		for _, g := range s.segments {
+			for _, b := range g.blocks {
+				s.lost = max(s.lost, b.Arrived)
+			}
+		}
 	}
 	s.convert(files)
 }
@@ -131,6 +144,7 @@ func (s *Store) scanSegment(g *segment) error {
 			b := &block{summary: e.Summary}
 			s.list(room.ID(table[entrySize:][:e.NameSize]), b)
 			g.place(b, e.Extent)
+			s.lost = max(s.lost, e.Lost)
 			table = table[entrySize+int(e.NameSize):]
 		}
 	}
@@ -176,20 +190,21 @@ func (g *segment) place(b *block, at extent) {
 const readTries = 3
 
 // load returns a block's data, from memory or from the disk. It returns none of one that has been released, or that the disk has lost.
-func (s *Store) load(b *block) []byte {
+// It fails only if a later try may succeed, as when the process has run out of file descriptors.
+func (s *Store) load(b *block) ([]byte, error) {
 	var err error
 	for range readTries {
 		s.mu.Lock()
 		data, released, g, at := b.data, b.released, b.segment, b.extent
 		s.mu.Unlock()
 		if data != nil || released || g == nil {
-			return data
+			return data, nil
 		}
 		var file *os.File
 		if file, err = os.Open(s.pathOf(g)); err == nil {
 			data, err = at.read(file)
 			if file.Close(); err == nil {
-				return data
+				return data, nil
 			}
 		}
 	}
@@ -198,6 +213,9 @@ func (s *Store) load(b *block) []byte {
 	})
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.counts.Dropped += int64(b.Size)
-	return nil
+	if s.lost = max(s.lost, b.Arrived); errors.Is(err, errDamaged) || errors.Is(err, io.EOF) || errors.Is(err, os.ErrNotExist) {
+		s.lose(b, int(b.Size))
+		return nil, nil
+	}
+	return nil, err
 }

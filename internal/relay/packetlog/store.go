@@ -46,6 +46,7 @@ type Store struct {
 	reads                  []*read
 	wipes                  []*roomLog
 	counts                 Counts
+	lost                   clock.Time // see LostUpTo
 }
 
 // Counts are a store's figures, in bytes.
@@ -163,17 +164,17 @@ func (s *Store) fit() {
 		switch {
 		case len(s.cached) > 0:
 			b := shift(&s.cached)
-			s.counts.Dropped += int64(max(0, len(b.data)-int(b.Size)))
+			s.lose(b, len(b.data)-int(b.Size))
 			s.setData(b, nil)
 		case len(s.whole) > 0:
 			b := shift(&s.whole)
 			audio := withoutVideo(b.data)
-			s.counts.Dropped += int64(len(b.data) - len(audio))
+			s.lose(b, len(b.data)-len(audio))
 			s.setData(b, audio)
 			b.audioOnly, s.thinned = true, append(s.thinned, b)
 		case len(s.thinned) > 0:
 			b := shift(&s.thinned)
-			s.counts.Dropped += int64(len(b.data))
+			s.lose(b, len(b.data))
 			s.release(b.room, func(other *block) bool { return other == b })
 		default:
 			return

@@ -121,7 +121,8 @@ func (s *Store) writeBatch() (more bool, _ error) {
 	var short error
 	if !video {
 		for i := range writes {
-			writes[i].bytes, short = withoutVideo(writes[i].bytes), errFull
+			w := &writes[i]
+			w.bytes, w.lost, short = withoutVideo(w.bytes), max(w.lost, w.Arrived), errFull
 		}
 	}
 	g, err := s.write(writes)
@@ -156,7 +157,7 @@ func (s *Store) nextWrites() (writes []write, more bool) {
 	for _, queue := range [...]*[]*block{&s.thinned, &s.whole} {
 		for len(*queue) > 0 && size < batchSize {
 			if b := shift(queue); !b.released {
-				writes, size = append(writes, write{block: b, id: b.room.id, bytes: b.data}), size+len(b.data)
+				writes, size = append(writes, write{block: b, id: b.room.id, bytes: b.data, lost: s.lost}), size+len(b.data)
 			}
 		}
 	}

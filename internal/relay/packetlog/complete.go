@@ -1,0 +1,46 @@
+package packetlog
+
+import (
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// A source's offset makes every relay let go of that source's packets. So a copy may move the offset only where it is complete.
+
+// lose notes that a block has lost so many bytes, if any. The caller holds the store's lock.
+func (s *Store) lose(b *block, bytes int) {
+	if bytes > 0 {
+		s.counts.Dropped += int64(bytes)
+		s.lost = max(s.lost, b.Arrived)
+	}
+}
+
+// LostUpTo returns the latest arrival of any packet, of any room, that the store may have dropped or failed to read. The store may be nil.
+func (s *Store) LostUpTo() clock.Time {
+	if s == nil {
+		return 0
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.lost
+}
+
+// Watermark returns up to when an earlier run of this relay had stored what it received as a source, or 0.
+func (s *Store) Watermark(id room.ID, source uint64) (upTo clock.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.rooms[id] == nil {
+		return 0
+	}
+	var arrived clock.Time
+	for _, b := range s.rooms[id].blocks {
+		if b.Source != source {
+			continue
+		}
+		// After a full block, other speakers' packets of the same time are in the next, which the process may not have written.
+		if arrived = max(arrived, b.Arrived); b.Size < blockSize {
+			upTo = arrived
+		}
+	}
+	return upTo
+}

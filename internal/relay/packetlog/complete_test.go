@@ -1,0 +1,52 @@
+package packetlog
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"kiteline.dev/kiteline/internal/space"
+)
+
+func TestALateBlockThatCannotBeReadForAWhileIsHandedInAfterwards(t *testing.T) {
+	s := open(t.TempDir())
+	add(s, "red", 1, 2)
+	s.Work()
+	s = open(s.dir)
+	s.End("red", nil)
+	path := s.pathOf(s.segments[0])
+	if err := errors.Join(os.Rename(path, path+".away"), os.Mkdir(path, 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	if u := s.Late(1); u != nil {
+		s.HandedIn(u)
+	}
+	if err := errors.Join(os.Remove(path), os.Rename(path+".away", path)); err != nil {
+		t.Fatal(err)
+	}
+	if u := s.Late(1); u == nil || len(u.Logs) != 1 || len(u.Logs[0].Runs) != 2 {
+		t.Errorf("once the file can be read, the upload is %+v", u)
+	}
+}
+
+func TestARestartKnowsWhetherItsLogIsComplete(t *testing.T) {
+	for fault, complete := range map[string]bool{"none": true, "no space for video": false, "a torn file": false} {
+		s := open(t.TempDir())
+		add(s, "red", 1)
+		s.Work()
+		if fault == "no space for video" {
+			s.Space = func(string) (free, size space.Amount, _ error) { return leaveFree.Plus(s.taken), size, nil }
+		}
+		add(s, "red", 2)
+		s.Work()
+		if g := s.segments[0]; fault == "a torn file" {
+			if err := os.Truncate(s.pathOf(g), g.size-1); err != nil {
+				t.Fatal(err)
+			}
+		}
+		s = open(s.dir)
+		if upTo, lost := s.Watermark("red", 1), s.LostUpTo(); upTo == 0 || (lost < upTo) != complete {
+			t.Errorf("with the fault %q, the log ends at %v, and has losses up to %v", fault, upTo, lost)
+		}
+	}
+}
