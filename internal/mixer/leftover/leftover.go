@@ -89,14 +89,8 @@ func (k *Keeper) Watermark(source uint64, upTo clock.Time) {
 	case i >= 0:
 		k.watermarks[i].Before = max(k.watermarks[i].Before, upTo)
 	case source != 0 && upTo != 0 && !k.overflowed:
-		k.watermarks = newest(append(k.watermarks, feed.Offset{Source: source, Before: upTo}))
+		k.watermarks = append(k.watermarks, feed.Offset{Source: source, Before: upTo}).Latest(room.MaxSources)
 	}
-}
-
-// newest keeps the sources that a placement can still list.
-func newest(offsets feed.Offsets) feed.Offsets {
-	slices.SortFunc(offsets, func(a, b feed.Offset) int { return cmp.Compare(a.Source, b.Source) })
-	return offsets[max(0, len(offsets)-room.MaxSources):]
 }
 
 // Receive keeps a copy of a run.
@@ -258,7 +252,8 @@ func (k *Keeper) advanceOffsets() {
 			next = append(next, last)
 		}
 	}
-	k.offsets = newest(next)
+	slices.SortFunc(next, func(a, b feed.Offset) int { return cmp.Compare(a.Source, b.Source) })
+	k.offsets = next.Latest(room.MaxSources)
 }
 
 // End returns the offsets of a feed that ends without another part. As at any exit, the last instant
