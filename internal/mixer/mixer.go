@@ -94,8 +94,7 @@ type post struct {
 	placement room.Placement
 	intake    intake
 	claimed   bool
-	bufferAt  clock.Time // when to subscribe although the claim is unanswered; 0 once that is done
-	over      bool       // the feed has ended, or a later epoch has it
+	over      bool // the feed has ended, or a later epoch has it
 
 	// These say when to cut, and spare each round a look into every room.
 	due            clock.Time // 0 while the room waits for something else
@@ -219,7 +218,7 @@ func (m *mixer) followRoom(id room.ID, state ledger.Room) {
 
 func (m *mixer) take(id room.ID, placement room.Placement) *post {
 	engine := m.engines.of(placement)
-	p := &post{id: id, room: NewRoom(id, placement.Profile, engine), bufferAt: m.node.Clock.Now().Add(feed.Replayable)}
+	p := &post{id: id, room: NewRoom(id, placement.Profile, engine)}
 	p.intake = intake{room: id, epoch: placement.Mixer.Epoch, lock: &p.mu, deliver: func(run trunk.Run, watermark clock.Time) {
 		p.room.Watermark(run.Source, watermark)
 		p.room.Receive(run)
@@ -262,15 +261,6 @@ func (m *mixer) change(p *post, apply func(now clock.Time)) {
 			}
 		}
 	}
-}
-
-// buffer subscribes to a room that cannot resume yet: an outage of the ledger holds its claim up.
-func (m *mixer) buffer(p *post) {
-	if p.claimed || p.over || p.bufferAt == 0 {
-		return
-	}
-	p.bufferAt = 0
-	m.change(p, func(now clock.Time) { p.intake.follow(&p.placement, m.relays, p.room.Buffer(now)) })
 }
 
 func (m *mixer) hearOutcomes() {

@@ -44,7 +44,7 @@ type Room struct {
 	tracks  tracks
 
 	// kept is the aligner that has the input from droppedTo on, while refused parts from before that
-	// are composed again from the relays' archive. Otherwise it is nil.
+	// are composed again from the relays' packet logs. Otherwise it is nil.
 	kept *align.Aligner
 
 	seats    room.Seats
@@ -54,9 +54,7 @@ type Room struct {
 	// heldTo is the time up to which we have all packets that are not mixed yet, as far as we can tell: the room
 	// has been cut, and so been subscribed, without a long break. However far behind it is, it skips none of them.
 	heldTo clock.Time
-	// bufferedFrom is when packets began to come for a claim that the ledger had not answered, or 0.
-	bufferedFrom clock.Time
-	// jumpTo stands for the present in a jump over time from before that, so that nothing buffered or replayed is left out.
+	// jumpTo stands for the present in a jump, so that no input that is kept or was replayed is left out.
 	jumpTo clock.Time
 	// opened is when the room was, or 0 if the driver does not say. A feed with no part begins then, if that is seconds ago.
 	opened clock.Time
@@ -124,14 +122,6 @@ func (r *Room) Receive(run trunk.Run) {
 	}
 }
 
-// Buffer is for a room that was given to us just before an outage of the ledger, and whose claim is
-// still unanswered. It returns the time from which the driver should subscribe now, before the relays
-// forget. The room then fills the outage from those packets, once it is told where to resume.
-func (r *Room) Buffer(now clock.Time) clock.Time {
-	r.bufferedFrom = now.Add(-longestFill)
-	return r.bufferedFrom
-}
-
 // Hear takes an outcome of the room's claim. Taking over from another mixer and
 // having a part refused are the same: go on from the head that the publisher gives.
 // It reports whether the room has dropped input that it now needs. The driver must then subscribe anew.
@@ -156,11 +146,6 @@ func (r *Room) Hear(now clock.Time, o publish.Outcome) (resubscribe bool) {
 		if t.headEnd = r.start(t.next); o.Pending > 0 {
 			t.headEnd = o.Head.CapturedAt(t.committed)
 		}
-		if behind := now.Sub(r.start(t.next)); r.start(t.next) >= r.bufferedFrom && r.bufferedFrom != 0 && behind > 0 {
-			t.redo = t.next + feed.Part(min(behind, feed.MaxBacklog)/feed.SegmentDuration)*feed.PartsPerSegment
-		} else if r.start(t.next) < r.bufferedFrom {
-			r.jumpTo = r.bufferedFrom.Add(longestFill - feed.Replayable)
-		}
 		if resubscribe = r.start(t.next) < r.droppedTo; resubscribe {
 			if !jumped {
 				t.redo, r.jumpTo = 0, r.droppedTo.Add(longestFill)
@@ -169,7 +154,6 @@ func (r *Room) Hear(now clock.Time, o publish.Outcome) (resubscribe bool) {
 			r.kept, r.aligner, r.replayedFrom = cmp.Or(r.kept, r.aligner), align.New(r.profile, r.engine), 0
 			r.aligner.Seat(now, &r.seats)
 		}
-		r.bufferedFrom = 0
 		r.aligner.Rewind(o.Head.Cursors)
 	case o.Kind == publish.Spooled:
 		t.spooled = o.Spooled
@@ -349,6 +333,7 @@ func (r *Room) astray(now clock.Time) time.Duration {
 	untilDue := r.start(r.turn.next+1).Sub(r.start(r.turn.next)) + Deadline
 	if r.Replaying() && r.replayedFrom > r.start(r.turn.next) {
 		now = min(now, r.replayedFrom.Add(untilDue))
+		r.jumpTo = now // The jump may be refused after the replay is over.
 	} else if r.postdated(now) {
 		now = min(now, r.aligner.Earliest(max(r.aligner.Mixed(), now.Add(-feed.MaxBacklog))).Add(untilDue))
 	}

@@ -259,17 +259,8 @@ func TestATakeoverWithinTheRelaysReplayLeavesNothingOut(t *testing.T) {
 
 func TestAMoveJustBeforeAnOutageOfTheLedgerLeavesNothingOut(t *testing.T) {
 	s := started(t)
-	s.room = NewRoom("show", feed.Thin, synthetic.NewEngine(feed.Thin))
-	s.room.Seat(s.now, s.seats, int64(s.seats.Version))
-	s.wait(feed.Replayable)
-	s.room.Buffer(s.now)
-	for _, run := range s.history {
-		s.room.Receive(run)
-	}
-	s.wait(20 * time.Second)
-	s.refuse() // The claim is answered.
-	s.cut()
-	got := strings.Join(s.commit(), "\n")
+	s.wait(feed.Replayable + 20*time.Second)
+	got := s.takeOverLate(opening)
 	for picture := 4; picture < 108; picture++ {
 		if !strings.Contains(got, fmt.Sprintf("[%d %[1]d]", picture)) {
 			t.Fatalf("the feed lacks picture %d:\n%s", picture, got)
@@ -277,17 +268,20 @@ func TestAMoveJustBeforeAnOutageOfTheLedgerLeavesNothingOut(t *testing.T) {
 	}
 }
 
-func TestAJumpLeavesOutNothingThatWasBufferedWhileTheClaimWaited(t *testing.T) {
+func TestAJumpLeavesOutNothingThatWasSaidWhileTheClaimWaited(t *testing.T) {
 	s := started(t)
 	s.wait(20 * time.Second)
 	s.room = NewRoom("show", feed.Thin, synthetic.NewEngine(feed.Thin))
 	s.room.Seat(s.now, s.seats, int64(s.seats.Version))
-	s.room.Buffer(s.now)
-	for _, run := range s.history[len(s.history)-40:] {
-		s.room.Receive(run)
-	}
+	s.history = s.history[len(s.history)-40:]
+	var oldest trunk.Packet
+	oldest.Read(s.history[0].Records)
 	s.wait(20 * time.Second)
 	s.refuse() // The claim is answered.
+	s.room.Replay(oldest.Capture)
+	for _, run := range s.history {
+		s.room.Receive(run)
+	}
 	s.cut()
 	s.refuse() // The jump is refused, and made again.
 	s.cut()
@@ -575,17 +569,8 @@ func TestAMoveJustBeforeAnOutageKeepsAFastCamera(t *testing.T) {
 	s.cut()
 	s.commit()
 
-	s.room = NewRoom("show", feed.Thin, synthetic.NewEngine(feed.Thin))
-	s.room.Seat(s.now, s.seats, int64(s.seats.Version))
-	filmHost(s, feed.Replayable, packets)
-	s.room.Buffer(s.now)
-	for _, run := range s.history {
-		s.room.Receive(run)
-	}
-	filmHost(s, 36*time.Second, packets)
-	s.refuse() // The claim is answered.
-	s.cut()
-	got := strings.Join(s.commit(), "\n")
+	filmHost(s, feed.Replayable+36*time.Second, packets)
+	got := s.takeOverLate(opening)
 	for picture := 10; picture < 190; picture++ {
 		if !strings.Contains(got, fmt.Sprintf("[%d]", picture)) {
 			t.Fatalf("the recording lacks the host's picture %d", picture)

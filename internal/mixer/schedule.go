@@ -56,9 +56,6 @@ func (m *mixer) cutDue() {
 	isolated := m.isolation.observe(lost)
 	m.due, m.orders = m.due[:0], m.orders[:0]
 	for _, p := range m.posts {
-		if now >= p.bufferAt {
-			m.buffer(p)
-		}
 		if p.due > now.Add(feed.SegmentDuration) { // The room clock has stepped back.
 			m.change(p, func(clock.Time) {})
 		}

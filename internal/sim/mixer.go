@@ -15,11 +15,7 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-const (
-	mixerRound = 40 * time.Millisecond
-	// bufferAfter is when a mixer subscribes to a room although its claim is unanswered.
-	bufferAfter = 2 * time.Second
-)
+const mixerRound = 40 * time.Millisecond
 
 // A mixerNode drives the real rooms and the real publisher.
 type mixerNode struct {
@@ -41,7 +37,6 @@ type assignment struct {
 	*mixer.Room
 	id        room.ID
 	placement room.Placement
-	assigned  clock.Time
 	claimed   bool // The ledger has answered its claim.
 	urgency   mixer.Urgency
 	over      bool // It was deposed, or its feed has ended.
@@ -86,9 +81,6 @@ func (m *mixerNode) round() {
 		m.hear(o)
 	}
 	for _, p := range m.assignments {
-		if !p.claimed && !p.over && p.taps == nil && now.Sub(p.assigned) > bufferAfter {
-			m.resubscribe(p, p.Buffer(now))
-		}
 		if !p.claimed || p.over {
 			continue
 		}
@@ -198,7 +190,7 @@ func (m *mixerNode) follow(id room.ID, state ledger.Room) {
 	}
 	if p == nil {
 		e := engine{m.cell.shows[id], assigned.Epoch}
-		p = &assignment{Room: mixer.NewRoom(id, state.Placement.Profile, e), id: id, assigned: m.clock()}
+		p = &assignment{Room: mixer.NewRoom(id, state.Placement.Profile, e), id: id}
 		m.assignments = append(m.assignments, p)
 		m.publisher.Claim(ledger.Bid{Room: id, Epoch: assigned.Epoch}, e.Init())
 	}
