@@ -101,7 +101,7 @@ func (c *cell) announce() {
 	for i, r := range c.relays {
 		ch := assignment{room: testRoom, seats: c.seats.Seat, primary: i == c.lead, epoch: r.epoch, thin: c.thin, real: c.real}
 		if ch.source = uint64(1 + i); !c.alone {
-			ch.peer, ch.peerSource = relayNames[1-i], uint64(2-i)
+			ch.peer, ch.peerSource, ch.peerFrom = relayNames[1-i], uint64(2-i), epoch.Add(roomLead)
 		}
 		r.core.carry(c.now, ch)
 	}

@@ -71,8 +71,8 @@ func (s *stage) peerCoverage() *coverage {
 func (s *stage) reassign(now clock.Time, from *assignment) {
 	if to := &s.assignment; to.peerSource != 0 && s.peerCoverage() == nil {
 		c := coverage{source: to.peerSource}
-		if to.peerSource > to.source || to.epoch == firstEpoch { // It cannot have had any packets yet.
-			c.copied.add(0, now)
+		if to.peerSource > to.source || to.epoch == firstEpoch { // It is new, but we may have heard of it late.
+			c.copied.add(0, min(now, max(0, to.peerFrom.Add(-s.core.lead))))
 			c.covered.add(0, now)
 		}
 		s.coverage = append(s.coverage[max(0, len(s.coverage)+1-room.MaxSources):], c)

@@ -203,3 +203,16 @@ func TestARestartedRelayGivesTheWatermarkOfItsOwnOldLog(t *testing.T) {
 		t.Error("what the mixer has had is handed in as well")
 	}
 }
+
+func TestAStandbyThatHearsOfANewRoomLateDoesNotCallItsCopyWhole(t *testing.T) {
+	c, _ := start(t, clean, clean)
+	r := c.relays[standby]
+	c.run(2 * replayTime)
+	r.core.drop(c.now, testRoom)
+	r.epoch = firstEpoch
+	c.announce()
+	mixer := r.detour(c.now)
+	if c.run(time.Second); mixer.copied > epoch {
+		t.Errorf("it says that it has the room's first %v", mixer.copied.Sub(epoch))
+	}
+}

@@ -328,6 +328,11 @@ func (r *relay) assignmentOf(id room.ID, state ledger.Room) (ch assignment, ours
 		ch.epoch = post.Epoch
 	}
 	ch.source, ch.peerSource = placement.SourceOf(n.Name, n.Run), placement.SourceOf(other.Node, other.Run)
+	for _, source := range placement.Sources {
+		if source.ID == ch.peerSource {
+			ch.peerFrom = source.From
+		}
+	}
 	if peer, ok := n.Mirror.Node(other.Node); ok && peer.Name != n.Name {
 		ch.peer = peer.Addr
 	}

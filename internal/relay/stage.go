@@ -43,6 +43,7 @@ type assignment struct {
 	peer    string // the mesh address of the room's other relay, if it has one
 	// source is the ID of the [room.Source] that we are, or were last. peerSource is that of the other relay.
 	source, peerSource uint64
+	peerFrom           clock.Time // on the room clock, when the other relay was appointed
 
 	// takeovers has the Count of each seat's [room.Takeover], unless its encoder is at this relay.
 	takeovers [room.MaxSeats]uint64
