@@ -7,6 +7,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/mixer/leftover"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
@@ -96,34 +97,43 @@ func TestABrowserThatWakesLosesOnlyTwoPackets(t *testing.T) {
 
 // The first packets may as well be the last from before the sleep, so the mix leaves them out, and the track has them there.
 func TestABrowsersFirstWordAfterItWakesIsMixedOrInItsTrack(t *testing.T) {
-	for sleep, doubtful := range map[time.Duration]time.Duration{500 * ms: 250 * ms, 7 * time.Second: 40 * ms} {
-		w := newWaking(t)
-		w.sleep(sleep)
-		woke := w.now
-		w.run(6 * time.Second)
-		keeper, cut := new(leftover.Keeper), leftover.Cut{Now: w.now, Passed: w.now}
-		seats := room.Seats{Version: 1, Seat: [room.MaxSeats]room.Seat{{Speaker: w.guest.id, Since: 1}}}
-		keeper.Seat(w.now, &seats)
-		kept, stream := w.mixed(400*ms), trunk.NewStream(1, 1)
-		for _, p := range w.got {
-			keeper.Receive(trunk.Run{Speaker: w.guest.id, Stream: stream, Records: p.Append(nil)})
-			if _, mixed := kept[p.captured]; mixed {
-				cut.Mixed = append(cut.Mixed, leftover.Receipt{Flow: leftover.Flow{Stream: stream}, Seq: p.Seq})
-			}
+	expectKeptOnWaking(t, 500*ms, 250*ms, t.Errorf)
+	expectKeptOnWaking(t, 7*time.Second, 40*ms, t.Errorf)
+}
+
+func TestABrowsersFirstWordAfterItWakesIsPlaced(t *testing.T) {
+	bug := knownbug.Expect(t, "The first moment of speech after a browser wakes is saved before its sleep")
+	expectKeptOnWaking(t, 7*time.Second, -1, bug.Errorf)
+}
+
+// expectKeptOnWaking reports the audio after a sleep that is lost or misplaced. That of a doubtful time at first may be one sleep early.
+func expectKeptOnWaking(t *testing.T, sleep, doubtful time.Duration, errorf func(string, ...any)) {
+	w := newWaking(t)
+	w.sleep(sleep)
+	woke := w.now
+	w.run(6 * time.Second)
+	keeper, cut := new(leftover.Keeper), leftover.Cut{Now: w.now, Passed: w.now}
+	seats := room.Seats{Version: 1, Seat: [room.MaxSeats]room.Seat{{Speaker: w.guest.id, Since: 1}}}
+	keeper.Seat(w.now, &seats)
+	kept, stream := w.mixed(400*ms), trunk.NewStream(1, 1)
+	for _, p := range w.got {
+		keeper.Receive(trunk.Run{Speaker: w.guest.id, Stream: stream, Records: p.Append(nil)})
+		if _, mixed := kept[p.captured]; mixed {
+			cut.Mixed = append(cut.Mixed, leftover.Receipt{Flow: leftover.Flow{Stream: stream}, Seq: p.Seq})
 		}
-		for _, chunk := range keeper.Cut(cut).Chunks {
-			packets, _ := saved.Decode(chunk.Data)
-			for _, p := range packets {
-				captured := readStamp(p.Payload).Captured
-				kept[captured] = p.Capture.Sub(captured).Abs()
-			}
+	}
+	for _, chunk := range keeper.Cut(cut).Chunks {
+		packets, _ := saved.Decode(chunk.Data)
+		for _, p := range packets {
+			captured := readStamp(p.Payload).Captured
+			kept[captured] = p.Capture.Sub(captured).Abs()
 		}
-		for id, captured := range w.guest.captured {
-			off, ok := kept[captured]
-			inPlace := off <= 20*ms || captured.Sub(woke) <= doubtful && (off-sleep).Abs() <= 20*ms
-			if due := !id.video && captured >= woke && w.now.Sub(captured) > 200*ms; due && (!ok || !inPlace) {
-				t.Errorf("%v after a sleep of %v, the audio is kept: %v, %v from its place", captured.Sub(woke), sleep, ok, off)
-			}
+	}
+	for id, captured := range w.guest.captured {
+		off, ok := kept[captured]
+		inPlace := off <= 20*ms || captured.Sub(woke) <= doubtful && (off-sleep).Abs() <= 20*ms
+		if due := !id.video && captured >= woke && w.now.Sub(captured) > 200*ms; due && (!ok || !inPlace) {
+			errorf("%v after a sleep of %v, the audio is kept: %v, %v from its place", captured.Sub(woke), sleep, ok, off)
 		}
 	}
 }
