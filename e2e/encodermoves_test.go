@@ -169,6 +169,9 @@ func TestAnEncoderIsRecordedThroughAShortPauseOfItsRelay(t *testing.T) {
 			last = span.At
 		}
 	}
+	if last == 0 {
+		t.Error("the feed never has the encoder")
+	}
 }
 
 // The feed waits a little less than this, so what it lacks depends on where in a part the pause begins.

@@ -112,12 +112,33 @@ func TestAnOldKeyOpensNoSecondRoomWhileItsCellsStoresAreDown(t *testing.T) {
 
 //e2e:cores 3
 func TestANodeThatWasPausedWhileACellJoinedDoesNotAnswerAlone(t *testing.T) {
+	pauseWhileACellJoins(t, false)
+}
+
+// The first cell has no --peer, so the key opens its room there. The room in the second cell has no key.
+//
+//e2e:cores 3
+func TestANodeThatHasServedAloneAndWasPausedWhileACellJoinedDoesNotAnswerAlone(t *testing.T) {
+	pauseWhileACellJoins(t, true)
+}
+
+func pauseWhileACellJoins(t *testing.T, servedAlone bool) {
 	main := startUnlimited(planCell(t))
+	if servedAlone {
+		awaitOpenings(main)
+	}
 	paused := main.node("control-2")
 	signalNodes(syscall.SIGSTOP, paused)
 	b := startUnlimited(main.planPeer("b"))
 	b.awaitCells("b active, main active")
-	far, key := b.openIn("b")
+	var far, keyed room.ID
+	key := "once"
+	if servedAlone {
+		far, keyed = openSmallRoom(b, b.API[0]+"/v1/rooms?cell=b", "").ID, openSmallRoom(b, b.API[0]+"/v1/rooms", key).ID
+	} else {
+		r, itsKey := b.openIn("b")
+		far, keyed, key = r.ID, r.ID, itsKey
+	}
 
 	// All of these are sent after the opening was acknowledged, and wait in the node's sockets.
 	var all sync.WaitGroup
@@ -125,16 +146,16 @@ func TestANodeThatWasPausedWhileACellJoinedDoesNotAnswerAlone(t *testing.T) {
 		all.Go(func() {
 			r := singleTry{method: method, url: main.API[2] + path, token: main.AdminToken, key: key, body: body}.send()
 			if t.Logf("%s %s: %v", method, path, r); r.Code != api.Unavailable && !right(r) {
-				t.Errorf("room %s is live, and %s %s gets %v", far.ID, method, path, r)
+				t.Errorf("room %s is live, and %s %s gets %v", far, method, path, r)
 			}
 		})
 	}
-	same := func(r singleReply) bool { return r.ID == far.ID }
-	ask(http.MethodPost, "/v1/rooms", key, smallRoom, same)
-	ask(http.MethodGet, "/v1/rooms/"+string(far.ID), "", "", same)
+	same := func(r singleReply) bool { return r.ID == far }
+	ask(http.MethodPost, "/v1/rooms", key, smallRoom, func(r singleReply) bool { return r.ID == keyed })
+	ask(http.MethodGet, "/v1/rooms/"+string(far), "", "", same)
 	ask(http.MethodGet, "/v1/rooms?cell=b", "", "", func(r singleReply) bool { return r.status == http.StatusOK })
 	ask(http.MethodGet, "/v1/rooms", "", "", func(r singleReply) bool {
-		return strings.Contains(r.text, string(far.ID)) || strings.Contains(r.text, "unreachable")
+		return strings.Contains(r.text, string(far)) || strings.Contains(r.text, "unreachable")
 	})
 	time.Sleep(300 * time.Millisecond)
 	signalNodes(syscall.SIGCONT, paused)

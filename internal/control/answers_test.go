@@ -144,8 +144,8 @@ func TestAskersCannotGetAGuestsNewKeyRefused(t *testing.T) {
 		}
 	}
 	prefix := "answers/" + string(id) + "/filter/"
-	if kept := keysUnder(w, prefix) - keysUnder(w, prefix+"0:"); kept > room.MaxAsking {
-		t.Errorf("the askers' traces have %d keys", kept)
+	if all, crowd := keysUnder(w, prefix), keysUnder(w, prefix+"0:"); all-crowd > room.MaxAsking || crowd > 4096 {
+		t.Errorf("the traces have %d keys, of which %d are the crowd's", all, crowd)
 	}
 }
 
