@@ -134,3 +134,30 @@ func TestARelayThatMissedAKickHandsInOnlyWhatCameBefore(t *testing.T) {
 	times := c.keptTimes(s.id, s.whip, media.Audio)
 	expectKeptUntil(t, times[len(times)-1], asked, answered)
 }
+
+// The mixer has the time in which it was away from the relay's disk.
+//
+//e2e:cores 2
+func TestWhatIsMixedFromARestartedRelaysLogIsNotInTheTracksToo(t *testing.T) {
+	c, id, mixer := showOnMixers(t, 1)
+	relay := c.node("relay-0")
+	killNodes(mixer)
+	from := time.Now().Add(time.Second)
+	time.Sleep(10 * time.Second)
+	killNodes(relay)
+	relay.start()
+	awaitReady(relay)
+	mixer.start()
+	c.awaitProgress(id, 15)
+	c.end(id)
+	c.awaitNoBacklog()
+	inTheOutage := func(at time.Time) bool { return at.After(from) && at.Before(from.Add(4*time.Second)) }
+	if !slices.ContainsFunc(c.keptTimes(id, room.Host, media.Audio), inTheOutage) {
+		t.Error("the recording has nothing of that time")
+	}
+	saved := c.savedStamps(id, room.Host)[media.Audio]
+	saved = slices.DeleteFunc(saved, func(s synthetic.Stamp) bool { return !inTheOutage(time.Unix(0, s.Captured)) })
+	if len(saved) > 20 {
+		t.Errorf("the track has %d of the 200 packets of 4 s", len(saved))
+	}
+}
