@@ -50,6 +50,8 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Knocking](knocking.md) at a silent member finds its return within 250 ms.
 - [The ledger's own links](the-ledgers-own-links.md): a cut that lasted twice as long for Raft, and a choked leader.
 - [One answer](one-answer.md) for each seat change, by compare-and-swap, with no leader among the control nodes.
+- [Mutes](mutes.md): the speaker, the host and the operator have one each.
+- [Webhooks](webhook-ids.md) carry one event each, so that a retry keeps its id.
 - [One service](one-service.md) of several cells: ids name their cell, requests are forwarded, and one idempotency key follows one plan.
 - [Callers](callers.md): limits, keys and places among the asks belong to one caller, even in an audience that shares a token.
 - [Connections](connections.md): a full node evicts whoever has gone longest without progress, and refuses nobody.
@@ -72,12 +74,12 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [The codec's sandbox](codec-sandbox.md) is a seccomp allowlist, and without one there are no real rooms.
 - [The packet log](packet-log.md) is the only replicated copy of unsaved media, and goes to disk when a commit is overdue.
 - [One rule for cutting](one-rule-for-cutting.md): a room lists its sources, and one pure function decides from their watermarks.
+- [Saved tracks](saved-tracks.md): a mixer saves each packet that the mix has no receipt for, for 5% more bytes.
+- [Addenda](addenda.md): a relay hands in to a store what no mixer will take.
 - [Long paths](long-paths.md): the handshake tells a path from a queue, and a far speaker is mixed at once.
 - [An unmute fails closed](an-unmute-fails-closed.md): an offer states its encoding time, and what cannot be dated yet is held.
 - [Capture times](capture-times.md): relays report bounds, and one estimator for each speaker places the frames.
 - [Encoders](encoders.md) that we did not write: what GStreamer met, and what a send-only connection is spared.
-- [Webhooks](webhook-ids.md) carry one event each, so that a retry keeps its id.
-- [Mutes](mutes.md): the speaker, the host and the operator have one each.
 - [A speaker's own devices](devices.md) are in the room's order, and audio never stops.
 - [Keyframe requests](keyframe-requests.md) have a local limit, and each is three FIRs.
 - [Simulcast](simulcast.md): a slot changes layer at a new keyframe, and a mixer by a replay from an old one.
@@ -105,6 +107,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [The cost of saving](cost-of-saving.md): one copy from the mixer, and past the page cache.
 - [The parts in hand](parts-in-hand.md) are the only copy in a long outage, and were lost in two ways.
 - [The fate of packs](fate-of-packs.md) is a watermark and a few exceptions in the ledger.
+- [Format 6](format-6.md): a part is a bundle of tracks, new fields are additive, and the wire has its own version.
 - [Deleting a recording](deleting-recordings.md) rewrites the packs that held it.
 - [Full disks](full-disks.md): each node owns a reserve, and nothing that frees space waits for a mixer.
 - [The catalog](catalog.md) takes ended rooms' heads out of the ledger.
@@ -118,12 +121,10 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [The watch page on a machine with no network](watch-page-offline.md): only the edges' answers count, and not the browser's word that it is offline.
 - [A new viewer's first picture](first-picture.md) has one long wait, not three.
 - [A lane past net/http](edge-lane.md) takes a third off an edge's CPU.
-- [Format 6](format-6.md): a part is a bundle of tracks, new fields are additive, and the wire has its own version.
-- [Saved tracks](saved-tracks.md): a mixer saves each packet that the mix has no receipt for, for 5% more bytes.
-- [Addenda](addenda.md): a relay hands in to a store what no mixer will take.
 
 ## Knowing that it works
 
+- [The tests of format 6](the-tests-of-format-6.md): which had become weaker, and what restoring them found.
 - [Faults come from outside](faults-from-outside.md) the nodes.
 - [A light viewer](a-light-viewer.md), so that 50,000 fit on one machine.
 - [A cheaper lab](a-cheaper-lab.md): one socket for 400 speakers, each at an address of its own.

@@ -56,8 +56,8 @@ speakers had heard. The place is the later of the arrival and the last watermark
 The relay could wait until control has pruned its source. But a standby that is cut off keeps its post, and a restarted relay is no source at all.
 So it goes by the head alone: what is still past the offset when no mixer could need it, even as context, is handed in. That is right in every case, since a duplicate is harmless.
 
-The cost is such duplicates. A restarted relay does not know that its old log has no gaps, so it gives no watermark for it. Unless the other relay does, what a mixer
-then mixes from that log is also handed in, and lands in the speakers' tracks.
+The cost is such duplicates. A restarted relay [gives a watermark for its own old log](bugs/offsets-passed-what-no-mixer-had.md), and none for its copies. If only a copy is left,
+what a mixer takes from it is handed in as well.
 
 ## What the copies on mixers bought
 
