@@ -107,7 +107,7 @@ func TestTheWatchPageJumpsToLiveAfterAnOutage(t *testing.T) {
 	b := openBrowser(t, fmt.Sprintf("%s/watch/%s", c.Edges[0], c.openShow(2)))
 	b.until(`behind.textContent.endsWith("s behind") && feed.getVideoPlaybackQuality().totalVideoFrames > 30`)
 
-	// Left to itself, hls.js stays 8 s behind for good after an outage of this length.
+	// A player that never jumps stays 8 s behind for good after an outage of this length.
 	stores := c.ofRole(ledger.Store)[:2]
 	killNodes(stores...)
 	time.Sleep(7 * time.Second)
