@@ -68,6 +68,15 @@ func (b *browser) until(format string, args ...any) {
 	eventually(b.t, condition, func() bool { return eval[bool](b, "return Boolean(%s)", condition) })
 }
 
+// awaitPage waits until Chromium has gone on to a path. A script that is running when the page changes fails, so until would not do.
+func (b *browser) awaitPage(path string) {
+	b.t.Helper()
+	eventually(b.t, "the page "+path, func() bool {
+		at, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("location.pathname"))
+		return err == nil && at == path
+	})
+}
+
 // screenshot saves the page into the folder that KITELINE_SCREENSHOTS names, if any.
 func (b *browser) screenshot(name string) {
 	if dir := os.Getenv("KITELINE_SCREENSHOTS"); dir != "" {

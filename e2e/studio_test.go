@@ -195,7 +195,7 @@ func TestThreeBrowsersHostAShowAndAFourthWatches(t *testing.T) {
 	eval[any](asker, `asker.value = %q`, cyd.name)
 	asker.press("", "Ask for a seat")
 	host.press("Viewers who ask for a seat", "Accept")
-	time.Sleep(time.Second) // a script that is running when the page changes would fail
+	asker.awaitPage("/studio")
 	asker.enter("")
 
 	viewer := openBrowser(t, watchLink)

@@ -121,6 +121,8 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [The watch page on a machine with no network](watch-page-offline.md): only the edges' answers count, and not the browser's word that it is offline.
 - [A new viewer's first picture](first-picture.md) has one long wait, not three.
 - [A lane past net/http](edge-lane.md) takes a third off an edge's CPU.
+- [An indexed download](an-indexed-download.md) is made from sample tables in the feed's index pages.
+- [Our own player](our-own-player.md) gives every build a watch page that plays.
 
 ## Knowing that it works
 
