@@ -28,7 +28,8 @@ type test struct {
 	quick          bool
 }
 
-// find returns all the tests, the longest first.
+// find returns all the tests, the longest first. But those with the usual cores go before all that ask for fewer.
+// They judge time, so they should share the disk with few others, and they would keep cores idle while they waited for enough.
 func find() (tests []test, _ error) {
 	var seconds map[string]int
 	text, err := os.ReadFile(secondsFile)
@@ -49,7 +50,9 @@ func find() (tests []test, _ error) {
 			}
 		}
 	}
-	slices.SortStableFunc(tests, func(a, b test) int { return cmp.Compare(b.seconds, a.seconds) })
+	slices.SortStableFunc(tests, func(a, b test) int {
+		return cmp.Or(cmp.Compare(b.cores/usualCores, a.cores/usualCores), cmp.Compare(b.seconds, a.seconds))
+	})
 	return tests, nil
 }
 
