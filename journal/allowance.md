@@ -54,6 +54,11 @@ A full relay in virtual time, with half of its rooms of six hostile. The others 
 
 The lab ran 18 rooms of 1 to 9 speakers, ours and stock, at 5 and 15% loss, on nodes with nothing to lend. A relay and a mixer were killed, and a relay was paused. No room was cut back, in either profile.
 
+A real relay with `--rooms-per-core=30` was filled with nine rooms of eight, of which five sent 450 tiny keyframes a second from each seat. Its CPU rose from 0.12 to 0.35 cores before, and from 0.13 to 0.23 after, in one run each.
+What is left includes reading the datagrams that it drops.
+
+An encoder of 1080p and 6.3 Mbit/s, in a cell of three cores, had nothing dropped in 20 s.
+
 A real mixer on two cores was filled with seven rooms. Four sent 1080p of overlapping slices. One run each, on a machine that other work overloaded:
 
 | | an honest feed's longest hold | its delay | segments in 15 s: honest | hostile |
