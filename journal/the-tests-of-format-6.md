@@ -11,6 +11,7 @@ The rule: a test may differ only as far as the design orders. It may read the sa
 | A first cell from an old backup | The cell was given a room first, which the fix needs. | The case with no room fails, and is marked. |
 | A node that was paused while a cell joined | Its cell no longer served alone first, which is when a node might answer alone. | Both cases run, and pass. |
 | A relay that has dropped some of its log | The case was deleted, with the code. | A new test failed. That was [a way to lose media](bugs/offsets-passed-what-no-mixer-had.md), and is fixed. |
+| A log that was dated by a clock that was ahead, and a disk that was full from the start | Both were deleted. | Both pass. The first also stopped a restarted relay's new watermark from passing what it does not replay. |
 | The keys of the askers' traces | The crowd's had no bound. | They have one. |
 
 ## Looser, and accepted

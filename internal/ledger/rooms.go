@@ -232,20 +232,6 @@ func (a *Amendment) txn() Txn {
 	return t
 }
 
-// LastAdmission returns a revision at which a mirror shows every room that was
-// opened before the call.
-func LastAdmission(ctx context.Context, kv KV) (int64, error) {
-	res, err := kv.Do(ctx, Txn{Then: []Op{GetRange(laneKey(0), laneKey(Lanes), 0)}})
-	if err != nil {
-		return 0, fmt.Errorf("read the last admission: %w", err)
-	}
-	var last int64
-	for _, lane := range res.Ops[0].Entries {
-		last = max(last, lane.Rev)
-	}
-	return last, nil
-}
-
 // Place is the transaction that replaces the placement written at revision from.
 func Place(id room.ID, from int64, p room.Placement) Txn {
 	return Txn{If: []Compare{Unchanged(PlaceKey(id), from)}, Then: []Op{PutJSON(PlaceKey(id), p)}}

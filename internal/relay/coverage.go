@@ -169,7 +169,7 @@ func (s *subscription) reportCopies(now clock.Time, to *subscriber) {
 	}
 	for _, c := range s.stage.coverage {
 		if c.storedTo != 0 {
-			c.copied = spans{{0, c.storedTo.Add(-lead)}}
+			c.copied = spans{{0, min(c.storedTo.Add(-lead), s.began)}} // What is dated in the future is not replayed.
 		}
 		say(trunk.Copied, c.source, c.copied, max(0, s.offsets.Of(c.source).Add(-lead)))
 		say(trunk.Covered, c.source, c.covered, s.next)

@@ -216,3 +216,17 @@ func TestAStandbyThatHearsOfANewRoomLateDoesNotCallItsCopyWhole(t *testing.T) {
 		t.Errorf("it says that it has the room's first %v", mixer.copied.Sub(epoch))
 	}
 }
+
+func TestWhatAClockThatWasAheadHasTimedIsNotReplayed(t *testing.T) {
+	const ahead = 30 * time.Second
+	c, _ := withStores(t, 1<<30)
+	r, since := c.relays[primary], c.now
+	c.run(3 * time.Second)
+	r.restart()
+	r.core.lead -= ahead
+	r.core.stagesByRoom[testRoom].coverEarlierRuns("own", []room.Source{{ID: 1, Node: "own"}})
+	mixer := r.mixer(1, since)
+	if c.run(time.Second); len(mixer.got) > 0 || mixer.copied >= since.Add(ahead) {
+		t.Errorf("the replay has %d packets, and its watermark is %v past the first", len(mixer.got), mixer.copied.Sub(since)-ahead)
+	}
+}

@@ -2,7 +2,9 @@ package packetlog
 
 import (
 	"errors"
+	"log/slog"
 	"os"
+	"strings"
 	"testing"
 
 	"kiteline.dev/kiteline/internal/space"
@@ -48,5 +50,19 @@ func TestARestartKnowsWhetherItsLogIsComplete(t *testing.T) {
 		if upTo, lost := s.Watermark("red", 1), s.LostUpTo(); upTo == 0 || (lost < upTo) != complete {
 			t.Errorf("with the fault %q, the log ends at %v, and has losses up to %v", fault, upTo, lost)
 		}
+	}
+}
+
+func TestADiskThatWasFullFromTheStartIsReportedOnceItIsNeeded(t *testing.T) {
+	var log strings.Builder
+	defer slog.SetDefault(slog.Default())
+	slog.SetDefault(slog.New(slog.NewTextHandler(&log, nil)))
+	s := open(t.TempDir())
+	s.Space = func(string) (free, size space.Amount, _ error) { return leaveFree.Times(0.5), leaveFree, nil }
+	for _, needed := range []bool{false, true} {
+		if s.Work(); strings.Contains(log.String(), "nearly full") != needed {
+			t.Errorf("the disk is needed: %v; the log has %q", needed, log.String())
+		}
+		add(s, "red", 1)
 	}
 }
