@@ -572,3 +572,24 @@ func TestAnAnswerThatOvertakesAllElseMisplacesNothing(t *testing.T) {
 		bug.Errorf("audio is placed %v after its capture", worst)
 	}
 }
+
+// A mixer keeps a speaker's narrowest stamp for minutes, so a single false one would have them mixed late for as long.
+func TestAPathWhoseLengthComesIntoDoubtGivesNoNarrowStamp(t *testing.T) {
+	c, bounded := NewConnection(epoch, rtc.PCMU, 2*time.Second), 0
+	for seq := range rtc.Seq(100) {
+		captured, h := epoch.Add(time.Duration(seq)*20*ms), rtc.Header{Seq: seq, Time: 160 * uint32(seq)}
+		now, rtt := captured.Add(450*ms), 960*ms+time.Duration(seq%2)*80*ms
+		if c.Packet(now, rtc.Audio, h, false); seq == 90 {
+			rtt = 900 * ms
+		}
+		c.Answered(now, rtt)
+		if _, s := c.Packet(now, rtc.Audio, h, true); !s.Unbounded {
+			if bounded++; s.Earliest() > captured {
+				t.Fatalf("frame %d is said to be from at least %v after its capture", seq, s.Earliest().Sub(captured))
+			}
+		}
+	}
+	if bounded == 0 {
+		t.Error("no frame was placed")
+	}
+}

@@ -168,7 +168,7 @@ func (c *Connection) AudioLate() bool {
 // It may also overtake the frames. That does an exact report no harm, so if one is expected, the answer does not count.
 func (c *Connection) Answered(now clock.Time, rtt time.Duration) {
 	c.Heard(now)
-	c.path.measure(rtt)
+	c.measurePath(rtt)
 	if c.answeredAt = now; c.expectsExact {
 		return
 	}
@@ -249,7 +249,7 @@ func (c *Connection) RTCP(now clock.Time, reports []Report, echo *Echo) {
 	if echo != nil && !c.sendOnly {
 		rtt := echo.RTT + echo.Held/driftDivisor // the sender measured Held by their own clock
 		c.measure(rtt)
-		c.path.measure(rtt)
+		c.measurePath(rtt)
 		if c.echoedAt, c.ignored = now, 0; len(reports) > 0 {
 			c.exactAt = now
 		}

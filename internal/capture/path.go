@@ -36,3 +36,13 @@ func (p *path) long() bool { return p.run == pathSamples && p.least > longRTT }
 func (p *path) explains(width time.Duration) bool {
 	return p.long() && max(width, p.least) <= min(p.least+2*rttJitter, maxPath)
 }
+
+// measurePath takes in a round trip. If that casts doubt on a long path, it does on the bounds that the path explained.
+func (c *Connection) measurePath(rtt time.Duration) {
+	wasLong := c.path.long()
+	if c.path.measure(rtt); wasLong && !c.path.long() {
+		for t := range c.all() {
+			t.converged = t.converged && t.offset.width() <= longRTT+2*rttJitter
+		}
+	}
+}
