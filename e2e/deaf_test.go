@@ -53,7 +53,7 @@ func TestChromiumIsRecordedWhileItsDownlinkIsDead(t *testing.T) {
 //
 //e2e:cores 2
 func TestChromiumSendsItsVideoWhileItsDownlinkIsDead(t *testing.T) {
-	bug := knownbug.ExpectByChance(t, "A Chromium whose downlink is dead sends little video")
+	bug := knownbug.ExpectByChance(t, "A Chromium whose downlink dies sends little video at first")
 	camera := filepath.Join(t.TempDir(), "camera.y4m")
 	ffmpegFrom(t, nil, "-f", "lavfi", "-i", "testsrc2=320x180:r=15,noise=alls=25:allf=t", "-t", "2", "-pix_fmt", "yuv420p", camera, "-t", "0", "-f", "null")
 	c := startOpenManualCell(t).cell
@@ -72,5 +72,14 @@ func TestChromiumSendsItsVideoWhileItsDownlinkIsDead(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	if sent := eval[int](b, frames) - before; sent < 8 { // It sends about 15 with feedback.
 		bug.Errorf("it sent %d frames in 2 s", sent)
+	}
+	// Our client then does without transport-cc, until the downlink is back.
+	for tries, sent := 0, 0; sent < 8; tries++ {
+		if tries == 4 {
+			t.Fatalf("11 s into the cut, it sends %d frames in 2 s", sent)
+		}
+		before = eval[int](b, frames)
+		time.Sleep(2 * time.Second)
+		sent = eval[int](b, frames) - before
 	}
 }

@@ -77,6 +77,8 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Saved tracks](saved-tracks.md): a mixer saves each packet that the mix has no receipt for, for 5% more bytes.
 - [Addenda](addenda.md): a relay hands in to a store what no mixer will take.
 - [Long paths](long-paths.md): the handshake tells a path from a queue, and a far speaker is mixed at once.
+- [An exit's cutoff](an-exits-cutoff.md): a track has all that the room's relays took before they heard of the exit.
+- [Refuting the limits](refuting-the-limits.md): which defects no server can mend, and which only seemed so.
 - [An unmute fails closed](an-unmute-fails-closed.md): an offer states its encoding time, and what cannot be dated yet is held.
 - [Capture times](capture-times.md): relays report bounds, and one estimator for each speaker places the frames.
 - [Encoders](encoders.md) that we did not write: what GStreamer met, and what a send-only connection is spared.

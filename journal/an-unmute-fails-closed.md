@@ -32,5 +32,11 @@ The check had three ways to fail open, and two to destroy what it should have pa
 
 ## What it costs
 
-A client that states nothing is seen a second later after each unmute. It is heard as soon as before. Held packets are lost if their connection ends first, if there is no
+A client that states nothing is seen a second later after each unmute. It is heard as soon as before. Held packets are lost if their connection ends and that client makes no other to the relay, if there is no
 round trip for 30 s, or if the speaker has moved on and never reported their clock. No listener had heard those.
+
+## A leak that was left
+
+In one run behind queues of seconds, two frames from under a mute were played 6 s after the unmute, and saved. A round trip rules out a stall only for what is sent after it, and a repaired packet
+is older than that. So one without bounds now shares the fate of any later packet of its track that was dropped or held. `TestMutedSpeechThatIsRepairedAfterAnUnmuteStaysOffAir` leaks without this.
+The run's record does not say whether its two frames were repairs, so that they were is an inference.

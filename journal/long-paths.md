@@ -35,7 +35,7 @@ Of the frames from long links, these were in the feed, through the death of a re
 
 In virtual time, 600 senders of four kinds with round trips from 200 ms to 1 s each had over 22 of their 24 s mixed. In 600 more shows with queues and moves on such paths,
 no frame ran backward or was over 300 ms off. `scenarios/extra/queued.sh`, whose handshakes do meet queues of seconds, had no frame over 300 ms off in five runs.
-In one of them, a room mixed two speakers 92 ms apart, as a shallow queue on a first connection always could. Whether the new rule had a part in that was not found out.
+In one of them, a room mixed two speakers 92 ms apart, as a shallow queue on a first connection always could. That run's record was not kept. Commit 3298f5c, which lacks the rule, broke the same clause in one run of twelve, by 150 ms.
 
 ## Exits still hold
 
@@ -49,3 +49,17 @@ The check at an unmute uses the true lower bound, and not the shifted one.
 - A path that is long only on the way up is now mixed late, where it was left out. `TestAPathThatIsLongOnlyOnTheWayUpIsMixedNearItsCapture` shows it, and is expected to fail.
   One of nearly 1 s that is long only on the way down can have pictures, and no sound, over 300 ms early.
 - A queue that has stood unchanged since before the handshake passes for a path.
+
+## Links that are long and worse
+
+A sweep had 48 rooms of two, apps and stock clients, at 300, 380, 450 and 495 ms each way. Each delay came plain, with 100 or 300 ms of jitter, and with three caps. A relay died at 15 s.
+Commit 3298f5c kept `content`, by mixing hardly anybody. This rule broke it in two ways.
+
+| link | mixed late by | cause | now |
+|---|---|---|---|
+| 450 ms, with 100 ms of jitter | 335 to 368 ms, for 28 s | A much quicker round trip put the path's length in doubt, and its tracks still counted as converged until their next frame. A packet in between got bounds of 200 ms, which the mixer kept as the speaker's best. | Fixed, and not seen in two more sweeps. `TestAPathWhoseLengthComesIntoDoubtGivesNoNarrowStamp`. |
+| 380 ms, with a cap below the sender's rate | 300 to 341 ms, and once 382 in the thin profile | The cap's queue of 200 ms stands on the way up while a connection measures its path. The middle of its bounds is then 100 ms late, and the rule allows for 50. | A known issue. |
+
+For the second, the mixer was made to remember the shortest long path of any of the speaker's connections, and to take the excess for a queue. That changed nothing: 1,241 breaches against 1,042.
+In the one case that was traced, the shortest path that any stamp had shown was already 880 ms, not 760. It was taken out. To allow 100 ms for everyone would leave out the audio of paths whose
+bounds are over 920 ms apart, which a long link's may be. The quickest round trip ever, sent on the trunk, or the uplink's loss, might tell. Neither was tried.

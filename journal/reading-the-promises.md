@@ -56,4 +56,4 @@ In 30 rooms of `main.yaml` on 4 cores, the feeds took 2.2 s to read back and all
 - **A relay that was down hands in after the restart,** and no client can tell when it has finished. So rooms that lack frames are read again every 5 s, until that brings nothing. A run with an excused loss takes 5 s longer.
 
 **What it has found.** Behind the queues of `scenarios/extra/queued.sh`, `kept` broke in all four runs. In the 34 breaches that were traced, the frames were over a second old, and reached their relay at about the moment of their speaker's exit.
-An exit trims by the upper bound of a frame's capture, less 300 ms, while the promise excuses 1.5 s from the true capture.
+An exit trimmed by the upper bound of a frame's capture, less 300 ms, while the promise excuses 1.5 s from the true capture. [It now has a cutoff](an-exits-cutoff.md).

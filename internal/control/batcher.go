@@ -175,7 +175,7 @@ func (b *Batcher) decide(now clock.Time, files []ledger.File, byRoom map[room.ID
 			continue
 		}
 		if u.Exits {
-			placeExits(&u.Seats, file.Seats.Version, b.cell.Position(&u.Placement), now)
+			placeExits(&u.Seats, file.Seats.Version, &u.Placement, b.cell.Position(&u.Placement), now)
 		}
 		if u.altered {
 			amendments, size = append(amendments, u.Amendment), size+u.Size()

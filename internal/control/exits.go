@@ -60,11 +60,14 @@ func (u *update) awaitsPosition(first *Request) bool {
 	return u.now.Sub(first.heldSince).Abs() < staleRelayed
 }
 
-// placeExits gives the exits after a version the room's position, up to which the feed keeps their speakers.
-func placeExits(seats *room.Seats, after uint64, at room.Position, now clock.Time) {
+// placeExits gives the exits after a version the room's position, up to which the feed keeps their speakers,
+// and a cutoff for their tracks.
+func placeExits(seats *room.Seats, after uint64, p *room.Placement, at room.Position, now clock.Time) {
 	if seats.Ended && outdated(at, now) {
 		// Only our own clock can say how far they have got. No kick or mute rests on that: each has its own position.
 		at.Relayed = now.Add(-heartbeat.Interval(ledger.Relay))
 	}
 	seats.PlaceExits(after, at)
+	sources := [2]uint64{p.SourceOf(p.Relay.Node, p.Relay.Run), p.SourceOf(p.Standby.Node, p.Standby.Run)}
+	seats.SetCutoff(after, room.Cutoff{At: now.Add(room.NoticeTime), Sources: sources})
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -78,7 +79,7 @@ func (s *server) notify(ctx context.Context, r *Request) *api.Error {
 	defer cancel()
 	began, tick := time.Now(), time.NewTicker(noticeInterval)
 	defer tick.Stop()
-	for n.send(ctx); slices.ContainsFunc(n.posts(), n.unconfirmed); {
+	for n.send(ctx); slices.ContainsFunc(n.posts(), n.unconfirmed) || n.beforeCutoff(began); {
 		select {
 		case got := <-n.receipts:
 			if got.to.sending, got.to.arrived = false, got.err == nil; got.direct {
@@ -86,13 +87,14 @@ func (s *server) notify(ctx context.Context, r *Request) *api.Error {
 			}
 		case <-tick.C:
 			n.send(ctx)
-			if node, dispensable := n.awaited(); node == "" {
+			if node, dispensable := n.awaited(); node == "" && !n.beforeCutoff(began) {
 				return nil
 			} else if dispensable && time.Since(began) > standbyPatience {
 				n.dropStandby(ctx)
 			}
 		case <-ctx.Done():
-			if node, _ := n.awaited(); node != "" {
+			if node, _ := n.awaited(); node != "" || n.beforeCutoff(began) {
+				node = cmp.Or(node, "a former relay")
 				return refuse(api.Unavailable, "the change to room %s is made, but %s has not heard of it; ask again with the same %s", r.Room, node, api.KeyHeader)
 			}
 			return nil
@@ -170,6 +172,32 @@ func (n *notice) awaited() (name string, dispensable bool) {
 		}
 	}
 	return "", false
+}
+
+// beforeCutoff reports whether a relay that has not confirmed the change may still take packets which an exit's [room.Cutoff] covers.
+// Earlier exits count too, since a kick of someone who has just been muted has none of its own.
+func (n *notice) beforeCutoff(began time.Time) bool {
+	if !slices.Contains(exitOps, n.op) {
+		return false
+	}
+	p, now := &n.state.Placement, n.monotonic.Now()
+	present := n.health.Reached(now, p.Relay.Node, p.Relay.Run)
+	return slices.ContainsFunc(n.state.Seats.Exits.Latest, func(x room.Exit) bool {
+		// Both relays' clocks had reached the position before the exit was written. Only an end's may be older than longestErasure.
+		waited := time.Since(began) > min(x.Cutoff.At.Sub(x.Relayed), longestErasure+room.NoticeTime)
+		if waited || present.Sub(x.Cutoff.At) > longestErasure {
+			return false
+		}
+		return slices.ContainsFunc(x.Cutoff.Sources[:], func(id uint64) bool {
+			i := slices.IndexFunc(p.Sources, func(s room.Source) bool { return s.ID == id })
+			if i < 0 {
+				return id != 0
+			}
+			source := p.Sources[i]
+			confirmed := n.progressOf(room.Post{Node: source.Node, Run: source.Run}).arrived
+			return !confirmed && n.health.Reached(now, source.Node, source.Run) <= x.Cutoff.At
+		})
+	})
 }
 
 // dropStandby takes the room from a standby that cannot be told of its seats, so that it never takes over with old ones.

@@ -85,3 +85,30 @@ func TestEveryNodeOfARoomIsSentWhatChangesItsFeed(t *testing.T) {
 	}
 	expectSends(timeout)
 }
+
+// The relay that loses its post meanwhile may be cut off, and go on taking packets that the cutoff covers.
+func TestAnExitThatARelayHasMissedIsAcknowledgedOnlyAfterItsCutoff(t *testing.T) {
+	f := newFront(t, Config{})
+	id, _ := f.show(1)
+	s := f.servers[0]
+	s.sendSeats = func(context.Context, string, room.Post, *ledger.Room) error { return nil }
+	r := &Request{Room: id, Key: "key", Change: room.Change{Op: room.Kick, Speaker: 2, By: room.Host}}
+	if refusal := s.queue.submit(t.Context(), r); refusal != nil {
+		t.Fatal(refusal)
+	}
+	p, cutoff := &r.State.Placement, r.State.Seats.Exits.Latest[0].Cutoff
+	if !cutoff.Covers(p.SourceOf(p.Relay.Node, p.Relay.Run), cutoff.At) {
+		t.Fatalf("the cutoff %+v does not cover the room's relay", cutoff)
+	}
+	p.Relay.Run++ // No heartbeat says how far the clock of this run has got.
+	p.Sources = []room.Source{{ID: cutoff.Sources[0], Node: p.Relay.Node, Run: p.Relay.Run}}
+	confirmed := notice{server: s, op: room.Kick, state: r.State, progress: map[recipient]*progress{}}
+	confirmed.progressOf(p.Relay).arrived, confirmed.progressOf(p.Standby).arrived = true, true
+	if confirmed.beforeCutoff(time.Now()) {
+		t.Error("a kick waits although its relays have confirmed it")
+	}
+	p.Relay = room.Post{}
+	if refusal := s.notify(t.Context(), r); refusal != nil || s.clock.Now() < cutoff.At {
+		t.Errorf("%v before its cutoff, the kick gets %v", cutoff.At.Sub(s.clock.Now()), refusal)
+	}
+}

@@ -14,15 +14,21 @@ import (
 var project = os.DirFS("../..")
 
 // titles returns, in order and once each, what a pattern's group matches in some files of the project.
-func titles(t *testing.T, pattern string, paths ...string) (found []string) {
+func titles(t *testing.T, pattern string, paths ...string) []string {
+	var all []byte
 	for _, path := range paths {
 		text, err := fs.ReadFile(project, path)
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, match := range regexp.MustCompile(pattern).FindAllSubmatch(text, -1) {
-			found = append(found, string(match[1]))
-		}
+		all = append(all, text...)
+	}
+	return matches(pattern, string(all))
+}
+
+func matches(pattern, text string) (found []string) {
+	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
+		found = append(found, match[1])
 	}
 	return slices.Compact(slices.Sorted(slices.Values(found)))
 }
@@ -37,12 +43,19 @@ func TestEveryKnownIssueHasATestAndADescription(t *testing.T) {
 			return err
 		})
 	}
-	listed := titles(t, `(?m)^- \*\*(.+?)\.\*\*`, "README.md")
+	const entry = `(?m)^- \*\*(.+?)\.\*\*`
+	listed := titles(t, entry, "README.md")
 	if diff := cmp.Diff(listed, titles(t, `knownbug\.Expect\w*\(\w+, "(.+?)"\)`, tests...)); diff != "" {
 		t.Errorf("-in the README +in tests:\n%s", diff)
 	}
-	if diff := cmp.Diff(listed, titles(t, `(?m)^## (.+)`, "docs/known-issues.md")); diff != "" {
-		t.Errorf("-in the README +in docs/known-issues.md:\n%s", diff)
+	for heading, page := range map[string]string{"Known issues": "docs/known-issues.md", "Limits": "docs/limits.md"} {
+		section := titles(t, `(?s)\n## `+heading+`\n(.*?)\n## `, "README.md")
+		if diff := cmp.Diff(matches(entry, strings.Join(section, "")), titles(t, `(?m)^## (.+)`, page)); diff != "" {
+			t.Errorf("-under %q in the README +in %s:\n%s", heading, page, diff)
+		}
+	}
+	if diff := cmp.Diff(listed, titles(t, `(?m)^## (.+)`, "docs/known-issues.md", "docs/limits.md")); diff != "" {
+		t.Errorf("-in the README +in the docs:\n%s", diff)
 	}
 }
 

@@ -29,6 +29,8 @@ type taping struct {
 	seats room.Seats
 	// delay returns how long a packet takes to reach the relay. If that is negative, it is lost.
 	delay func(p *trunk.Packet, at time.Duration) time.Duration
+	// cutoff is that of the next exit.
+	cutoff room.Cutoff
 
 	stream          trunk.Stream
 	camera          *synthetic.Camera
@@ -78,6 +80,7 @@ func (s *taping) change(op room.Op) {
 	if s.seats, _, err = s.seats.Apply(room.Change{Op: op, Speaker: room.Host, By: room.Host}); err != nil {
 		s.t.Fatal(err)
 	}
+	s.seats.SetCutoff(before.Version, s.cutoff)
 	switch s.seats.PlaceExits(before.Version, room.Position{Relayed: s.now}); op {
 	case room.Join, room.Unmute:
 		s.stream = trunk.NewStream(s.seats.Seat[0].Since, 1)
@@ -128,7 +131,7 @@ func (s *taping) replay() {
 }
 
 func (s *taping) deliver(p logged) {
-	s.room.Receive(trunk.Run{Speaker: room.Host, Stream: p.stream, Source: 1, Records: p.Append(nil)})
+	s.room.Receive(trunk.Run{Speaker: room.Host, Stream: p.stream, Source: 1, Arrived: p.arrived, Records: p.Append(nil)})
 }
 
 func (s *taping) send(p trunk.Packet, captured clock.Time) {
@@ -343,9 +346,53 @@ func TestAnOrdinaryEndLeavesTheRelayNothingToHandIn(t *testing.T) {
 		s := newTaping(t, false)
 		s.run(3*time.Second + time.Duration(wait)*100*time.Millisecond)
 		ended := s.now
+		s.cutoff = room.Cutoff{At: ended.Add(room.NoticeTime), Sources: [2]uint64{1}}
 		s.change(room.End)
 		if s.run(3 * time.Second); !s.head.Ended || s.head.Offsets.Of(1) < ended {
 			t.Errorf("the feed has ended: %v, with its offset %v before the end", s.head.Ended, ended.Sub(s.head.Offsets.Of(1)))
+		}
+	}
+}
+
+// exitBehindAQueue has a speaker go off air whose every packet is delayed, so that no stamp can show it to be older than its arrival.
+func exitBehindAQueue(t *testing.T, op room.Op, delay time.Duration, source uint64) *taping {
+	s := newTaping(t, false)
+	s.delay = func(p *trunk.Packet, _ time.Duration) time.Duration {
+		p.Stamp = capture.Stamp{Capture: p.Capture.Add(delay / 2), Error: delay / 2, Unbounded: true}
+		return delay
+	}
+	s.run(8 * time.Second)
+	s.cutoff = room.Cutoff{At: s.now.Add(room.NoticeTime), Sources: [2]uint64{source}}
+	s.change(op)
+	s.run(5 * time.Second)
+	return s
+}
+
+func TestAllThatARelayTookBeforeAnExitsCutoffIsSavedAndNoMore(t *testing.T) {
+	for _, op := range []room.Op{room.Mute, room.Leave} {
+		s := exitBehindAQueue(t, op, 3*time.Second, 1)
+		for _, p := range s.log {
+			if want := p.arrived <= s.cutoff.At; s.isSaved(p) != want {
+				t.Fatalf("a packet that came %v after the cutoff of a %s is saved: %v", p.arrived.Sub(s.cutoff.At), op, !want)
+			}
+		}
+	}
+}
+
+func TestACutoffCoversNoRelayThatItsExitDidNotWaitFor(t *testing.T) {
+	s := exitBehindAQueue(t, room.Mute, 3*time.Second, 2)
+	for _, p := range s.log {
+		if after := p.arrived.Sub(s.cutoff.At.Add(-room.NoticeTime)); after >= 0 && s.isSaved(p) {
+			t.Fatalf("a packet that came %v after the mute is saved", after)
+		}
+	}
+}
+
+func TestAnEndLeavesWhatMayBeOldToBeHandedIn(t *testing.T) {
+	s := exitBehindAQueue(t, room.End, 3*time.Second, 1)
+	for _, p := range s.log {
+		if p.arrived <= s.cutoff.At && p.arrived < s.head.Offsets.Of(1) && !s.isSaved(p) {
+			t.Fatalf("the relay lets go of a packet from %v before the cutoff", s.cutoff.At.Sub(p.Capture))
 		}
 	}
 }

@@ -26,6 +26,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/member"
 	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/room"
 )
 
 // A Node is one running process of a cell.
@@ -34,6 +35,8 @@ type Node struct {
 	Role ledger.Role
 	// Run names this life of the process. Announce sets it.
 	Run uint64
+	// EnforceSeats, if set before Announce, returns once the node obeys the seats that its mirror has for a room.
+	EnforceSeats func(context.Context, room.ID) error
 
 	Secret  mesh.Secret
 	Mesh    *mesh.Mesh

@@ -65,12 +65,22 @@ func (n *Node) takeSeats(w http.ResponseWriter, r *http.Request) {
 		err = fmt.Errorf("this is %s, not %s", n.Name, sent.Via)
 	case sent.To.Node != n.Name:
 		err = n.SendSeats(r.Context(), sent.To.Node, sent.To, &ledger.Room{ID: sent.Room, Seats: sent.Seats, SeatsRev: sent.Rev})
-	case self != nil && self.Run == sent.To.Run && !n.Mirror.Reseat(sent.Room, sent.Seats, sent.Rev):
-		err = n.Mirror.WaitFor(r.Context(), sent.Rev) // Only the ledger can give us a room.
+	case self != nil && self.Run == sent.To.Run:
+		err = n.reseat(r.Context(), &sent)
 	}
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
 	w.WriteHeader(http.StatusNoContent)
+}
+
+func (n *Node) reseat(ctx context.Context, sent *sentSeats) (err error) {
+	if !n.Mirror.Reseat(sent.Room, sent.Seats, sent.Rev) {
+		err = n.Mirror.WaitFor(ctx, sent.Rev) // Only the ledger can give us a room.
+	}
+	if err != nil || n.EnforceSeats == nil {
+		return err
+	}
+	return n.EnforceSeats(ctx, sent.Room)
 }

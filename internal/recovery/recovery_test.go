@@ -869,19 +869,8 @@ func TestASecondRecoveryKeepsWhatTheFirstHasServed(t *testing.T) {
 	}{{"CD", false, "abc"}, {"cd", false, "abcd"}, {"CD", true, "abc"}, {"cd", true, "abcd"}} {
 		c := newCell(t)
 		c.publish("live", "ab")
-		saveOnly := func(letters string, store int, writer uint64) {
-			c.publisher = publish.New(writer)
-			c.publisher.Claim(ledger.Bid{Room: "live", Epoch: writer}, nil)
-			c.settle()
-			c.add("live", letters)
-			c.step()
-			id := feed.PackID{Writer: writer}
-			data := must(firstSound(c.sources, func(s source) ([]byte, error) { return s.Tail(t.Context(), id, pack.MaxSize) }))
-			c.lose(id, 3)
-			check(c.disks[store].Put(id, data))
-		}
-		saveOnly("c", 1, 2)
-		saveOnly(test.later, 0, 3)
+		c.saveOnly("c", 1, 2)
+		c.saveOnly(test.later, 0, 3)
 		c.replaceLedger(memory.New())
 		first := c.recovery()
 		first.sources, first.absent, first.force = first.sources[1:], []string{"one"}, test.forced

@@ -98,6 +98,7 @@ type conn struct {
 	lastAudio capture.Stamp
 	encoding  time.Duration // see trunk.Offer
 	held      hold
+	offAir    offAir
 	stream    *stream // nil before the first packet
 	// audioLevel is the last that the speaker sent. It stands in for that of a packet that is recovered from RED.
 	audioLevel uint8

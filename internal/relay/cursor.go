@@ -21,7 +21,6 @@ type cursor struct {
 
 // export sends what is new in each of the room's streams.
 func (s *subscription) export(now clock.Time, to *subscriber, replay bool) {
-	s.cursors = slices.DeleteFunc(s.cursors, func(c cursor) bool { return c.stream.ended })
 	if s.scope == trunk.Backup {
 		s.wants = s.stage.mixerWants
 	}
@@ -36,6 +35,7 @@ func (s *subscription) export(now clock.Time, to *subscriber, replay bool) {
 			s.exportLayers(now, to, run, c)
 		}
 	}
+	s.cursors = slices.DeleteFunc(s.cursors, func(c cursor) bool { return c.stream.ended }) // Their last packets have just gone.
 	if s.until == never {
 		s.since = now
 	}
@@ -43,9 +43,11 @@ func (s *subscription) export(now clock.Time, to *subscriber, replay bool) {
 
 // send sends the records of a history from a position on, and moves the position past them.
 func (s *subscription) send(to *subscriber, run trunk.Run, from *packetlog.History, at *packetlog.Position) {
-	if run.Source = from.Source; s.epoch == 0 {
-		run.Arrived = from.Arrived(s.stage.core.watermark, s.stage.core.lead)
+	ticked := s.stage.core.watermark
+	if s.epoch != 0 {
+		ticked = 0 // A mixer needs the arrival itself, however much later it is sent the packets.
 	}
+	run.Source, run.Arrived = from.Source, from.Arrived(ticked, s.stage.core.lead)
 	for {
 		records, next, saved := from.After(*at)
 		if records == nil || s.until != never && packetlog.FirstCapture(records) > s.until {

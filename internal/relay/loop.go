@@ -56,6 +56,7 @@ type loop struct {
 	public   netip.AddrPort
 	sources  replySources
 	mailbox  chan func(now clock.Time)
+	reading  atomic.Bool // from before it opens the mailbox until it has read the socket
 	// booked is the weight of the loop's rooms, by the name of their primary relay. Each primary's rooms are spread
 	// evenly over the loops, so the loops stay even whichever relay dies. relay.mu guards it.
 	booked map[string]int
@@ -200,11 +201,13 @@ func (l *loop) report(now clock.Time) {
 func (l *loop) step(began clock.Time) {
 	instant := time.Now()
 	l.core.lead = l.relay.node.Clock.When(instant).Sub(l.clock.When(instant))
+	l.reading.Store(true)
 	for range len(l.mailbox) {
 		(<-l.mailbox)(began)
 	}
 	l.takeInbox(began)
 	backlog := l.read(began)
+	l.reading.Store(false)
 	now := l.clock.Now()
 	if now.Sub(began) > longPause {
 		return // A tick would vouch for what still waits in the socket.

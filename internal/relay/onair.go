@@ -1,10 +1,12 @@
 package relay
 
 import (
+	"context"
 	"slices"
 
 	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -23,10 +25,37 @@ type hold struct {
 	since   uint64 // see room.Seat
 }
 
+// offAir has the last packet of each track that was dropped as muted, and the last that was held.
+type offAir [rtc.Kinds][trunk.Layers]struct{ muted, held highest }
+
+type highest struct {
+	seq  int64
+	ssrc uint32
+}
+
+func (h *highest) advance(p *trunk.Packet, ssrc uint32) {
+	if ssrc != h.ssrc || p.Seq > h.seq {
+		*h = highest{p.Seq, ssrc}
+	}
+}
+
+// follows reports whether h was sent after p, and nothing else bounds p's age.
+func (h *highest) follows(p *trunk.Packet, ssrc uint32) bool {
+	return p.Unbounded && ssrc == h.ssrc && p.Seq <= h.seq
+}
+
 // A dating ties a packet to the earliest time at which it can have been captured.
 type dating struct {
 	*trunk.Packet
 	earliest clock.Time
+}
+
+// enforceSeats returns once no packet that arrives later can be judged by older seats than the mirror has. See [room.Cutoff].
+func (r *relay) enforceSeats(ctx context.Context, id room.ID) (err error) {
+	if l := r.update(id); l != nil && l.reading.Load() { // Otherwise it opens its mailbox before it reads again.
+		_, err = ask(ctx, l, func(clock.Time, *core) bool { return true })
+	}
+	return err
 }
 
 // unmutedBy returns a seat's onAirSince, given when the ledger says that it went on air, and whether its speaker is new to us.
@@ -57,14 +86,19 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 	if delay := c.capture.LipSync(kindOf(p)); delay > 0 {
 		p.Capture, p.Postponed = p.Capture.Add(delay), trunk.PostponedBy(delay)
 	}
+	// A round trip rules out a stall only for what was sent after it, which a repaired packet was not.
+	last := &c.offAir[kindOf(p)][p.Layer]
 	switch {
-	case !seat.onAir(unstalled):
+	case !seat.onAir(unstalled) || last.muted.follows(p, ssrc):
+		last.muted.advance(p, ssrc)
 		c.core().counts[countMuted]++
 	case !p.Video && !c.admitAudio(now):
 		c.core().counts[countFlood]++
-	case !seat.onAir(earliest):
+	case !seat.onAir(earliest) || last.held.follows(p, ssrc):
+		last.held.advance(p, ssrc)
 		c.hold(p)
 	default:
+		c.releaseOrphan(now, dating{p, earliest})
 		c.release(now, dating{p, earliest}, true)
 		c.accept(now, p)
 	}
@@ -167,13 +201,30 @@ func (c *conn) release(now clock.Time, by dating, ours bool) {
 
 // releaseBy dates the held packets of a speaker who has moved on, by what they send to the other relay.
 func (c *conn) releaseBy(now clock.Time, run trunk.Run) {
-	if len(c.held.packets) == 0 {
+	if len(c.held.packets) == 0 && c.stage.seats[c.seat].orphan == nil {
 		return
 	}
 	for p := range run.Packets() {
 		if !p.Unbounded && p.Sender != 0 {
+			c.releaseOrphan(now, dating{&p, p.Earliest()})
 			c.release(now, dating{&p, p.Earliest()}, false)
 			return
 		}
+	}
+}
+
+// bequeath leaves the held packets of a connection that has ended to its seat. A dead downlink often ends with a new connection.
+func (c *conn) bequeath() {
+	if len(c.held.packets) > 0 && c.client != "" {
+		c.stage.seats[c.seat].orphan = c
+	}
+}
+
+// releaseOrphan dates what an earlier connection of the same client held. Another client's clock says nothing of that.
+func (c *conn) releaseOrphan(now clock.Time, by dating) {
+	seat := &c.stage.seats[c.seat]
+	if orphan := seat.orphan; orphan != nil && orphan.client == c.client && by.Sender != 0 && !by.Unbounded {
+		seat.orphan = nil
+		orphan.release(now, by, false)
 	}
 }

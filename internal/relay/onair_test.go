@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -78,6 +79,44 @@ func TestHeldPacketsAreDatedByWhatTheirSpeakerSendsToTheOtherRelay(t *testing.T)
 	report()
 	if got, _ := mixer.share(talker, false, moved, left); got < 1 {
 		t.Errorf("the mixer has %.0f%%", 100*got)
+	}
+}
+
+// heldAcrossConnections returns the share that reaches the mixer of the speech that a connection held when a client's next one replaced it.
+func heldAcrossConnections(t *testing.T, next string, reports bool) float64 {
+	c, talker, mixer := unmuteWithNoDownlink(t)
+	c.relays[standby].core.byUfrag[talker.active.credentials.Ufrag].client = "a page"
+	talk := func() {
+		if c.run(time.Second); reports {
+			reading := rtc.Reading{NTP: rtc.NTPAt(c.now), Time: talker.audioTime()}
+			talker.active.send(talker.active.cipher.SealRTCP(nil, rtc.AppendSenderReport(nil, rtc.AudioSSRC, reading)))
+		}
+		c.run(2 * time.Second)
+	}
+	moved := c.now
+	talk()
+	left := c.now
+	talker.client, talker.port, talker.down.loss = next, 100, 0
+	talker.connect(standby)
+	talker.move(standby)
+	talk()
+	got, _ := mixer.share(talker, false, moved, left.Add(-100*ms))
+	if heard := c.guests[0].share(talker, false, left.Add(time.Second), c.now.Add(-500*ms), 400*ms); heard < 1 {
+		t.Errorf("a listener gets %.0f%% of the new connection's speech", 100*heard)
+	}
+	return got
+}
+
+func TestHeldPacketsAreDatedByTheSameClientsNextConnectionOnly(t *testing.T) {
+	if same, other := heldAcrossConnections(t, "a page", true), heldAcrossConnections(t, "a phone", true); same < 1 || other > 0 {
+		t.Errorf("the mixer has %.0f%% by the same client's clock, and %.0f%% by another's", 100*same, 100*other)
+	}
+}
+
+func TestSpeechThatNothingDatesAfterAnUnmuteIsSaved(t *testing.T) {
+	bug := knownbug.Expect(t, "Speech that nothing dates after an unmute is dropped")
+	if got := heldAcrossConnections(t, "a page", false); got < 1 {
+		bug.Errorf("the mixer has %.0f%%", 100*got)
 	}
 }
 
@@ -155,6 +194,55 @@ func TestAnEncoderIsSeenFromItsOpeningKeyframe(t *testing.T) {
 			if got, _ := mixer.share(encoder, video, epoch, c.now.Add(-time.Second)); got < 1 {
 				t.Errorf("%v away, the mixer has %.0f%% (video: %v)", delay, 100*got, video)
 			}
+		}
+	}
+}
+
+// A standby gets speech from under the mute out of a queue, after the unmute. Some is lost, and comes again after a round trip.
+func TestMutedSpeechThatIsRepairedAfterAnUnmuteStaysOffAir(t *testing.T) {
+	c, talker := withoutRTCP(t, false, clean)
+	mixer := c.relays[standby].tap(trunk.Local, c.now)
+	c.run(5 * time.Second)
+	c.change(room.Mute, talker.id)
+	c.run(time.Second)
+	muted, e := c.now, talker.ends[standby]
+	talker.up.delay = 4 * time.Second
+	talker.move(standby)
+	c.run(100 * ms)
+	lost := rtc.Header{SSRC: rtc.AudioSSRC, Seq: e.seq[rtc.Audio]}
+	talker.up.loss = 1
+	c.run(20 * ms)
+	talker.up.loss = 0
+	c.run(60 * ms)
+	talker.up = clean
+	talker.move(primary)
+	c.run(time.Second)
+	unmuted := c.now
+	talker.down.loss = 1
+	c.change(room.Unmute, talker.id)
+	c.run(3050 * ms)
+	talker.down.loss = 0
+	e.relay.core.byUfrag[e.credentials.Ufrag].sendCheck(c.now)
+	c.run(300 * ms)
+	e.send(e.sent[lost])
+	c.run(time.Second)
+	if got, _ := mixer.share(talker, false, muted, unmuted); got > 0 {
+		t.Errorf("the mixer has %.0f%% of the muted speech", 100*got)
+	}
+}
+
+func TestAMixerGetsAllThatAListenerHeardOfAStreamThatHasEnded(t *testing.T) {
+	for phase := time.Duration(0); phase < exportEvery; phase += 10 * ms {
+		c := newCell(t)
+		listener, talker := c.join(clean), c.join(clean)
+		mixer := c.relays[primary].subscribe(trunk.Request{Epoch: 1, Scope: trunk.Local}, c.now)
+		c.run(time.Second + phase)
+		c.change(room.Mute, talker.id)
+		muted := c.now
+		c.run(time.Second)
+		heard := listener.share(talker, false, muted.Add(-500*ms), c.now, time.Second)
+		if got, _ := mixer.share(talker, false, muted.Add(-500*ms), c.now); got < heard {
+			t.Errorf("at a phase of %v, the listener got %.0f%% and the mixer %.0f%%", phase, 100*heard, 100*got)
 		}
 	}
 }

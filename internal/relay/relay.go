@@ -174,6 +174,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	n.Mesh.Mux.Handle("POST "+trunk.ClaimPath, trunk.ClaimHandler(r.weighClaim))
 	n.Mesh.Mux.Handle("GET "+trunk.OccupantPath, trunk.OccupantHandler(r.occupant))
 	n.Mesh.Mux.Handle("GET "+presence.Path, presence.Handler(r.reportPresence))
+	n.EnforceSeats = r.enforceSeats
 	err = n.Announce(ctx, r.report)
 	r.mu.Unlock()
 	if err != nil {

@@ -140,6 +140,7 @@ func (s *stage) update(now clock.Time, to assignment) {
 		}
 		if !next.Live() || next.Since != seat.Since {
 			seat.endStreams(func(*stream) bool { return true })
+			seat.orphan = nil
 			seat.onAirSince = s.unmutedBy(now, to.onAirAt[i], next.Speaker != seat.Speaker)
 		}
 		if !next.Live() && seat.conn != nil {

@@ -153,6 +153,13 @@ func TestWhatHadArrivedTwoSecondsBeforeARelaysDeathIsOnItsDisk(t *testing.T) {
 }
 
 func TestTheLastInstantOutlivesTheMixerAndEveryRelay(t *testing.T) {
+	bug := knownbug.Expect(t, "A packet that no disk has yet dies with the processes that hold it")
+	if missed := missedAfterDeaths(t, clean.delay+25*ms, 0); missed > 0 {
+		bug.Errorf("%d audio frames are lost", missed)
+	}
+}
+
+func TestTheLastSecondOutlivesTheMixerAndEveryRelay(t *testing.T) {
 	bug := knownbug.Expect(t, "What only a room's relays hold is lost with all of them")
 	if missed := missedAfterDeaths(t, time.Second, 0); missed > 0 {
 		bug.Errorf("%d audio frames are lost", missed)

@@ -45,8 +45,30 @@ func (l *AirLog) AddPresent(s Seats) {
 	l.Add(emptied.AirLogAfter(0))
 }
 
-// OnAir reports whether a packet of the interval that x ends, which reached a relay at a time, surely came before x.
-func (x *Exit) OnAir(arrived clock.Time) bool { return arrived.Add(airMargin) <= x.Relayed }
+// NoticeTime is how long an exit may take, from its decision, to be written and to reach the room's relays.
+const NoticeTime = 400 * time.Millisecond
+
+// A Cutoff covers what a room's relays go on forwarding until they hear of an exit. That may have been on its way for any time.
+//
+// Control acknowledges the exit only once each of Sources has stopped taking the speaker's packets, or its clock has passed At.
+// So all that they took by At was captured before the acknowledgement, whatever the sender's timestamps say.
+type Cutoff struct {
+	At      clock.Time `json:"at"`
+	Sources [2]uint64  `json:"sources"` // of the primary and the standby, or 0
+}
+
+// SetCutoff gives a cutoff to the exits after a version.
+func (s *Seats) SetCutoff(after uint64, c Cutoff) {
+	s.amendExits(after, func(x *Exit) { x.Cutoff = c })
+}
+
+// OnAir reports whether a packet of the interval that x ends, which was sent by a time on any relay's clock, surely came before x.
+func (x *Exit) OnAir(sent clock.Time) bool { return sent.Add(airMargin) <= x.Relayed }
+
+// Covers reports whether a packet that reached a source by a time, which is 0 if unknown, came before the cutoff.
+func (c *Cutoff) Covers(source uint64, arrived clock.Time) bool {
+	return source != 0 && slices.Contains(c.Sources[:], source) && arrived != 0 && arrived <= c.At
+}
 
 // VideoOn reports whether the speaker's video was on when they captured a frame, in the interval that x ends.
 func (l *AirLog) VideoOn(x *Exit, captured clock.Time) bool {

@@ -46,6 +46,7 @@ type Exit struct {
 	VideoStopped bool        `json:"video_stopped,omitempty"`
 
 	Position
+	Cutoff Cutoff `json:"cutoff,omitzero"`
 }
 
 // Exits are a room's latest exits.
@@ -113,10 +114,14 @@ func (s *Seats) noteExits(earlier *Seats) {
 // PlaceExits gives a position to the exits after a version.
 // The position must have been reported before s is written.
 func (s *Seats) PlaceExits(after uint64, at Position) {
+	s.amendExits(after, func(x *Exit) { x.Position = at })
+}
+
+func (s *Seats) amendExits(after uint64, amend func(*Exit)) {
 	s.Exits.Latest = slices.Clone(s.Exits.Latest)
 	for i := range s.Exits.Latest {
 		if exit := &s.Exits.Latest[i]; exit.Version > after {
-			exit.Position = at
+			amend(exit)
 		}
 	}
 }

@@ -117,7 +117,7 @@ func (in *intake) onAir(runs []addendum.Run, air *room.AirLog) []track.Chunk {
 	var kept, dropped int
 	for _, run := range runs {
 		i := slices.IndexFunc(air.Exits, func(x room.Exit) bool { return x.Speaker == run.Speaker && run.Stream.Within(x.Since) })
-		onAir := i >= 0 && air.Exits[i].OnAir(run.Arrived)
+		onAir := i >= 0 && (air.Exits[i].OnAir(run.Arrived) || air.Exits[i].Cutoff.Covers(run.Source, run.Arrived))
 		for p := range run.Packets() {
 			if onAir && (!p.Video || air.VideoOn(&air.Exits[i], p.Capture)) {
 				tracks.Add(run.Speaker, run.Stream, &p)

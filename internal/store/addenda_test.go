@@ -10,6 +10,7 @@ import (
 	"kiteline.dev/kiteline/internal/addendum"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/catalog"
@@ -50,6 +51,7 @@ func (s *show) change(op room.Op, by room.Speaker, at float64) uint64 {
 	s.must(err)
 	a.Seats.Date(&before, second(at))
 	a.Seats.PlaceExits(before.Version, room.Position{Relayed: second(at)})
+	a.Seats.SetCutoff(before.Version, room.Cutoff{At: second(at).Add(room.NoticeTime), Sources: [2]uint64{2}})
 	_, _, err = ledger.Amend(s.t.Context(), s.kv, ledger.Warrant{}, []ledger.Amendment{a})
 	s.must(err)
 	return a.Seats.Version
@@ -133,6 +135,34 @@ func TestOnlyWhatWasOnAirIsSavedHoweverLateItIsHandedIn(t *testing.T) {
 	s.delete(showID)
 	s.must(s.handIn(log...))
 	s.wantSaved("")
+}
+
+func TestWhatARoomsOwnRelayTookBeforeTheCutoffIsSaved(t *testing.T) {
+	for _, op := range []room.Op{room.Kick, room.Mute, room.End} {
+		s := newShow(t)
+		joined := s.change(room.Join, guest, 1)
+		s.change(op, room.Host, 10)
+		from := func(source uint64, letter byte, arrived float64) addendum.Run {
+			run := sent(letter, joined, arrived-5) // Each claims to be old.
+			run.Source, run.Arrived = source, second(arrived)
+			return run
+		}
+		s.must(s.handIn(from(2, 'a', 9.9), from(2, 'b', 10.3), from(2, 'x', 10.5), from(1, 'x', 10.1)))
+		s.wantSaved("ab")
+	}
+}
+
+// A recovery gives a room that was live a head, and neither seats nor an air log.
+func TestLateMediaIsSavedThoughARecoveryHasLostTheAirLog(t *testing.T) {
+	bug := knownbug.Expect(t, "A room that a recovery has ended takes no late media")
+	s := newShow(t)
+	joined := s.change(room.Join, guest, 1)
+	s.retire()
+	s.must(s.handIn(sent('a', joined, 2)))
+	annex, err := s.intake.annex(t.Context(), showID)
+	if s.must(err); len(annex.Addenda) == 0 {
+		bug.Errorf("the upload was answered, and nothing of it is saved")
+	}
 }
 
 func (s *show) wantNothingInTheLedger() {

@@ -224,7 +224,7 @@ type Run struct {
 	Encoder bool   // tells a mixer that the speaker is one, and so has no other relay
 	Saved   bool   // their source's committed offset has passed them, so they come only as context for decoding
 	Stored  bool   // from a subscription of the scope Log
-	// Arrived is a watermark of their source that covers them all. It is for the other relay, and a mixer may get 0.
+	// Arrived is a time by which all of them had reached their source. For the other relay, it is also a watermark that covers them.
 	Arrived clock.Time
 	Records []byte // see Packet.Append
 }

@@ -176,6 +176,16 @@ func (m *Monitor) Hears(now clock.Time, n ledger.Node) bool {
 	return t != nil && (t.heard && now.Sub(t.arrived) <= timeout(n.Role)/2 || t.overdue(m.now) && !t.observed.overdue)
 }
 
+// Reached returns a time that a relay's room clock has reached by now, going by its last heartbeat. It is 0 if there was none.
+func (m *Monitor) Reached(now clock.Time, relay string, run uint64) clock.Time {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if t := m.tracks[incarnation{relay, run}]; t != nil && t.report.Relayed != 0 {
+		return t.report.Relayed.Add(now.Sub(t.arrived))
+	}
+	return 0
+}
+
 // Unheard names the nodes that are not down, and of which no heartbeat has ever come.
 func (m *Monitor) Unheard() (names []string) {
 	m.mu.Lock()

@@ -189,7 +189,7 @@ func TestASenderWithoutRTCPIsMixedNearItsCapture(t *testing.T) {
 }
 
 func TestASenderThatIgnoresChecksIsMixedNearItsCapture(t *testing.T) {
-	bug := knownbug.Expect(t, "A sender that answers no ICE checks depends on its RTCP")
+	bug := knownbug.Expect(t, "A sender that completes no round trip is mixed late by a standing queue")
 	if worst := queued(t, false); worst > maxShift {
 		bug.Errorf("without RTCP, it was mixed %v from its capture", worst)
 	}
@@ -198,5 +198,16 @@ func TestASenderThatIgnoresChecksIsMixedNearItsCapture(t *testing.T) {
 func TestASenderThatIgnoresChecksLosesLittleAtAMove(t *testing.T) {
 	if lost := worstMove(t, false); lost > 400*ms {
 		t.Errorf("without sender reports, a move costs %v of audio", lost)
+	}
+}
+
+// The connection was made behind the queue, as a standby's is if its speaker already overruns their uplink.
+func TestAFullUplinkOnALongPathIsMixedNearItsCapture(t *testing.T) {
+	bug := knownbug.Expect(t, "A far speaker who overruns their uplink can be mixed over 300 ms late")
+	s := &sender{client: app, answers: true, farUp: 580 * ms, farDown: 380 * ms}
+	if s.playAlone(t, 1); s.worst > 350*ms {
+		t.Errorf("it was mixed %v from its capture", s.worst)
+	} else if s.worst > maxShift {
+		bug.Errorf("it was mixed %v from its capture", s.worst)
 	}
 }

@@ -27,6 +27,14 @@ type interval struct {
 	unknown bool // it began with a change of which we have not heard
 }
 
+// has reports whether a packet of the interval's stream, which was sent by some time, came before its end.
+func (in *interval) has(p *packet, sent clock.Time) bool {
+	return in.OnAir(sent) || in.Cutoff.Covers(p.source, p.arrived)
+}
+
+// ended returns when its exit was decided.
+func (in *interval) ended() clock.Time { return max(in.Relayed, in.Cutoff.At.Add(-room.NoticeTime)) }
+
 func (a *air) update(now clock.Time, seats *room.Seats) {
 	news := seats.AirLogAfter(a.version)
 	for i, pause := range news.Pauses {

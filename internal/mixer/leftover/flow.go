@@ -41,6 +41,7 @@ type packet struct {
 type sender struct {
 	id        room.Speaker
 	estimator capture.Estimator
+	encoder   bool // see trunk.Run
 }
 
 // A seqRange is the sequence numbers from first up to end.

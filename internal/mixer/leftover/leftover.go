@@ -33,6 +33,8 @@ const (
 	recentParts, spareBytes = 6, 2 << 20
 	// memory is how long a flow, a pause of a camera, or a stream that no seat explains, is remembered after its time.
 	memory = time.Minute
+	// lastInstant is how much of a room's end may be lost. The promise allows 1.5 s, of which the rest is for encoding.
+	lastInstant = 1400 * time.Millisecond
 )
 
 // A Flow is the packets that share a numbering: a stream's audio, or one layer of its video.
@@ -74,9 +76,10 @@ type heldRun struct {
 
 // An origin is where a packet came from, and where its bytes are.
 type origin struct {
-	source uint64
-	after  clock.Time // the source's watermark when it came, so it reached the relay no earlier
-	block  *block
+	source  uint64
+	after   clock.Time // the source's watermark when it came, so it reached the relay no earlier
+	arrived clock.Time // see trunk.Run
+	block   *block
 }
 
 // Seat takes the room's seats, which were learned just now.
@@ -100,7 +103,7 @@ func (k *Keeper) Receive(run trunk.Run) {
 		k.overflowed = true
 	}
 	if !k.overflowed {
-		held := heldRun{run, origin{source: run.Source, after: k.watermarks.Of(run.Source)}}
+		held := heldRun{run, origin{source: run.Source, after: k.watermarks.Of(run.Source), arrived: run.Arrived}}
 		held.Records, held.block = k.blocks.put(run.Records)
 		k.runs = append(k.runs, held)
 	}
@@ -130,6 +133,7 @@ func (k *Keeper) sort(now clock.Time) {
 			if id := (Flow{Stream: run.Stream, Layer: p.Layer, Video: p.Video}); f == nil || f.Flow != id {
 				f = k.flow(id)
 				k.introduce(f, run.Speaker)
+				f.sender.encoder = f.sender.encoder || run.Encoder
 			}
 			f.add(packet{Packet: p, origin: run.origin, seen: now, settledIn: settledIn, savedIn: open})
 		}
@@ -256,8 +260,8 @@ func (k *Keeper) advanceOffsets() {
 	k.offsets = next.Latest(room.MaxSources)
 }
 
-// End returns the offsets of a feed that ends without another part. As at any exit, the last instant
-// before the end is not saved. Whatever is from before that and still open holds its offset back, and the relay hands it in.
+// End returns the offsets of a feed that ends without another part. What is sure to be from the last instant is not saved,
+// or every room would end with an upload. All else that was on air and is still open holds its offset back, and the relay hands it in.
 func (k *Keeper) End(now, passed clock.Time) feed.Offsets {
 	k.sort(now)
 	for _, f := range k.flows {
@@ -265,8 +269,9 @@ func (k *Keeper) End(now, passed clock.Time) feed.Offsets {
 			interval := k.air.interval(f.sender.id, f.Stream)
 			p := &f.packets[i]
 			sent := p.SentBy(p.Latest())
-			lastInstant := sent >= passed && !interval.OnAir(sent.Add(feed.SegmentDuration))
-			if len(p.Payload) == 0 || lastInstant || !interval.OnAir(sent) {
+			ageKnown := !p.Unbounded && !f.sender.encoder // An encoder may keep a frame for seconds, and no stamp shows that.
+			last := ageKnown && sent >= passed && interval.ended().Sub(p.Earliest()) <= lastInstant
+			if len(p.Payload) == 0 || last || !interval.has(p, sent) {
 				p.settledIn = inherited
 			}
 		}

@@ -97,7 +97,7 @@ func (s *settlement) save(f *flow, i int) bool {
 
 func (s *settlement) onAir(f *flow, i int, interval *interval) bool {
 	latest := f.packets[i].SentBy(f.stamp(i).Latest())
-	return interval.OnAir(latest) && (!f.Video || s.air.cameraOn(interval, f.place(i), latest))
+	return interval.has(&f.packets[i], latest) && (!f.Video || s.air.cameraOn(interval, f.place(i), latest))
 }
 
 // inOtherLayer reports whether another simulcast layer has the picture of packet i: in the mix, or larger and decodable.

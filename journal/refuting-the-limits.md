@@ -1,0 +1,72 @@
+# Refuting the limits
+
+**The rule.** A defect is called [a limit](../docs/limits.md) only as far as an argument covers it: two histories that look alike and need opposite answers, or data with no surviving copy.
+What is merely dear to mend stays a known issue.
+
+Eleven defects were thought unmendable.
+
+| defect | verdict |
+|---|---|
+| A dead downlink stops Chromium's video | Refuted, and mended but for its first seconds |
+| Held packets die with their connection | Refuted for a client that returns and reports its clock, and mended. The rest stands. |
+| Three kinds of lateness | Stand |
+| The last moments before all relays die | The instant stands. The other 1.6 s are a choice, and a known issue. |
+| Two of three control nodes | Stands, given its premise |
+| A late PUT on S3 | No limit, though a store that was away is one |
+| Late media after a recovery | No limit |
+| A first cell restored from before its first room | Stands, [on paper](bugs/a-cell-restored-from-before-its-service.md) |
+| Speech that is dated before a browser's sleep | Not examined, so it stays a known issue |
+
+## A dead downlink
+
+No server can reach that browser, but the page is ours. Chromium had a noisy camera, 20 ms of delay, and cuts of its downlink for 6 s. It sent 7 or 8 frames a second before most of them, on a busy machine.
+
+| attempt | frames in each second of a cut |
+|---|---|
+| Nothing | 8 2 0 1 2 3; 8 3 2 0 2 0; 9 1 0 2 2 0 |
+| Move to the standby | 7 24 9 13 8 3 while that has never had feedback, and then 7 4 2 1 2 1 |
+| Turn the encodings off and on | 6 1 2 1 1 1; 4 2 0 1 2 2 |
+| Apply the answer again, without transport-cc in the camera's section | 7 3 1 0 1 1; 8 2 2 1 1 1; 7 5 1 0 1 1 |
+| **The same in every section, after 1 s of silence** | 8 6 2 7 9 11; 8 4 1 5 8 9; 8 4 6 8 7 8 |
+
+The last is built. It needs no signaling, and the first answer is put back when anything comes from the relay. Why Chromium takes 2 s more to recover was not found.
+Meanwhile it sends with no congestion control, until its connection fails. Feedback by way of signaling was not tried: a page cannot give RTCP to its connection, and signaling shares the downlink.
+
+## Lateness
+
+The only lever is to send a doubtful frame to the track, and not to the mix. Each such rule was built, and played for 24 s in virtual time with the late sender and with its honest twin.
+
+| rule | the late sender | its twin |
+|---|---|---|
+| As it is | 900 ms up, none down: 667 ms late | 450 ms each way: 23.8 s mixed, 209 ms late |
+| Mix no path over 550 ms | left out | **nothing mixed** |
+| As it is | Answers pass a queue of 500 ms: 467 ms late | No queue, and no RTCP: all mixed, 5 ms off |
+| An ICE answer places nothing | left out | **nothing mixed** |
+| As it is | No round trip, and a queue of 500 ms: 468 ms late | No queue: all mixed, 32 ms off |
+| Believe nobody without a round trip | left out | **nothing mixed** |
+
+What else could a relay measure? A second relay and signaling add round trips over the same last mile, and no sum of round trips gives one direction. A sender's wall clock may be off by any amount.
+A stated `encoding_ms` is a bound, so to act on it would take the picture from prompt encoders. A slow handshake may have lost a flight.
+A queue that comes from a full uplink does leave signs, so [that case](long-paths.md#links-that-are-long-and-worse) is a known issue.
+
+## The last instant
+
+A lone relay that dies 1 s after its mixer loses 48 frames of a speaker's audio. One that dies 25 ms after a packet came loses that one. Only the second is forced: a relay could sync all the time, at the price of writing
+all media once more. To forward only what is synced would make all that was *heard* durable, and put a disk into the 400 ms. Neither was built.
+
+## Two of three
+
+These were weighed on paper. If a commit waited for all three voters, the survivor would have every write. But the ledger must go on without one, so B and C may have taken A's vote unknown to A, and B's old disk does not show it.
+The stores could witness that. It needs a consensus that etcd does not have, and would stop the ledger when one control node and the stores are away together. So the limit names its premise.
+
+## After a recovery
+
+A second object that confirms each pack does not help, since that PUT can be late too. A placeholder with conditional PUTs would, and [what is against it](a-recovery-only-appends.md#options-for-s3) is cost and risk, which prove nothing.
+A store that is away can be given no placeholder.
+
+Without the air log, a relay that missed a kick looks like one in a room with no kick. But the stores confirm every change before it is acknowledged, and could be given the log then.
+
+## Held packets
+
+The sender's clock outlasts a connection, and already dated held packets from the other relay. The seat now keeps them when their connection ends, and the same client's next one dates them: the mixer got
+all of 3 s of speech. Another client's clock dates nothing.
