@@ -49,6 +49,7 @@ const watchSquare = `
 		video.requestVideoFrameCallback(shown);
 		pen.drawImage(video, 0, 0, 320, 180);
 		const row = pen.getImageData(0, 110, 320, 1).data;
+		if (row[3] === 0) return; // Nothing has been drawn yet: any frame, even a black one, is opaque.
 		const blue = [...Array(320).keys()].filter((x) => row[4 * x + 2] > 128);
 		if (Math.abs(blue.length - 20) > 3) return broken++;
 		if (blue[0] < last - 1 && blue[0] > last - 100) backward++;
