@@ -163,6 +163,19 @@ func (f *flow) reopen(part int64) {
 	}
 }
 
+// reopenLastMixed has the last packet that was mixed settled anew, if that was in a part.
+// Audio that runs over a part's end has its receipt from that part, and an exit keeps the rest out of the next.
+func (f *flow) reopenLastMixed(part int64) {
+	for i := len(f.packets) - 1; i >= 0; i-- {
+		if p := &f.packets[i]; p.mixed {
+			if p.settledIn == part {
+				p.settledIn, p.mixed = open, false
+			}
+			return
+		}
+	}
+}
+
 // rewind undoes what the parts from a number on did.
 func (f *flow) rewind(part int64) {
 	f.reopen(part)

@@ -184,3 +184,19 @@ func TestAudioThatWasPostponedPastAnExitIsSaved(t *testing.T) {
 	}
 	r.want(Cut{}, "-45")
 }
+
+func TestTheLastAudioThatWasMixedBeforeAnExitIsSavedToo(t *testing.T) {
+	r := newRig(t)
+	for n := range int64(3) {
+		p := trunk.Packet{Seq: n, Time: 800 * n, Payload: []byte{1}}
+		p.Capture = frameTime(n)
+		r.Receive(trunk.Run{Speaker: room.Host, Stream: stream, Source: 1, Records: p.Append(nil)})
+	}
+	audio := Flow{Stream: stream}
+	r.want(Cut{Mixed: []Receipt{{audio, 0}, {audio, 1}, {audio, 2}}}, "")
+	seats := room.Seats{Version: 2}
+	seats.Exits.Latest = []room.Exit{{Version: 2, Speaker: room.Host, Since: 1, Position: room.Position{Relayed: frameTime(10)}}}
+	r.Seat(frameTime(10), &seats)
+	r.want(Cut{}, "-2")
+	r.want(Cut{}, "")
+}

@@ -25,6 +25,9 @@ func (s *settlement) settle(f *flow) {
 		return
 	}
 	part, interval := int64(s.Part), new(s.air.interval(f.sender.id, f.Stream))
+	if !f.Video && interval.Version != 0 && interval.Version <= s.air.version {
+		f.reopenLastMixed(part - 1)
+	}
 	chained := 0 // the packets before this have been considered as context
 	for i := range f.packets {
 		p := &f.packets[i]
