@@ -99,7 +99,8 @@ type conn struct {
 	encoding  time.Duration // see trunk.Offer
 	held      hold
 	offAir    offAir
-	stream    *stream // nil before the first packet
+	agedAt    clock.Time // when a packet last came that may have been over agedAfter old
+	stream    *stream    // nil before the first packet
 	// audioLevel is the last that the speaker sent. It stands in for that of a packet that is recovered from RED.
 	audioLevel uint8
 

@@ -3,9 +3,11 @@ package relay
 import (
 	"context"
 	"slices"
+	"time"
 
 	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/relay/packetlog"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -106,6 +108,9 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 
 func (c *conn) accept(now clock.Time, p *trunk.Packet) {
 	seat := &c.stage.seats[c.seat]
+	if p.Unbounded || now.Sub(p.Earliest()) > agedAfter || c.sendOnly() {
+		c.agedAt = now
+	}
 	if c.stream == nil || c.stream.ended {
 		before := c.stream
 		c.stream = c.stage.open(c.seat, c.core().nextStream(seat.Since), true)
@@ -226,5 +231,18 @@ func (c *conn) releaseOrphan(now clock.Time, by dating) {
 	if orphan := seat.orphan; orphan != nil && orphan.client == c.client && by.Sender != 0 && !by.Unbounded {
 		seat.orphan = nil
 		orphan.release(now, by, false)
+	}
+}
+
+// agedAfter is the age at its arrival from which a room's end may leave a packet to be handed in.
+const agedAfter = 300 * time.Millisecond
+
+// flushAged has the log of a room that has just ended written at once, if it may have to be handed in. A cell is often stopped then.
+func (s *stage) flushAged(now clock.Time) {
+	for i := range s.seats {
+		if c := s.seats[i].conn; c != nil && now.Sub(c.agedAt) < packetlog.Overdue {
+			s.log.Flush(s.moment(now))
+			return
+		}
 	}
 }

@@ -246,3 +246,20 @@ func TestAMixerGetsAllThatAListenerHeardOfAStreamThatHasEnded(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEndWritesTheLogAtOnceOnlyIfOldPacketsHaveJustCome(t *testing.T) {
+	for _, queue := range []time.Duration{0, 400 * ms} {
+		c, guests := withStores(t, 1<<30)
+		r := c.relays[primary]
+		mixer := r.mixer(1, c.now)
+		c.keepUp(3*time.Second, 500*ms, mixer)
+		guests[0].up.delay += queue
+		c.keepUp(time.Second, 500*ms, mixer)
+		before, ended := r.core.store.Counts().Written, r.core.stagesByRoom[testRoom].assignment
+		ended.ended = true
+		r.core.carry(c.now, ended)
+		if c.run(200 * ms); (r.core.store.Counts().Written > before) != (queue > 0) {
+			t.Errorf("behind a queue of %v, the end wrote %d bytes", queue, r.core.store.Counts().Written-before)
+		}
+	}
+}

@@ -110,6 +110,9 @@ func (s *stage) update(now clock.Time, to assignment) {
 		s.inherited = now
 	}
 	from := s.assignment
+	if to.ended && !from.ended {
+		s.flushAged(now)
+	}
 	to.source = max(to.source, from.source)
 	if to.unknown {
 		s.keepEncoders(&to)
