@@ -25,6 +25,21 @@ An end dropped whatever was stamped within 1.3 s of its position. It now drops o
 The first two runs with the cutoff held `kept`, and the next two broke it 8 and 2 times, mostly by a speaker's last few frames. We guessed at a slow commit, but no sync had taken over 128 ms.
 A relay sends to mixers in batches, and forgot a stream that had ended before it sent the last batch. The old margin had hidden that.
 
+One frame was then lost that had most likely run over the end of the last part before a mute. It had a receipt, and its rest was in no part. An exit now saves the last audio that was mixed.
+
+Three runs lost 23 to 27 stretches of a frame or two, all at the rooms' end. Such frames wait to be handed in, a log is written only after 1.6 s, and the lab kills every node as soon as the feeds have ended.
+An operator may do the same. So a relay writes an ended room's log at once, if any recent packet may have been over 300 ms old.
+
+| `queued.sh`, with 5 or 6 for its seed | breaches of `kept` in each run |
+|---|---|
+| Before | 70, 91 |
+| The cutoff | 0, 0, 8, 2 |
+| And the last batch | 1, 0, 23, 0 |
+| And the last audio | 27, 27, 0, 1 |
+| And the write at the end (all with seed 6) | 0, 0, 0, 0 |
+
+The single breach in the fourth row was a repair that was played 6 s late, 0.2 s before the end. Its cause was not proved.
+
 ## What is left
 
 A relay that hears of an exit over 400 ms after its decision forwards frames that are not saved, and so does one that has lost its post. Those break `kept` if they are also over 1.5 s older than the request.
