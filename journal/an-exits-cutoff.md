@@ -33,9 +33,9 @@ An operator may do the same. So a relay writes an ended room's log at once, if a
 | `queued.sh`, with 5 or 6 for its seed | breaches of `kept` in each run |
 |---|---|
 | Before | 70, 91 |
-| The cutoff | 0, 0, 8, 2 |
+| The cutoff | 0, 0, 8, 2, 12 |
 | And the last batch | 1, 0, 23, 0 |
-| And the last audio | 27, 27, 0, 1 |
+| And the last audio | 27, 27, 0, 1, 0, 0 |
 | And the write at the end (all with seed 6) | 0, 0, 0, 0 |
 
 The single breach in the fourth row was a repair that was played 6 s late, 0.2 s before the end. Its cause was not proved.
