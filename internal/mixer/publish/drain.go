@@ -10,14 +10,29 @@ import (
 // When an outage ends, every room has a backlog. Saved all at once, the backlogs fill the
 // stores' cores and the network, and then every viewer downloads the live end at the same
 // moment. Where roles share machines, that makes speakers late. So rooms take turns, at even
-// intervals. A room's first turn is one share of a pack, which its viewers can play while the
-// other rooms have theirs. In its second it drains as fast as the stores allow.
+// intervals. A room's short turns give its viewers something to play while the
+// other rooms have theirs. In its last it drains as fast as the stores allow.
 const (
 	// drainSpeed is how many times faster than real time a mixer works off its backlog.
 	drainSpeed = 3
 	// maxDrainTime overrides that after a long outage, so that every feed is live again well within 10 s.
 	maxDrainTime = 5 * time.Second
 )
+
+// shortTurns are how many parts a room saves in each of its first turns. They add up to one share of a pack.
+// The first is just a segment, so that the last room in line soon announces one too.
+var shortTurns = [...]int{feed.PartsPerSegment, maxShare - feed.PartsPerSegment}
+
+// inShortTurn reports whether the room's next share is one of shortTurns.
+func (f *feedState) inShortTurn() bool { return f.draining && f.drainTurns <= len(shortTurns) }
+
+// shareLimit returns how many of the room's parts the next pack may take.
+func (f *feedState) shareLimit() int {
+	if f.inShortTurn() {
+		return shortTurns[f.drainTurns-1]
+	}
+	return maxShare
+}
 
 // backlogged reports whether the room has more to save than one pack takes, and must wait for its turn.
 func (f *feedState) backlogged() bool { return !f.draining && len(f.parts)-f.packed > maxShare }
@@ -32,9 +47,9 @@ func (p *Publisher) startDrains(now clock.Time) {
 		timeFor := func(parts int) time.Duration {
 			return time.Duration(parts) * feed.SegmentDuration / feed.PartsPerSegment / drainSpeed
 		}
-		round := timeFor(maxShare)
-		if f.drainTurns++; f.drainTurns > 1 {
-			round = min(timeFor(len(f.parts)), maxDrainTime-round)
+		round := min(timeFor(len(f.parts)), maxDrainTime-timeFor(maxShare))
+		if f.drainTurns++; f.inShortTurn() {
+			round = timeFor(f.shareLimit())
 		}
 		p.drainAt = p.drainAt.Add(round / time.Duration(max(1, len(p.feeds))))
 	}

@@ -217,7 +217,7 @@ func (f *feedState) pack(b *pack.Builder) share {
 			s.page, f.pagePacked = b.Add(pack.Label{Room: f.bid.Room, Kind: pack.IndexPage}, page), true
 		}
 	}
-	for ; len(s.refs) < maxShare && f.packable() && b.Size() < 2*packFull; f.packed++ {
+	for ; len(s.refs) < f.shareLimit() && f.packable() && b.Size() < 2*packFull; f.packed++ {
 		part := &f.parts[f.packed]
 		if label := (pack.Label{Room: f.bid.Room, Kind: pack.Part, Part: part.Number}); part.Table == nil {
 			s.refs = append(s.refs, b.Add(label, part.Data))
@@ -229,7 +229,7 @@ func (f *feedState) pack(b *pack.Builder) share {
 	if f.packed == len(f.parts) {
 		f.drainTurns = 0
 	}
-	f.draining = f.draining && f.drainTurns > 1
+	f.draining = f.draining && f.drainTurns > len(shortTurns)
 	return s
 }
 

@@ -206,7 +206,7 @@ func TestPartsFromBeforeAKickOutliveAnOutageOfTheStores(t *testing.T) {
 	m.want("red resume 11")
 	m.add("red", "L")
 	w.storesDown = false
-	m.want("red committed 8, red committed 11, red committed 12")
+	m.want("red committed 2, red committed 8, red committed 12")
 	w.wantFeed("red", "^abcdefghijkL")
 }
 
@@ -251,7 +251,7 @@ func TestBacklogsDrainInTurnAndHoldUpNoLiveRoom(t *testing.T) {
 		m.add(id, strings.Repeat("a", 40))
 	}
 	m.add("live", "x")
-	m.want("live committed 1, red committed 8, green committed 8, blue committed 8")
+	m.want("live committed 1, red committed 2, green committed 2, blue committed 2, red committed 8, green committed 8, blue committed 8")
 	if second := m.settle(); !strings.HasPrefix(second, "red committed 16, red committed 24, red committed 32") || strings.Contains(second, "blue") {
 		t.Errorf("the second turns begin with: %s", second)
 	}
@@ -418,7 +418,7 @@ func TestAfterAVoidNoPackOvertakesAnother(t *testing.T) {
 		t.Errorf("%d packs share the link", writes)
 	}
 	m.run(slow...)
-	m.want("red committed 8, red committed 16, red committed 24")
+	m.want("red committed 2, red committed 8, red committed 16, red committed 24")
 }
 
 func TestPartsBeyondTheWindowAreDropped(t *testing.T) {
