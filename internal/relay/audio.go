@@ -226,10 +226,11 @@ func (c *conn) addRED(next *outgoing, slot int, p *trunk.Packet, depth uint8) ui
 }
 
 // audioAgain returns a NACKed audio packet exactly as it was first sent. Audio has no RTX, so the SRTP nonce is the same.
-func (c *conn) audioAgain(slot int, seq uint16) (outgoing, bool) {
+func (c *conn) audioAgain(slot int, q request) (outgoing, bool) {
 	var p trunk.Packet
-	h, first, ok := c.downlink.audios[slot].again(seq, &p)
-	if !ok {
+	s := &c.downlink.audios[slot]
+	h, first, ok := s.again(q.seq, &p)
+	if !ok || q.tooLateFor(s.sourceOf(h.Seq).from, &p) {
 		return outgoing{}, false
 	}
 	h.TransportSeq = first.transportSeq
