@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"testing"
@@ -56,12 +57,7 @@ func TestHalfOfAFullRelaysRoomsTurnHostile(t *testing.T) {
 		c.talkAs(id, talker)
 		ears, talkers = append(ears, c.talkAs(id, c.seatNewGuest(id))), append(talkers, talker.Speaker)
 	}
-	var flooders []*rawSpeaker
-	for _, id := range slices.Repeat(dear, speakers) {
-		var as api.CreatedRoom
-		as.ID, as.HostToken = id, c.seatNewGuest(id).Token
-		flooders = append(flooders, c.connectRaw(t, as))
-	}
+	flooders := c.connectRawGuests(t, slices.Repeat(dear, speakers))
 	for i, id := range honest {
 		eventually(t, "the honest rooms' video", func() bool {
 			_, ok := tryDownload(c.file(id, "0.m4s"))
@@ -90,6 +86,55 @@ func TestHalfOfAFullRelaysRoomsTurnHostile(t *testing.T) {
 		}
 		expectNeverCutBack(relay, honest[i])
 	}
+}
+
+// No room sends twice its price, so none needs a loan.
+//
+//e2e:cores 2
+func TestAFullLinkIsRationed(t *testing.T) {
+	const speakers, every = 2, 14 * time.Millisecond
+	c := planCell(t)
+	relay := c.node("relay-0")
+	relay.flags = []string{"--link-mbps=10.5"}
+	startUnlimited(c)
+	var rooms []room.ID
+	eventually(t, "four rooms, which book 79% of the link", func() bool {
+		if r, err := c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic, Speakers: speakers}); err == nil {
+			rooms = append(rooms, r.ID)
+		}
+		return len(rooms) == 4
+	})
+	honest, dear := rooms[0], rooms[1:]
+	talker := c.seatNewGuest(honest)
+	c.talkAs(honest, talker)
+	listener := c.talkAs(honest, c.seatNewGuest(honest))
+	senders := c.connectRawGuests(t, slices.Repeat(dear, speakers))
+
+	filler := append([]byte{0, 0, 0, 1, 12}, bytes.Repeat([]byte{0xff}, 850)...)
+	keyframe := hostile.Payloads(append((&hostile.Video{Width: 1, Height: 1}).Keyframe(), filler...))
+	due := time.Now()
+	go keepCalling(t.Context(), every, func() {
+		for ; time.Since(due) > 0; due = due.Add(every) {
+			for _, a := range senders {
+				a.sendFrame(due, rtc.Video, keyframe...)
+			}
+		}
+	})
+	for _, id := range dear {
+		eventually(t, "a dear room to be told", func() bool { return c.overAllowance(id) })
+	}
+	before := listener.count(talker.Speaker, media.Video)
+	eventually(t, "the honest room's video", func() bool { return listener.count(talker.Speaker, media.Video) > before+45 })
+	expectNeverCutBack(relay, honest)
+}
+
+func (c *manualCell) connectRawGuests(t *testing.T, rooms []room.ID) (guests []*rawSpeaker) {
+	for _, id := range rooms {
+		var as api.CreatedRoom
+		as.ID, as.HostToken = id, c.seatNewGuest(id).Token
+		guests = append(guests, c.connectRaw(t, as))
+	}
+	return guests
 }
 
 //e2e:cores 4

@@ -1,7 +1,7 @@
 # An allowance for each room
 
 **The rule.** A room is sure of twice its price. It borrows more, at once, from what its node has not booked, and keeps the loan while it uses it. Prices recall the newest loans first.
-Beyond that a room loses its own video. [The manual](../docs/allowance.md) has the details.
+On a mixer's cores and a relay's link, the multiple falls towards 1 when the rooms use more than there is. Beyond that a room loses its own video. [The manual](../docs/allowance.md) has the details.
 
 ## The problem
 
@@ -76,7 +76,30 @@ That shows no gain for the honest rooms: the kernel already gave each codec an e
 | `BenchmarkLoop` at 5% loss and the long tick, once | 4,351 ns a packet | 4,390 |
 | a mixer's rooms for a core, range of five | 272 to 306 | 267 to 295 |
 
+## Rationing
+
+The guarantees added up to more than a node: admission books 90% of a mixer and 80% of a link, so a tenth of the rooms could use up the reserve.
+Each pool now finds the highest multiple at which its rooms' mean costs fit 97% of the resource, which is max-min fairness in multiples of the price.
+
+Twenty real rooms book all that a mixer may, in virtual time with a model of the codec. Some have cameras at 1.95 times their price. The share of the cores that they all take:
+
+| dear rooms | cameras in each | before | the first 20 s | the next minute |
+|---|---|---|---|---|
+| 2 | 6 | 1.011 | 0.977 | 0.962 |
+| 10 | 1 | 1.115 | 1.019 | 0.975 |
+| 10 | 6 | 1.295 | 1.020 | 0.978 |
+| 19 | 6 | 1.614 | 1.075 | 0.991 |
+
+No other room was rationed. Nor was any ordinary room after a failover that filled the node 1, 1.5 or 100 times. A real mixer under such load was not measured.
+On a relay in virtual time, half of the rooms at 1.95 times their price took a full link to 1.34 of its speed. Rationed, it carried 1.24 for 4 s and then 0.97, and the others lost no frame.
+
+- **The multiple first came back at once.** Rooms that had just been cut back fitted, so their debts were forgiven, and the last row took 1.007. It now rises by 0.01 at a reading.
+- **Holding a room back until it had repaid all** was the wrong cure for that: 1.024. With the slow rise it gained at most 0.008 in that minute, and was taken out.
+- **A camera's share cannot simply shrink with the multiple.** It is charged by headers, which put honest 720p at 1.6 times its price. So a room's timed CPU decides, and only then is the share cut.
+- **Counted CPU is not rationed.** A benchmark that came out low would have an idle node cut ordinary lossy rooms. That leaves out a relay's cores and a mixer's synthetic rooms.
+- **Nor is a mixer's link.** Only the relays could drop that video, for good, and the mixer's meter would take the saving of a backlog for a dear room. That is by reading, and was not tried.
+
 ## What cannot be had
 
 Ordinary rooms need up to twice their price, and admission books 90% of a mixer and 80% of a link. So no rule can both spare every ordinary room and fit a node on which all rooms take their guarantee.
-Only a lower booking could, at the cost of rooms.
+Only a lower booking could, at the cost of rooms. So when lossy ordinary rooms really overfill a link, the dearest of them lose video.

@@ -138,6 +138,8 @@ type Composition struct {
 	Spans []Span
 	// Lender is asked if cameras need more than they are sure of. If it is nil, they get all that an engine's own limits allow.
 	Lender Lender
+	// Ration is all the CPU time a second that each camera gets, if the room has taken more than its mixer can bear. Otherwise it is 0.
+	Ration time.Duration
 }
 
 // A Lender lends a room what its mixer can spare. It is called by the room's Encoder.
@@ -163,7 +165,8 @@ type Usage struct {
 	// Work is the decoding that time had not yet paid off at Part, in the engine's own unit.
 	Work int
 	Part feed.Part
-	// Loan is by how many times the speaker's share is raised in the present part. Denied says that they asked for more.
+	// Loan is by how many times the speaker's share is raised in the present part. A ration makes it negative.
+	// Denied says that they could not have more.
 	Loan   float64
 	Denied bool
 	// Crashes counts the decoders that crashed or hung while they were decoding the video. It is not shown before BannedUntil.

@@ -31,7 +31,14 @@ func coreSpeed(roomsPerCore float64) float64 {
 }
 
 func (m *mixer) resizePools() {
-	m.pools.Resize(m.node.Capacity(tariff.MixerShare, tariff.Of(&room.Placement{}).Mixer(benchmarkSpeakers)))
+	size, _ := m.node.Capacity(tariff.MixerShare, tariff.Of(&room.Placement{}).Mixer(benchmarkSpeakers))
+	resize(m.pools, size)
+}
+
+// resize leaves the link unrationed. A backlog would look like dear rooms, and the video that relays drop is gone for good.
+func resize(pools tariff.Pools, size tariff.Cost) {
+	pools.Resize(size)
+	pools.CPU.Ration(size.CPU, tariff.MixerShare)
 }
 
 // meter notes what a part has cost. It goes by the feed's time, so a room that catches up costs no more for that.
@@ -42,7 +49,7 @@ func (p *post) meter(r *receipt, speed float64) {
 		packets, bytes = r.report.Packets, max(r.report.Bytes, tariff.Copies*r.saved)
 	}
 	t, cpu := tariff.Of(&p.placement), time.Duration(speed*float64(r.took))
-	if p.placement.Engine != room.Real {
+	if p.usage.Timed = p.placement.Engine == room.Real; !p.usage.Timed {
 		cpu = time.Duration(t.Encode)*time.Microsecond/feed.PartsPerSegment + time.Duration(r.report.Decoded)*frameTime
 	}
 	standing := p.usage.Observe(cpu+time.Duration(packets)*packetTime, bytes, t.Mixer(p.speakers), partLength)
@@ -64,16 +71,21 @@ type lender struct {
 	meter         *tariff.Meter
 	price, camera int64 // the room's CPU, and each speaker's part of that
 	speed         float64
+	ration        time.Duration // see media.Composition
 }
 
 func (p *post) lender(speed float64) lender {
 	t := tariff.Of(&p.placement)
-	return lender{&p.usage, t.Mixer(p.speakers).CPU, t.Decode, speed}
+	l := lender{meter: &p.usage, price: t.Mixer(p.speakers).CPU, camera: t.Decode, speed: speed}
+	if p.usage.OverRation() {
+		l.ration = time.Duration(float64(t.Decode) / speed * float64(time.Microsecond))
+	}
+	return l
 }
 
 func (d Draft) borrowFrom(l lender) {
 	if !d.Last {
-		d.composition.Lender = l
+		d.composition.Lender, d.composition.Ration = l, l.ration
 	}
 }
 

@@ -22,7 +22,8 @@ func TestPeersSplitWhatTheyShare(t *testing.T) {
 		"on the same cores":  {ledger.Node{Resources: ours}, tariff.Cost{CPU: 50_000, Bytes: 4.5e6}},
 		"that is down":       {ledger.Node{Resources: ours, State: ledger.Down}, tariff.Cost{CPU: 100_000, Bytes: 9e6}},
 	} {
-		if got := capacity(self, []ledger.Node{self, tt.peer}, 0.5, tariff.Cost{CPU: 1000, Bytes: 1e6}); got != tt.want {
+		got, link := capacity(self, []ledger.Node{self, tt.peer}, 0.5, tariff.Cost{CPU: 1000, Bytes: 1e6})
+		if got != tt.want || link != got.Bytes {
 			t.Errorf("with a peer %s: %+v, want %+v", name, got, tt.want)
 		}
 	}

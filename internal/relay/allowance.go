@@ -38,7 +38,8 @@ const overAllowance = "the room needs more than it has booked, and its nodes hav
 // resizePools gives each loop its part of the relay's cores, of which it can use at most one.
 func (r *relay) resizePools() {
 	price := tariff.Of(&room.Placement{}).Relay(benchmarkSpeakers)
-	size := r.node.Capacity(tariff.RelayShare, price)
+	size, link := r.node.Capacity(tariff.RelayShare, price)
+	r.link.Ration(link, tariff.LinkShare)
 	oneCore := tariff.RelayShare * cmp.Or(r.node.RoomsPerCore*float64(price.CPU), 1e6)
 	size.CPU = min(size.CPU/int64(len(r.loops)), int64(oneCore))
 	for _, l := range r.loops {

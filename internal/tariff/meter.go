@@ -7,7 +7,8 @@ import (
 
 const (
 	// Guarantee is how many times its price a room may cost on a node that has nothing to lend. A price is a
-	// mean, and this covers the ordinary rooms that talk most and lose most. See journal/allowance.md.
+	// mean, and this covers the ordinary rooms that talk most and lose most. It shrinks towards 1 on a node
+	// whose rooms use more than it has ([Pool.Ration]). See journal/allowance.md.
 	Guarantee = 2
 	// burst is for how long a room may save up its allowance, for keyframes and for catching up.
 	burst = 1500 * time.Millisecond
@@ -38,6 +39,8 @@ type Meter struct {
 	Standby bool
 	// Capped says that the room may borrow nothing, because a node further on could not carry it.
 	Capped bool
+	// Timed says that the room's CPU is measured. An estimate is never rationed, and counts for no more than the price against others.
+	Timed bool
 	// Speech is traffic that the room is sure of besides, in bytes a second.
 	Speech int64
 
@@ -58,6 +61,13 @@ func (m *Meter) Excuse(cpu time.Duration) { m.cpu.excused += float64(cpu.Microse
 
 // OverInBytes reports whether the room has had more traffic than it is allowed.
 func (m *Meter) OverInBytes() bool { return m.bytes.spent > m.bytes.depth() }
+
+// OverRation reports whether the room is one of the dearest on cores that cannot bear them all.
+// It goes by the mean as well as the bucket, so that the burst of a codec that catches up is not enough.
+func (m *Meter) OverRation() bool {
+	a := &m.cpu
+	return a.withheld > 0 && a.spent > a.depth() && a.cost > a.allowance()
+}
 
 // Borrow asks for CPU ahead of its use, and returns how much of the total that the room wants it may have.
 // Unlike the other methods, it may be called on any goroutine.
@@ -81,6 +91,7 @@ type account struct {
 	// These are moving averages. The price rises at once and falls no faster than the cost can, so speakers who leave make no excess.
 	cost, price float64
 	extra       float64 // see Meter.Speech
+	withheld    float64 // see rationing
 	// spent is the level of a leaky bucket, which drains at the rate of the allowance.
 	spent   float64
 	excused float64
@@ -95,6 +106,15 @@ func (m *Meter) settle(a *account, pool *Pool, used, price float64, over time.Du
 	weight := over.Seconds() / (averagingTime + over).Seconds()
 	a.cost += used/(averagingTime+over).Seconds() - a.cost*weight
 	a.price = max(price, a.price+(price-a.price)*weight)
+	c := claim{cost: a.cost, price: a.price, margin: a.margin()}
+	if m.Standby {
+		c.price = min(c.price, c.cost)
+	}
+	if measured := m.Timed || a == &m.bytes; measured {
+		a.withheld = pool.claim(&a.booking, c)
+	} else {
+		pool.claim(&a.booking, claim{cost: c.cost, price: c.price})
+	}
 	used, a.excused = used-a.excused, 0
 	earned := a.allowance() * over.Seconds()
 	a.spent = max(0, a.spent+used-earned)
@@ -124,7 +144,9 @@ func (m *Meter) settle(a *account, pool *Pool, used, price float64, over time.Du
 	return Over
 }
 
-func (a *account) guarantee() float64 { return Guarantee*a.price + a.extra }
+func (a *account) margin() float64 { return (Guarantee-1)*a.price + a.extra }
+
+func (a *account) guarantee() float64 { return a.price + (1-a.withheld)*a.margin() }
 
 func (a *account) allowance() float64 { return max(a.guarantee(), a.granted) }
 

@@ -23,6 +23,7 @@ type Pool struct {
 	mu           sync.Mutex
 	size, booked int64
 	loans        []*booking // oldest first
+	rationing    rationing
 }
 
 // Pools are the resources that a room draws on.
@@ -96,6 +97,7 @@ func (p *Pool) close(b *booking) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.set(b, 0, 0)
+		delete(p.rationing.claims, b)
 		b.closed = true
 	}
 }

@@ -13,8 +13,13 @@ const spareParts = 2
 
 // borrow sets the loan of each speaker in a part. Those who need more than share(1) split what the room can get, in proportion.
 func (e *encoder) borrow(c *media.Composition) {
+	const shareTime = pricedRate * nanosPerMB
 	wants, sum := map[*media.Usage]float64{}, 0.0
 	for u, work := range e.workIn(c) {
+		if c.Ration > 0 {
+			u.Loan, u.Denied = min(1, float64(c.Ration)/shareTime)-1, true
+			continue
+		}
 		u.Loan, u.Denied = 0, false
 		if need := float64(u.Work+work) / float64((1+burstParts-spareParts)*share(1)); need > 1 {
 			wants[u] = min(need, maxShares) - 1
@@ -23,7 +28,6 @@ func (e *encoder) borrow(c *media.Composition) {
 	}
 	portion := 1.0
 	if c.Lender != nil && sum > 0 {
-		const shareTime = pricedRate * nanosPerMB
 		have, want := time.Duration(len(wants))*shareTime, time.Duration(math.Ceil(sum*shareTime))
 		portion = float64(c.Lender.Lend(len(wants), have, want)) / float64(want)
 	}
