@@ -23,11 +23,13 @@ The rule: a test may differ only as far as the design orders. It may read the sa
 - **A second recovery may append,** and **a `video_off` without `stopped` hides the video.** The old tests asserted the rules that these replace.
 - **Speech after an unmute behind a dead downlink reaches the mixer, and not the listeners.** An unmute fails closed.
 - **The log goes to disk when commits are overdue.** The old test forbade that while a mixer had a copy. There are no such copies, and the new test still forbids a healthy cell to write.
+- **Two tests of the relay's limits run on a relay with capacity to lend,** since their senders are far over their price. The test of a camera's price now reads its share on a full mixer, and another tests the behaviour.
 
 ## As strict
 
 The tests of rollbacks still restore a ledger from before an acknowledged kick, and forbid it to be served. The kick is now acknowledged when the stores are back.
 The models of the seats compare more than they did. The simulation's checks are the same or stricter, and its relay has the real one's margin of 20 ms. No scenario has changed.
+A download must still end with exactly its segments. A canvas that was never drawn is no longer a broken frame, and is not counted as a good one either.
 
 ## A deletion that a test stopped
 
