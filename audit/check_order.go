@@ -13,7 +13,7 @@ type seating struct {
 	version, guests, spotlight int
 	seats                      [9]seatState
 	invited, asking            uint64
-	offAir, silenced           uint64 // under their own mute, and under the host's, seated or not
+	offAir, silenced, barred   uint64 // under their own mute, the host's and the operator's, seated or not
 	ended                      bool
 }
 
@@ -32,7 +32,7 @@ type mutes struct{ Self, Host, Operator bool }
 func (s *seating) showMutes(i int) mutes {
 	seat := &s.seats[i]
 	seat.Mutes, seat.MutedBy = mutes{Self: s.offAir>>seat.Speaker&1 != 0, Host: s.silenced>>seat.Speaker&1 != 0}, 0
-	if seat.Mutes.Host {
+	if seat.Mutes.Operator = s.barred>>seat.Speaker&1 != 0; seat.Mutes.Host || seat.Mutes.Operator {
 		seat.MutedBy = host
 	} else if seat.Mutes.Self {
 		seat.MutedBy = seat.Speaker
@@ -71,13 +71,16 @@ func (s seating) apply(c change) (next seating, e event, codes string) {
 	switch {
 	case s.ended:
 		return s, e, "ended"
-	case c.Op != "ask" && c.By != host && (s.invited|s.asking)&by == 0:
+	case c.Op != "ask" && c.By != host && c.By != operator && (s.invited|s.asking)&by == 0:
 		return s, e, "not_invited"
 	case device && c.By != c.Speaker:
 		return s, e, "forbidden"
 	}
 	s.version++
-	e = event{s.version, c.Speaker, c.By, seat, c.Op, mutes{}}
+	e = event{s.version, c.Speaker, c.By, seat, c.Op, mutes{}, c.By == operator}
+	if e.Operator {
+		e.By = host
+	}
 	switch {
 	case c.Op == "invite" || c.Op == "ask":
 		s.guests++
@@ -124,6 +127,11 @@ func (s seating) apply(c change) (next seating, e event, codes string) {
 		s.seats[seat] = seatState{}
 	case c.Op == "spotlight":
 		s.spotlight = c.Speaker
+	case c.Op == "mute" && e.Operator:
+		s.barred |= who
+		e.Mutes = s.showMutes(seat)
+	case c.Op == "unmute" && !e.Operator && s.barred&who != 0:
+		codes = "forbidden"
 	case c.Op == "mute":
 		if c.By == c.Speaker {
 			s.offAir |= who
@@ -137,10 +145,10 @@ func (s seating) apply(c change) (next seating, e event, codes string) {
 		}
 		e.Mutes = s.showMutes(seat)
 	case c.Op == "unmute":
-		if s.offAir&^s.silenced&who != 0 {
+		if s.offAir&^(s.silenced|s.barred)&who != 0 {
 			codes = "forbidden"
 		}
-		s.silenced &^= who
+		s.silenced, s.barred = s.silenced&^who, s.barred&^who
 		e.Mutes = s.showMutes(seat)
 	case strings.HasPrefix(c.Op, "mic"):
 		s.seats[seat].MicOff = c.Op == "mic_off"

@@ -12,7 +12,8 @@ const second = time.Second
 func faultless() *record {
 	room := &roomRecord{ID: "a", Real: true, Whole: true, Voices: []*voice{{Speaker: host, Tone: hostTone, To: 30 * second}, {Speaker: 2, To: 30 * second}}}
 	for i, e := range []event{
-		{1, 1, 1, 0, "join", mutes{}}, {2, 2, 1, -1, "invite", mutes{}}, {3, 2, 2, 1, "join", mutes{}}, {4, 2, 1, 1, "mute", mutes{Host: true}},
+		{1, 1, 1, 0, "join", mutes{}, false}, {2, 2, 1, -1, "invite", mutes{}, false},
+		{3, 2, 2, 1, "join", mutes{}, false}, {4, 2, 1, 1, "mute", mutes{Host: true}, false},
 	} {
 		at := []moment{0, 10, 20, 10000}[i] * time.Millisecond
 		room.Changes = append(room.Changes, change{e.Op, e.By, e.Speaker, at, at + time.Millisecond, []answer{{Event: e}, {Event: e}}})
@@ -51,11 +52,14 @@ func faultless() *record {
 		{CSRC: 2, Key: true, Last: header{65535, 90000, second}},
 		{CSRC: 2, Key: true, First: header{0, 180000, 2 * second}},
 	}}}
+	room.Tracks = []savedTrack{{Speaker: 2, Sound: []packet{{0, second, second}}}}
+	room.EarlyTracks = slices.Clone(room.Tracks)
 	saved := download{200, 7}
 	brief := &life{Answers: []string{"201 b", "201 b"}, ID: "b", Opened: second, Ending: 6 * second, Part: saved, End: "200 version 1",
 		Looks: []look{{20 * second, 21 * second, [3]int{200, 503, 0}, [3]download{saved, {Status: 503}}, "422 key_reused", "410 ended", "200 version 1"}}}
 	return &record{To: 30 * second, Rooms: []*roomRecord{room}, Lives: []*life{brief}, RoomCap: 2, Peak: &peak{Viewers: peakViewers, Rooms: peakRooms},
-		Openings: []opening{{Status: 201}, {Status: 503, Explained: true}}}
+		TrackAsks: []trackAsk{{Bearer: "the host", Status: 200}, {Bearer: "a guest", Status: 403}},
+		Openings:  []opening{{Status: 201}, {Status: 503, Explained: true}}}
 }
 
 // stall keeps one viewer's parts from the twentieth on back until a moment.
@@ -67,6 +71,31 @@ func stall(room *roomRecord, until moment) {
 
 func failover(do, role string) []fault {
 	return []fault{{From: 10 * second, To: 13 * second, Blows: []blow{{Do: do, Role: role}}}}
+}
+
+// liftMute has one side set the guest's mute, and another lift it.
+func liftMute(room *roomRecord, setter, lifter int, set mutes) {
+	room.Changes = room.Changes[:3]
+	for i, by := range []int{setter, lifter} {
+		e := event{4 + i, 2, by, 1, []string{"mute", "unmute"}[i], []mutes{set, {}}[i], by == operator}
+		if e.Operator {
+			e.By = host
+		}
+		at := moment(10+i) * second
+		room.Changes = append(room.Changes, change{e.Op, by, 2, at, at + time.Millisecond, []answer{{Event: e}}})
+	}
+}
+
+func TestAMuteMayBeLiftedByItsOwnSide(t *testing.T) {
+	for sides, set := range map[[2]int]mutes{
+		{2, 2}: {Self: true}, {host, host}: {Host: true}, {host, operator}: {Host: true}, {operator, operator}: {Operator: true},
+	} {
+		rec, v := faultless(), result{}
+		liftMute(rec.Rooms[0], sides[0], sides[1], set)
+		if checkOrder(rec, rec.Rooms[0], &v); len(v.Broken) > 0 {
+			t.Errorf("a mute that is set and lifted by %v: %q", sides, v.Broken)
+		}
+	}
 }
 
 func TestEachCheckCatchesWhatIsPlanted(t *testing.T) {
@@ -92,10 +121,13 @@ func TestEachCheckCatchesWhatIsPlanted(t *testing.T) {
 			"stale read": func(_ rec, r room) {
 				r.Changes = append(r.Changes, change{"read", host, 0, 11 * second, 12 * second, []answer{{State: seating{version: 3, invited: 1 << 2, seats: [9]seatState{{Speaker: host}, {Speaker: 2}}}.String()}}})
 			},
-			"wrong seat":    func(_ rec, r room) { r.Changes[2].Answers[0].Event.Seat++ },
-			"wrong refusal": func(_ rec, r room) { r.Changes[3].Answers[0] = answer{Refusal: "409 not_seated"} },
-			"out of turn":   func(_ rec, r room) { r.Changes[0].Call, r.Changes[0].Return = 20*second, 21*second },
-			"unanswered":    func(_ rec, r room) { r.Changes[3].Answers = nil },
+			"the host lifts the operator's mute": func(_ rec, r room) { liftMute(r, operator, host, mutes{Operator: true}) },
+			"the operator lifts a guest's own":   func(_ rec, r room) { liftMute(r, 2, operator, mutes{Self: true}) },
+			"a guest lifts the host's":           func(_ rec, r room) { liftMute(r, host, 2, mutes{Host: true}) },
+			"wrong seat":                         func(_ rec, r room) { r.Changes[2].Answers[0].Event.Seat++ },
+			"wrong refusal":                      func(_ rec, r room) { r.Changes[3].Answers[0] = answer{Refusal: "409 not_seated"} },
+			"out of turn":                        func(_ rec, r room) { r.Changes[0].Call, r.Changes[0].Return = 20*second, 21*second },
+			"unanswered":                         func(_ rec, r room) { r.Changes[3].Answers = nil },
 		},
 		"one_answer": {"twice": func(_ rec, r room) { r.Changes[3].Answers[1].Event.Version++ }},
 		"told": {
@@ -168,6 +200,38 @@ func TestEachCheckCatchesWhatIsPlanted(t *testing.T) {
 			c.Faults = failover("kill", "mixer")
 			r.Segments[11].Tones = [frames]uint32{}
 		}},
+		"preserved": {
+			"while a relay was cut off": func(c rec, r room) {
+				c.Faults = failover("cut", "relay")
+				r.Segments[11].Tones = [frames]uint32{}
+			},
+			"long before a relay's death": func(c rec, r room) {
+				c.Faults = failover("kill", "relay")
+				r.Segments[6].Tones = [frames]uint32{}
+			},
+			"not in a whole track": func(_ rec, r room) { r.WholeTracks = true },
+		},
+		"track_absent": {
+			"muted sound":     func(_ rec, r room) { r.Tracks[0].Sound = []packet{{0, 10*second + packetLength, 10 * second}} },
+			"a muted picture": func(_ rec, r room) { r.Tracks[0].Pictures = []packet{{0, 11 * second, 11 * second}} },
+			"after a kick": func(_ rec, r room) {
+				r.Changes[3].Op, r.Tracks[0].Sound = "kick", []packet{{0, 29 * second, 29 * second}}
+			},
+			"another's sound": func(_ rec, r room) { r.Tracks[0].Speaker = host },
+			"after the end": func(_ rec, r room) {
+				r.Changes[3].Op, r.Changes[3].Speaker, r.Tracks[0].Sound = "end", 0, []packet{{0, 11 * second, 11 * second}}
+			},
+		},
+		"in_step": {"late": func(_ rec, r room) { r.Tracks[0].Sound[0].Got += second / 2 }},
+		"tracks_last": {
+			"lost in a restart": func(_ rec, r room) { r.Tracks = nil },
+			"twice":             func(_ rec, r room) { r.Tracks[0].Sound = slices.Repeat(r.Tracks[0].Sound, 2) },
+		},
+		"track_access": {
+			"to a guest":       func(c rec, _ room) { c.TrackAsks[1].Status = 200 },
+			"after a deletion": func(c rec, _ room) { c.TrackAsks[0].Deleted = true },
+			"denied":           func(c rec, _ room) { c.TrackAsks[0].Status = 404 },
+		},
 		"peak": {
 			"a viewer short": func(c rec, _ room) { c.Peak.Viewers-- },
 			"a room short":   func(c rec, _ room) { c.Peak.Rooms-- },

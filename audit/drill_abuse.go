@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/pion/rtcp"
@@ -56,9 +57,15 @@ func budgets(s *trial) error {
 		granted("in the guests' flood, the host", change(host, "spotlight", 2))
 		granted("in the guests' flood, another guest", change(2, "mic_on", 2))
 	}
-	for until := now() + 20*time.Second; now() < until && sleep(s.ctx, 5*time.Millisecond); {
-		once(change(host, "spotlight", 2))
+	var flood sync.WaitGroup
+	for range 4 { // One client would not spend the budget where a change takes over 50 ms.
+		flood.Go(func() {
+			for until := now() + 20*time.Second; now() < until && sleep(s.ctx, 5*time.Millisecond); {
+				once(change(host, "spotlight", 2))
+			}
+		})
 	}
+	flood.Wait()
 	operators := change(host, "spotlight", 3)
 	operators.token = s.admin
 	granted("after the host's flood, the operator", operators)

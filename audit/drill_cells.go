@@ -13,7 +13,8 @@ func cells(s *trial) error {
 		for i := range 24 {
 			resp := request{method: "POST", path: "/rooms", token: s.admin, key: fmt.Sprint(name, i), body: `{"engine":"synthetic","profile":"thin"}`}.send(s.ctx, s.api(i))
 			opened := decode[struct{ ID, Cell string }](resp)
-			s.expect("cell_drains", resp.status == 201 && opened.Cell != name, "with %s drained, an opening got %s in %q", name, gist(resp), opened.Cell)
+			s.expect("cell_drains", resp.status == 201 && opened.Cell != name, "with %s drained, an opening got %s in %q: %s",
+				name, gist(resp), opened.Cell, decode[refusal](resp).Reason)
 			if resp.status == 201 {
 				s.insist(request{method: "DELETE", path: "/rooms/" + opened.ID, token: s.admin})
 			}

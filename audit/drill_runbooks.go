@@ -148,7 +148,7 @@ func upgrade(s *trial) error {
 	s.crowd(true)
 	s.wait(duration.Seconds())
 	restart := s.hit("kill", true, s.nodes...)
-	s.binary = *program
+	s.binary, s.rec.TracksFrom = *program, now()
 	restart()
 	s.well()
 	s.wait(20)
@@ -281,8 +281,11 @@ func rebuild(do string, interruptions int) func(*trial) error {
 		s.actors.stop()
 		s.actors = newCrew(s.ctx)
 		s.talk(3)
+		s.readEarlyTracks(s.rooms)
 		for _, r := range s.rooms {
-			r.log.Orphaned, r.log.Whole, r.log.Note = now(), false, "live when the ledger was lost"
+			if r.log.ending() == nil {
+				r.log.Orphaned, r.log.Whole, r.log.Note = now(), false, "live when the ledger was lost"
+			}
 		}
 		s.hit(do, true, s.role("control")...)()
 		s.wait(5)

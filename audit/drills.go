@@ -1,6 +1,9 @@
 package main
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+)
 
 var (
 	timed    = rules{Timed: true}
@@ -42,6 +45,12 @@ var drills = map[string]drill{
 	"backlog-stores-cut":    {rules: spared, run: during("store", "cut", "mixer", 6)},
 	"backlog-both-mixers":   {rules: spared, run: bothMixers},
 	"backlog-relay-drain":   {rules: spared, run: during("store", "drain", "relay", 0)},
+	// A relay that alone has some speech, and comes back after a kick, a mute, an end and a deletion.
+	"handin-cut":     {run: handIn("", 2)},
+	"handin-pause":   {run: handIn("pause", 12)},
+	"handin-term":    {run: handIn("term", 2)},
+	"handin-kill":    {run: handIn("kill", catalogued.Seconds())},
+	"handin-recover": {run: func(s *trial) error { return errors.Join(handIn("", 2)(s), rebuild("wipe", 0)(s)) }},
 	// One node at a time, with cuts of every shape, short and long.
 	"single":         {rules: timed, run: single("control", "relay", "mixer", "store", "edge")},
 	"single-media":   {rules: timed, run: single("relay", "mixer")},

@@ -20,7 +20,7 @@ var promises = []promise{
 	{"Numbers are contiguous", "numbers replay", ""},
 	{"Timestamps run on", "numbers", ""},
 	{"The replay and the download are whole", "replay download", ""},
-	{"What was said on air is recorded", "kept recorded", ""},
+	{"What was said on air is recorded", "kept recorded preserved", ""},
 	{"Drains and upgrades lose nothing", "kept@restarts hold@restarts saved@restarts kept@*-drain", ""},
 	{"One bad store loses nothing", "two_copies saved@rounds saved@chaos saved@cold saved@disks saved@rot", ""},
 	{"A store refills itself", "three_copies", ""},
@@ -34,14 +34,14 @@ var promises = []promise{
 	{"A loss of power loses nothing", "saved@power readable@power linearizable@power returns@power outlasts@power stays_deleted@power", ""},
 	{"Seats are linearizable", "linearizable read_own", ""},
 	{"Followers are told the order", "told", ""},
-	{"A kicked or muted speaker is absent", "absent video_absent", ""}, // P20
+	{"A kicked or muted speaker is absent", "absent video_absent track_absent", ""}, // P20
 	{"Their earlier words are kept", "kept@outage-* kept@single*", ""},
 	{"Relays stop forwarding them", "unforwarded", ""},
 	{"One key, one answer", "one_answer remembered one_body", ""},
 	{"Refusals have a code, and change nothing", "coded one_opening", ""},
 	{"A key opens one room", "one_room one_opening", ""},
 	{"An ended room stays ended", "ended spent_key all_ended", ""},
-	{"A kick is for good", "for_good no_rollback", ""},
+	{"A kick is for good", "for_good no_rollback linearizable", ""},
 	{"Nine seats", "linearizable", ""},
 	{"The lists tell the truth", "listed recordings", ""},
 	{"Changes are quick", "change_delay", "the 4 s of every request"}, // P30
@@ -114,10 +114,10 @@ var promises = []promise{
 	{"Only the stores witness a change", "", "all of it"},
 	{"A later recovery only appends", "", "all of it"},
 	{"No cost grows with the recordings", "", "all of it"},
-	{"What the mix leaves out is in a track", "", "all of it"}, // P100
-	{"Tracks are private, and last as the recording does", "", "all of it"},
+	{"What the mix leaves out is in a track", "preserved track_absent in_step", "simulcast; video that is off; pictures outside whole tracks"}, // P100
+	{"Tracks are private, and last as the recording does", "track_access tracks_last erased@handin-*", "the retention"},
 	{"A far speaker is in the feed", "", "all of it"},
-	{"An unmute fails closed", "", "all of it"},
+	{"An unmute fails closed", "unforwarded absent track_absent", "slow encoders"},
 	{"An offer displaces nothing", "", "all of it"},
 	{"What is not carried is reported", "", "all of it"},
 	{"Legal video is shown as it describes itself", "", "all of it"},

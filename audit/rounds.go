@@ -54,6 +54,7 @@ func (c *cell) exercise(ctx context.Context) error {
 	sleep(ctx, 3*time.Second)
 	observers.stop()
 	briefs.visitors.stop()
+	c.readEarlyTracks(rooms)
 
 	c.stop()
 	for _, n := range c.nodes {
@@ -70,6 +71,7 @@ func (c *cell) exercise(ctx context.Context) error {
 	err = readers.Wait()
 	eraser.Wait()
 	briefs.readBack()
+	doomed.tryTracks(true, map[string]string{})
 	c.claim("stays_deleted", "a deleted recording stays deleted", 0, doomed.served())
 	c.claim("erased", "a deleted recording leaves every disk, old ones too", true, eventually(func() bool { return c.storesWith(trace) == 0 }))
 	return err

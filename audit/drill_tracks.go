@@ -1,0 +1,88 @@
+package main
+
+import (
+	"bytes"
+	"os"
+	"slices"
+	"time"
+)
+
+// handIn cuts a relay off from all other nodes. Its speakers ignore signaling and talk on through it, so it alone has their words.
+// It misses a kick, a mute and two ends. Then one more thing may be done to it, and it stays away for some seconds.
+// One of the rooms that ended is deleted meanwhile.
+func handIn(do string, away float64) func(*trial) error {
+	return func(s *trial) error {
+		carried := map[*node][]*room{}
+		var relay *node
+		for _, r := range s.talk(10) { // Of three relays, one so has four.
+			n := s.carrier(r, "relay")
+			if carried[n] = append(carried[n], r); len(carried[n]) > len(carried[relay]) {
+				relay = n
+			}
+		}
+		rooms := carried[relay]
+		s.rng.Shuffle(len(rooms), func(i, j int) { rooms[i], rooms[j] = rooms[j], rooms[i] })
+		for _, r := range rooms {
+			r.log.Whole, r.log.Stranded = false, true
+			r.pinned.Store(&[2]assignment{r.relays.Load()[0]})
+		}
+		heal := s.hit("cut", true, relay)
+		s.wait(8)
+		doomed := rooms[3]
+		doomed.log.Note = "deleted while its relay was away"
+		recording.Lock()
+		heard := doomed.log.Voices[0].Heard
+		last := heard[len(heard)-1]
+		recording.Unlock()
+		s.expect("harness", last.Sent > now()-time.Second, "the speakers of a relay that is cut off last heard each other at %s", clock(last.Sent))
+		s.wait(2)
+		changes := s.silence(rooms, "while its relay was cut off")
+		doomed.change(host, "end", 0)
+		changes.Wait()
+		s.wait(4)
+		mend := func() {}
+		if do != "" {
+			mend = s.hit(do, true, relay)
+		}
+		for _, r := range rooms {
+			r.pinned.Store(nil)
+		}
+		s.discard(doomed)
+		s.wait(away)
+		heal()
+		mend()
+		s.well()
+		s.wait(12)
+		trace := hum(last.Tone, last.Sent)
+		s.afterwards = append(s.afterwards, func() {
+			doomed.tryTracks(true, map[string]string{})
+			var holders []string
+			eventually(func() bool { holders = s.filesWith(trace); return holders == nil })
+			s.expect("erased", holders == nil, "what only the relay had of deleted room %s is in %v", doomed.log.ID, holders)
+		})
+		return nil
+	}
+}
+
+// discard deletes an ended room's recording, and takes the room out of the record.
+func (s *trial) discard(r *room) {
+	r.probers.stop()
+	s.claim("deletes", "the deletion of an ended room", 200, s.insist(r.request(operator, "DELETE", "/recording", "")).status)
+	r.tryTracks(true, map[string]string{})
+	s.rooms = slices.DeleteFunc(s.rooms, func(other *room) bool { return other == r })
+	recording.Lock()
+	defer recording.Unlock()
+	s.rec.Rooms = slices.DeleteFunc(s.rec.Rooms, func(other *roomRecord) bool { return other == r.log })
+}
+
+// filesWith returns the files of all nodes that hold some bytes.
+func (c *cell) filesWith(trace []byte) (paths []string) {
+	for _, n := range c.nodes {
+		for _, path := range files(c.disk(n)) {
+			if content, _ := os.ReadFile(path); bytes.Contains(content, trace) { // A file that has gone holds nothing.
+				paths = append(paths, path)
+			}
+		}
+	}
+	return paths
+}

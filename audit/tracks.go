@@ -1,0 +1,128 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os/exec"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// A savedTrack is one downloaded file of a speaker's own media. Got is a packet's time in that file.
+type savedTrack struct {
+	Speaker         int
+	Sound, Pictures []packet
+}
+
+// A trackAsk is a request for a room's tracks, with the status that it got.
+type trackAsk struct {
+	Bearer, Path string
+	Deleted      bool // the deletion of the recording was acknowledged before
+	Status       int
+}
+
+type trackList struct {
+	Tracks []struct {
+		Name    string
+		Speaker int
+	}
+}
+
+// askTracks insists on the list of tracks, or on a file, as the operator.
+func (r *room) askTracks(file string) (resp response, err error) {
+	if !eventually(func() bool {
+		resp = request{method: "GET", path: "/rooms/" + r.log.ID + "/tracks" + file, token: r.admin}.send(context.Background(), r.api(rand.IntN(6)))
+		r.expect("undenied", resp.status != 404, "control denies the tracks%s of room %s: %s", file, r.log.ID, gist(resp))
+		return resp.status == 200
+	}) {
+		err = fmt.Errorf("reading the tracks%s of room %s: %d %.200s", file, r.log.ID, resp.status, resp.body)
+	}
+	return resp, err
+}
+
+// readTracks downloads every track of a room with speakers.
+func (r *room) readTracks() (tracks []savedTrack, err error) {
+	if r.log.Voices == nil {
+		return nil, nil
+	}
+	list, err := r.askTracks("")
+	for _, listed := range decode[trackList](list).Tracks {
+		file, err := r.askTracks("/" + listed.Name)
+		if err != nil {
+			return nil, err
+		}
+		t, err := demux(file.body)
+		if err != nil {
+			return nil, fmt.Errorf("track %s of room %s: %w", listed.Name, r.log.ID, err)
+		}
+		t.Speaker = listed.Speaker
+		tracks = append(tracks, t)
+	}
+	return tracks, err
+}
+
+// readEarlyTracks reads the rooms' tracks before a restart or a recovery, and tries the tokens on those that are whole.
+func (c *cell) readEarlyTracks(rooms []*room) {
+	var readers errgroup.Group
+	readers.SetLimit(4)
+	for i, r := range rooms {
+		readers.Go(func() error {
+			tracks, err := r.readTracks()
+			if r.log.EarlyTracks = append(r.log.EarlyTracks, tracks...); err == nil && r.log.WholeTracks && len(rooms) > 1 {
+				r.tryTracks(false, map[string]string{
+					"a guest":             r.request(host+1, "", "", "").token,
+					"another room's host": rooms[(i+1)%len(rooms)].request(host, "", "", "").token,
+				})
+			}
+			return err
+		})
+	}
+	err := readers.Wait()
+	c.expect("readable", err == nil, "%v", err)
+}
+
+// demux has ffprobe find the frames of a Matroska file, and reads their stamps.
+func demux(file []byte) (t savedTrack, err error) {
+	cmd := exec.Command("ffprobe", "-v", "fatal", "-fflags", "+noparse+nofillin", "-of", "json",
+		"-show_entries", "packet=codec_type,pts_time,pos,size", "-")
+	cmd.Stdin = bytes.NewReader(file)
+	out, err := cmd.Output()
+	for _, p := range decode[struct {
+		Packets []struct {
+			Kind string  `json:"codec_type"`
+			Time float64 `json:"pts_time,string"`
+			Pos  int     `json:",string"`
+			Size int     `json:",string"`
+		}
+	}](response{body: out}).Packets {
+		const blockHeader = 4
+		frame, at := file[p.Pos+blockHeader:][:p.Size], moment(p.Time*float64(time.Second))
+		if p.Kind == "video" {
+			if stamp, err := strconv.ParseUint(string(frame[max(0, p.Size-stampSize):]), 16, 64); err == nil {
+				t.Pictures = append(t.Pictures, packet{int(stamp & 0xff), moment(stamp >> 8), at})
+			}
+		} else if silent := bytes.Count(frame, []byte{0xff}) == p.Size; !silent {
+			tone, sent := stampOf(frame)
+			t.Sound = append(t.Sound, packet{tone, sent, at})
+		}
+	}
+	return t, err
+}
+
+// tryTracks asks for the list and for the host's file with each kind of token.
+func (r *room) tryTracks(deleted bool, more map[string]string) {
+	more["the host"], more["the operator"], more["the audience"], more["nobody"] = r.request(host, "", "", "").token, r.admin, r.audience, ""
+	for bearer, token := range more {
+		for _, path := range []string{"/rooms/" + r.log.ID + "/tracks", "/rooms/" + r.log.ID + "/tracks/" + hostsTrack} {
+			resp := r.settle(request{method: "GET", path: path, token: token}, rand.IntN(6))
+			note(&r.rec.TrackAsks, trackAsk{bearer, path, deleted, resp.status})
+		}
+	}
+}
+
+// hostsTrack is the file of a host who sends what our speakers do.
+const hostsTrack = "1-pcmu-h264.mkv"
