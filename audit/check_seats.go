@@ -89,7 +89,7 @@ func stretches(room *roomRecord) (all []stretch) {
 			if i+1 < len(own) {
 				s.to = own[i+1].Call
 			} else if !s.onAir {
-				s.to = 1 << 62
+				s.to = never
 			}
 			all = append(all, s)
 		}
@@ -123,7 +123,7 @@ func checkPresent(rec *record, room *roomRecord, v *result) {
 	for _, s := range stretches(room) {
 		eachFrame(room, func(_, at moment, tones uint32) {
 			_, excused := rec.excuse(at-3*time.Second, at+500*time.Millisecond, "relay", "mixer")
-			if !s.onAir || s.poor() || at < s.from+2*time.Second || at > s.to-1500*time.Millisecond || excused || rec.inOutage(at, at+4*time.Second) {
+			if !s.onAir || s.unmixed() || at < s.from+2*time.Second || at > s.to-1500*time.Millisecond || excused || rec.inOutage(at, at+4*time.Second) {
 				return
 			}
 			if due[s.voice]++; tones>>s.Tone&1 != 0 || s.Tone == hostTone && tones>>hostTone != 0 {
@@ -148,7 +148,6 @@ func checkPresent(rec *record, room *roomRecord, v *result) {
 // checkUnforwarded wants the relays to drop a silenced speaker within 1 s, unless they or the ledger have a fault.
 // What was said under a mute must not come out at the unmute either.
 func checkUnforwarded(rec *record, room *roomRecord, v *result) {
-	const onItsWay = 200 * time.Millisecond // A packet that is this fresh at the unmute may reach the relay after it.
 	for _, s := range stretches(room) {
 		_, excused := rec.excuse(s.from-faultPace, s.from+time.Second, "relay", "control")
 		if s.onAir || excused || rec.inOutage(s.from, s.from+time.Second) {

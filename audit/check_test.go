@@ -217,6 +217,9 @@ func TestEachCheckCatchesWhatIsPlanted(t *testing.T) {
 			"after a kick": func(_ rec, r room) {
 				r.Changes[3].Op, r.Tracks[0].Sound = "kick", []packet{{0, 29 * second, 29 * second}}
 			},
+			"video that was off": func(_ rec, r room) {
+				r.Changes[3].Op, r.Tracks[0].Pictures = "video_off", []packet{{0, 11 * second, 11 * second}}
+			},
 			"another's sound": func(_ rec, r room) { r.Tracks[0].Speaker = host },
 			"after the end": func(_ rec, r room) {
 				r.Changes[3].Op, r.Changes[3].Speaker, r.Tracks[0].Sound = "end", 0, []packet{{0, 11 * second, 11 * second}}

@@ -6,8 +6,14 @@ import (
 	"time"
 )
 
-// lastWords is how much before an exit may be in neither the feed nor a track.
-const lastWords = 1500 * time.Millisecond
+const (
+	// lastWords is how much before an exit may be in neither the feed nor a track.
+	lastWords = 1500 * time.Millisecond
+	// onItsWay is how old a packet may be at an unmute, and still reach the relay after it.
+	onItsWay = 200 * time.Millisecond
+
+	never moment = 1 << 62
+)
 
 // inTracks returns the capture times of a speaker's sound and pictures in some tracks.
 func inTracks(tracks []savedTrack, speaker int) (sound, pictures map[moment]bool) {
@@ -24,6 +30,25 @@ func inTracks(tracks []savedTrack, speaker int) (sound, pictures map[moment]bool
 		}
 	}
 	return sound, pictures
+}
+
+// videoOff returns the times for which a speaker's video was off beyond doubt, and those for which it may have been.
+func (room *roomRecord) videoOff(speaker int) (surely, maybe []span) {
+	for _, c := range room.Changes {
+		last := len(surely) - 1
+		switch off := last >= 0 && surely[last].To == never; {
+		case !c.done() || c.Speaker != speaker:
+		case c.Op == "video_off" && !off:
+			surely, maybe = append(surely, span{c.Return, never}), append(maybe, span{c.Call - lastWords, never})
+		case (c.Op == "camera_on" || c.Op == "screen_on" || c.Op == "join") && off:
+			surely[last].To, maybe[last].To = c.Call-onItsWay, c.Return
+		}
+	}
+	return surely, maybe
+}
+
+func inAny(spans []span, at moment) bool {
+	return slices.ContainsFunc(spans, func(s span) bool { return s.From <= at && at < s.To })
 }
 
 // received returns, in order, the capture times of what any other speaker got of a stretch on air, however late.
@@ -83,7 +108,7 @@ func checkPreserved(rec *record, room *roomRecord, v *result) {
 				longest, until = hole, at
 			}
 		}
-		v.require(longest < 300*time.Millisecond, "%v of speaker %d, up to %s, was heard and is in neither the feed nor a track (%s)",
+		v.require(longest < astray+s.skew(), "%v of speaker %d, up to %s, was heard and is in neither the feed nor a track (%s)",
 			longest, s.Speaker, clock(until), room.Note)
 		v.measure("longest hole", longest)
 		if !room.WholeTracks {
@@ -95,14 +120,14 @@ func checkPreserved(rec *record, room *roomRecord, v *result) {
 				s.Speaker, len(lost), kind, lost[:min(1, len(lost))], lost[max(0, len(lost)-1):], room.Note)
 		}
 		whole("packets", heard, sound)
-		whole("pictures", seen, pictures)
+		_, hidden := room.videoOff(s.Speaker)
+		whole("pictures", slices.DeleteFunc(seen, func(at moment) bool { return inAny(hidden, at) }), pictures)
 	}
 }
 
-// checkTrackAbsent wants in a speaker's track nothing of another's, and nothing from under a mute or after a kick, a leave or the end.
-// It is excused by nothing.
+// checkTrackAbsent wants in a speaker's track nothing of another's, and nothing from under a mute or after a kick, a leave or the end,
+// and no video that was off. It is excused by nothing.
 func checkTrackAbsent(_ *record, room *roomRecord, v *result) {
-	const onItsWay = 200 * time.Millisecond // as in checkUnforwarded
 	end := room.ending()
 	for _, s := range stretches(room) {
 		for _, t := range room.Tracks {
@@ -113,6 +138,8 @@ func checkTrackAbsent(_ *record, room *roomRecord, v *result) {
 				offAir := !s.onAir && p.Sent >= s.from && p.Sent < s.to-onItsWay || end != nil && p.Sent >= end.Return
 				return p.Tone == s.Tone && !offAir
 			})
+			hidden, _ := room.videoOff(s.Speaker)
+			leaked = append(leaked, slices.DeleteFunc(slices.Clone(t.Pictures), func(p packet) bool { return !inAny(hidden, p.Sent) })...)
 			v.require(len(leaked) == 0, "the track of speaker %d has %d frames that are another's or from off air, first %+v (%s)",
 				s.Speaker, len(leaked), leaked[:min(1, len(leaked))], room.Note)
 		}
@@ -122,8 +149,9 @@ func checkTrackAbsent(_ *record, room *roomRecord, v *result) {
 // checkInStep wants a track's sound within 300 ms of where the feed has that moment. Where the feed skips it, any time will do.
 func checkInStep(_ *record, room *roomRecord, v *result) {
 	for _, t := range room.Tracks {
-		if slices.ContainsFunc(room.Voices, func(who *voice) bool { return who.Speaker == t.Speaker && who.Delay > 0 }) {
-			continue // Nothing shows that a path is long in one direction only.
+		limit := astray
+		if i := slices.IndexFunc(room.Voices, func(who *voice) bool { return who.Speaker == t.Speaker }); i >= 0 {
+			limit += room.Voices[i].skew()
 		}
 		var worst packet
 		var off time.Duration
@@ -136,7 +164,7 @@ func checkInStep(_ *record, room *roomRecord, v *result) {
 				worst, off = p, d
 			}
 		}
-		v.require(off <= 300*time.Millisecond, "what speaker %d said at %s is %v out of step with the feed", t.Speaker, clock(worst.Sent), off)
+		v.require(off <= limit, "what speaker %d said at %s is %v out of step with the feed", t.Speaker, clock(worst.Sent), off)
 		v.measure("furthest", off)
 	}
 }

@@ -124,9 +124,15 @@ func (s *trial) trySessions() {
 	seated("after the latest session's end", 3, 0)
 }
 
-// late has no fault. A guest in each of two rooms is 700 ms late, and two guests of a third have no codec in common.
+// late has no fault. A guest in each of two rooms is 700 ms away in both directions, which is late. The guests of a third have
+// round trips of 600 and 700 ms, and must be in the feed. Two guests of a fourth have no codec in common.
 func late(s *trial) error {
-	rooms := slices.Concat(s.openOn([3]link{2: {Delay: 700 * time.Millisecond}}), s.openOn([3]link{2: {Delay: 700 * time.Millisecond}}))
+	const ms = time.Millisecond
+	tooFar := [3]link{2: {Delay: 700 * ms, Return: 700 * ms}}
+	rooms := slices.Concat(s.openOn(tooFar), s.openOn(tooFar))
+	for _, r := range s.openOn([3]link{1: {Delay: 300 * ms, Return: 300 * ms}, 2: {Delay: 700 * ms}}) {
+		r.log.Whole = true
+	}
 	apart := s.aside(s.actors.ctx, `{"engine":"synthetic"}`)
 	s.actors.Go(func() {
 		apart.steadyOn(s.actors.ctx, [3]link{1: {Codec: webrtc.MimeTypeH264}, 2: {Codec: webrtc.MimeTypeVP8}})

@@ -99,6 +99,25 @@ func cold(s *trial) error {
 	return nil
 }
 
+// bare kills every node, and empties the folders of all relays, mixers and edges. Then it does that again, and one control
+// node and one store come back empty or old too.
+func bare(s *trial) error {
+	s.crowd(true)
+	for _, do := range []string{"kill", "wipe", "rewind"} {
+		spoiled := []*node{s.shuffled("control")[0], s.shuffled("store")[0]}
+		media := s.of("", "relay", "mixer", "edge")
+		undos := []func(){s.hit("kill", true, s.others(slices.Concat(spoiled, media)...)...), s.hit(do, true, spoiled...), s.hit("wipe", true, media...)}
+		for _, i := range s.rng.Perm(len(undos)) {
+			s.wait(pickFrom(s, 0.0, 1, 3))
+			undos[i]()
+		}
+		s.well()
+		s.expect("three_copies", s.stocked(spoiled[1]), "%s still wants packs", spoiled[1].name)
+		s.wait(6)
+	}
+	return nil
+}
+
 // rotting rots one store again and again, while recordings are deleted and the others are killed and paused.
 func rotting(s *trial) error {
 	s.crowd(true)

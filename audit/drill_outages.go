@@ -17,12 +17,23 @@ func outage(do, role string, count int) func(*trial) error {
 		s.wait(14)
 		late := s.silence(rooms[3:], "1 s before the outage ends")
 		s.wait(1)
+		s.wantUnacknowledged(rooms[:3])
 		undo()
 		early.Wait()
 		late.Wait()
 		s.well()
 		s.wait(10)
 		return nil
+	}
+}
+
+// wantUnacknowledged wants no answer yet to each room's last change, which has no majority of control or of the stores.
+func (s *trial) wantUnacknowledged(rooms []*room) {
+	for _, r := range rooms {
+		recording.Lock()
+		last := r.log.Changes[len(r.log.Changes)-1]
+		recording.Unlock()
+		s.expect("witnessed", !last.done(), "in the outage, room %s acknowledged %+v", r.log.ID, last)
 	}
 }
 

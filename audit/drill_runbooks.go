@@ -304,6 +304,9 @@ func rebuild(do string, interruptions int) func(*trial) error {
 		s.wait(3)
 		for _, r := range s.rooms {
 			resp := s.insist(r.request(host, "POST", "/invitations", ""))
+			if resp.status == 0 { // The finding is to show what is answered instead.
+				log.Printf("%s", r.request(host, "POST", "/invitations", "").send(s.ctx, s.api(0)).body)
+			}
 			s.expect("all_ended", resp.status/100 == 4, "after the recovery, room %s answers %s", r.log.ID, gist(resp))
 		}
 		s.talk(2)

@@ -8,7 +8,7 @@ import (
 )
 
 // handIn cuts a relay off from all other nodes. Its speakers ignore signaling and talk on through it, so it alone has their words.
-// It misses a kick, a mute and two ends. Then one more thing may be done to it, and it stays away for some seconds.
+// It misses a video_off, a kick, a mute and two ends. Then one more thing may be done to it, and it stays away for some seconds.
 // One of the rooms that ended is deleted meanwhile.
 func handIn(do string, away float64) func(*trial) error {
 	return func(s *trial) error {
@@ -27,7 +27,9 @@ func handIn(do string, away float64) func(*trial) error {
 			r.pinned.Store(&[2]assignment{r.relays.Load()[0]})
 		}
 		heal := s.hit("cut", true, relay)
-		s.wait(8)
+		s.wait(6)
+		rooms[0].change(3, "video_off", 3)
+		s.wait(2)
 		doomed := rooms[3]
 		doomed.log.Note = "deleted while its relay was away"
 		recording.Lock()

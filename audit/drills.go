@@ -87,6 +87,7 @@ var drills = map[string]drill{
 	"sleeper":        {run: sleeper},
 	// Disks.
 	"cold":       {run: cold},
+	"bare":       {run: bare},
 	"disks":      {run: disks},
 	"rot":        {run: rotting},
 	"full":       {run: full, setup: setup{mounts: "tmpfs"}},

@@ -40,12 +40,55 @@ const roamEvery = 15 * time.Second
 
 func (l link) listen() (net.PacketConn, error) {
 	socket, err := net.ListenPacket("udp4", "127.0.0.1:0")
+	if err == nil && l.Return > 0 {
+		return delayReads(socket, l.Return), nil
+	}
 	if err != nil || !l.Roams {
 		return socket, err
 	}
 	r := &roamer{PacketConn: socket, current: socket}
 	time.AfterFunc(roamEvery, r.roam)
 	return r, nil
+}
+
+// A distant socket hands each datagram over some time after it came.
+type distant struct {
+	net.PacketConn
+	queue chan datagram
+}
+
+type datagram struct {
+	data []byte
+	from net.Addr
+	due  moment
+}
+
+func delayReads(socket net.PacketConn, delay time.Duration) distant {
+	d := distant{socket, make(chan datagram, 1024)}
+	go func() {
+		defer close(d.queue)
+		for {
+			data := make([]byte, 1500)
+			n, from, err := socket.ReadFrom(data)
+			if err != nil {
+				return
+			}
+			select {
+			case d.queue <- datagram{data[:n], from, now() + delay}:
+			default: // Nobody reads any more.
+			}
+		}
+	}()
+	return d
+}
+
+func (d distant) ReadFrom(b []byte) (int, net.Addr, error) {
+	next, open := <-d.queue
+	if !open {
+		return 0, nil, fmt.Errorf("reading: %w", net.ErrClosed)
+	}
+	time.Sleep(next.due - now())
+	return copy(b, next.data), next.from, nil
 }
 
 func (r *roamer) roam() {

@@ -101,7 +101,7 @@ var promises = []promise{
 	{"A mixer's fault costs the recording nothing", "recorded", ""},
 	{"A late copy of a request changes nothing", "one_answer@*sleeper told@*sleeper linearizable@*sleeper", "copies that outlast the room"},
 	{"What was said under a mute stays unheard", "unforwarded", "slow links"},
-	{"Nothing waits for what can be recomputed", "returns@chaos* returns@rounds closed@chaos*", "the loss of most folders while the cell is down; a relay that never returns"},
+	{"Nothing waits for what can be recomputed", "returns@chaos* returns@rounds closed@chaos* returns@bare closed@bare", "a relay that never returns"},
 	{"A change is in force when it is acknowledged", "", "all of it; P22 allows 1 s"},
 	{"A later client takes the seat over", "sessions", "clients that name themselves"},
 	{"Streams end with their tokens, which are renewed", "", "all of it"}, // P90
@@ -111,12 +111,12 @@ var promises = []promise{
 	{"A recovery tells the webhook", "", "all of it"},
 	{"The ledger is back soon after its majority", "", "all of it"},
 	{"Nodes are followed to new addresses", "", "all of it"},
-	{"Only the stores witness a change", "", "all of it"},
+	{"Only the stores witness a change", "witnessed@outage-stores-*", "that it takes effect meanwhile"},
 	{"A later recovery only appends", "", "all of it"},
 	{"No cost grows with the recordings", "", "all of it"},
 	{"What the mix leaves out is in a track", "preserved track_absent in_step", "simulcast; video that is off; pictures outside whole tracks"}, // P100
 	{"Tracks are private, and last as the recording does", "track_access tracks_last erased@handin-*", "the retention"},
-	{"A far speaker is in the feed", "", "all of it"},
+	{"A far speaker is in the feed", "present@late kept@late warned", "their first word"},
 	{"An unmute fails closed", "unforwarded absent track_absent", "slow encoders"},
 	{"An offer displaces nothing", "", "all of it"},
 	{"What is not carried is reported", "", "all of it"},
