@@ -105,12 +105,25 @@ func demux(file []byte) (t savedTrack, err error) {
 			if stamp, err := strconv.ParseUint(string(frame[max(0, p.Size-stampSize):]), 16, 64); err == nil {
 				t.Pictures = append(t.Pictures, packet{int(stamp & 0xff), moment(stamp >> 8), at})
 			}
-		} else if silent := bytes.Count(frame, []byte{0xff}) == p.Size; !silent {
+		} else if !isSilence(frame) {
 			tone, sent := stampOf(frame)
 			t.Sound = append(t.Sound, packet{tone, sent, at})
 		}
 	}
 	return t, err
+}
+
+// isSilence reports whether an audio frame only fills a gap. It is PCMU, or Opus in a track that has saved no sound.
+func isSilence(frame []byte) bool {
+	const countFollows = 3 // RFC 6716, section 3.2.5
+	if bytes.Count(frame, []byte{0xff}) == len(frame) {
+		return true
+	}
+	celt := frame[1:]
+	if frame[0]&3 == countFollows && len(celt) > 0 {
+		celt = celt[1:]
+	}
+	return len(celt) > 0 && 2*bytes.Count(celt, []byte{0xff, 0xfe}) == len(celt)
 }
 
 // tryTracks asks for the list and for the host's file with each kind of token.

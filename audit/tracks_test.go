@@ -1,0 +1,23 @@
+package main
+
+import (
+	"bytes"
+	"testing"
+)
+
+func TestOnlySilenceIsLeftOutOfATrack(t *testing.T) {
+	for name, c := range map[string]struct {
+		frame  []byte
+		silent bool
+	}{
+		"silent PCMU":            {bytes.Repeat([]byte{0xff}, 160), true},
+		"one silent Opus frame":  {[]byte{0xf8, 0xff, 0xfe}, true},
+		"two silent Opus frames": {[]byte{0xfb, 2, 0xff, 0xfe, 0xff, 0xfe}, true},
+		"other Opus":             {[]byte{0xf8, 0xff, 0xfe, 0x12}, false},
+		"a speaker's tone":       {hum(1, second), false},
+	} {
+		if got := isSilence(c.frame); got != c.silent {
+			t.Errorf("%s: silence is %v", name, got)
+		}
+	}
+}
