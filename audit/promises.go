@@ -114,13 +114,17 @@ var promises = []promise{
 	{"Only the stores witness a change", "witnessed@outage-stores-*", "that it takes effect meanwhile"},
 	{"A later recovery only appends", "", "all of it"},
 	{"No cost grows with the recordings", "", "all of it"},
-	{"What the mix leaves out is in a track", "preserved track_absent in_step", "simulcast; video that is off; pictures outside whole tracks"}, // P100
+	{"What the mix leaves out is in a track", "preserved track_absent in_step", "simulcast; pictures outside whole tracks"}, // P100
 	{"Tracks are private, and last as the recording does", "track_access tracks_last erased@handin-*", "the retention"},
 	{"A far speaker is in the feed", "present@late kept@late warned", "their first word"},
 	{"An unmute fails closed", "unforwarded absent track_absent", "slow encoders"},
 	{"An offer displaces nothing", "", "all of it"},
 	{"What is not carried is reported", "", "all of it"},
 	{"Legal video is shown as it describes itself", "", "all of it"},
+	{"Stock players play the feed", "", "all of it"},
+	{"The download is an indexed MP4", "", "all of it; P5 has its media"},
+	{"A cache keeps only what stays true", "lifetimes", "a real cache; the pages"},
+	{"A costly room loses only its own video", "", "all of it"}, // P110
 }
 
 func (p promise) restsOn(check, run string) bool {

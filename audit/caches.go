@@ -1,0 +1,28 @@
+package main
+
+import (
+	"net/http"
+	"path"
+	"strings"
+)
+
+// lifetime returns the Cache-Control that docs/viewers.md gives an answer for a file of the feed.
+func lifetime(file string, status int) string {
+	switch {
+	case status >= http.StatusBadRequest:
+		return "no-store, max-age=0"
+	case strings.Contains(file, "_HLS_part="):
+		return "public, max-age=6"
+	case file == "init.mp4" || path.Ext(file) == ".m4s":
+		return "public, max-age=31536000, immutable"
+	}
+	return "no-cache, max-age=0"
+}
+
+// wantLifetime wants an edge to let caches keep an answer for just as long as it stays true.
+func (r *room) wantLifetime(file string, resp response) {
+	if resp.status != 0 {
+		got := resp.header.Get("Cache-Control")
+		r.expect("lifetimes", got == lifetime(file, resp.status), "a %d for %s of room %s has Cache-Control %q", resp.status, file, r.log.ID, got)
+	}
+}
