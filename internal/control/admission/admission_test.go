@@ -439,3 +439,12 @@ func TestCapacityCountsWhatWouldBeAdmittedOfEachKind(t *testing.T) {
 		}
 	}
 }
+
+func TestANarrowLinkLeavesARelaysCoresForHandshakes(t *testing.T) {
+	w := NewWorld(t, Config{}, 2, 3)
+	w.Equip(machine.Resources{LinkMbps: 30}, "relay-0", "relay-1")
+	r := w.Opening(api.NewRoom{Engine: room.Synthetic, Speakers: 6})
+	if w.Ask(r); r.Refusal != nil {
+		t.Errorf("the first room, which fits the link, is refused: %v", r.Refusal)
+	}
+}

@@ -48,7 +48,7 @@ func (b *backlog) count(p *room.Placement, sign int) {
 func (c *Controller) opensTooFast(now clock.Time, p *room.Placement) bool {
 	spare := -float64(c.booked[relayCPU])
 	for _, n := range c.cell.Available(ledger.Relay) {
-		spare += n.Size / cpuBand[ledger.Relay].rooms
+		spare += c.cpuSize[n] / cpuBand[ledger.Relay].rooms
 	}
 	return c.backlog.work*decay(now.Sub(c.backlog.at))+handshakes(p) > handshakeShare*ConnectTime.Seconds()*spare/1e6
 }

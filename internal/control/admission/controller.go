@@ -33,6 +33,8 @@ type Controller struct {
 
 	booked  usage // The price of the live rooms, with the speakers who are still expected.
 	backlog backlog
+	// cpuSize is the size that each node would have if no link limited it.
+	cpuSize sizes
 	// The limits on CPU and links, for new rooms and for the guests of existing ones.
 	roomLimits  []limit
 	guestLimits []guestLimit

@@ -65,6 +65,7 @@ func (c *Controller) NodesChanged() {
 	}
 	pools, speed := poolsOf(present), speedsOf(registered)
 	size, plannedSize := sizesIn(pools, speed), sizesIn(poolsOf(registered), speed)
+	c.cpuSize = sizesIn(slices.DeleteFunc(slices.Clone(pools), func(p pool) bool { return p.link }), speed)
 
 	// forRooms and forGuests are the total size of the nodes that must be able to carry each role's work. For new
 	// rooms that is what one more loss would leave, which may be that of the degraded nodes. Guests may use the
