@@ -25,8 +25,8 @@ import (
 	"kiteline.dev/kiteline/internal/track"
 )
 
-// trackFiles downloads a speaker's saved track as the operator would. There is more than one file only if they changed codecs.
-func (c *cell) trackFiles(id room.ID, who room.Speaker) (files [][]byte) {
+// downloadTracks downloads a speaker's saved track as the operator would. A change of codecs, or a skip, adds a file.
+func (c *cell) downloadTracks(id room.ID, who room.Speaker) (listed []api.Track, files [][]byte) {
 	c.t.Helper()
 	var tracks []api.Track
 	eventually(c.t, "the list of tracks", func() bool {
@@ -37,18 +37,34 @@ func (c *cell) trackFiles(id room.ID, who room.Speaker) (files [][]byte) {
 	for _, t := range tracks {
 		if t.Speaker == who {
 			body := must(c.operator.OpenTrack(c.t.Context(), id, t.Name))
-			files = append(files, must(io.ReadAll(body)))
+			listed, files = append(listed, t), append(files, must(io.ReadAll(body)))
 			check(body.Close())
 		}
 	}
+	return listed, files
+}
+
+func (c *cell) trackFiles(id room.ID, who room.Speaker) [][]byte {
+	c.t.Helper()
+	_, files := c.downloadTracks(id, who)
 	return files
 }
 
-// savedTrack returns the frames in a speaker's saved track.
+// savedTrack returns the frames in a speaker's saved track. Those of a skip are inserted at its place.
 func (c *cell) savedTrack(id room.ID, who room.Speaker) (frames []track.Frame) {
 	c.t.Helper()
-	for _, file := range c.trackFiles(id, who) {
-		frames = append(frames, must(track.Parse(bytes.NewReader(file)))...)
+	listed, files := c.downloadTracks(id, who)
+	for i, file := range files {
+		more, at := must(track.Parse(bytes.NewReader(file))), len(frames)
+		if place := time.Duration(listed[i].From * float64(time.Second)); listed[i].Skipped != nil {
+			for j := range more {
+				more[j].At = place
+			}
+			for at > 0 && frames[at-1].At >= place {
+				at--
+			}
+		}
+		frames = slices.Insert(frames, at, more...)
 	}
 	return frames
 }

@@ -25,10 +25,15 @@ func (c *trackListCmd) Run(ctx context.Context) error {
 	return operate(&c.operator,
 		func(cell *api.Client) ([]api.Track, error) { return cell.Tracks(ctx, c.Room) },
 		func(w io.Writer, tracks []api.Track) {
-			fmt.Fprintln(w, "TRACK\tSPEAKER\tAUDIO\tVIDEO\tFROM\tTO\tSIZE")
+			fmt.Fprintln(w, "TRACK\tSPEAKER\tAUDIO\tVIDEO\tFROM\tTO\tSIZE\tSKIPPED")
 			for _, t := range tracks {
 				audio, video := cmp.Or(t.Audio, "-"), cmp.Or(t.Video, "-")
-				fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%v\t%v\t%s\n", t.Name, t.Speaker, audio, video, moment(t.From), moment(t.To), mebibytes(t.Bytes))
+				skipped := "-"
+				if t.Skipped != nil {
+					skipped = moment(t.Skipped.Length).String()
+				}
+				fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%v\t%v\t%s\t%s\n",
+					t.Name, t.Speaker, audio, video, moment(t.From), moment(t.To), mebibytes(t.Bytes), skipped)
 			}
 		})
 }

@@ -6,11 +6,12 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"time"
 
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// A Track is a Matroska file of one speaker's own media, on the timeline of the room's feed.
+// A Track is a Matroska file of one speaker's own media, on the timeline of the room's feed unless it is Skipped.
 type Track struct {
 	Name    string       `json:"name" doc:"The file is at /v1/rooms/{room}/tracks/{name}."`
 	Speaker room.Speaker `json:"speaker" doc:"One who changed codecs has a second file."`
@@ -19,6 +20,13 @@ type Track struct {
 	From    float64      `json:"from_s" doc:"The time of its first frame, in seconds from the start of the feed."`
 	To      float64      `json:"to_s" doc:"The time of its last frame so far."`
 	Bytes   int64        `json:"bytes" doc:"Of saved media. The file is larger by the silence in its gaps."`
+	Skipped *Skipped     `json:"skipped,omitempty" doc:"Present if the feed lacks this file's time. It belongs at from_s, which to_s equals."`
+}
+
+// Skipped dates a track of time that the feed lacks.
+type Skipped struct {
+	CapturedAt time.Time `json:"captured_at" doc:"When its first frame, at its time 0, was captured, by the clock of the playlists' dates."`
+	Length     float64   `json:"length_s" doc:"How much later its last frame was captured."`
 }
 
 // A TrackList has the files of a room's speakers.

@@ -60,7 +60,7 @@ func isDownload(r *http.Request) bool {
 
 func downloaded(op huma.Operation) huma.Operation {
 	op.Responses = map[string]*huma.Response{"200": {
-		Description: "A Matroska file whose time 0 is the start of the feed. If it cannot be completed, the response is broken off.",
+		Description: "A Matroska file, in step with the feed unless it is of a skip. If it cannot be completed, the response is broken off.",
 		Content:     map[string]*huma.MediaType{track.ContentType: {Schema: &huma.Schema{Type: huma.TypeString, Format: "binary"}}},
 	}}
 	return op
@@ -122,6 +122,9 @@ func (s *server) listTracks(ctx context.Context, in *InRoom) (*output[api.TrackL
 		list.Tracks[i] = api.Track{
 			Name: f.Name(), Speaker: f.Speaker, Audio: codec(media.Audio), Video: codec(media.Video),
 			From: float64(f.From.Milliseconds()) / 1000, To: float64(f.To.Milliseconds()) / 1000, Bytes: f.Bytes,
+		}
+		if f.Skipped() {
+			list.Tracks[i].Skipped = &api.Skipped{CapturedAt: time.Unix(0, int64(f.Began)).UTC(), Length: f.Length.Seconds()}
 		}
 	}
 	return respond(list, nil)

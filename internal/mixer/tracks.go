@@ -52,12 +52,7 @@ func (t *tracks) hear(now clock.Time, o *publish.Outcome, aligner *align.Aligner
 		resubscribe = t.Resume(now, &o.Head, o.Pending, aligner.Marks())
 	}
 	for ; len(t.pending) > 0 && t.pending[0].End <= committed; t.pending = t.pending[1:] {
-		part := t.pending[0]
-		if part.First != t.summary.End {
-			t.summary = track.Summary{First: part.First}
-		}
-		t.summary.Add(part.First, part.Spans)
-		t.summary.End = part.End
+		t.summary.Extend(&o.Head, t.pending[0].First, t.pending[0].Spans)
 	}
 	return t.Overflowed() || resubscribe
 }

@@ -118,10 +118,11 @@ func seen(t *testing.T, file []byte, from time.Duration) (pictures []picture) {
 	return pictures
 }
 
+func samePicture(a, b picture) bool { return a.sum == b.sum && (a.at-b.at).Abs() < 5*time.Millisecond }
+
 func wantPictures(t *testing.T, file []byte, want []picture) {
 	t.Helper()
-	same := func(a, b picture) bool { return a.sum == b.sum && (a.at-b.at).Abs() < 5*time.Millisecond }
-	if got := seen(t, file, 0); len(want) == 0 || !slices.EqualFunc(got, want, same) {
+	if got := seen(t, file, 0); len(want) == 0 || !slices.EqualFunc(got, want, samePicture) {
 		t.Errorf("FFmpeg shows\n%v\nwant\n%v", got, want)
 	}
 }

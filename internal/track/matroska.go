@@ -38,7 +38,7 @@ type (
 	}
 	info struct {
 		TimecodeScale                uint64
-		Duration                     float64
+		Duration                     float64 `ebml:"Duration,omitempty"`
 		Title, MuxingApp, WritingApp string
 	}
 	trackEntry struct {
@@ -121,6 +121,12 @@ func newMatroska(w io.Writer, f File, streams []trackEntry) *matroska {
 	const lastFrame = 100 * time.Millisecond
 	doc := document{EBML: ebmlHeader{"matroska", 4, 2}}
 	length := float64((f.To + lastFrame).Milliseconds())
+	if f.Skipped() {
+		length = float64((f.Length + lastFrame).Milliseconds())
+		if f.Length > longestPause {
+			length = 0 // It is unknown, since a pause may be shortened.
+		}
+	}
 	doc.Segment.Info = info{uint64(time.Millisecond), length, fmt.Sprint("Speaker ", uint32(f.Speaker)), "ebml-go", "Kiteline"}
 	doc.Segment.Tracks.TrackEntry = streams
 	m := &matroska{w: bufio.NewWriterSize(w, 64<<10)}
@@ -128,15 +134,24 @@ func newMatroska(w io.Writer, f File, streams []trackEntry) *matroska {
 	return m
 }
 
-// add marks a filler as discardable, which tells it from what the speaker sent.
-func (m *matroska) add(f Frame, filler bool) {
+// A role is why a frame is in a file.
+type role int
+
+const (
+	spoken  role = iota
+	filler       // silence in a gap, marked as discardable
+	preroll      // a picture that is only to be decoded, marked as invisible
+)
+
+func (m *matroska) add(f Frame, role role) {
 	at, kind := f.At.Milliseconds(), f.Codec.Kind()
 	offset := at - int64(m.open.Timecode)
 	if full := max(offset, -offset) >= clusterMillis || len(m.open.SimpleBlock) == clusterBlocks; full || kind == media.Video && f.Key {
 		m.closeCluster()
 		m.open.Timecode, offset = uint64(at), 0
 	}
-	block := ebml.Block{TrackNumber: trackTypes[kind], Timecode: int16(offset), Keyframe: f.Key, Discardable: filler, Data: [][]byte{f.Data}}
+	block := ebml.Block{TrackNumber: trackTypes[kind], Timecode: int16(offset), Keyframe: f.Key, Data: [][]byte{f.Data}}
+	block.Discardable, block.Invisible = role == filler, role == preroll
 	m.open.SimpleBlock = append(m.open.SimpleBlock, block)
 }
 
@@ -152,7 +167,7 @@ func (m *matroska) flush() error {
 	return cmp.Or(m.err, m.w.Flush())
 }
 
-// Parse returns the frames that a speaker sent, from a file that [Recording.Write] wrote. It leaves out the silence in the gaps.
+// Parse returns the frames that a speaker sent, from a file that [Recording.Write] wrote. It leaves out fillers and preroll.
 func Parse(file io.Reader) ([]Frame, error) {
 	var doc document
 	if err := ebml.Unmarshal(bufio.NewReader(file), &doc); err != nil {
@@ -170,7 +185,7 @@ func Parse(file io.Reader) ([]Frame, error) {
 	var frames []Frame
 	for _, c := range doc.Segment.Cluster {
 		for _, b := range c.SimpleBlock {
-			if codec, ok := codecs[b.TrackNumber]; ok && !b.Discardable {
+			if codec, ok := codecs[b.TrackNumber]; ok && !b.Discardable && !b.Invisible {
 				at := time.Duration(int64(c.Timecode)+int64(b.Timecode)) * time.Duration(doc.Segment.Info.TimecodeScale)
 				frames = append(frames, Frame{codec, at, b.Keyframe, slices.Concat(b.Data...)})
 			}

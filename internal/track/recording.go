@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -37,22 +38,33 @@ type Recording struct {
 }
 
 // A File is a speaker's track in one audio codec and at most one video codec. Players follow only one stream of
-// each kind, so a speaker who changed codecs has a second file.
+// each kind, so a speaker who changed codecs has a second file. Each stretch of time that the feed skips has files of its own.
 type File struct {
 	Speaker room.Speaker
 	Codecs  []media.Codec // audio first
-	// From and To are the times of its first and last frames, from the start of the feed.
+	// From and To are the times of its first and last frames, from the start of the feed. In a skip both are the place of that.
 	From, To time.Duration
 	Bytes    int64 // of media, without the silence that fills the gaps
+	// Began is when its first frame was captured, and Length how much later its last was.
+	Began  clock.Time
+	Length time.Duration
 
+	skip               skip
+	first              clock.Time // Began with its setBack
 	firstPart, endPart feed.Part
 }
 
-// Name returns a name like "3-opus-h264.mkv".
+// Skipped reports whether the file is of time that the feed lacks. Its time 0 is then its first frame.
+func (f File) Skipped() bool { return f.skip != noSkip }
+
+// Name returns a name like "3-opus-h264.mkv", or "3-opus-h264-skip1.mkv".
 func (f File) Name() string {
 	name := fmt.Sprint(uint32(f.Speaker))
 	for _, codec := range f.Codecs {
 		name += "-" + strings.ToLower(codec.String())
+	}
+	if f.Skipped() {
+		name += fmt.Sprint("-skip", f.skip)
 	}
 	return name + ".mkv"
 }
@@ -67,35 +79,72 @@ func (f File) Codec(kind media.Kind) (media.Codec, bool) {
 	return 0, false
 }
 
-// Files lists the files that together hold all the tracks, by speaker.
+// Files lists the files that together hold all the tracks, by speaker. Those in step with the feed precede those of skips.
 func (r *Recording) Files(ctx context.Context) ([]File, error) {
-	speakers, err := r.speakers(ctx)
+	all, err := r.inventory(ctx)
 	var files []File
-	for _, kinds := range speakers {
-		for i := range max(len(kinds[media.Audio]), len(kinds[media.Video])) {
-			files = append(files, r.file(kinds, i, i))
+	for _, in := range slices.Sorted(maps.Keys(all)) {
+		for _, kinds := range bySpeaker(all[in]) {
+			for i := range max(len(kinds[media.Audio]), len(kinds[media.Video])) {
+				files = append(files, r.file(in, kinds, i, i))
+			}
 		}
+	}
+	slices.SortStableFunc(files, func(a, b File) int { return cmp.Compare(a.Speaker, b.Speaker) })
+	merged := all.merged()
+	for i := range files {
+		files[i].findParts(merged)
 	}
 	return files, err
 }
 
-// Find returns the file of a name. A name stays good when its speaker's track gains a kind or a codec, and is listed under another.
+// Find returns the file of a name. A name stays good when its speaker's track gains a kind or
+// a codec, or the feed skips the time of its media, and it is listed under another.
 func (r *Recording) Find(ctx context.Context, name string) (File, bool, error) {
-	speakers, err := r.speakers(ctx)
-	for _, kinds := range speakers {
+	all, err := r.inventory(ctx)
+	merged := all.merged()
+	file, found := r.named(name, noSkip, merged)
+	for in, spans := range all {
+		if f, ok := r.named(name, in, spans); ok {
+			file, found = f, true
+		}
+	}
+	file.findParts(merged)
+	return file, found, err
+}
+
+func (r *Recording) named(name string, in skip, spans Spans) (File, bool) {
+	for _, kinds := range bySpeaker(spans) {
 		for audio := range len(kinds[media.Audio]) + 1 {
 			for video := range len(kinds[media.Video]) + 1 {
-				if f := r.file(kinds, audio, video); len(f.Codecs) > 0 && f.Name() == name {
-					return f, true, nil
+				if f := r.file(in, kinds, audio, video); len(f.Codecs) > 0 && f.Name() == name {
+					return f, true
 				}
 			}
 		}
 	}
-	return File{}, false, err
+	return File{}, false
+}
+
+// findParts gives a file all the parts with its speaker's media in its codecs, since a keyframe may lie across a skip's edge.
+func (f *File) findParts(all Spans) {
+	var parts Span
+	for _, span := range all {
+		if f.takes(span) {
+			parts.cover(span)
+		}
+	}
+	f.firstPart, f.endPart = parts.FirstPart, parts.EndPart
+}
+
+// takes reports whether the file may need packets of a span.
+func (f File) takes(s Span) bool {
+	near := !f.Skipped() || s.To >= f.first.Add(-longestPreroll) && s.From <= f.first.Add(f.Length+lookahead)
+	return near && s.Speaker == f.Speaker && slices.Contains(f.Codecs, s.Codec)
 }
 
 // file pairs one of a speaker's spans of audio with one of video. An index past the end stands for none.
-func (r *Recording) file(kinds [media.Kinds]Spans, audio, video int) (f File) {
+func (r *Recording) file(in skip, kinds [media.Kinds]Spans, audio, video int) (f File) {
 	var all Span
 	for kind, i := range [media.Kinds]int{media.Audio: audio, media.Video: video} {
 		if i >= len(kinds[kind]) {
@@ -107,18 +156,16 @@ func (r *Recording) file(kinds [media.Kinds]Spans, audio, video int) (f File) {
 			all.cover(kinds[kind][i])
 		}
 	}
-	f.Speaker, f.Bytes, f.firstPart, f.endPart = all.Speaker, all.Bytes, all.FirstPart, all.EndPart
-	f.From = r.feedTime(all.From.Add(r.setBack(all.FirstPart)))
-	f.To = max(f.From, r.feedTime(all.To))
+	f.Speaker, f.Bytes, f.skip = all.Speaker, all.Bytes, in
+	f.From, _ = r.locate(all.From)
+	f.To, _ = r.locate(all.To)
+	f.first, f.Length = all.From, all.To.Sub(all.From)
+	f.Began = f.first.Add(-r.setBack(feed.FirstPart(uint64(f.From / feed.SegmentDuration))))
 	return f
 }
 
-// speakers returns each speaker's spans by kind, the earliest first.
-func (r *Recording) speakers(ctx context.Context) ([][media.Kinds]Spans, error) {
-	spans, err := r.spans(ctx)
-	if err != nil {
-		return nil, err
-	}
+// bySpeaker returns each speaker's spans by kind, the earliest first.
+func bySpeaker(spans Spans) [][media.Kinds]Spans {
 	slices.SortFunc(spans, func(a, b Span) int { return cmp.Or(cmp.Compare(a.Speaker, b.Speaker), cmp.Compare(a.From, b.From)) })
 	var speakers [][media.Kinds]Spans
 	for i, span := range spans {
@@ -127,23 +174,21 @@ func (r *Recording) speakers(ctx context.Context) ([][media.Kinds]Spans, error) 
 		}
 		speakers[len(speakers)-1][span.Codec.Kind()].Add(span)
 	}
-	return speakers, nil
+	return speakers
 }
 
-// spans walks back from the last part, and leaps over all that a summary covers.
-func (r *Recording) spans(ctx context.Context) (Spans, error) {
-	var all Summary
+// inventory walks back from the last part, and leaps over all that a summary tells enough of.
+func (r *Recording) inventory(ctx context.Context) (inventory, error) {
+	all := inventory{}
 	addenda, err := r.addenda(ctx)
+	if err == nil {
+		err = r.count(ctx, all, addenda, r.Head.Next)
+	}
 	if err != nil {
 		return nil, err
 	}
-	for _, piece := range addenda {
-		for _, span := range piece.Spans {
-			all.Spans.Add(span)
-		}
-	}
 	if r.Head.BeforeFormat6() {
-		return all.Spans, nil // Its parts are from before there were tracks.
+		return all, nil // Its parts are from before there were tracks.
 	}
 	var ahead *Summary // the one that the walk has found, and not yet reached
 	for end := r.Head.Next; end > 0; {
@@ -161,21 +206,21 @@ func (r *Recording) spans(ctx context.Context) (Spans, error) {
 			if ref, ok := table.Find(feed.TrackSummary, 0); ok && ahead == nil && err == nil {
 				ahead, err = r.summary(ctx, ref, end-1)
 			}
+			if err == nil {
+				err = r.count(ctx, all, pieces, end-1)
+			}
 			if err != nil {
 				return nil, fmt.Errorf("part %d: %w", end-1, err)
 			}
-			for _, piece := range pieces {
-				all.Add(end-1, piece.Spans)
-			}
 		}
 		if ahead != nil && end == ahead.End {
-			for _, span := range ahead.Spans {
-				all.Spans.Add(span)
+			if r.countSummary(all, ahead) {
+				end = ahead.First
 			}
-			end, ahead = ahead.First, nil
+			ahead = nil
 		}
 	}
-	return all.Spans, nil
+	return all, nil
 }
 
 func (r *Recording) summary(ctx context.Context, ref feed.Ref, in feed.Part) (*Summary, error) {
@@ -254,7 +299,7 @@ func (r *Recording) stops(ctx context.Context, f File) ([]stop, error) {
 		for _, piece := range pieces {
 			from := never
 			for _, span := range piece.Spans {
-				if span.Speaker == f.Speaker && slices.Contains(f.Codecs, span.Codec) {
+				if f.takes(span.later(r.setBack(part))) {
 					from = min(from, span.From)
 				}
 			}
@@ -280,28 +325,4 @@ func (r *Recording) stops(ctx context.Context, f File) ([]stop, error) {
 	take(addenda, r.Head.Next)
 	slices.SortStableFunc(stops, func(a, b stop) int { return cmp.Compare(a.from, b.from) })
 	return stops, err
-}
-
-// longestOverhang bounds how far past the feed's end a file goes on in silence, for a frame that a wrong clock has dated.
-const longestOverhang = time.Hour
-
-// setBack returns by how much the room clock had been set back, in all, before a part.
-func (r *Recording) setBack(part feed.Part) (total time.Duration) {
-	for i := 1; i < len(r.Head.Anchors) && r.Head.Anchors[i].Segment <= part.Segment(); i++ {
-		before, anchor := r.Head.Anchors[i-1], r.Head.Anchors[i]
-		total += max(0, time.Duration(anchor.Segment-before.Segment)*feed.SegmentDuration-anchor.At.Sub(before.At))
-	}
-	return total
-}
-
-// feedTime returns where the feed has, or would have had, what was captured at a time that includes its setBack.
-// What was said while the feed skipped runs on from the place of the skip.
-func (r *Recording) feedTime(captured clock.Time) time.Duration {
-	var at time.Duration
-	for _, anchor := range r.Head.Anchors {
-		if began := anchor.At.Add(r.setBack(feed.FirstPart(anchor.Segment))); began <= captured {
-			at = time.Duration(anchor.Segment)*feed.SegmentDuration + captured.Sub(began)
-		}
-	}
-	return min(at, r.Head.Profile.Start(r.Head.Next)+longestOverhang)
 }

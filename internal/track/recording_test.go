@@ -78,11 +78,13 @@ func (s *show) addPart(chunks []track.Chunk) {
 	if s.head.Next%track.SummaryInterval == 0 {
 		summary = s.summary.Encode()
 	}
+	var spans track.Spans
 	for _, c := range chunks {
-		s.summary.Add(s.head.Next, c.Spans)
+		spans = append(spans, c.Spans...)
 	}
+	s.summary.Extend(&s.head, s.head.Next, spans)
 	s.head.Recent, s.head.Next = append(s.head.Recent, s.bundle(chunks, summary)), s.head.Next+1
-	if s.summary.End = s.head.Next; s.head.NextPage() != nil {
+	if s.head.NextPage() != nil {
 		s.head.Fold(s.save(func(b *pack.Builder) feed.Ref { return b.Add(pack.Label{}, s.head.NextPage()) }))
 	}
 }
@@ -212,8 +214,8 @@ func TestAFileSkipsTheTimeThatTheFeedSkips(t *testing.T) {
 	s.head.Anchors = append(s.head.Anchors, feed.Anchor{Segment: 2, At: opening.Add(time.Hour)})
 	s.addPart(chunksOf(1, speak(1, time.Second, 2*time.Second))) // Half of this is from the skipped time.
 	s.addPart(chunksOf(1, speak(2, time.Hour+5*time.Second, time.Second)))
-	frames := parse(t, s.download("1-pcmu-h264.mkv"))
-	if last := frames[len(frames)-1]; len(frames) != 3*65 || last.At != 7980*time.Millisecond {
+	frames, skipped := parse(t, s.download("1-pcmu-h264.mkv")), parse(t, s.download("1-pcmu-h264-skip1.mkv"))
+	if last := frames[len(frames)-1]; len(frames) != 2*65 || len(skipped) != 65 || last.At != 7980*time.Millisecond {
 		t.Errorf("the file has %d frames, the last at %v", len(frames), last.At)
 	}
 }
@@ -295,7 +297,7 @@ func FuzzAnyChunkIsWrittenOrRefused(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		s, spans := newShow(t), track.Spans{}
 		for codec := range media.Codec(media.Codecs) {
-			spans.Add(track.Span{Speaker: 1, Codec: codec})
+			spans.Add(track.Span{Speaker: 1, Codec: codec, From: opening, To: opening})
 		}
 		s.addPart([]track.Chunk{{Speaker: 1, Spans: spans, Data: data}})
 		for _, file := range s.files() {

@@ -74,10 +74,25 @@ type Summary struct {
 	Spans      Spans
 }
 
-// Add takes in the spans of a chunk in one part.
-func (s *Summary) Add(part feed.Part, spans Spans) {
+// Extend takes in the spans of a part that a head has committed. A summary
+// is of no use across the edge of a skip, so it starts afresh after each.
+func (s *Summary) Extend(head *feed.Head, part feed.Part, spans Spans) {
+	var anchor feed.Anchor
+	for _, a := range head.Anchors {
+		if a.Segment <= part.Segment() {
+			anchor = a
+		}
+	}
+	if part != s.End || part == feed.FirstPart(anchor.Segment) {
+		*s = Summary{First: part}
+	}
+	s.End = part + 1
 	for _, span := range spans {
-		span.FirstPart, span.EndPart = part, part+1
+		if span.From < anchor.At {
+			*s = Summary{First: s.End, End: s.End}
+			return
+		}
+		span.FirstPart, span.EndPart = part, s.End
 		s.Spans.Add(span)
 	}
 }

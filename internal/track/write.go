@@ -21,8 +21,8 @@ const (
 	interleave = 500 * time.Millisecond
 )
 
-// Write writes a file as Matroska, in one pass. Its time 0 is the feed's. Its audio starts then and has
-// silence in every gap, so that it stays in step even in a tool that pays no heed to timestamps.
+// Write writes a file as Matroska, in one pass. Its time 0 is the feed's, unless it is of a skip. Its audio starts then
+// and has silence in every gap, so that it stays in step even in a tool that pays no heed to timestamps.
 func (r *Recording) Write(ctx context.Context, w io.Writer, f File) error {
 	stops, err := r.stops(ctx, f)
 	if err != nil {
@@ -41,22 +41,30 @@ func (r *Recording) Write(ctx context.Context, w io.Writer, f File) error {
 		streams = append(streams, videoEntry(codec, key))
 	}
 	l.out = newMatroska(w, f, streams)
+	zero, latest := f.first, f.first // of a skip's file
 	for packets, err := range r.frames(ctx, stops, f.Codecs) {
 		if err != nil {
 			return err
 		}
 		first := &packets[0]
-		switch frame := (Frame{first.Codec, r.feedTime(first.Capture), first.Key, join(packets)}); {
+		at, in := r.locate(first.Capture)
+		if in == f.skip && f.Skipped() {
+			zero, latest = zero.Add(max(0, first.Capture.Sub(latest)-longestPause)), max(latest, first.Capture)
+			at = max(0, first.Capture.Sub(zero))
+		}
+		switch frame := (Frame{first.Codec, at, first.Key, join(packets)}); {
 		case l.out.err != nil:
 			return l.out.err
 		case len(frame.Data) == 0:
+		case in != f.skip:
+			l.pass(frame)
 		case frame.Codec.Kind() == media.Audio:
 			l.play(frame)
 		default:
 			l.show(frame, first)
 		}
 	}
-	l.fill(l.shownAt)
+	l.fill(max(l.shownAt, audioEarly)) // Players refuse a file with no block.
 	return l.out.flush()
 }
 
@@ -79,6 +87,22 @@ type timeline struct {
 
 	shown   Packet // opens the video frame that lies furthest on, at shownAt
 	shownAt time.Duration
+
+	preroll      []Frame // another file's pictures, on which the next of this one may depend
+	prerollBytes int
+}
+
+// pass takes a frame that belongs in another file. Past maxQueued, the next picture shows damage until a keyframe.
+func (l *timeline) pass(f Frame) {
+	if f.Codec.Kind() != media.Video {
+		return
+	}
+	if f.Key {
+		l.preroll, l.prerollBytes = nil, 0
+	}
+	if l.prerollBytes += len(f.Data); l.prerollBytes <= maxQueued {
+		l.preroll = append(l.preroll, f)
+	}
 }
 
 func (l *timeline) play(f Frame) {
@@ -88,12 +112,12 @@ func (l *timeline) play(f Frame) {
 	if f.At = max(f.At, l.playedAt+time.Millisecond); l.playedTo-f.At <= audioLate {
 		f.At = l.playedTo
 	}
-	l.sound(f, false)
+	l.sound(f, spoken)
 }
 
-func (l *timeline) sound(f Frame, filler bool) {
+func (l *timeline) sound(f Frame, role role) {
 	f.Key = true
-	l.out.add(f, filler)
+	l.out.add(f, role)
 	l.playedAt, l.playedTo = f.At, f.At+f.Duration()
 }
 
@@ -121,7 +145,7 @@ func (l *timeline) fill(to time.Duration) {
 	for _, data := range silences[l.audio] {
 		for f := (Frame{Codec: l.audio, Data: data}); l.playedTo+f.Duration() <= to && l.out.err == nil; {
 			f.At = l.playedTo
-			l.sound(f, true)
+			l.sound(f, filler)
 		}
 	}
 }
@@ -135,8 +159,15 @@ func (l *timeline) show(f Frame, first *Packet) {
 	} else {
 		f.At = max(f.At, l.shownAt+time.Millisecond)
 	}
+	for i, before := range l.preroll {
+		if !f.Key {
+			before.At = min(f.At, max(l.shownAt, f.At-time.Duration(len(l.preroll)-i)*time.Millisecond))
+			l.out.add(before, preroll)
+		}
+	}
+	l.preroll, l.prerollBytes = nil, 0
 	if f.At > l.shownAt {
 		l.shown, l.shownAt = *first, f.At
 	}
-	l.out.add(f, false)
+	l.out.add(f, spoken)
 }
