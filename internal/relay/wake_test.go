@@ -51,6 +51,14 @@ func (w *waking) sleep(d time.Duration) {
 	g.active, g.noRTCP, g.up.loss, g.slept = e, true, 0, d
 }
 
+// hold runs for a time, whose packets come in a burst at the end of the sleep that follows.
+func (w *waking) hold(d, sleep time.Duration) {
+	for end := w.now.Add(d); w.now < end; w.run(ms) {
+		w.guest.up.delay = end.Sub(w.now) + sleep + clean.delay
+	}
+	w.guest.up.delay = clean.delay
+}
+
 // mixed returns how far from its capture a mixer places each packet that it does not leave out, if it does so a time after that capture.
 func (w *waking) mixed(after time.Duration) map[clock.Time]time.Duration {
 	off := map[clock.Time]time.Duration{}
@@ -106,18 +114,17 @@ func TestABrowsersFirstWordAfterItWakesIsPlaced(t *testing.T) {
 	expectKeptOnWaking(t, 7*time.Second, -1, bug.Errorf)
 }
 
-// expectKeptOnWaking reports the audio after a sleep that is lost or misplaced. That of a doubtful time at first may be one sleep early.
-func expectKeptOnWaking(t *testing.T, sleep, doubtful time.Duration, errorf func(string, ...any)) {
-	w := newWaking(t)
-	w.sleep(sleep)
-	woke := w.now
-	w.run(6 * time.Second)
+// kept returns how far from its capture each packet is placed, in the mix or else in the track.
+func (w *waking) kept() map[clock.Time]time.Duration {
 	keeper, cut := new(leftover.Keeper), leftover.Cut{Now: w.now, Passed: w.now}
 	seats := room.Seats{Version: 1, Seat: [room.MaxSeats]room.Seat{{Speaker: w.guest.id, Since: 1}}}
 	keeper.Seat(w.now, &seats)
 	kept, stream := w.mixed(400*ms), trunk.NewStream(1, 1)
 	for _, p := range w.got {
 		keeper.Receive(trunk.Run{Speaker: w.guest.id, Stream: stream, Records: p.Append(nil)})
+		if p.delivered.Sub(p.captured) > time.Second {
+			delete(kept, p.captured) // Its part has been cut.
+		}
 		if _, mixed := kept[p.captured]; mixed {
 			cut.Mixed = append(cut.Mixed, leftover.Receipt{Flow: leftover.Flow{Stream: stream}, Seq: p.Seq})
 		}
@@ -129,6 +136,16 @@ func expectKeptOnWaking(t *testing.T, sleep, doubtful time.Duration, errorf func
 			kept[captured] = p.Capture.Sub(captured).Abs()
 		}
 	}
+	return kept
+}
+
+// expectKeptOnWaking reports the audio after a sleep that is lost or misplaced. That of a doubtful time at first may be one sleep early.
+func expectKeptOnWaking(t *testing.T, sleep, doubtful time.Duration, errorf func(string, ...any)) {
+	w := newWaking(t)
+	w.sleep(sleep)
+	woke := w.now
+	w.run(6 * time.Second)
+	kept := w.kept()
 	for id, captured := range w.guest.captured {
 		off, ok := kept[captured]
 		inPlace := off <= 20*ms || captured.Sub(woke) <= doubtful && (off-sleep).Abs() <= 20*ms
@@ -147,10 +164,7 @@ func TestNothingFromBeforeASleepIsPlacedAfterIt(t *testing.T) {
 				w.change(room.Mute, w.guest.id)
 			}
 			began := w.now
-			for end := w.now.Add(held); w.now < end; w.run(ms) {
-				w.guest.up.delay = end.Sub(w.now) + sleep + clean.delay // They come in a burst as it wakes.
-			}
-			if w.guest.up.delay = clean.delay; muted {
+			if w.hold(held, sleep); muted {
 				w.after(time.Second, func() { w.change(room.Unmute, w.guest.id) })
 			}
 			w.sleep(sleep)
@@ -160,6 +174,28 @@ func TestNothingFromBeforeASleepIsPlacedAfterIt(t *testing.T) {
 					t.Errorf("with %v held (muted: %v), the audio of %v is mixed, %v from its place", held, muted, captured.Sub(began), off)
 				}
 			}
+		}
+	}
+}
+
+// Packets that were on their way at a sleep have the timestamps and arrivals of those that are captured on waking.
+func TestNothingFromBeforeASleepIsSavedAfterIt(t *testing.T) {
+	const sleep = 7 * time.Second
+	for _, held := range []time.Duration{20 * ms, 60 * ms, 200 * ms} {
+		w := newWaking(t)
+		w.hold(held, sleep)
+		w.sleep(sleep)
+		w.got = nil // Earlier parts have settled these.
+		woke := w.now
+		w.run(3 * time.Second)
+		inPlace := 0
+		for captured, off := range w.kept() {
+			if captured < woke && off <= 20*ms {
+				inPlace++
+			}
+		}
+		if want := int(held / (20 * ms)); inPlace != want {
+			t.Errorf("of %d packets that were held, %d are saved in their place", want, inPlace)
 		}
 	}
 }

@@ -43,3 +43,26 @@ That costs two packets. It rests on the premise that held packets come in a burs
 Audio that seems under a second old may still make its part, so its stamp is kept. And a part that is cut within about 400 ms of the waking is cut before the relay knows.
 
 Those packets are now [saved in the speaker's track](../saved-tracks.md), where their timestamps put them. Test: `TestABrowsersFirstWordAfterItWakesIsMixedOrInItsTrack`.
+
+## An attempt to date them by later packets
+
+A track need not be live. So in `leftover`'s `save`, audio took the time that its flow's newest packet implies by RTP time, if that was much later:
+
+```go
+saved.Stamp = capture.Refresh(saved.Stamp, f.implied(i, &f.packets[len(f.packets)-1]))
+```
+
+The known bug's test then passes. But the error moves to the packets that were on their way at the sleep. These are 7 s from their place, after a simulated sleep of 7 s:
+
+| Packets held over the sleep | Without it: saved too early | With it: saved too late |
+|---|---|---|
+| 0 | 2 | 0 |
+| 1 | 1 | 1 |
+| 3 | 2 | 3 |
+| 10 | 9 | 10 |
+
+Numbers and timestamps run on evenly across the sleep, so a later packet tells how long that was, and not where it lay.
+The trace of a real browser above had one packet held, where the attempt gains nothing. It is not adopted, and the issue stays open.
+
+At first it seemed to misplace nothing, because the test's model of the mix took packets that came 7 s late, and so they never reached the track.
+`TestNothingFromBeforeASleepIsSavedAfterIt` now fails with it.
