@@ -55,15 +55,41 @@ func handIn(do string, away float64) func(*trial) error {
 		mend()
 		s.well()
 		s.wait(12)
-		trace := hum(last.Tone, last.Sent)
 		s.afterwards = append(s.afterwards, func() {
 			doomed.tryTracks(true, map[string]string{})
-			var holders []string
-			eventually(func() bool { holders = s.filesWith(trace); return holders == nil })
-			s.expect("erased", holders == nil, "what only the relay had of deleted room %s is in %v", doomed.log.ID, holders)
+			traces := doomed.log.ownPackets(span{last.Sent - time.Second, last.Sent}, s.rec.Rooms)
+			s.expect("harness", len(traces) > 0, "other rooms have sent the same bytes as room %s", doomed.log.ID)
+			for tone, sent := range traces {
+				var holders []string
+				eventually(func() bool { holders = s.filesWith(hum(tone, sent)); return holders == nil })
+				s.expect("erased", holders == nil, "tone %d at %v of deleted room %s is in %v", tone, sent, doomed.log.ID, holders)
+			}
 		})
 		return nil
 	}
+}
+
+// ownPackets returns, by tone, when a packet was captured that this room heard and none of the others did.
+// A packet names no room, so two speakers with one tone and the same phase send the same bytes.
+func (room *roomRecord) ownPackets(during span, others []*roomRecord) map[int]moment {
+	heardIn := func(rooms ...*roomRecord) map[packet]bool {
+		heard := map[packet]bool{}
+		for _, r := range rooms {
+			for _, listener := range r.Voices {
+				for _, p := range listener.Heard {
+					heard[packet{Tone: p.Tone, Sent: p.Sent}] = true
+				}
+			}
+		}
+		return heard
+	}
+	own, elsewhere := map[int]moment{}, heardIn(others...)
+	for p := range heardIn(room) {
+		if !elsewhere[p] && during.From <= p.Sent && p.Sent <= during.To {
+			own[p.Tone] = max(own[p.Tone], p.Sent)
+		}
+	}
+	return own
 }
 
 // discard deletes an ended room's recording, and takes the room out of the record.
