@@ -21,6 +21,12 @@ func (a *auditor) forgetVoids(ctx context.Context) error {
 	if err != nil || len(voids.Packs) == 0 {
 		return err
 	}
+	stores := a.mirror.Nodes(ledger.Store)
+	for _, s := range stores {
+		if fromEarlierRun := voids.Emptied[s.Name] < int64(s.Run); fromEarlierRun { // That may have had another disk.
+			delete(voids.Emptied, s.Name)
+		}
+	}
 	shelves := map[pack.Shelf][]uint64{}
 	for _, v := range voids.Packs {
 		if v.Rev > voids.Emptied[a.name] {
@@ -32,7 +38,6 @@ func (a *auditor) forgetVoids(ctx context.Context) error {
 			return err
 		}
 	}
-	stores := a.mirror.Nodes(ledger.Store)
 	voids.Emptied[a.name] = voids.Rev
 	needed, upTo := min(bucket.Quorum, max(1, len(stores))), map[string]int64{}
 	for _, s := range stores {

@@ -38,3 +38,22 @@ func TestTheLedgerForgetsAVoidPackOnceEveryStoreHasEmptiedIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoreEmptiesAVoidPackAgainAfterItHasLostItsDisk(t *testing.T) {
+	c := newCell(t, 3)
+	c.must(c.client.Write(t.Context(), c.nextPack()))
+	c.save(1)
+	c.converge(func(seq uint64) int { return 3 * int(seq) })
+	for i := range c.stores {
+		c.must(c.stores[i].auditor.forgetVoids(t.Context()))
+		c.start(i, t.TempDir(), Config{})
+		c.must(c.stores[i].auditor.audit(t.Context()))
+	}
+	for _, m := range c.stores {
+		c.must(m.auditor.forgetVoids(t.Context()))
+	}
+	if voids, err := ledger.ReadVoids(t.Context(), c.kv); err != nil || len(voids.Packs) > 0 {
+		t.Fatalf("the void packs are %v (%v)", voids.Packs, err)
+	}
+	c.converge(three)
+}
