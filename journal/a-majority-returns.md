@@ -1,7 +1,7 @@
 # How soon do feeds move once control has its majority again?
 
 **The rule.** A member's etcd stops at once. Voters that have just found each other again get 2 s for an election before any stops for a cold start, and a member that sees that no election
-is possible waits for one round only. Every backlogged room then gets 4 s announced before any room drains the rest.
+is possible waits for one round only. Every backlogged room then gets a segment announced, and then 3 s more, before any room drains the rest.
 
 ## The problem
 
@@ -32,6 +32,10 @@ We took the usual 5 s for the ledger's too. In the logs that we read of such run
 
 Ten seeds drawn at random, at db1fa24, with 15 rooms, two runs at a time on four cores, and the disks in memory, since other work was stalling the machine's disk. The runs of 3298f5c above were on that disk.
 All ten passed. Announcements were at most 16,432, 16,522, 16,624, 16,735, 16,771, 16,830, 16,892, 17,001, 17,088 and 17,158 ms apart. The fourth change came after them.
+
+With the file's 80 rooms, one run had 18,468 ms. The first round of turns took 1.3 s, which the last room in line added to its gap. So fc02df2 splits it: a segment each within 0.33 s, and then the other three.
+That costs each room one more commit. On eight shared cores, with two seeds, it had 16,543 and 16,285 ms, against 17,320 and 16,360 without it.
+[Twelve more seeds](runs/format-6.md#outages-and-failovers) had 16,385 to 16,867, where 3298f5c had 18,983 to 20,001. The longest hold of a viewer is no shorter than it was.
 
 ## Tests
 

@@ -3,6 +3,10 @@
 The command is `bin/kitelab run scenarios/NAME.yaml`, with the file's own seed. Times are in ms. All machines are virtual, and "steal" is the most that
 the host took of a server's cores in one second. A long hold in a run that passed falls in an outage.
 
+## Format 6
+
+[format-6.md](format-6.md) has its runs, in turn with format 5, and what it costs.
+
 ## Format 5
 
 One run after the last fix, on all 32 cores, with the seed 7401.
