@@ -104,7 +104,7 @@ func (m *mixer) cut(o order) {
 		}
 		m.receipts.add(r)
 	}
-	if o.real {
+	if o.real && r.cut {
 		draft.borrowFrom(o.lender)
 		go finish() // A codec takes a hundred times as long, and may hang. No other room waits for it.
 	} else {
