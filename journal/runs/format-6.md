@@ -36,6 +36,9 @@ One run each. The first three ran side by side on cores of their own, and so did
 | outage | 8521 | 14 | passed; 17,575 apart; the feeds lacked 26 of 901,301 audio packets, and no video | 0% | passed; 20,922 apart; 25 of 917,097 | 0% |
 | lossy | 8522 | 18 | passed; p99 264 / 273, for 22% more bytes | 1% | passed; 262 / 270 | 0% |
 
+`faraway` ran on eight cores at 2d16476, after [its failure on a shared machine](#on-a-shared-machine), with that seed, 8401, and with 8402 and 8403. All three passed, with holds of at most 600.
+The feeds had at least 99.88% of the long links' audio and 96.8% of their video. The old build passed too, by a lab that has neither `kept` nor the floors for long links.
+
 ## Outages and failovers
 
 Seven cells ran side by side: four of `quorum.yaml` on five cores each, and the others on four. The new build is 61ddd9d with the change of fc02df2.
