@@ -76,13 +76,20 @@ func color(tone int) (u, v byte) {
 	return byte(128 + 90*cos), byte(128 + 90*sin)
 }
 
+// colorInFeed converts a speaker's chroma from BT.601, which a small picture with no description has, to the feed's BT.709.
+func colorInFeed(tone int) (u, v byte) {
+	u, v = color(tone)
+	cb, cr := float64(u)-128, float64(v)-128
+	return byte(math.Round(128 + 1.0186*cb + 0.1146*cr)), byte(math.Round(128 + 0.0750*cb + 1.0253*cr))
+}
+
 // colorsIn returns a bit for each speaker whose color fills a hundredth of the chroma planes. The edge of another tile is less.
 // Of several, one may be large.
 func colorsIn(us, vs []byte) (colors, large uint32) {
 	var counts []int
 	near := func(a, b byte) bool { return max(a, b)-min(a, b) <= 8 }
 	for tone := range hostTone + 1 {
-		u, v := color(tone)
+		u, v := colorInFeed(tone)
 		count := 0
 		for i := range us {
 			if near(us[i], u) && near(vs[i], v) {
