@@ -33,6 +33,7 @@ Failed runs are kept too. Each is a subset of the drills. Runs 20 to 24 together
 | [26](26-6bcbe03-rounds-and-clients.md) | 6bcbe03 | 66 | P79 | 27 |
 | [27](27-3a8797c-the-starved-drills.md) | 3a8797c | 39 | none | 55 |
 | [28](28-2ad9955-all.md) | 2ad9955 | 80 | P26, P41, P60, P67, P70 | 9 |
+| [29](29-b765269-all.md) | b765269 | 54 | P1, P2, P6, P8, P9, P10, P11, P13, P15, P18, P19, P20, P27, P28, P30, P36, P37, P38, P41, P44, P53, P54, P60, P63, P64, P70, P78, P84, P87, P100, P101, P103 | 24 |
 
 Three runs on d6335ee came before the command, and so have no table. `chaos` (seed 4102) failed `recordings` twice: a list showed an ended room as live.
 The rounds (4101) and `cells-chaos` (4103) were starved, and we stopped them before they were judged.
