@@ -15,7 +15,7 @@ No run that finished lost or changed an announced part, or broke `preserved`, `a
 | `harness` | `timeouts` | **The audit.** It gave `nft` a cut with an empty set of nodes. Not mended. |
 | `drains` | `chaos`, `cells-chaos` | The draining store rightly stayed while another, which had been wiped or rolled back, lacked packs. Both runs were starved. |
 | `in_step` | `cells`, `cells-chaos`, `chaos` | **The machine.** None of those packets reached a listener within 200 ms either. |
-| all | `rounds` | **The machine,** as far as the logs show. The ledger timed out before the first fault, and a wiped store was not ready in 30 s. Nothing was read back, so `saved` and `preserved` count everything as missing. |
+| all | `rounds` | **The machine,** as far as the logs show. Writes to the stores timed out before the first fault, later the ledger did, and a wiped store was not ready in 30 s. Nothing was read back, so `saved` and `preserved` count everything as missing. |
 | `cell_drains`, `budgets` | `cells`, `budgets` | Starved. The other cell did not answer within its time. We did not trace why the host's budget was not spent. |
 | `slots`, time limits | `cells-chaos` and six other starved runs | Not traced. |
 | `change_delay`, `live`, `hold` | `rotate`, `single` | Not traced. Their own lag was 15 and 17 ms, so they count as valid, at a load average of about 360. |
