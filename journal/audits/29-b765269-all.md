@@ -30,6 +30,7 @@ Afterwards, each of these ran once, several at a time on four shared cores:
 | `handin-recover` | c5323d7 | 297 ms | `erased` held. `aligned` and `in_step` failed, and one track's download timed out. |
 | `cold`, `disks` | with the fix of void packs | over 250 ms | No store logged a pack with no copy. `in_step`, `slots` and `aligned` failed, and in `disks` a store was not refilled within a minute. |
 | `rotate` | the same | 48 ms | No check failed. |
+| `single-cameras` | 9bce15e | 3 ms | No check failed, with the mended colors. It ran alone. |
 
 So no run of the rounds on this format is valid for time limits, and the whole audit has not been repeated after the fixes.
 
