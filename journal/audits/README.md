@@ -41,3 +41,5 @@ The rounds (4101) and `cells-chaos` (4103) were starved, and we stopped them bef
 Other single drills, with no table, all on shared cores. The rounds at seed 2001 stopped early twice, at [a store that was slow to be ready](../bugs/a-refilling-store-said-it-was-whole.md) and at a relay's drain that
 waited 30 s for one room; a third run, after fixes to both, broke nothing and was starved. `cells-blip` and `cells-calm` passed three times each, `cells-up` twice and `cells-single` once. `cells` and `cells-chaos`
 each passed once, and failed at seed 5101 with a lag of over 300 ms (`aligned`, and in `cells` also `cell_drains`, `download` and `readable`). `recover` at seed 4101 failed once through the audit's own count of a thin feed's last frames.
+
+[Run 30](30-8918633-rounds.md) repeats the rounds and three drills after the fixes of run 29. No promise broke.
