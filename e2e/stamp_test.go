@@ -235,13 +235,20 @@ func TestANodeRefusesWhatIsNotItsOwnOrIsTooNew(t *testing.T) {
 	identity := must(ledger.ReadIdentity(t.Context(), kv))
 	newer := identity
 	newer.Format++
-	must(kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.PutIdentity(newer)}}))
+	// A new client moves to the leader once that has answered a probe, and a write under way then has no known outcome.
+	write := func(identity ledger.Identity) {
+		eventually(t, "the ledger to acknowledge an identity", func() bool {
+			_, err := kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.PutIdentity(identity)}})
+			return err == nil
+		})
+	}
+	write(newer)
 	killNodes(store)
 	store.start()
 	for _, n := range c.ofRole(ledger.Control, ledger.Store, ledger.Edge) {
 		n.awaitLog("run a newer kiteline")
 	}
-	must(kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.PutIdentity(identity)}}))
+	write(identity)
 	awaitReady(c.ofRole(ledger.Control, ledger.Store, ledger.Edge)...)
 	c.letRun(id, 1)
 }
