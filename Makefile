@@ -3,6 +3,7 @@
 LINT := bin/tools/golangci-lint
 LINT_VERSION := v2.15.0
 ETCD := bin/tools/etcd
+PACKAGES := ./audit ./mutants ./cmd/... ./internal/... ./web
 # For the WHIP encoder of the end-to-end tests.
 GSTREAMER := python3-gi gir1.2-gst-plugins-bad-1.0 $(addprefix gstreamer1.0-,nice plugins-base plugins-good plugins-bad plugins-ugly)
 # Outside senders for the end-to-end tests, which run with those that could be installed.
@@ -26,7 +27,8 @@ build: ## Build bin/kiteline, its codec and bin/kitelab
 test: lint unit e2e ## Lint, and run every test
 	@echo "$$(grep -rh --include='*_test.go' 'knownbug\.Expect' e2e internal | wc -l) tests show the README's known issues and limits, and are expected to fail."
 
-quick: lint unit build ## Lint, test the packages and the simulation, and run a score of end-to-end tests. It takes five minutes
+quick: lint tools build ## Lint, test the packages and the simulation, and run a score of end-to-end tests. It takes five minutes
+	go test $(PACKAGES) # The race detector alone would take the five minutes.
 	go run ./scripts/e2e -quick
 
 lint: $(LINT) $(WEB_TOOLS) ## Check format and style
@@ -35,7 +37,7 @@ lint: $(LINT) $(WEB_TOOLS) ## Check format and style
 	cd web && npx tsc -p jsconfig.json
 
 unit: tools ## Test the packages, under the race detector
-	go test -race $$(go list ./audit ./mutants ./cmd/... ./internal/... ./web | grep -v /sim$$)
+	go test -race $$(go list $(PACKAGES) | grep -v /sim$$)
 	go test ./internal/sim # It has one thread to a seed, and the detector would make it ten times slower.
 
 e2e: build tools $(WEB_TOOLS) $(ETCD) $(LIBDATACHANNEL) $(FFMPEG_WHIP) ## Test real cells, with real clients and faults
