@@ -16,6 +16,10 @@ const (
 	SpeakerMedia
 	// TrackSummary describes the SpeakerMedia of many earlier parts, which spares a reader their tables. Its ID is 0.
 	TrackSummary
+	// Thumbnail is a JPEG of one of the part's frames. Its ID is 0.
+	Thumbnail
+	// Metadata is what the feed tells a page about the part's frames. Its ID is 0.
+	Metadata
 )
 
 // A Track is one row of a Bundle.
@@ -95,17 +99,20 @@ func Tracks(ref Ref, read func(Ref) ([]byte, error)) (Bundle, error) {
 	return DecodeBundle(ref, table)
 }
 
-// Mix returns where the best rendition of the part at ref is, which is what viewers get of it.
-func Mix(ref Ref, read func(Ref) ([]byte, error)) (Ref, error) {
-	if !ref.Bundled {
+// Mix returns where the best rendition of the part at ref is.
+func Mix(ref Ref, read func(Ref) ([]byte, error)) (Ref, error) { return RenditionOf(ref, 0, read) }
+
+// RenditionOf returns where one rendition of the part at ref is, by its place among the head's Variants.
+func RenditionOf(ref Ref, id int, read func(Ref) ([]byte, error)) (Ref, error) {
+	if !ref.Bundled && id == 0 {
 		return ref, nil
 	}
 	tracks, err := Tracks(ref, read)
-	mix, ok := tracks.Find(Rendition, 0)
+	found, ok := tracks.Find(Rendition, uint32(id))
 	if err == nil && !ok {
-		err = errors.New("the table of a part's tracks has no rendition")
+		err = fmt.Errorf("the table of a part's tracks has no rendition %d", id)
 	}
-	return mix, err
+	return found, err
 }
 
 // LocateMix is [Locate] and then [Mix].

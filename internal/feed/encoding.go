@@ -28,6 +28,7 @@ const (
 	fieldAirLog
 	fieldSettled
 	fieldBytes
+	fieldVariants
 )
 
 // bundledBit marks a Ref as Bundled, in its encoded size. No pack is that large.
@@ -79,6 +80,13 @@ func (h *Head) encodeFields() []byte {
 	}
 	if h.Bytes != 0 {
 		e.field(fieldBytes, func(e *encoder) { e.number(h.Bytes) })
+	}
+	if len(h.Variants) > 0 {
+		e.field(fieldVariants, func(e *encoder) {
+			for _, v := range h.Variants {
+				e.variant(v)
+			}
+		})
 	}
 	return append(e.buf, h.Unknown...)
 }
@@ -134,6 +142,10 @@ func (h *Head) decodeFields(d decoder) error {
 			h.Settled = value.bytes()
 		case fieldBytes:
 			h.Bytes = value.number()
+		case fieldVariants:
+			for len(value.buf) > 0 {
+				h.Variants = append(h.Variants, value.variant())
+			}
 		default:
 			h.Unknown = append(h.Unknown, rest[:len(rest)-len(d.buf)]...)
 		}
@@ -199,6 +211,14 @@ func (e *encoder) refs(refs []Ref) {
 	}
 }
 
+func (e *encoder) variant(v Variant) {
+	for _, n := range [...]int{v.Width, v.Height, v.FrameRate, v.Peak, v.Average} {
+		e.number(uint64(n))
+	}
+	e.bytes([]byte(v.Codecs))
+	e.ref(v.Init)
+}
+
 // A decoder that has run out of bytes yields zeros, and is never done.
 type decoder struct {
 	buf   []byte
@@ -256,6 +276,14 @@ func (d *decoder) ref() Ref {
 	}
 	r.CRC, d.buf = binary.BigEndian.Uint32(d.buf), d.buf[4:]
 	return r
+}
+
+func (d *decoder) variant() (v Variant) {
+	for _, n := range [...]*int{&v.Width, &v.Height, &v.FrameRate, &v.Peak, &v.Average} {
+		*n = int(d.number())
+	}
+	v.Codecs, v.Init = string(d.bytes()), d.ref()
+	return v
 }
 
 func (d *decoder) refs() []Ref {

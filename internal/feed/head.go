@@ -58,6 +58,10 @@ type Head struct {
 	Recent []Ref // the last parts, ending with Next-1
 	Index  []Ref // the index pages that lead to all the parts before Recent
 
+	// Variants describe the renditions of a feed that has a [Ladder], best first, from its first part on. Every part has them all.
+	// Any other feed has one rendition, of H.264 and FLAC at its profile's frame rate.
+	Variants []Variant
+
 	// Cursors says what was last mixed of each speaker. Only mixers read it.
 	Cursors []byte
 	// Offsets say how much of each source's packet log the saved parts have dealt with.

@@ -42,9 +42,11 @@ type Placement struct {
 	Version uint64       `json:"version"`
 	Profile feed.Profile `json:"profile"`
 	Engine  Engine       `json:"engine,omitempty"`
-	Relay   Post         `json:"relay,omitzero"`
-	Standby Post         `json:"standby,omitzero"`
-	Mixer   Post         `json:"mixer,omitzero"`
+	// Ladder is that of a real room, unless it is from before format 6.
+	Ladder  feed.Ladder `json:"ladder,omitempty"`
+	Relay   Post        `json:"relay,omitzero"`
+	Standby Post        `json:"standby,omitzero"`
+	Mixer   Post        `json:"mixer,omitzero"`
 	// Sources are the relays that may have media which the feed has not passed yet, oldest first.
 	Sources []Source `json:"sources,omitempty"`
 	// Since is when this version was made. A room is left to settle between moves.

@@ -97,7 +97,7 @@ func (e *encoder) try(c *media.Composition) (_ []job.Frame, err error) {
 		}
 		e.decoded = nil // and a codec opens with a keyframe
 	}
-	j := job.Job{Format: formatOf(e.profile)}
+	j := job.Job{Format: e.format}
 	clear(e.charged)
 	e.borrow(c)
 	cast := map[uint64]media.Tile{} // by camera
@@ -157,36 +157,6 @@ func blame(tile media.Tile, part feed.Part, alone bool) {
 }
 
 func cameraOf(tile media.Tile) *camera { return tile.Picture.(*picture).camera }
-
-// scene lays out one frame, and notes what the codec will have decoded after it.
-func (e *encoder) scene(c *media.Composition, tiles []media.Tile) (scene job.Scene) {
-	spotlight := slices.IndexFunc(tiles, func(t media.Tile) bool { return t.Spotlit })
-	places := layout(formatOf(e.profile), len(tiles), spotlight)
-	decoded := map[*camera]*picture{}
-	for i, tile := range tiles {
-		if c.Part < tile.Usage.BannedUntil {
-			cameraOf(tile).refuse(errBanned)
-			continue
-		}
-		if t, shown := e.advance(tile, c.Part); shown != nil {
-			if t.Look = shown.look; shown.number >= shown.camera.wholeFrom {
-				t.Place = places[i]
-			} else {
-				shown.camera.refuse(media.ErrNeedsKeyframe)
-			}
-			scene.Tiles, decoded[shown.camera] = append(scene.Tiles, t), shown
-		}
-	}
-	for _, tile := range tiles {
-		tile.Usage.Unshown = tile.Usage.Unshown || decoded[cameraOf(tile)] != tile.Picture
-	}
-	// A delta frame would leave a ghost of whoever has gone.
-	for cam := range e.decoded {
-		scene.Key = scene.Key || decoded[cam] == nil
-	}
-	e.decoded = decoded
-	return scene
-}
 
 // advance returns the frames that bring a tile up to its picture, and the picture that it then shows. If the
 // speaker is over their share, that is the one from before, or nil. All that a codec decodes passes through

@@ -33,6 +33,7 @@ func formatOf(p feed.Profile) job.Format {
 
 type engine struct {
 	profile feed.Profile
+	format  job.Format
 	program string
 	args    []string
 	init    []byte
@@ -65,7 +66,7 @@ func NewEngine(profile feed.Profile, program string, args ...string) (media.Engi
 		return nil, err
 	}
 	init, err := initSection(slates[0])
-	return &engine{profile, program, args, init, slates}, err
+	return &engine{profile, formatOf(profile), program, args, init, slates}, err
 }
 
 // initSection takes the parameter sets from a keyframe. Every keyframe repeats

@@ -11,7 +11,7 @@ import (
 const gap = 4
 
 func (e *engine) Tiles(n, spotlight int) []image.Rectangle {
-	return layout(formatOf(e.profile), n, spotlight)
+	return layout(e.format, n, spotlight)
 }
 
 // layout places n tiles: in a grid, or with tile spotlight, unless that is

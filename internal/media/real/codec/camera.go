@@ -85,5 +85,5 @@ func (c *camera) closeDecoder() {
 
 func (c *camera) close() {
 	c.closeDecoder()
-	c.lib.freeScaler(c.scaler)
+	c.scaler.close()
 }

@@ -89,7 +89,7 @@ func (c *compositor) startCameras(j job.Job) map[uint64]chan *image.YCbCr {
 	pictures := map[uint64]chan *image.YCbCr{}
 	for id := range tiles {
 		if c.cameras[id] == nil {
-			c.cameras[id] = &camera{compositor: c}
+			c.cameras[id] = &camera{compositor: c, scaler: scaler{lib: c.lib}}
 		}
 		pictures[id] = make(chan *image.YCbCr, len(tiles[id]))
 		go c.cameras[id].run(j.Terms[id], tiles[id], pictures[id])

@@ -44,14 +44,7 @@ func (lib *Library) newEncoder(f job.Format) (*encoder, error) {
 }
 
 // canvas returns a view of the picture that encode reads.
-func (e *encoder) canvas() *image.YCbCr {
-	f := e.frame
-	w, h, luma, chroma := int(f.width), int(f.height), int(f.strides[0]), int(f.strides[1])
-	return &image.YCbCr{
-		Y: unsafe.Slice(f.planes[0], luma*h), Cb: unsafe.Slice(f.planes[1], chroma*h/2), Cr: unsafe.Slice(f.planes[2], chroma*h/2),
-		YStride: luma, CStride: chroma, SubsampleRatio: image.YCbCrSubsampleRatio420, Rect: image.Rect(0, 0, w, h),
-	}
-}
+func (e *encoder) canvas() *image.YCbCr { return e.frame.picture() }
 
 func (e *encoder) encode(key bool) (job.Frame, error) {
 	pictureType := &e.frame.pictureType[e.lib.pictureTypeAt]

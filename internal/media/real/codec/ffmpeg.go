@@ -3,7 +3,9 @@ package codec
 import (
 	"errors"
 	"fmt"
+	"image"
 	"runtime"
+	"unsafe"
 
 	"github.com/ebitengine/purego"
 
@@ -32,6 +34,16 @@ type avFrame struct {
 	pts           int64
 }
 
+// picture returns a view of a frame of video.
+func (f *avFrame) picture() *image.YCbCr {
+	w, h, luma, chroma := int(f.width), int(f.height), int(f.strides[0]), int(f.strides[1])
+	chromaSize := chroma * ((h + 1) / 2)
+	return &image.YCbCr{
+		Y: unsafe.Slice(f.planes[0], luma*h), Cb: unsafe.Slice(f.planes[1], chromaSize), Cr: unsafe.Slice(f.planes[2], chromaSize),
+		YStride: luma, CStride: chroma, SubsampleRatio: image.YCbCrSubsampleRatio420, Rect: image.Rect(0, 0, w, h),
+	}
+}
+
 // avPacket is the start of libavcodec's AVPacket.
 type avPacket struct {
 	_     [3]uint64
@@ -51,8 +63,8 @@ const (
 	logQuiet                            = -8
 )
 
-// A scaler is libswscale's context. The zero value is one that has not been set up.
-type scaler uintptr
+// An swsContext is libswscale's context. The zero value is one that has not been set up.
+type swsContext uintptr
 
 // A Library is libavcodec and libswscale, loaded. The functions that return a status return a negative one for failure.
 type Library struct {
@@ -78,10 +90,10 @@ type Library struct {
 	freePacket  func(p **avPacket)
 
 	// prepareScaler takes the width, height and format of the source and then of the result, flags, and three null pointers.
-	// It returns s, or a scaler that replaces s.
-	prepareScaler func(s scaler, _, _, _, _, _, _, _, _, _, _ uintptr) scaler
-	scale         func(s scaler, src *[8]*byte, srcStrides *[8]int32, top, rows int32, dst *[8]*byte, dstStrides *[8]int32) int32
-	freeScaler    func(s scaler)
+	// It returns s, or a context that replaces s.
+	prepareScaler func(s swsContext, _, _, _, _, _, _, _, _, _, _ uintptr) swsContext
+	scale         func(s swsContext, src *[8]*byte, srcStrides *[8]int32, top, rows int32, dst *[8]*byte, dstStrides *[8]int32) int32
+	freeScaler    func(s swsContext)
 }
 
 // Load opens the libraries. Nothing in this package needs a file after that.

@@ -20,7 +20,7 @@ func (c *camera) present(dst *image.YCbCr, look job.Look) bool {
 	if look.Orientation != (avc.Orientation{}) {
 		scaled = &c.unturned
 	}
-	if size.X == 0 || size.Y == 0 || !c.scale(scaled, size, src) {
+	if size.X == 0 || size.Y == 0 || !c.scaler.scale(scaled, size, src.picture()) {
 		return false
 	}
 	if scaled != dst {
@@ -47,23 +47,6 @@ func transposed(p image.Point, sideways bool) image.Point {
 		return image.Pt(p.Y, p.X)
 	}
 	return p
-}
-
-func resize(p *image.YCbCr, size image.Point) {
-	if p.Rect.Size() != size {
-		// libswscale writes whole vectors, so rows are padded to 32 bytes of chroma, and a spare pair follows the last.
-		*p = *image.NewYCbCr(image.Rect(0, 0, (size.X+63)&^63, size.Y+2), image.YCbCrSubsampleRatio420)
-		p.Rect.Max = size
-	}
-}
-
-// scale leaves the samples' meaning as it is, their range included.
-func (c *camera) scale(dst *image.YCbCr, size image.Point, src *avFrame) bool {
-	resize(dst, size)
-	c.scaler = c.lib.prepareScaler(c.scaler,
-		uintptr(src.width), uintptr(src.height), formatYUV420, uintptr(size.X), uintptr(size.Y), formatYUV420, scaleByArea, 0, 0, 0)
-	planes, strides := [8]*byte{&dst.Y[0], &dst.Cb[0], &dst.Cr[0]}, [8]int32{int32(dst.YStride), int32(dst.CStride), int32(dst.CStride)}
-	return c.scaler != 0 && c.lib.scale(c.scaler, &src.planes, &src.strides, 0, src.height, &planes, &strides) > 0
 }
 
 // turn copies src to dst, which has the size that the orientation gives it.

@@ -1,0 +1,33 @@
+package codec
+
+import "image"
+
+func resize(p *image.YCbCr, size image.Point) {
+	if p.Rect.Size() != size {
+		// libswscale writes whole vectors, so rows are padded to 32 bytes of chroma, and a spare pair follows the last.
+		*p = *image.NewYCbCr(image.Rect(0, 0, (size.X+63)&^63, size.Y+2), image.YCbCrSubsampleRatio420)
+		p.Rect.Max = size
+	}
+}
+
+// A scaler changes the size of pictures, and leaves their samples' meaning as it is, their range included.
+type scaler struct {
+	lib     *Library
+	context swsContext
+}
+
+// scale sets dst to src at another size, and reports whether it could. To crop, pass a SubImage with even coordinates.
+func (s *scaler) scale(dst *image.YCbCr, size image.Point, src *image.YCbCr) bool {
+	resize(dst, size)
+	from := src.Rect.Size()
+	s.context = s.lib.prepareScaler(s.context,
+		uintptr(from.X), uintptr(from.Y), formatYUV420, uintptr(size.X), uintptr(size.Y), formatYUV420, scaleByArea, 0, 0, 0)
+	in, out := frameOf(src), frameOf(dst)
+	return s.context != 0 && s.lib.scale(s.context, &in.planes, &in.strides, 0, int32(from.Y), &out.planes, &out.strides) > 0
+}
+
+func (s *scaler) close() { s.lib.freeScaler(s.context) }
+
+func frameOf(p *image.YCbCr) *avFrame {
+	return &avFrame{planes: [8]*byte{&p.Y[0], &p.Cb[0], &p.Cr[0]}, strides: [8]int32{int32(p.YStride), int32(p.CStride), int32(p.CStride)}}
+}
