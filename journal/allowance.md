@@ -96,8 +96,20 @@ On a relay in virtual time, half of the rooms at 1.95 times their price took a f
 - **The multiple first came back at once.** Rooms that had just been cut back fitted, so their debts were forgiven, and the last row took 1.007. It now rises by 0.01 at a reading.
 - **Holding a room back until it had repaid all** was the wrong cure for that: 1.024. With the slow rise it gained at most 0.008 in that minute, and was taken out.
 - **A camera's share cannot simply shrink with the multiple.** It is charged by headers, which put honest 720p at 1.6 times its price. So a room's timed CPU decides, and only then is the share cut.
-- **Counted CPU is not rationed.** A benchmark that came out low would have an idle node cut ordinary lossy rooms. That leaves out a relay's cores and a mixer's synthetic rooms.
-- **Nor is a mixer's link.** Only the relays could drop that video, for good, and the mixer's meter would take the saving of a backlog for a dear room. That is by reading, and was not tried.
+
+## A mixer's link, and CPU that is counted
+
+These were left out at first, for two reasons. A benchmark that came out low would have an idle node cut ordinary rooms. And only the relays can drop a mixer's
+input, for good, while the mixer's meter would take the saving of a backlog for a dear room. So a tenth of the rooms at nearly twice their price could overfill a mixer.
+
+- **Counted CPU needs a second witness.** It is rationed only while the node is late by its own clock, which no benchmark can feign. A starved host can, so a room keeps
+  1.25 times its price: nine speakers who all talk count as 1.19 on a mixer. Rooms that all stay just under that are ordinary, and are admission's to refuse.
+- **The mixer judges, and the relay drops.** Telling the relay to lend nothing was not enough, since it guarantees twice its own price, which is mostly for listeners.
+- **A backlog is what arrives for a time that the feed has passed.** We first thought of the packets' age, and of the part's lag. But a link that is overfilled makes both large too,
+  and delays the feed with them. For the same reason a late part's bytes now count, up to twice the price. They had counted as nothing, so a full link would have hidden its own cause.
+
+In virtual time, with 3, 10 and 19 of 20 rooms at 1.95 times their price, the link carried 1.03, 1.33 and 1.71 of its speed before (calculated), and at most 0.98 after the first 20 s.
+No room at its price was held back. A real mixer on a full link was not measured.
 
 ## What cannot be had
 

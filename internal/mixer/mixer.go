@@ -106,8 +106,10 @@ type post struct {
 	urgency        Urgency
 	pace           pace
 	usage          tariff.Meter
-	capped         bool // see trunk.Want
-	speakers       int  // who are seated
+	capped         bool         // see trunk.Want
+	rationed       bool         // likewise
+	backfill       atomic.Int32 // how many more parts may save a backlog
+	speakers       int          // who are seated
 	problems       []problem.Problem
 	cutting        atomic.Bool // from when a cutter takes the room until its receipt is heard
 
@@ -220,6 +222,7 @@ func (m *mixer) take(id room.ID, placement room.Placement) *post {
 	engine := m.engines.of(placement)
 	p := &post{id: id, room: NewRoom(id, placement.Profile, engine)}
 	p.intake = intake{room: id, epoch: placement.Mixer.Epoch, lock: &p.mu, deliver: func(run trunk.Run, watermark clock.Time) {
+		p.noteDelivery(watermark)
 		p.room.Watermark(run.Source, watermark)
 		p.room.Receive(run)
 	}}

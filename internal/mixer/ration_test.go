@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/mixer/align"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/tariff"
@@ -109,20 +108,102 @@ func TestACodecCatchesUpOnAMixerThatRationsOthers(t *testing.T) {
 	}
 }
 
-func TestAMixerHoldsBackTheRoomsThatOverfillItsLink(t *testing.T) {
-	bug := knownbug.Expect(t, "Dear rooms can overfill a full mixer's link")
-	const rooms, speakers = 20, 6
-	price := realTariff.Mixer(speakers).Bytes
-	posts := postsOn(tariff.Cost{CPU: 1e9, Bytes: rooms * price}, room.Real, rooms, speakers)
-	for range 120 {
+// onFullLink returns 20 real rooms of six that book all of their mixer's link that they may, and a part's price in bytes.
+func onFullLink() ([]*post, float64) {
+	price := realTariff.Mixer(6).Bytes
+	posts := postsOn(tariff.Cost{}, room.Real, 20, 6)
+	resize(posts[0].usage.Pools, tariff.Cost{CPU: 1e9, Bytes: 20 * price}, 20*price)
+	return posts, float64(price) * partLength.Seconds()
+}
+
+// relayed plays some time, in which the relays drop most of a room's media while it is rationed. It hears of that a part late.
+// It returns the rooms' mean cost in prices, and which of them were ever rationed.
+func relayed(posts []*post, d time.Duration, times func(room int) float64, part func(times float64) receipt) (mean float64, ever []bool) {
+	ever, told := make([]bool, len(posts)), make([]bool, len(posts))
+	for range d / partLength {
 		for i, p := range posts {
-			p.meter(&receipt{report: align.Report{Bytes: int([]float64{1.95, 1}[i%2] * float64(price) * partLength.Seconds())}}, 1)
+			n := times(i)
+			if told[i] {
+				n = 0.5
+			}
+			told[i], ever[i] = p.rationed, ever[i] || p.rationed
+			p.meter(new(part(n)), 1)
+			mean += n / float64(len(posts)) / float64(d/partLength)
 		}
 	}
-	if !posts[0].capped {
-		bug.Errorf("the rooms take %.2f of the link, and the relays are told nothing", tariff.LinkShare*(1.95+1)/2)
+	return mean, ever
+}
+
+// dearFirst has the first so many rooms cost just under their guarantee, and the rest their price.
+func dearFirst(dear int) func(int) float64 {
+	return func(room int) float64 {
+		if room < dear {
+			return 1.95
+		}
+		return 1
 	}
-	if posts[1].capped {
-		t.Error("a room that costs its price is held back")
+}
+
+func TestAMixerHoldsBackTheRoomsThatOverfillItsLink(t *testing.T) {
+	for name, part := range map[string]func(bytes int) receipt{
+		"packets":              func(bytes int) receipt { return receipt{report: align.Report{Bytes: bytes}} },
+		"packets that it lags": func(bytes int) receipt { return receipt{lag: time.Second, report: align.Report{Bytes: bytes}} },
+		"saved tracks":         func(bytes int) receipt { return receipt{saved: bytes / tariff.Copies} },
+	} {
+		for _, dear := range []int{3, 10, 19} {
+			posts, price := onFullLink()
+			costing := func(times float64) receipt { return part(int(times * price)) }
+			_, early := relayed(posts, 20*time.Second, dearFirst(dear), costing)
+			mean, late := relayed(posts, time.Minute, dearFirst(dear), costing)
+			if t.Logf("%s, %d dear: %.3f of the link", name, dear, tariff.LinkShare*mean); tariff.LinkShare*mean > 1 {
+				t.Error("the link is overfilled")
+			}
+			if slices.Contains(slices.Concat(early[dear:], late[dear:]), true) {
+				t.Errorf("%s: a room that costs its price is held back", name)
+			}
+		}
+	}
+}
+
+func TestABacklogIsNotTakenForADearRoom(t *testing.T) {
+	posts, price := onFullLink()
+	for part := range 120 {
+		for _, p := range posts {
+			r := receipt{report: align.Report{Bytes: int(price)}}
+			if p.since = 100; part < 60 {
+				p.noteDelivery(50)
+				r.report.Bytes *= 4
+			}
+			if p.noteDelivery(200); part < 66 {
+				r.saved = int(3 * price)
+			}
+			if p.meter(&r, 1); p.capped || p.rationed {
+				t.Fatalf("a room is held back in part %d", part)
+			}
+		}
+	}
+}
+
+func TestSyntheticRoomsAreRationedOnlyOnAMixerThatIsLate(t *testing.T) {
+	const rooms = 20
+	standard := tariff.Of(&room.Placement{})
+	price := standard.Mixer(6).CPU
+	costing := func(times float64) receipt {
+		frames := max(0, times*float64(price)-float64(standard.Encode)) / float64(frameTime.Microseconds())
+		return receipt{report: align.Report{Decoded: int(frames * partLength.Seconds())}}
+	}
+	for _, late := range []bool{false, true} {
+		posts := postsOn(tariff.Cost{CPU: rooms * price, Bytes: 1e9}, room.Synthetic, rooms, 6)
+		for _, p := range posts {
+			p.usage.Saturated = late
+		}
+		if _, ever := relayed(posts, time.Minute, func(int) float64 { return 1.2 }, costing); slices.Contains(ever, true) {
+			t.Error("rooms in which everybody talks are rationed")
+		}
+		relayed(posts, 20*time.Second, dearFirst(3), costing)
+		mean, ever := relayed(posts, time.Minute, dearFirst(3), costing)
+		if fits := tariff.MixerShare*mean <= 1; fits != late || ever[0] != late || slices.Contains(ever[3:], true) {
+			t.Errorf("late is %v: the rooms take %.3f of the cores, and rationed are %v", late, tariff.MixerShare*mean, ever)
+		}
 	}
 }

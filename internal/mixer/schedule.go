@@ -134,6 +134,7 @@ func (m *mixer) hearReceipts() {
 			continue
 		}
 		p.urgency.Cut(r.lag)
+		p.usage.Saturated = m.latest.Load().Lateness > courtesy
 		p.meter(&r, coreSpeed(m.node.RoomsPerCore))
 		m.problemLog.Log(p.id, p.problems, r.problems)
 		p.problems = r.problems

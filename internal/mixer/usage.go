@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/room"
@@ -31,37 +32,55 @@ func coreSpeed(roomsPerCore float64) float64 {
 }
 
 func (m *mixer) resizePools() {
-	size, _ := m.node.Capacity(tariff.MixerShare, tariff.Of(&room.Placement{}).Mixer(benchmarkSpeakers))
-	resize(m.pools, size)
+	size, link := m.node.Capacity(tariff.MixerShare, tariff.Of(&room.Placement{}).Mixer(benchmarkSpeakers))
+	resize(m.pools, size, link)
 }
 
-// resize leaves the link unrationed. A backlog would look like dear rooms, and the video that relays drop is gone for good.
-func resize(pools tariff.Pools, size tariff.Cost) {
+// resize takes how much the rooms may book, and how much the link alone would let them book, or 0 if its speed is unknown.
+func resize(pools tariff.Pools, size tariff.Cost, link int64) {
 	pools.Resize(size)
 	pools.CPU.Ration(size.CPU, tariff.MixerShare)
+	pools.Bytes.Ration(link, tariff.LinkShare)
+}
+
+// backfillParts is for how many parts after its arrival a relay's backlog may still be on its way into the saved tracks.
+const backfillParts = 10
+
+// noteDelivery takes the watermark that comes with a run of packets. One that the feed has passed is of a backlog.
+func (p *post) noteDelivery(watermark clock.Time) {
+	if watermark < p.since {
+		p.backfill.Store(backfillParts)
+	}
 }
 
 // meter notes what a part has cost. It goes by the feed's time, so a room that catches up costs no more for that.
-// The packets that come with a late part may be those of a whole replay, and say nothing.
+// The video that relays drop is gone for good, so a backlog must never look like a dear room.
 func (p *post) meter(r *receipt, speed float64) {
-	var packets, bytes int
-	if r.lag <= courtesy {
-		packets, bytes = r.report.Packets, max(r.report.Bytes, tariff.Copies*r.saved)
+	t := tariff.Of(&p.placement)
+	price := t.Mixer(p.speakers)
+	packets, bytes := r.report.Packets, max(r.report.Bytes, tariff.Copies*r.saved)
+	switch priced := int(float64(price.Bytes) * partLength.Seconds()); {
+	case p.backfill.Load() > 0:
+		p.backfill.Add(-1)
+		packets, bytes = 0, min(bytes, priced)
+	case r.lag > courtesy: // Its packets may be those of many parts. Or it is late because dear rooms fill the link.
+		packets, bytes = 0, min(bytes, tariff.Guarantee*priced)
 	}
-	t, cpu := tariff.Of(&p.placement), time.Duration(speed*float64(r.took))
-	if p.usage.Timed = p.placement.Engine == room.Real; !p.usage.Timed {
+	cpu, synthetic := time.Duration(speed*float64(r.took)), p.placement.Engine != room.Real
+	if p.usage.Timed = !synthetic; synthetic {
 		cpu = time.Duration(t.Encode)*time.Microsecond/feed.PartsPerSegment + time.Duration(r.report.Decoded)*frameTime
 	}
-	standing := p.usage.Observe(cpu+time.Duration(packets)*packetTime, bytes, t.Mixer(p.speakers), partLength)
+	standing := p.usage.Observe(cpu+time.Duration(packets)*packetTime, bytes, price, partLength)
 	// A real room's engine keeps to the CPU that it is lent. All other work follows from the packets, which only a relay may drop.
-	p.capped = p.usage.OverInBytes() || standing != tariff.Within && p.placement.Engine != room.Real
+	p.capped = p.usage.OverInBytes() || synthetic && standing != tariff.Within
+	p.rationed = p.usage.OverRationInBytes() || synthetic && p.usage.OverRation()
 }
 
 // wants returns what the relays are to be told.
 func (p *post) wants() trunk.Wants {
 	wants := p.room.Wants()
 	for seat := range wants {
-		wants[seat].Capped = p.capped
+		wants[seat].Capped, wants[seat].Rationed = p.capped, p.rationed
 	}
 	return wants
 }

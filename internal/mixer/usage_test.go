@@ -50,7 +50,7 @@ func TestARoomsWorkReachesItsMeter(t *testing.T) {
 
 func postsOn(size tariff.Cost, engine room.Engine, rooms, speakers int) (posts []*post) {
 	pools := tariff.NewPools()
-	resize(pools, size)
+	resize(pools, size, 0)
 	for range rooms {
 		posts = append(posts, &post{placement: room.Placement{Engine: engine}, speakers: speakers, usage: tariff.Meter{Pools: pools}})
 	}

@@ -44,7 +44,23 @@ func (r *relay) resizePools() {
 	size.CPU = min(size.CPU/int64(len(r.loops)), int64(oneCore))
 	for _, l := range r.loops {
 		l.core.pools.Resize(size)
+		l.core.pools.CPU.Ration(size.CPU, tariff.RelayShare)
 	}
+}
+
+// mixerDelay is how long a mixer takes to see that a room sends less, and to say so.
+const mixerDelay = 2 * time.Second
+
+// standingAtMixer returns the room's standing by its mixer's word, at a reading after some time.
+func (s *stage) standingAtMixer(elapsed time.Duration) tariff.Standing {
+	if !s.mixerWants.Rationed() {
+		s.usage.rationed = 0
+		return tariff.Within
+	}
+	if s.usage.rationed += elapsed; s.usage.rationed < mixerDelay {
+		return tariff.Repaying
+	}
+	return tariff.Over
 }
 
 // cutBack takes the room's standing at a reading.

@@ -7,6 +7,7 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/tariff"
+	"kiteline.dev/kiteline/internal/trunk"
 )
 
 // runOnLink runs some cells side by side, of which the first so many send more video. It returns the bytes a second of each.
@@ -62,6 +63,29 @@ func TestAFullLinkBearsRoomsAtJustUnderTwiceTheirPrice(t *testing.T) {
 	for _, c := range cells[rooms/2:] {
 		if c.expectAll(since, 125*ms, c.guests...); c.overruns() > 0 {
 			t.Error("a room that costs its price was cut back")
+		}
+	}
+}
+
+func TestARelayTakesLessVideoOfARoomThatItsMixerRations(t *testing.T) {
+	c := newCell(t).idle()
+	for range 3 {
+		c.join(clean)
+	}
+	mixer := c.relays[primary].subscribe(trunk.Request{Epoch: 1}, c.now)
+	for _, step := range []struct {
+		want   trunk.Want
+		length time.Duration
+		is     cutback
+	}{
+		{trunk.Want{Capped: true}, 3 * time.Second, noCutback},
+		{trunk.Want{Capped: true, Rationed: true}, time.Second, dearestVideo},
+		{trunk.Want{Capped: true, Rationed: true}, 2 * time.Second, allButPlain},
+		{trunk.Want{}, time.Second, noCutback},
+	} {
+		mixer.Want(trunk.Wants{step.want})
+		if c.run(step.length); c.stage().cutback != step.is {
+			t.Errorf("after %v of %+v the cutback is %d, want %d", step.length, step.want, c.stage().cutback, step.is)
 		}
 	}
 }

@@ -34,12 +34,13 @@ const redundantSpeech = 24_000
 
 // A usage is what one room costs this relay. Datagrams that are dropped unread are no part of it, as any stranger can send those.
 type usage struct {
-	cpu     time.Duration // since the last reading
-	bytes   int           // sent, likewise
-	packets int           // likewise
-	repairs int           // those of them that were asked for again
-	meter   tariff.Meter
-	excess  tariff.Cost // at the last reading
+	cpu      time.Duration // since the last reading
+	bytes    int           // sent, likewise
+	packets  int           // likewise
+	repairs  int           // those of them that were asked for again
+	rationed time.Duration // for how long its mixer has said so
+	meter    tariff.Meter
+	excess   tariff.Cost // at the last reading
 }
 
 func (u *usage) received(bytes int) {
@@ -72,7 +73,8 @@ func (s *stage) readUsage(elapsed time.Duration) {
 	}
 	u.meter.Capped = s.mixerWants.Capped()
 	u.meter.Standby = !s.assignment.primary || s.assignment.ended
-	s.cutBack(u.meter.Observe(u.cpu, u.bytes, price, elapsed))
+	u.meter.Saturated = s.core.shedder.wasLate(s.tidied)
+	s.cutBack(max(u.meter.Observe(u.cpu, u.bytes, price, elapsed), s.standingAtMixer(elapsed)))
 	u.cpu, u.bytes, u.packets, u.repairs, u.excess = 0, 0, 0, 0, u.meter.Excess()
 	s.dear = u.excess.CPU > 0
 }

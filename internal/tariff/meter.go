@@ -15,6 +15,9 @@ const (
 	// headroom is how many times its mean cost a room asks for, once that is more than its guarantee.
 	headroom = 1.25
 
+	// estimateError is the part of its margin that a room keeps if its CPU is only estimated. It covers speakers who all talk at once.
+	estimateError = 0.25
+
 	// tolerance is how many times its price a room may cost before admission is told.
 	tolerance = 1.5
 	// averagingTime is a Meter's time constant. It hides the handshakes and replays of a failover, in which no guest may be refused.
@@ -39,8 +42,10 @@ type Meter struct {
 	Standby bool
 	// Capped says that the room may borrow nothing, because a node further on could not carry it.
 	Capped bool
-	// Timed says that the room's CPU is measured. An estimate is never rationed, and counts for no more than the price against others.
+	// Timed says that the room's CPU is measured. Otherwise it is an estimate, which is rationed only while Saturated.
 	Timed bool
+	// Saturated says that the node has no CPU to spare, by its own clock. A benchmark that came out low cannot feign that.
+	Saturated bool
 	// Speech is traffic that the room is sure of besides, in bytes a second.
 	Speech int64
 
@@ -68,6 +73,9 @@ func (m *Meter) OverRation() bool {
 	a := &m.cpu
 	return a.withheld > 0 && a.spent > a.depth() && a.cost > a.allowance()
 }
+
+// OverRationInBytes reports whether the room is one of the dearest on a link that cannot bear them all.
+func (m *Meter) OverRationInBytes() bool { return m.bytes.withheld > 0 && m.OverInBytes() }
 
 // Borrow asks for CPU ahead of its use, and returns how much of the total that the room wants it may have.
 // Unlike the other methods, it may be called on any goroutine.
@@ -110,10 +118,14 @@ func (m *Meter) settle(a *account, pool *Pool, used, price float64, over time.Du
 	if m.Standby {
 		c.price = min(c.price, c.cost)
 	}
-	if measured := m.Timed || a == &m.bytes; measured {
+	switch measured := m.Timed || a == &m.bytes; {
+	case measured:
 		a.withheld = pool.claim(&a.booking, c)
-	} else {
+	case m.Saturated:
+		a.withheld = min(pool.claim(&a.booking, c), 1-estimateError)
+	default: // With no margin, it counts against the others for no more than its price.
 		pool.claim(&a.booking, claim{cost: c.cost, price: c.price})
+		a.withheld = max(0, a.withheld-release)
 	}
 	used, a.excused = used-a.excused, 0
 	earned := a.allowance() * over.Seconds()

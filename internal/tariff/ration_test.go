@@ -61,3 +61,25 @@ func TestEstimatedCPUIsNotRationed(t *testing.T) {
 		t.Errorf("the standings are %v", got)
 	}
 }
+
+func TestEstimatedCPUIsRationedWhileARelayIsSaturated(t *testing.T) {
+	m := onOneNode(4, 4)
+	m[0].Pools.CPU.Ration(4*price, RelayShare)
+	saturate := func(is bool) {
+		for _, each := range m {
+			each.Saturated = is
+		}
+	}
+	saturate(true)
+	if got := use(time.Minute, m, 1.7, 1.7, 1.2, 1.2); slices.Max(got) != Within {
+		t.Errorf("rooms that fit the cores stand at %v", got)
+	}
+	if got := use(time.Minute, m, 1.95, 1.95, 1.95, 1.2); !slices.Equal(got, []Standing{Over, Over, Over, Within}) {
+		t.Errorf("rooms that overfill the cores stand at %v", got)
+	}
+	saturate(false)
+	use(time.Minute, m, 1.2, 1.2, 1.2, 1.2)
+	if got := use(time.Minute, m, 1.95, 1.95, 1.95, 1.2); slices.Max(got) != Within {
+		t.Errorf("with CPU to spare they stand at %v", got)
+	}
+}

@@ -46,6 +46,14 @@ type Want struct {
 	Layers LayerSet
 	// Capped says that a mixer has no more to spare for the room, so that the relay should lend it nothing either.
 	Capped bool
+	// Rationed says that the room is one of the dearest on a mixer that cannot bear them all, so that the relay should take
+	// less of its video. It implies Capped.
+	Rationed bool
+}
+
+// Rationed reports whether any entry is.
+func (w *Wants) Rationed() bool {
+	return slices.ContainsFunc(w[:], func(seat Want) bool { return seat.Rationed })
 }
 
 // Capped reports whether any entry is.
@@ -63,7 +71,9 @@ const wantSize = 6
 func (w *Wants) append(b []byte) []byte {
 	for _, seat := range w {
 		var capped byte
-		if seat.Capped {
+		if seat.Rationed {
+			capped = 2
+		} else if seat.Capped {
 			capped = 1
 		}
 		b = append(le.AppendUint16(le.AppendUint16(b, seat.Width), seat.Height), byte(seat.Layers), capped)
@@ -73,7 +83,7 @@ func (w *Wants) append(b []byte) []byte {
 
 func readWants(b []byte) (w Wants) {
 	for i := range w {
-		w[i], b = Want{le.Uint16(b), le.Uint16(b[2:]), LayerSet(b[4]), b[5] != 0}, b[wantSize:]
+		w[i], b = Want{le.Uint16(b), le.Uint16(b[2:]), LayerSet(b[4]), b[5] != 0, b[5] > 1}, b[wantSize:]
 	}
 	return w
 }
