@@ -200,12 +200,19 @@ func TestWhatIsSaidWithNoMixerIsRecordedUpToEachExit(t *testing.T) {
 }
 
 //e2e:cores 2
-func TestWhatIsSaidWithNoMixerOutlivesTheRelay(t *testing.T) {
-	bug := knownbug.ExpectByChance(t, "What only a room's relays hold is lost with all of them")
+func TestWhatIsSaidWithNoMixerOutlivesTheRelay(t *testing.T) { outlivesTheRelay(t, 9*time.Second) }
+
+//e2e:cores 2
+func TestTheLastSecondOutlivesTheOnlyMixerAndRelay(t *testing.T) {
+	outlivesTheRelay(t, 300*time.Millisecond)
+}
+
+// outlivesTheRelay kills a show's only mixer, and some time later its only relay.
+func outlivesTheRelay(t *testing.T, later time.Duration) {
 	c, id, mixer := showOnMixers(t, 1)
 	relay := c.node("relay-0")
 	killNodes(mixer)
-	time.Sleep(9 * time.Second)
+	time.Sleep(later)
 	died := time.Now()
 	killNodes(relay)
 	startNodes(relay, mixer)
@@ -225,10 +232,8 @@ func TestWhatIsSaidWithNoMixerOutlivesTheRelay(t *testing.T) {
 		}
 	})
 	for seat := range 2 {
-		if missing := died.Sub(moved[seat]); missing > time.Second {
+		if missing := died.Sub(moved[seat]); missing > 500*time.Millisecond {
 			t.Errorf("seat %d is missing for the last %v before the relay's death", seat, missing)
-		} else if missing > 500*time.Millisecond {
-			bug.Errorf("the relay had not written the last %v of seat %d", missing, seat)
 		}
 	}
 }

@@ -2,7 +2,7 @@
 
 **The rule.** The logs of a room's two relays are the only replicated copy of media that is not saved. A packet leaves them when its source's committed
 offset has passed it, or a store has taken it as an [addendum](addenda.md). One that is unsaved after 1.6 s goes to disk, with all of its source that
-follows. A mixer's backlog is a cache. [The manual](../docs/relay.md#the-packet-log) has the invariants.
+follows. Until then it is in [a write-ahead tail](#the-tail). A mixer's backlog is a cache. [The manual](../docs/relay.md#the-packet-log) has the invariants.
 
 ## The problem
 
@@ -29,6 +29,27 @@ when its relay hears of the commit, and 2 s less a write. We logged that age at 
 
 A source is overdue by itself. One flag for a room would not do: a dead primary's last packets may stay past its offset for seconds, and would
 send all the survivor's rooms to disk in each failover.
+
+## The tail
+
+Those 1.6 s were a known issue: if the mixer and both relays died within them, what had been said was gone. In a cell on one machine that takes one power cut, or one `kill` of everything.
+
+| option | why not, or why |
+|---|---|
+| Write at once when the mixer or the other relay is lost | It needs a failure detector, and does nothing when all die together, which is the likely case. It would also start a burst of syncs in every failover. |
+| Keep the histories in a mapped file | No copy, and no window at all for a process. But a store to a mapped page can wait for the disk, and no loop may. In `/dev/shm` it cannot, but that is 64 MB in a container, is lost with the container, and has no huge pages. |
+| A threshold of zero | Blocks stay for 8 s after their commit, in memory and on disk, on both relays: twice the bytes of the next row, and all synced. |
+| The speakers send again | A browser's history is about a second long and ends with its connection, and an encoder has none. |
+| **A write-ahead log of the relay's own source, in files that last 8 s** | It depends on no other node. A packet is copied while it is in the cache, and a goroutine writes every 20 ms. |
+
+Audio and video have separate files. Audio is a fourteenth of the bytes, and is always synced. So is video up to 100 Mbit/s, which is about 60 standard rooms. A full relay of `main.yaml` receives three times that,
+and four of them would add two thirds to what the stores write. Files that are not synced are removed before the kernel would write them back, so they cost the disk nothing, and still outlive the process.
+
+The next process gives each room's packets to a `Log`, with the commits that the tail has noted, and flushes that as a stopping relay would. So there is no second rule for what is unsaved, or is context.
+Packets that a segment already has are left out by their numbers: times of arrival can tie. If one file has fewer batches than its twin, as after a power cut, the relay gives no watermark for that run, since the other relay may have the rest.
+A file is removed only by the goroutine that writes segments, after a pass in which it has written all, so no gap can open between the two.
+
+Video whose last keyframe is over 8 s old cannot be decoded from the tail, as it cannot from the histories.
 
 ## One file for all rooms
 

@@ -35,6 +35,7 @@ var (
 	others = []string{
 		"ledger/member.status", "ledger/member.pledge", "ledger/member.checksum",
 		"relay/packetlog.entry", "relay/packetlog.summary", "relay/packetlog.extent",
+		"relay/packetlog.Tail.say", "relay/packetlog.Tail.commit",
 		"room.ops", "feed.untaggedHead", "feed.Bundle.Encode", "feed.Head.Encode", "feed.Head.WithSampleTables", "media.VideoTrack",
 		"track.flowField", "track.spanField", "track.Builder.Add", "track.Spans.Encode", "track.Summary.Encode",
 	}

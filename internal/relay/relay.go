@@ -46,8 +46,9 @@ import (
 
 // Config is a relay's own settings.
 type Config struct {
-	Loops int `placeholder:"N" help:"How many forwarding loops to run, each on a UDP port of its own. By default, one for each core."`
-	Nice  int `default:"-10" placeholder:"N" help:"The scheduling priority to take, where the system permits it, so that forwarding goes before other work on shared cores. 0 keeps the priority that the relay was started with."`
+	Loops    int `placeholder:"N" help:"How many forwarding loops to run, each on a UDP port of its own. By default, one for each core."`
+	Nice     int `default:"-10" placeholder:"N" help:"The scheduling priority to take, where the system permits it, so that forwarding goes before other work on shared cores. 0 keeps the priority that the relay was started with."`
+	SyncMbps int `default:"100" placeholder:"N" help:"Incoming video is synced to the disk five times a second, as audio always is, while there is at most this much of it. More is synced only if it is not saved within 1.6 s. Raise it to what the disk can spare."`
 }
 
 // A relay is the node: it follows the ledger, and shares out rooms among the loops.
@@ -145,7 +146,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	var loops sync.WaitGroup
 	ctx, stop := context.WithCancel(ctx)
 	r := &relay{ctx: ctx, node: n, identity: identity, counters: newCounters(n.Metrics), steps: newSteps(n.Metrics), rooms: map[room.ID]*posting{}}
-	store, stopStore := openStore(n)
+	store, stopStore := openStore(n, config.SyncMbps)
 	defer stopStore()
 	r.offers, r.store = map[seated]tokenBucket{}, store
 	r.peers.clients = map[string]*trunk.Client{}

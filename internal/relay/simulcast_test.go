@@ -336,7 +336,7 @@ func TestACameraOverTheLimitKeepsItsAudioAndIsLoggedOnce(t *testing.T) {
 }
 
 func TestAnIndexThatGrowsTakesNoSequenceNumberTwice(t *testing.T) {
-	tr := newStream(packetlog.Origin{}, packetlog.New(0, testRoom, new(packetlog.Pool), nil)).layer(trunk.OnlyLayer)
+	tr := newStream(packetlog.Origin{}, packetlog.New(0, testRoom, new(packetlog.Pool), nil, nil)).layer(trunk.OnlyLayer)
 	now, seq := epoch, int64(0)
 	for ; len(tr.index) == firstVideoIndex; seq++ {
 		if seq < 2*firstVideoIndex {

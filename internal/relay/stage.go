@@ -175,7 +175,7 @@ func (s *stage) open(i int, id trunk.Stream, local bool) *stream {
 		oldest := seat.streams[0]
 		seat.endStreams(func(st *stream) bool { return st == oldest })
 	}
-	st := newStream(packetlog.Origin{Source: s.assignment.source, Speaker: seat.Speaker, Stream: id}, s.log)
+	st := newStream(packetlog.Origin{Source: s.assignment.source, Speaker: seat.Speaker, Stream: id, Local: local}, s.log)
 	st.seat, st.local = uint8(i), local
 	seat.streams = append(seat.streams, st)
 	for _, sub := range s.subscriptions {

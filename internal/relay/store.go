@@ -16,8 +16,9 @@ import (
 const storeDivisor = 8
 
 // openStore starts the store of a node's packet logs. Stopping it writes what is left, unless the disk hangs.
-func openStore(n *node.Node) (store *packetlog.Store, stop func()) {
+func openStore(n *node.Node, syncMbps int) (store *packetlog.Store, stop func()) {
 	store = packetlog.Open(filepath.Join(n.Dir, packetlog.Folder), machine.Memory()/storeDivisor)
+	store.SyncRate = int64(syncMbps) * 1e6 / 8
 	type counts = packetlog.Counts
 	for _, m := range []struct {
 		name, help string

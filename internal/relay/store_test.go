@@ -160,9 +160,69 @@ func TestTheLastInstantOutlivesTheMixerAndEveryRelay(t *testing.T) {
 }
 
 func TestTheLastSecondOutlivesTheMixerAndEveryRelay(t *testing.T) {
-	bug := knownbug.Expect(t, "What only a room's relays hold is lost with all of them")
-	if missed := missedAfterDeaths(t, time.Second, 0); missed > 0 {
-		bug.Errorf("%d audio frames are lost", missed)
+	for later := 100 * ms; later < 2*time.Second; later += 135 * ms {
+		c, guests := withStores(t, 1<<30)
+		r, since := c.relays[primary], c.now
+		c.run(later)
+		until := c.now.Add(-clean.delay - packetlog.TailEvery - 2*stepEvery)
+		r.restart()
+		r.restart() // The first start has written nothing yet.
+		c.run(100 * ms)
+		r.restart()
+		mixer := r.mixer(2, since)
+		mixer.catchUp()
+		mixer.expectAll(since, until, guests...)
+	}
+}
+
+func tailFiles(r *testRelay) []string {
+	files, _ := filepath.Glob(filepath.Join(r.dir, packetlog.TailFolder, "*"))
+	return files
+}
+
+// The machine loses power, and with it the end of the video, which was not synced.
+func TestATailThatLacksVideoGivesItsAudioAndNoWatermark(t *testing.T) {
+	c, guests := withStores(t, 1<<30)
+	r, since := c.relays[primary], c.now
+	c.run(time.Second)
+	until, files := c.now.Add(-100*ms), tailFiles(r)
+	if err := os.Truncate(files[len(files)-1], 5000); err != nil {
+		t.Fatal(err)
+	}
+	r.restart()
+	mixer := r.mixer(2, since)
+	mixer.catchUp()
+	if missed := mixer.missed(guests[0], false, since, until); missed > 0 {
+		t.Errorf("%d audio frames are lost", missed)
+	}
+	if lost := r.core.store.LostUpTo(); lost < until.Add(roomLead) {
+		t.Errorf("the relay would vouch for the last %v", until.Add(roomLead).Sub(lost))
+	}
+}
+
+func TestTheTailHoldsOnlyTheLastSecondsAndAStartOnlyWhatIsUnsaved(t *testing.T) {
+	c, _ := withStores(t, 1<<30)
+	r := c.relays[primary]
+	c.keepUp(30*time.Second, 500*ms, r.mixer(1, c.now))
+	var bytes int64
+	for _, file := range tailFiles(r) {
+		info, err := os.Stat(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		bytes += info.Size()
+	}
+	if files := len(tailFiles(r)); files > 8 {
+		t.Errorf("the tail has %d files", files)
+	}
+	if r.restart(); r.core.store.Counts().InMemory > bytes*2/3 || r.core.store.Empty() {
+		t.Errorf("a start takes up %d bytes of %d", r.core.store.Counts().InMemory, bytes)
+	}
+	r = c.relays[standby]
+	c.seats = room.Seats{}
+	c.announce()
+	if c.run(9 * time.Second); len(tailFiles(r))+len(tailFiles(c.relays[primary])) > 0 {
+		t.Error("files stay after the last packet")
 	}
 }
 

@@ -28,6 +28,8 @@ type Position int64
 // It is made of pages, so its memory follows the stream's rate.
 type History struct {
 	pool    *Pool
+	tail    *Tail // nil unless it is local
+	room    room.ID
 	pages   []page
 	dropped int64 // how many pages came before those
 
@@ -49,6 +51,7 @@ type Origin struct {
 	Source  uint64 // see trunk.Run
 	Speaker room.Speaker
 	Stream  trunk.Stream
+	Local   bool // they come to this relay straight from the speaker
 }
 
 type page struct {
@@ -95,6 +98,9 @@ func (h *History) Append(now clock.Time, p *trunk.Packet) Position {
 	last := &h.pages[len(h.pages)-1]
 	at := h.position(len(h.pages)-1, len(last.records))
 	last.records = p.Append(last.records)
+	if h.tail != nil && !h.Unwanted {
+		h.tail.add(now, h, p.Video, last.records[at%pageSize:])
+	}
 	last.written, last.newest, h.video = max(last.written, now), max(last.newest, p.Capture), h.video || p.Video
 	if p.Key && (len(h.keyframes) == 0 || p.Latest().Sub(h.keyframes[len(h.keyframes)-1]) > RepairTime) {
 		h.keyframes = append(h.keyframes, p.Latest())

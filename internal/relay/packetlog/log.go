@@ -1,8 +1,8 @@
 // Package packetlog keeps the packets that no committed part has yet. It is the only replicated copy of unsaved media.
 //
 // It guarantees that a packet is let go only when its source's committed offset has passed it, or a store has taken it as an
-// addendum, and no mixer needs it for decoding; and that a packet which is not saved within [Overdue] is synced to disk.
-// Both hold as far as memory and the disk allow: see [Store].
+// addendum, and no mixer needs it for decoding; that a packet outlives the process once it is in the [Tail]; and that
+// one which is not saved within [Overdue] is synced to disk. All hold as far as memory and the disk allow: see [Store].
 //
 // A [Log] is one room's, and is a state machine that is handed the time. While commits keep up, it only notes places in the
 // histories that forwarding keeps anyway, and holds the copies of the other relay's streams. Once a source is overdue it
@@ -47,6 +47,7 @@ const (
 type Log struct {
 	room  room.ID
 	pool  *Pool
+	tail  *Tail
 	store *Store
 
 	histories []*History
@@ -63,13 +64,15 @@ type Log struct {
 }
 
 // New returns a room's log. One with no store, like the benchmark's, waits for no mixer.
-func New(now clock.Time, id room.ID, pool *Pool, store *Store) *Log {
-	return &Log{room: id, pool: pool, store: store, began: now, safe: now.Add(-Overdue), copies: map[trunk.Source]*History{}}
+func New(now clock.Time, id room.ID, pool *Pool, tail *Tail, store *Store) *Log {
+	return &Log{room: id, pool: pool, tail: tail, store: store, began: now, safe: now.Add(-Overdue), copies: map[trunk.Source]*History{}}
 }
 
 // Open makes h an empty history of the log's. Its owner appends to it and has it forget, until it closes it.
 func (l *Log) Open(h *History, origin Origin) {
-	*h = History{pool: l.pool, Origin: origin}
+	if *h = (History{pool: l.pool, room: l.room, Origin: origin}); origin.Local {
+		h.tail = l.tail
+	}
 	l.histories = append(l.histories, h)
 }
 
@@ -83,7 +86,7 @@ func (l *Log) Copy(now clock.Time, run trunk.Run) {
 	h := l.copies[key]
 	if h == nil {
 		h = new(History)
-		l.Open(h, Origin{run.Source, run.Speaker, run.Stream})
+		l.Open(h, Origin{Source: run.Source, Speaker: run.Speaker, Stream: run.Stream})
 		h.closed, l.copies[key] = true, h
 	}
 	for p := range run.Packets() {
@@ -109,6 +112,12 @@ func (l *Log) Commit(epoch uint64, safe clock.Time, offsets feed.Offsets, lead t
 		l.store.hear(l.room, safe, l.offsets)
 		for _, h := range l.histories {
 			h.pass(l.offsets.Of(h.Source))
+		}
+		for _, h := range slices.Backward(l.histories) {
+			if h.tail != nil {
+				h.tail.commit(l.room, safe, feed.Offset{Source: h.Source, Before: l.offsets.Of(h.Source)})
+				break
+			}
 		}
 	}
 }

@@ -3,6 +3,7 @@ package packetlog
 import (
 	"cmp"
 	"maps"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -26,11 +27,14 @@ const blockOverhead = 160
 type Store struct {
 	// Space measures the disk. It may be replaced before the store is used.
 	Space func(path string) (free, size space.Amount, err error)
+	// SyncRate is up to how many bytes of video a second the tail's video is synced like its audio. It may be set before the store is used.
+	SyncRate int64
 
 	dir                                string
 	memory                             int64
 	wakeWriter, wakeSyncer, wakeReader chan struct{}
 	warn                               rate.Sometimes
+	tail                               tailFiles
 
 	// These belong to the goroutine that writes.
 	segments []*segment // oldest first
@@ -72,7 +76,10 @@ func Open(dir string, memory int64) *Store {
 		wakeWriter: make(chan struct{}, 1), wakeSyncer: make(chan struct{}, 1), wakeReader: make(chan struct{}, 1),
 		warn: rate.Sometimes{Interval: time.Minute},
 	}
+	s.tail.dir, s.tail.wake = filepath.Join(filepath.Dir(dir), TailFolder), make(chan struct{}, 1)
+	s.tail.warn.Interval = time.Minute
 	s.scan()
+	s.restoreTail()
 	return s
 }
 

@@ -1,6 +1,7 @@
 package packetlog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -42,8 +43,9 @@ func (s *Store) Run(ctx context.Context) {
 			}
 		}
 	}
-	var syncer sync.WaitGroup
+	var syncer, tail sync.WaitGroup
 	syncer.Go(func() { whenWoken(s.wakeSyncer, func() { s.report(s.sync()) }) })
+	tail.Go(func() { whenWoken(s.tail.wake, s.writeTail) })
 	go whenWoken(s.wakeReader, s.read)
 	for again := time.Tick(Overdue); ctx.Err() == nil; clock.Sleep(ctx, grain) {
 		select {
@@ -51,27 +53,38 @@ func (s *Store) Run(ctx context.Context) {
 		case <-again:
 		case <-s.wakeWriter:
 		}
-		s.flush()
+		s.report(s.flush())
 	}
-	s.Work()
+	err := errors.Join(s.flush(), s.sync())
+	s.report(err)
 	syncer.Wait()
+	if tail.Wait(); err == nil { // The logs have been flushed, so segments have all.
+		s.closeGeneration(0)
+		s.tail.removeBefore(s.tail.generation)
+	}
 }
 
 // Work does once what Run does. It is for a caller that keeps its own time.
 func (s *Store) Work() {
-	s.flush()
+	s.writeTail()
+	s.report(s.flush())
 	s.report(s.sync())
 	s.read()
 }
 
-// flush erases what has been released, and writes the other blocks.
-func (s *Store) flush() {
+// flush erases what has been released, writes the other blocks, and then removes what has expired of the tail.
+func (s *Store) flush() (failed error) {
+	expired := s.tail.expired()
 	s.erase()
 	for more := true; more; {
 		var err error
 		more, err = s.writeBatch()
-		s.report(err)
+		failed = cmp.Or(err, failed)
 	}
+	if failed == nil {
+		s.tail.removeBefore(expired)
+	}
+	return failed
 }
 
 func (s *Store) report(err error) {
@@ -100,7 +113,11 @@ func (s *Store) sync() (failed error) {
 func (s *Store) wantSync(paths ...string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.unsynced = slices.Compact(append(s.unsynced, paths...))
+	for _, path := range paths {
+		if !slices.Contains(s.unsynced, path) {
+			s.unsynced = append(s.unsynced, path)
+		}
+	}
 	wake(s.wakeSyncer)
 }
 
@@ -164,9 +181,14 @@ func (s *Store) nextWrites() (writes []write, more bool) {
 	return writes, len(s.thinned)+len(s.whole) > 0
 }
 
-func (s *Store) hasSpace() (audio, video bool) {
+// spaceLeft returns what is free of the disk, and what must stay free.
+func (s *Store) spaceLeft() (free, leave space.Amount, _ error) {
 	free, size, err := s.Space(filepath.Dir(s.dir))
-	leave := space.Amount{Bytes: max(leaveFree.Bytes, size.Times(leaveShare).Bytes), Inodes: leaveFree.Inodes}
+	return free, space.Amount{Bytes: max(leaveFree.Bytes, size.Times(leaveShare).Bytes), Inodes: leaveFree.Inodes}, err
+}
+
+func (s *Store) hasSpace() (audio, video bool) {
+	free, leave, err := s.spaceLeft()
 	return err == nil && free.Covers(leave.Plus(s.taken)), err == nil && free.Covers(leave.Plus(s.taken.Times(3)))
 }
 
