@@ -60,6 +60,8 @@ func (b *memoryBucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	data, found := b.objects[key]
 	w.Header().Set("ETag", `"0"`)
 	switch {
+	case r.Method == http.MethodPut && found && r.Header.Get("If-None-Match") == "*":
+		w.WriteHeader(http.StatusPreconditionFailed)
 	case r.Method == http.MethodPut:
 		b.objects[key] = body
 	case r.Method == http.MethodDelete:
@@ -68,14 +70,17 @@ func (b *memoryBucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		w.WriteHeader(http.StatusNoContent)
 	case key == "":
-		type object struct{ Key string }
+		type object struct {
+			Key  string
+			Size int
+		}
 		var list struct {
 			XMLName  xml.Name `xml:"ListBucketResult"`
 			Contents []object
 		}
 		for _, name := range slices.Sorted(maps.Keys(b.objects)) {
 			if strings.HasPrefix(name, r.URL.Query().Get("prefix")) && name > r.URL.Query().Get("start-after") {
-				list.Contents = append(list.Contents, object{name})
+				list.Contents = append(list.Contents, object{name, len(b.objects[name])})
 			}
 		}
 		_ = xml.NewEncoder(w).Encode(list)

@@ -4,7 +4,7 @@
 
 A recovery follows any proposal that continues the bytes which were served. No head is final. A node of an earlier lineage saves nothing:
 a store refuses its writes, and on S3 it holds back the last bytes of a PUT unless its own ledger has answered within 3 s. A recovery waits
-those 3 s between its halt and its first read.
+those 3 s between its halt and its first read, and then fences the PUTs that S3 has yet to carry out.
 
 ## The problem
 
@@ -27,10 +27,27 @@ A bucket takes any PUT. These were weighed on paper.
 
 A lease rests on a clock's rate, which no safety may. None does: if it fails, real parts are appended, and nothing is lost or changed.
 It does fail for a PUT that S3 has received whole and carries out after the recovery's listing, and for a pause between the check and the
-last write to the socket. Likewise a store that was away through a recovery may return with a pack that nobody announced. The bytes are then
+last write to the socket. Those are [fenced](#the-fence). A store that was away through a recovery may return with a pack that nobody announced. The bytes are then
 those of the first history.
 
 While the ledger is down for over 3 s, nothing is put in S3. It could not have been committed, and waits in the mixer's spool.
+
+## The fence
+
+No reader can tell a late PUT from a pack that an operator has copied in, so the bucket has to refuse the first and take the second. The placeholders of the table above do that,
+once their two faults are mended.
+
+- **The names.** A writer keeps an object under `open/` for each window of 64 names in which S3 may owe it an answer. It opens the next window half a window early, so no pack waits.
+  That is two more requests for 64 packs. We first meant to fence a fixed span around each writer's last pack, but one pack can be retried while any number overtake it, and erased packs hide the last.
+- **The copy.** A fence is empty, so a copy that compares sizes replaces it. A bucket that the ledger knows to be a replica gets none. What remains is an operator who copies a fenced bucket over the real one, which the manual warns of.
+
+The fences go up only once the recovery has been accepted, and if one meets a pack that the scan did not, the bucket is read again. A service that ignores the condition is found out by a probe, and gets no fence, since one could replace a pack there.
+A mixer whose ledger comes back after all skips the fenced names.
+
+| also weighed, on paper | why not |
+|---|---|
+| Multipart uploads, which a recovery aborts | Two requests in a row before each announcement |
+| A reservation at each name, `If-Match` on the pack, and a recovery that deletes the reservations | It leaves nothing behind, but doubles the PUTs |
 
 ## Heads that were made final
 

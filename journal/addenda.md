@@ -31,13 +31,27 @@ with the room. Three places for a lasting record were considered.
 - **A ledger key for each write that has an exit**, in the same transaction, folded into one pack entry when the head moves to the catalog.
   Chosen. It is one more put beside the three or more that such a change makes, and the keys leave with the room.
 
-The price of the choice: a recovery from the loss of the ledger loses the air logs of the rooms that were not yet in the catalog. What their
-relays hand in afterwards is refused, since nobody can know any more who had been kicked.
-
 The upload needs no fence against exits. Its bytes have arrived before the store reads the log, so any exit that the read misses was acknowledged
 after they were captured. It does need one against deletion, which is a compare in its commit.
 
 Trimming goes by the time of arrival, not of capture. A frame is captured before it arrives whatever the sender claims.
+
+## After a recovery
+
+The annex goes with the ledger, so at first a recovered room took no late media at all. Now a mixer puts the log's news, and who is on air, into the pack of the
+first part that new seats govern. A part is proposed only if it starts before every exit that its seats lack. So the packs of a feed prove who was on air until its
+last part began, and a recovery closes the log there. If a pack is missing, it may have had a kick or a pause, so only the audio of intervals with a known end counts.
+That costs one entry in a pack for each change of seats, and no write, commit or wait.
+
+These were weighed on paper, for the speech that follows the last part:
+
+| | why not |
+|---|---|
+| Control saves each exit in the stores before it acknowledges it, and all else counts as on air | It believes an absence. Backups lack the last exits, and an exit is in force before the stores have it. It also adds a pack and a commit to each mute. |
+| The same, up to a time at which the stores were last alive | That tells backups from stores, by a clock. It still misses the exit that was in force and not yet saved. |
+| A relay vouches for the seats that it last heard | A relay cannot tell the ledger's loss from a cut. |
+
+So that speech is [a limit](../docs/limits.md#speech-after-a-rooms-last-saved-part-is-lost-with-the-ledger). Its premise is that a kick does not wait for the stores to take effect.
 
 ## Wrong guesses
 

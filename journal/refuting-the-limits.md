@@ -12,8 +12,8 @@ Eleven defects were thought unmendable.
 | Three kinds of lateness | Stand |
 | The last moments before all relays die | The instant stands. The other 1.6 s are a choice, and a known issue. |
 | Two of three control nodes | Stands, given its premise |
-| A late PUT on S3 | No limit, though a store that was away is one |
-| Late media after a recovery | No limit |
+| A late PUT on S3 | No limit, and [mended](a-recovery-only-appends.md#the-fence), though a store that was away is one |
+| Late media after a recovery | [Mended](addenda.md#after-a-recovery) up to the last saved part. The rest is a limit. |
 | A first cell restored from before its first room | Stands, [on paper](bugs/a-cell-restored-from-before-its-service.md) |
 | Speech that is dated before a browser's sleep | Not examined, so it stays a known issue |
 

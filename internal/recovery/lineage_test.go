@@ -1,9 +1,17 @@
 package recovery
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/knownbug"
@@ -74,19 +82,119 @@ func TestAPackThatIsSavedAfterARecoveryLengthensNoRecordingOnS3(t *testing.T) {
 	}
 }
 
-// The old ledger's answer stands for the one that let the whole request go, before the recovery.
+// holdPut runs the jobs until S3 has received their pack whole. It carries that PUT out when release is called.
+func holdPut(c *cell, server *s3test.Server, jobs []publish.Job) (release func() error) {
+	received, released, done := make(chan struct{}), make(chan struct{}), make(chan error)
+	arrive, name := sync.OnceFunc(func() { close(received) }), fmt.Sprintf("%016x/%020d", 1, c.written)
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body) // A short one fails the test.
+		if r.Body = io.NopCloser(bytes.NewReader(body)); r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, name) {
+			arrive()
+			<-released
+		}
+		server.ServeHTTP(w, r)
+	}))
+	c.Cleanup(front.Close)
+	mixer := server.Node()
+	mixer.S3 = front.URL + "/feeds"
+	mixers := must(bucket.OpenS3(mixer))
+	mixers.WriteUnder(c.kv)
+	go func(kv ledger.KV) { done <- jobs[0].Run(c.Context(), kv, mixers) }(c.kv)
+	<-received
+	return sync.OnceValue(func() error {
+		close(released)
+		return <-done
+	})
+}
+
 func TestAPutThatS3CarriesOutLateLengthensNoRecording(t *testing.T) {
-	bug := knownbug.Expect(t, "A PUT that S3 carries out late can lengthen a recovered recording")
 	c, server, jobs := unsavedOnS3(t)
-	old, mixers := c.kv, must(bucket.OpenS3(server.Node()))
+	release := holdPut(c, server, jobs)
 	first := c.recovered("live")
-	mixers.WriteUnder(old)
-	for _, job := range jobs {
-		_ = job.Run(t.Context(), old, mixers)
+	if err := release(); !errors.Is(err, bucket.ErrFenced) {
+		t.Errorf("the late write ends with %v", err)
 	}
 	c.stamp.Identity = must(ledger.ReadIdentity(t.Context(), c.kv))
-	if second := c.recovered("live"); second != first {
-		bug.Errorf("one recovery gives %q, and the next %q", first, second)
+	if second := c.recovered("live"); first != "ab" || second != first {
+		t.Errorf("one recovery gives %q, and the next %q", first, second)
+	}
+	// The bucket may have been a copy, and the pack announced from the real one. It can still be brought over.
+	check(jobs[0].Run(t.Context(), c.kv, must(bucket.OpenS3(server.Node()))))
+	c.stamp.Identity = must(ledger.ReadIdentity(t.Context(), c.kv))
+	if got := c.recovered("live"); got != "abc" {
+		t.Errorf("with the pack copied in, a recovery gives %q", got)
+	}
+}
+
+func TestAPutThatS3CarriesOutDuringARecoveryIsRecovered(t *testing.T) {
+	c, server, jobs := unsavedOnS3(t)
+	release := holdPut(c, server, jobs)
+	server.Locked(func() {
+		server.Before = func(_, key string) int {
+			if key == "open/probe" { // The packs have been read, and none is fenced yet.
+				check(release())
+			}
+			return 0
+		}
+	})
+	if got := c.recovered("live"); got != "abc" {
+		t.Errorf("the recovery gives %q", got)
+	}
+}
+
+func TestABucketThatIgnoresConditionsIsNotFenced(t *testing.T) {
+	c, server, jobs := unsavedOnS3(t)
+	server.Unconditional = true
+	defer holdPut(c, server, jobs)() //nolint:errcheck // Only the recovery is judged.
+	c.recovered("live")
+	server.Locked(func() {
+		for key, data := range server.Objects {
+			if len(data) == 0 {
+				t.Errorf("%s is a fence, which could have replaced a pack", key)
+			}
+		}
+	})
+}
+
+// A recovery was given up after it had fenced the bucket, and the real ledger is back.
+func TestAFeedGoesOnPastTheFencesOfARecoveryThatTookNoEffect(t *testing.T) {
+	c, server, jobs := unsavedOnS3(t)
+	release, old := holdPut(c, server, jobs), c.kv
+	c.recovered("live")
+	_ = release() // The publisher is told below.
+	c.kv = old
+	mixers := must(bucket.OpenS3(server.Node()))
+	mixers.WriteUnder(old)
+	for range 200 {
+		for _, job := range jobs {
+			c.publisher.Finish(c.now, job)
+		}
+		c.now = c.now.Add(feed.SegmentDuration)
+		jobs, _ = c.publisher.Poll(c.now)
+		for _, job := range jobs {
+			_ = job.Run(t.Context(), old, mixers) // Finish hears of the error.
+		}
+	}
+	if got := c.announced("live"); got != 3 {
+		t.Errorf("%d parts are announced, want 3", got)
+	}
+}
+
+func TestAWriterKeepsFewWindowsOpen(t *testing.T) {
+	c, server := newCell(t), s3test.Start(t)
+	mixers := must(bucket.OpenS3(server.Node()))
+	mixers.WriteUnder(c.kv)
+	for seq := range uint64(300) {
+		b := pack.NewBuilder(feed.PackID{Writer: 1, Seq: seq})
+		b.Add(pack.Label{Room: "live", Kind: pack.Proposal}, []byte("head"))
+		check(mixers.Write(t.Context(), b.Finish()))
+	}
+	open := 0
+	for began := time.Now(); open != 2 && time.Since(began) < time.Minute; time.Sleep(time.Millisecond) {
+		server.Locked(func() { open = len(server.Objects) - 300 })
+	}
+	if open != 2 {
+		t.Errorf("%d windows are open, want the current one and the next", open)
 	}
 }
 

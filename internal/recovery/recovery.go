@@ -16,9 +16,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"maps"
-	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -27,12 +24,8 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/store/bucket"
-	"kiteline.dev/kiteline/internal/store/catalog"
-	"kiteline.dev/kiteline/internal/store/pack"
 )
 
 const (
@@ -43,14 +36,6 @@ const (
 	// maxSpans bounds a writer's list of missing packs, which is one value in the ledger.
 	maxSpans = 1000
 )
-
-var errHealthy = errors.New("the ledger matches the stores, so there is nothing to recover, and nothing was changed")
-
-var errOutvoted = errors.New("most of the stores obey this ledger, so nothing was changed. Keep the disks of those that refuse it. " +
-	"If those are the wrong ones, restart their stores on their own. If instead the ledger and most of the stores were all restored from copies, pass --force. " + lateBackup)
-
-// lateBackup is the way out if a cell on empty folders has opened rooms before its backup was there.
-const lateBackup = "If this cell started empty and the backup came late, see \"A backup that came late\" in docs/operating.md"
 
 // A recovery is one run of the command.
 type recovery struct {
@@ -76,6 +61,8 @@ type recovery struct {
 	force, dryRun bool
 	out           io.Writer
 
+	// surveyedAgain says that the packs have been read once more, behind the fence.
+	surveyedAgain bool
 	// untold are the rooms whose end the webhook is to be told of.
 	untold []room.ID
 	// namings came with the keys that other cells have handed over.
@@ -166,8 +153,17 @@ func (r *recovery) survey(ctx context.Context, lineage uint64) (inv *inventory, 
 	case r.dryRun:
 		fmt.Fprintln(r.out, "This was a dry run, and nothing was changed.")
 	default:
-		if r.untold, err = untold(ctx, inv, recordings); err == nil {
-			root, err = r.writeCatalog(ctx, inv, inv.records(recordings, clock.At(time.Now()), lineage))
+		var complete bool
+		if complete, err = r.fence(ctx, inv); err == nil && !complete && !r.surveyedAgain {
+			fmt.Fprintln(r.out, "S3 has stored a pack since it was listed, so it is read again.")
+			r.surveyedAgain = true
+			return r.survey(ctx, lineage)
+		}
+		if err == nil {
+			r.untold, err = untold(ctx, inv, recordings)
+		}
+		if err == nil {
+			root, err = r.writeCatalog(ctx, inv, recordings, lineage)
 		}
 		if err != nil {
 			err = fmt.Errorf("%w; it is safe to run the command again", err)
@@ -201,60 +197,6 @@ func untold(ctx context.Context, inv *inventory, recordings []*recording) (ids [
 		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(ids))), nil
-}
-
-// countStores returns nil if enough of the cell's stores are there with their packs.
-//
-// A pack is on two stores at least, so one may be absent or empty. Two may be empty if none is absent: that is
-// how a backup is restored, and a store is backed up only when it has all of its share.
-func (r *recovery) countStores(ctx context.Context) error {
-	if r.storage != ledger.OnDisks {
-		return nil
-	}
-	empty := 0
-	for _, s := range r.sources {
-		shelves, err := s.Shelves(ctx)
-		if err != nil {
-			return err
-		}
-		if len(shelves) == 0 {
-			empty++
-		}
-	}
-	latest := r.latestStamp()
-	absent, filled := slices.Clone(r.absent), len(r.sources)-empty
-	if unnamed := latest.Stores - len(r.sources) - len(absent); unnamed > 0 {
-		absent = append(absent, slices.Repeat([]string{"one that --store does not name"}, unnamed)...)
-	}
-	// A spare store, which the cell never had, takes nothing away.
-	empty = min(empty, max(latest.Stores, bucket.Copies)-min(filled, max(latest.Stores, bucket.Copies)))
-	const risk = "A pack may be on those alone, so recordings could come back short or not at all, and deleted ones could return"
-	switch lacking := len(absent) + empty; {
-	case lacking < bucket.Quorum || filled == 0 && len(absent) == 0:
-	case len(absent) > 0:
-		return r.accept(fmt.Sprintf("%d stores are absent (%s), and %d are empty. %s", len(absent), strings.Join(absent, ", "), empty, risk))
-	case lacking >= bucket.Copies:
-		return r.accept(fmt.Sprintf("%d of the cell's %d stores are empty, so restore more of their backups. %s", empty, latest.Stores, risk))
-	default:
-		fmt.Fprintf(r.out, "Warning: %d stores are empty. What was saved or deleted on those alone is not known.\n", empty)
-	}
-	return nil
-}
-
-// checkSecondStore returns nil unless only one of several stores answers. The new catalog and the last parts would then have one copy.
-func (r *recovery) checkSecondStore() error {
-	if r.storage != ledger.OnDisks || len(r.sources) > 1 {
-		return nil
-	}
-	const risk = "only one of the cell's stores answers, so the new catalog would be on one disk. If no other can be started, name one on an empty folder in its place"
-	stamp := r.stamps[0]
-	switch {
-	case cmp.Or(stamp.Stores, 1+len(r.absent)) == 1:
-		return nil
-	case stamp.Peer.Name == "" && len(r.remains.Stores) < bucket.Quorum && !r.dryRun: // No second store could be listed, so one copy would do from now on.
-		return fmt.Errorf("%s. Nothing was changed, and --force does not help, since the stamp of an older build names no other store", risk)
-	}
-	return r.accept(risk)
 }
 
 // latestStamp returns the stamp of the source that saw the ledger last. It knows how many stores there were, also if the ledger does not.
@@ -305,25 +247,6 @@ func (r *recovery) write(ctx context.Context, do func(context.Context) error) er
 	return err
 }
 
-// accept returns nil if the operator has agreed to a risk.
-func (r *recovery) accept(risk string) error {
-	if !r.force && !r.dryRun {
-		return fmt.Errorf("%s. Nothing was changed. Start and name every store that still exists, or pass --force to go on without them", risk)
-	}
-	fmt.Fprintf(r.out, "Warning: %s.\n", risk)
-	return nil
-}
-
-// readsElsewhere reports whether the ledger knows the cell's bucket by another name or host than the one that is read.
-func (r *recovery) readsElsewhere() bool {
-	return len(r.remains.BucketHosts) > 0 && r.remains.Storage != r.storage || r.remains.BucketHosts.Excludes(r.bucketHost)
-}
-
-// readsReplica reports whether the bucket that is read has the stamp of the ledger's cell, but may not be the ledger's own.
-func (r *recovery) readsReplica() bool {
-	return r.bucketHost != "" && r.remains.HasRooms() && r.stamps[0].Cell == r.remains.Identity.Cell && r.readsElsewhere()
-}
-
 // bucketHosts returns the hosts that are known to lead to the bucket that is read.
 func (r *recovery) bucketHosts() ledger.BucketHosts {
 	if r.bucketHost == "" {
@@ -334,84 +257,6 @@ func (r *recovery) bucketHosts() ledger.BucketHosts {
 		hosts = append(hosts, r.remains.BucketHosts...)
 	}
 	return slices.Compact(slices.Sorted(slices.Values(hosts)))
-}
-
-// nextIdentity returns the identity for the rebuilt ledger, or why the ledger must be left alone.
-func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
-	current := r.remains.Identity
-	if err := format.Check("the ledger", current.Format); err != nil {
-		return ledger.Identity{}, err
-	}
-	// A store that obeys the ledger may be a wiped one that has joined a new cell. Those that refuse it say whose the packs are.
-	var refusing []string
-	obeying := 0
-	for _, stamp := range r.stamps {
-		if err := format.Check("a store", stamp.Format); err != nil {
-			return ledger.Identity{}, err
-		}
-		_, err := stamp.Check(ctx, r.kv)
-		if _, mismatch := errors.AsType[*ledger.Mismatch](err); mismatch {
-			refusing = append(refusing, stamp.Cell)
-		} else if err != nil {
-			return ledger.Identity{}, err
-		} else if stamp.Cell != "" {
-			obeying++
-		}
-	}
-	// One store on a wrong disk is no reason to end the rooms of a cell that works.
-	if len(refusing) > 0 && obeying > len(refusing) && r.remains.HasRooms() && (!r.force || !slices.Contains(refusing, current.Cell)) {
-		return ledger.Identity{}, errOutvoted
-	}
-	refusing = slices.Compact(slices.Sorted(slices.Values(refusing)))
-	next := ledger.Identity{Format: format.Version}
-	switch {
-	case r.readsReplica() && !r.force && !r.dryRun:
-		return next, fmt.Errorf("the ledger has its packs on %s at %v, and --s3 may be a replica, so nothing was changed. If it is the very same bucket, say so with --same-bucket. "+
-			"If the bucket is lost, pass --force to go on from the replica: all rooms end, and what it lacks is lost", r.remains.Storage, r.remains.BucketHosts)
-	case len(refusing) > 1:
-		return next, fmt.Errorf("the stores belong to different cells (%s); name only those of one. %s", strings.Join(refusing, ", "), lateBackup)
-	case len(refusing) == 1:
-		next.Cell = refusing[0]
-	case (r.remains.Disputed || r.remains.Lacking || len(r.remains.Unrecovered) > 0 || r.readsReplica()) && r.remains.HasRooms():
-		next.Cell = current.Cell
-	case r.remains.HasRooms() && !r.catalogIsLost(ctx):
-		return next, errHealthy
-	case r.remains.HasRooms():
-		if next.Cell = current.Cell; !r.force && !r.dryRun {
-			return next, errors.New("the ledger's catalog of recordings is on none of the cell's stores. Nothing was changed. " +
-				"If no disk that has it can be brought back, pass --force to rebuild it from the packs, which ends all rooms")
-		}
-	default:
-		// Disks of format 1 have no stamp, and adopt a ledger that knows nothing of their packs.
-		if shelves, err := newInventory(r.sources).shelves(ctx); len(shelves) == 0 {
-			return next, cmp.Or(err, errHealthy)
-		}
-		next.Cell = cmp.Or(current.Cell, ledger.NewIdentity().Cell)
-	}
-	if next.Cell != current.Cell && r.remains.HasRooms() {
-		return next, fmt.Errorf("the stores belong to cell %s, but the ledger is of cell %s and has rooms of its own; check --join. %s",
-			next.Cell, current.Cell, lateBackup)
-	}
-	for _, seen := range append(slices.Clip(r.stamps), ledger.Stamp{Identity: current}) {
-		if seen.Cell == next.Cell {
-			next.Lineage = max(next.Lineage, seen.Lineage)
-		}
-	}
-	// A backup knows nothing of later recoveries, whose lineages other nodes and cells may have seen. The time sets this one above those.
-	next.Lineage = max(next.Lineage+1, uint64(max(time.Now().Unix(), 0)))
-	return next, nil
-}
-
-// catalogIsLost reports whether each of the cell's stores says that it lacks the pack with the catalog's root.
-func (r *recovery) catalogIsLost(ctx context.Context) bool {
-	root := r.remains.Catalog.Root
-	if root == (feed.Ref{}) || r.storage != ledger.OnDisks || len(r.absent) > 0 || len(r.sources) < max(1, r.latestStamp().Stores) {
-		return false
-	}
-	return !slices.ContainsFunc(r.sources, func(s source) bool {
-		_, err := s.Tail(ctx, root.Pack, 1)
-		return !errors.Is(err, fs.ErrNotExist)
-	})
 }
 
 func (r *recovery) takeInventory(ctx context.Context) (*inventory, error) {
@@ -463,109 +308,4 @@ func (r *recovery) report(inv *inventory, recordings []*recording) (losses bool)
 		fmt.Fprintln(r.out, "The ledger has a catalog of recordings that is not among these packs. Check --store or --s3.")
 	}
 	return len(holed)+len(damaged) > 0 || uncataloged
-}
-
-// writeCatalog saves a new catalog in packs of a new writer, and returns its root.
-func (r *recovery) writeCatalog(ctx context.Context, inv *inventory, records []catalog.Record) (root feed.Ref, err error) {
-	w := inv.writer(rand.Uint64(), 0)
-	return catalog.New(inv.read).Build(ctx, records, func(ctx context.Context, fill func(*pack.Builder) error) error {
-		b := pack.NewBuilder(feed.PackID{Writer: w.ID, Seq: w.Settled})
-		if err := fill(b); err != nil {
-			return err
-		}
-		if err := r.save(ctx, b.Finish()); err != nil {
-			return fmt.Errorf("save the catalog: %w", err)
-		}
-		w.Settled++
-		return nil
-	})
-}
-
-// save writes a pack to every source. The stores drop the copies that they do not need once they are running.
-func (r *recovery) save(ctx context.Context, p pack.Pack) error {
-	var failures []error
-	for _, s := range r.sources {
-		if err := s.Write(ctx, p); err != nil {
-			failures = append(failures, err)
-		}
-	}
-	if len(r.sources)-len(failures) < min(bucket.Quorum, len(r.sources)) {
-		return errors.Join(failures...)
-	}
-	return nil
-}
-
-// listStores tells the ledger which stores the cell has.
-func (r *recovery) listStores(ctx context.Context) error {
-	for i, stamp := range r.stamps {
-		if store, ok := r.sources[i].(storeSource); ok && stamp.Name != "" {
-			if err := r.write(ctx, func(ctx context.Context) error { return ledger.ListStore(ctx, r.halt, stamp.Name, store.addr) }); err != nil {
-				return err
-			}
-		}
-	}
-	if err := r.unlistStores(ctx); err != nil {
-		return err
-	}
-	// A cell that listed only one would announce what is on one disk.
-	if peer := r.stamps[0].Peer; r.storage == ledger.OnDisks && len(r.stamps) == 1 && peer.Name != "" {
-		fmt.Fprintf(r.out, "The cell waits for a second store before it saves anything. Start %s, or, if it is gone for good, start another and remove it with `kiteline node remove`.\n", peer.Name)
-		return r.write(ctx, func(ctx context.Context) error { return ledger.ListStore(ctx, r.halt, peer.Name, peer.Addr) })
-	}
-	return nil
-}
-
-// unlistStores removes the stores of a restored ledger that the cell has replaced since, for which every cold start would wait.
-// It tells them from those that are away by the latest roster, or because as many have answered as the cell last had.
-func (r *recovery) unlistStores(ctx context.Context) error {
-	latest := r.latestStamp()
-	for _, store := range r.remains.Stores {
-		switch {
-		case r.storage != ledger.OnDisks || slices.ContainsFunc(r.stamps, func(s ledger.Stamp) bool { return s.Name == store.Name || s.Name == "" }):
-		case !latest.Roster.Excludes(store.Name) && (latest.Stores == 0 || len(r.sources) < latest.Stores):
-			fmt.Fprintf(r.out, "The ledger lists %s, which has not answered. If it is gone for good, remove it with `kiteline node remove`, or a restart of the cell may wait for it.\n", store.Name)
-		default:
-			fmt.Fprintf(r.out, "The store %s is no longer listed, since the cell had replaced it.\n", store.Name)
-			if err := r.write(ctx, func(ctx context.Context) error { return ledger.UnlistStore(ctx, r.halt, store.Name) }); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// closeWriters tells the ledger which packs exist, so that the stores keep and repair them.
-func (r *recovery) closeWriters(ctx context.Context, inv *inventory) error {
-	for _, w := range r.remains.Writers {
-		inv.writer(w.ID, w.Reach())
-	}
-	for _, w := range inv.writers {
-		if s3, ok := r.sources[0].(s3Source); ok {
-			if err := r.noteAbsent(ctx, s3, w); err != nil {
-				return err
-			}
-			w.Missing = nil // In S3 they may be absent by the million, and only stores with disks look for them.
-		} else if n := len(w.Missing); n > maxSpans {
-			w.Missing = []ledger.Span{{From: w.Missing[0].From, To: w.Missing[n-1].To}} // A pack that is listed in vain is kept and copied all the same.
-		}
-		if err := r.write(ctx, func(ctx context.Context) error { return ledger.CloseWriter(ctx, r.halt, *w) }); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// noteAbsent records in the bucket which of a writer's packs it does not hold, so that no audit wants them.
-func (r *recovery) noteAbsent(ctx context.Context, s3 s3Source, w *ledger.Writer) error {
-	shelves := map[pack.Shelf][]ledger.Span{}
-	for _, s := range w.Missing {
-		for s.From < s.To {
-			shelf := pack.ShelfOf(feed.PackID{Writer: w.ID, Seq: s.From})
-			end := min(s.To, shelf.First+pack.ShelfSize)
-			shelves[shelf], s.From = append(shelves[shelf], ledger.Span{From: s.From, To: end}), end
-		}
-	}
-	return inParallel(ctx, slices.Collect(maps.Keys(shelves)), func(ctx context.Context, shelf pack.Shelf) error {
-		return r.write(ctx, func(ctx context.Context) error { return s3.NoteAbsent(ctx, shelf, shelves[shelf]) })
-	})
 }

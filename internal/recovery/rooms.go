@@ -39,6 +39,8 @@ type recording struct {
 	headless bool
 	// lostParts counts the parts and addenda that head covers, and that no pack holds.
 	lostParts int
+	// airLog has yet to be saved. It is empty if head has one.
+	airLog room.AirLog
 }
 
 // recordings merges what the ledger still knows into the inventory, and finds each room's furthest head.
@@ -104,6 +106,12 @@ func (inv *inventory) resolve(ctx context.Context, r *recording) error {
 			return fmt.Errorf("read a proposed head of room %s: %w", r.room, err)
 		}
 	}
+	if err := inv.countLost(ctx, r); err != nil {
+		return err
+	}
+	if err := inv.rebuildAirLog(ctx, r, traces.airNews); err != nil {
+		return fmt.Errorf("read the air log of room %s: %w", r.room, err)
+	}
 	// An addendum that no store has would make all of the room's tracks unreadable. A later recovery finds it if it turns up.
 	for _, ref := range r.head.Addenda {
 		if !inv.holds(ref.Pack) {
@@ -111,7 +119,7 @@ func (inv *inventory) resolve(ctx context.Context, r *recording) error {
 		}
 	}
 	r.head.Addenda, r.head.AirLog = traces.addenda, traces.airLog
-	return inv.countLost(ctx, r)
+	return nil
 }
 
 // countLost follows a recording's index to each of its parts. The packs' tables would not do, since a part

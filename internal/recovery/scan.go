@@ -61,7 +61,8 @@ type roomTraces struct {
 	proposals   []pack.Entry // those that no checkpoint has passed
 	cataloged   []pack.Entry // its entries in any version of the catalog
 	addenda     []feed.Ref   // committed or not: each was trimmed to what was on air before it was written
-	airLog      feed.Ref     // any copy; it is written only once it is final
+	airLog      feed.Ref     // any copy but a recovery's; it is written only once it is final
+	airNews     []pack.Entry // as long as no final log is known
 }
 
 func newInventory(sources []source) *inventory {
@@ -224,8 +225,11 @@ func (t *roomTraces) note(e pack.Entry) {
 	case e.Kind == pack.Bundle && e.Part == pack.Late:
 		e.Ref.Bundled = true
 		t.addenda = append(t.addenda, e.Ref)
-	case e.Kind == pack.AirLog:
-		t.airLog = e.Ref
+	case e.Kind == pack.AirLog && e.Part == 0:
+		t.airLog, t.airNews = e.Ref, nil
+	case e.Kind == pack.AirNews && t.airLog == feed.Ref{}:
+		e.Room = ""
+		t.airNews = append(t.airNews, e)
 	case e.Kind == pack.Head:
 		e.Room = ""
 		t.cataloged = append(t.cataloged, e)

@@ -37,12 +37,45 @@ func (s *Seats) AirLogAfter(version uint64) AirLog {
 }
 
 // AddPresent adds what the seats remember, and for each speaker who is on air an exit that never comes.
-func (l *AirLog) AddPresent(s Seats) {
+func (l *AirLog) AddPresent(s Seats) { l.Add(s.AirNews(0)) }
+
+// AirNews is [Seats.AirLogAfter] with an exit that never comes for each speaker who is on air.
+func (s Seats) AirNews(version uint64) AirLog {
 	emptied := s
 	emptied.Version, emptied.Seat = s.Version+1, [MaxSeats]Seat{}
 	emptied.noteExits(&s)
 	emptied.PlaceExits(s.Version, Position{Relayed: never})
-	l.Add(emptied.AirLogAfter(0))
+	return emptied.AirLogAfter(version)
+}
+
+// Close makes a final log of a room's news, of which the latest was of a version. Whoever was on air then has an
+// exit at a time, before which no later change may have come. Any other interval whose end is unknown is left out.
+func (l *AirLog) Close(version uint64, at clock.Time) {
+	var ended, open []Exit
+	for _, x := range l.Exits {
+		if x.Relayed != never {
+			ended = append(ended, x)
+		} else if x.Version == version+1 {
+			x.Relayed = at
+			open = append(open, x)
+		}
+	}
+	seen := map[Exit]bool{}
+	l.Exits = slices.DeleteFunc(append(ended, open...), func(x Exit) bool {
+		repeated := seen[x]
+		seen[x] = true
+		return repeated
+	})
+}
+
+// HideVideo takes every speaker's video to have been off, for a log that may lack a pause.
+func (l *AirLog) HideVideo() {
+	l.Pauses = nil
+	for _, x := range l.Exits {
+		if pause := (VideoPause{Speaker: x.Speaker, To: never}); !slices.Contains(l.Pauses, pause) {
+			l.Pauses = append(l.Pauses, pause)
+		}
+	}
 }
 
 // NoticeTime is how long an exit may take, from its decision, to be written and to reach the room's relays.

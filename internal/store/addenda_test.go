@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"encoding/json"
 	"log/slog"
 	"net/http/httptest"
 	"testing"
@@ -152,15 +153,40 @@ func TestWhatARoomsOwnRelayTookBeforeTheCutoffIsSaved(t *testing.T) {
 	}
 }
 
-// A recovery gives a room that was live a head, and neither seats nor an air log.
+// recover leaves the room as a recovery does: ended, with no seats or annex, and with the air log that its mixer had saved by a time.
+func (s *show) recover(at float64) {
+	annex, err := ledger.ReadAnnex(s.t.Context(), s.kv, showID)
+	s.must(err)
+	air := annex.Seats.AirNews(0)
+	air.Close(annex.Seats.Version, second(at))
+	text, _ := json.Marshal(air)
+	b, head := pack.NewBuilder(feed.PackID{Writer: 99}), annex.Head
+	head.Ended, head.AirLog = true, b.Add(pack.Label{Room: showID, Kind: pack.AirLog}, text)
+	s.must(s.client.Write(s.t.Context(), b.Finish()))
+	forget := []ledger.Op{ledger.Delete(ledger.SeatsKey(showID)), ledger.DeleteRange("annex/", "annex0")}
+	_, err = s.kv.Do(s.t.Context(), ledger.Txn{Then: append(forget, ledger.Put(ledger.HeadKey(showID), head.Encode()))})
+	s.must(err)
+}
+
 func TestLateMediaIsSavedThoughARecoveryHasLostTheAirLog(t *testing.T) {
-	bug := knownbug.Expect(t, "A room that a recovery has ended takes no late media")
 	s := newShow(t)
 	joined := s.change(room.Join, guest, 1)
-	s.retire()
-	s.must(s.handIn(sent('a', joined, 2)))
+	s.change(room.Mute, room.Host, 10)
+	unmuted := s.change(room.Unmute, room.Host, 20)
+	s.recover(30)
+	s.must(s.handIn(sent('a', joined, 2), sent('x', joined, 11), sent('x', joined, 21), sent('B', unmuted, 22)))
+	s.wantSaved("aB")
+}
+
+// In one history the guest is kicked as the ledger is lost, and this relay and the stores do not hear of it. In the other nothing happens.
+func TestSpeechAfterTheLastSavedPartOutlastsTheLedger(t *testing.T) {
+	bug := knownbug.Expect(t, "Speech after a room's last saved part is lost with the ledger")
+	s := newShow(t)
+	joined := s.change(room.Join, guest, 1)
+	s.recover(30)
+	s.must(s.handIn(sent('a', joined, 31)))
 	annex, err := s.intake.annex(t.Context(), showID)
-	if s.must(err); len(annex.Addenda) == 0 {
+	if s.must(err); len(annex.Head.Addenda) == 0 {
 		bug.Errorf("the upload was answered, and nothing of it is saved")
 	}
 }

@@ -1,6 +1,8 @@
 package publish
 
 import (
+	"encoding/json"
+
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/pack"
@@ -34,6 +36,24 @@ func (c checkpoint) packAs(kind pack.Kind, b *pack.Builder) {
 		c.head.Cursors, c.head.Settled = nil, nil // a recovered room is never resumed
 	}
 	b.Add(pack.Label{Room: c.room, Kind: kind, Part: c.head.Next}, c.head.Encode())
+}
+
+// packAirNews adds what the room's air log has gained since its last pack. So the packs of a feed say who was on air
+// up to its last part, and late media can still be judged when the ledger is lost.
+func (f *feedState) packAirNews(b *pack.Builder) {
+	version := f.seats.Version
+	if f.packed > 0 {
+		version = max(version, f.parts[f.packed-1].SeatsVersion)
+	}
+	if version <= f.airPacked {
+		return
+	}
+	var news room.AirLog // If a part has come before its seats, this says that nobody is known to be on air.
+	if version == f.seats.Version {
+		news, f.airPacked = f.seats.AirNews(f.airPacked), version
+	}
+	text, _ := json.Marshal(news) // It has no type that can fail.
+	b.Add(pack.Label{Room: f.bid.Room, Kind: pack.AirNews, Part: feed.Part(version)}, text)
 }
 
 // checkpointIfBehind queues a checkpoint without waiting for the room's next part, if the

@@ -226,6 +226,7 @@ func (f *feedState) pack(b *pack.Builder) share {
 		}
 	}
 	s.fence = f.fence(f.packed)
+	f.packAirNews(b)
 	if f.packed == len(f.parts) {
 		f.drainTurns = 0
 	}

@@ -82,6 +82,12 @@ func (j *writeJob) Run(ctx context.Context, kv ledger.KV, b bucket.Bucket) error
 }
 
 func (j *writeJob) finish(p *Publisher, now clock.Time) {
+	// A recovery has taken the pack's name, and has been given up for this ledger. The parts go into another.
+	if errors.Is(j.err, bucket.ErrFenced) && !slices.ContainsFunc(j.flight.shares, func(s share) bool { return s.feed.committing }) {
+		p.checkpoints = append(p.checkpoints, j.flight.checkpoints...)
+		p.land(j.flight, nil)
+		return
+	}
 	if j.err != nil {
 		p.retry(j.flight, now)
 		return

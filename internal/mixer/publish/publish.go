@@ -165,6 +165,7 @@ type feedState struct {
 	committing bool // a commit has been sent, and its outcome is not known
 	initPacked bool
 	pagePacked bool
+	airPacked  uint64 // the version of the seats up to which the packs have the air log
 
 	samples sampleTables
 }
@@ -292,7 +293,7 @@ func (p *Publisher) repack(f *feedState) {
 		f.parts[i].lent = true
 	}
 	f.packing++
-	f.packed, f.saved, f.initPacked, f.pagePacked = 0, false, false, false
+	f.packed, f.saved, f.initPacked, f.pagePacked, f.airPacked = 0, false, false, false, 0
 	p.enqueue(f)
 }
 

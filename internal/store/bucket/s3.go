@@ -35,7 +35,7 @@ const (
 )
 
 // S3 is a [Bucket] in an S3 service, which must not answer a PUT before the object
-// is durable. It is relied on for nothing else: no condition, no order of writes.
+// is durable. Only the fence of a recovery relies on more: see [S3.Fence].
 type S3 struct {
 	client         minio.Core
 	bucket, prefix string
@@ -43,6 +43,8 @@ type S3 struct {
 	watchdog       *watchdog
 	// holdLease returns nil while packs may be written.
 	holdLease func(context.Context) error
+	// windows is nil unless the node writes under a ledger.
+	windows *windows
 }
 
 // OpenS3 returns a node's way to the bucket that its flags name.
@@ -59,7 +61,7 @@ func OpenS3(n *node.Node) (*S3, error) {
 }
 
 // WriteUnder has s write packs only while a ledger answers: see [WriteLease]. It must be called before s is used.
-func (s *S3) WriteUnder(kv ledger.KV) { s.holdLease = newWriteLease(kv).hold }
+func (s *S3) WriteUnder(kv ledger.KV) { s.holdLease, s.windows = newWriteLease(kv).hold, newWindows(s) }
 
 func dialS3(n *node.Node) (*S3, error) {
 	u, err := url.Parse(n.S3)
@@ -99,11 +101,18 @@ func (s *S3) Write(ctx context.Context, pk pack.Pack) error {
 	data := bytes.Join(pk.Chunks, nil)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	err := s.writes.hedge(ctx, s3Tries, new(sync.WaitGroup), func(int) {}, func(int) (bool, error) {
-		err := s.putInsisting(ctx, s.key(pk.ID), data)
-		return err == nil, err
-	})
-	return s.explain("write", pk.ID, err)
+	put := func(ctx context.Context) (any, error) { return nil, s.put(ctx, s.key(pk.ID), data) }
+	write := func() error {
+		return s.writes.hedge(ctx, s3Tries, new(sync.WaitGroup), func(int) {}, func(int) (bool, error) {
+			_, err := insist(ctx, s.watchdog, put)
+			return err == nil, err
+		})
+	}
+	if !pk.Proposes || s.windows == nil {
+		return s.explain("write", pk.ID, write())
+	}
+	put = func(ctx context.Context) (any, error) { return nil, s.putUnlessFenced(ctx, pk.ID, data) }
+	return s.explain("write", pk.ID, s.windows.within(ctx, pk.ID, write))
 }
 
 func (s *S3) putInsisting(ctx context.Context, key string, data []byte) error {
@@ -112,15 +121,23 @@ func (s *S3) putInsisting(ctx context.Context, key string, data []byte) error {
 }
 
 func (s *S3) put(ctx context.Context, key string, data []byte) error {
+	return s.putWith(ctx, key, data, putOptions(data))
+}
+
+func (s *S3) putWith(ctx context.Context, key string, data []byte, options minio.PutObjectOptions) error {
 	body := leasedBody{bytes.NewReader(data), func() error { return s.holdLease(ctx) }}
-	_, err := s.client.PutObject(ctx, s.bucket, key, body, int64(len(data)), "", "", minio.PutObjectOptions{
+	_, err := s.client.PutObject(ctx, s.bucket, key, body, int64(len(data)), "", "", options)
+	return err
+}
+
+func putOptions(data []byte) minio.PutObjectOptions {
+	return minio.PutObjectOptions{
 		// A CRC guards the upload for a small part of what SHA-256 would cost the mixer.
 		DisableContentSha256: true,
 		UserMetadata: map[string]string{
 			"X-Amz-Checksum-Crc32c": base64.StdEncoding.EncodeToString(order.AppendUint32(nil, feed.Checksum(data))),
 		},
-	})
-	return err
+	}
 }
 
 // Read implements [Bucket].
@@ -154,6 +171,9 @@ func (s *S3) Tail(ctx context.Context, id feed.PackID, size int) ([]byte, error)
 
 func (s *S3) get(ctx context.Context, id feed.PackID, span string) ([]byte, error) {
 	data, err := s.getInsisting(ctx, s.key(id), span)
+	if err == nil && len(data) == 0 || minio.ToErrorResponse(err).Code == minio.InvalidRange {
+		err = fs.ErrNotExist // It is a fence.
+	}
 	return data, s.explain("read", id, err)
 }
 
@@ -176,24 +196,30 @@ func (s *S3) getOnce(ctx context.Context, key, span string) ([]byte, error) {
 
 // List returns, in order, which of a writer's packs in [from, to) exist.
 func (s *S3) List(ctx context.Context, writer, from, to uint64) ([]uint64, error) {
+	seqs, _, err := s.list(ctx, writer, from, to)
+	return seqs, err
+}
+
+func (s *S3) list(ctx context.Context, writer, from, to uint64) (seqs, fences []uint64, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
 	defer cancel()
 	options := minio.ListObjectsOptions{Prefix: s.folder(writer), Recursive: true}
 	if from > 0 {
 		options.StartAfter = s.key(feed.PackID{Writer: writer, Seq: from - 1})
 	}
-	var seqs []uint64
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
 		if object.Err != nil {
-			return nil, s.explain("list from", feed.PackID{Writer: writer, Seq: from}, object.Err)
+			return nil, nil, s.explain("list from", feed.PackID{Writer: writer, Seq: from}, object.Err)
 		}
-		if seq, err := strconv.ParseUint(path.Base(object.Key), 10, 64); err == nil && seq < to {
+		if seq, err := strconv.ParseUint(path.Base(object.Key), 10, 64); err == nil && seq >= to {
+			break
+		} else if err == nil && object.Size > 0 {
 			seqs = append(seqs, seq)
 		} else if err == nil {
-			break
+			fences = append(fences, seq)
 		}
 	}
-	return seqs, ctx.Err()
+	return seqs, fences, ctx.Err()
 }
 
 // Shelves returns the shelves that hold any pack, at the cost of one request for each.

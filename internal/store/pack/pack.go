@@ -50,6 +50,7 @@ const (
 	Bundle      // the table of a part's tracks, if it has more than its Part
 	Track       // a speaker's own media, in a Bundle
 	AirLog      // of a room in the catalog, as JSON
+	AirNews     // what a live room's air log has gained, and who is on air, as JSON; it is beside the first part that those seats govern
 )
 
 // Late stands for the number of the part in the labels of an addendum, which belongs to none.
@@ -59,7 +60,9 @@ const Late = ^feed.Part(0)
 type Label struct {
 	Room room.ID
 	Kind Kind
-	Part feed.Part // the number of a Part, Bundle or Track, the Next of a Checkpoint or a Proposal, a Fence's revision, the time of an Untold end, or the lineage of a recovery's Head
+	// Part is the number of a Part, Bundle or Track, the Next of a Checkpoint or a Proposal, a Fence's revision,
+	// the time of an Untold end, the seats' version of AirNews, or the lineage of a recovery's Head or AirLog.
+	Part feed.Part
 }
 
 // An Entry is one row of the table of contents.
@@ -72,6 +75,8 @@ type Entry struct {
 type Pack struct {
 	ID     feed.PackID
 	Chunks [][]byte
+	// Proposes says that it has a Proposal, which a recovery would follow.
+	Proposes bool
 }
 
 // Size returns the length of the pack's bytes.
@@ -104,6 +109,7 @@ func (b *Builder) add(label Label, data []byte, crc uint32) feed.Ref {
 	ref := feed.Ref{Pack: b.pack.ID, Offset: uint32(b.size), Size: uint32(len(data)), CRC: crc}
 	b.pack.Chunks = append(b.pack.Chunks, data)
 	b.size += len(data)
+	b.pack.Proposes = b.pack.Proposes || label.Kind == Proposal
 
 	b.table = append(b.table, byte(len(label.Room)), byte(label.Kind))
 	b.table = order.AppendUint64(b.table, uint64(label.Part))

@@ -1,4 +1,4 @@
-// Package s3test is an S3 service in memory, for tests: PUT, GET with a range, DELETE, and ListObjectsV2 in pages.
+// Package s3test is an S3 service in memory, for tests: PUT with If-None-Match, GET with a range, DELETE, and ListObjectsV2 in pages.
 package s3test
 
 import (
@@ -29,6 +29,8 @@ type Server struct {
 	Requests map[string]int
 	// Before sees each whole request first, and may sleep. Unless it returns 0, that status is the answer.
 	Before func(method, key string) int
+	// Unconditional has it ignore If-None-Match.
+	Unconditional bool
 
 	mu  sync.Mutex
 	url string
@@ -78,7 +80,11 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.Locked(func() {
 		switch s.Requests[method]++; method {
 		case http.MethodPut:
-			s.Objects[key] = body
+			if _, taken := s.Objects[key]; taken && r.Header.Get("If-None-Match") == "*" && !s.Unconditional {
+				found = true
+			} else {
+				s.Objects[key] = body
+			}
 		case http.MethodDelete:
 			delete(s.Objects, key)
 		case "LIST":
@@ -88,6 +94,8 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	})
 	switch w.Header().Set("ETag", `"0"`); {
+	case method == http.MethodPut && found:
+		w.WriteHeader(http.StatusPreconditionFailed)
 	case method == http.MethodPut:
 	case method == http.MethodDelete:
 		w.WriteHeader(http.StatusNoContent)
@@ -108,9 +116,13 @@ func (s *Server) list(query url.Values) []byte {
 		}
 	}
 	slices.Sort(names)
+	type object struct {
+		Key  string
+		Size int
+	}
 	var page struct {
 		XMLName               xml.Name `xml:"ListBucketResult"`
-		Contents              []struct{ Key string }
+		Contents              []object
 		IsTruncated           bool
 		NextContinuationToken string
 	}
@@ -119,7 +131,7 @@ func (s *Server) list(query url.Values) []byte {
 		names, page.IsTruncated, page.NextContinuationToken = names[:limit], true, names[limit-1]
 	}
 	for _, name := range names {
-		page.Contents = append(page.Contents, struct{ Key string }{name})
+		page.Contents = append(page.Contents, object{name, len(s.Objects[name])})
 	}
 	data, _ := xml.Marshal(page) // Strings always encode.
 	return data

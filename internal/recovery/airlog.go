@@ -1,0 +1,62 @@
+package recovery
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+// airLogsPerPack is the size, in bytes, that closes a pack of air logs. A store that is full still takes one.
+const airLogsPerPack = 256 << 10
+
+// rebuildAirLog gives an air log to a room that was not in the catalog, from the news that its mixers saved with its parts.
+//
+// A part is proposed only if it starts before every exit that its seats lack, and its pack or an earlier one has the news of
+// those seats. So whoever the latest news has on air was so until the last part began. Nothing shows that of any later time.
+func (inv *inventory) rebuildAirLog(ctx context.Context, r *recording, entries []pack.Entry) error {
+	complete, version := r.lostParts == 0, uint64(0)
+	for _, e := range entries {
+		var news room.AirLog
+		text, err := inv.read(ctx, e.Ref)
+		if errors.Is(err, errUnreadable) {
+			complete, err = false, nil
+		} else if err == nil {
+			err = json.Unmarshal(text, &news)
+		}
+		if err != nil {
+			return err
+		}
+		r.airLog.Add(news)
+		version = max(version, uint64(e.Part))
+	}
+	var until clock.Time
+	if complete && r.head.Next > 0 {
+		until = r.head.CapturedAt(r.head.Next - 1)
+	}
+	if r.airLog.Close(version, until); !complete { // Exits and pauses may be missing.
+		r.airLog.HideVideo()
+	}
+	return nil
+}
+
+// saveAirLogs saves the rebuilt logs, and names each in its room's head.
+func saveAirLogs(ctx context.Context, recordings []*recording, lineage uint64, save catalog.Saver) (err error) {
+	rest := slices.DeleteFunc(slices.Clone(recordings), func(r *recording) bool { return r.airLog.Empty() })
+	for len(rest) > 0 && err == nil {
+		err = save(ctx, func(b *pack.Builder) error {
+			for ; len(rest) > 0 && b.Size() < airLogsPerPack; rest = rest[1:] {
+				text, _ := json.Marshal(rest[0].airLog) // It has no type that can fail.
+				rest[0].head.AirLog = b.Add(pack.Label{Room: rest[0].room, Kind: pack.AirLog, Part: feed.Part(lineage)}, text)
+			}
+			return nil
+		})
+	}
+	return err
+}

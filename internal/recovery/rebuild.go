@@ -1,0 +1,148 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/store/bucket"
+	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+// These steps write what a recovery has found to the stores and the ledger.
+
+// writeCatalog saves the air logs and a new catalog in packs of a new writer, and returns its root.
+func (r *recovery) writeCatalog(ctx context.Context, inv *inventory, recordings []*recording, lineage uint64) (feed.Ref, error) {
+	w := inv.writer(rand.Uint64(), 0)
+	save := func(ctx context.Context, fill func(*pack.Builder) error) error {
+		b := pack.NewBuilder(feed.PackID{Writer: w.ID, Seq: w.Settled})
+		if err := fill(b); err != nil {
+			return err
+		}
+		if err := r.save(ctx, b.Finish()); err != nil {
+			return fmt.Errorf("save the catalog: %w", err)
+		}
+		w.Settled++
+		return nil
+	}
+	if err := saveAirLogs(ctx, recordings, lineage, save); err != nil {
+		return feed.Ref{}, err
+	}
+	return catalog.New(inv.read).Build(ctx, inv.records(recordings, clock.At(time.Now()), lineage), save)
+}
+
+// fence has S3 refuse the PUTs that were sent before the halt, and that it has not carried out yet.
+// It reports whether the inventory has all those that it did carry out.
+func (r *recovery) fence(ctx context.Context, inv *inventory) (complete bool, _ error) {
+	s3, ok := r.sources[0].(s3Source)
+	if !ok || r.readsReplica() { // No PUT is on its way to a replica.
+		return true, nil
+	}
+	var stored []feed.PackID
+	err := r.write(ctx, func(ctx context.Context) (err error) {
+		if stored, err = s3.Fence(ctx); errors.Is(err, bucket.ErrNoConditions) {
+			fmt.Fprintf(r.out, "Warning: %v, so a later recovery may append a pack that it stores late.\n", err)
+			return nil
+		}
+		return err
+	})
+	unseen := func(id feed.PackID) bool { return !inv.holds(id) && !inv.unreadable[id] && !inv.void[id] }
+	return !slices.ContainsFunc(stored, unseen), err
+}
+
+// save writes a pack to every source. The stores drop the copies that they do not need once they are running.
+func (r *recovery) save(ctx context.Context, p pack.Pack) error {
+	var failures []error
+	for _, s := range r.sources {
+		if err := s.Write(ctx, p); err != nil {
+			failures = append(failures, err)
+		}
+	}
+	if len(r.sources)-len(failures) < min(bucket.Quorum, len(r.sources)) {
+		return errors.Join(failures...)
+	}
+	return nil
+}
+
+// listStores tells the ledger which stores the cell has.
+func (r *recovery) listStores(ctx context.Context) error {
+	for i, stamp := range r.stamps {
+		if store, ok := r.sources[i].(storeSource); ok && stamp.Name != "" {
+			if err := r.write(ctx, func(ctx context.Context) error { return ledger.ListStore(ctx, r.halt, stamp.Name, store.addr) }); err != nil {
+				return err
+			}
+		}
+	}
+	if err := r.unlistStores(ctx); err != nil {
+		return err
+	}
+	// A cell that listed only one would announce what is on one disk.
+	if peer := r.stamps[0].Peer; r.storage == ledger.OnDisks && len(r.stamps) == 1 && peer.Name != "" {
+		fmt.Fprintf(r.out, "The cell waits for a second store before it saves anything. Start %s, or, if it is gone for good, start another and remove it with `kiteline node remove`.\n", peer.Name)
+		return r.write(ctx, func(ctx context.Context) error { return ledger.ListStore(ctx, r.halt, peer.Name, peer.Addr) })
+	}
+	return nil
+}
+
+// unlistStores removes the stores of a restored ledger that the cell has replaced since, for which every cold start would wait.
+// It tells them from those that are away by the latest roster, or because as many have answered as the cell last had.
+func (r *recovery) unlistStores(ctx context.Context) error {
+	latest := r.latestStamp()
+	for _, store := range r.remains.Stores {
+		switch {
+		case r.storage != ledger.OnDisks || slices.ContainsFunc(r.stamps, func(s ledger.Stamp) bool { return s.Name == store.Name || s.Name == "" }):
+		case !latest.Roster.Excludes(store.Name) && (latest.Stores == 0 || len(r.sources) < latest.Stores):
+			fmt.Fprintf(r.out, "The ledger lists %s, which has not answered. If it is gone for good, remove it with `kiteline node remove`, or a restart of the cell may wait for it.\n", store.Name)
+		default:
+			fmt.Fprintf(r.out, "The store %s is no longer listed, since the cell had replaced it.\n", store.Name)
+			if err := r.write(ctx, func(ctx context.Context) error { return ledger.UnlistStore(ctx, r.halt, store.Name) }); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// closeWriters tells the ledger which packs exist, so that the stores keep and repair them.
+func (r *recovery) closeWriters(ctx context.Context, inv *inventory) error {
+	for _, w := range r.remains.Writers {
+		inv.writer(w.ID, w.Reach())
+	}
+	for _, w := range inv.writers {
+		if s3, ok := r.sources[0].(s3Source); ok {
+			if err := r.noteAbsent(ctx, s3, w); err != nil {
+				return err
+			}
+			w.Missing = nil // In S3 they may be absent by the million, and only stores with disks look for them.
+		} else if n := len(w.Missing); n > maxSpans {
+			w.Missing = []ledger.Span{{From: w.Missing[0].From, To: w.Missing[n-1].To}} // A pack that is listed in vain is kept and copied all the same.
+		}
+		if err := r.write(ctx, func(ctx context.Context) error { return ledger.CloseWriter(ctx, r.halt, *w) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// noteAbsent records in the bucket which of a writer's packs it does not hold, so that no audit wants them.
+func (r *recovery) noteAbsent(ctx context.Context, s3 s3Source, w *ledger.Writer) error {
+	shelves := map[pack.Shelf][]ledger.Span{}
+	for _, s := range w.Missing {
+		for s.From < s.To {
+			shelf := pack.ShelfOf(feed.PackID{Writer: w.ID, Seq: s.From})
+			end := min(s.To, shelf.First+pack.ShelfSize)
+			shelves[shelf], s.From = append(shelves[shelf], ledger.Span{From: s.From, To: end}), end
+		}
+	}
+	return inParallel(ctx, slices.Collect(maps.Keys(shelves)), func(ctx context.Context, shelf pack.Shelf) error {
+		return r.write(ctx, func(ctx context.Context) error { return s3.NoteAbsent(ctx, shelf, shelves[shelf]) })
+	})
+}
