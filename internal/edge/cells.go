@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -110,6 +109,10 @@ func (refusedUpstream) Error() string { return "the room's cell refused" }
 // find answers a request from the room's cell. It passes on only what names a file, and in one spelling,
 // so a viewer cannot make us fetch the same thing twice.
 func (c *otherCells) find(ctx context.Context, u *upstream, r request) (answer, error) {
+	f, ok := parseFile(r.file)
+	if !ok {
+		return answer{}, errNoFile
+	}
 	path, due := string(r.room)+"/"+r.file, time.Duration(0)
 	first, live := c.windows.GetIfPresent(r.room)
 	listed := func(part feed.Part) bool { return part.Segment() >= first && part.Segment() <= first+2*window }
@@ -118,7 +121,7 @@ func (c *otherCells) find(ctx context.Context, u *upstream, r request) (answer, 
 		a, err := u.fetch(path, due, live)
 		if err == nil && a.status != http.StatusOK {
 			return a, refusedUpstream{a, number}
-		} else if err == nil && r.file == liveName {
+		} else if err == nil && f.kind == liveFile {
 			c.windows.Set(r.room, mediaSequence(a.body[0]))
 		}
 		return a, err
@@ -126,20 +129,18 @@ func (c *otherCells) find(ctx context.Context, u *upstream, r request) (answer, 
 	get := func() (answer, error) {
 		return c.files.Get(ctx, path, otter.LoaderFunc[string, answer](func(context.Context, string) (answer, error) { return fetch() }))
 	}
-	switch part, _, isMedia := parseName(r.file); {
-	case r.file == liveName && strings.Contains(r.query, "_HLS_"):
+	switch {
+	case f.kind == liveFile && !f.keyframes && isReload(r.query):
 		part, ok := parseReload(r.query)
 		if !ok {
 			return answer{}, errBadReload
 		}
 		path += fmt.Sprintf("?_HLS_msn=%d&_HLS_part=%d", part.Segment(), part%feed.PartsPerSegment)
 		due, live = feed.SegmentDuration/feed.PartsPerSegment, live && listed(part)
-	case r.file == liveName, r.file == replayName:
+	case f.kind == mediaFile:
+		live = live && listed(f.first)
+	case f.kind != initFile:
 		get = func() (answer, error) { return c.playlists.get(path, fetch) }
-	case isMedia:
-		live = live && listed(part)
-	case r.file != initName:
-		return answer{}, errNoFile
 	}
 	for began, before := time.Now(), c.fetched.Load(); ; {
 		a, err := get()
@@ -219,9 +220,10 @@ func (l *latestFetches) run(path string) {
 // serveOtherCells adds the routes by which other cells' edges fetch our feeds. They never lead on to a third cell.
 func (s *hls) serveOtherCells(mux *http.ServeMux, cellID string, notReady func() error) {
 	prefix := "GET " + meshPrefix(cellID)
-	mux.HandleFunc(prefix+"/live/{room}/{file}", func(w http.ResponseWriter, r *http.Request) {
+	mux.HandleFunc(prefix+"/live/{room}/{file...}", func(w http.ResponseWriter, r *http.Request) {
 		id := room.ID(r.PathValue("room"))
-		a := s.answerOwn(r.Context(), request{room: id, file: r.PathValue("file"), query: r.URL.RawQuery})
+		a, err := s.find(r.Context(), request{room: id, file: r.PathValue("file"), query: r.URL.RawQuery})
+		a = s.outcome(r.Context(), a, err)
 		w.Header().Set(leaseHeader, s.heads.lease(id).String())
 		a.writeTo(w)
 	})

@@ -14,7 +14,7 @@ func TestDatesRunBackwardOnlyAtADiscontinuity(t *testing.T) {
 	h := feed.Head{Profile: feed.Standard, Anchors: []feed.Anchor{{At: start}, {Segment: 2, At: start.Add(time.Minute)}, {Segment: 5, At: start.Add(-time.Hour)}}}
 	for segments, want := range map[uint64]struct{ tagged, counted bool }{5: {}, 6: {tagged: true}, 5 + window: {tagged: true}, 6 + window: {counted: true}} {
 		h.Next = feed.FirstPart(segments)
-		live := string(livePlaylist(&h))
+		live := string(livePlaylist(&h, 0))
 		if strings.Contains(live, tag) != want.tagged ||
 			strings.Contains(live, "#EXT-X-DISCONTINUITY-SEQUENCE:1\n") != want.counted {
 			t.Errorf("with %d segments, the playlist is\n%s", segments, live)

@@ -37,7 +37,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		return err
 	}
 	parts := newCache(config.CacheMB<<20, saved.Read)
-	feeds := &hls{heads: newHeads(n.Ledger, catalog.New(parts.read), n.Clock.Now), cache: parts, cell: n.Mirror}
+	feeds := &hls{name: n.Name, heads: newHeads(n.Ledger, catalog.New(parts.read), n.Clock.Now), cache: parts, cell: n.Mirror}
 	feeds.heads.leaderInReach = func() bool { return n.Ledger.Leader() != "" }
 	feeds.downloads = newDownloads(feeds, n.Mesh.HTTP.Transport)
 	feeds.others = newOtherCells(config.CacheMB<<20, n.Mesh.Multiplexed)
@@ -80,7 +80,7 @@ func (s *hls) reporter() func() heartbeat.Report {
 
 func (s *hls) routes() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /live/{room}/{file}", lane{s})
+	mux.Handle("GET /live/{room}/{file...}", lane{s})
 	mux.Handle("GET /live/{room}/"+recordingName, s.downloads)
 	mux.HandleFunc("OPTIONS /live/", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")

@@ -5,13 +5,11 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/sync/singleflight"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
@@ -49,22 +47,6 @@ var (
 	errStalled    = errors.New("the feed has not advanced for 3 s; ask again")
 	errLedgerLost = errors.New("this edge cannot reach the ledger; try another")
 )
-
-// A view is one committed head, with its playlists rendered at most once.
-type view struct {
-	feed.Head
-	live, replay func() []byte
-	readAhead    atomic.Bool // its last parts have been fetched
-	stocked      atomic.Bool // and all that a new viewer needs
-	stocking     singleflight.Group
-}
-
-func newView(head feed.Head) *view {
-	v := &view{Head: head}
-	v.live = sync.OnceValue(func() []byte { return livePlaylist(&v.Head) })
-	v.replay = sync.OnceValue(func() []byte { return replayPlaylist(&v.Head) })
-	return v
-}
 
 // heads follows the feeds that viewers wait for. It does not watch the ledger:
 // a feed is regular, so it knows when to look. That keeps no state in etcd, any

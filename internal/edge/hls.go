@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -15,13 +13,6 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
-)
-
-// The files of a feed, beside its segments, N.m4s, and its parts, N.P.m4s.
-const (
-	liveName   = "index.m3u8"
-	replayName = "replay.m3u8"
-	initName   = "init.mp4"
 )
 
 // mostAhead is how many parts are fetched before they are asked for: a little more than the hold-back.
@@ -41,49 +32,9 @@ var (
 	errBadReload = errors.New("_HLS_msn must be a segment at most two past the playlist's last, and _HLS_part a number that goes with it")
 )
 
-// A request asks for one file of a feed.
-type request struct {
-	room        room.ID
-	file, query string
-}
-
-// An answer is a file of a feed, or a refusal. Its body is shared with other answers.
-type answer struct {
-	status               int
-	contentType, caching string
-	body                 [feed.PartsPerSegment][]byte
-	// lease is until when an answer of another cell may be given to a new request. It ends no later than the lease of the head there.
-	lease time.Time
-}
-
-func newAnswer(contentType, caching string, body []byte) answer {
-	return answer{status: http.StatusOK, contentType: contentType, caching: caching, body: [feed.PartsPerSegment][]byte{body}}
-}
-
-func playlist(body []byte, caching string) answer {
-	return newAnswer("application/vnd.apple.mpegurl", caching, body)
-}
-
-func (a *answer) headers(set func(name, value string)) {
-	set("Access-Control-Allow-Origin", "*")
-	set("Content-Type", a.contentType)
-	set("Cache-Control", a.caching)
-	set("Content-Length", strconv.Itoa(len(a.body[0])+len(a.body[1])))
-	if a.status == http.StatusServiceUnavailable {
-		set("Retry-After", "1")
-	}
-}
-
-func (a answer) writeTo(w http.ResponseWriter) {
-	a.headers(w.Header().Set)
-	w.WriteHeader(a.status)
-	for _, b := range a.body {
-		_, _ = w.Write(b) // the viewer has left
-	}
-}
-
 // hls serves feeds as LL-HLS.
 type hls struct {
+	name      string // of this node
 	heads     *heads
 	cache     *cache
 	downloads *downloads
@@ -94,17 +45,21 @@ type hls struct {
 	servedBytes              atomic.Int64
 }
 
-func (s *hls) answer(ctx context.Context, r request) answer {
+// answer answers a viewer.
+func (s *hls) answer(ctx context.Context, r request) (a answer) {
+	var err error
 	if u := s.others.upstreamOf(r.room); u != nil {
-		a, err := s.others.find(ctx, u, r)
-		return s.outcome(ctx, a, err)
+		a, err = s.others.find(ctx, u, r)
+	} else {
+		a, err = s.find(ctx, r)
 	}
-	return s.answerOwn(ctx, r)
-}
-
-func (s *hls) answerOwn(ctx context.Context, r request) answer {
-	a, err := s.find(ctx, r.room, r.file, r.query)
-	return s.outcome(ctx, a, s.others.doubt(r.room, err))
+	if isMain := r.file == mainName || r.file == mainReplayName; isMain && a.playlist != nil {
+		a = playlist(&text{plain: withBackups(a.playlist.plain, r.room, s.backups())}, never)
+	}
+	if r.gzip {
+		a.compress()
+	}
+	return s.outcome(ctx, a, err)
 }
 
 // outcome counts an answer, or turns an error into one.
@@ -120,7 +75,7 @@ func (s *hls) outcome(ctx context.Context, a answer, err error) answer {
 		return a
 	}
 	s.served.Add(1)
-	s.servedBytes.Add(int64(len(a.body[0]) + len(a.body[1])))
+	s.servedBytes.Add(int64(a.size()))
 	return a
 }
 
@@ -138,40 +93,55 @@ func (s *hls) refusal(err error) answer {
 	return a
 }
 
-func (s *hls) find(ctx context.Context, id room.ID, file, query string) (answer, error) {
-	switch {
-	case !id.Valid():
-		return answer{}, errNoRoom
-	case file == liveName && strings.Contains(query, "_HLS_"):
-		return s.reload(ctx, id, query)
-	case file == liveName, file == replayName:
-		return s.current(ctx, id, file)
-	case file == initName:
-		return s.initialization(ctx, id)
+// find looks for a file of one of this cell's feeds.
+func (s *hls) find(ctx context.Context, r request) (a answer, err error) {
+	switch f, ok := parseFile(r.file); {
+	case !r.room.Valid():
+		err = errNoRoom
+	case !ok:
+		err = errNoFile
+	case f.keyframes:
+		a, err = s.keyframes(ctx, r.room, f)
+	case f.kind == mainFile:
+		a, err = s.multivariant(ctx, r.room, liveName)
+	case f.kind == mainReplayFile:
+		a, err = s.multivariant(ctx, r.room, replayName)
+	case f.kind == liveFile && isReload(r.query):
+		a, err = s.reload(ctx, r.room, f.rendition, r.query)
+	case f.kind == initFile:
+		a, err = s.initialization(ctx, r.room, f)
+	case f.kind == mediaFile:
+		a, err = s.media(ctx, r.room, f)
+	default:
+		a, err = s.current(ctx, r.room, f)
 	}
-	first, last, ok := parseName(file)
-	if !ok {
-		return answer{}, errNoFile
-	}
-	return s.media(ctx, id, first, last)
+	return a, s.others.doubt(r.room, err)
 }
 
-// current answers with the playlist as it is now. Players take an empty one for
-// an error, so a feed that is about to begin is waited for.
-func (s *hls) current(ctx context.Context, id room.ID, file string) (answer, error) {
-	asked := s.heads.now()
+// begun returns a fresh view of a feed that has a segment, or has ended. Players take an
+// empty playlist for an error, so a feed that is about to begin is waited for.
+func (s *hls) begun(ctx context.Context, id room.ID) (*view, error) {
 	v, err := s.heads.fresh(ctx, id)
 	if firstSegment := feed.FirstPart(1) - 1; err == nil && v.Next <= firstSegment {
-		v, err = s.block(ctx, id, firstSegment)
+		return s.block(ctx, id, firstSegment)
 	}
-	if err == nil && file == liveName {
+	return v, err
+}
+
+// current answers with a rendition's playlist as it is now.
+func (s *hls) current(ctx context.Context, id room.ID, f file) (answer, error) {
+	asked := s.heads.now()
+	v, err := s.begun(ctx, id)
+	if err == nil && f.kind == liveFile {
 		v, err = s.awaitResumption(ctx, id, v, asked)
 	}
 	switch {
 	case err != nil:
 		return answer{}, err
-	case file == replayName:
-		return playlist(v.replay(), never), nil
+	case !v.has(f.rendition):
+		return answer{}, errNoFile
+	case f.kind == replayFile:
+		return playlist(v.replay.get(func() []byte { return replayPlaylist(&v.Head) }), never), nil
 	}
 	// A playlist that is on time leaves the rest of a slow fetch to the player's next request.
 	// One that is late has used up that allowance.
@@ -179,8 +149,8 @@ func (s *hls) current(ctx context.Context, id room.ID, file string) (answer, err
 	if left := stockTime - s.heads.now().Sub(asked); left > 0 {
 		enough = time.After(left)
 	}
-	err = s.stock(v, enough)
-	return playlist(withStart(v.live(), s.behind(v)), never), err
+	err = s.stock(v, f.rendition, enough)
+	return playlist(withStart(&v.Head, v.live(f.rendition), s.behind(v)), never), err
 }
 
 // awaitResumption is for a viewer who asked too late in a pause to start within 4 s of live. If the feed goes on before
@@ -201,27 +171,28 @@ func (s *hls) awaitResumption(ctx context.Context, id room.ID, v *view, asked cl
 
 // initialization answers once the parts that a new viewer asks for next are in hand too. It would
 // forgive a slow edge a wait for each, and so be late. One long wait sends it to another.
-func (s *hls) initialization(ctx context.Context, id room.ID) (answer, error) {
-	v, err := s.holding(ctx, id, 0, 0)
+func (s *hls) initialization(ctx context.Context, id room.ID, f file) (answer, error) {
+	v, err := s.holding(ctx, id, f)
 	if err == nil {
-		err = s.stock(v, nil)
+		err = s.stock(v, f.rendition, nil)
 	}
 	if err != nil {
 		return answer{}, err
 	}
-	data, err := s.cache.read(ctx, v.Init)
-	return newAnswer("video/mp4", forever, data), err
+	data, err := s.cache.read(ctx, initOf(&v.Head, f.rendition))
+	return newAnswer(contentType(&v.Head, f.rendition), forever, data), err
 }
 
 // stock fetches, all at once, what a player that starts on a live view asks for first.
 // It waits for the outcome, or until enough fires.
-func (s *hls) stock(v *view, enough <-chan time.Time) error {
-	if v.Ended || v.stocked.Load() {
+func (s *hls) stock(v *view, rendition int, enough <-chan time.Time) error {
+	r := &v.renditions[rendition]
+	if v.Ended || r.stocked.Load() {
 		return nil
 	}
-	outcome := v.stocking.DoChan("", func() (any, error) {
-		err := s.fetchOpening(context.Background(), v)
-		v.stocked.Store(err == nil)
+	outcome := r.stocking.DoChan("", func() (any, error) {
+		err := s.fetchOpening(context.Background(), v, rendition)
+		r.stocked.Store(err == nil)
 		return nil, err
 	})
 	select {
@@ -234,24 +205,24 @@ func (s *hls) stock(v *view, enough <-chan time.Time) error {
 
 // fetchOpening does not wait for the newest part, which no first picture needs. Where
 // a fetch takes longer than a part lasts, one is always under way.
-func (s *hls) fetchOpening(ctx context.Context, v *view) error {
+func (s *hls) fetchOpening(ctx context.Context, v *view, rendition int) error {
 	var fetches errgroup.Group
 	fetches.Go(func() error {
-		_, err := s.cache.read(ctx, v.Init)
+		_, err := s.cache.read(ctx, initOf(&v.Head, rendition))
 		return err
 	})
 	for part := v.Next - min(v.Next, mostAhead); part+1 < v.Next; part++ {
 		fetches.Go(func() error {
-			_, err := s.part(ctx, v, part)
+			_, err := s.part(ctx, v, rendition, part)
 			return err
 		})
 	}
-	s.readAhead(v, v.Next-1)
+	s.readAhead(v, rendition, v.Next-1)
 	return fetches.Wait()
 }
 
 // reload answers a blocking reload, once the playlist holds the part it names.
-func (s *hls) reload(ctx context.Context, id room.ID, query string) (answer, error) {
+func (s *hls) reload(ctx context.Context, id room.ID, rendition int, query string) (answer, error) {
 	part, ok := parseReload(query)
 	if !ok {
 		return answer{}, errBadReload
@@ -273,7 +244,10 @@ func (s *hls) reload(ctx context.Context, id room.ID, query string) (answer, err
 			return answer{}, err
 		}
 	}
-	return playlist(v.live(), briefly), nil
+	if !v.has(rendition) {
+		return answer{}, errNoFile
+	}
+	return playlist(v.live(rendition), briefly), nil
 }
 
 // behind returns how long ago the last part of a live feed ended.
@@ -285,26 +259,30 @@ func (s *hls) behind(v *view) time.Duration {
 }
 
 // media answers with a part, or with a segment, which is its parts joined.
-func (s *hls) media(ctx context.Context, id room.ID, first, last feed.Part) (answer, error) {
-	v, err := s.holding(ctx, id, first, last)
-	a := newAnswer("video/mp4", forever, nil)
-	if err == nil {
-		s.readAhead(v, last+1)
+func (s *hls) media(ctx context.Context, id room.ID, f file) (answer, error) {
+	v, err := s.holding(ctx, id, f)
+	if err != nil {
+		return answer{}, err
 	}
-	for part := first; part <= last && err == nil; part++ {
-		a.body[part-first], err = s.part(ctx, v, part)
+	s.readAhead(v, f.rendition, f.last+1)
+	a := newAnswer(contentType(&v.Head, f.rendition), forever, nil)
+	for part := f.first; part <= f.last && err == nil; part++ {
+		a.body[part-f.first], err = s.part(ctx, v, f.rendition, part)
 	}
 	return a, err
 }
 
-func (s *hls) part(ctx context.Context, v *view, part feed.Part) ([]byte, error) {
+func (s *hls) part(ctx context.Context, v *view, rendition int, part feed.Part) ([]byte, error) {
 	read := func(ref feed.Ref) ([]byte, error) {
 		if part.Segment()+window < v.Next.Segment() { // The live playlist no longer lists it.
 			return s.cache.readCold(ctx, ref)
 		}
 		return s.cache.read(ctx, ref)
 	}
-	ref, err := feed.LocateMix(&v.Head, part, read)
+	ref, err := feed.Locate(&v.Head, part, read)
+	if err == nil {
+		ref, err = feed.RenditionOf(ref, rendition, read)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -313,18 +291,20 @@ func (s *hls) part(ctx context.Context, v *view, part feed.Part) ([]byte, error)
 
 // readAhead fetches the rest of a live feed for a viewer who is a little behind. They ask
 // for one part at a time, so if each took longer to fetch than to play, they would only fall further.
-func (s *hls) readAhead(v *view, from feed.Part) {
-	if from >= v.Next || v.Next-from > mostAhead || v.Ended || v.readAhead.Load() || v.readAhead.Swap(true) {
+func (s *hls) readAhead(v *view, rendition int, from feed.Part) {
+	littleBehind := from < v.Next && v.Next-from <= mostAhead && !v.Ended
+	if done := &v.renditions[rendition].readAhead; !littleBehind || done.Load() || done.Swap(true) {
 		return
 	}
 	for part := from; part < v.Next; part++ {
-		go func() { _, _ = s.part(context.Background(), v, part) }() // The viewer's own request will try again.
+		go func() { _, _ = s.part(context.Background(), v, rendition, part) }() // The viewer's own request will try again.
 	}
 }
 
-// holding returns a view in which the parts from first to last are committed. It
+// holding returns a view in which a file is committed. It
 // waits for a single part that the playlist hints at, and for nothing else.
-func (s *hls) holding(ctx context.Context, id room.ID, first, last feed.Part) (v *view, err error) {
+func (s *hls) holding(ctx context.Context, id room.ID, f file) (v *view, err error) {
+	first, last := f.first, f.last
 	hinted := func() bool { return first == last && last == v.Next && !v.Ended }
 	if v = s.heads.known(id); v == nil || (last >= v.Next && !hinted()) {
 		if v, err = s.heads.fresh(ctx, id); err != nil {
@@ -336,7 +316,7 @@ func (s *hls) holding(ctx context.Context, id room.ID, first, last feed.Part) (v
 			return nil, err
 		}
 	}
-	if last >= v.Next {
+	if last >= v.Next || !v.has(f.rendition) {
 		return nil, errNoFile
 	}
 	return v, nil
@@ -346,39 +326,4 @@ func (s *hls) block(ctx context.Context, id room.ID, part feed.Part) (*view, err
 	s.blocked.Add(1)
 	defer s.blocked.Add(-1)
 	return s.heads.await(ctx, id, part)
-}
-
-// parseName returns the parts that make up the file N.m4s or N.P.m4s.
-func parseName(file string) (first, last feed.Part, ok bool) {
-	stem, isMedia := strings.CutSuffix(file, ".m4s")
-	number, index, isPart := strings.Cut(stem, ".")
-	segment, ok := parseNumber(number)
-	first, last = feed.FirstPart(segment), feed.FirstPart(segment+1)-1
-	if !isPart {
-		return first, last, ok && isMedia
-	}
-	i, indexOK := parseNumber(index)
-	return first + feed.Part(i), first + feed.Part(i), ok && isMedia && indexOK && i < feed.PartsPerSegment
-}
-
-// parseReload returns the part that a blocking reload waits for. With no part
-// named, that is the segment's last; one past its end is the next segment's first.
-func parseReload(query string) (feed.Part, bool) {
-	segment, index, hasSegment, indexOK := uint64(0), uint64(feed.PartsPerSegment-1), false, true
-	for pair := range strings.SplitSeq(query, "&") {
-		switch name, value, _ := strings.Cut(pair, "="); name {
-		case "_HLS_msn":
-			segment, hasSegment = parseNumber(value)
-		case "_HLS_part":
-			index, indexOK = parseNumber(value)
-		}
-	}
-	return feed.FirstPart(segment) + feed.Part(min(index, feed.PartsPerSegment)), hasSegment && indexOK
-}
-
-// parseNumber takes only the spelling that our playlists use, so that a cache in
-// front holds each file once. 32 bits of segments last for 136 years.
-func parseNumber(s string) (uint64, bool) {
-	n, err := strconv.ParseUint(s, 10, 32)
-	return n, err == nil && (s == "0" || s[0] != '0')
 }

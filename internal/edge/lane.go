@@ -31,7 +31,7 @@ type lane struct{ hls *hls }
 // ServeHTTP answers a request for a file of a feed, and then stays with its
 // connection if it can.
 func (l lane) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	first := request{room.ID(r.PathValue("room")), r.PathValue("file"), r.URL.RawQuery}
+	first := request{room.ID(r.PathValue("room")), r.PathValue("file"), r.URL.RawQuery, acceptsGzip(r.Header.Get("Accept-Encoding"))}
 	if r.Method == http.MethodGet && r.Proto == "HTTP/1.1" && r.ContentLength == 0 && !r.Close {
 		if conn, buffered, err := http.NewResponseController(w).Hijack(); err == nil {
 			server := r.Context().Value(http.ServerContextKey).(*http.Server)
@@ -108,10 +108,14 @@ func parsePlain(b []byte) (r request, size int, ok bool) {
 		if !harmless(header) {
 			return r, 0, false
 		}
+		if name, value, _ := bytes.Cut(header, []byte(":")); bytes.EqualFold(name, []byte("Accept-Encoding")) {
+			r.gzip = acceptsGzip(string(value))
+		}
 	}
 	path, query, _ := strings.Cut(string(target), "?")
 	id, file, _ := strings.Cut(path, "/")
-	if r = (request{room.ID(id), file, query}); !r.room.Valid() || file == recordingName || strings.Contains(file, "/") || strings.Trim(file, ".") == "" {
+	r.room, r.file, r.query = room.ID(id), file, query
+	if _, isFile := parseFile(file); !isFile || !r.room.Valid() {
 		return r, 0, false
 	}
 	return r, len(head) + len("\r\n\r\n"), true

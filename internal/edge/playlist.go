@@ -27,17 +27,22 @@ const (
 	partWindow = 4
 )
 
-// livePlaylist renders the LL-HLS playlist of a head. It needs no more than the
+const (
+	// opening begins every media playlist. Players measure their patience in target durations: Apple's complain after 1.5
+	// without a new part, and Media3 gives up after 3.5. With twice a segment's length, both sit through a failover's 3 s.
+	opening  = "#EXTM3U\n#EXT-X-VERSION:9\n#EXT-X-TARGETDURATION:2\n#EXT-X-INDEPENDENT-SEGMENTS\n"
+	eventTag = "#EXT-X-PLAYLIST-TYPE:EVENT\n"
+	initTag  = "#EXT-X-MAP:URI=\"" + initName + "\"\n"
+	endTag   = "#EXT-X-ENDLIST\n"
+)
+
+// livePlaylist renders the LL-HLS playlist of one rendition. It needs no more than the
 // head's numbers: durations and names all follow from them.
-func livePlaylist(h *feed.Head) []byte {
-	whole := h.Next.Segment()
-	first := whole - min(whole, window)
-	b := fmt.Appendf(make([]byte, 0, 2048), "#EXTM3U\n#EXT-X-VERSION:9\n#EXT-X-TARGETDURATION:1\n"+
-		"#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=%.1f\n#EXT-X-PART-INF:PART-TARGET=%.5f\n"+
-		"#EXT-X-MEDIA-SEQUENCE:%d\n"+initTag, holdBack.Seconds(), h.Profile.Duration(0).Seconds(), first)
-	if gone := setBacks(h, 0, first); gone > 0 {
-		b = fmt.Appendf(b, "#EXT-X-DISCONTINUITY-SEQUENCE:%d\n", gone)
-	}
+func livePlaylist(h *feed.Head, rendition int) []byte {
+	first, whole := firstListed(h), h.Next.Segment()
+	b := fmt.Appendf(make([]byte, 0, 2048), opening+"#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=%.1f\n"+
+		"#EXT-X-PART-INF:PART-TARGET=%.5f\n", holdBack.Seconds(), h.Profile.Duration(0).Seconds())
+	b = appendSequence(b, h, first)
 	for part := feed.FirstPart(first); part < h.Next; part++ {
 		if part.Index() == 0 {
 			b = appendDate(b, h, part)
@@ -52,23 +57,45 @@ func livePlaylist(h *feed.Head) []byte {
 	if h.Ended {
 		return append(b, endTag...)
 	}
-	return fmt.Appendf(b, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"%d.%d.m4s\"\n", h.Next.Segment(), h.Next.Index())
+	b = fmt.Appendf(b, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"%d.%d.m4s\"\n", h.Next.Segment(), h.Next.Index())
+	// All renditions share a commit, so they end at the same part.
+	for other, last := 0, h.Next-1; other < len(h.Variants); other++ {
+		uri := folder(other) + liveName
+		if rendition > 0 {
+			uri = "../" + uri
+		}
+		if other != rendition {
+			b = fmt.Appendf(b, "#EXT-X-RENDITION-REPORT:URI=%q,LAST-MSN=%d,LAST-PART=%d\n", uri, last.Segment(), last.Index())
+		}
+	}
+	return b
+}
+
+// firstListed returns the first segment of the live playlists.
+func firstListed(h *feed.Head) uint64 { return h.Next.Segment() - min(h.Next.Segment(), window) }
+
+// appendSequence appends what comes before a playlist's first segment.
+func appendSequence(b []byte, h *feed.Head, first uint64) []byte {
+	return fmt.Appendf(b, "#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n"+initTag, first, setBacks(h, 0, first))
 }
 
 // withStart returns a live playlist for a new viewer of a feed whose end is so far behind the present.
-func withStart(playlist []byte, behind time.Duration) []byte {
+//
+// The offset counts from the playlist's beginning. Shaka Player would keep one from its end as its delay for good.
+func withStart(h *feed.Head, live *text, behind time.Duration) *text {
 	if behind <= pausedAt || behind >= stalledAt {
-		return playlist
+		return live
 	}
-	start := fmt.Appendf(nil, "#EXT-X-START:TIME-OFFSET=-%.1f,PRECISE=YES\n%s", max(leastStart, startDelay-behind).Seconds(), initTag)
-	return bytes.Replace(playlist, []byte(initTag), start, 1)
+	listed := h.Profile.Start(h.Next) - h.Profile.Start(feed.FirstPart(firstListed(h)))
+	offset := max(0, listed-max(leastStart, startDelay-behind))
+	start := fmt.Appendf(nil, "#EXT-X-START:TIME-OFFSET=%.2f,PRECISE=YES\n%s", offset.Seconds(), initTag)
+	return &text{plain: bytes.Replace(live.plain, []byte(initTag), start, 1)}
 }
 
 // replayPlaylist lists every whole segment from the first. If the feed was cut short inside
 // a segment, that one's part follows under its own name, since no segment has those bytes.
 func replayPlaylist(h *feed.Head) []byte {
-	b := []byte("#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:1\n#EXT-X-PLAYLIST-TYPE:EVENT\n" +
-		"#EXT-X-MEDIA-SEQUENCE:0\n#EXT-X-INDEPENDENT-SEGMENTS\n" + initTag)
+	b := appendSequence([]byte(opening+eventTag), h, 0)
 	anchors := h.Anchors
 	for part := feed.Part(0); part < recorded(h); part += feed.PartsPerSegment {
 		if len(anchors) > 0 && anchors[0].Segment <= part.Segment() {
@@ -93,11 +120,6 @@ func recorded(h *feed.Head) feed.Part {
 	}
 	return feed.FirstPart(h.Next.Segment())
 }
-
-const (
-	initTag = "#EXT-X-MAP:URI=\"" + initName + "\"\n"
-	endTag  = "#EXT-X-ENDLIST\n"
-)
 
 // setBacks counts the segments, from one up to another, whose date is earlier than the end of the segment before.
 // That happens when the room clock is set back, and HLS allows it only at a discontinuity.

@@ -255,6 +255,9 @@ func (u *upstream) download(ctx context.Context, addr, path string) (answer, err
 		return answer{}, err
 	}
 	a := newAnswer(resp.Header.Get("Content-Type"), resp.Header.Get("Cache-Control"), body)
+	if a.contentType == playlistType {
+		a.playlist = &text{plain: body}
+	}
 	lease, _ := time.ParseDuration(resp.Header.Get(leaseHeader)) // Without one, it serves only those who had asked by then.
 	a.status, a.lease = resp.StatusCode, asked.Add(lease)
 	return a, nil

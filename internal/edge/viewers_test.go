@@ -154,7 +154,7 @@ func TestOnlyAFirstPlaylistInAPauseSaysWhereToStart(t *testing.T) {
 		for _, tt := range []struct {
 			behind time.Duration
 			offset string
-		}{{1400, ""}, {1800, "-1.6"}, {2500, "-0.9"}, {3300, "-0.3"}, {3400, "-0.3"}, {3600, ""}} {
+		}{{1400, ""}, {1800, "2.40"}, {2500, "3.10"}, {3300, "3.70"}, {3400, "3.70"}, {3600, ""}} {
 			time.Sleep(time.Until(o.head.End().Add(tt.behind * time.Millisecond).UTC()))
 			_, rest, _ := strings.Cut(get("r/index.m3u8").Body.String(), "#EXT-X-START:TIME-OFFSET=")
 			if offset, _, _ := strings.Cut(rest, ","); offset != tt.offset {

@@ -53,9 +53,6 @@ func parseListing(body []byte, base *url.URL, clock record.Clock) (*listing, err
 	if m.ServerControl != nil && m.ServerControl.PartHoldBack != nil && m.PartInf != nil {
 		l.holdBack, l.partTarget = *m.ServerControl.PartHoldBack, m.PartInf.PartTarget
 	}
-	if m.Start != nil {
-		l.startBack = max(0, -m.Start.TimeOffset)
-	}
 	var at record.Time
 	for i, s := range m.Segments {
 		if s.DateTime != nil {
@@ -63,6 +60,11 @@ func parseListing(body []byte, base *url.URL, clock record.Clock) (*listing, err
 		}
 		l.add(m.MediaSequence+i, s, at, base, i < len(m.Segments)-1)
 		at += s.Duration
+	}
+	if m.Start != nil {
+		if l.startBack = -m.Start.TimeOffset; l.startBack <= 0 { // It counts from the playlist's beginning.
+			l.startBack = max(0, length(l.pieces)-m.Start.TimeOffset)
+		}
 	}
 	l.reload = fmt.Sprintf("%s?_HLS_msn=%d&_HLS_part=%d", base.Path, l.next.Segment, l.next.Part)
 	return l, nil

@@ -1,0 +1,48 @@
+package edge
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/singleflight"
+
+	"kiteline.dev/kiteline/internal/feed"
+)
+
+// A view is one committed head, with its playlists rendered at most once.
+type view struct {
+	feed.Head
+	renditions []renditionView
+	// The replays' URIs are relative, so all renditions share them.
+	replay, keyframeReplay lazyText
+}
+
+// A renditionView is what an edge has done for the viewers of one rendition of a view.
+type renditionView struct {
+	live      lazyText
+	readAhead atomic.Bool // its last parts have been fetched
+	stocked   atomic.Bool // and all that a new viewer needs
+	stocking  singleflight.Group
+}
+
+func newView(head feed.Head) *view {
+	return &view{Head: head, renditions: make([]renditionView, renditions(&head))}
+}
+
+// has reports whether the feed has a rendition. Until its first part it has only the best.
+func (v *view) has(rendition int) bool { return rendition < len(v.renditions) }
+
+func (v *view) live(rendition int) *text {
+	return v.renditions[rendition].live.get(func() []byte { return livePlaylist(&v.Head, rendition) })
+}
+
+// A lazyText is a playlist that is rendered when it is first needed.
+type lazyText struct {
+	rendered sync.Once
+	text
+}
+
+func (l *lazyText) get(render func() []byte) *text {
+	l.rendered.Do(func() { l.plain = render() })
+	return &l.text
+}
