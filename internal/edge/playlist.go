@@ -28,7 +28,7 @@ const (
 )
 
 const (
-	// opening begins every media playlist. Players measure their patience in target durations: Apple's complain after 1.5
+	// opening begins the live playlists. Players measure their patience in target durations: Apple's complain after 1.5
 	// without a new part, and Media3 gives up after 3.5. With twice a segment's length, both sit through a failover's 3 s.
 	opening  = "#EXTM3U\n#EXT-X-VERSION:9\n#EXT-X-TARGETDURATION:2\n#EXT-X-INDEPENDENT-SEGMENTS\n"
 	eventTag = "#EXT-X-PLAYLIST-TYPE:EVENT\n"
@@ -95,7 +95,9 @@ func withStart(h *feed.Head, live *text, behind time.Duration) *text {
 // replayPlaylist lists every whole segment from the first. If the feed was cut short inside
 // a segment, that one's part follows under its own name, since no segment has those bytes.
 func replayPlaylist(h *feed.Head) []byte {
-	b := appendSequence([]byte(opening+eventTag), h, 0)
+	// An ended feed's replay keeps its bytes from build to build, as its segments do.
+	b := []byte("#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:1\n" + eventTag +
+		"#EXT-X-MEDIA-SEQUENCE:0\n#EXT-X-INDEPENDENT-SEGMENTS\n" + initTag)
 	anchors := h.Anchors
 	for part := feed.Part(0); part < recorded(h); part += feed.PartsPerSegment {
 		if len(anchors) > 0 && anchors[0].Segment <= part.Segment() {
