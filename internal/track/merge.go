@@ -129,6 +129,24 @@ func (m *merger) add(p Packet) {
 		return
 	}
 	q.packets, m.bytes = slices.Insert(q.packets, at, p), m.bytes+len(p.Payload)
+	if p.Codec.Kind() == media.Audio {
+		q.makeRoom(min(at+1, len(q.packets)-1))
+	}
+}
+
+// makeRoom moves audio earlier where it would run into the packets that follow it, going back from packet i.
+// A relay dates a packet by all that it has learned so far, so of two dates that conflict the later packet's is the better.
+// That does not hold across timestamps that went backward.
+func (q *queue) makeRoom(i int) {
+	for inserted := i - 1; i > 0; i-- {
+		p, next := &q.packets[i-1], &q.packets[i]
+		latest := next.Capture.Add(-Frame{Codec: p.Codec, Data: p.Payload}.Duration())
+		if p.Capture.Sub(latest) > audioEarly && p.Time <= next.Time {
+			p.Capture = latest
+		} else if i <= inserted {
+			return
+		}
+	}
 }
 
 // next returns the queue whose turn it is, or nil if all are empty. That is the earliest. But a decoder follows one

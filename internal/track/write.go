@@ -109,9 +109,11 @@ func (l *timeline) play(f Frame) {
 	if f.At-l.playedTo > audioEarly {
 		l.fill(f.At)
 	}
-	if f.At = max(f.At, l.playedAt+time.Millisecond); l.playedTo-f.At <= audioLate {
+	// Audio that has fallen further behind has no room before it. Its blocks overlap until it is in step again, for a player to catch up by.
+	if l.playedTo-f.At <= audioLate {
 		f.At = l.playedTo
 	}
+	f.At = max(f.At, min(l.playedTo, l.playedAt+time.Millisecond))
 	l.sound(f, spoken)
 }
 
