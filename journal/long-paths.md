@@ -58,8 +58,29 @@ Commit 3298f5c kept `content`, by mixing hardly anybody. This rule broke it in t
 | link | mixed late by | cause | now |
 |---|---|---|---|
 | 450 ms, with 100 ms of jitter | 335 to 368 ms, for 28 s | A much quicker round trip put the path's length in doubt, and its tracks still counted as converged until their next frame. A packet in between got bounds of 200 ms, which the mixer kept as the speaker's best. | Fixed, and not seen in two more sweeps. `TestAPathWhoseLengthComesIntoDoubtGivesNoNarrowStamp`. |
-| 380 ms, with a cap below the sender's rate | 300 to 341 ms, and once 382 in the thin profile | The cap's queue of 200 ms stands on the way up while a connection measures its path. The middle of its bounds is then 100 ms late, and the rule allows for 50. | A known issue. |
+| 380 ms, with a cap below the sender's rate | 300 to 341 ms, and once 382 in the thin profile | The cap's queue of 200 ms stands on the way up while a connection measures its path. The middle of its bounds is then 100 ms late, and the rule allows for 50. | [Fixed](#a-full-queue-drops-packets). |
 
 For the second, the mixer was made to remember the shortest long path of any of the speaker's connections, and to take the excess for a queue. That changed nothing: 1,241 breaches against 1,042.
 In the one case that was traced, the shortest path that any stamp had shown was already 880 ms, not 760. It was taken out. To allow 100 ms for everyone would leave out the audio of paths whose
-bounds are over 920 ms apart, which a long link's may be. The quickest round trip ever, sent on the trunk, or the uplink's loss, might tell. Neither was tried.
+bounds are over 920 ms apart, which a long link's may be.
+
+## A full queue drops packets
+
+The first attempt remembered *bounded* stamps. But a speaker who overruns their uplink from the start gets none on their first connection, which sees the queue for what it is. The wrong ones come from the next connection, which is made behind it.
+The defect was also wider than it had seemed: in virtual time, 50 ms each way behind a queue of 760 ms was mixed 585 ms late.
+
+| option | result |
+|---|---|
+| Mix 280 ms before the arrival, not 240 | Not built. It covers the lab's queue of 200 ms up to a round trip of 940 ms, and no deeper one. |
+| The speaker's quickest round trip ever | Not built. It needs a field on the trunk and in the cursors, and leaves out for good one who goes from Wi-Fi to a satellite. |
+| **The upper bounds of unbounded stamps.** They come from arrivals, so they are right, and the sender's clock carries them to the next connection. | Kept, for a deep buffer that drops nothing. Drift uses it up at 1 ms a second, and a new mixer lacks it. |
+| **The uplink's losses.** A queue that a sender keeps standing is full, and a keyframe overflows it. | Kept. It needs no memory of another connection. |
+| The same, with doubt only from three losses over 4% | 30 of 200 shows with 10% loss were mixed late: a second is too short to gather three. So a connection that was made while its speaker was sending starts in doubt. |
+
+An honest speaker loses nothing by that second, if they send sender reports: the mixer places them by the connection before. One who is over 520 ms away and loses over 4% is left out, once that memory has drifted. No promise covers such a link,
+and what they say is in their track. The test of the known issue had one connection, no losses and no earlier packets, which is [a path that is long only on the way up](../docs/limits.md#a-slow-video-encoder-behind-a-long-uplink-is-mixed-over-300-ms-late).
+It now plays the whole history, with any delay and depth, and a takeover.
+
+A sweep had 64 rooms of two, apps and stock clients, at 200, 300, 380 and 450 ms each way: with caps of 200, 270 and 330 kbit/s, and with 1% loss and 40 ms of jitter. Two relays and a mixer died in turn.
+It broke `content` 1,523 times before, and never after, nor in the thin profile (one run each). Of the uncapped guests' audio, 98.9% or more was in the feed in each group, against 99.4% before.
+

@@ -15,7 +15,7 @@ Eleven defects were thought unmendable.
 | A late PUT on S3 | No limit, and [mended](a-recovery-only-appends.md#the-fence), though a store that was away is one |
 | Late media after a recovery | [Mended](addenda.md#after-a-recovery) up to the last saved part. The rest is a limit. |
 | A first cell restored from before its first room | Stands, [on paper](bugs/a-cell-restored-from-before-its-service.md) |
-| Speech that is dated before a browser's sleep | Not examined, so it stays a known issue |
+| Speech that is dated before a browser's sleep | Refuted [but for two packets](bugs/silent-after-waking.md#down-to-two-packets), and mended |
 
 ## A dead downlink
 

@@ -64,6 +64,9 @@ func (s Stamp) After(d time.Duration) Stamp {
 	return s
 }
 
+// at returns the stamp of what was captured at a time on the sender's clock.
+func (s Stamp) at(t SenderTime) Stamp { return s.After(t.Sub(s.Sender)) }
+
 // Video that seems to lag its audio by less than minEncoding may only be jittery. By more than maxEncoding, a report is wrong.
 const minEncoding, maxEncoding = 40 * time.Millisecond, 2 * time.Second
 

@@ -522,9 +522,46 @@ func TestAStillScreenIsPlacedWheneverItsAnswersCome(t *testing.T) {
 }
 
 func TestAListenerThatIgnoresChecksTooIsSoonMixed(t *testing.T) {
-	bug := knownbug.Expect(t, "A sender that answers no ICE checks depends on its RTCP")
 	if !soonPlaced(false) {
-		bug.Errorf("on a perfect link, nothing of the first 3 s is placed")
+		t.Error("on a perfect link, nothing of the first 3 s is placed")
+	}
+}
+
+// unanswered plays 10 s of a listener that completes no round trip. It begins to send some time after its handshake,
+// and meets a queue from some time after that. It returns how much is placed, and how far from its capture.
+func unanswered(start, queuedFrom, queue time.Duration) (placed, worst time.Duration) {
+	line := newPipeline()
+	var reported clock.Time
+	for age := time.Duration(0); age < 10*time.Second; age += 20 * ms {
+		now := epoch.Add(start + age + 40*ms + when(age >= queuedFrom, queue))
+		for reported = max(reported, epoch); reported < now; reported = reported.Add(150 * ms) {
+			line.SentReport(true)
+		}
+		if s := line.packet(now, rtc.Audio, rtc.Seq(age/ms), uint32(8*age/ms)); !s.Unbounded {
+			placed, worst = placed+20*ms, max(worst, s.Capture.Sub(epoch.Add(start+age)).Abs())
+		}
+	}
+	return placed, worst
+}
+
+func TestAPromptStartVouchesForNoLaterQueue(t *testing.T) {
+	for _, queue := range []time.Duration{100 * ms, 250 * ms, 400 * ms, 4 * time.Second} {
+		for _, from := range []time.Duration{0, 20 * ms, 500 * ms, 5 * time.Second} {
+			if _, worst := unanswered(0, from, queue); worst > tolerance {
+				t.Errorf("with a queue of %v from %v on, audio is placed %v from its capture", queue, from, worst)
+			}
+		}
+	}
+}
+
+// The relay gets the same packets at the same times from both.
+func TestAListenerThatIgnoresChecksAndStartsLateIsSoonMixed(t *testing.T) {
+	bug := knownbug.Expect(t, "Media that begins after a pause is left out until a round trip ends")
+	if _, worst := unanswered(0, 0, time.Second); worst > tolerance {
+		t.Errorf("behind a queue, audio is placed %v from its capture", worst)
+	}
+	if placed, _ := unanswered(time.Second, 0, 0); placed < 7*time.Second {
+		bug.Errorf("on a perfect link, %v of 10 s is placed", placed)
 	}
 }
 

@@ -35,14 +35,16 @@ const (
 	ignoredReports    = 20
 	ignoredByReceiver = 200
 	handshakeMultiple = 10
+	// No media can leave a sender before its handshake has ended. So a frame that comes within promptStart of that has met no longer queue.
+	promptStart = 300 * time.Millisecond
 
 	// A sender that has echoed none of our reports for echoGap is sent ICE checks, but no sooner than checkGap after its last answer.
 	echoGap  = 2 * time.Second
 	checkGap = 500 * time.Millisecond
 	// Audio that comes late after a silence is looked into for resumeProbing. If it is still late then, that is a queue.
 	resumeProbing = time.Second
-	// Audio that is tooLate by its stamp has missed every deadline of a live feed.
-	tooLate = time.Second
+	// Audio that seems tooLate would be too far from its place, if that were only because its timestamps had stood still.
+	tooLate = 250 * time.Millisecond
 )
 
 // DefaultRTT stands in for an RTT that has not been measured.
@@ -73,6 +75,7 @@ type Connection struct {
 	early  [rtc.Kinds]earlyReport
 
 	path      path
+	uplink    uplink
 	minRTT    time.Duration // DefaultRTT before the first echo
 	echoed    bool
 	steady    int           // how many frames in a row have had a steady delay
@@ -85,8 +88,11 @@ type Connection struct {
 	idleAt    clock.Time    // when the sender was first heard in the latest silence of their audio
 	awayAt    clock.Time    // when they were first known to send to the other relay in that silence
 	resumedAt clock.Time    // when that silence ended
-	resumedIn clock.Time    // the transit of the packet that ended it
+	burstAt   clock.Time    // the last frame of the burst that ended it
+	burstIn   clock.Time    // and its transit
 
+	securedAt  clock.Time // the end of the handshake
+	promptAt   clock.Time // the last frame that was as quick as the first of a prompt track
 	echoedAt   clock.Time // the last echo of a report
 	exactAt    clock.Time // the last that came with a sender report
 	answeredAt clock.Time // the last answer to an ICE check
@@ -105,10 +111,11 @@ type earlyReport struct {
 // NewConnection returns the state of a connection whose DTLS handshake has just ended, and took so long.
 func NewConnection(now clock.Time, audio rtc.Codec, handshake time.Duration) Connection {
 	return Connection{
-		tracks:  [rtc.Kinds]track{rtc.Audio: {codec: audio}, rtc.Video: {codec: rtc.H264}},
-		path:    path{least: handshake},
-		minRTT:  DefaultRTT,
-		echoDue: now.Add(handshakeMultiple * (handshake + DefaultRTT)),
+		tracks:    [rtc.Kinds]track{rtc.Audio: {codec: audio}, rtc.Video: {codec: rtc.H264}},
+		path:      path{least: handshake},
+		minRTT:    DefaultRTT,
+		securedAt: now,
+		echoDue:   now.Add(handshakeMultiple * (handshake + DefaultRTT)),
 	}
 }
 
@@ -146,14 +153,14 @@ func (c *Connection) Resuming(now clock.Time) bool {
 	return now.Sub(c.resumedAt) < resumeProbing && now.Sub(c.exactAt) > settleTime
 }
 
-// MayBeFresh reports whether an audio packet, which has just been given its timestamp and stamp, seems seconds old
+// MayBeFresh reports whether an audio packet, which has just been given its timestamp and stamp, seems old
 // only for lack of what [Connection.Resuming] waits for. See [Refresh]. The first after the silence does not count, nor any
 // in a burst with it: they may have been on their way when the sender was suspended, and the timestamps would not show it.
 func (c *Connection) MayBeFresh(now clock.Time, ticks int64, s Stamp) bool {
 	if s.Unbounded || now.Sub(s.Latest()) < tooLate || !c.Resuming(now) {
 		return false
 	}
-	since, gained := now.Sub(c.resumedAt), c.resumedIn.Sub(now-c.tracks[rtc.Audio].codec.Time(ticks))
+	since, gained := now.Sub(c.burstAt), c.burstIn.Sub(now-c.tracks[rtc.Audio].codec.Time(ticks))
 	return since >= rttJitter && gained <= since && -gained <= maxJump
 }
 
@@ -189,6 +196,11 @@ func (c *Connection) WantsReport(now clock.Time, ssrc uint32) bool {
 
 func (c *Connection) believed(now clock.Time) bool {
 	return now > c.echoDue && (c.ignored >= ignoredByReceiver || c.ignored >= ignoredReports && !c.mayYetEcho())
+}
+
+// provenByHandshake reports whether a sender that has completed no other round trip is still as quick as it was just after its handshake.
+func (c *Connection) provenByHandshake(now clock.Time) bool {
+	return !c.echoed && c.answeredAt == 0 && c.ignored >= ignoredReports && now.Sub(c.promptAt) < MaxFrameGap
 }
 
 // Assumed returns how much older than its stamps a track's packets may be. In a sender
@@ -379,8 +391,12 @@ func (c *Connection) layer(codec rtc.Codec, ssrc uint32) *track {
 }
 
 func (c *Connection) start(now clock.Time, t *track, h rtc.Header) {
+	if c.awayAt != 0 && c.uplink.provenAt == 0 {
+		c.uplink.provenAt = now.Add(lossProbation) // The speaker was sending elsewhere while the path was measured.
+	}
 	t.started, t.ssrc, t.ticks, t.seq = true, h.SSRC, int64(h.Time), -unknown
 	t.resume(now)
+	t.prompt = now.Sub(c.securedAt) <= promptStart
 	for _, r := range c.early {
 		if r.SSRC == h.SSRC && r.at != 0 {
 			t.updated = r.at
@@ -392,7 +408,9 @@ func (c *Connection) start(now clock.Time, t *track, h rtc.Header) {
 // frame takes in a new frame. Its transit is its arrival time less its media time.
 func (c *Connection) frame(now clock.Time, t *track, transit clock.Time) {
 	if t.drift(now); t == &c.tracks[rtc.Audio] && now.Sub(t.heard) > maxJump {
-		c.resumedAt, c.resumedIn = now, transit
+		c.resumedAt, c.burstAt, c.burstIn = now, now, transit
+	} else if t == &c.tracks[rtc.Audio] && c.burstIn.Sub(transit) > now.Sub(c.burstAt) {
+		c.burstAt, c.burstIn = now, transit // It has come at over twice the pace of speech.
 	}
 	// Behind a queue, timestamps that jump forward stay within the bounds. But a queue drains by degrees.
 	if t.run >= steadyFrames && t.level.Sub(transit) > maxJump && now.Sub(t.heard) < MaxFrameGap {
@@ -414,7 +432,10 @@ func (c *Connection) frame(now clock.Time, t *track, transit clock.Time) {
 		w.echo(w.answer)
 		w.answeredAt = 0
 	}
-	if (w.frames >= believedFrames || t.offset.width() > longRTT) && c.believed(now) {
+	if t.prompt && transit.Sub(t.offset.hi) <= rttJitter {
+		c.promptAt = now
+	}
+	if (w.frames >= believedFrames || t.offset.width() > longRTT) && (c.believed(now) || c.provenByHandshake(now)) {
 		w.echo(c.minRTT)
 	}
 	if w.echoed && !t.exact && c.steady >= steadyFrames {
@@ -450,9 +471,9 @@ func (c *Connection) converge(now clock.Time, t *track) {
 	width, waited := t.offset.width(), now.Sub(t.wideAt)
 	unqueued, short := width <= c.minRTT+rttJitter, width <= longRTT+2*rttJitter
 	switch {
-	case c.path.explains(width):
+	case c.path.explains(width) && !c.mayHideQueue(now, width):
 		t.converged = true
-	case width > maxWidth:
+	case width > maxWidth || c.path.long() && c.mayHideQueue(now, width):
 		t.converged, t.wideAt = false, now
 	case unqueued && (short || waited >= settleTime), waited >= 2*settleTime:
 		t.converged = true
@@ -464,8 +485,8 @@ func (c *Connection) width(now clock.Time, t *track) (width time.Duration, longP
 	switch width = t.offset.width(); {
 	case t.converged && c.path.explains(width):
 		return max(width, c.path.least), true
-	case !t.converged && c.path.long() && c.path.least > maxPath:
-		return c.path.least, false // for the speaker's own track, since none of it is mixed
+	case !t.converged && c.path.long() && c.path.least > safeWidth:
+		return c.path.least, false // for the speaker's own track
 	case !t.converged:
 		width = min(c.minRTT, longRTT)
 	case !t.exact:

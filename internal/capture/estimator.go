@@ -13,12 +13,23 @@ import (
 // are placed at once and as precisely as before, even if its own bounds have met only queues.
 type Estimator struct {
 	best [rtc.Kinds]Stamp
+	// quickest has the earliest upper bound among the Unbounded stamps. A speaker who overruns their uplink from the start
+	// gets no other kind, and only their first packets show that a later connection has taken a queue for its path.
+	quickest [rtc.Kinds]Stamp
 }
 
 // Observe takes in the stamp of a packet, from any of the speaker's connections.
 func (e *Estimator) Observe(kind rtc.Kind, s Stamp) {
-	if s.Sender == 0 || s.Unbounded {
+	if s.Sender == 0 {
 		return
+	}
+	if quickest := &e.quickest[kind]; s.Unbounded {
+		if quickest.Sender == 0 || s.Latest() < quickest.at(s.Sender).Latest() {
+			*quickest = s
+		}
+		return
+	} else if quickest.Sender != 0 && contradict(s, quickest.at(s.Sender)) {
+		*quickest = Stamp{}
 	}
 	known, consistent := e.predict(kind, s)
 	if consistent && s.Error > known.Error {
@@ -36,7 +47,7 @@ func (e *Estimator) predict(kind rtc.Kind, s Stamp) (Stamp, bool) {
 	if best.Sender == 0 || s.Sender == 0 {
 		return Stamp{}, false
 	}
-	known := best.After(s.Sender.Sub(best.Sender))
+	known := best.at(s.Sender)
 	return known, !contradict(s, known)
 }
 
@@ -60,6 +71,11 @@ func (e *Estimator) Place(own, hindsight Stamp, tolerance time.Duration) Stamp {
 		}
 	}
 	if placed.LongPath {
+		for _, quickest := range e.quickest {
+			if known := quickest.at(placed.Sender); quickest.Sender != 0 && placed.Sender != 0 && !contradict(placed, known) {
+				placed = intersect(placed, known)
+			}
+		}
 		return placed
 	}
 	// A sender's clock that stepped back at a move looks just like a queue on the new

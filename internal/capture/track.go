@@ -32,6 +32,7 @@ type track struct {
 	updated     clock.Time // drift is allowed for up to here
 	wideAt      clock.Time // when offset was last too wide to be of any use
 	converged   bool
+	prompt      bool       // its first frame came within promptStart of the handshake, and there has been no discontinuity since
 	proven      clock.Time // offset.hi, but for any slip that no round trip has confirmed
 	jumpedAfter rtc.Seq    // the last packet before a discontinuity
 	pausedAfter rtc.Seq    // and before a pause
@@ -120,5 +121,5 @@ func (t *track) restart() {
 		t.senderBefore = t.senderOffset()
 	}
 	t.offset, t.jumpedAfter, t.wideAt = interval{-unknown, unknown}, t.seq, t.updated
-	t.converged, t.reported, t.exact, t.toDate, t.run = false, false, false, 0, 0
+	t.converged, t.prompt, t.reported, t.exact, t.toDate, t.run = false, false, false, false, 0, 0
 }

@@ -105,12 +105,12 @@ func TestABrowserThatWakesLosesOnlyTwoPackets(t *testing.T) {
 
 // The first packets may as well be the last from before the sleep, so the mix leaves them out, and the track has them there.
 func TestABrowsersFirstWordAfterItWakesIsMixedOrInItsTrack(t *testing.T) {
-	expectKeptOnWaking(t, 500*ms, 250*ms, t.Errorf)
+	expectKeptOnWaking(t, 500*ms, 40*ms, t.Errorf)
 	expectKeptOnWaking(t, 7*time.Second, 40*ms, t.Errorf)
 }
 
 func TestABrowsersFirstWordAfterItWakesIsPlaced(t *testing.T) {
-	bug := knownbug.Expect(t, "The first moment of speech after a browser wakes is saved before its sleep")
+	bug := knownbug.Expect(t, "The first 40 ms of speech after a browser wakes are saved before its sleep")
 	expectKeptOnWaking(t, 7*time.Second, -1, bug.Errorf)
 }
 
@@ -192,6 +192,8 @@ func TestNothingFromBeforeASleepIsSavedAfterIt(t *testing.T) {
 		for captured, off := range w.kept() {
 			if captured < woke && off <= 20*ms {
 				inPlace++
+			} else if captured.Sub(woke) > 40*ms && off > 20*ms {
+				t.Errorf("behind %v that was held, the audio of %v after the sleep is %v from its place", held, captured.Sub(woke), off)
 			}
 		}
 		if want := int(held / (20 * ms)); inPlace != want {

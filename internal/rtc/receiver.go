@@ -149,6 +149,9 @@ func (r *Receiver) NoteReport(now clock.Time, m Message) {
 	r.report, r.reportAt = m.Reading.NTP, now
 }
 
+// Expected returns how many packets the sender has sent, as far as their numbers show.
+func (r *Receiver) Expected() int64 { return int64(r.losses.expected) }
+
 // Report says how the stream has arrived. It is worth sending once SSRC is not 0.
 func (r *Receiver) Report(now clock.Time) Reception {
 	l := &r.losses

@@ -20,6 +20,17 @@ One whose downlink alone takes over 550 ms from the start is left out too, thoug
 **Test.** `TestASenderWithoutRTCPIsPlacedSoonAfterAJoinAndAMove` and `TestAStandingQueueMisplacesNothingOfAnEncodersAndLetsNoMutedSpeechOut` in internal/relay.
 `TestASenderWithoutSenderReportsLosesLittleAtAMove`, `TestASenderWithoutRTCPIsMixedNearItsCapture` and `TestAListenerThatSendsNoReportsIsSoonMixed` showed the bugs, and their senders now answer checks.
 
+## The handshake is a round trip too
+
+A listener that ignored the checks as well, and sent no reports, still waited 20 to 30 s. But no media leaves a sender before its handshake has ended. So a track whose first frame comes within 300 ms of that has met no longer queue,
+and counts once 20 reports have been ignored, for as long as its frames stay that quick. To believe such a sender outright would bring back the frame that was [3.9 s late](../capture-times.md#what-went-wrong-on-the-way), behind a queue that began a moment later.
+Checks during the handshake would show who ignores them, but not whether they are behind a queue, so they were not built.
+
+After a move, video is now bounded by the end of the old stream, as audio was. With the middle of those bounds, pictures were 67 ms early, so a camera is taken to keep its pace.
+
+**Test.** `TestAListenerThatIgnoresChecksTooIsSoonMixed`, `TestAPromptStartVouchesForNoLaterQueue` and `TestASenderThatIgnoresChecksLosesLittleVideoAtAMove`.
+A track that begins after a pause is [a limit](../../docs/limits.md#media-that-begins-after-a-pause-is-left-out-until-a-round-trip-ends).
+
 ## What cannot be had
 
 A sender that ignores the checks too completes no round trip after its handshake. Its packets arrive at the same times whether a queue of 500 ms has formed or its timestamps have slipped back by as much, and whether it began

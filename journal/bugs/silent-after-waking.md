@@ -62,7 +62,17 @@ The known bug's test then passes. But the error moves to the packets that were o
 | 10 | 9 | 10 |
 
 Numbers and timestamps run on evenly across the sleep, so a later packet tells how long that was, and not where it lay.
-The trace of a real browser above had one packet held, where the attempt gains nothing. It is not adopted, and the issue stays open.
+The trace of a real browser above had one packet held, where the attempt gains nothing. It is not adopted.
 
 At first it seemed to misplace nothing, because the test's model of the mix took packets that came 7 s late, and so they never reached the track.
 `TestNothingFromBeforeASleepIsSavedAfterIt` now fails with it.
+
+## Down to two packets
+
+Two of the three cases were no twins, and are mended.
+
+- **Behind held packets,** the pace was measured from the burst's first packet, so as much fresh speech as had been held passed for old: 9 packets behind 10. It is now measured from the burst's last.
+- **After a short sleep,** audio was marked only if it seemed a second old, and up to 250 ms was misplaced. It is now marked from 250 ms on. The price is that a queue of that depth, if it forms in a silence,
+  keeps up to a second of a stock client's audio out of the mix. Much of that would have missed its deadline.
+
+The first two packets are [a limit](../../docs/limits.md#the-first-40-ms-of-speech-after-a-browser-wakes-are-saved-before-its-sleep): a good link's 20 ms of jitter makes them the twins of two held ones.

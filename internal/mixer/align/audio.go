@@ -12,7 +12,6 @@ const maxConcealed = 120 * 48
 // An audioTrack is one stream's audio.
 type audioTrack struct {
 	inbox
-	run     audioRun
 	decoder media.AudioDecoder
 	// expected is the frame that would follow the last one decoded: it has a place and an RTP time, but no
 	// samples. It is zero unless that one was Opus, so that the decoder can conceal a loss after it.
@@ -33,7 +32,7 @@ func (t *audioTrack) lostBefore(p *packet) int64 {
 func (s *stream) decodeAudio(to *speaker, g *grid, report *Report) (due, late int) {
 	t := &s.audio
 	t.place(&to.estimator, audioFit)
-	to.placeByHandover(s)
+	to.placeByHandover(&t.inbox, audioFit)
 	due = t.due(g.at.Add(g.length() + audioSlack))
 	for i := range due {
 		if placed := t.packets[i].placed; placed.Unbounded || placed.Capture < g.at.Add(-audioSlack) {

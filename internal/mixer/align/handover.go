@@ -14,45 +14,67 @@ const (
 	maxHandover = 250 * time.Millisecond
 )
 
-// An audioRun is the latest of a stream's audio that has no gap. Its packets have no payloads.
-type audioRun struct{ first, last trunk.Packet }
+// A run is the latest of a track's packets that have no gap between them. They have no payloads.
+type run struct {
+	first, last trunk.Packet
+	interval    time.Duration // between its last two frames, if it is video
+}
 
-func (r *audioRun) add(p trunk.Packet) {
-	if p.Payload = nil; r.last.Capture != 0 && p.Seq <= r.last.Seq {
+func (r *run) add(p *trunk.Packet) {
+	if len(p.Payload) == 0 || r.last.Capture != 0 && p.Seq <= r.last.Seq {
 		return
 	}
-	if p.Capture.Sub(r.last.Capture).Abs() > capture.MaxFrameGap {
-		r.first = p
+	gap := p.Capture.Sub(r.last.Capture).Abs() > capture.MaxFrameGap
+	if p.Video && p.Time > r.last.Time && !gap {
+		r.interval = min(capture.MaxFrameGap, time.Duration(p.Codec().Time(p.Time-r.last.Time)))
 	}
-	r.last = p
+	r.last = *p
+	if r.last.Payload = nil; gap {
+		r.first = r.last
+	}
 }
 
-// implied returns the stamp of an audio packet by that of another in its stream.
+// implied returns the stamp of a packet by that of another in its track.
 func implied(p, by *trunk.Packet) capture.Stamp {
-	return by.After(time.Duration(float64(p.Time-by.Time) * float64(time.Second) / float64(by.AudioRate())))
+	return by.After(time.Duration(by.Codec().Time(p.Time - by.Time)))
 }
 
-// placeByHandover places the audio that a speaker's new relay can neither bound nor date, as when their downlink is dead.
+// placeByHandover places a track's packets if the speaker's new relay can neither bound nor date them, as when their downlink is dead.
 //
 // A speaker sends on one stream at a time. So a run that begins as another ends was captured after that one's last packet.
-func (s *speaker) placeByHandover(to *stream) {
-	first := to.audio.run.first
+func (s *speaker) placeByHandover(to *inbox, f fit) {
+	first := &to.run.first
 	if !first.Unbounded || first.Sender != 0 {
 		return
 	}
-	latest := min(first.Latest(), implied(&first, &to.audio.run.last).Latest())
-	for _, from := range s.streams {
-		before := &from.audio.run
-		width := latest.Sub(before.last.Earliest())
-		if from == to || before.last.Unbounded || before.last.Capture.Sub(before.first.Capture) < minStay || latest <= before.last.Capture || width > maxHandover {
-			continue
-		}
-		first.Stamp = capture.Stamp{Capture: latest.Add(-width / 2), Error: width / 2}
-		for i := range to.audio.packets {
-			if p := &to.audio.packets[i]; p.placed.Unbounded && p.Unbounded && p.Sender == 0 && p.Seq >= first.Seq {
-				p.placed = audioFit.place(&s.estimator, p.Stamp, implied(&p.Packet, &first))
+	for _, st := range s.streams {
+		from := &st.audio.inbox
+		if first.Video {
+			only := st.layer(trunk.OnlyLayer)
+			if only == nil {
+				continue
 			}
+			from = &only.inbox
 		}
-		return
+		if start, ok := to.run.startAfter(&from.run); ok && from != to {
+			for i := range to.packets {
+				if p := &to.packets[i]; p.placed.Unbounded && p.Unbounded && p.Sender == 0 && p.Seq >= first.Seq {
+					p.placed = f.place(&s.estimator, p.Stamp, implied(&p.Packet, &start))
+				}
+			}
+			return
+		}
 	}
+}
+
+// startAfter returns a run's first packet with the bounds that the run before it gives, unless those are too wide.
+// A camera is taken to keep its pace across the move.
+func (r *run) startAfter(before *run) (first trunk.Packet, ok bool) {
+	first = r.first
+	latest := min(first.Latest(), implied(&first, &r.last).Latest())
+	width := latest.Sub(before.last.Earliest())
+	width = max(width-before.interval, min(width, 2*before.last.Error))
+	stayed := before.last.Capture.Sub(before.first.Capture) >= minStay
+	first.Stamp = capture.Stamp{Capture: latest.Add(-width / 2), Error: width / 2}
+	return first, !before.last.Unbounded && stayed && latest > before.last.Capture && width <= maxHandover
 }

@@ -47,6 +47,7 @@ func (l *layer) continuesWithin(from, to clock.Time) bool {
 // behind a gap stay, until it is filled or a keyframe passes them.
 func (l *layer) decode(to *speaker, g *grid, report *Report) {
 	l.place(&to.estimator, g.videoFit())
+	to.placeByHandover(&l.inbox, g.videoFit())
 	l.skipStale(g.at.Add(-stale))
 	packets, due, done := l.packets, l.due(g.frame(g.frames-1).Add(g.window)), 0
 	for i := 0; i < due; {

@@ -14,6 +14,9 @@ import (
 func (s *sender) playAlone(t *testing.T, seed uint64) { s.playAloneIn(t, feed.Standard, seed) }
 
 func (s *sender) playAloneIn(t *testing.T, profile feed.Profile, seed uint64) {
+	if s.overrun > 0 {
+		s.up = append(s.up, episode{from: 200 * ms, to: 2 * showLength, depth: s.overrun})
+	}
 	if s.farUp+s.farDown > 0 {
 		s.up, s.down = append(s.up, standing(s.farUp)...), append(s.down, standing(s.farDown)...)
 	}
@@ -25,6 +28,10 @@ func (s *sender) playAloneIn(t *testing.T, profile feed.Profile, seed uint64) {
 		conns, from = append(conns, s.connect(from, to)), to
 	}
 	s.link = func(p *sending, _ *rand.Rand) { s.carry(p, conns) }
+	if s.takeOverAt > 0 {
+		s.rig.runTo(s.takeOverAt)
+		s.rig.takeOver()
+	}
 	s.rig.runTo(showLength)
 }
 
@@ -201,13 +208,58 @@ func TestASenderThatIgnoresChecksLosesLittleAtAMove(t *testing.T) {
 	}
 }
 
-// The connection was made behind the queue, as a standby's is if its speaker already overruns their uplink.
+func TestASenderThatIgnoresChecksLosesLittleVideoAtAMove(t *testing.T) {
+	forFirstSeeds(t, *seeds/5, func(t *testing.T, seed uint64) {
+		profile := []feed.Profile{feed.Standard, feed.Thin}[seed%2]
+		stays := &sender{client: echoOnly, delay: 20 * ms}
+		moves := &sender{client: echoOnly, delay: 20 * ms, moves: []time.Duration{12 * second}}
+		stays.playAloneIn(t, profile, seed)
+		moves.playAloneIn(t, profile, seed)
+		pause := func(s *sender) time.Duration { return s.longestPause[media.Video] }
+		if pause(moves) > pause(stays)+400*ms || moves.worst > maxShift {
+			t.Errorf("the picture stands for %v, and for %v without the move; frames are up to %v off", pause(moves), pause(stays), moves.worst)
+		}
+	})
+}
+
+// overrunning draws a far sender whose uplink has a standing queue, and who moves to a connection that was made behind it.
+func overrunning(random *rand.Rand) *sender {
+	s := &sender{client: client(random.IntN(int(whip))), answers: true, offset: time.Hour, moves: []time.Duration{6*second + upTo(random, 8*second)}}
+	s.farDown = 50*ms + upTo(random, 400*ms)
+	s.farUp, s.overrun = s.farDown, 100*ms+upTo(random, second-2*s.farDown-100*ms)
+	return s
+}
+
+// A new mixer may know nothing of the first connection, so only the losses show the queue.
 func TestAFullUplinkOnALongPathIsMixedNearItsCapture(t *testing.T) {
-	bug := knownbug.Expect(t, "A far speaker who overruns their uplink can be mixed over 300 ms late")
-	s := &sender{client: app, answers: true, farUp: 580 * ms, farDown: 380 * ms}
-	if s.playAlone(t, 1); s.worst > 350*ms {
-		t.Errorf("it was mixed %v from its capture", s.worst)
-	} else if s.worst > maxShift {
-		bug.Errorf("it was mixed %v from its capture", s.worst)
-	}
+	forSeeds(t, func(t *testing.T, seed uint64) {
+		s := overrunning(rand.New(rand.NewPCG(seed, 13)))
+		if seed == 0 {
+			s.client, s.farUp, s.farDown, s.overrun = app, 380*ms, 380*ms, 200*ms
+		}
+		s.dropEvery, s.takeOverAt = 10, s.moves[0]+time.Duration(seed%8)*second
+		if s.playAloneIn(t, []feed.Profile{feed.Standard, feed.Thin}[seed%2], seed); s.worst > maxShift {
+			t.Errorf("at %v each way and behind %v, client %d was mixed %v from its capture", s.farUp, s.overrun, s.client, s.worst)
+		}
+	})
+}
+
+// A deep buffer drops nothing for a long time, so only the speaker's first packets show the queue.
+func TestAQueueThatDropsNothingOnALongPathMisplacesNothing(t *testing.T) {
+	forFirstSeeds(t, *seeds/2, func(t *testing.T, seed uint64) {
+		s := overrunning(rand.New(rand.NewPCG(seed, 14)))
+		s.client = app
+		if s.playAlone(t, seed); s.worst > maxShift {
+			t.Errorf("at %v each way and behind %v, it was mixed %v from its capture", s.farUp, s.overrun, s.worst)
+		}
+	})
+}
+
+func TestALongPathThatLosesLittleIsMixedThroughAMove(t *testing.T) {
+	forFirstSeeds(t, *seeds/5, func(t *testing.T, seed uint64) {
+		s := &sender{client: client(seed % 2), answers: true, farUp: 450 * ms, farDown: 450 * ms, dropEvery: 50, moves: []time.Duration{12 * second}}
+		if s.playAlone(t, seed); s.worst > maxShift || s.longestPause[media.Audio] > 1500*ms || s.lastMixed < showLength-second {
+			t.Errorf("client %d was mixed up to %v off, with a pause of %v, until %v", s.client, s.worst, s.longestPause[media.Audio], s.lastMixed)
+		}
+	})
 }

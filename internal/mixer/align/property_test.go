@@ -80,6 +80,10 @@ type sender struct {
 	encoding        time.Duration // of each video frame
 	stall, up, down episodes      // in the sender itself, and on each direction of the path
 	moves           []time.Duration
+
+	overrun    time.Duration // a queue on the way up that stands from just after the first frames, so later connections are made behind it
+	dropEvery  int64         // its relays are told that one in so many packets had to be repaired
+	takeOverAt time.Duration // when a new mixer takes over, if the sender plays alone
 }
 
 type connection struct {
@@ -87,6 +91,9 @@ type connection struct {
 	base  [rtc.Kinds]uint32
 	skew  time.Duration // of its relay's room clock
 	keyed bool
+
+	packets int64
+	counted time.Duration // when its relay last counted the losses
 
 	asked   time.Duration // when its relay last requested sender reports
 	checked time.Duration // and sent an ICE check
@@ -108,7 +115,13 @@ func (s *sender) connect(from, to time.Duration) *connection {
 	random := s.rig.random
 	c := &connection{base: [rtc.Kinds]uint32{random.Uint32(), random.Uint32()}, skew: upTo(random, 10*ms) - 5*ms}
 	c.asked, c.checked, c.luck = -time.Hour, -time.Hour, rand.New(rand.NewPCG(uint64(c.base[0]), 0))
-	c.Connection = capture.NewConnection(origin.Add(from-time.Minute), rtc.PCMU, 4*s.delay+s.farUp+s.farDown)
+	far := s.farUp + s.farDown
+	if from > 0 {
+		far += s.overrun
+	}
+	if c.Connection = capture.NewConnection(origin.Add(from-time.Minute), rtc.PCMU, 4*s.delay+far); from > 0 {
+		c.Away(origin.Add(from - time.Minute))
+	}
 	for range 30 {
 		if c.SentReport(false); s.client == app {
 			c.RTCP(origin.Add(from-time.Minute), nil, &capture.Echo{RTT: s.leg(s.up, from) + s.leg(s.down, from)})
@@ -116,7 +129,7 @@ func (s *sender) connect(from, to time.Duration) *connection {
 	}
 	if c.SentReport(s.client != whip); s.answers {
 		for range 8 {
-			c.Answered(origin.Add(from-time.Minute), 2*s.delay+s.farUp+s.farDown)
+			c.Answered(origin.Add(from-time.Minute), 2*s.delay+far)
 		}
 	}
 	send := func(at time.Duration, echoes bool, kinds ...rtc.Kind) {
@@ -222,6 +235,10 @@ func (s *sender) carry(p *sending, conns []*connection) {
 	h := rtc.Header{SSRC: uint32(kind), Seq: rtc.Seq(p.Seq), Time: c.base[kind] + uint32(codecs[kind].Ticks(s.clock(p.truth.At)))}
 	p.relay = func(p *sending) bool {
 		p.Time, p.Stamp = c.Packet(origin.Add(p.arrives+c.skew), kind, h, false)
+		if c.packets++; s.dropEvery > 0 && p.arrives-c.counted >= 500*ms {
+			c.counted = p.arrives
+			c.Losses(origin.Add(p.arrives+c.skew), c.packets, c.packets/s.dropEvery)
+		}
 		s.requestReports(c, p.arrives)
 		s.check(c, p.arrives)
 		return true

@@ -110,6 +110,7 @@ type guest struct {
 	earliest, latest           time.Duration                        // the range of that, for audio
 	kept                       [media.Kinds]map[int64]time.Duration // how far from its capture each frame is, in the feed or else in the track
 	firstMixed, lastMixed      time.Duration
+	longestPause               [media.Kinds]time.Duration // between the captures of two frames that were mixed in a row, after the first 5 s
 }
 
 // A rig plays guests to an aligner in virtual time, and fails the test as soon
@@ -285,6 +286,9 @@ func (r *rig) count(seat int, kind media.Kind, t truth, at time.Duration) {
 	}
 	if !r.seats.Seat[seat].Live() {
 		r.t.Fatalf("at %v, seat %d is mixed though it is off air", at, seat)
+	}
+	if g.last[kind].At > 5*second {
+		g.longestPause[kind] = max(g.longestPause[kind], t.At-g.last[kind].At)
 	}
 	g.last[kind], g.worst = t, max(g.worst, (at-t.At).Abs())
 	if r.keeper != nil {

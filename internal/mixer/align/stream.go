@@ -29,10 +29,12 @@ const (
 type inbox struct {
 	packets []packet
 	next    int64 // packets before this are done with
+	run     run
 }
 
 // add keeps p unless it is a duplicate, and returns how many packets made way. The last part was composed for a time.
 func (in *inbox) add(p *trunk.Packet, composed clock.Time) (dropped int) {
+	in.run.add(p)
 	newest := p.Capture
 	if len(in.packets) > 0 {
 		newest = max(newest, in.packets[len(in.packets)-1].Capture) // A replay may come after what followed it.
@@ -126,9 +128,6 @@ func (s *stream) receive(from *speaker, p *trunk.Packet, engine media.Engine, co
 	}
 	if !p.Video {
 		from.estimator.Observe(rtc.Audio, p.Stamp)
-		if len(p.Payload) > 0 {
-			s.audio.run.add(*p)
-		}
 		return s.audio.add(p, composed)
 	}
 	from.estimator.Observe(rtc.Video, p.Stamp)
