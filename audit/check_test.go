@@ -21,7 +21,7 @@ func faultless() *record {
 	}
 	for n := range uint64(30) {
 		s := segment{Number: int(n), Captured: moment(n) * second, Keyframe: true, Joined: true,
-			Video: [2]uint64{n * 90000, (n + 1) * 90000}, Audio: [2]uint64{n * 48000, (n + 1) * 48000}}
+			Video: [2]uint64{n * 90000, (n + 1) * 90000}, Audio: [2]uint64{wholeBlocks(n * 48000), wholeBlocks((n + 1) * 48000)}}
 		for i := range s.Tones {
 			if s.Tones[i] = 1 << clockTone(s.Captured+moment(i)*frameLength); n < 10 {
 				s.Tones[i] |= 1

@@ -140,7 +140,7 @@ func middleGreys(c *manualCell, id room.ID, from, to int) []byte {
 
 // stillness returns the longest time for which the one camera of a standard room is frozen or missing, and for how long in all it is missing.
 func stillness(greys []byte) (longest, missing time.Duration) {
-	const frame = time.Second / 15
+	const frame = time.Second / 30
 	var still time.Duration
 	for i, grey := range greys {
 		if grey < 60 {

@@ -83,7 +83,7 @@ type sighting struct {
 func (c *cell) look(id room.ID, segment int) (s sighting) {
 	data := slices.Concat(download(c.t, c.file(id, "init.mp4")), download(c.t, c.file(id, fmt.Sprint(segment, ".m4s"))))
 	pixels := ffmpegFrom(c.t, data, "-i", "-", "-s", "160x90", "-pix_fmt", "rgb24", "-f", "rawvideo")
-	sound := ffmpegFrom(c.t, data, "-i", "-", "-ar", "8000", "-f", "s16le")
+	sound := ffmpegFrom(c.t, data, "-i", "-", "-ac", "1", "-ar", "8000", "-f", "s16le")
 	most := 0
 	for channel, p := range []person{ann, bob, cyd} {
 		area := 0

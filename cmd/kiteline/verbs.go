@@ -154,11 +154,22 @@ type roomCreateCmd struct {
 	Mixer    string       `placeholder:"NODE" help:"Start on this mixer, if it has room."`
 
 	WholeTracks bool `help:"Save all that each speaker sends in their own track, and not only what the mix leaves out."`
+
+	Portrait bool     `help:"Make the picture upright, for phones."`
+	Ladder   []string `placeholder:"WxH@FPS:KBPS" help:"The video renditions, best first. The default is 1280x720@30:2000,640x360@30:360."`
 }
 
 func (c *roomCreateCmd) Run(ctx context.Context) error {
 	ask := api.NewRoom{Profile: c.Profile, Engine: c.Engine, Speakers: c.Speakers, Site: c.Site, Relay: c.Relay, Mixer: c.Mixer}
-	ask.WholeTracks = c.WholeTracks
+	ask.WholeTracks, ask.Portrait = c.WholeTracks, c.Portrait
+	for _, text := range c.Ladder {
+		var r feed.Rung
+		if _, err := fmt.Sscanf(text+"\n", "%dx%d@%d:%d\n", &r.Width, &r.Height, &r.FrameRate, &r.BitRate); err != nil {
+			return fmt.Errorf("--ladder has %q, where a rung is its size, frames/s and kbit/s, such as 1280x720@30:2000", text)
+		}
+		r.BitRate *= 1000
+		ask.Ladder = append(ask.Ladder, r)
+	}
 	return operate(&c.operator,
 		func(cell *api.Client) (api.CreatedRoom, error) { return cell.CreateRoom(ctx, ask) },
 		func(w io.Writer, r api.CreatedRoom) {

@@ -213,7 +213,8 @@ func (u *update) open(ask api.NewRoom, alone bool, searched *ledger.Catalog) (ro
 	if p := u.Placement; p.Version > 0 {
 		asked := terms(ask)
 		asked.Booking.At = p.Booking.At
-		if asked.Profile != p.Profile || asked.Engine != p.Engine || asked.Booking != p.Booking {
+		sameLadder := slices.Equal(asked.Ladder, p.Ladder) || p.Ladder == nil // A room from before format 6 has none.
+		if asked.Profile != p.Profile || asked.Engine != p.Engine || asked.Booking != p.Booking || !sameLadder {
 			return p, refuse(api.KeyReused, "that idempotency key opened room %s, on other terms; use a new one", u.ID)
 		}
 		return p, nil
@@ -329,13 +330,17 @@ func missing(f ledger.File) *api.Error {
 
 // terms fills in what a request for a room leaves open.
 func terms(ask api.NewRoom) room.Placement {
-	return room.Placement{
+	p := room.Placement{
 		Profile: cmp.Or(ask.Profile, feed.Standard), Engine: cmp.Or(ask.Engine, room.Real),
 		Booking: room.Booking{
 			Speakers: cmp.Or(ask.Speakers, admission.UsualSpeakers), Relay: ask.Relay, Mixer: ask.Mixer, Site: ask.Site,
 			WholeTracks: ask.WholeTracks,
 		},
 	}
+	if p.Ladder = ask.Ladder; p.Engine == room.Real && p.Ladder == nil {
+		p.Ladder = feed.DefaultLadder(p.Profile, ask.Portrait)
+	}
+	return p
 }
 
 // admit gives a new room its nodes, and assumes it open if admission agrees.

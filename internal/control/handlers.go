@@ -73,6 +73,7 @@ func (s *server) describe(r ledger.Room) api.Room {
 	return api.Room{
 		ID: r.ID, Cell: s.cells.Name(), Profile: p.Profile, Engine: p.Engine, Speakers: r.Seats.Taken(),
 		Site: relay.Site, Relay: p.Relay.Node, Standby: p.Standby.Node, Mixer: p.Mixer.Node, WholeTracks: p.Booking.WholeTracks,
+		Ladder: p.Ladder,
 	}
 }
 

@@ -20,6 +20,9 @@ func (s *server) createRoom(ctx context.Context, in *struct {
 },
 ) (*output[api.CreatedRoom], error) {
 	key, ask := in.key(), cmp.Or(in.Body, &api.NewRoom{})
+	if err := ask.CheckLadder(); err != nil {
+		return nil, reply(refuse(api.BadRequest, "%v", err))
+	}
 	if err := s.cells.Standing(); err != nil {
 		return nil, reply(refuse(api.Unavailable, "%v", err))
 	}

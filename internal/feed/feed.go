@@ -44,7 +44,7 @@ const (
 // Valid reports whether p is a known profile.
 func (p Profile) Valid() bool { return p == Standard || p == Thin }
 
-// FrameRate returns the frames in a second, of speakers and of the feed alike.
+// FrameRate returns the frames in a second, of synthetic speakers and of a feed with no [Ladder]. Parts begin on these frames in any feed.
 func (p Profile) FrameRate() int {
 	if p == Thin {
 		return 5
@@ -57,6 +57,11 @@ func (p Profile) FrameRate() int {
 // first part gets the extra frame.
 func (p Profile) FirstFrame(part Part) uint64 {
 	return (uint64(part)*uint64(p.FrameRate()) + PartsPerSegment - 1) / PartsPerSegment
+}
+
+// Ticks returns where a part begins, on a clock whose rate is a multiple of the profile's frame rate. A ladder's frames count as one.
+func (p Profile) Ticks(part Part, rate int) uint64 {
+	return p.FirstFrame(part) * uint64(rate/p.FrameRate())
 }
 
 // FrameTime returns the media time of a feed frame.

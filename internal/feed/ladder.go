@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"image"
-	"slices"
 )
 
 // A Rung is the video of one rendition.
@@ -109,17 +108,8 @@ type Variant struct {
 // AudioOnly reports whether the rendition has no video.
 func (v Variant) AudioOnly() bool { return v.Width == 0 }
 
-// An Opening is what is saved with a feed's first part: an initialization section for each
-// rendition, best first, and their descriptions. Those lack their Init, and a feed with no ladder has none.
+// An Opening is what is saved of one rendition with a feed's first part.
 type Opening struct {
-	Inits    [][]byte
-	Variants []Variant
-}
-
-// Open has the head point at an opening's initialization sections, which have been saved in order at refs.
-func (h *Head) Open(o Opening, refs []Ref) {
-	h.Init, h.Variants = refs[0], slices.Clone(o.Variants)
-	for i := range h.Variants {
-		h.Variants[i].Init = refs[i]
-	}
+	Variant        // but for its Init
+	Section []byte // its initialization section
 }

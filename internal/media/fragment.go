@@ -24,10 +24,16 @@ const VideoClockRate = 90000
 // parameter sets, and of FLAC in one channel of 16 bits.
 func InitSection(sps, pps []byte, sampleRate uint32, minBlock, maxBlock uint16) ([]byte, error) {
 	sound := &flac.StreamInfo{MinBlockSize: minBlock, MaxBlockSize: maxBlock, SampleRate: sampleRate, ChannelCount: 1, BitDepth: 16}
-	init := fmp4.Init{Tracks: []*fmp4.InitTrack{
-		{ID: VideoTrack, TimeScale: VideoClockRate, Codec: &codecs.H264{SPS: sps, PPS: pps}},
-		{ID: AudioTrack, TimeScale: sampleRate, Codec: &codecs.FLAC{StreamInfo: sound}},
-	}}
+	return InitSectionOf(&codecs.H264{SPS: sps, PPS: pps}, &codecs.FLAC{StreamInfo: sound}, sampleRate)
+}
+
+// InitSectionOf returns the initialization section of a rendition. With no video, it has only the audio track.
+func InitSectionOf(video *codecs.H264, audio codecs.Codec, sampleRate uint32) ([]byte, error) {
+	var init fmp4.Init
+	if video != nil {
+		init.Tracks = append(init.Tracks, &fmp4.InitTrack{ID: VideoTrack, TimeScale: VideoClockRate, Codec: video})
+	}
+	init.Tracks = append(init.Tracks, &fmp4.InitTrack{ID: AudioTrack, TimeScale: sampleRate, Codec: audio})
 	var buf seekablebuffer.Buffer
 	err := init.Marshal(&buf)
 	return buf.Bytes(), err

@@ -49,6 +49,24 @@ type Engine interface {
 	NewEncoder() Encoder
 }
 
+// A Laddered is an Engine that may make several renditions, faster than its profile's frame rate. Its Encoders are Bundlers.
+type Laddered interface {
+	// Openings describes the renditions, best first. There are none for a room with no ladder.
+	Openings() []feed.Opening
+	// FrameRate is that of a Composition, and is a multiple of the profile's.
+	FrameRate() int
+	// Lookahead is how many samples past its end a Composition's spans should reach. The next one has those samples again.
+	Lookahead() int
+}
+
+// Openings returns those of a Laddered engine, and none for any other.
+func Openings(e Engine) []feed.Opening {
+	if laddered, ok := e.(Laddered); ok {
+		return laddered.Openings()
+	}
+	return nil
+}
+
 // A Layout is an Engine that shows the speakers' own pictures, so that the size of each matters.
 type Layout interface {
 	// Tiles returns the places of n tiles in the feed's picture. Tile spotlight is the large one, unless that is negative.
@@ -111,6 +129,12 @@ type Encoder interface {
 	Encode(dst []byte, c *Composition) []byte
 }
 
+// A Bundler is an Encoder that appends more tracks behind that fragment.
+type Bundler interface {
+	// Tracks lists all that Encode appended last, the best rendition first. The caller may keep the table.
+	Tracks() feed.Bundle
+}
+
 // A Timed is an Encoder whose work, decoding included, is done by a process of its own.
 type Timed interface {
 	// Took returns the CPU time of the last part.
@@ -136,6 +160,8 @@ type Composition struct {
 	Frames [][]Tile
 	// Spans are added up to make the part's sound. Where there is none, it is silent.
 	Spans []Span
+	// Unheard is set by an Encoder that could not encode the spans. The mixer reads and clears it between two parts.
+	Unheard bool
 	// Lender is asked if cameras need more than they are sure of. If it is nil, they get all that an engine's own limits allow.
 	Lender Lender
 	// Ration is all the CPU time a second that each camera gets, if the room has taken more than its mixer can bear. Otherwise it is 0.

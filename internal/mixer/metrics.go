@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/mixer/align"
 	"kiteline.dev/kiteline/internal/mixer/publish"
 )
@@ -52,8 +53,14 @@ func (m *metrics) count(part publish.Part, lag time.Duration, r align.Report) {
 	m.overflowed.Add(float64(r.Overflowed))
 	m.overLimit.Add(float64(r.OverLimit))
 	m.keyframes.Add(float64(len(r.Stuck)))
-	m.mixBytes.Add(float64(len(part.Mix())))
-	m.trackBytes.Add(float64(len(part.Data) - len(part.Mix())))
+	tracks := 0
+	for _, t := range part.Table {
+		if t.Kind == feed.SpeakerMedia || t.Kind == feed.TrackSummary {
+			tracks += int(t.Ref.Size)
+		}
+	}
+	m.mixBytes.Add(float64(len(part.Data) - tracks))
+	m.trackBytes.Add(float64(tracks))
 	if part.Anchor != 0 && part.Number > 0 {
 		m.jumps.Inc()
 	}

@@ -21,6 +21,7 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/real"
 	"kiteline.dev/kiteline/internal/mixer/publish"
 	"kiteline.dev/kiteline/internal/mixer/spool"
@@ -49,7 +50,7 @@ type mixer struct {
 	node      *node.Node
 	bucket    bucket.Client
 	publisher *publish.Service
-	engines   engines
+	engines   *engines
 	metrics   *metrics
 	pools     tariff.Pools
 
@@ -204,11 +205,15 @@ func (m *mixer) followRoom(id room.ID, state ledger.Room) {
 		delete(m.posts, id)
 		p = nil
 	}
-	if !ours || m.engines.of(placement) == nil {
+	if !ours {
 		return
 	}
 	if p == nil {
-		p = m.take(id, placement)
+		engine := m.engines.of(placement)
+		if engine == nil {
+			return
+		}
+		p = m.take(id, placement, engine)
 	}
 	p.placement, p.speakers = placement, state.Seats.Taken()
 	if c := m.node.Clock; state.Seats.Ended { // The retention counts from it. The room clock may have been set afresh since the end, or may yet be.
@@ -218,8 +223,7 @@ func (m *mixer) followRoom(id room.ID, state ledger.Room) {
 	m.publisher.Seat(id, state.Seats, state.SeatsRev)
 }
 
-func (m *mixer) take(id room.ID, placement room.Placement) *post {
-	engine := m.engines.of(placement)
+func (m *mixer) take(id room.ID, placement room.Placement, engine media.Engine) *post {
 	p := &post{id: id, room: NewRoom(id, placement.Profile, engine)}
 	p.intake = intake{room: id, epoch: placement.Mixer.Epoch, lock: &p.mu, deliver: func(run trunk.Run, watermark clock.Time) {
 		p.noteDelivery(watermark)
@@ -230,7 +234,7 @@ func (m *mixer) take(id room.ID, placement room.Placement) *post {
 		p.room.KeepWholeTracks()
 	}
 	p.room.opened, p.usage.Pools, m.posts[id] = placement.Booking.At, m.pools, p
-	m.publisher.Claim(ledger.Bid{Room: id, Epoch: placement.Mixer.Epoch}, engine.Init())
+	m.publisher.Claim(ledger.Bid{Room: id, Epoch: placement.Mixer.Epoch}, engine.Init(), media.Openings(engine)...)
 	return p
 }
 

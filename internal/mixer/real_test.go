@@ -14,6 +14,7 @@ import (
 	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/real"
 	"kiteline.dev/kiteline/internal/mixer/publish"
 	"kiteline.dev/kiteline/internal/room"
@@ -50,15 +51,20 @@ func runFFmpeg(t *testing.T, stdin []byte, args ...string) []byte {
 	return out
 }
 
-func newRealShow(t *testing.T, size string) *realShow {
+func realEngine(t testing.TB) media.Engine {
 	dir := t.TempDir()
 	if out, err := exec.Command("go", "build", "-o", dir, "../../cmd/kitecodec").CombinedOutput(); err != nil {
 		t.Fatalf("build the codec: %v\n%s", err, out)
 	}
-	engine, err := real.NewEngine(feed.Standard, filepath.Join(dir, "kitecodec"))
+	engine, err := real.NewEngine(feed.Standard, usualRoom.Ladder, filepath.Join(dir, "kitecodec"))
 	if err != nil {
 		t.Fatal(err)
 	}
+	return engine
+}
+
+func newRealShow(t *testing.T, size string) *realShow {
+	engine := realEngine(t)
 	s := &realShow{t: t, now: opening, room: NewRoom("show", feed.Standard, engine), head: feed.Head{Profile: feed.Standard}, feed: slices.Clone(engine.Init())}
 	stream := runFFmpeg(t, nil, "-f", "lavfi", "-i", "color=gray:16x16:r=30,geq=lum='100+mod(N*11,120)':cb=128:cr=128,scale="+size, "-frames", "60",
 		"-pix_fmt", "yuv420p", "-c:v", "libx264", "-preset", "ultrafast", "-profile:v", "baseline", "-x264-params", "aud=1:keyint=60:scenecut=0", "-f", "h264")
@@ -148,8 +154,8 @@ func (s *realShow) expectMotion() {
 		longest = max(longest, still)
 	}
 	summary := fmt.Sprintf("in a feed of %.1f s the host's picture is frozen or missing for %.1f s at a stretch, and missing for %.1f s in all; the mixer says %v",
-		float64(len(greys))/15, float64(longest)/15, float64(missing)/15, s.excess)
-	if longest > 7 {
+		float64(len(greys))/30, float64(longest)/30, float64(missing)/30, s.excess)
+	if longest > 15 {
 		s.t.Error(summary)
 	} else {
 		s.t.Log(summary)

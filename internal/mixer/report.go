@@ -52,7 +52,7 @@ func (m *mixer) reportProblems(context.Context) (presence.Report, error) {
 // report ends a round.
 func (m *mixer) report() {
 	now := m.node.Clock.Now()
-	r := heartbeat.Report{Real: m.engines.real != nil, Unreachable: m.bucket.Unreachable(), SaveLatency: m.publisher.SaveLatency()}
+	r := heartbeat.Report{Real: m.engines.takesReal.Load(), Unreachable: m.bucket.Unreachable(), SaveLatency: m.publisher.SaveLatency()}
 	replaying, awaited := map[*relay]bool{}, map[*relay]bool{}
 	var troubled []problem.InRoom
 	var syntheticRooms, realRooms majority

@@ -5,6 +5,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/mixer/align"
 	"kiteline.dev/kiteline/internal/mixer/leftover"
 	"kiteline.dev/kiteline/internal/mixer/publish"
@@ -65,7 +66,8 @@ func (r *Room) addTracks(now clock.Time, d *Draft) {
 	t := &r.tracks
 	t.receipts = r.aligner.Receipts(t.receipts[:0])
 	result := t.Cut(leftover.Cut{
-		Part: d.Number, Now: now, Passed: min(now, r.passed()), Mixed: t.receipts, Marks: r.aligner.Marks(), Unshown: r.aligner.Unshown(),
+		Part: d.Number, Now: now, Passed: min(now, r.passed()), Mixed: t.receipts, Marks: r.aligner.Marks(),
+		Unshown: r.aligner.Unshown(), Unheard: r.aligner.Unheard(),
 	})
 	d.chunks, d.Offsets, d.Settled = result.Chunks, result.Offsets, result.Settled
 
@@ -83,11 +85,12 @@ func (r *Room) addTracks(now clock.Time, d *Draft) {
 
 // bundle adds the draft's other tracks to its encoded mix, if it has any.
 func (d *Draft) bundle() {
-	if len(d.chunks) == 0 && d.summary == nil {
-		return
+	if bundler, ok := d.encoder.(media.Bundler); ok && len(bundler.Tracks()) > 1 {
+		d.Table = bundler.Tracks()
+	} else if len(d.chunks) > 0 || d.summary != nil {
+		d.Table = slices.Grow(feed.Bundle(nil), len(d.chunks)+2)
+		d.Table.Add(feed.Rendition, 0, "", d.Data)
 	}
-	d.Table = slices.Grow(feed.Bundle(nil), len(d.chunks)+2)
-	d.Table.Add(feed.Rendition, 0, "", d.Data)
 	for _, c := range d.chunks {
 		d.Data = c.AddTo(&d.Table, d.Data)
 	}

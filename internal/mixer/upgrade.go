@@ -16,7 +16,7 @@ func (m *mixer) commitOldBacklog(ctx context.Context) {
 	n := m.node
 	upgrade := spool.Upgrade{Dir: filepath.Join(n.Dir, spool.Folder), Ledger: n.Ledger, Bucket: m.bucket, Clock: n.Clock}
 	upgrade.Init = func(p room.Placement) []byte {
-		if engine := m.engines.of(p); engine != nil {
+		if engine := m.engines.of(p); engine != nil { // If not, it is being made for the next try.
 			return engine.Init()
 		}
 		return nil

@@ -1,13 +1,10 @@
 package real
 
 import (
-	"bytes"
 	"log/slog"
 	"math"
 	"slices"
 	"time"
-
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
@@ -36,50 +33,44 @@ type encoder struct {
 	// decoded is the last picture that the codec has of each camera that has a tile.
 	decoded map[*camera]*picture
 	// charged is the work that has been paid for in the current job, for each camera, in macroblocks.
-	charged map[uint64]int
-	audio   flacEncoder
-	took    time.Duration
+	charged  map[uint64]int
+	limiter  limiter
+	lossless flacEncoder
+
+	// These are of the last part.
+	table feed.Bundle
+	took  time.Duration
 }
 
 func (e *encoder) Took() time.Duration { return e.took }
 
+func (e *encoder) Tracks() feed.Bundle { return e.table }
+
 func (e *encoder) Encode(dst []byte, c *media.Composition) []byte {
-	first := e.profile.FirstFrame(c.Part)
-	audio := media.Run{Track: media.AudioTrack, Start: media.FirstSample(e.profile, sampleRate, first)}
-	samples := media.FirstSample(e.profile, sampleRate, uint64(len(c.Frames)))
-	body, blocks := e.audio.encode(mix(c.Spans, int(samples)))
-	audio.Samples = blocks
-
-	ticks := uint32(media.VideoClockRate / e.profile.FrameRate())
-	video := media.Run{Track: media.VideoTrack, Start: first * uint64(ticks)}
-	for i, frame := range e.video(c) {
-		data, ok := sized(frame.Data)
-		if !ok {
-			frame = e.slates[(first+uint64(i))%2]
-			data, _ = sized(frame.Data)
-		}
-		body = append(body, data...)
-		video.Samples = append(video.Samples, media.Sample{Ticks: ticks, Size: uint32(len(data)), Key: frame.Key})
+	e.table = nil
+	if e.flac {
+		return e.appendRendition(dst, c.Part, e.flacTrack(c), e.videoTrack(0, c.Part, e.run(c, job.Job{}).video[0]))
 	}
-	return append(media.AppendFragmentHeader(dst, uint32(c.Part)+1, audio, video), body...)
+	samples, start := e.sound(c)
+	j := job.Job{Audio: job.PackSamples(samples)}
+	out := e.run(c, j)
+	c.Unheard = out.audio == nil
+	audio := e.audioTrack(start, j.AudioFrames(), out.audio)
+	for rung := range e.rungs {
+		dst = e.appendRendition(dst, c.Part, audio, e.videoTrack(rung, c.Part, out.video[rung]))
+	}
+	return e.appendRendition(dst, c.Part, audio)
 }
 
-// sized turns a frame from Annex B into the form that MP4 has.
-func sized(frame []byte) ([]byte, bool) {
-	var units h264.AnnexB
-	if units.Unmarshal(bytes.Clone(frame)) != nil {
-		return nil, false
-	}
-	data, err := h264.AVCC(units).Marshal()
-	return data, err == nil
-}
-
-// video returns the part's frames, which are empty if no codec would make them.
-func (e *encoder) video(c *media.Composition) []job.Frame {
+// run has a codec do a job that has only its audio so far. The output lacks whatever no codec would make.
+func (e *encoder) run(c *media.Composition, j job.Job) (out output) {
 	for range tries {
-		frames, err := e.try(c)
+		got, err := e.try(c, j)
 		if err == nil {
-			return frames
+			return got
+		}
+		if len(got.audio) == j.AudioFrames() {
+			out.audio = got.audio
 		}
 		slog.Warn("a room's codec failed", "part", c.Part, "err", err)
 		e.codec = nil
@@ -87,17 +78,18 @@ func (e *encoder) video(c *media.Composition) []job.Frame {
 			tile.Usage.Unshown = true
 		}
 	}
-	return make([]job.Frame, len(c.Frames))
+	return out
 }
 
-func (e *encoder) try(c *media.Composition) (_ []job.Frame, err error) {
+func (e *encoder) try(c *media.Composition, j job.Job) (_ output, err error) {
 	if e.codec == nil {
 		if e.codec, err = startCodec(e.program, e.args...); err != nil {
-			return nil, err
+			return output{}, err
 		}
 		e.decoded = nil // and a codec opens with a keyframe
 	}
-	j := job.Job{Format: e.format}
+	rate := e.format.FrameRate
+	j.Rungs, j.Left = e.rungs, rate-int(e.profile.Ticks(c.Part, rate)%uint64(rate))
 	clear(e.charged)
 	e.borrow(c)
 	cast := map[uint64]media.Tile{} // by camera
@@ -110,7 +102,7 @@ func (e *encoder) try(c *media.Composition) (_ []job.Frame, err error) {
 		}
 	}
 	j.Terms = e.terms(cast)
-	frames, outcome, err := e.codec.run(j)
+	out, outcome, err := e.codec.run(j)
 	e.took = outcome.total
 	for id, tile := range cast {
 		surcharge(tile.Usage, e.charged[id], outcome.took[id])
@@ -124,7 +116,7 @@ func (e *encoder) try(c *media.Composition) (_ []job.Frame, err error) {
 			cameraOf(tile).fail(errDamaged)
 		}
 	}
-	return frames, err
+	return out, err
 }
 
 // terms returns how the codec shall decode each of a job's cameras, whose frames have been charged for.

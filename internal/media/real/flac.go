@@ -10,24 +10,31 @@ import (
 	"github.com/mewkiz/flac/frame"
 	"github.com/mewkiz/flac/meta"
 
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/media/real/job"
 )
 
 // blockSize is the samples in a FLAC frame. It divides a video frame's time in both profiles.
 const blockSize = sampleRate / 30
 
-// mix adds the spans up.
-func mix(spans []media.Span, samples int) []int32 {
-	sum := make([]int32, samples)
-	for _, s := range spans {
-		for i, v := range s.Sound.PCM[s.From : s.From+s.Len] {
-			sum[s.Offset+i] += int32(v)
-		}
+// flacFormat returns the video of a room from before format 6.
+func flacFormat(p feed.Profile) job.Format {
+	if p == feed.Thin {
+		return job.Format{Width: 640, Height: 360, FrameRate: p.FrameRate(), BitRate: 300_000}
 	}
-	for i, v := range sum {
-		sum[i] = max(math.MinInt16, min(math.MaxInt16, v))
+	return job.Format{Width: 1280, Height: 720, FrameRate: p.FrameRate(), BitRate: 1_800_000}
+}
+
+// flacTrack returns a part's audio for such a room.
+func (e *encoder) flacTrack(c *media.Composition) *track {
+	start := e.firstSample(c.Part)
+	samples := sum(c.Spans, int(e.firstSample(c.Part+1)-start))
+	for i, v := range samples {
+		samples[i] = max(math.MinInt16, min(math.MaxInt16, v))
 	}
-	return sum
+	data, blocks := e.lossless.encode(samples)
+	return &track{media.Run{Track: media.AudioTrack, Start: start, Samples: blocks}, data}
 }
 
 // A flacEncoder encodes FLAC. Its frames owe nothing to the ones before, so the

@@ -135,8 +135,10 @@ func TestACodecThatLiesIsReplaced(t *testing.T) {
 	for _, lie := range []io.Reader{
 		endless(wire(job.Reply{})),
 		endless(bytes.Repeat([]byte{0xff}, 64)),
-		bytes.NewReader(bytes.Repeat(wire(job.Reply{Frame: job.Frame{Key: true, Data: make([]byte, maxPartVideo/2)}}), 8)),
+		bytes.NewReader(bytes.Repeat(wire(job.Reply{Frame: job.Frame{Key: true, Data: make([]byte, maxPartOutput/2)}}), 8)),
 		bytes.NewReader(bytes.Repeat(wire(job.Reply{Frame: job.Frame{Data: []byte{0, 0, 1, 0x41, 0x80}}}), 8)), // no keyframe
+		endless(wire(job.Reply{Track: job.AudioTrack, Frame: job.Frame{Data: []byte{1}}})),
+		endless(wire(job.Reply{Track: 2, Frame: job.Frame{Key: true, Data: []byte{1}}})),
 	} {
 		s.run(2)
 		liar := s.encoder.codec
@@ -148,8 +150,12 @@ func TestACodecThatLiesIsReplaced(t *testing.T) {
 	expectRuns(t, s.colours(t), "RB")
 
 	before := CPUTime()
-	s.encoder.codec.replies = bytes.NewReader(bytes.Repeat(wire(job.Reply{Frame: job.Frame{Key: true, Data: []byte{1}}, CPU: time.Hour}), 8))
-	if s.run(1); CPUTime()-before > time.Minute {
+	boast := func(track job.Track, frames int) []byte {
+		return bytes.Repeat(wire(job.Reply{Track: track, Frame: job.Frame{Key: true, Data: []byte{1}}, CPU: time.Hour}), frames)
+	}
+	liar, blocks := s.encoder.codec, blockAt(s.encoder.firstSample(s.next+1))-blockAt(s.encoder.firstSample(s.next))
+	liar.replies = bytes.NewReader(slices.Concat(boast(job.AudioTrack, int(blocks)), boast(0, 16), boast(1, 16)))
+	if s.run(1); s.encoder.codec != liar || CPUTime()-before > time.Minute {
 		t.Error("the codec's claim to an hour of CPU time was passed on to admission")
 	}
 }

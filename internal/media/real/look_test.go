@@ -79,11 +79,14 @@ func TestAShapeIsShownAsItsStreamDescribesIt(t *testing.T) {
 
 // A feed keeps the initialization section with which it began, and before format 6 that had no colour tags.
 func TestPartsPlayAfterAnInitSectionWithoutColourTags(t *testing.T) {
-	s := redAndBlue(t)
-	slate := s.encoder.slates[0]
+	s := newShowWith(nil, redAndBlue(t).films...)
+	old := *s.encoder.engine
+	old.blank.video[0] = slices.Clone(old.blank.video[0])
+	slate := &old.blank.video[0][0]
 	slate.Data = ffmpeg(t, slate.Data, "-f", "h264", "-i", "-", "-c", "copy", "-f", "h264",
 		"-bsf:v", "h264_metadata=colour_primaries=2:transfer_characteristics=2:matrix_coefficients=2")
-	if s.feed = must(initSection(slate)); bytes.Equal(s.feed, s.Init()) {
+	err := old.describe()
+	if s.feed = old.init; err != nil || bytes.Equal(s.feed, s.Init()) {
 		t.Fatal("the feed has no colour tags")
 	}
 	s.run(2)

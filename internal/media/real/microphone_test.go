@@ -41,7 +41,7 @@ func speak(t *testing.T, ms, channels int, args ...string) (packets [][]byte) {
 // samples no span covers. A nil packet is lost, and an empty one was never sent, as under DTX.
 func hear(t *testing.T, ms int, packets [][]byte) (pcm []int32, missing int, report align.Report) {
 	const start = clock.Time(1_800_000_000e9)
-	a, seats := align.New(profile, new(engine)), room.Seats{Seat: [room.MaxSeats]room.Seat{{Speaker: room.Host, Since: 1}}}
+	a, seats := align.New(profile, &engine{format: flacFormat(profile), flac: true}), room.Seats{Seat: [room.MaxSeats]room.Seat{{Speaker: room.Host, Since: 1}}}
 	a.Seat(start.Add(-time.Second), &seats)
 	run, seq := trunk.Run{Speaker: room.Host, Stream: trunk.NewStream(1, 1)}, int64(0)
 	for i, payload := range packets {
@@ -57,7 +57,7 @@ func hear(t *testing.T, ms int, packets [][]byte) (pcm []int32, missing int, rep
 	}
 	for part := range feed.Part((voiceSeconds - 1) * feed.PartsPerSegment) {
 		c := a.Compose(start.Add(profile.Start(part+2)), part, start.Add(profile.Start(part)))
-		pcm = append(pcm, mix(c.Spans, int(media.FirstSample(profile, sampleRate, uint64(len(c.Frames)))))...)
+		pcm = append(pcm, sum(c.Spans, int(media.FirstSample(profile, sampleRate, uint64(len(c.Frames)))))...)
 		for _, span := range c.Spans {
 			missing -= span.Len
 		}

@@ -15,16 +15,17 @@ import (
 	"syscall"
 	"time"
 
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media/real/job"
 )
 
 const (
-	// maxPartVideo bounds the video that a codec may return for a part, in bytes: 18 times its target.
-	maxPartVideo = 2 << 20
+	// maxPartOutput bounds the frames that a codec may return for a part, in bytes, beyond a second of each rung's bit rate.
+	maxPartOutput = 2 << 20
 	// niceness puts the mixer's own heartbeat and its other rooms first.
 	niceness = 5
 	// threads is how many cores a codec can use at once.
-	threads = job.Workers + 1
+	threads = job.Workers + feed.MaxRungs
 )
 
 // A codec is one running kitecodec.
@@ -68,15 +69,16 @@ func startCodec(program string, args ...string) (*codec, error) {
 	return c, nil
 }
 
-// run returns a frame for each scene. A hang or a wrong reply is treated as a crash: after
+// run returns all of a job's frames, or with an error those that came before it.
+// A hang or a wrong reply is treated as a crash: after
 // an error the codec is gone.
-func (c *codec) run(j job.Job) ([]job.Frame, outcome, error) {
+func (c *codec) run(j job.Job) (output, outcome, error) {
 	began := time.Now()
 	watchdog := watch(c.cmd.Process)
 	defer watchdog.stop()
 	t := newTranscript(j)
 	err := c.jobs.Encode(j)
-	for err == nil && len(t.frames) < len(j.Scenes) {
+	for err == nil && t.framesLeft > 0 {
 		var reply job.Reply
 		if reply, err = job.ReadReply(c.replies, t.bytesLeft); err == nil {
 			err = t.add(reply)
@@ -85,26 +87,30 @@ func (c *codec) run(j job.Job) ([]job.Frame, outcome, error) {
 	}
 	if err != nil {
 		c.stop()
-		return nil, t.outcome, fmt.Errorf("the codec ended (%w; %v): %q", err, c.cmd.ProcessState, c.stderr.line())
+		return t.output, t.outcome, fmt.Errorf("the codec ended (%w; %v): %q", err, c.cmd.ProcessState, c.stderr.line())
 	}
 	// Admission goes by this figure. It is held to what the codec's threads could have used in the time that passed.
 	t.total = min(max(0, t.cpu-c.cpu), threads*time.Since(began))
 	spent.Add(int64(t.total))
 	c.cpu = t.cpu
-	return t.frames, t.outcome, nil
+	return t.output, t.outcome, nil
 }
 
 // A transcript gathers the replies to one job, and checks that they could be an honest codec's.
 type transcript struct {
 	outcome
-	scenes                 []job.Scene
-	frames                 []job.Frame
-	cpu                    time.Duration
-	repliesLeft, bytesLeft int
+	output
+	job                                *job.Job
+	cpu                                time.Duration
+	framesLeft, repliesLeft, bytesLeft int
 }
 
 func newTranscript(j job.Job) *transcript {
-	t := &transcript{scenes: j.Scenes, repliesLeft: len(j.Scenes), bytesLeft: maxPartVideo}
+	t := &transcript{job: &j, framesLeft: j.AudioFrames(), bytesLeft: maxPartOutput}
+	for i, rung := range j.Rungs {
+		t.framesLeft, t.bytesLeft = t.framesLeft+len(j.Scenes)/j.Step(i), t.bytesLeft+rung.BitRate/8
+	}
+	t.repliesLeft = t.framesLeft
 	t.outcome = outcome{took: map[uint64]time.Duration{}, refused: map[uint64]bool{}, decoding: map[uint64]bool{}}
 	for _, scene := range j.Scenes {
 		for _, tile := range scene.Tiles {
@@ -126,12 +132,26 @@ func (t *transcript) add(reply job.Reply) error {
 		t.took[id] += min(max(0, reply.CPU), jobSteps*stepLimit)
 		t.refused[id] = t.refused[id] || reply.Refused
 	}
-	if len(reply.Frame.Data) > 0 {
-		if t.scenes[len(t.frames)].Key && !reply.Frame.Key {
-			return errors.New("it did not make the keyframe that it was asked for")
-		}
-		t.frames, t.cpu, t.bytesLeft = append(t.frames, reply.Frame), reply.CPU, t.bytesLeft-len(reply.Frame.Data)
+	if len(reply.Frame.Data) == 0 {
+		return nil
 	}
+	t.cpu, t.framesLeft, t.bytesLeft = reply.CPU, t.framesLeft-1, t.bytesLeft-len(reply.Frame.Data)
+	return t.addFrame(reply.Track, reply.Frame)
+}
+
+func (t *transcript) addFrame(track job.Track, frame job.Frame) error {
+	if track == job.AudioTrack && len(t.audio) < t.job.AudioFrames() {
+		t.audio = append(t.audio, frame)
+		return nil
+	}
+	rung := int(track)
+	if rung >= len(t.job.Rungs) || (len(t.video[rung])+1)*t.job.Step(rung) > len(t.job.Scenes) {
+		return errors.New("it sent a frame that the job does not have")
+	}
+	if t.job.Scenes[len(t.video[rung])*t.job.Step(rung)].Key && !frame.Key {
+		return errors.New("it did not make the keyframe that it was asked for")
+	}
+	t.video[rung] = append(t.video[rung], frame)
 	return nil
 }
 

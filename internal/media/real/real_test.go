@@ -29,6 +29,8 @@ import (
 
 const profile = feed.Standard
 
+var usualLadder = feed.DefaultLadder(profile, false)
+
 var buildCodec func() (string, error)
 
 func TestMain(m *testing.M) {
@@ -75,7 +77,7 @@ type show struct {
 	encoder   *encoder
 	films     [][][][]byte
 	codecs    [room.MaxSeats]media.Codec
-	speed     int // camera frames in each frame of the feed
+	speed     int // camera frames in each 15th of a second
 	decoders  []media.VideoDecoder
 	pictures  []media.Picture
 	usage     [room.MaxSeats]media.Usage
@@ -84,11 +86,20 @@ type show struct {
 	cast      map[uint64]media.Tile // by camera
 	spotlight int
 	next      feed.Part
-	feed      []byte
+	unheard   bool     // of the last part
+	feed      []byte   // the best rendition
+	lower     [][]byte // the others
 }
 
-func newShow(films ...[][][]byte) *show {
-	s := &show{Engine: must(NewEngine(profile, must(buildCodec()))), films: films, speed: 1, cast: map[uint64]media.Tile{}, spotlight: -1}
+func newShow(films ...[][][]byte) *show { return newShowWith(usualLadder, films...) }
+
+func newShowWith(ladder feed.Ladder, films ...[][][]byte) *show {
+	s := &show{Engine: must(NewEngine(profile, ladder, must(buildCodec()))), films: films, speed: 1, cast: map[uint64]media.Tile{}, spotlight: -1}
+	for i, opening := range media.Openings(s.Engine) {
+		if i > 0 {
+			s.lower = append(s.lower, slices.Clone(opening.Section))
+		}
+	}
 	s.encoder, s.feed, s.pictures = s.NewEncoder().(*encoder), slices.Clone(s.Init()), make([]media.Picture, len(films))
 	for seat := range films {
 		s.codecs[seat] = media.H264
@@ -100,11 +111,13 @@ func newShow(films ...[][][]byte) *show {
 func (s *show) run(parts int, spans ...media.Span) {
 	for ; parts > 0; parts, s.next = parts-1, s.next+1 {
 		c := media.Composition{Part: s.next, Spans: spans}
-		for n := profile.FirstFrame(s.next); n < profile.FirstFrame(s.next+1); n++ {
+		rate := s.encoder.FrameRate()
+		sent := func(n uint64) int { return (int(n)*s.speed*profile.FrameRate() + rate - 1) / rate } // before frame n
+		for n := profile.Ticks(s.next, rate); n < profile.Ticks(s.next+1, rate); n++ {
 			var tiles []media.Tile
 			for seat, film := range s.films {
-				for i := range s.speed {
-					s.receive(seat, film[(int(n)*s.speed+i)%len(film)])
+				for i := sent(n); i < sent(n+1); i++ {
+					s.receive(seat, film[i%len(film)])
 				}
 				if s.pictures[seat] != nil {
 					tiles = append(tiles, media.Tile{Seat: seat, Picture: s.pictures[seat], Spotlit: seat == s.spotlight, Usage: &s.usage[seat]})
@@ -113,8 +126,26 @@ func (s *show) run(parts int, spans ...media.Span) {
 			}
 			c.Frames = append(c.Frames, tiles)
 		}
-		s.feed = s.encoder.Encode(s.feed, &c)
+		s.encode(&c)
 	}
+}
+
+func (s *show) encode(c *media.Composition) {
+	data := s.encoder.Encode(nil, c)
+	s.unheard = c.Unheard
+	for _, t := range s.encoder.Tracks() {
+		if t.Kind == feed.Rendition {
+			*s.rendition(int(t.ID)) = append(*s.rendition(int(t.ID)), data[:t.Ref.Size]...)
+		}
+		data = data[t.Ref.Size:]
+	}
+}
+
+func (s *show) rendition(id int) *[]byte {
+	if id == 0 {
+		return &s.feed
+	}
+	return &s.lower[id-1]
 }
 
 func (s *show) receive(seat int, frame [][]byte) {
@@ -132,12 +163,14 @@ func (s *show) receive(seat int, frame [][]byte) {
 
 // colours has ffmpeg decode the feed, and names the colours in the middle row of
 // each frame, at a quarter and at three quarters of its width.
-func (s *show) colours(t *testing.T) (frames []string) {
-	pixels := ffmpeg(t, s.feed, "-i", "-", "-fps_mode", "passthrough", "-vf", "crop=iw:8,scale=16:2", "-pix_fmt", "rgb24", "-f", "rawvideo")
+func (s *show) colours(t *testing.T) []string { return s.coloursIn(t, 0) }
+
+func (s *show) coloursIn(t *testing.T, rung int) (frames []string) {
+	pixels := ffmpeg(t, *s.rendition(rung), "-i", "-", "-fps_mode", "passthrough", "-vf", "crop=iw:8,scale=16:2", "-pix_fmt", "rgb24", "-f", "rawvideo")
 	for frame := range slices.Chunk(pixels, 16*2*3) {
 		frames = append(frames, colourName(frame[3*4:][:3])+colourName(frame[3*12:][:3]))
 	}
-	if want := int(profile.FirstFrame(s.next)); len(frames) != want {
+	if want := int(profile.Ticks(s.next, s.encoder.rungs[rung].FrameRate)); len(frames) != want {
 		t.Fatalf("the feed has %d frames, not %d", len(frames), want)
 	}
 	return frames
@@ -161,8 +194,8 @@ func redAndBlue(t *testing.T) *show {
 	return newShow(film(t, "color=red:640x360", 30), film(t, "color=blue:360x640", 30))
 }
 
-func TestCamerasAreComposedAsAskedAndTheSoundIsExact(t *testing.T) {
-	s := redAndBlue(t)
+func TestARoomFromBeforeTheLadderIsComposedAsAskedAndItsSoundIsExact(t *testing.T) {
+	s := newShowWith(nil, redAndBlue(t).films...)
 	sound := media.Sound{PCM: []int16{1, -2, 30000}}
 	s.run(1, media.Span{Sound: sound, Len: 3}, media.Span{Sound: sound, From: 2, Len: 1, Offset: 2})
 	s.spotlight = 0
@@ -198,7 +231,7 @@ func crashAt(replies io.Reader, camera uint64) io.Reader {
 	go func() {
 		defer w.Close()
 		for reply := (job.Reply{}); reply.Decoding != camera; _ = reply.Write(w) {
-			reply, _ = job.ReadReply(replies, maxPartVideo)
+			reply, _ = job.ReadReply(replies, maxPartOutput)
 		}
 	}()
 	return r
@@ -225,8 +258,13 @@ func TestWithNoCodecAtAllTheFeedGoesOn(t *testing.T) {
 	s.encoder.codec.stop()
 	s.encoder.program = "false"
 	s.run(2)
+	if !s.unheard {
+		t.Error("the mixer is not told to save the audio")
+	}
 	s.encoder.program = program
-	s.run(1)
+	if s.run(1); s.unheard || len(listen(t, s.feed)) < 2*sampleRate {
+		t.Error("the audio does not go on")
+	}
 	expectRuns(t, s.colours(t), "RB", "--", "RB")
 }
 
@@ -271,7 +309,7 @@ func TestBothSoundCodecsComeOutAtTheFeedsRate(t *testing.T) {
 }
 
 func TestTilesNeverOverlap(t *testing.T) {
-	f := formatOf(feed.Thin)
+	f := feed.DefaultLadder(feed.Thin, false)[0]
 	for n := range room.MaxSeats + 1 {
 		for spotlight := -1; spotlight < n; spotlight++ {
 			places := layout(f, n, spotlight)

@@ -46,7 +46,7 @@ func TestEveryWayOfRefreshingPlaysFromAnyKeyframeAndThroughATakeover(t *testing.
 			s.run(3)
 			frames := s.colours(t)
 			shown := slices.Index(frames, "RR")
-			if shown < 0 || shown > 16 || s.refusals[0] != nil {
+			if shown < 0 || shown > 32 || s.refusals[0] != nil {
 				t.Fatalf("the feed shows %q; %v", frames, s.refusals[0])
 			}
 			expectRuns(t, frames[shown:], "RR", "BR")
@@ -62,14 +62,14 @@ func TestANewMixerCatchesUpWithALongGOP(t *testing.T) {
 	}
 	s.run(8)
 	frames := s.colours(t)
-	if expectRuns(t, frames, "--", "RR"); slices.Index(frames, "RR") > 2*profile.FrameRate() || s.refusals[0] != nil {
+	if expectRuns(t, frames, "--", "RR"); slices.Index(frames, "RR") > 2*s.encoder.FrameRate() || s.refusals[0] != nil {
 		t.Errorf("the picture is back after %d frames; %v", slices.Index(frames, "RR"), s.refusals[0])
 	}
 }
 
 func TestASenderWithOneKeyframeIsShownForAsLongAsTheCodecLives(t *testing.T) {
 	v := &hostile.Video{Width: 20, Height: 12, References: 1}
-	cam, e, usage := newCamera(), &encoder{engine: &engine{profile: profile}}, new(media.Usage)
+	cam, e, usage := newCamera(), &encoder{engine: &engine{profile: profile, format: usualLadder[0]}}, new(media.Usage)
 	var tile media.Tile
 	for n, frame := 0, v.Keyframe(); n < 2*maxChain; n, frame = n+1, v.Skips(1) {
 		tile = media.Tile{Picture: must(cam.Decode(media.H264, hostile.Payloads(frame))), Usage: usage}

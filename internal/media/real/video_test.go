@@ -64,7 +64,7 @@ func TestEachCodecAndProfileShowsTheVeryFrameThatWasAskedFor(t *testing.T) {
 	for _, format := range []string{"vp8", "baseline", "main", "high"} {
 		s := newShowOf(record(t, source, format))
 		s.run(2)
-		want := slices.Concat(slices.Repeat([]string{"RR"}, 8), slices.Repeat([]string{"BB"}, 7))
+		want := slices.Concat(slices.Repeat([]string{"RR"}, 16), slices.Repeat([]string{"BB"}, 14))
 		if got := s.colours(t); !slices.Equal(got, want) || s.refusals[0] != nil {
 			t.Errorf("%s: the feed shows %q; %v", format, got, s.refusals[0])
 		}

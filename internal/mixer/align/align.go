@@ -37,6 +37,8 @@ type Aligner struct {
 	arena   arena
 	profile feed.Profile
 	engine  media.Engine
+	// These are the profile's frame rate and 0, unless the engine is media.Laddered.
+	frameRate, lookahead int
 
 	featured room.Speaker
 	video    [room.MaxSeats]videoState
@@ -107,7 +109,11 @@ type Report struct {
 
 // New returns the aligner of an empty room.
 func New(profile feed.Profile, engine media.Engine) *Aligner {
-	return &Aligner{profile: profile, engine: engine}
+	a := &Aligner{profile: profile, engine: engine, frameRate: profile.FrameRate()}
+	if laddered, ok := engine.(media.Laddered); ok {
+		a.frameRate, a.lookahead = laddered.FrameRate(), laddered.Lookahead()
+	}
+	return a
 }
 
 // Seat takes the room's seats, which were learned just now. Whoever is off air is in no
@@ -220,7 +226,7 @@ func (a *Aligner) Reach() time.Duration { return a.profile.FrameTime(1) + videoW
 
 // Blank returns a part with nobody in it, and leaves the cursors where they are. The result is valid until the next part's.
 func (a *Aligner) Blank(part feed.Part, at clock.Time) *media.Composition {
-	c, frames := &a.composition, int(a.profile.FirstFrame(part+1)-a.profile.FirstFrame(part))
+	c, frames := &a.composition, a.framesIn(part)
 	c.Part, c.At, c.Spans = part, at, c.Spans[:0]
 	c.Frames = slices.Grow(c.Frames[:0], frames)[:frames]
 	for i := range c.Frames {
@@ -252,7 +258,7 @@ func (a *Aligner) Earliest(after clock.Time) clock.Time {
 func (a *Aligner) Compose(now clock.Time, part feed.Part, at clock.Time) *media.Composition {
 	a.sortArena()
 	defer a.rotateArena()
-	g := newGrid(a.profile, a.engine.SampleRate(), part, at)
+	g := a.newGrid(part, at)
 	c := a.Blank(part, at)
 	for seat := range a.spells {
 		cur := &a.cursors[seat]
@@ -282,7 +288,8 @@ func (a *Aligner) Compose(now clock.Time, part feed.Part, at clock.Time) *media.
 		} else {
 			s.show(c, media.Tile{Seat: seat, Spotlit: s.id == a.featured, Usage: &s.usage}, video, from, cur, g)
 		}
-		s.play(c, seat, cur, g)
+		ahead, _ := a.spellAt(seat, end.Add(g.lookaheadTime()))
+		s.play(c, seat, cur, g, ahead.since == spell.since)
 		if video == room.Screen && !cur.showing && cur.audio.Capture >= at {
 			// A still screen may send nothing more, and the relay keeps its last frames only for some seconds.
 			a.report.Stuck = append(a.report.Stuck, trunk.Source{Stream: cur.audio.stream})
@@ -347,16 +354,25 @@ type grid struct {
 	sampleRate  int
 	firstSample int64 // counted from the feed's start
 	samples     int
+	lookahead   int // samples; see media.Laddered
 }
 
-func newGrid(p feed.Profile, sampleRate int, part feed.Part, at clock.Time) *grid {
-	first, end := p.FirstFrame(part), p.FirstFrame(part+1)
-	firstSample := media.FirstSample(p, sampleRate, first)
+func (a *Aligner) framesIn(part feed.Part) int {
+	return int(a.profile.Ticks(part+1, a.frameRate) - a.profile.Ticks(part, a.frameRate))
+}
+
+func (a *Aligner) newGrid(part feed.Part, at clock.Time) *grid {
+	sampleRate, interval := a.engine.SampleRate(), time.Second/time.Duration(a.frameRate)
+	firstSample := media.FirstSample(a.profile, sampleRate, a.profile.FirstFrame(part))
 	return &grid{
-		at: at, frames: int(end - first), interval: p.FrameTime(1), window: videoWindow(p),
-		sampleRate: sampleRate, firstSample: int64(firstSample),
-		samples: int(media.FirstSample(p, sampleRate, end) - firstSample),
+		at: at, frames: a.framesIn(part), interval: interval, window: interval/2 + videoSlack,
+		sampleRate: sampleRate, firstSample: int64(firstSample), lookahead: a.lookahead,
+		samples: int(media.FirstSample(a.profile, sampleRate, a.profile.FirstFrame(part+1)) - firstSample),
 	}
+}
+
+func (g *grid) lookaheadTime() time.Duration {
+	return time.Duration(g.lookahead) * time.Second / time.Duration(g.sampleRate)
 }
 
 func (g *grid) frame(i int) clock.Time { return g.at.Add(time.Duration(i) * g.interval) }

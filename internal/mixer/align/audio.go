@@ -27,13 +27,13 @@ func (t *audioTrack) lostBefore(p *packet) int64 {
 	return max(0, p.Time-t.expected.rtpTime)
 }
 
-// decodeAudio decodes the packets that begin within the part, or before it, and fills in for those that were lost.
+// decodeAudio decodes the packets that begin before the end of the part and its lookahead, and fills in for those that were lost.
 // It returns how many there were, and how many of them no part can hold.
 func (s *stream) decodeAudio(to *speaker, g *grid, report *Report) (due, late int) {
 	t := &s.audio
 	t.place(&to.estimator, audioFit)
 	to.placeByHandover(&t.inbox, audioFit)
-	due = t.due(g.at.Add(g.length() + audioSlack))
+	due = t.due(g.at.Add(g.length() + g.lookaheadTime() + audioSlack))
 	for i := range due {
 		if placed := t.packets[i].placed; placed.Unbounded || placed.Capture < g.at.Add(-audioSlack) {
 			late++
@@ -74,7 +74,10 @@ func (s *stream) decodePacket(p *packet, to *speaker, g *grid, report *Report) {
 		t.expected = audioFrame{}
 		return
 	}
-	frame := audioFrame{place{stream: s.id, seq: p.Seq, Stamp: p.placed, relayed: p.Capture}, p.Time * int64(g.sampleRate) / int64(p.AudioRate()), decoded, false}
+	frame := audioFrame{
+		place:   place{stream: s.id, seq: p.Seq, Stamp: p.placed, relayed: p.Capture},
+		rtpTime: p.Time * int64(g.sampleRate) / int64(p.AudioRate()), Sound: decoded,
+	}
 	to.audio = insert(to.audio, frame)
 	if p.Opus && g.sampleRate == p.AudioRate() {
 		length := time.Duration(len(decoded.PCM)) * time.Second / time.Duration(g.sampleRate)

@@ -40,5 +40,11 @@ func (a *Aligner) Unshown() (speakers []room.Speaker) {
 	return speakers
 }
 
+// Unheard reports whether an encoder has failed to encode the audio since the last call. No encoder may be running.
+func (a *Aligner) Unheard() (unheard bool) {
+	unheard, a.composition.Unheard = a.composition.Unheard, false
+	return unheard
+}
+
 // Window returns how long before a part's start a frame may have been captured, and still be mixed in it.
 func (a *Aligner) Window() time.Duration { return videoWindow(a.profile) }

@@ -45,7 +45,7 @@ const (
 	maxDecoded = 4096
 )
 
-// videoWindow is how far from its capture time a video frame may be shown.
+// videoWindow is how far from its capture time a video frame may be shown, at a profile's own frame rate. A faster grid has a narrower one.
 func videoWindow(p feed.Profile) time.Duration { return p.FrameTime(1)/2 + videoSlack }
 
 type videoFrame struct {
@@ -61,6 +61,7 @@ type audioFrame struct {
 	rtpTime int64
 	media.Sound
 	concealed bool // made up for a packet that had not come
+	foreseen  bool // it has been in the lookahead of a part
 }
 
 func (p place) captured() clock.Time { return p.Capture }
@@ -236,10 +237,17 @@ func (s *speaker) choose(frames []videoFrame, cur *cursor, at clock.Time, g *gri
 
 // play lays the speaker's packets on the part. Each follows the last as its RTP
 // time says, which makes no click, for as long as that is near its capture time.
-func (s *speaker) play(c *media.Composition, seat int, cur *cursor, g *grid) {
+//
+// If the speaker stays on air, the spans go on through the lookahead. The cursor and the receipts stop at the part's end all the same.
+func (s *speaker) play(c *media.Composition, seat int, cur *cursor, g *grid, stays bool) {
+	limit, beyond := g.samples, false
+	if stays {
+		limit += g.lookahead
+	}
+	var preview cursor
 	lay := func(a *audioFrame, start, notBefore int) {
 		from := max(start, notBefore)
-		if n := min(start+len(a.PCM), g.samples) - from; n > 0 {
+		if n := min(start+len(a.PCM), limit) - from; n > 0 {
 			c.Spans = append(c.Spans, media.Span{Seat: seat, Sound: a.Sound, From: from - start, Len: n, Offset: from})
 		}
 	}
@@ -257,11 +265,17 @@ func (s *speaker) play(c *media.Composition, seat int, cur *cursor, g *grid) {
 		if next := end + int(a.rtpTime-cur.audioEndRTP); a.stream == cur.audio.stream && max(next-start, start-next) <= slack {
 			start = next
 		}
-		if max(start, end) >= g.samples {
+		if max(start, end) >= limit {
 			break
 		}
+		if max(start, end) >= g.samples && !beyond {
+			preview, cur, beyond = *cur, &preview, true
+		}
 		if start+len(a.PCM) > max(0, end) {
-			if lay(a, start, max(0, end)); start >= max(0, end) && !a.concealed {
+			// The part before has encoded the first samples of this one, so a packet there is whole only if it came in time for that.
+			whole := start >= max(0, end) && (start >= g.lookahead || a.foreseen)
+			a.foreseen = a.foreseen || beyond
+			if lay(a, start, max(0, end)); whole && !a.concealed && !beyond {
 				s.receipts = append(s.receipts, a.receipt(false))
 			}
 			end = start + len(a.PCM)

@@ -184,6 +184,8 @@ type Cut struct {
 	Mixed, Marks []Receipt
 	// Unshown are the speakers whose video the encoder of the part before could not show after all.
 	Unshown []room.Speaker
+	// Unheard says that it could not encode any audio.
+	Unheard bool
 }
 
 // A Result is what goes into a part beside the mix.
@@ -198,7 +200,7 @@ func (k *Keeper) Cut(c Cut) Result {
 	k.sort(c.Now)
 	part := int64(c.Part)
 	for _, f := range k.flows {
-		if f.Video && f.sender != nil && slices.Contains(c.Unshown, f.sender.id) {
+		if f.Video && f.sender != nil && slices.Contains(c.Unshown, f.sender.id) || !f.Video && c.Unheard {
 			f.reopen(part - 1)
 		}
 	}

@@ -59,7 +59,8 @@ type share struct {
 	first      feed.Part
 	refs       []feed.Ref // of the parts from first on
 	init, page feed.Ref
-	checkpoint feed.Part // the Next of the committed head that was packed with the parts
+	variants   []feed.Variant // with init
+	checkpoint feed.Part      // the Next of the committed head that was packed with the parts
 	// fence is the revision since which the commit allows no exit. It fails if the pack has no proposal.
 	fence int64
 }
@@ -209,7 +210,14 @@ func (f *feedState) pack(b *pack.Builder) share {
 	s := share{feed: f, packing: f.packing, first: f.head.Next + feed.Part(f.packed), checkpoint: f.head.Next}
 	f.checkpoint().packAs(pack.Checkpoint, b)
 	if f.head.Init.Size == 0 && !f.initPacked {
-		s.init, f.initPacked = b.Add(pack.Label{Room: f.bid.Room, Kind: pack.Init}, f.init), true
+		label := pack.Label{Room: f.bid.Room, Kind: pack.Init}
+		s.init, f.initPacked = b.Add(label, f.init), true
+		for i, o := range f.ladder {
+			if o.Init = s.init; i > 0 {
+				o.Init = b.Add(label, o.Section)
+			}
+			s.variants = append(s.variants, o.Variant)
+		}
 	}
 	if !f.pagePacked {
 		if page := f.head.NextPage(); page != nil {
@@ -258,7 +266,7 @@ func (s share) advance() ledger.Advance {
 // extend returns a head with the share added to it. parts begin with the share's.
 func (s share) extend(h feed.Head, parts []Part) feed.Head {
 	if s.init.Size > 0 {
-		h.Init = s.init
+		h.Init, h.Variants = s.init, s.variants
 	}
 	if s.page.Size > 0 {
 		h.Fold(s.page)

@@ -134,9 +134,10 @@ type Publisher struct {
 
 // A feedState is one claim's hold on a room's feed.
 type feedState struct {
-	bid  ledger.Bid
-	init []byte
-	head ledger.Head // as last committed
+	bid    ledger.Bid
+	init   []byte
+	ladder []feed.Opening
+	head   ledger.Head // as last committed
 	// headSeatsRev is the SeatsRev of the head's last part, and proposed the head after all the packed ones. See proposal.go.
 	headSeatsRev int64
 	proposed     feed.Head
@@ -189,9 +190,10 @@ func New(writer uint64) *Publisher {
 
 // Claim bids for a room, in place of any earlier claim of ours. The answer is
 // Resume or Deposed. The initialization section is saved if the feed has none.
-func (p *Publisher) Claim(bid ledger.Bid, init []byte) {
+// A room that has a ladder also gives the openings of all its renditions, of which the first has that section.
+func (p *Publisher) Claim(bid ledger.Bid, init []byte, ladder ...feed.Opening) {
 	p.Release(bid.Room)
-	f := &feedState{bid: bid, init: init, headSeatsRev: unknownSeats}
+	f := &feedState{bid: bid, init: init, ladder: ladder, headSeatsRev: unknownSeats}
 	p.feeds[bid.Room] = f
 	p.unclaimed = append(p.unclaimed, f)
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/bucket"
@@ -61,8 +62,8 @@ func NewService(kv ledger.KV, b bucket.Bucket, spool Spool, c *clock.Clock, metr
 }
 
 // Claim is [Publisher.Claim].
-func (s *Service) Claim(bid ledger.Bid, init []byte) {
-	s.change(func(p *Publisher) { p.Claim(bid, init) })
+func (s *Service) Claim(bid ledger.Bid, init []byte, ladder ...feed.Opening) {
+	s.change(func(p *Publisher) { p.Claim(bid, init, ladder...) })
 }
 
 // Add is [Publisher.Add].

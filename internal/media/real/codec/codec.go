@@ -1,5 +1,5 @@
 // Package codec is the inside of kitecodec: it decodes one room's cameras, draws them on a canvas
-// and encodes that, all with FFmpeg's libraries. It is the only code that calls C, and the mixer
+// and encodes that and the sound, all with FFmpeg's libraries. It is the only code that calls C, and the mixer
 // expects it to crash now and then.
 //
 // One core cannot decode nine cameras of 720p in real time. So each camera works through a job on a
@@ -42,6 +42,7 @@ func (lib *Library) Serve(in io.Reader, out io.Writer, busy, idle func()) error 
 type compositor struct {
 	lib     *Library
 	encoder *encoder
+	audio   *audioEncoder
 	tiles   []job.Tile // as they are on the canvas
 	cameras map[uint64]*camera
 
@@ -55,19 +56,20 @@ type compositor struct {
 
 func (c *compositor) do(j job.Job) (err error) {
 	if c.encoder == nil {
-		if c.encoder, err = c.lib.newEncoder(j.Format); err != nil {
+		if c.encoder, err = c.lib.newEncoder(j.Rungs); err != nil {
 			return err
 		}
 		c.clear()
 	}
+	if err := c.encodeAudio(j.Samples()); err != nil {
+		return err
+	}
 	pictures := c.startCameras(j)
-	for _, scene := range j.Scenes {
+	for i, scene := range j.Scenes {
 		c.draw(scene.Tiles, pictures)
-		frame, err := c.encoder.encode(scene.Key)
-		if err != nil {
+		if err := c.encoder.encode(scene.Key, j.Left-i, c.emit); err != nil {
 			return err
 		}
-		c.reply(job.Reply{Frame: frame, CPU: cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)})
 	}
 	for id, cam := range c.cameras {
 		if !slices.ContainsFunc(c.tiles, func(t job.Tile) bool { return t.Camera == id }) {
@@ -76,6 +78,23 @@ func (c *compositor) do(j job.Job) (err error) {
 		}
 	}
 	return nil
+}
+
+// encodeAudio comes before any camera, so that none can keep a part from its sound.
+func (c *compositor) encodeAudio(samples []int16) (err error) {
+	if len(samples) == 0 {
+		return nil
+	}
+	if c.audio == nil {
+		if c.audio, err = c.lib.newAudioEncoder(); err != nil {
+			return err
+		}
+	}
+	return c.audio.encode(samples, func(data []byte) { c.emit(job.AudioTrack, job.Frame{Key: true, Data: data}) })
+}
+
+func (c *compositor) emit(track job.Track, frame job.Frame) {
+	c.reply(job.Reply{Track: track, Frame: frame, CPU: cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)})
 }
 
 // startCameras returns a channel for each of a job's cameras, which yields a picture for each of its tiles.

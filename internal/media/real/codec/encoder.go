@@ -2,59 +2,65 @@ package codec
 
 import (
 	"errors"
-	"fmt"
 	"image"
-	"slices"
-	"strconv"
-	"unsafe"
+
+	"golang.org/x/sync/errgroup"
 
 	"kiteline.dev/kiteline/internal/media/real/job"
 )
 
-const encoderName = "libx264"
-
-// An encoder encodes its canvas as H.264 High without B-frames, and returns each frame at once.
+// An encoder makes each rung of a ladder from one canvas.
 type encoder struct {
-	lib     *Library
-	context uintptr
-	frame   *avFrame
-	packet  *avPacket
+	rungs []*rung
 }
 
-func (lib *Library) newEncoder(f job.Format) (*encoder, error) {
-	rate := strconv.Itoa(f.BitRate)
-	context, err := lib.openContext(lib.findEncoder(encoderName), map[string]string{
-		"video_size": fmt.Sprintf("%dx%d", f.Width, f.Height), "pixel_format": "yuv420p", "time_base": fmt.Sprint("1/", f.FrameRate),
-		// journal/codec-libraries.md compares the presets.
-		"b": rate, "maxrate": rate, "bufsize": rate, "preset": "superfast", "tune": "zerolatency",
-		"colorspace": "bt709", "color_primaries": "bt709", "color_trc": "bt709", "color_range": "tv",
-		// The mixer alone decides where keyframes go. Each must fit the feed's one initialization
-		// section, so the parameter sets may not depend on the content ("stitchable").
-		"forced-idr": "1", "x264-params": "keyint=infinite:scenecut=0:stitchable=1",
-	})
-	if err != nil {
-		return nil, fmt.Errorf("start x264: %w", err)
-	}
-	frame := lib.newFrame()
-	frame.width, frame.height, frame.format, frame.pts = int32(f.Width), int32(f.Height), formatYUV420, 0
-	if lib.allocPlanes(frame, 0) < 0 {
-		return nil, errors.New("there is no memory for the canvas")
-	}
-	return &encoder{lib, context, frame, lib.newPacket()}, nil
+// A rung is the video of one rendition. The picture of the first is the canvas.
+type rung struct {
+	*videoEncoder
+	size    image.Point
+	picture image.YCbCr
+	scaler  scaler
+	step    int  // scenes to each of its frames
+	keyDue  bool // a scene has asked for a keyframe, and it has had no frame since
 }
 
-// canvas returns a view of the picture that encode reads.
-func (e *encoder) canvas() *image.YCbCr { return e.frame.picture() }
+func (lib *Library) newEncoder(formats []job.Format) (*encoder, error) {
+	e := new(encoder)
+	for _, f := range formats {
+		video, err := lib.x264.newEncoder(f)
+		if err != nil {
+			return nil, err
+		}
+		r := &rung{videoEncoder: video, size: image.Pt(f.Width, f.Height), scaler: scaler{lib: lib}, step: formats[0].FrameRate / f.FrameRate, keyDue: true}
+		resize(&r.picture, r.size)
+		e.rungs = append(e.rungs, r)
+	}
+	return e, nil
+}
 
-func (e *encoder) encode(key bool) (job.Frame, error) {
-	pictureType := &e.frame.pictureType[e.lib.pictureTypeAt]
-	if *pictureType = pictureAny; key {
-		*pictureType = pictureIntra
+// canvas returns the picture that encode reads.
+func (e *encoder) canvas() *image.YCbCr { return &e.rungs[0].picture }
+
+// encode emits the canvas in each rung that has a frame now. left counts the scenes to the end of the segment, this one included.
+// The lower rungs are made beside the first.
+func (e *encoder) encode(key bool, left int, emit func(job.Track, job.Frame)) error {
+	encodeRung := func(i int) error {
+		r := e.rungs[i]
+		if r.keyDue = r.keyDue || key; left%r.step != 0 {
+			return nil
+		}
+		if i > 0 && !r.scaler.scale(&r.picture, r.size, e.canvas()) {
+			return errors.New("there is no memory to scale the canvas")
+		}
+		frame, err := r.encode(&r.picture, r.keyDue, left/r.step)
+		if r.keyDue = false; err == nil {
+			emit(job.Track(i), frame)
+		}
+		return err
 	}
-	if e.lib.sendFrame(e.context, e.frame) < 0 || e.lib.receivePacket(e.context, e.packet) < 0 {
-		return job.Frame{}, errors.New("x264 failed to encode a frame")
+	var lower errgroup.Group
+	for i := 1; i < len(e.rungs); i++ {
+		lower.Go(func() error { return encodeRung(i) })
 	}
-	defer e.lib.releaseData(e.packet)
-	e.frame.pts++
-	return job.Frame{Key: e.packet.flags&packetKey != 0, Data: slices.Clone(unsafe.Slice(e.packet.data, e.packet.size))}, nil
+	return errors.Join(encodeRung(0), lower.Wait())
 }

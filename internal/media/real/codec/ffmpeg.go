@@ -14,11 +14,12 @@ import (
 
 // releases has the libraries' versions in FFmpeg 9 down to 5, in all of which avFrame and avPacket have the layouts below.
 // The codec context's layout differs among them, so it is only ever set by the names of its options.
-var releases = []release{{63, 10, 0}, {62, 9, 0}, {61, 8, 1}, {60, 7, 1}, {59, 6, 1}}
+var releases = []release{{63, 10, 4}, {62, 9, 4}, {61, 8, 4}, {60, 7, 8}, {59, 6, 8}}
 
 type release struct {
 	avcodec, swscale int
-	pictureTypeAt    int // in avFrame.pictureType. Until FFmpeg 8, key_frame came first.
+	// sampleFormatAt is how many bytes after a context's sample_rate its sample_fmt lies, which no option sets. Until FFmpeg 7, channels came between.
+	sampleFormatAt uintptr
 }
 
 // avFrame is the start of libavutil's AVFrame.
@@ -27,10 +28,9 @@ type avFrame struct {
 	strides       [8]int32
 	_             uintptr
 	width, height int32
-	_             int32
+	samples       int32
 	format        int32
-	pictureType   [2]int32
-	_             [2]int32
+	_             [4]int32
 	pts           int64
 }
 
@@ -46,18 +46,21 @@ func (f *avFrame) picture() *image.YCbCr {
 
 // avPacket is the start of libavcodec's AVPacket.
 type avPacket struct {
-	_     [3]uint64
-	data  *byte
-	size  int32
-	_     int32
-	flags int32
+	_    [3]uint64
+	data *byte
+	size int32
+}
+
+// avOption is the start of libavutil's AVOption.
+type avOption struct {
+	_      [2]uintptr
+	offset int32
 }
 
 // FFmpeg's constants.
 const (
 	formatYUV420, formatYUV420FullRange = 0, 12
-	pictureAny, pictureIntra            = 0, 1
-	packetKey                           = 1
+	formatYUV444, formatPlanarFloat     = 5, 8
 	searchChildren                      = 1
 	scaleByArea                         = 0x20
 	logQuiet                            = -8
@@ -69,11 +72,14 @@ type swsContext uintptr
 // A Library is libavcodec and libswscale, loaded. The functions that return a status return a negative one for failure.
 type Library struct {
 	release
+	x264 x264
 
 	findEncoder, findDecoder func(name string) uintptr
 
 	newContext  func(codec uintptr) uintptr
 	setOption   func(context uintptr, name, value string, flags int32) int32
+	findOption  func(context uintptr, name string, unit uintptr, flags, searchFlags int32) *avOption
+	copyTo      func(address uintptr, from *int32, size uintptr)
 	open        func(context, codec, options uintptr) int32
 	freeContext func(context *uintptr)
 
@@ -111,18 +117,18 @@ func Load() (*Library, error) {
 		"avcodec_send_frame": &lib.sendFrame, "avcodec_receive_frame": &lib.receiveFrame,
 		"av_frame_alloc": &lib.newFrame, "av_frame_get_buffer": &lib.allocPlanes, "av_frame_free": &lib.freeFrame,
 		"av_packet_alloc": &lib.newPacket, "av_new_packet": &lib.allocData, "av_packet_unref": &lib.releaseData, "av_packet_free": &lib.freePacket,
-		"av_log_set_level": &setLogLevel,
+		"av_log_set_level": &setLogLevel, "av_opt_find": &lib.findOption, "memcpy": &lib.copyTo,
 	} {
-		purego.RegisterLibFunc(function, avcodec, name) // The search includes libavutil, on which libavcodec depends.
+		purego.RegisterLibFunc(function, avcodec, name) // The search includes the libraries on which libavcodec depends.
 	}
 	for name, function := range map[string]any{"sws_getCachedContext": &lib.prepareScaler, "sws_scale": &lib.scale, "sws_freeContext": &lib.freeScaler} {
 		purego.RegisterLibFunc(function, swscale, name)
 	}
 	setLogLevel(logQuiet)
-	if lib.findEncoder(encoderName) == 0 || lib.findDecoder(decoderNames[media.H264]) == 0 || lib.findDecoder(decoderNames[media.VP8]) == 0 {
-		return nil, errors.New("this build of libavcodec lacks x264, or a decoder for H.264 or VP8; install one that has them, such as Debian's")
+	if lib.findEncoder("aac") == 0 || lib.findDecoder(decoderNames[media.H264]) == 0 || lib.findDecoder(decoderNames[media.VP8]) == 0 {
+		return nil, errors.New("this build of libavcodec lacks an encoder for AAC, or a decoder for H.264 or VP8; install one that has them, such as Debian's")
 	}
-	return lib, nil
+	return lib, lib.x264.load(avcodec)
 }
 
 func openLibraries() (r release, avcodec, swscale uintptr, err error) {
@@ -138,7 +144,7 @@ func openLibraries() (r release, avcodec, swscale uintptr, err error) {
 
 // openContext returns the context of an encoder or a decoder. That runs on its caller's thread
 // alone, so it holds no frame back, and the thread's clock shows all that it costs.
-func (lib *Library) openContext(codec uintptr, options map[string]string) (context uintptr, err error) {
+func (lib *Library) openContext(codec uintptr, options map[string]string, adjust ...func(context uintptr)) (context uintptr, err error) {
 	if context = lib.newContext(codec); context == 0 {
 		return 0, errors.New("there is no memory for a codec")
 	}
@@ -148,6 +154,9 @@ func (lib *Library) openContext(codec uintptr, options map[string]string) (conte
 			err = fmt.Errorf("libavcodec refuses the option %s=%s", option, value)
 		}
 	}
+	for _, f := range adjust {
+		f(context)
+	}
 	if err == nil && lib.open(context, codec, 0) < 0 {
 		err = fmt.Errorf("libavcodec cannot open a codec with %v", options)
 	}
@@ -155,4 +164,10 @@ func (lib *Library) openContext(codec uintptr, options map[string]string) (conte
 		lib.freeContext(&context)
 	}
 	return context, err
+}
+
+// takePlanarFloats sets the sample format of an encoder's context.
+func (lib *Library) takePlanarFloats(context uintptr) {
+	format := int32(formatPlanarFloat)
+	lib.copyTo(context+uintptr(lib.findOption(context, "ar", 0, 0, 0).offset)+lib.sampleFormatAt, &format, unsafe.Sizeof(format))
 }

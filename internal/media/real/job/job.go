@@ -3,10 +3,12 @@
 package job
 
 import (
+	"encoding/binary"
 	"image"
 	"time"
 
 	"kiteline.dev/kiteline/internal/avc"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
 )
 
@@ -20,14 +22,27 @@ const NoSandbox = "--no-sandbox"
 // MaxMacroblocks is the size of the largest picture that a codec is given: 1080p, either way up.
 const MaxMacroblocks = 120 * 68
 
-// A Job is the video of one part.
+// The form of a ladder's audio.
+const (
+	SampleRate   = 48_000
+	AudioBitRate = 64_000
+	// Sound is encoded in blocks of BlockSize samples, and a block's frame depends on the BlocksAhead that follow it.
+	BlockSize   = 1024
+	BlocksAhead = 2
+)
+
+// A Job is one part.
 type Job struct {
-	Format Format // the same in all of a codec's jobs
+	Rungs []Format // the same in all of a codec's jobs. The first is the canvas.
+	// Left counts the scenes from the job's first to the end of its segment.
+	Left int
+	// Audio is whole blocks, from PackSamples, or nothing. The last BlocksAhead get no frames, and are likely to open the next job's.
+	Audio  []byte
 	Scenes []Scene
 	Terms  map[uint64]Terms // by camera
 }
 
-// Workers is how many cameras a codec decodes at once. The encoder has a thread beside them.
+// Workers is how many cameras a codec decodes at once. Each rung has a thread beside them.
 const Workers = 4
 
 // Terms say how one camera's frames are decoded in a job.
@@ -38,8 +53,27 @@ type Terms struct {
 	Alone bool
 }
 
-// Format describes the feed's video.
-type Format struct{ Width, Height, FrameRate, BitRate int }
+// Format describes one rung's video.
+type Format = feed.Rung
+
+// PackSamples returns samples as bytes, which a gob copies at once.
+func PackSamples(samples []int16) []byte {
+	packed, _ := binary.Append(nil, binary.NativeEndian, samples) // It fails only for other types.
+	return packed
+}
+
+// Samples returns the job's Audio, unpacked.
+func (j *Job) Samples() []int16 {
+	samples := make([]int16, len(j.Audio)/2)
+	_, _ = binary.Decode(j.Audio, binary.NativeEndian, samples) // The size fits.
+	return samples
+}
+
+// AudioFrames returns how many frames the job's Audio yields.
+func (j *Job) AudioFrames() int { return max(0, len(j.Audio)/2/BlockSize-BlocksAhead) }
+
+// Step returns how many scenes there are to each frame of a rung. A job's first scene has a frame in every rung.
+func (j *Job) Step(rung int) int { return j.Rungs[0].FrameRate / j.Rungs[rung].FrameRate }
 
 // A Scene is one frame of the feed. The codec forgets the cameras that it leaves out.
 type Scene struct {

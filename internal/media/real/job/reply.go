@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"time"
+
+	"kiteline.dev/kiteline/internal/feed"
 )
 
 // A Reply is one step of a job. The mixer must not trust it, since a speaker's frame may have taken
@@ -16,13 +18,20 @@ type Reply struct {
 	// decode, or was over the budget. Its last good picture is then shown.
 	Done    uint64
 	Refused bool
-	// Frame is a scene, encoded, unless it has no data.
+	// Frame is the next of a Track, unless it has no data.
+	Track Track
 	Frame Frame
 	// CPU is, with Done, what the tile took, and with a Frame, all that the codec has used so far.
 	CPU time.Duration
 }
 
-// A Frame is an encoded frame, in the form of Annex B.
+// A Track is the place of a rung among a job's, or else one of the constants.
+type Track uint8
+
+// AudioTrack has a job's AAC.
+const AudioTrack Track = feed.MaxRungs
+
+// A Frame is an encoded frame. H.264 is in the form of Annex B.
 type Frame struct {
 	Key  bool
 	Data []byte
@@ -34,11 +43,12 @@ type header struct {
 	CPU            time.Duration
 	Size           uint32
 	Refused, Key   bool
+	Track          Track
 }
 
 // Write sends the reply.
 func (r Reply) Write(w io.Writer) error {
-	b, err := binary.Append(nil, binary.LittleEndian, header{r.Decoding, r.Done, r.CPU, uint32(len(r.Frame.Data)), r.Refused, r.Frame.Key})
+	b, err := binary.Append(nil, binary.LittleEndian, header{r.Decoding, r.Done, r.CPU, uint32(len(r.Frame.Data)), r.Refused, r.Frame.Key, r.Track})
 	if err == nil {
 		_, err = w.Write(append(b, r.Frame.Data...))
 	}
@@ -56,5 +66,5 @@ func ReadReply(r io.Reader, maxFrame int) (Reply, error) {
 	}
 	data := make([]byte, h.Size)
 	_, err := io.ReadFull(r, data)
-	return Reply{h.Decoding, h.Done, h.Refused, Frame{h.Key, data}, h.CPU}, err
+	return Reply{h.Decoding, h.Done, h.Refused, h.Track, Frame{h.Key, data}, h.CPU}, err
 }

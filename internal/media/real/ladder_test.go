@@ -1,0 +1,193 @@
+package real
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/media"
+)
+
+// smallLadder is for tests of sound, whose pictures should cost nothing.
+var smallLadder = feed.Ladder{{Width: 160, Height: 90, FrameRate: 15, BitRate: 50_000}}
+
+// chord returns some seconds of steady tones, in which any gap or click stands out.
+func chord(seconds int, amplitude float64, hertz ...float64) []int16 {
+	pcm := make([]int16, seconds*sampleRate)
+	for i := range pcm {
+		for _, f := range hertz {
+			pcm[i] += int16(amplitude * math.Sin(2*math.Pi*f*float64(i)/sampleRate))
+		}
+	}
+	return pcm
+}
+
+// play runs a part in which some voices are heard. Each lasts from the feed's start.
+func (s *show) play(voices ...[]int16) {
+	from, to := int(s.encoder.firstSample(s.next)), int(s.encoder.firstSample(s.next+1))+lookahead
+	var spans []media.Span
+	for _, pcm := range voices {
+		spans = append(spans, media.Span{Sound: media.Sound{PCM: pcm}, From: from, Len: min(to, len(pcm)) - from})
+	}
+	s.run(1, spans...)
+}
+
+// listen has ffmpeg decode a rendition's sound, which must be the same in both channels.
+func listen(t *testing.T, rendition []byte) []float64 {
+	t.Helper()
+	var pcm []float64
+	for pair := range slices.Chunk(ffmpeg(t, rendition, "-i", "-", "-f", "f32le"), 8) {
+		if !bytes.Equal(pair[:4], pair[4:]) {
+			t.Fatalf("the channels differ at sample %d", len(pcm))
+		}
+		pcm = append(pcm, float64(math.Float32frombits(binary.LittleEndian.Uint32(pair)))*(1<<15))
+	}
+	return pcm
+}
+
+// worstError returns the largest difference between two sounds, after the block with which a feed fades in.
+func worstError(got []float64, want []int16) (worst float64) {
+	for i := 1024; i < len(got); i++ {
+		worst = max(worst, math.Abs(got[i]-float64(want[i])))
+	}
+	return worst
+}
+
+func TestAFailoverLeavesNoGapOrClickInAAC(t *testing.T) {
+	const parts, amplitude = 16, 4000 // In 8 s the parts end at every place in a block at which they can.
+	voice := chord(9, amplitude, 220, 587, 1245)
+	var worst [2]float64
+	for failovers := range worst {
+		s := newShowWith(smallLadder)
+		for range parts {
+			if s.play(voice); failovers == 1 {
+				s.encoder.codec.stop()
+				s.encoder = s.NewEncoder().(*encoder)
+			}
+		}
+		got := listen(t, s.feed)
+		if len(got) != 8*sampleRate {
+			t.Fatalf("8 s have %d samples", len(got))
+		}
+		worst[failovers] = worstError(got, voice)
+	}
+	t.Logf("the worst sample is off by %.0f with one encoder, and by %.0f with a new one for each part", worst[0], worst[1])
+	if worst[1] > 1.5*worst[0] || worst[1] > amplitude/8 {
+		t.Error("that can be heard")
+	}
+}
+
+func TestWhoeverHasLeftIsInNoLaterPartOfAnyRendition(t *testing.T) {
+	s, voice := redAndBlue(t), chord(3, 12000, 440)
+	s.play(voice)
+	s.play(voice)
+	s.play(voice) // The encoder has looked ahead into the next part, and heard them there.
+	for id, opening := range media.Openings(s.Engine) {
+		*s.rendition(id) = slices.Clone(opening.Section)
+	}
+	s.films = s.films[:1]
+	s.play()
+	for id, opening := range media.Openings(s.Engine) {
+		if pcm := listen(t, *s.rendition(id)); len(pcm) < sampleRate/3 || slices.Max(pcm) > 0 {
+			t.Errorf("rendition %d has %d samples, up to %.0f", id, len(pcm), slices.Max(pcm))
+		}
+		if opening.AudioOnly() {
+			continue
+		}
+		for pixel := range slices.Chunk(ffmpeg(t, *s.rendition(id), "-i", "-", "-vf", "scale=64:36", "-pix_fmt", "rgb24", "-f", "rawvideo"), 3) {
+			if colourName(pixel) == "B" {
+				t.Fatalf("rendition %d still has their picture", id)
+			}
+		}
+	}
+}
+
+func TestTheLimiterKeepsALoudRoomFromClipping(t *testing.T) {
+	s, quiet, loud := newShowWith(smallLadder), chord(4, 8000, 300), chord(4, 30000, 300)
+	clear(loud[:sampleRate*3/4])
+	clear(loud[sampleRate*3/2:])
+	for range 6 {
+		s.play(quiet, loud, loud)
+	}
+	got := listen(t, s.feed)
+	if peak := max(slices.Max(got), -slices.Min(got)); peak > math.MaxInt16 {
+		t.Errorf("the sound reaches %.0f", peak)
+	}
+	// A tone that was clipped would be nearly square, and so have far more power for its peak.
+	steady, power := got[sampleRate:sampleRate*5/4], 0.0
+	for _, v := range steady {
+		power += v * v / float64(len(steady))
+	}
+	if rms := math.Sqrt(power); math.Abs(rms*math.Sqrt2/ceiling-1) > 0.03 {
+		t.Errorf("the loud tone has an RMS of %.0f", rms)
+	}
+	if off := worstError(got[2*sampleRate:], quiet[2*sampleRate:]); off > 400 {
+		t.Errorf("half a second later the quiet tone is off by %.0f", off)
+	}
+}
+
+func TestEachRenditionIsAsItsOpeningSays(t *testing.T) {
+	for name, ladder := range map[string]feed.Ladder{
+		"usual": usualLadder, "portrait": feed.DefaultLadder(profile, true),
+		"largest": {
+			{Width: 1920, Height: 1080, FrameRate: 30, BitRate: 4e6}, {Width: 854, Height: 480, FrameRate: 30, BitRate: 9e5},
+			{Width: 426, Height: 240, FrameRate: 15, BitRate: 2e5}, {Width: 160, Height: 90, FrameRate: 15, BitRate: 5e4},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newShowWith(ladder, film(t, "color=red:640x360", 15))
+			s.play(chord(1, 4000, 440))
+			s.encoder = s.NewEncoder().(*encoder)
+			s.run(2)
+			openings := media.Openings(s.Engine)
+			if len(openings) != len(ladder)+1 || !openings[len(ladder)].AudioOnly() || openings[len(ladder)].Codecs != "mp4a.40.2" {
+				t.Fatalf("the renditions are %+v", openings)
+			}
+			sound := listen(t, *s.rendition(len(ladder)))
+			for id, rung := range ladder {
+				var init fmp4.Init
+				var sps h264.SPS
+				_ = init.Unmarshal(bytes.NewReader(openings[id].Section))
+				_ = sps.Unmarshal(init.Tracks[0].Codec.(*codecs.H264).SPS)
+				if o := openings[id]; sps.Width() != rung.Width || sps.Height() != rung.Height || o.Width != rung.Width || o.FrameRate != rung.FrameRate {
+					t.Errorf("rung %+v is %dx%d, and is described as %+v", rung, sps.Width(), sps.Height(), o.Variant)
+				}
+				expectRuns(t, s.coloursIn(t, id), "RR")
+				if !slices.Equal(listen(t, *s.rendition(id)), sound) {
+					t.Errorf("rung %+v has other sound than the rendition with no video", rung)
+				}
+			}
+		})
+	}
+}
+
+func TestNoTwoSecondsExceedTheirRenditionsPeak(t *testing.T) {
+	// A still room bursts into noise and motion in mid-segment, calms down, and does so again.
+	const source = "testsrc2=640x360:r=30,noise=alls=12:allf=t,drawbox=c=gray:t=fill:enable='lt(mod(n,100),40)'"
+	s := newShowOf(record(t, source, "baseline", "-frames", "100"))
+	openings := media.Openings(s.Engine)
+	sizes := make([][]int, len(openings))
+	for range 8 {
+		for id := range sizes {
+			sizes[id] = append(sizes[id], len(*s.rendition(id)))
+		}
+		s.play(chord(9, 3000, 220, 587, 1245))
+		s.play(chord(9, 3000, 220, 587, 1245))
+	}
+	for id, opening := range openings {
+		var rates []int
+		for i := 2; i < len(sizes[id]); i++ {
+			rates = append(rates, 8*(sizes[id][i]-sizes[id][i-2])/2)
+		}
+		if t.Log(opening.Peak, rates); slices.Max(rates) > opening.Peak || !opening.AudioOnly() && slices.Max(rates) < opening.Average*3/4 {
+			t.Errorf("rendition %d takes %v bits a second, and is declared as %+v", id, rates, opening.Variant)
+		}
+	}
+}
