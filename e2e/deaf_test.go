@@ -9,7 +9,6 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/lab/scenario"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media/synthetic"
@@ -49,11 +48,10 @@ func TestChromiumIsRecordedWhileItsDownlinkIsDead(t *testing.T) {
 	}
 }
 
-// The cell has one relay, so the browser stays on a connection that has had feedback.
+// The cell has one relay, so the browser stays on a connection on which the relay has been limiting its video.
 //
 //e2e:cores 2
 func TestChromiumSendsItsVideoWhileItsDownlinkIsDead(t *testing.T) {
-	bug := knownbug.ExpectByChance(t, "A Chromium whose downlink dies sends little video at first")
 	camera := filepath.Join(t.TempDir(), "camera.y4m")
 	ffmpegFrom(t, nil, "-f", "lavfi", "-i", "testsrc2=320x180:r=15,noise=alls=25:allf=t", "-t", "2", "-pix_fmt", "yuv420p", camera, "-t", "0", "-f", "null")
 	c := startOpenManualCell(t).cell
@@ -63,23 +61,18 @@ func TestChromiumSendsItsVideoWhileItsDownlinkIsDead(t *testing.T) {
 	link.downlink = func([]byte) func() bool { return func() bool { return !out.Load() } }
 	b := openBrowser(t, c.API[0]+"/openapi.json", chromedp.Flag("use-file-for-fake-video-capture", camera))
 	c.joinWith(c.reroute(b, link, false), must(c.operator.Invite(t.Context(), id)).Token).until("speaker.relay")
-	time.Sleep(3 * time.Second)
+	time.Sleep(time.Second)
 
 	const frames = `return (await speaker.stats()).reduce((sum, s) => sum + (s.type === "outbound-rtp" && s.framesSent || 0), 0)`
+	count := func() int {
+		before := eval[int](b, frames)
+		time.Sleep(2 * time.Second)
+		return eval[int](b, frames) - before
+	}
+	usual := count()
 	out.Store(true)
 	time.Sleep(1500 * time.Millisecond)
-	before := eval[int](b, frames)
-	time.Sleep(2 * time.Second)
-	if sent := eval[int](b, frames) - before; sent < 8 { // It sends about 15 with feedback.
-		bug.Errorf("it sent %d frames in 2 s", sent)
-	}
-	// Our client then does without transport-cc, until the downlink is back.
-	for tries, sent := 0, 0; sent < 8; tries++ {
-		if tries == 4 {
-			t.Fatalf("11 s into the cut, it sends %d frames in 2 s", sent)
-		}
-		before = eval[int](b, frames)
-		time.Sleep(2 * time.Second)
-		sent = eval[int](b, frames) - before
+	if sent := count(); sent < 8 { // It sends about 15.
+		t.Errorf("it sent %d frames in 2 s of the cut, and %d before it", sent, usual)
 	}
 }

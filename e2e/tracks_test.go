@@ -272,6 +272,9 @@ func TestSpeechThatANarrowedUplinkDelaysIsInTheFeedOrTheSpeakersTrack(t *testing
 	if lost > dropped+10*step {
 		t.Errorf("%v of speech is in neither the feed nor the track, and the link dropped only %v", lost, dropped)
 	}
+	if unmixed > 4*time.Second { // It is about 1 s on a quiet machine, and 7 s if the video does not give way.
+		t.Errorf("the feed lacks %v of speech", unmixed)
+	}
 }
 
 // The camera shares the feed with another, so its tile needs only a smaller layer.

@@ -85,6 +85,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [A speaker's own devices](devices.md) are in the room's order, and audio never stops.
 - [Keyframe requests](keyframe-requests.md) have a local limit, and each is three FIRs.
 - [Simulcast](simulcast.md): a slot changes layer at a new keyframe, and a mixer by a replay from an old one.
+- [A speaker's uplink](uplink.md) is measured by the relay, so video gives way to speech, and does not depend on the downlink.
 - [Mouth to ear](mouth-to-ear.md): a browser's audio does not wait for its video, and the relay bounds the video's buffer.
 - [A late picture](a-late-picture.md) looked like a speaker gap of 8 s.
 - [One history](one-history.md) for each stream serves listeners, resends and replays.

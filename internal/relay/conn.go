@@ -94,6 +94,7 @@ type conn struct {
 	colour    media.ColourTag                  // the last that RTP has told
 	ingresses []avc.Ingress                    // one for each layer
 	arrivals  rtc.Arrivals
+	uplink    *uplink // nil unless the speaker takes a limit from us
 	capture   capture.Connection
 	lastAudio capture.Stamp
 	encoding  time.Duration // see trunk.Offer
@@ -124,6 +125,9 @@ func newConn(now clock.Time, s *stage, seat int, offer *rtc.Offer, ours rtc.Cred
 	c := &conn{stage: s, seat: seat, credentials: ours, theirs: offer.Credentials, fingerprint: offer.Fingerprint, formats: offer.Formats, passive: offer.Passive, heard: now}
 	c.checker, c.downlink = rtc.NewChecker(ours, c.theirs), &downlink{slots: offer.Slots}
 	c.downlink.targetTopLayers()
+	if c.formats.SendTime != 0 {
+		c.uplink = new(uplink)
+	}
 	c.receivers = c.inline[:rtc.Kinds]
 	if c.simulcast = offer.Simulcast; c.simulcast != nil {
 		c.receivers = c.inline[:1+c.simulcast.Layers()]
@@ -229,7 +233,7 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 	}
 	c.stage.usage.received(len(d.Data))
 	c.stage.usage.bytes += trunkCopies * len(d.Data)
-	c.arrivals.Record(now, p, c.formats.TransportCC)
+	c.timeArrival(now, p, kind, len(d.Data))
 	if !ok {
 		c.report(now, problem.Unknown, problem.Unsupported, "the RTP has a payload type that was not negotiated; use a codec from the answer")
 		return countGarbage
@@ -289,6 +293,7 @@ func (c *conn) receiveRTCP(now clock.Time, d rtc.Datagram, stale bool) count {
 		return countFlood
 	}
 	c.stage.usage.received(len(d.Data))
+	c.uplink.countOther(now, len(d.Data))
 	// A sender report and a receiver report that names one of ours bound the sender's clock
 	// only together, so they are gathered first.
 	reports, echo, read := make([]capture.Report, 0, len(c.inline)), capture.Echo{Held: -1}, 0

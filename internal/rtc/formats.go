@@ -30,6 +30,7 @@ type Formats struct {
 	RED         uint8 // the payload type of redundant audio
 	FEC         uint8 // the payload type of FlexFEC for video
 	TransportCC uint8 // the header extension of transport-wide sequence numbers
+	SendTime    uint8 // the header extension abs-send-time, of a sender that takes a limit by REMB in place of transport-cc
 	AudioLevel  uint8 // the header extension of audio levels
 	ColourSpace uint8 // the header extension of the video's colour
 	NoVideoNACK bool  // the sender does not retransmit video

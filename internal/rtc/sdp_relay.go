@@ -17,6 +17,7 @@ import (
 const (
 	transportCCURI  = "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01"
 	playoutDelayURI = "http://www.webrtc.org/experiments/rtp-hdrext/playout-delay"
+	sendTimeURI     = "http://www.webrtc.org/experiments/rtp-hdrext/abs-send-time"
 	audioLevelURI   = "urn:ietf:params:rtp-hdrext:ssrc-audio-level"
 	captureTimeURI  = "http://www.webrtc.org/experiments/rtp-hdrext/abs-capture-time"
 	colourSpaceURI  = "http://www.webrtc.org/experiments/rtp-hdrext/color-space"
@@ -97,6 +98,9 @@ func ParseOffer(text string, audio Codec) (*Offer, error) {
 		if err := o.add(m, audio); err != nil {
 			return nil, err
 		}
+	}
+	if o.Formats.SendTime != 0 {
+		o.Formats.TransportCC = 0
 	}
 	switch mids := o.mids(); {
 	case len(mids) == 0:
@@ -358,6 +362,12 @@ func (o *Offer) answerSection(w *writer, s section, formats []format) {
 	}
 	if s.role == uplink {
 		w.line("a=recvonly")
+		if id := o.Formats.SendTime; id != 0 && id == s.extensionID(sendTimeURI) {
+			for _, f := range formats {
+				echo("rtcp-fb", fmt.Sprint(f.payloadType, " goog-remb"))
+			}
+			w.line("a=extmap:%d %s", id, sendTimeURI)
+		}
 		if s.kind == Video && o.Simulcast != nil {
 			o.Simulcast.answer(w)
 		}

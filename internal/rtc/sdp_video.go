@@ -46,6 +46,9 @@ func (o *Offer) chooseVideo(s section) error {
 		f.Media[Video] = agreed[VideoCodecs[first]].Type
 		f.NoVideoNACK = !s.has("rtcp-fb", fmt.Sprint(f.Media[Video], " nack")) && !s.has("rtcp-fb", "* nack")
 		f.FIR = s.has("rtcp-fb", fmt.Sprint(f.Media[Video], " ccm fir"))
+		if s.has("rtcp-fb", fmt.Sprint(f.Media[Video], " goog-remb")) {
+			f.SendTime = s.extensionID(sendTimeURI)
+		}
 		f.FEC, _ = s.findFormat("flexfec/90000")
 	} else {
 		fec, _ := s.findFormat("flexfec-03/90000")

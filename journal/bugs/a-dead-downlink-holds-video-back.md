@@ -8,6 +8,8 @@
 Without it Chromium takes all that it has sent to be still in flight, and stops encoding.
 
 **Tried.** With an answer that leaves transport-cc out, three cuts of 5 s cost no frames but for those of the moves. But that feedback is all by which a browser fits its video to its uplink before it loses packets.
-On a narrow link its video would then queue ahead of its speech, which is worse and more common. We thought that a page could not turn it off on a running connection. [It can](../refuting-the-limits.md#a-dead-downlink), and ours now does while it hears nothing.
+On a narrow link its video would then queue ahead of its speech, which is worse and more common. We thought that a page could not turn it off on a running connection. [It can](../refuting-the-limits.md#a-dead-downlink), and ours did while it heard nothing, which left the first 3 s.
 
-**Test.** `TestChromiumSendsItsVideoWhileItsDownlinkIsDead`, which is expected to fail in the first seconds, and must pass after them. A connection that has never had feedback is not affected.
+**Fix.** The relay [does the rate control](../uplink.md), so a browser gets no transport-cc on its uplink at all. That mends any client in Chromium, and our client's second answer is gone.
+
+**Test.** `TestChromiumSendsItsVideoWhileItsDownlinkIsDead`.
