@@ -48,13 +48,20 @@ func (c *conn) timeArrival(now clock.Time, p rtc.Packet, kind rtc.Kind, size int
 	}
 }
 
+// losses returns how many packets the speaker has sent, and how many of those were lost at first.
+func (c *conn) losses() (expected, lost int64) {
+	for _, receiver := range c.receivers {
+		e, l := receiver.Losses()
+		expected, lost = expected+e, lost+l
+	}
+	return expected, lost
+}
+
 // appendRateControl appends what the speaker's rate control is due: a limit, or transport-cc feedback.
 func (c *conn) appendRateControl(now clock.Time, b []byte) []byte {
 	var ssrc uint32
-	var expected, lost int64
 	for _, receiver := range c.receivers {
-		e, l := receiver.Losses()
-		ssrc, expected, lost = max(ssrc, receiver.SSRC()), expected+e, lost+l
+		ssrc = max(ssrc, receiver.SSRC())
 	}
 	if c.formats.TransportCC != 0 && now.Sub(c.reports.arrivals) >= arrivalsEvery {
 		b, c.reports.arrivals = c.arrivals.AppendFeedback(b, rtc.RelaySSRC, ssrc), now
@@ -63,6 +70,7 @@ func (c *conn) appendRateControl(now clock.Time, b []byte) []byte {
 	if u == nil || !u.Started() {
 		return b
 	}
+	expected, lost := c.losses()
 	u.Update(now, expected, lost, min(c.path.least, time.Second))
 	changed := u.Limit() != u.told
 	if changed {

@@ -149,9 +149,6 @@ func (r *Receiver) NoteReport(now clock.Time, m Message) {
 	r.report, r.reportAt = m.Reading.NTP, now
 }
 
-// Expected returns how many packets the sender has sent, as far as their numbers show.
-func (r *Receiver) Expected() int64 { return int64(r.losses.expected) }
-
 // Losses returns how many packets the sender has sent, and how many of those were lost or are late, whatever repair has brought since.
 func (r *Receiver) Losses() (expected, lost int64) {
 	return r.losses.expected, r.losses.expected - r.losses.originals
