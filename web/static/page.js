@@ -1,6 +1,6 @@
 // What the pages have in common.
 
-import { Control } from "./client/kiteline.js";
+import { Control } from "./client/control.js";
 
 /** The page's elements, by id. */
 export const ui = Object.fromEntries([...document.querySelectorAll("[id]")].map((element) => [element.id, element]));

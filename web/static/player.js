@@ -1,12 +1,14 @@
 // Plays a room's feed through Media Source Extensions. It is short because it knows only Kiteline's
-// feeds: one rendition, in which segment n covers n to n + 1 s and has the same name at every edge.
+// feeds: in every rendition, segment n covers n to n + 1 s and opens with a keyframe.
 
-const TYPE = ["flac", "fLaC"].map((audio) => `video/mp4; codecs="avc1.42c01f,${audio}"`)
-  .find((type) => window.MediaSource?.isTypeSupported(type));
+import { Adapter, Download, LEAST_CUSHION_S, pace } from "./player/adapt.js";
+import { Edges, NoFeed, sleep } from "./player/edges.js";
+import { parsePlaylist, parseRenditions } from "./player/playlist.js";
 
-// A blocked reload is answered within a second. The buffer allows for one more.
-const FIRST_BYTE_MS = 1500;
-const LAST_BYTE_MS = 10000;
+export { NoFeed };
+
+/** @typedef {import("./player/playlist.js").Rendition} Rendition */
+
 // The buffer reaches this far on either side of the picture.
 const AHEAD_S = 30;
 const BEHIND_S = 30;
@@ -14,60 +16,60 @@ const BEHIND_S = 30;
 // skipping anything. A player that is further behind has sat through an outage, and jumps.
 // The feed then catches up in several steps, and the player follows each of them.
 export const LONGEST_HOLD_S = 3;
-const CATCH_UP_MS = 10000;
+const CATCH_UP_S = 10;
+// The speed is set, and a download judged, this often.
+const TICK_MS = 50;
+// A probe takes the link from the feed, and so gets no longer than this.
+const PROBE_MS = 700;
 
-const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+const now = () => performance.now() / 1000;
+/** @type {(target: EventTarget, event: string) => Promise<unknown>} */
 const once = (target, event) => new Promise((resolve) => target.addEventListener(event, resolve, { once: true }));
-
-/** The room does not exist, or its recording was deleted. */
-export class NoFeed extends Error {}
-
-/** Reads a live playlist. The feed has `segments` whole segments and `parts` parts of the next, and ends at `end` seconds. */
-function parsePlaylist(text) {
-  const list = { segments: 0, parts: 0, partsPerSegment: Infinity, end: 0, holdBack: 0, dates: new Map(), ended: false };
-  for (const line of text.split("\n")) {
-    const [, tag, value] = /^#([A-Z-]+):?(.*)/.exec(line) ?? [];
-    const attribute = (name) => parseFloat(value.split(`${name}=`)[1]);
-    if (tag === "EXT-X-MEDIA-SEQUENCE") list.end = list.segments = Number(value);
-    else if (tag === "EXT-X-SERVER-CONTROL") list.holdBack = attribute("PART-HOLD-BACK");
-    else if (tag === "EXT-X-START") list.startOffset = attribute("TIME-OFFSET");
-    else if (tag === "EXT-X-PROGRAM-DATE-TIME") list.dates.set(list.segments, Date.parse(value));
-    else if (tag === "EXT-X-PART") [list.parts, list.end] = [list.parts + 1, list.end + attribute("DURATION")];
-    else if (tag === "EXTINF") [list.partsPerSegment, list.parts, list.end] = [list.parts, 0, ++list.segments];
-    else if (tag === "EXT-X-ENDLIST") list.ended = true;
-  }
-  if (!list.holdBack) throw new Error("the answer is no playlist");
-  return list;
-}
+/** @type {<T>(parse: (text: string) => T) => (body: Uint8Array) => T} */
+const asText = (parse) => (body) => parse(new TextDecoder().decode(body));
+/** @type {<T>(body: T) => T} */
+const asIs = (body) => body;
 
 export class Player {
-  static supported = Boolean(TYPE);
+  static supported = Boolean(window.MediaSource && AbortSignal.any);
 
-  /** The newest playlist, and the `performance.now()` at which the feed was last seen to grow. */
-  playlist;
+  /** The newest playlist, once there is one, and the `performance.now()` at which the feed was last seen to grow. */
+  playlist = /** @type {import("./player/playlist.js").Playlist} */ (/** @type {unknown} */ (undefined));
   grewAt = -Infinity;
+  /** @type {Rendition | undefined} What was last loaded. */
+  rendition;
 
   #video;
   #edges;
-  #room;
   #replay;
-  #edge = 0;
-  #failing = 0; // requests that every edge has failed twice
+  #adapter = new Adapter([], 0);
+  /** @type {Map<Rendition, Promise<Uint8Array<ArrayBuffer>>>} */
+  #inits = new Map();
   #next = { segment: 0, part: 0 }; // to be loaded
+  #loading = new AbortController();
   #jumpedAt = -Infinity;
+  /** @type {(value?: unknown) => void} */
   #wake = () => {};
   #stopped = false;
 
-  /** Takes a video element, the origins of the edges in order of preference, and whether to play from the feed's start. */
+  /**
+   * @param {HTMLVideoElement} video
+   * @param {string[]} edges Their origins, in order of preference.
+   * @param {string} room
+   * @param {boolean} replay Whether to play from the feed's start.
+   */
   constructor(video, edges, room, replay) {
-    [this.#video, this.#edges, this.#room, this.#replay] = [video, edges, room, replay];
-    for (const event of ["timeupdate", "play", "error"]) video.addEventListener(event, () => this.#wake());
+    this.#video = video;
+    this.#edges = new Edges(edges, room);
+    this.#replay = replay;
+    for (const event of ["timeupdate", "play"]) video.addEventListener(event, () => this.#wake());
+    video.addEventListener("error", () => this.#interrupt());
     video.addEventListener("seeking", () => this.#loadFrom(video.currentTime));
   }
 
   /** Whether no edge gives what is needed next. The player goes on trying. */
   get unreachable() {
-    return this.#failing > 0;
+    return this.#edges.unreachable;
   }
 
   /** When the picture on screen was captured, in milliseconds since 1970. */
@@ -78,46 +80,27 @@ export class Player {
     return date + 1000 * (at - segment);
   }
 
-  /** Plays for as long as the page is open, or until it fails with NoFeed. */
+  /** Plays for as long as the page is open, or until it fails, as with NoFeed. */
   async play() {
+    const ticker = setInterval(() => this.#stayLive(), TICK_MS);
     try {
-      this.playlist = await this.#getPlaylist("");
+      const [renditions, playlist] = await Promise.all([this.#edges.get("main.m3u8", asText(parseRenditions)), this.#getPlaylist("")]);
+      if (!renditions.length) throw new Error("This browser cannot play the feed.");
+      [this.#adapter, this.playlist] = [new Adapter(renditions, now()), playlist];
       await Promise.all([this.#followPlaylist(), this.#keepPlaying()]);
     } finally {
+      clearInterval(ticker);
       this.#stopped = true;
+      this.#interrupt();
     }
   }
 
-  /** Returns a file of the feed, as `read` makes it of a response. It asks one edge after another until one gives it. */
-  async #get(file, read = (response) => response.arrayBuffer()) {
-    const patience = 2 * this.#edges.length;
-    let failures = 0;
-    try {
-      for (;;) {
-        const [asked, late] = [this.#edge, new AbortController()];
-        let timer = setTimeout(() => late.abort(), FIRST_BYTE_MS);
-        try {
-          const response = await fetch(`${this.#edges[asked]}/live/${this.#room}/${file}`, { signal: late.signal });
-          clearTimeout(timer);
-          timer = setTimeout(() => late.abort(), LAST_BYTE_MS);
-          if (response.ok) return await read(response);
-          if (response.status === 404) throw new NoFeed();
-        } catch (error) {
-          if (error instanceof NoFeed) throw error;
-        } finally {
-          clearTimeout(timer);
-        }
-        if (this.#edge === asked) this.#edge = (asked + 1) % this.#edges.length;
-        if (++failures === patience) this.#failing++;
-        if (failures >= patience) await sleep(500 + 500 * Math.random());
-      }
-    } finally {
-      if (failures >= patience) this.#failing--;
-    }
-  }
-
+  /**
+   * All renditions share one commit, so the best one's playlist speaks for each.
+   * @param {string} query
+   */
   #getPlaylist(query) {
-    return this.#get(`index.m3u8${query}`, async (response) => parsePlaylist(await response.text()));
+    return this.#edges.get(`index.m3u8${query}`, asText(parsePlaylist));
   }
 
   async #followPlaylist() {
@@ -130,71 +113,153 @@ export class Player {
     }
   }
 
-  // A frame that the browser cannot decode ends its MediaSource. A new one goes on from the next segment.
+  // A MediaSource ends with a frame that the browser cannot decode, and a new one goes on from the next segment.
+  // It also has the same tracks for life, so it takes a new one to give up the picture or bring it back.
   async #keepPlaying() {
-    const { ended, end, startOffset, holdBack } = this.playlist;
-    let from = this.#replay || ended ? 0 : Math.max(0, end + (startOffset ?? -holdBack));
-    const init = await this.#get("init.mp4");
+    const { ended, end, start } = this.playlist;
+    let from = this.#replay || ended ? 0 : Math.max(start, end - LEAST_CUSHION_S);
     while (!this.#stopped) {
-      await this.#fill(init, from).catch((error) => (error instanceof NoFeed ? Promise.reject(error) : console.warn(error)));
-      from = Math.floor(Math.max(from, this.#video.currentTime)) + 1;
-      await sleep(1000);
-    }
-  }
-
-  /** Gives the video a new MediaSource, and keeps that filled until the video fails. */
-  async #fill(init, from) {
-    const [video, source] = [this.#video, new MediaSource()];
-    video.src = URL.createObjectURL(source);
-    await once(source, "sourceopen");
-    URL.revokeObjectURL(video.src);
-    const buffer = source.addSourceBuffer(TYPE);
-    source.duration = this.playlist.end;
-    buffer.appendBuffer(init);
-    this.#seek(from);
-
-    while (!video.error && !this.#stopped) {
-      if (buffer.updating) await once(buffer, "updateend");
-      const open = source.readyState === "open";
-      if (open && source.duration < this.playlist.end) source.duration = this.playlist.end;
-      this.#stayLive();
-
-      const [wanted, { file, after }] = [this.#next, this.#nextFile()];
-      if (buffer.buffered.length && buffer.buffered.start(0) < video.currentTime - 2 * BEHIND_S) {
-        buffer.remove(0, video.currentTime - BEHIND_S);
-      } else if (file && wanted.segment < video.currentTime + AHEAD_S) {
-        const media = await this.#get(file);
-        if (this.#next !== wanted) continue; // The viewer has sought meanwhile.
-        buffer.appendBuffer(media);
-        this.#next = after;
-      } else {
-        if (open && !file && this.playlist.ended) source.endOfStream();
-        await new Promise((resolve) => (this.#wake = resolve));
+      try {
+        from = await this.#fill(from);
+      } catch (error) {
+        if (error instanceof NoFeed) throw error;
+        console.warn(error);
+        from = Math.floor(Math.max(from, this.#video.currentTime)) + 1;
+        await sleep(1000);
       }
     }
   }
 
-  /** Returns the file to load now and what comes after it, or neither at the end of the playlist. */
+  /**
+   * Gives the video a new MediaSource, and keeps that filled until other tracks are needed. It returns where to go on.
+   * @param {number} from
+   */
+  async #fill(from) {
+    const [video, source, first] = [this.#video, new MediaSource(), this.#adapter.rendition];
+    video.src = URL.createObjectURL(source);
+    await once(source, "sourceopen");
+    URL.revokeObjectURL(video.src);
+    const buffer = source.addSourceBuffer(first.type);
+    source.duration = this.playlist.end;
+    this.rendition = undefined;
+    this.#next = { segment: Math.floor(Math.max(0, Math.min(from, this.playlist.end - 0.1))), part: 0 };
+    video.currentTime = from;
+
+    while (!this.#stopped) {
+      if (buffer.updating) await once(buffer, "updateend");
+      if (video.error) throw new Error(video.error.message);
+      const open = source.readyState === "open";
+      if (open && source.duration < this.playlist.end) source.duration = this.playlist.end;
+
+      const next = this.#nextFile();
+      if (buffer.buffered.length && buffer.buffered.start(0) < video.currentTime - 2 * BEHIND_S) {
+        buffer.remove(0, video.currentTime - BEHIND_S);
+      } else if (next && this.#next.segment < Math.max(from, video.currentTime) + AHEAD_S) {
+        const starved = !video.paused && video.readyState < video.HAVE_FUTURE_DATA;
+        const rendition = (this.#next.part && this.rendition) || this.#adapter.choose(this.#buffered, starved, now());
+        if (rendition.video !== first.video) break;
+        await this.#load(buffer, rendition, next);
+      } else {
+        if (open && !next && this.playlist.ended) source.endOfStream();
+        await new Promise((resolve) => (this.#wake = resolve));
+      }
+    }
+    return video.readyState ? video.currentTime : from;
+  }
+
+  /** Returns the file to load now, if there is one. The part that is about to come is asked for already, which saves a round trip. */
   #nextFile() {
-    const [{ segment, part }, { segments, parts, partsPerSegment }] = [this.#next, this.playlist];
+    const [{ segment, part }, { segments, parts, partsPerSegment, ended }] = [this.#next, this.playlist];
     const nextSegment = { segment: segment + 1, part: 0 };
-    if (segment < segments && part === 0) return { file: `${segment}.m4s`, after: nextSegment };
-    if (segment >= segments && part >= parts) return {};
-    return { file: `${segment}.${part}.m4s`, after: part + 1 < partsPerSegment ? { segment, part: part + 1 } : nextSegment };
+    if (segment < segments && part === 0) return { file: `${segment}.m4s`, length: 1, after: nextSegment, listed: true };
+    const listed = segment < segments || (segment === segments && part < parts);
+    if (!listed && (ended || segment > segments || part > parts)) return undefined;
+    const after = part + 1 < partsPerSegment ? { segment, part: part + 1 } : nextSegment;
+    return { file: `${segment}.${part}.m4s`, length: 1 / partsPerSegment, after, listed };
   }
 
-  #seek(to) {
-    this.#video.currentTime = to;
-    this.#loadFrom(to);
+  /**
+   * Appends a file, unless the viewer seeks meanwhile, or the link turns out too slow for it.
+   * @param {SourceBuffer} buffer
+   * @param {Rendition} rendition
+   * @param {{file: string, length: number, after: {segment: number, part: number}, listed: boolean}} next
+   */
+  async #load(buffer, rendition, { file, length, after, listed }) {
+    const [download, { signal }] = [new Download(), (this.#loading = new AbortController())];
+    const judge = setInterval(() => {
+      if (this.#adapter.abandons(download, this.#buffered, now())) this.#moveTo(this.#next.segment);
+    }, TICK_MS);
+    try {
+      const progress = (/** @type {number} */ received, /** @type {number} */ total) => download.note(now(), received, total);
+      const [init, media] = await Promise.all([this.#init(rendition), this.#edges.get(rendition.folder + file, (body) => {
+        clearInterval(judge);
+        this.#adapter.learn(download, length, now());
+        return body;
+      }, { signal, progress })]);
+      if (rendition !== this.rendition) {
+        if (this.rendition) buffer.changeType(rendition.type);
+        buffer.appendBuffer(init);
+        this.rendition = rendition;
+        await once(buffer, "updateend");
+      }
+      signal.throwIfAborted();
+      buffer.appendBuffer(media);
+      this.#next = after;
+      if (!after.part) this.#probe(`${after.segment - 1}.0.m4s`);
+    } catch (error) {
+      if (error instanceof NoFeed && !listed) await sleep(250); // The feed has ended without that part, as its playlist will say.
+      else if (!signal.aborted) throw error;
+    } finally {
+      clearInterval(judge);
+    }
   }
 
+  /** @param {Rendition} rendition */
+  #init(rendition) {
+    const init = this.#inits.get(rendition) ?? this.#edges.get(`${rendition.folder}init.mp4`, asIs);
+    this.#inits.set(rendition, init);
+    return init;
+  }
+
+  /**
+   * Now and then, times the download of a part in a better rendition.
+   * @param {string} file
+   */
+  #probe(file) {
+    const [rendition, download] = [this.#adapter.probe(this.#buffered, now()), new Download()];
+    if (!rendition) return;
+    this.#edges.get(rendition.folder + file, () => this.#adapter.probed(rendition, download, now()), {
+      signal: AbortSignal.timeout(PROBE_MS),
+      progress: (received, total) => download.note(now(), received, total),
+    }).catch(() => {}); // Too slow, then.
+  }
+
+  /** @param {number} at */
   #loadFrom(at) {
-    const segment = Math.floor(Math.min(this.#bufferedUntil(at), this.playlist.end - 0.1));
-    const inStep = segment === this.#next.segment || (segment + 1 === this.#next.segment && this.#bufferedUntil(at) > at);
-    if (!inStep) this.#next = { segment, part: 0 };
+    const until = this.#bufferedUntil(at);
+    const segment = Math.floor(Math.max(0, Math.min(until, this.playlist.end - 0.1)));
+    const inStep = segment === this.#next.segment || (segment + 1 === this.#next.segment && until > at);
+    if (!inStep) this.#moveTo(segment);
     this.#wake();
   }
 
+  /** @param {number} segment */
+  #moveTo(segment) {
+    this.#next = { segment, part: 0 };
+    this.#interrupt();
+  }
+
+  #interrupt() {
+    this.#loading.abort();
+    this.#wake();
+  }
+
+  /** The seconds that can be played without another download. */
+  get #buffered() {
+    return this.#bufferedUntil(this.#video.currentTime) - this.#video.currentTime;
+  }
+
+  /** @param {number} at */
   #bufferedUntil(at) {
     const { buffered } = this.#video;
     for (let i = 0; i < buffered.length; i++) if (buffered.start(i) <= at && at < buffered.end(i)) return buffered.end(i);
@@ -202,16 +267,23 @@ export class Player {
   }
 
   #stayLive() {
-    const [video, { end, holdBack, ended }] = [this.#video, this.playlist];
-    if (this.#replay || (ended && this.grewAt < 0) || (video.paused && video.readyState > video.HAVE_METADATA)) return;
-    const late = ended ? 0 : end - holdBack - video.currentTime;
-    const catchingUp = performance.now() - this.#jumpedAt < CATCH_UP_MS;
-    // A jump is let land before the next, or a viewer on a slow link would never see a picture.
-    if (late > (catchingUp ? 1 : LONGEST_HOLD_S) && !video.seeking && video.readyState) {
-      this.#jumpedAt = performance.now();
-      this.#seek(end - holdBack);
+    const video = this.#video;
+    if (this.#replay || !video.readyState || (video.paused && video.readyState > video.HAVE_METADATA)) return;
+    const { end, ended, partsPerSegment } = this.playlist;
+    if (ended) {
+      if (this.grewAt > 0) video.playbackRate = 1;
+      return;
     }
-    const canHurry = this.#bufferedUntil(video.currentTime) > video.currentTime + 1;
-    video.playbackRate = canHurry && late > (video.playbackRate > 1 ? 0 : 0.4) ? 1.2 : 1;
+    // The live end moves on between two playlists, until a part is overdue. The viewer's own clock may be wrong, and is not used.
+    const live = end + (this.grewAt < 0 ? 0 : Math.min(now() - this.grewAt / 1000, 1 / partsPerSegment));
+    const late = live - this.#adapter.cushion - video.currentTime;
+    const catchingUp = now() - this.#jumpedAt < CATCH_UP_S;
+    // A jump is let land before the next, or a viewer on a slow link would never see a picture.
+    if (late > (catchingUp ? 1.5 : LONGEST_HOLD_S) && !video.seeking) {
+      this.#jumpedAt = now();
+      this.#loadFrom((video.currentTime += late));
+    }
+    const speed = pace(video.playbackRate, late, this.#buffered);
+    if (speed !== video.playbackRate) video.playbackRate = speed;
   }
 }

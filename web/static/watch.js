@@ -6,7 +6,7 @@ import { LONGEST_HOLD_S, NoFeed, Player } from "./player.js";
 
 const room = location.pathname.split("/").pop();
 const replay = new URLSearchParams(location.search).has("replay");
-const source = `/live/${room}/${replay ? "replay" : "index"}.m3u8`;
+const source = `/live/${room}/${replay ? "main-replay" : "main"}.m3u8`;
 
 // A control node serves this page too, but no feed.
 const edges = [...new Set(cell.control.includes(location.origin) ? cell.edges : [location.origin, ...cell.edges])];
@@ -15,11 +15,14 @@ const edges = [...new Set(cell.control.includes(location.origin) ? cell.edges : 
 const STILL_MS = 1000 * LONGEST_HOLD_S + 500;
 const BADGE_MS = 250;
 
+const UNREACHABLE = "The feed cannot be reached. Trying again…";
+const SOUND_ONLY = "Your connection is too slow for the picture. It will come back when that improves.";
+
 // Plays the live end of the feed, or a replay from its start.
 async function play() {
   const player = new Player(ui.feed, edges, room, replay);
   const began = performance.now();
-  let unreachable = false;
+  let trouble = "";
 
   function state(live) {
     if (replay || !live) return replay ? "REPLAY" : "ENDED";
@@ -28,9 +31,10 @@ async function play() {
   }
 
   function draw() {
-    if (player.unreachable && !unreachable) say("The feed cannot be reached. Trying again…", true);
-    if (unreachable && !player.unreachable) sayIfMuted();
-    unreachable = player.unreachable;
+    const was = trouble;
+    trouble = player.unreachable ? UNREACHABLE : player.rendition?.video === false ? SOUND_ONLY : "";
+    if (trouble && ui.status.textContent !== trouble && (trouble !== was || !kept.ask)) say(trouble, true);
+    if (was && !trouble) sayIfMuted();
     if (!player.playlist) return;
     const live = !player.playlist.ended;
     ui.other.hidden = replay && !live;
@@ -45,7 +49,7 @@ async function play() {
   const error = await player.play().catch((error) => error);
   clearInterval(timer);
   [ui.badge.hidden, ui.behind.textContent] = [true, ""];
-  say(error instanceof NoFeed ? "There is no such room, or its recording was deleted. Check the link." : `${error}`, true);
+  say(error instanceof NoFeed ? "There is no such room, or its recording was deleted. Check the link." : error.message, true);
 }
 
 const ASKED = "The host has been asked. Keep watching: you will be taken to the studio when they accept.";

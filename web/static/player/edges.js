@@ -1,0 +1,126 @@
+// Fetches a feed's files from whichever edge gives them. A file has the same name and bytes at every edge.
+
+// An edge holds a request for the next part for about 0.5 s. If it has not answered by HEDGE_MS, the next edge is asked
+// too. The first is not left, since it may only be waiting for a feed that stands still.
+const HEDGE_MS = 850;
+// A request is made anew when nothing has come for so long, before its headers or within its body.
+const SILENCE_MS = 1500;
+
+/** @param {number} ms */
+export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+
+/** The room does not exist, or its recording was deleted. */
+export class NoFeed extends Error {}
+
+/**
+ * Is told of a body's bytes as they come, and first of none, when its headers do.
+ * @typedef {(received: number, total: number) => void} Progress
+ */
+
+export class Edges {
+  #origins;
+  #room;
+  #inUse = 0;
+  #failing = 0; // requests that every edge has failed twice
+
+  /**
+   * @param {string[]} origins In order of preference.
+   * @param {string} room
+   */
+  constructor(origins, room) {
+    this.#origins = origins;
+    this.#room = room;
+  }
+
+  /** Whether no edge gives a file that is needed. They are still being asked. */
+  get unreachable() {
+    return this.#failing > 0;
+  }
+
+  /**
+   * Returns what `use` makes of a file. It goes on until an edge gives one that `use` takes, or says that there is none.
+   * @template T
+   * @param {string} file
+   * @param {(body: Uint8Array<ArrayBuffer>) => T} use
+   * @param {{signal?: AbortSignal, progress?: Progress}} [options]
+   * @returns {Promise<T>}
+   */
+  async get(file, use, { signal, progress } = {}) {
+    const patience = 2 * this.#origins.length;
+    let failures = 0;
+    try {
+      for (;;) {
+        const [asked, silent] = [this.#inUse, new AbortController()];
+        let timer = setTimeout(() => silent.abort(), SILENCE_MS);
+        try {
+          const response = await this.#ask(file, AbortSignal.any(signal ? [silent.signal, signal] : [silent.signal]));
+          return use(await read(response, (received, total) => {
+            clearTimeout(timer);
+            timer = setTimeout(() => silent.abort(), SILENCE_MS);
+            progress?.(received, total);
+          }));
+        } catch (error) {
+          signal?.throwIfAborted();
+          if (error instanceof NoFeed) throw error;
+        } finally {
+          clearTimeout(timer);
+        }
+        if (this.#inUse === asked) this.#inUse = (asked + 1) % this.#origins.length;
+        if (++failures === patience) this.#failing++;
+        if (failures >= patience) await sleep(500 + 500 * Math.random());
+      }
+    } finally {
+      if (failures >= patience) this.#failing--;
+    }
+  }
+
+  /**
+   * Returns the first answer of the edge in use and, if that is late, of the next. Whichever gives it is used from then on.
+   * @param {string} file
+   * @param {AbortSignal} signal
+   * @returns {Promise<Response>}
+   */
+  #ask(file, signal) {
+    return new Promise((resolve, reject) => {
+      /** @type {Set<AbortController>} */
+      const pending = new Set();
+      const attempt = async (/** @type {number} */ edge) => {
+        const loser = new AbortController();
+        pending.add(loser);
+        const url = `${this.#origins[edge]}/live/${this.#room}/${file}`;
+        const response = await fetch(url, { signal: AbortSignal.any([signal, loser.signal]) }).catch(() => undefined);
+        clearTimeout(hedge);
+        pending.delete(loser);
+        if (response?.ok) {
+          if (edge !== first) this.#inUse = edge;
+          resolve(response);
+        } else if (response?.status === 404) reject(new NoFeed());
+        else if (pending.size) return;
+        else reject(new Error(`no edge has given ${file}`));
+        for (const other of pending) other.abort();
+      };
+      const [first, second] = [this.#inUse, (this.#inUse + 1) % this.#origins.length];
+      const hedge = setTimeout(() => second !== first && attempt(second), HEDGE_MS);
+      attempt(first);
+    });
+  }
+}
+
+/**
+ * @param {Response} response
+ * @param {Progress} progress
+ */
+async function read(response, progress) {
+  const [total, reader] = [Number(response.headers.get("Content-Length")), response.body?.getReader()];
+  /** @type {Uint8Array[]} */
+  const chunks = [];
+  let received = 0;
+  progress(received, total);
+  for (let next; (next = await reader?.read())?.value;) {
+    chunks.push(next.value);
+    progress((received += next.value.length), total);
+  }
+  const body = new Uint8Array(received);
+  chunks.reduce((offset, chunk) => (body.set(chunk, offset), offset + chunk.length), 0);
+  return body;
+}
