@@ -28,10 +28,6 @@ const (
 
 	// backupFactor adds the standby's copy of the video, which those runs lacked (journal/relay-and-mixer-together.md).
 	backupFactor = 1.08
-
-	// maxRoomsPerCore is the best result that counts. A virtual core that carries 260 rooms on a quiet host carries 150
-	// when the host is busy, and no steal shows that. The cores that we have seen measure less than this varied little.
-	maxRoomsPerCore = 210
 )
 
 // A benchmark is the driver of a core, and the pipe of its one mixer.
@@ -61,7 +57,7 @@ func measureRoomsPerCore() (float64, error) {
 		return 0, errors.New("no UDP datagram got through the loopback interface")
 	}
 	cores := float64(spent) / float64(gopSteps*stepEvery) / benchmarkRooms
-	return min(maxRoomsPerCore, 1/(costFactor*cores+extraCores)) / backupFactor, nil
+	return 1 / (costFactor*cores + extraCores) / backupFactor, nil
 }
 
 func newBenchmark() (b *benchmark, err error) {

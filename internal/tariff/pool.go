@@ -7,7 +7,7 @@ import (
 
 // These are the most that rooms may book of a node's resources. Admission goes by them too, and gives the reasons.
 const (
-	RelayShare = 0.61
+	RelayShare = 0.68
 	MixerShare = 0.94
 	LinkShare  = 0.9
 )

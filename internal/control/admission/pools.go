@@ -22,7 +22,7 @@ func (b band) at(margin float64) float64 { return b.rooms + margin*(b.most-b.roo
 var (
 	cpuBand = map[ledger.Role]band{
 		// A relay must stay on time with a quarter of its CPU taken away, while its rooms cost a tenth more than their price.
-		ledger.Relay: {0.54, tariff.RelayShare},
+		ledger.Relay: {0.62, tariff.RelayShare},
 		// A viewer's buffer hides the delays of the other roles. A guest adds little to a mixer's work.
 		ledger.Mixer: {0.9, tariff.MixerShare},
 		ledger.Store: {0.85, 0.85},
