@@ -1,6 +1,8 @@
 # How does a cell know that it is full? (trade-off 6)
 
-## The rule in force
+## The rule
+
+A [measured speed](admission-by-measured-speed.md) has since taken over from the benchmark on a node that has rooms. The rest stands.
 
 Each relay and mixer benchmarks its own hot path once, and registers the result in the ledger with its CPUs, quota, machine and link. A room has a fixed price
 in CPU time and bytes. It is admitted if the prices fit every set of cores and every link after the worst loss of a node, machine or zone, with the relays at most [54% busy](bugs/a-full-cell-left-too-little-slack.md).

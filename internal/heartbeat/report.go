@@ -43,6 +43,8 @@ type Report struct {
 	StockListeners int `json:"stock_listeners,omitempty"`
 	// Excess is what the rooms of a relay or a mixer have lately cost beyond their prices.
 	Excess tariff.Cost `json:"excess,omitzero"`
+	// Speed is how many rooms a core of a relay or a mixer has shown that it carries. It is zero if the operator has set that.
+	Speed tariff.Speed `json:"speed,omitzero"`
 	// Throughput is how many bytes a second a store judges that it can sync.
 	Throughput float64 `json:"throughput,omitempty"`
 	// DiskFree is the bytes that a store has left for packs, or a member of the ledger for its

@@ -12,6 +12,7 @@ import (
 	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/mixer/publish"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/tariff"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -25,6 +26,17 @@ const (
 	// benchmarkShare is the benchmark's CPU time for a room, over that of a room on a full mixer. The rest is
 	// TLS, packs, commits and cache misses. journal/admission.md has the measurements.
 	benchmarkShare = 0.8
+)
+
+// benchmarkPrice is that of the benchmark's room.
+var benchmarkPrice = tariff.Of(&room.Placement{}).Mixer(benchmarkSpeakers)
+
+// These are for the mixer's [tariff.Gauge], which takes over from the benchmark as rooms come.
+const (
+	// gaugeTrust leaves a steady mixer a twentieth of its cores for catching up after a takeover.
+	gaugeTrust = 1.05
+	// usualUse is the least share of its price that a synthetic room counts if all its cameras are on.
+	usualUse = 0.87
 )
 
 // A benchmark is some rooms that all have the same speakers.

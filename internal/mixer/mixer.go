@@ -132,6 +132,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		engines: openEngines(ctx, n.Log, config),
 	}
 	n.Benchmark(measureRoomsPerCore)
+	m.pools.Gauge = n.Gauge(benchmarkPrice, gaugeTrust, courtesy)
 	m.cutters.carryOut = m.cut
 	n.ChildCPU = real.CPUTime
 	n.Unready = func() error { return bucket.Lacking(n, saved, bucket.Quorum) }

@@ -2,6 +2,7 @@ package mixer
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -28,11 +29,11 @@ func (d Draft) took() time.Duration {
 
 // coreSpeed returns how many typical cores one of a mixer's is worth.
 func coreSpeed(roomsPerCore float64) float64 {
-	return cmp.Or(roomsPerCore*float64(tariff.Of(&room.Placement{}).Mixer(benchmarkSpeakers).CPU)/1e6, 1)
+	return cmp.Or(roomsPerCore*float64(benchmarkPrice.CPU)/1e6, 1)
 }
 
 func (m *mixer) resizePools() {
-	size, link := m.node.Capacity(tariff.MixerShare, tariff.Of(&room.Placement{}).Mixer(benchmarkSpeakers))
+	size, link := m.node.Capacity(tariff.MixerShare, m.node.RoomsPerCore, benchmarkPrice)
 	resize(m.pools, size, link)
 }
 
@@ -70,7 +71,13 @@ func (p *post) meter(r *receipt, speed float64) {
 	if p.usage.Timed = !synthetic; synthetic {
 		cpu = time.Duration(t.Encode)*time.Microsecond/feed.PartsPerSegment + time.Duration(r.report.Decoded)*frameTime
 	}
-	standing := p.usage.Observe(cpu+time.Duration(packets)*packetTime, bytes, price, partLength)
+	cpu += time.Duration(packets) * packetTime
+	standing := p.usage.Observe(cpu, bytes, price, partLength)
+	if gauge := p.usage.Pools.Gauge; synthetic {
+		gauge.Credit(price.CPU+p.usage.Excess().CPU, partLength, cpu, usualUse)
+	} else { // A real room's price is for the dearest cameras, so it earns only what it used.
+		gauge.Credit(math.MaxInt32, partLength, cpu, 1)
+	}
 	// A real room's engine keeps to the CPU that it is lent. All other work follows from the packets, which only a relay may drop.
 	p.capped = p.usage.OverInBytes() || synthetic && standing != tariff.Within
 	p.rationed = p.usage.OverRationInBytes() || synthetic && p.usage.OverRation()

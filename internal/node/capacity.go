@@ -8,13 +8,14 @@ import (
 )
 
 // Capacity returns how much the rooms of a relay or a mixer may book, given the share of its cores that they
-// may have, and the price of its benchmark's room. It follows the mirror, and is 0 until that has the node.
+// may have, its speed, and the price of its benchmark's room. It follows the mirror, and is 0 until that has the node.
 // It also returns the traffic that the link alone would let them book, or 0 if its speed is unknown.
-func (n *Node) Capacity(share float64, benchmarked tariff.Cost) (size tariff.Cost, link int64) {
+func (n *Node) Capacity(share, roomsPerCore float64, benchmarked tariff.Cost) (size tariff.Cost, link int64) {
 	self, ok := n.Mirror.Node(n.Name)
 	if !ok {
 		return tariff.Cost{}, 0
 	}
+	self.Resources.RoomsPerCore = roomsPerCore
 	return capacity(self, n.Mirror.Nodes(n.Role), share, benchmarked)
 }
 

@@ -10,6 +10,7 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/tariff"
 )
 
 // withCPU adds to each of a role's reports how many cores the process has kept busy
@@ -20,12 +21,17 @@ func (n *Node) withCPU(ctx context.Context, report func() heartbeat.Report) func
 	if n.Role == ledger.Relay || n.Role == ledger.Mixer {
 		go measureWakeDelay(ctx, &wakeDelay)
 	}
+	var speed tariff.Speed
+	cores, late := n.resources().Cores, false
 	return func() heartbeat.Report {
+		r := report()
+		late = late || n.gauge != nil && r.Lateness > n.punctual
 		if elapsed := time.Since(since); elapsed >= feed.SegmentDuration { // A feed's work repeats with each segment.
 			now := n.cpuTime()
+			speed, late = n.readGauge(now-used, time.Duration(cores*float64(elapsed)), late), false
 			since, used, busy = since.Add(elapsed), now, float64(now-used)/float64(elapsed)
 		}
-		r := report()
+		r.Speed = speed
 		r.LedgerLost, r.Rev = n.Ledger.Lost(), n.Mirror.LastChange()
 		r.Busy, r.WakeDelay = busy, time.Duration(wakeDelay.Load())
 		return r

@@ -32,6 +32,7 @@ import (
 // A Node is one running process of a cell.
 type Node struct {
 	Flags
+	speed
 	Role ledger.Role
 	// Run names this life of the process. Announce sets it.
 	Run uint64

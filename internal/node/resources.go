@@ -8,8 +8,12 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"kiteline.dev/kiteline/internal/machine"
+	"kiteline.dev/kiteline/internal/tariff"
 )
 
 // benchmarkFile is the file in a relay's or a mixer's folder that remembers its benchmark.
@@ -19,6 +23,16 @@ type benchmarkResult struct {
 	// For names the boot of the machine and the binary that were measured.
 	For          string  `json:"for"`
 	RoomsPerCore float64 `json:"rooms_per_core"`
+	// Best is the most that the node has since shown with rooms. See [tariff.Speed].
+	Best float64 `json:"best,omitempty"`
+}
+
+// speed is what a node knows of its cores beyond RoomsPerCore.
+type speed struct {
+	gauge    *tariff.Gauge // nil without a benchmark
+	punctual time.Duration
+	saving   sync.Mutex
+	result   atomic.Pointer[benchmarkResult]
 }
 
 // Benchmark sets RoomsPerCore to what measure returns, unless the operator has set it. A relay or a mixer calls
@@ -36,11 +50,50 @@ func (n *Node) Benchmark(measure func() (roomsPerCore float64, _ error)) {
 			n.Log.Warn("the benchmark failed, so admission assumes cores of typical speed; --rooms-per-core gives it a figure", "err", err)
 			return
 		}
-		result = benchmarkResult{subject, math.Ceil(rooms)}
-		data, _ = json.Marshal(result)      // It fails only for types that JSON cannot express.
-		_ = os.WriteFile(path, data, 0o600) // Without the file, the next start measures again.
+		result = benchmarkResult{For: subject, RoomsPerCore: math.Ceil(rooms)}
+		defer n.saveBenchmark()
 	}
 	n.RoomsPerCore = result.RoomsPerCore
+	n.result.Store(&result)
+}
+
+func (n *Node) saveBenchmark() {
+	n.saving.Lock()
+	defer n.saving.Unlock()
+	data, _ := json.Marshal(n.result.Load())                           // It fails only for types that JSON cannot express.
+	_ = os.WriteFile(filepath.Join(n.Dir, benchmarkFile), data, 0o600) // Without the file, the next start measures again.
+}
+
+// Gauge returns the gauge to which a relay or a mixer credits its work, and whose speed goes into its heartbeats. It is nil if the
+// operator has set RoomsPerCore. The node shows its speed only while its lateness is at most punctual. Call it between Benchmark and Announce.
+func (n *Node) Gauge(benchmarked tariff.Cost, trust float64, punctual time.Duration) *tariff.Gauge {
+	if result := n.result.Load(); result != nil {
+		n.gauge = &tariff.Gauge{Benchmark: result.RoomsPerCore, Price: benchmarked.CPU, Trust: trust, Speed: tariff.Speed{Best: result.Best}}
+		n.punctual = punctual
+	}
+	return n.gauge
+}
+
+func (n *Node) readGauge(used, available time.Duration, late bool) tariff.Speed {
+	if n.gauge == nil {
+		return tariff.Speed{}
+	}
+	speed := n.gauge.Read(used, available, late)
+	n.Log.Debug("gauged", "rooms_per_core", speed.Now, "best", speed.Best, "busy", float64(used)/float64(available), "late", late)
+	if result := *n.result.Load(); speed.Best > max(result.Best, result.RoomsPerCore) {
+		result.Best = speed.Best
+		n.result.Store(&result)
+		go n.saveBenchmark() // A heartbeat waits for no disk.
+	}
+	return speed
+}
+
+// BestRoomsPerCore returns RoomsPerCore, or what the node has shown with rooms if that is more.
+func (n *Node) BestRoomsPerCore() float64 {
+	if result := n.result.Load(); result != nil {
+		return max(result.RoomsPerCore, result.Best)
+	}
+	return n.RoomsPerCore
 }
 
 // binaryVersion returns a text that changes when the binary is replaced.

@@ -6,7 +6,6 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/problem"
-	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/tariff"
 )
@@ -37,10 +36,10 @@ const overAllowance = "the room needs more than it has booked, and its nodes hav
 
 // resizePools gives each loop its part of the relay's cores, of which it can use at most one.
 func (r *relay) resizePools() {
-	price := tariff.Of(&room.Placement{}).Relay(benchmarkSpeakers)
-	size, link := r.node.Capacity(tariff.RelayShare, price)
+	speed := r.node.BestRoomsPerCore()
+	size, link := r.node.Capacity(tariff.RelayShare, speed, benchmarkPrice)
 	r.link.Ration(link, tariff.LinkShare)
-	oneCore := tariff.RelayShare * cmp.Or(r.node.RoomsPerCore*float64(price.CPU), 1e6)
+	oneCore := tariff.RelayShare * cmp.Or(speed*float64(benchmarkPrice.CPU), 1e6)
 	size.CPU = min(size.CPU/int64(len(r.loops)), int64(oneCore))
 	for _, l := range r.loops {
 		l.core.pools.Resize(size)

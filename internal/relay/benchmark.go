@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/tariff"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -28,6 +30,24 @@ const (
 
 	// backupFactor adds the standby's copy of the video, which those runs lacked (journal/relay-and-mixer-together.md).
 	backupFactor = 1.08
+
+	// maxRoomsPerCore is the most that is believed until rooms have shown more. A virtual core that
+	// benchmarks 260 rooms may carry 150, if its host is busy.
+	maxRoomsPerCore = 210
+)
+
+// benchmarkPrice is that of each of the benchmark's rooms.
+var benchmarkPrice = tariff.Of(&room.Placement{}).Relay(benchmarkSpeakers)
+
+// These are for the relay's [tariff.Gauge], which takes over from the benchmark as rooms come.
+const (
+	// gaugeTrust gives back what admission allows for a price that is too low. A steady relay is then booked to 0.63 of
+	// its cores, and one on a quiet virtual machine to 0.61. At 0.65 it is late when a quarter of its CPU is taken.
+	gaugeTrust = 1.17
+	// usualUse is the share of its price that a room counts if all its cameras are on and its links lose nothing.
+	usualUse = 0.72
+	// setupTime is what a connection costs on the fastest cores that we have seen, from the offer to the keys.
+	setupTime = time.Millisecond
 )
 
 // A benchmark is the driver of a core, and the pipe of its one mixer.
@@ -57,7 +77,7 @@ func measureRoomsPerCore() (float64, error) {
 		return 0, errors.New("no UDP datagram got through the loopback interface")
 	}
 	cores := float64(spent) / float64(gopSteps*stepEvery) / benchmarkRooms
-	return 1 / (costFactor*cores + extraCores) / backupFactor, nil
+	return min(maxRoomsPerCore, 1/(costFactor*cores+extraCores)) / backupFactor, nil
 }
 
 func newBenchmark() (b *benchmark, err error) {

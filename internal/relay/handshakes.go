@@ -153,6 +153,7 @@ func (c *core) startHandshakes(now clock.Time) {
 			conn.handshake.Feed(datagram)
 		}
 		conn.hello = nil
+		c.pools.Gauge.Exclude(setupTime)
 		started++
 	}
 	q.waiting = slices.Delete(q.waiting, 0, started)

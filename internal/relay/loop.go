@@ -92,7 +92,7 @@ func newLoop(r *relay, index int, socket *rtc.Socket, public netip.AddrPort) *lo
 	l.lateness.nextStep.Store(int64(l.readUpTo))
 	l.mailbox = make(chan func(clock.Time), mailboxSize)
 	l.core = newCore(l, uint8(index), trunk.Stream(rand.Uint64()))
-	l.core.store, l.core.pools = r.store, tariff.Pools{CPU: new(tariff.Pool), Bytes: &r.link}
+	l.core.store, l.core.pools = r.store, tariff.Pools{CPU: new(tariff.Pool), Bytes: &r.link, Gauge: r.gauge}
 	return l
 }
 

@@ -62,6 +62,7 @@ type relay struct {
 	peers    peers
 	store    *packetlog.Store
 	link     tariff.Pool
+	gauge    *tariff.Gauge
 	// publicTCP is where speakers who have no UDP reach any of the loops.
 	publicTCP  netip.AddrPort
 	advertised atomic.Pointer[netip.Addr] // see followOwnName
@@ -148,7 +149,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	r := &relay{ctx: ctx, node: n, identity: identity, counters: newCounters(n.Metrics), steps: newSteps(n.Metrics), rooms: map[room.ID]*posting{}}
 	store, stopStore := openStore(n, config.SyncMbps)
 	defer stopStore()
-	r.offers, r.store = map[seated]tokenBucket{}, store
+	r.offers, r.store, r.gauge = map[seated]tokenBucket{}, store, n.Gauge(benchmarkPrice, gaugeTrust, maxLateness)
 	r.peers.clients = map[string]*trunk.Client{}
 	r.peers.connect = func(addr string) *trunk.Client { return trunk.Connect(ctx, n.Mesh, addr) }
 	defer func() {
@@ -262,9 +263,9 @@ func (r *relay) followLedger() error {
 			}
 			if changed.Nodes {
 				r.updatePeers()
-				r.resizePools()
 			}
 		case <-sweep.C:
+			r.resizePools()
 			switch left := r.sweep(); {
 			case !r.node.IsDraining():
 				draining = time.Now()

@@ -62,10 +62,15 @@ func (s *stage) readUsage(elapsed time.Duration) {
 		}
 	}
 	price := s.assignment.tariff().Relay(max(1, speakers))
+	booked := price.CPU
 	if s.stock && !s.assignment.real {
+		booked += int64(tariff.BookedStockSurcharge * float64(price.CPU))
 		price.CPU += int64(tariff.StockSurcharge * float64(price.CPU))
 	}
 	u, elapsed := &s.usage, min(elapsed, deliveryLife)
+	if s.assignment.primary {
+		s.core.pools.Gauge.Credit(booked+u.excess.CPU, elapsed, u.cpu, usualUse)
+	}
 	repair := min(float64(u.repairs), excusedLoss*float64(u.packets)) * float64(retransmitTime)
 	u.meter.Excuse(time.Duration(min(repair, excusedShare*float64(price.CPU)*float64(elapsed)/1e6)))
 	if u.meter.Speech = 0; s.thin() && !s.assignment.real {

@@ -7,7 +7,7 @@ import (
 
 // These are the most that rooms may book of a node's resources. Admission goes by them too, and gives the reasons.
 const (
-	RelayShare = 0.68
+	RelayShare = 0.61
 	MixerShare = 0.94
 	LinkShare  = 0.9
 )
@@ -27,10 +27,13 @@ type Pool struct {
 }
 
 // Pools are the resources that a room draws on.
-type Pools struct{ CPU, Bytes *Pool }
+type Pools struct {
+	CPU, Bytes *Pool
+	Gauge      *Gauge // may be nil
+}
 
 // NewPools returns pools that are empty until they are resized.
-func NewPools() Pools { return Pools{new(Pool), new(Pool)} }
+func NewPools() Pools { return Pools{CPU: new(Pool), Bytes: new(Pool)} }
 
 // Resize sets how much may be booked of each.
 func (p Pools) Resize(to Cost) {

@@ -41,6 +41,9 @@ var (
 // downlink FEC and transport-cc. journal/admission.md has the measurement.
 const StockSurcharge = 0.4
 
+// BookedStockSurcharge is the part of that which admission books. The relays' slack covers the rest until a [Gauge] has shown it.
+const BookedStockSurcharge = 0.25
+
 // Handshake is a relay's CPU time for one connection, from the offer to the keys, on a core of typical speed.
 const Handshake = 1700 * time.Microsecond
 

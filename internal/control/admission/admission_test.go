@@ -17,6 +17,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/tariff"
 )
 
 var (
@@ -36,6 +37,12 @@ func TestWhatLimitsAdmission(t *testing.T) {
 			for i := range 3 {
 				change(&w.Node(fmt.Sprint("store-", i)).Report)
 			}
+		}
+	}
+	gauged := func(speed tariff.Speed) func(*World) {
+		return func(w *World) {
+			w.Equip(machine.Resources{RoomsPerCore: 101}, "relay-0", "relay-1")
+			w.Node("relay-0").Report.Speed, w.Node("relay-1").Report.Speed = speed, speed
 		}
 	}
 	controlDisks := func(free ...int64) func(*World) {
@@ -78,6 +85,8 @@ func TestWhatLimitsAdmission(t *testing.T) {
 			w.Equip(on("m", 0), "relay-0", "relay-1", "mixer-0", "mixer-1", "mixer-2", "store-0", "store-1", "store-2")
 		}, 1 / (admission.SixOnRelay + admission.SixOnMixer + admission.SixOnStore)},
 		{"the relays' benchmark", Config{}, 2, func(w *World) { w.Equip(machine.Resources{RoomsPerCore: 101}, "relay-0", "relay-1") }, 54},
+		{"what the relays have shown with rooms, if that is more", Config{}, 2, gauged(tariff.Speed{Now: 301, Best: 400}), 162},
+		{"or if it is less", Config{}, 2, gauged(tariff.Speed{Now: 51, Best: 101}), 27},
 		{"stock clients in half of the rooms", Config{}, 2, func(w *World) {
 			w.Node("relay-0").Report.Listeners, w.Node("relay-0").Report.StockListeners = 60, 60
 			w.Node("relay-1").Report.Listeners = 60
@@ -328,6 +337,30 @@ func TestAFloodLeavesRoomForEarlierRoomsGuests(t *testing.T) {
 				t.Fatalf("%+v: a guest of %s was refused: %s", c, id, code)
 			}
 		}
+	}
+}
+
+func TestRelaysThatSlowDownRefuseRoomsAndStillSeatGuests(t *testing.T) {
+	w := NewWorld(t, Config{}, 2, 3)
+	w.Equip(machine.Resources{RoomsPerCore: 50}, "relay-0", "relay-1")
+	report := func(speed tariff.Speed) {
+		w.Node("relay-0").Report.Speed, w.Node("relay-1").Report.Speed = speed, speed
+		w.Pass(time.Second)
+	}
+	report(tariff.Speed{Now: 200, Best: 200})
+	rooms := w.Open(100, sixes)
+	report(tariff.Speed{Now: 150, Best: 200})
+	if len(rooms) < 100 || len(w.Open(1, sixes)) > 0 || w.Seat(rooms[0]) != "" {
+		t.Errorf("%d rooms opened; then another did, or a guest was refused", len(rooms))
+	}
+}
+
+func TestALedgerTakesOnlyTheFeedsThatItCanCommit(t *testing.T) {
+	w := NewWorld(t, Config{}, 2, 2)
+	w.Equip(machine.Resources{Cores: 1000}, "relay-0", "relay-1", "mixer-0", "mixer-1", "store-0", "store-1", "store-2", "control-0")
+	w.Pass(time.Second)
+	if left := w.Admission.Capacity().For(api.NewRoom{Engine: room.Synthetic, Profile: "thin"}).RoomsLeft; left != 5000 {
+		t.Errorf("%d rooms fit, want 5000", left)
 	}
 }
 

@@ -1,13 +1,13 @@
 // Package admission decides whether the cell can take another room or another speaker.
 //
-// Each room has a price in CPU time and bytes (price.go). Each node's record in the ledger says what it
-// has to work with, including the speed that it benchmarked at its start. A room is admitted if, after the
-// worst loss of a node, machine or zone, the prices still fit every set of cores and every link (pools.go)
-// and the disks (disks.go). Two checks guard against what prices cannot foresee: rooms that open faster
+// Each room has a price in CPU time and bytes (price.go). Each node's record in the ledger says what it has to work with, and
+// a relay's or a mixer's heartbeats say how much of that price a core carries ([tariff.Gauge]). A room is admitted if, after the
+// worst loss of a node, machine or zone, the prices still fit every set of cores and every link (pools.go),
+// the disks (disks.go) and the ledger. Two checks guard against what prices cannot foresee: rooms that open faster
 // than their speakers can connect (backlog.go), and nodes that are running late (brake.go). What rooms cost
 // beyond their prices comes with the heartbeats, and counts as booked.
 //
-// The package learns nothing over time, so every control node gives the same answer to the same ledger
+// The package keeps no history, so every control node gives the same answer to the same ledger
 // and heartbeats, and a fault that is over leaves no trace.
 package admission
 

@@ -7,14 +7,18 @@ import (
 
 	"kiteline.dev/kiteline/internal/control/cell"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/tariff"
 )
 
 const (
 	// controlCores is the most of a control node's CPU use that is expected to last. The
 	// rest is the work of opening rooms, which must not be a reason to refuse them.
 	controlCores = 0.35
-	// stockSurcharge is the part of a stock client's extra cost that is booked. The slack in the relays' band covers the rest.
-	stockSurcharge = 0.25
+	// commitCPU is what one commit of a head costs each member of the ledger, in microseconds.
+	commitCPU = 75
+	// maxCommits is how many commits a second a ledger is given. It applies them on one thread, whatever its cores, and they take 30% of
+	// that. Cells with 40% collapsed when a host took cores from the leader, and those with 25% did not (journal/many-machines.md).
+	maxCommits = 10_000
 	// unknown is the size of a limit that no node has reported yet.
 	unknown = 1 << 62
 )
@@ -57,13 +61,14 @@ func (g *guestLimit) exceeded(u usage, margin float64) bool {
 }
 
 // NodesChanged implements [cell.Capacity]. It works out the limits on CPU and links, and the size of
-// each relay and mixer. These follow from the nodes' records in the ledger, and from no heartbeat.
+// each relay and mixer. These follow from the nodes' records in the ledger, and from the speeds in their heartbeats.
 func (c *Controller) NodesChanged() {
 	var registered, present []*cell.Node
 	for _, role := range cell.Roles {
 		registered, present = append(registered, c.cell.Nodes(role)...), append(present, c.present(role)...)
 	}
-	pools, speed := poolsOf(present), speedsOf(registered)
+	pools, speed := poolsOf(present), speedsOf(registered, bestSpeed)
+	current := speedsOf(present, speedNow)
 	size, plannedSize := sizesIn(pools, speed), sizesIn(poolsOf(registered), speed)
 	c.cpuSize = sizesIn(slices.DeleteFunc(slices.Clone(pools), func(p pool) bool { return p.link }), speed)
 
@@ -86,7 +91,7 @@ func (c *Controller) NodesChanged() {
 		if c.config.NodeRooms > 0 && !p.link && slices.ContainsFunc(p.nodes, (*cell.Node).CarriesRooms) {
 			continue
 		}
-		rooms := p.limit(speed, 0, func(n *cell.Node) float64 { return size[n] / forRooms[n.Role] })
+		rooms := p.limit(current, 0, func(n *cell.Node) float64 { return size[n] / forRooms[n.Role] })
 		rooms.name, rooms.shortage = p.describe()
 		rooms.reserve = reserve[p.nodes[0].Role]
 		if carriers := where(p.nodes, (*cell.Node).CarriesRooms); len(carriers) > 0 { // Guests add work only to these.
@@ -127,7 +132,18 @@ func (c *Controller) capLimits() (limits []limit) {
 
 // limits returns everything that limits new rooms, with the limits that follow from the latest heartbeats.
 func (c *Controller) limits() []limit {
-	return slices.Concat(c.roomLimits, c.engineLimit(), c.syncLimit(), c.diskLimits())
+	return slices.Concat(c.roomLimits, c.engineLimit(), c.syncLimit(), c.diskLimits(), c.commitLimit())
+}
+
+// commitLimit limits the feeds to what one ledger can commit.
+func (c *Controller) commitLimit() []limit {
+	if !c.forecasts() {
+		return nil
+	}
+	l := limit{name: "commits", size: maxCommits, reserve: "a minority of the control nodes"}
+	l.shortage = "the ledger cannot commit more feeds; add a cell"
+	l.rates[commits] = 1
+	return []limit{l}
 }
 
 // engineLimit limits the real rooms, if only some mixers have the real engine.
@@ -138,7 +154,7 @@ func (c *Controller) engineLimit() []limit {
 		return nil
 	}
 	l := limit{name: "engine", shortage: "the mixers that have the real engine are booked up; try again later, or add one"}
-	l.size, l.reserve = sizesIn(poolsOf(able), speedsOf(able)).survivors(ledger.Mixer, able)
+	l.size, l.reserve = sizesIn(poolsOf(able), speedsOf(able, bestSpeed)).survivors(ledger.Mixer, able)
 	l.rates[realCPU] = 1
 	return []limit{l}
 }
@@ -167,7 +183,7 @@ func (c *Controller) surcharged(u usage) usage {
 	for _, n := range c.cell.Available(ledger.Relay) {
 		listeners, stock = listeners+n.Report.Listeners, stock+n.Report.StockListeners
 	}
-	u[relayCPU] += int64(stockSurcharge * float64(u[syntheticCPU]) * float64(stock) / float64(max(1, listeners)))
+	u[relayCPU] += int64(tariff.BookedStockSurcharge * float64(u[syntheticCPU]) * float64(stock) / float64(max(1, listeners)))
 	return u
 }
 
@@ -187,7 +203,7 @@ func (c *Controller) measured() (u usage) {
 		u[edgeBytes] += n.Report.Egress
 	}
 	for _, n := range c.cell.Available(ledger.Control) {
-		u[controlCPU] += int64(1e6 * min(n.Report.Busy, controlCores))
+		u[controlCPU] += max(commitCPU*c.booked[commits], int64(1e6*min(n.Report.Busy, controlCores)))
 	}
 	return u
 }

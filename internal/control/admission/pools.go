@@ -22,7 +22,7 @@ func (b band) at(margin float64) float64 { return b.rooms + margin*(b.most-b.roo
 var (
 	cpuBand = map[ledger.Role]band{
 		// A relay must stay on time with a quarter of its CPU taken away, while its rooms cost a tenth more than their price.
-		ledger.Relay: {0.62, tariff.RelayShare},
+		ledger.Relay: {0.54, tariff.RelayShare},
 		// A viewer's buffer hides the delays of the other roles. A guest adds little to a mixer's work.
 		ledger.Mixer: {0.9, tariff.MixerShare},
 		ledger.Store: {0.85, 0.85},
@@ -43,17 +43,21 @@ type pool struct {
 	nodes []*cell.Node
 }
 
-// speeds gives the benchmark that counts for each relay and mixer, in rooms of six for each core.
+// speeds gives the speed that counts for each relay and mixer, in rooms of six for each core.
 type speeds map[*cell.Node]float64
 
-// speedsOf gives all nodes of one role on one machine the median of their benchmarks, or the better of two. They
+// speedNow and bestSpeed go by a node's gauge, and by its benchmark until that has been read. See [tariff.Speed].
+func speedNow(n *cell.Node) float64  { return cmp.Or(n.Report.Speed.Now, n.Resources.RoomsPerCore) }
+func bestSpeed(n *cell.Node) float64 { return max(n.Report.Speed.Best, n.Resources.RoomsPerCore) }
+
+// speedsOf gives all nodes of one role on one machine the median of their speeds, or the better of two. They
 // measured the same hardware, but a virtual machine's cores differ from minute to minute, so the best would promise too much.
-func speedsOf(nodes []*cell.Node) speeds {
+func speedsOf(nodes []*cell.Node, speed func(*cell.Node) float64) speeds {
 	s := speeds{}
 	for _, alike := range groupBy(nodes, func(n *cell.Node) string { return n.Machine() + "/" + string(n.Role) }) {
-		slices.SortFunc(alike, func(a, b *cell.Node) int { return cmp.Compare(a.Resources.RoomsPerCore, b.Resources.RoomsPerCore) })
+		slices.SortFunc(alike, func(a, b *cell.Node) int { return cmp.Compare(speed(a), speed(b)) })
 		for _, n := range alike {
-			s[n] = alike[len(alike)/2].Resources.RoomsPerCore
+			s[n] = speed(alike[len(alike)/2])
 		}
 	}
 	return s

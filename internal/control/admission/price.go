@@ -2,6 +2,7 @@ package admission
 
 import (
 	"kiteline.dev/kiteline/internal/control/cell"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/tariff"
@@ -30,6 +31,7 @@ const (
 	edgeBytes
 
 	feedBytes // Bytes a second, of one copy of the feeds.
+	commits   // Commits of heads in a second.
 	roomCount
 	terms
 )
@@ -59,6 +61,7 @@ func price(p *room.Placement, speakers int) (u usage) {
 	stores := t.Stores(speakers)
 	u[storeCPU], u[storeBytes] = stores.CPU, copies*stores.Bytes
 	u[edgeBytes], u[feedBytes], u[roomCount] = t.Feed, stores.Bytes, 1
+	u[commits] = feed.PartsPerSegment
 	return u
 }
 

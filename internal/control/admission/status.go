@@ -135,7 +135,7 @@ func (c *Controller) Nodes() []api.Node {
 			if n.Fill = m.Report.Busy / (cpuBand[role].rooms * m.Cores()); m.CarriesRooms() {
 				n.Fill = m.Fill(0)
 			}
-			n.Machine, n.Cores, n.LinkMbps, n.RoomsPerCore = m.Resources.Machine, m.Cores(), m.Resources.LinkMbps, m.Resources.RoomsPerCore
+			n.Machine, n.Cores, n.LinkMbps, n.RoomsPerCore = m.Resources.Machine, m.Cores(), m.Resources.LinkMbps, speedNow(m)
 			n.Disk = c.describeDisk(m)
 			nodes = append(nodes, n)
 		}

@@ -26,7 +26,7 @@ type Capacity interface {
 	Enforced() bool
 	// Count adds a live room to the cell's totals. A sign of -1 takes it out again.
 	Count(r *Room, sign int)
-	// NodesChanged is called when a node has registered, left or changed its state. It sets each [Node.Size].
+	// NodesChanged is called when a node has registered, left, or changed its state or its speed. It sets each [Node.Size].
 	NodesChanged()
 }
 
@@ -73,13 +73,18 @@ func (c *Cell) Open() {
 	if changes.Nodes {
 		c.setNodes(c.mirror.Nodes())
 	}
+	gauged := false
 	c.health.Each(func(name string, status health.Status, report *heartbeat.Report) {
 		n := c.nodes[name]
 		if status.Silent != n.Health.Silent || n.Health.Overdue && !status.Overdue || !n.Health.Impaired && status.Impaired {
 			c.events++
 		}
+		gauged = gauged || report.Speed != n.Report.Speed
 		n.Health, n.Report = status, *report
 	})
+	if gauged {
+		c.Capacity.NodesChanged()
+	}
 }
 
 // Close unlocks the cell.
