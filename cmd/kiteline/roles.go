@@ -57,6 +57,7 @@ type mixerCmd struct {
 }
 
 func (c *mixerCmd) Run(ctx context.Context) error {
+	mixer.TuneHeap()
 	return play(ctx, ledger.Mixer, c.Flags, c.Config, mixer.Run)
 }
 

@@ -74,9 +74,12 @@ func (m *mixer) report() {
 		}
 		for i, s := range p.intake.sources {
 			if s.To == 0 && s.reader != nil {
-				at := s.reader.relay
-				replaying[at] = replaying[at] || s.reader.sentTo() == 0
-				awaited[at] = awaited[at] || p.due != 0 && p.intake.stalledBy(i)
+				if s.reader.sentTo() == 0 {
+					replaying[s.reader.relay] = true
+				}
+				if p.due != 0 && p.intake.stalledBy(i) {
+					awaited[s.reader.relay] = true
+				}
 			}
 		}
 		if len(p.problems) > 0 {

@@ -115,10 +115,10 @@ func (r *Room) Seat(now clock.Time, seats room.Seats, rev int64) {
 
 // Receive takes packets from a relay, and keeps none of the run's memory.
 func (r *Room) Receive(run trunk.Run) {
-	r.tracks.Receive(run)
-	r.aligner.Receive(run)
+	copied := r.tracks.Receive(run)
+	r.aligner.Receive(copied)
 	if first := (trunk.Packet{}); r.kept != nil && first.Read(run.Records) > 0 && first.Capture >= r.droppedTo {
-		r.kept.Receive(run)
+		r.kept.Receive(copied)
 	}
 }
 

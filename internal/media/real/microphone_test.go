@@ -15,6 +15,7 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/mixer/align"
+	"kiteline.dev/kiteline/internal/mixer/leftover"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -49,7 +50,7 @@ func hear(t *testing.T, ms int, packets [][]byte) (pcm []int32, missing int, rep
 			p := trunk.Packet{Opus: true, Seq: seq, Time: int64(i * ms * 48), Payload: payload}
 			p.Stamp = capture.Stamp{Capture: start.Add(time.Duration(i*ms) * time.Millisecond)}
 			run.Records = p.Append(run.Records[:0])
-			a.Receive(run)
+			a.Receive(leftover.Copy{Run: run})
 		}
 		if payload == nil || len(payload) > 0 {
 			seq++

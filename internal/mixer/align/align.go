@@ -17,6 +17,7 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/mixer/leftover"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -197,9 +198,9 @@ func (a *Aligner) videoFrom(s *speaker, end clock.Time) (from clock.Time) {
 	return from
 }
 
-// Receive keeps a copy of a run. It does not ask for a seat, since
+// Receive takes a run. It does not ask for a seat, since
 // a relay may have learned of one before we have.
-func (a *Aligner) Receive(run trunk.Run) {
+func (a *Aligner) Receive(run leftover.Copy) {
 	if a.arena.put(run) {
 		a.sortArena()
 		a.rotateArena()

@@ -10,6 +10,7 @@ import (
 	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/mixer/leftover"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -506,7 +507,7 @@ func FuzzReceive(f *testing.F) {
 	f.Fuzz(func(t *testing.T, records, cursors []byte) {
 		r := newRig(t, feed.Standard, new(guest))
 		r.aligner.Rewind(cursors)
-		r.aligner.Receive(trunk.Run{Speaker: room.Host, Records: records})
+		r.aligner.Receive(leftover.Copy{Run: trunk.Run{Speaker: room.Host, Records: records}})
 		for _, s := range r.aligner.Compose(origin.Add(r.now), 0, origin).Spans {
 			if s.From < 0 || s.From+s.Len > len(s.Sound.PCM) || s.Offset < 0 || s.Offset+s.Len > 4266 {
 				t.Errorf("a span out of bounds: %d samples from %d, at %d", s.Len, s.From, s.Offset)

@@ -2,49 +2,46 @@ package align
 
 import (
 	"slices"
-	"sync"
 
 	"kiteline.dev/kiteline/internal/capture"
+	"kiteline.dev/kiteline/internal/mixer/leftover"
+	"kiteline.dev/kiteline/internal/prefetch"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
-// maxSlabs is what an arena takes before it is sorted, part or no part. It is
-// three seconds of a full room.
-const maxSlabs = 16
-
-// A slab holds runs of packets, end to end. All rooms share them, so a mixer that
-// takes over a hundred at once has little fresh memory to fault in.
-type slab = *[trunk.MaxRun]byte
-
-var slabs = sync.Pool{New: func() any { return new([trunk.MaxRun]byte) }}
+// maxUnsorted is how many bytes an arena takes before it is sorted, part or no part. It is three seconds of a full room.
+const maxUnsorted = 1 << 20
 
 // An arena collects a room's packets as they came, and is sorted only when a part
 // is composed. A mixer's rooms are far larger than its caches, so putting each
 // packet in its place on arrival costs several misses of them, every time.
 //
-// Packets are decoded where they lie in the arena. Nearly all are done with by the
-// part after next, so two stacks of slabs take turns, and only stragglers are copied out.
+// Packets are decoded where they lie, in the blocks of package leftover. Nearly all are done with by the
+// part after next, so each block is pinned for two turns, and only stragglers are copied out.
 type arena struct {
 	runs         []trunk.Run // not sorted yet
-	fresh, older []slab
-	space        []byte // on the last fresh slab
+	bytes        int         // that have come in this turn
+	filling      *leftover.Block
+	fresh, older []*leftover.Block
 }
 
 // put reports whether the arena is full.
-func (t *arena) put(run trunk.Run) bool {
-	if len(t.space) < len(run.Records) {
-		s := slabs.Get().(slab)
-		t.fresh, t.space = append(t.fresh, s), s[:]
+func (t *arena) put(run leftover.Copy) bool {
+	if run.Block != nil && run.Block != t.filling {
+		run.Block.Pin()
+		t.filling, t.fresh = run.Block, append(t.fresh, run.Block)
 	}
-	n := copy(t.space, run.Records)
-	run.Records, t.space = t.space[:n], t.space[n:]
-	t.runs = append(t.runs, run)
-	return len(t.fresh) > maxSlabs
+	t.runs, t.bytes = append(t.runs, run.Run), t.bytes+len(run.Records)
+	return t.bytes > maxUnsorted
 }
 
 // sortArena puts each packet in its track's inbox.
 func (a *Aligner) sortArena() {
-	for _, run := range a.arena.runs {
+	runs := a.arena.runs
+	for i, run := range runs {
+		if i+1 < len(runs) {
+			prefetch.Slice(runs[i+1].Records) // Its payloads will be read too, before the part is done.
+		}
 		from := a.speaker(run.Speaker)
 		s := from.stream(run.Stream, a.engine)
 		a.report.Bytes += len(run.Records)
@@ -57,7 +54,7 @@ func (a *Aligner) sortArena() {
 	a.arena.runs = a.arena.runs[:0]
 }
 
-// rotateArena gives back the older slabs of a sorted arena.
+// rotateArena unpins the older blocks of a sorted arena.
 func (a *Aligner) rotateArena() {
 	for _, speaker := range a.speakers {
 		for _, s := range speaker.streams {
@@ -68,10 +65,11 @@ func (a *Aligner) rotateArena() {
 		}
 	}
 	t := &a.arena
-	for _, s := range t.older {
-		slabs.Put(s)
+	for _, b := range t.older {
+		b.Unpin()
 	}
-	t.fresh, t.older, t.space = t.older[:0], t.fresh, nil
+	clear(t.older)
+	t.fresh, t.older, t.filling, t.bytes = t.older[:0], t.fresh, nil, 0
 }
 
 // A home is where a waiting packet's payload lies.

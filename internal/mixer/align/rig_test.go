@@ -244,8 +244,10 @@ func (r *rig) send(seat int, kind media.Kind, at time.Duration) {
 
 func (r *rig) deliver(s sending) {
 	run := trunk.Run{Speaker: s.who, Stream: s.stream, Records: s.Append(nil)}
-	if r.aligner.Receive(run); r.keeper != nil {
-		r.keeper.Receive(run)
+	if r.keeper != nil {
+		r.aligner.Receive(r.keeper.Receive(run))
+	} else {
+		r.aligner.Receive(leftover.Copy{Run: run})
 	}
 }
 

@@ -77,6 +77,10 @@ func (in *inbox) place(e *capture.Estimator, f fit) {
 	var next *packet // the first after p whose age is not in doubt
 	for i := len(in.packets) - 1; i >= 0; i-- {
 		p := &in.packets[i]
+		if p.Video && next != nil && p.Time == next.Time && p.Stamp == next.Stamp {
+			p.placed = next.placed // It is of the same frame.
+			continue
+		}
 		p.placed = f.place(e, p.Stamp, newest.After(time.Duration(float64(p.Time-newest.Time)*tick)))
 		switch {
 		case !p.MayBeFresh:

@@ -54,6 +54,8 @@ type flow struct {
 	Flow
 	sender  *sender // nil until a packet comes
 	packets []packet
+	// settled is how many of the first packets are known to be settled. Most are, and have long left the cache.
+	settled int
 	keys    []int64    // the numbers of those that mark a keyframe, in order
 	seen    clock.Time // when the last one came
 	area    int        // of its last keyframe, in pixels, if it is a simulcast layer
@@ -89,7 +91,7 @@ func (f *flow) add(p packet) {
 		p.settledIn = inherited
 	}
 	p.block.users++
-	f.packets = slices.Insert(f.packets, i, p)
+	f.packets, f.settled = slices.Insert(f.packets, i, p), min(f.settled, i)
 }
 
 // continuesInherited reports whether p follows a packet of the last frame that another mixer mixed, and is of that frame too.
@@ -154,11 +156,19 @@ func (f *flow) place(i int) capture.Stamp {
 	return f.sender.estimator.Place(f.stamp(i), f.implied(i, &f.packets[len(f.packets)-1]), memory)
 }
 
+// unsettled returns the packets from the first that is open.
+func (f *flow) unsettled() []packet {
+	for f.settled < len(f.packets) && f.packets[f.settled].settledIn != open {
+		f.settled++
+	}
+	return f.packets[f.settled:]
+}
+
 // reopen has the packets that were settled in a part, or later, settled anew.
 func (f *flow) reopen(part int64) {
 	for i := range f.packets {
 		if p := &f.packets[i]; p.settledIn >= part {
-			p.settledIn, p.mixed = open, false
+			p.settledIn, p.mixed, f.settled = open, false, min(f.settled, i)
 		}
 	}
 }
@@ -169,7 +179,7 @@ func (f *flow) reopenLastMixed(part int64) {
 	for i := len(f.packets) - 1; i >= 0; i-- {
 		if p := &f.packets[i]; p.mixed {
 			if p.settledIn == part {
-				p.settledIn, p.mixed = open, false
+				p.settledIn, p.mixed, f.settled = open, false, min(f.settled, i)
 			}
 			return
 		}
@@ -189,6 +199,9 @@ func (f *flow) rewind(part int64) {
 // forget drops the first packets, if they were settled before a part. Unless the flow
 // is idle, it keeps those that a later frame may need, which are those from a keyframe on.
 func (f *flow) forget(part int64, idle bool, from *blocks) {
+	if f.Video && !idle && len(f.keys) == 1 && f.packets[0].Key && f.seen.Sub(f.packets[0].seen).Abs() <= maxContext {
+		return
+	}
 	n := 0
 	for n < len(f.packets) && f.packets[n].settledIn < part && (f.packets[n].savedIn < part || f.packets[n].savedIn == open) {
 		n++
@@ -209,5 +222,5 @@ func (f *flow) forget(part int64, idle bool, from *blocks) {
 			f.keys = f.keys[1:]
 		}
 	}
-	f.packets = slices.Delete(f.packets, 0, n)
+	f.packets, f.settled = slices.Delete(f.packets, 0, n), max(0, f.settled-n)
 }

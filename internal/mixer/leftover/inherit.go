@@ -31,12 +31,19 @@ func (k *Keeper) describe(marks []Receipt) []byte {
 func (f *flow) settledUpTo(last int64) int64 {
 	seq := last
 	for i, _ := f.search(last + 1); i > 0 && f.packets[i-1].Seq == seq && f.packets[i-1].settledIn != open; i-- {
+		if first := f.packets[0].Seq; i <= f.settled && seq-first == int64(i-1) {
+			seq = first - 1 // None is missing before it either.
+			break
+		}
 		seq--
 	}
-	for _, r := range append(f.gone[:len(f.gone):len(f.gone)], f.inherited) {
+	for _, r := range f.gone {
 		if r.has(seq) {
 			seq = r.first - 1
 		}
+	}
+	if f.inherited.has(seq) {
+		seq = f.inherited.first - 1
 	}
 	return last - seq
 }

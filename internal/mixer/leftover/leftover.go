@@ -79,7 +79,7 @@ type origin struct {
 	source  uint64
 	after   clock.Time // the source's watermark when it came, so it reached the relay no earlier
 	arrived clock.Time // see trunk.Run
-	block   *block
+	block   *Block
 }
 
 // Seat takes the room's seats, which were learned just now.
@@ -96,17 +96,20 @@ func (k *Keeper) Watermark(source uint64, upTo clock.Time) {
 	}
 }
 
-// Receive keeps a copy of a run.
-func (k *Keeper) Receive(run trunk.Run) {
+// Receive keeps a copy of a run, and shares it.
+func (k *Keeper) Receive(run trunk.Run) Copy {
 	if k.blocks.bytes() > maxHeld {
 		k.clear()
 		k.overflowed = true
 	}
-	if !k.overflowed {
-		held := heldRun{run, origin{source: run.Source, after: k.watermarks.Of(run.Source), arrived: run.Arrived}}
-		held.Records, held.block = k.blocks.put(run.Records)
-		k.runs = append(k.runs, held)
+	if k.overflowed {
+		run.Records = slices.Clone(run.Records)
+		return Copy{Run: run}
 	}
+	held := heldRun{run, origin{source: run.Source, after: k.watermarks.Of(run.Source), arrived: run.Arrived}}
+	held.Records, held.block = k.blocks.put(run.Records)
+	k.runs = append(k.runs, held)
+	return Copy{held.Run, held.block}
 }
 
 // Overflowed reports whether the keeper has dropped its packets since it was last asked. No
@@ -241,8 +244,9 @@ func (k *Keeper) Cut(c Cut) Result {
 func (k *Keeper) advanceOffsets() {
 	next := slices.Clone(k.watermarks)
 	for _, f := range k.flows {
-		for i := range f.packets {
-			if p := &f.packets[i]; p.settledIn == open {
+		unsettled := f.unsettled()
+		for i := range unsettled {
+			if p := &unsettled[i]; p.settledIn == open {
 				for j := range next {
 					if next[j].Source == p.source {
 						next[j].Before = min(next[j].Before, p.after)

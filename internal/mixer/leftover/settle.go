@@ -29,7 +29,7 @@ func (s *settlement) settle(f *flow) {
 		f.reopenLastMixed(part - 1)
 	}
 	chained := 0 // the packets before this have been considered as context
-	for i := range f.packets {
+	for i := f.settled; i < len(f.packets); i++ {
 		p := &f.packets[i]
 		if p.settledIn != open {
 			continue
