@@ -44,7 +44,10 @@ func (e *encoder) Encode(dst []byte, c *media.Composition) []byte {
 	full := len(dst) + leastSize(e.profile, c.Part)
 
 	var samples [longestPart]int16
-	mix(samples[:], c.Spans)
+	sound := mixer{out: samples[:]}
+	for _, s := range c.Spans {
+		sound.add(s.Sound.PCM[s.From:s.From+s.Len], s.Offset)
+	}
 	dst, e.audio = appendSound(dst, e.audio[:0], e.profile, c.Part, samples[:])
 
 	e.video = e.video[:0]
@@ -102,21 +105,22 @@ func appendSized(dst []byte, appendNAL func([]byte) []byte) []byte {
 	return dst
 }
 
-// mix adds the spans to out, which is silent, in their order, clipping as it goes.
-func mix(out []int16, spans []media.Span) {
+// A mixer adds sounds to out, which starts silent, in their order, clipping as it goes.
+type mixer struct {
+	out        []int16
+	silentFrom int
+}
+
+func (m *mixer) add(in []int16, offset int) {
 	const loudest = math.MaxInt16 &^ (1<<wastedBits - 1)
-	silentFrom := 0
-	for _, s := range spans {
-		in := s.Sound.PCM[s.From : s.From+s.Len]
-		sum := out[s.Offset:][:len(in)]
-		if s.Offset >= silentFrom { // Mostly, one person talks at a time.
-			silentFrom = s.Offset + copy(sum, in)
-			continue
-		}
-		silentFrom = max(silentFrom, s.Offset+s.Len)
-		for i, v := range in {
-			sum[i] = int16(max(math.MinInt16, min(loudest, int32(sum[i])+int32(v))))
-		}
+	sum := m.out[offset:][:len(in)]
+	if offset >= m.silentFrom { // Mostly, one person talks at a time.
+		m.silentFrom = offset + copy(sum, in)
+		return
+	}
+	m.silentFrom = max(m.silentFrom, offset+len(in))
+	for i, v := range in {
+		sum[i] = int16(max(math.MinInt16, min(loudest, int32(sum[i])+int32(v))))
 	}
 }
 

@@ -15,6 +15,8 @@ const (
 	longestPart = 3 * longestFrame
 	// longestPacket is the most samples that fit an RTP payload.
 	longestPacket = 1500
+	// longestSynthetic is the samples in a synthetic microphone's packet, in the thin profile.
+	longestSynthetic = 480
 )
 
 type engine struct {
@@ -81,5 +83,5 @@ func (audioDecoder) Decode(payload []byte, opus bool) (media.Sound, error) {
 		return media.Sound{}, fmt.Errorf("%d bytes are no G.711 packet", len(payload))
 	}
 	stamp, _ := ReadSound(payload)
-	return media.Sound{PCM: expand(payload), Origin: stamp}, nil
+	return media.Sound{PCM: expand(make([]int16, len(payload)), payload), Origin: stamp}, nil
 }

@@ -112,7 +112,7 @@ func TestFFmpegAgreesOnG711AndOnLoudFLAC(t *testing.T) {
 	for i := range codes {
 		codes[i] = byte(i * 129) // every code, the sign flipping each time
 	}
-	want, _ := binary.Append(nil, binary.LittleEndian, expand(codes))
+	want, _ := binary.Append(nil, binary.LittleEndian, expand(make([]int16, len(codes)), codes))
 	au := slices.Concat([]byte(".snd"), []byte{0, 0, 0, 24, 0, 0, 1, 0, 0, 0, 0, 1, 0, 0, 0x1F, 0x40, 0, 0, 0, 1}, codes)
 	if !bytes.Equal(ffmpeg(t, au, "-f", "s16le"), want) {
 		t.Error("ffmpeg expands G.711 differently")
@@ -121,10 +121,13 @@ func TestFFmpegAgreesOnG711AndOnLoudFLAC(t *testing.T) {
 	s := newStudio(feed.Standard)
 	c := s.compose(t, 1<<21, 0)
 	c.Spans = s.talk(t, 0, c.Part)
-	c.Spans[1].Sound.PCM = expand(codes)
+	c.Spans[1].Sound.PCM = expand(make([]int16, len(codes)), codes)
 	c.Spans = append(c.Spans, c.Spans[1]) // Twice full scale, so that it clips.
 	samples := make([]int16, samplesIn(feed.Standard, c.Part))
-	mix(samples, c.Spans)
+	sound := mixer{out: samples}
+	for _, s := range c.Spans {
+		sound.add(s.Sound.PCM[s.From:s.From+s.Len], s.Offset)
+	}
 	want, _ = binary.Append(nil, binary.LittleEndian, samples)
 	file := s.engine.NewEncoder().Encode(slices.Clone(s.engine.Init()), c)
 	if !bytes.Equal(ffmpeg(t, file, "-vn", "-f", "s16le"), want) {

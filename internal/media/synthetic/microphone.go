@@ -75,7 +75,7 @@ func ReadSound(payload []byte) (Stamp, bool) {
 
 // IntactSound reports whether a payload has every sample of the packet that its stamp names.
 func IntactSound(p feed.Profile, s Stamp, payload []byte) bool {
-	var packet [longestPacket / 3]byte // room for a packet of either profile, on the stack
+	var packet [longestSynthetic]byte
 	return bytes.Equal(payload, NewMicrophone(p, s.Source).Capture(packet[:0], s.Index, s.Captured))
 }
 
@@ -137,8 +137,9 @@ var expanded = func() (table [256]int16) {
 	return table
 }()
 
-func expand(payload []byte) []int16 {
-	pcm := make([]int16, len(payload))
+// expand decodes a payload into the start of pcm, and returns that part of it.
+func expand(pcm []int16, payload []byte) []int16 {
+	pcm = pcm[:len(payload)]
 	for i, b := range payload {
 		pcm[i] = expanded[b]
 	}

@@ -6,7 +6,6 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/media"
 )
 
 // A Part is what one fragment of a feed holds.
@@ -83,19 +82,21 @@ func (f *Frame) VerifyWork() error {
 
 // Samples returns the mix of the sound that the part names. It reports false if
 // some of that is not synthetic, and so cannot be known.
-func (p *Part) Samples() ([]int16, bool) {
+func (p *Part) Samples() ([]int16, bool) { return p.mixInto(make([]int16, longestPart)) }
+
+// mixInto is Samples, in a part's worth of silence.
+func (p *Part) mixInto(samples []int16) ([]int16, bool) {
 	if slices.ContainsFunc(p.Spans, func(s Span) bool { return s.Source == 0 }) {
 		return nil, false
 	}
-	samples := make([]int16, samplesIn(p.Profile, p.Number))
-	spans := make([]media.Span, len(p.Spans))
-	var payload []byte
-	for i, s := range p.Spans {
-		payload = NewMicrophone(p.Profile, s.Source).Capture(payload[:0], s.Index, s.Captured)
-		spans[i] = media.Span{Sound: media.Sound{PCM: expand(payload)}, From: s.From, Len: s.Len, Offset: s.Offset}
+	var payload [longestSynthetic]byte
+	var pcm [longestSynthetic]int16
+	out := mixer{out: samples[:samplesIn(p.Profile, p.Number)]}
+	for _, s := range p.Spans {
+		packet := NewMicrophone(p.Profile, s.Source).Capture(payload[:0], s.Index, s.Captured)
+		out.add(expand(pcm[:], packet[s.From:s.From+s.Len]), s.Offset)
 	}
-	mix(samples, spans)
-	return samples, true
+	return out.out, true
 }
 
 func samplesIn(p feed.Profile, part feed.Part) int {

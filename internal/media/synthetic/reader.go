@@ -7,10 +7,11 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/Eyevinn/mp4ff/mp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
@@ -28,10 +29,12 @@ var ErrNoKeyframe = errors.New("it opens with a delta frame, and the frame befor
 type Reader struct {
 	painter painter
 	last    *Frame // that decoded
-	scratch []byte
 
 	initErrors map[feed.Profile]error // why the feed's initialization section can't decode a part of each profile
 }
+
+// scratches are shared by all readers, so the one that is taken is likely to be in the cache.
+var scratches = sync.Pool{New: func() any { return new([]byte) }}
 
 // Split cuts a segment, or any run of parts, into its parts.
 func Split(data []byte) (parts [][]byte) {
@@ -61,51 +64,27 @@ func (r *Reader) Read(data []byte) (*Part, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.Video, p.Audio = interval(video), interval(audio)
-	err = errors.Join(r.initErrors[p.Profile], r.verifySound(p, audio), r.verifyPictures(p, pictures), verifyRate(p, video, audio))
+	p.Video, p.Audio = video.interval(), audio.interval()
+	scratch := scratches.Get().(*[]byte)
+	defer scratches.Put(scratch)
+	err = errors.Join(r.initErrors[p.Profile], verifySound(p, audio, scratch), r.verifyPictures(p, pictures, scratch), verifyRate(p, video, audio))
 	if err != nil {
 		return p, fmt.Errorf("part %d.%d: %w", p.Number.Segment(), p.Number.Index(), err)
 	}
 	return p, nil
 }
 
-// readTracks leaves the container to a parser that is not ours.
-func readTracks(data []byte) (video, audio *fmp4.PartTrack, err error) {
-	var parts fmp4.Parts
-	if err := parts.Unmarshal(data); err != nil {
-		return nil, nil, fmt.Errorf("not an fMP4 fragment: %w", err)
-	}
-	if len(parts) == 1 && len(parts[0].Tracks) == 2 {
-		video, audio = parts[0].Tracks[0], parts[0].Tracks[1]
-		if video.ID == media.AudioTrack { // as in the parts that formats 1 to 5 saved
-			video, audio = audio, video
-		}
-		if audio.ID == media.AudioTrack && video.ID == media.VideoTrack && len(video.Samples) > 0 {
-			return video, audio, nil
-		}
-	}
-	return nil, nil, errors.New("not one fragment with one audio and one video track")
-}
-
-func interval(t *fmp4.PartTrack) Interval {
-	i := Interval{t.BaseTime, t.BaseTime}
-	for _, s := range t.Samples {
-		i.End += uint64(s.Duration)
-	}
-	return i
-}
-
 // readNames returns what the frames' notes say, and each frame's slice.
-func readNames(video *fmp4.PartTrack) (p *Part, pictures [][]byte, err error) {
-	p = &Part{}
-	for i, sample := range video.Samples {
+func readNames(video fragmentTrack) (p *Part, pictures [][]byte, err error) {
+	p, pictures = &Part{Frames: make([]Frame, 0, len(video))}, make([][]byte, 0, len(video))
+	for i, sample := range video {
 		var units h264.AVCC
-		if err := units.Unmarshal(sample.Payload); err != nil || len(units) != 2 {
+		if err := units.Unmarshal(sample.Data); err != nil || len(units) != 2 {
 			return nil, nil, fmt.Errorf("the part's frame %d is not one note and one slice", i)
 		}
 		note := openNote(units[0])
 		f := note.frame()
-		f.Key = !sample.IsNonSyncSample
+		f.Key = !mp4.DecodeSampleFlags(sample.Flags).SampleIsNonSync
 		p.Frames, pictures = append(p.Frames, f), append(pictures, units[1])
 		if i == 0 {
 			note.part(p)
@@ -146,18 +125,19 @@ func (r *noteReader) part(p *Part) {
 	}
 }
 
-func (r *Reader) verifySound(p *Part, audio *fmp4.PartTrack) error {
-	samples, known := p.Samples()
+func verifySound(p *Part, audio fragmentTrack, scratch *[]byte) error {
+	var space [longestPart]int16
+	samples, known := p.mixInto(space[:])
 	if !known {
 		return nil
 	}
 	var run []media.Sample
-	r.scratch, run = appendSound(r.scratch[:0], nil, p.Profile, p.Number, samples)
-	want := r.scratch
-	same := slices.EqualFunc(run, audio.Samples, func(s media.Sample, got *fmp4.Sample) bool {
+	*scratch, run = appendSound((*scratch)[:0], make([]media.Sample, 0, len(audio)), p.Profile, p.Number, samples)
+	want := *scratch
+	same := slices.EqualFunc(run, audio, func(s media.Sample, got mp4.FullSample) bool {
 		frame := want[:s.Size]
 		want = want[s.Size:]
-		return s.Ticks == got.Duration && bytes.Equal(frame, got.Payload)
+		return s.Ticks == got.Dur && bytes.Equal(frame, got.Data)
 	})
 	if !same {
 		return errors.New("its sound is not the mix of the inputs that it names")
@@ -165,7 +145,7 @@ func (r *Reader) verifySound(p *Part, audio *fmp4.PartTrack) error {
 	return nil
 }
 
-func (r *Reader) verifyPictures(p *Part, pictures [][]byte) (err error) {
+func (r *Reader) verifyPictures(p *Part, pictures [][]byte, scratch *[]byte) (err error) {
 	first := p.Profile.FirstFrame(p.Number)
 	if uint64(len(p.Frames)) != p.Profile.FirstFrame(p.Number+1)-first {
 		err = fmt.Errorf("it has %d frames", len(p.Frames))
@@ -175,7 +155,7 @@ func (r *Reader) verifyPictures(p *Part, pictures [][]byte) (err error) {
 	}
 	r.painter.stage, r.painter.frameRate = &ratesOf(p.Profile).feed, p.Profile.FrameRate()
 	for i := 0; i < len(p.Frames) && err == nil; i++ {
-		err = r.verifyPicture(&p.Frames[i], first+uint64(i), pictures[i])
+		err = r.verifyPicture(&p.Frames[i], first+uint64(i), pictures[i], scratch)
 		r.last = &p.Frames[i]
 	}
 	if err != nil {
@@ -184,9 +164,9 @@ func (r *Reader) verifyPictures(p *Part, pictures [][]byte) (err error) {
 	return err
 }
 
-func (r *Reader) verifyPicture(f *Frame, number uint64, slice []byte) error {
+func (r *Reader) verifyPicture(f *Frame, number uint64, slice []byte, scratch *[]byte) error {
 	follows := r.last != nil && r.last.Number+1 == f.Number
-	moved := r.painter.compose(f.stamps(nil))
+	moved := r.painter.compose(f.stamps(make([]Stamp, 0, room.MaxSeats)))
 	switch {
 	case f.Number != number:
 		return fmt.Errorf("frame %d stands where frame %d belongs", f.Number, number)
@@ -195,8 +175,8 @@ func (r *Reader) verifyPicture(f *Frame, number uint64, slice []byte) error {
 	case !f.Key && !moved:
 		return fmt.Errorf("frame %d names other speakers than its keyframe drew", f.Number)
 	}
-	r.scratch = r.painter.paint(r.scratch[:0], f.Key, f.Number)
-	if !bytes.Equal(r.scratch, slice) {
+	*scratch = r.painter.paint((*scratch)[:0], f.Key, f.Number)
+	if !bytes.Equal(*scratch, slice) {
 		return fmt.Errorf("frame %d is not the picture of the inputs that it names", f.Number)
 	}
 	for _, in := range f.Inputs {
@@ -207,11 +187,11 @@ func (r *Reader) verifyPicture(f *Frame, number uint64, slice []byte) error {
 	return nil
 }
 
-func verifyRate(p *Part, tracks ...*fmp4.PartTrack) error {
+func verifyRate(p *Part, tracks ...fragmentTrack) error {
 	size := 0
 	for _, t := range tracks {
-		for _, s := range t.Samples {
-			size += len(s.Payload)
+		for _, s := range t {
+			size += len(s.Data)
 		}
 	}
 	if least := leastSize(p.Profile, p.Number); size < least {
