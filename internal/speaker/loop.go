@@ -24,6 +24,8 @@ const (
 	clockEvery = 32
 	// warmEvery speakers at a time fit in the cache.
 	warmEvery = 8
+	// A turn's datagrams go to the kernel together, but a loop that is behind sends them once it has flushEvery.
+	flushEvery = 128
 
 	never = clock.Time(math.MaxInt64)
 )
@@ -54,6 +56,8 @@ type loop struct {
 
 	// These are scratch space.
 	woken         []*speaker
+	repairing     []*connection
+	leaving       [][]byte // the buffers of what awaits the flush
 	sealed, plain []byte
 	missing       []rtc.Seq
 	receptions    []rtc.Reception
@@ -158,9 +162,17 @@ func (l *loop) turn() {
 		l.turned++
 		l.deliver()
 	}
+	l.flush()
+	l.repairing = l.repairing[:0]
 	for n, due := range l.repairs {
 		if due <= l.now {
-			l.ports.all[n].conn.sendFeedback(l.now)
+			l.repairing = append(l.repairing, l.ports.all[n].conn)
+		}
+	}
+	for conns := range slices.Chunk(l.repairing, warmEvery) {
+		warmFeedback(conns, l.now)
+		for _, c := range conns {
+			c.sendFeedback(l.now)
 		}
 	}
 	l.woken = l.woken[:0]
@@ -238,6 +250,7 @@ func (l *loop) deliver() {
 		case !p.conn.bound:
 		case p.way == outbound:
 			l.ports.send(p.conn.port, p.data)
+			l.leaving, p.data = append(l.leaving, p.data), nil
 		case p.way == inbound:
 			p.conn.receive(l.now, p.data)
 		case p.way == inboundStock:
@@ -246,12 +259,22 @@ func (l *loop) deliver() {
 			p.conn.receiveMedia(l.now, p.track, &p.packet)
 		}
 	}
-	l.ports.flush()
 	for i := range passages {
 		l.buffers.give(passages[i].data)
 	}
 	clear(passages)
-	l.slots.give(passages)
+	if l.slots.give(passages); len(l.leaving) >= flushEvery {
+		l.flush()
+	}
+}
+
+// flush sends what has left the links.
+func (l *loop) flush() {
+	l.ports.flush()
+	for _, data := range l.leaving {
+		l.buffers.give(data)
+	}
+	l.leaving = l.leaving[:0]
 }
 
 // spares is memory for reuse. The last given is the first taken, as it is the

@@ -42,6 +42,7 @@ type listener struct {
 	loop     *loop
 	client   *client
 	observer Observer
+	warmer   Warmer                      // the observer, if it is one
 	active   *connection                 // where media goes; nil until one is ready
 	sources  uint32                      // the room's Source of Nobody
 	onAir    [room.MaxSeats]room.Speaker // by seat, those whom seats shows as live
@@ -64,6 +65,7 @@ func newSpeaker(ctx context.Context, end context.CancelCauseFunc, l *loop, cfg C
 		Config: cfg, ctx: ctx, end: end, listener: listener{loop: l, observer: cfg.Observer, sources: Source(cfg.Room, room.Nobody)},
 		random: rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Speaker))),
 	}
+	s.warmer, _ = cfg.Observer.(Warmer)
 	if s.client = &app; cfg.Stock {
 		s.client = &stock
 	}

@@ -1,6 +1,7 @@
 package speaker
 
 import (
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/prefetch"
 	"kiteline.dev/kiteline/internal/rtc"
 )
@@ -8,6 +9,9 @@ import (
 // A loop meets each speaker long after its memory has left the cache. So before each
 // kind of work it asks for what all of that work will touch, one step along the
 // pointers at a time.
+
+// A Warmer is an Observer that can prefetch what its Played will touch.
+type Warmer interface{ Warm() }
 
 func warmArrivals(arrivals []arrival) {
 	for _, a := range arrivals {
@@ -21,6 +25,25 @@ func warmArrivals(arrivals []arrival) {
 	for _, a := range arrivals {
 		if a.conn.cipher != nil {
 			a.conn.cipher.WarmToOpen(rtc.Classify(a.data))
+		}
+	}
+}
+
+func warmFeedback(conns []*connection, now clock.Time) {
+	for _, c := range conns {
+		prefetch.Of(&c.ends)
+		prefetch.Of(&c.downlink)
+	}
+	for _, c := range conns {
+		c.up.memory.Ask()
+		prefetch.Of(c.cipher)
+		prefetch.Slice(c.downlink.tracks)
+	}
+	for _, c := range conns {
+		for i, t := range c.downlink.tracks {
+			if c.downlink.dues.at[i] <= now {
+				prefetch.Of(t)
+			}
 		}
 	}
 }
@@ -40,7 +63,8 @@ func warmPassages(passages []passage) {
 		case p.track != nil:
 			prefetch.Of(&s.listener)
 			prefetch.Of(&s.played[p.track.slot][p.track.kind])
-			prefetch.Slice(p.track.decoder.pending[:cap(p.track.decoder.pending)])
+			prefetch.Slice(p.track.decoder.pending[:min(len(p.track.decoder.pending)+1, cap(p.track.decoder.pending))])
+			p.track.receiver.Warm()
 		case p.way == inbound:
 			prefetch.Of(p.conn.cipher)
 		}
@@ -48,11 +72,14 @@ func warmPassages(passages []passage) {
 			prefetch.Of(p.conn.cipher)
 			prefetch.Of(p.conn.stock)
 			prefetch.Slice(p.track.nacks.gaps[:cap(p.track.nacks.gaps)])
-			p.track.receiver.Warm()
 		}
 	}
 	for i := range passages {
-		if p := &passages[i]; p.way == inboundStock && p.track != nil && p.conn.cipher != nil {
+		p := &passages[i]
+		if p.track != nil && p.conn.speaker.warmer != nil {
+			p.conn.speaker.warmer.Warm()
+		}
+		if p.way == inboundStock && p.track != nil && p.conn.cipher != nil {
 			p.conn.cipher.WarmToOpen(rtc.RTP)
 			p.track.receiver.WarmCopy()
 		}

@@ -6,6 +6,7 @@ import (
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/lab/link"
 	"kiteline.dev/kiteline/internal/lab/scenario"
+	"kiteline.dev/kiteline/internal/prefetch"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/speaker"
@@ -94,6 +95,12 @@ func (s *Speaker) Sent(f speaker.Frame, captured, at time.Time) {
 // Played records when a frame was whole and decodable.
 func (s *Speaker) Played(f speaker.Frame, at time.Time) {
 	s.unfiled = append(s.unfiled, playing{f, s.clock.Of(at)})
+}
+
+// Warm prefetches what Played reads.
+func (s *Speaker) Warm() {
+	prefetch.Of(&s.clock)
+	prefetch.Of(&s.unfiled)
 }
 
 func (s *Speaker) file() {

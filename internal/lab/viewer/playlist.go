@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/bluenviron/gohlslib/v2/pkg/playlist"
@@ -53,6 +55,7 @@ func parseListing(body []byte, base *url.URL, clock record.Clock) (*listing, err
 	if m.ServerControl != nil && m.ServerControl.PartHoldBack != nil && m.PartInf != nil {
 		l.holdBack, l.partTarget = *m.ServerControl.PartHoldBack, m.PartInf.PartTarget
 	}
+	l.pieces, l.segments = make([]piece, 0, 2*len(m.Segments)), make([]piece, 0, len(m.Segments))
 	var at record.Time
 	for i, s := range m.Segments {
 		if s.DateTime != nil {
@@ -95,11 +98,20 @@ func (l *listing) add(number int, s *playlist.MediaSegment, at record.Time, base
 
 // resolve returns what to ask an edge for. A reference that does not parse is passed on, for the edge to refuse.
 func resolve(base *url.URL, reference string) string {
+	if folder, _ := path.Split(base.Path); isFileName(reference) {
+		return folder + reference
+	}
 	u, err := base.Parse(reference)
 	if err != nil {
 		return url.PathEscape(reference)
 	}
 	return u.RequestURI()
+}
+
+// isFileName reports whether a reference is a name that needs no parsing or escaping, as nearly all are.
+func isFileName(reference string) bool {
+	special := func(c rune) bool { return c != '.' && (c < '0' || c > '9') && (c < 'a' || c > 'z') }
+	return reference != "" && reference[0] != '.' && !strings.ContainsFunc(reference, special)
 }
 
 func before(a, b record.File) bool {
