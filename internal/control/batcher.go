@@ -52,6 +52,7 @@ type Request struct {
 	State     ledger.Room    // The room at the change, or later.
 
 	heldSince clock.Time // see awaitsPosition
+	written   bool       // by the round that answered it
 }
 
 // A Batcher decides requests, many rooms to a transaction.
@@ -141,6 +142,9 @@ func (b *Batcher) round(ctx context.Context, kv ledger.KV, now clock.Time, ids [
 				a.SeatsRev = rev
 			}
 			answer(byRoom[a.ID], &a.Room)
+			for _, r := range byRoom[a.ID] {
+				r.written = true
+			}
 		}
 	}
 	return err

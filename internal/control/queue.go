@@ -30,6 +30,8 @@ type queue struct {
 	metrics *metrics
 	// awaitWitnesses returns once no copy of the ledger can pass without the changes so far.
 	awaitWitnesses func(context.Context) error
+	// awaitWitnessesOfWrites does so for the changes that this node has written.
+	awaitWitnessesOfWrites func(context.Context) error
 	// notify returns nil once a request that has succeeded is in force.
 	notify func(context.Context, *Request) *api.Error
 }
@@ -41,7 +43,8 @@ type ticket struct {
 }
 
 func newQueue(m *metrics) *queue {
-	return &queue{make(chan ticket, queueLength), m, func(context.Context) error { return nil }, func(context.Context, *Request) *api.Error { return nil }}
+	atOnce := func(context.Context) error { return nil }
+	return &queue{make(chan ticket, queueLength), m, atOnce, atOnce, func(context.Context, *Request) *api.Error { return nil }}
 }
 
 // submit waits for r's answer, or until ctx ends. Unless it returns nil, r must not be read.
@@ -59,7 +62,11 @@ func (q *queue) submit(ctx context.Context, r *Request) *api.Error {
 	case <-t.done:
 		if r.Refusal == nil {
 			witnessed := make(chan error, 1) // A kick must reach the room's nodes though no witness answers.
-			go func() { witnessed <- q.awaitWitnesses(ctx) }()
+			await := q.awaitWitnesses        // The answer may be one that another node has written.
+			if r.written {
+				await = q.awaitWitnessesOfWrites
+			}
+			go func() { witnessed <- await(ctx) }()
 			if r.Refusal = q.notify(ctx, r); r.Refusal == nil && <-witnessed != nil {
 				r.Refusal = refuse(api.Unavailable, "the change is in force, but the stores have not confirmed it; "+
 					"ask again with the same %s", api.KeyHeader)

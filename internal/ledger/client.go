@@ -205,6 +205,10 @@ func (c *Client) RenewStamp(ctx context.Context) (Stamp, error) {
 	return c.Stamp(), err
 }
 
+// Witness makes the node refuse any ledger that lacks the mark which another node has just written, and writes nothing.
+// The caller must then save the stamp. If it reports false, the ledger may have started anew, and has to be asked.
+func (c *Client) Witness(of Identity, m Mark) bool { return c.fence.takeWitnessed(of, m) }
+
 // Stamp returns the node's current stamp.
 func (c *Client) Stamp() Stamp {
 	stamp, _ := c.fence.state()

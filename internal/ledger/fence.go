@@ -40,6 +40,22 @@ type fence struct {
 	stamp    Stamp
 	identity *Compare  // It is nil until the fence is bound.
 	present  time.Time // when the node was last known to be on a ledger that others vouch for
+	// wrote is when the last write that passed the fence was sent, and vetted when the last check of a refused ledger began.
+	wrote, vetted time.Time
+}
+
+// takeWitnessed adds another node's mark to the stamp, unless this node may have vouched for a ledger since its last write.
+// That ledger was then checked without the mark, and may lack it.
+func (f *fence) takeWitnessed(of Identity, m Mark) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !f.wrote.After(f.vetted) || of != f.stamp.Identity || m.EndKey() != f.stamp.Mark.EndKey() {
+		return false
+	}
+	if m.Rev > f.stamp.Witnessed.Rev {
+		f.stamp.Witnessed = m
+	}
+	return true
 }
 
 func (f *fence) state() (stamp Stamp, identity *Compare) {
@@ -85,6 +101,7 @@ func (f *fence) bind(ctx context.Context, kv KV) error {
 			f.mu.Lock()
 			defer f.mu.Unlock()
 			f.stamp.Identity, f.stamp.Mark, f.identity = found.identity, Mark{key, res.Rev}, &found.unchanged[0]
+			f.stamp.Witnessed = Mark{}
 			// A disk that the last recovery did not read may have rooms, and salts, that the ledger lacks.
 			f.stamp.Salts, f.present = SaltsOf(joinSalts(found.salts, stamp.Salts)), time.Now()
 			return nil
@@ -114,7 +131,7 @@ func (f *fence) followTimeline(ctx context.Context, kv KV, found inspection, sta
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.stamp.Mark.Key == stamp.Mark.Key { // The check of another member may have come first.
-		f.stamp.Mark = Mark{key, res.Rev}
+		f.stamp.Mark, f.stamp.Witnessed = Mark{key, res.Rev}, Mark{}
 	}
 	return nil
 }
@@ -133,6 +150,9 @@ func (f *fence) do(ctx context.Context, kv KV, t Txn) (Result, error) {
 	// So a transaction is nested only if it has compares of its own.
 	nested := len(t.If) > 0
 	outer := Txn{If: []Compare{*identity, stamp.Mark.held(), Absent(doubtKey)}, Then: t.Then}
+	if stamp.Witnessed != (Mark{}) {
+		outer.If = append(outer.If, stamp.Witnessed.held())
+	}
 	if nested {
 		outer.Then = []Op{Nest(t)}
 	}
@@ -150,6 +170,7 @@ func (f *fence) do(ctx context.Context, kv KV, t Txn) (Result, error) {
 		return Result{}, errors.New("the connection to etcd was broken, so this may have been an older copy of it")
 	case writes:
 		f.advance(res.Rev, sent)
+		f.passed(stamp.Witnessed, sent)
 	}
 	if res.Ops = res.Ops[:steps]; nested {
 		return res.Ops[0], nil
@@ -163,6 +184,18 @@ func (f *fence) advance(rev int64, at time.Time) {
 	f.stamp.Mark.Rev = max(f.stamp.Mark.Rev, rev)
 	if at.After(f.present) {
 		f.present = at
+	}
+}
+
+// passed notes a write that has found a witnessed mark in the ledger. The node's own mark now stands for that.
+func (f *fence) passed(witnessed Mark, sent time.Time) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.stamp.Witnessed == witnessed {
+		f.stamp.Witnessed = Mark{}
+	}
+	if sent.After(f.wrote) {
+		f.wrote = sent
 	}
 }
 
@@ -202,6 +235,9 @@ func (f *fence) rejoin(ctx context.Context, kv KV, found inspection) error {
 
 // vet returns nil if the node may use a ledger that it has refused before.
 func (f *fence) vet(ctx context.Context, kv KV) error {
+	f.mu.Lock()
+	f.vetted = time.Now()
+	f.mu.Unlock()
 	stamp, bound := f.state()
 	found, err := f.testify(ctx, kv, stamp)
 	if err == nil && found.doubt != nil { // This node has lifted it, and so started a timeline.

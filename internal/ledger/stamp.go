@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -50,6 +51,8 @@ type Stamp struct {
 	// in a cell that embeds etcd.
 	HoldsLog bool `json:"holds_log,omitempty"`
 	Mark     Mark `json:"mark"`
+	// Witnessed is another node's mark, of the same timeline, for which a store answers until it next writes its own.
+	Witnessed Mark `json:"witnessed,omitzero"`
 	// Name and Storage are from the node's flags. Storage says where the packs are: [OnDisks], or in a bucket. A relay has none.
 	Name    string `json:"name,omitempty"`
 	Storage string `json:"storage,omitempty"`
@@ -61,6 +64,9 @@ type Stamp struct {
 	// Peer is, in a store's stamp, another store of the cell.
 	Peer StorePeer `json:"peer,omitzero"`
 }
+
+// Rev returns the latest revision that a ledger must have to match the stamp.
+func (s Stamp) Rev() int64 { return max(s.Mark.Rev, s.Witnessed.Rev) }
 
 // A Roster has a short hash of each store's name. It is empty in an older stamp, and in one that has no space for it.
 type Roster string
@@ -110,7 +116,7 @@ type inspection struct {
 func (s Stamp) inspect(ctx context.Context, kv KV) (found inspection, err error) {
 	gets := []Op{Get(IdentityKey), Get(doubtKey), Get(storageKey), Get(roomIDSaltKey), Get(timelineKey)}
 	if s.Mark.Key != "" {
-		gets = append(gets, Get(s.Mark.Key), Get(s.Mark.EndKey()))
+		gets = append(gets, Get(s.Mark.Key), Get(s.Mark.EndKey()), Get(cmp.Or(s.Witnessed.Key, s.Mark.Key)))
 	}
 	res, err := kv.Do(ctx, Txn{Then: gets})
 	if err != nil {
@@ -133,7 +139,7 @@ func (s Stamp) inspect(ctx context.Context, kv KV) (found inspection, err error)
 	case found.identity.Format > format.Version:
 	case s.Mark.Key == "", s.recoveredInto(found.identity):
 		return found, nil
-	case s.Mark.HeldBy(res.Ops[5].Entry(), res.Ops[6].Entry()):
+	case s.Mark.HeldBy(res.Ops[5].Entry(), res.Ops[6].Entry()) && s.Witnessed.HeldBy(res.Ops[7].Entry(), res.Ops[6].Entry()):
 		held := s.Mark.held()
 		if end := res.Ops[6].Entry(); end.Rev != 0 {
 			held = ValueIs(end.Key, Equal, end.Value)
@@ -176,6 +182,6 @@ func (m *Mismatch) Error() string {
 		return fmt.Sprintf("the ledger of cell %s was rebuilt by `kiteline recover` after this disk last saw it; restart this node on an empty folder", own.Cell)
 	default:
 		return fmt.Sprintf("the ledger of cell %s has gone backward: it lacks revision %d, which the disk has seen; restart the control nodes on their newest disks, or, %s",
-			own.Cell, own.Mark.Rev, lost+alone)
+			own.Cell, own.Rev(), lost+alone)
 	}
 }

@@ -239,3 +239,38 @@ func TestAnOldFolderRenewsNoMarkInARestoredLedger(t *testing.T) {
 		t.Errorf("the node's latest folder says of the copy: %v", err)
 	}
 }
+
+// A ledger that has lost a control node's last write still holds the older mark of a store that has witnessed that write.
+func TestAStoreRefusesALedgerThatLacksTheMarkItHasWitnessed(t *testing.T) {
+	t.Parallel()
+	cfg := startMember(t)
+	operator := dial(t, cfg)
+	cfg.Stamp.Role = ledger.Control
+	control := dial(t, cfg)
+	bind(t, control)
+	cfg.Stamp.Role = ledger.Store
+	store := dial(t, cfg)
+	bind(t, store)
+	witness := func() bool {
+		write(t, control, ledger.Put("k/kick", nil))
+		return store.Witness(control.Stamp().Identity, control.Stamp().Mark)
+	}
+	eventually(t, "the store witnesses", func() bool { _, err := store.RenewStamp(t.Context()); return err == nil && witness() })
+	if store.Witness(ledger.NewIdentity(), control.Stamp().Mark) || store.Witness(control.Stamp().Identity, ledger.Mark{Key: "marks/other/a", Rev: 1}) {
+		t.Error("the store witnesses a mark of another cell or timeline")
+	}
+	if stamp, err := store.RenewStamp(t.Context()); err != nil || stamp.Witnessed != (ledger.Mark{}) || stamp.Mark.Rev < control.Stamp().Mark.Rev {
+		t.Errorf("after its own write the store has the stamp %+v, %v", stamp, err)
+	}
+
+	witnessed, saved := witness(), store.Stamp()
+	write(t, operator, ledger.Delete(control.Stamp().Mark.Key))
+	_, afterRestart := saved.Check(t.Context(), operator)
+	_, running := store.RenewStamp(t.Context())
+	if !witnessed || !ledger.Refused(afterRestart) || !ledger.Refused(running) {
+		t.Errorf("witnessed: %v; the saved stamp says %v, and the running store %v", witnessed, afterRestart, running)
+	}
+	if store.Witness(control.Stamp().Identity, control.Stamp().Mark) {
+		t.Error("the store witnesses though it has checked a ledger since its last write, and may have vouched for that")
+	}
+}

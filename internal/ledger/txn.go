@@ -34,7 +34,7 @@ const MaxBytes = 1536 << 10
 var ErrInvalid = errors.New("the ledger cannot serve this transaction")
 
 // fenceOps is how many of MaxOps a bound [Client] takes for its fence.
-const fenceOps = 3
+const fenceOps = 4
 
 // Txn runs Then if every compare holds, and Else otherwise, at one revision.
 //

@@ -44,12 +44,11 @@ func stampOwner(node string, turn int) string {
 	return fmt.Sprint(node, "~", turn)
 }
 
-// stampBucket reports whether the node has renewed its mark, and saved it in the bucket.
+// stampBucket reports whether the node has saved its mark in the bucket.
 func (n *Node) stampBucket(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
-	stamp, err := n.Ledger.RenewStamp(ctx)
-	return err == nil && n.ownStamps.save(ctx, n.bucket, stamp) == nil
+	return n.ownStamps.save(ctx, n.bucket, n.Ledger.Stamp()) == nil
 }
 
 func (r *stampRotation) save(ctx context.Context, bucket StampBucket, stamp ledger.Stamp) error {

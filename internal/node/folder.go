@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -54,6 +55,9 @@ func (s slot) encode() []byte {
 type folder struct {
 	dir   *os.File // holds the lock
 	saved atomic.Pointer[slot]
+
+	updating sync.Mutex
+	failed   bool // the last save did
 }
 
 // openFolder locks a folder and reads its stamp, which is blank if it has none. It refuses,
@@ -121,6 +125,17 @@ func readSlots(path string) (newest slot, err error) {
 func (f *folder) stampPath() string { return filepath.Join(f.dir.Name(), StampFile) }
 
 func (f *folder) stamp() ledger.Stamp { return f.saved.Load().Stamp }
+
+// update saves the stamp that latest returns, unless that is durable already. Any number of goroutines may call it.
+func (f *folder) update(latest func() ledger.Stamp) (err error) {
+	f.updating.Lock()
+	defer f.updating.Unlock()
+	if stamp := latest(); f.failed || stamp != f.stamp() {
+		err = f.save(stamp)
+		f.failed = err != nil
+	}
+	return err
+}
 
 // save makes a stamp durable. After an error, stamp returns the new one all the same.
 func (f *folder) save(stamp ledger.Stamp) error {

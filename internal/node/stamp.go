@@ -20,8 +20,7 @@ import (
 const (
 	// stampRoute is where a node gives its stamp to its peers, even while it refuses the ledger.
 	stampRoute = "/stamp"
-	// stampInterval is how often a node renews its mark and saves it. It also does so when
-	// a control node asks, before that acknowledges a change.
+	// stampInterval is how often a node renews its mark and saves it.
 	stampInterval = time.Second
 )
 
@@ -107,30 +106,37 @@ func (n *Node) considerDoubt(ctx context.Context) (settled bool, _ error) {
 // keepStamp renews the node's mark and saves it, until ctx ends. The ledger is written
 // first, so a folder is never ahead of the ledger that it belongs to.
 func (n *Node) keepStamp(ctx context.Context) {
+	log := newStampLog(n)
+	save := func() error {
+		err := n.folder.update(n.currentStamp)
+		log.saved(err)
+		return err
+	}
 	n.Mesh.Mux.HandleFunc("GET "+renewRoute, func(w http.ResponseWriter, r *http.Request) {
 		if name := r.FormValue("node"); name != "" && name != n.Name {
 			http.Error(w, "this is "+n.Name, http.StatusMisdirectedRequest)
-		} else if err := n.renewals.await(r.Context()); err != nil {
+		} else if err := n.witness(r.Context(), parseWitnessed(r), save); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		}
 	})
-	log := newStampLog(n)
-	n.renewals.serve(ctx, time.Tick(stampInterval), func(ctx context.Context) error {
-		stamp, err := n.Ledger.RenewStamp(ctx)
-		stamp.Stores, stamp.Roster, stamp.Peer = n.Stamp().Stores, n.Stamp().Roster, n.Stamp().Peer
-		if stores := n.Mirror.Nodes(ledger.Store); len(stores) > 0 { // The mirror starts empty.
-			stamp.Stores, stamp.Roster, stamp.Peer = len(stores), ledger.RosterOf(stores), n.peerAmong(stores)
-		}
-		var unsaved error
-		if log.verdict(err); stamp != n.Stamp() {
-			unsaved = n.folder.save(stamp)
-			log.saved(unsaved)
-		}
-		if err == nil {
+	// All nodes renew at the same moment, so that their writes share a round of Raft and its syncs.
+	n.renewals.serve(ctx, clock.Grid(ctx, stampInterval), func(ctx context.Context) error {
+		_, err := n.Ledger.RenewStamp(ctx)
+		if log.verdict(err); err == nil {
 			n.ledgerSeen.Store(new(time.Now()))
 		}
-		return cmp.Or(err, unsaved)
+		return cmp.Or(err, save())
 	})
+}
+
+// currentStamp returns what the node's folder should remember.
+func (n *Node) currentStamp() ledger.Stamp {
+	stamp, saved := n.Ledger.Stamp(), n.Stamp()
+	stamp.Stores, stamp.Roster, stamp.Peer = saved.Stores, saved.Roster, saved.Peer
+	if stores := n.Mirror.Nodes(ledger.Store); len(stores) > 0 { // The mirror starts empty.
+		stamp.Stores, stamp.Roster, stamp.Peer = len(stores), ledger.RosterOf(stores), n.peerAmong(stores)
+	}
+	return stamp
 }
 
 // peerAmong returns the first of some stores that is not this one, if this is a store.

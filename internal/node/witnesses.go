@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net/http"
 	"net/url"
 	"slices"
 	"time"
@@ -13,13 +15,13 @@ import (
 )
 
 const (
-	// renewRoute is where a node renews its mark, and answers once it has saved it.
+	// renewRoute is where a node witnesses the mark in the query, or with none renews its own. It answers once it has saved its stamp.
 	renewRoute = "/stamp/renewed"
 	// witnessTimeout is how long any one store, or S3, is waited for.
 	witnessTimeout = 3 * time.Second
 	// witnessPause is the time before witnesses that have failed, or stores that are slow, are asked again.
 	witnessPause = 100 * time.Millisecond
-	// maxWitnesses is how many stores are asked, since each makes a write to the ledger.
+	// maxWitnesses is how many stores are asked, since each syncs its stamp.
 	maxWitnesses = 4
 )
 
@@ -28,6 +30,23 @@ const (
 //
 // It fails only when ctx ends. What the ledger has done is in force all the same, but must not be acknowledged.
 func (n *Node) AwaitWitnesses(ctx context.Context) error {
+	for n.renewMark(ctx) != nil {
+		if !clock.Sleep(ctx, witnessPause) {
+			return errUnwitnessed
+		}
+	}
+	return n.AwaitWitnessesOfWrites(ctx)
+}
+
+// renewMark moves the node's mark past all that the ledger has done.
+func (n *Node) renewMark(ctx context.Context) error {
+	_, err := n.Ledger.RenewStamp(ctx)
+	return err
+}
+
+// AwaitWitnessesOfWrites is [Node.AwaitWitnesses] for this node's own writes, and for all that came before them.
+// Each has renewed the node's mark, so the witnesses only save that, and nobody writes to the ledger.
+func (n *Node) AwaitWitnessesOfWrites(ctx context.Context) error {
 	for n.witnessed.await(ctx) != nil {
 		if !clock.Sleep(ctx, witnessPause) {
 			return errUnwitnessed
@@ -45,7 +64,7 @@ func (n *Node) serveWitnessed(ctx context.Context) {
 		n.witnessed.overlapAfter = witnessPause
 	}
 	n.witnessed.serve(ctx, nil, func(ctx context.Context) error {
-		if !n.CallStores(ctx) {
+		if !n.showMark(ctx) {
 			return errUnwitnessed
 		}
 		return nil
@@ -54,10 +73,15 @@ func (n *Node) serveWitnessed(ctx context.Context) {
 
 // CallStores is one try of [Node.AwaitWitnesses].
 func (n *Node) CallStores(ctx context.Context) (stamped bool) {
+	return n.renewMark(ctx) == nil && n.showMark(ctx)
+}
+
+// showMark reports whether the witnesses have saved the node's mark.
+func (n *Node) showMark(ctx context.Context) bool {
 	if n.bucket == nil {
 		stores := n.Mirror.Nodes(ledger.Store)
 		up, need := reachable(stores), min(ledger.WitnessQuorum, len(stores))
-		return len(up) >= need && n.renewAt(ctx, up[:min(len(up), maxWitnesses)], need, witnessTimeout)
+		return len(up) >= need && n.renewAt(ctx, up[:min(len(up), maxWitnesses)], n.Ledger.Stamp(), need, witnessTimeout)
 	}
 	return n.stampBucket(ctx)
 }
@@ -67,15 +91,16 @@ func reachable(nodes []ledger.Node) []ledger.Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(peer ledger.Node) bool { return peer.State == ledger.Down })
 }
 
-// renewAt asks some nodes to renew their stamps, and reports whether need of them have done so in time.
+// renewAt asks some nodes to witness the mark in a stamp, or with none to renew their own, and reports
+// whether need of them have done so in time.
 // A node answers only to its own name, if one is given, so one at the old address of another does not count twice.
-func (n *Node) renewAt(ctx context.Context, peers []ledger.Node, need int, timeout time.Duration) bool {
+func (n *Node) renewAt(ctx context.Context, peers []ledger.Node, of ledger.Stamp, need int, timeout time.Duration) bool {
 	answers := make(chan error, len(peers))
 	for _, peer := range peers {
 		go func() { // It outlives the call, since a request that is abandoned costs its connection.
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
-			_, err := fetch.Get(ctx, n.Mesh.HTTP, "https://"+peer.Addr+renewRoute+"?node="+url.QueryEscape(peer.Name))
+			_, err := fetch.Get(ctx, n.Mesh.HTTP, "https://"+peer.Addr+renewRoute+"?"+witnessQuery(peer.Name, of))
 			answers <- err
 		}()
 	}
@@ -85,6 +110,38 @@ func (n *Node) renewAt(ctx context.Context, peers []ledger.Node, need int, timeo
 		}
 	}
 	return need == 0
+}
+
+func witnessQuery(node string, of ledger.Stamp) string {
+	query := url.Values{"node": {node}}
+	if of.Mark.Key != "" {
+		query.Set("mark", of.Mark.Key)
+		query.Set("of", fmt.Sprint(of.Mark.Rev, of.Format, of.Lineage, " ", of.Cell))
+	}
+	return query.Encode()
+}
+
+// parseWitnessed returns the identity and the mark in a [witnessQuery], if it has them.
+func parseWitnessed(r *http.Request) (of ledger.Stamp) {
+	if _, err := fmt.Sscan(r.FormValue("of"), &of.Mark.Rev, &of.Format, &of.Lineage, &of.Cell); err != nil {
+		return ledger.Stamp{}
+	}
+	of.Mark.Key = r.FormValue("mark")
+	return of
+}
+
+// witness returns nil once the node's folder refuses any ledger that lacks the mark in a peer's stamp.
+func (n *Node) witness(ctx context.Context, of ledger.Stamp, save func() error) error {
+	if of.Mark.Key == "" {
+		return n.renewals.await(ctx)
+	}
+	if n.Ledger.Witness(of.Identity, of.Mark) {
+		return save()
+	}
+	if _, err := of.Check(ctx, n.Ledger); err != nil {
+		return err
+	}
+	return n.renewals.await(ctx)
 }
 
 // mustDoubt reports whether a starting node has a reason of its own to doubt the ledger. An embedded
@@ -112,7 +169,7 @@ func (n *Node) othersStayed(ctx context.Context, nodes []ledger.Node) bool {
 	for _, addr := range n.Join {
 		peers = append(peers, ledger.Node{Addr: addr})
 	}
-	return n.renewAt(ctx, peers, 1, ledger.MaxElection)
+	return n.renewAt(ctx, peers, ledger.Stamp{}, 1, ledger.MaxElection)
 }
 
 // HasStorage reports whether the cell has had a place for packs. A ledger that no store has joined

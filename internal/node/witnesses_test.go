@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,9 +24,22 @@ func (d delays) RoundTrip(r *http.Request) (*http.Response, error) {
 	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
 }
 
+// closedLedger returns a client that gives its stamp, and reaches no ledger.
+func closedLedger(t *testing.T) *ledger.Client {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	client, err := ledger.Dial(ledger.Config{Endpoints: []string{server.Listener.Addr().String()}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	client.Close()
+	return client
+}
+
 // startWitnessed returns a control node of a cell with three stores, a relay, a mixer and an edge.
-func startWitnessed(t *testing.T, peers delays) *Node {
+func startWitnessed(t *testing.T, client *ledger.Client, peers delays) *Node {
 	n, kv := &Node{Mirror: ledger.NewMirror(), witnessed: newRounds(), Mesh: &mesh.Mesh{HTTP: &http.Client{Transport: peers}}}, memory.New()
+	n.Ledger = client
 	for name, role := range map[string]ledger.Role{
 		"a": ledger.Store, "b": ledger.Store, "c": ledger.Store, "relay": ledger.Relay, "mixer": ledger.Mixer, "edge": ledger.Edge,
 	} {
@@ -40,11 +54,12 @@ func startWitnessed(t *testing.T, peers delays) *Node {
 }
 
 func TestOnlyTwoStoresWitnessAChange(t *testing.T) {
+	client := closedLedger(t)
 	for witnessed, silent := range map[bool]delays{true: {"a": time.Hour}, false: {"a": time.Hour, "b": time.Hour}} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			if err := startWitnessed(t, silent).AwaitWitnesses(ctx); (err == nil) != witnessed {
+			if err := startWitnessed(t, client, silent).AwaitWitnessesOfWrites(ctx); (err == nil) != witnessed {
 				t.Errorf("with %d of three stores silent: %v", len(silent), err)
 			}
 		})
@@ -52,14 +67,23 @@ func TestOnlyTwoStoresWitnessAChange(t *testing.T) {
 }
 
 func TestAChangeDoesNotQueueBehindASlowStoresRound(t *testing.T) {
+	client := closedLedger(t)
 	synctest.Test(t, func(t *testing.T) {
 		const slow = 600 * time.Millisecond
-		n := startWitnessed(t, delays{"a": time.Hour, "b": slow})
-		go func() { _ = n.AwaitWitnesses(t.Context()) }()
+		n := startWitnessed(t, client, delays{"a": time.Hour, "b": slow})
+		go func() { _ = n.AwaitWitnessesOfWrites(t.Context()) }()
 		time.Sleep(time.Millisecond)
 		began := time.Now()
-		if err := n.AwaitWitnesses(t.Context()); err != nil || time.Since(began) > slow+witnessPause {
+		if err := n.AwaitWitnessesOfWrites(t.Context()); err != nil || time.Since(began) > slow+witnessPause {
 			t.Errorf("the second change took %v: %v", time.Since(began), err)
 		}
 	})
+}
+
+func TestAStoreReadsTheMarkThatItIsShown(t *testing.T) {
+	for _, shown := range []ledger.Stamp{{}, {Identity: ledger.NewIdentity(), Mark: ledger.Mark{Key: "marks/T/control:a b&c", Rev: 7}}} {
+		if got := parseWitnessed(httptest.NewRequest(http.MethodGet, "/?"+witnessQuery("a", shown), nil)); got != shown {
+			t.Errorf("shown %+v, it reads %+v", shown, got)
+		}
+	}
 }

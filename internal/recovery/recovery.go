@@ -202,7 +202,7 @@ func untold(ctx context.Context, inv *inventory, recordings []*recording) (ids [
 // latestStamp returns the stamp of the source that saw the ledger last. It knows how many stores there were, also if the ledger does not.
 func (r *recovery) latestStamp() (latest ledger.Stamp) {
 	for _, stamp := range r.stamps {
-		if cmp.Or(cmp.Compare(stamp.Lineage, latest.Lineage), cmp.Compare(stamp.Mark.Rev, latest.Mark.Rev)) > 0 {
+		if cmp.Or(cmp.Compare(stamp.Lineage, latest.Lineage), cmp.Compare(stamp.Rev(), latest.Rev())) > 0 {
 			latest = stamp
 		}
 	}
@@ -229,7 +229,7 @@ func (r *recovery) salts() (salts []ledger.Salts) {
 func (r *recovery) directory(cell string) ledger.Directory {
 	var latest ledger.Stamp
 	for _, stamp := range r.stamps {
-		if stamp.Cell == cell && stamp.Service != "" && cmp.Or(cmp.Compare(stamp.Lineage, latest.Lineage), cmp.Compare(stamp.Mark.Rev, latest.Mark.Rev)) > 0 {
+		if stamp.Cell == cell && stamp.Service != "" && cmp.Or(cmp.Compare(stamp.Lineage, latest.Lineage), cmp.Compare(stamp.Rev(), latest.Rev())) > 0 {
 			latest = stamp
 		}
 	}
