@@ -11,12 +11,16 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/member"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 	"kiteline.dev/kiteline/internal/ledger/testaddr"
 	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/room"
 )
 
 // startEtcd returns a client of a new cluster of one member, once that answers.
@@ -248,4 +252,38 @@ func TestEachRegistrationIsANewIncarnation(t *testing.T) {
 			t.Errorf("a verdict on the first run befell the second: %v, %v", res.OK, err)
 		}
 	})
+}
+
+func TestReadingManyFilesWritesNothingToTheLog(t *testing.T) {
+	t.Parallel()
+	cfg := startMember(t)
+	cfg.Stamp.Role = ledger.Control
+	node := dial(t, cfg)
+	bind(t, node)
+	conn, err := grpc.NewClient(cfg.Endpoints[0], grpc.WithTransportCredentials(credentials.NewTLS(cfg.TLS)))
+	must(t, err)
+	defer conn.Close()
+	logLength := func() uint64 {
+		status, err := pb.NewMaintenanceClient(conn).Status(t.Context(), &pb.StatusRequest{})
+		must(t, err)
+		return status.RaftIndex
+	}
+	var ids []room.ID
+	for i := range ledger.RoomsPerTxn {
+		ids = append(ids, room.ID(fmt.Sprint("room", i)))
+		write(t, node, ledger.PutJSON(ledger.SeatsKey(ids[i]), room.Seats{Version: uint64(i)}))
+	}
+	before := logLength()
+	for n := range len(ids) {
+		files, err := ledger.ReadFiles(t.Context(), node, ids[n:])
+		must(t, err)
+		for i, f := range files {
+			if f.SeatsRev == 0 || f.Seats.Version != uint64(n+i) {
+				t.Fatalf("of %d files, that of %s has version %d", len(files), f.ID, f.Seats.Version)
+			}
+		}
+	}
+	if grown := logLength() - before; grown > 20 { // Compactions are in the log too, one every 5 s.
+		t.Errorf("%d reads have added %d entries to the log", len(ids), grown)
+	}
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -98,29 +99,27 @@ func ReadFiles(ctx context.Context, kv KV, ids []room.ID) ([]File, error) {
 
 // ReadAnswers is [ReadFiles] with the answers to as many questions about those rooms. The salts must be the ledger's [RoomIDSalts].
 func ReadAnswers(ctx context.Context, kv KV, salts Salts, ids []room.ID, questions ...Question) ([]File, error) {
-	var rooms, answers []Op
+	var gets []Op
 	for _, id := range ids {
-		always := []Op{Get(tallyKey(id)), Get(listKey(id)), Get(HeadKey(id))}
-		rooms = append(rooms, Nest(Txn{
-			If:   []Compare{Present(SeatsKey(id))},
-			Then: slices.Concat(always, []Op{Get(SeatsKey(id)), Get(PlaceKey(id))}),
-			Else: slices.Concat(always, []Op{Get(catalogKey), Get(refusalKey(id)), Get(closedToRoomsKey), Get(inServiceKey)}),
-		}))
+		gets = append(gets, Get(tallyKey(id)), Get(listKey(id)), Get(HeadKey(id)), Get(SeatsKey(id)), Get(PlaceKey(id)), Get(refusalKey(id)))
 	}
+	gets = append(gets, Get(catalogKey), Get(closedToRoomsKey), Get(inServiceKey))
+	starts := []int{len(gets)} // of each question's reads, and then their end
 	for _, q := range questions {
-		answers = append(answers, Nest(Txn{Then: q.reads(salts)}))
+		gets = append(gets, q.reads(salts)...)
+		starts = append(starts, len(gets))
 	}
-	res, err := kv.Do(ctx, Txn{Then: []Op{Nest(Txn{Then: rooms}), Nest(Txn{Then: answers})}})
+	got, err := readAtOnce(ctx, kv, gets)
 	if err != nil {
 		return nil, fmt.Errorf("read %d rooms: %w", len(ids), err)
 	}
 	files := make([]File, len(ids))
-	for i, got := range res.Ops[0].Ops {
-		files[i], err = decodeFile(ids[i], got)
+	for i, id := range ids {
+		files[i], err = decodeFile(id, got[readsPerFile*i:], got[readsPerFile*len(ids):])
 		files[i].salts = salts
 		for k, q := range questions {
 			if q.Room == ids[i] && err == nil {
-				err = files[i].learn(q, res.Ops[1].Ops[k].Ops)
+				err = files[i].learn(q, got[starts[k]:starts[k+1]])
 			}
 		}
 		if err != nil {
@@ -130,20 +129,44 @@ func ReadAnswers(ctx context.Context, kv KV, salts Salts, ids []room.ID, questio
 	return files, nil
 }
 
-func decodeFile(id room.ID, got Result) (File, error) {
+// readAtOnce makes up to 4,096 reads at one revision. etcd sends a nested transaction through its log, and has
+// every member sync and apply it, even if it only reads. So the reads are nested only if one list cannot hold them, in the way that our own members undo.
+func readAtOnce(ctx context.Context, kv KV, gets []Op) (got []Result, _ error) {
+	if len(gets) <= MaxOps-fenceOps {
+		res, err := kv.Do(ctx, Txn{Then: gets})
+		return res.Ops, err
+	}
+	var lists []Op
+	for list := range slices.Chunk(gets, MaxOps/2) {
+		lists = append(lists, Nest(Txn{Then: list}))
+	}
+	res, err := kv.Do(ctx, Txn{Then: lists})
+	for _, list := range res.Ops {
+		got = append(got, list.Ops...)
+	}
+	return got, err
+}
+
+// ReadsFiles reports whether a read that begins with key is one of [ReadAnswers], for which a seat change waits.
+func ReadsFiles(key []byte) bool { return bytes.HasPrefix(key, []byte(answersPrefix)) }
+
+const readsPerFile = 6
+
+// decodeFile takes the results of [ReadAnswers], from the room's own on and from the whole cell's on.
+func decodeFile(id room.ID, own, cell []Result) (File, error) {
 	f := File{Room: Room{ID: id}, Answers: map[Question]Answer{}, Accounts: map[Caller]Account{}, shards: map[string][]byte{}}
 	var errs [4]error
-	f.Tally, f.TallyRev, errs[0] = decodeWithRev[Tally](got.Ops[0].Entry())
-	errs[1] = f.learnList(got.Ops[1].Entry())
-	head, rest := got.Ops[2].Entry(), got.Ops[3:]
+	f.Tally, f.TallyRev, errs[0] = decodeWithRev[Tally](own[0].Entry())
+	errs[1] = f.learnList(own[1].Entry())
+	head := own[2].Entry()
 	f.head, f.Deleted = head, head.Rev != 0 && len(head.Value) == 0
-	if got.OK {
-		f.Room, errs[2] = decodeRoom(id, rest)
+	if own[3].Entry().Rev != 0 {
+		f.Room, errs[2] = decodeRoom(id, own[3:5])
 		f.version = f.Seats.Version
 	} else {
-		f.Retired, f.CellClosed, f.InService = head.Rev != 0, rest[2].Entry().Rev != 0, rest[3].Entry().Rev != 0
-		f.Catalog, errs[2] = decodeCatalog(rest[0].Entry())
-		f.Refusal, errs[3] = Decode[*Refusal](rest[1].Entry())
+		f.Retired, f.CellClosed, f.InService = head.Rev != 0, cell[1].Entry().Rev != 0, cell[2].Entry().Rev != 0
+		f.Catalog, errs[2] = decodeCatalog(cell[0].Entry())
+		f.Refusal, errs[3] = Decode[*Refusal](own[5].Entry())
 	}
 	return f, errors.Join(errs[:]...)
 }

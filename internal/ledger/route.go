@@ -22,7 +22,8 @@ import (
 )
 
 const (
-	// ProbeInterval is how often a client asks each member who leads. It leaves a dead member within
+	// ProbeInterval is how often a client asks the leader, and each member of an etcd that is not ours, who leads.
+	// It leaves a dead member within
 	// this time and probeTimeout, and follows a handover within this time and an RTT.
 	ProbeInterval = 100 * time.Millisecond
 	// fastProbeInterval replaces it while no leader answers promptly, and so is the most that the client adds to
@@ -59,6 +60,8 @@ type endpoint struct {
 	refusal atomic.Pointer[error]
 	// unfit is why the member's version of etcd cannot be used, by its last answer.
 	unfit atomic.Pointer[error]
+	// foreign says that the member is not one of ours, and cannot tell of a new leader. Only its prober uses it.
+	foreign bool
 }
 
 // view is what a member said when it was last probed. It is zero if the member
@@ -307,15 +310,12 @@ func (r *router) keepProbing(e *endpoint) {
 			}
 		}
 
-		pause := ProbeInterval
+		// All clients ask at the same moments, which wake the member once.
+		pause := clock.UntilGrid(ProbeInterval)
 		if !hasLeader && !e.refused.Load() {
 			pause = fastProbeInterval
 		}
-		select {
-		case <-time.After(queue.stretch(pause)):
-		case <-e.wake:
-		case <-e.ctx.Done():
-		}
+		e.pause(queue.stretch(pause), v, hasLeader && v.leader != 0 && !v.leads() && !e.refused.Load())
 	}
 }
 

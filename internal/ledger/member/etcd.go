@@ -50,6 +50,9 @@ const (
 	writesPerFlush = 2000
 	// compactedPerFlush revisions take about 50 ms of CPU to compact, during which nothing is applied either.
 	compactedPerFlush = 20_000
+	// callWorkers goroutines serve the clients, and keep their stacks. A new one grows its own several times in each call.
+	// Each watch and held request occupies one, and a call that finds none free gets a new goroutine.
+	callWorkers = 256
 	// passTimeout is how long to wait for a handover, which Raft gives up after one
 	// election's worth of ticks. On a lossy link it takes a few tries.
 	passTimeout = 2 * electionTicks * tick
@@ -215,12 +218,10 @@ func (m *Member) serve(e *etcd) error {
 	reads := shed.NewQueue(readsPerRound)
 	e.clients = v3rpc.Server(e.EtcdServer, nil, nil, append(clientPortOptions(e.stopping, m.tls),
 		grpc.StaticStreamWindowSize(4<<20), grpc.StaticConnWindowSize(16<<20), grpc.WaitForHandlers(true),
+		grpc.NumStreamWorkers(callWorkers),
 		grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (_ any, err error) {
 			defer e.catchIfRemoved(&err)
-			if err := e.paceRead(ctx, reads, request); err != nil {
-				return nil, err
-			}
-			answer, err := handle(ctx, request)
+			answer, err := e.answer(ctx, reads, request, handle)
 			if e.corrupt.Load() || e.checksums.doubts(answer) && e.verify() != nil {
 				return nil, rpctypes.ErrGRPCStopped
 			}
@@ -233,6 +234,10 @@ func (m *Member) serve(e *etcd) error {
 	)...)
 	shares := ledger.NewDispatcher()
 	shares.Serve(e.clients)
+	ledger.ServeLeaderChanges(e.clients, func() (term, leader uint64, changed <-chan struct{}) {
+		changed = e.LeaderChangedNotify()
+		return e.Term(), uint64(e.Leader()), changed
+	})
 	e.GoAttach(func() { e.dispatch(shares) })
 	go func() { _ = e.clients.Serve(l) }() // It returns when the server is stopped.
 	e.serving.Store(true)

@@ -39,6 +39,7 @@ func (m *Member) replaceDialers(stopping context.Context, server *etcdserver.Etc
 	*unexported[http.RoundTripper](t, "pipelineRt") = snapshotGuard{m.raftTransport(0), verify}
 	*unexported[http.RoundTripper](server, "peerRt") = untilStopped{m.raftTransport(0), stopping}
 	t.Raft = promptRaft{server, t, *unexported[raft.Node](server, "r", "raftNodeConfig", "Node"), &m.synced}
+	*unexported[rafthttp.Transporter](server, "r", "transport") = &thriftyTransport{Transport: t}
 	for _, peer := range server.Cluster().Members() {
 		if peer.ID != server.MemberID() {
 			t.AddPeer(peer.ID, peer.PeerURLs)
