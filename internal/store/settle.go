@@ -16,7 +16,7 @@ import (
 const graceRounds = 5
 
 // A settler has the ledger decide the fate of the packs that it knows of. Every
-// store has one, and whichever comes first does the work.
+// store has one, and leaves a writer to any other that it finds settling it.
 type settler struct {
 	kv ledger.KV
 	// reachOf returns one past the highest of a writer's packs that has been seen saved.
@@ -24,10 +24,12 @@ type settler struct {
 	// sightings holds, for each writer with unsettled packs, how far they reached
 	// in the last rounds, oldest first.
 	sightings map[uint64][]uint64
+	// upTo holds, for the same writers, how far they can be settled unless another store has been at work.
+	upTo map[uint64]uint64
 }
 
 func newSettler(kv ledger.KV, reachOf func(writer uint64) uint64) *settler {
-	return &settler{kv, reachOf, map[uint64][]uint64{}}
+	return &settler{kv, reachOf, map[uint64][]uint64{}, map[uint64]uint64{}}
 }
 
 func (s *settler) settle(ctx context.Context) error {
@@ -38,6 +40,7 @@ func (s *settler) settle(ctx context.Context) error {
 		reach := max(w.Reach(), s.reachOf(w.ID))
 		if reach <= w.Settled {
 			delete(s.sightings, w.ID)
+			delete(s.upTo, w.ID)
 			continue
 		}
 		seen := s.sightings[w.ID]
@@ -46,7 +49,12 @@ func (s *settler) settle(ctx context.Context) error {
 		}
 		// Even a marked pack waits a round. By then its third copy has landed, or its
 		// writer has disowned it.
-		err = errors.Join(err, ledger.Settle(ctx, s.kv, w, seen[graceRounds-1], seen[0]))
+		if w.Settled > s.upTo[w.ID] {
+			s.upTo[w.ID] = w.Settled
+		} else {
+			err = errors.Join(err, ledger.Settle(ctx, s.kv, w, seen[graceRounds-1], seen[0]))
+			s.upTo[w.ID] = max(w.Settled, seen[graceRounds-1])
+		}
 		s.sightings[w.ID] = append(seen[1:], reach)
 	}
 	return err

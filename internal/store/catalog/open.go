@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -12,34 +14,88 @@ import (
 	"kiteline.dev/kiteline/internal/store/pack"
 )
 
+const (
+	// registerInterval is the least time between two packs of a registrar. Each costs three stores two syncs, and the ledger a commit.
+	registerInterval = 25 * time.Millisecond
+	// registerTimeout ends a write for which nobody waits any more.
+	registerTimeout = 10 * time.Second
+)
+
 // A Registrar saves the empty head of each new room in the stores, so that a recovery knows
 // a room whose mixer has saved nothing yet. It is safe for concurrent use.
 type Registrar struct {
 	kv       ledger.KV
 	write    func(context.Context, pack.Pack) error
-	writer   uint64
 	enrolled atomic.Bool
-	packs    atomic.Uint64 // how many it has started
+
+	mu      sync.Mutex
+	next    feed.PackID
+	filling *registration // or nil
+	sealed  time.Time     // when the last was
+}
+
+// A registration is the rooms that share a pack.
+type registration struct {
+	builder *pack.Builder
+	rooms   int
+	done    chan struct{}
+	err     error
 }
 
 // NewRegistrar returns a registrar that makes packs durable with write.
 func NewRegistrar(kv ledger.KV, write func(context.Context, pack.Pack) error) *Registrar {
-	return &Registrar{kv: kv, write: write, writer: rand.Uint64()}
+	return &Registrar{kv: kv, write: write, next: feed.PackID{Writer: rand.Uint64()}}
 }
 
 // Register saves a checkpoint of a room that has been opened.
 func (r *Registrar) Register(ctx context.Context, id room.ID) error {
+	r.mu.Lock()
+	if r.filling == nil || r.filling.rooms == recordsPerPack {
+		g := &registration{builder: pack.NewBuilder(r.next), done: make(chan struct{})}
+		r.filling, r.next.Seq = g, r.next.Seq+1
+		time.AfterFunc(registerInterval-time.Since(r.sealed), func() {
+			g.err = r.save(r.seal(g))
+			close(g.done)
+		})
+	}
+	g := r.filling
+	g.builder.Add(pack.Label{Room: id, Kind: pack.Checkpoint}, (&feed.Head{Profile: feed.Standard}).Encode())
+	g.rooms++
+	r.mu.Unlock()
+
+	var err error
+	select {
+	case <-g.done:
+		err = g.err
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	if err != nil {
+		return fmt.Errorf("record room %s in the stores: %w", id, err)
+	}
+	return nil
+}
+
+func (r *Registrar) seal(g *registration) pack.Pack {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.sealed = time.Now(); r.filling == g {
+		r.filling = nil
+	}
+	return g.builder.Finish()
+}
+
+func (r *Registrar) save(p pack.Pack) error {
+	ctx, cancel := context.WithTimeout(context.Background(), registerTimeout)
+	defer cancel()
 	if !r.enrolled.Load() {
-		if err := ledger.Enrol(ctx, r.kv, r.writer); err != nil {
+		if err := ledger.Enrol(ctx, r.kv, p.ID.Writer); err != nil {
 			return err
 		}
 		r.enrolled.Store(true)
 	}
-	b := pack.NewBuilder(feed.PackID{Writer: r.writer, Seq: r.packs.Add(1) - 1})
-	b.Add(pack.Label{Room: id, Kind: pack.Checkpoint}, (&feed.Head{Profile: feed.Standard}).Encode())
-	p := b.Finish()
 	if err := r.write(ctx, p); err != nil {
-		return fmt.Errorf("record room %s in the stores: %w", id, err)
+		return err
 	}
 	_, err := ledger.Commit(ctx, r.kv, p.ID, nil)
 	return err
