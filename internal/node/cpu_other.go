@@ -2,4 +2,6 @@
 
 package node
 
-func slackenTimers() {}
+import "kiteline.dev/kiteline/internal/ledger"
+
+func slackenTimers(ledger.Role) {}

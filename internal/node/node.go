@@ -89,9 +89,7 @@ var ErrRestart = errors.New("the ledger that this node has followed is no longer
 // Run joins the cell and plays a role until ctx ends or the role returns. It waits
 // for as long as it takes the ledger to have a majority, and to match the node's disk.
 func Run(ctx context.Context, role ledger.Role, flags Flags, options Options, play func(context.Context, *Node) error) error {
-	if role != ledger.Store && role != ledger.Control {
-		slackenTimers() // the monitor is also what frees a core that waits for a disk
-	}
+	slackenTimers(role)
 	if role == ledger.Relay || role == ledger.Edge {
 		heap.UseHugePages() // the other roles gained nothing by it
 	}
