@@ -1,5 +1,6 @@
 // Package rehearsal measures control's and etcd's share of a large cell on one
-// machine. The three control nodes are real. The other nodes are understudies
+// machine. The three control nodes and the stores are real.
+// The other nodes are understudies
 // that carry no media: they mirror, claim, commit and read heads through
 // the real client and the real publisher, at the rates of scenarios/peak.yaml.
 // It fails if a room does not open, or stops committing after the leader's death. It judges no
@@ -39,7 +40,6 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/member"
 	"kiteline.dev/kiteline/internal/mesh"
@@ -51,14 +51,14 @@ var (
 	rooms    = flag.Int("rooms", 2000, "how many rooms to open; the other nodes grow in proportion")
 	openRate = flag.Int("open-rate", peakRooms/90, "how many rooms this cell opens in a second")
 	duration = flag.Duration("duration", 20*time.Second, "how long to measure the steady state")
-	profile  = flag.String("profile", "", "a file for a CPU profile of the leader")
+	profile  = flag.String("profile", "", "a file for a CPU profile of the leader; that of the ramp gets the suffix .ramp")
 	relays   = flag.Int("relays", 0, "how many relays there are, if not in proportion to the rooms")
 	whole    = flag.Bool("whole-mirrors", false, "relays and mixers follow every room, as they do with an etcd that is not ours")
 	kiteline = flag.String("kiteline", "../../bin/kiteline", "the servers' binary")
 
 	cellName     = flag.String("cell", "main", "this cell's name")
 	host         = flag.String("host", "127.0.0.1", "the address at which other cells reach this one")
-	firstPort    = flag.Int("port", 31_000+30*rand.N(50), "the first of this cell's 30 ports")
+	firstPort    = flag.Int("port", 30_000+100*rand.N(25), "the first of this cell's ports: 30, and one for each store")
 	peer         = flag.String("peer", "", "the host and first port of any one cell of the service, the same for all")
 	secretFile   = flag.String("secret-file", "", "the service's secret; by default, a new one")
 	serviceRooms = flag.Int("service-rooms", 0, "how many rooms all the cells open together")
@@ -67,11 +67,12 @@ var (
 // These are peak.yaml's figures for 20,000 rooms.
 const (
 	peakRooms      = 20_000
+	peakStores     = 30
 	speakers       = 6
 	changesAMinute = 3.4 // in each room
 )
 
-var peakNodes = map[ledger.Role]int{ledger.Relay: 30, ledger.Mixer: 10, ledger.Store: 30, ledger.Edge: 16}
+var peakNodes = map[ledger.Role]int{ledger.Relay: 30, ledger.Mixer: 10, ledger.Edge: 16}
 
 // A stage is the control nodes, and the way to them.
 type stage struct {
@@ -81,7 +82,7 @@ type stage struct {
 	debug    []string
 	operator *api.Client
 	cast     []*understudy
-	keys     heartbeat.Keys
+	secret   mesh.Secret
 	addrs    []string // of the control nodes
 	figures  []string
 	refusal  atomic.Pointer[error] // the last failure to open a room
@@ -103,7 +104,14 @@ func BenchmarkControl(b *testing.B) {
 			s.cast = append(s.cast, s.newUnderstudy(role, i, count))
 		}
 	}
-	shows := s.openRooms()
+	time.Sleep(2 * time.Second) // for the understudies' first heartbeats
+	var shows []show
+	s.reportRates("ramp-", func() {
+		var profiling sync.WaitGroup
+		profiling.Go(func() { s.profileLeader(".ramp", time.Duration(*rooms / *openRate)*time.Second) })
+		shows = s.openRooms()
+		profiling.Wait()
+	})
 	s.report("open", s.openings.take())
 	s.report("ramp-change", s.changes.take())
 	s.report("ramp-commit", s.commits.take())
@@ -133,22 +141,30 @@ func newStage(b *testing.B) *stage {
 		urls = append(urls, fmt.Sprint("http://", *host, ":", port+10*i+1))
 		s.debug = append(s.debug, fmt.Sprint("127.0.0.1:", port+10*i+9))
 	}
-	for i := range join {
-		name := fmt.Sprint("control-", i)
-		cmd := exec.CommandContext(b.Context(), *kiteline, "control", "--name", name, "--dir", filepath.Join(dir, name),
-			"--port", strconv.Itoa(port+10*i), "--join", strings.Join(join, ","), "--secret-file", secretFile,
-			"--debug-addr", s.debug[i], "--node-rooms", "3000", "--log-level", "warn", "--listen", *host, "--cell", *cellName)
-		if *peer != "" {
-			cmd.Args = append(cmd.Args, "--peer", *peer)
-		}
+	start := func(role ledger.Role, i, port int, flags ...string) *exec.Cmd {
+		name := fmt.Sprint(role, "-", i)
+		cmd := exec.CommandContext(b.Context(), *kiteline, append([]string{
+			string(role), "--name", name, "--dir", filepath.Join(dir, name), "--port", strconv.Itoa(port),
+			"--join", strings.Join(join, ","), "--secret-file", secretFile, "--log-level", "warn", "--listen", *host,
+		}, flags...)...)
 		cmd.Stderr = os.Stderr
 		if err := cmd.Start(); err != nil {
 			b.Fatalf("run `make build` first: %v", err)
 		}
 		b.Cleanup(func() { _ = cmd.Wait() })
-		s.controls = append(s.controls, cmd)
+		return cmd
 	}
-	s.keys, s.addrs = heartbeat.NewKeys(secret), join
+	for i := range join {
+		flags := []string{"--debug-addr", s.debug[i], "--admission", "off", "--cell", *cellName}
+		if *peer != "" {
+			flags = append(flags, "--peer", *peer)
+		}
+		s.controls = append(s.controls, start(ledger.Control, i, port+10*i, flags...))
+	}
+	for i := range max(3, peakStores**rooms/peakRooms) {
+		start(ledger.Store, i, port+30+i)
+	}
+	s.secret, s.addrs = secret, join
 	s.ledger = ledger.Config{Endpoints: must(member.Endpoints(join)), TLS: must(mesh.NewIdentity(secret, "rehearsal")).TLS()}
 	s.operator = api.NewClient(urls, token.ForOperator(secret, time.Hour), &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 2000}}).In(api.OwnCell)
 	for _, addr := range s.debug {
@@ -197,7 +213,6 @@ type show struct {
 }
 
 func (s *stage) openRooms() []show {
-	time.Sleep(2 * time.Second) // for the understudies' first heartbeats
 	shows := make([]show, *rooms)
 	var opening sync.WaitGroup
 	start := time.Now()
@@ -244,19 +259,16 @@ func (s *stage) changeSeats(shows []show) {
 	}
 }
 
-func (s *stage) measureSteadyState() {
-	s.changes.take()
-	s.commits.take()
-	s.reach.take()
+// reportRates reports what control does in each second of work.
+func (s *stage) reportRates(prefix string, work func()) {
 	leader := s.leader()
-	follower := (leader + 1) % 3
 	rates := []struct {
 		node         int
 		metric, unit string
 		before       float64
 	}{
 		{node: leader, metric: "process_cpu_seconds_total", unit: "leader-cores"},
-		{node: follower, metric: "process_cpu_seconds_total", unit: "follower-cores"},
+		{node: (leader + 1) % 3, metric: "process_cpu_seconds_total", unit: "follower-cores"},
 		{node: leader, metric: "etcd_server_apply_duration_seconds_sum", unit: "applying-s/s"},
 		// While the database is being written out, nothing is applied.
 		{node: leader, metric: "etcd_disk_backend_commit_duration_seconds_sum", unit: "writing-s/s"},
@@ -265,21 +277,26 @@ func (s *stage) measureSteadyState() {
 	for i, r := range rates {
 		rates[i].before = s.metric(r.node, r.metric)
 	}
-	cpuBefore := ownCPU()
-	if *profile != "" {
-		_ = os.WriteFile(*profile, s.get(leader, fmt.Sprint("/debug/pprof/profile?seconds=", int(duration.Seconds()))), 0o644)
-	} else {
-		time.Sleep(*duration)
+	cpuBefore, began := ownCPU(), time.Now()
+	work()
+	took := time.Since(began).Seconds()
+	s.ReportMetric((ownCPU()-cpuBefore).Seconds()/took, prefix+"understudy-cores")
+	for _, r := range rates {
+		s.ReportMetric((s.metric(r.node, r.metric)-r.before)/took, prefix+r.unit)
 	}
+}
+
+func (s *stage) measureSteadyState() {
+	s.changes.take()
+	s.commits.take()
+	s.reach.take()
+	leader := s.leader()
+	s.reportRates("", func() { s.profileLeader("", *duration) })
 	commits := s.commits.take()
 	s.ReportMetric(float64(len(commits))/duration.Seconds(), "parts/s")
 	s.report("commit", commits)
 	s.report("change", s.changes.take())
 	s.report("reach", s.reach.take())
-	s.ReportMetric((ownCPU()-cpuBefore).Seconds()/duration.Seconds(), "understudy-cores")
-	for _, r := range rates {
-		s.ReportMetric((s.metric(r.node, r.metric)-r.before)/duration.Seconds(), r.unit)
-	}
 	s.ReportMetric(s.metric(leader, "process_resident_memory_bytes")/1e6, "leader-MB")
 	s.ReportMetric(s.metric(leader, "etcd_mvcc_db_total_size_in_bytes")/1e6, "db-MB")
 
@@ -287,6 +304,15 @@ func (s *stage) measureSteadyState() {
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	s.ReportMetric(float64(memory.HeapAlloc)/1e6, "understudy-heap-MB")
+}
+
+// profileLeader waits for some time, and saves a profile of it if one is wanted.
+func (s *stage) profileLeader(suffix string, d time.Duration) {
+	if *profile == "" || d < time.Second {
+		time.Sleep(d)
+		return
+	}
+	_ = os.WriteFile(*profile+suffix, s.get(s.leader(), fmt.Sprint("/debug/pprof/profile?seconds=", int(d.Seconds()))), 0o644)
 }
 
 func ownCPU() time.Duration {

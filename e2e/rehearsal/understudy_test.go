@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"hash/crc32"
+	"net"
+	"net/http"
 	"sync"
 	"time"
 
@@ -14,10 +16,12 @@ import (
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/machine"
+	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/mixer/publish"
+	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/presence"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/bucket"
-	"kiteline.dev/kiteline/internal/store/pack"
 )
 
 // An understudy asks of the ledger what a node of its role would.
@@ -25,6 +29,7 @@ type understudy struct {
 	ledger.Node
 	stage  *stage
 	client *ledger.Client
+	mesh   *mesh.Mesh
 	stop   context.CancelFunc
 	// It is the index-th of so many peers in its role.
 	index, peers int
@@ -35,21 +40,33 @@ type understudy struct {
 
 func (s *stage) newUnderstudy(role ledger.Role, index, peers int) *understudy {
 	ctx, stop := context.WithCancel(s.Context())
-	u := &understudy{stage: s, client: must(ledger.Dial(s.ledger)), stop: stop, index: index, peers: peers}
+	name, config := fmt.Sprintf("%s-%d", role, index), s.ledger
+	config.Node, config.Stamp.Role = name, role
+	u := &understudy{stage: s, client: must(ledger.Dial(config)), stop: stop, index: index, peers: peers}
 	s.Cleanup(u.client.Close)
+	s.await("an understudy obeys the ledger", func() bool { return u.client.Bind(ctx) == nil })
+	u.mesh = mesh.New(must(mesh.NewIdentity(s.secret, name, *host)))
+	u.mesh.Mux.HandleFunc("PUT /seats", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
+	listener := must(net.Listen("tcp", net.JoinHostPort(*host, "0")))
+	go u.mesh.Serve(ctx, listener) //nolint:errcheck // It ends with ctx.
+	record := ledger.Node{Name: name, Role: role, Zone: fmt.Sprint(index % 10), Addr: listener.Addr().String(), Resources: machine.Resources{Cores: 8}}
 	for err := context.Canceled; err != nil; {
-		u.Node, err = ledger.Register(ctx, u.client, ledger.Node{Name: fmt.Sprintf("%s-%d", role, index), Role: role, Zone: fmt.Sprint(index % 10), Resources: machine.Resources{Cores: 8}})
+		u.Node, err = ledger.Register(ctx, u.client, record)
 	}
-	go heartbeat.Send(ctx, s.keys, u.Node, s.controlNodes, func() heartbeat.Report {
-		return heartbeat.Report{DiskFree: 1 << 42, DiskSize: 1 << 42}
+	u.mesh.Mux.Handle("GET "+presence.Path, presence.Handler(func(context.Context) (presence.Report, error) {
+		return presence.Report{Run: u.Run, Receiving: true}, nil
+	}))
+	go heartbeat.Send(ctx, heartbeat.NewKeys(s.secret), u.Node, s.controlNodes, func() (r heartbeat.Report) {
+		if role == ledger.Relay {
+			r.Relayed = clock.At(time.Now())
+		}
+		return r
 	})
 	switch role {
 	case ledger.Relay:
 		go u.hearChanges(ctx)
 	case ledger.Mixer:
 		go u.mix(ctx)
-	case ledger.Store:
-		go u.settle(ctx)
 	case ledger.Edge:
 		go u.readHeads(ctx)
 	}
@@ -111,22 +128,6 @@ func (u *understudy) readHeads(ctx context.Context) {
 	}
 }
 
-func (u *understudy) settle(ctx context.Context) {
-	for tick := time.Tick(time.Second); ctx.Err() == nil; <-tick {
-		writers, _ := ledger.Writers(ctx, u.client)
-		for _, w := range writers {
-			if n := len(w.Marked); n > 0 {
-				_ = ledger.Settle(ctx, u.client, w, w.Marked[n/2], w.Marked[0])
-			}
-		}
-	}
-}
-
-// nowhere is a bucket that takes no time and keeps nothing.
-type nowhere struct{ bucket.Bucket }
-
-func (nowhere) Write(context.Context, pack.Pack) error { return nil }
-
 // A post is a room whose parts an understudy publishes, each as soon as it is over.
 type post struct {
 	epoch, turn     uint64
@@ -145,7 +146,8 @@ var cursors = make([]byte, 240)
 func (u *understudy) mix(ctx context.Context) {
 	mirror, posts := u.follow(ctx), map[room.ID]*post{}
 	changes := mirror.Subscribe()
-	publisher := publish.NewService(u.client, nowhere{}, nil, clock.New(), prometheus.NewRegistry())
+	stores := bucket.OpenDisks(&node.Node{Mesh: u.mesh, Ledger: u.client, Mirror: mirror, Metrics: prometheus.NewRegistry()})
+	publisher := publish.NewService(u.client, stores, nil, clock.New(), prometheus.NewRegistry())
 	go publisher.Run(ctx, func(outcomes []publish.Outcome) {
 		u.mu.Lock()
 		defer u.mu.Unlock()
