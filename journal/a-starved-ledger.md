@@ -65,4 +65,4 @@ that machine's noise was larger still. At full size the final rule then gave 2.1
 We expected to need commits that coalesce, and a queue in the mixers. Most of the gain came from three of etcd's settings. Four threads for Go on one starved core took a commit's median to 812 ms, from 514, in one trial.
 
 A commit is no cheaper for each room. Each garbage collection still takes a starved leader's commits to 400 to 700 ms for a second or two. The read that precedes each seat change is a nested transaction, so etcd
-sends it through its log; as a plain read it would save half of the API's proposals. That is untried.
+sends it through its log; as a plain read it would save half of the API's proposals. That was [done later](cost-of-control.md), and `TestStarvedControlNodesAnnounceEvery3s` still had a gap of 7.9 s, in one run.

@@ -71,5 +71,5 @@ proves that the room was opened, so a ledger that has never held it now answers 
 
 ## Where it ends
 
-- A running node notices the loss of any of its own writes, and the stores that of [any acknowledged change](bugs/a-short-rollback-undid-a-kick.md). Otherwise a mark is up to a second old.
+- A running node notices the loss of any of its own writes, and the stores that of [any acknowledged change](bugs/a-short-rollback-undid-a-kick.md). Otherwise a mark is up to a second old. A store [saves the control node's mark](cost-of-control.md#witnessing-without-a-write) for that.
 - If the stores' disks are restored together with the control disks, and every other node has a new folder, nothing remembers the later state.

@@ -18,7 +18,7 @@ faults, and changed it every 4 s, six times round. The two sides are one process
 | 4 ms | | 2.50 (2.44-2.56) | | | |
 
 Relays, mixers and edges now ask for 1 ms. That is 4% of the two roles that limit the rooms. At first every role did. But it is the monitor that takes a core from a goroutine that
-waits for a disk, and it would now need up to 2 ms for that, at every sync. We did not measure a store of one core, and left the two roles with disks as they were.
+waits for a disk, and it would now need up to 2 ms for that, at every sync. We did not measure a store of one core, and left the two roles with disks as they were [until later](cost-of-control.md#the-wake-ups).
 
 A relay's monitor was under 1%, so most of its gain must be that its steps came a little further apart. We tried more of that, in the same way:
 
