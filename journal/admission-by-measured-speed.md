@@ -2,7 +2,7 @@
 
 **The rule.** Each relay and mixer divides the prices of the work that it does by the CPU that it uses, over three seconds, and takes off half of
 how much that wavers from second to second. The figure replaces its benchmark once it is higher, or once the node is 40% busy. New rooms go by the latest figure, and guests and placement by the best.
-The loser, a fixed 62% of the benchmark with no cap, is commit SIDEA.
+The loser, a fixed 62% of the benchmark with no cap, is commit aa99a31d.
 
 ## The problem
 
