@@ -15,6 +15,9 @@ import (
 const (
 	// connectCost is a relay's CPU time for one connection, from the offer to the keys.
 	connectCost = time.Millisecond
+	// sharedCost is how many times that a connection may take of cores that the relay shares: for control's part, for
+	// the media that comes back, and for programs that we do not see.
+	sharedCost = 4
 	// emptyDuty is the share of its cores that a relay with no rooms of its own spends on standbys' connections.
 	emptyDuty = 2.0 / 3
 	// emptyHandovers is how many rooms a second an empty node is handed for each of its cores. That is about a
@@ -48,7 +51,21 @@ func (s *sweep) urgentShare(relay *cell.Node) float64 {
 	for _, n := range s.cell.Available(ledger.Control) {
 		control += s.coreShare(n)
 	}
-	return min(s.coreShare(relay), max(pacedCores, control/float64(max(1, len(s.cell.Available(ledger.Relay))))))
+	relays := float64(max(1, len(s.cell.Available(ledger.Relay))))
+	return min(max(s.coreShare(relay), s.idleCores(relay)/sharedCost/relays), max(pacedCores, control/relays))
+}
+
+// idleCores returns how many of a node's cores no node that is up has lately used.
+func (s *sweep) idleCores(n *cell.Node) float64 {
+	idle := n.Cores()
+	for _, role := range cell.Roles {
+		for _, other := range s.cell.Available(role) {
+			if other.CoreSet() == n.CoreSet() {
+				idle -= other.Report.Busy
+			}
+		}
+	}
+	return idle
 }
 
 // handoverRate returns how many rooms a second a node may be handed by moves that can wait.

@@ -74,6 +74,9 @@ func (s *sweep) reconcile(r *cell.Room) bool {
 		if target := bestStandby(c, r); target != nil {
 			return s.moveStandby(r, target) || mixed
 		}
+		if standby.Rooms > 0 { // It cannot stop yet anyway, and its last room may take a minute to leave.
+			break
+		}
 		p.Standby = room.Post{} // Of two relays, one can be drained only by doing without.
 		return true
 	case standby.Health.Impaired && !shelters(standby, r):
