@@ -142,7 +142,7 @@ func TestHalfOfAFullMixersCamerasTurnDear(t *testing.T) {
 	film, video := greyFilm(t, "1280x720", 60), hostile.FullHD()
 	costly := [][]byte{video.Keyframe()}
 	for range 29 {
-		costly = append(costly, video.OverlappingSkips(8))
+		costly = append(costly, video.OverlappingSkips(32)) // Even the fastest cores need several times the allowance for that.
 	}
 	c := planCell(t)
 	mixer := c.node("mixer-0")
