@@ -154,6 +154,27 @@ func TestLargeRelaysConnectDisplacedSpeakersAsFastAsControlCanPassTheirOffers(t 
 	}
 }
 
+func TestDisplacedSpeakersAreConnectedOnTheIdlePartOfSharedCores(t *testing.T) {
+	rate := func(busyStores float64) float64 {
+		w := NewWorld(t, Config{Off: true}, 1, 1)
+		ids := openSeated(w, 100)
+		shared := machine.Resources{Machine: "one", Cores: 12}
+		for _, f := range slices.Clone(w.Nodes) {
+			if w.Equip(shared, f.Name); f.Role == ledger.Store {
+				w.Node(f.Name).Report.Busy = busyStores
+			}
+		}
+		w.Pass(3 * time.Second)
+		w.Start(ledger.Relay, 0, "z0")
+		w.Equip(shared, "relay-0")
+		w.Pass(PlanInterval)
+		return connectRate(w, ids, "relay-0") / placement.MostConnects
+	}
+	if idle, busy := rate(0), rate(3); !(idle > 2.7 && idle < 3.01 && busy > 1.8 && busy < 2.01) {
+		t.Errorf("a relay that shares 12 cores with five nodes was sent connections for %.1f of them, and for %.1f if those were busy", idle, busy)
+	}
+}
+
 func TestAllSpeakersOfALargeFailoverWithNoStandbyAreBackInThreeSeconds(t *testing.T) {
 	bug := knownbug.Expect(t, "A large failover with no standby misses its 3 s")
 	w := NewWorld(t, Config{Off: true}, 1, 3)

@@ -320,6 +320,19 @@ func TestOneOfTwoRelaysCanBeDrainedButNotTheLast(t *testing.T) {
 	}
 }
 
+func TestNoRoomIsExposedWhileOneOfTwoRelaysIsStillHandingOver(t *testing.T) {
+	w := NewWorld(t, Config{Off: true}, 2, 2)
+	w.Open(300, Pairs)
+	w.Pass(3 * time.Second)
+	w.Drain("relay-1")
+	w.Pass(5 * time.Second)
+	if pairs := w.Tally(ByPair); pairs["relay-1 relay-0"] == 0 || pairs["relay-1 relay-0"]+pairs["relay-0 relay-1"] != 300 {
+		t.Errorf("halfway through the drain, the primaries and standbys are %v", pairs)
+	}
+	w.Pass(15 * time.Second)
+	w.Want(ByPair, Counts{"relay-0 ": 300})
+}
+
 func TestANodeThatReturnsTakesLoadAgainAndThenAllIsStill(t *testing.T) {
 	w := NewWorld(t, Config{}, 2, 2)
 	w.Open(90, Pairs)
