@@ -4,6 +4,8 @@ LINT := bin/tools/golangci-lint
 LINT_VERSION := v2.15.0
 ETCD := bin/tools/etcd
 PACKAGES := ./audit ./mutants ./cmd/... ./internal/... ./web
+# For names in scripts other than Latin, Greek and Cyrillic, and for emoji.
+FONTS := $(addprefix fonts-noto-,core cjk color-emoji)
 # For the WHIP encoder of the end-to-end tests.
 GSTREAMER := python3-gi gir1.2-gst-plugins-bad-1.0 $(addprefix gstreamer1.0-,nice plugins-base plugins-good plugins-bad plugins-ugly)
 # Outside senders for the end-to-end tests, which run with those that could be installed.
@@ -19,6 +21,7 @@ help: ## Show this list
 
 run: build ## Start a whole cell with a demo room, and print where to watch it
 	@scripts/need ffmpeg || echo "Rooms of real cameras are off without FFmpeg's libraries. All else works."
+	@scripts/need $(FONTS) || echo "Without the Noto fonts, names in many scripts are drawn as boxes."
 	@exec bin/kiteline up --demo-rooms 1
 
 build: ## Build bin/kiteline, its codec and bin/kitelab
@@ -50,7 +53,7 @@ bench: build ## Print the figures that we judge speed by. It takes 32 quiet core
 	@scripts/bench
 
 tools:
-	@scripts/need ffmpeg chromium espeak-ng varnish firefox-esr iproute2 nftables ceph-mon ceph-osd radosgw curl openssl etcd-server $(GSTREAMER)
+	@scripts/need ffmpeg chromium espeak-ng varnish firefox-esr iproute2 nftables ceph-mon ceph-osd radosgw curl openssl etcd-server $(GSTREAMER) $(FONTS)
 
 clean: ## Remove what was built. Recordings in data/ are kept
 	rm -rf bin web/node_modules web/static/vendor $(LIBDATACHANNEL)

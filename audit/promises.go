@@ -125,6 +125,11 @@ var promises = []promise{
 	{"The download is an indexed MP4", "", "all of it; P5 has its media"},
 	{"A cache keeps only what stays true", "lifetimes", "a real cache; the pages"},
 	{"A costly room loses only its own video", "", "all of it"}, // P110
+	{"A layout holds, and names obey exits", "", "all of it"},
+	{"Each message is in the feed once", "", "all of it"},
+	{"Bad layouts and images harm nothing", "", "all of it"},
+	{"A thumbnail obeys exits", "", "all of it"},
+	{"Clips, and the word that a recording is complete", "", "all of it"}, // P115
 }
 
 func (p promise) restsOn(check, run string) bool {

@@ -10,6 +10,7 @@ RUN make build
 # kiteline is static. Only the codec of real rooms needs a system to stand on.
 FROM debian:bookworm-slim
 RUN apt-get update && apt-get install -y --no-install-recommends ca-certificates libavcodec59 libswscale6 \
+  fonts-noto-core fonts-noto-cjk fonts-noto-color-emoji \
   && rm -rf /var/lib/apt/lists/* && install -d -o nobody /data /secret
 COPY --from=build /src/bin/kiteline /src/bin/kitecodec /usr/local/bin/
 USER nobody

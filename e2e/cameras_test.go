@@ -30,7 +30,8 @@ func muteBesideACamera(t *testing.T, size string, gop, silent int) {
 	for range silent {
 		guests = append(guests, seatListener(c, r.ID))
 	}
-	startFilmCamera(c, r.ID, film)
+	alone := room.CustomTile{Speaker: startFilmCamera(c, r.ID, film).Speaker, Rect: room.Rect{Width: 1, Height: 1}}
+	must(c.operator.SetLayout(t.Context(), r.ID, room.LayoutChange{Tiles: []room.CustomTile{alone}}))
 	awaitMotion(c, r.ID)
 	from, _ := c.segments(r.ID)
 

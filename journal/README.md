@@ -97,6 +97,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Aligning](aligning.md) free-running cameras to a fixed grid.
 - [The mixer's CPU](mixer-cpu.md) is 1.2 to 1.3 times its fixed work.
 - [A storm of takeovers](a-storm-of-takeovers.md): seven things between 2,000 rooms and their new mixer.
+- [Layouts](layouts.md) are rendered once in the mixer and painted in the codec, and timed messages are committed with the parts.
 - [The real engine](real-engine.md) runs its codec in a process for each room.
 - [Every keyframe stands alone](refreshing-h264.md), however its sender refreshes the picture.
 - [The feed is BT.709](colour.md), and each picture is converted as its stream describes it.
@@ -126,6 +127,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [The watch page on a machine with no network](watch-page-offline.md): only the edges' answers count, and not the browser's word that it is offline.
 - [A new viewer's first picture](first-picture.md) has one long wait, not three.
 - [A lane past net/http](edge-lane.md) takes a third off an edge's CPU.
+- [Clips, thumbnails, and an hour that opens at once](usable-recordings.md) come from the feed's index and its bundles.
 - [An indexed download](an-indexed-download.md) is made from sample tables in the feed's index pages.
 - [Our own player](our-own-player.md) gives every build a watch page that plays.
 

@@ -100,6 +100,8 @@ type roomCmd struct {
 	List       roomListCmd       `cmd:"" help:"List the live rooms."`
 	Show       roomShowCmd       `cmd:"" help:"Show a room's seats and its feed's URLs."`
 	Create     roomCreateCmd     `cmd:"" help:"Open a room, and print its host's token."`
+	Layout     roomLayoutCmd     `cmd:"" help:"Change how a room's feed looks: its tiles, names, background and logo."`
+	Message    roomMessageCmd    `cmd:"" help:"Put a timed message for viewers into a room's feed."`
 	End        roomEndCmd        `cmd:"" help:"End a room. Its recording stays."`
 	Recordings roomRecordingsCmd `cmd:"" help:"List the oldest recordings, and their sizes."`
 	Delete     roomDeleteCmd     `cmd:"" help:"Delete an ended room's recording, for good."`

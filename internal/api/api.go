@@ -127,8 +127,16 @@ type Delivery struct {
 	// more than room.Remembered of them, State stands in their place.
 	Events []room.Event `json:"events,omitempty"`
 	State  *room.Seats  `json:"state,omitempty"`
+	// Recorded is in a room's last delivery, once its feed has ended and all of that is saved.
+	Recorded *Recorded `json:"recorded,omitempty"`
 	// Problems is in a delivery of its own whenever they change, and has all of the room's. An empty list says that none is left.
 	Problems []problem.Problem `json:"problems,omitzero"`
+}
+
+// Recorded describes a recording that is complete. Its feed and its MP4 no longer change.
+type Recorded struct {
+	Segments uint64    `json:"segments"`       // each is one second long
+	Until    time.Time `json:"until,omitzero"` // when the last was captured
 }
 
 // Offer is a seated speaker's WebRTC offer to one of the room's relays.

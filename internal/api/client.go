@@ -260,8 +260,8 @@ func ask[T any](ctx context.Context, c *Client, node int32, req request) (answer
 
 // open returns the body of a successful response, or else the refusal.
 func (c *Client) open(ctx context.Context, node int32, req request) (io.ReadCloser, error) {
-	var body []byte
-	if req.body != nil {
+	body, isFile := req.body.(file)
+	if req.body != nil && !isFile {
 		body, _ = json.Marshal(req.body) // Our request types always encode.
 	}
 	r, err := http.NewRequestWithContext(ctx, req.method, c.urls[node]+req.path, bytes.NewReader(body))

@@ -168,6 +168,7 @@ func (b *Batcher) decide(now clock.Time, files []ledger.File, byRoom map[room.ID
 		}
 		u := update{Amendment: ledger.Amendment{File: file}, Batcher: b, now: now}
 		u.Seats.MakeRoom(file.SavedTo())
+		u.Seats.Messages = file.UnsavedMessages()
 		for _, r := range byRoom[file.ID] {
 			if r.Open != nil {
 				r.Placement, r.Refusal = u.open(*r.Open, r.Alone, &r.Catalog)

@@ -118,7 +118,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	}
 	s := newServer(config, n.Name, n.Secret, n.Ledger, n.Mirror, n.Clock, n.Mesh.HTTP, n.Metrics)
 	s.catalog, s.deleter = catalog.New(saved.Read), catalog.NewDeleter(n.Ledger, saved.Write)
-	s.tracks = newTrackReaders(saved.Read)
+	s.tracks, s.uploads = newTrackReaders(saved.Read), newUploads(saved.Write)
 	n.Webhook, n.Peers = config.Webhook != "", config.Peer
 	s.register = catalog.NewRegistrar(n.Ledger, saved.Write).Register
 	capacity := func() api.Capacity {
@@ -192,6 +192,7 @@ type server struct {
 	catalog     *catalog.Catalog
 	deleter     *catalog.Deleter
 	tracks      *trackReaders
+	uploads     *uploads
 	register    func(context.Context, room.ID) error // See [catalog.Registrar].
 	lastCatalog atomic.Pointer[ledger.Catalog]       // that the batcher has seen
 

@@ -47,6 +47,10 @@ var credentialTable = map[string]struct{ body, allowed string }{
 	"GET /v1/rooms/{room}/signals":      {"", "operator host guest asker in-the-URL"},
 	"POST /v1/rooms/{room}/asks":        {`{"name":"Ann"}`, "operator host audience viewer"},
 
+	"PATCH /v1/rooms/{room}/layout":  {`{"kind":"grid"}`, "operator host"},
+	"POST /v1/rooms/{room}/images":   {string(greyPNG(8)), "operator host"},
+	"POST /v1/rooms/{room}/messages": {`{"data":"hello"}`, "operator host"},
+
 	"GET /v1/rooms/{room}/tracks":        {"", "operator host"},
 	"GET /v1/rooms/{room}/tracks/{name}": {"", "operator host"},
 }

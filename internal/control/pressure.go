@@ -68,6 +68,8 @@ func timeoutOf(r *http.Request) time.Duration {
 	most := requestTimeout
 	if r.Method == http.MethodDelete && strings.HasSuffix(r.URL.Path, "/recording") {
 		most += ledger.HeadLease
+	} else if isUpload(r) {
+		most = api.UploadTimeout
 	}
 	if ms, err := strconv.ParseUint(r.Header.Get(api.TimeoutHeader), 10, 31); err == nil {
 		return min(time.Duration(ms)*time.Millisecond, most)
@@ -83,7 +85,7 @@ func (s *server) classOf(r *http.Request) shed.Class {
 	switch {
 	case !inRoom && r.Method != http.MethodGet && r.URL.Path != "/v1/rooms":
 		return shed.Speaker // An operator who drains or replaces a node may be ending the overload.
-	case !inRoom, action == "recording", strings.HasPrefix(action, "tracks"):
+	case !inRoom, action == "recording", action == "images", strings.HasPrefix(action, "tracks"):
 		return shed.Background
 	case elsewhere:
 		return shed.Standby // A storm in another cell must not delay this cell's speakers. That cell ranks the request again.

@@ -9,6 +9,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/layout/art"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -40,6 +41,9 @@ var codes = []struct {
 	{room.ErrInvitations, api.Full},
 	{errReplaced, api.NotSeated},
 	{room.ErrBadName, api.BadRequest},
+	{room.ErrBadLayout, api.BadRequest},
+	{room.ErrBadMessage, api.BadRequest},
+	{art.ErrBadImage, api.BadRequest},
 	{ledger.ErrRecording, api.Live},
 	{trunk.ErrBadOffer, api.BadRequest},
 	{trunk.ErrReplaced, api.Seated},

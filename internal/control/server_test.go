@@ -83,7 +83,7 @@ func newFront(t testing.TB, config Config) *front {
 	}
 	for range 2 {
 		s := newServer(config, "control", secret, f.kv, ledger.NewMirror(), clock.New(), relay.Client(), prometheus.NewRegistry())
-		s.tracks = newTrackReaders(f.read)
+		s.tracks, s.uploads = newTrackReaders(f.read), newUploads(func(context.Context, pack.Pack) error { return nil })
 		s.catalog, s.deleter = catalog.New(f.read), catalog.NewDeleter(f.kv, func(context.Context, pack.Pack) error { return nil })
 		go s.mirror.Follow(t.Context(), f.kv)
 		go s.queue.serve(t.Context(), NewBatcher(s.cell, s.admission), f.kv, s.clock, 0)

@@ -287,6 +287,9 @@ func (st *stream) appendSeats(text []byte, seats *room.Seats) []byte {
 		return api.AppendSignal(text, api.Signal{Seats: new(seats.Public())})
 	}
 	for _, e := range events {
+		if e.Version == seats.Layout.Version {
+			e.Layout = &seats.Layout
+		}
 		text = api.AppendSignal(text, api.Signal{Event: &e})
 		if e.Removes(st.who) {
 			break

@@ -28,6 +28,8 @@ const (
 	recordWithin = 2 * time.Second
 	// maxDeliveryBackoff is the ceiling of the backoff after a room's delivery has failed.
 	maxDeliveryBackoff = 30 * time.Second
+	// recordedInterval is how often an ended room's head is read, until its feed has ended too.
+	recordedInterval = 500 * time.Millisecond
 	// maxDeliveries bounds those in flight. Each room has at most one, which keeps its events in order.
 	maxDeliveries = 3 * ledger.RoomsPerTxn
 )
@@ -137,7 +139,7 @@ func (w *webhook) tellEnds(ctx context.Context, ids []room.ID, strikeOff map[roo
 	for i, id := range ids {
 		posts.Go(func() {
 			ended := ledger.Room{ID: id, Seats: room.Seats{Version: api.RecoveredVersion, Ended: true}}
-			if w.config.Webhook == "" || w.deliver(ctx, ended, ledger.Told{Rev: 1}).err == nil {
+			if w.config.Webhook == "" || w.deliver(ctx, ended.ID, ledger.Told{Rev: 1}, w.untold(ended, ledger.Told{Rev: 1})).err == nil {
 				accepted[i].Then = strikeOff[id]
 			}
 		})
@@ -159,10 +161,11 @@ func (s *server) checkTold(ctx context.Context) *api.Error {
 	behind := len(untold)
 	for _, r := range s.mirror.Rooms() {
 		told, err := ledger.ReadTold(ctx, s.ledger, []room.ID{r.ID})
-		if err != nil {
+		heads, headsErr := s.endedHeads(ctx, []room.ID{r.ID})
+		if err = cmp.Or(err, headsErr); err != nil {
 			return api.AsRefusal(err)
 		}
-		if told[0].Version < r.Seats.Version {
+		if told[0].Version < r.Seats.Version || heads[r.ID].Ended && told[0].Version == r.Seats.Version {
 			behind++
 		}
 	}
@@ -186,13 +189,19 @@ func (w *webhook) start(ctx context.Context, first bool) error {
 			break
 		}
 		told, err := ledger.ReadTold(ctx, w.ledger, ids)
-		if err != nil {
+		heads, headsErr := w.endedHeads(ctx, ids)
+		if err = cmp.Or(err, headsErr); err != nil {
 			return err
 		}
 		for i, id := range ids {
 			r, live := w.mirror.Room(id)
-			if !live || told[i].Rev != 0 && told[i].Version >= r.Seats.Version {
+			eventsTold := told[i].Rev != 0 && told[i].Version >= r.Seats.Version
+			if !live || eventsTold && (!r.Seats.Ended || told[i].Version > r.Seats.Version) {
 				delete(w.behind, id)
+				continue
+			}
+			if eventsTold && !heads[id].Ended {
+				w.behind[id] = backoff{at: time.Now().Add(recordedInterval)}
 				continue
 			}
 			if b := w.behind[id]; !first && (b.stalledAt.IsZero() || b.stalled != told[i]) {
@@ -200,10 +209,40 @@ func (w *webhook) start(ctx context.Context, first bool) error {
 				continue
 			}
 			w.inFlight[id] = true
-			go func() { w.done <- w.deliver(ctx, r, told[i]) }()
+			if eventsTold {
+				go func() { w.done <- w.deliverRecorded(ctx, r, told[i], heads[id]) }()
+			} else {
+				go func() { w.done <- w.deliver(ctx, id, told[i], w.untold(r, told[i])) }()
+			}
 		}
 	}
 	return nil
+}
+
+// endedHeads returns the heads of those among some rooms that have ended.
+func (s *server) endedHeads(ctx context.Context, ids []room.ID) (map[room.ID]ledger.Head, error) {
+	ended := slices.DeleteFunc(slices.Clone(ids), func(id room.ID) bool {
+		r, _ := s.mirror.Room(id)
+		return !r.Seats.Ended
+	})
+	heads, err := ledger.Heads(ctx, s.ledger, ended)
+	byRoom := map[room.ID]ledger.Head{}
+	for i, head := range heads {
+		byRoom[ended[i]] = head
+	}
+	return byRoom, err
+}
+
+// deliverRecorded posts that a room's recording is complete. Of one that has been deleted there is nothing to say.
+func (w *webhook) deliverRecorded(ctx context.Context, r ledger.Room, told ledger.Told, head ledger.Head) delivery {
+	version, recorded := ledger.RecordedVersion(r.Seats.Version), &api.Recorded{Segments: head.Next.Segment()}
+	if head.Deleted {
+		return delivery{room: r.ID, record: new(ledger.Tell(r.ID, told, version))}
+	}
+	if head.Next > 0 {
+		recorded.Until = head.End().UTC()
+	}
+	return w.deliver(ctx, r.ID, told, []message{{string(r.ID) + "-recorded", version, api.Delivery{Room: w.describe(r), Recorded: recorded}}})
 }
 
 // finish records the deliveries that were accepted, and backs off the rooms of those that failed.
@@ -262,16 +301,16 @@ func (w *webhook) untold(r ledger.Room, told ledger.Told) (messages []message) {
 	return messages
 }
 
-// deliver posts a room's untold messages in order, until one fails or it is time to record those that were accepted.
-func (w *webhook) deliver(ctx context.Context, r ledger.Room, told ledger.Told) delivery {
-	d, began := delivery{room: r.ID}, time.Now()
-	for _, m := range w.untold(r, told) {
+// deliver posts a room's messages in order, until one fails or it is time to record those that were accepted.
+func (w *webhook) deliver(ctx context.Context, id room.ID, told ledger.Told, messages []message) delivery {
+	d, began := delivery{room: id}, time.Now()
+	for _, m := range messages {
 		body, _ := json.Marshal(m.Delivery) // A Delivery always encodes.
 		if err := w.post(ctx, m.id, body); err != nil {
-			d.err = fmt.Errorf("tell the webhook of room %s: %w", r.ID, err)
+			d.err = fmt.Errorf("tell the webhook of room %s: %w", id, err)
 			break
 		}
-		if d.record = new(ledger.Tell(r.ID, told, m.version)); time.Since(began) > recordWithin {
+		if d.record = new(ledger.Tell(id, told, m.version)); time.Since(began) > recordWithin {
 			break
 		}
 	}

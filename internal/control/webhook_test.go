@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -200,5 +202,43 @@ func TestTheWebhookWaitsAsItsReceiverAsks(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestTheWebhookHearsOnceARecordingIsCompleteAndNoSooner(t *testing.T) {
+	deliveries := make(chan api.Delivery, 100)
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var d api.Delivery
+		_ = json.NewDecoder(r.Body).Decode(&d) // What is no delivery says nothing.
+		deliveries <- d
+	}))
+	t.Cleanup(receiver.Close)
+	next := func() api.Delivery {
+		select {
+		case d := <-deliveries:
+			return d
+		case <-time.After(time.Minute):
+			panic("the webhook is silent")
+		}
+	}
+	f := newFront(t, Config{Webhook: receiver.URL})
+	first, die := context.WithCancel(t.Context())
+	go f.servers[0].callWebhook(first)
+	id, _ := f.show(0)
+	end := must(f.operator.EndRoom(t.Context(), id))
+	for d := next(); len(d.Events) == 0 || d.Events[0].Version < end.Version; {
+		d = next()
+	}
+	time.Sleep(2 * recordedInterval) // A delivery in this time would tell of no segments.
+	die()
+	head := feed.Head{Profile: feed.Standard, Next: 6, Ended: true, Anchors: []feed.Anchor{{At: 1}}, Recent: make([]feed.Ref, 6)}
+	must(f.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(id), head.Encode())}}))
+	go f.servers[1].callWebhook(t.Context())
+	d := next()
+	for d.Recorded == nil {
+		d = next()
+	}
+	if d.Recorded.Segments != 3 || d.Room.ID != id {
+		t.Errorf("the webhook is told %+v of room %s", d.Recorded, d.Room.ID)
 	}
 }

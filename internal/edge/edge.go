@@ -82,6 +82,7 @@ func (s *hls) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /live/{room}/{file...}", lane{s})
 	mux.Handle("GET /live/{room}/"+recordingName, s.downloads)
+	mux.Handle("GET /live/{room}/"+thumbnailName, s.downloads)
 	mux.HandleFunc("OPTIONS /live/", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
 		w.Header().Set("Access-Control-Allow-Methods", "GET, HEAD")

@@ -24,7 +24,7 @@ func (d *downloads) forward(w http.ResponseWriter, r *http.Request, u *upstream)
 		Transport: routedTransport{u, d.mesh},
 		Rewrite: func(p *httputil.ProxyRequest) {
 			p.Out.URL.Scheme, p.Out.URL.Path = "https", meshPrefix(u.cell.ID)+r.URL.Path
-			p.Out.URL.RawPath, p.Out.URL.RawQuery = "", ""
+			p.Out.URL.RawPath, p.Out.URL.RawQuery = "", r.URL.Query().Encode()
 		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) { d.hls.refusal(err).writeTo(w) },
 	}

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"kiteline.dev/kiteline/internal/feed"
@@ -15,13 +17,14 @@ import (
 )
 
 const (
-	// locators read a recording's index side by side, each a run of locatorParts.
-	locators     = 32
-	locatorParts = 64
-	// maxLayoutKB bounds the cached layouts. An hour of a recording takes up to 5 MB.
+	// locators look up a recording's parts side by side, each those of one index page. An hour has 900 pages.
+	locators, locatorParts = 512, 8
+	// indexReads is how many of them read at once. The rest of the cold reads are left to replays.
+	indexReads = maxColdReads * 3 / 4
+	// maxLayoutKB bounds the cached layouts. An hour of a recording takes up to 7 MB.
 	maxLayoutKB = 256 << 10
-	// pieceBytes is the memory of a layout's Ref and end.
-	pieceBytes = 40
+	// pieceBytes is about the memory of a layout's Ref, end and sample table.
+	pieceBytes = 256
 )
 
 // A layout says how a recording's file is put together. Its elements never change, so downloads share them.
@@ -33,6 +36,42 @@ type layout struct {
 	parts feed.Part
 	refs  []feed.Ref // the saved pieces
 	ends  []int64    // of each, counted from the start of the first
+
+	// A movie's layout keeps what its clips are made from.
+	init    []byte
+	samples []media.SampleTable // by part
+}
+
+func (l *layout) addPart(part locatedPart) error {
+	l.add(part.mix)
+	if l.parts++; l.movie == nil {
+		return nil
+	}
+	l.samples = append(l.samples, part.samples)
+	return l.movie.Add(part.samples, part.mix.Size)
+}
+
+// clip returns the layout of a file that has only the parts from one, which opens a segment, up to another. It reads nothing.
+func (l *layout) clip(from, to feed.Part) (c layout, err error) {
+	mixes := l.refs[len(l.refs)-int(l.parts):]
+	if l.movie == nil {
+		c.add(l.refs[0])
+	} else if c, err = newMovieLayout(l.init); err != nil {
+		return c, err
+	}
+	for part := from; part < to && err == nil; part++ {
+		located := locatedPart{mix: mixes[part]}
+		if l.movie != nil {
+			located.samples = l.samples[part]
+		}
+		err = c.addPart(located)
+	}
+	return c, err
+}
+
+func newMovieLayout(initSection []byte) (layout, error) {
+	movie, err := media.NewMovie(initSection)
+	return layout{movie: &movie, init: initSection}, err
 }
 
 func (l *layout) add(ref feed.Ref) {
@@ -54,7 +93,7 @@ func (l *layout) savedSize() int64 {
 }
 
 // layouts works out each recording's layout once. That takes a store read for every four seconds of the
-// recording, and one for each bundled part, which a HEAD or a range of one byte would otherwise cost each time.
+// recording, which a HEAD, a range of one byte or a clip would otherwise cost each time.
 type layouts struct {
 	cache     *cache
 	known     *otter.Cache[room.ID, layout]
@@ -109,12 +148,9 @@ func (ls *layouts) extend(ctx context.Context, id room.ID, head *feed.Head, part
 		l.movie = new(*l.movie) // Downloads under way keep the shorter one.
 	}
 	for _, part := range located {
-		if l.add(part.mix); l.movie != nil {
-			if err := l.movie.Add(part.samples, part.mix.Size); err != nil {
-				return layout{}, fmt.Errorf("part %d of room %s: %w", l.parts, id, err)
-			}
+		if err := l.addPart(part); err != nil {
+			return layout{}, fmt.Errorf("part %d of room %s: %w", l.parts-1, id, err)
 		}
-		l.parts++
 	}
 	ls.known.Set(id, l)
 	return l, nil
@@ -130,8 +166,7 @@ func (ls *layouts) begin(ctx context.Context, head *feed.Head) (l layout, err er
 	if err != nil {
 		return l, err
 	}
-	movie, err := media.NewMovie(section)
-	return layout{movie: &movie}, err
+	return newMovieLayout(section)
 }
 
 type locatedPart struct {
@@ -144,10 +179,31 @@ func (ls *layouts) locate(ctx context.Context, head *feed.Head, from, to feed.Pa
 	located := make([]locatedPart, to-from)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(locators)
-	read := func(ref feed.Ref) ([]byte, error) { return ls.cache.readCold(ctx, ref) }
-	for first := from; first < to; first += locatorParts {
+	// Many locators wait for the same page, on their way down the index. Only the one that reads it takes a turn.
+	var reading singleflight.Group
+	turns := semaphore.NewWeighted(indexReads)
+	read := func(ref feed.Ref) ([]byte, error) {
+		if data, ok := ls.cache.saved.GetIfPresent(ref); ok {
+			return data, nil
+		}
+		data, err, _ := reading.Do(fmt.Sprint(ref), func() (any, error) {
+			if err := turns.Acquire(ctx, 1); err != nil {
+				return []byte(nil), err
+			}
+			defer turns.Release(1)
+			return ls.cache.readCold(ctx, ref)
+		})
+		return data.([]byte), err
+	}
+	// The last parts are in no page, and each takes two reads of its own. So they go first, one to a locator.
+	for end, paged := to, head.Next-feed.Part(len(head.Recent)); end > from; {
+		first, last := end-1, end
+		if first < paged {
+			first = max(from, first-first%locatorParts)
+		}
+		end = first
 		group.Go(func() (err error) {
-			for part := first; part < min(first+locatorParts, to) && err == nil && ctx.Err() == nil; part++ {
+			for part := first; part < last && err == nil && ctx.Err() == nil; part++ {
 				located[part-from], err = locatePart(head, part, read)
 			}
 			return cmp.Or(err, ctx.Err())
@@ -160,11 +216,8 @@ func (ls *layouts) locate(ctx context.Context, head *feed.Head, from, to feed.Pa
 // That is so for the feed's last few seconds, and for those before each change of mixer.
 func locatePart(head *feed.Head, part feed.Part, read func(feed.Ref) ([]byte, error)) (locatedPart, error) {
 	ref, samples, err := feed.LocateSamples(head, part, read)
-	if err == nil {
-		ref, err = feed.Mix(ref, read)
-	}
 	if err != nil || samples != nil || head.BeforeFormat6() {
-		return locatedPart{ref, samples}, err
+		return locatedPart{ref, slices.Clone(samples)}, err // The table would keep its whole page in memory.
 	}
 	fragment, err := read(ref)
 	return locatedPart{ref, media.AppendSampleTable(nil, fragment)}, err

@@ -2,10 +2,15 @@ package edge
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
+	"net/url"
+	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -25,9 +30,11 @@ const (
 	downloadAhead = 8
 	// maxDownloads bounds their memory. One more evicts the one that has been stalled longest.
 	maxDownloads = 128
+	// endless is more seconds than any feed has.
+	endless = 1 << 32
 )
 
-// downloads serves each feed's recorded parts as one MP4. Ranges let a client seek and resume.
+// downloads serves each feed's recorded parts as one MP4, and its thumbnails. Ranges let a client seek and resume.
 type downloads struct {
 	hls     *hls
 	layouts *layouts
@@ -50,10 +57,17 @@ func (d *downloads) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (d *downloads) serveOwn(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Access-Control-Allow-Origin", "*")
-	id := room.ID(r.PathValue("room"))
-	l, err := d.layoutOf(r.Context(), id)
+	if id := room.ID(r.PathValue("room")); path.Base(r.URL.Path) == thumbnailName {
+		d.serveThumbnail(w, r, id)
+	} else {
+		d.serveRecording(w, r, id)
+	}
+}
+
+func (d *downloads) serveRecording(w http.ResponseWriter, r *http.Request, id room.ID) {
+	l, from, err := d.layoutOf(r.Context(), id, r.URL.Query())
 	if err != nil {
-		d.hls.refusal(d.hls.others.doubt(id, err)).writeTo(w)
+		d.refuse(w, id, err)
 		return
 	}
 	// Each range costs the stores a whole part, and one header can name a thousand.
@@ -71,26 +85,71 @@ func (d *downloads) serveOwn(w http.ResponseWriter, r *http.Request) {
 		file.header = l.movie.Header()
 	}
 	w.Header().Set("Content-Type", "video/mp4")
-	w.Header().Set("Content-Disposition", fmt.Sprintf(`attachment; filename="%s.mp4"`, id))
+	name := string(id)
+	if query := r.URL.Query(); query.Has("from") || query.Has("to") {
+		name = fmt.Sprintf("%s-%d-%d", id, from.Segment(), (from + l.parts).Segment())
+	}
+	w.Header().Set("Content-Disposition", fmt.Sprintf(`attachment; filename="%s.mp4"`, name))
 	w.Header().Set("Cache-Control", never)
 	w.Header().Set("ETag", fmt.Sprintf(`"%x-%d"`, l.refs[len(l.refs)-1].CRC, 1+l.parts))
 	d.hls.served.Add(1)
 	http.ServeContent(w, r, "", time.Time{}, io.NewSectionReader(file, 0, l.headerSize()+l.savedSize()))
 }
 
-func (d *downloads) layoutOf(ctx context.Context, id room.ID) (layout, error) {
+func (d *downloads) refuse(w http.ResponseWriter, id room.ID, err error) {
+	a := d.hls.refusal(d.hls.others.doubt(id, err))
+	if errors.Is(err, errBadTime) {
+		a.status = http.StatusBadRequest
+	}
+	a.writeTo(w)
+}
+
+var errBadTime = errors.New("from, to and t are seconds since the recording's start, such as 90 or 12.5, and from is before to")
+
+// secondsIn returns a query's parameter that is a time in a feed, or else its default.
+func secondsIn(query url.Values, name string, otherwise float64) (float64, error) {
+	if !query.Has(name) {
+		return otherwise, nil
+	}
+	seconds, err := strconv.ParseFloat(query.Get(name), 64)
+	if err != nil || !(seconds >= 0) {
+		return 0, errBadTime
+	}
+	return min(seconds, endless), nil
+}
+
+func (d *downloads) headOf(ctx context.Context, id room.ID) (*feed.Head, error) {
 	if !id.Valid() {
-		return layout{}, errNoRoom
+		return nil, errNoRoom
 	}
 	v, err := d.hls.heads.fresh(ctx, id)
 	if err != nil {
-		return layout{}, err
+		return nil, err
 	}
-	parts := recorded(&v.Head)
-	if parts == 0 {
-		return layout{}, errNoFile
+	return &v.Head, nil
+}
+
+// layoutOf returns the layout of a recording or of the clip that a query names, and its first part.
+// A clip is widened to whole segments, since each of those begins with a keyframe.
+func (d *downloads) layoutOf(ctx context.Context, id room.ID, query url.Values) (layout, feed.Part, error) {
+	start, startErr := secondsIn(query, "from", 0)
+	end, endErr := secondsIn(query, "to", math.Inf(1))
+	if startErr != nil || endErr != nil || start >= end {
+		return layout{}, 0, errBadTime
 	}
-	return d.layouts.get(ctx, id, &v.Head, parts)
+	head, err := d.headOf(ctx, id)
+	if err != nil {
+		return layout{}, 0, err
+	}
+	from, to := feed.FirstPart(uint64(start)), min(recorded(head), feed.FirstPart(uint64(min(math.Ceil(end), endless))))
+	if from >= to {
+		return layout{}, 0, fmt.Errorf("%w: the recording has %d s", errNoFile, recorded(head).Segment())
+	}
+	l, err := d.layouts.get(ctx, id, head, to)
+	if err == nil && (from > 0 || query.Has("to")) {
+		l, err = l.clip(from, to)
+	}
+	return l, from, err
 }
 
 // read goes past the cache, which is for what many watch.

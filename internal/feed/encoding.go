@@ -29,6 +29,7 @@ const (
 	fieldSettled
 	fieldBytes
 	fieldVariants
+	fieldMessaged
 )
 
 // bundledBit marks a Ref as Bundled, in its encoded size. No pack is that large.
@@ -88,6 +89,9 @@ func (h *Head) encodeFields() []byte {
 			}
 		})
 	}
+	if h.Messaged != 0 {
+		e.field(fieldMessaged, func(e *encoder) { e.number(h.Messaged) })
+	}
 	return append(e.buf, h.Unknown...)
 }
 
@@ -128,6 +132,8 @@ func (h *Head) decodeFields(d decoder) error {
 			if n := value.number(); n != PartsPerSegment {
 				return fmt.Errorf("the feed has %d parts to a segment, and this binary knows only %d; upgrade this node", n, PartsPerSegment)
 			}
+		case fieldMessaged:
+			h.Messaged = value.number()
 		case fieldEndedAt:
 			h.EndedAt = clock.Time(value.number())
 		case fieldOffsets:

@@ -64,6 +64,8 @@ type Head struct {
 
 	// Cursors says what was last mixed of each speaker. Only mixers read it.
 	Cursors []byte
+	// Messaged is the version of the last of the application's messages that is in a saved part, or 0.
+	Messaged uint64
 	// Offsets say how much of each source's packet log the saved parts have dealt with.
 	Offsets Offsets
 	// Settled says which of the packets past the offsets need no saving. Only mixers read it.

@@ -46,8 +46,42 @@ func (h *Head) NextPage() []byte {
 	return e.buf
 }
 
-// fieldSampleTables is a tagged field after a page's links. It holds the media.SampleTable of each part's mix.
-const fieldSampleTables = iota + 1
+// The tagged fields after a page's links. With them, a recording's MP4 is indexed without reading any of its parts.
+const (
+	fieldSampleTables = iota + 1 // the media.SampleTable of each part's mix
+	fieldMixes                   // the MixPlace of each part
+)
+
+// A MixPlace says where a bundled part's mix is, in whichever pack the part is saved. It is zero if that is not known.
+type MixPlace struct {
+	Before    uint32 // how many bytes before the part's table it begins
+	Size, CRC uint32
+}
+
+// MixPlace returns the place of the first track, which in a part is its mix.
+func (b Bundle) MixPlace() (p MixPlace) {
+	for _, t := range slices.Backward(b) {
+		p = MixPlace{p.Before + t.Ref.Size, t.Ref.Size, t.Ref.CRC}
+	}
+	return p
+}
+
+// WithMixes adds the places of its parts' mixes to what NextPage returned, if any of those parts is bundled.
+func (h *Head) WithMixes(page []byte, placeOf func(Part) MixPlace) []byte {
+	if !slices.ContainsFunc(h.Recent[:pageParts], func(r Ref) bool { return r.Bundled }) {
+		return page
+	}
+	e := encoder{buf: page}
+	e.field(fieldMixes, func(e *encoder) {
+		for i := range Part(pageParts) {
+			p := placeOf(h.Next - Part(len(h.Recent)) + i)
+			for _, n := range [...]uint32{p.Before, p.Size, p.CRC} {
+				e.number(uint64(n))
+			}
+		}
+	})
+	return e.buf
+}
 
 // WithSampleTables adds its parts' sample tables to what NextPage returned. tableOf returns nil for one that is not known.
 func (h *Head) WithSampleTables(page []byte, tableOf func(Part) []byte) []byte {
@@ -60,16 +94,20 @@ func (h *Head) WithSampleTables(page []byte, tableOf func(Part) []byte) []byte {
 	return e.buf
 }
 
-// sampleTable reads the tagged fields that end a page, and returns the sample table of one of its parts, or nil.
-func (d *decoder) sampleTable(part Part) (table []byte) {
+// pageFields reads the tagged fields that end a page, and returns what they say of one of its parts.
+func (d *decoder) pageFields(part Part) (table []byte, mix MixPlace) {
 	for len(d.buf) > 0 {
-		if tag, tables := d.field(); tag == fieldSampleTables {
-			for range part%pageParts + 1 {
-				table = tables.bytes()
+		tag, value := d.field()
+		for range part%pageParts + 1 {
+			switch tag {
+			case fieldSampleTables:
+				table = value.bytes()
+			case fieldMixes:
+				mix = MixPlace{uint32(value.number()), uint32(value.number()), uint32(value.number())}
 			}
 		}
 	}
-	return table
+	return table, mix
 }
 
 // Fold replaces what NextPage returned by a Ref to it. It writes to no memory
@@ -82,17 +120,36 @@ func (h *Head) Fold(page Ref) {
 // Locate returns where a part is. For one that is older than h.Recent it calls
 // read for a few pages, which never change and are worth caching.
 func Locate(h *Head, part Part, read func(Ref) ([]byte, error)) (Ref, error) {
-	ref, _, err := LocateSamples(h, part, read)
-	return ref, err
+	e, err := locate(h, part, read)
+	return e.ref, err
 }
 
-// LocateSamples is Locate, and also returns the part's sample table if its page has that.
+// LocateSamples is [LocateMix], and also returns the mix's sample table if the part's page has that.
 func LocateSamples(h *Head, part Part, read func(Ref) ([]byte, error)) (Ref, []byte, error) {
+	e, err := locate(h, part, read)
+	if err != nil {
+		return Ref{}, nil, err
+	}
+	if e.ref.Bundled && e.mix.Size > 0 && e.mix.Before <= e.ref.Offset {
+		return Ref{Pack: e.ref.Pack, Offset: e.ref.Offset - e.mix.Before, Size: e.mix.Size, CRC: e.mix.CRC}, e.samples, nil
+	}
+	mix, err := Mix(e.ref, read)
+	return mix, e.samples, err
+}
+
+// An indexEntry is all that the index has of a part.
+type indexEntry struct {
+	ref     Ref
+	samples []byte
+	mix     MixPlace
+}
+
+func locate(h *Head, part Part, read func(Ref) ([]byte, error)) (indexEntry, error) {
 	if part >= h.Next {
-		return Ref{}, nil, ErrNotSaved
+		return indexEntry{}, ErrNotSaved
 	}
 	if first := h.Next - Part(len(h.Recent)); part >= first {
-		return h.Recent[part-first], nil, nil
+		return indexEntry{ref: h.Recent[part-first]}, nil
 	}
 	want := uint64(part)/pageParts + 1
 	for n, links := h.pages(), h.Index; ; n-- {
@@ -101,17 +158,17 @@ func LocateSamples(h *Head, part Part, read func(Ref) ([]byte, error)) (Ref, []b
 		}
 		page, err := read(links[len(links)-1])
 		if err != nil {
-			return Ref{}, nil, fmt.Errorf("read index page %d: %w", n, err)
+			return indexEntry{}, fmt.Errorf("read index page %d: %w", n, err)
 		}
 		d := decoder{buf: page}
 		parts := d.refs()
 		links = d.refs()
-		table := d.sampleTable(part)
+		table, mix := d.pageFields(part)
 		if !d.done() || len(parts) != pageParts || len(links) != bits.TrailingZeros64(n) {
-			return Ref{}, nil, fmt.Errorf("index page %d is malformed", n)
+			return indexEntry{}, fmt.Errorf("index page %d is malformed", n)
 		}
 		if n == want {
-			return parts[part%pageParts], table, nil
+			return indexEntry{parts[part%pageParts], table, mix}, nil
 		}
 	}
 }

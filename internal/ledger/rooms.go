@@ -179,6 +179,15 @@ func (f *File) SavedTo() clock.Time {
 	return 0
 }
 
+// UnsavedMessages returns those of the room's messages that are in no saved part.
+func (f *File) UnsavedMessages() []room.Message {
+	if len(f.Seats.Messages) == 0 {
+		return nil
+	}
+	head, _ := decodeHead(f.head) // One that cannot be read has none of them.
+	return f.Seats.MessagesAfter(head.Messaged)
+}
+
 // An Amendment is a file with new contents, and the revisions at which it was
 // read. If it has no SeatsRev, it opens the room, which must not be in its Catalog, or
 // records its Refusal.
@@ -308,6 +317,9 @@ func ReadTold(ctx context.Context, kv KV, ids []room.ID) ([]Told, error) {
 func Tell(id room.ID, before Told, version uint64) Txn {
 	return Txn{If: []Compare{Present(SeatsKey(id)), Unchanged(toldKey(id), before.Rev)}, Then: []Op{PutJSON(toldKey(id), version)}}
 }
+
+// RecordedVersion is how far the webhook has been told of an ended room once it has also accepted that the recording is complete.
+func RecordedVersion(end uint64) uint64 { return end + 1 }
 
 // IsTold holds if the webhook has accepted exactly that version.
 func IsTold(id room.ID, version uint64) Compare {

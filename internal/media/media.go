@@ -69,8 +69,8 @@ func Openings(e Engine) []feed.Opening {
 
 // A Layout is an Engine that shows the speakers' own pictures, so that the size of each matters.
 type Layout interface {
-	// Tiles returns the places of n tiles in the feed's picture. Tile spotlight is the large one, unless that is negative.
-	Tiles(n, spotlight int) []image.Rectangle
+	// Canvas returns the size of the picture in which they are laid out.
+	Canvas() image.Point
 }
 
 // A decoder's error wraps one of these, unless the media is damaged. Its text is fit to show to the speaker.
@@ -162,6 +162,10 @@ type Composition struct {
 	Spans []Span
 	// Unheard is set by an Encoder that could not encode the spans. The mixer reads and clears it between two parts.
 	Unheard bool
+	// Stage may be nil, for a grid of the seats that have video.
+	Stage *Stage
+	// Messages are in the order of their frames.
+	Messages []Message
 	// Lender is asked if cameras need more than they are sure of. If it is nil, they get all that an engine's own limits allow.
 	Lender Lender
 	// Ration is all the CPU time a second that each camera gets, if the room has taken more than its mixer can bear. Otherwise it is 0.

@@ -14,10 +14,13 @@ type SampleTable []byte
 
 var errSampleTable = errors.New("its table of samples is malformed")
 
-// AppendSampleTable appends the table of a fragment whose header AppendFragmentHeader wrote. For other bytes it appends nothing.
+// AppendSampleTable appends the table of a fragment whose header AppendFragmentHeader wrote, behind any events.
+// For other bytes it appends nothing.
 func AppendSampleTable(dst SampleTable, fragment []byte) SampleTable {
 	const firstRun, trackAt, countAt, offsetAt = 24, 20, 56, 60
 	word := func(b []byte, at int) uint64 { return uint64(binary.BigEndian.Uint32(b[at:])) }
+	events := eventsSize(fragment)
+	fragment = fragment[events:]
 	if len(fragment) < firstRun || string(fragment[4:8]) != "moof" || word(fragment, 0) > uint64(len(fragment)) {
 		return dst
 	}
@@ -27,7 +30,7 @@ func AppendSampleTable(dst SampleTable, fragment []byte) SampleTable {
 			return dst
 		}
 		count := word(rest, countAt)
-		for _, n := range [...]uint64{word(rest, trackAt), word(rest, offsetAt), count} {
+		for _, n := range [...]uint64{word(rest, trackAt), uint64(events) + word(rest, offsetAt), count} {
 			table = binary.AppendUvarint(table, n)
 		}
 		for rest = rest[runSize:]; count > 0; rest, count = rest[sampleSize:], count-1 {

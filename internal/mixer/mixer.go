@@ -20,6 +20,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/layout/art"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/real"
@@ -51,6 +52,7 @@ type mixer struct {
 	bucket    bucket.Client
 	publisher *publish.Service
 	engines   *engines
+	fonts     *art.Fonts
 	metrics   *metrics
 	pools     tariff.Pools
 
@@ -129,7 +131,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	m := &mixer{
 		node: n, bucket: saved, metrics: newMetrics(n.Metrics),
 		relays: relays{}, posts: map[room.ID]*post{}, pools: tariff.NewPools(),
-		engines: openEngines(ctx, n.Log, config),
+		engines: openEngines(ctx, n.Log, config), fonts: art.NewFonts(filepath.Join(n.Dir, "fonts")),
 	}
 	n.Benchmark(measureRoomsPerCore)
 	m.pools.Gauge = n.Gauge(benchmarkPrice, gaugeTrust, courtesy)
@@ -231,6 +233,9 @@ func (m *mixer) take(id room.ID, placement room.Placement, engine media.Engine) 
 		p.room.Watermark(run.Source, watermark)
 		p.room.Receive(run)
 	}}
+	if placement.Engine == room.Real {
+		p.room.renderer = m.renderer(id)
+	}
 	if placement.Booking.WholeTracks {
 		p.room.KeepWholeTracks()
 	}

@@ -8,6 +8,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/layout"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/mixer/align"
 	"kiteline.dev/kiteline/internal/mixer/publish"
@@ -42,6 +43,8 @@ type Room struct {
 	engine  media.Engine
 	aligner *align.Aligner
 	tracks  tracks
+	// renderer draws its names and images, unless it is nil.
+	renderer layout.Renderer
 
 	// kept is the aligner that has the input from droppedTo on, while refused parts from before that
 	// are composed again from the relays' packet logs. Otherwise it is nil.
@@ -80,6 +83,8 @@ type turn struct {
 	spooled     feed.Part  // see publish.Outcome
 	next        feed.Part
 	origin      clock.Time // where the current anchor puts media time zero
+
+	messaged uint64 // the version of the last message that its parts, or the head's, have
 
 	fromOpening bool // its first part is the room's, and has long been due
 
@@ -137,7 +142,7 @@ func (r *Room) Hear(now clock.Time, o publish.Outcome) (resubscribe bool) {
 		}
 		*t = turn{number: o.Turn, seatsRev: o.SeatsRev, encoder: r.engine.NewEncoder(), redo: t.inHand(o.Head.Next)}
 		t.committed, t.spooled, t.next = o.Head.Next-feed.Part(o.Pending), o.Spooled, o.Head.Next
-		t.origin = now.Add(-r.phase())
+		t.origin, t.messaged = now.Add(-r.phase()), o.Head.Messaged
 		if t.next > 0 {
 			t.origin = o.Head.CapturedAt(t.next).Add(-r.profile.Start(t.next))
 		} else if r.opened != 0 && now.Sub(r.opened) > feed.Replayable {
@@ -271,7 +276,8 @@ func (r *Room) Cut(now clock.Time) Draft {
 	t := &r.turn
 	p := Draft{Part: publish.Part{Room: r.id, Turn: t.number, Number: t.next, SeatsRev: r.seatsRev, SeatsVersion: r.seats.Version}, encoder: t.encoder}
 	opens := t.next.Index() == 0
-	if r.seats.Ended && opens && t.next > 0 && (r.adrift(now) && !r.Replaying() || !r.aligner.Lingers(r.start(t.next+1))) {
+	p.Messaged = t.messaged
+	if r.seats.Ended && opens && t.next > 0 && (r.adrift(now) && !r.Replaying() || !r.lingers()) {
 		t.number, p.Last, p.EndedAt = 0, true, r.seats.EndedAt
 		p.Offsets = r.tracks.End(now, r.passed())
 		return p
@@ -315,7 +321,8 @@ func (r *Room) Cut(now clock.Time) Draft {
 	drop := r.start(t.next).Add(-keptInput)
 	r.droppedTo = max(r.droppedTo, drop)
 	r.aligner.Forget(max(min(t.committedTo, r.start(t.committed)), drop)) // The two differ across a jump, which may be backward.
-	p.composition = r.aligner.Compose(now, t.next, r.start(t.next))
+	p.composition = r.compose(now, r.start(t.next))
+	p.Messaged = t.messaged
 	t.next++
 	r.reached = max(r.reached, r.start(t.next).Add(Deadline))
 	p.Cursors, p.Position.Relayed = r.aligner.Cursors(), r.reached

@@ -70,8 +70,11 @@ func (s Seat) resumesVideoIn(later Seat) bool {
 	return s.Video == NoVideo && later.Video != NoVideo && later.Speaker == s.Speaker
 }
 
-// Date notes the time for each seat that has gone on air since earlier, or whose video has been turned off or on.
+// Date notes the time for each seat that has gone on air since earlier, or whose video has been turned off or on, and for a new message.
 func (s *Seats) Date(earlier *Seats, now clock.Time) {
+	for i := range s.MessagesAfter(earlier.Version) {
+		s.Messages[len(s.Messages)-1-i].At = now // Apply has copied the list.
+	}
 	for i, seat := range s.Seat {
 		if seat.Live() && seat.Since != earlier.Seat[i].Since {
 			s.OnAirAt[i] = now

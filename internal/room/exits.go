@@ -77,6 +77,8 @@ func (s *Seats) MakeRoom(saved clock.Time) {
 // whose exit is forgotten can no longer be mixed, and no exit may be refused. So it is going on air that must wait.
 func (s *Seats) CanRemember(e Event, next *Seats) bool {
 	switch {
+	case e.Op == SendMessage:
+		return len(s.Messages) < MaxUnsavedMessages
 	case e.Seat < 0:
 	case next.Seat[e.Seat].Live() && !s.Seat[e.Seat].Live():
 		own := count(s.Exits.Latest, func(x Exit) bool { return x.Speaker == e.Speaker })

@@ -29,7 +29,10 @@ const (
 	operatorMute = 0x40
 )
 
-var ops = []Op{Invite, Join, Leave, Kick, Mute, Unmute, Ask, Accept, Spotlight, End, MicOn, MicOff, CameraOn, ScreenOn, VideoOff, Rename}
+var ops = []Op{
+	Invite, Join, Leave, Kick, Mute, Unmute, Ask, Accept, Spotlight, End, MicOn, MicOff, CameraOn, ScreenOn, VideoOff, Rename,
+	SetLayout, SendMessage,
+}
 
 func flagIf(set bool, flag byte) byte {
 	if set {
@@ -63,7 +66,7 @@ func (h History) with(e Event) History {
 func (s Seats) Public() Seats {
 	s.upgradeMutes()
 	s.History, s.Exits, s.Witnesses, s.EndedAt, s.Asking = nil, Exits{}, nil, 0, slices.Clone(s.Asking)
-	s.Takeovers, s.VideoPauses = [MaxSeats]Takeover{}, nil
+	s.Takeovers, s.VideoPauses, s.Messages = [MaxSeats]Takeover{}, nil, nil
 	clear(s.OnAirAt[:])
 	clear(s.VideoOffAt[:])
 	clear(s.VideoStopped[:])

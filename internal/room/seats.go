@@ -59,6 +59,9 @@ type Change struct {
 	Name string
 	// Stopped, in a VideoOff, is the speaker's word that they send video only while it is on. Other changes ignore it.
 	Stopped bool
+	// Layout is what a SetLayout changes, and Message what a SendMessage sends. Other changes have neither.
+	Layout  *LayoutChange
+	Message string
 	// Timeout is set if the cell itself makes the change. By is then Nobody.
 	Timeout Reason
 }
@@ -72,7 +75,11 @@ func (c Change) Digest() uint64 {
 	if c.Op == VideoOff && c.Stopped {
 		text = append(text, "stopped"...)
 	}
-	return xxhash.Sum64(text)
+	if c.Layout != nil {
+		layout, _ := json.Marshal(c.Layout) // It came from JSON.
+		text = append(text, layout...)
+	}
+	return xxhash.Sum64(append(text, c.Message...))
 }
 
 // GivenName returns the name that c gives someone. Only a join, an ask and a rename do.
@@ -86,7 +93,7 @@ func (c Change) GivenName() string {
 // An Event is a change that happened, at its place in the room's order.
 type Event struct {
 	Version  uint64  `json:"version" doc:"The change's place in the room's order, from 1, with no gaps."`
-	Op       Op      `json:"op" enum:"invite,join,leave,kick,mute,unmute,end,ask,accept,spotlight,rename,mic_on,mic_off,camera_on,screen_on,video_off"`
+	Op       Op      `json:"op" enum:"invite,join,leave,kick,mute,unmute,end,ask,accept,spotlight,rename,mic_on,mic_off,camera_on,screen_on,video_off,layout,message"`
 	Speaker  Speaker `json:"speaker,omitempty" doc:"Whom the change is about."`
 	By       Speaker `json:"by" doc:"Who asked for it. The operator acts as the host, speaker 1, and a viewer or the cell itself as 0."`
 	Seat     int     `json:"seat" doc:"The seat that changed, or -1 if none did."`
@@ -94,6 +101,7 @@ type Event struct {
 	Operator bool    `json:"operator,omitempty" doc:"The operator asked for it, and not the host."`
 	Mutes    Mutes   `json:"mutes,omitzero" doc:"Of a join, a mute or an unmute: who keeps the speaker off the air afterwards, if anyone does."`
 	Reason   Reason  `json:"reason,omitempty" enum:"disconnected,empty" doc:"Set if a timeout made the change: the leave of a speaker who was disconnected for too long, who may join again, or the end of an empty room."`
+	Layout   *Layout `json:"layout,omitempty" doc:"The whole layout, in the signal of the change that made the present one."`
 }
 
 // Change returns the change that, applied to the version before, makes e.
@@ -177,9 +185,12 @@ type Seats struct {
 	// VideoPauses are those that are over, and that the saved feed has not passed. Whoever writes the change adds to them.
 	VideoPauses []VideoPause `json:"video_pauses,omitempty" hidden:"true"`
 
-	// Layout and Identities are reserved for a layout of the feed, and for who each speaker is to the application.
-	// This build sets neither. It carries them through each change, so it loses nothing of a later build's during an upgrade.
-	Layout     json.RawMessage `json:"layout,omitempty" hidden:"true"`
+	Layout Layout `json:"layout,omitzero" required:"false"`
+	// Messages are those that may not be in a saved part yet. Whoever writes a change drops the others.
+	Messages []Message `json:"messages,omitempty" hidden:"true"`
+
+	// Identities is reserved for who each speaker is to the application. This build does not set it.
+	// It carries it through each change, so it loses nothing of a later build's during an upgrade.
 	Identities json.RawMessage `json:"identities,omitempty" hidden:"true"`
 }
 
@@ -237,7 +248,7 @@ func (s Seats) Apply(c Change) (Seats, Event, error) {
 	next.Version++
 	e := Event{Version: next.Version, Op: c.Op, Speaker: c.Speaker, By: c.By, Operator: c.Operator, Seat: s.Find(c.Speaker), Reason: c.Timeout}
 
-	if err := next.change(&e, c.Name, c.Origin); err != nil {
+	if err := next.change(&e, &c); err != nil {
 		return s, Event{}, err
 	}
 	if next.Find(next.Spotlight) < 0 {
@@ -276,8 +287,8 @@ func (s *Seats) permit(c Change) error {
 }
 
 // change makes the change that e describes, and completes e.
-func (s *Seats) change(e *Event, name string, origin Origin) (err error) {
-	asker := s.asker(e.Speaker)
+func (s *Seats) change(e *Event, c *Change) (err error) {
+	asker, name := s.asker(e.Speaker), c.Name
 	switch e.Op {
 	case Invite:
 		e.Speaker, e.Seat = s.nextGuest(), -1
@@ -287,7 +298,7 @@ func (s *Seats) change(e *Event, name string, origin Origin) (err error) {
 			return ErrQueueFull
 		}
 		e.Speaker, e.By, e.Seat, e.Name = s.nextGuest(), Nobody, -1, name
-		s.Asking = slices.Concat(s.Asking, []Asker{{e.Speaker, name, origin}})
+		s.Asking = slices.Concat(s.Asking, []Asker{{e.Speaker, name, c.Origin}})
 	case Accept:
 		if asker < 0 {
 			return ErrNotAsking
@@ -316,6 +327,10 @@ func (s *Seats) change(e *Event, name string, origin Origin) (err error) {
 			return ErrNotSeated
 		}
 		s.Spotlight = e.Speaker
+	case SetLayout:
+		err = s.setLayout(c.Layout)
+	case SendMessage:
+		err = s.addMessage(c.Message)
 	case End:
 		e.Speaker, e.Seat = Nobody, -1
 		s.Witnesses = slices.Clone(s.Invited)

@@ -1,6 +1,7 @@
 // Plays a room's feed through Media Source Extensions. It is short because it knows only Kiteline's
 // feeds: in every rendition, segment n covers n to n + 1 s and opens with a keyframe.
 
+import { Timeline } from "./client/timeline.js";
 import { Adapter, Download, LEAST_CUSHION_S, pace } from "./player/adapt.js";
 import { Edges, NoFeed, sleep } from "./player/edges.js";
 import { parsePlaylist, parseRenditions } from "./player/playlist.js";
@@ -38,6 +39,8 @@ export class Player {
   grewAt = -Infinity;
   /** @type {Rendition | undefined} What was last loaded. */
   rendition;
+  /** Fires the feed's own events, "tiles" and "message", at their frames. */
+  timeline;
 
   #video;
   #edges;
@@ -60,6 +63,7 @@ export class Player {
    */
   constructor(video, edges, room, replay) {
     this.#video = video;
+    this.timeline = new Timeline(video);
     this.#edges = new Edges(edges, room);
     this.#replay = replay;
     for (const event of ["timeupdate", "play"]) video.addEventListener(event, () => this.#wake());
@@ -204,6 +208,7 @@ export class Player {
       }
       signal.throwIfAborted();
       buffer.appendBuffer(media);
+      this.timeline.read(media, buffer.timestampOffset);
       this.#next = after;
       if (!after.part) this.#probe(`${after.segment - 1}.0.m4s`);
     } catch (error) {

@@ -146,7 +146,9 @@ async function takeSeat() {
   // Someone whose devices have all failed is told why again. One who has turned them off may join to listen.
   if (!tracks.microphone && !tracks.camera) await openDevices().catch((error) => tracks.microphone || tracks.camera || Promise.reject(error));
   if (!control.room) {
-    const { host_token: token } = await control.request("POST", "/v1/rooms", {});
+    // The feed takes the shape of the host's camera, so that one who holds a phone upright fills a viewer's.
+    const portrait = ui.preview.videoHeight > ui.preview.videoWidth;
+    const { host_token: token } = await control.request("POST", "/v1/rooms", { portrait });
     // From here on the page holds only the host's token, and a reload returns to this room.
     keepToken(token);
     control = controlFor(token);
@@ -177,8 +179,9 @@ function draw() {
   if (own && kept.seat !== seatKey(own)) kept.seat = seatKey(own);
   seats.forEach(drawTile);
   drawAsking();
+  drawLayout();
   noteMoves();
-  ui.grid.ariaPressed = !seats.some(({ spotlit }) => spotlit);
+  ui.grid.ariaPressed = !seats.some(({ spotlit }) => spotlit) && (speaker.layout.kind ?? "grid") === "grid";
 }
 
 const whoMuted = ({ operator, host } = {}) => (operator ? "operator" : host ? "host" : "");
@@ -272,6 +275,12 @@ function addTile(seat) {
   return tile;
 }
 
+function drawLayout() {
+  if (ui.look.layout === speaker.layout) return; // redrawing would undo a choice that is on its way
+  const { kind = "grid", fit = "auto", hide_names } = (ui.look.layout = speaker.layout);
+  [ui.layoutKind.value, ui.layoutFit.value, ui.layoutNames.value] = [kind, fit, hide_names ? "hidden" : "shown"];
+}
+
 function drawAsking() {
   const asking = isHost() ? speaker.asking : [];
   const key = asking.map((asker) => asker.speaker).join();
@@ -320,7 +329,21 @@ ui.mute.onclick = trying(() => {
 });
 ui.invite.onclick = trying(async () => share("This link seats one guest", `${location.origin}/studio`, (await control.invite()).token));
 ui.share.onclick = trying(async () => share("Viewers with this link can ask for a seat", ui.watch.href, await control.audienceToken()));
-ui.grid.onclick = trying(() => control.change("spotlight", 0));
+ui.grid.onclick = trying(async () => {
+  await control.change("spotlight", 0);
+  if ((speaker.layout.kind ?? "grid") !== "grid") await control.setLayout({ kind: "grid" });
+});
+ui.layoutKind.onchange = trying(() => control.setLayout({ kind: ui.layoutKind.value }));
+ui.layoutFit.onchange = trying(() => control.setLayout({ fit: ui.layoutFit.value }));
+ui.layoutNames.onchange = trying(() => control.setLayout({ hide_names: ui.layoutNames.value === "hidden" }));
+ui.plain.onclick = trying(() => control.setLayout({ background: {}, logo: {} }));
+for (const input of document.querySelectorAll("[data-image]")) {
+  input.onchange = trying(async () => {
+    const [file, use] = [input.files[0], input.dataset.image];
+    input.value = ""; // The same file may be chosen again.
+    if (file) await control.setLayout({ [use]: { ...speaker.layout[use], image: (await control.uploadImage(file)).id } });
+  });
+}
 ui.leave.onclick = trying(() => speaker.leave());
 ui.end.onclick = trying(() => confirm("End the show for everyone? The recording stays.") && control.end());
 ui.again.onclick = trying(openLobby);

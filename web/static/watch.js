@@ -23,6 +23,11 @@ async function play() {
   const player = new Player(ui.feed, edges, room, replay);
   const began = performance.now();
   let trouble = "";
+  // The picture's own text cannot be read aloud.
+  player.timeline.addEventListener("tiles", () => {
+    const names = player.timeline.tiles.map(({ name }) => name).filter(Boolean);
+    ui.feed.ariaDescription = names.length ? `On air: ${names.join(", ")}` : "";
+  });
 
   function state(live) {
     if (replay || !live) return replay ? "REPLAY" : "ENDED";

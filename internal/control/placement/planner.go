@@ -189,7 +189,7 @@ func (p *Planner) retirements(now clock.Time) (actions []Action) {
 		if now >= e.due && len(actions) < ledger.RoomsPerTxn {
 			var only []ledger.Compare
 			if p.webhook && now.Sub(e.at) < ledger.TellFor {
-				only = append(only, ledger.IsTold(r.ID, r.SeatsVersion))
+				only = append(only, ledger.IsTold(r.ID, ledger.RecordedVersion(r.SeatsVersion)))
 			}
 			actions, e.due = append(actions, Action{Retired, string(r.ID), "it has ended", ledger.Retire(r.ID, only...)}), now.Add(EndedRetention)
 		}

@@ -34,6 +34,11 @@ func TestARoomIsNotRetiredBeforeTheWebhookKnowsOfItsEnd(t *testing.T) {
 		t.Fatal("the room was retired untold")
 	}
 	w.Do(ledger.Tell(id, ledger.Told{}, end.Event.Version))
+	if w.Pass(placement.EndedRetention); len(w.Mirror.Rooms()) == 0 {
+		t.Fatal("the room was retired before the webhook knew that its recording is complete")
+	}
+	told, _ := ledger.ReadTold(t.Context(), w.KV, []room.ID{id})
+	w.Do(ledger.Tell(id, told[0], ledger.RecordedVersion(end.Event.Version)))
 	if w.Pass(placement.EndedRetention); len(w.Mirror.Rooms()) != 0 {
 		t.Error("the room was never retired")
 	}

@@ -32,6 +32,7 @@ type encoder struct {
 	codec *codec
 	// decoded is the last picture that the codec has of each camera that has a tile.
 	decoded map[*camera]*picture
+	stage   stage
 	// charged is the work that has been paid for in the current job, for each camera, in macroblocks.
 	charged  map[uint64]int
 	limiter  limiter
@@ -48,18 +49,21 @@ func (e *encoder) Tracks() feed.Bundle { return e.table }
 
 func (e *encoder) Encode(dst []byte, c *media.Composition) []byte {
 	e.table = nil
+	e.setStage(c)
 	if e.flac {
-		return e.appendRendition(dst, c.Part, e.flacTrack(c), e.videoTrack(0, c.Part, e.run(c, job.Job{}).video[0]))
+		out := e.run(c, job.Job{})
+		dst = e.appendRendition(dst, c.Part, e.events(c), e.flacTrack(c), e.videoTrack(0, c.Part, out.video[0]))
+		return e.appendThumbnail(dst, c, out.thumbnail)
 	}
 	samples, start := e.sound(c)
 	j := job.Job{Audio: job.PackSamples(samples)}
 	out := e.run(c, j)
 	c.Unheard = out.audio == nil
-	audio := e.audioTrack(start, j.AudioFrames(), out.audio)
+	audio, events := e.audioTrack(start, j.AudioFrames(), out.audio), e.events(c)
 	for rung := range e.rungs {
-		dst = e.appendRendition(dst, c.Part, audio, e.videoTrack(rung, c.Part, out.video[rung]))
+		dst = e.appendRendition(dst, c.Part, events, audio, e.videoTrack(rung, c.Part, out.video[rung]))
 	}
-	return e.appendRendition(dst, c.Part, audio)
+	return e.appendThumbnail(e.appendRendition(dst, c.Part, events, audio), c, out.thumbnail)
 }
 
 // run has a codec do a job that has only its audio so far. The output lacks whatever no codec would make.
@@ -86,17 +90,15 @@ func (e *encoder) try(c *media.Composition, j job.Job) (_ output, err error) {
 		if e.codec, err = startCodec(e.program, e.args...); err != nil {
 			return output{}, err
 		}
-		e.decoded = nil // and a codec opens with a keyframe
+		e.decoded, e.stage.sprites = nil, nil // and a codec opens with a keyframe
 	}
 	rate := e.format.FrameRate
 	j.Rungs, j.Left = e.rungs, rate-int(e.profile.Ticks(c.Part, rate)%uint64(rate))
 	clear(e.charged)
 	e.borrow(c)
 	cast := map[uint64]media.Tile{} // by camera
-	for i, tiles := range c.Frames {
-		scene := e.scene(c, tiles)
-		scene.Key = scene.Key || i == 0 && c.Part.Index() == 0
-		j.Scenes = append(j.Scenes, scene)
+	e.addScenes(&j, c)
+	for _, tiles := range c.Frames {
 		for _, tile := range tiles {
 			cast[cameraOf(tile).id] = tile
 		}

@@ -12,8 +12,9 @@ import (
 
 // An output is what a codec has made of a job.
 type output struct {
-	video [feed.MaxRungs][]job.Frame
-	audio []job.Frame
+	video     [feed.MaxRungs][]job.Frame
+	audio     []job.Frame
+	thumbnail []byte
 }
 
 // A track is one part's samples of audio, or of one rung's video, end to end.
@@ -68,13 +69,13 @@ func sized(frame []byte) ([]byte, bool) {
 	return data, err == nil
 }
 
-// appendRendition appends the part's next rendition, as one fragment, and lists it in the encoder's table.
-func (e *encoder) appendRendition(dst []byte, part feed.Part, tracks ...*track) []byte {
+// appendRendition appends the part's next rendition, as its events and one fragment, and lists it in the encoder's table.
+func (e *encoder) appendRendition(dst []byte, part feed.Part, events []byte, tracks ...*track) []byte {
 	start, runs := len(dst), make([]media.Run, len(tracks))
 	for i, t := range tracks {
 		runs[i] = t.Run
 	}
-	dst = media.AppendFragmentHeader(dst, uint32(part)+1, runs...)
+	dst = media.AppendFragmentHeader(append(dst, events...), uint32(part)+1, runs...)
 	for _, t := range tracks {
 		dst = append(dst, t.data...)
 	}

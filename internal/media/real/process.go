@@ -110,6 +110,9 @@ func newTranscript(j job.Job) *transcript {
 	for i, rung := range j.Rungs {
 		t.framesLeft, t.bytesLeft = t.framesLeft+len(j.Scenes)/j.Step(i), t.bytesLeft+rung.BitRate/8
 	}
+	if j.Thumbnail {
+		t.framesLeft++
+	}
 	t.repliesLeft = t.framesLeft
 	t.outcome = outcome{took: map[uint64]time.Duration{}, refused: map[uint64]bool{}, decoding: map[uint64]bool{}}
 	for _, scene := range j.Scenes {
@@ -142,6 +145,10 @@ func (t *transcript) add(reply job.Reply) error {
 func (t *transcript) addFrame(track job.Track, frame job.Frame) error {
 	if track == job.AudioTrack && len(t.audio) < t.job.AudioFrames() {
 		t.audio = append(t.audio, frame)
+		return nil
+	}
+	if track == job.ThumbnailTrack && t.job.Thumbnail && t.thumbnail == nil {
+		t.thumbnail = frame.Data
 		return nil
 	}
 	rung := int(track)

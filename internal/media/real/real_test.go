@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"image"
 	"io"
 	"math"
 	"math/rand/v2"
@@ -74,21 +73,23 @@ func film(t testing.TB, source string, frames int) (film [][][]byte) {
 // A show runs some cameras through an engine, a part at a time.
 type show struct {
 	media.Engine
-	encoder   *encoder
-	films     [][][][]byte
-	codecs    [room.MaxSeats]media.Codec
-	speed     int // camera frames in each 15th of a second
-	decoders  []media.VideoDecoder
-	pictures  []media.Picture
-	usage     [room.MaxSeats]media.Usage
-	refusals  [room.MaxSeats]error // the last
-	excesses  []error
-	cast      map[uint64]media.Tile // by camera
-	spotlight int
-	next      feed.Part
-	unheard   bool     // of the last part
-	feed      []byte   // the best rendition
-	lower     [][]byte // the others
+	encoder    *encoder
+	films      [][][][]byte
+	codecs     [room.MaxSeats]media.Codec
+	speed      int // camera frames in each 15th of a second
+	decoders   []media.VideoDecoder
+	pictures   []media.Picture
+	usage      [room.MaxSeats]media.Usage
+	refusals   [room.MaxSeats]error // the last
+	excesses   []error
+	cast       map[uint64]media.Tile // by camera
+	spotlight  int
+	stage      *media.Stage
+	thumbnails map[feed.Part][]byte
+	next       feed.Part
+	unheard    bool     // of the last part
+	feed       []byte   // the best rendition
+	lower      [][]byte // the others
 }
 
 func newShow(films ...[][][]byte) *show { return newShowWith(usualLadder, films...) }
@@ -110,7 +111,7 @@ func newShowWith(ladder feed.Ladder, films ...[][][]byte) *show {
 
 func (s *show) run(parts int, spans ...media.Span) {
 	for ; parts > 0; parts, s.next = parts-1, s.next+1 {
-		c := media.Composition{Part: s.next, Spans: spans}
+		c := media.Composition{Part: s.next, Spans: spans, Stage: s.stage}
 		rate := s.encoder.FrameRate()
 		sent := func(n uint64) int { return (int(n)*s.speed*profile.FrameRate() + rate - 1) / rate } // before frame n
 		for n := profile.Ticks(s.next, rate); n < profile.Ticks(s.next+1, rate); n++ {
@@ -136,6 +137,9 @@ func (s *show) encode(c *media.Composition) {
 	for _, t := range s.encoder.Tracks() {
 		if t.Kind == feed.Rendition {
 			*s.rendition(int(t.ID)) = append(*s.rendition(int(t.ID)), data[:t.Ref.Size]...)
+		}
+		if t.Kind == feed.Thumbnail && s.thumbnails != nil {
+			s.thumbnails[c.Part] = data[:t.Ref.Size]
 		}
 		data = data[t.Ref.Size:]
 	}
@@ -304,21 +308,6 @@ func TestBothSoundCodecsComeOutAtTheFeedsRate(t *testing.T) {
 		}
 		if len(pcm) != sampleRate || cycles < 219 || cycles > 221 {
 			t.Errorf("opus %v: %d samples, the second half with %d cycles", isOpus, len(pcm), cycles)
-		}
-	}
-}
-
-func TestTilesNeverOverlap(t *testing.T) {
-	f := feed.DefaultLadder(feed.Thin, false)[0]
-	for n := range room.MaxSeats + 1 {
-		for spotlight := -1; spotlight < n; spotlight++ {
-			places := layout(f, n, spotlight)
-			for i, r := range places {
-				odd := (r.Min.X|r.Min.Y|r.Max.X|r.Max.Y)&1 != 0
-				if len(places) != n || odd || r.Empty() || !r.In(image.Rect(0, 0, f.Width, f.Height)) || slices.ContainsFunc(places[:i], r.Overlaps) {
-					t.Fatalf("%d tiles with spotlight %d: %v", n, spotlight, places)
-				}
-			}
 		}
 	}
 }

@@ -37,6 +37,7 @@ func newEncoder(p feed.Profile) *encoder {
 
 func (e *encoder) Encode(dst []byte, c *media.Composition) []byte {
 	first := e.profile.FirstFrame(c.Part)
+	dst = media.AppendMessages(dst, first, e.profile.FrameRate(), c.Messages)
 	start := len(dst)
 	// The caller's buffers go round, so each is made fit for a segment's larger part.
 	dst = slices.Grow(dst, leastSize(e.profile, 0)*9/8)

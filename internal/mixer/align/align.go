@@ -42,6 +42,8 @@ type Aligner struct {
 	frameRate, lookahead int
 
 	featured room.Speaker
+	layout   room.Layout
+	names    map[room.Speaker]string
 	video    [room.MaxSeats]videoState
 	speakers []*speaker
 	spells   [room.MaxSeats]spell
@@ -136,6 +138,7 @@ func (a *Aligner) Seat(now clock.Time, seats *room.Seats) {
 			a.pauses = append(a.pauses, pause)
 		}
 	}
+	a.noteLooks(seats)
 	if a.version = seats.Version; !seats.Ended {
 		a.featured = seats.Featured()
 	}
@@ -228,7 +231,7 @@ func (a *Aligner) Reach() time.Duration { return a.profile.FrameTime(1) + videoW
 // Blank returns a part with nobody in it, and leaves the cursors where they are. The result is valid until the next part's.
 func (a *Aligner) Blank(part feed.Part, at clock.Time) *media.Composition {
 	c, frames := &a.composition, a.framesIn(part)
-	c.Part, c.At, c.Spans = part, at, c.Spans[:0]
+	c.Part, c.At, c.Spans, c.Stage, c.Messages = part, at, c.Spans[:0], nil, nil
 	c.Frames = slices.Grow(c.Frames[:0], frames)[:frames]
 	for i := range c.Frames {
 		c.Frames[i] = c.Frames[i][:0]
@@ -310,32 +313,6 @@ func (a *Aligner) Forget(before clock.Time) {
 		onAir := slices.ContainsFunc(a.spells[:], func(sp spell) bool { return sp.speaker == s.id })
 		return !onAir && len(s.streams) == 0
 	})
-}
-
-// Wants returns the size of each seat's tile, by which the relays choose simulcast layers. A seat
-// on air that has no tile at present is given the one that it would have if its video came.
-func (a *Aligner) Wants() (wants trunk.Wants) {
-	layout, ok := a.engine.(media.Layout)
-	for seat := range a.spells {
-		if !ok || a.spells[seat].since == 0 {
-			continue
-		}
-		tiles, own, spotlight := 0, 0, -1
-		for other, spell := range a.spells {
-			if other == seat {
-				own = tiles
-			} else if spell.since == 0 || !a.cursors[other].showing {
-				continue
-			}
-			if spell.speaker == a.featured {
-				spotlight = tiles
-			}
-			tiles++
-		}
-		size := layout.Tiles(tiles, spotlight)[own].Size()
-		wants[seat] = trunk.Want{Width: uint16(size.X), Height: uint16(size.Y)}
-	}
-	return wants
 }
 
 // Report returns what there is to say, and starts afresh.

@@ -20,7 +20,7 @@ const cameraInterval = second / 30
 // A layered is a picture of a simulcast camera: which layer it is from, and which of the camera's frames it is.
 type layered struct{ height, frame int }
 
-// layeredCodec reads frames of one VP8 packet each. Its layout is a row of equal tiles, or one large one.
+// layeredCodec reads frames of one VP8 packet each.
 type layeredCodec struct {
 	codec
 	count uint32
@@ -38,13 +38,7 @@ func (c *layeredCodec) Decode(_ media.Codec, payloads [][]byte) (media.Picture, 
 	return layered{int(binary.LittleEndian.Uint16(b[9:])), int(binary.LittleEndian.Uint32(b[11:]))}, nil
 }
 
-func (*layeredCodec) Tiles(n, spotlight int) []image.Rectangle {
-	tiles := slices.Repeat([]image.Rectangle{image.Rect(0, 0, 1200/n, 100)}, n)
-	if spotlight >= 0 {
-		tiles[spotlight] = image.Rect(0, 0, 1200, 600)
-	}
-	return tiles
-}
+func (*layeredCodec) Canvas() image.Point { return image.Pt(1200, 600) }
 
 // A simulcastRig plays two layers of one camera to an aligner. The relay's estimates for the large layer are 55 ms late,
 // so that one frame of the camera can fall into two frames of the feed.
@@ -182,13 +176,17 @@ func TestWantsFollowTheLayout(t *testing.T) {
 		t.Errorf("an engine without a layout wants %v", got)
 	}
 	r.aligner.engine = new(layeredCodec)
-	// The third has no video, and would make the row one of three.
-	if got, want := r.aligner.Wants(), (trunk.Wants{{Width: 600, Height: 100}, {Width: 600, Height: 100}, {Width: 400, Height: 100}}); got != want {
-		t.Errorf("in a row, the aligner wants %v", got)
+	// The third has no video, and a tile all the same.
+	if got, cell := r.aligner.Wants(), (trunk.Want{Width: 592, Height: 292}); got != (trunk.Wants{cell, cell, cell}) {
+		t.Errorf("in a grid, the aligner wants %v", got)
 	}
 	r.change(room.Spotlight, 1)
 	r.change(room.Mute, 2)
-	if got, want := r.aligner.Wants(), (trunk.Wants{{Width: 600, Height: 100}, {Width: 1200, Height: 600}}); got != want {
+	if got, want := r.aligner.Wants(), (trunk.Wants{{Width: 232, Height: 112}, {Width: 1192, Height: 472}}); got != want {
 		t.Errorf("with a spotlight, the aligner wants %v", got)
+	}
+	r.aligner.layout = room.Layout{Kind: room.Custom, Tiles: []room.CustomTile{{Rect: room.Rect{Width: .25, Height: 1}, Fit: room.FitFill}}}
+	if got, want := r.aligner.Wants(), (trunk.Wants{1: {Width: 600, Height: 600}}); got != want {
+		t.Errorf("with one tall tile that is filled, the aligner wants %v", got)
 	}
 }

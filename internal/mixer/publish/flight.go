@@ -221,7 +221,7 @@ func (f *feedState) pack(b *pack.Builder) share {
 	}
 	if !f.pagePacked {
 		if page := f.head.NextPage(); page != nil {
-			page = f.head.WithSampleTables(page, f.samples.of)
+			page = f.head.WithMixes(f.head.WithSampleTables(page, f.samples.of), f.samples.mixOf)
 			s.page, f.pagePacked = b.Add(pack.Label{Room: f.bid.Room, Kind: pack.IndexPage}, page), true
 		}
 	}

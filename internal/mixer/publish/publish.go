@@ -51,6 +51,7 @@ type Part struct {
 	// These become the head's, and must not be changed afterwards. With Last set there are only Offsets.
 	Cursors, Settled []byte
 	Offsets          feed.Offsets
+	Messaged         uint64
 	// Last ends the feed, of a room that ended at EndedAt.
 	Last    bool
 	EndedAt clock.Time
@@ -276,6 +277,7 @@ func extend(h *feed.Head, part Part) {
 		h.Anchors = append(slices.Clip(h.Anchors), feed.Anchor{Segment: part.Number.Segment(), At: part.Anchor})
 	}
 	h.Next, h.Cursors, h.Settled, h.Offsets = part.Number+1, part.Cursors, part.Settled, part.Offsets
+	h.Messaged = part.Messaged
 }
 
 // refuse drops the room's parts that have passed no seat check, and has it compose them again.

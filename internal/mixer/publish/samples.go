@@ -10,11 +10,20 @@ import (
 type sampleTables [3 * maxShare]struct {
 	part  feed.Part
 	table media.SampleTable
+	mix   feed.MixPlace
 }
 
 func (s *sampleTables) add(part *Part) {
 	slot := &s[int(part.Number)%len(s)]
 	slot.part, slot.table = part.Number, media.AppendSampleTable(slot.table[:0], part.Data)
+	slot.mix = part.Table.MixPlace()
+}
+
+func (s *sampleTables) mixOf(part feed.Part) feed.MixPlace {
+	if slot := &s[int(part)%len(s)]; slot.part == part {
+		return slot.mix
+	}
+	return feed.MixPlace{}
 }
 
 func (s *sampleTables) of(part feed.Part) []byte {

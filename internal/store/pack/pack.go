@@ -51,6 +51,7 @@ const (
 	Track       // a speaker's own media, in a Bundle
 	AirLog      // of a room in the catalog, as JSON
 	AirNews     // what a live room's air log has gained, and who is on air, as JSON; it is beside the first part that those seats govern
+	Image       // one that was uploaded for a room's layouts
 )
 
 // Late stands for the number of the part in the labels of an addendum, which belongs to none.

@@ -1,13 +1,18 @@
 // The HTTP API and the signaling of a cell, through whichever control node answers.
 
 /**
- * @typedef {"invite" | "join" | "leave" | "kick" | "mute" | "unmute" | "ask" | "accept" | "spotlight" | "rename" | "end" | DeviceOp} Op
+ * @typedef {"invite" | "join" | "leave" | "kick" | "mute" | "unmute" | "ask" | "accept" | "spotlight" | "rename" | "end" | "layout" | "message" | DeviceOp} Op
  * @typedef {"mic_on" | "mic_off" | "camera_on" | "screen_on" | "video_off"} DeviceOp
  * @typedef {{self?: boolean, host?: boolean, operator?: boolean}} Mutes
  * @typedef {{version: number, op: Op, speaker?: number, by: number, operator?: boolean, seat: number, name?: string, mutes?: Mutes,
- *   reason?: "disconnected" | "empty"}} SeatEvent
+ *   reason?: "disconnected" | "empty", layout?: Layout}} SeatEvent
+ * @typedef {{x?: number, y?: number, width: number, height: number}} Rect In shares of the canvas.
+ * @typedef {"auto" | "fill" | "fit"} Fit
+ * @typedef {{kind?: "grid" | "spotlight" | "side_by_side" | "custom", tiles?: (Rect & {speaker?: number, fit?: Fit})[], fit?: Fit,
+ *   hide_names?: boolean, hide_talking?: boolean, background?: {color?: string, image?: string}, logo?: {image?: string, place?: Rect},
+ *   avatars?: Record<number, string>}} Layout
  * @typedef {{speaker?: number, name?: string}} Person
- * @typedef {{version: number, seats: (Person & {muted_by?: number, mutes?: Mutes, mic_off?: boolean, video?: "screen" | "off"})[], invited?: number[], silenced?: number[], asking?: Person[], spotlight?: number, ended?: boolean}} Seats
+ * @typedef {{version: number, seats: (Person & {muted_by?: number, mutes?: Mutes, mic_off?: boolean, video?: "screen" | "off"})[], invited?: number[], silenced?: number[], asking?: Person[], spotlight?: number, layout?: Layout, ended?: boolean}} Seats
  * @typedef {{node: string, run: number, epoch: number}} Post
  * @typedef {{version: number, primary?: Post, standby?: Post, turn_ms?: number}} Relays
  * @typedef {{speaker: number, codec: "VP8" | "H264", unseen_by?: number[]}} CodecChoice
@@ -34,6 +39,8 @@ const USUAL_NODES = 3;
 const SILENCE_MS = 2500;
 // A node that is short of CPU pings with the number of seconds that its next ping may take.
 const BUSY_PING = /^:busy (\d)$/;
+// An image may take this long to upload, and is sent to one node at a time.
+const UPLOAD_MS = 30000;
 const MIN_BACKOFF_MS = 400;
 const MAX_BACKOFF_MS = 3000;
 
@@ -160,6 +167,31 @@ export class Control extends EventTarget {
     return answer;
   }
 
+  /**
+   * Changes how the feed looks. What the change leaves out stays as it is. It takes the host's token.
+   * @param {Layout} change @returns {Promise<SeatEvent>}
+   */
+  setLayout(change) {
+    return this.request("PATCH", `/v1/rooms/${this.room}/layout`, change);
+  }
+
+  /**
+   * Saves a PNG, JPEG, WebP or GIF of up to 10 MB, and returns the id by which a layout can name it. It takes the host's token.
+   * @param {Blob} file @returns {Promise<{id: string, width: number, height: number}>}
+   */
+  async uploadImage(file) {
+    if (file.size > 10 << 20) throw new Refusal("bad_request", "an image is at most 10 MB");
+    return this.request("POST", `/v1/rooms/${this.room}/images`, file);
+  }
+
+  /**
+   * Puts text of up to 1,024 bytes into the feed, at the frame that is being captured. Viewers get it from a Timeline.
+   * @param {string} data @returns {Promise<SeatEvent>}
+   */
+  sendMessage(data) {
+    return this.request("POST", `/v1/rooms/${this.room}/messages`, { data });
+  }
+
   /** @returns {Promise<SeatEvent>} */
   end() {
     return this.request("DELETE", `/v1/rooms/${this.room}`);
@@ -186,6 +218,9 @@ export class Control extends EventTarget {
     for (let failures = 0; ; failures++) {
       const node = this.#node;
       try {
+        if (body instanceof Blob) {
+          return await (await this.#fetch(node, path, {}, { method, body, signal: AbortSignal.timeout(UPLOAD_MS) })).json();
+        }
         return await this.#hedge(path, headers, { method, body: JSON.stringify(body) });
       } catch (error) {
         if (isFinal(error)) throw error;

@@ -11,3 +11,4 @@
 export { Control, Failure, HOST, Refusal } from "./control.js";
 export { openDevice } from "./devices.js";
 export { Speaker } from "./speaker.js";
+export { Timeline } from "./timeline.js";

@@ -21,6 +21,7 @@ type camera struct {
 	// scaled is the decoder's picture as it fits a tile of size fitted.
 	scaled *image.YCbCr
 	fitted image.Point
+	filled bool // see job.Tile
 	// buffers has a picture for each of the camera's tiles in a job, as the encoder may be a whole job behind.
 	buffers []*image.YCbCr
 }
@@ -35,7 +36,7 @@ func (c *camera) run(terms job.Terms, tiles []job.Tile, pictures chan<- *image.Y
 		c.buffers[0], c.buffers[i] = c.buffers[i], c.buffers[0]
 	}
 	for i, tile := range tiles {
-		if len(tile.Frames) > 0 || tile.Place.Size() != c.fitted {
+		if len(tile.Frames) > 0 || tile.Place.Size() != c.fitted || tile.Fill != c.filled {
 			terms.Budget -= c.update(terms, tile, c.buffers[i])
 		}
 		pictures <- c.scaled
@@ -67,7 +68,7 @@ func (c *camera) update(terms job.Terms, tile job.Tile, buffer *image.YCbCr) tim
 		}
 		ok = c.decoder != nil && spent() < terms.Budget && c.decoder.decode(tile.Frames[i])
 	}
-	c.scaled, c.fitted = nil, tile.Place.Size()
+	c.scaled, c.fitted, c.filled = nil, tile.Place.Size(), tile.Fill
 	if c.decoder != nil && c.present(buffer, tile.Look) {
 		c.scaled = buffer
 	}

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"kiteline.dev/kiteline/internal/layout"
 	"kiteline.dev/kiteline/internal/media/real/job"
 )
 
@@ -44,6 +45,7 @@ type compositor struct {
 	encoder *encoder
 	audio   *audioEncoder
 	tiles   []job.Tile // as they are on the canvas
+	painter layout.Painter
 	cameras map[uint64]*camera
 
 	// A camera holds one of workers while it decodes, and isolation: exclusively if it must decode alone.
@@ -59,15 +61,20 @@ func (c *compositor) do(j job.Job) (err error) {
 		if c.encoder, err = c.lib.newEncoder(j.Rungs); err != nil {
 			return err
 		}
-		c.clear()
 	}
 	if err := c.encodeAudio(j.Samples()); err != nil {
 		return err
 	}
+	c.keepSprites(j.Sprites)
 	pictures := c.startCameras(j)
 	for i, scene := range j.Scenes {
-		c.draw(scene.Tiles, pictures)
+		c.draw(scene, pictures)
 		if err := c.encoder.encode(scene.Key, j.Left-i, c.emit); err != nil {
+			return err
+		}
+	}
+	if j.Thumbnail {
+		if err := c.emitThumbnail(); err != nil {
 			return err
 		}
 	}
@@ -114,24 +121,6 @@ func (c *compositor) startCameras(j job.Job) map[uint64]chan *image.YCbCr {
 		go c.cameras[id].run(j.Terms[id], tiles[id], pictures[id])
 	}
 	return pictures
-}
-
-// draw repaints the tiles that have new frames, or all of them if any has moved.
-func (c *compositor) draw(tiles []job.Tile, pictures map[uint64]chan *image.YCbCr) {
-	moved := !slices.EqualFunc(tiles, c.tiles, func(a, b job.Tile) bool { return a.Camera == b.Camera && a.Place == b.Place })
-	if c.tiles = tiles; moved {
-		c.clear()
-	}
-	for _, tile := range tiles {
-		if picture := <-pictures[tile.Camera]; (moved || len(tile.Frames) > 0) && !tile.Place.Empty() {
-			paste(c.encoder.canvas(), tile.Place, picture)
-		}
-	}
-}
-
-func (c *compositor) clear() {
-	canvas := c.encoder.canvas()
-	fill(canvas, canvas.Rect, backdrop)
 }
 
 func (c *compositor) reply(r job.Reply) {

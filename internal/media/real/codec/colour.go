@@ -4,6 +4,7 @@ import (
 	"image"
 	"math"
 
+	"kiteline.dev/kiteline/internal/layout"
 	"kiteline.dev/kiteline/internal/media"
 )
 
@@ -152,9 +153,9 @@ func (p *palette) convert(picture *image.YCbCr) {
 	} else if p.from.Matrix == feedColour.Matrix && !p.from.FullRange {
 		return
 	}
-	planes := planesOf(picture, picture.Rect)
-	for y := range planes[1].height {
-		convertRows(planes[0].row(2*y), planes[0].row(2*y+1), planes[1].row(y), planes[2].row(y))
+	planes := layout.PlanesOf(picture, picture.Rect)
+	for y := range planes[1].Height {
+		convertRows(planes[0].Row(2*y), planes[0].Row(2*y+1), planes[1].Row(y), planes[2].Row(y))
 	}
 }
 

@@ -1,61 +1,68 @@
 package codec
 
 import (
+	"bytes"
+	"errors"
 	"image"
-	"image/color"
+	"image/jpeg"
+
+	"kiteline.dev/kiteline/internal/layout"
+	"kiteline.dev/kiteline/internal/media/real/job"
 )
 
-var (
-	backdrop = color.YCbCr{Y: 33, Cb: 132, Cr: 127}
-	// letterbox is where a picture does not fill its tile.
-	letterbox = color.YCbCr{Y: 16, Cb: 128, Cr: 128}
-)
+// thumbnailQuality gives about 20 KB for a room of cameras.
+const thumbnailQuality = 70
 
-// A plane is a rectangle of one of a picture's three channels.
-type plane struct {
-	pixels                []byte
-	stride, width, height int
-}
-
-// planesOf cuts r, whose coordinates are even, out of p.
-func planesOf(p *image.YCbCr, r image.Rectangle) [3]plane {
-	luma, chroma := p.YOffset(r.Min.X, r.Min.Y), p.COffset(r.Min.X, r.Min.Y)
-	return [3]plane{
-		{p.Y[luma:], p.YStride, r.Dx(), r.Dy()},
-		{p.Cb[chroma:], p.CStride, r.Dx() / 2, r.Dy() / 2},
-		{p.Cr[chroma:], p.CStride, r.Dx() / 2, r.Dy() / 2},
-	}
-}
-
-func (p plane) row(y int) []byte { return p.pixels[y*p.stride:][:p.width] }
-
-func fill(dst *image.YCbCr, r image.Rectangle, c color.YCbCr) {
-	for i, p := range planesOf(dst, r) {
-		first := p.row(0)
-		for x := range first {
-			first[x] = [3]byte{c.Y, c.Cb, c.Cr}[i]
+// keepSprites takes a job's sprites, and forgets all others.
+func (c *compositor) keepSprites(sprites []*layout.Sprite) {
+	known := c.painter.Sprites
+	c.painter.Sprites = map[uint64]*layout.Sprite{}
+	for _, s := range sprites {
+		if known[s.ID] != nil {
+			s = known[s.ID]
 		}
-		for y := 1; y < p.height; y++ {
-			copy(p.row(y), first)
-		}
+		c.painter.Sprites[s.ID] = s
 	}
 }
 
-// paste copies a picture to the middle of a place that is large enough. With nil, the place is left black.
-func paste(dst *image.YCbCr, place image.Rectangle, src *image.YCbCr) {
-	if src == nil || src.Rect.Size() != place.Size() {
-		fill(dst, place, letterbox)
+// draw brings the canvas up to a scene, once its cameras have their pictures.
+func (c *compositor) draw(scene job.Scene, pictures map[uint64]chan *image.YCbCr) {
+	videos := make(map[uint64]layout.Video, len(scene.Tiles))
+	for i, tile := range scene.Tiles {
+		refitted := i >= len(c.tiles) || c.tiles[i].Camera != tile.Camera || c.tiles[i].Fill != tile.Fill
+		videos[tile.Camera] = layout.Video{Picture: <-pictures[tile.Camera], New: len(tile.Frames) > 0 || refitted}
 	}
-	if src == nil {
-		return
+	c.tiles = scene.Tiles
+	c.painter.Paint(c.encoder.canvas(), scene.Layers, videos)
+}
+
+// emitThumbnail emits the canvas as a small JPEG.
+func (c *compositor) emitThumbnail() error {
+	s, canvas, small := scaler{lib: c.lib}, c.encoder.canvas(), new(image.YCbCr)
+	defer s.close()
+	if !s.scale(small, job.ThumbnailSize(canvas.Rect.Size()), canvas) {
+		return errors.New("there is no memory to scale the canvas")
 	}
-	corner := place.Min.Add(even(place.Size().Sub(src.Rect.Size()).Div(2)))
-	from := planesOf(src, src.Rect)
-	for i, to := range planesOf(dst, src.Rect.Add(corner)) {
-		for y := range to.height {
-			copy(to.row(y), from[i].row(y))
+	toJPEGColour(small)
+	var b bytes.Buffer
+	err := jpeg.Encode(&b, small, &jpeg.Options{Quality: thumbnailQuality})
+	c.emit(job.ThumbnailTrack, job.Frame{Data: b.Bytes()})
+	return err
+}
+
+// toJPEGColour turns the feed's BT.709 in limited range into BT.601 in full range. The factors are in 1/1024.
+func toJPEGColour(p *image.YCbCr) {
+	clamp := func(v int) byte { return byte(min(max((v+512)>>10, 0), 255)) }
+	planes := layout.PlanesOf(p, p.Rect)
+	for y := range planes[1].Height {
+		lumas, blues, reds := [2][]byte{planes[0].Row(2 * y), planes[0].Row(2*y + 1)}, planes[1].Row(y), planes[2].Row(y)
+		for x := range blues {
+			cb, cr := int(blues[x])-128, int(reds[x])-128
+			blues[x], reds[x] = clamp(128<<10+1154*cb-129*cr), clamp(128<<10-85*cb+1146*cr)
+			for i := range 4 {
+				luma := &lumas[i/2][2*x+i%2]
+				*luma = clamp(1192*(int(*luma)-16) + 118*cb + 229*cr)
+			}
 		}
 	}
 }
-
-func even(p image.Point) image.Point { return image.Pt(p.X&^1, p.Y&^1) }

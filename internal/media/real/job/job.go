@@ -9,6 +9,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/avc"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/layout"
 	"kiteline.dev/kiteline/internal/media"
 )
 
@@ -39,7 +40,11 @@ type Job struct {
 	// Audio is whole blocks, from PackSamples, or nothing. The last BlocksAhead get no frames, and are likely to open the next job's.
 	Audio  []byte
 	Scenes []Scene
-	Terms  map[uint64]Terms // by camera
+	// Sprites are all that the scenes may draw. One that the last job had too has only its ID.
+	Sprites []*layout.Sprite
+	// Thumbnail asks for the last scene as a JPEG too, of [ThumbnailSize].
+	Thumbnail bool
+	Terms     map[uint64]Terms // by camera
 }
 
 // Workers is how many cameras a codec decodes at once. Each rung has a thread beside them.
@@ -79,6 +84,14 @@ func (j *Job) Step(rung int) int { return j.Rungs[0].FrameRate / j.Rungs[rung].F
 type Scene struct {
 	Key   bool
 	Tiles []Tile
+	// Layers say how it looks. Each tile that has a place is among them.
+	Layers []layout.Layer
+}
+
+// ThumbnailSize returns a canvas's shape, with 640 pixels on its longer side at most.
+func ThumbnailSize(canvas image.Point) image.Point {
+	long := max(canvas.X, canvas.Y)
+	return layout.Even(canvas.Mul(min(long, 640)).Div(long))
 }
 
 // A Tile is a camera's place in a scene.
@@ -94,7 +107,9 @@ type Tile struct {
 	Midstream bool
 	// Place has even coordinates. If it is empty, the frames are only decoded.
 	Place image.Rectangle
-	Look  Look
+	// Fill crops the picture to the shape of its place. Otherwise it is shown whole.
+	Fill bool
+	Look Look
 }
 
 // A Look is what a stream says of how its pictures are to be shown.

@@ -28,8 +28,12 @@ type Reply struct {
 // A Track is the place of a rung among a job's, or else one of the constants.
 type Track uint8
 
-// AudioTrack has a job's AAC.
-const AudioTrack Track = feed.MaxRungs
+const (
+	// AudioTrack has a job's AAC.
+	AudioTrack Track = feed.MaxRungs + iota
+	// ThumbnailTrack has its JPEG.
+	ThumbnailTrack
+)
 
 // A Frame is an encoded frame. H.264 is in the form of Annex B.
 type Frame struct {

@@ -1,0 +1,62 @@
+package edge
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+const (
+	thumbnailName = "thumbnail.jpg"
+	// thumbnailReach is how many parts are searched. A mixer saves a thumbnail with every tenth at least, until its room ends.
+	thumbnailReach = 20
+)
+
+// serveThumbnail answers with a feed's latest thumbnail, or with its last by the second that the parameter t names.
+//
+// A mixer saves a new one with each part that someone has left. So the latest shows nobody who is not in the latest part.
+func (d *downloads) serveThumbnail(w http.ResponseWriter, r *http.Request, id room.ID) {
+	jpeg, err := d.thumbnail(r.Context(), id, r.URL.Query())
+	if err != nil {
+		d.refuse(w, id, err)
+		return
+	}
+	w.Header().Set("Content-Type", "image/jpeg")
+	w.Header().Set("X-Content-Type-Options", "nosniff") // The bytes are the codec's, which is not trusted.
+	w.Header().Set("Cache-Control", "public, max-age=1")
+	w.Header().Set("Content-Length", strconv.Itoa(len(jpeg)))
+	d.hls.served.Add(1)
+	_, _ = w.Write(jpeg) // The client may have gone.
+}
+
+func (d *downloads) thumbnail(ctx context.Context, id room.ID, query url.Values) ([]byte, error) {
+	second, err := secondsIn(query, "t", endless)
+	if err != nil {
+		return nil, err
+	}
+	head, err := d.headOf(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	read := func(ref feed.Ref) ([]byte, error) { return d.hls.cache.readCold(ctx, ref) }
+	end := min(head.Next, feed.FirstPart(uint64(second)+1))
+	for part := end; part > 0 && end-part < thumbnailReach; part-- {
+		ref, err := feed.Locate(head, part-1, read)
+		if err != nil {
+			return nil, err
+		}
+		tracks, err := feed.Tracks(ref, read)
+		if err != nil {
+			return nil, err
+		}
+		if thumbnail, ok := tracks.Find(feed.Thumbnail, 0); ok {
+			return read(thumbnail)
+		}
+	}
+	return nil, fmt.Errorf("%w: it has no thumbnail, which only a real room's has, from its first second", errNoFile)
+}

@@ -1,0 +1,58 @@
+package align
+
+import (
+	"maps"
+	"slices"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/layout"
+	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// noteLooks keeps the layout, and the names of those who are seated, and of those who have left but may still be in a part.
+func (a *Aligner) noteLooks(seats *room.Seats) {
+	a.layout = seats.Layout
+	maps.DeleteFunc(a.names, func(who room.Speaker, _ string) bool {
+		return !slices.ContainsFunc(a.ended, func(e endedSpell) bool { return e.speaker == who })
+	})
+	for _, seat := range seats.Seat {
+		if seat.Name == "" {
+			continue
+		}
+		if a.names == nil {
+			a.names = map[room.Speaker]string{}
+		}
+		a.names[seat.Speaker] = seat.Name
+	}
+}
+
+// Cast returns those who are on air in the part that ends at a time. They are those whose media
+// [Aligner.Compose] takes, so a name leaves the feed with its speaker's sound and picture.
+func (a *Aligner) Cast(end clock.Time) (cast []layout.Member) {
+	for seat := range a.spells {
+		if s, video := a.spellAt(seat, end); s.since != 0 {
+			cast = append(cast, layout.Member{
+				Seat: seat, Speaker: s.speaker, Name: a.names[s.speaker], Featured: s.speaker == a.featured, Screen: video.at(end) == room.Screen,
+			})
+		}
+	}
+	return cast
+}
+
+// Wants returns the size of the tile of each seat on air, by which the relays choose simulcast layers.
+func (a *Aligner) Wants() (wants trunk.Wants) {
+	engine, ok := a.engine.(media.Layout)
+	if !ok {
+		return wants
+	}
+	for _, t := range layout.Arrange(&a.layout, engine.Canvas(), a.Cast(notDue)) {
+		size := t.Place.Size()
+		if side := max(size.X, size.Y); t.Fill {
+			size.X, size.Y = side, side // A layer counts as filling a tile if it reaches either bound, and a crop takes more.
+		}
+		wants[t.Seat] = trunk.Want{Width: uint16(size.X), Height: uint16(size.Y)}
+	}
+	return wants
+}

@@ -1,0 +1,64 @@
+package mixer
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/layout"
+	"kiteline.dev/kiteline/internal/layout/art"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// maxMessageLead is how far ahead of our clock a message may be dated. A later one is from a clock that is wrong, and is due at once.
+const maxMessageLead = time.Second
+
+// renderer returns what draws a room's names and images.
+func (m *mixer) renderer(id room.ID) layout.Renderer {
+	return art.NewRenderer(m.fonts, func(ctx context.Context, image room.ImageID) ([]byte, error) {
+		images, err := ledger.Images(ctx, m.node.Ledger, id)
+		if ref, ok := images[image]; ok {
+			return m.bucket.Read(ctx, ref)
+		} else if err == nil {
+			err = fmt.Errorf("room %s has no such image", id)
+		}
+		return nil, err
+	})
+}
+
+// compose lays out the next part, which starts at a time, with all that it shows and says besides media.
+func (r *Room) compose(now, start clock.Time) *media.Composition {
+	end := r.start(r.turn.next + 1)
+	var stage *media.Stage
+	if _, draws := r.engine.(media.Layout); draws {
+		stage = &media.Stage{Layout: r.seats.Layout, Cast: r.aligner.Cast(end), Renderer: r.renderer}
+		// Only the end's own exits may be in the room's last thumbnail.
+		stage.Closing = r.seats.Ended && !slices.ContainsFunc(r.seats.Exits.Latest, func(x room.Exit) bool {
+			return x.Version < r.seats.Version && x.Relayed > start.Add(-2*end.Sub(start))
+		})
+	}
+	c := r.aligner.Compose(now, r.turn.next, start)
+	c.Stage = stage
+	for _, m := range r.unsent() {
+		if m.At >= end && m.At <= now.Add(maxMessageLead) {
+			break
+		}
+		// One that we have learned of too late for its own frame goes with the first that is left.
+		frame := int(min(max(0, m.At.Sub(start)), end.Sub(start)-1) * time.Duration(len(c.Frames)) / end.Sub(start))
+		c.Messages, r.turn.messaged = append(c.Messages, media.Message{Message: m, Frame: frame}), m.Version
+	}
+	return c
+}
+
+// unsent returns the application's messages that no part has yet. Each part is committed with the
+// version of the last that was sent, so the feed has each once, whichever mixer composes it.
+func (r *Room) unsent() []room.Message { return r.seats.MessagesAfter(r.turn.messaged) }
+
+// lingers reports whether a room that has ended has anything for its next part.
+func (r *Room) lingers() bool {
+	return r.aligner.Lingers(r.start(r.turn.next+1)) || len(r.unsent()) > 0
+}

@@ -1,0 +1,74 @@
+package mixer
+
+import (
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// send has the host send a message that is dated so long from now.
+func (s *show) send(data string, date time.Duration) {
+	next, _, err := s.seats.Apply(room.Change{Op: room.SendMessage, By: room.Host, Message: data})
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	next.Date(&s.seats, s.now.Add(date))
+	s.seats = next
+	s.room.Seat(s.now, s.seats, int64(s.seats.Version))
+}
+
+// commitMessages commits what is due, and returns its messages, each with the time of its frame on the room clock.
+func (s *show) commitMessages() (got []string) {
+	s.cut()
+	for _, p := range s.pending {
+		for _, text := range regexp.MustCompile(`\{"type":"message".*?\}`).FindAll(p.Data, -1) {
+			var e media.Event
+			if err := json.Unmarshal(text, &e); err != nil {
+				s.t.Fatal(err)
+			}
+			at := s.head.CapturedAt(0).Add(time.Duration(e.Time * float64(time.Second)))
+			got = append(got, fmt.Sprint(e.Data, " ", at.Sub(opening).Round(time.Millisecond)))
+		}
+		s.head.Messaged = p.Messaged
+	}
+	s.commit()
+	return got
+}
+
+func TestAMessageIsInTheFeedOnceAtItsFrameWhoeverMixesIt(t *testing.T) {
+	s := started(t)
+	expect := func(want ...string) {
+		t.Helper()
+		if got := s.commitMessages(); !slices.Equal(got, want) {
+			t.Fatalf("the feed has the messages %q, want %q", got, want)
+		}
+	}
+	s.send("first", 0)
+	s.wait(300 * time.Millisecond)
+	s.send("second", 0)
+	s.wait(time.Second)
+	s.cut() // These parts die with their mixer.
+	s.takeOver()
+	expect("first 1.143s", "second 1.343s")
+
+	s.takeOver()
+	s.send("learned of late", -time.Minute)
+	s.send("from a clock that is ahead", time.Hour)
+	s.wait(time.Second)
+	s.cut()
+	s.refuse()
+	expect("learned of late 1.743s", "from a clock that is ahead 1.943s")
+
+	s.send("last", 0)
+	s.change(room.End, 0)
+	s.wait(3 * time.Second)
+	if expect("last 3.343s"); !s.head.Ended {
+		t.Error("the feed has not ended")
+	}
+}
