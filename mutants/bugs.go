@@ -96,8 +96,8 @@ var mutants = []mutant{
 		// The mixer plays the first 55% of every audio packet, and says so truthfully in the feed.
 		name: "short-audio", scenario: "plain.yaml", breaks: "mix_complete",
 		file: "internal/media/synthetic/engine.go",
-		old:  "PCM: expand(payload)",
-		new:  "PCM: expand(payload[:len(payload)*55/100])",
+		old:  "len(payload)), payload)",
+		new:  "len(payload)), payload[:len(payload)*55/100])",
 	},
 	{
 		// A mixer tells the relays that it has disposed of the sound that it left out, and saves none of it.
