@@ -11,4 +11,9 @@ Admission could only keep u lower, and at a half it would refuse almost half of 
 **Attempts.** B can be made smaller where it comes from refused parts. [Six changes](../simulation.md) to the order of reads and checks left 3 to 11 seeds of 400 failing, where 9 had.
 [Telling the publisher of a kick at once](a-slow-ledger-had-a-backlog-cut-again.md) is kept, and left only the feeds of starved mixers.
 
+**To skip after all.** Since the speakers' tracks keep time that the feed lacks, a skip no longer loses speech, so it was tried: one line in `Room.adrift`, which gave up input that was over 10 s behind.
+The test's feed was then live after 1.25 s, not 20. But its recording lacked 18 of the 20 s, and there were such holes in the recordings in the tests of a successor's backlog, however idle the mixer.
+`mix_complete` asks for an outage of 20 s to be in the recording, and a replay that has to be mended by hand is worse than ten more seconds behind. It was not kept.
+To skip only on a mixer that is over a third busy would spare the idle ones, and break that clause in just the cells that are full.
+
 **Test.** `TestAFeedWhoseBacklogIsRefusedIsSoonLiveAgain` in internal/mixer, expected to fail.
