@@ -21,6 +21,9 @@ const (
 	// that within lostTimeout and try another edge.
 	fetchTimeout = 1500 * time.Millisecond
 	lostTimeout  = 150 * time.Millisecond
+	// slowFactor is how many times longer a fetch may wait while others succeed. The stores are then only
+	// behind, and would do the work of an abandoned fetch all the same, and again for the next viewer.
+	slowFactor = 3
 	// maxColdReads bounds the store reads in flight for replays. A live part is fetched once for
 	// all its viewers, but every request for an old one can be a miss.
 	maxColdReads = 64
@@ -83,10 +86,15 @@ func (c *cache) Load(ctx context.Context, ref feed.Ref) ([]byte, error) {
 }
 
 func (c *cache) load(ctx context.Context, ref feed.Ref, timeout time.Duration) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, slowFactor*timeout)
 	defer cancel()
 
 	before := c.fetched.Load()
+	defer time.AfterFunc(timeout, func() {
+		if c.fetched.Load() == before {
+			cancel()
+		}
+	}).Stop()
 	data, err := c.fetch(ctx, ref)
 	if err != nil {
 		c.lost.Store(ctx.Err() != nil && c.fetched.Load() == before)
