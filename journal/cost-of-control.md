@@ -79,6 +79,30 @@ One run each, on a shared EPYC, in the order in which they were built. Only the 
 | A commit, p50 and p99, ms | 110, 583; 46, 109 | 70, 153; 42, 97 |
 | A seat change, p50 and p99, ms | 164, 643; 36, 255 | 32, 132; 22, 140 |
 
+## Against 3298f5c
+
+The group of `main.yaml` with 100 rooms and 300 viewers, no faults, and all 16 nodes and the lab on six cores of a shared EPYC. The builds ran alternately, with seeds 101 to 103, and all runs passed.
+The newer one, d8ba4134, also has other changes. At this size most of the cost is fixed, so these ratios are not those of a full cell, which was not measured.
+
+| | 3298f5c | d8ba4134 |
+|---|---|---|
+| Control, cores | 0.88, 0.83, 0.89 | 0.61, 0.66, 0.63 |
+| Stores, cores | 0.47, 0.37, 0.48 | 0.34, 0.35, 0.40 |
+| Entries in the log, over the whole run | 5,883, 6,819, 6,274 | 2,739, 2,642, 2,669 |
+| A seat change, p99, ms | 262, 121, 142 | 121, 237, 213 |
+| Control with one room, cores; one run | 0.65 | 0.35 |
+
+So control takes 0.73 of what it did, where the aim was 0.34, and the stores 0.83, where it was 0.67.
+
+`BenchmarkPause` shows whether a silent leader is noticed as soon. The medians agree. The worst trial was longer in both sittings, and we did not find out whether that is more than chance.
+
+| trials | bb0b5e4: median, p90, worst, ms | now |
+|---|---|---|
+| 24 | 292, 339, 369 | 283, 386, 565 |
+| 56 | 279, 356, 413 | 296, 360, 485 |
+
+In the rehearsal's one trial each, the latest part at the leader's death was 534 ms late before, and 945 now.
+
 ## Wrong guesses
 
 - That the proposals were most of the cost. The first build made 43% fewer, and saved 10%.
@@ -90,3 +114,4 @@ One run each, on a shared EPYC, in the order in which they were built. Only the 
 
 At 4,000 rooms the leader spends 24% on applying, and 28% on answering, mostly the edges' reads of heads. Both are etcd's own B-tree, protobuf and allocations, for each key.
 Only [one record for each pack](cells-or-records.md) would remove those, at the price that it states. In a small cell, signaling's pings are 5%, and heartbeats 3%. Fewer of either would notice failures later.
+So would fewer of Raft's heartbeats, whose streams are a quarter of an idle cell's profile. A store still pays a new file and two syncs for each pack.
