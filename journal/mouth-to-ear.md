@@ -6,6 +6,8 @@ Lost audio is [repaired by RED](stock-repair.md). The code is `internal/relay/pl
 
 On 5% links that keeps the promise, with **220 to 285 ms** at p99 in rooms of two and nine, and at most 0.5% concealed. Glass to glass [misses its target](#what-is-missed).
 
+Since then video [passes holes](holes.md), which meets the target, and audio waits to within 20 ms of it.
+
 ## The problem
 
 Chromium had been heard about 570 ms late in a real room and 300 in a synthetic one, and nobody knew why. `getStats` does not give a delay from end to end, so we first

@@ -4,6 +4,8 @@
 to that feedback. A frame that has no time left for a retransmission gets `flexfec-03` too, unless it was overdue when its slot opened. Audio has RED, as deep as the listener's loss calls for.
 A room with a browser in it has a tick of at most 20 ms. The code is `acks.go`, `fec.go`, `audio.go` and `budget.go` in `internal/relay`.
 
+Since then a packet that the uplink has delayed [gets copies in place of FEC](holes.md).
+
 ## The problem
 
 On links that lose 5%, Chromium's video was frozen for 8 to 16 s of each minute, and our budget refused a fifth of its NACKs. libwebrtc's source shows why:

@@ -33,9 +33,9 @@ In the model (`uplink_test.go`, 20 seeds each), a sender of 1.8 Mbit/s that only
 
 | the queue | speech that is lost or queued for over 250 ms: median, worst | with 5% loss and jitter |
 |---|---|---|
-| 1 s | 0.96, 1.46 s | 0.88, 1.26 s |
-| 200 ms | 0.14, 0.20 s | 0.08, 0.22 s |
-| 30 ms | 0.74, 1.16 s | 0.70, 0.98 s |
+| 1 s | 0.96, 1.46 s | 0.88, 1.48 s |
+| 200 ms | 0.14, 0.20 s | 0.10, 0.20 s |
+| 30 ms | 0.72, 1.16 s | 0.86, 1.26 s |
 
 With its downlink cut for 6 s, a Chromium sent 3 or 4 frames in every half second, as it did before the cut.
 

@@ -17,6 +17,8 @@ const (
 	// A full link is given this share of its capacity, and less while it has a queue, so that this drains in drainTime.
 	fullShare = 0.85
 	drainTime = 500 * time.Millisecond
+	// One that drops packets before it shows a queue is given less, since it cannot absorb a large frame.
+	shallowShare = 0.65
 	// A link that delivers under idleShare of its capacity has no queue of ours. Nor has one that does not drain in longestDrain.
 	idleShare, longestDrain = 0.75, 4 * time.Second
 	// A first sign of a queue of over longestQueue may be a step of the sender's clock.
@@ -25,8 +27,9 @@ const (
 	queueProof, queueSamples = Window / 2, 3
 	// reactionTime is how long a sender may take to obey a limit that has reached it.
 	reactionTime = 100 * time.Millisecond
-	// Loss is measured over at least lossSamples packets. It is congestion if it is excessLoss above the random loss.
-	lossSamples, excessLoss = 48, 0.17
+	// Loss is measured over at least lossSamples packets.
+	// No run of random losses takes plainLoss of them, unless it is long enough to count as an interruption.
+	lossSamples, plainLoss = 24, 0.55
 )
 
 // An Uplink works out, at the receiving end, how much video a speaker's link carries without delaying their audio. The sender
@@ -48,6 +51,7 @@ type Uplink struct {
 	step       step
 	audio      float64 // the rate to reserve for audio and RTCP
 	usual      float64 // the moving average of the whole rate, while there is no congestion
+	excess     float64 // packets that were lost beyond the random loss, in the spans since the last that had none
 	randomLoss float64
 	lossSpan   step
 	heard      clock.Time
@@ -58,7 +62,7 @@ type step struct {
 	start          clock.Time
 	audio, video   int64 // bytes
 	expected, lost int64 // the sender's totals at the start
-	interrupted    bool  // nothing arrived for a Window
+	interrupted    bool  // nothing arrived for half a Window
 }
 
 // Limit returns the bitrate that the sender's video may have.
@@ -78,10 +82,10 @@ func (u *Uplink) Congested() bool { return u.congested }
 // Count takes a packet that does not say when it left.
 func (u *Uplink) Count(now clock.Time, size int, video bool) {
 	if !u.Started() {
-		u.limit, u.randomLoss, u.step.start, u.lossSpan.start = startLimit, maxRandomLoss/2, now, now
+		u.limit, u.randomLoss, u.step.start, u.lossSpan.start = startLimit, maxRandomLoss/4, now, now
 	}
 	for _, s := range [...]*step{&u.step, &u.lossSpan} {
-		if s.interrupted = s.interrupted || now.Sub(max(u.heard, s.start)) > Window; video {
+		if s.interrupted = s.interrupted || now.Sub(max(u.heard, s.start)) > Window/2; video {
 			s.video += int64(size)
 		} else {
 			s.audio += int64(size)
@@ -177,15 +181,19 @@ func (u *Uplink) Update(now clock.Time, expected, lost int64, rtt time.Duration)
 	}
 	if s := &u.lossSpan; now.Sub(s.start) >= Window && expected-s.expected >= lossSamples {
 		if !s.interrupted && !u.congested {
-			u.judgeLoss(now, float64(lost-s.lost)/float64(expected-s.expected), bitrate(s.audio+s.video, now.Sub(s.start)))
+			packets := float64(expected - s.expected)
+			u.judgeLoss(now, packets, float64(lost-s.lost)/packets, bitrate(s.audio+s.video, now.Sub(s.start)))
 		}
 		*s = step{start: now, expected: expected, lost: lost}
 	}
 	// A step lasts until the one before it has had time to show a queue.
 	if s := &u.step; now.Sub(s.start) >= Window+rtt {
-		if elapsed := now.Sub(s.start); !s.interrupted && !u.congested {
+		elapsed := now.Sub(s.start)
+		if !s.interrupted && !u.congested {
 			u.reserveAudio(bitrate(s.audio, elapsed))
 			u.usual += (bitrate(s.audio+s.video, elapsed) - u.usual) / 2
+		}
+		if !u.congested && s.audio+s.video > 0 {
 			u.grow(now, bitrate(s.video, elapsed))
 		}
 		*s = step{start: now}
@@ -201,17 +209,23 @@ func (u *Uplink) reserveAudio(rate float64) {
 	u.audio = max(u.audio, rate)
 }
 
-// judgeLoss finds a bottleneck whose queue is too short to show as delay.
-func (u *Uplink) judgeLoss(now clock.Time, loss, delivered float64) {
-	if loss > u.randomLoss+excessLoss {
+// judgeLoss finds a bottleneck whose queue is too short to show as delay, as a lossDetector does. One span alone is seldom enough,
+// since a radio loses packets in runs.
+func (u *Uplink) judgeLoss(now clock.Time, packets, loss, delivered float64) {
+	excess, before := packets*(loss-u.randomLoss-lossMargin), u.excess
+	if u.excess += excess; excess <= 0 {
+		u.excess = 0
+	}
+	if loss > plainLoss || before > 0 && u.excess > minExcess+excessPerLoss*u.randomLoss/2 {
+		u.excess = min(u.excess, 1)
 		u.before = u.limit
 		u.noteCapacity(delivered / (1 - u.randomLoss))
-		u.cut(fullShare)
+		u.cut(shallowShare)
 		u.growAt = now.Add(probeInterval << u.failures)
 	}
 	// What is lost while the limit tries the capacity may be the bottleneck's doing.
 	if u.capacity == 0 || u.limit+u.audio < u.capacity {
-		u.randomLoss += (max(0, min(loss, maxRandomLoss)) - u.randomLoss) / 4
+		u.randomLoss += (max(0, min(loss, maxRandomLoss)) - u.randomLoss) / 16
 	}
 }
 

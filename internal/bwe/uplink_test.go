@@ -24,6 +24,7 @@ type uplinkModel struct {
 	depth, extra time.Duration
 	jitter       time.Duration
 	loss         float64
+	run3, losing bool // losses come in runs of three, and one has begun
 
 	free           clock.Time
 	obeyed         float64
@@ -51,7 +52,11 @@ func (m *uplinkModel) send(size int, video bool) {
 	if !video && queue > min(m.depth, 250*time.Millisecond) {
 		m.lateSpeech += 20 * time.Millisecond
 	}
-	if queue > m.depth || m.random.Float64() < m.loss {
+	chance := m.loss
+	if m.run3 {
+		chance = map[bool]float64{true: 2.0 / 3, false: m.loss / 3}[m.losing]
+	}
+	if m.losing = m.random.Float64() < chance; m.losing || queue > m.depth {
 		m.after(queue+oneWay, func() { m.gap++ })
 		return
 	}
@@ -112,6 +117,24 @@ func TestAnUplinkWithRoomReachesItsFullRateAndKeepsIt(t *testing.T) {
 				t.Errorf("seed %d, loss %v: the video has %.0f bit/s", seed, loss, video)
 			}
 		}
+	}
+}
+
+func TestRunsOfLossAreNotTakenForAFullUplink(t *testing.T) {
+	cuts := 0
+	for seed := range uint64(20) {
+		m := newUplinkModel(seed)
+		m.loss, m.run3, m.jitter = 0.05, true, 20*time.Millisecond
+		m.run(3 * time.Second)
+		for range 600 {
+			before := m.Limit()
+			if m.run(100 * time.Millisecond); m.Limit() < before {
+				cuts++
+			}
+		}
+	}
+	if t.Logf("%d cuts in 20 minutes", cuts); cuts > 4 {
+		t.Fail()
 	}
 }
 

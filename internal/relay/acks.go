@@ -20,8 +20,8 @@ const (
 	// gets. So the first doubtedOpening count as lost unless they are acknowledged, even if only the feedback was lost.
 	openingBurst, doubtedOpening = minQuota, 2
 	// The margin grows by an RTT over marginGrowth whenever a packet that counted as lost turns out to have arrived,
-	// and shrinks by itself over marginDecay with each feedback message. It settles where about one in 20 messages has such a packet.
-	marginGrowth, marginDecay = 16, 32
+	// and shrinks by itself over marginDecay with each feedback message. It settles where about one in ten messages has such a packet.
+	marginGrowth, marginDecay = 16, 12
 	// The margin starts at an RTT over firstMargin. Without one, much of the burst with which the slots open would count as lost.
 	firstMargin = 4
 )
@@ -139,25 +139,29 @@ func (c *conn) receiveAcks(now clock.Time, f rtc.TransportFeedback) {
 
 // judge settles the fate of the packet l.judged, which has had time to arrive.
 func (c *conn) judge(now clock.Time, l *sendLog, e *logEntry) {
-	// The copies of a retransmission follow each other, and either will do.
-	twin := l.entry(l.judged + 1)
-	if l.judged+1 == l.next || e.slot < 0 || twin.slot != e.slot || twin.seq != e.seq {
-		twin = nil
-	}
 	if e.status == acknowledged {
-		if twin != nil {
-			twin.slot = -1
-		}
 		return
 	}
 	e.status = lost
-	if e.slot < 0 || twin != nil || e.firstSentAt.age(now) > rtc.Patience {
+	if e.slot < 0 || e.firstSentAt.age(now) > rtc.Patience || l.copyArrived(now) {
 		return
 	}
-	// The packet may have been sent again since, in answer to a NACK.
+	// The packet may have been sent again since, as a further copy or in answer to a NACK.
 	if sent := c.downlink.videos[e.slot].find(e.seq); sent != nil && sent.transportSeq == uint16(l.judged) {
 		c.plan(request{at: now, ssrc: rtc.SlotSSRC(int(e.slot), rtc.Video), seq: e.seq, final: true}, rtc.Video)
 	}
+}
+
+// copyArrived reports whether an earlier copy of the packet l.judged has been acknowledged.
+func (l *sendLog) copyArrived(now clock.Time) bool {
+	e := l.entry(l.judged)
+	reach := min(e.firstSentAt.age(now), e.sentAt.age(now)+copies*(copySpacing+stockTick))
+	for seq := l.judged - 1; l.holds(seq) && l.entry(seq).sentAt.age(now) <= reach; seq-- {
+		if twin := l.entry(seq); twin.slot == e.slot && twin.seq == e.seq && twin.status == acknowledged {
+			return true
+		}
+	}
+	return false
 }
 
 // leaveToFeedback reports whether a NACK of video needs no answer, because feedback has acknowledged the packet or

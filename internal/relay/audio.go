@@ -72,7 +72,7 @@ func (s *audioSlot) forward(now clock.Time, from *stream, p *trunk.Packet) (rtc.
 	if h.Seq > s.newest {
 		s.newest, s.skew = h.Seq, h.Time-onRoomClock
 	}
-	s.note(now, h.Seq, p)
+	s.note(now, h.Seq, len(p.Payload))
 	return h, h.Seq >= s.first
 }
 
@@ -105,7 +105,7 @@ func (s *audioSlot) forwardLate(now clock.Time, from *stream, p *trunk.Packet) (
 	if s.sourceOf(h.Seq) != s.former {
 		return h, false
 	}
-	s.note(now, h.Seq, p)
+	s.note(now, h.Seq, len(p.Payload))
 	return h, true
 }
 

@@ -7,12 +7,12 @@ import (
 )
 
 const (
-	// A listener's repair may add these shares to the bytes of their media. The second copy of a retransmission is
+	// A listener's repair may add these shares to the bytes of their media. The last copy of a retransmission is
 	// given up first, and then FEC, which keeps a good link within the promised overhead of 0.5. Audio stops last.
-	secondCopyShare = 1.0 / 3
-	fecShare        = 0.45
-	videoShare      = 2.0 / 3
-	audioShare      = 1.0
+	lastCopyShare = 1.0 / 3
+	fecShare      = 0.45
+	videoShare    = 2.0 / 3
+	audioShare    = 1.0
 
 	// budgetMemory is the time constant with which a budget forgets. After a quiet spell it allows a burst of
 	// retransmissions that covers all the video which is still worth repairing.

@@ -21,6 +21,8 @@ const (
 	ridExtension    = 10
 	firstCameraSSRC = 1000
 	cameraInterval  = 33 * ms
+	// longestRepair is the age at which the uplink's second round of repair may still be under way.
+	longestRepair = 450 * ms
 )
 
 // An encoding is one layer of a camera.
@@ -195,10 +197,12 @@ func (cam *camera) receiveKeyframeRequest(ssrc uint32) {
 
 // shown returns the frames of the first seat that a listener has got on their present connection. It fails the test unless
 // they have no gap in their numbers, all decode, and run forward. Those that may still be on their way are left out.
+// A mute leaves the holes of that moment unfilled, so the frames from the first of them up to the mute are left out too.
 func (g *guest) shown() (frames []mark) {
 	c := g.cell
 	c.Helper()
 	packets := slices.SortedFunc(slices.Values(g.active.got[rtc.Video]), func(a, b rtc.Packet) int { return int(a.Seq - b.Seq) })
+	var cutShort clock.Time // by a mute
 	for i, p := range packets {
 		m := readMark(p.Payload)
 		if i == 0 {
@@ -209,10 +213,17 @@ func (g *guest) shown() (frames []mark) {
 		if p.Seq != packets[i-1].Seq+1 && g.down != clean && c.now.Sub(last.Captured) < rtc.Patience {
 			break
 		}
+		j, _ := slices.BinarySearch(c.mutes, m.Captured)
+		if p.Seq != packets[i-1].Seq+1 && j < len(c.mutes) && c.mutes[j].Sub(last.Captured) < longestRepair {
+			cutShort = c.mutes[j]
+		}
+		if m.Captured <= cutShort {
+			continue
+		}
 		continues := m.Height == last.Height && m.Frame == last.Frame && m.Part == last.Part+1
 		// A slot that is muted or suspended stops at once, even within a frame.
 		ended := last.Part == last.Parts-1 || m.Captured.Sub(last.Captured) > videoPause
-		opens := m.Part == 0 && ended && (m.Key || m.Height == last.Height && m.Frame == last.Frame+1)
+		opens := m.Part == 0 && ended && (m.Key || last.Captured > cutShort && m.Height == last.Height && m.Frame == last.Frame+1)
 		forward := m.Captured >= last.Captured && int32(p.Time-packets[i-1].Time) > 0
 		if p.Seq != packets[i-1].Seq+1 || !continues && (!opens || !forward) {
 			c.Fatalf("packet %d is %+v, after packet %d, which is %+v", p.Seq, m, packets[i-1].Seq, last)

@@ -42,6 +42,7 @@ type cell struct {
 	offer  func() *rtc.Offer // of each new connection
 	stock  bool              // new guests repair loss as browsers do
 	seats  room.Seats
+	mutes  []clock.Time
 	relays [2]*testRelay
 	guests []*guest
 	lead   int  // which relay is the primary
@@ -91,7 +92,9 @@ func (c *cell) change(op room.Op, who room.Speaker) room.Event {
 	if err != nil {
 		c.Fatal(err)
 	}
-	c.seats = seats
+	if c.seats = seats; op == room.Mute {
+		c.mutes = append(c.mutes, c.now)
+	}
 	c.announce()
 	return event
 }
@@ -251,6 +254,8 @@ type wire struct {
 	loss          float64
 	kbps          int // behind a queue of 200 ms
 	free          clock.Time
+	run           float64 // the mean length of a run of losses, if that is over 1
+	losing        bool
 }
 
 var (
@@ -260,7 +265,13 @@ var (
 
 func (w *wire) carry(c *cell, data []byte, arrive func([]byte)) {
 	queue := max(0, w.free.Sub(c.now))
-	if c.random.Float64() < w.loss || queue > 200*ms {
+	chance := w.loss
+	if w.run > 1 && w.losing {
+		chance = 1 - 1/w.run
+	} else if w.run > 1 {
+		chance = w.loss / w.run / (1 - w.loss)
+	}
+	if w.losing = c.random.Float64() < chance; w.losing || queue > 200*ms {
 		return
 	}
 	if w.kbps > 0 {
@@ -342,6 +353,7 @@ type end struct {
 	receivers   [room.Slots * rtc.Kinds]*rtc.Receiver
 	got         [room.Slots * rtc.Kinds][]rtc.Packet
 	stock       *stockEnd
+	withheld    func(rtc.Header) bool // by SSRC and Seq, unless it is nil
 }
 
 // join seats a new guest, connected to both relays and sending to the primary.
@@ -410,6 +422,12 @@ func (e *end) send(data []byte) {
 	})
 }
 
+func (e *end) transmit(key rtc.Header) {
+	if e.withheld == nil || !e.withheld(key) {
+		e.send(e.sent[key])
+	}
+}
+
 func (e *end) sendRTCP(b []byte) {
 	if len(b) > 0 && !e.guest.noRTCP {
 		e.send(e.cipher.SealRTCP(nil, b))
@@ -471,7 +489,7 @@ func (g *guest) sendFrame(kind rtc.Kind, nal uint8, size int) {
 		if !s.Video && g.dater != nil {
 			e.sent[key] = g.dater.seal(e, h, payload)
 		}
-		e.send(e.sent[key])
+		e.transmit(key)
 		e.seq[kind]++
 		if s.Video && g.protected {
 			e.protect(h, payload, h.Marker || s.Part%2 == 1)
@@ -557,9 +575,11 @@ func (e *end) receiveFeedback(data []byte) {
 			g.camera.receiveNACK(e, m)
 		case m.Type == rtc.Nack:
 			key := rtc.Header{SSRC: m.SSRC, Seq: e.seq[m.SSRC-rtc.AudioSSRC].Widen(m.Seq)}
-			if packet := e.sent[key]; packet != nil && (e.stock == nil || e.stock.mayRetransmit(key)) {
-				e.send(packet)
+			if e.sent[key] != nil && (e.stock == nil || e.stock.mayRetransmit(key)) {
+				e.transmit(key)
 			}
+		case m.Type == rtc.ReceiverReport && m.SSRC == rtc.VideoSSRC && e.stock != nil:
+			e.stock.videoEchoed = m.Reception.LastReport != 0
 		case m.Type == rtc.SenderReport && m.SSRC == rtc.SlotSSRC(0, rtc.Audio):
 			r, _ := e.receiver(m.SSRC)
 			r.NoteReport(g.cell.now, m)

@@ -40,6 +40,7 @@ type layer struct {
 	stream *stream
 	id     trunk.Layer
 	chain  chain
+	reach  reach
 	demand keyframeDemand
 	meter  meter
 
@@ -61,8 +62,7 @@ type keyframe struct {
 	from    packetlog.Position // no packet that is needed to decode from this frame on lies earlier in the history
 }
 
-// A chain is the frames that can be decoded from what we hold. Listeners get
-// only those, so every gap that they see is one that we can fill.
+// A chain is the frames that can be decoded from what we hold.
 type chain struct {
 	open    bool       // a keyframe has come
 	start   int64      // no packet is missing from here
@@ -90,6 +90,7 @@ func (l *layer) add(now clock.Time, p *trunk.Packet) bool {
 		l.meter.count(now, len(p.Payload)+wireOverhead)
 	}
 	if p.Key {
+		l.reach.barred = l.reach.barred || wrapped(p)
 		if len(l.keyframes) == maxKeyframes {
 			l.keyframes = slices.Delete(l.keyframes, 0, 1)
 		}

@@ -63,7 +63,7 @@ func TestOpeningSlotsLeaveBudgetForRetransmissions(t *testing.T) {
 	listener := c.join(lossy)
 	budget := &c.relays[primary].core.byUfrag[listener.ends[primary].credentials.Ufrag].downlink.repair.budget
 	for since := c.now; c.now.Sub(since) < 2*time.Second; c.run(ms) {
-		if !budget.allows(secondCopyShare) {
+		if !budget.allows(lastCopyShare) {
 			t.Fatalf("%v after the join, repair had added %.2f to the media, and second copies were withheld", c.now.Sub(since), budget.overhead())
 		}
 	}

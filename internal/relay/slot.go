@@ -5,7 +5,6 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/rtc"
-	"kiteline.dev/kiteline/internal/trunk"
 )
 
 // A numbering is the sequence numbers and timestamps of one slot's SSRC, which stay continuous whichever
@@ -20,9 +19,12 @@ type numbering struct {
 
 func millis(t clock.Time) uint16 { return uint16(t / clock.Time(time.Millisecond)) }
 
-func (n *numbering) note(now clock.Time, seq rtc.Seq, p *trunk.Packet) {
-	n.sentAt[uint(seq)%uint(len(n.sentAt))] = millis(now)
-	n.bytes += uint32(len(p.Payload))
+// note takes the first transmission of a packet with a payload of some size.
+func (n *numbering) note(now clock.Time, seq rtc.Seq, size int) {
+	if n.newest-seq < rtc.Seq(len(n.sentAt)) {
+		n.sentAt[uint(seq)%uint(len(n.sentAt))] = millis(now)
+	}
+	n.bytes += uint32(size)
 }
 
 // sentBy reports whether a packet had been sent by time t, as far as we can tell.

@@ -26,7 +26,9 @@ type Receiver struct {
 
 // NewReceiver returns a Receiver for the first stream that it is given.
 func NewReceiver(kind Kind, formats Formats) *Receiver {
-	return &Receiver{formats: formats, losses: newLosses(formats.Codec(kind))}
+	r := &Receiver{formats: formats, losses: newLosses(formats.Codec(kind))}
+	r.losses.bare = kind == Video && formats.FEC == 0
+	return r
 }
 
 // SSRC returns the stream's SSRC, or 0 before its first packet.

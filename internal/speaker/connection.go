@@ -299,7 +299,9 @@ func (c *connection) receiveMessages(now clock.Time, messages []byte) {
 				c.sendRTCP(c.senderReports(now))
 			}
 		case rtc.ReceiverReport:
-			c.uplink.learn(m.Reception)
+			if c.uplink.learn(m.Reception); c.stock != nil {
+				c.stock.noteReception(m.Reception)
+			}
 		case rtc.SenderReport:
 			c.noteReport(now, m)
 		}

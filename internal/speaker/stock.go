@@ -24,6 +24,7 @@ type stockState struct {
 	rtxSeq       rtc.Seq
 	history      [rtc.Kinds][]sentPacket
 	arrivals     rtc.Arrivals
+	knowsRTT     [rtc.Kinds]bool
 }
 
 type sentPacket struct {
@@ -50,12 +51,13 @@ func (st *stockState) number(h rtc.Header) rtc.Header {
 	return h
 }
 
-// retransmitStock answers a NACK with one copy, unless that packet was retransmitted within the last RTT.
+// retransmitStock answers a NACK with one copy, unless that packet was retransmitted within the last RTT. As in libwebrtc,
+// that is the RTT of the packet's own stream, which is unknown until a receiver report on that stream shows one.
 // Video goes as RTX, and audio as it went before.
 func (c *connection) retransmitStock(now clock.Time, kind rtc.Kind, seq rtc.Seq) {
 	st, l := c.stock, c.speaker.loop
 	kept := &st.history[kind][int(seq)%len(st.history[kind])]
-	if now.Sub(kept.retransmittedAt) < c.rtt {
+	if now.Sub(kept.retransmittedAt) < c.rtt && st.knowsRTT[kind] {
 		return
 	}
 	kept.retransmittedAt = now
@@ -68,6 +70,13 @@ func (c *connection) retransmitStock(now clock.Time, kind rtc.Kind, seq rtc.Seq)
 	}
 	c.sendRTP(h, payload)
 	c.speaker.up.Repair += len(payload)
+}
+
+// noteReception takes the relay's report on one of our streams.
+func (st *stockState) noteReception(r rtc.Reception) {
+	if kind := r.SSRC - rtc.AudioSSRC; kind < rtc.Kinds && r.LastReport != 0 {
+		st.knowsRTT[kind] = true
+	}
 }
 
 // trackOf returns the track that a sealed RTP datagram carries or repairs, or nil.

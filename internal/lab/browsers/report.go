@@ -36,6 +36,8 @@ type Listener struct {
 	MouthToEar       Delays `json:"mouth_to_ear"`
 	ConcealedPercent Figure `json:"concealed_percent"`
 	GlassToGlass     Delays `json:"glass_to_glass"`
+	// VoiceAheadMs is how much sooner speech is heard than the lips are seen, by the two medians.
+	VoiceAheadMs Figure `json:"voice_ahead_ms"`
 	// FrozenPerMinute and FPS are those of the worst picture.
 	FrozenPerMinute Figure `json:"frozen_s_per_minute"`
 	FPS             Figure `json:"fps"`
@@ -166,6 +168,7 @@ func (t *talk) listener(i int, pairs []pair, start, end reading) Listener {
 		l.FrozenPerMinute, l.FPS = max(l.FrozenPerMinute, v.FrozenPerMinute), min(l.FPS, v.FPS)
 	}
 	l.MouthToEar, l.GlassToGlass = summarize(audio, w), summarize(video, w)
+	l.VoiceAheadMs = l.GlassToGlass.P50 - l.MouthToEar.P50
 	return l
 }
 

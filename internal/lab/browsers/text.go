@@ -21,11 +21,12 @@ func (r *Report) WriteText(out io.Writer, stages bool) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	m := r.Machine
 	fmt.Fprintf(w, "%s, seed %d, cameras of %s. Times are in ms, and pairs are p50/p99.\n\n", r.Case, r.Seed, r.Camera)
-	row(w, "phase", "listener", "mouth to ear", "unheard %", "concealed %", "glass to glass", "frozen s/min", "least fps", "kbit/s")
+	row(w, "phase", "listener", "mouth to ear", "unheard %", "concealed %", "glass to glass", "voice ahead",
+		"frozen s/min", "least fps", "kbit/s down", "up")
 	for _, p := range r.Phases {
 		for _, l := range p.Listeners {
 			row(w, p.Name, l.Speaker, l.MouthToEar, l.MouthToEar.NeverPercent.text(2), l.ConcealedPercent.text(2),
-				l.GlassToGlass, l.FrozenPerMinute.text(1), l.FPS.text(1), l.Kbps)
+				l.GlassToGlass, l.VoiceAheadMs, l.FrozenPerMinute.text(1), l.FPS.text(1), l.Kbps, p.Senders[l.Speaker].Kbps)
 		}
 	}
 	fmt.Fprintln(w)

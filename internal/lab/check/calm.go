@@ -210,6 +210,10 @@ func (j *judgment) repair() {
 	up := traffic{Media: all.UplinkMedia, Repair: all.UplinkRepair}
 	down := traffic{Media: all.Media - up.Media, Repair: all.Repair - up.Repair}
 	j.report.RepairOverheadUp, j.report.RepairOverheadDown = rounded(up.overhead(), 4), rounded(down.overhead(), 4)
+	kbps := func(t traffic) float64 {
+		return rounded(8*float64(t.Media+t.Repair)/1000/max(1, j.report.Speakers*j.judged.Length().Seconds()), 0)
+	}
+	j.report.SpeakerKbpsUp, j.report.SpeakerKbpsDown = kbps(up), kbps(down)
 	j.report.ForwardedPackets = rounded(float64(all.Received)/j.judged.Length().Seconds(), 0)
 	if feed.Profile(j.run.Scenario.Profile) != feed.Standard {
 		return

@@ -125,6 +125,7 @@ func figuresOf(r *report.Report) []*float64 {
 	figures := []*float64{
 		&r.SpeakerGapMax, &r.BehindLiveMax, &r.AnnounceGapMax, &r.HoldMax, &r.PlayerStallMax, &r.FeedDateSkewMax,
 		&r.RepairOverhead, &r.RepairOverheadGood, &r.RepairOverheadUp, &r.RepairOverheadDown, &r.LabLag,
+		&r.SpeakerKbpsUp, &r.SpeakerKbpsDown,
 	}
 	spreads := []*report.Spread{&r.SpeakerDelay.Audio, &r.SpeakerDelay.Video, &r.FirstPicture, &r.SeatChange, &r.JoinReach}
 	for i := range r.Groups {

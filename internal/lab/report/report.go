@@ -46,10 +46,13 @@ type Report struct {
 	JoinReach       Spread  `json:"join_reach_ms"`
 	FeedDateSkewMax float64 `json:"feed_date_skew_ms_max"`
 
-	RepairOverhead       float64 `json:"repair_overhead"`
-	RepairOverheadGood   float64 `json:"repair_overhead_good_links"`
-	RepairOverheadUp     float64 `json:"repair_overhead_uplinks"`
-	RepairOverheadDown   float64 `json:"repair_overhead_downlinks"`
+	RepairOverhead     float64 `json:"repair_overhead"`
+	RepairOverheadGood float64 `json:"repair_overhead_good_links"`
+	RepairOverheadUp   float64 `json:"repair_overhead_uplinks"`
+	RepairOverheadDown float64 `json:"repair_overhead_downlinks"`
+	// SpeakerKbpsUp and SpeakerKbpsDown are the mean speaker's payloads, with repair and padding and without headers.
+	SpeakerKbpsUp        float64 `json:"speaker_kbps_up"`
+	SpeakerKbpsDown      float64 `json:"speaker_kbps_down"`
 	KeyframeRequestsMax  int     `json:"keyframe_requests_per_speaker_max"`
 	SignalingRequestsMax int     `json:"signaling_requests_per_s_max"`
 	ForwardedPackets     float64 `json:"forwarded_packets_per_s"`

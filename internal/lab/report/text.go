@@ -56,6 +56,7 @@ func (r *Report) Figures() []Figure {
 		{"calm",
 			fmt.Sprintf("repair overhead %.3f (%.3f up, %.3f down, %.3f on good links), at most %d keyframe requests in 3 s and %d signaling requests in 1 s",
 				r.RepairOverhead, r.RepairOverheadUp, r.RepairOverheadDown, r.RepairOverheadGood, r.KeyframeRequestsMax, r.SignalingRequestsMax)},
+		{"bytes", fmt.Sprintf("a speaker sent %g kbit/s of payload and got %g", r.SpeakerKbpsUp, r.SpeakerKbpsDown)},
 		{"cores", strings.Join(cores, ", ")},
 		{"memory, MB", strings.Join(memory, ", ")},
 		{"the lab", fmt.Sprintf("sent %.3f%% of its frames, and lagged %g ms at p99", 100*r.LabSent, r.LabLag)},
