@@ -90,7 +90,7 @@ func (l *layer) add(now clock.Time, p *trunk.Packet) bool {
 		l.meter.count(now, len(p.Payload)+wireOverhead)
 	}
 	if p.Key {
-		l.reach.barred = true
+		l.reach.barred = l.reach.barred || wrapped(p)
 		if len(l.keyframes) == maxKeyframes {
 			l.keyframes = slices.Delete(l.keyframes, 0, 1)
 		}

@@ -29,8 +29,6 @@ type Formats struct {
 	// These are for the uplink only.
 	RED         uint8 // the payload type of redundant audio
 	FEC         uint8 // the payload type of FlexFEC for video
-	ULPFEC      uint8 // the payload type of ULPFEC for VP8, within VideoRED
-	VideoRED    VideoFormat
 	TransportCC uint8 // the header extension of transport-wide sequence numbers
 	SendTime    uint8 // the header extension abs-send-time, of a sender that takes a limit by REMB in place of transport-cc
 	AudioLevel  uint8 // the header extension of audio levels
@@ -70,7 +68,7 @@ func (f Formats) KindOf(payloadType uint8) (kind Kind, ok bool) {
 	switch agreed := payloadType != pcmuType; {
 	case payloadType == f.Media[Audio], agreed && payloadType == f.RED:
 		return Audio, true
-	case agreed && (payloadType == f.Media[Video] || payloadType == f.FEC), f.VideoRED.has(payloadType):
+	case agreed && (payloadType == f.Media[Video] || payloadType == f.FEC):
 		return Video, true
 	}
 	if _, ok = f.Camera.Find(payloadType); ok {

@@ -33,13 +33,9 @@ func FuzzPackets(f *testing.F) {
 	parity.Add(second, []byte("two"), 0)
 	f.Add(clearPacket(Header{Type: 98}, parity.Take()).raw, clearPacket(media, []byte("one")).raw,
 		clearPacket(Header{Seq: 4, SSRC: 1, Type: 97}, AppendRED(nil, 0, []byte("now"), REDBlock{[]byte("then"), 4})).raw)
-	frame := clearPacket(media, []byte{vp8Extended | vp8Start, hasPictureID, 1, 1})
-	f.Add(inRED(media, frame.Payload).raw, inRED(Header{Seq: 3, SSRC: 1, Type: 118}, ulpfecOf([]Packet{frame, frame})).raw, asRTX(inRED(second, frame.Payload)).raw)
-	formats := SpeakerFormats
-	formats.VideoRED, formats.ULPFEC, formats.Camera[VP8] = ulpfecFormats.VideoRED, ulpfecFormats.ULPFEC, ulpfecFormats.Camera[VP8]
 	f.Fuzz(func(t *testing.T, a, b, c []byte) {
 		var arrivals Arrivals
-		r, now, seen := NewReceiver(Video, formats), epoch, map[Seq]bool{}
+		r, now, seen := NewReceiver(Video, SpeakerFormats), epoch, map[Seq]bool{}
 		for _, raw := range [][]byte{a, b, c, b, a} {
 			if len(raw) < headerSize {
 				continue

@@ -17,7 +17,6 @@ type Receiver struct {
 	recovery *recovery // nil until the first FEC packet
 	// unwanted is one past the newest packet that the caller has discarded. Nothing before it is NACKed.
 	unwanted Seq
-	red      *videoRED // nil until the first video in RED
 
 	report   NTP // the newest sender report, and when it came
 	reportAt clock.Time
@@ -41,9 +40,9 @@ func (r *Receiver) SSRC() uint32 { return r.ssrc }
 func (r *Receiver) Receive(now clock.Time, p Packet, deliver func(Packet)) (repair bool) {
 	if r.formats.FEC != 0 && p.Type == r.formats.FEC {
 		if r.recovery == nil {
-			r.recovery = newFlexFECRecovery()
+			r.recovery = new(recovery)
 		}
-		r.recovery.addFlexFEC(p.Payload, r.formats.draftFEC, r.losses.newest)
+		r.recovery.addFEC(p.Payload, r.formats.draftFEC, r.losses.newest)
 		r.rebuild(now, deliver)
 		return true
 	}
@@ -52,14 +51,6 @@ func (r *Receiver) Receive(now clock.Time, p Packet, deliver func(Packet)) (repa
 		r.receiveRTX(now, p, deliver)
 		return true
 	}
-	if r.formats.VideoRED.has(p.Type) {
-		return r.receiveVideoRED(now, p, deliver)
-	}
-	return r.receiveMedia(now, p, deliver)
-}
-
-// receiveMedia takes a packet of the stream's own SSRC.
-func (r *Receiver) receiveMedia(now clock.Time, p Packet, deliver func(Packet)) (repair bool) {
 	if !r.losses.started {
 		r.ssrc = p.SSRC
 	}

@@ -46,9 +46,10 @@ func (o *Offer) chooseVideo(s section) error {
 		f.Media[Video] = agreed[VideoCodecs[first]].Type
 		f.NoVideoNACK = !s.has("rtcp-fb", fmt.Sprint(f.Media[Video], " nack")) && !s.has("rtcp-fb", "* nack")
 		f.FIR = s.has("rtcp-fb", fmt.Sprint(f.Media[Video], " ccm fir"))
-		// Chromium sizes its FEC by the counts in receiver reports, so it has to keep its own rate control.
+		if s.has("rtcp-fb", fmt.Sprint(f.Media[Video], " goog-remb")) {
+			f.SendTime = s.extensionID(sendTimeURI)
+		}
 		f.FEC, _ = s.findFormat("flexfec/90000")
-		f.chooseULPFEC(s)
 	} else {
 		fec, _ := s.findFormat("flexfec-03/90000")
 		f.SlotFEC = s.agree(f.SlotFEC, fec)
@@ -73,16 +74,6 @@ func cutParameterSets(parameters string) (rest string, units [][]byte) {
 		}
 	}
 	return strings.Join(others, ";"), units
-}
-
-// chooseULPFEC agrees on ULPFEC if the camera's section offers all that it needs. It gives way to FlexFEC.
-func (f *Formats) chooseULPFEC(s section) {
-	ulpfec, _ := s.findFormat("ulpfec/90000")
-	red, _ := s.findFormat("red/90000")
-	rtx, _ := s.findFormat("rtx/90000", fmt.Sprintf("apt=%d;", red))
-	if ulpfec != 0 && red != 0 && f.Camera.Has(VP8) && f.FEC == 0 {
-		f.ULPFEC, f.VideoRED = ulpfec, VideoFormat{red, rtx}
-	}
 }
 
 // findVideo returns a section's payload type for a video codec, or 0, and its parameters.
@@ -132,8 +123,7 @@ func (f Formats) listVideo(r role, first Codec, parameters *videoParameters) (fo
 		}
 	}
 	if r == uplink {
-		formats = append(formats, format{f.FEC, "flexfec/90000", "repair-window=200000"}, format{f.VideoRED.Type, "red/90000", ""},
-			format{f.VideoRED.RTX, "rtx/90000", fmt.Sprint("apt=", f.VideoRED.Type)}, format{f.ULPFEC, "ulpfec/90000", ""})
+		formats = append(formats, format{f.FEC, "flexfec/90000", "repair-window=200000"})
 	} else {
 		formats = append(formats, format{f.SlotFEC, "flexfec-03/90000", "repair-window=10000000"})
 	}

@@ -15,10 +15,6 @@ var VideoCodecs = [...]Codec{H264, VP8}
 // A VideoFormat is the payload types of one video codec and of its RTX. Each is 0 if it was not agreed.
 type VideoFormat struct{ Type, RTX uint8 }
 
-func (v VideoFormat) has(payloadType uint8) bool {
-	return payloadType != 0 && (payloadType == v.Type || payloadType == v.RTX)
-}
-
 // VideoFormats has a format for each video codec, for one direction of a connection.
 type VideoFormats [Codecs]VideoFormat
 
@@ -28,7 +24,7 @@ func (v *VideoFormats) Has(c Codec) bool { return v[c].Type != 0 }
 // Find returns the codec that a payload type carries, itself or as RTX.
 func (v *VideoFormats) Find(payloadType uint8) (_ Codec, ok bool) {
 	for _, c := range VideoCodecs {
-		if v[c].has(payloadType) {
+		if payloadType != 0 && (payloadType == v[c].Type || payloadType == v[c].RTX) {
 			return c, true
 		}
 	}
@@ -74,14 +70,12 @@ const (
 	vp8Extended  = 0x80
 	vp8Start     = 0x10
 	vp8Partition = 0x07
-	// These are the top bits of its second and third byte.
-	hasPictureID, longPictureID = 0x80, 0x80
 )
 
 // vp8DescriptorSize returns where the VP8 data begins in a payload that is not empty.
 // In a payload that is cut short, that may be past its end.
 func vp8DescriptorSize(payload []byte) int {
-	const hasTL0PICIDX, hasTIDOrKeyIndex = 0x40, 0x30
+	const hasPictureID, hasTL0PICIDX, hasTIDOrKeyIndex, longPictureID = 0x80, 0x40, 0x30, 0x80
 	if payload[0]&vp8Extended == 0 || len(payload) < 3 {
 		return 1 + int(payload[0]>>7)
 	}
@@ -98,17 +92,6 @@ func vp8DescriptorSize(payload []byte) int {
 		n++
 	}
 	return n
-}
-
-// vp8PictureID returns the low byte of the number that a VP8 payload gives its frame, if it gives one.
-func vp8PictureID(payload []byte) (id uint8, ok bool) {
-	if len(payload) < 4 || payload[0]&vp8Extended == 0 || payload[1]&hasPictureID == 0 {
-		return 0, false
-	}
-	if payload[2]&longPictureID != 0 {
-		return payload[3], true
-	}
-	return payload[2], true
 }
 
 // AppendPlainVP8 appends a VP8 payload to dst without the optional fields of its descriptor.

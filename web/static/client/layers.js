@@ -29,7 +29,7 @@ export function fitEncodings(encodings, track) {
     Object.assign(encoding, {
       active: track !== null && i < layers,
       scaleResolutionDownBy: scale,
-      // Relays forward every frame of a layer, and with temporal layers Chromium would protect only one frame in four.
+      // Relays forward every frame of a layer, so temporal layers would only cost quality.
       scalabilityMode: "L1T1",
       maxBitrate: Math.round(TOP.bitrate * Math.min(1, pixels / TOP.pixels) ** BITRATE_EXPONENT),
       maxFramerate: i === 0 && layers > 1 ? THUMBNAIL_FRAMERATE : TOP.framerate,
