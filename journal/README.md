@@ -35,7 +35,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 | 8 [Repair for stock clients](stock-repair.md) | retransmissions led by transport-cc, and FEC for late frames: p99 342 ms for 29% more bytes | FEC for every frame: 326 ms for 61%. Answering NACKs alone: 412 ms for 41% | `92874fd`, `a0591f1` |
 | 9 [The ledger at 20,000 rooms](cells-or-records.md) | cells of 4,000 rooms, with a key per room: 24% of the apply thread | one record and one compare for each pack: 9%, but it still grows with the rooms, and at 8,000 a third of the packs were sent again | `65e9957` |
 | 10 [Codec libraries](codec-libraries.md) | FFmpeg's, with x264: 0.08 cores to decode 720p High | OpenH264 and libvpx: 0.2 cores, and not the frame asked for. The encoders tie | `adb7988` |
-| 11 [Video for stock clients](holes.md) | forwarding past a hole: Chromium's p99 is 346 to 414 ms, at 720p for 2.0 Mbit/s up | whole frames with ULPFEC: 316 to 408 ms, for up to 3.7 Mbit/s, and five senders of twelve stuck at 360p | `LOSER` |
+| 11 [Video for stock clients](holes.md) | forwarding past a hole: Chromium's p99 is 346 to 414 ms, at 720p for 2.0 Mbit/s up | whole frames with ULPFEC: 316 to 408 ms, for up to 3.7 Mbit/s, and five senders of twelve stuck at 360p | `0ce0b58` |
 | 12 [Admission's slack](admission-by-measured-speed.md) | a share of the speed that each node measures with its rooms: it follows the build and the host | a fixed 62% of the benchmark: a fifth more rooms, and they were late under a starve | `aa99a31d` |
 
 ## Order and ownership

@@ -13,7 +13,7 @@ On links of 40 ms, 20 ms of jitter and 5% loss, Chromium showed video [442 to 63
 ## The two designs
 
 `kitelab browsers two`, on 8 cores of a quiet EPYC, beside two or three other such runs. Each cell has both listeners of three seeds, each with two keyframe settings that made no difference (below), but for the last row.
-The loser is `LOSER`. It has the same NACKs and copies, whole frames, and ULPFEC, for which Chromium must keep its own rate control.
+The loser is `0ce0b58`. It has the same NACKs and copies, whole frames, and ULPFEC, for which Chromium must keep its own rate control.
 
 | | past a hole | whole frames, with ULPFEC |
 |---|---|---|
