@@ -30,4 +30,4 @@ One edge, 60 standard rooms, 1,500 viewers, alternately, on a machine that was b
 | net/http alone | 0.45, 0.51 | 200 MB |
 | with the lane | 0.31, 0.33 | 150 MB |
 
-HTTP/2 and `HEAD` do not use the lane.
+`HEAD` does not use the lane, and [HTTP/2 has its own](edge-http2.md).

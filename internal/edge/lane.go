@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/connlimit"
+	"kiteline.dev/kiteline/internal/cork"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -47,14 +48,18 @@ func (l lane) serve(server *http.Server, conn *laneConn, r request) {
 	buffer := make([]byte, requestSize)
 	var vector [1 + len(answer{}.body)][]byte
 	var reply net.Buffers
-	slot := connlimit.SlotOf(conn)
+	slot, corked := connlimit.SlotOf(conn), cork.Beneath(conn)
+	send := func() error {
+		_, err := reply.WriteTo(conn.Conn)
+		return err
+	}
 	for plain := true; plain; {
 		a, now := l.hls.answer(context.Background(), r), time.Now()
 		head = appendHead(head[:0], &a, now)
 		reply = append(append(vector[:0], head), a.body[:]...)
 		_ = conn.SetDeadline(now.Add(connlimit.IdleTimeout)) // if it is closed, the write says so
 		slot.Progress(connlimit.Anonymous)
-		_, err := reply.WriteTo(conn.Conn)
+		err := corked.Batch(send)
 		if err == nil && len(conn.ahead) == 0 {
 			var n int
 			n, err = conn.Conn.Read(buffer)

@@ -19,6 +19,8 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/connlimit"
+	"kiteline.dev/kiteline/internal/cork"
+	"kiteline.dev/kiteline/internal/h2"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/member"
 	"kiteline.dev/kiteline/internal/shed"
@@ -55,6 +57,9 @@ func (n *Node) listen(ctx context.Context) error {
 			config, err := publicTLS(ctx, n.TLSCert, n.TLSKey)
 			if err != nil {
 				return err
+			}
+			if n.Role == ledger.Edge {
+				public = cork.Listener(public)
 			}
 			public = tls.NewListener(public, config)
 		}
@@ -94,6 +99,9 @@ func (n *Node) serve(ctx context.Context, l net.Listener, handler http.Handler) 
 			MaxReceiveBufferPerConnection: maxUnreadBody, MaxReceiveBufferPerStream: maxUnreadBody,
 		},
 		ErrorLog: log.New(serverLog{n.Log}, "", 0),
+	}
+	if n.Role == ledger.Edge { // It sends much, and takes no request that has a body.
+		h2.Configure(server)
 	}
 	go server.Serve(l) //nolint:errcheck // it ends only by Close
 	context.AfterFunc(ctx, func() { server.Close() })
