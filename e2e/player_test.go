@@ -20,6 +20,7 @@ type showing struct {
 	MostBehindMS float64
 	LongestHold  float64 // in ms, without a new frame on screen
 	Frames       int
+	Height       int
 	Seeks        int
 	Backward     int
 	Errors       []string

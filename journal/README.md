@@ -131,6 +131,9 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [A lane past net/http](edge-lane.md) takes a third off an edge's CPU.
 - [Clips, thumbnails, and an hour that opens at once](usable-recordings.md) come from the feed's index and its bundles.
 - [An indexed download](an-indexed-download.md) is made from sample tables in the feed's index pages.
+- [An edge's own HTTP/2](edge-http2.md) writes a part in one system call, and lets a slow client give one up.
+- [A room's two owners](edge-owners.md) are the only edges that read the ledger and the stores for it.
+- [Players adapt](adapting.md) to their link and leave a dead edge; and why video.js stalled.
 - [Our own player](our-own-player.md) gives every build a watch page that plays.
 
 ## Knowing that it works

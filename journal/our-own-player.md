@@ -17,9 +17,8 @@ Extensions. hls.js and Shaka remain in the tests, as the stock players that a fe
 | the browser's own HLS | It cannot change edge, and not every browser has it. It stays as the last resort. |
 | **our own player** | About 220 lines. |
 
-It is short because a feed has one rendition, needs no remuxing, and takes its times from its numbers. It replaces about 100 lines that
+It was short because a feed had one rendition, and it needs no remuxing, and takes its times from its numbers. It replaces about 100 lines that
 bent hls.js: to change edge, to retry [while the browser says that it is offline](watch-page-offline.md), to leave no segment out of a
 replay, and to resume without going backward. The page's tests of outages were kept as they were.
 
-It lacks a choice among renditions, and asks for a part only once a playlist lists it, which spends one round trip of the buffer.
-A ladder will need the first.
+It [now chooses among renditions](adapting.md), which has tripled its length.

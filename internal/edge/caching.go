@@ -6,8 +6,9 @@ import "net/http"
 // since some CDNs read nothing else, and keep an answer without one for an hour.
 const (
 	forever = "public, max-age=31536000, immutable"
-	// A blocked reload's URL names a moment, so its answer stays good for a while.
-	briefly = "public, max-age=6"
+	// A blocking reload's URL names a moment, so a crowd can share its answer. But video.js
+	// asks for one such URL until the playlist has grown, and stalls for as long as anyone keeps that.
+	briefly = "public, max-age=0, s-maxage=1"
 	never   = "no-cache, max-age=0"
 	// What is missing now may exist in a moment.
 	refusedForNow = "no-store, max-age=0"

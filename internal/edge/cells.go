@@ -38,7 +38,7 @@ type otherCells struct {
 	files *otter.Cache[string, answer]
 	// windows holds the first segment of the live playlist that was last fetched for each room.
 	windows   *otter.Cache[room.ID, uint64]
-	playlists latestFetches
+	playlists latestFetches[answer]
 	fetched   atomic.Int64
 }
 
@@ -169,28 +169,28 @@ func (c *otherCells) expire(path string, before time.Time) {
 	})
 }
 
-// latestFetches shares the fetches of playlists that must be current. A fetch that is under way may return a
-// playlist older than one that the viewer has just seen elsewhere, so all who come during it share the next.
-type latestFetches struct {
+// latestFetches shares the fetches of playlists or heads that must be current. A fetch that is under way may return
+// one older than one that the viewer has just seen elsewhere, so all who come during it share the next.
+type latestFetches[T any] struct {
 	mu   sync.Mutex
-	next map[string]*sharedFetch // has a key while a fetch is under way, and a value once somebody waits for the next
+	next map[string]*sharedFetch[T] // has a key while a fetch is under way, and a value once somebody waits for the next
 }
 
-type sharedFetch struct {
-	fetch  func() (answer, error) // of the first who waits for it
+type sharedFetch[T any] struct {
+	fetch  func() (T, error) // of the first who waits for it
 	done   chan struct{}
-	answer answer
+	answer T
 	err    error
 }
 
-func (l *latestFetches) get(path string, fetch func() (answer, error)) (answer, error) {
+func (l *latestFetches[T]) get(path string, fetch func() (T, error)) (T, error) {
 	l.mu.Lock()
 	f, running := l.next[path]
 	if f == nil {
 		if l.next == nil {
-			l.next = map[string]*sharedFetch{}
+			l.next = map[string]*sharedFetch[T]{}
 		}
-		f = &sharedFetch{fetch: fetch, done: make(chan struct{})}
+		f = &sharedFetch[T]{fetch: fetch, done: make(chan struct{})}
 		l.next[path] = f
 	}
 	l.mu.Unlock()
@@ -202,7 +202,7 @@ func (l *latestFetches) get(path string, fetch func() (answer, error)) (answer, 
 }
 
 // run fetches for as long as anybody is waiting.
-func (l *latestFetches) run(path string) {
+func (l *latestFetches[T]) run(path string) {
 	for {
 		l.mu.Lock()
 		f := l.next[path]

@@ -246,7 +246,7 @@ func TestAnotherCellsEdgeNeverDeniesASegmentThatWasAnnounced(t *testing.T) {
 // A fetch holds the way to the cell that its viewer found, which the directory may since have replaced.
 func TestViewersWhoKeepComingDoNotKeepAnOldUpstreamInUse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var l latestFetches
+		var l latestFetches[answer]
 		by := func(status int) func() (answer, error) {
 			return func() (answer, error) { time.Sleep(time.Second); return answer{status: status}, nil }
 		}

@@ -3,7 +3,8 @@
 // An edge announces only what it has read from the ledger, so only what is
 // committed, and it never answers with an older feed than another edge has
 // shown. It fetches a part once and renders a playlist once, however many wait
-// for them, and does nothing for a room that nobody watches. It keeps no state
+// for them, and does nothing for a room that nobody watches. Only a room's two
+// owners read the ledger and the stores for it (owners.go). An edge keeps no state
 // that matters, and its URLs name no viewer, so a CDN can stand in front (docs/viewers.md).
 //
 // It serves the feeds of the service's other cells too, from their edges (cells.go).
@@ -11,6 +12,7 @@ package edge
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -20,6 +22,7 @@ import (
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/bucket"
 	"kiteline.dev/kiteline/internal/store/catalog"
 	"kiteline.dev/kiteline/web"
@@ -39,6 +42,9 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	parts := newCache(config.CacheMB<<20, saved.Read)
 	feeds := &hls{name: n.Name, heads: newHeads(n.Ledger, catalog.New(parts.read), n.Clock.Now), cache: parts, cell: n.Mirror}
 	feeds.heads.leaderInReach = func() bool { return n.Ledger.Leader() != "" }
+	feeds.heads.owners = &owners{self: n.Name, cell: n.Mirror, client: n.Mesh.Multiplexed}
+	parts.owners = feeds.heads.owners
+	feeds.serveOwned(n.Mesh.Mux)
 	feeds.downloads = newDownloads(feeds, n.Mesh.HTTP.Transport)
 	feeds.others = newOtherCells(config.CacheMB<<20, n.Mesh.Multiplexed)
 	cellID := n.Stamp().Cell
@@ -90,7 +96,17 @@ func (s *hls) routes() http.Handler {
 		w.Header().Set("Access-Control-Max-Age", "86400")
 		w.WriteHeader(http.StatusNoContent)
 	})
-	web.Mount(mux, s.cell, func() ledger.Directory { return s.others.known.Load().directory })
+	pages := http.NewServeMux()
+	web.Mount(pages, s.cell, func() ledger.Directory { return s.others.known.Load().directory })
+	mux.Handle("GET /", pages)
+	mux.HandleFunc("GET /watch/{room}", func(w http.ResponseWriter, r *http.Request) {
+		// The browser then fetches the playlists together with the player's scripts, and not a round trip after them.
+		if id := room.ID(r.PathValue("room")); id.Valid() {
+			const preload = "</live/%s/%s>; rel=preload; as=fetch; crossorigin"
+			w.Header().Set("Link", fmt.Sprintf(preload+", "+preload, id, mainName, id, liveName))
+		}
+		pages.ServeHTTP(w, r)
+	})
 	return uncachedRefusals(mux)
 }
 
@@ -104,6 +120,7 @@ func (s *hls) register(metrics prometheus.Registerer) {
 		counter("kiteline_edge_served_bytes_total", "Bytes of playlists, parts and segments served.", s.servedBytes.Load),
 		counter("kiteline_edge_refused_total", "Requests answered with an error.", s.refused.Load),
 		counter("kiteline_edge_fetches_total", "Reads from the stores.", s.cache.fetched.Load),
+		counter("kiteline_edge_owner_fetches_total", "Requests to the edges that own a room.", s.heads.owners.asked.Load),
 		counter("kiteline_edge_upstream_fetches_total", "Requests to the edges of other cells.", s.others.fetched.Load),
 		counter("kiteline_edge_downloads_evicted_total", "Downloads that were ended to make room for a new one.", s.downloads.active.Evicted),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "kiteline_edge_blocked", Help: "Requests that wait for the next part."},

@@ -57,6 +57,8 @@ type heads struct {
 	now           func() clock.Time
 	leaderInReach func() bool
 	hurry         chan struct{}
+	owners        *owners
+	borrowed      latestFetches[*view]
 	lookups       *semaphore.Weighted // see maxLookups
 	// delays is how long after its last frame each part that was waited for came.
 	delays prometheus.Histogram
@@ -70,17 +72,20 @@ type heads struct {
 }
 
 type watched struct {
-	view     *view
-	catalog  feed.Ref      // where to look, if the last read found no head
-	changed  chan struct{} // closed, and replaced, when the waiters should look again
-	damaged  bool          // the last read found a head that cannot be decoded
-	waiters  int
-	wanted   bool // someone waits for the next read, due or not
-	lag      time.Duration
-	missed   bool // the next part was looked for too early
-	used     clock.Time
-	read     time.Time // when the last read began; the room clock would not do, as it may be set back
-	advanced clock.Time
+	id        room.ID
+	view      *view
+	catalog   feed.Ref      // where to look, if the last read found no head
+	changed   chan struct{} // closed, and replaced, when the waiters should look again
+	damaged   bool          // the last read found a head that cannot be decoded
+	waiters   int
+	borrowing bool // an owner has been asked for the next part
+	polled    bool // someone keeps asking for the playlist, without waiting, until the feed grows
+	wanted    bool // someone waits for the next read, due or not
+	lag       time.Duration
+	missed    bool // the next part was looked for too early
+	used      clock.Time
+	read      time.Time // when the last read began; the room clock would not do, as it may be set back
+	advanced  clock.Time
 }
 
 // lease returns for how much longer the view may be given to a new request.
@@ -119,6 +124,15 @@ func (h *heads) known(id room.ID) *view {
 	return nil
 }
 
+// keepFollowing has a room's next part looked for, though nobody waits for it.
+func (h *heads) keepFollowing(id room.ID) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if w := h.rooms[id]; w != nil {
+		w.polled, w.used = true, h.now()
+	}
+}
+
 // lease returns for how much longer a room's files may be served without another read.
 func (h *heads) lease(id room.ID) time.Duration {
 	h.mu.Lock()
@@ -128,6 +142,14 @@ func (h *heads) lease(id room.ID) time.Duration {
 
 // reread waits for the next read of a room's head. Callers go through fresh.
 func (h *heads) reread(ctx context.Context, id room.ID) (*view, error) {
+	if h.owners.lender(id) != nil {
+		if v := h.known(id); v != nil && v.Ended {
+			return v, nil
+		}
+		if v, err := h.borrowFresh(id); err == nil {
+			return v, nil
+		}
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.lost && h.rooms[id] == nil {
@@ -168,7 +190,7 @@ func (h *heads) recall(ctx context.Context, id room.ID, root feed.Ref, read time
 		return nil, errNoRoom
 	}
 	w := h.watch(id)
-	w.view, w.read = newView(head), read
+	w.view, w.read = newView(id, head), read
 	return w.view, nil
 }
 
@@ -215,7 +237,7 @@ func (h *heads) wait(ctx context.Context, done <-chan struct{}) error {
 func (h *heads) watch(id room.ID) *watched {
 	w := h.rooms[id]
 	if w == nil {
-		w = &watched{changed: make(chan struct{}), lag: firstLag}
+		w = &watched{id: id, changed: make(chan struct{}), lag: firstLag}
 		h.rooms[id] = w
 	}
 	w.used = h.now()
@@ -305,23 +327,33 @@ func (h *heads) read(ctx context.Context, ids []room.ID) (unread []room.ID) {
 
 // take gives a room what the ledger has said of it. That is only known to be as new as the question.
 func (h *heads) take(id room.ID, found ledger.Head, root feed.Ref, asked time.Time) {
-	w, now := h.rooms[id], h.now()
-	w.read, w.damaged = asked, found.Damaged
+	w := h.rooms[id]
 	switch {
 	case found.Deleted || found.Damaged:
-		w.view, w.catalog = nil, feed.Ref{}
+		w.view, w.catalog, w.read = nil, feed.Ref{}, asked
 	case found.Rev == 0:
-		w.view, w.catalog = nil, root
+		w.view, w.catalog, w.read = nil, root, asked
 	default:
-		if w.waiters > 0 && w.view != nil && found.Next > w.view.Next {
-			h.delays.Observe(now.Sub(found.CapturedAt(w.view.Next + 1)).Seconds())
-		}
-		w.advance(found.Head, now)
+		h.learn(w, found.Head, asked)
 	}
+	w.damaged = found.Damaged
 	if w.view == nil && !w.wanted {
 		delete(h.rooms, id)
 		w.wake()
 	}
+}
+
+// learn takes a head whose read began at some time. An owner's answer and a read of our own may overtake each other.
+func (h *heads) learn(w *watched, head feed.Head, read time.Time) {
+	now, grows := h.now(), w.view != nil && head.Next > w.view.Next
+	if ends := w.view != nil && head.Ended && !w.view.Ended; read.Before(w.read) && !grows && !ends {
+		return
+	}
+	if grows && w.waiters > 0 {
+		h.delays.Observe(now.Sub(head.CapturedAt(w.view.Next + 1)).Seconds())
+	}
+	w.read, w.damaged = read, false
+	w.advance(head, now)
 }
 
 // choose begins a read: it returns the rooms to read and the channel to close after.
@@ -330,8 +362,11 @@ func (h *heads) choose(alsoDue bool) (ids []room.ID, done chan struct{}) {
 	defer h.mu.Unlock()
 	now := h.now()
 	for id, w := range h.rooms {
-		switch {
-		case w.wanted, alsoDue && w.waiters > 0 && w.due(now):
+		switch due := alsoDue && !w.borrowing && w.followed(now) && w.due(now); {
+		case due && !w.wanted && w.view != nil && h.owners.lender(id) != nil:
+			w.borrowing = true
+			go h.borrowNext(id, w, w.view.Next)
+		case due, w.wanted:
 			ids, w.wanted = append(ids, id), false
 		case w.waiters == 0 && now.Sub(w.used) > forgetAfter:
 			delete(h.rooms, id)
@@ -339,6 +374,11 @@ func (h *heads) choose(alsoDue bool) (ids []room.ID, done chan struct{}) {
 	}
 	done, h.next = h.next, make(chan struct{})
 	return ids, done
+}
+
+// followed reports whether a viewer needs to hear of the next part.
+func (w *watched) followed(now clock.Time) bool {
+	return w.waiters > 0 || w.polled && now.Sub(w.used) < feed.SegmentDuration
 }
 
 // due reports whether the part after the view's last has probably been committed.
@@ -366,7 +406,7 @@ func (w *watched) advance(head feed.Head, now clock.Time) {
 	} else {
 		w.lag = max(w.lag-lagStep, 0)
 	}
-	w.view, w.missed, w.advanced = newView(head), false, now
+	w.view, w.missed, w.polled, w.advanced = newView(w.id, head), false, false, now
 	w.wake()
 }
 

@@ -81,6 +81,10 @@ func (s *hls) outcome(ctx context.Context, a answer, err error) answer {
 
 func (s *hls) refusal(err error) answer {
 	s.refused.Add(1)
+	return refusal(err)
+}
+
+func refusal(err error) answer {
 	a := newAnswer("text/plain; charset=utf-8", refusedForNow, []byte(err.Error()+"\n"))
 	switch {
 	case errors.Is(err, errNoRoom), errors.Is(err, errNoFile):
@@ -179,7 +183,7 @@ func (s *hls) initialization(ctx context.Context, id room.ID, f file) (answer, e
 	if err != nil {
 		return answer{}, err
 	}
-	data, err := s.cache.read(ctx, initOf(&v.Head, f.rendition))
+	data, err := s.cache.readLive(ctx, v.room, initOf(&v.Head, f.rendition))
 	return newAnswer(contentType(&v.Head, f.rendition), forever, data), err
 }
 
@@ -208,7 +212,7 @@ func (s *hls) stock(v *view, rendition int, enough <-chan time.Time) error {
 func (s *hls) fetchOpening(ctx context.Context, v *view, rendition int) error {
 	var fetches errgroup.Group
 	fetches.Go(func() error {
-		_, err := s.cache.read(ctx, initOf(&v.Head, rendition))
+		_, err := s.cache.readLive(ctx, v.room, initOf(&v.Head, rendition))
 		return err
 	})
 	for part := v.Next - min(v.Next, mostAhead); part+1 < v.Next; part++ {
@@ -243,6 +247,8 @@ func (s *hls) reload(ctx context.Context, id room.ID, rendition int, query strin
 		if v, err = s.block(ctx, id, part); err != nil {
 			return answer{}, err
 		}
+	} else if !v.Ended { // Between two segments, video.js asks for the last part that it has, until the playlist has grown.
+		s.heads.keepFollowing(id)
 	}
 	if !v.has(rendition) {
 		return answer{}, errNoFile
@@ -277,7 +283,7 @@ func (s *hls) part(ctx context.Context, v *view, rendition int, part feed.Part) 
 		if part.Segment()+window < v.Next.Segment() { // The live playlist no longer lists it.
 			return s.cache.readCold(ctx, ref)
 		}
-		return s.cache.read(ctx, ref)
+		return s.cache.readLive(ctx, v.room, ref)
 	}
 	ref, err := feed.Locate(&v.Head, part, read)
 	if err == nil {

@@ -55,7 +55,7 @@ func withOrigin(t *testing.T, test func(*origin)) {
 
 func (o *origin) save(data []byte) feed.Ref {
 	o.packs++
-	ref := feed.Ref{Pack: feed.PackID{Writer: 1, Seq: o.packs}, Size: uint32(len(data))}
+	ref := feed.Ref{Pack: feed.PackID{Writer: 1, Seq: o.packs}, Size: uint32(len(data)), CRC: feed.Checksum(data)}
 	o.saved.Store(ref, data)
 	return ref
 }
@@ -113,10 +113,13 @@ type reply struct {
 func (o *origin) routes() http.Handler { return o.start(nil).routes() }
 
 // start starts an edge that reaches other cells through a client.
-func (o *origin) start(mesh *http.Client) *hls {
+func (o *origin) start(mesh *http.Client) *hls { return o.startAs(nil, mesh) }
+
+func (o *origin) startAs(owners *owners, mesh *http.Client) *hls {
 	parts := newCache(1<<20, o.fetch)
 	s := &hls{heads: newHeads(o, catalog.New(parts.read), func() clock.Time { return clock.At(time.Now()) }), cache: parts, cell: o.cell}
 	s.downloads, s.others = newDownloads(s, nil), newOtherCells(1<<20, mesh)
+	s.heads.owners, parts.owners = owners, owners
 	go s.heads.follow(o.t.Context())
 	o.t.Cleanup(func() {
 		s.cache.saved.StopAllGoroutines()
@@ -531,6 +534,27 @@ func TestAClockThatIsSetBackLengthensNoLease(t *testing.T) {
 		back.Store(int64(time.Hour))
 		if time.Sleep(trustFor); h.known("r") != nil {
 			t.Error("the head is still used")
+		}
+	})
+}
+
+// When the playlist ends with a whole segment, video.js asks for that segment's last part, again and again.
+func TestAPlayerThatReloadsForAPartThatItHasSeesTheFeedGrow(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		far, _ := twoCells(o)
+		for _, s := range []*hls{o.start(nil), far} {
+			o.mix(4)
+			last := o.head.Next.Segment() - 1
+			reload := fmt.Sprintf("r/index.m3u8?_HLS_msn=%d&_HLS_part=1", last)
+			get(s, "r/index.m3u8")
+			if got := get(s, reload).Header().Get("Cache-Control"); !strings.Contains(got, "max-age=0,") {
+				t.Errorf("a browser is told %q", got)
+			}
+			o.mix(1)
+			get(s, reload)
+			time.Sleep(feed.SegmentDuration/feed.PartsPerSegment + pollTick) // for which another cell's edge keeps an answer
+			o.expect(get(s, reload), http.StatusOK, fmt.Sprintf(`URI="%d.0.m4s",INDEPENDENT`, last+1))
+			o.mix(1)
 		}
 	})
 }

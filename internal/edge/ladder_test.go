@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	m3u8 "github.com/bluenviron/gohlslib/v2/pkg/playlist"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
@@ -67,6 +68,7 @@ func TestTheMultivariantPlaylistHasEachRenditionAtThisEdgeAndAtAnother(t *testin
 			ledger.Node{Name: "b", URL: "https://b", State: ledger.Up}, ledger.Node{Name: "dead", URL: "https://dead", State: ledger.Down})
 		s := o.start(nil)
 		s.name = "a"
+		time.Sleep(time.Minute) // so that it says nothing of where to start
 		const (
 			small = variantTag + `BANDWIDTH=480000,AVERAGE-BANDWIDTH=440000,CODECS="avc1.64001e,mp4a.40.2",` +
 				"RESOLUTION=640x360,FRAME-RATE=30.000,CLOSED-CAPTIONS=NONE\n"
@@ -85,6 +87,23 @@ func TestTheMultivariantPlaylistHasEachRenditionAtThisEdgeAndAtAnother(t *testin
 			}
 			if err := new(m3u8.Multivariant).Unmarshal(body.Bytes()); err != nil {
 				t.Error(err)
+			}
+		}
+	})
+}
+
+func TestTheMultivariantPlaylistStartsEveryViewerEquallyFarBehind(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		o.ladder(8)
+		get := o.edge()
+		for _, tt := range []struct {
+			behind time.Duration
+			offset string
+		}{{100, "-2.20"}, {600, "-1.90"}, {800, "-1.70"}, {1400, "-1.60"}, {1600, ""}} {
+			time.Sleep(time.Until(o.head.End().Add(tt.behind * time.Millisecond).UTC()))
+			_, rest, _ := strings.Cut(get("r/main.m3u8").Body.String(), "#EXT-X-START:TIME-OFFSET=")
+			if offset, _, _ := strings.Cut(rest, ","); offset != tt.offset || strings.Contains(get("r/main-replay.m3u8").Body.String(), "START") {
+				t.Errorf("%d ms behind, the offset is %q; want %q, and none in the replay", tt.behind, offset, tt.offset)
 			}
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
@@ -22,6 +23,11 @@ const (
 	maxBackups = 2
 	// measuredSegments is how many of its last segments give the bit rate of a feed whose head does not.
 	measuredSegments = 3
+
+	// A browser's player takes 0.3 s to begin, and the playlist's end is up to a part older for one viewer than for another. Both
+	// add to the hold-back for good. So the multivariant playlist has a player aim at aimedDelay behind the present, which leaves
+	// it the buffer that the hold-back is meant to. It is never told to start nearer to the end than three parts (journal/viewer-delay.md).
+	aimedDelay, nearestStart = 2500 * time.Millisecond, 1600 * time.Millisecond
 
 	variantTag = "#EXT-X-STREAM-INF:"
 )
@@ -40,13 +46,17 @@ func (s *hls) multivariant(ctx context.Context, id room.ID, name string) (answer
 		}
 		variants = []feed.Variant{variant}
 	}
-	return playlist(&text{plain: multivariantPlaylist(variants, name)}, never), nil
+	b := []byte("#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-INDEPENDENT-SEGMENTS\n")
+	// In a pause the rendition's own playlist says where to start, and this would overrule it.
+	if behind := s.behind(v); name == liveName && !v.Ended && behind <= pausedAt {
+		b = fmt.Appendf(b, "#EXT-X-START:TIME-OFFSET=-%.2f,PRECISE=YES\n", min(max(aimedDelay-behind, nearestStart), holdBack).Seconds())
+	}
+	return playlist(&text{plain: appendVariants(b, variants, name)}, never), nil
 }
 
-// multivariantPlaylist lists the smallest video first. Players start with the first variant, so a
+// appendVariants lists the smallest video first. Players start with the first variant, so a
 // slow link does not stall, and a fast one has its first picture sooner and moves up within seconds.
-func multivariantPlaylist(variants []feed.Variant, name string) []byte {
-	b := []byte("#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-INDEPENDENT-SEGMENTS\n")
+func appendVariants(b []byte, variants []feed.Variant, name string) []byte {
 	smallest := smallestVideo(variants)
 	for i := range variants {
 		rendition := i
@@ -80,7 +90,7 @@ func (s *hls) measure(ctx context.Context, v *view) (feed.Variant, error) {
 	if v.Next == 0 {
 		return feed.Variant{}, errNoFile
 	}
-	read := func(ref feed.Ref) ([]byte, error) { return s.cache.read(ctx, ref) }
+	read := func(ref feed.Ref) ([]byte, error) { return s.cache.readLive(ctx, v.room, ref) }
 	section, err := read(v.Init)
 	if err != nil {
 		return feed.Variant{}, err

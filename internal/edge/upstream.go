@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/retry"
 )
@@ -260,6 +261,9 @@ func (u *upstream) download(ctx context.Context, addr, path string) (answer, err
 	}
 	lease, _ := time.ParseDuration(resp.Header.Get(leaseHeader)) // Without one, it serves only those who had asked by then.
 	a.status, a.lease = resp.StatusCode, asked.Add(lease)
+	if a.caching == briefly { // We are such a cache.
+		a.lease = asked.Add(min(lease, time.Since(asked)+feed.SegmentDuration/feed.PartsPerSegment))
+	}
 	return a, nil
 }
 

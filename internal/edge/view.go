@@ -7,11 +7,13 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/room"
 )
 
 // A view is one committed head, with its playlists rendered at most once.
 type view struct {
 	feed.Head
+	room       room.ID
 	renditions []renditionView
 	// The replays' URIs are relative, so all renditions share them.
 	replay, keyframeReplay lazyText
@@ -25,8 +27,8 @@ type renditionView struct {
 	stocking  singleflight.Group
 }
 
-func newView(head feed.Head) *view {
-	return &view{Head: head, renditions: make([]renditionView, renditions(&head))}
+func newView(id room.ID, head feed.Head) *view {
+	return &view{Head: head, room: id, renditions: make([]renditionView, renditions(&head))}
 }
 
 // has reports whether the feed has a rendition. Until its first part it has only the best.

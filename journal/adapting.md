@@ -1,0 +1,39 @@
+# How do players choose a rendition, and leave an edge?
+
+**The rule.** `main.m3u8` lists the smallest video first, and repeats each variant at up to two other edges. [Our own player](our-own-player.md) measures its link by
+its downloads, and keeps a buffer that grows with the share of the link that the feed takes ([adapt.js](../web/static/player/adapt.js)).
+
+## Our player
+
+A viewer on a link that falls from 5 to 0.7 Mbit/s must not stall, and one on a fast link should be 2 s behind. One buffer cannot do both: a part in 720p that
+begins at the fall takes about 2 s. But a link of 5 Mbit/s is already nearly half full, and the player can see that. So it keeps 1.3 s behind the live end on a fast link, and up to 2.6 s on a full one.
+A fast link that falls as far in one step will stall once.
+
+- **The link's rate** counts only the time from a response's headers to its end, since a request for the next part waits for that to exist.
+- **A slow download is given up** after 250 ms, and its segment loaded again in a smaller rendition. On HTTP/2 that needs [the edge's help](edge-http2.md).
+- **Small parts understate a long path**, as they end within TCP's first flights, and parts of audio say nothing at all. So the player now and then times one part of the next better rendition.
+- **It slows to 0.7 times** when under 0.6 s is left. At a mixer's death that lasted 0.4 to 0.9 s, in place of a stall.
+
+The test has a real room of noise, so that each rendition takes all its bit rate, and a link of 25 ms each way with a queue of 200 ms. Each viewer plays for two minutes.
+
+| link | stalls | most behind capture | slowed for |
+|---|---|---|---|
+| 1 Mbit/s, HTTP/1.1 | 0 | 3.3 s | 0 |
+| 5 and then 0.7 Mbit/s, HTTP/2 | 0 | 3.5 s | 0.5 s |
+
+## Stock players
+
+**Backup variants or content steering.** hls.js turns backup variants into pathways by itself, and needed nothing more. Steering would add a manifest for every
+viewer to poll, from an edge that may be the dead one. Not built. At its edge's death hls.js held for 1.4 s in one run, and not at all in the others.
+
+**video.js stalled for 3 to 4 s, again and again, with nothing wrong.** When a playlist ends with a whole segment, it reloads with the number of the last part that it
+has, and not of the next. We answered at once, with `max-age=6`, so the browser gave it the same playlist from its cache. Our first fix shortened the
+lifetime only for older parts, because we had misread which part it names, and it still stalled. There was a second cause too: an edge looked for a new part only while a request waited for one.
+Now no browser keeps a reload, a shared cache keeps it for 1 s, and a reload that does not wait still has the edge follow the feed. Behind a CDN, video.js can still lose that second.
+
+**The target duration is 2 s, for segments of 1 s.** Media3 gives up when a playlist has not changed for 3.5 target durations, and Apple's player is reported to complain
+at 1.5. The delays of hls.js, Shaka and video.js follow the hold-back, and not this. A player with no LL-HLS that counts target durations will be 3 s further behind. Neither Media3 nor Safari has been run.
+The replay keeps 1 s: we changed it too at first, and the stored fixtures showed that its bytes are part of what users keep.
+
+**A start in a pause** was an offset from the playlist's end, of as little as 0.3 s, and Shaka keeps such an offset as its delay. A floor of two parts would put
+new viewers over 4 s behind. The offset now counts from the playlist's beginning, which names the same moment. In a pause of 2.1 s, hls.js, Shaka and video.js each started, and played on with no hold.
