@@ -14,9 +14,9 @@ const (
 	maxAudioGap = 50
 	// audioLeadIn is how many packets a slot's first may have overtaken.
 	audioLeadIn = 3
-	// maxTail is the most packets that a stream's end may lack at a move, for a slot to keep their numbers free.
-	// A longer gap is more likely a pause in speech. usualPacket is a packet's length where the stream does not show it.
-	maxTail     = 4
+	// maxTail is the most packets that a stream's end may lack at a move, for them to be repaired. The first of more would
+	// be heard over 400 ms late, and a longer gap is more likely a pause in speech. usualPacket is a packet's length where the stream does not show it.
+	maxTail     = 10
 	usualPacket = 20 * time.Millisecond
 	// sentAudioSize is how many of a slot's audio packets have a record: over a second of 20 ms packets.
 	sentAudioSize = 64
@@ -59,7 +59,8 @@ func (s *audioSlot) forward(now clock.Time, from *stream, p *trunk.Packet) (rtc.
 		var tail rtc.Seq
 		if s.former = nil; s.from != nil && s.from != from && !s.from.ended && s.from.speaker == from.speaker {
 			former := s.audioSource
-			s.former, tail = &former, s.missingTail(p)
+			// The timestamps leave that time open in any case, so the free numbers conceal nothing more.
+			s.former, tail = &former, rtc.Seq(s.from.missingTail(int64(s.newest)-s.seqOffset, p))
 		}
 		s.from, s.codec, s.first = from, p.Codec(), s.newest+1+tail
 		s.seqOffset, s.timeOffset = int64(s.first)-p.Seq, onRoomClock-uint32(p.Time)
@@ -76,24 +77,34 @@ func (s *audioSlot) forward(now clock.Time, from *stream, p *trunk.Packet) (rtc.
 	return h, h.Seq >= s.first
 }
 
-// missingTail returns how many packets were captured between the slot's newest and p, which opens the speaker's
-// stream after a move. The timestamps leave that time open in any case, so the free numbers conceal nothing more.
-func (s *audioSlot) missingTail(p *trunk.Packet) rtc.Seq {
+// missingTail returns how many packets were captured between one of the stream's and p, which opens the speaker's next after a move.
+func (s *stream) missingTail(seq int64, p *trunk.Packet) int {
 	var last, before trunk.Packet
-	if !s.get(s.newest, &last) {
+	if !s.audio.get(seq, &last) {
 		return 0
 	}
 	gap, length := p.Capture.Sub(last.Capture), usualPacket
 	if p.Sender != 0 && last.Sender != 0 {
 		gap = p.Sender.Sub(last.Sender)
 	}
-	if s.get(s.newest-1, &before) {
+	if s.audio.get(seq-1, &before) {
 		length = max(audioFrameCost, time.Duration(last.Time-before.Time)*time.Second/time.Duration(last.AudioRate()))
 	}
 	if n := gap.Round(length)/length - 1; n > 0 && n <= maxTail {
-		return rtc.Seq(n)
+		return int(n)
 	}
 	return 0
+}
+
+// nackTail asks a speaker for the audio that they lost just before they moved to the other relay, where p has arrived.
+// Nothing follows such a loss here, so by ourselves we could only guess at one packet in each RTT.
+func (c *conn) nackTail(now clock.Time, p *trunk.Packet) {
+	core, r := c.core(), c.receivers[rtc.Audio]
+	if n := c.stream.missingTail(c.stream.audio.newest, p); n > 1 {
+		core.missing = r.SuspectTail(now, n, core.missing[:0])
+		core.counts[countNACKed] += uint64(n)
+		c.sendQueued(now, rtc.AppendNack(core.feedback[:0], rtc.RelaySSRC, r.SSRC(), core.missing))
+	}
 }
 
 // forwardLate returns the header for a packet of a stream that its speaker has left, if the slot has a number for it.

@@ -258,7 +258,8 @@ func TestABurstThatIsLostJustBeforeAMoveIsRepaired(t *testing.T) {
 }
 
 func TestAMoveLeavesNoGapInASlotAndLosesNoneOfItsLastPackets(t *testing.T) {
-	for _, lost := range [][]bool{{}, {true, true}, {true, false}, {true, false, true}} {
+	burst := slices.Repeat([]bool{true}, maxTail)
+	for _, lost := range [][]bool{{}, {true, true}, {true, false}, {true, false, true}, burst[:5], burst} {
 		listener, share := loseBeforeAMove(t, lost...)
 		if share != 1 {
 			t.Errorf("with %v lost, %.0f%% of the audio was heard in time", lost, 100*share)

@@ -131,6 +131,16 @@ func (r *Receiver) Missing(now clock.Time, rtt time.Duration, dst []Seq) []Seq {
 	return missing[:len(dst)+len(wanted)]
 }
 
+// SuspectTail appends the n packets after the newest, which the caller has reason to NACK now.
+func (r *Receiver) SuspectTail(now clock.Time, n int, dst []Seq) []Seq {
+	l := &r.losses
+	l.suspected, l.suspectedAt = l.newest+Seq(n), now
+	for seq := l.newest + 1; seq <= l.suspected; seq++ {
+		dst = append(dst, seq)
+	}
+	return dst
+}
+
 // Discard notes a packet that arrived and will not be given to Receive, because its sender is over a limit.
 // A NACK for it, or for an earlier one, would only have them send more. Another stream's packet is ignored.
 func (r *Receiver) Discard(h Header) {
