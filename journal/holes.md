@@ -68,5 +68,7 @@ A number is sealed once, when its hole is filled, and a NACK of a hole finds no 
 - **"The prototype leaves a gap within a frame."** The test turned its listeners' loss off and, with some seeds, muted the speaker in the same instant. The gap was a loss from just before, which is rightly not repaired after a mute.
   Any change to the number of random draws could show it. The test now waits a second.
 - **"A hole is given up when the chain has skipped it."** A layer that has been stopped skips at once, while the packet is still on its way. A hole now lasts 2 s. In one seed of 150, such a skip still cuts a frame short for the keyframe behind it.
+- **"The lab's checks do not care."** `kept` wanted every frame that a listener had whole to decode in its track. Behind a hole that is never filled, listeners now have frames that nobody can decode.
+  The track had them too. The check now asks that they be intact there, and that the frame before them reached nobody. To hold back a packet of each such frame would have met the old check, at the price of more copies.
 - **"The 720p keyframe every 2 s makes the tail."** With one in 4 s, p99 was 354 to 388 ms, against 346 to 382 and one 414. We left it, since mixers and new listeners want those keyframes.
 - **"A fifth of 48 packets lost is a full uplink."** With runs of three that held the encoders' targets at 1,320 to 1,520 kbit/s, with extra keyframes. The sender of the 414 had been cut too. It now takes two such spans, or over half of one.

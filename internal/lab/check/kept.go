@@ -26,6 +26,8 @@ const (
 type debt struct {
 	Captured record.Tracks
 	Relayed  record.Tracks // by when each had reached a relay
+	// Unseen is the video frames that nobody received whole, and that the feed lacks. For all we know, no relay had them.
+	Unseen record.Numbers
 }
 
 // kept finds what each speaker's saved track must hold.
@@ -41,6 +43,9 @@ func (s *study) kept() {
 					if got := r.frames[kind].At(number); got != record.Never {
 						relayed = min(relayed, got-r.delay)
 					}
+				}
+				if relayed == record.Never && rtc.Kind(kind) == rtc.Video && s.mixed[who.ID][kind].At(number) == record.Never {
+					tally.Owed.Unseen.Add(number)
 				}
 				if relayed == record.Never || !due.Has(at) {
 					continue
@@ -91,11 +96,18 @@ func (s *study) keptTimes(index int) record.Spans {
 func (d *debt) unpaid(kind rtc.Kind, saved *record.SavedTrack) iter.Seq2[uint32, record.Time] {
 	return func(yield func(uint32, record.Time) bool) {
 		for number, at := range d.Captured[kind].All() {
-			if !saved.Playable[kind].Has(number) && !yield(number, at) {
+			if !saved.Playable[kind].Has(number) && !d.followsUnseen(kind, number, saved) && !yield(number, at) {
 				return
 			}
 		}
 	}
+}
+
+// followsUnseen reports whether a frame is intact in a track, as are all back to one that is unseen. A relay forwards
+// video past a packet that it lacks, so a listener may have frames that nobody can decode. They must be saved all the same.
+func (d *debt) followsUnseen(kind rtc.Kind, number uint32, saved *record.SavedTrack) bool {
+	i := slices.IndexFunc(saved.Intact[kind], func(r record.Range) bool { return r.First <= number && number <= r.Last })
+	return i >= 0 && d.Unseen.Has(saved.Intact[kind][i].First-1)
 }
 
 // Lacks returns how many frames the saved tracks of a room lack, excused or not. The room must have been added to this very tally.

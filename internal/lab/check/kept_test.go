@@ -28,6 +28,9 @@ func (s *sample) wholeTracks(r *record.Room) *record.SavedTracks {
 				if held {
 					t.Held[kind].Add(number)
 				}
+				if held && !(s.damaged.Has(at) && who == s.poor) {
+					t.Intact[kind].Add(number)
+				}
 				if playable {
 					t.Playable[kind].Add(number)
 				}
@@ -75,6 +78,13 @@ func TestKept(t *testing.T) {
 		}
 	}
 	unplayed := func(s *sample) { s.good[0].Unplayed = map[room.Speaker]*record.Tracks{s.poor.ID: &s.poor.Captured} }
+	// The track has the frames of that second, of which the first is damaged.
+	afterAHole := func(s *sample) { s.saves.held, s.damaged = true, during(19, 19.067) }
+	holeUnheard := func(s *sample) {
+		for _, listener := range s.good {
+			delay(s.poor, listener, rtc.Video, s.damaged, record.Never)
+		}
+	}
 	beforeKick := func(by float64) func(*sample) {
 		return func(s *sample) {
 			kick := s.change(room.Kick)
@@ -88,6 +98,10 @@ func TestKept(t *testing.T) {
 		{"some sound", func(s *sample) { s.lose(s.quiet, s.poor, rtc.Audio, during(18, 20)) }, keptFrames},
 		{"on a link that earns nothing else", lost(19, 20, func(s *sample) { s.poor.Link.Kbps = 100 }), keptFrames},
 		{"saved without their keyframe", lost(19, 20, func(s *sample) { s.saves.held = true }), keptFrames},
+		{"saved behind a frame that nobody got", lost(19, 20, afterAHole, holeUnheard), nothing},
+		{"saved behind a damaged frame that somebody got", lost(19, 20, afterAHole), keptFrames},
+		{"not saved, behind a frame that nobody got", lost(19, 20, afterAHole, holeUnheard, func(s *sample) { s.saves.held = false }), keptFrames},
+		{"damaged, behind a frame that nobody got", lost(19, 20, afterAHole, holeUnheard, func(s *sample) { s.damaged.To += sec(0.2) }), keptFrames},
 		{"frames that nobody got", lost(19, 20, unheard), nothing},
 		{"frames that were received and not played", lost(19, 20, unheard, unplayed), keptFrames},
 		{"1.5 s before a kick", beforeKick(1.5), nothing},

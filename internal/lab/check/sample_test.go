@@ -30,6 +30,7 @@ type sample struct {
 
 	// The run saved no tracks, so judge makes them up. See wholeTracks.
 	saves         saving
+	damaged       record.Span // in the track of the poor link's speaker
 	tracksFailure string
 	tracksUnread  bool
 }

@@ -139,6 +139,9 @@ func inspectTracks(profile feed.Profile, name string, id room.ID, files map[room
 		t := new(record.SavedTrack)
 		for _, f := range frames {
 			t.Held[f.kind].Add(f.Index)
+			if f.intact {
+				t.Intact[f.kind].Add(f.Index)
+			}
 			if f.intact && (f.Key || t.Playable[f.kind].Has(f.Index-1)) {
 				t.Playable[f.kind].Add(f.Index)
 			}

@@ -17,7 +17,9 @@ type SavedTracks struct {
 
 // A SavedTrack lists the frames in one speaker's files.
 type SavedTrack struct {
-	Held [rtc.Kinds]Numbers
+	// Intact is the frames that have all their bytes, whether or not they decode.
+	Intact [rtc.Kinds]Numbers
+	Held   [rtc.Kinds]Numbers
 	// Playable has those of them that are intact and, if they are video, follow a keyframe without a gap.
 	Playable [rtc.Kinds]Numbers
 }
