@@ -28,3 +28,6 @@ We tried three steps, and kept none. The figures are of `loseBeforeAMove`, at an
 So the free numbers are not the limit. Nothing follows the burst at the old relay, which can only guess that the next packet is missing, and its one guess is answered while the burst still lasts.
 To it, every pause in speech looks the same, so the last row triples the NACKs after each, for every speaker. Its NACKs also broke the relay's tests of a narrow link, of allocations and of a camera over its limit.
 That is too much for 200 ms of speech at a move.
+
+What those steps missed is that the old relay need not guess. It gets the speaker's first packet at the new relay by the trunk, and its capture time says how many are missing. So it NACKs just those, once, and only at a move.
+With that, a burst of 10 is all heard in time. Of 11, none is: the limit is there because the first of them would be over 400 ms late on a good link.
