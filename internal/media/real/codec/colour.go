@@ -105,9 +105,27 @@ type palette struct {
 	black float64
 	// samples takes the source's samples straight to the feed's. It will do unless toLight is set.
 	samples matrix
+	vectors vectorMatrix
 
 	in, gamut, out    matrix
 	toLight, toSignal *curve
+}
+
+// A vectorMatrix is a palette's samples in fixed point, with vectorScale for 1. Its black and
+// neutral, which are added last, have vectorFraction bits behind the point.
+type vectorMatrix struct {
+	gain, lumaBlue, lumaRed, blueBlue, blueRed, redBlue, redRed int16
+	black, neutral                                              int16
+}
+
+const vectorScale, vectorFraction = 1 << 13, 5
+
+func newVectorMatrix(m *matrix, black float64) vectorMatrix {
+	factor := func(row, column int) int16 { return int16(math.Round(m[row][column] * vectorScale)) }
+	base := func(v float64) int16 { return int16(math.Round(v * (1 << vectorFraction))) }
+	return vectorMatrix{
+		factor(0, 0), factor(0, 1), factor(0, 2), factor(1, 1), factor(1, 2), factor(2, 1), factor(2, 2), base(16.5 - black*m[0][0]), base(128.5),
+	}
 }
 
 // A curve is a function on 0 to 1, as a table.
@@ -131,6 +149,7 @@ func newPalette(from media.Colour) *palette {
 	feedToRGB, _ := toRGB(feedColour)
 	p.out = inverse(feedToRGB)
 	p.samples = product(p.out, p.in)
+	p.vectors = newVectorMatrix(&p.samples, p.black)
 	wide, isWide := wideGamuts[from.Primaries]
 	transfer, isOther := otherTransfers[from.Transfer]
 	if isWide {
@@ -162,20 +181,16 @@ func (p *palette) convert(picture *image.YCbCr) {
 // convertSamples converts two rows of luma and their chroma. Nearly every browser's video takes this path, so it is in
 // fixed point. Grey is grey under every matrix, so the new chroma does not depend on luma.
 func (p *palette) convertSamples(top, bottom, cb, cr []byte) {
-	const shift = 16
-	fixed := func(v float64) int32 { return int32(math.Round(v * (1 << shift))) }
-	sample := func(v int32) byte {
-		if uint32(v) >= 256<<shift {
-			return byte(^v >> 31)
-		}
-		return byte(v >> shift)
+	m, done := &p.vectors, 0
+	if vectors := len(cb) / 16; hasSIMD && vectors > 0 {
+		done = 16 * vectors
+		convertVectors(&top[:2*done][0], &bottom[:2*done][0], &cb[0], &cr[:done][0], vectors, m)
 	}
-	m := &p.samples
-	gain, lumaBlue, lumaRed := fixed(m[0][0]), fixed(m[0][1]), fixed(m[0][2])
-	blueBlue, blueRed, redBlue, redRed := fixed(m[1][1]), fixed(m[1][2]), fixed(m[2][1]), fixed(m[2][2])
-	black, neutral := fixed(16.5-p.black*m[0][0]), fixed(128.5)
-	cr = cr[:len(cb)]
-	for x := range cb {
+	sample := func(v int32) byte { return byte(min(max(0, v), 256*vectorScale-1) / vectorScale) }
+	gain, lumaBlue, lumaRed := int32(m.gain), int32(m.lumaBlue), int32(m.lumaRed)
+	blueBlue, blueRed, redBlue, redRed := int32(m.blueBlue), int32(m.blueRed), int32(m.redBlue), int32(m.redRed)
+	black, neutral := int32(m.black)*(vectorScale>>vectorFraction), int32(m.neutral)*(vectorScale>>vectorFraction)
+	for x := done; x < len(cb); x++ {
 		blue, red := int32(cb[x])-128, int32(cr[x])-128
 		cb[x], cr[x] = sample(neutral+blueBlue*blue+blueRed*red), sample(neutral+redBlue*blue+redRed*red)
 		offset, above, below := black+lumaBlue*blue+lumaRed*red, (*[2]byte)(top[2*x:]), (*[2]byte)(bottom[2*x:])
