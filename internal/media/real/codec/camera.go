@@ -11,6 +11,10 @@ import (
 	"kiteline.dev/kiteline/internal/media/real/job"
 )
 
+// turnTiles is how many of its tiles a camera does in a row. Its decoder's pictures then stay in
+// the core's cache, and the encoder can still begin after half of a part (journal/room-cost.md).
+const turnTiles = 8
+
 // A camera decodes one stream, and scales it for its tile.
 type camera struct {
 	*compositor
@@ -35,46 +39,66 @@ func (c *camera) run(terms job.Terms, tiles []job.Tile, pictures chan<- *image.Y
 	if i := slices.Index(c.buffers, c.scaled); i > 0 {
 		c.buffers[0], c.buffers[i] = c.buffers[i], c.buffers[0]
 	}
-	for i, tile := range tiles {
-		if len(tile.Frames) > 0 || tile.Place.Size() != c.fitted || tile.Fill != c.filled {
-			terms.Budget -= c.update(terms, tile, c.buffers[i])
+	for i := 0; i < len(tiles); i += turnTiles {
+		var shown []*image.YCbCr
+		shown, terms.Budget = c.turn(terms, tiles[i:min(i+turnTiles, len(tiles))], c.buffers[i:])
+		for _, picture := range shown {
+			pictures <- picture
 		}
-		pictures <- c.scaled
 	}
 }
 
-// update decodes a tile's frames, scales the last picture into a buffer, and returns the CPU time that took.
-func (c *camera) update(terms job.Terms, tile job.Tile, buffer *image.YCbCr) time.Duration {
-	turn := c.isolation.RLocker()
+// turn decodes some tiles' frames, and scales each tile's last picture into a buffer. It returns the pictures, and what is left of the budget.
+func (c *camera) turn(terms job.Terms, tiles []job.Tile, buffers []*image.YCbCr) (shown []*image.YCbCr, left time.Duration) {
+	lock := c.isolation.RLocker()
 	if terms.Alone {
-		turn = &c.isolation
+		lock = &c.isolation
 	}
 	c.workers <- struct{}{}
 	defer func() { <-c.workers }()
-	turn.Lock()
-	defer turn.Unlock()
+	lock.Lock()
+	defer lock.Unlock()
 	runtime.LockOSThread() // The thread's clock is then this camera's.
 	defer runtime.UnlockOSThread()
 	began := cpuTime(unix.CLOCK_THREAD_CPUTIME_ID)
 	spent := func() time.Duration { return cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) - began }
 
-	if tile.Reset {
-		c.closeDecoder()
-	}
-	ok := true
-	for i := 0; ok && i < len(tile.Frames); i++ {
-		if c.reply(job.Reply{Decoding: tile.Camera}); c.decoder == nil {
-			c.decoder = c.lib.newDecoder(tile.Codec, tile.Midstream)
+	done := job.Reply{Done: tiles[0].Camera}
+	var told time.Time
+	for i, tile := range tiles {
+		if tile.Reset {
+			c.closeDecoder()
 		}
-		ok = c.decoder != nil && spent() < terms.Budget && c.decoder.decode(tile.Frames[i])
+		for _, frame := range tile.Frames {
+			if time.Since(told) > progressInterval {
+				c.reply(job.Reply{Decoding: tile.Camera}, true)
+				told = time.Now()
+			}
+			if c.decoder == nil {
+				c.decoder = c.lib.newDecoder(tile.Codec, tile.Midstream)
+			}
+			if c.decoder == nil || spent() >= terms.Budget || !c.decoder.decode(frame) {
+				done.Refused = true
+				break
+			}
+		}
+		c.update(tile, buffers[i])
+		shown = append(shown, c.scaled)
+	}
+	done.CPU = spent()
+	c.reply(done, true)
+	return shown, terms.Budget - done.CPU
+}
+
+// update scales the decoder's picture into a buffer, unless the last one will do for the tile.
+func (c *camera) update(tile job.Tile, buffer *image.YCbCr) {
+	if len(tile.Frames) == 0 && tile.Place.Size() == c.fitted && tile.Fill == c.filled {
+		return
 	}
 	c.scaled, c.fitted, c.filled = nil, tile.Place.Size(), tile.Fill
 	if c.decoder != nil && c.present(buffer, tile.Look) {
 		c.scaled = buffer
 	}
-	took := spent()
-	c.reply(job.Reply{Done: tile.Camera, Refused: !ok, CPU: took})
-	return took
 }
 
 func (c *camera) closeDecoder() {

@@ -7,6 +7,7 @@
 package codec
 
 import (
+	"bufio"
 	"encoding/gob"
 	"errors"
 	"image"
@@ -21,10 +22,13 @@ import (
 	"kiteline.dev/kiteline/internal/media/real/job"
 )
 
+// progressInterval is how often a busy codec shows the mixer's watchdog that it is alive.
+const progressInterval = 50 * time.Millisecond
+
 // Serve does the jobs that come from in until it ends. It calls busy before each
 // job, and idle after.
 func (lib *Library) Serve(in io.Reader, out io.Writer, busy, idle func()) error {
-	c := compositor{lib: lib, replies: out, cameras: map[uint64]*camera{}, workers: make(chan struct{}, job.Workers)}
+	c := compositor{lib: lib, replies: bufio.NewWriterSize(out, 64<<10), cameras: map[uint64]*camera{}, workers: make(chan struct{}, job.Workers)}
 	for jobs := gob.NewDecoder(in); ; idle() {
 		var j job.Job
 		if err := jobs.Decode(&j); errors.Is(err, io.EOF) {
@@ -33,7 +37,7 @@ func (lib *Library) Serve(in io.Reader, out io.Writer, busy, idle func()) error 
 			return err
 		}
 		busy()
-		if err := c.do(j); err != nil {
+		if err := errors.Join(c.do(j), c.replies.Flush()); err != nil {
 			return err
 		}
 	}
@@ -53,7 +57,8 @@ type compositor struct {
 	isolation sync.RWMutex
 
 	replying sync.Mutex
-	replies  io.Writer
+	replies  *bufio.Writer
+	flushed  time.Time
 }
 
 func (c *compositor) do(j job.Job) (err error) {
@@ -78,6 +83,9 @@ func (c *compositor) do(j job.Job) (err error) {
 			return err
 		}
 	}
+	if err := c.encoder.finish(); err != nil {
+		return err
+	}
 	for id, cam := range c.cameras {
 		if !slices.ContainsFunc(c.tiles, func(t job.Tile) bool { return t.Camera == id }) {
 			cam.close()
@@ -101,7 +109,7 @@ func (c *compositor) encodeAudio(samples []int16) (err error) {
 }
 
 func (c *compositor) emit(track job.Track, frame job.Frame) {
-	c.reply(job.Reply{Track: track, Frame: frame, CPU: cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)})
+	c.reply(job.Reply{Track: track, Frame: frame, CPU: cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)}, false)
 }
 
 // startCameras returns a channel for each of a job's cameras, which yields a picture for each of its tiles.
@@ -123,10 +131,14 @@ func (c *compositor) startCameras(j job.Job) map[uint64]chan *image.YCbCr {
 	return pictures
 }
 
-func (c *compositor) reply(r job.Reply) {
+// reply sends a reply, with those before it. Each write wakes the mixer, so it may wait unless it is needed to trace a crash.
+func (c *compositor) reply(r job.Reply, urgent bool) {
 	c.replying.Lock()
 	defer c.replying.Unlock()
 	_ = r.Write(c.replies) // If the mixer has gone, SIGPIPE ends the process.
+	if urgent || time.Since(c.flushed) > progressInterval {
+		_, c.flushed = c.replies.Flush(), time.Now()
+	}
 }
 
 func cpuTime(clock int32) time.Duration {

@@ -3,6 +3,7 @@ package codec
 import (
 	"errors"
 	"image"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -11,17 +12,24 @@ import (
 
 // An encoder makes each rung of a ladder from one canvas.
 type encoder struct {
-	rungs []*rung
+	picture image.YCbCr
+	rungs   []*rung
 }
 
-// A rung is the video of one rendition. The picture of the first is the canvas.
+// A rung is the video of one rendition.
 type rung struct {
 	*videoEncoder
-	size    image.Point
-	picture image.YCbCr
-	scaler  scaler
-	step    int  // scenes to each of its frames
-	keyDue  bool // a scene has asked for a keyframe, and it has had no frame since
+	size   image.Point
+	scaler scaler
+	step   int  // scenes to each of its frames
+	keyDue bool // a scene has asked for a keyframe, and it has had no frame since
+
+	// A lower rung has several frames made in a row, beside the first rung, since its encoder then stays in one core's cache.
+	// waiting has those that are not begun, and pictures the memory for all of a job's.
+	waiting  []func() error
+	pictures []*image.YCbCr
+	used     int
+	busy     errgroup.Group
 }
 
 func (lib *Library) newEncoder(formats []job.Format) (*encoder, error) {
@@ -32,35 +40,66 @@ func (lib *Library) newEncoder(formats []job.Format) (*encoder, error) {
 			return nil, err
 		}
 		r := &rung{videoEncoder: video, size: image.Pt(f.Width, f.Height), scaler: scaler{lib: lib}, step: formats[0].FrameRate / f.FrameRate, keyDue: true}
-		resize(&r.picture, r.size)
+		r.busy.SetLimit(1)
 		e.rungs = append(e.rungs, r)
 	}
+	resize(&e.picture, e.rungs[0].size)
 	return e, nil
 }
 
 // canvas returns the picture that encode reads.
-func (e *encoder) canvas() *image.YCbCr { return &e.rungs[0].picture }
+func (e *encoder) canvas() *image.YCbCr { return &e.picture }
 
-// encode emits the canvas in each rung that has a frame now. left counts the scenes to the end of the segment, this one included.
-// The lower rungs are made beside the first.
+// encode emits the canvas in each rung that has a frame now, by the time that finish returns.
+// left counts the scenes to the end of the segment, this one included.
 func (e *encoder) encode(key bool, left int, emit func(job.Track, job.Frame)) error {
-	encodeRung := func(i int) error {
-		r := e.rungs[i]
+	for i, r := range slices.Backward(e.rungs) {
 		if r.keyDue = r.keyDue || key; left%r.step != 0 {
-			return nil
+			continue
 		}
-		if i > 0 && !r.scaler.scale(&r.picture, r.size, e.canvas()) {
+		picture, key := &e.picture, r.keyDue
+		encode := func() error {
+			frame, err := r.encode(picture, key, left/r.step)
+			if err == nil {
+				emit(job.Track(i), frame)
+			}
+			return err
+		}
+		if r.keyDue = false; i == 0 {
+			return encode()
+		}
+		if r.used == len(r.pictures) {
+			r.pictures = append(r.pictures, new(image.YCbCr))
+		}
+		if picture, r.used = r.pictures[r.used], r.used+1; !r.scaler.scale(picture, r.size, &e.picture) {
 			return errors.New("there is no memory to scale the canvas")
 		}
-		frame, err := r.encode(&r.picture, r.keyDue, left/r.step)
-		if r.keyDue = false; err == nil {
-			emit(job.Track(i), frame)
+		if r.waiting = append(r.waiting, encode); len(r.waiting) == turnTiles {
+			r.start()
+		}
+	}
+	return nil
+}
+
+// start begins on the frames that wait, once those before them are done.
+func (r *rung) start() {
+	frames := r.waiting
+	r.waiting = nil
+	r.busy.Go(func() (err error) {
+		for _, encode := range frames {
+			err = errors.Join(err, encode())
 		}
 		return err
+	})
+}
+
+// finish ends a job.
+func (e *encoder) finish() (err error) {
+	for _, r := range e.rungs[1:] {
+		r.start()
 	}
-	var lower errgroup.Group
-	for i := 1; i < len(e.rungs); i++ {
-		lower.Go(func() error { return encodeRung(i) })
+	for _, r := range e.rungs[1:] {
+		err, r.used = errors.Join(err, r.busy.Wait()), 0
 	}
-	return errors.Join(encodeRung(0), lower.Wait())
+	return err
 }

@@ -10,7 +10,7 @@ const (
 	// bestQP is the finest quantizer. Below it, bits and CPU go to copying the noise of the cameras' own encoders.
 	bestQP, worstQP = 21, 46
 	// keyBonus is how much finer a keyframe is, since the whole segment is predicted from it.
-	keyBonus = 3
+	keyBonus = 5
 	// halvingQP is the rise in the quantizer that halves a frame's size.
 	halvingQP = 6
 	// aim is the share of its bit rate that a segment is planned to take. The rest is for surprises.
