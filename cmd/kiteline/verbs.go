@@ -157,13 +157,14 @@ type roomCreateCmd struct {
 
 	WholeTracks bool `help:"Save all that each speaker sends in their own track, and not only what the mix leaves out."`
 
-	Portrait bool     `help:"Make the picture upright, for phones."`
-	Ladder   []string `placeholder:"WxH@FPS:KBPS" help:"The video renditions, best first. The default is 1280x720@30:2000,640x360@30:360."`
+	Simulcast bool     `help:"Hold less of a mixer, since the speakers send simulcast, as our client does."`
+	Portrait  bool     `help:"Make the picture upright, for phones."`
+	Ladder    []string `placeholder:"WxH@FPS:KBPS" help:"The video renditions, best first. The default is 1280x720@30:2000,640x360@30:360."`
 }
 
 func (c *roomCreateCmd) Run(ctx context.Context) error {
 	ask := api.NewRoom{Profile: c.Profile, Engine: c.Engine, Speakers: c.Speakers, Site: c.Site, Relay: c.Relay, Mixer: c.Mixer}
-	ask.WholeTracks, ask.Portrait = c.WholeTracks, c.Portrait
+	ask.WholeTracks, ask.Simulcast, ask.Portrait = c.WholeTracks, c.Simulcast, c.Portrait
 	for _, text := range c.Ladder {
 		var r feed.Rung
 		if _, err := fmt.Sscanf(text+"\n", "%dx%d@%d:%d\n", &r.Width, &r.Height, &r.FrameRate, &r.BitRate); err != nil {

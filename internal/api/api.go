@@ -28,8 +28,9 @@ type NewRoom struct {
 
 	WholeTracks bool `json:"whole_tracks,omitempty" doc:"Save all that each speaker sends on air in their own track, and not only what the mix leaves out. It takes about three times the storage."`
 
-	Portrait bool        `json:"portrait,omitempty" doc:"Make a real room's picture upright, for phones: the default ladder is then 720x1280 and 360x640."`
-	Ladder   feed.Ladder `json:"ladder,omitempty" maxItems:"4" doc:"The video renditions of a real room, best first, all of one shape and at most 1080p. The default is 1280x720 at 2 Mbit/s and 640x360 at 360 kbit/s, both at 30 frames/s. A rendition with only audio is always added."`
+	Simulcast bool        `json:"simulcast,omitempty" doc:"Book the room for speakers who send simulcast, as our client does. It then holds less of a mixer. Others may still join, and get what the mixer can spare."`
+	Portrait  bool        `json:"portrait,omitempty" doc:"Make a real room's picture upright, for phones: the default ladder is then 720x1280 and 360x640."`
+	Ladder    feed.Ladder `json:"ladder,omitempty" maxItems:"4" doc:"The video renditions of a real room, best first, all of one shape and at most 1080p. The default is 1280x720 at 2 Mbit/s and 640x360 at 360 kbit/s, both at 30 frames/s. A rendition with only audio is always added."`
 }
 
 // Room is a live room, and the nodes that carry it.

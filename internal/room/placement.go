@@ -75,4 +75,6 @@ type Booking struct {
 	Site string `json:"site,omitempty"`
 	// WholeTracks asks that each speaker's track hold all that they send on air, and not only what the mix leaves out.
 	WholeTracks bool `json:"whole_tracks,omitempty"`
+	// Simulcast says that the speakers are expected to send simulcast, so the mixer decodes mostly small layers.
+	Simulcast bool `json:"simulcast,omitempty"`
 }

@@ -18,8 +18,7 @@ type Tariff struct {
 	Encode, Decode   int64 // A mixer's CPU for the feed, and for each speaker.
 	Store            int64 // The stores' CPU for all copies.
 	Stream, Feed     int64 // One speaker's packets, with headers and repair at 5% loss, and one copy of the feed.
-	// Track is one copy of a speaker's saved track. Late frames alone are within admission's slack. But the feed leaves out
-	// every other frame of a camera at 30 a second, so a real speaker is priced as our client's middle layer, saved whole.
+	// Track is one copy of a speaker's saved track. Late frames alone are within admission's slack.
 	Track int64
 	// largeTiles is how many speakers each listener is priced for. With more cameras they get smaller layers, which cost less in all.
 	largeTiles int
@@ -28,13 +27,6 @@ type Tariff struct {
 var (
 	standardTariff = Tariff{Receive: 350, Forward: 90, Encode: 2000, Decode: 250, Store: 900, Stream: 43_000, Feed: 102_000, largeTiles: room.MaxSeats}
 	thinTariff     = Tariff{Receive: 150, Forward: 30, Encode: 800, Decode: 100, Store: 350, Stream: 8_000, Feed: 13_000, largeTiles: room.MaxSeats}
-	// A seat is booked before we know what will be sent. On a mixer a real speaker is priced as a camera of 720p at 30 frames/s
-	// and 2.5 Mbit/s that has no smaller layer (journal/codec-libraries.md). On a relay they are priced as our client's three
-	// simulcast layers, of which each listener gets the largest (journal/simulcast.md).
-	realTariff = Tariff{
-		Receive: 1400, Forward: 750, Encode: 140_000, Decode: 90_000, Store: 1800,
-		Stream: 210_000, Feed: 200_000, Track: 44_000, largeTiles: room.MaxLargeTiles,
-	}
 )
 
 // StockSurcharge is how much more a synthetic room costs a relay if it has stock clients, who need a short tick,
@@ -55,7 +47,7 @@ func Of(p *room.Placement) *Tariff {
 	t := &standardTariff
 	switch {
 	case p.Engine == room.Real:
-		t = &realTariff
+		t = realTariff(p)
 	case p.Profile == feed.Thin:
 		t = &thinTariff
 	}

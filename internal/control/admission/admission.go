@@ -25,6 +25,9 @@ const (
 
 // AdmitRoom decides whether a room that has been given its nodes may open, and if so assumes that it has.
 func (c *Controller) AdmitRoom(now clock.Time, r *cell.Room) *api.Error {
+	if refusal := c.refuseLadder(r); refusal != nil {
+		return refusal
+	}
 	if l, fill := fullest(c.limits(), c.usage().plus(c.surcharged(booked(r)), 1)); fill > 1 && c.Enforced() {
 		return atCapacity("the cell is at capacity (%s): %s", l.name, l.shortage)
 	}
