@@ -51,12 +51,12 @@ func runFFmpeg(t *testing.T, stdin []byte, args ...string) []byte {
 	return out
 }
 
-func realEngine(t testing.TB) media.Engine {
+func realEngine(t testing.TB, ladder feed.Ladder) media.Engine {
 	dir := t.TempDir()
 	if out, err := exec.Command("go", "build", "-o", dir, "../../cmd/kitecodec").CombinedOutput(); err != nil {
 		t.Fatalf("build the codec: %v\n%s", err, out)
 	}
-	engine, err := real.NewEngine(feed.Standard, usualRoom.Ladder, filepath.Join(dir, "kitecodec"))
+	engine, err := real.NewEngine(feed.Standard, ladder, filepath.Join(dir, "kitecodec"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -64,7 +64,7 @@ func realEngine(t testing.TB) media.Engine {
 }
 
 func newRealShow(t *testing.T, size string) *realShow {
-	engine := realEngine(t)
+	engine := realEngine(t, usualRoom.Ladder)
 	s := &realShow{t: t, now: opening, room: NewRoom("show", feed.Standard, engine), head: feed.Head{Profile: feed.Standard}, feed: slices.Clone(engine.Init())}
 	stream := runFFmpeg(t, nil, "-f", "lavfi", "-i", "color=gray:16x16:r=30,geq=lum='100+mod(N*11,120)':cb=128:cr=128,scale="+size, "-frames", "60",
 		"-pix_fmt", "yuv420p", "-c:v", "libx264", "-preset", "ultrafast", "-profile:v", "baseline", "-x264-params", "aud=1:keyint=60:scenecut=0", "-f", "h264")

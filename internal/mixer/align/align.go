@@ -40,6 +40,7 @@ type Aligner struct {
 	engine  media.Engine
 	// These are the profile's frame rate and 0, unless the engine is media.Laddered.
 	frameRate, lookahead int
+	preRoll              time.Duration
 
 	featured room.Speaker
 	layout   room.Layout
@@ -114,7 +115,7 @@ type Report struct {
 func New(profile feed.Profile, engine media.Engine) *Aligner {
 	a := &Aligner{profile: profile, engine: engine, frameRate: profile.FrameRate()}
 	if laddered, ok := engine.(media.Laddered); ok {
-		a.frameRate, a.lookahead = laddered.FrameRate(), laddered.Lookahead()
+		a.frameRate, a.lookahead, a.preRoll = laddered.FrameRate(), laddered.Lookahead(), opusPreRoll
 	}
 	return a
 }
@@ -226,7 +227,9 @@ func (a *Aligner) speaker(id room.Speaker) *speaker {
 
 // Reach returns how long before a part's start its speakers' streams must be
 // decodable, for the part to go on seamlessly from the one before.
-func (a *Aligner) Reach() time.Duration { return a.profile.FrameTime(1) + videoWindow(a.profile) }
+func (a *Aligner) Reach() time.Duration {
+	return a.profile.FrameTime(1) + videoWindow(a.profile) + a.preRoll
+}
 
 // Blank returns a part with nobody in it, and leaves the cursors where they are. The result is valid until the next part's.
 func (a *Aligner) Blank(part feed.Part, at clock.Time) *media.Composition {

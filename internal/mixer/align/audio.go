@@ -9,6 +9,9 @@ import (
 // maxConcealed is how many samples of Opus are made up for one gap: 120 ms, by when concealment has faded out.
 const maxConcealed = 120 * 48
 
+// opusPreRoll is how much more Opus a successor decodes before its first part. Without it, a held note is still a fifth off at the seam.
+const opusPreRoll = 200 * time.Millisecond
+
 // An audioTrack is one stream's audio.
 type audioTrack struct {
 	inbox
