@@ -30,7 +30,6 @@ type contest struct {
 	footage
 	cast                 string
 	cameras, microphones [6]string
-	parts                []publish.Part // of our last run
 }
 
 // BenchmarkARoomOfSix reports the cores that a real room takes, from its packets to its parts, and the bit rate and the quality of
@@ -97,7 +96,6 @@ func (c *contest) mix(engine media.Engine) time.Duration {
 		r.Hear(due, publish.Outcome{Kind: publish.Committed, Head: head})
 	}
 	took := ownCPU() - before
-	c.parts = parts
 	for id, opening := range media.Openings(engine) {
 		file := slices.Clone(opening.Section)
 		for _, p := range parts {
