@@ -69,9 +69,10 @@ func (s *solo) run(parts int) {
 		s.room.Watermark(source, due)
 		p := s.room.Cut(due).Encode(nil)
 		for _, track := range p.Table {
-			if track.Kind == feed.Rendition {
+			switch track.Kind {
+			case feed.Rendition:
 				s.renditions[track.ID] = append(s.renditions[track.ID], p.Data[:track.Ref.Size]...)
-			} else if track.Kind == feed.SpeakerMedia {
+			case feed.SpeakerMedia:
 				s.saved += int(track.Ref.Size)
 			}
 			p.Data = p.Data[track.Ref.Size:]

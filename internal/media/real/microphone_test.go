@@ -49,7 +49,7 @@ func hear(t *testing.T, ms int, packets [][]byte) (pcm []int32, missing int, rep
 		if len(payload) > 0 {
 			p := trunk.Packet{Opus: true, Seq: seq, Time: int64(i * ms * 48), Payload: payload}
 			p.Stamp = capture.Stamp{Capture: start.Add(time.Duration(i*ms) * time.Millisecond)}
-			run.Records = p.Append(run.Records[:0])
+			run.Records = p.Append(nil) // The aligner keeps it.
 			a.Receive(leftover.Copy{Run: run})
 		}
 		if payload == nil || len(payload) > 0 {
