@@ -28,7 +28,7 @@ func realTariff(p *room.Placement) *Tariff {
 	}
 	ladder := p.Ladder
 	if ladder == nil {
-		ladder = feed.DefaultLadder(feed.Standard, false)
+		ladder = feed.DefaultLadder(p.Profile, false)
 	}
 	for _, r := range ladder {
 		t.Encode += int64(r.Width*r.Height/256*r.FrameRate*macroblocksCPU/1000 + r.BitRate*kilobitCPU/1000)
