@@ -24,6 +24,9 @@ func Slice[T any](s []T) {
 	}
 }
 
+// String asks for the bytes of s.
+func String(s string) { Slice(unsafe.Slice(unsafe.StringData(s), len(s))) }
+
 // An Opaque is the memory behind a pointer whose type belongs to another package.
 type Opaque struct {
 	at   unsafe.Pointer

@@ -844,7 +844,7 @@ func TestATakeoversReplaysLeaveInSmallBatchesTheMostUrgentFirst(t *testing.T) {
 
 	var order []uint32
 	for _, batch := range pipe.batches {
-		if len(batch) > 2*replayBatch {
+		if len(batch) > 2*batchSize {
 			t.Errorf("a batch has %d bytes", len(batch))
 		}
 		for m := new(trunk.Message); len(batch) > 0; {

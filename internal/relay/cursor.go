@@ -27,9 +27,7 @@ func (s *subscription) export(now clock.Time, to *subscriber, replay bool) {
 	for i := range s.cursors {
 		c := &s.cursors[i]
 		run := trunk.Run{Speaker: c.stream.speaker, Stream: c.stream.id, Replay: replay, Spare: s.scope == trunk.Backup || !c.stream.local}
-		if conn := s.stage.seats[c.stream.seat].conn; s.epoch != 0 && c.stream.local && conn != nil {
-			run.Encoder = conn.sendOnly()
-		}
+		run.Encoder = s.epoch != 0 && c.stream.encoder
 		s.send(to, run, &c.stream.history, &c.at)
 		if c.stream.simulcast() {
 			s.exportLayers(now, to, run, c)

@@ -118,7 +118,7 @@ func (c *conn) accept(now clock.Time, p *trunk.Packet) {
 			c.stream.reach = encoderReach
 		}
 	}
-	if seat.accept(now, c.stream, p, false) {
+	if c.stream.encoder = c.sendOnly(); seat.accept(now, c.stream, p, false) {
 		c.stage.hurry()
 	}
 }

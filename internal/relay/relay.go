@@ -144,6 +144,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		}
 	}
 	n.Benchmark(measureRoomsPerCore)
+	collectSooner()
 	var loops sync.WaitGroup
 	ctx, stop := context.WithCancel(ctx)
 	r := &relay{ctx: ctx, node: n, identity: identity, counters: newCounters(n.Metrics), steps: newSteps(n.Metrics), rooms: map[room.ID]*posting{}}

@@ -20,6 +20,7 @@ type stream struct {
 	speaker room.Speaker
 	seat    uint8
 	local   bool // it came from the speaker, not from the other relay
+	encoder bool // its last packet came here from one
 	ended   bool
 	reach   time.Duration // for which its last keyframe is kept, if that is longer than usual
 	// revision changes with the state of any simulcast layer, of which the other relay must then be told.

@@ -27,9 +27,9 @@ const (
 	// the backlog is below replayBacklog bytes, and about replayStep bytes in each step.
 	replayBacklog = 2 << 20
 	replayStep    = 1 << 20
-	// Replays leave in batches of about replayBatch bytes. A larger one would take fresh
-	// memory, and the loop would wait for the system to supply it.
-	replayBatch = 128 << 10
+	// A batch is sent once it has batchSize bytes. A larger one would take fresh memory, and the loop would wait for the
+	// system to supply it.
+	batchSize = 128 << 10
 )
 
 // A pipe carries batches of messages to one subscriber, and never waits.
@@ -211,9 +211,8 @@ func (c *core) export(now clock.Time, s *subscriber) {
 		return
 	}
 	replaying := len(s.waiting) > 0 && backlog < replayBacklog
-	over := func(sub *subscription) bool { return !s.exportLive(now, sub) }
-	if s.prompt = slices.DeleteFunc(s.prompt, over); due {
-		s.batched = slices.DeleteFunc(s.batched, over)
+	if s.prompt = s.exportAll(now, s.prompt); due {
+		s.batched = s.exportAll(now, s.batched)
 	}
 	if replaying {
 		c.replay(now, s)
@@ -230,8 +229,21 @@ func (c *core) export(now clock.Time, s *subscriber) {
 	}
 }
 
-// exportLive reports whether the subscription goes on.
-func (s *subscriber) exportLive(now clock.Time, sub *subscription) bool {
+// exportAll sends what is new for some subscriptions, and returns those that go on.
+func (s *subscriber) exportAll(now clock.Time, subs []*subscription) []*subscription {
+	for some := range slices.Chunk(subs, warmRooms) {
+		warmSubscriptions(some)
+		for _, sub := range some {
+			if len(s.batch) >= batchSize && s.pipe.backlog() < maxBacklog {
+				s.batch = s.pipe.send(s.batch)
+			}
+			s.exportLive(now, sub)
+		}
+	}
+	return slices.DeleteFunc(subs, func(sub *subscription) bool { return sub.ended })
+}
+
+func (s *subscriber) exportLive(now clock.Time, sub *subscription) {
 	if !sub.ended && sub.stage.gone {
 		s.say(trunk.Message{Kind: trunk.Unknown, ID: sub.id})
 		s.end(sub)
@@ -247,7 +259,6 @@ func (s *subscriber) exportLive(now clock.Time, sub *subscription) bool {
 		sub.reportCopies(now, s)
 		sub.vouch(s)
 	}
-	return !sub.ended
 }
 
 // vouch says how far the subscriber has had all packets, if that has changed: as far as its replay has got, or else as our ticks say.
@@ -277,7 +288,7 @@ func (c *core) replay(now clock.Time, s *subscriber) {
 			}
 			return false
 		}
-		if left > 0 && len(s.batch) >= replayBatch {
+		if left > 0 && len(s.batch) >= batchSize {
 			left -= len(s.batch)
 			if s.batch = s.pipe.send(s.batch); s.pipe.backlog() >= replayBacklog {
 				left = 0

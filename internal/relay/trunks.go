@@ -20,17 +20,19 @@ const (
 	// maxBatches bounds the batches that wait for one subscriber, as maxBacklog
 	// bounds their bytes, and with the same effect.
 	maxBatches = 1024
-	// Each loop has spareBatches kept for reuse, unless a replay made them larger
-	// than maxSpareBatch.
-	spareBatches  = 3
-	maxSpareBatch = 4 << 20
+	// Up to spareBatches are kept for reuse, unless a replay made them larger than maxSpareBatch.
+	spareBatches  = maxBacklog / batchSize
+	maxSpareBatch = 4 * batchSize
 )
 
 // A trunkPipe takes batches from all the loops to the goroutine that writes them.
 type trunkPipe struct {
-	full, empty chan []byte
-	bytes       atomic.Int64
-	writeBegan  atomic.Pointer[time.Time] // of the write that is under way, or nil
+	full       chan []byte
+	bytes      atomic.Int64
+	writeBegan atomic.Pointer[time.Time] // of the write that is under way, or nil
+
+	mu    sync.Mutex
+	empty [][]byte // The last is taken first, as it is the likeliest to be in the cache.
 }
 
 // needsCPU reports whether the writer has batches to write, and lacks nothing but a turn on the core. One whose
@@ -54,13 +56,29 @@ func (p *trunkPipe) send(b []byte) []byte {
 }
 
 // spare returns an empty batch, which is nil if none is kept.
-func (p *trunkPipe) spare() []byte {
-	select {
-	case b := <-p.empty:
-		return b
-	default:
-		return nil
+func (p *trunkPipe) spare() (b []byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if n := len(p.empty); n > 0 {
+		b = p.empty[n-1]
+		p.empty = slices.Delete(p.empty, n-1, n)
 	}
+	return b
+}
+
+func (p *trunkPipe) keep(b []byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if cap(b) <= maxSpareBatch && len(p.empty) < spareBatches {
+		p.empty = append(p.empty, b[:0])
+	}
+}
+
+// trim lets go of the spare batches. There would otherwise stay as many as the worst burst took.
+func (p *trunkPipe) trim() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.empty = nil
 }
 
 func (p *trunkPipe) write(ctx context.Context, conn net.Conn) {
@@ -70,9 +88,7 @@ func (p *trunkPipe) write(ctx context.Context, conn net.Conn) {
 		select {
 		case b = <-p.full:
 		case <-trim:
-			for range len(p.empty) {
-				p.spare()
-			}
+			p.trim()
 			continue
 		case <-ctx.Done():
 			return
@@ -85,16 +101,13 @@ func (p *trunkPipe) write(ctx context.Context, conn net.Conn) {
 		}
 		p.writeBegan.Store(nil)
 		p.bytes.Add(-int64(len(b)))
-		if cap(b) <= maxSpareBatch && len(p.empty) < cap(p.empty) {
-			p.empty <- b[:0]
-		}
+		p.keep(b)
 	}
 }
 
 // serveTrunk passes a subscriber's requests to the loops that have its rooms.
 func (r *relay) serveTrunk(conn net.Conn) {
-	spares := spareBatches*len(r.loops) + replayBacklog/replayBatch
-	pipe := &trunkPipe{full: make(chan []byte, maxBatches+2*len(r.loops)), empty: make(chan []byte, spares)}
+	pipe := &trunkPipe{full: make(chan []byte, maxBatches+2*len(r.loops))}
 	ctx, stop := context.WithCancel(r.ctx)
 	defer stop()
 	go pipe.write(ctx, conn)

@@ -37,6 +37,8 @@ func (c *core) warm(datagrams []rtc.Datagram) {
 		}
 		prefetch.Of(s.receivers[s.kind()])
 		prefetch.Of(s.stream)
+		prefetch.Of(&s.downlink.slots)
+		prefetch.Slice(s.ingresses)
 		prefetch.Of(&s.stage.due)
 		prefetch.Of(&s.stage.nackAt[s.seat])
 		prefetch.Of(&s.stage.seats[s.seat])
@@ -55,6 +57,32 @@ func (c *core) warm(datagrams []rtc.Datagram) {
 	}
 	clear(senders) // they would keep closed connections in memory
 	c.senders = senders
+}
+
+// warmRooms is how many rooms' subscriptions are prefetched at a time.
+const warmRooms = 4
+
+// warmSubscriptions prepares for an export.
+func warmSubscriptions(subs []*subscription) {
+	for _, s := range subs {
+		prefetch.Of(s)
+	}
+	for _, s := range subs {
+		prefetch.Slice(s.cursors)
+		prefetch.Of(&s.stage.core)
+		prefetch.Of(&s.stage.assignment.source)
+		prefetch.Of(&s.stage.gone)
+	}
+	each := func(warm func(c *cursor)) {
+		for _, s := range subs {
+			for i := range s.cursors {
+				warm(&s.cursors[i])
+			}
+		}
+	}
+	each(func(c *cursor) { prefetch.Of(c.stream) })
+	each(func(c *cursor) { c.stream.history.WarmPage(c.at) })
+	each(func(c *cursor) { c.stream.history.WarmRecord(c.at) })
 }
 
 // warm prepares for a tick.

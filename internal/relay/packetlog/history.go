@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/prefetch"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -32,6 +31,9 @@ type History struct {
 	room    room.ID
 	pages   []page
 	dropped int64 // how many pages came before those
+	// These repeat what the last page says, so that a history in which nothing is new costs no more trips to memory.
+	end     Position
+	written clock.Time
 
 	Origin
 	// Unwanted says that it is a simulcast layer which no mixer takes. The log does not wait for those to be saved.
@@ -43,6 +45,7 @@ type History struct {
 	keyframes []clock.Time // the upper bounds on their capture times, but for those that closely follow another
 	saved     mark         // the last that the source's offset has passed
 	marks     []mark       // the later ones
+	marked    Position     // the end of the last mark
 	stored    Position     // how far the records have been copied to the store
 }
 
@@ -102,6 +105,7 @@ func (h *History) Append(now clock.Time, p *trunk.Packet) Position {
 		h.tail.add(now, h, p.Video, last.records[at%pageSize:])
 	}
 	last.written, last.newest, h.video = max(last.written, now), max(last.newest, p.Capture), h.video || p.Video
+	h.end, h.written = h.position(len(h.pages)-1, len(last.records)), last.written
 	if p.Key && (len(h.keyframes) == 0 || p.Latest().Sub(h.keyframes[len(h.keyframes)-1]) > RepairTime) {
 		h.keyframes = append(h.keyframes, p.Latest())
 	}
@@ -110,12 +114,8 @@ func (h *History) Append(now clock.Time, p *trunk.Packet) Position {
 
 // Mark notes that a watermark of the history's source covers all of its records. The log marks those of the relay's own source.
 func (h *History) Mark(now, arrived clock.Time) {
-	marked := h.saved.end
-	if n := len(h.marks); n > 0 {
-		marked = h.marks[n-1].end
-	}
-	if end := h.position(len(h.pages)-1, len(h.Tail())); !h.Empty() && end > marked {
-		h.marks = append(h.marks, mark{end, arrived, now})
+	if !h.Empty() && h.end > h.marked {
+		h.marks, h.marked = append(h.marks, mark{h.end, arrived, now}), h.end
 	}
 }
 
@@ -125,7 +125,7 @@ func (h *History) Arrived(ticked clock.Time, lead time.Duration) clock.Time {
 	if h.Empty() {
 		return 0
 	}
-	return max(ticked+1, h.pages[len(h.pages)-1].written.Add(lead))
+	return max(ticked+1, h.written.Add(lead))
 }
 
 // pass takes the source's committed offset.
@@ -153,6 +153,9 @@ func (h *History) Read(at Position, p *trunk.Packet) bool {
 // After returns the next records from a position on, or from the oldest held if that is later, the position
 // after them, and whether they are saved. It returns none at the end.
 func (h *History) After(at Position) (records []byte, next Position, saved bool) {
+	if at >= h.end {
+		return nil, at, false
+	}
 	if at < h.saved.end {
 		if records, next = h.between(at, h.saved.end); records != nil {
 			return records, next, true
@@ -193,6 +196,14 @@ func (h *History) Seek(t clock.Time) (at Position) {
 	return at
 }
 
+// seekPage is Seek to the start of a page, for which it reads no record.
+func (h *History) seekPage(t clock.Time) Position {
+	if i := slices.IndexFunc(h.pages, func(p page) bool { return p.newest >= t }); i >= 0 {
+		return h.position(i, 0)
+	}
+	return h.end
+}
+
 // Unsaved returns the position of the first record that is not saved, and that a watermark does not cover, and whether there is any.
 func (h *History) Unsaved(watermark clock.Time) (Position, bool) {
 	at := h.saved.end
@@ -222,12 +233,29 @@ func (h *History) contextOf(t clock.Time) clock.Time {
 
 // needed returns the position from which a log must keep the records, if no mixer needs what was captured before safe.
 func (h *History) needed(safe clock.Time) Position {
-	if unsaved, _, _ := h.After(h.saved.end); unsaved != nil {
-		safe = min(safe, FirstCapture(unsaved))
-	} else if !slices.ContainsFunc(h.pages, func(p page) bool { return p.newest >= safe }) {
-		return h.position(len(h.pages)-1, len(h.Tail()))
+	if h.saved.end >= h.end && h.seekPage(safe) == h.end {
+		return h.end
 	}
-	return h.ReplayFrom(safe)
+	return h.ReplayFrom(h.unsavedOr(safe))
+}
+
+// unsavedOr returns the capture time of the first packet that is not saved, or t if that is earlier.
+func (h *History) unsavedOr(t clock.Time) clock.Time {
+	if unsaved, _, _ := h.After(h.saved.end); unsaved != nil {
+		return min(t, FirstCapture(unsaved))
+	}
+	return t
+}
+
+// trim drops the pages that no replay can need. A copy's next packets may need all since its last keyframe.
+func (h *History) trim(safe clock.Time) {
+	unneeded := func(t clock.Time) (pages int) {
+		pages, _ = h.locate(min(h.saved.end, h.seekPage(h.contextOf(t))))
+		return pages
+	}
+	if unneeded(safe) > 0 { // Mostly there is none, and then no record is read.
+		h.drop(unneeded(h.unsavedOr(safe)))
+	}
 }
 
 // Written returns when the page that holds a position was last written to, or the end of time if it has been dropped.
@@ -257,13 +285,6 @@ func (h *History) Tail() []byte {
 		return nil
 	}
 	return h.pages[len(h.pages)-1].records
-}
-
-// Warm prefetches what Append looks at first.
-func (h *History) Warm() {
-	if !h.Empty() {
-		prefetch.Of(&h.pages[len(h.pages)-1])
-	}
 }
 
 // Forget drops the first pages, in which nothing has arrived since t. That must be at least [Window] ago.

@@ -182,6 +182,7 @@ func (l *Log) Tick(at Moment) (fellDue bool) {
 	l.marked, l.ticks = now, l.ticks+1
 	was, periodic := l.overdue, paused || l.ticks%marksPerBlock == 0
 	l.overdue = nil
+	l.warm()
 	for _, h := range l.histories {
 		if h.Source == own {
 			h.Mark(made, h.Arrived(at.Ticked, lead))
@@ -257,9 +258,7 @@ func (l *Log) release(now clock.Time) {
 		if h.Forget(now.Add(-Reach)); h.Unwanted {
 			h.drop(len(h.pages))
 		} else if !h.Empty() {
-			// A copy's next packets may need all since its last keyframe.
-			page, _ := h.locate(min(h.needed(l.safe), h.ReplayFrom(l.safe)))
-			h.drop(page)
+			h.trim(l.safe)
 		}
 		emptied = emptied || h.Empty()
 	}
