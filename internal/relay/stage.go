@@ -16,6 +16,8 @@ const (
 	// idleTick is how often a room is looked at when nothing arrives. It sets the
 	// pace of the keepalive by which speakers know that we are alive.
 	idleTick = 50 * time.Millisecond
+	// dormantTick is how often a standby looks at the connections of a room in which nobody uses it.
+	dormantTick = 250 * time.Millisecond
 	// tidyEvery spaces the work that has no hurry.
 	tidyEvery = 250 * time.Millisecond
 	// peerLinger keeps the other relay's streams coming for a while after the last
@@ -65,9 +67,11 @@ type stage struct {
 	nackAt   [room.MaxSeats][rtc.Kinds]clock.Time
 	ticked   clock.Time
 	tidied   clock.Time
-	dear     bool // it takes much more CPU than its price, so it is served after the rooms that do not
-	cutback  cutback
-	stock    bool // at the last tick, one of its speakers was a client that sends no FEC
+	// The connections were last ticked at served. They are at every tick up to alert, and otherwise once in dormantTick.
+	served, alert clock.Time
+	dear          bool // it takes much more CPU than its price, so it is served after the rooms that do not
+	cutback       cutback
+	stock         bool // at the last tick, one of its speakers was a client that sends no FEC
 
 	// inherited is when we were assigned a running room, which another relay may have carried.
 	inherited clock.Time
@@ -109,6 +113,7 @@ func (s *stage) update(now clock.Time, to assignment) {
 	if to.epoch > max(s.assignment.epoch, firstEpoch) {
 		s.inherited = now
 	}
+	s.rouse(now)
 	from := s.assignment
 	if to.ended && !from.ended {
 		s.flushAged(now)
@@ -187,10 +192,13 @@ func (s *stage) open(i int, id trunk.Stream, local bool) *stream {
 // hurry sets the room to the loop's tick, as there is something to send. A thin room
 // keeps the idle tick, since a short one would send each of its few packets alone.
 func (s *stage) hurry() {
-	if !s.thin() {
+	if s.served = 0; !s.thin() {
 		s.due = s.ticked.Add(tickFor(s.core.tick, s.stock))
 	}
 }
+
+// rouse has the connections ticked for as long as they may have to probe. It is for a new connection, a change of seats, or a room in use.
+func (s *stage) rouse(now clock.Time) { s.alert = now.Add(firstRTTTimeout) }
 
 func (s *stage) thin() bool { return s.assignment.thin }
 
@@ -292,13 +300,22 @@ func (s *stage) remote(seat int, run trunk.Run) *stream {
 // tick gives each speaker all that has gathered for them.
 func (s *stage) tick(now clock.Time) {
 	s.ticked, s.due = now, now.Add(idleTick)
-	s.warm()
+	dormant := !s.assignment.primary && now > s.alert && now.Sub(s.served) < dormantTick
+	if !dormant {
+		s.warm()
+	}
 	s.cover(now)
 	s.tickLog(now)
 	if now.Sub(s.tidied) >= tidyEvery {
 		s.tidy(now)
 	}
-	s.stock = false
+	if !dormant {
+		s.tickSeats(now)
+	}
+}
+
+func (s *stage) tickSeats(now clock.Time) {
+	s.served, s.stock = now, false
 	for i := range s.seats {
 		if c := s.seats[i].conn; c != nil {
 			c.tick(now)
@@ -384,6 +401,7 @@ func (s *stage) tidy(now clock.Time) {
 // did not before.
 func (s *stage) needLink(now, since clock.Time) {
 	s.linkNeeded = now
+	s.rouse(now)
 	unlink(&s.backupLink)
 	s.follow(&s.link, trunk.Peer, since)
 }
