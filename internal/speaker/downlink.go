@@ -14,6 +14,9 @@ import (
 // promptTime. To place our stream in time the relay needs an RTT that met no queue, and asks until it has one.
 const promptReports, promptTime = 8, 6 * time.Second
 
+// nackSpacing is the least time between two of the app's NACKs. A relay sends in bursts, whose losses so share one datagram.
+const nackSpacing = 20 * time.Millisecond
+
 // A downlink is what one connection receives.
 type downlink struct {
 	bySlot   [room.Slots][rtc.Kinds]*track
@@ -27,15 +30,16 @@ type downlink struct {
 type dues struct {
 	tracks   int
 	feedback clock.Time // of a stock speaker's next transport-cc feedback
+	quiet    clock.Time // no NACK leaves before this
 	at       [room.Slots * rtc.Kinds]clock.Time
 }
 
 func (d *dues) first() clock.Time {
-	first := d.feedback
+	first := never
 	for _, at := range d.at[:d.tracks] {
 		first = min(first, at)
 	}
-	return first
+	return min(d.feedback, max(first, d.quiet))
 }
 
 // A track is one kind of one slot.
@@ -177,8 +181,10 @@ func (c *connection) sendFeedback(now clock.Time) {
 		}
 		l.plain = rtc.AppendNack(l.plain, rtc.AudioSSRC, rtc.SlotSSRC(t.slot, t.kind), l.missing)
 	}
-	l.repairs[c.port] = d.dues.first()
 	if len(l.plain) > 0 {
-		c.sendRTCP(l.plain)
+		if c.sendRTCP(l.plain); c.stock == nil {
+			d.dues.quiet = now.Add(nackSpacing)
+		}
 	}
+	l.repairs[c.port] = d.dues.first()
 }
