@@ -9,12 +9,16 @@ const (
 	shortTick = 10 * time.Millisecond
 	longTick  = 80 * time.Millisecond
 	// A client that sends no FEC, as no browser does, needs that slack for retransmissions. A browser also sizes its
-	// jitter buffers for the longest wait, so all its packets pay it. stockTick bounds the tick of a room that has one.
+	// jitter buffers for the longest wait, so all its packets pay it. So a room that has one keeps to stockTick, or to
+	// half of the loop's tick if that is longer.
 	stockTick = 20 * time.Millisecond
 
-	// The tick grows linearly from shortTick at easyLoad to longTick at hardLoad.
-	easyLoad = 0.2
-	hardLoad = 0.55
+	// The first milliseconds save the most. So the tick grows from shortTick at idleLoad to stockTick at lightLoad,
+	// stays there up to easyLoad, and then grows to longTick at hardLoad.
+	idleLoad  = 0.04
+	lightLoad = 0.08
+	easyLoad  = 0.25
+	hardLoad  = 0.55
 	// averagingTime is the time constant of a loop's load and lateness. It lets the tick follow a failover within 1 s.
 	averagingTime = 500 * time.Millisecond
 )
@@ -29,14 +33,24 @@ func (l *load) observe(worked, elapsed time.Duration) {
 
 // tick returns the tick for this load.
 func (l load) tick() time.Duration {
-	share := max(0, min(1, (l-easyLoad)/(hardLoad-easyLoad)))
-	return shortTick + time.Duration(share*load(longTick-shortTick))
+	grown := func(from, to load, by time.Duration) time.Duration {
+		return time.Duration(max(0, min(1, (l-from)/(to-from))) * load(by))
+	}
+	return shortTick + grown(idleLoad, lightLoad, stockTick-shortTick) + grown(easyLoad, hardLoad, longTick-stockTick)
+}
+
+// stepFor returns how often a loop with that tick reads its socket. Each step costs a sleep and a few system calls.
+func stepFor(tick time.Duration) time.Duration {
+	if tick >= stockTick {
+		return 2 * stepEvery
+	}
+	return stepEvery
 }
 
 // tickFor returns the tick of one room on a loop whose tick is given.
 func tickFor(tick time.Duration, stock bool) time.Duration {
 	if stock {
-		return min(tick, stockTick)
+		return max(min(tick, stockTick), tick/2)
 	}
 	return tick
 }
