@@ -50,9 +50,14 @@ func (c *core) warm(datagrams []rtc.Datagram) {
 			s.cipher.WarmToOpen(rtc.RTP)
 			s.receivers[s.kind()].Warm()
 			s.stream.warm(s.kind())
-		case s.protocol == rtc.RTCP: // most likely a request for a resend
+		case s.protocol == rtc.RTCP:
 			s.cipher.WarmToOpen(rtc.RTCP)
-			s.cipher.WarmToSeal()
+			s.downlink.warmLogs()
+		}
+	}
+	for _, s := range senders {
+		if s.protocol == rtc.RTCP {
+			s.downlink.warmForFeedback()
 		}
 	}
 	clear(senders) // they would keep closed connections in memory
@@ -105,6 +110,11 @@ func (s *stage) warm() {
 			s.seats[i].video.warmLastFrame()
 		}
 	}
+	for i := range s.seats {
+		if c := s.seats[i].conn; c != nil && c.listening {
+			c.downlink.warmToSend()
+		}
+	}
 }
 
 // warm prefetches where the newest packet of a kind is noted, if there is a stream. Of simulcast it takes one layer.
@@ -135,5 +145,37 @@ func (d *downlink) warm() {
 		if p := &d.videos[i]; p.from != nil && p.sent != nil {
 			prefetch.Of(p.record(p.newest + 1))
 		}
+	}
+	for i := range d.audios {
+		if p := &d.audios[i]; p.sent != nil {
+			prefetch.Of(&p.sent[(p.newest+1)%sentAudioSize])
+		}
+	}
+	d.warmLogs()
+}
+
+// warmLogs prefetches the state of transport-cc, if the listener has that.
+func (d *downlink) warmLogs() {
+	if l := d.repair.log; l != nil {
+		prefetch.Of(&l.next)
+		d.bandwidth.Warm()
+	}
+}
+
+func (d *downlink) warmToSend() {
+	if l := d.repair.log; l != nil {
+		prefetch.Of(l.entry(l.next))
+		prefetch.Of(l.entry(l.next + 5))
+		d.bandwidth.WarmToSend()
+	}
+}
+
+func (d *downlink) warmForFeedback() {
+	const perLine, most = 5, 40 // entries
+	if l := d.repair.log; l != nil {
+		for seq := l.judged; seq < min(l.next, l.judged+most); seq += perLine {
+			prefetch.Of(l.entry(seq))
+		}
+		d.bandwidth.WarmForFeedback()
 	}
 }
