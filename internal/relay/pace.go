@@ -55,12 +55,6 @@ func tickFor(tick time.Duration, stock bool) time.Duration {
 	return tick
 }
 
-// repairWait returns how long a retransmission may wait for the room's next tick, to spare itself a trip through the kernel.
-// It grows with the tick, as a loop that has CPU to spare spends it on delay.
-func (s *stage) repairWait() time.Duration {
-	return max(0, min(tickFor(s.core.tick, s.stock), s.due.Sub(s.ticked))-shortTick) / 2
-}
-
 // listeners counts the listeners of the synthetic rooms, and those of them whose room has the stock tick.
 // A real room's price assumes that tick, so admission needs no count of those.
 func (c *core) listeners() (all, stock int) {
