@@ -17,8 +17,8 @@ const (
 	// stays there up to easyLoad, and then grows to longTick at hardLoad.
 	idleLoad  = 0.04
 	lightLoad = 0.08
-	easyLoad  = 0.25
-	hardLoad  = 0.55
+	easyLoad  = 0.22
+	hardLoad  = 0.38
 	// averagingTime is the time constant of a loop's load and lateness. It lets the tick follow a failover within 1 s.
 	averagingTime = 500 * time.Millisecond
 )
