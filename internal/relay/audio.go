@@ -35,8 +35,9 @@ type audioSlot struct {
 	codec rtc.Codec
 	// former is the source before the speaker's move, or nil. It has the numbers below first, as its last packets may yet be repaired.
 	former *audioSource
-	// sent is nil unless the listener has RED or transport-cc. Without those, a packet follows from its source alone.
-	sent *[sentAudioSize]sentAudio
+	sent   *[sentAudioSize]sentAudio // nil before the first packet
+	// plain says that the listener has neither RED nor transport-cc. A packet that is never padded then needs no record.
+	plain bool
 }
 
 // An audioSource is a stream as one slot numbers it.
@@ -146,14 +147,14 @@ func (s *audioSlot) get(seq rtc.Seq, p *trunk.Packet) bool {
 // again finds a packet that the listener has NACKed, and how it was first sent.
 func (s *audioSlot) again(wire uint16, p *trunk.Packet) (h rtc.Header, first wireRecord, ok bool) {
 	seq := s.newest.Widen(wire)
-	if !s.get(seq, p) {
+	if s.sent == nil || !s.get(seq, p) {
 		return h, first, false
 	}
-	if h = s.sourceOf(seq).header(p); s.sent == nil {
-		return h, first, true
-	}
 	sent := s.sent[seq%sentAudioSize]
-	return h, sent.wireRecord, sent.seq == uint32(seq)
+	if s.plain && seq <= audioLeadIn { // It may have come since the last tick.
+		sent = sentAudio{seq: uint32(seq)}
+	}
+	return s.sourceOf(seq).header(p), sent.wireRecord, sent.seq == uint32(seq)
 }
 
 // holds reports whether a packet could be retransmitted.
@@ -199,16 +200,15 @@ func (c *conn) deliverAudio(now clock.Time, slot int, source *seat) (sent int) {
 		if !ok {
 			continue
 		}
-		next := outgoing{header: c.address(h, slot, &p), payload: p.Payload}
-		if c.formats.SlotRED != [rtc.Codecs]uint8{} || next.header.TransportID != 0 {
-			next.record = d.audios[slot].record(h.Seq)
-		}
+		next := outgoing{header: c.address(h, slot, &p), payload: p.Payload, record: d.audios[slot].record(h.Seq)}
+		d.audios[slot].plain = c.formats.SlotRED == [rtc.Codecs]uint8{} && next.header.TransportID == 0
 		if c.formats.SlotRED[p.Codec()] != 0 {
 			next.record.redDepth = c.addRED(&next, slot, &p, d.bandwidth.redDepth())
 		}
-		out.add(next)
-		// The loss of a slot's first packets leaves no gap, so the listener would not NACK them. They go twice.
-		if h.Seq <= audioLeadIn {
+		// The loss of a slot's first packets leaves no gap, so the listener would not NACK them. They go twice, alike.
+		twice := h.Seq <= audioLeadIn
+		next.paddable, next.audio = !twice && !d.bandwidth.Limited(), true
+		if out.add(next); twice {
 			next.repeat = true
 			out.add(next)
 		}
@@ -245,7 +245,7 @@ func (c *conn) audioAgain(slot int, q request) (outgoing, bool) {
 		return outgoing{}, false
 	}
 	h.TransportSeq = first.transportSeq
-	again := outgoing{header: c.address(h, slot, &p), payload: p.Payload, repeat: true}
+	again := outgoing{header: c.address(h, slot, &p), payload: p.Payload, padding: first.padding, repeat: true}
 	ok = c.addRED(&again, slot, &p, first.redDepth) == first.redDepth
 	return again, ok
 }

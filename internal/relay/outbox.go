@@ -18,6 +18,8 @@ const (
 	// sortWindow is how many packets are sorted into batches at a time. If their sizes all differ, sorting takes
 	// time in the square of their number. A full room's tick has about 60 at most, unless it is abused.
 	sortWindow = 96
+	// audioPadding lets a packet of audio grow by a third. That joins most of what a variable bitrate makes of speech.
+	audioPadding = 3
 )
 
 // An outgoing is one datagram on its way to one listener: an RTP packet, or RTCP.
@@ -27,6 +29,7 @@ type outgoing struct {
 	padding  uint8
 	feedback bool // the payload is RTCP
 	paddable bool // the outbox may pad it to the size of a GSO batch
+	audio    bool // it is padded by no more than its size over audioPadding
 	rtx      bool // the payload is the sequence number and payload of an earlier video packet
 	// repeat marks a packet whose SSRC and sequence number have been sealed before. They are SRTP's nonce, so the
 	// packet must be the same to the last byte. It gets no new transport-wide sequence number.
@@ -52,8 +55,11 @@ func (p *outgoing) size() int {
 
 // fits reports whether the packet has a size, or can be padded to it.
 func (p *outgoing) fits(size int) bool {
-	short := size - p.size()
-	return short == 0 || p.paddable && short > 0 && short <= rtc.MaxPadding
+	short, most := size-p.size(), rtc.MaxPadding
+	if p.audio {
+		most = min(most, p.size()/audioPadding)
+	}
+	return short == 0 || p.paddable && short > 0 && short <= most
 }
 
 func (p *outgoing) padTo(size int) {
@@ -87,7 +93,7 @@ type numberer interface {
 // An outbox queues one listener's packets at a time, seals them, and hands many listeners' datagrams to the socket at once.
 //
 // Most of a datagram's cost is its trip through the kernel, and a GSO batch of datagrams to one address makes one
-// trip. All segments of a batch must have one size, except that the last may be shorter. So video is padded to match,
+// trip. All segments of a batch must have one size, except that the last may be shorter. So media is padded to match,
 // and a tick's packets mostly leave as one batch of video and one of audio.
 type outbox struct {
 	write      func([]rtc.Datagram)

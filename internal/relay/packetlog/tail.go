@@ -5,6 +5,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/prefetch"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -68,6 +69,7 @@ func (t *Tail) add(now clock.Time, h *History, video bool, record []byte) {
 	run := trunk.Run{Speaker: h.Speaker, Stream: h.Stream, Source: h.Source, Arrived: arrived, Records: record}
 	b := t.say(lane, h.room, trunk.Message{Kind: trunk.Packets, Run: run})
 	trunk.Shift(b[len(b)-len(record):], t.lead)
+	prefetch.Slice(b[len(b):min(cap(b), len(b)+len(record))]) // The next is likely to be as long.
 }
 
 // commit notes what is saved of a room, so that the next process need not take that up.
