@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// stepEvery is how often a loop that has CPU to spare reads its socket. See stepFor.
+	// stepEvery is how often a loop reads its socket.
 	stepEvery = 5 * time.Millisecond
 	// idleSleep is added between steps while a loop has no room. It is under the 50 ms between a trunk's ticks.
 	idleSleep = 40 * time.Millisecond
@@ -136,7 +136,7 @@ func (l *loop) run(ctx context.Context) {
 		}
 		worked := now().Sub(began)
 		l.relay.steps.Observe(worked.Seconds())
-		l.lateness.nextStep.Store(int64(began.Add(worked + 2*stepEvery + idleSleep)))
+		l.lateness.nextStep.Store(int64(began.Add(worked + stepEvery + idleSleep)))
 		l.rest(began, worked)
 
 		elapsed := now().Sub(began)
@@ -154,7 +154,7 @@ func (l *loop) rest(began clock.Time, worked time.Duration) {
 	if worked > stepEvery/2 {
 		runtime.Gosched()
 	}
-	time.Sleep(stepFor(l.core.tick) - l.clock.Now().Sub(began))
+	time.Sleep(stepEvery - l.clock.Now().Sub(began))
 	// A trunk's writer loses its turn at every system call, so beside a loop that never sleeps it would fall behind
 	// for good. The feeds come before the next step's video, and need about a tenth of the time that the loop does.
 	for until := began.Add(worked + worked/4); l.clock.Now() < until && slices.ContainsFunc(l.pipes, (*trunkPipe).needsCPU); {

@@ -9,14 +9,14 @@ const (
 	shortTick = 10 * time.Millisecond
 	longTick  = 80 * time.Millisecond
 	// A client that sends no FEC, as no browser does, needs that slack for retransmissions. A browser also sizes its
-	// jitter buffers for the longest wait, so all its packets pay it. So a room that has one keeps to stockTick, or to
-	// half of the loop's tick if that is longer.
+	// jitter buffers for the longest wait, so all its packets pay it. stockTick bounds the tick of a room that has one.
 	stockTick = 20 * time.Millisecond
 
 	// The first milliseconds save the most. So the tick grows from shortTick at idleLoad to stockTick at lightLoad,
-	// stays there up to easyLoad, and then grows to longTick at hardLoad.
-	idleLoad  = 0.04
-	lightLoad = 0.08
+	// stays there up to easyLoad, and then grows to longTick at hardLoad. That is a full cell's load before any death,
+	// so admission measures what rooms cost when CPU is short.
+	idleLoad  = 0.06
+	lightLoad = 0.12
 	easyLoad  = 0.22
 	hardLoad  = 0.38
 	// averagingTime is the time constant of a loop's load and lateness. It lets the tick follow a failover within 1 s.
@@ -39,18 +39,10 @@ func (l load) tick() time.Duration {
 	return shortTick + grown(idleLoad, lightLoad, stockTick-shortTick) + grown(easyLoad, hardLoad, longTick-stockTick)
 }
 
-// stepFor returns how often a loop with that tick reads its socket. Each step costs a sleep and a few system calls.
-func stepFor(tick time.Duration) time.Duration {
-	if tick >= stockTick {
-		return 2 * stepEvery
-	}
-	return stepEvery
-}
-
 // tickFor returns the tick of one room on a loop whose tick is given.
 func tickFor(tick time.Duration, stock bool) time.Duration {
 	if stock {
-		return max(min(tick, stockTick), tick/2)
+		return min(tick, stockTick)
 	}
 	return tick
 }
