@@ -173,6 +173,15 @@ func TestAnyCellAnswersForAnyRoomAndOutlivesAnother(t *testing.T) {
 	if status, body := request(t, http.MethodPost, route+"/whip", far.HostToken, must(encoder.CreateOffer(nil)).SDP); status != http.StatusCreated {
 		t.Fatalf("WHIP through the other cell: %d %s", status, body)
 	}
+	logo := must(main.operator.UploadImage(ctx, far.ID, must(os.ReadFile("../docs/images/phone.png"))))
+	must(main.operator.SetLayout(ctx, far.ID, room.LayoutChange{Logo: &room.Logo{Image: logo.ID}}))
+	hear(string(logo.ID))
+	for file, want := range map[string]string{"recording.mp4?from=9999": "the recording has", "thumbnail.jpg?t=x": "are seconds"} {
+		eventually(t, "the other cell's answer to "+file, func() bool {
+			_, body := request(t, http.MethodGet, main.file(far.ID, file), "", "")
+			return strings.Contains(string(body), want)
+		})
+	}
 	limited := false
 	for i := 0; i < 60 && !limited; i++ { // A viewer's burst is 10 at each of three nodes.
 		status, _ := request(t, http.MethodPost, main.API[i%3]+"/v1/rooms/"+string(far.ID)+"/asks", far.AudienceToken, `{}`)

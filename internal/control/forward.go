@@ -141,7 +141,7 @@ func (s *server) proxy(ctx huma.Context, to ledger.Cell) *api.Error {
 	// The query is encoded afresh, since a request that cannot be sent would count against the other cell's node.
 	path := r.URL.EscapedPath() + "?" + r.URL.Query().Encode()
 	forwarding := federation.Request{Method: r.Method, Path: path, Header: header, Body: body}
-	if isDownload(r) {
+	if isDownload(r) || isUpload(r) {
 		forwarding.Via = s.peers
 	}
 	res, err := s.cells.Forward(request, to, forwarding)
