@@ -18,6 +18,8 @@ A page could not know who was where, or tie a poll to a moment of a feed that it
 
 Embedding the fonts would add about 140 MB, the size of Debian's three Noto packages. So one small font is built in, and the machine's are indexed only when a name needs them.
 A name is set in the built-in font only if that has all of it, or "Nguyễn" would have one letter from another.
+The fuzzer found that a paragraph separator in a name made the line wrapper panic. Separators are now spaces, and the renderer survives a panic.
+After that, 21,709 random names from all of Unicode took at most 51 ms each, and left 129 MB of fonts loaded.
 
 | on one core | time | the mixer's heap afterwards |
 |---|---|---|
@@ -55,6 +57,8 @@ A speaker with no name has a plain card. An empty coloured disc said nothing, an
 
 The cost is that a control node decodes strangers' files. It does one at a time, for a quarter of its time at most, after it has checked the size in the header.
 24 million pixels took 1.0 s as a JPEG, 1.1 s as a progressive one, 1.0 s as a WebP and 0.3 s as a PNG, and the process peaked at 310 MB.
+With 20 such uploads at once at one node of a cell on four cores, 16 were done within 19 s and 4 were told to try again. The slowest change of a room at that node meanwhile took 113 ms.
+The scaling uses all cores for a moment, which is the likely cause. It was not traced.
 
 Two things were wrong at first sight. Go's WebP decoder returns lossy samples in limited range as an `image.YCbCr`, which means full range, so they are expanded.
 And scaling to cover before cropping, as the imaging library's `Fill` may, takes gigabytes for a strip of one pixel, so the crop comes first.

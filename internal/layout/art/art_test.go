@@ -177,7 +177,8 @@ func TestInitials(t *testing.T) {
 
 func FuzzANameStaysWithinItsLabel(f *testing.F) {
 	for _, name := range []string{
-		"<b>%s{x}</b>", " ", "\u202eAnn", "\u2028a\u2029b", "e" + strings.Repeat("\u0301", 39), strings.Repeat("\ufdfd", 40), strings.Repeat("W", 40),
+		"<b>%s{x}</b>", " ", "\u202eAnn", "\u2028a\u2029b", "0\u20290",
+		"e" + strings.Repeat("\u0301", 39), strings.Repeat("\ufdfd", 40), strings.Repeat("W", 40),
 	} {
 		f.Add(name, uint8(40))
 		f.Add(name, uint8(0))

@@ -87,7 +87,7 @@ func directionOf(text []rune) di.Direction {
 func (f *Fonts) set(line string, limit image.Point) *image.RGBA {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	text, size := []rune(line), fixed.I(limit.Y)*5/8
+	text, size := []rune(strings.Map(unbroken, line)), fixed.I(limit.Y)*5/8
 	faces, direction := f.facesFor(text), directionOf(text)
 	var runs []shaping.Output
 	for _, run := range new(shaping.Segmenter).Split(shaping.Input{Text: text, RunEnd: len(text), Direction: direction, Size: size}, faces) {
@@ -114,6 +114,14 @@ func (f *Fonts) set(line string, limit image.Point) *image.RGBA {
 	outlines.Draw(dst, dst.Rect, image.NewUniform(color.White), image.Point{})
 	dst.Rect.Max.X = min(max(pen.X.Ceil(), 0), limit.X)
 	return dst
+}
+
+// unbroken turns a separator of lines or paragraphs into a space. The shaper takes one paragraph, and panics at a second.
+func unbroken(r rune) rune {
+	if unicode.In(r, unicode.Cc, unicode.Zl, unicode.Zp) {
+		return ' '
+	}
+	return r
 }
 
 // report logs, once for each script, that a character is drawn as an empty box.

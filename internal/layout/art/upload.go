@@ -40,7 +40,7 @@ func Normalize(ctx context.Context, upload []byte) (saved []byte, size image.Poi
 	}
 	decoded, err := imaging.Decode(impatientReader{ctx, bytes.NewReader(upload)}, imaging.AutoOrientation(true))
 	if ctx.Err() != nil {
-		return nil, size, fmt.Errorf("the image took too long to decode; try again, or with fewer pixels: %w", ctx.Err())
+		return nil, size, fmt.Errorf("the image was not decoded in time, or the node has too many uploads; try again: %w", ctx.Err())
 	} else if err != nil {
 		return nil, size, damaged(format, err)
 	}
