@@ -188,6 +188,15 @@ func TestPlayersSurfaceTheFeedsEventsLiveAndInReplay(t *testing.T) {
 	// A live player that has fallen behind may skip a message, so more are sent until each has played one.
 	b.until(`(await control.sendMessage("vote ✓"), await new Promise((done) => setTimeout(done, 500)),
 		[heard.hls, heard.shaka, heard.own].every((list) => list.includes("vote ✓")))`)
+	logo := eval[room.ImageID](b, `
+		const canvas = new OffscreenCanvas(40, 20);
+		canvas.getContext("2d").fillRect(0, 0, 9, 9);
+		const { id } = await control.uploadImage(await canvas.convertToBlob({type: "image/webp", quality: 0.8}));
+		await control.setLayout({logo: {image: id}});
+		return id;`)
+	if got := must(c.operator.Room(t.Context(), r.ID)).State.Layout.Logo.Image; got != logo || logo == "" {
+		t.Errorf("a page has uploaded the logo %q, and the room has %q", logo, got)
+	}
 	last := must(c.operator.SendMessage(t.Context(), r.ID, "goodbye"))
 	messages, _ := c.messagesIn(r.ID, "", c.end(r.ID))
 	if got := messages[len(messages)-1]; got.Version != last.Version {
