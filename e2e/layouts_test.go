@@ -70,7 +70,7 @@ func TestALayoutAndItsMessagesOutlastTheMixerAndObeyAKickAndADeletion(t *testing
 		}
 	}))
 	defer receiver.Close()
-	c, dir := startCell(t, "control=--admission=off", "control=--webhook="+receiver.URL), t.TempDir()
+	c, dir := startCell(t, "control=--admission=off", "control=--seat-timeout=10m", "control=--webhook="+receiver.URL), t.TempDir()
 	r := must(c.operator.CreateRoom(t.Context(), api.NewRoom{Portrait: true}))
 	id := r.ID
 	must(c.operator.As(r.HostToken).JoinAs(t.Context(), id, "山田 سارة"))
@@ -151,7 +151,7 @@ func TestALayoutAndItsMessagesOutlastTheMixerAndObeyAKickAndADeletion(t *testing
 
 //e2e:cores 3
 func TestPlayersSurfaceTheFeedsEventsLiveAndInReplay(t *testing.T) {
-	c := startCell(t, "control=--admission=off")
+	c := startCell(t, "control=--admission=off", "control=--seat-timeout=10m")
 	r := must(c.operator.CreateRoom(t.Context(), api.NewRoom{Profile: "thin"}))
 	must(c.operator.As(r.HostToken).JoinAs(t.Context(), r.ID, "<b>Zoë</b>"))
 	c.connectBare(r.ID, r.HostToken, false)
@@ -186,7 +186,7 @@ func TestPlayersSurfaceTheFeedsEventsLiveAndInReplay(t *testing.T) {
 		await shakaPlayer.load(%[3]q);`, c.API[0], r.HostToken, c.file(r.ID, "index.m3u8"))
 	b.until(`heard.hls.includes("<b>Zoë</b>") && heard.shaka.length > 0`)
 	// A live player that has fallen behind may skip a message, so more are sent until each has played one.
-	b.until(`(await control.sendMessage("vote ✓"), await new Promise((done) => setTimeout(done, 500)),
+	b.until(`(await control.sendMessage("vote ✓").catch(() => {}), await new Promise((done) => setTimeout(done, 500)),
 		[heard.hls, heard.shaka, heard.own].every((list) => list.includes("vote ✓")))`)
 	logo := eval[room.ImageID](b, `
 		const canvas = new OffscreenCanvas(40, 20);
@@ -202,10 +202,14 @@ func TestPlayersSurfaceTheFeedsEventsLiveAndInReplay(t *testing.T) {
 	if got := messages[len(messages)-1]; got.Version != last.Version {
 		t.Fatalf("the feed's last message is %+v", got)
 	}
+	// The page is then busy for longer than the last message's cue lasts.
 	eval[any](b, `
 		await shakaPlayer.destroy();
 		const video = watch(%q, heard.replay);
-		video.addEventListener("loadedmetadata", () => (video.currentTime = %f), {once: true});`,
+		video.addEventListener("loadedmetadata", () => (video.currentTime = %f), {once: true});
+		video.addEventListener("playing", () => {
+			for (const end = performance.now() + 2500; performance.now() < end; );
+		}, {once: true});`,
 		c.file(r.ID, "replay.m3u8"), messages[len(messages)-1].Time-1)
 	b.until(`heard.replay.includes("goodbye") && heard.replay.includes("<b>Zoë</b>")`)
 }

@@ -50,12 +50,15 @@ export class Timeline extends EventTarget {
   #own;
   /** The versions of the messages whose cues are active. */
   #active = new Set();
+  /** The video's time at the last update or seek. */
+  #played = Infinity;
 
   /** @param {HTMLMediaElement} video */
   constructor(video) {
     super();
     this.#video = video;
     for (const track of video.textTracks) this.#follow(track);
+    video.addEventListener("seeking", () => (this.#played = video.currentTime));
     video.textTracks.addEventListener("addtrack", ({ track }) => track && this.#follow(track));
   }
 
@@ -84,9 +87,14 @@ export class Timeline extends EventTarget {
   }
 
   #update() {
+    // A page that was busy may have played through a whole cue since. A seek leaves out what it passes.
+    const [from, to] = [this.#video.seeking ? Infinity : this.#played, this.#video.currentTime];
+    const passed = (/** @type {TextTrack} */ track) => [...(track.cues ?? [])].filter((cue) => from < cue.startTime && cue.endTime <= to);
+    this.#played = to;
     /** @type {FeedEvent[]} */
     const events = [...this.#video.textTracks]
-      .flatMap((track) => [...(track.activeCues ?? [])].map((cue) => /** @type {any} */ (cue).value))
+      .flatMap((track) => [...passed(track), ...(track.activeCues ?? [])])
+      .map((cue) => /** @type {any} */ (cue).value)
       .filter((value) => value?.info === DESCRIPTION)
       .map((value) => JSON.parse(value.data));
     const latest = events.filter((event) => event.type === "tiles").sort((a, b) => b.time - a.time)[0];
