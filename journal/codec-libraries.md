@@ -2,6 +2,7 @@
 
 **The rule:** `kitecodec` decodes H.264 and VP8 with libavcodec, scales with libswscale, and encodes with x264 at `superfast`. It loads them at run time, so
 both binaries are still built without cgo. A heavy room's cameras are decoded on four threads, and each speaker pays for the CPU time that their frames took.
+It [has since](room-cost.md) got a scaler of its own, and calls x264 directly.
 
 ## The problem
 

@@ -8,7 +8,7 @@ Many rooms have no viewer on a slow link at most times. Their 360p then costs a 
 
 ## Both sides
 
-The other side saves only the 720p. A `Transcoder` decodes each saved part in a sandboxed codec, encodes 360p from it, and copies the audio. Commit `LOSER` has it, with
+The other side saves only the 720p. A `Transcoder` decodes each saved part in a sandboxed codec, encodes 360p from it, and copies the audio. Commit `201a13ad` has it, with
 `BenchmarkLowerRungs`. It was run on the parts of [the benchmark's room of six](room-cost.md), and was not wired into an edge. Three runs, alternately, on two cores of a busy EPYC:
 
 | | always | while watched |
