@@ -45,6 +45,8 @@ While the layers stay the same, only new video is copied, and what lies above it
 The blend is a plain loop over bytes. Vector code could save most of the 0.35%, which was not worth assembly. Sprites that nothing has changed under are not touched.
 
 Tiles used to move whenever a camera's picture came or went. They now follow who is on air, so a stalled camera shows an avatar and moves nobody.
+At first the tiles came from the seats as they were when a part was composed. An audit's record then showed a name up to 0.7 s before its unmute, as a part is composed after its time.
+A tile now begins where its speaker's media may.
 A speaker with no name has a plain card. An empty coloured disc said nothing, and looked like a picture to the tests that watch for a missing camera.
 
 ## Images
@@ -75,6 +77,7 @@ A message must be in the feed once, through refusals and failovers, without hold
 | **Commit the version of the last one sent, in the head** | Exactly once, and control drops what the head has passed. It costs a room with no messages nothing. |
 
 Twelve messages, with the mixer killed after the sixth, were at frames from 33 ms before their calls began to 1 ms after: the frame that covers the moment.
+Sent through two control nodes, 2 of 130 were dated before the one ahead of them, so a frame is now never earlier than the last message's.
 
 ID3 in `emsg` is what Apple's HLS, hls.js and Shaka share. We guessed that Shaka would surface it by default. With HLS it reads no `emsg` until `dispatchAllEmsgBoxes` is set,
 as no playlist can declare a scheme. `EXT-X-DATERANGE` would need no setting, but would grow every playlist, and be absent from a download.

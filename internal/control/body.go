@@ -3,10 +3,12 @@ package control
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/url"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -22,6 +24,9 @@ func init() { huma.ValidateStrictCasing = true } // It offers only a global for 
 var strictJSON = huma.Format{Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: unmarshalStrictly}
 
 func unmarshalStrictly(body []byte, v any) error {
+	if !utf8.Valid(body) {
+		return errors.New("the body is not UTF-8") // The decoder would replace the other bytes in silence.
+	}
 	if err := json.Unmarshal(body, v); err != nil {
 		return err
 	}

@@ -85,6 +85,7 @@ func TestABadLayoutImageOrMessageIsRefusedAndChangesNothing(t *testing.T) {
 		{images, "", "bad_request"},
 		{images, strings.Repeat("a", art.MaxBytes+1), "the most is 10 MB"},
 		{messages, `{"data":"` + strings.Repeat("é", 513) + `"}`, "this has 1026"},
+		{messages, "{\"data\":\"caf\xe9\"}", "not UTF-8"},
 		{messages, `{"data":""}`, "bad_request"},
 	} {
 		if res, body := f.raw(c.request, tokens[room.Host], "", c.body); res.StatusCode/100 != 4 || !strings.Contains(body, c.want) {

@@ -42,13 +42,17 @@ func (r *Room) compose(now, start clock.Time) *media.Composition {
 		})
 	}
 	c := r.aligner.Compose(now, r.turn.next, start)
-	c.Stage = stage
+	if c.Stage = stage; stage != nil {
+		stage.Cast = slices.DeleteFunc(stage.Cast, func(m layout.Member) bool { return !r.aligner.Began(m.Seat, end) })
+	}
+	frame := 0
 	for _, m := range r.unsent() {
 		if m.At >= end && m.At <= now.Add(maxMessageLead) {
 			break
 		}
-		// One that we have learned of too late for its own frame goes with the first that is left.
-		frame := int(min(max(0, m.At.Sub(start)), end.Sub(start)-1) * time.Duration(len(c.Frames)) / end.Sub(start))
+		// One that we have learned of too late for its own frame goes with the first that is left. So does
+		// one that is dated before the last: each is dated by the control node that wrote it, before it had its place in the order.
+		frame = max(frame, int(min(max(0, m.At.Sub(start)), end.Sub(start)-1)*time.Duration(len(c.Frames))/end.Sub(start)))
 		c.Messages, r.turn.messaged = append(c.Messages, media.Message{Message: m, Frame: frame}), m.Version
 	}
 	return c

@@ -3,6 +3,7 @@ package mixer
 import (
 	"encoding/json"
 	"fmt"
+	"image"
 	"regexp"
 	"slices"
 	"testing"
@@ -52,10 +53,11 @@ func TestAMessageIsInTheFeedOnceAtItsFrameWhoeverMixesIt(t *testing.T) {
 	s.send("first", 0)
 	s.wait(300 * time.Millisecond)
 	s.send("second", 0)
+	s.send("dated before it", -200*time.Millisecond)
 	s.wait(time.Second)
 	s.cut() // These parts die with their mixer.
 	s.takeOver()
-	expect("first 1.143s", "second 1.343s")
+	expect("first 1.143s", "second 1.343s", "dated before it 1.343s")
 
 	s.takeOver()
 	s.send("learned of late", -time.Minute)
@@ -70,5 +72,32 @@ func TestAMessageIsInTheFeedOnceAtItsFrameWhoeverMixesIt(t *testing.T) {
 	s.wait(3 * time.Second)
 	if expect("last 3.343s"); !s.head.Ended {
 		t.Error("the feed has not ended")
+	}
+}
+
+// A drawingEngine is one that is given a stage.
+type drawingEngine struct{ media.Engine }
+
+func (drawingEngine) Canvas() image.Point { return image.Pt(640, 360) }
+
+func TestASpeakerHasNoTileInPartsFromBeforeTheirUnmute(t *testing.T) {
+	s := started(t)
+	s.room.engine, s.dark = drawingEngine{s.room.engine}, true
+	s.change(room.Mute, 2)
+	s.wait(3 * time.Second) // The feed falls behind.
+	s.change(room.Unmute, 2)
+	unmuted := s.now
+	s.wait(2 * time.Second)
+	tiles := 0
+	for due, _ := s.room.Due(s.now); due <= s.now; due, _ = s.room.Due(s.now) {
+		d := s.room.Cut(s.now)
+		s.pending = append(s.pending, d.Encode(nil))
+		s.commit()
+		if tiles = len(d.composition.Stage.Cast); tiles == 2 && due.Add(-Deadline) <= unmuted {
+			t.Errorf("the part that ends %v before the unmute has the speaker's tile", unmuted.Sub(due.Add(-Deadline)))
+		}
+	}
+	if tiles != 2 {
+		t.Errorf("after the unmute there are %d tiles", tiles)
 	}
 }

@@ -31,7 +31,8 @@ func Normalize(ctx context.Context, upload []byte) (saved []byte, size image.Poi
 	config, format, err := image.DecodeConfig(bytes.NewReader(upload))
 	switch {
 	case errors.Is(err, image.ErrFormat) || format == "tiff" || format == "bmp":
-		return nil, size, fmt.Errorf("%w: it is no PNG, JPEG, WebP or GIF; convert an SVG, HEIC or AVIF to one of those", ErrBadImage)
+		return nil, size, fmt.Errorf("%w: it is no PNG, JPEG, WebP or GIF; convert an SVG, HEIC or AVIF to one of those, "+
+			"and send the file itself as the body, not a form", ErrBadImage)
 	case err != nil:
 		return nil, size, damaged(format, err)
 	case config.Width < 1 || config.Height < 1 || config.Width > MaxPixels/config.Height || max(config.Width, config.Height) > 1<<14:

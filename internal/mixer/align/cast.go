@@ -41,6 +41,13 @@ func (a *Aligner) Cast(end clock.Time) (cast []layout.Member) {
 	return cast
 }
 
+// Began reports whether a seat's spell on air had begun in the part that was composed last, which ends at a time.
+// A part is composed after its time, so the seats may already have a join or an unmute that came later.
+func (a *Aligner) Began(seat int, end clock.Time) bool {
+	frames := a.composition.Frames
+	return a.cursors[seat].from < end || slices.ContainsFunc(frames[len(frames)-1], func(t media.Tile) bool { return t.Seat == seat })
+}
+
 // Wants returns the size of the tile of each seat on air, by which the relays choose simulcast layers.
 func (a *Aligner) Wants() (wants trunk.Wants) {
 	engine, ok := a.engine.(media.Layout)
