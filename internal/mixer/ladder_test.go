@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -172,4 +174,25 @@ func TestAnOrdinaryCameraIsInStepWithItsSoundAndIsNotSavedTwice(t *testing.T) {
 			t.Error("that is not as it should be")
 		}
 	}
+}
+
+func TestWhatNoCodecWouldEncodeIsSavedInTheSpeakersTrack(t *testing.T) {
+	voice := opusOf(t, "0.2*sin(2*PI*233*t)")
+	s := newSolo(t, voice)
+	s.run(4)
+	before := s.saved
+	programs, _ := filepath.Glob(filepath.Join(t.TempDir(), "../*/kitecodec"))
+	if err := os.Remove(programs[0]); err != nil {
+		t.Fatal(err)
+	}
+	s.takeOver()
+	s.run(5) // A part's loss is made good in the next.
+	said := 0
+	for _, p := range voice[100:200] {
+		said += len(p.Payload)
+	}
+	if silence := s.listen(0)[2*48_000+2048:]; slices.Max(silence) > 0 || s.saved-before < said {
+		t.Errorf("the mix goes up to %d, and %d bytes are saved of 2 s that took %d", slices.Max(silence), s.saved-before, said)
+	}
+	t.Logf("%d bytes were saved before, and %d for the %d that were said", before, s.saved-before, said)
 }
