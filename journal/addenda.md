@@ -51,7 +51,7 @@ These were weighed on paper, for the speech that follows the last part:
 | The same, up to a time at which the stores were last alive | That tells backups from stores, by a clock. It still misses the exit that was in force and not yet saved. |
 | A relay vouches for the seats that it last heard | A relay cannot tell the ledger's loss from a cut. |
 
-So that speech is [a limit](../docs/limits.md#speech-after-a-rooms-last-saved-part-is-lost-with-the-ledger). Its premise is that a kick does not wait for the stores to take effect.
+So we called that speech a limit. [That holds](refuting-the-limits.md#the-second-round) only for what follows a relay's last word from the ledger, which is [the limit](../docs/limits.md#speech-after-a-relay-last-heard-from-the-ledger-is-lost-with-the-ledger) now. Its premise is that a kick does not wait for the stores to take effect.
 
 ## Wrong guesses
 

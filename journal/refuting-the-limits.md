@@ -70,3 +70,27 @@ Without the air log, a relay that missed a kick looks like one in a room with no
 
 The sender's clock outlasts a connection, and already dated held packets from the other relay. The seat now keeps them when their connection ends, and the same client's next one dates them: the mixer got
 all of 3 s of speech. Another client's clock dates nothing.
+
+## The second round
+
+Four entries were new or changed after the ladder and the write-ahead tail. All were weighed on paper, against the code and its tests.
+
+| entry | verdict |
+|---|---|
+| A relay's last 20 ms, and 200 ms in a power cut | Some such time stands. Its length is a choice. |
+| 1.6 s of video past `--sync-mbps` | **Refuted.** |
+| Speech after a room's last saved part | **Refuted** up to a relay's last word from the ledger. The rest stands. |
+| Media that begins after a pause | Stands |
+| The first 40 ms after a browser wakes | Stands |
+
+**The tail.** A packet can die in a socket or between a write and its sync, whatever the design. But a sync of an SSD takes a few milliseconds, so 200 ms is a price that was chosen, and not a bound.
+A fixed 100 Mbit/s is no property of the disk at all: a full relay passes it by default, on a disk that could take ten times as much. A copy could have survived, so that row was no limit.
+The row of a full disk was tried too. Space that is reserved at the start would cover the tail's 8 s, and not an outage, so it narrows that row and does not remove it.
+
+**The last saved part.** The argument needs a kick of which no survivor has heard. That covers only the time after the last of them heard from the ledger. Let the stores be away for 30 s, and the ledger be lost after that.
+The relays have followed the seats all along, and the two histories differ in what they hold. That a relay cannot tell the ledger's loss from a cut does not matter: either way it can vouch up to its last read.
+
+**After a pause.** The relay could use the speaker's other track, which crosses the same queue. But the sender's timestamps of two tracks have unrelated origins, and only a sender report joins them, which the limit already names.
+DTLS has no round trip after the handshake that every peer answers. TCP's acknowledgements would give one, for those few who use TCP, though not for a queue inside the sender.
+
+**After waking.** A later sender report ties the timestamps after the sleep to the clock, and an earlier one those before. Neither says between which two packets the sleep lay. Opus has no clock of its own in its frames.

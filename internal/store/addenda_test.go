@@ -178,9 +178,23 @@ func TestLateMediaIsSavedThoughARecoveryHasLostTheAirLog(t *testing.T) {
 	s.wantSaved("aB")
 }
 
+// The stores are away from second 30, and the ledger is lost after second 50. Meanwhile the relay
+// hears of a mute and an unmute, as the version of its last run shows. So it knows the seats until then.
+func TestSpeechThatARelayCouldVouchForOutlastsARecovery(t *testing.T) {
+	bug := knownbug.Expect(t, "A recovery drops what was said since a room's last saved part")
+	s := newShow(t)
+	joined := s.change(room.Join, guest, 1)
+	s.recover(30)
+	s.must(s.handIn(sent('a', joined, 35), sent('b', joined+2, 45)))
+	annex, err := s.intake.annex(t.Context(), showID)
+	if s.must(err); len(annex.Head.Addenda) == 0 {
+		bug.Errorf("the upload was answered, and nothing of it is saved")
+	}
+}
+
 // In one history the guest is kicked as the ledger is lost, and this relay and the stores do not hear of it. In the other nothing happens.
-func TestSpeechAfterTheLastSavedPartOutlastsTheLedger(t *testing.T) {
-	bug := knownbug.Expect(t, "Speech after a room's last saved part is lost with the ledger")
+func TestSpeechThatNobodyCanVouchForOutlastsTheLedger(t *testing.T) {
+	bug := knownbug.Expect(t, "Speech after a relay last heard from the ledger is lost with the ledger")
 	s := newShow(t)
 	joined := s.change(room.Join, guest, 1)
 	s.recover(30)
