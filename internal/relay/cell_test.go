@@ -42,7 +42,7 @@ type cell struct {
 	offer  func() *rtc.Offer // of each new connection
 	stock  bool              // new guests repair loss as browsers do
 	seats  room.Seats
-	mutes  []clock.Time
+	mutes  []clock.Time // of the first guest, while their uplink loses packets. Only those can leave holes.
 	relays [2]*testRelay
 	guests []*guest
 	lead   int  // which relay is the primary
@@ -92,7 +92,7 @@ func (c *cell) change(op room.Op, who room.Speaker) room.Event {
 	if err != nil {
 		c.Fatal(err)
 	}
-	if c.seats = seats; op == room.Mute {
+	if c.seats = seats; op == room.Mute && who == c.guests[0].id && c.guests[0].up.loss > 0 {
 		c.mutes = append(c.mutes, c.now)
 	}
 	c.announce()
