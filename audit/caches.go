@@ -12,8 +12,10 @@ func lifetime(file string, status int) string {
 	case status >= http.StatusBadRequest:
 		return "no-store, max-age=0"
 	case strings.Contains(file, "_HLS_part="):
-		return "public, max-age=6"
-	case file == "init.mp4" || path.Ext(file) == ".m4s":
+		return "public, max-age=0, s-maxage=1"
+	case strings.HasPrefix(file, "thumbnail.jpg"):
+		return "public, max-age=1"
+	case path.Base(file) == "init.mp4" || path.Ext(file) == ".m4s":
 		return "public, max-age=31536000, immutable"
 	}
 	return "no-cache, max-age=0"
@@ -21,7 +23,7 @@ func lifetime(file string, status int) string {
 
 // wantLifetime wants an edge to let caches keep an answer for just as long as it stays true.
 func (r *room) wantLifetime(file string, resp response) {
-	if resp.status != 0 {
+	if resp.status != 0 && !r.old.Load() {
 		got := resp.header.Get("Cache-Control")
 		r.expect("lifetimes", got == lifetime(file, resp.status), "a %d for %s of room %s has Cache-Control %q", resp.status, file, r.log.ID, got)
 	}

@@ -79,7 +79,10 @@ func color(tone int) (u, v byte) {
 // colorInFeed converts a speaker's chroma from BT.601, which a small picture with no description has, to the feed's BT.709.
 func colorInFeed(tone int) (u, v byte) {
 	u, v = color(tone)
-	cb, cr := float64(u)-128, float64(v)-128
+	return to709(float64(u)-128, float64(v)-128)
+}
+
+func to709(cb, cr float64) (u, v byte) {
 	return byte(math.Round(128 + 1.0186*cb + 0.1146*cr)), byte(math.Round(128 + 0.0750*cb + 1.0253*cr))
 }
 

@@ -67,6 +67,11 @@ var checks = []struct {
 	{"video_absent", inDrills, false, eachRoom(inVideo(checkAbsent))},
 	{"video_present", func(rec *record) bool { return rec.Rules.Timed }, true, eachRoom(inVideo(checkPresent))},
 	{"tiles", inDrills, false, eachRoom(checkTiles)},
+	{"renditions", inDrills, false, eachRoom(checkRenditions)},
+	{"all_absent", inDrills, false, eachRoom(inRenditions(checkAbsent))},
+	{"messages", inDrills, false, eachRoom(checkMessages)},
+	{"layouts", inDrills, false, eachRoom(checkLayouts)},
+	{"completed", inDrills, false, eachRoom(checkCompleted)},
 	{"slots", always, false, eachRoom(checkSlots)},
 	{"unforwarded", whenTimed, true, eachRoom(checkUnforwarded)},
 	{"speakers", func(rec *record) bool { return whenTimed(rec) || rec.Rules.Outage }, true, eachRoom(checkSpeakers)},
@@ -106,6 +111,12 @@ type outcome struct {
 func judge(rec *record) outcome {
 	o := outcome{Results: map[string]*result{}, Lag: p99(rec.Lag)}
 	maps.Copy(o.Results, rec.Settled)
+	for _, room := range rec.Rooms {
+		if inRounds(rec) { // Drills have no seat timeout, or only speakers who never stop.
+			room.allowTimeouts()
+		}
+		room.plainOldEvents(rec.Upgraded)
+	}
 	for _, check := range checks {
 		if check.applies(rec) {
 			o.Results[check.name] = cmp.Or(o.Results[check.name], &result{})

@@ -15,7 +15,7 @@ func checkTiles(_ *record, room *roomRecord, v *result) {
 		return
 	}
 	var state seating
-	changes := slices.DeleteFunc(slices.Clone(room.Changes), func(c change) bool { return !c.done() })
+	changes := slices.DeleteFunc(slices.Clone(room.Changes), func(c change) bool { return !c.done() || c.ofFeed() })
 	for i, c := range changes {
 		state, _, _ = state.apply(c)
 		until := moment(1 << 62)

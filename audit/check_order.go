@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/anishathalye/porcupine"
 )
@@ -15,6 +16,8 @@ type seating struct {
 	invited, asking            uint64
 	offAir, silenced, barred   uint64 // under their own mute, the host's and the operator's, seated or not
 	ended                      bool
+	old                        bool   // the build from before the mutes were separate keeps the room
+	since                      [9]int // under that build, the version of each seat's join, or of the unmute that put it back on air
 }
 
 type seatState struct {
@@ -71,12 +74,14 @@ func (s seating) apply(c change) (next seating, e event, codes string) {
 	switch {
 	case s.ended:
 		return s, e, "ended"
-	case c.Op != "ask" && c.By != host && c.By != operator && (s.invited|s.asking)&by == 0:
+	case c.By != 0 && c.By != host && c.By != operator && (s.invited|s.asking)&by == 0:
 		return s, e, "not_invited"
 	case device && c.By != c.Speaker:
 		return s, e, "forbidden"
 	}
-	s.version++
+	if s.version++; s.old && c.By == operator {
+		c.By = host
+	}
 	e = event{s.version, c.Speaker, c.By, seat, c.Op, mutes{}, c.By == operator}
 	if e.Operator {
 		e.By = host
@@ -111,7 +116,13 @@ func (s seating) apply(c change) (next seating, e event, codes string) {
 			codes = "full"
 		}
 		s.seats[e.Seat] = seatState{Speaker: c.Speaker}
-		e.Mutes = s.showMutes(e.Seat)
+		if !s.old {
+			e.Mutes = s.showMutes(e.Seat)
+			break
+		}
+		if s.offAir, s.since[e.Seat] = s.offAir&^who, s.version; s.silenced&who != 0 {
+			s.seats[e.Seat].MutedBy = host
+		}
 	case c.Op == "kick":
 		if s.invited&who == 0 {
 			codes = "not_invited forbidden"
@@ -121,12 +132,15 @@ func (s seating) apply(c change) (next seating, e event, codes string) {
 		}
 	case c.Op == "spotlight" && c.Speaker == 0:
 		s.spotlight = 0
+	case c.ofFeed():
 	case seat < 0:
 		codes = "not_seated"
 	case c.Op == "leave":
 		s.seats[seat] = seatState{}
 	case c.Op == "spotlight":
 		s.spotlight = c.Speaker
+	case s.old && strings.HasSuffix(c.Op, "mute"):
+		codes = s.muteAsOfOld(c, seat)
 	case c.Op == "mute" && e.Operator:
 		s.barred |= who
 		e.Mutes = s.showMutes(seat)
@@ -161,18 +175,117 @@ func (s seating) apply(c change) (next seating, e event, codes string) {
 	return s, e, codes
 }
 
+// muteAsOfOld applies a mute or an unmute as the old build did: a seat had one mute, and only the host's outlasted a leave.
+func (s *seating) muteAsOfOld(c change, i int) (codes string) {
+	who, seat := uint64(1)<<c.Speaker, &s.seats[i]
+	if c.Op == "unmute" {
+		if seat.MutedBy == host && c.By != host {
+			return "forbidden"
+		}
+		if seat.MutedBy != 0 {
+			s.since[i] = s.version
+		}
+		seat.MutedBy, s.silenced, s.offAir = 0, s.silenced&^who, s.offAir&^who
+		return ""
+	}
+	if c.By == c.Speaker {
+		s.offAir |= who
+	}
+	if seat.MutedBy != host {
+		seat.MutedBy = c.By
+	}
+	if c.By == host && c.Speaker != host {
+		s.silenced |= who
+	}
+	return ""
+}
+
+// upgraded returns the state as the new build takes it over. Nobody who was off the air may come on. So an own mute that the host's
+// hid is kept, and one is assumed if it could be older than the events that a room remembers.
+func (s seating) upgraded() seating {
+	const remembered = 64
+	own := s.offAir
+	s.old, s.offAir = false, 0
+	for i, seat := range s.seats {
+		if seat.MutedBy != 0 && (own>>seat.Speaker&1 != 0 || s.version-s.since[i] > remembered) {
+			s.offAir |= 1 << seat.Speaker
+		}
+		s.showMutes(i)
+	}
+	return s
+}
+
+// plain returns an event without the fields that the old build lacked.
+func (e event) plain() event {
+	e.Mutes, e.Operator = mutes{}, false
+	return e
+}
+
+// plainOldEvents makes the events of all that was asked before an upgrade plain, since either build may have told them.
+func (room *roomRecord) plainOldEvents(upgraded moment) {
+	old := map[int]bool{}
+	for _, c := range room.Changes {
+		for i := 0; c.Call < upgraded && i < len(c.Answers); i++ {
+			c.Answers[i].Event, old[c.Answers[i].Event.Version] = c.Answers[i].Event.plain(), true
+		}
+	}
+	lists := room.Told[:2:2]
+	for _, d := range room.Hooked {
+		lists = append(lists, d.Events)
+	}
+	for _, events := range lists {
+		for i, e := range events {
+			if old[e.Version] {
+				events[i] = e.plain()
+			}
+		}
+	}
+}
+
+// seatTimeout is the default of --seat-timeout.
+const seatTimeout = time.Minute
+
+// allowTimeouts adds a change for each seat that the cell took from a guest who never sends anything, as a follower was told of it.
+// The order must have a place for it that is a timeout or more after they asked to join.
+func (room *roomRecord) allowTimeouts() {
+	acknowledged := room.acknowledged()
+	for _, e := range room.Told[0] {
+		_, known := acknowledged[e.Version]
+		if known || e.Op != "leave" || e.By != 0 || slices.ContainsFunc(room.Voices, func(v *voice) bool { return v.Speaker == e.Speaker }) {
+			continue
+		}
+		var joined change
+		version := 0
+		for _, c := range room.Changes {
+			if !c.done() || c.Op != "join" || c.Speaker != e.Speaker {
+				continue
+			}
+			if v := c.Answers[0].Event.Version; version < v && v < e.Version {
+				joined, version = c, v
+			}
+		}
+		room.Changes = append(room.Changes, change{"leave", 0, e.Speaker, joined.Call + seatTimeout, never, []answer{{Event: e}}})
+	}
+}
+
 // checkOrder wants one order that fits every change, with the seats' numbers, the refusals' codes and all of a read.
-func checkOrder(_ *record, room *roomRecord, v *result) {
+func checkOrder(rec *record, room *roomRecord, v *result) {
 	var history []porcupine.Operation
+	if room.OldBuild {
+		history = append(history, porcupine.Operation{Input: change{Op: "upgrade"}, Call: int64(rec.Upgraded), Return: int64(rec.Upgraded)})
+	}
 	for _, c := range room.Changes {
 		if v.require(len(c.Answers) > 0, "no node ever answered %+v", c); len(c.Answers) > 0 {
 			history = append(history, porcupine.Operation{Input: c, Call: int64(c.Call), Return: int64(c.Return)})
 		}
 	}
 	result, search := porcupine.CheckOperationsVerbose(porcupine.Model{
-		Init: func() any { return seating{} },
+		Init: func() any { return seating{old: room.OldBuild} },
 		Step: func(state, input, _ any) (bool, any) {
 			s, c := state.(seating), input.(change)
+			if c.Op == "upgrade" {
+				return true, s.upgraded()
+			}
 			a := c.Answers[0]
 			_, code, _ := strings.Cut(a.Refusal, " ")
 			if c.Op == "read" {
@@ -181,6 +294,9 @@ func checkOrder(_ *record, room *roomRecord, v *result) {
 			next, e, codes := s.apply(c)
 			if codes != "" {
 				return slices.Contains(strings.Fields(codes), code), s
+			}
+			if c.Call < rec.Upgraded {
+				e = e.plain()
 			}
 			return a.Refusal == "" && a.Event == e, next
 		},

@@ -22,6 +22,9 @@ func (c change) done() bool {
 // ofLayout reports whether the change leaves its speaker on or off the air.
 func (c change) ofLayout() bool { return c.Op == "spotlight" || strings.Contains(c.Op, "_") }
 
+// ofFeed reports whether the change is about no seat.
+func (c change) ofFeed() bool { return c.Op == "layout" || c.Op == "message" }
+
 // acknowledged returns the events of the changes that took place, by version.
 func (room *roomRecord) acknowledged() map[int]event {
 	acknowledged := map[int]event{}

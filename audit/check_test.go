@@ -14,8 +14,9 @@ func faultless() *record {
 	for i, e := range []event{
 		{1, 1, 1, 0, "join", mutes{}, false}, {2, 2, 1, -1, "invite", mutes{}, false},
 		{3, 2, 2, 1, "join", mutes{}, false}, {4, 2, 1, 1, "mute", mutes{Host: true}, false},
+		{5, 0, 1, -1, "message", mutes{}, false}, {6, 0, 1, -1, "layout", mutes{}, false},
 	} {
-		at := []moment{0, 10, 20, 10000}[i] * time.Millisecond
+		at := []moment{0, 10, 20, 10000, 20000, 21000}[i] * time.Millisecond
 		room.Changes = append(room.Changes, change{e.Op, e.By, e.Speaker, at, at + time.Millisecond, []answer{{Event: e}, {Event: e}}})
 		room.Told[0], room.Told[1] = append(room.Told[0], e), append(room.Told[1], e)
 	}
@@ -28,9 +29,14 @@ func faultless() *record {
 			}
 		}
 		s.Colors = s.Tones
+		for i := 0; n > 20 && i < frames; i++ {
+			s.Layouts[i] = 1
+		}
 		room.Segments = append(room.Segments, s)
 	}
-	room.Hooked = []delivery{{Opened: true, Events: slices.Clone(room.Told[0])}}
+	room.Hooked = []delivery{{Opened: true, Events: slices.Clone(room.Told[0])}, {State: &hookedState{6, true}}, {Recorded: &completion{30}}}
+	room.Renditions = []rendition{{Name: "the tiles of 1/", Segments: slices.Clone(room.Segments)}}
+	room.Messages = map[string][]feedEvent{"1/": {{Version: 5, Data: messageData(4), Time: 20}}}
 	for i := range 60 {
 		at := moment(i) * second / 2
 		room.ReadBack = append(room.ReadBack, part{i, uint32(i), at, at + second, second / 2})
@@ -94,6 +100,39 @@ func TestAMuteMayBeLiftedByItsOwnSide(t *testing.T) {
 		liftMute(rec.Rooms[0], sides[0], sides[1], set)
 		if checkOrder(rec, rec.Rooms[0], &v); len(v.Broken) > 0 {
 			t.Errorf("a mute that is set and lifted by %v: %q", sides, v.Broken)
+		}
+	}
+}
+
+func TestOnlyASilentGuestMayTimeOutAndOnlyAfterAMinute(t *testing.T) {
+	for name, c := range map[string]struct {
+		silent, allowed bool
+		seen            moment // by then a read shows the seat empty
+	}{"silent": {true, true, 61 * second}, "talking": {false, false, 61 * second}, "too soon": {true, false, 59 * second}} {
+		rec := faultless()
+		room, after := rec.Rooms[0], seating{version: 7, invited: 1 << 2, seats: [9]seatState{{Speaker: host}}}
+		if c.silent {
+			room.Voices = room.Voices[:1]
+		}
+		room.Changes = append(room.Changes, change{"read", host, 0, c.seen, c.seen, []answer{{State: after.String()}}})
+		for i := range room.Told {
+			room.Told[i] = append(room.Told[i], event{Version: 7, Speaker: 2, Seat: 1, Op: "leave"})
+		}
+		got := judge(rec).Results
+		if broken := slices.Concat(got["linearizable"].Broken, got["told"].Broken); (len(broken) == 0) != c.allowed {
+			t.Errorf("%s: %q", name, broken)
+		}
+	}
+}
+
+func TestAnUpgradeKeepsAnOldMute(t *testing.T) {
+	for lifter, allowed := range map[int]bool{host: true, 2: false} {
+		rec, v := faultless(), result{}
+		room := rec.Rooms[0]
+		liftMute(room, operator, lifter, mutes{})
+		room.OldBuild, rec.Upgraded, room.Changes[3].Answers[0].Event.Operator = true, 10500*time.Millisecond, false
+		if checkOrder(rec, room, &v); (len(v.Broken) == 0) != allowed {
+			t.Errorf("the operator's old mute, lifted by %d: %q", lifter, v.Broken)
 		}
 	}
 }
@@ -241,8 +280,25 @@ func TestEachCheckCatchesWhatIsPlanted(t *testing.T) {
 		},
 		"hooked": {
 			"a gap":     func(_ rec, r room) { r.Hooked[0].Events = slices.Delete(r.Hooked[0].Events, 1, 2) },
-			"cut short": func(_ rec, r room) { r.Hooked[0].Events = r.Hooked[0].Events[:3] },
+			"cut short": func(_ rec, r room) { r.Hooked = []delivery{{Opened: true, Events: r.Hooked[0].Events[:3]}} },
 		},
+		"completed": {
+			"never":     func(_ rec, r room) { r.Hooked = r.Hooked[:2] },
+			"too short": func(_ rec, r room) { r.Hooked[2].Recorded.Segments-- },
+			"too soon":  func(_ rec, r room) { slices.Reverse(r.Hooked[1:]) },
+		},
+		"renditions": {
+			"undecodable": func(_ rec, r room) { r.Renditions[0].Undecoded = "no" },
+			"empty":       func(_ rec, r room) { clear(r.Renditions[0].Segments[10:]) },
+		},
+		"all_absent": {"one frame": func(_ rec, r room) { r.Renditions[0].Segments[11].Tones[frames-1] |= 1 }},
+		"messages": {
+			"lost":    func(_ rec, r room) { r.Messages["1/"] = nil },
+			"twice":   func(_ rec, r room) { r.Messages["1/"] = slices.Repeat(r.Messages["1/"], 2) },
+			"changed": func(_ rec, r room) { r.Messages["1/"][0].Data += "x" },
+			"early":   func(_ rec, r room) { r.Messages["1/"][0].Time = 19.9 },
+		},
+		"layouts": {"an older one": func(_ rec, r room) { r.Renditions[0].Segments[25].Layouts[3] = 0 }},
 		"tiles": {
 			"shown when off":      func(_ rec, r room) { r.Changes[3].Op, r.Changes[3].By, r.Segments[11].Colors[0] = "video_off", 2, 1 },
 			"held too long":       func(_ rec, r room) { r.Voices[1].Dark = []span{{second, 6 * second}} },
@@ -312,7 +368,7 @@ func TestOnlyItsOwnFailoverExcusesASlowJoin(t *testing.T) {
 func TestOnePacketIsHeardAndNoOtherTone(t *testing.T) {
 	for tone := range guestTones {
 		samples := make([]int16, sampleRate/frames)
-		for i, b := range hum(tone, second) {
+		for i, b := range hum(tone, second, 1) {
 			size := (int16(^b&0xf)<<3+0x84)<<(^b>>4&7) - 0x84
 			samples[190+i] = size * (int16(b>>7)*2 - 1)
 		}

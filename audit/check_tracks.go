@@ -77,10 +77,14 @@ func received(room *roomRecord, s stretch) (sound, pictures []moment) {
 	return slices.Sorted(maps.Keys(heard)), slices.Sorted(maps.Keys(seen))
 }
 
-// diedWithRelay reports whether a relay may have taken the only copy of what was captured at a moment: it was killed within the
-// 2 s that it has to sync that, or lost its folder before it could be handed in. A pause, a cut, a drain or SIGTERM excuses nothing.
+// diedWithRelay reports whether a relay may have taken the only copy of what was captured at a moment: it was killed before it could write
+// that, which takes 20 ms on an idle machine and an old build 2 s, or it lost its folder before that could be handed in.
+// A pause, a cut, a drain or SIGTERM excuses nothing.
 func (r *record) diedWithRelay(at moment) bool {
-	exposed := map[string]time.Duration{"kill": 2 * time.Second, "wipe": 15 * time.Second, "rewind": 15 * time.Second}
+	exposed := map[string]time.Duration{"kill": 150 * time.Millisecond, "wipe": 15 * time.Second, "rewind": 15 * time.Second}
+	if at < r.Upgraded {
+		exposed["kill"] = 2 * time.Second
+	}
 	return slices.ContainsFunc(r.Faults, func(f fault) bool {
 		return slices.ContainsFunc(f.Blows, func(b blow) bool {
 			d, fatal := exposed[b.Do]
@@ -102,7 +106,7 @@ func checkPreserved(rec *record, room *roomRecord, v *result) {
 		var hole, longest time.Duration
 		var until moment
 		for _, at := range heard {
-			if hole += packetLength; sound[at] || mixed[at/frameLength] || at < rec.TracksFrom || rec.diedWithRelay(at) {
+			if hole += packetLength; sound[at] || mixed[at/frameLength] || at < rec.Upgraded || rec.diedWithRelay(at) {
 				hole = 0
 			} else if hole > longest {
 				longest, until = hole, at

@@ -145,14 +145,26 @@ func dropSecret(s *trial) (err error) {
 
 // upgrade stops every node under load, and starts the audited binary on the disks of the previous one.
 func upgrade(s *trial) error {
-	s.crowd(true)
+	s.crowd(*engine != "real")
 	s.wait(duration.Seconds())
 	restart := s.hit("kill", true, s.nodes...)
-	s.binary, s.rec.TracksFrom = *program, now()
+	s.binary, s.rec.Upgraded = *program, now()
 	restart()
+	s.old.Store(false)
 	s.well()
 	s.wait(20)
 	return nil
+}
+
+// upgradeLive is upgrade with real rooms, which then get layouts and messages, and lose a mixer.
+func upgradeLive(s *trial) error {
+	err := upgrade(s)
+	s.dress(s.rooms)
+	s.wait(5)
+	s.hit("kill", true, s.carrier(s.rooms[0], "mixer"))()
+	s.well()
+	s.wait(10)
+	return err
 }
 
 // replace has a fourth control node take the place of a member, dead or alive, again and again, while others have faults.

@@ -38,6 +38,7 @@ func handIn(do string, away float64) func(*trial) error {
 		recording.Unlock()
 		s.expect("harness", last.Sent > now()-time.Second, "the speakers of a relay that is cut off last heard each other at %s", clock(last.Sent))
 		s.wait(2)
+		s.expect("harness", s.filesWith(hum(last.Tone, last.Sent, doomed.mark)) != nil, "no disk has a packet whose erasure is to be checked")
 		changes := s.silence(rooms, "while its relay was cut off")
 		doomed.change(host, "end", 0)
 		changes.Wait()
@@ -57,11 +58,11 @@ func handIn(do string, away float64) func(*trial) error {
 		s.wait(12)
 		s.afterwards = append(s.afterwards, func() {
 			doomed.tryTracks(true, map[string]string{})
-			traces := doomed.log.ownPackets(span{last.Sent - time.Second, last.Sent}, s.rec.Rooms)
-			s.expect("harness", len(traces) > 0, "other rooms have sent the same bytes as room %s", doomed.log.ID)
+			traces := doomed.log.lastHeard(span{last.Sent - time.Second, last.Sent})
+			s.expect("harness", len(traces) == len(doomed.log.Voices), "only %d speakers of room %s were heard", len(traces), doomed.log.ID)
 			for tone, sent := range traces {
 				var holders []string
-				eventually(func() bool { holders = s.filesWith(hum(tone, sent)); return holders == nil })
+				eventually(func() bool { holders = s.filesWith(hum(tone, sent, doomed.mark)); return holders == nil })
 				s.expect("erased", holders == nil, "tone %d at %v of deleted room %s is in %v", tone, sent, doomed.log.ID, holders)
 			}
 		})
@@ -69,27 +70,17 @@ func handIn(do string, away float64) func(*trial) error {
 	}
 }
 
-// ownPackets returns, by tone, when a packet was captured that this room heard and none of the others did.
-// A packet names no room, so two speakers with one tone and the same phase send the same bytes.
-func (room *roomRecord) ownPackets(during span, others []*roomRecord) map[int]moment {
-	heardIn := func(rooms ...*roomRecord) map[packet]bool {
-		heard := map[packet]bool{}
-		for _, r := range rooms {
-			for _, listener := range r.Voices {
-				for _, p := range listener.Heard {
-					heard[packet{Tone: p.Tone, Sent: p.Sent}] = true
-				}
+// lastHeard returns, by tone, when the last packet of some span was captured that another speaker heard.
+func (room *roomRecord) lastHeard(during span) map[int]moment {
+	last := map[int]moment{}
+	for _, listener := range room.Voices {
+		for _, p := range listener.Heard {
+			if during.From <= p.Sent && p.Sent <= during.To {
+				last[p.Tone] = max(last[p.Tone], p.Sent)
 			}
 		}
-		return heard
 	}
-	own, elsewhere := map[int]moment{}, heardIn(others...)
-	for p := range heardIn(room) {
-		if !elsewhere[p] && during.From <= p.Sent && p.Sent <= during.To {
-			own[p.Tone] = max(own[p.Tone], p.Sent)
-		}
-	}
-	return own
+	return last
 }
 
 // discard deletes an ended room's recording, and takes the room out of the record.

@@ -63,11 +63,12 @@ var drills = map[string]drill{
 	"limits": {run: limits, setup: withTimeouts("8s", "15s")},
 	"late":   {rules: timed, run: late},
 	// Other clients than ours, and those who mean harm.
-	"devices":   {run: devices, real: true},
-	"encoders":  {rules: timed, run: encoders},
-	"budgets":   {rules: timed, run: budgets},
-	"strangers": {rules: timed, run: strangers},
-	"hostile":   {rules: timed, run: hostile, real: true},
+	"devices":         {run: devices, real: true},
+	"dressed-cameras": {run: dressed, real: true},
+	"encoders":        {rules: timed, run: encoders},
+	"budgets":         {rules: timed, run: budgets},
+	"strangers":       {rules: timed, run: strangers},
+	"hostile":         {rules: timed, run: hostile, real: true},
 	// Admission, placement, and what rooms leave behind.
 	"crowded":   {rules: timed, run: crowded, setup: setup{flags: map[string][]string{"control": {"--node-rooms=4"}}}},
 	"placement": {rules: timed, run: placement, setup: setup{flags: map[string][]string{"control": {"--node-rooms=6"}, "relay-2": {"--site=oslo"}}}},
@@ -88,6 +89,7 @@ var drills = map[string]drill{
 	// Disks.
 	"cold":       {run: cold},
 	"bare":       {run: bare},
+	"tail":       {run: tail},
 	"disks":      {run: disks},
 	"rot":        {run: rotting},
 	"full":       {run: full, setup: setup{mounts: "tmpfs"}},
@@ -107,6 +109,7 @@ var drills = map[string]drill{
 	"rotate":              {rules: timed, run: rotate},
 	"rotate-drop":         {rules: timed, run: dropSecret},
 	"upgrade":             {run: upgrade, previous: true},
+	"upgrade-cameras":     {run: upgradeLive, previous: true, real: true},
 	"members":             {run: members},
 	"members-replace":     {run: replace, setup: setup{more: map[string]int{"control": 1}}},
 	"force-quorum":        {run: forceQuorum},

@@ -69,6 +69,19 @@ func (s *trial) sever(from, to []*node, both bool) (heal func()) {
 	return func() { s.must(nft("delete table ip " + table)) }
 }
 
+// scatter severs each of some nodes from those after it.
+func (s *trial) scatter(nodes []*node, both bool) (heal func()) {
+	var heals []func()
+	for i := 1; i < len(nodes); i++ {
+		heals = append(heals, s.sever(nodes[i-1:i], nodes[i:], both))
+	}
+	return func() {
+		for _, heal := range heals {
+			heal()
+		}
+	}
+}
+
 func nft(script string) error {
 	cmd := exec.Command("nft", "-f", "-")
 	cmd.Stdin = strings.NewReader(script + "\n")

@@ -125,11 +125,16 @@ var promises = []promise{
 	{"The download is an indexed MP4", "", "all of it; P5 has its media"},
 	{"A cache keeps only what stays true", "lifetimes", "a real cache; the pages"},
 	{"A costly room loses only its own video", "", "all of it"}, // P110
-	{"A layout holds, and names obey exits", "", "all of it"},
-	{"Each message is in the feed once", "", "all of it"},
-	{"Bad layouts and images harm nothing", "", "all of it"},
-	{"A thumbnail obeys exits", "", "all of it"},
-	{"Clips, and the word that a recording is complete", "", "all of it"}, // P115
+	{"A layout holds, and names obey exits", "layouts all_absent", "the names as they are drawn; avatars"},
+	{"Each message is in the feed once", "messages", "players"},
+	{"Bad layouts and images harm nothing", "images erased@dressed-cameras", "bad layouts and messages"},
+	{"A thumbnail obeys exits", "all_absent renditions", "the thumbnail while the room is live"},
+	{"Clips, and the word that a recording is complete", "clips completed", "a clip's index"}, // P115
+	{"All renditions are one feed", "renditions all_absent", "other ladders; their live playlists"},
+	{"A relay's last seconds outlast its process", "preserved@tail", "a loss of power"},
+	{"An edge that asks an owner is as fresh as one", "fresh forward undenied unserved", "the load on the ledger; sites"},
+	{"HTTP/2 gives the same answers", "", "all of it"},
+	{"A recovery keeps late media, and fences late PUTs", "", "all of it"}, // P120
 }
 
 func (p promise) restsOn(check, run string) bool {

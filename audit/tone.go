@@ -29,13 +29,13 @@ func pitch(tone int) float64 { return float64(300 + 100*tone) }
 func clockTone(at moment) int { return hostTone + int(at/clockStep)%clockTones }
 
 // hum returns the packet of G.711 that is captured at a moment. The lowest bits of its first samples carry the
-// tone and the moment, for the listeners.
-func hum(tone int, at moment) []byte {
+// tone and the moment, for the listeners, and a mark that tells the room's packets from all others on a disk.
+func hum(tone int, at moment, mark uint16) []byte {
 	payload, sounded := make([]byte, packetSize), tone
 	if tone == hostTone {
 		sounded = clockTone(at)
 	}
-	stamp := uint64(at/time.Millisecond)<<8 | uint64(tone)
+	stamp := uint64(mark)<<48 | uint64(at/time.Millisecond)<<8 | uint64(tone)
 	for i := range payload {
 		// Every pitch fits a packet a whole number of times, so the phase runs on.
 		payload[i] = muLaw(int(loudness * math.Sin(2*math.Pi*pitch(sounded)*float64(i)/sampleRate)))
@@ -51,7 +51,7 @@ func stampOf(payload []byte) (tone int, at moment) {
 	for i, b := range payload[:min(64, len(payload))] {
 		stamp |= uint64(b&1) << i
 	}
-	return int(stamp & 0xff), moment(stamp>>8) * time.Millisecond
+	return int(stamp & 0xff), moment(stamp<<16>>24) * time.Millisecond
 }
 
 func muLaw(sample int) byte {

@@ -14,7 +14,7 @@ func TestOnlySilenceIsLeftOutOfATrack(t *testing.T) {
 		"one silent Opus frame":  {[]byte{0xf8, 0xff, 0xfe}, true},
 		"two silent Opus frames": {[]byte{0xfb, 2, 0xff, 0xfe, 0xff, 0xfe}, true},
 		"other Opus":             {[]byte{0xf8, 0xff, 0xfe, 0x12}, false},
-		"a speaker's tone":       {hum(1, second), false},
+		"a speaker's tone":       {hum(1, second, 1), false},
 	} {
 		if got := isSilence(c.frame); got != c.silent {
 			t.Errorf("%s: silence is %v", name, got)

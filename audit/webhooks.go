@@ -16,11 +16,14 @@ import (
 
 // A delivery is one webhook.
 type delivery struct {
-	Room   struct{ ID string }
-	Opened bool
-	Events []event
-	State  *hookedState
+	Room     struct{ ID string }
+	Opened   bool
+	Events   []event
+	State    *hookedState
+	Recorded *completion
 }
+
+type completion struct{ Segments int }
 
 type hookedState struct {
 	Version int
@@ -33,6 +36,8 @@ var endedByRecovery = hookedState{Version: 1<<53 - 1, Ended: true}
 func (d delivery) ends() bool {
 	return d.State != nil && d.State.Ended || slices.ContainsFunc(d.Events, func(e event) bool { return e.Op == "end" })
 }
+
+func (d delivery) completes() bool { return d.Recorded != nil }
 
 func (s *trial) hooked(id string) *[]delivery {
 	list, _ := s.hooks.LoadOrStore(id, new([]delivery))
@@ -65,6 +70,9 @@ func (s *trial) receiveHooks() error {
 			body, err := io.ReadAll(req.Body)
 			d := decode[delivery](response{body: body})
 			for _, e := range d.Events {
+				if s.old.Load() {
+					break
+				}
 				id := req.Header.Get("Webhook-Id")
 				first, _ := ids.LoadOrStore(fmt.Sprint(d.Room.ID, " ", e.Version), id)
 				s.expect("signed", first == id, "an event has come under the ids %s and %s", first, id)
@@ -99,4 +107,21 @@ func checkHooked(rec *record, room *roomRecord, v *result) {
 		}
 	}
 	v.require(room.Orphaned != 0 || at == len(acknowledged), "the webhooks stopped at version %d of %d", at, len(acknowledged))
+}
+
+// checkCompleted wants the webhook told that the recording is complete, with its length, and of no new event after that.
+func checkCompleted(rec *record, room *roomRecord, v *result) {
+	first := slices.IndexFunc(room.Hooked, delivery.completes)
+	if room.Orphaned != 0 || room.Segments == nil || first < 0 && rec.Recovered {
+		return
+	}
+	if v.require(first >= 0, "no webhook says that it is recorded"); first < 0 {
+		return
+	}
+	v.require(slices.ContainsFunc(room.Hooked[:first], delivery.ends), "a webhook says that it is recorded before any says that it has ended")
+	for _, d := range room.Hooked[first:] {
+		if d.completes() {
+			v.require(d.Recorded.Segments == len(room.Segments), "a webhook says %d segments, and it has %d", d.Recorded.Segments, len(room.Segments))
+		}
+	}
 }

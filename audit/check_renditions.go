@@ -1,0 +1,83 @@
+package main
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// inRenditions has a check of the feed's tones judge each other form of a real room's feed.
+func inRenditions(check func(*record, *roomRecord, *result)) func(*record, *roomRecord, *result) {
+	return func(rec *record, room *roomRecord, v *result) {
+		for _, form := range room.Renditions {
+			other := *room
+			other.Segments, v.room = form.Segments, "room "+room.ID+", "+form.Name+": "
+			check(rec, &other, v)
+		}
+	}
+}
+
+// checkRenditions wants each form to decode, and to have the host in half of its segments, without which absence would prove nothing.
+func checkRenditions(_ *record, room *roomRecord, v *result) {
+	for _, form := range room.Renditions {
+		v.require(form.Undecoded == "", "%s: %s", form.Name, form.Undecoded)
+		shown := 0
+		for _, s := range form.Segments {
+			if slices.ContainsFunc(s.Tones[:], func(tones uint32) bool { return tones>>hostTone != 0 }) {
+				shown++
+			}
+		}
+		// The old build's segments have no events and no thumbnails.
+		v.require(2*shown >= len(form.Segments) || room.OldBuild && shown > 0, "the host is in %d of %d segments of %s", shown, len(form.Segments), form.Name)
+	}
+}
+
+// checkMessages wants just the acknowledged messages in each rendition, in their order, and none before the frame of its call.
+func checkMessages(_ *record, room *roomRecord, v *result) {
+	var sent []int // their places among the changes
+	for i, c := range room.Changes {
+		if c.Op == "message" && c.done() {
+			sent = append(sent, i)
+		}
+	}
+	version := func(i int) int { return room.Changes[i].Answers[0].Event.Version }
+	slices.SortFunc(sent, func(a, b int) int { return cmp.Compare(version(a), version(b)) })
+	for name, got := range room.Messages {
+		v.require(len(got) == len(sent), "%s has %d messages, and %d were acknowledged", name, len(got), len(sent))
+		for k, e := range got[:min(len(got), len(sent))] {
+			if e.Version != version(sent[k]) || e.Data != messageData(sent[k]) {
+				v.require(false, "%s has version %d, %q, in the place of version %d", name, e.Version, e.Data, version(sent[k]))
+				break
+			}
+			n := min(int(e.Time), len(room.Segments)-1)
+			at, call := room.Segments[n].Captured+moment((e.Time-float64(n))*float64(time.Second)), room.Changes[sent[k]].Call
+			v.require(at+frameLength > call && (k == 0 || e.Time >= got[k-1].Time),
+				"%s has version %d at %s, and it was sent at %s", name, e.Version, clock(at), clock(call))
+		}
+	}
+}
+
+// layouts returns the changes of layout. They are asked one at a time, so the n-th makes layout number n.
+func (room *roomRecord) layouts() []change {
+	return slices.DeleteFunc(slices.Clone(room.Changes), func(c change) bool { return c.Op != "layout" })
+}
+
+// checkLayouts wants no part to have a layout that is older than the last one acknowledged before it opened.
+func checkLayouts(_ *record, room *roomRecord, v *result) {
+	changes := room.layouts()
+	for _, form := range room.Renditions {
+		if !strings.HasPrefix(form.Name, "the tiles") {
+			continue
+		}
+		for _, s := range form.Segments {
+			for f, got := range s.Layouts {
+				opened := s.Captured + moment(f/secondPart)*partMost
+				due := slices.IndexFunc(append(changes, change{}), func(c change) bool { return !c.done() || c.Return > opened })
+				if due > 0 && got >= 0 {
+					v.require(due <= got && got <= len(changes), "%s have layout %d at %s, when %d was acknowledged", form.Name, got, clock(opened), due)
+				}
+			}
+		}
+	}
+}
