@@ -321,6 +321,7 @@ type guest struct {
 	noRTCP          bool   // sends none, and answers our ICE checks
 	protected       bool   // by parity
 	spread          int    // how far a frame's size may be from the mean
+	variable        bool   // its audio has a variable bitrate
 	keyEvery        uint32 // frames; 0 for only on request, like a browser
 	keyWanted       bool
 	encoding        time.Duration // of each video frame
@@ -441,7 +442,11 @@ func (g *guest) step() {
 	}
 	sends := g.active != nil && (!g.obeys || g.cell.seats.Seat[slices.Index(g.cell.guests, g)].Live())
 	if sends && age%(20*ms) == 0 && !g.silent {
-		g.sendFrame(rtc.Audio, nalDelta, 160)
+		size := 160
+		if g.variable {
+			size -= g.cell.random.IntN(30)
+		}
+		g.sendFrame(rtc.Audio, nalDelta, size)
 	}
 	if sends && g.camera != nil {
 		g.camera.step(age)

@@ -15,7 +15,7 @@ import (
 // and packets that are yet to be sent, while the sources move, are muted, stall, and change the depth of RED.
 func TestNoNACKMakesTheRelayReuseANonce(t *testing.T) {
 	t.Parallel()
-	const withoutRTX, withoutRED, withoutTransportCC, mixes = 1, 2, 4, 8
+	const withoutRTX, withoutRED, withoutTransportCC, paddedAudio, mixes = 1, 2, 4, 8, 16
 	for mix := range uint64(mixes) {
 		t.Run(fmt.Sprint(mix), func(t *testing.T) {
 			formats := rtc.StockFormats
@@ -30,6 +30,9 @@ func TestNoNACKMakesTheRelayReuseANonce(t *testing.T) {
 			}
 			c, guests := startStock(t, formats, lossy, lossy, lossy)
 			c.random = rand.New(rand.NewPCG(mix, 3))
+			for _, g := range guests {
+				g.variable = mix&paddedAudio != 0
+			}
 			for range 20 {
 				c.upset(guests[1+c.random.IntN(2)])
 				for range 40 {

@@ -59,3 +59,10 @@ func TestATickNeedsFewTrains(t *testing.T) {
 		}
 	}
 }
+
+func TestAudioIsPaddedByAThirdAtMost(t *testing.T) {
+	p := outgoing{payload: make([]byte, 120-rtc.Overhead), paddable: true, audio: true}
+	if !p.fits(160) || p.fits(161) {
+		t.Errorf("120 bytes fit 160: %v, and 161: %v", p.fits(160), p.fits(161))
+	}
+}
