@@ -2,7 +2,6 @@ package relay
 
 import (
 	"kiteline.dev/kiteline/internal/prefetch"
-	"kiteline.dev/kiteline/internal/relay/packetlog"
 	"kiteline.dev/kiteline/internal/rtc"
 )
 
@@ -26,7 +25,7 @@ func (s sender) kind() rtc.Kind {
 func (c *core) warm(datagrams []rtc.Datagram) {
 	senders := c.senders[:0]
 	for _, d := range datagrams {
-		if conn := c.connAt(d.Addr); conn != nil {
+		if conn := c.byAddr[d.Addr]; conn != nil {
 			prefetch.Of(conn)
 			senders = append(senders, sender{conn, rtc.Classify(d.Data), d.Data})
 		}
@@ -63,35 +62,6 @@ func (c *core) warm(datagrams []rtc.Datagram) {
 	}
 	clear(senders) // they would keep closed connections in memory
 	c.senders = senders
-}
-
-// warmRetransmissions prepares to answer the listeners who are asking. What they have lost left the cache long ago.
-func (c *core) warmRetransmissions() {
-	each := func(warm func(s *videoSlot, seq uint16)) {
-		for _, conn := range c.asking {
-			for _, q := range conn.downlink.repair.waiting {
-				if slot, kind, _ := rtc.SlotOf(q.ssrc); kind == rtc.Video && conn.downlink.videos[slot].sending != nil {
-					warm(&conn.downlink.videos[slot], q.seq)
-				}
-			}
-		}
-	}
-	for _, conn := range c.asking {
-		conn.cipher.WarmToSeal()
-	}
-	each(func(s *videoSlot, _ uint16) { prefetch.Of(s.sending.stream) })
-	entry := func(s *videoSlot, seq uint16) *packetlog.Position {
-		if sent, l := s.find(seq), s.sending; sent != nil {
-			return l.entry(l.newest - int64(uint32(l.newest)-sent.seq))
-		}
-		return nil
-	}
-	each(func(s *videoSlot, seq uint16) { prefetch.Of(entry(s, seq)) })
-	each(func(s *videoSlot, seq uint16) {
-		if at := entry(s, seq); at != nil {
-			s.sending.history.WarmRecord(*at)
-		}
-	})
 }
 
 // warmRooms is how many rooms' subscriptions are prefetched at a time.
