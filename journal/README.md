@@ -95,6 +95,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [One history](one-history.md) for each stream serves listeners, resends and replays.
 - [A relay and its mixer together](relay-and-mixer-together.md) take nothing with them: the standby has a copy.
 - [A relay that lacks CPU](falling-behind.md) gives up listeners' video, then incoming video, and keeps audio.
+- [A relay's cost](relay-cost.md): its memory fell by a quarter, and nothing that we tried halves its CPU.
 - [Prefetching](prefetching.md) a batch's speakers takes an eighth off a relay.
 - [Our own SRTP](own-srtp.md), and what it really gained.
 - [Aligning](aligning.md) free-running cameras to a fixed grid.

@@ -4,7 +4,7 @@ The baseline relay (7ce7194) sends each datagram on its own trip through the ker
 7.7 µs a forwarded packet, beside 5.3 for the bare loop, and on `main.yaml`'s links about 9 ms a room-second. At that price the
 six cores that are left after a death carry under 600 rooms.
 
-**We send in trains (UDP GSO), pad video to make them, and let the tick grow from 10 to 80 ms with a loop's load.** A room with a browser in it [stops at 20 ms](stock-repair.md#the-tick).
+**We send in trains (UDP GSO), pad video to make them, and let the tick grow from 10 to 80 ms with a loop's load.** A room with a browser in it [stops at 20 ms](stock-repair.md#the-tick). Audio is now [padded too](relay-cost.md).
 
 ## Trains and padding
 
