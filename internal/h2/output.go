@@ -19,12 +19,12 @@ const (
 	// dataSize makes a DATA frame and its header exactly one TLS record.
 	dataSize = 16<<10 - 9
 	// A player whose link has slowed gives up a part, and asks for a smaller one on the same connection. Whatever has been
-	// written by then must come first. So the kernel keeps little more than mostUnsent bytes beyond TCP's window,
-	// and a client that has made a batch wait for slowBatch gets one frame to a batch, until quickBatches have not.
-	mostUnsent   = 32 << 10
-	slowBatch    = 20 * time.Millisecond
-	quickBatches = 32
-	batchFrames  = cork.Size / (16<<10 + 64)
+	// written by then must come first. So the kernel keeps little more than mostUnsent bytes beyond TCP's window. A client
+	// that has made a batch wait for slowBatch gets leastUnsent, and one frame to a batch, until quickBatches have not waited.
+	mostUnsent, leastUnsent = 64 << 10, 8 << 10
+	slowBatch               = 15 * time.Millisecond
+	quickBatches            = 32
+	batchFrames             = cork.Size / (16<<10 + 64)
 	// lingerTime lets a client read our last frames. If we closed over frames of its own that are unread, TCP would reset.
 	lingerTime = time.Second
 )
@@ -44,15 +44,17 @@ type output struct {
 func newOutput(socket net.Conn, timeout time.Duration) *output {
 	o := &output{socket: socket, cork: cork.Beneath(socket), timeout: timeout, turn: make(chan struct{}, 1)}
 	o.encoder = hpack.NewEncoder(&o.block)
+	o.limitUnsent(mostUnsent)
+	return o
+}
+
+func (o *output) limitUnsent(bytes int) {
 	if tcp, ok := o.raw().(syscall.Conn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
 			// Without it, a player on a slow link only changes rendition later.
-			_ = raw.Control(func(fd uintptr) {
-				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, mostUnsent)
-			})
+			_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
 		}
 	}
-	return o
 }
 
 func (o *output) raw() net.Conn {
@@ -108,8 +110,15 @@ func (o *output) batch(write func(*http2.Framer) error) error {
 	f.Writer = nil
 	framers.Put(f)
 
-	if o.wary = max(0, o.wary-1); time.Since(began) > slowBatch {
+	switch {
+	case time.Since(began) > slowBatch:
+		o.limitUnsent(leastUnsent)
 		o.wary = quickBatches
+	case o.wary == 1:
+		o.limitUnsent(mostUnsent)
+		fallthrough
+	case o.wary > 0:
+		o.wary--
 	}
 	if _, isClients := err.(http2.ConnectionError); err != nil && !isClients { //nolint:errorlint // It is never wrapped.
 		o.close()

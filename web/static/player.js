@@ -121,7 +121,9 @@ export class Player {
   // It also has the same tracks for life, so it takes a new one to give up the picture or bring it back.
   async #keepPlaying() {
     const { ended, end, start } = this.playlist;
-    let from = this.#replay || ended ? 0 : Math.max(start, end - LEAST_CUSHION_S);
+    // A start late in a segment would wait for the next one too.
+    const live = Math.max(start, end - LEAST_CUSHION_S, Math.floor(end - LEAST_CUSHION_S + 0.4));
+    let from = this.#replay || ended ? 0 : live;
     while (!this.#stopped) {
       try {
         from = await this.#fill(from);
@@ -145,7 +147,7 @@ export class Player {
     URL.revokeObjectURL(video.src);
     const buffer = source.addSourceBuffer(first.type);
     source.duration = this.playlist.end;
-    this.rendition = undefined;
+    this.rendition = /** @type {Rendition | undefined} */ (undefined);
     this.#next = { segment: Math.floor(Math.max(0, Math.min(from, this.playlist.end - 0.1))), part: 0 };
     video.currentTime = from;
 
@@ -160,9 +162,12 @@ export class Player {
         buffer.remove(0, video.currentTime - BEHIND_S);
       } else if (next && this.#next.segment < Math.max(from, video.currentTime) + AHEAD_S) {
         const starved = !video.paused && video.readyState < video.HAVE_FUTURE_DATA;
-        const rendition = (this.#next.part && this.rendition) || this.#adapter.choose(this.#buffered, starved, now());
-        if (rendition.video !== first.video) break;
-        await this.#load(buffer, rendition, next);
+        const chosen = this.#adapter.choose(this.#buffered, starved, now());
+        // Only a segment's first part opens with a keyframe. A move up can wait for the next, and a move down cannot.
+        const begun = this.#next.part ? this.rendition : undefined;
+        if (begun && chosen.bandwidth < begun.bandwidth) this.#moveTo(this.#next.segment);
+        else if ((begun ?? chosen).video === first.video) await this.#load(buffer, begun ?? chosen, next);
+        else break;
       } else {
         if (open && !next && this.playlist.ended) source.endOfStream();
         await new Promise((resolve) => (this.#wake = resolve));
@@ -175,7 +180,9 @@ export class Player {
   #nextFile() {
     const [{ segment, part }, { segments, parts, partsPerSegment, ended }] = [this.#next, this.playlist];
     const nextSegment = { segment: segment + 1, part: 0 };
-    if (segment < segments && part === 0) return { file: `${segment}.m4s`, length: 1, after: nextSegment, listed: true };
+    // A whole segment saves a round trip, but a player that is running dry can use its first part sooner.
+    const dry = !ended && this.#video.played.length > 0 && this.#buffered < LEAST_CUSHION_S && !this.#replay;
+    if (segment < segments && part === 0 && !dry) return { file: `${segment}.m4s`, length: 1, after: nextSegment, listed: true };
     const listed = segment < segments || (segment === segments && part < parts);
     if (!listed && (ended || segment > segments || part > parts)) return undefined;
     const after = part + 1 < partsPerSegment ? { segment, part: part + 1 } : nextSegment;
@@ -288,7 +295,7 @@ export class Player {
       this.#jumpedAt = now();
       this.#loadFrom((video.currentTime += late));
     }
-    const speed = pace(video.playbackRate, late, this.#buffered);
+    const speed = pace(video.playbackRate, late, this.#buffered, this.#adapter.cushion);
     if (speed !== video.playbackRate) video.playbackRate = speed;
   }
 }

@@ -12,7 +12,7 @@ const HALF_LIFE_S = 1.5;
 const WINDOW_S = 0.25;
 // Small parts understate a link with a long round trip, so a larger one is tried now and then: at most this often, and ever more rarely.
 const FIRST_PROBE_S = 4;
-const LAST_PROBE_S = 60;
+const LAST_PROBE_S = 20;
 // After a move down, the next move up waits for so long.
 const SETTLE_S = 5;
 
@@ -174,10 +174,11 @@ export class Adapter {
  * @param {number} speed The present one.
  * @param {number} late Seconds behind where the player should be.
  * @param {number} buffered
+ * @param {number} cushion
  */
-export function pace(speed, late, buffered) {
-  // In a steady feed the buffer falls to the cushion less one part. Below that, a part is overdue.
-  if (buffered < 0.6) return 0.7;
+export function pace(speed, late, buffered, cushion) {
+  // In a steady feed the buffer falls to the cushion less one part. Below that, a part is overdue, and a slow link needs more warning.
+  if (buffered < (cushion > 2 ? 0.8 : 0.6)) return 0.7;
   if (late > (speed > 1.1 ? 0.1 : 0.4)) return buffered > 1 || speed > 1.1 ? 1.2 : 1.05;
   if (late > (speed > 1 ? 0 : 0.08)) return 1.05;
   if (late < (speed < 1 ? -0.1 : -0.5)) return 0.85;
