@@ -16,7 +16,7 @@ import (
 )
 
 // mostAhead is how many parts are fetched before they are asked for: a little more than the hold-back.
-const mostAhead = 3 * feed.PartsPerSegment
+const mostAhead = 6
 
 const (
 	// refusalDelay slows the 503s of an edge that has long been without the ledger. By then the

@@ -14,7 +14,7 @@ const (
 	// announced some 0.6 s after its capture, and a stock player adds up to 0.9 s,
 	// so this is the most that keeps it under 4 s behind. It hides a pause of the
 	// feed of 1.6 s: itself, less one part.
-	holdBack = 1300 * time.Millisecond
+	holdBack = 2200 * time.Millisecond
 	// A player that starts its hold-back into a feed that is pausedAt behind the present plays nearly 4 s from live. So
 	// it is told to start startDelay behind the present, but no less than leastStart before the end, which is what Chromium needs to begin.
 	// Past stalledAt every viewer is over 4 s behind, and the player keeps its whole buffer.

@@ -11,7 +11,7 @@ const (
 	// SegmentDuration is the length of every segment.
 	SegmentDuration = time.Second
 	// PartsPerSegment is how many LL-HLS parts a segment is cut into.
-	PartsPerSegment = 3
+	PartsPerSegment = 2
 	// MaxBacklog is how much of a feed its mixer keeps in memory while the ledger or the stores
 	// are down, with the input to compose it again. The rest of a longer outage is in the spool alone.
 	MaxBacklog = 40 * time.Second

@@ -19,7 +19,7 @@ const (
 	pageParts = 8
 	// keptParts stay in the head after a fold. They cover the 4 s that a viewer
 	// may be behind, so that serving a live feed reads no page.
-	keptParts = 12
+	keptParts = 8
 )
 
 // ErrNotSaved says that a head does not reach as far as a part.

@@ -24,7 +24,7 @@ const (
 	maxShares  = 3.4
 	// burstParts is how many parts' worth a speaker may save up. It lets a new codec catch up from a
 	// keyframe that is 2.5 s old at 720p with no loan, and from a far older one with.
-	burstParts = 8
+	burstParts = 5
 
 	// A frame counts as at least minFrameCost, and as one MB for every bytesPerMB.
 	minFrameCost = 256

@@ -13,7 +13,7 @@ import (
 // partShares is the percentage of a segment's bytes that each part is padded to.
 // The first has the keyframe. Fixed shares keep a segment at its profile's rate
 // even when two mixers wrote it.
-var partShares = [feed.PartsPerSegment]int{60, 20, 20}
+var partShares = [feed.PartsPerSegment]int{72, 28}
 
 func leastSize(p feed.Profile, part feed.Part) int {
 	return ratesOf(p).feedBits / 8 * partShares[part.Index()] / 100
