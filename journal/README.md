@@ -37,6 +37,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 | 10 [Codec libraries](codec-libraries.md) | FFmpeg's, with x264: 0.08 cores to decode 720p High | OpenH264 and libvpx: 0.2 cores, and not the frame asked for. The encoders tie | `adb7988` |
 | 11 [Video for stock clients](holes.md) | forwarding past a hole: Chromium's p99 is 346 to 414 ms, at 720p for 2.0 Mbit/s up | whole frames with ULPFEC: 316 to 408 ms, for up to 3.7 Mbit/s, and five senders of twelve stuck at 360p | `0ce0b58` |
 | 12 [Admission's slack](admission-by-measured-speed.md) | a share of the speed that each node measures with its rooms: it follows the build and the host | a fixed 62% of the benchmark: a fifth more rooms, and they were late under a starve | `aa99a31d` |
+| 13 [Viewers' delay](viewer-delay.md) | a start offset in `main.m3u8`: hls.js 2.9 s behind | a hold-back of 1.6 s: stalls in pauses that nothing excuses. Three parts: a stall in `failover.yaml`, and a fifth more CPU | `95b8d00`, `b87cb70` |
 | 14 [Lower renditions](lower-rungs.md) | always encoded: 0.035 cores | made from the saved 720p while watched: 0.10 cores at each edge, and 40 ms later | `201a13ad` |
 
 ## Order and ownership

@@ -18,8 +18,15 @@ The test has a real room of noise, so that each rendition takes all its bit rate
 
 | link | stalls | most behind capture | slowed for |
 |---|---|---|---|
-| 1 Mbit/s, HTTP/1.1 | 0 | 3.3 s | 0 |
-| 5 and then 0.7 Mbit/s, HTTP/2 | 0 | 3.5 s | 0.5 s |
+| 1 Mbit/s, HTTP/1.1 | 0, 0 | 3.3 and 3.3 s | 0, 0 |
+| 5 and then 0.7 Mbit/s, HTTP/2 | 0, 0 | 3.5 and 3.8 s | 0.5 and 1.6 s |
+
+The second fall was too near the limit. By reading, a first part that had only just arrived was followed by its second in 720p, and the catch-up came in whole segments.
+Now a move down restarts the segment at once, a player that is running dry asks for parts, and the edge keeps 8 KB unsent for a slow client, where it kept 32.
+Ten falls, a tenth of a second apart within the segment, then had no stall, and were at most 3.6 s behind. Their buffers fell to 0.18 to 0.41 s, so a slow link now slows down at 0.8 s.
+With that the test had no stall, and was at most 3.3 and 3.6 s behind. When its edge was paused, the page turned to the other with no stall.
+
+On 0.2 Mbit/s the player stalled once, went on with the sound alone, and had the picture back 15 s after the link was. We tried that once, and no test covers it.
 
 ## Stock players
 
