@@ -100,7 +100,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Prefetching](prefetching.md) a batch's speakers takes an eighth off a relay.
 - [Our own SRTP](own-srtp.md), and what it really gained.
 - [Aligning](aligning.md) free-running cameras to a fixed grid.
-- [The mixer's CPU](mixer-cpu.md) is 1.2 to 1.3 times its fixed work.
+- [The mixer's CPU](mixer-cpu.md) is 1.2 to 1.3 times its fixed work, and it keeps one copy of each packet.
 - [A storm of takeovers](a-storm-of-takeovers.md): seven things between 2,000 rooms and their new mixer.
 - [Layouts](layouts.md) are rendered once in the mixer and painted in the codec, and timed messages are committed with the parts.
 - [The real engine](real-engine.md) runs its codec in a process for each room.

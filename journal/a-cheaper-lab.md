@@ -60,3 +60,26 @@ to 1.78.
 - **"Prefetching will take two thirds off the loops' own time."** It took about a quarter.
 - **"A machine is full when it is 100% busy."** Threads waited for tens of milliseconds with 13 to 19% of it idle. About 26 of
   32 cores can be used.
+
+## A second try
+
+The lab took 10.5 ms for each second of a standard room, and the target was 6. **It is missed by far.** A profile, in percent:
+
+| | sending, in the kernel | reading, in the kernel | the loops' own work | viewers and probes | the rest, chiefly Go's runtime |
+|---|---|---|---|---|---|
+| standard | 26 | 8 | 41 | 15 | 10 |
+| thin | 21 | 6 | 34 | 21 | 18 |
+
+Every datagram has its own jitter, so none can share a trip through the kernel with another, and each visit to a speaker finds it cold. Only fewer datagrams change that much.
+
+| change | gain |
+|---|---|
+| The probes read parts with mp4ff, which uses no reflection | Parsing had been 5% of a thin lab, and 3% of a standard one. The new parser passed boxes of unknown versions, which `TestTwoParsersAgreeOnEveryDamagedHeader` showed, so those are checked beside it. |
+| One flush for a turn; prefetching for NACKs and for the record; no URL parsing of plain names | Not measured alone. |
+| **All of those,** before and after, in ms a room: 200 standard rooms and 500 thin, on 8 of 32 busy cores | 13.13, 13.06; 4.50, 4.34 |
+| The same, twice side by side on 4 cores each: 100 standard rooms | 11.02, 10.63; 12.45, 11.81. The relays, which had not changed, differed by as much. |
+| and 220 thin rooms | 3.90, 3.40; 4.30, 4.16 |
+| Not kept: loops of 320 speakers every 2 ms, and thin ones of 800 every 8 | 6% and 7% more. But it adds to every delay that the lab measures, and spends the lag that decides whether a large run is valid. |
+| Not kept: thin loops of 800 alone | 2%, within the noise. |
+
+So 4,000 thin rooms would still take the lab about 17 cores, and were not run.

@@ -67,3 +67,28 @@ On a Xeon, the three mixers that are left in `main.yaml` are 90% busy with 745 r
 800 rooms would take 97% of three cores, 77 points of it fixed. To carry them with today's slack, a third of all the rest must go, and no function has over 1.8%.
 We tried [the relay's trick](prefetching.md), and asked for a room's speakers, lists and record headers before composing it. `BenchmarkRooms` gave 3,082, 3,068 and 3,066 µs a room
 and second, run alternately with 3,081, 3,088 and 3,082. That is 0.4% for 60 lines, so we left it out.
+
+## One copy of each packet
+
+With the speakers' tracks, a mixer copied each packet twice and took 2.2 times the memory. At 160 standard rooms its live heap was 41% the keeper's blocks, 16% the aligner's slabs and 14% the keeper's lists,
+and the collector let that double. The target was 3.6 ms a room and second, from 4.25. **It is missed:** the CPU fell by 2% in the one quiet run, and the memory by over a quarter.
+
+- **The aligner pins the keeper's blocks,** and has none of its own. It prefetches each run as it sorts, so that the headers and the checksums do not each wait for memory.
+- **The keeper remembers how far a flow is settled.** It had scanned two seconds of cold packets three times for each part.
+- **A frame's packets are placed once,** not one by one.
+- **The collector runs at `GOGC=40`.** The blocks hold no pointers and are used again, so slack for them bought nothing.
+
+In `BenchmarkRooms`, all that is not fixed work went from 29 to 22 for each 100 of that (one profile each; the first three changes together). Whole cells, before and after, in millicores a room and MB:
+
+| run | CPU | memory | memory at `GOGC=100` |
+|---|---|---|---|
+| 200 standard rooms, on 8 of 32 busy cores of an EPYC | 4.65, 4.57 | 577, 419 | 528 |
+| 500 thin rooms, likewise | 1.71, 1.74 | 576, 364 | 461 |
+| 100 standard rooms, side by side on 4 cores each, twice | 5.73, 5.22; 5.54, 4.87 | | 609, 450; 550, 370 |
+| 220 thin rooms, likewise | 1.66, 1.60; 1.81, 1.84 | | 257, 216; 264, 217 |
+
+The side-by-side standard runs flatter the change: their relays, which had not changed, were 4 and 7% cheaper too. Two more pairs of the large runs were spoiled, as the host took 15 to 42% of all CPU.
+The collector's setting alone cost nothing that showed: 4.57 against 4.56.
+
+What is left is flat. Beside the fixed work, trunks and TLS are about a tenth of a mixer, and nothing else is over 2%. Most of the memory is each camera's frames back to its keyframe, without which a late frame would not decode in its track.
+Blocks for each stream, in place of each room, would save about a fifth of that by calculation, and were not built.
