@@ -28,7 +28,7 @@ func (s *sample) wholeTracks(r *record.Room) *record.SavedTracks {
 				if held {
 					t.Held[kind].Add(number)
 				}
-				if held && !(s.damaged.Has(at) && who == s.poor) {
+				if held && (who != s.poor || !s.damaged.Has(at)) {
 					t.Intact[kind].Add(number)
 				}
 				if playable {
