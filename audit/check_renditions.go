@@ -13,9 +13,27 @@ func inRenditions(check func(*record, *roomRecord, *result)) func(*record, *room
 		for _, form := range room.Renditions {
 			other := *room
 			other.Segments, v.room = form.Segments, "room "+room.ID+", "+form.Name+": "
+			if form.ofTiles() {
+				other.Segments = byPart(form.Segments)
+			}
 			check(rec, &other, v)
 		}
 	}
+}
+
+func (form rendition) ofTiles() bool { return strings.HasPrefix(form.Name, "the tiles") }
+
+// byPart moves whoever is in any frame of a part to its last. Tiles keep their places
+// throughout a part, so one is there from the start of the part in which its speaker goes on air.
+func byPart(segments []segment) []segment {
+	segments = slices.Clone(segments)
+	for i, s := range segments {
+		segments[i].Tones = [frames]uint32{}
+		for f, tones := range s.Tones {
+			segments[i].Tones[[]int{secondPart - 1, frames - 1}[f/secondPart]] |= tones
+		}
+	}
+	return segments
 }
 
 // checkRenditions wants each form to decode, and to have the host in half of its segments, without which absence would prove nothing.
@@ -67,7 +85,7 @@ func (room *roomRecord) layouts() []change {
 func checkLayouts(_ *record, room *roomRecord, v *result) {
 	changes := room.layouts()
 	for _, form := range room.Renditions {
-		if !strings.HasPrefix(form.Name, "the tiles") {
+		if !form.ofTiles() {
 			continue
 		}
 		for _, s := range form.Segments {
