@@ -49,7 +49,7 @@ The next process gives each room's packets to a `Log`, with the commits that the
 Packets that a segment already has are left out by their numbers: times of arrival can tie. If one file has fewer batches than its twin, as after a power cut, the relay gives no watermark for that run, since the other relay may have the rest.
 A file is removed only by the goroutine that writes segments, after a pass in which it has written all, so no gap can open between the two.
 
-It takes [3 to 6% of a relay's CPU](relay-cost.md). Video whose last keyframe is over 8 s old cannot be decoded from the tail, as it cannot from the histories.
+It takes [3 to 6% of a relay's CPU](relay-cost.md). A start after a crash with 200 standard rooms takes 0.6 s more, and restores 117 MB (`BenchmarkRestoreTail`). Video whose last keyframe is over 8 s old cannot be decoded from the tail, as it cannot from the histories.
 
 ## One file for all rooms
 
