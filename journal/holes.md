@@ -49,6 +49,32 @@ In that model, one after another:
 
 We kept a wait of 20 ms, since whole frames make fewer and larger batches, and a margin between the two.
 
+## The runs
+
+Pairs are p50 / p99 in ms, for each listener. These came before the copies were 12 ms apart, the NACKs 15, and the uplink's loss judged over two spans, and are the runs of the first table.
+
+| | mouth to ear at p99 | voice ahead | glass to glass | frozen, s a minute |
+|---|---|---|---|---|
+| `two`, seed 13573 | 300, 290 | 2, 20 | 297 / 363, 296 / 346 | 0, 0 |
+| 25371 | 290, 300 | 32, 10 | 292 / 358, 300 / 414 | 0.2, 0.8 |
+| 25757 | 300, 290 | 13, 26 | 308 / 362, 301 / 382 | 0, 0.2 |
+| `nine`, the same seeds | 310, 305, 305 | -22, -23, -26 | 273 / 404, 267 / 419, 269 / 405 | 2.0, 1.9, 1.8 |
+
+On a shared machine, one run each:
+
+| | |
+|---|---|
+| `two`, the first build | 298 / 381 and 287 / 387, frozen for 0.5 s, with the voice 70 ms ahead as audio did not yet wait |
+| `two`, on 8 cores beside much other work | about 313 / 460 and 309 / 403, from the pages' records; the run lost its folder and gave no report |
+| `nine`, as it ships | 261 / 394, frozen for 1.7 s |
+| `cap1000`, as it ships | the capped listener's audio 310 / 395, and video 291 / 708 |
+| 30 rooms of stock pion, as it ships | video 131 / 344 and audio 115 / 333, for 1.38 bytes on the wire each way. The clients lagged 19 ms at p99. The target for video is 320 |
+| 40 rooms of `repair-stock.yaml`, with three copies always | video p99 318 ms, and an overhead of 0.404 (0.21 up, 0.44 down) |
+
+In the room of nine every picture is a thumbnail of 15 frames/s, mostly one packet each, and 7% of the frames are not shown. Each such frame adds 67 ms to the wait, so two in a row make the 400.
+The pictures' gaps did not follow changes of layer. We NACK an overdue frame of one packet without waiting for the next, which may account for the 394; one run cannot show that.
+The cause of the rest was not found. A buffer over 180 ms and keyframes that cost a thumbnail less are untried.
+
 ## What a hole may turn out to be
 
 | the missing packet | what happens |

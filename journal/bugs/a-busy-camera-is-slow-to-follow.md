@@ -10,6 +10,7 @@ The relay had a listener on the lower layer 2 to 3 s after the cap, and on the h
 **Attempt.** Our client's keyframe every 2 s takes a good part of those bits, so we turned it off. The encoder still made 2 to 3 frames a second, and the three steps took 16, 24 and 21 s, against 15, 15 and 21. We undid it.
 More bits would not fit the listener's cap.
 
-At that rate a layer is often silent for over 300 ms, and a slot seemed to change layer for that alone. A longer wait before a slow layer counts as stopped is untried. It would save keyframes, and add no frames.
+At that rate a layer is often silent for over 300 ms, and a slot seemed to change layer for that alone. We let a layer be silent for twice its own recent gaps, up to 1 s. The steps took 13, 11 and 18 s, against 13, 28 and 18, in one run each.
+That is within what the middle step has differed by, and adds no frames, so we did not keep it.
 
 **Test.** `TestBrowsersGetTheLayerOfABusyCameraThatTheirDownlinkCarries` in e2e, expected to fail by chance.
