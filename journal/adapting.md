@@ -33,6 +33,9 @@ On 0.2 Mbit/s the player stalled once, went on with the sound alone, and had the
 **Backup variants or content steering.** hls.js turns backup variants into pathways by itself, and needed nothing more. Steering would add a manifest for every
 viewer to poll, from an edge that may be the dead one. Not built. At its edge's death hls.js held for 1.4 s in one run, and not at all in the others.
 
+**hls.js on a narrow link misses 4 s.** On 1 Mbit/s it played 44 s with no stall. But its six starts were 3.3, 3.7, 4.1, 4.2, 4.8 and 5.9 s behind, and by default it never wins
+that back. We have not traced the slow starts. At one fall from 5 to 0.7 Mbit/s its longest hold was 2.2 s, and it went on in 360p, 5.9 s behind.
+
 **video.js stalled for 3 to 4 s, again and again, with nothing wrong.** When a playlist ends with a whole segment, it reloads with the number of the last part that it
 has, and not of the next. We answered at once, with `max-age=6`, so the browser gave it the same playlist from its cache. Our first fix shortened the
 lifetime only for older parts, because we had misread which part it names, and it still stalled. There was a second cause too: an edge looked for a new part only while a request waited for one.

@@ -41,7 +41,14 @@ nginx 1.22 ran with its default buffers and with 256 KB, and the row has the bet
 | HTTP/1.1, 100 KB | 0.074, 0.084, 0.087 | 0.156, 0.155, 0.129 | **0.54** | 0.5 |
 | HTTP/1.1, 28 KB | 0.150, 0.157, 0.121 | 0.182, 0.164, 0.154 | **0.92** | 0.5 |
 
-With batches of 68 KB in place of 196, one earlier run gave 1.05, 1.41, 0.61 and 0.66.
+| the same four ratios | HTTP/2, 100 KB | 28 KB | HTTP/1.1, 100 KB | 28 KB |
+|---|---|---|---|---|
+| before, at `bb0b5e4`; one run | 2.44 | 2.99 | 0.89 | 0.95 |
+| batches of 68 KB; one run | 1.05 | 1.41 | 0.61 | 0.66 |
+| batches of 196 KB, as above | 0.83 | 1.40 | 0.54 | 0.92 |
+| the final code, which bounds the batches and sets the unsent bytes by the client; three runs | 0.88 | 1.36 | 0.58 | 0.89 |
+
+HTTP/1.1 has only the joined records, so its columns are what those gain alone.
 
 **What is left.** For 100 KB on HTTP/2, system calls are 38% and AES-GCM 24%. For 28 KB they are 33% and 12%, and the rest is the cost of a request in Go:
 HPACK 7%, allocation 7%, growing a new goroutine's stack 4%, and routing 2%. No one of those is worth a second path beside `http.Handler`.
