@@ -177,8 +177,9 @@ func TestTheWatchPagePlaysTwoMinutesOnOneMegabitAndThroughAFallFromFive(t *testi
 	viewers["5 to 0.7 Mbit/s"].until("ride.Seconds > 20 && feed.videoHeight === 720")
 	falling.setRate(0.7)
 	for name, b := range viewers {
-		b.until("ride.Seconds > 65")
-		b.until("ride.Seconds > 110")
+		for _, seconds := range []int{30, 70, 110} { // Each wait is bounded by a minute, and one browser may have started much later.
+			b.until("ride.Seconds > %d", seconds)
+		}
 		r := eval[ride](b, "return ride")
 		t.Logf("%s: %+v", name, r)
 		if r.Stalls > 0 || r.Seeks > 0 || r.MostBehind > 4 || r.Played < r.Seconds-2 || r.Heights[len(r.Heights)-1] != 360 {

@@ -72,7 +72,8 @@ func followWithFFmpeg(t *testing.T, url string) (seconds func() int64) {
 	go func() {
 		for first := int64(-1); lines.Scan(); {
 			// A line is: stream, DTS, PTS, duration, size, checksum. The unit is one frame.
-			if fields := strings.Split(lines.Text(), ","); !strings.HasPrefix(lines.Text(), "#") {
+			// The last may be cut short by the test's end.
+			if fields := strings.Split(lines.Text(), ","); len(fields) > 3 && !strings.HasPrefix(lines.Text(), "#") {
 				pts, _ := strconv.ParseInt(strings.TrimSpace(fields[2]), 10, 64)
 				if first < 0 {
 					first = pts

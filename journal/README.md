@@ -144,6 +144,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 ## Knowing that it works
 
 - [The tests of format 6](the-tests-of-format-6.md): which had become weaker, and what restoring them found.
+- [The tests since the ladder](the-tests-of-the-ladder.md): the same for the ladder, the holes and the tail.
 - [Faults come from outside](faults-from-outside.md) the nodes.
 - [A light viewer](a-light-viewer.md), so that 50,000 fit on one machine.
 - [A cheaper lab](a-cheaper-lab.md): one socket for 400 speakers, each at an address of its own.

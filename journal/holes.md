@@ -92,7 +92,7 @@ A number is sealed once, when its hole is filled, and a NACK of a hole finds no 
 ## Wrong guesses
 
 - **"The prototype leaves a gap within a frame."** The test turned its listeners' loss off and, with some seeds, muted the speaker in the same instant. The gap was a loss from just before, which is rightly not repaired after a mute.
-  Any change to the number of random draws could show it. The test now waits a second.
+  Any change to the number of random draws could show it. The test waited a second for a while, and [has its old timing again](the-tests-of-the-ladder.md).
 - **"A hole is given up when the chain has skipped it."** A layer that has been stopped skips at once, while the packet is still on its way. A hole now lasts 2 s. In one seed of 150, such a skip still cuts a frame short for the keyframe behind it.
 - **"The lab's checks do not care."** `kept` wanted every frame that a listener had whole to decode in its track. Behind a hole that is never filled, listeners now have frames that nobody can decode.
   The track had them too. The check now asks that they be intact there, and that the frame before them reached nobody. To hold back a packet of each such frame would have met the old check, at the price of more copies.

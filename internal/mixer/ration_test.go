@@ -161,6 +161,9 @@ func TestAMixerHoldsBackTheRoomsThatOverfillItsLink(t *testing.T) {
 			if slices.Contains(slices.Concat(early[dear:], late[dear:]), true) {
 				t.Errorf("%s: a room that costs its price is held back", name)
 			}
+			if slices.ContainsFunc(posts[dear:], func(p *post) bool { return p.capped }) {
+				t.Errorf("%s: a room that costs its price is capped", name)
+			}
 		}
 	}
 }

@@ -135,7 +135,7 @@ func (s *realShow) commit() {
 	s.pending = nil
 }
 
-// expectMotion has ffmpeg decode the feed, and fails if the host's picture, once it has come, is frozen or missing for over 500 ms.
+// expectMotion has ffmpeg decode the feed, and fails if the host's picture, once it has come, is frozen or missing for 500 ms.
 func (s *realShow) expectMotion() {
 	s.t.Helper()
 	greys := runFFmpeg(s.t, s.feed, "-i", "-", "-fps_mode", "passthrough", "-vf", "crop=16:16,scale=1:1", "-pix_fmt", "gray", "-f", "rawvideo")
@@ -155,7 +155,7 @@ func (s *realShow) expectMotion() {
 	}
 	summary := fmt.Sprintf("in a feed of %.1f s the host's picture is frozen or missing for %.1f s at a stretch, and missing for %.1f s in all; the mixer says %v",
 		float64(len(greys))/30, float64(longest)/30, float64(missing)/30, s.excess)
-	if longest > 15 {
+	if longest >= 15 {
 		s.t.Error(summary)
 	} else {
 		s.t.Log(summary)

@@ -92,7 +92,6 @@ func TestRandomTargetsStopsAndMutesBreakNoFrameAndStayCalm(t *testing.T) {
 		c.run(100 * ms)
 		far.move(standby)
 		listener.down.loss, far.down.loss = 0, 0 // What is lost just before a mute is never retransmitted.
-		c.run(time.Second)
 		for range 40 {
 			switch l := cam.layers[c.random.IntN(3)]; c.random.IntN(8) {
 			case 0, 1:

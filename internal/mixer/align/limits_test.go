@@ -182,6 +182,14 @@ func TestAPathThatIsLongOnlyOnTheWayUpIsMixedNearItsCapture(t *testing.T) {
 	}
 }
 
+// With no losses and no earlier packets, a queue of 200 ms passes for such a path. The error is bounded all the same.
+func TestAQueueThatPassesForALongPathIsMixedLittleLater(t *testing.T) {
+	s := &sender{client: app, answers: true, farUp: 580 * ms, farDown: 380 * ms}
+	if s.playAlone(t, 1); s.worst > 350*ms {
+		t.Errorf("it was mixed %v from its capture", s.worst)
+	}
+}
+
 // queued returns how far from its capture a sender without RTCP is mixed, behind a standing queue.
 func queued(t *testing.T, answers bool) time.Duration {
 	s := &sender{client: whip, answers: answers, delay: 20 * ms, up: episodes{{from: -second, to: showLength, depth: 500 * ms}}}
