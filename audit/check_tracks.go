@@ -57,7 +57,10 @@ func received(room *roomRecord, s stretch) (sound, pictures []moment) {
 	if end := room.ending(); end != nil {
 		to = min(to, end.Call)
 	}
-	if !s.onAir || room.Orphaned != 0 {
+	if room.Vouched {
+		to = min(to, room.Orphaned)
+	}
+	if !s.onAir || room.Orphaned != 0 && !room.Vouched {
 		return nil, nil
 	}
 	heard, seen := map[moment]bool{}, map[moment]bool{}

@@ -70,6 +70,49 @@ func handIn(do string, away float64) func(*trial) error {
 	}
 }
 
+// recoverBacklog loses the ledger after 15 s with no node of a role, and then every relay's process too.
+// With no mixer, guests are kicked and muted meanwhile, and one relay is cut off and misses a kick. Its speakers talk on through it.
+func recoverBacklog(role string) func(*trial) error {
+	return func(s *trial) error {
+		rooms := s.talk(6)
+		var stray *node
+		relays := map[*room]*node{}
+		for _, r := range rooms {
+			relays[r] = s.carrier(r, "relay")
+		}
+		revive, heal := s.hit("kill", true, s.role(role)...), func() {}
+		if s.wait(5); role == "mixer" {
+			stray = relays[rooms[0]]
+			rooms[0].pinned.Store(&[2]assignment{rooms[0].relays.Load()[0]})
+			heal = s.hit("cut", true, stray)
+			for i, r := range rooms {
+				r.change(host, []string{"kick", "mute"}[i%2], 2)
+			}
+			s.wait(4)
+			rooms[1].change(host, "unmute", 2)
+			rooms[3].change(host, "unmute", 2)
+		}
+		s.wait(10)
+		for _, r := range rooms {
+			r.log.Orphaned, r.log.Vouched, r.log.Whole, r.log.Note = now(), relays[r] != stray, false, "unsaved when the ledger was lost"
+		}
+		s.hit("wipe", true, s.role("control")...)()
+		s.wait(3)
+		heal()
+		s.hit("kill", true, s.role("relay")...)()
+		revive()
+		s.wait(3)
+		for _, n := range s.nodes {
+			n.doomed.Store(true) // It restarts itself.
+		}
+		out, err := s.command(s.recovery()...)
+		s.expect("operates", err == nil, "recover: %v: %s", err, out)
+		s.well()
+		s.wait(20)
+		return nil
+	}
+}
+
 // lastHeard returns, by tone, when the last packet of some span was captured that another speaker heard.
 func (room *roomRecord) lastHeard(during span) map[int]moment {
 	last := map[int]moment{}

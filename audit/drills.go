@@ -117,6 +117,8 @@ var drills = map[string]drill{
 	"backup":              {run: backup},
 	"restored":            {run: restored},
 	"recover":             {run: rebuild("wipe", 0)},
+	"recover-unmixed":     {run: recoverBacklog("mixer")},
+	"recover-unsaved":     {run: recoverBacklog("store")},
 	"recover-rewind":      {run: rebuild("rewind", 0)},
 	"recover-interrupted": {run: rebuild("wipe", 24)},
 }

@@ -134,7 +134,7 @@ var promises = []promise{
 	{"A relay's last seconds outlast its process", "preserved@tail", "a loss of power"},
 	{"An edge that asks an owner is as fresh as one", "fresh forward undenied unserved", "the load on the ledger; sites"},
 	{"HTTP/2 gives the same answers", "", "all of it"},
-	{"A recovery keeps late media, and fences late PUTs", "", "all of it"}, // P120
+	{"A recovery keeps late media, and fences late PUTs", "preserved@recover-un* track_absent@recover-un*", "the late PUTs"}, // P120
 }
 
 func (p promise) restsOn(check, run string) bool {
