@@ -21,9 +21,11 @@ import (
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/relay/packetlog"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/disk"
 	"kiteline.dev/kiteline/internal/store/pack"
@@ -158,6 +160,18 @@ func (c *manualCell) removeHead(id room.ID) {
 	})
 }
 
+// awaitVouched waits until a room's relay has on its disk that somebody was on air until a time.
+func (c *manualCell) awaitVouched(id room.ID, until time.Time) {
+	c.t.Helper()
+	relay := c.node(must(c.operator.Room(c.t.Context(), id)).Relay)
+	eventually(c.t, "the relay to read the seats", func() bool {
+		var logs map[room.ID]room.AirLog
+		data, _ := os.ReadFile(filepath.Join(relay.dir, packetlog.AirFile)) // It may not be there yet.
+		return len(data) > 4 && json.Unmarshal(data[4:], &logs) == nil &&
+			slices.ContainsFunc(logs[id].Exits, func(x room.Exit) bool { return x.Relayed.UTC().After(until) })
+	})
+}
+
 func signalNodes(signal syscall.Signal, nodes ...*manualNode) {
 	for _, n := range nodes {
 		check(n.cmd.Process.Signal(signal))
@@ -236,6 +250,8 @@ func TestRecoverRebuildsTheLedgerFromTheStores(t *testing.T) {
 	before := c.announced(kicked)
 	kickedAt := kickBehindTheStores(2, stores[:2]...).Add(api.HedgeAfter) // An answer would be overdue by then.
 	announced, _ := c.segments(kicked)
+	spoken := time.Now() // The kick is in force, and no later part can be recovered.
+	c.awaitVouched(kicked, spoken.Add(2*time.Second))
 	killNodes(controls...)
 	signalNodes(syscall.SIGCONT, stores[:2]...)
 	eventually(t, "a whole uncommitted segment to be saved", func() bool { return savedParts(stores[0], kicked).Segment() > uint64(announced) })
@@ -254,6 +270,14 @@ func TestRecoverRebuildsTheLedgerFromTheStores(t *testing.T) {
 	awaitReady(c.nodes...)
 	kept[kicked] = c.checkRecovered(kicked, before)
 	c.checkKickHolds(kicked, announced, 2, kickedAt)
+	lastHeard := func(who room.Speaker) time.Time {
+		return slices.MaxFunc(c.keptTimes(kicked, who, media.Audio), time.Time.Compare)
+	}
+	eventually(t, "the relays to hand in what was said while the stores were away", func() bool { return lastHeard(room.Host).After(spoken) })
+	c.awaitNoBacklog()
+	if late := lastHeard(2).Sub(spoken); late > room.NoticeTime {
+		t.Errorf("the guest's track goes on for %v after their kick", late)
+	}
 	c.checkWhole(kept)
 	c.awaitUnserved(deleted)
 	eventually(t, "every store to erase the deleted recording", func() bool { return !c.onDisks([]byte(deleted)) })

@@ -53,6 +53,24 @@ These were weighed on paper, for the speech that follows the last part:
 
 So we called that speech a limit. [That holds](refuting-the-limits.md#the-second-round) only for what follows a relay's last word from the ledger, which is [the limit](../docs/limits.md#speech-after-a-relay-last-heard-from-the-ledger-is-lost-with-the-ledger) now. Its premise is that a kick does not wait for the stores to take effect.
 
+## A relay vouches for its last read
+
+With the stores away for 30 s and the ledger lost after that, a recovery dropped all 30 s. Now a relay that holds overdue media of a room notes the time, and then reads the room's seats and head,
+once a second. The read is linearizable, so an exit that it lacks was written later. The seats keep every exit that the feed has not passed, so the last read is the whole of
+what is needed: an air log that is closed at that time. The relay keeps it in one checksummed file for all rooms, and sends it with each upload. A store saves a packet if
+the recovered log or the relay's shows it on air. Each is true alone, so nothing is merged or committed, and the order of uploads cannot matter. A healthy room costs nothing.
+
+| weighed on paper | why not |
+|---|---|
+| Vouch from the mirror | A watch that is silent may be current or cut. A read gives the time, and may as well give the seats. |
+| Gather the exits as they are heard | A mirror skips states, and a new standby has heard none. The seats already are that collection. |
+| Read the annex | It has up to 10,000 entries. The seats have at most 400. |
+| Merge each relay's word into the room's log | It helps a relay that was cut off only if the other hands in first. |
+| Drop the mixers' air news | A relay reads only while it is overdue. One that was cut off from all nodes has read nothing, and needs the packs. |
+
+One trap: the seats forget a video pause once the feed has passed it, and stores from a backup may lack it too. An exit that is forgotten fails closed, but a pause
+would fail open. So the relay vouches for no video from over a second before the head's end.
+
 ## Wrong guesses
 
 - The first sketch put each addendum into the head at once. A live head has one writer, and any other change refuses that mixer's next commit, which

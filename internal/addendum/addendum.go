@@ -39,6 +39,8 @@ type Run struct {
 type Log struct {
 	Room room.ID
 	Runs []Run
+	// Vouched is who was on air until the relay last read the room's seats. It counts if a recovery has cut the room's own log short.
+	Vouched room.AirLog
 }
 
 // Upload hands logs in to the store at addr. After nil, each packet is saved or is never to be, and the relay

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -71,6 +73,30 @@ func ReadAnnex(ctx context.Context, kv KV, id room.ID) (Annex, error) {
 	}
 	a.Addenda, err = decodeAddenda(res.Ops[5].Entries)
 	return a, errors.Join(append(errs, err)...)
+}
+
+// ReadAirLogs returns what the seats of some rooms prove up to a time, which must precede the call. See [room.Seats.AirLogUntil].
+// It leaves out the rooms that have no seats. With an error it returns those that it has read.
+func ReadAirLogs(ctx context.Context, kv KV, ids []room.ID, asked clock.Time) (map[room.ID]room.AirLog, error) {
+	logs := map[room.ID]room.AirLog{}
+	for batch := range slices.Chunk(ids, (MaxOps-fenceOps)/2) {
+		var gets []Op
+		for _, id := range batch {
+			gets = append(gets, Get(SeatsKey(id)), Get(HeadKey(id)))
+		}
+		res, err := kv.Do(ctx, Txn{Then: gets})
+		if err != nil {
+			return logs, fmt.Errorf("read the seats of %d rooms: %w", len(batch), err)
+		}
+		for i, id := range batch {
+			seats, seatsErr := Decode[*room.Seats](res.Ops[2*i].Entry())
+			head, headErr := decodeHead(res.Ops[2*i+1].Entry())
+			if seats != nil && seatsErr == nil && headErr == nil {
+				logs[id] = seats.AirLogUntil(asked, savedTo(&head))
+			}
+		}
+	}
+	return logs, nil
 }
 
 // Addenda returns those of a room's addenda that its head does not list yet. Read the head afterwards, and none is missed.

@@ -173,7 +173,14 @@ func decodeFile(id room.ID, own, cell []Result) (File, error) {
 
 // SavedTo returns the capture time up to which the room's feed is saved, or 0 if that is not known.
 func (f *File) SavedTo() clock.Time {
-	if head, err := decodeHead(f.head); err == nil && len(head.Anchors) > 0 {
+	if head, err := decodeHead(f.head); err == nil {
+		return savedTo(&head)
+	}
+	return 0
+}
+
+func savedTo(head *Head) clock.Time {
+	if len(head.Anchors) > 0 {
 		return head.CapturedAt(head.Next)
 	}
 	return 0

@@ -23,7 +23,7 @@ import (
 // store of which no mixer tells it, it reads the heads itself. What a feed has passed without saving, it hands in to a store.
 
 const (
-	// headsEvery is how often it does either.
+	// headsEvery is how often it does either, and how often it reads who is on air in a room of which it holds unsaved media.
 	headsEvery = time.Second
 	// uploadTimeout is how long a store may take over an upload before another is tried.
 	uploadTimeout = 10 * time.Second
@@ -94,6 +94,14 @@ func (r *relay) followHead(id room.ID, head *ledger.Head) {
 		})
 	default:
 		r.store.Commit(id, safe, head.Offsets)
+	}
+}
+
+// vouch reads the seats of the rooms whose commits are late. The mirror would not do, since nothing says how far behind that is.
+func (r *relay) vouch() {
+	for clock.Sleep(r.ctx, headsEvery) {
+		logs, _ := ledger.ReadAirLogs(r.ctx, r.node.Ledger, r.store.Owing(), r.node.Clock.Now()) // Without the ledger the last word stands.
+		r.store.Vouch(logs)
 	}
 }
 

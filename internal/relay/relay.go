@@ -184,6 +184,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		return err
 	}
 	loops.Go(r.followHeads)
+	loops.Go(r.vouch)
 	loops.Go(r.handIn)
 	return r.followLedger()
 }

@@ -48,6 +48,15 @@ func (s Seats) AirNews(version uint64) AirLog {
 	return emptied.AirLogAfter(version)
 }
 
+// AirLogUntil returns what seats prove that were read from the ledger after a time: any exit that they lack came later.
+// They may have forgotten pauses before the time to which the feed was saved, so they prove nothing of the video there.
+func (s *Seats) AirLogUntil(asked, saved clock.Time) AirLog {
+	l := s.AirNews(0)
+	l.Close(s.Version, asked)
+	l.hideVideoBefore(saved.Add(-pauseMemory))
+	return l
+}
+
 // Close makes a final log of a room's news, of which the latest was of a version. Whoever was on air then has an
 // exit at a time, before which no later change may have come. Any other interval whose end is unknown is left out.
 func (l *AirLog) Close(version uint64, at clock.Time) {
@@ -71,8 +80,12 @@ func (l *AirLog) Close(version uint64, at clock.Time) {
 // HideVideo takes every speaker's video to have been off, for a log that may lack a pause.
 func (l *AirLog) HideVideo() {
 	l.Pauses = nil
+	l.hideVideoBefore(never)
+}
+
+func (l *AirLog) hideVideoBefore(to clock.Time) {
 	for _, x := range l.Exits {
-		if pause := (VideoPause{Speaker: x.Speaker, To: never}); !slices.Contains(l.Pauses, pause) {
+		if pause := (VideoPause{Speaker: x.Speaker, To: to}); !slices.Contains(l.Pauses, pause) {
 			l.Pauses = append(l.Pauses, pause)
 		}
 	}

@@ -13,6 +13,8 @@ const (
 	maxUnsaved, maxOwn = 200, 50
 	// recentExits are remembered although the feed has passed them, for a mixer that has not heard of them.
 	recentExits = 11
+	// pauseMemory is how far the feed must have passed a video pause before that is forgotten.
+	pauseMemory = time.Second
 )
 
 // A Position says how far a room's media has got, in two ways. Either may be zero, for unknown.
@@ -70,7 +72,7 @@ func (s *Seats) MakeRoom(saved clock.Time) {
 			i++
 		}
 	}
-	s.VideoPauses = slices.DeleteFunc(slices.Clone(s.VideoPauses), func(p VideoPause) bool { return p.To.Add(time.Second) <= saved })
+	s.VideoPauses = slices.DeleteFunc(slices.Clone(s.VideoPauses), func(p VideoPause) bool { return p.To.Add(pauseMemory) <= saved })
 }
 
 // CanRemember reports whether s has room for all that an event, which leads to next, may oblige it to remember. A spell

@@ -66,7 +66,7 @@ func (in *intake) save(ctx context.Context, logs []addendum.Log) error {
 	for i, log := range logs {
 		var table feed.Bundle
 		var data []byte
-		for _, chunk := range in.onAir(log.Runs, &annexes[i].AirLog) {
+		for _, chunk := range in.onAir(log, &annexes[i]) {
 			data = chunk.AddTo(&table, data)
 		}
 		if len(table) > 0 {
@@ -88,7 +88,7 @@ func (in *intake) save(ctx context.Context, logs []addendum.Log) error {
 	return ledger.CommitAddenda(ctx, in.kv, p.ID, addenda)
 }
 
-// annex returns a room's annex with its whole air log, wherever its head is. The log is empty if the recording has been deleted.
+// annex returns a room's annex with its whole air log, wherever its head is. It names no room if the recording has been deleted.
 func (in *intake) annex(ctx context.Context, id room.ID) (ledger.Annex, error) {
 	a, err := ledger.ReadAnnex(ctx, in.kv, id)
 	recorded := !a.Head.Deleted
@@ -105,21 +105,49 @@ func (in *intake) annex(ctx context.Context, id room.ID) (ledger.Annex, error) {
 		if err = errors.Join(err, json.Unmarshal(text, &a.AirLog)); err != nil {
 			return ledger.Annex{}, fmt.Errorf("read the air log of room %s: %w", id, err)
 		}
-	case a.AirLog.Empty():
-		in.log.Warn("late media is not saved, because nothing says any more who was on air in its room", "room", id)
 	}
 	return a, nil
 }
 
-// onAir returns the packets that the air log shows to have been on air.
-func (in *intake) onAir(runs []addendum.Run, air *room.AirLog) []track.Chunk {
+// A proof is the end of one on-air interval, and the log that has it.
+type proof struct {
+	*room.AirLog
+	exit *room.Exit
+}
+
+// proofOf returns what a log has of a run's interval. The exit is nil if it has nothing.
+func proofOf(run *addendum.Run, air *room.AirLog) proof {
+	if i := slices.IndexFunc(air.Exits, func(x room.Exit) bool { return x.Speaker == run.Speaker && run.Stream.Within(x.Since) }); i >= 0 {
+		return proof{air, &air.Exits[i]}
+	}
+	return proof{}
+}
+
+// proofs returns those that show a run to have been on air.
+//
+// Only an exit that control has written has a cutoff. Where a recovery has left the room's log without that exit, the relay's word counts
+// too. That is no more than it has read in the ledger, so it holds whatever the relay missed afterwards, and no upload depends on another.
+func proofs(run *addendum.Run, a *ledger.Annex, vouched *room.AirLog) []proof {
+	found := []proof{proofOf(run, &a.AirLog)}
+	if x := found[0].exit; a.Room != "" && a.Seats == nil && (x == nil || x.Cutoff == room.Cutoff{}) {
+		found = append(found, proofOf(run, vouched))
+	}
+	return slices.DeleteFunc(found, func(p proof) bool {
+		return p.exit == nil || !p.exit.OnAir(run.Arrived) && !p.exit.Cutoff.Covers(run.Source, run.Arrived)
+	})
+}
+
+// onAir returns the packets that are shown to have been on air.
+func (in *intake) onAir(log addendum.Log, a *ledger.Annex) []track.Chunk {
+	if a.Room != "" && a.AirLog.Empty() && log.Vouched.Empty() {
+		in.log.Warn("late media is not saved, because nothing says any more who was on air in its room", "room", a.Room)
+	}
 	var tracks track.Builder
 	var kept, dropped int
-	for _, run := range runs {
-		i := slices.IndexFunc(air.Exits, func(x room.Exit) bool { return x.Speaker == run.Speaker && run.Stream.Within(x.Since) })
-		onAir := i >= 0 && (air.Exits[i].OnAir(run.Arrived) || air.Exits[i].Cutoff.Covers(run.Source, run.Arrived))
+	for _, run := range log.Runs {
+		shown := proofs(&run, a, &log.Vouched)
 		for p := range run.Packets() {
-			if onAir && (!p.Video || air.VideoOn(&air.Exits[i], p.Capture)) {
+			if slices.ContainsFunc(shown, func(by proof) bool { return !p.Video || by.VideoOn(by.exit, p.Capture) }) {
 				tracks.Add(run.Speaker, run.Stream, &p)
 				kept += len(p.Payload)
 			} else {

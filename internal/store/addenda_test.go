@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"log/slog"
@@ -25,6 +26,8 @@ type show struct {
 	*cell
 	intake *intake
 	server *httptest.Server
+	// stalled is where the feed has stopped, or 0 if it keeps up.
+	stalled float64
 }
 
 const showID, guest = room.ID("show"), room.Speaker(2)
@@ -47,7 +50,7 @@ func (s *show) change(op room.Op, by room.Speaker, at float64) uint64 {
 	files, err := ledger.ReadFiles(s.t.Context(), s.kv, []room.ID{showID})
 	s.must(err)
 	a, before := ledger.Amendment{File: files[0], Reseated: true}, files[0].Seats
-	a.Seats.MakeRoom(second(at))
+	a.Seats.MakeRoom(second(cmp.Or(s.stalled, at)))
 	a.Seats, _, err = a.Seats.Apply(room.Change{Op: op, Speaker: guest, By: by})
 	s.must(err)
 	a.Seats.Date(&before, second(at))
@@ -71,8 +74,19 @@ func sent(letter byte, since uint64, at float64) addendum.Run {
 	return addendum.Run{Run: trunk.Run{Speaker: guest, Stream: trunk.NewStream(since, 7), Records: p.Append(nil)}, Arrived: second(at)}
 }
 
-func (s *show) handIn(runs ...addendum.Run) error {
-	logs := []addendum.Log{{Room: showID, Runs: runs[:1]}, {Room: "unknown", Runs: runs}, {Room: showID, Runs: runs[1:]}}
+func (s *show) handIn(runs ...addendum.Run) error { return s.handInWith(room.AirLog{}, runs...) }
+
+// read returns what a relay that reads the ledger at a time can vouch for.
+func (s *show) read(at float64) room.AirLog {
+	logs, err := ledger.ReadAirLogs(s.t.Context(), s.kv, []room.ID{"unknown", showID}, second(at))
+	s.must(err)
+	return logs[showID]
+}
+
+func (s *show) handInWith(vouched room.AirLog, runs ...addendum.Run) error {
+	logs := []addendum.Log{
+		{Room: showID, Runs: runs[:1], Vouched: vouched}, {Room: "unknown", Runs: runs, Vouched: vouched}, {Room: showID, Runs: runs[1:]},
+	}
 	return addendum.Upload(s.t.Context(), s.server.Client(), s.server.Listener.Addr().String(), logs)
 }
 
@@ -154,11 +168,21 @@ func TestWhatARoomsOwnRelayTookBeforeTheCutoffIsSaved(t *testing.T) {
 }
 
 // recover leaves the room as a recovery does: ended, with no seats or annex, and with the air log that its mixer had saved by a time.
-func (s *show) recover(at float64) {
+func (s *show) recover(at float64) { s.recoverWith(s.savedUntil(at)) }
+
+// savedUntil stops the feed, and returns the air log that a recovery would rebuild from it.
+func (s *show) savedUntil(at float64) room.AirLog {
+	s.stalled = at
 	annex, err := ledger.ReadAnnex(s.t.Context(), s.kv, showID)
 	s.must(err)
 	air := annex.Seats.AirNews(0)
 	air.Close(annex.Seats.Version, second(at))
+	return air
+}
+
+func (s *show) recoverWith(air room.AirLog) {
+	annex, err := ledger.ReadAnnex(s.t.Context(), s.kv, showID)
+	s.must(err)
 	text, _ := json.Marshal(air)
 	b, head := pack.NewBuilder(feed.PackID{Writer: 99}), annex.Head
 	head.Ended, head.AirLog = true, b.Add(pack.Label{Room: showID, Kind: pack.AirLog}, text)
@@ -178,18 +202,70 @@ func TestLateMediaIsSavedThoughARecoveryHasLostTheAirLog(t *testing.T) {
 	s.wantSaved("aB")
 }
 
-// The stores are away from second 30, and the ledger is lost after second 50. Meanwhile the relay
-// hears of a mute and an unmute, as the version of its last run shows. So it knows the seats until then.
+// The stores are away from second 30, and the ledger is lost after second 50. The relay's client obeys nothing.
 func TestSpeechThatARelayCouldVouchForOutlastsARecovery(t *testing.T) {
-	bug := knownbug.Expect(t, "A recovery drops what was said since a room's last saved part")
 	s := newShow(t)
 	joined := s.change(room.Join, guest, 1)
-	s.recover(30)
-	s.must(s.handIn(sent('a', joined, 35), sent('b', joined+2, 45)))
-	annex, err := s.intake.annex(t.Context(), showID)
-	if s.must(err); len(annex.Head.Addenda) == 0 {
-		bug.Errorf("the upload was answered, and nothing of it is saved")
+	saved := s.savedUntil(30)
+	s.change(room.Mute, room.Host, 38)
+	unmuted := s.change(room.Unmute, room.Host, 40)
+	s.change(room.VideoOff, guest, 42)
+	s.change(room.CameraOn, guest, 44)
+	s.change(room.VideoOff, guest, 47)
+	vouched := s.read(50)
+	s.recoverWith(saved)
+	log := []addendum.Run{
+		sent('a', joined, 29), sent('B', joined, 35), sent('x', joined, 39), sent('x', joined, 41),
+		sent('X', unmuted, 43), sent('c', unmuted, 43), sent('D', unmuted, 45), sent('X', unmuted, 48), sent('e', unmuted, 49), sent('x', unmuted, 50),
 	}
+	s.must(s.handInWith(vouched, log...))
+	s.wantSaved("aBcDe")
+
+	s.must(s.archivist(s.kv).archive(t.Context()))
+	s.delete(showID)
+	s.must(s.handInWith(vouched, log...))
+	s.wantSaved("")
+	if annex, err := ledger.ReadAnnex(t.Context(), s.kv, showID); err != nil || len(annex.Head.Addenda) > 0 {
+		t.Errorf("the deleted recording has the head %+v, %v", annex.Head, err)
+	}
+}
+
+// The stores are away from second 30. One relay is cut off at 35, and goes on taking the guest's packets after the exit at 40.
+func TestARelayThatMissedAnExitVouchesOnlyUntilItsCut(t *testing.T) {
+	for _, op := range []room.Op{room.Kick, room.Mute, room.End} {
+		for want, order := range map[string][2]int{"abc": {0, 1}, "bca": {1, 0}} {
+			s := newShow(t)
+			joined := s.change(room.Join, guest, 1)
+			saved, cutOff := s.savedUntil(30), s.read(35)
+			s.change(op, room.Host, 40)
+			vouched := [2]room.AirLog{cutOff, s.read(50)}
+			runs := [2][]addendum.Run{
+				{sent('a', joined, 34), sent('x', joined, 40.1), sent('X', joined, 45), sent('x', joined, 55)},
+				{sent('b', joined, 36), sent('c', joined, 39), sent('x', joined, 41)}, // The last is a copy from the first relay.
+			}
+			s.recoverWith(saved)
+			for _, relay := range order {
+				s.must(s.handInWith(vouched[relay], runs[relay]...))
+			}
+			s.wantSaved(want)
+		}
+	}
+}
+
+// The feed had passed a pause, so the seats have forgotten it. The stores come back from a backup that is older.
+func TestARelayDoesNotVouchForVideoInAPauseThatIsForgotten(t *testing.T) {
+	s := newShow(t)
+	joined := s.change(room.Join, guest, 1)
+	saved := s.savedUntil(5)
+	s.change(room.VideoOff, guest, 10)
+	s.change(room.CameraOn, guest, 12)
+	annex, err := ledger.ReadAnnex(t.Context(), s.kv, showID)
+	s.must(err)
+	annex.Seats.MakeRoom(second(20))
+	s.recoverWith(saved)
+	vouched := annex.Seats.AirLogUntil(second(30), second(20))
+	s.must(s.handInWith(vouched, sent('A', joined, 4), sent('X', joined, 11), sent('b', joined, 11), sent('C', joined, 21)))
+	s.wantSaved("AbC")
 }
 
 // In one history the guest is kicked as the ledger is lost, and this relay and the stores do not hear of it. In the other nothing happens.
@@ -197,8 +273,9 @@ func TestSpeechThatNobodyCanVouchForOutlastsTheLedger(t *testing.T) {
 	bug := knownbug.Expect(t, "Speech after a relay last heard from the ledger is lost with the ledger")
 	s := newShow(t)
 	joined := s.change(room.Join, guest, 1)
+	vouched := s.read(30)
 	s.recover(30)
-	s.must(s.handIn(sent('a', joined, 31)))
+	s.must(s.handInWith(vouched, sent('a', joined, 31)))
 	annex, err := s.intake.annex(t.Context(), showID)
 	if s.must(err); len(annex.Head.Addenda) == 0 {
 		bug.Errorf("the upload was answered, and nothing of it is saved")

@@ -6,6 +6,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/addendum"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -21,6 +22,7 @@ type share struct {
 	room    *roomLog
 	offsets feed.Offsets
 	blocks  []*block
+	vouched room.AirLog
 }
 
 // Late returns the next upload, of at most so many rooms, or nil if nothing is late. It may wait for the disk.
@@ -39,7 +41,7 @@ func (s *Store) Late(rooms int) *Upload {
 		}
 		slices.SortStableFunc(runs, func(a, b trunk.Run) int { return cmp.Compare(a.Arrived, b.Arrived) })
 		if unsaved := withContext(runs, sh.offsets); len(unsaved) > 0 {
-			u.Logs = append(u.Logs, addendum.Log{Room: sh.room.id, Runs: unsaved})
+			u.Logs = append(u.Logs, addendum.Log{Room: sh.room.id, Runs: unsaved, Vouched: sh.vouched})
 		}
 	}
 	if len(u.shares) == 0 {
@@ -54,7 +56,7 @@ func (s *Store) lateShares(rooms int) (shares []share) {
 	defer s.mu.Unlock()
 	left := addendum.MaxBytes
 	for _, r := range s.rooms {
-		sh := share{room: r, offsets: slices.Clone(r.offsets)}
+		sh := share{room: r, offsets: slices.Clone(r.offsets), vouched: r.vouched}
 		for _, b := range r.late() {
 			if left -= max(len(b.data), int(b.Size)); left < 0 {
 				break

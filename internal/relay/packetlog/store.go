@@ -35,6 +35,7 @@ type Store struct {
 	wakeWriter, wakeSyncer, wakeReader chan struct{}
 	warn                               rate.Sometimes
 	tail                               tailFiles
+	wakeVoucher                        chan struct{}
 
 	// These belong to the goroutine that writes.
 	segments []*segment // oldest first
@@ -51,6 +52,7 @@ type Store struct {
 	wipes                  []*roomLog
 	counts                 Counts
 	lost                   clock.Time // see LostUpTo
+	vouchedAnew            bool       // the file of air logs is out of date
 }
 
 // Counts are a store's figures, in bytes.
@@ -66,7 +68,8 @@ type roomLog struct {
 	remains int      // how many are in files, released or not
 	safe    clock.Time
 	offsets feed.Offsets
-	heard   bool // the room's log has told of its head since the last call of Unheard
+	heard   bool        // the room's log has told of its head since the last call of Unheard
+	vouched room.AirLog // see Vouch; never written to
 }
 
 // Open returns the store in a folder, with whatever an earlier process left there. It may take so many bytes of memory.
@@ -74,12 +77,13 @@ func Open(dir string, memory int64) *Store {
 	s := &Store{
 		Space: space.Of, dir: dir, memory: memory, rooms: map[room.ID]*roomLog{},
 		wakeWriter: make(chan struct{}, 1), wakeSyncer: make(chan struct{}, 1), wakeReader: make(chan struct{}, 1),
-		warn: rate.Sometimes{Interval: time.Minute},
+		wakeVoucher: make(chan struct{}, 1), warn: rate.Sometimes{Interval: time.Minute},
 	}
 	s.tail.dir, s.tail.wake = filepath.Join(filepath.Dir(dir), TailFolder), make(chan struct{}, 1)
 	s.tail.warn.Interval = time.Minute
 	s.scan()
 	s.restoreTail()
+	s.restoreAirLogs()
 	return s
 }
 
@@ -258,5 +262,6 @@ func (s *Store) release(r *roomLog, done func(*block) bool) {
 func (s *Store) forgetIfDone(r *roomLog) {
 	if len(r.blocks) == 0 && r.remains <= 0 && s.rooms[r.id] == r {
 		delete(s.rooms, r.id)
+		s.setVouched(r, room.AirLog{})
 	}
 }

@@ -44,6 +44,7 @@ func (s *Store) Run(ctx context.Context) {
 		}
 	}
 	var syncer, tail sync.WaitGroup
+	syncer.Go(func() { whenWoken(s.wakeVoucher, s.saveAirLogs) })
 	syncer.Go(func() { whenWoken(s.wakeSyncer, func() { s.report(s.sync()) }) })
 	tail.Go(func() { whenWoken(s.tail.wake, s.writeTail) })
 	go whenWoken(s.wakeReader, s.read)
@@ -58,6 +59,7 @@ func (s *Store) Run(ctx context.Context) {
 	err := errors.Join(s.flush(), s.sync())
 	s.report(err)
 	syncer.Wait()
+	s.saveAirLogs()
 	if tail.Wait(); err == nil { // The logs have been flushed, so segments have all.
 		s.closeGeneration(0)
 		s.tail.removeBefore(s.tail.generation)
@@ -69,6 +71,7 @@ func (s *Store) Work() {
 	s.writeTail()
 	s.report(s.flush())
 	s.report(s.sync())
+	s.saveAirLogs()
 	s.read()
 }
 
