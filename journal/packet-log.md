@@ -42,8 +42,9 @@ Those 1.6 s were a known issue: if the mixer and both relays died within them, w
 | The speakers send again | A browser's history is about a second long and ends with its connection, and an encoder has none. |
 | **A write-ahead log of the relay's own source, in files that last 8 s** | It depends on no other node. A packet is copied while it is in the cache, and a goroutine writes every 20 ms. |
 
-Audio and video have separate files. Audio is a fourteenth of the bytes, and is always synced. So is video up to 100 Mbit/s, which is about 60 standard rooms. A full relay of `main.yaml` receives three times that,
-and four of them would add two thirds to what the stores write. Files that are not synced are removed before the kernel would write them back, so they cost the disk nothing, and still outlive the process.
+Audio and video have separate files. Audio is a fourteenth of the bytes, and is always synced. So is video, unless a sync has not begun when the next is due: video then rests until the generation after next.
+At first video was synced only up to 100 Mbit/s, about 60 standard rooms, since four full relays of `main.yaml` add two thirds to what the stores write. But a full relay receives three times that,
+so [by default it risked video that its disk could have kept](refuting-the-limits.md). That cap is now `--sync-mbps`, and is off. Files that are not synced are removed before the kernel would write them back, so they cost the disk nothing, and still outlive the process.
 
 The next process gives each room's packets to a `Log`, with the commits that the tail has noted, and flushes that as a stopping relay would. So there is no second rule for what is unsaved, or is context.
 Packets that a segment already has are left out by their numbers: times of arrival can tie. If one file has fewer batches than its twin, as after a power cut, the relay gives no watermark for that run, since the other relay may have the rest.

@@ -58,17 +58,34 @@ func (l *tailed) run(d time.Duration) {
 }
 
 func TestTheTailSyncsItsAudioAlwaysAndItsVideoUpToARate(t *testing.T) {
-	for rate, want := range map[int64]bool{50_000: true, 30_000: false} {
+	for rate, want := range map[int64]bool{0: true, 50_000: true, 30_000: false} {
 		l := newTailed(t.TempDir(), 1, 1)
 		l.store.SyncRate = rate
-		l.run(generationTime + syncEvery)
-		l.store.unsynced = nil
-		l.run(syncEvery)
-		synced := func(lane int) bool { return slices.Contains(l.store.unsynced, l.store.tail.files[lane].Name()) }
-		if !synced(audioLane) || synced(videoLane) != want {
+		if audio, video := l.syncedAfter(generationTime + syncEvery); !audio || video != want {
 			t.Errorf("with a limit of %d bytes a second, these are synced: %v", rate, l.store.unsynced)
 		}
 	}
+}
+
+func TestTheTailsVideoGivesWayToItsAudioWhileTheDiskIsBehind(t *testing.T) {
+	l := newTailed(t.TempDir(), 1, 1)
+	l.run(3 * syncEvery) // No sync begins.
+	if audio, video := l.syncedAfter(generationTime); !audio || video {
+		t.Errorf("just after the disk was behind, these are synced: %v", l.store.unsynced)
+	}
+	if audio, video := l.syncedAfter(generationTime); !audio || !video {
+		t.Errorf("once the disk keeps up again, only these are synced: %v", l.store.unsynced)
+	}
+}
+
+// syncedAfter runs for d on a disk that keeps up, and reports which lanes are due for the next sync.
+func (l *tailed) syncedAfter(d time.Duration) (audio, video bool) {
+	for range d/syncEvery + 1 {
+		l.store.unsynced = nil
+		l.run(syncEvery)
+	}
+	synced := func(lane int) bool { return slices.Contains(l.store.unsynced, l.store.tail.files[lane].Name()) }
+	return synced(audioLane), synced(videoLane)
 }
 
 func TestADiskThatHangsCostsTheTailBoundedMemoryAndItsWatermark(t *testing.T) {

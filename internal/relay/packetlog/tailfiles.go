@@ -62,6 +62,8 @@ type tailFiles struct {
 	opened, synced clock.Time
 	failed         bool  // nothing more goes into this generation
 	video, before  int64 // the bytes of video in this generation, and in the one before
+	// videoFrom is the first generation whose video is synced, after the disk has fallen behind.
+	videoFrom uint64
 }
 
 func (t *tailFiles) pathOf(generation uint64, lane int) string {
@@ -144,7 +146,10 @@ func (s *Store) writeRound(r *round, lost clock.Time) (err error) {
 		}
 	}
 	if t.video += int64(len(r.batches[videoLane])); r.at.Sub(t.synced) >= syncEvery {
-		t.synced = r.at
+		// If the last sync has not even begun, video gives way to audio. It resumes with a new file, so there is no backlog.
+		if t.synced = r.at; s.awaitsSync(t.files[audioLane].Name()) {
+			t.videoFrom = t.generation + 2
+		}
 		s.syncTail()
 	}
 	return nil
@@ -152,9 +157,17 @@ func (s *Store) writeRound(r *round, lost clock.Time) (err error) {
 
 func (s *Store) syncTail() {
 	t := &s.tail
-	if s.wantSync(t.files[audioLane].Name()); max(t.video, t.before) <= s.SyncRate*int64(generationTime/time.Second) {
+	s.wantSync(t.files[audioLane].Name())
+	capped := s.SyncRate > 0 && max(t.video, t.before) > s.SyncRate*int64(generationTime/time.Second)
+	if !capped && t.generation >= t.videoFrom {
 		s.wantSync(t.files[videoLane].Name())
 	}
+}
+
+func (s *Store) awaitsSync(path string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Contains(s.unsynced, path)
 }
 
 func (s *Store) openGeneration() error {
