@@ -46,9 +46,12 @@ import (
 
 // Config is a relay's own settings.
 type Config struct {
-	Loops    int `placeholder:"N" help:"How many forwarding loops to run, each on a UDP port of its own. By default, one for each core."`
-	Nice     int `default:"-10" placeholder:"N" help:"The scheduling priority to take, where the system permits it, so that forwarding goes before other work on shared cores. 0 keeps the priority that the relay was started with."`
-	SyncMbps int `default:"100" placeholder:"N" help:"Incoming video is synced to the disk five times a second, as audio always is, while there is at most this much of it. More is synced only if it is not saved within 1.6 s. Raise it to what the disk can spare."`
+	Loops int `placeholder:"N" help:"How many forwarding loops to run, each on a UDP port of its own. By default, one for each core."`
+	Nice  int `default:"-10" placeholder:"N" help:"The scheduling priority to take, where the system permits it, so that forwarding goes before other work on shared cores. 0 keeps the priority that the relay was started with."`
+
+	// SyncMbps spares the disk about 0.2 MB/s for each room of six. It is off because a power cut can then lose 1.6 s of video.
+	// Set it where the disk wears out, or is shared with a store or the ledger. See journal/packet-log.md.
+	SyncMbps int `placeholder:"N" help:"Sync incoming video five times a second only while there is at most this much of it. More is synced only if it is not saved within 1.6 s. By default, as much as the disk keeps up with. Audio always is."`
 }
 
 // A relay is the node: it follows the ledger, and shares out rooms among the loops.

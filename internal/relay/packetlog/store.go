@@ -27,7 +27,7 @@ const blockOverhead = 160
 type Store struct {
 	// Space measures the disk. It may be replaced before the store is used.
 	Space func(path string) (free, size space.Amount, err error)
-	// SyncRate is up to how many bytes of video a second the tail's video is synced like its audio. It may be set before the store is used.
+	// SyncRate, unless 0, is up to how many bytes a second the tail's video is synced like its audio. It may be set before the store is used.
 	SyncRate int64
 
 	dir                                string
