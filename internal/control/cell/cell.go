@@ -76,7 +76,7 @@ func (c *Cell) Open() {
 	gauged := false
 	c.health.Each(func(name string, status health.Status, report *heartbeat.Report) {
 		n := c.nodes[name]
-		if status.Silent != n.Health.Silent || status.Overdue != n.Health.Overdue || !n.Health.Impaired && status.Impaired {
+		if status.Silent != n.Health.Silent || n.Health.Overdue && !status.Overdue || !n.Health.Impaired && status.Impaired {
 			c.events++
 		}
 		gauged = gauged || report.Speed != n.Report.Speed

@@ -26,14 +26,6 @@ func (s *sweep) failOverRelays(r *cell.Room) bool {
 	c, p := s.cell, &r.Placement
 	primary, standby := c.Holder(p.Relay), c.Holder(p.Standby)
 	switch {
-	case primary != nil && primary.Health.Overdue && p.Standby.Vacant():
-		// Its speakers know of a death before we may act on it, and can begin to connect. If it lives, they take their time.
-		target := bestStandby(c, r)
-		if target == nil || !c.IsWell(target) {
-			return false
-		}
-		p.Standby = assignment(target, p.Version)
-		return true
 	case primary != nil && (standby != nil || p.Standby.Vacant() || primary.Missing()):
 		return false
 	case primary != nil: // Only the standby has failed.

@@ -175,17 +175,6 @@ func TestDisplacedSpeakersAreConnectedOnTheIdlePartOfSharedCores(t *testing.T) {
 	}
 }
 
-func TestRoomsWithNoStandbyAreGivenOneAsSoonAsTheirRelayIsOverdue(t *testing.T) {
-	w := NewWorld(t, Config{Off: true}, 1, 1)
-	openSeated(w, 400)
-	w.Node("relay-0").Dead = true
-	w.Start(ledger.Relay, 1, "z1")
-	w.Pass(550 * time.Millisecond)
-	w.Want(ByPair, Counts{"relay-0 relay-1": 400})
-	w.Pass(500 * time.Millisecond)
-	w.Want(ByPair, Counts{"relay-1 ": 400})
-}
-
 func TestAllSpeakersOfALargeFailoverWithNoStandbyAreBackInThreeSeconds(t *testing.T) {
 	bug := knownbug.Expect(t, "A large failover with no standby misses its 3 s")
 	w := NewWorld(t, Config{Off: true}, 1, 3)

@@ -1,0 +1,35 @@
+# Can 12,000 speakers with no standby be back in 3 s?
+
+**The rule.** Of two relays, one that drains stays every room's standby until its own last room has left. Speakers with no relay are paced by a quarter of the idle cores that their new relay shares,
+if that is more than its even share. **With no warning at all, the last speakers are still late.**
+
+## `exposed.yaml` was not what we took it for
+
+It drains one of two relays, and kills the other 8 s after the first should be back. Speakers were silent for 6.2 to 7.2 s, and we had blamed the pace of standbys at the relay that returns.
+But it never returned. A drain hands over 37 rooms a second, so it was still going on at the death, and its first act had been to drop the standby of every room on the other relay.
+So a routine drain left a whole cell exposed for half a minute. That needed no speed, only the right order. The scenario now tests a warm failover to a relay that is draining.
+
+## With no standby at all
+
+`extra/unwarned.yaml` is the case that was meant. We ran 700 of its rooms on 12 cores, lab included, once for each design. A gap includes the wait for a keyframe.
+
+| design | longest gap, ms | speakers under 95% | requests for 4,200 speakers |
+|---|---|---|---|
+| an even share of the cores, here one (in `exposed.yaml`, before its fix) | 5,956 | | 3,882 |
+| **a quarter of the idle cores** | 4,328 | 131 | 4,201 |
+| and a standby named as soon as the primary is overdue (EARLY) | 4,705 | 457 | 5,386 |
+| that, with a third of the idle cores | 4,441, and the lab lagged | 286 | 5,762 |
+
+All four broke `speaker_delay`. In the second, the last speakers were heard again about 3.5 s after the death: 0.95 s for the verdict, six turns of 0.33 s, and 0.55 s of round trips.
+
+We expected the early standby to win back half a second. It made things worse, and a third more requests were made. We suspect that the second round of placements and signals, in the same second, slowed the offers
+until clients hedged them, and did not show it.
+
+## The roofline
+
+A connection costs control 0.55 ms and the relay 0.7 by their profiles, and the lab's speaker [about 1](cold-failover.md#what-a-connection-costs). No function has over a third of either. So 12,000 take 27 s of a core, and must fit between 0.95 s
+and about 2.4 s after the death. That is 19 cores, beside the media that is coming back. On a machine that also runs the speakers, only a cheaper connection can do it.
+
+## Full size
+
+FULL
