@@ -1,7 +1,7 @@
 # Admission's slack: a fixed share, or one that follows the host? (trade-off 12)
 
 **The rule.** Each relay and mixer divides the prices of the work that it does by the CPU that it uses, over three seconds, and takes off half of
-how much that wavers from second to second. The figure replaces its benchmark once it is higher, or once the node is 40% busy. New rooms go by the latest figure, and guests and placement by the best.
+how much that wavers from second to second. The figure replaces its benchmark once it is higher, or once the node is 40% busy and it is over a tenth lower. New rooms go by the latest figure, and guests and placement by the best.
 The loser, a fixed 62% of the benchmark with no cap, is commit aa99a31d.
 
 ## The problem
@@ -20,7 +20,7 @@ A price corrected by measured CPU [lost once before](admission.md#side-a-a-price
 | Failovers bent the reading, and guests were refused for load that had been admitted. | Guests go by the best reading, which never falls. A bent one refuses only new rooms, for three seconds. |
 | Each control node had a reading of its own, which a restart lost. | The figure is in the heartbeats. A node keeps its best beside its benchmark. |
 
-One correction is left: a millisecond for each handshake, up to 15% of the reading. A node that is late sheds work, so its readings are dropped.
+One correction is left: 1.3 ms for each handshake, up to 15% of the reading. A node that is late sheds work, so its readings are dropped.
 A real room earns a mixer only the CPU that its codec took. Its price is for the dearest cameras, and cheap ones must not raise the limit for those.
 
 ## The runs
@@ -35,7 +35,8 @@ A real room earns a mixer only the CPU that its codec took. Its price is for the
 The fixed share was right within a tenth on this machine, with this build and these clients, and a tenth too much is a failure. With stock clients the same relays used 5.1 cores for 400 rooms, which it would have booked as 3.4.
 
 The measured side was at first too careful. Readings a second apart differ by 9% even on a quiet host, we suspect from garbage collection, and a relay is 5% cheaper for each room once a death has filled it.
-So its trust went from 1.12 to 1.17.
+So its trust went from 1.12 to 1.17. Readings in the ramp were another 8% low, so a handshake now counts for 1.3 ms in place of 0.75, and a benchmark
+that is within 12% of the reading still holds.
 
 ## What it does not do
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/machine"
@@ -46,8 +45,8 @@ const (
 	gaugeTrust = 1.17
 	// usualUse is the share of its price that a room counts if all its cameras are on and its links lose nothing.
 	usualUse = 0.72
-	// setupTime is what a connection costs on the fastest cores that we have seen, from the offer to the keys.
-	setupTime = time.Millisecond
+	// setupTime is what a connection costs a fast core, from the offer to the keys.
+	setupTime = tariff.Handshake * 3 / 4
 )
 
 // A benchmark is the driver of a core, and the pipe of its one mixer.

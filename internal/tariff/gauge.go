@@ -12,6 +12,9 @@ const (
 	// loadedShare is the share of its cores from which a node's cost is that of a full one. An emptier node looks slower than
 	// it is, because its idle cost falls on few rooms, and because a relay spends spare time on a shorter tick.
 	loadedShare = 0.4
+	// readingBias is how much faster than its reading a loaded node may yet be, while rooms open and before a death has filled it.
+	// A benchmark within that is not refuted.
+	readingBias = 1.12
 	// leastSpeed is the least share of its benchmark that a node reports, whatever else has kept it busy.
 	leastSpeed = 0.25
 	// speedStep is the least change of a speed that is reported. Control works out its limits anew for each.
@@ -82,11 +85,11 @@ func (g *Gauge) Read(used, available time.Duration, late bool) Speed {
 	for _, r := range g.readings {
 		sum = gaugeReading{sum.work + r.work, sum.cpu + r.cpu, sum.available + r.available}
 	}
-	least := g.Benchmark
+	measured, believed := g.speedOf(sum)*(g.Trust-g.unsteadiness/2), g.Benchmark
 	if sum.cpu >= loadedShare*sum.available {
-		least *= leastSpeed
+		believed = max(leastSpeed*believed, min(believed, readingBias*measured))
 	}
-	if now := max(least, g.speedOf(sum)*(g.Trust-g.unsteadiness/2)); now == least || math.Abs(now-g.Speed.Now) > speedStep*now {
+	if now := max(believed, measured); now == g.Benchmark || math.Abs(now-g.Speed.Now) > speedStep*now {
 		g.Speed.Now = math.Ceil(now)
 	}
 	g.Speed.Best = max(g.Speed.Best, g.Speed.Now, g.Benchmark)
