@@ -31,12 +31,15 @@ A real room earns a mixer only the CPU that its codec took. Its price is for the
 |---|---|---|---|---|---|
 | fixed share | 101 | 169 | 579 | 0.65 | **failed**: 7 speakers had under 95% in time, and 7 openings took over 1 s |
 | measured, with a trust of 1.12 | 101 | 161 | 474 | 0.53 | passed |
+| measured, as it ships | 201 | 162 | 513 | 0.61 to 0.65 | passed |
 
 The fixed share was right within a tenth on this machine, with this build and these clients, and a tenth too much is a failure. With stock clients the same relays used 5.1 cores for 400 rooms, which it would have booked as 3.4.
 
 The measured side was at first too careful. Readings a second apart differ by 9% even on a quiet host, we suspect from garbage collection, and a relay is 5% cheaper for each room once a death has filled it.
 So its trust went from 1.12 to 1.17. Readings in the ramp were another 8% low, so a handshake now counts for 1.3 ms in place of 0.75, and a benchmark
 that is within 12% of the reading still holds.
+
+`squeeze.yaml` (seed 202) and `overload.yaml` (203) then passed side by side, with 283 and 286 rooms. So the slack holds, and the limit is the relay's cost of 7.5 ms a second for a room: 680 rooms need about 5.7.
 
 ## What it does not do
 

@@ -1,6 +1,6 @@
 # Can 12,000 speakers with no standby be back in 3 s?
 
-**The rule.** Of two relays, one that drains stays every room's standby until its own last room has left. Speakers with no relay are paced by a quarter of the idle cores that their new relay shares,
+**The rule.** Of two relays, one that drains stays every room's standby until its own last room has left. Speakers with no relay are paced by a quarter of the idle cores that a lone new relay shares,
 if that is more than its even share. **With no warning at all, the last speakers are still late.**
 
 ## `exposed.yaml` was not what we took it for
@@ -32,4 +32,15 @@ and about 2.4 s after the death. That is 19 cores, beside the media that is comi
 
 ## Full size
 
-FULL
+One run each, on a quiet virtual EPYC of 32 cores, of which the lab and the cell used about 23.
+
+| scenario | seed | verdict | longest gap: speakers, announcements | stall |
+|---|---|---|---|---|
+| `exposed`, before the fix, with up to 54% steal | 102 | **failed** | 7,226 and 2,606 ms | 1,183 ms |
+| `exposed` | 204 | passed | 1,571 and 1,734 ms | 0 |
+| `storm` | 205 | **failed** `live` and `hold` from the mixer's death, and `speaker_delay` for the bystanders at the relay's (98.8% of their video) | 3,612 and 11,202 ms | 5,844 ms at the mixer's death, and none at the relay's |
+| `cold` | 206 | **failed** `hold`, for 15 viewers | 5,637 and 3,223 ms | 2,371 ms |
+| `extra/unwell`, on three cores of another machine | 17 | passed | | |
+
+In that run of `cold` the idle cores counted for its two relays too, which made their turns a fifth shorter. Its machine was full, so that was taken back, and the scenario was not run again.
+The mixer's takeover in `storm` is not traced.

@@ -52,7 +52,11 @@ func (s *sweep) urgentShare(relay *cell.Node) float64 {
 		control += s.coreShare(n)
 	}
 	relays := float64(max(1, len(s.cell.Available(ledger.Relay))))
-	return min(max(s.coreShare(relay), s.idleCores(relay)/sharedCost/relays), max(pacedCores, control/relays))
+	share := s.coreShare(relay)
+	if relays == 1 { // The even shares of several add up to about as much.
+		share = max(share, s.idleCores(relay)/sharedCost)
+	}
+	return min(share, max(pacedCores, control/relays))
 }
 
 // idleCores returns how many of a node's cores no node that is up has lately used.
