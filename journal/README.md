@@ -67,6 +67,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Fewer rules](fewer-rules.md): which of the timing rules could go, and what breaks without the rest. 252 named durations became 216, and not 190.
 - [Control under pressure](control-under-pressure.md) starts a few requests in each round of the scheduler, and nobody gives up on a node that is only slow.
 - [A starved ledger](a-starved-ledger.md) flushes its database seldom and gets only full packs; a window in the mixers was not needed.
+- [Twelve thousand at once](twelve-thousand-at-once.md): a draining relay stays the standby, and speakers with none are still late.
 - [A busy host](a-busy-host.md) stalls viewers when it fills the cores of control, stores and edges. An edge waits for stores that are only behind.
 - [Admission](admission.md) goes by a benchmark that each node runs once, with a brake on lateness (trade-off 6). A node with rooms then goes by [its measured speed](admission-by-measured-speed.md) (trade-off 12).
 - [An allowance for each room](allowance.md): twice its price, or a loan from what its node has not booked.

@@ -17,7 +17,7 @@ So a routine drain left a whole cell exposed for half a minute. That needed no s
 |---|---|---|---|
 | an even share of the cores, here one (in `exposed.yaml`, before its fix) | 5,956 | | 3,882 |
 | **a quarter of the idle cores** | 4,328 | 131 | 4,201 |
-| and a standby named as soon as the primary is overdue (EARLY) | 4,705 | 457 | 5,386 |
+| and a standby named as soon as the primary is overdue (commit e00ac1bb) | 4,705 | 457 | 5,386 |
 | that, with a third of the idle cores | 4,441, and the lab lagged | 286 | 5,762 |
 
 All four broke `speaker_delay`. In the second, the last speakers were heard again about 3.5 s after the death: 0.95 s for the verdict, six turns of 0.33 s, and 0.55 s of round trips.
