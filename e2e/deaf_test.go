@@ -72,7 +72,8 @@ func TestChromiumSendsItsVideoWhileItsDownlinkIsDead(t *testing.T) {
 	usual := count()
 	out.Store(true)
 	time.Sleep(1500 * time.Millisecond)
-	if sent := count(); sent < 8 { // It sends about 15.
-		t.Errorf("it sent %d frames in 2 s of the cut, and %d before it", sent, usual)
+	sent := count()
+	if t.Logf("it sent %d frames in 2 s of the cut, and %d before it", sent, usual); sent < 8 { // It sends about 15.
+		t.Error("that is too few")
 	}
 }

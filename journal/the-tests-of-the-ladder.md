@@ -32,6 +32,12 @@ A tile in a part that lies wholly off air still fails, and sound and pictures ar
 
 **The stock client** limits its retransmissions of video to one in an RTT only once a report has shown that RTT, as Chromium was seen to do. So its figures from before and after that cannot be compared.
 
+## A new test that depended on the machine
+
+The watch page's two minutes on narrow links peaked at 3.5 to 3.8 s behind, against a limit of 4, in five runs that all passed. A slower encoder, or one hiccup of the host, would have used that up.
+The test now always judges the rendition, seeks and the time played. It judges stalls, and the delay outside the 15 s after the fall, unless the machine kept a timer waiting for 100 ms.
+`scripts/bench viewers` judges all of it with no excuse, as the test first did.
+
 ## What the seeds do not show
 
 With 100 seeds in place of ten, the first test above fails once: a frame is cut short, and a keyframe follows. With the move placed just after the wait, one of the ten did the same.
