@@ -52,6 +52,9 @@ A file is removed only by the goroutine that writes segments, after a pass in wh
 
 It takes [3 to 6% of a relay's CPU](relay-cost.md). A start after a crash with 200 standard rooms takes 0.6 s more, and restores 117 MB (`BenchmarkRestoreTail`). Video whose last keyframe is over 8 s old cannot be decoded from the tail, as it cannot from the histories.
 
+**A mistake, found by reading.** The tail's old files were at first removed only after a flush that had written everything. Once an outage has used up the video's share of the disk, no flush does, so the tail
+would have grown by all that came in, until it had taken the space that is kept for audio and for other nodes. A start would then have read all of it into memory. After a failed flush it now keeps 14 s in place of 8.
+
 ## One file for all rooms
 
 Each room had its own files, which was cheap only because nothing was synced. One round of 6 KB for each of 1,000 rooms, on ext4, three times:

@@ -2,6 +2,7 @@ package packetlog
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -102,6 +103,21 @@ func TestADiskThatHangsCostsTheTailBoundedMemoryAndItsWatermark(t *testing.T) {
 	l.run(time.Second)
 	if lost := Open(filepath.Join(dir, Folder), 1<<30).LostUpTo(); lost != hung {
 		t.Errorf("the next process takes the tail as whole from %v before the end of its gap", hung.Sub(lost))
+	}
+}
+
+// An outage has used up the log's share of the disk. What is left is for audio, and for the other nodes.
+func TestTheTailStaysShortWhileTheLogHasNoSpace(t *testing.T) {
+	l := newTailed(t.TempDir(), 1, 1)
+	l.store.taken.Bytes = 1 << 39
+	for n := range 40 {
+		add(l.store, "red", n)
+		if l.run(time.Second); l.store.flush() == nil {
+			t.Fatal("the log has space")
+		}
+	}
+	if files, _ := os.ReadDir(l.store.tail.dir); len(files) > lanes*(2*keptGenerations+1) {
+		t.Errorf("the tail has %d files", len(files))
 	}
 }
 

@@ -84,9 +84,11 @@ func (s *Store) flush() (failed error) {
 		more, err = s.writeBatch()
 		failed = cmp.Or(err, failed)
 	}
-	if failed == nil {
-		s.tail.removeBefore(expired)
+	// After a failure the tail is kept twice as long, and no more, or it would take the space that is left for audio and other nodes.
+	if failed != nil {
+		expired = max(expired, keptGenerations) - keptGenerations
 	}
+	s.tail.removeBefore(expired)
 	return failed
 }
 
