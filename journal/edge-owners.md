@@ -56,3 +56,8 @@ We profiled its audience without its speakers: 200 rooms of one, and 1,110 viewe
 
 The answers' `writev` alone is 0.4 mc there, and a viewer's four requests a second are fixed by LL-HLS. With one thread for Go code the edges took 1.60 and 1.46, in runs where the other roles also took 5 to 10% less.
 We did not keep that. It would need a governor to add threads when an edge's neighbour dies, and one thread gets less of cores that are shared and full, which is when the edge needs them.
+
+## A mistake, found by reading
+
+An edge orders an owner's answer and its own read by when each began, but one that began later may have been answered first. An older head could not shorten a live feed. It could replace one that had ended, though,
+which one reader at a time never did, and a playlist would then have lost its last parts and its end for a moment. An ended head now stays.

@@ -187,3 +187,22 @@ func TestAFetchThatOutlastsItsViewersIsNotThrownAway(t *testing.T) {
 		}
 	})
 }
+
+// An edge knows only when each read began. One that began later may have been answered first.
+func TestAHeadThatIsOvertakenDoesNotUndoTheFeedsEnd(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		h := o.start(nil).heads
+		o.mix(2)
+		older := o.head
+		o.mix(2)
+		ended := o.head
+		ended.Ended = true
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		w := h.watch("r")
+		h.learn(w, ended, time.Now())
+		if h.learn(w, older, time.Now().Add(time.Millisecond)); !w.view.Ended || w.view.Next != ended.Next {
+			t.Errorf("the feed has gone back to part %d, and its end is %v", w.view.Next, w.view.Ended)
+		}
+	})
+}
