@@ -78,8 +78,9 @@ Four entries were new or changed after the ladder and the write-ahead tail. All 
 | entry | verdict |
 |---|---|
 | A relay's last 20 ms, and 200 ms in a power cut | Some such time stands. Its length is a choice. |
-| 1.6 s of video past `--sync-mbps` | **Refuted.** |
-| Speech after a room's last saved part | **Refuted** up to a relay's last word from the ledger. The rest stands. |
+| 1.6 s of video past `--sync-mbps` | **Refuted,** and mended: video is synced for as long as the disk keeps up |
+| Speech after a room's last saved part | **Refuted** up to a relay's last word from the ledger, and [mended](addenda.md#a-relay-vouches-for-its-last-read). The rest stands. |
+| A relay that was cut off vouches only until the cut | **Refuted** if the other relay followed the ledger. A known issue. |
 | Media that begins after a pause | Stands |
 | The first 40 ms after a browser wakes | Stands |
 
@@ -89,6 +90,9 @@ The row of a full disk was tried too. Space that is reserved at the start would 
 
 **The last saved part.** The argument needs a kick of which no survivor has heard. That covers only the time after the last of them heard from the ledger. Let the stores be away for 30 s, and the ledger be lost after that.
 The relays have followed the seats all along, and the two histories differ in what they hold. That a relay cannot tell the ledger's loss from a cut does not matter: either way it can vouch up to its last read.
+
+The mended limit had one more sentence, that a relay which was cut off cannot wait for the other. But the other's word is a survivor's too. A store could keep it, and keep unproven speech unpublished until such a word comes.
+That is dear, for a case that takes three faults at once, and proves nothing.
 
 **After a pause.** The relay could use the speaker's other track, which crosses the same queue. But the sender's timestamps of two tracks have unrelated origins, and only a sender report joins them, which the limit already names.
 DTLS has no round trip after the handshake that every peer answers. TCP's acknowledgements would give one, for those few who use TCP, though not for a queue inside the sender.

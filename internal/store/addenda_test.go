@@ -252,6 +252,28 @@ func TestARelayThatMissedAnExitVouchesOnlyUntilItsCut(t *testing.T) {
 	}
 }
 
+// The stores are away from second 30. One relay is cut off at 35, and the other, which hands in first, follows the ledger until 50.
+func TestSpeechThatAnotherRelayVouchesForOutlastsARecovery(t *testing.T) {
+	bug := knownbug.Expect(t, "A recovery drops what only a cut-off relay holds of an outage")
+	s := newShow(t)
+	joined := s.change(room.Join, guest, 1)
+	saved, cutOff, following := s.savedUntil(30), s.read(35), s.read(50)
+	s.recoverWith(saved)
+	addenda := func(vouched room.AirLog, run addendum.Run) int {
+		s.must(s.handInWith(vouched, run))
+		annex, err := s.intake.annex(t.Context(), showID)
+		s.must(err)
+		return len(annex.Addenda) + len(annex.Head.Addenda)
+	}
+	first := addenda(following, sent('b', joined, 39))
+	if first == 0 {
+		t.Fatal("what a relay vouches for itself is not saved")
+	}
+	if addenda(cutOff, sent('a', joined, 36)) == first {
+		bug.Errorf("the upload was answered, and nothing of it is saved")
+	}
+}
+
 // The feed had passed a pause, so the seats have forgotten it. The stores come back from a backup that is older.
 func TestARelayDoesNotVouchForVideoInAPauseThatIsForgotten(t *testing.T) {
 	s := newShow(t)
