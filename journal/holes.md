@@ -51,7 +51,20 @@ We kept a wait of 20 ms, since whole frames make fewer and larger batches, and a
 
 ## The runs
 
-Pairs are p50 / p99 in ms, for each listener. These came before the copies were 12 ms apart, the NACKs 15, and the uplink's loss judged over two spans, and are the runs of the first table.
+Pairs are p50 / p99 in ms, for each listener. As it ships, at `d7c494a`, on a quiet EPYC of 32 cores. The runs with losses in runs of three lasted 40 s, on 8 of those cores, beside 30 rooms of pion.
+
+| | mouth to ear at p99 | voice ahead | glass to glass | frozen, s a minute |
+|---|---|---|---|---|
+| `two`, seed 18382 | 300, 295 | 2, 12 | 297 / 348, 297 / 364 | 0, 0 |
+| 19461 | 295, 300 | 15, 4 | 300 / 366, 304 / 372 | 0.2, 0 |
+| 18076 | 285, 310 | 35, 25 | 300 / 354, 295 / 362 | 0.2, 0 |
+| `--burst 3`, 22485 | 320, 305 | 9, 1 | 319 / 520, 306 / 389 | 2.0, 0.3 |
+| 9027, invalid: the cameras gave 94% of their frames | 340, 330 | 22, 7 | 307 / 612, 297 / 623 | 6.4, 5.6 |
+| 16561 | 320, 320 | 16, -8 | 311 / 430, 302 / 387 | 0.6, 0.4 |
+
+Pion's video took 342, 367 and 339 ms at p99 in those three, and its audio 331, 340 and 330.
+
+The next came before the copies were 12 ms apart, the NACKs 15, and the uplink's loss judged over two spans, and are the runs of the first table.
 
 | | mouth to ear at p99 | voice ahead | glass to glass | frozen, s a minute |
 |---|---|---|---|---|
