@@ -43,4 +43,19 @@ One run each, on a quiet virtual EPYC of 32 cores, of which the lab and the cell
 | `extra/unwell`, on three cores of another machine | 17 | passed | | |
 
 In that run of `cold` the idle cores counted for its two relays too, which made their turns a fifth shorter. Its machine was full, so that was taken back, and the scenario was not run again.
-The mixer's takeover in `storm` is not traced.
+
+## The mixer's death in `storm.yaml`
+
+We took its 11 s for a regression, and ran that death alone, once each, with seed 205 on one such machine. A profile costs CPU too.
+
+| build | announcements apart | stall | cores used while catching up: all, and the mixers |
+|---|---|---|---|
+| bb0b5e4, profiled; the lab lagged 55 ms | 30,441 ms | 7,604 ms | 28.3, 2.8 |
+| c7ebe59, profiled | 20,126 ms | 6,007 ms | 27.4, 4.4 |
+| c7ebe59, with `GOGC=100` for relays and mixers | 7,378 ms | 5,183 ms | 26.7, 4.9 |
+
+So the older build is no better there. The mixers need 3.8 cores to keep up and get little more, as the relays and the lab run at a higher priority on a machine of which about 26 cores are usable.
+Most rooms are back soon: in the last run 1% of a successor's parts were cut over 3 s late. We suspect that those wait for their replay, which one goroutine reads for all of a mixer's rooms, and did not show it.
+Nor do these runs show whether collecting less often helps.
+
+In the last run the relays also logged three times that a block of the packet log had a wrong checksum. By our reading those are blocks of ended rooms, which are overwritten with zeros and listed again after a restart. That is not confirmed.
