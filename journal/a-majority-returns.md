@@ -28,6 +28,14 @@ We took the usual 5 s for the ledger's too. In the logs that we read of such run
 | All rooms share the 5 s evenly. | Every room is then live only at the end. |
 | **One share of a pack each, and then whole turns** | The pace is the same. A viewer who plays on has 4 s to play while the others drain. One who jumps to the live end may jump twice, and the first room is live up to 1.3 s later. |
 
+## A member that answers early
+
+`TestTheLedgerServesSoonAfterARemovedMemberReturnsFirst` later failed once, with a cold start. Both voters had stopped 0.3 s before their cut healed. The woken member usually takes about a second to answer them, and this time took 0.4.
+Each voter then had a majority with it, and its wait for an election had run out long before. A voter now waits one election more for a member that answers again and still runs. That can delay such a cold start by 1 s.
+
+We first guessed that the voters usually wait because the woken member still believes that it leads. But the old code also passed with a follower paused, three times of three.
+A trace of each poll showed the late answer in seven runs of eight. In the other it came early, and only the new wait kept both voters from stopping. The test is unchanged.
+
 ## Result
 
 Ten seeds drawn at random, at db1fa24, with 15 rooms, two runs at a time on four cores, and the disks in memory, since other work was stalling the machine's disk. The runs of 3298f5c above were on that disk.

@@ -16,7 +16,7 @@ count 30 frames where there were 15, or turn an expected failure into a plain on
 | The mixer's `expectMotion` | It allowed a freeze of 500 ms, where it had been 467. | 467. |
 | The audit | It could no longer judge a real room from before the ladder. | It judges both kinds. |
 
-## Changed after a failure, and accepted
+## Changed, and accepted
 
 **The lab's `kept`.** The promise is that a frame which a listener got whole is in the feed or in its track. The lab also asked that it decode there, which was the same thing while relays forwarded only unbroken chains.
 Past [a hole](holes.md) that is never filled, nothing can decode, so the old check was wrong. The new one excuses the decoding only if the frames are intact in the track, back to one that no listener had whole and the feed lacks.
@@ -29,6 +29,10 @@ A tile in a part that lies wholly off air still fails, and sound and pictures ar
 **The audit's rounds** accept a seat that timed out only for a guest who never sends, and a minute after their join. Its upgrade has the old build's rules for mutes until the restart. Each has a planting that must fail.
 
 **`TestHalfOfAFullMixersCamerasTurnDear`** has cameras that are four times as dear, since on fast cores the mixer could afford the old ones. Its assertions are the same.
+
+**The stores' rig** now lets the seats forget only what the feed has passed, as control does. It had let them forget up to the present, which no earlier test met.
+
+**`TestAFilledNodeShowsItsSpeedWhateverItsBenchmark`**, which is new, expects a benchmark to stand if it is up to 12% above the reading. That follows a change of the rule, and is a looser rule.
 
 **The stock client** limits its retransmissions of video to one in an RTT only once a report has shown that RTT, as Chromium was seen to do. So its figures from before and after that cannot be compared.
 

@@ -145,11 +145,16 @@ func (p poll) accountsFor(v electorate) bool {
 	return spare >= 0 && unbroken+max(0, restarted-(members-1)/2) > spare
 }
 
+// present returns the members of this cell that have answered.
+func (p poll) present() []string {
+	return p.where(func(s status) bool { return !s.silent() && !p.foreign(s) })
+}
+
 // blocksColdStart reports whether self, which runs but has long had no leader, is all that keeps the
 // members that answer from starting without the others.
 func (p poll) blocksColdStart(self string, e *etcd) bool {
 	r, majority := e.roster(), p.list.Majority()
-	present, leaders := p.where(func(s status) bool { return !s.silent() && !p.foreign(s) }), p.where(func(s status) bool { return s.Roster != nil })
+	present, leaders := p.present(), p.where(func(s status) bool { return s.Roster != nil })
 	if len(present) < majority || len(present) == len(p.list.Addrs) || len(leaders) > 0 {
 		return false
 	}
@@ -170,7 +175,7 @@ func (p poll) participants() []string {
 
 // deserted reports whether those who took part in a cold start can no longer make a majority, while others could.
 func (p poll) deserted(v electorate) bool {
-	present := p.where(func(s status) bool { return !s.silent() && !p.foreign(s) })
+	present := p.present()
 	return count(present, v.admits) < p.list.Majority() && len(present) >= p.list.Majority()
 }
 

@@ -258,6 +258,7 @@ func (m *Member) run(ctx context.Context, in incarnation) error {
 	e.ResumeSending()
 	led, committed, saved := time.Now(), e.CommittedIndex(), in.list.Version
 	var outvoted time.Time // when too few voters last answered for an election
+	var alone time.Time    // when too few members last answered for a cold start
 	for followed := led; ctx.Err() == nil; clock.Sleep(ctx, pollInterval) {
 		if e.Leader() != 0 {
 			followed = time.Now()
@@ -282,12 +283,17 @@ func (m *Member) run(ctx context.Context, in incarnation) error {
 			if !p.canElect(e.roster()) {
 				outvoted, electing = time.Now(), false
 			}
+			if len(p.present()) < p.list.Majority() {
+				alone = time.Now()
+			}
+			// A member that answers again, and still runs, was paused or cut off. The others may be about to return too.
+			returning := time.Since(alone) < e.maxElection() && len(p.where(func(s status) bool { return s.Waiting })) == 0
 			overdue := time.Since(led) > m.electionWait(p, e) && !electing
 			if leader, invited := p.invitation(m.cfg.Self); invited && leader.EtcdCluster != uint64(e.Cluster().ID()) {
 				return errors.New("the ledger has started anew while this member was joining it")
 			} else if invited && m.forced.Load() == nil {
 				led = time.Now()
-			} else if overdue && (p.stranded(m.cfg.Self) || p.blocksColdStart(m.cfg.Self, e) || m.forced.Load() != nil) {
+			} else if overdue && (p.stranded(m.cfg.Self) || !returning && p.blocksColdStart(m.cfg.Self, e) || m.forced.Load() != nil) {
 				return fmt.Errorf("it has had no leader for %v, and will get none", time.Since(led).Round(time.Millisecond))
 			}
 		}
