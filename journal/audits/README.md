@@ -43,3 +43,5 @@ waited 30 s for one room; a third run, after fixes to both, broke nothing and wa
 each passed once, and failed at seed 5101 with a lag of over 300 ms (`aligned`, and in `cells` also `cell_drains`, `download` and `readable`). `recover` at seed 4101 failed once through the audit's own count of a thin feed's last frames.
 
 [Run 30](30-8918633-rounds.md) repeats the rounds and three drills after the fixes of run 29. No promise broke.
+
+[Run 31](31-50b33b3-the-ladder-and-the-tail.md) follows the ladder, the layouts and the relays' tails. It found three defects, which are fixed. By the last run of each drill, 81 promises held, none broke, and 39 were not checked.
