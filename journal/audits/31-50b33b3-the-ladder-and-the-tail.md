@@ -64,6 +64,8 @@ that did not name the cause. Both are fixed. With curl, nghttp and h2load, an ed
 | `restarts` | 8123 | 50b33b3 | 3 ms | no check failed |
 | `upgrade-cameras` | 8123 | 50b33b3 | 2 ms | no check failed |
 
+After one more fix to the ledger's members, only `chaos-control` was run, on af23b44 with seed 8124. No check failed.
+
 The promises, by the last run of each:
 
 | | promise | result | evidence | not checked by any run |
