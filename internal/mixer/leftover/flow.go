@@ -17,6 +17,8 @@ const (
 	// maxContext is for how long a flow keeps the settled packets that lead from its last keyframe.
 	// Without them a frame is still saved, but it does not decode.
 	maxContext = memory / 2
+	// maxRepair is for how long after the next packet a missing one may still come. Its frame needs the context before it.
+	maxRepair = 5 * time.Second
 	// A keyframe may open with up to maxPreamble packets, such as a delimiter, before the one that marks it. No frame has over maxFrame.
 	maxPreamble, maxFrame = 4, 1024
 	// maxRanges bounds what a flow remembers of the packets that it has forgotten. One that comes again after that is saved twice.
@@ -196,6 +198,19 @@ func (f *flow) rewind(part int64) {
 	}
 }
 
+// beforeGap returns the index of the packet before the first gap, up to packet i, that may still be filled. With none it returns i.
+func (f *flow) beforeGap(i int) int {
+	if f.packets[i].Seq-f.packets[0].Seq == int64(i) {
+		return i
+	}
+	for j := range i {
+		if next := &f.packets[j+1]; next.Seq != f.packets[j].Seq+1 && f.seen.Sub(next.seen).Abs() <= maxRepair {
+			return j
+		}
+	}
+	return i
+}
+
 // forget drops the first packets, if they were settled before a part. Unless the flow
 // is idle, it keeps those that a later frame may need, which are those from a keyframe on.
 func (f *flow) forget(part int64, idle bool, from *blocks) {
@@ -207,7 +222,7 @@ func (f *flow) forget(part int64, idle bool, from *blocks) {
 		n++
 	}
 	if f.Video && !idle && n > 0 {
-		if key, _ := f.chain(min(n, len(f.packets)-1)); f.seen.Sub(f.packets[key].seen).Abs() <= maxContext {
+		if key, _ := f.chain(f.beforeGap(min(n, len(f.packets)-1))); f.seen.Sub(f.packets[key].seen).Abs() <= maxContext {
 			n = key
 		}
 	}

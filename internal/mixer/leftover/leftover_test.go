@@ -24,9 +24,10 @@ var stream = trunk.NewStream(1, 1)
 
 type rig struct {
 	Keeper
-	t    *testing.T
-	next feed.Part
-	last Result
+	t     *testing.T
+	next  feed.Part
+	last  Result
+	later time.Duration // how far the clock has gone on
 }
 
 func newRig(t *testing.T) *rig {
@@ -58,7 +59,7 @@ func shown(layer trunk.Layer, frames ...int64) (receipts []Receipt) {
 
 // cut commits a part that all frames are too late for, and returns the layer and the number of each that it saves.
 func (r *rig) cut(c Cut) string {
-	c.Part, c.Now, c.Passed = r.next, opening.Add(30*time.Second), opening.Add(30*time.Second)
+	c.Part, c.Now, c.Passed = r.next, opening.Add(30*time.Second+r.later), opening.Add(30*time.Second)
 	r.last, r.next = r.Cut(c), r.next+1
 	r.Commit(r.next)
 	var saved []string
@@ -117,9 +118,20 @@ func TestAPacketThatComesAgainAfterItWasForgottenIsNotSaved(t *testing.T) {
 	r := newRig(t)
 	r.film(0, 20, 0, 1, 10)
 	r.want(Cut{Mixed: shown(0, 0, 1, 10)}, "")
-	r.want(Cut{}, "")
+	r.later = maxRepair + time.Second
+	r.film(0, 20, 11)
+	r.want(Cut{Mixed: shown(0, 11)}, "")
 	r.film(0, 20, 0, 1, 2, 10)
 	r.want(Cut{}, "-2")
+}
+
+func TestAFrameThatIsRepairedAfterTheNextKeyframeIsSavedWithItsContext(t *testing.T) {
+	r := newRig(t)
+	r.film(0, 20, 0, 1, 10)
+	r.want(Cut{Mixed: shown(0, 0, 1, 10)}, "")
+	r.want(Cut{}, "")
+	r.film(0, 20, 2)
+	r.want(Cut{}, "-0 -1 -2")
 }
 
 func TestAStreamThatTheSeatsDoNotExplainYetHoldsTheOffsetAndIsSavedOnceTheyDo(t *testing.T) {
