@@ -20,8 +20,9 @@ const (
 	requestPace  = 5 * time.Millisecond
 	requestBurst = 50 * requestPace
 
-	// requestJitter is the delay past the least RTT from which a round trip has met a queue. It is over the jitter of a poor link, both ways.
-	requestJitter = 200 * time.Millisecond
+	// requestSlack is how much later than on an empty path a request may arrive, before the next waits for that. Four
+	// requests take 3.1 s, so the first may be up to 100 ms late without bringing them within 3 s.
+	requestSlack = 90 * time.Millisecond
 	// probeEvery spaces the round trips that look for a request which may still be in a queue.
 	probeEvery = 200 * time.Millisecond
 
@@ -143,7 +144,7 @@ func (c *conn) requestKeyframe(now clock.Time) {
 	}
 	core, limit := c.core(), &c.stage.seats[c.seat].requests
 	// A queue on the path may let one request catch up with the last, so it lengthens the spacing.
-	if l != nil && !c.awaitRequest(now) && limit.allows(now, requestSpacing+c.path.queue()) && core.requestPace.take(now, requestPace, requestBurst) {
+	if l != nil && (c.requested == 0 || !c.answers) && limit.allows(now, requestSpacing+c.path.queue()) && core.requestPace.take(now, requestPace, requestBurst) {
 		core.counts[countKeyframeAsked]++
 		limit.asked, l.demand.asked, c.requested = now, now, now
 		if ssrc := c.videoReceiver(l.id).SSRC(); c.formats.FIR {
@@ -152,35 +153,34 @@ func (c *conn) requestKeyframe(now clock.Time) {
 			c.sendQueued(now, rtc.AppendPLI(core.feedback[:0], rtc.RelaySSRC, ssrc))
 		}
 	}
-	c.sendFIR(now)
+	if c.sendFIR(now); c.fir.unsent == 0 {
+		c.followRequest(now)
+	}
 }
 
-// awaitRequest reports whether our last request may still be in a queue, where the next would catch up with it. The end of a
-// later round trip shows that it is out, so if the regular reports have not, it starts one. A sender that completes none is not waited for.
-func (c *conn) awaitRequest(now clock.Time) bool {
-	if c.requested == 0 || !c.answers {
-		return false
-	}
-	if now.Sub(c.requested) > deliveryLife {
+// followRequest starts round trips behind our last request, which may be in a queue where the next would catch up with it.
+// The end of one shows by when it came out. A sender that completes none is not waited for.
+func (c *conn) followRequest(now clock.Time) {
+	switch {
+	case c.requested == 0 || !c.answers:
+	case now.Sub(c.requested) > deliveryLife:
 		c.answers = false
-		return false
-	}
-	if now.Sub(c.requested) >= requestSpacing/2 && now.Sub(c.reports.probe) >= probeEvery {
+	case c.reports.probe < c.requested || now.Sub(c.reports.probe) >= probeEvery:
 		c.reports.probe = now
 		c.sendCheck(now)
 		c.sendQueued(now, c.downlink.appendReports(now, c.core().feedback[:0]))
 	}
-	return true
 }
 
-// confirmRequest takes a round trip that began at sent. If it followed our last request through a queue, the spacing counts from when that came out.
+// confirmRequest takes a round trip that began at sent. If it followed our last request, the spacing counts from the latest
+// time at which that can have come out of a queue. An earlier round trip may have been lost in the stall that held it.
 func (c *conn) confirmRequest(sent clock.Time, rtt time.Duration) {
-	if c.answers = true; c.requested == 0 || sent < c.requested {
+	if c.answers = true; c.requested == 0 || c.requested.Sub(sent) > time.Millisecond { // RTCP rounds its times.
 		return
 	}
 	c.requested = 0
-	if limit, queued := &c.stage.seats[c.seat].requests, rtt-c.path.least; c.path.samples > 0 && queued > requestJitter {
-		limit.asked = max(limit.asked, sent.Add(queued))
+	if limit := &c.stage.seats[c.seat].requests; c.path.samples > 0 {
+		limit.asked = max(limit.asked, sent.Add(rtt-c.path.least-requestSlack))
 	}
 }
 
