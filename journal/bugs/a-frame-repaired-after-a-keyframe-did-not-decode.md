@@ -10,6 +10,6 @@ although numbers were missing between the two. When those came, they were saved 
 **A wrong guess.** We first suspected the checker's new rule for frames behind a packet that nobody got. Its sets of frames showed that no packet was missing.
 
 **The fix.** The packets before a gap are kept for 5 s after the packet that follows it. A frame that comes later than that is still saved, without its context.
-The same seed then broke nothing. The mixers took 613 MB, against 603.
+The same seed then broke nothing, and nor did seed 52. The mixers took 613 MB, against 603.
 
 **The test.** `TestAFrameThatIsRepairedAfterTheNextKeyframeIsSavedWithItsContext`. `TestAPacketThatComesAgainAfterItWasForgottenIsNotSaved` has such a gap too. It now lets the 5 s pass, and wants what it did.

@@ -47,7 +47,7 @@ The build is c2b44214. `main` began with `--rooms 500`, and was given 40 fewer a
 - **`stock` admits fewer rooms than it did.** [Format 4](README.md#format-4) took 399, by a fixed price. Admission now goes by what the relays use, which is about 13.5 ms a second for such a room.
   The lab's stock client has changed since, so the delays and the bytes do not compare with that run's.
 
-## `kept` broke, and is not traced
+## `kept` broke
 
 It broke five times, in three of the ten runs of the new code, each with at most 4% steal. 3298f5c's lab does not check it. We kept the text of four.
 
@@ -58,7 +58,7 @@ It broke five times, in three of the ten runs of the new code, each with at most
 | 41421 | 0.9 s before their relay died | 423 | the same |
 | 41421 | 15 s after a mixer died | 598 to 599 | the same |
 
-So in three at least the track has some of the first frame, and it or an earlier one is not whole there. We suspect [video that is forwarded past a hole](../holes.md), and have not shown it. Nor have we shown whether the track or the check is wrong.
+So in three at least the track has some of the first frame, and it or an earlier one is not whole there. A lossier workload then gave breaches of the same form, and [their cause is fixed](../bugs/a-frame-repaired-after-a-keyframe-did-not-decode.md). All the runs here are from before that fix.
 
 ## Not run
 
