@@ -58,7 +58,3 @@ The 1 s was there so that a request lost at a swap would soon be made good. The 
 
 - A lost PLI waits 1.55 s to be repeated, where it waited about 0.5 s. So does a FIR if a burst of loss takes all three copies.
 - On a path with an RTT under 50 ms, the copies leave together.
-
-## A round trip after every request
-
-80da7e79 followed each request with a round trip. Four requests in 3 s then showed in 3 seeds of 600, where they had in about 12%. It broke `TestAHostileRoomCostsAboutItsPrice`, so it is only in the history.
