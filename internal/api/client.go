@@ -74,16 +74,6 @@ func (c *Client) Via(node int) *Client {
 	return &via
 }
 
-// CreateRoom opens a room. It takes the operator's token. If its key needs a cell that does not answer, it asks
-// another cell under a new key. The first may have opened a room, which then stays empty and ends by itself.
-func (c *Client) CreateRoom(ctx context.Context, r NewRoom) (CreatedRoom, error) {
-	created, err := call[CreatedRoom](ctx, c, http.MethodPost, c.inCell("/v1/rooms"), r)
-	if cell := instead(err); cell != "" {
-		return c.In(cell).CreateRoom(ctx, r)
-	}
-	return created, err
-}
-
 // Rooms lists the live rooms. It takes the operator's token. Like every list,
 // it comes with a [*PartialError] if some cell could not be asked.
 func (c *Client) Rooms(ctx context.Context) ([]Room, error) {

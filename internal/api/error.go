@@ -16,7 +16,7 @@ const (
 	Unauthorized Code = "unauthorized" // the token is missing, forged or expired
 	Forbidden    Code = "forbidden"    // the token is good, but not for this
 	NotFound     Code = "not_found"
-	KeyReused    Code = "key_reused"   // the idempotency key was used for another change
+	KeyReused    Code = "key_reused"   // the idempotency key, or the id of a new room, was used for another change
 	Ended        Code = "ended"        // room.ErrEnded
 	Live         Code = "live"         // a recording can be deleted a moment after its room has ended
 	Full         Code = "full"         // room.ErrFull, ErrQueueFull or ErrInvitations
@@ -59,8 +59,8 @@ type Error struct {
 	Status int    `json:"status"`
 	Code   Code   `json:"code" enum:"bad_request,unauthorized,forbidden,not_found,key_reused,ended,live,full,not_invited,seated,not_seated,moved,unsafe,at_capacity,rate_limited,unavailable"`
 	Reason string `json:"reason" doc:"What was refused, and what to do about it."`
-	// Instead is for a caller to whom one key is as good as another.
-	Instead string `json:"instead,omitempty" doc:"With unavailable, if an opening's idempotency key needs a cell that does not answer: a cell that would open a room under a new key, with ?cell=NAME."`
+	// Instead is for a caller to whom one id or key is as good as another.
+	Instead string `json:"instead,omitempty" doc:"With unavailable, if an opening needs a cell that does not answer: a cell to ask, with ?cell=NAME, for a new id or under a new key."`
 	// RetryAfter travels as the header of that name.
 	RetryAfter time.Duration `json:"-"`
 }

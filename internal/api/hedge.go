@@ -67,7 +67,8 @@ func (k race[T]) run(ctx context.Context, c *Client) (last reply[T]) {
 				next.Reset(k.hedgeAfter)
 			}
 		case last = <-replies:
-			if !passing(last.err) {
+			pinned := c.cell != "" && instead(last.err) != "" // A client of one cell has no use for another.
+			if !passing(last.err) && !pinned {
 				c.budget.Earn()
 				c.node.Store(last.node)
 				return last

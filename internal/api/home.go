@@ -33,7 +33,7 @@ func (c *Client) learn(id room.ID, urls []string) {
 			others = append(others, url)
 		}
 	}
-	if len(own) > 0 {
+	if len(own) > 0 && len(others) > 0 {
 		h := &home{urls: append(own, others...)}
 		h.node.Store(int32(rand.IntN(len(own))))
 		c.homes.Store(id.Cell(), h)

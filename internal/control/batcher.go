@@ -207,7 +207,7 @@ type update struct {
 var errNewCatalog = &api.Error{Code: "new_catalog"}
 
 func usedUp(id room.ID) *api.Error {
-	return refuse(api.KeyReused, "that idempotency key opened room %s, which has ended; use a new one", id)
+	return refuse(api.KeyReused, "that id or idempotency key opened room %s, which has ended; use a new one", id)
 }
 
 func (u *update) open(ask api.NewRoom, alone bool, searched *ledger.Catalog) (room.Placement, *api.Error) {
@@ -220,7 +220,7 @@ func (u *update) open(ask api.NewRoom, alone bool, searched *ledger.Catalog) (ro
 		asked.Booking.At = p.Booking.At
 		sameLadder := slices.Equal(asked.Ladder, p.Ladder) || p.Ladder == nil // A room from before format 6 has none.
 		if asked.Profile != p.Profile || asked.Engine != p.Engine || asked.Booking != p.Booking || !sameLadder {
-			return p, refuse(api.KeyReused, "that idempotency key opened room %s, on other terms; use a new one", u.ID)
+			return p, refuse(api.KeyReused, "that id or idempotency key opened room %s, on other terms; use a new one", u.ID)
 		}
 		return p, nil
 	}
@@ -228,7 +228,7 @@ func (u *update) open(ask api.NewRoom, alone bool, searched *ledger.Catalog) (ro
 	switch {
 	case u.Refusal == nil:
 	case u.Refusal.Asked != digest && u.Refusal.Asked != 0:
-		return room.Placement{}, refuse(api.KeyReused, "that idempotency key was refused a room on other terms; use a new one")
+		return room.Placement{}, refuse(api.KeyReused, "that id or idempotency key was refused a room on other terms; use a new one")
 	default:
 		return room.Placement{}, refusalIn(u.Refusal.Answer)
 	}

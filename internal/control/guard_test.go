@@ -19,6 +19,8 @@ import (
 // credentialTable has a good body for each route, and who may use it.
 var credentialTable = map[string]struct{ body, allowed string }{
 	"POST /v1/rooms":                    {synthetic, "operator"},
+	"POST /v1/room-ids":                 {synthetic, "operator"},
+	"PUT /v1/rooms/{room}":              {synthetic, "operator"},
 	"GET /v1/rooms":                     {"", "operator"},
 	"DELETE /v1/rooms/{room}/recording": {"", "operator"},
 	"GET /v1/recordings":                {"", "operator"},

@@ -20,18 +20,9 @@ func (s *server) createRoom(ctx context.Context, in *struct {
 },
 ) (*output[api.CreatedRoom], error) {
 	key, ask := in.key(), cmp.Or(in.Body, &api.NewRoom{})
-	if err := ask.CheckLadder(); err != nil {
-		return nil, reply(refuse(api.BadRequest, "%v", err))
-	}
-	if err := s.cells.Standing(); err != nil {
-		return nil, reply(refuse(api.Unavailable, "%v", err))
-	}
-	var only ledger.Cell
-	if in.Cell != "" {
-		var refusal *api.Error
-		if only, refusal = s.cellNamed(ctx, in.Cell); refusal != nil {
-			return nil, reply(refusal)
-		}
+	only, refusal := s.checkOpening(ctx, ask, in.Cell)
+	if refusal != nil {
+		return nil, reply(refusal)
 	}
 	several := s.cells.Several()
 	alone := !forwarded(ctx) && in.Cell == "" && in.Key != "" && !several
@@ -41,7 +32,7 @@ func (s *server) createRoom(ctx context.Context, in *struct {
 		}
 	}
 	if forwarded(ctx) || !several || in.Cell != "" && only.ID == s.cells.Directory().Self {
-		return respond(s.openHere(ctx, key, ask, alone))
+		return respond(s.openKeyed(ctx, key, ask, alone))
 	}
 	request := federation.Request{Method: http.MethodPost, Path: "/v1/rooms", Header: s.asHolder(ctx)}
 	request.Header.Set(api.KeyHeader, key)
@@ -54,7 +45,7 @@ func (s *server) createRoom(ctx context.Context, in *struct {
 	return respond(created, api.AsRefusal(err))
 }
 
-func (s *server) openHere(ctx context.Context, key string, ask *api.NewRoom, alone bool) (api.CreatedRoom, *api.Error) {
+func (s *server) openKeyed(ctx context.Context, key string, ask *api.NewRoom, alone bool) (api.CreatedRoom, *api.Error) {
 	ids, err := s.idsOf(ctx, key)
 	var opened room.ID
 	if err == nil {
@@ -63,7 +54,11 @@ func (s *server) openHere(ctx context.Context, key string, ask *api.NewRoom, alo
 	if err != nil {
 		return api.CreatedRoom{}, refuse(api.Unavailable, "%v", err)
 	}
-	r := &Request{Room: cmp.Or(opened, ids[0]), Open: ask, Alone: alone}
+	return s.openHere(ctx, &Request{Room: cmp.Or(opened, ids[0]), Open: ask, Alone: alone})
+}
+
+// openHere opens a room in this cell, or finds it open.
+func (s *server) openHere(ctx context.Context, r *Request) (api.CreatedRoom, *api.Error) {
 	if refusal := s.open(ctx, r); refusal != nil {
 		return api.CreatedRoom{}, refusal
 	}

@@ -83,7 +83,9 @@ func (s *server) classOf(r *http.Request) shed.Class {
 	id, action, _ := strings.Cut(rest, "/")
 	_, elsewhere := s.cells.Directory().Elsewhere(room.ID(id))
 	switch {
-	case !inRoom && r.Method != http.MethodGet && r.URL.Path != "/v1/rooms":
+	case r.URL.Path == "/v1/rooms", r.URL.Path == "/v1/room-ids", r.Method == http.MethodPut:
+		return shed.Background // A new room comes after the live ones.
+	case !inRoom && r.Method != http.MethodGet:
 		return shed.Speaker // An operator who drains or replaces a node may be ending the overload.
 	case !inRoom, action == "recording", action == "images", strings.HasPrefix(action, "tracks"):
 		return shed.Background

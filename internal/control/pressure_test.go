@@ -25,6 +25,8 @@ func TestRequestsAreRankedByTheirURLs(t *testing.T) {
 		"GET /v1/rooms/r/signals":         shed.Speaker,
 		"POST /v1/rooms/r/offers":         shed.Speaker,
 		"POST /v1/rooms/r/offers?relay=a": shed.Speaker,
+		"POST /v1/room-ids":               shed.Background,
+		"PUT /v1/rooms/r":                 shed.Background,
 		"POST /v1/nodes/a/drain":          shed.Speaker,
 		"POST /v1/rooms/r/offers?relay=b": shed.Standby,
 		"POST /v1/rooms":                  shed.Background,

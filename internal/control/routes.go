@@ -39,6 +39,8 @@ func (s *server) routes() http.Handler {
 	web.Mount(mux, s.mirror, s.cells.Directory)
 	a := humago.New(mux, config)
 
+	huma.Register(a, created(anyCell(s.route("POST /v1/room-ids", token.Operator, "Take an id for a new room"))), s.newRoomID)
+	huma.Register(a, created(anyCell(s.route("PUT /v1/rooms/{room}", token.Operator, "Open the room of an id"))), s.openRoom)
 	huma.Register(a, created(anyCell(s.route("POST /v1/rooms", token.Operator, "Open a room"))), s.createRoom)
 	huma.Register(a, s.route("GET /v1/rooms", token.Operator, "List the live rooms"), s.listRooms)
 	huma.Register(a, s.route("GET /v1/rooms/{room}", token.Guest, "Show a room"), s.showRoom)
@@ -137,7 +139,7 @@ func welcome(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		allowAnyOrigin(w.Header())
 		if r.Method == http.MethodOptions {
-			w.Header().Set("Access-Control-Allow-Methods", "GET, POST, PATCH, DELETE")
+			w.Header().Set("Access-Control-Allow-Methods", "GET, POST, PUT, PATCH, DELETE")
 			w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match, Last-Event-ID, "+api.KeyHeader+", "+api.TimeoutHeader)
 			if strings.HasSuffix(r.URL.Path, "/whip") {
 				w.Header().Set("Accept-Post", sdpType)
