@@ -37,7 +37,7 @@ func (c client) caller() Caller {
 	if c.Role == token.Host || c.Role == token.Guest {
 		return Caller{Role: c.Role}
 	}
-	return Caller{c.Role, hashOf(string(c.Room), string(c.Role), c.Viewer, c.address.String())}
+	return Caller{c.Role, hashOf(string(c.Room), string(c.Role), c.User.ID, c.address.String())}
 }
 
 // hashOf is a cryptographic hash, since a viewer who could choose a colliding identity would be another.
@@ -90,7 +90,7 @@ func (s *server) authorize(ctx huma.Context, meantFor token.Role) (client, *api.
 	// The room clock does not step, so a node whose wall clock does locks nobody out.
 	h, err := s.tokens.Check(text, s.clock.Now().UTC())
 	c := client{Holder: h}
-	if h.Role == token.Audience && h.Viewer == "" {
+	if h.Role == token.Audience && h.User.ID == "" {
 		r, _ := humago.Unwrap(ctx)
 		c.address = clientAddress(r, s.config.TrustedProxies)
 	}

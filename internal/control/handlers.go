@@ -204,7 +204,7 @@ func (s *server) renew(ctx context.Context, in *inRoomBody[api.TokenRequest]) (*
 		refusal = refusalOf(in.Room, room.ErrNotInvited)
 	}
 	h := token.Speaker(in.Room, who)
-	h.Viewer = in.Body.Viewer
+	h.User.ID = in.Body.Viewer
 	return respond(api.Token{Token: s.signFor(h)}, refusal)
 }
 

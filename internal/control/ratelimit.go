@@ -78,7 +78,7 @@ func (s *server) crowdOf(c client) string {
 	switch {
 	case c.Role == token.Host:
 		return ""
-	case c.Viewer != "":
+	case c.User.ID != "":
 		return "identified viewers"
 	case c.Role == token.Audience:
 		return "anonymous viewers"

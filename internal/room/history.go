@@ -14,8 +14,8 @@ const Remembered = 64
 // memory. That is why it is packed.
 //
 // An event is its op, its seat, its speaker in four bytes, and its name after a
-// byte of length. Flags beside the op say who asked: the host, the operator as the host, the cell, or else the speaker.
-// Flags beside a seat hold the event's mutes.
+// byte of length. Flags beside the op say who asked: speaker 1, the operator, the cell, or else the speaker.
+// Flags beside a seat hold the event's mutes. Anything rarer is in a [Remark].
 type History []byte
 
 const (
@@ -31,7 +31,7 @@ const (
 
 var ops = []Op{
 	Invite, Join, Leave, Kick, Mute, Unmute, Ask, Accept, Spotlight, End, MicOn, MicOff, CameraOn, ScreenOn, VideoOff, Rename,
-	SetLayout, SendMessage,
+	SetLayout, SendMessage, BanUser, UnbanUser, Promote, Demote, HandOver, SetMetadata,
 }
 
 func flagIf(set bool, flag byte) byte {
@@ -53,7 +53,7 @@ func (h History) split() (events []History) {
 // with returns a copy of h that ends with e.
 func (h History) with(e Event) History {
 	packed := History{byte(slices.Index(ops, e.Op)), byte(e.Seat)}
-	packed[0] |= flagIf(e.By == Host, byHost) | flagIf(e.Operator, byOperator) | flagIf(e.Reason != "", byCell)
+	packed[0] |= flagIf(e.By == Host, byHost) | flagIf(e.Operator, byOperator) | flagIf(e.Change().Timeout != "", byCell)
 	packed[1] |= flagIf(e.Mutes.Self, selfMute) | flagIf(e.Mutes.Host, hostMute) | flagIf(e.Mutes.Operator, operatorMute)
 	packed = append(binary.BigEndian.AppendUint32(packed, uint32(e.Speaker)), byte(len(e.Name)))
 	if events := h.split(); len(events) == Remembered {
@@ -67,6 +67,7 @@ func (s Seats) Public() Seats {
 	s.upgradeMutes()
 	s.History, s.Exits, s.Witnesses, s.EndedAt, s.Asking = nil, Exits{}, nil, 0, slices.Clone(s.Asking)
 	s.Takeovers, s.VideoPauses, s.Messages = [MaxSeats]Takeover{}, nil, nil
+	s.Identities = Identities{}
 	clear(s.OnAirAt[:])
 	clear(s.VideoOffAt[:])
 	clear(s.VideoStopped[:])
@@ -77,7 +78,7 @@ func (s Seats) Public() Seats {
 }
 
 // EventsAfter returns the events that lead from version to s, if it still
-// remembers them all.
+// remembers them all. They lack what [Details.EventsAfter] adds.
 func (s *Seats) EventsAfter(version uint64) (events []Event, ok bool) {
 	packed := s.History.split()
 	if version > s.Version || s.Version-version > uint64(len(packed)) {
@@ -101,6 +102,7 @@ func (s *Seats) EventsAfter(version uint64) (events []Event, ok bool) {
 		case e.Op != Ask:
 			e.By = e.Speaker
 		}
+		s.recall(&e)
 		if e.Op == Mute {
 			e.Mutes = e.Mutes.with(e) // An event from before format 6 has no such flags.
 		}

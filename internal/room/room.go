@@ -33,12 +33,13 @@ type Speaker uint32
 const (
 	// Nobody is the speaker of an empty seat.
 	Nobody Speaker = 0
-	// Host is the first speaker of every room. Guests follow, as they are invited.
+	// Host is the first speaker of every room, and its host until they hand that over: see [Seats.HostNow].
+	// Guests follow, as they are invited.
 	Host Speaker = 1
 )
 
 const (
-	// MaxSeats counts the host's seat, which is seat 0, and eight for guests.
+	// MaxSeats counts the host's seat, which is at first seat 0, and eight for guests.
 	MaxSeats = 9
 	// Slots is how many others a speaker can hear.
 	Slots = MaxSeats - 1

@@ -1,113 +1,13 @@
 package room
 
 import (
-	"encoding/json"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
-	"unicode"
-	"unicode/utf8"
-
-	"github.com/cespare/xxhash/v2"
 
 	"kiteline.dev/kiteline/internal/clock"
 )
-
-// Op is a kind of change.
-type Op string
-
-// The changes that a room knows.
-const (
-	Invite Op = "invite" // names a new guest, who may then join
-	Join   Op = "join"   // takes the lowest free seat
-	Leave  Op = "leave"  // gives up the seat; the invitation stands
-	Kick   Op = "kick"   // takes away the seat, if any, and the invitation, for good
-	Mute   Op = "mute"   // removes sound and picture; the seat stays
-	Unmute Op = "unmute" // lifts the mute of the caller's side; see [Mutes]
-	Rename Op = "rename" // gives the speaker's own seat another name
-	End    Op = "end"    // empties the room; nothing follows
-
-	Ask       Op = "ask"       // names a new guest, who waits for the host; a kick declines, a leave withdraws
-	Accept    Op = "accept"    // invites a guest who asked
-	Spotlight Op = "spotlight" // fills the feed with one speaker, or with Nobody shows the grid
-)
-
-// A Reason says why the cell itself made a change that nobody asked for.
-type Reason string
-
-// The reasons. Each belongs to one kind of change.
-const (
-	Disconnected Reason = "disconnected" // a Leave: the speaker was disconnected for too long
-	Empty        Reason = "empty"        // an End: no speaker was connected for too long
-)
-
-var reasons = map[Op]Reason{Leave: Disconnected, End: Empty}
-
-// A Change is something that a speaker asks of a room.
-type Change struct {
-	Op Op
-	// Speaker is whom the change is about. Invite, Ask and End ignore it.
-	Speaker Speaker
-	// By is who asks. The operator acts as the Host, and a viewer as Nobody.
-	By Speaker
-	// Operator says that the operator asks, and not the host.
-	Operator bool
-	// Origin is where an Ask comes from. Other changes ignore it.
-	Origin Origin
-	// Name is what to call whoever joins, asks or is renamed. Other changes ignore it.
-	Name string
-	// Stopped, in a VideoOff, is the speaker's word that they send video only while it is on. Other changes ignore it.
-	Stopped bool
-	// Layout is what a SetLayout changes, and Message what a SendMessage sends. Other changes have neither.
-	Layout  *LayoutChange
-	Message string
-	// Timeout is set if the cell itself makes the change. By is then Nobody.
-	Timeout Reason
-}
-
-// Digest returns a hash of what c asks for, without the fields that its op ignores.
-func (c Change) Digest() uint64 {
-	if c.Op == Invite || c.Op == Ask {
-		c.Speaker = Nobody
-	}
-	text := fmt.Appendf(nil, "%s %d %s", c.Op, c.Speaker, c.GivenName())
-	if c.Op == VideoOff && c.Stopped {
-		text = append(text, "stopped"...)
-	}
-	if c.Layout != nil {
-		layout, _ := json.Marshal(c.Layout) // It came from JSON.
-		text = append(text, layout...)
-	}
-	return xxhash.Sum64(append(text, c.Message...))
-}
-
-// GivenName returns the name that c gives someone. Only a join, an ask and a rename do.
-func (c Change) GivenName() string {
-	if c.Op == Join || c.Op == Ask || c.Op == Rename {
-		return c.Name
-	}
-	return ""
-}
-
-// An Event is a change that happened, at its place in the room's order.
-type Event struct {
-	Version  uint64  `json:"version" doc:"The change's place in the room's order, from 1, with no gaps."`
-	Op       Op      `json:"op" enum:"invite,join,leave,kick,mute,unmute,end,ask,accept,spotlight,rename,mic_on,mic_off,camera_on,screen_on,video_off,layout,message"`
-	Speaker  Speaker `json:"speaker,omitempty" doc:"Whom the change is about."`
-	By       Speaker `json:"by" doc:"Who asked for it. The operator acts as the host, speaker 1, and a viewer or the cell itself as 0."`
-	Seat     int     `json:"seat" doc:"The seat that changed, or -1 if none did."`
-	Name     string  `json:"name,omitempty" doc:"What to call whoever joined, asked or was renamed."`
-	Operator bool    `json:"operator,omitempty" doc:"The operator asked for it, and not the host."`
-	Mutes    Mutes   `json:"mutes,omitzero" doc:"Of a join, a mute or an unmute: who keeps the speaker off the air afterwards, if anyone does."`
-	Reason   Reason  `json:"reason,omitempty" enum:"disconnected,empty" doc:"Set if a timeout made the change: the leave of a speaker who was disconnected for too long, who may join again, or the end of an empty room."`
-	Layout   *Layout `json:"layout,omitempty" doc:"The whole layout, in the signal of the change that made the present one."`
-}
-
-// Change returns the change that, applied to the version before, makes e.
-func (e Event) Change() Change {
-	return Change{Op: e.Op, Speaker: e.Speaker, By: e.By, Operator: e.Operator, Name: e.Name, Timeout: e.Reason}
-}
 
 // Why a change is refused.
 var (
@@ -118,7 +18,7 @@ var (
 	ErrNotSeated   = errors.New("that speaker has no seat")
 	ErrForbidden   = errors.New("only the host may do that")
 	ErrNotOwn      = errors.New("only a speaker may change their own name, microphone or video; the host can mute them instead")
-	ErrKickHost    = errors.New("the host cannot be kicked; end the room instead")
+	ErrKickHost    = errors.New("the host cannot be kicked; hand the role over first, or end the room")
 	ErrWaiting     = errors.New("the host has not accepted the request for a seat yet")
 	ErrNotAsking   = errors.New("that guest is not asking for a seat")
 	ErrQueueFull   = errors.New("too many viewers are asking for a seat; try again when the host has answered some")
@@ -137,6 +37,7 @@ const (
 type Asker struct {
 	Speaker Speaker `json:"speaker"`
 	Name    string  `json:"name,omitempty"`
+	User    User    `json:"user,omitzero" required:"false"`
 	Origin  Origin  `json:"origin,omitzero" hidden:"true"`
 }
 
@@ -144,7 +45,8 @@ type Asker struct {
 type Seat struct {
 	Speaker Speaker `json:"speaker,omitempty"`
 	Name    string  `json:"name,omitempty"`
-	// MutedBy sums up Mutes: the Host for the host's or the operator's, else the speaker for their own, else Nobody.
+	User    User    `json:"user,omitzero" required:"false"`
+	// MutedBy sums up Mutes: the host for the host's or the operator's, else the speaker for their own, else Nobody.
 	MutedBy Speaker `json:"muted_by,omitempty"`
 	Mutes   Mutes   `json:"mutes,omitzero"`
 	// Since is the version of the join or unmute that began the current spell on
@@ -189,9 +91,12 @@ type Seats struct {
 	// Messages are those that may not be in a saved part yet. Whoever writes a change drops the others.
 	Messages []Message `json:"messages,omitempty" hidden:"true"`
 
-	// Identities is reserved for who each speaker is to the application. This build does not set it.
-	// It carries it through each change, so it loses nothing of a later build's during an upgrade.
-	Identities json.RawMessage `json:"identities,omitempty" hidden:"true"`
+	Host       Speaker     `json:"host,omitempty" doc:"Who is the host. Absent until the role is first handed over, and speaker 1 has it until then."`
+	HostUser   User        `json:"host_user,omitzero" required:"false"`
+	Moderators []Moderator `json:"moderators,omitempty"`
+	// Metadata is only in what clients are shown, as is that of each user. A stored record has it in its [Details].
+	Metadata   string     `json:"metadata,omitempty"`
+	Identities Identities `json:"identities,omitzero" hidden:"true"`
 }
 
 // A Takeover is the last time that an encoder replaced another client in a seat. An encoder connects
@@ -227,7 +132,9 @@ func (s *Seats) Taken() (n int) {
 }
 
 // Admits reports whether who is the host or a guest whose invitation stands.
-func (s *Seats) Admits(who Speaker) bool { return who == Host || slices.Contains(s.Invited, who) }
+func (s *Seats) Admits(who Speaker) bool {
+	return who == s.HostNow() || slices.Contains(s.Invited, who)
+}
 
 // Knows reports whether who is admitted or asking. Once that has ceased to be so,
 // it never is again.
@@ -240,7 +147,10 @@ func (s *Seats) asker(who Speaker) int {
 // Apply returns the state after c and the event that records it, or why c is
 // refused. It shares no memory that it writes with s, which stays valid.
 func (s Seats) Apply(c Change) (Seats, Event, error) {
-	if err := s.permit(c); err != nil {
+	if c.Operator && c.By != Nobody {
+		c.By = s.HostNow()
+	}
+	if err := cmp.Or(s.permit(c), c.User.Validate()); err != nil {
 		return s, Event{}, err
 	}
 	next := s
@@ -257,48 +167,38 @@ func (s Seats) Apply(c Change) (Seats, Event, error) {
 	if c.Op == VideoOff {
 		next.VideoStopped[e.Seat] = c.Stopped && (s.Seat[e.Seat].Video != NoVideo || s.VideoStopped[e.Seat])
 	}
+	if e.Speaker != Nobody {
+		e.User = c.Op.shown(c.User)
+	}
+	e.setActor(c.Actor)
+	next.creditMutes()
+	next.unbind(&e)
+	next.remark(&e)
 	next.noteExits(&s)
 	next.Peak, next.History = max(s.Peak, next.Taken()), s.History.with(e)
 	return next, e, nil
 }
 
-// permit lets the host do anything but change a guest's devices or name, a guest look after their own seat,
-// a viewer ask, and the cell make the change that a reason stands for.
-func (s *Seats) permit(c Change) error {
-	personal := c.Op.SwitchesDevice() || c.Op == Rename
-	own := c.Speaker == c.By && (personal || slices.Contains([]Op{Join, Leave, Mute, Unmute}, c.Op))
-	switch {
-	case s.Ended:
-		return ErrEnded
-	case !utf8.ValidString(c.Name) || utf8.RuneCountInString(c.Name) > maxName || strings.ContainsFunc(c.Name, unicode.IsControl):
-		return ErrBadName
-	case c.Timeout != "" && (c.By != Nobody || c.Timeout != reasons[c.Op]):
-		return ErrForbidden
-	case c.By == Nobody && (c.Op == Ask || c.Timeout != ""):
-		return nil
-	case !s.Knows(c.By):
-		return ErrNotInvited
-	case personal && !own:
-		return ErrNotOwn
-	case c.By != Host && !own:
-		return ErrForbidden
-	}
-	return nil
-}
-
 // change makes the change that e describes, and completes e.
 func (s *Seats) change(e *Event, c *Change) (err error) {
-	asker, name := s.asker(e.Speaker), c.Name
+	asker := s.asker(e.Speaker)
+	if e.Op.Names() {
+		if e.Name, err = s.nameFor(c); err != nil {
+			return err
+		}
+	}
 	switch e.Op {
 	case Invite:
-		e.Speaker, e.Seat = s.nextGuest(), -1
-		err = s.invite(e.Speaker)
+		e.Speaker, e.Seat, e.Moderator = s.nextGuest(), -1, c.Moderator
+		if err = cmp.Or(s.bind(e.Speaker, c.User), s.invite(e.Speaker)); err == nil && c.Moderator {
+			err = s.promote(e.Speaker, c.User)
+		}
 	case Ask:
-		if len(s.Asking) == MaxAsking {
+		e.Speaker, e.By, e.Seat = s.nextGuest(), Nobody, -1
+		if err = s.bind(e.Speaker, c.User); err == nil && len(s.Asking) == MaxAsking {
 			return ErrQueueFull
 		}
-		e.Speaker, e.By, e.Seat, e.Name = s.nextGuest(), Nobody, -1, name
-		s.Asking = slices.Concat(s.Asking, []Asker{{e.Speaker, name, c.Origin}})
+		s.Asking = slices.Concat(s.Asking, []Asker{{Speaker: e.Speaker, Name: e.Name, User: c.User, Origin: c.Origin}})
 	case Accept:
 		if asker < 0 {
 			return ErrNotAsking
@@ -306,12 +206,12 @@ func (s *Seats) change(e *Event, c *Change) (err error) {
 		s.Asking = without(s.Asking, asker)
 		err = s.invite(e.Speaker)
 	case Join:
-		e.Name, e.Mutes = name, s.takeMutes(e.Speaker)
-		e.Seat, err = s.join(e.Speaker, name, e.Mutes)
-	case Rename:
-		e.Name = name
-		err = s.alter(e)
+		e.Mutes = s.takeMutes(e.Speaker)
+		e.Seat, err = s.join(e, c.User)
 	case Kick, Leave:
+		if c.Banned {
+			e.Reason = Banned
+		}
 		switch {
 		case asker >= 0:
 			s.Asking = without(s.Asking, asker)
@@ -320,7 +220,7 @@ func (s *Seats) change(e *Event, c *Change) (err error) {
 		default:
 			err = s.alter(e)
 		}
-	case Mute, Unmute, MicOn, MicOff, CameraOn, ScreenOn, VideoOff:
+	case Rename, Mute, Unmute, MicOn, MicOff, CameraOn, ScreenOn, VideoOff:
 		err = s.alter(e)
 	case Spotlight:
 		if e.Seat < 0 && e.Speaker != Nobody {
@@ -331,13 +231,26 @@ func (s *Seats) change(e *Event, c *Change) (err error) {
 		err = s.setLayout(c.Layout)
 	case SendMessage:
 		err = s.addMessage(c.Message)
+	case Promote:
+		err = s.promote(e.Speaker, c.User)
+	case Demote:
+		err = s.checkGuest(e.Speaker)
+		s.demote(e.Speaker)
+	case HandOver:
+		err = s.handOver(e.Speaker, c.User)
+	case BanUser, UnbanUser:
+		e.Speaker, e.Seat, e.User = Nobody, -1, e.Op.shown(c.User)
+		err = s.changeBan(e)
+	case SetMetadata:
+		e.Metadata, s.Metadata, s.Identities.MetadataAt = c.Metadata, c.Metadata, e.Version
+		err = CheckMetadata(c.Metadata, MaxRoomMetadata)
 	case End:
 		e.Speaker, e.Seat = Nobody, -1
 		s.Witnesses = slices.Clone(s.Invited)
 		for _, a := range s.Asking {
 			s.Witnesses = append(s.Witnesses, a.Speaker)
 		}
-		s.Seat, s.Invited, s.Asking, s.Ended = [MaxSeats]Seat{}, nil, nil, true
+		s.Seat, s.Invited, s.Asking, s.Moderators, s.Ended = [MaxSeats]Seat{}, nil, nil, nil, true
 	default:
 		err = fmt.Errorf("there is no change called %q", e.Op)
 	}
@@ -346,6 +259,14 @@ func (s *Seats) change(e *Event, c *Change) (err error) {
 
 // without returns a copy of list that lacks element i.
 func without[T any](list []T, i int) []T { return slices.Concat(list[:i], list[i+1:]) }
+
+// withoutAny returns list if it has no element to drop, and otherwise a copy that lacks them, or nil if that is empty.
+func withoutAny[T any](list []T, drop func(T) bool) []T {
+	if !slices.ContainsFunc(list, drop) {
+		return list
+	}
+	return slices.Concat(slices.DeleteFunc(slices.Clone(list), drop))
+}
 
 func (s *Seats) nextGuest() Speaker {
 	s.Guests++
@@ -360,7 +281,8 @@ func (s *Seats) invite(guest Speaker) error {
 	return nil
 }
 
-func (s *Seats) join(who Speaker, name string, mutes Mutes) (seat int, err error) {
+func (s *Seats) join(e *Event, u User) (int, error) {
+	who, seat := e.Speaker, s.freeSeat(e.Speaker)
 	switch {
 	case s.asker(who) >= 0:
 		return -1, ErrWaiting
@@ -368,26 +290,24 @@ func (s *Seats) join(who Speaker, name string, mutes Mutes) (seat int, err error
 		return -1, ErrNotInvited
 	case s.Find(who) >= 0:
 		return -1, ErrSeated
-	case who != Host:
-		seat = 1 + slices.Index(s.Seat[1:], Seat{})
-		if seat == 0 {
-			return -1, ErrFull
-		}
+	case seat < 0:
+		return -1, ErrFull
 	}
-	s.Seat[seat] = Seat{Speaker: who, Name: name, Since: s.Version}
-	s.Seat[seat].setMutes(mutes)
+	s.Seat[seat] = Seat{Speaker: who, Name: e.Name, User: u, Since: s.Version}
+	s.Seat[seat].setMutes(e.Mutes)
 	return seat, nil
 }
 
 func (s *Seats) kick(who Speaker) error {
 	i := slices.Index(s.Invited, who)
 	switch {
-	case who == Host:
+	case who == s.HostNow():
 		return ErrKickHost
 	case i < 0:
 		return ErrNotInvited
 	}
 	s.Invited = without(s.Invited, i)
+	s.demote(who)
 	s.takeMutes(who) // Only those who could still join are kept, which bounds the record.
 	if seat := s.Find(who); seat >= 0 {
 		s.Seat[seat] = Seat{}

@@ -35,9 +35,8 @@ type Holder struct {
 	Role    Role         `json:"role"`
 	Room    room.ID      `json:"room,omitempty"`
 	Speaker room.Speaker `json:"speaker"`
-	// Viewer is the application's identity for one member of the audience. It is
-	// empty in the token that a room's whole audience shares.
-	Viewer string `json:"viewer,omitempty"`
+	// User is who the holder is to the application, if that has said. The token that a room's whole audience shares has none.
+	User room.User `json:"user,omitzero"`
 }
 
 // Speaker returns the holder of a token for one room. Nobody is its audience.
@@ -75,12 +74,16 @@ func NewKey(secret mesh.Secret) Key {
 
 type claims struct {
 	Holder
+	// Viewer is the user's id in a token that an earlier build has signed.
+	Viewer string `json:"viewer,omitempty"`
 	jwt.RegisteredClaims
 }
 
 // Sign returns a token for h.
 func (k Key) Sign(h Holder, expires time.Time) string {
-	t := jwt.NewWithClaims(jwt.SigningMethodHS256, claims{h, jwt.RegisteredClaims{ExpiresAt: jwt.NewNumericDate(expires)}})
+	c := claims{Holder: h}
+	c.ExpiresAt = jwt.NewNumericDate(expires)
+	t := jwt.NewWithClaims(jwt.SigningMethodHS256, c)
 	t.Header["kid"] = k.id
 	text, err := t.SignedString(k.accepted[k.id])
 	if err != nil {
@@ -108,6 +111,7 @@ func (k Key) Check(text string, now time.Time) (Holder, error) {
 	case err != nil:
 		return Holder{}, ErrForged
 	}
+	c.User.ID = cmp.Or(c.User.ID, c.Viewer)
 	return c.Holder, nil
 }
 

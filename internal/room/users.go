@@ -1,0 +1,159 @@
+package room
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// The limits on what an application says of its users and rooms.
+const (
+	MaxUserID       = 128  // characters
+	MaxUserMetadata = 1024 // bytes
+	MaxRoomMetadata = 4096 // bytes
+	// MaxPerUser bounds one user's invitations and asks, and so the events of one ban.
+	MaxPerUser = 16
+)
+
+// SetMetadata is the change that replaces the room's metadata.
+const SetMetadata Op = "metadata"
+
+// Why a user, a name or metadata is refused.
+var (
+	ErrBadUser     = fmt.Errorf("a user's id is text of 1 to %d characters", MaxUserID)
+	ErrBadMetadata = fmt.Errorf("metadata is text of at most %d bytes for a user, and %d for a room", MaxUserMetadata, MaxRoomMetadata)
+	ErrFixedName   = errors.New("that speaker's name comes from their token, and cannot be changed")
+	ErrNameTaken   = errors.New("that name belongs to the host, or to a user who has a seat; choose another")
+	ErrPerUser     = fmt.Errorf("that user has %d invitations, which is the most; renew the token of one, or kick one", MaxPerUser)
+)
+
+// A User is a person as the application knows them. The zero value is someone anonymous.
+type User struct {
+	ID       string `json:"id" minLength:"1" maxLength:"128" doc:"The application's own id for this person."`
+	Name     string `json:"name,omitempty" maxLength:"40" doc:"A user who has a name cannot take another."`
+	Metadata string `json:"metadata,omitempty" doc:"The application's own text, of at most 1,024 bytes. All who follow the room see it."`
+}
+
+// Validate returns why u is past the limits, or nil.
+func (u User) Validate() error {
+	switch {
+	case u == User{}:
+		return nil
+	case u.ID == "" || !utf8.ValidString(u.ID) || utf8.RuneCountInString(u.ID) > MaxUserID:
+		return ErrBadUser
+	case !validName(u.Name):
+		return ErrBadName
+	}
+	return CheckMetadata(u.Metadata, MaxUserMetadata)
+}
+
+// CheckMetadata refuses metadata that is not text of at most limit bytes.
+func CheckMetadata(metadata string, limit int) error {
+	if len(metadata) > limit || !utf8.ValidString(metadata) {
+		return fmt.Errorf("%w; this has %d", ErrBadMetadata, len(metadata))
+	}
+	return nil
+}
+
+func validName(name string) bool {
+	return utf8.ValidString(name) && utf8.RuneCountInString(name) <= maxName && !strings.ContainsFunc(name, unicode.IsControl)
+}
+
+// Brief returns u without metadata.
+func (u User) Brief() User { return User{ID: u.ID, Name: u.Name} }
+
+// A UserKey stands for a user's id in a room's record, which may have to hold two thousand of them.
+type UserKey uint64
+
+// KeyOf returns the key of a user's id. The hash is cryptographic, so nobody can choose an id that shares another's key.
+func KeyOf(id string) UserKey {
+	sum := sha256.Sum256([]byte(id))
+	return UserKey(binary.BigEndian.Uint64(sum[:]))
+}
+
+// Identities is the part of a room's record that ties speakers to users. Clients are never shown it.
+// It holds only keys and versions: the text that they stand for is in the room's [Details].
+type Identities struct {
+	Bindings []Binding `json:"bindings,omitempty"`
+	Bans     []Ban     `json:"bans,omitempty"` // oldest first
+	Remarks  []Remark  `json:"remarks,omitempty"`
+	// MetadataAt is the version of the change that last set the room's metadata, or 0 for the opening.
+	MetadataAt uint64 `json:"metadata_at,omitempty"`
+	// Opening is the [OpeningDigest] of the host and the metadata that the room was opened with.
+	Opening uint64 `json:"opening,omitempty"`
+}
+
+// A Binding says which user a speaker is. It is kept for as long as the room knows the speaker, or its history names them.
+type Binding struct {
+	Speaker Speaker `json:"s"`
+	Key     UserKey `json:"k"`
+	Gone    uint64  `json:"gone,omitempty"` // the version that removed the speaker
+}
+
+// HasUser reports whether who is one of the application's users, and is known to the room or named in its history.
+func (s *Seats) HasUser(who Speaker) bool { return s.binding(who) >= 0 }
+
+func (s *Seats) binding(who Speaker) int {
+	return slices.IndexFunc(s.Identities.Bindings, func(b Binding) bool { return b.Speaker == who })
+}
+
+// speakersOf returns the speakers as whom the room knows a user, oldest first.
+func (s *Seats) speakersOf(id string) (speakers []Speaker) {
+	key := KeyOf(id)
+	for _, b := range s.Identities.Bindings {
+		if b.Key == key && s.Knows(b.Speaker) {
+			speakers = append(speakers, b.Speaker)
+		}
+	}
+	return speakers
+}
+
+// bind makes a new speaker the given user, unless that is anonymous.
+func (s *Seats) bind(who Speaker, u User) error {
+	switch {
+	case u.ID == "":
+		return nil
+	case s.Bans(u.ID):
+		return ErrBanned
+	case len(s.speakersOf(u.ID)) >= MaxPerUser:
+		return ErrPerUser
+	}
+	s.Identities.Bindings = slices.Concat(s.Identities.Bindings, []Binding{{Speaker: who, Key: KeyOf(u.ID)}})
+	return nil
+}
+
+// unbind notes whom e has removed, and forgets those whom the history no longer names.
+func (s *Seats) unbind(e *Event) {
+	bindings := &s.Identities.Bindings
+	if i := s.binding(e.Speaker); i >= 0 && e.Removes(e.Speaker) {
+		*bindings = slices.Clone(*bindings)
+		(*bindings)[i].Gone = e.Version
+	}
+	*bindings = withoutAny(*bindings, func(b Binding) bool { return b.Gone != 0 && !s.remembers(b.Gone) })
+}
+
+// nameFor returns the name that a join, an ask or a rename gives its speaker.
+func (s *Seats) nameFor(c *Change) (string, error) {
+	owns := func(u User) bool {
+		return u.Name != "" && u.ID != c.User.ID && strings.EqualFold(visible(u.Name), visible(c.Name))
+	}
+	switch {
+	case c.User.Name != "" && c.Op == Rename && c.Name != c.User.Name:
+		return "", ErrFixedName
+	case c.User.Name != "":
+		return c.User.Name, nil
+	case owns(s.HostUser) || slices.ContainsFunc(s.Seat[:], func(seat Seat) bool { return owns(seat.User) }):
+		return "", ErrNameTaken
+	}
+	return c.Name, nil
+}
+
+// visible returns a name without spaces, or characters that have no shape.
+func visible(name string) string {
+	return strings.Join(strings.FieldsFunc(name, func(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) }), "")
+}
