@@ -39,9 +39,10 @@ lint: $(LINT) $(WEB_TOOLS) ## Check format and style
 	$(LINT) run ./...
 	cd web && npx tsc -p jsconfig.json
 
-unit: tools ## Test the packages, under the race detector
+unit: tools $(WEB_TOOLS) ## Test the packages, under the race detector
 	go test -race $$(go list $(PACKAGES) | grep -v /sim$$)
 	go test ./internal/sim # It has one thread to a seed, and the detector would make it ten times slower.
+	cd web && npm test
 
 e2e: build tools $(WEB_TOOLS) $(ETCD) $(LIBDATACHANNEL) $(FFMPEG_WHIP) ## Test real cells, with real clients and faults
 	go run ./scripts/e2e
@@ -56,7 +57,7 @@ tools:
 	@scripts/need ffmpeg chromium espeak-ng varnish firefox-esr iproute2 nftables ceph-mon ceph-osd radosgw curl openssl etcd-server $(GSTREAMER) $(FONTS)
 
 clean: ## Remove what was built. Recordings in data/ are kept
-	rm -rf bin web/node_modules web/static/vendor $(LIBDATACHANNEL)
+	rm -rf bin web/node_modules web/types $(LIBDATACHANNEL)
 
 $(WEB_TOOLS): web/package-lock.json
 	@scripts/need npm

@@ -175,8 +175,8 @@ func TestPlayersSurfaceTheFeedsEventsLiveAndInReplay(t *testing.T) {
 			return video;
 		};
 		watch(%q, heard.hls);
-		const { Player } = await import("/static/player.js");
-		const player = new Player(newVideo(), [location.origin], control.room, false);
+		const { Player } = await import("/static/client/kiteline.js");
+		const player = new Player(newVideo(), [location.origin], control.room);
 		player.timeline.addEventListener("message", ({detail}) => heard.own.push(detail.data));
 		player.play();
 		window.shakaPlayer = new shaka.Player();

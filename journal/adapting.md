@@ -1,7 +1,7 @@
 # How do players choose a rendition, and leave an edge?
 
 **The rule.** `main.m3u8` lists the smallest video first, and repeats each variant at up to two other edges. [Our own player](our-own-player.md) measures its link by
-its downloads, and keeps a buffer that grows with the share of the link that the feed takes ([adapt.js](../web/static/player/adapt.js)).
+its downloads, and keeps a buffer that grows with the share of the link that the feed takes ([adapt.js](../web/static/client/player/adapt.js)).
 
 ## Our player
 

@@ -1,6 +1,6 @@
 # How does a plain `go build` get a watch page that plays? It has a player of its own
 
-**The rule.** The pages use nothing from npm or another host. [player.js](../web/static/player.js) plays the feed through Media Source
+**The rule.** The pages use nothing from npm or another host. [player.js](../web/static/client/player.js) plays the feed through Media Source
 Extensions. hls.js and Shaka remain in the tests, as the stock players that a feed must suit.
 
 ## The problem

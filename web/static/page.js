@@ -1,6 +1,6 @@
 // What the pages have in common.
 
-import { Control } from "./client/control.js";
+import { Directory } from "./client/directory.js";
 
 /** The page's elements, by id. */
 export const ui = Object.fromEntries([...document.querySelectorAll("[id]")].map((element) => [element.id, element]));
@@ -9,22 +9,7 @@ export const ui = Object.fromEntries([...document.querySelectorAll("[id]")].map(
 export const link = new URLSearchParams(location.hash.slice(1));
 
 /** The public addresses of the service's control nodes and edges, those of this page's cell first. */
-export const cell = await (await fetch("/static/cell.json")).json();
-
-/** Brings `cell` up to date. The page may itself have come from a node that is gone. */
-export async function renewCell() {
-  const ask = async (origin) => (await fetch(`${origin}/static/cell.json`, { signal: AbortSignal.timeout(5000) })).json();
-  const anyOf = (origins) => Promise.any(origins.map(ask));
-  const edge = cell.edges[Math.floor(Math.random() * cell.edges.length)];
-  return Object.assign(cell, await anyOf([location.origin, edge]).catch(() => anyOf(cell.control)));
-}
-
-/** Returns a client for a token, which asks the cell of the token's room first. */
-export function controlFor(token) {
-  const home = /^(.+)-[^-]+$/.exec(new Control(cell.control, token).room ?? "")?.[1];
-  const urlsIn = ({ others, control }) => [...new Set([...(Object.hasOwn(others, home) ? others[home] : []), ...control])];
-  return new Control(urlsIn(cell), token, () => renewCell().then(urlsIn));
-}
+export const cell = await Directory.load(location.origin);
 
 /** Makes an element. Strings become text, never markup. */
 export function make(tag, properties, ...children) {

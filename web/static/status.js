@@ -1,6 +1,7 @@
 // The operator's view of the service, looked at often enough to watch a failover happen.
 
-import { cell, controlFor, explain, link, make, say, ui } from "./page.js";
+import { Service } from "./client/service.js";
+import { cell, explain, link, make, say, ui } from "./page.js";
 
 const LOOK_MS = 500;
 // Each room that is listed is followed like a viewer would, so a large service shows a sample.
@@ -116,7 +117,7 @@ async function keep(draw, forget) {
   let since = new Date(), pause = 0, failure;
   const watchdog = setInterval(() => Date.now() - since > pause + OVERDUE_MS && forget(since, failure), LOOK_MS);
   try {
-    for (const control = controlFor(link.get("token")); ; await new Promise((done) => setTimeout(done, LOOK_MS + pause))) {
+    for (const control = new Service(cell, link.get("token")); ; await new Promise((done) => setTimeout(done, LOOK_MS + pause))) {
       await draw(control).then(
         (wait = 0) => ([since, pause, failure] = [new Date(), wait, undefined]),
         (error) => (["unauthorized", "forbidden"].includes(error.code) ? Promise.reject(error) : (failure = error)),

@@ -1,11 +1,11 @@
 // The studio. With the operator's token it starts a room; with a host's or a
 // guest's it takes a seat in theirs.
 
-import { HOST, openDevice, Speaker } from "./client/kiteline.js";
-import { controlFor, explain, link, make, remembered, renewCell, say, show, trying, ui } from "./page.js";
+import { Control, HOST, openDevice, Speaker } from "./client/kiteline.js";
+import { cell, explain, link, make, remembered, say, show, trying, ui } from "./page.js";
 
 // A show may outlast every node that the page knows.
-setInterval(() => renewCell().catch(() => {}), 10000);
+setInterval(() => cell.renew().catch(() => {}), 10000);
 
 // The top simulcast layer. Listeners get a smaller one if their link needs it.
 const CAMERA = { width: 1280, height: 720, frameRate: 30 };
@@ -43,7 +43,7 @@ const nameOf = ({ name, speaker }) => name || (speaker === HOST ? "Host" : `Gues
 
 async function openLobby() {
   if (!link.has("token")) throw new Error("this page needs a link from a host. To host a show yourself, run `kiteline pages`");
-  control = controlFor(link.get("token"));
+  control = new Control(cell, link.get("token"));
   ui.go.textContent = "Start the show";
   ui.name.value ||= link.get("name") ?? "";
   // A link that no longer works is refused before the person is asked for a camera.
@@ -151,7 +151,7 @@ async function takeSeat() {
     const { host_token: token } = await control.request("POST", "/v1/rooms", { portrait });
     // From here on the page holds only the host's token, and a reload returns to this room.
     keepToken(token);
-    control = controlFor(token);
+    control = new Control(cell, token);
   }
   control.onrenew = keepToken;
   const room = await control.show();

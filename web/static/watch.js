@@ -1,18 +1,16 @@
 // Plays the room that the page's path names: live, or with ?replay from its start.
 // A link that holds the room's audience token also lets the viewer ask for a seat.
 
-import { cell, controlFor, link, remembered, say, trying, ui } from "./page.js";
-import { LONGEST_HOLD_S, NoFeed, Player } from "./player.js";
+import { Player } from "./client/player.js";
+import { cell, explain, link, remembered, say, trying, ui } from "./page.js";
 
 const room = location.pathname.split("/").pop();
 const replay = new URLSearchParams(location.search).has("replay");
-const source = `/live/${room}/${replay ? "main-replay" : "main"}.m3u8`;
 
 // A control node serves this page too, but no feed.
 const edges = [...new Set(cell.control.includes(location.origin) ? cell.edges : [location.origin, ...cell.edges])];
 
-// A playlist grows twice a second. One that has not for longer than a failover may hold is not live, whatever it says.
-const STILL_MS = 1000 * LONGEST_HOLD_S + 500;
+const BADGES = { connecting: "CONNECTING", live: "LIVE", paused: "PAUSED", rewound: "REPLAY", waiting: "WAITING FOR THE FEED", ended: "ENDED" };
 const BADGE_MS = 250;
 
 const UNREACHABLE = "The feed cannot be reached. Trying again…";
@@ -20,7 +18,7 @@ const SOUND_ONLY = "Your connection is too slow for the picture. It will come ba
 
 // Plays the live end of the feed, or a replay from its start.
 async function play() {
-  const player = new Player(ui.feed, edges, room, replay);
+  const player = new Player(ui.feed, edges, room, { replay });
   const began = performance.now();
   let trouble = "";
   // The picture's own text cannot be read aloud.
@@ -28,12 +26,6 @@ async function play() {
     const names = player.timeline.tiles.map(({ name }) => name).filter(Boolean);
     ui.feed.ariaDescription = names.length ? `On air: ${names.join(", ")}` : "";
   });
-
-  function state(live) {
-    if (replay || !live) return replay ? "REPLAY" : "ENDED";
-    if (performance.now() - player.grewAt > STILL_MS) return performance.now() - began > STILL_MS ? "WAITING FOR THE FEED" : "CONNECTING";
-    return ui.feed.paused && ui.feed.played.length ? "PAUSED" : "LIVE";
-  }
 
   function draw() {
     const was = trouble;
@@ -44,7 +36,7 @@ async function play() {
     const live = !player.playlist.ended;
     ui.other.hidden = replay && !live;
     ui.ask.hidden = !live || !link.has("token");
-    Object.assign(ui.badge, { hidden: false, textContent: state(live) });
+    Object.assign(ui.badge, { hidden: false, textContent: BADGES[player.state] });
     ui.badge.classList.toggle("live", ui.badge.textContent === "LIVE");
     ui.behind.textContent = live && !replay && ui.feed.readyState ? `${((Date.now() - player.capturedAt) / 1000).toFixed(1)} s behind` : "";
   }
@@ -54,7 +46,7 @@ async function play() {
   const error = await player.play().catch((error) => error);
   clearInterval(timer);
   [ui.badge.hidden, ui.behind.textContent] = [true, ""];
-  say(error instanceof NoFeed ? "There is no such room, or its recording was deleted. Check the link." : error.message, true);
+  say(explain(error), true);
 }
 
 const ASKED = "The host has been asked. Keep watching: you will be taken to the studio when they accept.";
@@ -71,12 +63,13 @@ const kept = remembered(`ask ${room}`);
 async function askForSeat() {
   ui.askButton.disabled = true;
   try {
+    const { Control } = await import("./client/control.js");
     const name = ui.asker.value.trim();
     if (!name) throw new Error("give a name, so that the host knows who asks");
-    kept.ask ??= { token: (await controlFor(link.get("token")).ask(name)).token, name };
+    kept.ask ??= { token: (await new Control(cell, link.get("token")).ask(name)).token, name };
     say(ASKED);
     const ask = kept.ask;
-    const accepted = await hostAccepts(controlFor(ask.token)).finally(() => (kept.ask = undefined));
+    const accepted = await hostAccepts(new Control(cell, ask.token)).finally(() => (kept.ask = undefined));
     if (accepted) location.href = `/studio#${new URLSearchParams(ask)}`;
     else say(DECLINED);
   } finally {
@@ -101,6 +94,4 @@ ui.other.textContent = replay ? "Watch live" : "Watch from the start";
 ui.other.href = location.pathname + (replay ? "" : "?replay") + location.hash;
 ui.feed.onplaying = ui.feed.onvolumechange = sayIfMuted;
 
-if (Player.supported) play();
-else if (ui.feed.canPlayType("application/vnd.apple.mpegurl")) ui.feed.src = source;
-else say("This browser cannot play the feed.", true);
+play();

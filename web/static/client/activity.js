@@ -10,9 +10,18 @@ const POOR_ROUND_TRIP_S = 0.5;
 const POOR_FOR_MS = 5000;
 // Video that has had no frame for this long has stopped. The feed drops a tile after as long.
 const VIDEO_STOP_MS = 3000;
+// The weight of each update in the figures of a link, which are averages.
+const LINK_WEIGHT = 0.15;
 
 /** Our own place among the slots. */
 export const SELF = -1;
+
+/**
+ * @typedef {object} Link
+ * @property {number} kbps The media's rate.
+ * @property {number} loss The share of packets that were lost, from 0 to 1.
+ * @property {number} [roundTripMs] To the relay. Only our own link has it.
+ */
 
 export class Activity {
   /** @type {Set<number>} */
@@ -25,6 +34,13 @@ export class Activity {
   #videoRuns = new Map();
   /** @type {Map<string, any>} */
   #last = new Map();
+  /** @type {Map<number, Link>} */
+  #links = new Map();
+
+  /** @param {number} slot @returns {Link} */
+  link(slot) {
+    return this.#links.get(slot) ?? { kbps: 0, loss: 0 };
+  }
 
   /** @param {number} slot */
   isPoor(slot) {
@@ -44,7 +60,7 @@ export class Activity {
     for (const now of stats) {
       const before = this.#last.get(now.id) ?? now;
       const grown = (/** @type {string} */ field) => now[field] - before[field];
-      const slot = now.type === "inbound-rtp" ? Math.floor(now.mid / 2) - 1 : SELF;
+      const slot = slotOf(now);
       if (Math.sqrt(grown("totalAudioEnergy") / grown("totalSamplesDuration")) > TALKING_LEVEL) this.talking.add(slot);
       if (slot !== SELF && grown("packetsReceived") > 0) this.receiving.add(slot);
       // The pause of a camera that was turned off counts as a freeze when it ends, and says nothing of the link.
@@ -56,6 +72,28 @@ export class Activity {
         this.#poorAt.set(slot, performance.now());
       }
     }
+    const slots = [...new Set(stats.map(slotOf))];
+    this.#links = new Map(slots.map((slot) => [slot, this.#measure(slot, stats.filter((s) => slotOf(s) === slot))]));
     this.#last = new Map(stats.map((s) => [s.id, s]));
   }
+
+  /** @param {number} slot @param {any[]} stats That slot's. @returns {Link} */
+  #measure(slot, stats) {
+    const grown = (/** @type {any} */ s, /** @type {string} */ field) => Math.max(0, s[field] - this.#last.get(s.id)?.[field]) || 0;
+    const streams = stats.filter(({ type }) => type === "inbound-rtp" || type === "outbound-rtp");
+    const sum = (/** @type {string} */ field) => streams.reduce((total, s) => total + grown(s, field), 0);
+    const most = (/** @type {string} */ field) => Math.max(0, ...stats.map((s) => s[field] ?? 0));
+    const ms = Math.max(1, ...streams.map((s) => grown(s, "timestamp")));
+    const kbps = (8 * (sum("bytesReceived") + sum("bytesSent"))) / ms;
+    const loss = slot === SELF ? most("fractionLost") : sum("packetsLost") / (sum("packetsLost") + sum("packetsReceived") || 1);
+    const before = this.link(slot);
+    return {
+      kbps: before.kbps + LINK_WEIGHT * (kbps - before.kbps),
+      loss: before.loss + LINK_WEIGHT * (loss - before.loss),
+      ...(slot === SELF && { roundTripMs: 1000 * most("roundTripTime") }),
+    };
+  }
 }
+
+/** @param {any} s One entry of a connection's statistics. */
+const slotOf = (s) => (s.type === "inbound-rtp" ? Math.floor(s.mid / 2) - 1 : SELF);

@@ -1,6 +1,6 @@
 // A speaker's microphone, camera and screen: opening them, and choosing what is sent.
 
-import { Failure } from "./control.js";
+import { Failure } from "./errors.js";
 
 /** @typedef {"microphone" | "camera" | "screen"} Source */
 

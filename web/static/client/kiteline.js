@@ -1,14 +1,19 @@
-// Kiteline's client for browsers. It has no dependencies, and its types are in
-// its comments.
+// The package `kiteline`, which every node also serves as /static/client/kiteline.js. It has no dependencies.
 //
-//   const control = new Control(["https://api.example"], token);
+//   const control = new Control(await Directory.load("https://live.example"), token);
 //   const speaker = new Speaker(control, await navigator.mediaDevices.getUserMedia({ audio: true, video: true }));
-//   speaker.addEventListener("change", () => draw(speaker.seats));
+//   speaker.on("change", () => draw(speaker.seats));
 //   await speaker.join("Ann");
 //   speaker.setTrack("microphone", null);
 //   speaker.setTrack("screen", await openDevice("screen"));
 
-export { Control, Failure, HOST, Refusal } from "./control.js";
+export * from "./server.js";
 export { openDevice } from "./devices.js";
+export { Player } from "./player.js";
 export { Speaker } from "./speaker.js";
 export { Timeline } from "./timeline.js";
+
+/** @typedef {import("./activity.js").Link} Link */
+/** @typedef {import("./devices.js").Source} Source */
+/** @typedef {import("./seats.js").Seat} Seat */
+/** @typedef {import("./timeline.js").Tile} Tile */

@@ -1,6 +1,6 @@
 // A speaker's own choice to be off air. It holds in this client at once, and the room is told until it knows.
 
-import { backOff } from "./control.js";
+import { backOff } from "./errors.js";
 
 export class OwnMute {
   /** Whether the speaker has chosen to be off air. Nothing that the service says undoes that. */
@@ -21,7 +21,7 @@ export class OwnMute {
     control.addEventListener("ownmute", (event) => this.#note(/** @type {CustomEvent} */ (event).detail), { signal: stop });
   }
 
-  /** @param {{muted: boolean, answer: Promise<import("./control.js").SeatEvent>}} request */
+  /** @param {{muted: boolean, answer: Promise<import("./api.js").SeatEvent>}} request */
   #note({ muted, answer }) {
     const telling = answer.then(
       ({ version }) => ([this.#toldAt, this.#failures] = [Math.max(this.#toldAt, version), 0]),
@@ -42,12 +42,12 @@ export class OwnMute {
     if (!this.chosen) await this.#control.change("unmute");
   }
 
-  /** Whether a seat has the mute of our side. @param {import("./control.js").Mutes} [mutes] */
+  /** Whether a seat has the mute of our side. @param {import("./api.js").Mutes} [mutes] */
   isIn(mutes) {
     return Boolean(this.#control.role === "operator" ? mutes?.operator : mutes?.self);
   }
 
-  /** Asks for the mute if our seat lacks it at a version. @param {import("./control.js").Mutes | undefined} mutes @param {number} version */
+  /** Asks for the mute if our seat lacks it at a version. @param {import("./api.js").Mutes | undefined} mutes @param {number} version */
   insist(mutes, version) {
     const settled = this.#telling.size === 0 && version >= this.#toldAt;
     if (this.chosen && settled && !this.isIn(mutes)) this.#control.change("mute"); // #note handles its failure.

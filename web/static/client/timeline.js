@@ -7,6 +7,8 @@
 // Each event fires as the video reaches its frame. They are ID3 tags in emsg boxes. hls.js and Safari turn those into cues of
 // a metadata track, which is all that this needs. A player that appends fragments itself passes each to `read`.
 
+import { Emitter } from "./events.js";
+
 /**
  * @typedef {{speaker: number, name?: string, x: number, y: number, width: number, height: number, video?: boolean, talking?: boolean}} Tile
  * @typedef {{type: "tiles", time: number, tiles: Tile[]}} Tiles
@@ -40,8 +42,11 @@ export function eventsIn(fragment) {
   return events;
 }
 
-/** Fires "tiles" whenever they change, and "message" each time that the video plays one's frame. The event's detail is a FeedEvent. */
-export class Timeline extends EventTarget {
+/**
+ * Fires "tiles" whenever they change, and "message" each time that the video plays one's frame.
+ * @extends {Emitter<{tiles: CustomEvent<Tiles>, message: CustomEvent<Message>}>}
+ */
+export class Timeline extends Emitter {
   /** The tiles of the frame that is shown, in shares of the picture. Later ones lie above earlier ones. @type {Tile[]} */
   tiles = [];
 
@@ -100,12 +105,12 @@ export class Timeline extends EventTarget {
     const latest = events.filter((event) => event.type === "tiles").sort((a, b) => b.time - a.time)[0];
     if (latest && JSON.stringify(latest.tiles) !== JSON.stringify(this.tiles)) {
       this.tiles = latest.tiles;
-      this.dispatchEvent(new CustomEvent("tiles", { detail: latest }));
+      this.emit("tiles", latest);
     }
     const [before, messages] = [this.#active, events.filter((event) => event.type === "message")];
     this.#active = new Set(messages.map(({ version }) => version));
     for (const message of messages.sort((a, b) => a.version - b.version)) {
-      if (!before.has(message.version)) this.dispatchEvent(new CustomEvent("message", { detail: message }));
+      if (!before.has(message.version)) this.emit("message", message);
       before.add(message.version);
     }
   }

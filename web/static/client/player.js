@@ -1,12 +1,11 @@
 // Plays a room's feed through Media Source Extensions. It is short because it knows only Kiteline's
 // feeds: in every rendition, segment n covers n to n + 1 s and opens with a keyframe.
 
-import { Timeline } from "./client/timeline.js";
+import { Failure } from "./errors.js";
 import { Adapter, Download, LEAST_CUSHION_S, pace } from "./player/adapt.js";
 import { Edges, NoFeed, sleep } from "./player/edges.js";
 import { parsePlaylist, parseRenditions } from "./player/playlist.js";
-
-export { NoFeed };
+import { Timeline } from "./timeline.js";
 
 /** @typedef {import("./player/playlist.js").Rendition} Rendition */
 
@@ -16,12 +15,14 @@ const BEHIND_S = 30;
 // A failover holds the picture for at most 3 s, which faster playback wins back without
 // skipping anything. A player that is further behind has sat through an outage, and jumps.
 // The feed then catches up in several steps, and the player follows each of them.
-export const LONGEST_HOLD_S = 3;
+const LONGEST_HOLD_S = 3;
 const CATCH_UP_S = 10;
 // The speed is set, and a download judged, this often.
 const TICK_MS = 50;
 // A probe takes the link from the feed, and so gets no longer than this.
 const PROBE_MS = 700;
+// A seek by less than this is the player's own, as when it changes tracks, and not the viewer's.
+const LEAST_SEEK_S = 0.5;
 
 const now = () => performance.now() / 1000;
 /** @type {(target: EventTarget, event: string) => Promise<unknown>} */
@@ -32,7 +33,8 @@ const asText = (parse) => (body) => parse(new TextDecoder().decode(body));
 const asIs = (body) => body;
 
 export class Player {
-  static supported = Boolean(window.MediaSource && AbortSignal.any);
+  /** Whether the browser has Media Source Extensions. One without, as on an iPhone, is left to play the feed by itself. */
+  static supported = Boolean(globalThis.MediaSource && AbortSignal.any);
 
   /** The newest playlist, once there is one, and the `performance.now()` at which the feed was last seen to grow. */
   playlist = /** @type {import("./player/playlist.js").Playlist} */ (/** @type {unknown} */ (undefined));
@@ -44,7 +46,15 @@ export class Player {
 
   #video;
   #edges;
-  #replay;
+  /** Whether the viewer has chosen to be behind the live end. */
+  #rewound;
+  /** Where the video was before any seek that is under way. */
+  #position = 0;
+  #began = 0;
+  /** Whether the video's speed is of our choosing. */
+  #paced = false;
+  /** Whether the browser plays the feed by itself. Its video then has a timeline of its own. */
+  #native = false;
   #adapter = new Adapter([], 0);
   /** @type {Map<Rendition, Promise<Uint8Array<ArrayBuffer>>>} */
   #inits = new Map();
@@ -53,22 +63,57 @@ export class Player {
   #jumpedAt = -Infinity;
   /** @type {(value?: unknown) => void} */
   #wake = () => {};
-  #stopped = false;
+  #stop = new AbortController();
 
   /**
    * @param {HTMLVideoElement} video
    * @param {string[]} edges Their origins, in order of preference.
    * @param {string} room
-   * @param {boolean} replay Whether to play from the feed's start.
+   * @param {{replay?: boolean}} [options] `replay` plays from the feed's start, as the player of an ended room always does.
    */
-  constructor(video, edges, room, replay) {
+  constructor(video, edges, room, { replay = false } = {}) {
+    const { signal } = this.#stop;
     this.#video = video;
     this.timeline = new Timeline(video);
-    this.#edges = new Edges(edges, room);
-    this.#replay = replay;
-    for (const event of ["timeupdate", "play"]) video.addEventListener(event, () => this.#wake());
-    video.addEventListener("error", () => this.#interrupt());
-    video.addEventListener("seeking", () => this.#loadFrom(video.currentTime));
+    this.#edges = new Edges(edges, room, signal);
+    this.#rewound = replay;
+    for (const event of ["timeupdate", "play"]) video.addEventListener(event, () => this.#wake(), { signal });
+    video.addEventListener("error", () => this.#interrupt(), { signal });
+    video.addEventListener("seeking", () => this.#followSeek(), { signal });
+  }
+
+  /**
+   * It is "waiting" while the feed stands still for longer than a failover may hold it.
+   * @returns {"connecting" | "live" | "paused" | "rewound" | "waiting" | "ended"}
+   */
+  get state() {
+    const recent = (/** @type {number} */ ms) => now() - ms / 1000 <= LONGEST_HOLD_S + 0.5; // A playlist grows twice a second.
+    if (!this.playlist) return "connecting";
+    if (this.playlist.ended) return "ended";
+    if (this.#video.paused && this.#video.played.length) return "paused";
+    if (this.#rewound) return "rewound";
+    if (recent(this.grewAt)) return "live";
+    return recent(this.#began) ? "connecting" : "waiting";
+  }
+
+  /** Returns the URL of one of the feed's files, such as "recording.mp4" or "thumbnail.jpg", at the edge in use. @param {string} file */
+  url(file) {
+    return this.#edges.url(file);
+  }
+
+  /** Returns to the live end, after a rewind or a pause. */
+  goLive() {
+    this.#rewound = false;
+    if (this.#native) this.#leaveToBrowser();
+    else if (this.#late > 0) this.#video.currentTime += this.#late;
+    this.#video.play().catch(() => {}); // A browser may want a click first, and then shows its button.
+  }
+
+  /** Ends all requests, and lets go of the video. A Player plays once: to play again, make a new one. */
+  stop() {
+    this.#halt();
+    this.#video.removeAttribute("src");
+    this.#video.load();
   }
 
   /** Whether no edge gives what is needed next. The player goes on trying. */
@@ -76,27 +121,46 @@ export class Player {
     return this.#edges.unreachable;
   }
 
-  /** When the picture on screen was captured, in milliseconds since 1970. */
+  /** When the picture on screen was captured, in milliseconds since 1970, or NaN if that is unknown. */
   get capturedAt() {
+    if (this.#native || !this.playlist?.dates.size) return NaN;
     const at = this.#video.currentTime;
     const dates = [...this.playlist.dates];
     const [segment, date] = dates.findLast(([segment]) => segment <= at) ?? dates[0];
     return date + 1000 * (at - segment);
   }
 
-  /** Plays for as long as the page is open, or until it fails, as with NoFeed. */
+  /** Plays until `stop`, through the death of any edge. It throws a Failure, with the code not_found or unsupported. */
   async play() {
     const ticker = setInterval(() => this.#stayLive(), TICK_MS);
+    [this.#began, this.#video.autoplay] = [performance.now(), true];
     try {
-      const [renditions, playlist] = await Promise.all([this.#edges.get("main.m3u8", asText(parseRenditions)), this.#getPlaylist("")]);
-      if (!renditions.length) throw new Error("This browser cannot play the feed.");
+      const listed = Player.supported ? this.#edges.get("main.m3u8", asText(parseRenditions)) : [];
+      const [renditions, playlist] = await Promise.all([listed, this.#getPlaylist("")]);
       [this.#adapter, this.playlist] = [new Adapter(renditions, now()), playlist];
-      await Promise.all([this.#followPlaylist(), this.#keepPlaying()]);
+      await Promise.all([this.#followPlaylist(), renditions.length ? this.#keepPlaying() : this.#leaveToBrowser()]);
+    } catch (error) {
+      if (!this.#stopped) throw error;
     } finally {
       clearInterval(ticker);
-      this.#stopped = true;
-      this.#interrupt();
+      this.#halt();
     }
+  }
+
+  async #leaveToBrowser() {
+    if (!this.#video.canPlayType("application/vnd.apple.mpegurl")) throw new Failure("unsupported", "this browser cannot play the feed");
+    this.#native = true;
+    this.#video.src = this.url(this.#rewound || this.playlist.ended ? "main-replay.m3u8" : "main.m3u8");
+    await once(this.#stop.signal, "abort");
+  }
+
+  get #stopped() {
+    return this.#stop.signal.aborted;
+  }
+
+  #halt() {
+    this.#stop.abort();
+    this.#interrupt();
   }
 
   /**
@@ -123,12 +187,12 @@ export class Player {
     const { ended, end, start } = this.playlist;
     // A start late in a segment would wait for the next one too.
     const live = Math.max(start, end - LEAST_CUSHION_S, Math.floor(end - LEAST_CUSHION_S + 0.4));
-    let from = this.#replay || ended ? 0 : live;
+    let from = this.#rewound || ended ? 0 : live;
     while (!this.#stopped) {
       try {
         from = await this.#fill(from);
       } catch (error) {
-        if (error instanceof NoFeed) throw error;
+        if (error instanceof Failure || this.#stopped) throw error;
         console.warn(error);
         from = Math.floor(Math.max(from, this.#video.currentTime)) + 1;
         await sleep(1000);
@@ -181,7 +245,7 @@ export class Player {
     const [{ segment, part }, { segments, parts, partsPerSegment, ended }] = [this.#next, this.playlist];
     const nextSegment = { segment: segment + 1, part: 0 };
     // A whole segment saves a round trip, but a player that is running dry can use its first part sooner.
-    const dry = !ended && this.#video.played.length > 0 && this.#buffered < LEAST_CUSHION_S && !this.#replay;
+    const dry = !ended && this.#video.played.length > 0 && this.#buffered < LEAST_CUSHION_S && !this.#rewound;
     if (segment < segments && part === 0 && !dry) return { file: `${segment}.m4s`, length: 1, after: nextSegment, listed: true };
     const listed = segment < segments || (segment === segments && part < parts);
     if (!listed && (ended || segment > segments || part > parts)) return undefined;
@@ -246,6 +310,15 @@ export class Player {
     }).catch(() => {}); // Too slow, then.
   }
 
+  /** The player itself never seeks backward. A viewer who does is left there, until they come back to the live end. */
+  #followSeek() {
+    if (!this.playlist || this.#native) return;
+    const step = this.#video.currentTime - this.#position;
+    if (step < -LEAST_SEEK_S) this.#rewound = true;
+    else if (step > LEAST_SEEK_S && this.#late < LEAST_SEEK_S) this.#rewound = false;
+    this.#loadFrom((this.#position = this.#video.currentTime));
+  }
+
   /** @param {number} at */
   #loadFrom(at) {
     const until = this.#bufferedUntil(at);
@@ -278,17 +351,29 @@ export class Player {
     return at;
   }
 
-  #stayLive() {
-    const video = this.#video;
-    if (this.#replay || !video.readyState || (video.paused && video.readyState > video.HAVE_METADATA)) return;
-    const { end, ended, partsPerSegment } = this.playlist;
-    if (ended) {
-      if (this.grewAt > 0) video.playbackRate = 1;
-      return;
-    }
+  /** The seconds by which the picture is behind where a live player should be. */
+  get #late() {
+    if (!this.playlist || this.#native) return 0;
+    const { end, partsPerSegment } = this.playlist;
     // The live end moves on between two playlists, until a part is overdue. The viewer's own clock may be wrong, and is not used.
     const live = end + (this.grewAt < 0 ? 0 : Math.min(now() - this.grewAt / 1000, 1 / partsPerSegment));
-    const late = live - this.#adapter.cushion - video.currentTime;
+    return live - this.#adapter.cushion - this.#video.currentTime;
+  }
+
+  #stayLive() {
+    const video = this.#video;
+    if (!this.playlist || this.#native || !video.readyState) return;
+    // A seek shows in the video before its event has come, and may even be over by then.
+    if (!video.seeking && video.currentTime > this.#position) this.#position = video.currentTime;
+    if (this.#rewound || this.playlist.ended) {
+      if (this.#paced) [video.playbackRate, this.#paced] = [1, false]; // From here on the speed is the viewer's.
+      return;
+    }
+    const late = this.#late;
+    const unheardRewind = video.currentTime < this.#position - LEAST_SEEK_S;
+    if (video.paused && video.played.length && late > LONGEST_HOLD_S) this.#rewound = true; // A viewer who has paused goes on from there.
+    if (unheardRewind || (video.paused && video.readyState > video.HAVE_METADATA)) return;
+    this.#paced = true;
     const catchingUp = now() - this.#jumpedAt < CATCH_UP_S;
     // A jump is let land before the next, or a viewer on a slow link would never see a picture.
     if (late > (catchingUp ? 1.5 : LONGEST_HOLD_S) && !video.seeking) {

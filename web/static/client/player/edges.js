@@ -1,5 +1,7 @@
 // Fetches a feed's files from whichever edge gives them. A file has the same name and bytes at every edge.
 
+import { Failure } from "../errors.js";
+
 // An edge holds a request for the next part for about 0.5 s. If it has not answered by HEDGE_MS, the next edge is asked
 // too. The first is not left, since it may only be waiting for a feed that stands still.
 const HEDGE_MS = 850;
@@ -10,7 +12,11 @@ const SILENCE_MS = 1500;
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
 /** The room does not exist, or its recording was deleted. */
-export class NoFeed extends Error {}
+export class NoFeed extends Failure {
+  constructor() {
+    super("not_found", "there is no such room, or its recording was deleted");
+  }
+}
 
 /**
  * Is told of a body's bytes as they come, and first of none, when its headers do.
@@ -20,16 +26,25 @@ export class NoFeed extends Error {}
 export class Edges {
   #origins;
   #room;
+  #stop;
   #inUse = 0;
   #failing = 0; // requests that every edge has failed twice
 
   /**
    * @param {string[]} origins In order of preference.
    * @param {string} room
+   * @param {AbortSignal} stop Ends every request.
    */
-  constructor(origins, room) {
+  constructor(origins, room, stop) {
+    if (origins.length === 0) throw new TypeError("give the URL of at least one edge");
     this.#origins = origins;
     this.#room = room;
+    this.#stop = stop;
+  }
+
+  /** Returns a file's URL, by default at the edge in use. @param {string} file */
+  url(file, edge = this.#inUse) {
+    return `${this.#origins[edge]}/live/${this.#room}/${file}`;
   }
 
   /** Whether no edge gives a file that is needed. They are still being asked. */
@@ -45,7 +60,7 @@ export class Edges {
    * @param {{signal?: AbortSignal, progress?: Progress}} [options]
    * @returns {Promise<T>}
    */
-  async get(file, use, { signal, progress } = {}) {
+  async get(file, use, { signal = this.#stop, progress } = {}) {
     const patience = 2 * this.#origins.length;
     let failures = 0;
     try {
@@ -53,14 +68,15 @@ export class Edges {
         const [asked, silent] = [this.#inUse, new AbortController()];
         let timer = setTimeout(() => silent.abort(), SILENCE_MS);
         try {
-          const response = await this.#ask(file, AbortSignal.any(signal ? [silent.signal, signal] : [silent.signal]));
+          const response = await this.#ask(file, AbortSignal.any([silent.signal, signal, this.#stop]));
           return use(await read(response, (received, total) => {
             clearTimeout(timer);
             timer = setTimeout(() => silent.abort(), SILENCE_MS);
             progress?.(received, total);
           }));
         } catch (error) {
-          signal?.throwIfAborted();
+          signal.throwIfAborted();
+          this.#stop.throwIfAborted();
           if (error instanceof NoFeed) throw error;
         } finally {
           clearTimeout(timer);
@@ -87,8 +103,7 @@ export class Edges {
       const attempt = async (/** @type {number} */ edge) => {
         const loser = new AbortController();
         pending.add(loser);
-        const url = `${this.#origins[edge]}/live/${this.#room}/${file}`;
-        const response = await fetch(url, { signal: AbortSignal.any([signal, loser.signal]) }).catch(() => undefined);
+        const response = await fetch(this.url(file, edge), { signal: AbortSignal.any([signal, loser.signal]) }).catch(() => undefined);
         clearTimeout(hedge);
         pending.delete(loser);
         if (response?.ok) {

@@ -1,0 +1,150 @@
+// What travels over the HTTP API, signaling and webhooks. `GET /openapi.json` describes each field.
+
+/** The speaker who opens a room as its host. */
+export const HOST = 1;
+
+/**
+ * @typedef {object} NewRoom
+ * @property {"real" | "synthetic"} [engine] Real, the default, mixes cameras and microphones. Synthetic is for load tests.
+ * @property {"standard" | "thin"} [profile]
+ * @property {number} [speakers] How many are expected, with the host. Capacity is held for them. The default is 4.
+ * @property {string} [site] The site nearest to the host.
+ * @property {string} [relay]
+ * @property {string} [mixer]
+ * @property {boolean} [whole_tracks] Saves all that each speaker sends on air in a track of their own.
+ * @property {boolean} [simulcast] Books the room for speakers who send simulcast, as a Speaker does.
+ * @property {boolean} [portrait]
+ * @property {Rung[]} [ladder] The video renditions, best first.
+ *
+ * @typedef {{width: number, height: number, frame_rate: number, bit_rate: number}} Rung
+ */
+
+/**
+ * @typedef {object} RoomSummary
+ * @property {string} id
+ * @property {string} [cell]
+ * @property {"real" | "synthetic"} engine
+ * @property {"standard" | "thin"} profile
+ * @property {string} [site]
+ * @property {string} relay
+ * @property {string} [standby]
+ * @property {string} mixer
+ * @property {number} speakers How many seats are taken.
+ * @property {boolean} [whole_tracks]
+ * @property {Rung[]} [ladder]
+ */
+
+/**
+ * @typedef {object} RoomAccess
+ * @property {Seats} state
+ * @property {string[]} feeds The live playlist at each edge.
+ * @property {string[]} watch The watch page at each edge.
+ * @property {string[]} control Each control node.
+ * @property {{urls: string[], username: string, credential: string}[] | null} ice_servers For a Speaker's configuration.
+ *
+ * @typedef {RoomSummary & Presence & RoomAccess} RoomDetail
+ * @typedef {RoomSummary & {host_token: string, audience_token: string}} OpenedRoom
+ */
+
+/**
+ * @typedef {"mic_on" | "mic_off" | "camera_on" | "screen_on" | "video_off"} DeviceOp
+ * @typedef {"join" | "leave" | "kick" | "mute" | "unmute" | "accept" | "spotlight" | "rename" | DeviceOp} ChangeOp
+ * @typedef {ChangeOp | "invite" | "ask" | "end" | "layout" | "message"} Op
+ * @typedef {{self?: boolean, host?: boolean, operator?: boolean}} Mutes Each side that keeps a speaker off the air.
+ * @typedef {{speaker?: number, name?: string}} Person
+ */
+
+/**
+ * @typedef {object} SeatEvent A change, in its place in the room's order.
+ * @property {number} version From 1, with no gaps.
+ * @property {Op} op
+ * @property {number} [speaker] Whom it is about.
+ * @property {number} by Who asked for it: 0 for a viewer, or the service itself.
+ * @property {boolean} [operator] The operator asked, and not the host.
+ * @property {number} seat The seat that changed, or -1.
+ * @property {string} [name]
+ * @property {Mutes} [mutes]
+ * @property {"disconnected" | "empty"} [reason] Set if a timeout made the change.
+ * @property {Layout} [layout]
+ *
+ * @typedef {SeatEvent & {speaker: number, token: string}} Invitation
+ */
+
+/**
+ * @typedef {object} SeatState A seat as the service has it. A free one has no speaker.
+ * @property {number} [speaker]
+ * @property {string} [name]
+ * @property {Mutes} [mutes]
+ * @property {boolean} [mic_off]
+ * @property {"screen" | "off"} [video]
+ */
+
+/**
+ * @typedef {object} Seats A room's whole state at one version.
+ * @property {number} version
+ * @property {SeatState[]} seats
+ * @property {number[]} [invited]
+ * @property {number[]} [silenced]
+ * @property {Person[]} [asking]
+ * @property {number} [spotlight]
+ * @property {Layout} [layout]
+ * @property {boolean} [ended]
+ */
+
+/**
+ * @typedef {object} Layout
+ * @property {"grid" | "spotlight" | "side_by_side" | "custom"} [kind]
+ * @property {(Rect & {speaker?: number, fit?: Fit})[]} [tiles]
+ * @property {Fit} [fit]
+ * @property {boolean} [hide_names]
+ * @property {boolean} [hide_talking]
+ * @property {{color?: string, image?: string}} [background]
+ * @property {{image?: string, place?: Rect}} [logo]
+ * @property {Record<number, string>} [avatars] An image's id for each speaker.
+ *
+ * @typedef {{x?: number, y?: number, width: number, height: number}} Rect In shares of the canvas.
+ * @typedef {"auto" | "fill" | "fit"} Fit
+ */
+
+/**
+ * @typedef {object} Signal One message of a room's signaling. Exactly one field is set.
+ * @property {Seats} [seats]
+ * @property {SeatEvent} [event]
+ * @property {Relays} [relays]
+ * @property {{speaker: number, late: boolean}} [notice]
+ * @property {Presence} [presence]
+ * @property {string} [token]
+ *
+ * @typedef {{node: string, run: number, epoch: number}} Post
+ * @typedef {{version: number, primary?: Post, standby?: Post, turn_ms?: number}} Relays
+ * @typedef {{disconnected: number[], codecs?: CodecChoice[], problems?: Problem[]}} Presence
+ * @typedef {{speaker: number, codec: "VP8" | "H264", unseen_by?: number[]}} CodecChoice
+ * @typedef {{speaker: number, media?: "audio" | "video", reason: string, message: string}} Problem Media that is not carried.
+ */
+
+/**
+ * @typedef {object} Delivery The body of a webhook: the next thing that has happened in one room.
+ * @property {RoomSummary} room
+ * @property {boolean} [opened] Set in a room's first delivery.
+ * @property {SeatEvent[]} [events]
+ * @property {Seats} [state] Stands for the events that the receiver has missed.
+ * @property {{segments: number, until?: string}} [recorded] In a room's last delivery, once its recording is final.
+ * @property {Problem[]} [problems]
+ */
+
+/**
+ * @typedef {object} Track A Matroska file of one speaker's own media.
+ * @property {string} name
+ * @property {number} speaker
+ * @property {"opus" | "PCMU"} [audio]
+ * @property {"H264" | "VP8"} [video]
+ * @property {number} from_s
+ * @property {number} to_s
+ * @property {number} bytes
+ * @property {{captured_at: string, length_s: number}} [skipped] Present if the feed lacks this file's time.
+ */
+
+/**
+ * @typedef {{id: string, live: boolean, until?: string, segments: number, bytes: number, cursor: string}} Recording
+ * @typedef {{unreachable?: {cell: string, reason: string}[]}} Gaps The cells that a list lacks.
+ */

@@ -1,0 +1,35 @@
+// Tokens, which the service signs. See Control for how to get one.
+
+import { Refusal } from "./errors.js";
+
+/**
+ * @typedef {object} Claims What a token says of its holder.
+ * @property {"operator" | "host" | "guest" | "audience"} role
+ * @property {string} [room] An operator's token has none.
+ * @property {number} speaker The holder's number in the room, or 0 for the audience.
+ * @property {string} [viewer] The application's id for one viewer.
+ * @property {Date} expires
+ */
+
+/**
+ * Returns what a token says. It does not check the signature, which only the service can, so grant nothing by it.
+ * @param {string} token @returns {Claims}
+ */
+export function readToken(token) {
+  try {
+    const { exp, ...claims } = JSON.parse(new TextDecoder().decode(fromBase64(token.split(".")[1])));
+    return { ...claims, expires: new Date(1000 * exp) };
+  } catch {
+    throw new Refusal("unauthorized", "the token is malformed");
+  }
+}
+
+/** Decodes base64, in either alphabet. @param {string} text */
+export function fromBase64(text) {
+  return Uint8Array.from(atob(text.replaceAll("-", "+").replaceAll("_", "/")), (byte) => byte.charCodeAt(0));
+}
+
+/** Returns 128 random bits as 32 hex digits. Unlike crypto.randomUUID, it also works on a page without HTTPS. */
+export function randomText() {
+  return Array.from(crypto.getRandomValues(new Uint8Array(16)), (byte) => byte.toString(16).padStart(2, "0")).join("");
+}
