@@ -13,7 +13,9 @@ import (
 )
 
 // roomPrefixes cover every key that belongs to a room. A rebuilt ledger has none of them.
-var roomPrefixes = []string{SeatsPrefix, PlacePrefix, HeadsPrefix, ExitsPrefix, annexPrefix, answersPrefix, refusalsPrefix, toldKey("")}
+var roomPrefixes = []string{
+	SeatsPrefix, PlacePrefix, HeadsPrefix, ExitsPrefix, RestreamsPrefix, annexPrefix, answersPrefix, refusalsPrefix, toldKey(""),
+}
 
 // unrecoveredPrefix has an empty key for each store that holds more than the ledger was rebuilt from.
 const unrecoveredPrefix = "unrecovered/"

@@ -204,6 +204,8 @@ type Amendment struct {
 	Decisions []Decision
 	// Departed are the guests and askers whom the room has ceased to know, unless by its end.
 	Departed []room.Speaker
+	// Restreams are written with the seats that list them.
+	Restreams RestreamChanges
 	// Reseated says that the seats have changed, and not only the answers.
 	Reseated bool
 	// Exits says that someone has gone off the air, or that the room has ended.
@@ -264,6 +266,7 @@ func (a *Amendment) txn() Txn {
 	if a.Reseated {
 		t.Then = append(t.Then, PutJSON(SeatsKey(a.ID), a.Seats))
 		t.Then = append(t.Then, logAir(a.ID, a.version, &a.Seats)...)
+		t.Then = append(t.Then, a.Restreams.steps(a.ID)...)
 	}
 	if a.Exits {
 		t.Then = append(t.Then, Put(ExitKey(a.ID), nil))
@@ -288,7 +291,9 @@ func Vacate(r Room, seats room.Seats) Txn {
 // Retire is the transaction that removes all of a room but its last answers and its
 // feed, which must have ended.
 func Retire(id room.ID, only ...Compare) Txn {
-	return Txn{If: only, Then: []Op{Delete(SeatsKey(id)), Delete(PlaceKey(id)), Delete(ExitKey(id)), Delete(toldKey(id))}}
+	return Txn{If: only, Then: []Op{
+		Delete(SeatsKey(id)), Delete(PlaceKey(id)), Delete(ExitKey(id)), Delete(toldKey(id)), deletePrefix(restreamsOf(id)),
+	}}
 }
 
 // TellFor is how long an ended room keeps its state while the webhook has not accepted its end.

@@ -61,6 +61,8 @@ type Change struct {
 	// Layout is what a SetLayout changes, and Message what a SendMessage sends. Other changes have neither.
 	Layout  *LayoutChange
 	Message string
+	// Restream is what a change of that name does.
+	Restream *RestreamChange
 	// Timeout is set if the cell itself makes the change. By is then Nobody.
 	Timeout Reason
 }
@@ -77,6 +79,9 @@ func (c Change) Digest() uint64 {
 	if c.Layout != nil {
 		layout, _ := json.Marshal(c.Layout) // It came from JSON.
 		text = append(text, layout...)
+	}
+	if c.Restream != nil {
+		text = fmt.Append(text, *c.Restream)
 	}
 	if c.Op == Ask {
 		c.User.ID = "" // Each user has keys of their own.
@@ -101,7 +106,7 @@ func (op Op) Names() bool { return op == Join || op == Ask || op == Rename }
 // An Event is a change that happened, at its place in the room's order.
 type Event struct {
 	Version  uint64  `json:"version" doc:"The change's place in the room's order, from 1, with no gaps."`
-	Op       Op      `json:"op" enum:"invite,join,leave,kick,mute,unmute,end,ask,accept,spotlight,rename,mic_on,mic_off,camera_on,screen_on,video_off,layout,message,ban,unban,promote,demote,hand_over,metadata"`
+	Op       Op      `json:"op" enum:"invite,join,leave,kick,mute,unmute,end,ask,accept,spotlight,rename,mic_on,mic_off,camera_on,screen_on,video_off,layout,message,restream,ban,unban,promote,demote,hand_over,metadata"`
 	Speaker  Speaker `json:"speaker,omitempty" doc:"Whom the change is about."`
 	By       Speaker `json:"by" doc:"Who asked for it. The operator acts as the host, and a viewer or the cell itself as 0."`
 	Seat     int     `json:"seat" doc:"The seat that changed, or -1 if none did."`

@@ -31,7 +31,7 @@ const (
 
 var ops = []Op{
 	Invite, Join, Leave, Kick, Mute, Unmute, Ask, Accept, Spotlight, End, MicOn, MicOff, CameraOn, ScreenOn, VideoOff, Rename,
-	SetLayout, SendMessage, BanUser, UnbanUser, Promote, Demote, HandOver, SetMetadata,
+	SetLayout, SendMessage, BanUser, UnbanUser, Promote, Demote, HandOver, SetMetadata, Restream,
 }
 
 func flagIf(set bool, flag byte) byte {
@@ -67,7 +67,7 @@ func (s Seats) Public() Seats {
 	s.upgradeMutes()
 	s.History, s.Exits, s.Witnesses, s.EndedAt, s.Asking = nil, Exits{}, nil, 0, slices.Clone(s.Asking)
 	s.Takeovers, s.VideoPauses, s.Messages = [MaxSeats]Takeover{}, nil, nil
-	s.Identities = Identities{}
+	s.Identities, s.Restreams = Identities{}, nil
 	clear(s.OnAirAt[:])
 	clear(s.VideoOffAt[:])
 	clear(s.VideoStopped[:])

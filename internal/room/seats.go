@@ -90,6 +90,8 @@ type Seats struct {
 	Layout Layout `json:"layout,omitzero" required:"false"`
 	// Messages are those that may not be in a saved part yet. Whoever writes a change drops the others.
 	Messages []Message `json:"messages,omitempty" hidden:"true"`
+	// Restreams are the versions that added the feed's RTMP destinations, oldest first.
+	Restreams []uint64 `json:"restreams,omitempty" hidden:"true"`
 
 	Host       Speaker     `json:"host,omitempty" doc:"Who is the host. Absent until the role is first handed over, and speaker 1 has it until then."`
 	HostUser   User        `json:"host_user,omitzero" required:"false"`
@@ -229,6 +231,8 @@ func (s *Seats) change(e *Event, c *Change) (err error) {
 		s.Spotlight = e.Speaker
 	case SetLayout:
 		err = s.setLayout(c.Layout)
+	case Restream:
+		err = s.changeRestreams(c.Restream)
 	case SendMessage:
 		err = s.addMessage(c.Message)
 	case Promote:
