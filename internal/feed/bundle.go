@@ -20,6 +20,13 @@ const (
 	Thumbnail
 	// Metadata is what the feed tells a page about the part's frames. Its ID is 0.
 	Metadata
+	// Vouch, in an addendum, is a relay's word of who was on air. Its ID is 0.
+	Vouch
+	// Undecided, in an addendum, is packets of which nothing shows yet whether they were on air. Nobody gets those.
+	// Its Note names it, and its ID stands for the vouches by which it was judged.
+	Undecided
+	// Rejudged has no bytes. It says that the Undecided track with its Note has been judged by the vouches that its ID stands for.
+	Rejudged
 )
 
 // A Track is one row of a Bundle.

@@ -24,7 +24,7 @@ var update = flag.Bool("update", false, "record the declarations as they are now
 var packages = []string{
 	"clock", "control/federation", "feed", "heartbeat", "ledger", "ledger/member", "mesh", "mixer/align", "mixer/publish",
 	"node", "presence", "relay/packetlog", "room", "store/bucket", "store/catalog", "store/disk", "store/pack", "tariff", "token", "trunk",
-	"mixer/leftover", "track", "media",
+	"mixer/leftover", "track", "media", "store",
 }
 
 var (

@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -19,7 +18,6 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/catalog"
 	"kiteline.dev/kiteline/internal/store/pack"
-	"kiteline.dev/kiteline/internal/track"
 )
 
 // An intake saves the logs that relays hand in, as addenda to their rooms' recordings.
@@ -41,37 +39,115 @@ func newIntake(kv ledger.KV, d duties, log *slog.Logger, metrics prometheus.Regi
 		kv: kv, catalog: d.catalog, read: d.bucket.Read, write: d.bucket.Write, log: log,
 		turn: semaphore.NewWeighted(1), next: feed.PackID{Writer: rand.Uint64()},
 		bytes: promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
-			Name: "kiteline_store_addenda_bytes_total", Help: "Late media that relays handed in, by whether it was on air.",
+			Name: "kiteline_store_addenda_bytes_total", Help: "Late media that relays handed in, by whether it was shown to be on air.",
 		}, []string{"on_air"}),
 	}
 }
 
-// save returns nil once all that was on air in the logs is durable and committed.
+// save returns nil once all that was on air in the logs, or may have been, is durable and committed.
 func (in *intake) save(ctx context.Context, logs []addendum.Log) error {
 	if err := in.turn.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer in.turn.Release(1)
 
-	annexes := make([]ledger.Annex, len(logs))
+	drafts := make([]*draft, len(logs))
 	err := inParallel(len(logs), func(i int) (err error) {
-		annexes[i], err = in.annex(ctx, logs[i].Room)
+		drafts[i], err = in.draft(ctx, &logs[i])
 		return err
 	})
 	if err != nil {
 		return err
 	}
+	for i, d := range drafts {
+		if undecided := d.judge(logs[i].Runs); len(undecided) > 0 {
+			in.log.Warn("late media stays out of the tracks until a relay shows that it was on air", "room", d.Room)
+			d.hold(undecided)
+		}
+	}
+	if err := in.commit(ctx, drafts...); err != nil {
+		return err
+	}
+	for i, d := range drafts {
+		in.bytes.WithLabelValues("false").Add(float64(d.leftOut))
+		if len(d.vouches) > 0 {
+			if err := in.rejudge(ctx, &logs[i]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// rejudge judges what is undecided in a log's room by all the vouches that the room has now. Each step is
+// committed by itself, so a relay that tries its upload again gets further.
+func (in *intake) rejudge(ctx context.Context, log *addendum.Log) error {
+	for {
+		d, err := in.draft(ctx, log)
+		if err != nil {
+			return err
+		}
+		stale, found := d.stale()
+		if !found {
+			return nil
+		}
+		var runs []undecidedRun
+		if err := in.readJSON(ctx, stale.Ref, &runs); err != nil {
+			return fmt.Errorf("read the undecided media of room %s: %w", log.Room, err)
+		}
+		d.rejudge(stale, runs)
+		if err := in.commit(ctx, d); err != nil {
+			return err
+		}
+	}
+}
+
+// draft begins an addendum to a log's room, with all that says who was on air there.
+func (in *intake) draft(ctx context.Context, log *addendum.Log) (*draft, error) {
+	annex, err := in.annex(ctx, log.Room)
+	d := &draft{Annex: annex}
+	if err != nil || !d.needsVouches(log) {
+		return d, err
+	}
+	tables := make([]feed.Bundle, len(annex.Head.Addenda))
+	err = inParallel(len(tables), func(i int) (err error) {
+		tables[i], err = feed.Tracks(annex.Head.Addenda[i], func(ref feed.Ref) ([]byte, error) { return in.read(ctx, ref) })
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("read the addenda of room %s: %w", log.Room, err)
+	}
+	d.earlier = slices.Concat(tables...)
+	for _, t := range d.earlier {
+		if t.Kind == feed.Vouch {
+			var air room.AirLog
+			if err := in.readJSON(ctx, t.Ref, &air); err != nil {
+				return nil, fmt.Errorf("read what a relay vouched for in room %s: %w", log.Room, err)
+			}
+			d.trust(air, t.Ref.CRC)
+		}
+	}
+	d.addVouch(log.Vouched)
+	return d, nil
+}
+
+func (in *intake) readJSON(ctx context.Context, ref feed.Ref, value any) error {
+	text, err := in.read(ctx, ref)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, value)
+}
+
+// commit saves the drafts in one pack. It fails if a retired room has had another addendum since its draft began.
+func (in *intake) commit(ctx context.Context, drafts ...*draft) error {
 	b := pack.NewBuilder(in.next)
 	var addenda []ledger.Addendum
-	for i, log := range logs {
-		var table feed.Bundle
-		var data []byte
-		for _, chunk := range in.onAir(log, &annexes[i]) {
-			data = chunk.AddTo(&table, data)
-		}
-		if len(table) > 0 {
-			ref := b.AddBundle(pack.Label{Room: log.Room, Part: pack.Late}, table, data)
-			addenda = append(addenda, ledger.Addendum{Annex: annexes[i], Ref: ref})
+	for _, d := range drafts {
+		in.bytes.WithLabelValues("true").Add(float64(d.kept))
+		if len(d.table) > 0 {
+			ref := b.AddBundle(pack.Label{Room: d.Room, Part: pack.Late}, d.table, d.data)
+			addenda = append(addenda, ledger.Addendum{Annex: d.Annex, Ref: ref})
 		}
 	}
 	if len(addenda) == 0 {
@@ -101,63 +177,11 @@ func (in *intake) annex(ctx context.Context, id room.ID) (ledger.Annex, error) {
 	case a.Seats != nil:
 		a.AirLog.AddPresent(*a.Seats)
 	case a.Head.AirLog != feed.Ref{}:
-		text, err := in.read(ctx, a.Head.AirLog)
-		if err = errors.Join(err, json.Unmarshal(text, &a.AirLog)); err != nil {
+		if err := in.readJSON(ctx, a.Head.AirLog, &a.AirLog); err != nil {
 			return ledger.Annex{}, fmt.Errorf("read the air log of room %s: %w", id, err)
 		}
 	}
 	return a, nil
-}
-
-// A proof is the end of one on-air interval, and the log that has it.
-type proof struct {
-	*room.AirLog
-	exit *room.Exit
-}
-
-// proofOf returns what a log has of a run's interval. The exit is nil if it has nothing.
-func proofOf(run *addendum.Run, air *room.AirLog) proof {
-	if i := slices.IndexFunc(air.Exits, func(x room.Exit) bool { return x.Speaker == run.Speaker && run.Stream.Within(x.Since) }); i >= 0 {
-		return proof{air, &air.Exits[i]}
-	}
-	return proof{}
-}
-
-// proofs returns those that show a run to have been on air.
-//
-// Only an exit that control has written has a cutoff. Where a recovery has left the room's log without that exit, the relay's word counts
-// too. That is no more than it has read in the ledger, so it holds whatever the relay missed afterwards, and no upload depends on another.
-func proofs(run *addendum.Run, a *ledger.Annex, vouched *room.AirLog) []proof {
-	found := []proof{proofOf(run, &a.AirLog)}
-	if x := found[0].exit; a.Room != "" && a.Seats == nil && (x == nil || x.Cutoff == room.Cutoff{}) {
-		found = append(found, proofOf(run, vouched))
-	}
-	return slices.DeleteFunc(found, func(p proof) bool {
-		return p.exit == nil || !p.exit.OnAir(run.Arrived) && !p.exit.Cutoff.Covers(run.Source, run.Arrived)
-	})
-}
-
-// onAir returns the packets that are shown to have been on air.
-func (in *intake) onAir(log addendum.Log, a *ledger.Annex) []track.Chunk {
-	if a.Room != "" && a.AirLog.Empty() && log.Vouched.Empty() {
-		in.log.Warn("late media is not saved, because nothing says any more who was on air in its room", "room", a.Room)
-	}
-	var tracks track.Builder
-	var kept, dropped int
-	for _, run := range log.Runs {
-		shown := proofs(&run, a, &log.Vouched)
-		for p := range run.Packets() {
-			if slices.ContainsFunc(shown, func(by proof) bool { return !p.Video || by.VideoOn(by.exit, p.Capture) }) {
-				tracks.Add(run.Speaker, run.Stream, &p)
-				kept += len(p.Payload)
-			} else {
-				dropped += len(p.Payload)
-			}
-		}
-	}
-	in.bytes.WithLabelValues("true").Add(float64(kept))
-	in.bytes.WithLabelValues("false").Add(float64(dropped))
-	return tracks.Finish()
 }
 
 // foldAnnexes puts the annexes of retired rooms into their heads, and their air logs into b.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net/http/httptest"
 	"testing"
@@ -90,16 +91,19 @@ func (s *show) handInWith(vouched room.AirLog, runs ...addendum.Run) error {
 	return addendum.Upload(s.t.Context(), s.server.Client(), s.server.Listener.Addr().String(), logs)
 }
 
-func (s *show) wantSaved(want string) {
-	s.t.Helper()
+// saved returns the payloads that the addenda have added to the speakers' tracks.
+func (s *show) saved() (got string) {
 	annex, err := s.intake.annex(s.t.Context(), showID)
 	s.must(err)
 	read := func(ref feed.Ref) ([]byte, error) { return s.client.Read(s.t.Context(), ref) }
-	var got string
 	for _, ref := range append(annex.Addenda, annex.Head.Addenda...) {
 		table, err := feed.Tracks(ref, read)
 		s.must(err)
-		data, err := read(table[0].Ref)
+		chunk, found := table.Find(feed.SpeakerMedia, uint32(guest))
+		if !found {
+			continue
+		}
+		data, err := read(chunk)
 		s.must(err)
 		packets, err := track.Decode(data)
 		s.must(err)
@@ -107,7 +111,12 @@ func (s *show) wantSaved(want string) {
 			got += string(p.Payload)
 		}
 	}
-	if got != want {
+	return got
+}
+
+func (s *show) wantSaved(want string) {
+	s.t.Helper()
+	if got := s.saved(); got != want {
 		s.t.Errorf("the addenda hold %q, want %q", got, want)
 	}
 }
@@ -252,25 +261,76 @@ func TestARelayThatMissedAnExitVouchesOnlyUntilItsCut(t *testing.T) {
 	}
 }
 
-// The stores are away from second 30. One relay is cut off at 35, and the other, which hands in first, follows the ledger until 50.
+// The stores are away from second 30. One relay is cut off at 35, and takes the guest's packets until long after the kick at 45.
+// A second is cut off at 40, and a third follows the ledger until 50.
 func TestSpeechThatAnotherRelayVouchesForOutlastsARecovery(t *testing.T) {
-	bug := knownbug.Expect(t, "A recovery drops what only a cut-off relay holds of an outage")
+	orders := map[string][]int{"abmBnBC": {0, 1, 2}, "abnBCmBC": {0, 2, 1}, "mabBnC": {1, 0, 2}, "nmabBC": {2, 1, 0}, "ab": {0}}
+	for want, order := range orders {
+		s := newShow(t)
+		joined := s.change(room.Join, guest, 1)
+		saved, vouched := s.savedUntil(30), []room.AirLog{s.read(35), s.read(40)}
+		s.change(room.VideoOff, guest, 43)
+		s.change(room.Kick, room.Host, 45)
+		vouched = append(vouched, s.read(50))
+		runs := [][]addendum.Run{
+			{sent('a', joined, 33), sent('b', joined, 34), sent('B', joined, 36), sent('C', joined, 42), sent('X', joined, 44), sent('x', joined, 46)},
+			{sent('m', joined, 39)},
+			{sent('n', joined, 44)},
+		}
+		s.recoverWith(saved)
+		for _, relay := range order {
+			s.must(s.handInWith(vouched[relay], runs[relay]...))
+			s.must(s.archivist(s.kv).archive(t.Context()))
+		}
+		s.wantSaved(want)
+	}
+}
+
+func TestAnUploadIsNotAnsweredBeforeAllThatItProvesIsSaved(t *testing.T) {
 	s := newShow(t)
 	joined := s.change(room.Join, guest, 1)
 	saved, cutOff, following := s.savedUntil(30), s.read(35), s.read(50)
 	s.recoverWith(saved)
-	addenda := func(vouched room.AirLog, run addendum.Run) int {
-		s.must(s.handInWith(vouched, run))
-		annex, err := s.intake.annex(t.Context(), showID)
-		s.must(err)
-		return len(annex.Addenda) + len(annex.Head.Addenda)
+	for _, run := range []addendum.Run{sent('a', joined, 36), sent('a', joined, 36), sent('b', joined, 37)} {
+		s.must(s.handInWith(cutOff, run))
 	}
-	first := addenda(following, sent('b', joined, 39))
-	if first == 0 {
-		t.Fatal("what a relay vouches for itself is not saved")
+	writes := 0
+	s.intake.write = func(ctx context.Context, p pack.Pack) error {
+		if writes++; writes == 3 {
+			return errors.New("the stores are away")
+		}
+		return s.client.Write(ctx, p)
 	}
-	if addenda(cutOff, sent('a', joined, 36)) == first {
-		bug.Errorf("the upload was answered, and nothing of it is saved")
+	if s.handInWith(following, sent('c', joined, 40)) == nil {
+		t.Error("the upload was answered, though a write failed")
+	}
+	s.wantSaved("ca")
+	s.must(s.handInWith(following, sent('c', joined, 40)))
+	s.wantSaved("cacb")
+}
+
+// Each of two stores takes one relay's upload, and neither has read the other's.
+func TestUploadsThatCrossDoNotMissEachOther(t *testing.T) {
+	for overtaken := range 2 {
+		s := newShow(t)
+		joined := s.change(room.Join, guest, 1)
+		saved := s.savedUntil(30)
+		logs := []addendum.Log{
+			{Room: showID, Runs: []addendum.Run{sent('a', joined, 36)}, Vouched: s.read(35)},
+			{Room: showID, Runs: []addendum.Run{sent('b', joined, 40)}, Vouched: s.read(50)},
+		}
+		s.recoverWith(saved)
+		other := newIntake(s.kv, duties{bucket: s.client, catalog: s.intake.catalog}, s.intake.log, nil)
+		s.intake.write = func(ctx context.Context, p pack.Pack) error {
+			s.intake.write = s.client.Write
+			s.must(other.save(ctx, logs[1-overtaken:][:1]))
+			return s.client.Write(ctx, p)
+		}
+		if s.intake.save(t.Context(), logs[overtaken:][:1]) == nil {
+			t.Error("the upload that was overtaken is committed")
+		}
+		s.must(s.intake.save(t.Context(), logs[overtaken:][:1]))
+		s.wantSaved("ba")
 	}
 }
 
@@ -298,8 +358,7 @@ func TestSpeechThatNobodyCanVouchForOutlastsTheLedger(t *testing.T) {
 	vouched := s.read(30)
 	s.recover(30)
 	s.must(s.handInWith(vouched, sent('a', joined, 31)))
-	annex, err := s.intake.annex(t.Context(), showID)
-	if s.must(err); len(annex.Head.Addenda) == 0 {
+	if s.saved() == "" {
 		bug.Errorf("the upload was answered, and nothing of it is saved")
 	}
 }

@@ -1,0 +1,161 @@
+package store
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"slices"
+
+	"kiteline.dev/kiteline/internal/addendum"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/track"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// A draft is an addendum in the making. It takes only those packets into the speakers' tracks that are shown to have been on air.
+//
+// The room's own air log shows that, unless a recovery has cut it short. Then the relays' vouches count too. Each is
+// no more than its relay has read in the ledger, so it is true of any relay's packets. Relays hand in in any order, and some
+// never do. So none waits for another: the addenda keep the vouches, and the packets that a later one may yet prove.
+type draft struct {
+	ledger.Annex
+	earlier feed.Bundle // the tracks of the room's addenda, if it needs vouches
+	vouches []room.AirLog
+	sum     uint32 // of the vouches' checksums, which stands for the set of them
+
+	table         feed.Bundle
+	data          []byte
+	kept, leftOut int // bytes of payload
+}
+
+// An undecidedRun is an element of the JSON in a [feed.Undecided] track.
+type undecidedRun struct {
+	Speaker room.Speaker `json:"speaker"`
+	Stream  trunk.Stream `json:"stream"`
+	Source  uint64       `json:"source"`
+	Arrived clock.Time   `json:"arrived"`
+	Records []byte       `json:"records"`
+}
+
+// A proof is the end of one on-air interval, and the log that has it.
+type proof struct {
+	*room.AirLog
+	exit *room.Exit
+}
+
+// final reports whether control wrote the exit. Any other only says how far its log reaches.
+func (p proof) final() bool { return p.exit.Cutoff != room.Cutoff{} }
+
+// proofsIn returns what each of some logs has of the interval of a speaker's stream.
+func proofsIn(logs []room.AirLog, who room.Speaker, stream trunk.Stream) (found []proof) {
+	for i := range logs {
+		exits := logs[i].Exits
+		if j := slices.IndexFunc(exits, func(x room.Exit) bool { return x.Speaker == who && stream.Within(x.Since) }); j >= 0 {
+			found = append(found, proof{&logs[i], &exits[j]})
+		}
+	}
+	return found
+}
+
+// ownProofs returns what the room's own log has of an interval, and whether that is all there is to know.
+func (d *draft) ownProofs(who room.Speaker, stream trunk.Stream) (found []proof, whole bool) {
+	found = proofsIn([]room.AirLog{d.AirLog}, who, stream)
+	return found, d.Room == "" || d.Seats != nil || slices.ContainsFunc(found, proof.final)
+}
+
+// needsVouches reports whether a relay's log concerns an interval whose end the room's own lacks.
+func (d *draft) needsVouches(log *addendum.Log) bool {
+	lacks := func(who room.Speaker, stream trunk.Stream) bool {
+		_, whole := d.ownProofs(who, stream)
+		return !whole
+	}
+	return slices.ContainsFunc(log.Runs, func(run addendum.Run) bool { return lacks(run.Speaker, run.Stream) }) ||
+		slices.ContainsFunc(log.Vouched.Exits, func(x room.Exit) bool { return lacks(x.Speaker, trunk.NewStream(x.Since, 0)) })
+}
+
+func (d *draft) trust(air room.AirLog, checksum uint32) {
+	d.vouches = append(d.vouches, air)
+	d.sum += checksum
+}
+
+func (d *draft) add(kind feed.TrackKind, id uint32, note string, data []byte) {
+	d.table.Add(kind, id, note, data)
+	d.data = append(d.data, data...)
+}
+
+// addOnce adds a track, named by its content, unless an earlier addendum has it.
+func (d *draft) addOnce(kind feed.TrackKind, id uint32, data []byte) (added bool) {
+	hash := sha256.Sum256(data)
+	name := string(hash[:16])
+	if slices.ContainsFunc(d.earlier, func(t feed.Track) bool { return t.Kind == kind && t.Note == name }) {
+		return false
+	}
+	d.add(kind, id, name, data)
+	return true
+}
+
+func (d *draft) addVouch(air room.AirLog) {
+	text, _ := json.Marshal(air) // It has no type that can fail.
+	if !air.Empty() && d.addOnce(feed.Vouch, 0, text) {
+		d.trust(air, feed.Checksum(text))
+	}
+}
+
+// judge adds the packets that were on air to the speakers' tracks. It returns the runs that only another vouch could decide.
+func (d *draft) judge(runs []addendum.Run) (undecided []undecidedRun) {
+	var tracks track.Builder
+	for _, run := range runs {
+		proofs, whole := d.ownProofs(run.Speaker, run.Stream)
+		if !whole {
+			proofs = append(proofs, proofsIn(d.vouches, run.Speaker, run.Stream)...)
+			whole = slices.ContainsFunc(proofs, proof.final)
+		}
+		proofs = slices.DeleteFunc(proofs, func(p proof) bool {
+			return !p.exit.OnAir(run.Arrived) && !p.exit.Cutoff.Covers(run.Source, run.Arrived)
+		})
+		if len(proofs) == 0 && !whole {
+			undecided = append(undecided, undecidedRun{run.Speaker, run.Stream, run.Source, run.Arrived, run.Records})
+		}
+		for p := range run.Packets() {
+			if slices.ContainsFunc(proofs, func(by proof) bool { return !p.Video || by.VideoOn(by.exit, p.Capture) }) {
+				tracks.Add(run.Speaker, run.Stream, &p)
+				d.kept += len(p.Payload)
+			} else {
+				d.leftOut += len(p.Payload)
+			}
+		}
+	}
+	for _, chunk := range tracks.Finish() {
+		d.data = chunk.AddTo(&d.table, d.data)
+	}
+	return undecided
+}
+
+// hold keeps runs for the next vouch.
+func (d *draft) hold(runs []undecidedRun) {
+	text, _ := json.Marshal(runs) // It has no type that can fail.
+	d.addOnce(feed.Undecided, d.sum, text)
+}
+
+// stale returns an undecided track that has not been judged by all of the vouches.
+func (d *draft) stale() (_ feed.Track, found bool) {
+	for _, t := range d.earlier {
+		judges := func(by feed.Track) bool { return by.Note == t.Note && by.ID == d.sum }
+		if t.Kind == feed.Undecided && !slices.ContainsFunc(d.earlier, judges) {
+			return t, true
+		}
+	}
+	return feed.Track{}, false
+}
+
+// rejudge judges the runs of a stale track. What is still undecided stays there.
+func (d *draft) rejudge(stale feed.Track, held []undecidedRun) {
+	runs := make([]addendum.Run, len(held))
+	for i, r := range held {
+		runs[i] = addendum.Run{Run: trunk.Run{Speaker: r.Speaker, Stream: r.Stream, Source: r.Source, Records: r.Records}, Arrived: r.Arrived}
+	}
+	d.judge(runs)
+	d.add(feed.Rejudged, d.sum, stale.Note, nil)
+}
