@@ -31,6 +31,9 @@ type NewRoom struct {
 	Simulcast bool        `json:"simulcast,omitempty" doc:"Book the room for speakers who send simulcast, as our client does. It then holds less of a mixer. Others may still join, and get what the mixer can spare."`
 	Portrait  bool        `json:"portrait,omitempty" doc:"Make a real room's picture upright, for phones: the default ladder is then 720x1280 and 360x640."`
 	Ladder    feed.Ladder `json:"ladder,omitempty" maxItems:"4" doc:"The video renditions of a real room, best first, all of one shape and at most 1080p. The default is 1280x720 at 2 Mbit/s and 640x360 at 360 kbit/s, both at 30 frames/s. A rendition with only audio is always added."`
+
+	Host     room.User `json:"host,omitzero" required:"false" doc:"Who the host is to the application."`
+	Metadata string    `json:"metadata,omitempty" doc:"The application's own text about the room, of at most 4,096 bytes."`
 }
 
 // Room is a live room, and the nodes that carry it.
@@ -48,6 +51,8 @@ type Room struct {
 	WholeTracks bool `json:"whole_tracks,omitempty" doc:"All that each speaker sends on air is saved."`
 
 	Ladder feed.Ladder `json:"ladder,omitempty" doc:"The video renditions of a real room, best first."`
+
+	Metadata string `json:"metadata,omitempty" doc:"The application's own text. A list of rooms leaves it out."`
 }
 
 // CreatedRoom is a new room. Its seats are empty: the host joins like anyone else.
@@ -90,8 +95,9 @@ type Invitation struct {
 
 // SeatChange asks for a change of one speaker's seat.
 type SeatChange struct {
-	Op      room.Op      `json:"op" enum:"join,leave,kick,mute,unmute,accept,spotlight,rename,mic_on,mic_off,camera_on,screen_on,video_off" doc:"With the last five, a speaker tells the room of their own devices."`
+	Op      room.Op      `json:"op" enum:"join,leave,kick,mute,unmute,accept,spotlight,ban,unban,promote,demote,hand_over,rename,mic_on,mic_off,camera_on,screen_on,video_off" doc:"With the last five, a speaker tells the room of their own devices."`
 	Speaker room.Speaker `json:"speaker,omitempty" doc:"Whom the change is about. The default is whoever asks, and for a spotlight nobody, which shows the grid."`
+	User    string       `json:"user,omitempty" maxLength:"128" doc:"A user's id, in place of speaker, with ban, unban or demote."`
 	Name    string       `json:"name,omitempty" maxLength:"40" doc:"What to call the speaker, with join or rename."`
 	Stopped bool         `json:"stopped,omitempty" doc:"With video_off: this client sends no video while it is off. Any that comes later is then shown, also if its camera_on is held up."`
 	Client  string       `json:"client,omitempty" maxLength:"64" doc:"As in an offer. Once another client has joined with the same token, this one's leave is refused as not_seated, and its changes of devices as seated."`
@@ -99,14 +105,15 @@ type SeatChange struct {
 
 // SeatRequest is a viewer's request for a seat.
 type SeatRequest struct {
-	Name   string `json:"name" minLength:"1" maxLength:"40" doc:"What the host should call the viewer."`
+	Name   string `json:"name,omitempty" maxLength:"40" doc:"What the host should call the viewer. It is needed unless their token has a name, which is then used instead."`
 	Secret string `json:"secret,omitempty" minLength:"16" maxLength:"128" doc:"Random text that only this viewer knows. All viewers share the audience's token, so with that token an Idempotency-Key counts only together with a secret. Without one, each request is a new ask."`
 }
 
 // TokenRequest asks for a fresh token for someone whom a room knows already.
 type TokenRequest struct {
-	Speaker room.Speaker `json:"speaker" doc:"1 is the host, and 0 the audience."`
-	Viewer  string       `json:"viewer,omitempty" maxLength:"128" doc:"With speaker 0: the application's own id for one viewer. That viewer gets a rate limit, idempotency keys and one place among the asks, none of which another viewer can take."`
+	Speaker room.Speaker `json:"speaker,omitempty" doc:"The default, 0, is the audience. A speaker's token names the user that they are."`
+	User    room.User    `json:"user,omitzero" required:"false" doc:"With speaker 0: one viewer. They get a rate limit, idempotency keys and one place among the asks, none of which another viewer can take."`
+	Viewer  string       `json:"viewer,omitempty" maxLength:"128" doc:"Short for a user who has only this id."`
 }
 
 // Token is a bearer token.

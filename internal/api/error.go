@@ -21,6 +21,7 @@ const (
 	Live         Code = "live"         // a recording can be deleted a moment after its room has ended
 	Full         Code = "full"         // room.ErrFull, ErrQueueFull or ErrInvitations
 	NotInvited   Code = "not_invited"  // room.ErrNotInvited
+	Banned       Code = "banned"       // room.ErrBanned
 	Seated       Code = "seated"       // room.ErrSeated
 	NotSeated    Code = "not_seated"   // room.ErrNotSeated or ErrNotAsking, or a WHIP session that was replaced
 	Moved        Code = "moved"        // the relay does not carry the room; signaling says which do
@@ -37,7 +38,7 @@ func (c Code) Status() int {
 		return http.StatusBadRequest
 	case Unauthorized:
 		return http.StatusUnauthorized
-	case Forbidden, NotInvited:
+	case Forbidden, NotInvited, Banned:
 		return http.StatusForbidden
 	case NotFound:
 		return http.StatusNotFound
@@ -57,7 +58,7 @@ func (c Code) Status() int {
 // Error is the body of every refusal.
 type Error struct {
 	Status int    `json:"status"`
-	Code   Code   `json:"code" enum:"bad_request,unauthorized,forbidden,not_found,key_reused,ended,live,full,not_invited,seated,not_seated,moved,unsafe,at_capacity,rate_limited,unavailable"`
+	Code   Code   `json:"code" enum:"bad_request,unauthorized,forbidden,not_found,key_reused,ended,live,full,not_invited,banned,seated,not_seated,moved,unsafe,at_capacity,rate_limited,unavailable"`
 	Reason string `json:"reason" doc:"What was refused, and what to do about it."`
 	// Instead is for a caller to whom one id or key is as good as another.
 	Instead string `json:"instead,omitempty" doc:"With unavailable, if an opening needs a cell that does not answer: a cell to ask, with ?cell=NAME, for a new id or under a new key."`

@@ -26,6 +26,9 @@ const (
 	silence = 2500 * time.Millisecond
 )
 
+// MaxSignal bounds the size of one signal. The largest is the state of a full room in which all text is as long as it may be, and escaped.
+const MaxSignal = 512 << 10
+
 // BusyPing begins the ping of a node that is short of CPU. The number that
 // follows is how many times PingInterval its next ping may take.
 const BusyPing = ":busy "
@@ -149,7 +152,8 @@ func (f *follower) listen(parent context.Context) (heard bool, err error) {
 	}
 	f.late = nil
 
-	for lines := bufio.NewScanner(stream.answer); lines.Scan(); {
+	lines := bufio.NewScanner(stream.answer)
+	for lines.Buffer(nil, MaxSignal); lines.Scan(); {
 		line, limit := lines.Bytes(), silence
 		if heard = true; len(line) == 0 {
 			continue

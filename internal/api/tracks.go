@@ -15,6 +15,7 @@ import (
 type Track struct {
 	Name    string       `json:"name" doc:"The file is at /v1/rooms/{room}/tracks/{name}."`
 	Speaker room.Speaker `json:"speaker" doc:"One who changed codecs has a second file."`
+	User    room.User    `json:"user,omitzero" required:"false" doc:"Who the speaker is to the application."`
 	Audio   string       `json:"audio,omitempty" enum:"opus,PCMU" doc:"Absent if none of their audio is in the file."`
 	Video   string       `json:"video,omitempty" enum:"H264,VP8" doc:"Absent if none of their video is in the file."`
 	From    float64      `json:"from_s" doc:"The time of its first frame, in seconds from the start of the feed."`

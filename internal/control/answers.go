@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -29,6 +30,7 @@ func (r *Request) question() ledger.Question {
 const (
 	operatorClass  = "operator"
 	hostClass      = "host"
+	moderatorClass = "moderator"
 	seatedClass    = "seated"
 	invitedClass   = "invited"
 	askerClass     = "asker"
@@ -43,6 +45,7 @@ var budgets = map[string]struct {
 }{
 	operatorClass:  {384, 384, ledger.Hosts},
 	hostClass:      {384, 384, ledger.Hosts},
+	moderatorClass: {192, 768, ledger.Guests},
 	seatedClass:    {64, 64 * room.Slots, ledger.Guests},
 	invitedClass:   {64, 384, ledger.Guests},
 	askerClass:     {8, 8 * room.MaxAsking, ledger.Viewers},
@@ -51,17 +54,36 @@ var budgets = map[string]struct {
 }
 
 // A room forgets no answer of a host or a guest, so those have quotas for its whole life too. The host and the operator have one each.
-// Guests are also bounded together, since the host can invite any number of them.
+// Guests are also bounded together, since the host can invite any number of them. So are the moderators, and so are all hosts but the first.
 const (
 	hostQuota   = 8 * ledger.AnswersKept
 	guestQuota  = 2 * ledger.AnswersKept
 	guestsQuota = 4 * guestQuota
 )
 
-// withinQuota reports whether a caller on that side may have one more answer. Once they may not, they never may again.
-func (u *update) withinQuota(c ledger.Caller, side ledger.Side) bool {
-	if side == ledger.Guests {
-		return u.Accounts[c].Total < guestQuota && u.Tally.Sides[side].Count < guestsQuota
+// sideOf returns the side that keeps a caller's answers. It stays the same when the host's role is handed over.
+func sideOf(c ledger.Caller, class string) ledger.Side {
+	switch {
+	case budgets[class].side == ledger.Viewers:
+		return ledger.Viewers
+	case c.By > room.Host:
+		return ledger.Guests
+	}
+	return ledger.Hosts
+}
+
+// raised reports whether an answer goes to someone who came as a guest, and is now a moderator or the host.
+func raised(class string, side ledger.Side) bool {
+	return side == ledger.Guests && (class == hostClass || class == moderatorClass)
+}
+
+// withinQuota reports whether a caller of that class may have one more answer. Once they may not, they never may again in that class.
+func (u *update) withinQuota(c ledger.Caller, class string, side ledger.Side) bool {
+	switch t := &u.Tally; {
+	case raised(class, side):
+		return t.Raised[class] < hostQuota
+	case side == ledger.Guests:
+		return u.Accounts[c].Total < guestQuota && t.Sides[side].Count-t.Raised[hostClass]-t.Raised[moderatorClass] < guestsQuota
 	}
 	return side == ledger.Viewers || u.Accounts[c].Total < hostQuota
 }
@@ -69,9 +91,10 @@ func (u *update) withinQuota(c ledger.Caller, side ledger.Side) bool {
 // afford returns the side that keeps a change's answer, or refuses one too many. withdraws says that it succeeds, and is exempt from the budgets.
 // Such a refusal is not recorded, so it must either hold for good or leave the key open.
 func (u *update) afford(c ledger.Caller, class string, change room.Change, withdraws bool) (ledger.Side, *api.Error) {
-	side := budgets[class].side
-	switch within := u.withinQuota(c, side); {
-	case withdraws && !within && change.Op != room.End && !u.Seats.Admits(change.Speaker):
+	side := sideOf(c, class)
+	declines := (change.Op == room.Kick || change.Op == room.Leave) && !u.Seats.Admits(change.Speaker)
+	switch within := u.withinQuota(c, class, side); {
+	case withdraws && !within && declines:
 		// No quota bounds the asks, so this decline is kept only as long as they are. Its asker is gone for good, so no later copy can succeed.
 		side = ledger.Viewers
 	case withdraws:
@@ -87,8 +110,10 @@ func (u *update) classOf(r *Request) string {
 	switch by := r.Change.By; {
 	case r.Caller.Role == token.Operator:
 		return operatorClass
-	case r.Caller.Role == token.Host || by == room.Host:
+	case by == u.Seats.HostNow():
 		return hostClass
+	case u.Seats.Moderates(by):
+		return moderatorClass
 	case u.Seats.Find(by) >= 0:
 		return seatedClass
 	case u.Seats.Admits(by):
@@ -114,31 +139,37 @@ func (u *update) record(q ledger.Question, class string, side ledger.Side, a led
 	account := u.Accounts[q.Caller]
 	account.Rate, account.Total = account.With(u.now), account.Total+1
 	u.Accounts[q.Caller], u.Tally.Classes[class], u.Tally.At = account, u.Tally.Classes[class].With(u.now), u.now
-	a.Event.Name = ""
+	if raised(class, side) {
+		if u.Tally.Raised == nil {
+			u.Tally.Raised = map[string]int{}
+		}
+		u.Tally.Raised[class]++
+	}
+	if a.Event.Name, a.Event.Metadata = "", ""; a.Event.Op == room.Invite || a.Event.Op == room.Ask {
+		a.Event.User.Metadata = "" // Every try brings these.
+	}
 	u.Answers[q], u.Decisions, u.altered = a, append(u.Decisions, ledger.Decision{Question: q, Answer: a, Side: side}), true
 }
 
 // noteDepartures lists who is gone for good after a change: an asker who has left or was displaced, or someone who was kicked.
-func (u *update) noteDepartures(e room.Event, next *room.Seats) {
-	if e.Op == room.Kick {
-		u.Departed = append(u.Departed, e.Speaker)
-		return
-	}
-	for _, asker := range u.Seats.Asking {
-		if !next.Ended && !next.Knows(asker.Speaker) {
-			u.Departed = append(u.Departed, asker.Speaker)
+func (u *update) noteDepartures(next *room.Seats) {
+	events, _ := next.EventsAfter(u.Seats.Version)
+	for _, e := range events {
+		if e.Removes(e.Speaker) {
+			u.Departed = append(u.Departed, e.Speaker)
 		}
 	}
 }
 
 // exitOps are the changes that can take someone off the air.
-var exitOps = []room.Op{room.Kick, room.Mute, room.Leave, room.End}
+var exitOps = []room.Op{room.Kick, room.Mute, room.Leave, room.End, room.BanUser}
 
-// withdraws reports whether a change that leads to next adds a mute, or takes someone out
+// withdraws reports whether a change that leads to next adds a mute, ends a moderator's role, or takes someone out
 // of the room. No budget refuses that. It stays bounded, as it undoes a change that had a budget.
 func (u *update) withdraws(op room.Op, next *room.Seats) bool {
 	addsMute := op == room.Mute && next.Seat != u.Seats.Seat
-	return op == room.End || op == room.Kick || op == room.Leave || addsMute
+	revokes := len(next.Invited) < len(u.Seats.Invited) || len(next.Moderators) < len(u.Seats.Moderators)
+	return slices.Contains([]room.Op{room.End, room.Kick, room.Leave}, op) || addsMute || revokes
 }
 
 // digest tells apart the changes that may be asked for under one key.
@@ -153,7 +184,12 @@ func outcome(a ledger.Answer, r *Request) (room.Event, *api.Error) {
 	case a.Code != "":
 		return room.Event{}, refusalIn(a)
 	}
-	a.Event.Name = c.GivenName()
+	if a.Event.Metadata = c.Metadata; c.Op == room.Invite || c.Op == room.Ask {
+		a.Event.User.Metadata = c.User.Metadata
+	}
+	if c.Op.Names() {
+		a.Event.Name = cmp.Or(a.Event.User.Name, c.Name)
+	}
 	return a.Event, nil
 }
 

@@ -37,6 +37,8 @@ type Request struct {
 	Change room.Change
 	Key    string
 	Caller Caller
+	// OwnSeat says that the change names no speaker, and so is about its caller.
+	OwnSeat bool
 	// Session is the WHIP session or the client that the change is made for, if it names one. See [update.trackSession].
 	Session uint64
 	// Relay is the one that has taken the session's offer. See [offerTaken].
@@ -127,7 +129,11 @@ func (b *Batcher) round(ctx context.Context, kv ledger.KV, now clock.Time, ids [
 	if err != nil {
 		return err
 	}
-	// This comes after the read. If the node is paused later, the write fails unless its room has stood still.
+	err = ledger.ReadUsers(ctx, kv, files, func(f *ledger.File) []room.Speaker { return concerned(&f.Seats, byRoom[f.ID]) })
+	if err != nil {
+		return err
+	}
+	// This comes after the reads. If the node is paused later, the write fails unless its room has stood still.
 	for _, id := range ids {
 		byRoom[id] = slices.DeleteFunc(byRoom[id], func(r *Request) bool { return r.Abandoned != nil && r.Abandoned() })
 	}
@@ -215,16 +221,18 @@ func (u *update) open(ask api.NewRoom, alone bool, searched *ledger.Catalog) (ro
 	if u.Retired || u.Deleted || u.Seats.Ended && u.now.Sub(u.Placement.Booking.At) > room.AnswerLife {
 		return room.Placement{}, usedUp(u.ID)
 	}
+	seats, details := room.Open(ask.Host, ask.Metadata)
 	if p := u.Placement; p.Version > 0 {
 		asked := terms(ask)
 		asked.Booking.At = p.Booking.At
 		sameLadder := slices.Equal(asked.Ladder, p.Ladder) || p.Ladder == nil // A room from before format 6 has none.
-		if asked.Profile != p.Profile || asked.Engine != p.Engine || asked.Booking != p.Booking || !sameLadder {
+		sameMedia := asked.Profile == p.Profile && asked.Engine == p.Engine && sameLadder
+		if !sameMedia || asked.Booking != p.Booking || seats.Identities.Opening != u.Seats.Identities.Opening {
 			return p, refuse(api.KeyReused, "that id or idempotency key opened room %s, on other terms; use a new one", u.ID)
 		}
 		return p, nil
 	}
-	digest := xxhash.Sum64(fmt.Append(nil, terms(ask)))
+	digest := xxhash.Sum64(fmt.Append(nil, terms(ask))) ^ seats.Identities.Opening
 	switch {
 	case u.Refusal == nil:
 	case u.Refusal.Asked != digest && u.Refusal.Asked != 0:
@@ -242,6 +250,7 @@ func (u *update) open(ask api.NewRoom, alone bool, searched *ledger.Catalog) (ro
 	p, refusal := u.admit(ask)
 	if refusal == nil {
 		u.Placement, u.Admits, u.altered = p, true, true
+		u.Seats, u.Details = seats, details
 	} else {
 		u.Refusal, u.altered = &ledger.Refusal{At: u.now, Answer: ledger.Answer{Asked: digest, Code: string(refusal.Code), Reason: refusal.Reason}}, true
 	}
@@ -249,21 +258,21 @@ func (u *update) open(ask api.NewRoom, alone bool, searched *ledger.Catalog) (ro
 }
 
 func (u *update) change(r *Request) (room.Event, *api.Error) {
-	c, q, class := r.Change, r.question(), u.classOf(r)
+	c, q, class := r.changeIn(&u.Seats), r.question(), u.classOf(r)
 	if earlier, ok := u.Answers[q]; ok {
 		return outcome(earlier, r)
 	}
 	if refusal := missing(u.File); refusal != nil {
 		return room.Event{}, refusal
 	}
-	next, event, err := u.apply(c, r.Session)
-	refusal := refusalOf(u.ID, err)
+	decision, err := u.apply(c, r.Session)
+	next, event, refusal := decision.Seats, decision.Event, refusalOf(u.ID, err)
 	if u.Seats.Ended || c.By != room.Nobody && !u.Seats.Knows(c.By) {
 		// This refusal stands for good, so it needs no record. A kicked guest writes nothing.
 		return event, refusal
 	}
 	// An asker's leave always succeeds, so a known caller's cannot be among what was forgotten.
-	if budgets[class].side != ledger.Hosts && c.Op != room.Leave && u.MayHaveForgotten(q) {
+	if sideOf(q.Caller, class) != ledger.Hosts && c.Op != room.Leave && u.MayHaveForgotten(q) {
 		return room.Event{}, refuse(api.KeyReused, "that idempotency key may have been used long ago, and room %s no longer has the answer; use a new one", u.ID)
 	}
 	if budgets[class].side == ledger.Viewers && c.Op != room.Leave && !u.CanTrace(q) {
@@ -297,29 +306,24 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 		}
 		next.Date(&u.Seats, u.now)
 		u.paceExit(q.Caller, &next)
-		u.noteDepartures(event, &next)
+		u.noteDepartures(&next)
+		u.enrol(&event, &next)
 		u.Exits = u.Exits || next.Ended || next.Silences(&u.Seats)
-		u.Seats, u.Reseated, a.Event = next, true, event
+		u.Seats, u.Details, u.Reseated, a.Event = next, decision.Details, true, event
 	} else {
 		a.Code, a.Reason = string(refusal.Code), refusal.Reason
 	}
-	u.trackSession(r, a)
+	u.trackSession(c, r, a)
 	u.record(q, class, side, a)
 	return outcome(a, r)
 }
 
-// apply returns the seats after c. An ask may first displace another, whose asker leaves in an event of its own.
-func (u *update) apply(c room.Change, session uint64) (room.Seats, room.Event, error) {
-	seats := u.Seats
+// apply returns the outcome of c.
+func (u *update) apply(c room.Change, session uint64) (room.Decision, error) {
 	if err := u.checkSession(c, session); err != nil {
-		return seats, room.Event{}, err
+		return room.Decision{Seats: u.Seats}, err
 	}
-	if c.Op == room.Ask {
-		if who := seats.Displaced(c.Origin); who != room.Nobody {
-			seats, _, _ = seats.Apply(room.Change{Op: room.Leave, Speaker: who, By: who}) // An asker may always leave.
-		}
-	}
-	return seats.Apply(c)
+	return u.Seats.Decide(c, u.Details)
 }
 
 // missing refuses a request for a room that has no state.

@@ -15,7 +15,6 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
-	"kiteline.dev/kiteline/internal/token"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -64,7 +63,7 @@ func (s *server) offer(ctx context.Context, in *keyedBody[api.Offer]) (*output[a
 
 // connect passes the offer of the request's holder to a relay of the room.
 func (s *server) connect(ctx context.Context, id room.ID, k Keyed, o api.Offer) (api.Answer, *api.Error) {
-	who := holder(ctx).Speaker
+	c := holder(ctx)
 	postIn := func(r *ledger.Room) room.Post {
 		switch p := &r.Placement; o.Relay {
 		case "", p.Relay.Node:
@@ -74,8 +73,8 @@ func (s *server) connect(ctx context.Context, id room.ID, k Keyed, o api.Offer) 
 		}
 		return room.Post{}
 	}
-	r, refusal := s.lookUp(ctx, id, func(r *ledger.Room) bool { return r.Seats.Find(who) >= 0 && !postIn(r).Vacant() })
-	post := postIn(&r)
+	r, refusal := s.lookUp(ctx, id, func(r *ledger.Room) bool { return r.Seats.Find(c.in(&r.Seats)) >= 0 && !postIn(r).Vacant() })
+	who, post := c.in(&r.Seats), postIn(&r)
 	switch {
 	case refusal != nil:
 		return api.Answer{}, refusal
@@ -102,8 +101,8 @@ func (s *server) connect(ctx context.Context, id room.ID, k Keyed, o api.Offer) 
 
 // iceServers returns the TURN servers, with the kind of expiring credential that
 // coturn checks under use-auth-secret. Any viewer can become an asker, so askers get none.
-func (s *server) iceServers(h token.Holder, seats *room.Seats) []api.ICEServer {
-	if len(s.config.TURN) == 0 || !seats.Admits(h.Speaker) {
+func (s *server) iceServers(h client, seats *room.Seats) []api.ICEServer {
+	if len(s.config.TURN) == 0 || !seats.Admits(h.in(seats)) {
 		return []api.ICEServer{}
 	}
 	user := fmt.Sprintf("%d:%s-%d", s.clock.Now().Add(tokenLife).UTC().Unix(), h.Room, h.Speaker)

@@ -19,12 +19,13 @@ import (
 	"kiteline.dev/kiteline/internal/token"
 )
 
-// permitted lists who, besides the operator, may use a route that is meant for a role. A guest
-// may not ask for a seat: an ask yields a new guest's token, which would outlive a kick.
+// permitted lists who, besides the operator, may use a route that is meant for a role. Any guest
+// may have become the host, so the room has the last word; see roles.go.
 var permitted = map[token.Role][]token.Role{
-	token.Audience: {token.Audience, token.Host},
+	token.Audience: {token.Audience, token.Guest, token.Host},
 	token.Guest:    {token.Guest, token.Host},
-	token.Host:     {token.Host},
+	token.Host:     {token.Guest, token.Host},
+	moderator:      {token.Guest, token.Host},
 }
 
 type clientKey struct{}

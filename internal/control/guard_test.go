@@ -53,8 +53,20 @@ var credentialTable = map[string]struct{ body, allowed string }{
 	"POST /v1/rooms/{room}/images":   {string(greyPNG(8)), "operator host"},
 	"POST /v1/rooms/{room}/messages": {`{"data":"hello"}`, "operator host"},
 
+	"PATCH /v1/rooms/{room}":    {`{"metadata":"a title"}`, "operator host"},
+	"GET /v1/rooms/{room}/bans": {"", "operator host moderator"},
+
 	"GET /v1/rooms/{room}/tracks":        {"", "operator host"},
 	"GET /v1/rooms/{room}/tracks/{name}": {"", "operator host"},
+}
+
+// actsAs says of a credential that it may do all that another may.
+var actsAs = map[string]string{"moderator": "guest", "demoted": "guest", "former-host": "guest", "new-host": "host"}
+
+// hostsChanges are the routes of the changes that no speaker but the host may make.
+var hostsChanges = []string{
+	"DELETE /v1/rooms/{room}", "PATCH /v1/rooms/{room}", "POST /v1/rooms/{room}/invitations",
+	"PATCH /v1/rooms/{room}/layout", "POST /v1/rooms/{room}/messages", "POST /v1/rooms/{room}/asks",
 }
 
 // The routes are read from the API's own description, so a new one fails this
@@ -69,8 +81,9 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 		f := newFront(t, Config{Admission: "off"})
 		_, elsewhere := f.cast()
 		for _, name := range strings.Fields("none forged unsigned expired another's-host another's-guest another's-audience in-the-URL " +
-			"audience viewer kicked withdrawn asker guest host operator") {
+			"audience viewer banned-viewer kicked banned withdrawn asker guest demoted former-host moderator new-host host operator") {
 			id, credentials := f.cast()
+			f.recast(id, name, credentials)
 			for _, role := range []string{"host", "guest", "audience"} {
 				credentials["another's-"+role] = elsewhere[role]
 			}
@@ -92,11 +105,17 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 			passed = passed || strings.HasSuffix(route, "/members") && res.StatusCode == api.BadRequest.Status()
 			// There is no other cell to add, and the only one cannot be removed.
 			passed = passed || route == "POST /v1/cells" && res.StatusCode == api.BadRequest.Status() || route == "DELETE /v1/cells/{name}" && res.StatusCode == api.Unsafe.Status()
-			if allowed := slices.Contains(strings.Fields(row.allowed), name); allowed != passed || !passed && !refused {
+			allowed := slices.ContainsFunc(strings.Fields(row.allowed), func(kind string) bool { return kind == name || kind == actsAs[name] })
+			if allowed != passed || !passed && !refused {
 				t.Errorf("%s with the credential %q: %s", route, name, res.Status)
 			}
-			// Only the refusals of an asker, who may yet be accepted, are remembered.
-			if !passed && name != "asker" && must(f.kv.Do(t.Context(), ledger.Txn{})).Rev != before {
+			// A refusal is remembered only if its caller may yet be accepted, unbanned or made the host.
+			remembered := name == "asker" || slices.Contains(hostsChanges, route) && (name == "guest" || actsAs[name] == "guest") ||
+				strings.HasSuffix(route, "/asks") && name == "banned-viewer"
+			if !passed && must(ledger.ReadRoom(t.Context(), f.kv, id)).SeatsRev > before {
+				t.Errorf("%s with the credential %q is refused, and changes the seats", route, name)
+			}
+			if !passed && !remembered && must(f.kv.Do(t.Context(), ledger.Txn{})).Rev != before {
 				t.Errorf("%s with the credential %q is refused, and writes to the ledger", route, name)
 			}
 		}
@@ -137,6 +156,26 @@ func (f *front) cast() (room.ID, map[string]string) {
 		"guest":     tokens[2],
 		"host":      tokens[1],
 		"operator":  token.ForOperator(secret, time.Hour),
+	}
+}
+
+// recast adds a credential whose holder's role has changed since it was signed, if name is of such a one.
+func (f *front) recast(id room.ID, name string, credentials map[string]string) {
+	ctx := f.Context()
+	switch name {
+	case "new-host", "former-host":
+		must(f.operator.Change(ctx, id, room.HandOver, 2))
+		credentials["new-host"], credentials["former-host"] = credentials["guest"], credentials["host"]
+	case "banned-viewer":
+		must(f.operator.ChangeUser(ctx, id, room.BanUser, "ann"))
+		credentials[name] = credentials["viewer"]
+	case "moderator", "demoted", "banned":
+		mo := must(f.operator.InviteAs(ctx, id, api.InvitationRequest{User: room.User{ID: "mo"}, Moderator: true}))
+		must(f.operator.Change(ctx, id, room.Join, mo.Speaker))
+		if op, ends := map[string]room.Op{"demoted": room.Demote, "banned": room.BanUser}[name]; ends {
+			must(f.operator.ChangeUser(ctx, id, op, "mo"))
+		}
+		credentials[name] = mo.Token
 	}
 }
 

@@ -61,7 +61,11 @@ func respond[T any](body T, refusal *api.Error) (*output[T], error) {
 	return &output[T]{body}, nil
 }
 
-func (s *server) sign(id room.ID, who room.Speaker) string { return s.signFor(token.Speaker(id, who)) }
+func (s *server) sign(id room.ID, who room.Speaker, user room.User) string {
+	h := token.Speaker(id, who)
+	h.User = user
+	return s.signFor(h)
+}
 
 func (s *server) signFor(h token.Holder) string {
 	return s.tokens.Sign(h, s.clock.Now().Add(tokenLife).UTC())
@@ -73,7 +77,7 @@ func (s *server) describe(r ledger.Room) api.Room {
 	return api.Room{
 		ID: r.ID, Cell: s.cells.Name(), Profile: p.Profile, Engine: p.Engine, Speakers: r.Seats.Taken(),
 		Site: relay.Site, Relay: p.Relay.Node, Standby: p.Standby.Node, Mixer: p.Mixer.Node, WholeTracks: p.Booking.WholeTracks,
-		Ladder: p.Ladder,
+		Ladder: p.Ladder, Metadata: r.Details.Metadata(&r.Seats),
 	}
 }
 
@@ -81,8 +85,7 @@ func (s *server) describe(r ledger.Room) api.Room {
 // is taken only if it satisfies enough: it may be behind a change that another
 // node has just acknowledged, so a refusal comes from the ledger itself.
 func (s *server) lookUp(ctx context.Context, id room.ID, enough func(*ledger.Room) bool) (ledger.Room, *api.Error) {
-	who := holder(ctx).Speaker
-	if r, ok := s.mirror.Room(id); ok && !r.Seats.Ended && r.Seats.Knows(who) && enough(&r) {
+	if r, ok := s.mirror.Room(id); ok && holder(ctx).unwelcome(&r) == nil && enough(&r) {
 		return r, nil
 	}
 	file, err := ledger.ReadRoom(ctx, s.ledger, id)
@@ -90,13 +93,11 @@ func (s *server) lookUp(ctx context.Context, id room.ID, enough func(*ledger.Roo
 		return ledger.Room{}, refusalOf(id, err)
 	}
 	r := file.Room
-	switch refusal := missing(file); {
-	case refusal != nil:
+	if refusal := missing(file); refusal != nil {
 		return r, s.recall(ctx, id, refusal)
-	case r.Seats.Ended:
-		return r, refusalOf(id, room.ErrEnded)
-	case !r.Seats.Knows(who):
-		return r, refusalOf(id, room.ErrNotInvited)
+	}
+	if refusal := holder(ctx).unwelcome(&r); refusal != nil {
+		return r, refusal
 	}
 	return r, refusalOf(id, s.mirror.WaitFor(ctx, max(r.SeatsRev, r.PlacementRev)))
 }
@@ -105,10 +106,10 @@ func (s *server) lookUp(ctx context.Context, id room.ID, enough func(*ledger.Roo
 func nothing(*ledger.Room) bool { return false }
 
 func (s *server) showRoom(ctx context.Context, in *InRoom) (*output[api.RoomDetail], error) {
-	r, refusal := s.lookUp(ctx, in.Room, nothing)
+	r, refusal := s.lookUpDetails(ctx, in.Room)
 	detail := api.RoomDetail{
-		Room: s.describe(r), State: r.Seats.Public(), Feeds: []string{}, Watch: []string{}, Control: []string{},
-		ICEServers: s.iceServers(holder(ctx).Holder, &r.Seats),
+		Room: s.describe(r), State: r.Details.Public(&r.Seats), Feeds: []string{}, Watch: []string{}, Control: []string{},
+		ICEServers: s.iceServers(holder(ctx), &r.Seats),
 		Presence:   s.signals.presenceIn(&r),
 	}
 	var edges []string
@@ -142,7 +143,7 @@ func (s *server) change(ctx context.Context, id room.ID, k Keyed, c room.Change)
 func (s *server) submit(ctx context.Context, r *Request) (room.Event, *api.Error) {
 	id := r.Room
 	r.Caller = holder(ctx).caller()
-	r.Change.Operator = r.Caller.Role == token.Operator
+	r.Change.Operator, r.Change.Actor = r.Caller.Role == token.Operator, holder(ctx).User
 	if refusal := s.queue.submit(ctx, r); refusal != nil {
 		return room.Event{}, cmp.Or(s.forgotten(ctx, id, refusal), s.recall(ctx, id, refusal))
 	}
@@ -158,22 +159,35 @@ func (s *server) changeSeat(ctx context.Context, in *keyedBody[api.SeatChange]) 
 	if c.Name != c.GivenName() && !slices.Contains(exitOps, c.Op) { // Nobody stays on air because of a spare field.
 		return nil, reply(refuse(api.BadRequest, "only join and rename take a name, and %s does not", c.Op))
 	}
-	if c.Op != room.Spotlight {
-		c.Speaker = cmp.Or(c.Speaker, holder(ctx).Speaker)
+	if refusal := checkSubject(&in.Body); refusal != nil {
+		return nil, reply(refusal)
 	}
-	r := &Request{Room: in.Room, Key: in.key(), Change: c}
+	c.User.ID = in.Body.User
+	ownSeat := c.Speaker == room.Nobody && c.User.ID == "" && c.Op != room.Spotlight
+	if ownSeat {
+		c.Speaker = holder(ctx).Speaker
+	}
+	r := &Request{Room: in.Room, Key: in.key(), Change: c, OwnSeat: ownSeat}
 	if r.Change.By = holder(ctx).Speaker; in.Body.Client != "" && c.Speaker == r.Change.By {
 		r.Session = hashOf(in.Body.Client)
 	}
 	return respond(s.submit(ctx, r))
 }
 
-func (s *server) invite(ctx context.Context, in *keyedInRoom) (*output[api.Invitation], error) {
-	return s.nameGuest(ctx, in.Room, in.Keyed, room.Change{Op: room.Invite, By: room.Host})
+func (s *server) invite(ctx context.Context, in *keyedBody[*api.InvitationRequest]) (*output[api.Invitation], error) {
+	guest := cmp.Or(in.Body, &api.InvitationRequest{})
+	c := room.Change{Op: room.Invite, By: holder(ctx).Speaker, User: guest.User, Moderator: guest.Moderator}
+	return s.nameGuest(ctx, in.Room, in.Keyed, c)
 }
 
 func (s *server) ask(ctx context.Context, in *keyedBody[api.SeatRequest]) (*output[api.Invitation], error) {
 	c, k := holder(ctx), Keyed{in.key()}
+	if c.Role != token.Audience {
+		c.User = room.User{}
+	}
+	if c.User.Name == "" && in.Body.Name == "" {
+		return nil, reply(refuse(api.BadRequest, "an ask needs a name, unless its token has one"))
+	}
 	origin := room.Origin{Viewer: c.caller().ID, Identified: !c.address.IsValid(), At: s.clock.Now()}
 	// A repeated ask is answered with the guest's token again. Nothing but the secret shows
 	// that a viewer with no identity is the one who asked, and not a neighbour with their key.
@@ -183,29 +197,22 @@ func (s *server) ask(ctx context.Context, in *keyedBody[api.SeatRequest]) (*outp
 	case !origin.Identified:
 		k.Key += "\n" + cmp.Or(in.Body.Secret, rand.Text())
 	}
-	return s.nameGuest(ctx, in.Room, k, room.Change{Op: room.Ask, Name: in.Body.Name, Origin: origin})
+	ask := room.Change{Op: room.Ask, Name: in.Body.Name, User: c.User, Origin: origin}
+	if c.Role != token.Operator {
+		ask.By = c.Speaker // The room refuses a guest: an ask yields a new guest's token, which would outlive a kick.
+	}
+	return s.nameGuest(ctx, in.Room, k, ask)
 }
 
 func (s *server) nameGuest(ctx context.Context, id room.ID, k Keyed, c room.Change) (*output[api.Invitation], error) {
+	if refusal := badInput(c.User.Validate()); refusal != nil {
+		return nil, reply(refusal)
+	}
 	event, refusal := s.submit(ctx, &Request{Room: id, Key: k.key(), Change: c})
 	if refusal != nil {
 		return nil, reply(refusal)
 	}
-	return respond(api.Invitation{Event: event, Token: s.sign(id, event.Speaker)}, nil)
-}
-
-func (s *server) renew(ctx context.Context, in *inRoomBody[api.TokenRequest]) (*output[api.Token], error) {
-	who := in.Body.Speaker
-	if in.Body.Viewer != "" && who != room.Nobody {
-		return nil, reply(refuse(api.BadRequest, "only the audience's token can name a viewer; send speaker 0"))
-	}
-	r, refusal := s.lookUp(ctx, in.Room, nothing)
-	if refusal == nil && who != room.Nobody && !r.Seats.Knows(who) {
-		refusal = refusalOf(in.Room, room.ErrNotInvited)
-	}
-	h := token.Speaker(in.Room, who)
-	h.User.ID = in.Body.Viewer
-	return respond(api.Token{Token: s.signFor(h)}, refusal)
+	return respond(api.Invitation{Event: event, Token: s.sign(id, event.Speaker, event.User)}, nil)
 }
 
 func (s *server) follow(ctx context.Context, in *struct {
@@ -220,7 +227,7 @@ func (s *server) follow(ctx context.Context, in *struct {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout) // Only for the opening.
 	defer cancel()
 	r, refusal := s.lookUp(ctx, in.Room, func(r *ledger.Room) bool { return int64(r.Seats.Version) >= in.After })
-	if refusal != nil && in.After >= 0 && r.Seats.Owes(holder(ctx).Speaker, uint64(in.After)) {
+	if refusal != nil && in.After >= 0 && r.Seats.Owes(holder(ctx).in(&r.Seats), uint64(in.After)) {
 		refusal = refusalOf(in.Room, s.mirror.WaitFor(ctx, r.SeatsRev))
 	}
 	if refusal != nil {
@@ -228,10 +235,12 @@ func (s *server) follow(ctx context.Context, in *struct {
 	}
 	st := newStream(in.Room, holder(ctx).Speaker, in.After)
 	st.operator = holder(ctx).Role == token.Operator
+	user := holder(ctx).User
+	sign := func() string { return s.sign(st.room, st.who, user) }
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		_, w := humago.Unwrap(ctx)
 		held := bearer(ctx, token.Guest)
-		st.lease = lease{expires: token.Expiry(held), outgoing: !s.tokens.Signs(held), sign: func() string { return s.sign(st.room, st.who) }}
+		st.lease = lease{expires: token.Expiry(held), outgoing: !s.tokens.Signs(held), sign: sign}
 		if forwarded(ctx.Context()) && r.Seats.Admits(st.who) {
 			w.Header().Set(admittedHeader, "1")
 		}

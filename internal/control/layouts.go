@@ -23,6 +23,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/pack"
+	"kiteline.dev/kiteline/internal/token"
 )
 
 const (
@@ -106,6 +107,12 @@ func (s *server) uploaded(op huma.Operation) huma.Operation {
 			refusal.Status = http.StatusRequestEntityTooLarge
 			writeRefusal(ctx, refusal)
 			return
+		}
+		if _, elsewhere := s.cells.Directory().Elsewhere(holder(ctx.Context()).Room); !elsewhere { // No guest evicts a host's upload.
+			if refusal := s.checkRole(ctx.Context(), token.Host); refusal != nil {
+				writeRefusal(ctx, refusal)
+				return
+			}
 		}
 		upload, evict := context.WithCancel(ctx.Context())
 		defer evict()

@@ -54,7 +54,7 @@ func TestALayoutIsChangedFieldByFieldInTheRoomsOrder(t *testing.T) {
 		t.Error(diff)
 	}
 	whole := must(ledger.ReadRoom(t.Context(), f.kv, id)).Seats
-	if signals := newStream(id, 2, int64(kick.Version)).appendSeats(nil, &whole); !bytes.Contains(signals, []byte(`"kind":"side_by_side"`)) {
+	if signals := newStream(id, 2, int64(kick.Version)).appendSeats(nil, &whole, nil); !bytes.Contains(signals, []byte(`"kind":"side_by_side"`)) {
 		t.Errorf("a speaker is told %s", signals)
 	}
 }
@@ -92,8 +92,8 @@ func TestABadLayoutImageOrMessageIsRefusedAndChangesNothing(t *testing.T) {
 			t.Errorf("%.80s: got %d %s, want %q", c.body, res.StatusCode, body, c.want)
 		}
 	}
-	for _, request := range []string{layout, images, messages} {
-		if _, body := f.raw(request, tokens[2], "", `{}`); !strings.Contains(body, string(api.Forbidden)) {
+	for request, sent := range map[string]string{layout: `{}`, images: `{}`, messages: `{"data":"hello"}`} {
+		if _, body := f.raw(request, tokens[2], "", sent); !strings.Contains(body, string(api.Forbidden)) {
 			t.Errorf("a guest's %s gets %s", request, body)
 		}
 	}

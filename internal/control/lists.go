@@ -93,6 +93,7 @@ func (s *server) ownRooms(ctx context.Context) (list api.RoomList, _ *api.Error)
 	}
 	for _, r := range s.mirror.Rooms() {
 		if !r.Seats.Ended {
+			r.Details = nil // With metadata, the list of a full service could take 80 MB.
 			list.Rooms = append(list.Rooms, s.describe(r))
 		}
 	}

@@ -55,9 +55,9 @@ type notice struct {
 }
 
 // concernsNodes reports whether a change says anything of who is on the air. A kick of someone who has
-// no seat does, since a node may not have heard of their leave.
+// no seat does, since a node may not have heard of their leave. So does a ban, which stands for kicks.
 func concernsNodes(e room.Event) bool {
-	return e.Seat >= 0 || e.Op == room.Kick || e.Op == room.Spotlight || e.Op == room.End
+	return e.Seat >= 0 || slices.Contains([]room.Op{room.Kick, room.BanUser, room.Demote, room.HandOver, room.Spotlight, room.End}, e.Op)
 }
 
 // notifyOfTimeout sends the room's nodes a change whose answer nobody waits for.

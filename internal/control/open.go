@@ -66,7 +66,9 @@ func (s *server) openHere(ctx context.Context, r *Request) (api.CreatedRoom, *ap
 		return api.CreatedRoom{}, refuse(api.Unavailable, "%v; ask again with the same %s", err, api.KeyHeader)
 	}
 	described := s.describe(ledger.Room{ID: r.Room, Placement: r.Placement})
-	return api.CreatedRoom{Room: described, HostToken: s.sign(r.Room, room.Host), AudienceToken: s.sign(r.Room, room.Nobody)}, nil
+	described.Metadata = r.Open.Metadata
+	host, audience := s.sign(r.Room, room.Host, r.Open.Host), s.sign(r.Room, room.Nobody, room.User{})
+	return api.CreatedRoom{Room: described, HostToken: host, AudienceToken: audience}, nil
 }
 
 // idsOf returns the id that an idempotency key gives a new room in this cell, and then those that it gave before:

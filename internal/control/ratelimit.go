@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"kiteline.dev/kiteline/internal/connlimit"
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/token"
 )
@@ -61,10 +62,23 @@ func newLimiters() *otter.Cache[any, *rate.Limiter] {
 
 // allow charges the client's own bucket first, so that one client cannot empty its crowd's.
 func (s *server) allow(c client) bool {
+	r, live := s.mirror.Room(c.Room)
+	c.User = room.User{ID: c.User.ID}
+	_, elsewhere := s.cells.Directory().Elsewhere(c.Room)
+	switch {
+	case c.Role == token.Audience:
+	case elsewhere: // Only the room's cell knows its speakers' roles, and its former guests.
+		return s.take(c, rateLimits[c.Role])
+	case !live:
+	case r.Seats.Moderates(c.Speaker):
+		c.Role = token.Host
+	default:
+		c.Role = token.Guest
+	}
 	if !s.take(c, rateLimits[c.Role]) {
 		return false
 	}
-	kind := s.crowdOf(c)
+	kind := crowdOf(c, &r, live)
 	return kind == "" || s.take(crowd{c.Room, kind}, crowdLimit)
 }
 
@@ -74,7 +88,7 @@ func (s *server) take(key any, limit rateLimit) bool {
 }
 
 // crowdOf returns the kind of the client's crowd, or "" if it is in none.
-func (s *server) crowdOf(c client) string {
+func crowdOf(c client, r *ledger.Room, live bool) string {
 	switch {
 	case c.Role == token.Host:
 		return ""
@@ -83,11 +97,7 @@ func (s *server) crowdOf(c client) string {
 	case c.Role == token.Audience:
 		return "anonymous viewers"
 	}
-	if _, elsewhere := s.cells.Directory().Elsewhere(c.Room); elsewhere {
-		return "" // Only the room's cell knows its former guests.
-	}
 	// A revoked token cannot be refused from the mirror: it may be retrying a change that was made.
-	r, live := s.mirror.Room(c.Room)
 	switch tooNew := c.Speaker > room.Host+room.Speaker(r.Seats.Guests); {
 	case live && (tooNew || r.Seats.Find(c.Speaker) >= 0):
 		return ""

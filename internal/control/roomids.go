@@ -110,7 +110,7 @@ func unsigned(id room.ID) *api.Error {
 
 // checkOpening refuses what no cell would open. It returns the cell to ask, which is zero if any of several will do.
 func (s *server) checkOpening(ctx context.Context, ask *api.NewRoom, cell string) (ledger.Cell, *api.Error) {
-	if err := ask.CheckLadder(); err != nil {
+	if err := cmp.Or(ask.CheckLadder(), ask.Host.Validate(), room.CheckMetadata(ask.Metadata, room.MaxRoomMetadata)); err != nil {
 		return ledger.Cell{}, refuse(api.BadRequest, "%v", err)
 	}
 	switch err := s.cells.Standing(); {

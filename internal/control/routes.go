@@ -39,23 +39,25 @@ func (s *server) routes() http.Handler {
 	web.Mount(mux, s.mirror, s.cells.Directory)
 	a := humago.New(mux, config)
 
-	huma.Register(a, created(anyCell(s.route("POST /v1/room-ids", token.Operator, "Take an id for a new room"))), s.newRoomID)
-	huma.Register(a, created(anyCell(s.route("PUT /v1/rooms/{room}", token.Operator, "Open the room of an id"))), s.openRoom)
-	huma.Register(a, created(anyCell(s.route("POST /v1/rooms", token.Operator, "Open a room"))), s.createRoom)
+	huma.Register(a, created(anyCell(withMetadata(s.route("POST /v1/room-ids", token.Operator, "Take an id for a new room")))), s.newRoomID)
+	huma.Register(a, created(anyCell(withMetadata(s.route("PUT /v1/rooms/{room}", token.Operator, "Open the room of an id")))), s.openRoom)
+	huma.Register(a, created(anyCell(withMetadata(s.route("POST /v1/rooms", token.Operator, "Open a room")))), s.createRoom)
 	huma.Register(a, s.route("GET /v1/rooms", token.Operator, "List the live rooms"), s.listRooms)
 	huma.Register(a, s.route("GET /v1/rooms/{room}", token.Guest, "Show a room"), s.showRoom)
-	huma.Register(a, s.route("DELETE /v1/rooms/{room}", token.Host, "End a room"), s.endRoom)
+	huma.Register(a, ordered(withMetadata(s.route("PATCH /v1/rooms/{room}", token.Host, "Set the metadata of a room"))), s.setMetadata)
+	huma.Register(a, s.route("GET /v1/rooms/{room}/bans", moderator, "List the banned users"), s.listBans)
+	huma.Register(a, ordered(s.route("DELETE /v1/rooms/{room}", token.Host, "End a room")), s.endRoom)
 	huma.Register(a, s.route("DELETE /v1/rooms/{room}/recording", token.Operator, "Delete a recording"), s.deleteRecording)
 	huma.Register(a, s.route("GET /v1/recordings", token.Operator, "List the recordings, oldest first"), s.listRecordings)
 	huma.Register(a, s.route("GET /v1/rooms/{room}/tracks", token.Host, "List the saved tracks"), s.listTracks)
 	huma.Register(a, downloaded(s.route("GET /v1/rooms/{room}/tracks/{name}", token.Host, "Download a track")), s.downloadTrack)
-	huma.Register(a, created(s.route("POST /v1/rooms/{room}/invitations", token.Host, "Invite a guest")), s.invite)
+	huma.Register(a, created(ordered(withMetadata(s.route("POST /v1/rooms/{room}/invitations", token.Host, "Invite a guest")))), s.invite)
 	huma.Register(a, created(s.route("POST /v1/rooms/{room}/asks", token.Audience, "Ask for a seat")), s.ask)
-	huma.Register(a, created(s.route("POST /v1/rooms/{room}/tokens", token.Host, "Renew a token")), s.renew)
+	huma.Register(a, created(withMetadata(s.route("POST /v1/rooms/{room}/tokens", token.Host, "Renew a token"))), s.renew)
 	huma.Register(a, s.route("POST /v1/rooms/{room}/changes", token.Guest, "Change a seat"), s.changeSeat)
-	huma.Register(a, s.route("PATCH /v1/rooms/{room}/layout", token.Host, "Change the layout"), s.setLayout)
+	huma.Register(a, ordered(s.route("PATCH /v1/rooms/{room}/layout", token.Host, "Change the layout")), s.setLayout)
 	huma.Register(a, created(s.uploaded(s.route("POST /v1/rooms/{room}/images", token.Host, "Upload an image"))), s.uploadImage)
-	huma.Register(a, withMessage(s.route("POST /v1/rooms/{room}/messages", token.Host, "Send a timed message")), s.sendMessage)
+	huma.Register(a, withMessage(ordered(s.route("POST /v1/rooms/{room}/messages", token.Host, "Send a timed message"))), s.sendMessage)
 	huma.Register(a, withSDP(s.route("POST /v1/rooms/{room}/offers", token.Guest, "Connect to a relay")), s.offer)
 	huma.Register(a, created(withSDP(s.route("POST /v1/rooms/{room}/whip", token.Guest, "Take a seat by WHIP"))), s.whip)
 	huma.Register(a, withSDP(s.route("PATCH /v1/rooms/{room}/whip", token.Guest, "Trickle ICE candidates by WHIP")), s.trickle)
@@ -83,15 +85,20 @@ func (s *server) route(pattern string, least token.Role, summary string) huma.Op
 	who := map[token.Role]string{
 		token.Operator: "the operator's token",
 		token.Host:     "the token of the room's host, or the operator's",
+		moderator:      "the token of the room's host or of a moderator, or the operator's",
 		token.Guest:    "the token of any of the room's speakers, or the operator's",
 		token.Audience: "the token of the room's audience or of one viewer, the host's, or the operator's",
+	}
+	middlewares := huma.Middlewares{s.guard(least), refuseUnread, s.forward}
+	if least == token.Host || least == moderator {
+		middlewares = append(middlewares, s.requireRole(least))
 	}
 	return huma.Operation{
 		Method: method, Path: path, Summary: summary, Description: "Takes " + who[least] + ".",
 		OperationID:  strings.ToLower(strings.ReplaceAll(summary, " ", "-")),
 		MaxBodyBytes: maxJSON,
 		Security:     []map[string][]string{{"token": {}}},
-		Middlewares:  huma.Middlewares{s.guard(least), refuseUnread, s.forward},
+		Middlewares:  middlewares,
 	}
 }
 

@@ -172,7 +172,7 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 			if !known {
 				return // The room was retired while this node was away. The client's resume is told that it has ended.
 			}
-			if r.Seats.Admits(st.who) {
+			if r.Seats.Admits(st.in(&r.Seats)) {
 				trust = connlimit.Authenticated
 			}
 			st.lease.renewable = !st.operator && r.Seats.Find(st.who) >= 0
@@ -245,10 +245,19 @@ func newStream(id room.ID, who room.Speaker, seats int64) *stream {
 	return st
 }
 
+// in returns the speaker that the stream's client is in a room.
+func (st *stream) in(seats *room.Seats) room.Speaker {
+	if st.operator {
+		return seats.HostNow()
+	}
+	return st.who
+}
+
 // news returns what the client has yet to hear of r, and whether that is the last.
 func (st *stream) news(now clock.Time, r *ledger.Room, present api.Presence) (text []byte, last bool) {
-	text = st.appendSeats(nil, &r.Seats)
-	if r.Seats.Ended || !r.Seats.Knows(st.who) {
+	who := st.in(&r.Seats)
+	text = st.appendSeats(nil, &r.Seats, r.Details)
+	if r.Seats.Ended || !r.Seats.Knows(who) {
 		return append(text, api.Farewell+"\ndata:\n\n"...), true
 	}
 	if p := &r.Placement; p.Relay != st.relays.Primary || p.Standby != st.relays.Standby {
@@ -258,7 +267,7 @@ func (st *stream) news(now clock.Time, r *ledger.Room, present api.Presence) (te
 		}
 		text = api.AppendSignal(text, api.Signal{Relays: &st.relays})
 	}
-	present.Problems = slices.DeleteFunc(present.Problems, func(p problem.Problem) bool { return st.who != p.Speaker && st.who != room.Host })
+	present.Problems = slices.DeleteFunc(present.Problems, func(p problem.Problem) bool { return who != p.Speaker && who != r.Seats.HostNow() })
 	var late []room.Speaker
 	for _, p := range present.Problems {
 		if p.Reason == problem.Late && !slices.Contains(late, p.Speaker) {
@@ -280,18 +289,18 @@ func (st *stream) news(now clock.Time, r *ledger.Room, present api.Presence) (te
 
 // appendSeats appends the events that the client lacks, up to its own removal. If
 // they are forgotten, it appends the whole state.
-func (st *stream) appendSeats(text []byte, seats *room.Seats) []byte {
-	events, remembered := seats.EventsAfter(uint64(st.seats))
+func (st *stream) appendSeats(text []byte, seats *room.Seats, details room.Details) []byte {
+	events, remembered := details.EventsAfter(seats, uint64(st.seats))
 	st.seats = int64(seats.Version)
 	if !remembered {
-		return api.AppendSignal(text, api.Signal{Seats: new(seats.Public())})
+		return api.AppendSignal(text, api.Signal{Seats: new(details.Public(seats))})
 	}
 	for _, e := range events {
 		if e.Version == seats.Layout.Version {
 			e.Layout = &seats.Layout
 		}
 		text = api.AppendSignal(text, api.Signal{Event: &e})
-		if e.Removes(st.who) {
+		if !st.operator && e.Removes(st.who) {
 			break
 		}
 	}

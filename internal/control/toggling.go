@@ -18,9 +18,10 @@ const (
 	longestOffAir = 20 * time.Second
 )
 
-// paceExit charges a guest whose change takes them off the air.
+// paceExit charges a plain guest whose change takes them off the air.
 func (u *update) paceExit(caller ledger.Caller, next *room.Seats) {
-	if caller.By <= room.Host || !next.Silences(&u.Seats) {
+	operator := caller.ID != 0
+	if operator || u.Seats.Moderates(caller.By) || !next.Silences(&u.Seats) {
 		return
 	}
 	u.Tally.ExitsUntil = min(max(u.Tally.ExitsUntil, u.now).Add(exitInterval), u.now.Add(longestOffAir))

@@ -1,7 +1,9 @@
 package control
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -98,6 +100,23 @@ func (s *server) recordingOf(ctx context.Context, id room.ID) (*track.Recording,
 	return nil, s.recall(ctx, id, refuse(api.NotFound, "there is no recording of room %q; it was deleted, or the room was never opened", id))
 }
 
+// airLogOf returns as much of a live or ended room's air log as says who took part.
+func (s *server) airLogOf(ctx context.Context, id room.ID) (air room.AirLog, _ *api.Error) {
+	participants, err := ledger.Participants(ctx, s.ledger, id)
+	if err != nil {
+		return air, refusalOf(id, err)
+	}
+	recording, refusal := s.recordingOf(ctx, id)
+	if refusal == nil && recording.Head.AirLog != (feed.Ref{}) {
+		text, err := s.tracks.read(ctx, recording.Head.AirLog)
+		if err = cmp.Or(err, json.Unmarshal(text, &air)); err != nil {
+			return air, tracksUnreadable(id, err)
+		}
+	}
+	air.Merge(participants)
+	return air, refusal
+}
+
 func tracksUnreadable(id room.ID, err error) *api.Error {
 	return refuse(api.Unavailable, "cannot read the tracks of room %s just now: %v", id, err)
 }
@@ -111,6 +130,10 @@ func (s *server) listTracks(ctx context.Context, in *InRoom) (*output[api.TrackL
 	if err != nil {
 		return nil, reply(tracksUnreadable(in.Room, err))
 	}
+	air, refusal := s.airLogOf(ctx, in.Room) // This comes second, so it has the speaker of each file.
+	if refusal != nil {
+		return nil, reply(refusal)
+	}
 	list := api.TrackList{Tracks: make([]api.Track, len(files))}
 	for i, f := range files {
 		codec := func(kind media.Kind) string {
@@ -120,7 +143,7 @@ func (s *server) listTracks(ctx context.Context, in *InRoom) (*output[api.TrackL
 			return ""
 		}
 		list.Tracks[i] = api.Track{
-			Name: f.Name(), Speaker: f.Speaker, Audio: codec(media.Audio), Video: codec(media.Video),
+			Name: f.Name(), Speaker: f.Speaker, User: air.UserOf(f.Speaker), Audio: codec(media.Audio), Video: codec(media.Video),
 			From: float64(f.From.Milliseconds()) / 1000, To: float64(f.To.Milliseconds()) / 1000, Bytes: f.Bytes,
 		}
 		if f.Skipped() {

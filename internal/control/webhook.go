@@ -291,9 +291,9 @@ func (w *webhook) untold(r ledger.Room, told ledger.Told) (messages []message) {
 	if told.Rev == 0 {
 		add("", 0, api.Delivery{Opened: true})
 	}
-	events, remembered := r.Seats.EventsAfter(told.Version)
+	events, remembered := r.Details.EventsAfter(&r.Seats, told.Version)
 	if !remembered {
-		add("state-", r.Seats.Version, api.Delivery{State: new(r.Seats.Public())})
+		add("state-", r.Seats.Version, api.Delivery{State: new(r.Details.Public(&r.Seats))})
 	}
 	for _, e := range events {
 		add("", e.Version, api.Delivery{Events: []room.Event{e}})

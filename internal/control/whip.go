@@ -53,8 +53,8 @@ func (u *update) checkSession(c room.Change, session uint64) error {
 
 // trackSession gives a seat to the client that joined last, even if its speaker had the seat already:
 // that client is about to replace the connection.
-func (u *update) trackSession(r *Request, a ledger.Answer) {
-	c, seat := r.Change, u.Seats.Find(r.Change.Speaker)
+func (u *update) trackSession(c room.Change, r *Request, a ledger.Answer) {
+	seat := u.Seats.Find(c.Speaker)
 	if seat < 0 {
 		return
 	}
@@ -103,7 +103,7 @@ func (s *server) whip(ctx context.Context, in *whipOffer) (*whipSession, error) 
 	}
 	session := &whipSession{Location: fmt.Sprintf("/v1/rooms/%s/whip?session=%d", in.Room, e.session()), ContentType: sdpType, Body: []byte(answer)}
 	r, _ := s.mirror.Room(in.Room)
-	for _, server := range s.iceServers(holder(ctx).Holder, &r.Seats) {
+	for _, server := range s.iceServers(holder(ctx), &r.Seats) {
 		for _, url := range server.URLs {
 			session.Link = append(session.Link, fmt.Sprintf(`<%s>; rel="ice-server"; username=%q; credential=%q`, url, server.Username, server.Credential))
 		}
@@ -123,7 +123,8 @@ type encoder struct {
 func (e encoder) session() uint64 { return hashOf(e.key) }
 
 func (e encoder) request(op room.Op, name string) *Request {
-	return &Request{Room: e.room, Key: e.key + "\n" + string(op), Session: e.session(), Change: room.Change{Op: op, Speaker: e.who, By: e.who, Name: name}}
+	c := room.Change{Op: op, Speaker: e.who, By: e.who, Name: name}
+	return &Request{Room: e.room, Key: e.key + "\n" + string(op), Session: e.session(), Change: c, OwnSeat: true}
 }
 
 func (e encoder) do(ctx context.Context, op room.Op, name string) *api.Error {
@@ -187,7 +188,7 @@ func (s *server) trickle(ctx context.Context, in *struct {
 	r, refusal := s.lookUp(ctx, in.Room, nothing)
 	switch {
 	case refusal != nil:
-	case r.Seats.Find(holder(ctx).Speaker) < 0:
+	case r.Seats.Find(holder(ctx).in(&r.Seats)) < 0:
 		refusal = refusalOf(in.Room, room.ErrNotSeated)
 	case in.IfMatch == "*" || in.IfMatch == `"*"`:
 		refusal = refuse(api.BadRequest, "room %s: ICE restarts are not supported; post a new offer, which keeps the seat", in.Room)
@@ -216,7 +217,8 @@ func (s *server) endWHIP(ctx context.Context, in *struct {
 	if refusal := s.yieldIfUnused(ctx, in.Room, who, in.Session); refusal != nil {
 		return nil, reply(refusal)
 	}
-	return respond(s.submit(ctx, &Request{Room: in.Room, Key: in.key(), Session: in.Session, Change: room.Change{Op: room.Leave, Speaker: who, By: who}}))
+	leave := room.Change{Op: room.Leave, Speaker: who, By: who}
+	return respond(s.submit(ctx, &Request{Room: in.Room, Key: in.key(), Session: in.Session, Change: leave, OwnSeat: true}))
 }
 
 // yieldIfUnused gives a seat back to the client from which a session has taken it over, if a relay still hears that one.
@@ -227,7 +229,8 @@ func (s *server) yieldIfUnused(ctx context.Context, id room.ID, who room.Speaker
 		return refusalOf(id, err)
 	}
 	f := &files[0]
-	if seat := f.Seats.Find(who); seat < 0 || f.Tally.Sessions[seat].Latest != session || !f.Tally.Sessions[seat].Taken {
+	seated := holder(ctx).in(&f.Seats)
+	if seat := f.Seats.Find(seated); seat < 0 || f.Tally.Sessions[seat].Latest != session || !f.Tally.Sessions[seat].Taken {
 		return nil
 	}
 	var heard []uint64 // sessions
@@ -236,7 +239,7 @@ func (s *server) yieldIfUnused(ctx context.Context, id room.ID, who room.Speaker
 			continue
 		}
 		relay, _ := s.mirror.Node(post.Node)
-		key, err := trunk.Occupant(ctx, s.peers, relay.Addr, id, who)
+		key, err := trunk.Occupant(ctx, s.peers, relay.Addr, id, seated)
 		if err != nil {
 			return refusalOf(id, err)
 		}
@@ -247,7 +250,8 @@ func (s *server) yieldIfUnused(ctx context.Context, id room.ID, who room.Speaker
 	if len(heard) == 0 || slices.Contains(heard, session) {
 		return nil
 	}
-	unused := &Request{Room: id, Key: fmt.Sprint(session, "\n", offerUnused), Session: session, Change: room.Change{Op: offerUnused, Speaker: who, By: who}}
+	unused := &Request{Room: id, Key: fmt.Sprint(session, "\n", offerUnused), Session: session, OwnSeat: true}
+	unused.Change = room.Change{Op: offerUnused, Speaker: who, By: who}
 	if _, refusal := s.submit(ctx, unused); refusal != nil && refusal.Code != api.Seated {
 		return refusal
 	}

@@ -31,6 +31,9 @@ func logAir(id room.ID, since uint64, seats *room.Seats) []Op {
 	if added.Empty() {
 		return nil
 	}
+	for i := range added.Exits {
+		added.Exits[i].User = "" // The list of participants has each user once.
+	}
 	steps := []Op{PutJSON(airKey(id, seats.Version), added)}
 	if seats.Version > airLogVersions {
 		steps = append(steps, DeleteRange(airKey(id, 0), airKey(id, seats.Version-airLogVersions)))

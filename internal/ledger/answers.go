@@ -45,7 +45,7 @@ type Side int
 
 // The sides.
 const (
-	Hosts   Side = iota // with the operator
+	Hosts   Side = iota // speaker 1, and the operator
 	Guests              // once they are invited
 	Viewers             // with those who wait for a seat
 	sides
@@ -145,6 +145,10 @@ type Tally struct {
 	// ExitsUntil is when the guests' own exits would have ended, had they come at the pace that is allowed.
 	ExitsUntil clock.Time              `json:"exits_until,omitempty"`
 	Sessions   [room.MaxSeats]Sessions `json:"sessions,omitzero"`
+	// Raised counts, by class, those of the guests' answers that went to a moderator or to a later host.
+	Raised map[string]int `json:"raised,omitempty"`
+	// ParticipantBytes is the size of the room's list of participants, in bytes.
+	ParticipantBytes int `json:"participant_bytes,omitempty"`
 }
 
 // Sessions are a seat's last two clients, or WHIP sessions. A client that gives no name is session 0.

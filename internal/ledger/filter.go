@@ -90,13 +90,14 @@ func (f *File) CanTrace(q Question) bool {
 }
 
 // traces returns the steps that add the viewers' decisions to the shards. Someone who has departed
-// needs none, as the room refuses them everything from then on. Nor does a decline of the host's.
+// needs none, as the room refuses them everything from then on. Nor does a decline.
 func (a *Amendment) traces() (steps []Op) {
 	for _, who := range a.Departed {
 		steps = append(steps, Delete(shardKey(a.ID, who, 0)))
 	}
 	for _, d := range a.Decisions {
-		if d.Side != Viewers || d.Caller.By == room.Host || slices.Contains(a.Departed, d.Caller.By) {
+		declines := d.Caller.By == room.Host || d.Event.By != room.Nobody && d.Event.By != d.Event.Speaker
+		if d.Side != Viewers || declines || slices.Contains(a.Departed, d.Caller.By) {
 			continue
 		}
 		t := d.trace(a.salts)

@@ -21,6 +21,8 @@ type Room struct {
 	SeatsRev     int64
 	Placement    room.Placement
 	PlacementRev int64
+	// Details are complete in a mirror that follows all of the state. A [File] has only those that were asked for.
+	Details room.Details
 }
 
 // Mirror is a node's copy of the ledger's state. It always shows the ledger as
@@ -36,7 +38,8 @@ type Mirror struct {
 	advanced chan struct{} // Closed and replaced whenever rev grows.
 	nodes    map[string]Node
 	rooms    map[room.ID]Room
-	ahead    map[room.ID]Room // the seats that are later than rev
+	ahead    map[room.ID]Room         // the seats that are later than rev
+	copied   map[room.ID]room.Details // those that the update in progress has changed
 	subs     map[*Subscription]struct{}
 }
 
@@ -47,6 +50,7 @@ func NewMirror() *Mirror {
 		nodes:    map[string]Node{},
 		rooms:    map[room.ID]Room{},
 		ahead:    map[room.ID]Room{},
+		copied:   map[room.ID]room.Details{},
 		subs:     map[*Subscription]struct{}{},
 	}
 }
@@ -172,6 +176,9 @@ func (m *Mirror) Apply(u Update) {
 		}
 	}
 	m.rev = u.Rev
+	if len(m.copied) > 0 {
+		m.copied = map[room.ID]room.Details{}
+	}
 	for id, later := range m.ahead {
 		if later.SeatsRev <= m.rev {
 			delete(m.ahead, id)
@@ -221,6 +228,8 @@ func (m *Mirror) set(e Entry) (err error) {
 		r := m.rooms[room.ID(id)]
 		r.Placement, r.PlacementRev, err = decodeWithRev[room.Placement](e)
 		m.setRoom(room.ID(id), r)
+	} else if name, ok := strings.CutPrefix(e.Key, detailsPrefix); ok {
+		err = m.setDetail(name, e)
 	}
 	return err
 }
@@ -237,6 +246,9 @@ func decodeWithRev[T any](e Entry) (T, int64, error) {
 
 func (m *Mirror) setRoom(id room.ID, r Room) {
 	r.ID = id
+	if details, changed := m.copied[id]; changed {
+		r.Details = details
+	}
 	m.rooms[id] = r
 	if r.SeatsRev == 0 && r.PlacementRev == 0 {
 		delete(m.rooms, id)

@@ -51,12 +51,13 @@ type File struct {
 	Tally    Tally
 	TallyRev int64
 	// Answers has those that the file's questions have had, and Accounts those of their callers.
-	Answers  map[Question]Answer
-	Accounts map[Caller]Account
-	shards   map[string][]byte // of the filters, by key
-	salts    Salts
-	head     Entry
-	version  uint64 // of the seats as they were read
+	Answers    map[Question]Answer
+	Accounts   map[Caller]Account
+	shards     map[string][]byte // of the filters, by key
+	salts      Salts
+	head       Entry
+	version    uint64          // of the seats as they were read
+	identities room.Identities // likewise
 	// Deleted says that the room's recording has been.
 	Deleted bool
 	// Retired says that the room has ended and only its feed is left.
@@ -162,7 +163,7 @@ func decodeFile(id room.ID, own, cell []Result) (File, error) {
 	f.head, f.Deleted = head, head.Rev != 0 && len(head.Value) == 0
 	if own[3].Entry().Rev != 0 {
 		f.Room, errs[2] = decodeRoom(id, own[3:5])
-		f.version = f.Seats.Version
+		f.version, f.identities = f.Seats.Version, f.Seats.Identities
 	} else {
 		f.Retired, f.CellClosed, f.InService = head.Rev != 0, cell[1].Entry().Rev != 0, cell[2].Entry().Rev != 0
 		f.Catalog, errs[2] = decodeCatalog(cell[0].Entry())
@@ -206,6 +207,8 @@ type Amendment struct {
 	Departed []room.Speaker
 	// Restreams are written with the seats that list them.
 	Restreams RestreamChanges
+	// Participants is what the room's list of participants gains.
+	Participants room.Participants
 	// Reseated says that the seats have changed, and not only the answers.
 	Reseated bool
 	// Exits says that someone has gone off the air, or that the room has ended.
@@ -254,10 +257,12 @@ func (a *Amendment) txn() Txn {
 		if a.Refusal != nil {
 			return Txn{If: unopened, Then: []Op{PutJSON(refusalKey(a.ID), a.Refusal)}}
 		}
-		return Txn{
+		t := Txn{
 			If:   append(unopened, Absent(closedToRoomsKey)),
 			Then: []Op{PutJSON(SeatsKey(a.ID), a.Seats), PutJSON(PlaceKey(a.ID), a.Placement), NewFeed(a.ID, a.Placement.Profile)},
 		}
+		t.Then = append(t.Then, keepDetails(a.ID, nil, &a.Seats.Identities, a.Details)...)
+		return t
 	}
 	t := Txn{
 		If:   []Compare{Unchanged(SeatsKey(a.ID), a.SeatsRev), Unchanged(tallyKey(a.ID), a.TallyRev)},
@@ -267,6 +272,8 @@ func (a *Amendment) txn() Txn {
 		t.Then = append(t.Then, PutJSON(SeatsKey(a.ID), a.Seats))
 		t.Then = append(t.Then, logAir(a.ID, a.version, &a.Seats)...)
 		t.Then = append(t.Then, a.Restreams.steps(a.ID)...)
+		t.Then = append(t.Then, keepDetails(a.ID, &a.identities, &a.Seats.Identities, a.Details)...)
+		t.Then = append(t.Then, logParticipants(a.ID, a.Participants)...)
 	}
 	if a.Exits {
 		t.Then = append(t.Then, Put(ExitKey(a.ID), nil))
@@ -282,9 +289,10 @@ func Place(id room.ID, from int64, p room.Placement) Txn {
 // Vacate is the transaction that replaces a room's seats after a timeout has freed
 // some or ended the room. It fails if the seats or the placement have changed since r.
 func Vacate(r Room, seats room.Seats) Txn {
+	steps := append(logAir(r.ID, r.Seats.Version, &seats), keepDetails(r.ID, &r.Seats.Identities, &seats.Identities, nil)...)
 	return Txn{
 		If:   []Compare{Unchanged(SeatsKey(r.ID), r.SeatsRev), Unchanged(PlaceKey(r.ID), r.PlacementRev)},
-		Then: append(logAir(r.ID, r.Seats.Version, &seats), PutJSON(SeatsKey(r.ID), seats), Put(ExitKey(r.ID), nil)),
+		Then: append(steps, PutJSON(SeatsKey(r.ID), seats), Put(ExitKey(r.ID), nil)),
 	}
 }
 
@@ -292,7 +300,8 @@ func Vacate(r Room, seats room.Seats) Txn {
 // feed, which must have ended.
 func Retire(id room.ID, only ...Compare) Txn {
 	return Txn{If: only, Then: []Op{
-		Delete(SeatsKey(id)), Delete(PlaceKey(id)), Delete(ExitKey(id)), Delete(toldKey(id)), deletePrefix(restreamsOf(id)),
+		Delete(SeatsKey(id)), Delete(PlaceKey(id)), Delete(ExitKey(id)), Delete(toldKey(id)),
+		deletePrefix(restreamsOf(id)), deletePrefix(detailsOf(id)),
 	}}
 }
 

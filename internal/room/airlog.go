@@ -18,14 +18,18 @@ const never = clock.Time(math.MaxInt64)
 type AirLog struct {
 	Exits  []Exit       `json:"exits,omitempty"`
 	Pauses []VideoPause `json:"pauses,omitempty"`
+	Participants
 }
 
 // Empty reports whether the log says nothing.
-func (l *AirLog) Empty() bool { return len(l.Exits)+len(l.Pauses) == 0 }
+func (l *AirLog) Empty() bool {
+	return len(l.Exits)+len(l.Pauses)+len(l.Users) == 0 && l.Host == Nobody
+}
 
 // Add appends another log, which may overlap l.
 func (l *AirLog) Add(more AirLog) {
 	l.Exits, l.Pauses = append(l.Exits, more.Exits...), append(l.Pauses, more.Pauses...)
+	l.Merge(more.Participants)
 }
 
 // AirLogAfter returns what the changes after a version have added to the room's log.
@@ -45,7 +49,9 @@ func (s Seats) AirNews(version uint64) AirLog {
 	emptied.Version, emptied.Seat = s.Version+1, [MaxSeats]Seat{}
 	emptied.noteExits(&s)
 	emptied.PlaceExits(s.Version, Position{Relayed: never})
-	return emptied.AirLogAfter(version)
+	news := emptied.AirLogAfter(version)
+	news.Participants = s.HostNews()
+	return news
 }
 
 // AirLogUntil returns what seats prove that were read from the ledger after a time: any exit that they lack came later.

@@ -10,7 +10,7 @@ import (
 
 // Details are the application's texts in a room: its users, and its metadata. A room's record is rewritten at each
 // change and sent to its relays and its mixer, so these are kept beside it. Each is written once, with the
-// change that brings it, and is never altered. It is deleted when the record no longer [Seats.Needs] it.
+// change that brings it, and is never altered. It is deleted when the record no longer [Identities.Needs] it.
 type Details map[DetailKey]Detail
 
 // A DetailKey names the user that a speaker is or, with no Speaker, what the change of one version brought.
@@ -53,9 +53,14 @@ func OpeningDigest(host User, metadata string) uint64 {
 	return xxhash.Sum64(fmt.Appendf(nil, "%q %q", host, metadata))
 }
 
-// Needs returns the keys of the details that s or its history refers to.
-func (s *Seats) Needs() map[DetailKey]bool {
-	ids := &s.Identities
+// NeedsSame reports, without allocating, whether other is known to need the same details.
+func (ids *Identities) NeedsSame(other *Identities) bool {
+	return ids.MetadataAt == other.MetadataAt && slices.Equal(ids.Remarks, other.Remarks) &&
+		slices.Equal(ids.Bindings, other.Bindings) && slices.Equal(ids.Bans, other.Bans)
+}
+
+// Needs returns the keys of the details that a room's record refers to.
+func (ids *Identities) Needs() map[DetailKey]bool {
 	keys := make(map[DetailKey]bool, len(ids.Bindings)+len(ids.Bans)+1)
 	keys[DetailKey{Version: ids.MetadataAt}] = true
 	for _, b := range ids.Bindings {

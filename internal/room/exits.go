@@ -41,6 +41,7 @@ type Exit struct {
 	Seat    int    `json:"seat"`
 	// These are as the seat had them.
 	Speaker      Speaker     `json:"speaker"`
+	User         string      `json:"user,omitempty"` // the id
 	Since        uint64      `json:"since"`
 	OnAirAt      clock.Time  `json:"on_air_at,omitempty"`
 	Video        VideoSource `json:"video,omitempty"`
@@ -105,7 +106,7 @@ func count[T any](list []T, is func(T) bool) (n int) {
 func (s *Seats) noteExits(earlier *Seats) {
 	for i, was := range earlier.Seat {
 		if was.endsIn(s.Seat[i]) {
-			exit := Exit{Version: s.Version, Seat: i, Speaker: was.Speaker, Since: was.Since, OnAirAt: earlier.OnAirAt[i],
+			exit := Exit{Version: s.Version, Seat: i, Speaker: was.Speaker, User: was.User.ID, Since: was.Since, OnAirAt: earlier.OnAirAt[i],
 				Video: was.Video, VideoOffAt: earlier.VideoOffAt[i], VideoStopped: earlier.VideoStopped[i]}
 			s.Exits.Latest = append(slices.Clip(s.Exits.Latest), exit)
 		}

@@ -113,7 +113,7 @@ func (s *Seats) EventsAfter(version uint64) (events []Event, ok bool) {
 
 // Owes reports whether who, having been told of version, has yet to hear of their own removal or of the room's end.
 func (s *Seats) Owes(who Speaker, version uint64) bool {
-	if s.Ended && (who == Host || slices.Contains(s.Witnesses, who)) {
+	if s.Ended && (who == s.HostNow() || slices.Contains(s.Witnesses, who)) {
 		return version < s.Version
 	}
 	events, _ := s.EventsAfter(version)

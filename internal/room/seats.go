@@ -174,7 +174,7 @@ func (s Seats) Apply(c Change) (Seats, Event, error) {
 	}
 	e.setActor(c.Actor)
 	next.creditMutes()
-	next.unbind(&e)
+	next.rebind(&e)
 	next.remark(&e)
 	next.noteExits(&s)
 	next.Peak, next.History = max(s.Peak, next.Taken()), s.History.with(e)

@@ -92,11 +92,18 @@ type Identities struct {
 type Binding struct {
 	Speaker Speaker `json:"s"`
 	Key     UserKey `json:"k"`
-	Gone    uint64  `json:"gone,omitempty"` // the version that removed the speaker
+	Joined  bool    `json:"joined,omitempty"` // they have had a seat
+	Gone    uint64  `json:"gone,omitempty"`   // the version that removed the speaker
 }
 
 // HasUser reports whether who is one of the application's users, and is known to the room or named in its history.
 func (s *Seats) HasUser(who Speaker) bool { return s.binding(who) >= 0 }
+
+// HasJoined reports whether who is a user who has had a seat.
+func (s *Seats) HasJoined(who Speaker) bool {
+	i := s.binding(who)
+	return i >= 0 && s.Identities.Bindings[i].Joined
+}
 
 func (s *Seats) binding(who Speaker) int {
 	return slices.IndexFunc(s.Identities.Bindings, func(b Binding) bool { return b.Speaker == who })
@@ -127,12 +134,15 @@ func (s *Seats) bind(who Speaker, u User) error {
 	return nil
 }
 
-// unbind notes whom e has removed, and forgets those whom the history no longer names.
-func (s *Seats) unbind(e *Event) {
+// rebind notes whom e has seated or removed, and forgets those whom the history no longer names.
+func (s *Seats) rebind(e *Event) {
 	bindings := &s.Identities.Bindings
-	if i := s.binding(e.Speaker); i >= 0 && e.Removes(e.Speaker) {
-		*bindings = slices.Clone(*bindings)
-		(*bindings)[i].Gone = e.Version
+	if i := s.binding(e.Speaker); i >= 0 && (e.Op == Join || e.Removes(e.Speaker)) {
+		if *bindings = slices.Clone(*bindings); e.Op == Join {
+			(*bindings)[i].Joined = true
+		} else {
+			(*bindings)[i].Gone = e.Version
+		}
 	}
 	*bindings = withoutAny(*bindings, func(b Binding) bool { return b.Gone != 0 && !s.remembers(b.Gone) })
 }

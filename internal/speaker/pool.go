@@ -89,7 +89,7 @@ func (p *Pool) Speak(ctx context.Context, cfg Config) error {
 		end(errStopped)
 	}
 	err := s.control.Follow(running, cfg.Room, func(signal api.Signal) { s.post(func() { s.hear(signal) }) })
-	if cfg.Stubborn && (err == nil || api.CodeOf(err) == api.NotInvited) {
+	if cfg.Stubborn && (err == nil || api.CodeOf(err) == api.NotInvited || api.CodeOf(err) == api.Banned) {
 		<-running.Done()
 	}
 	end(cmp.Or(err, errStopped))

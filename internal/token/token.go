@@ -25,8 +25,8 @@ type Role string
 // The roles.
 const (
 	Operator Role = "operator" // anything, and in any room as its host
-	Host     Role = "host"     // anything in one room
-	Guest    Role = "guest"    // look after one seat
+	Host     Role = "host"     // speaker 1: anything in one room, until they hand that over
+	Guest    Role = "guest"    // look after one seat, or more if the room makes them a moderator or its host
 	Audience Role = "audience" // ask for a seat
 )
 

@@ -1,0 +1,48 @@
+package room
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// Participants says who took part in a room. It is kept in the room's [AirLog], so it lasts as long as the recording.
+type Participants struct {
+	// Users are those of the speakers who have had a seat.
+	Users map[Speaker]User `json:"users,omitempty"`
+	// Host had the host's role at the version HostSince. Both are 0 if it was never handed over.
+	Host      Speaker `json:"host,omitempty"`
+	HostSince uint64  `json:"host_since,omitempty"`
+}
+
+// Merge adds what another list of participants of the same room says.
+func (p *Participants) Merge(more Participants) {
+	if p.Users == nil && len(more.Users) > 0 {
+		p.Users = map[Speaker]User{}
+	}
+	if maps.Copy(p.Users, more.Users); more.HostSince > p.HostSince {
+		p.Host, p.HostSince = more.Host, more.HostSince
+	}
+}
+
+// LastHost returns who had the host's role last.
+func (p *Participants) LastHost() Speaker { return cmp.Or(p.Host, Host) }
+
+// HostNews returns a list of participants that says who has the host's role, if it has been handed over.
+func (s *Seats) HostNews() Participants {
+	if s.Host == Nobody {
+		return Participants{}
+	}
+	return Participants{Host: s.Host, HostSince: s.Version}
+}
+
+// UserOf returns the user of a speaker who has been on air. A log that a recovery has rebuilt has only their id.
+func (l *AirLog) UserOf(who Speaker) User {
+	if u, listed := l.Users[who]; listed {
+		return u
+	}
+	if i := slices.IndexFunc(l.Exits, func(x Exit) bool { return x.Speaker == who }); i >= 0 {
+		return User{ID: l.Exits[i].User}
+	}
+	return User{}
+}
