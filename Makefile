@@ -3,7 +3,7 @@
 LINT := bin/tools/golangci-lint
 LINT_VERSION := v2.15.0
 ETCD := bin/tools/etcd
-PACKAGES := ./audit ./mutants ./cmd/... ./internal/... ./web
+PACKAGES := ./audit ./mutants ./cmd/... ./internal/... ./scripts/e2e ./web
 # For names in scripts other than Latin, Greek and Cyrillic, and for emoji.
 FONTS := $(addprefix fonts-noto-,core cjk color-emoji)
 # For the WHIP encoder of the end-to-end tests.

@@ -44,7 +44,7 @@ func TestBrowsersGetTheLayerOfABusyCameraThatTheirDownlinkCarries(t *testing.T) 
 // Chromium reports on every packet, and Firefox on video alone. It calls late if one takes over a minute to follow.
 func capDownlinks(t *testing.T, camera string, kbps float64, late func(string, ...any)) {
 	c := startCell(t)
-	r := must(c.operator.CreateRoom(t.Context(), api.NewRoom{}))
+	r := c.createRoom(api.NewRoom{})
 	page := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<!doctype html>") }))
 	t.Cleanup(page.Close)
 	blank, client := page.URL, c.Edges[0]+"/static/client/kiteline.js"

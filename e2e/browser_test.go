@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -32,6 +33,7 @@ func openBrowser(t *testing.T, url string, flags ...chromedp.ExecAllocatorOption
 		chromedp.Flag("use-fake-ui-for-media-stream", true),
 		chromedp.Flag("allow-loopback-in-peer-connection", true),
 		chromedp.WindowSize(1100, 800),
+		chromedp.WSURLReadTimeout(scriptTimeout), // A machine's first Chromium is read from a cold disk.
 	)
 	ctx, closeBrowser := chromedp.NewExecAllocator(context.Background(), append(options, flags...)...)
 	t.Cleanup(closeBrowser)
@@ -44,37 +46,45 @@ func openBrowser(t *testing.T, url string, flags ...chromedp.ExecAllocatorOption
 }
 
 // eval runs the body of an async function in the page, and returns its result.
-func eval[T any](b *browser, format string, args ...any) (result T) {
+func eval[T any](b *browser, format string, args ...any) T {
 	b.t.Helper()
-	script := "(async () => {" + fmt.Sprintf(format, args...) + "})()"
-	var err error
-	if b.firefox != nil {
-		err = b.firefox.evaluate(script, &result)
-	} else {
-		ctx, cancel := context.WithTimeout(b.ctx, scriptTimeout)
-		defer cancel()
-		result, err = chromedp.Run(ctx, chromedp.Evaluate[T](script, chromedp.EvalAwaitPromise))
-	}
+	script := fmt.Sprintf(format, args...)
+	result, err := tryEval[T](b, script)
 	if err != nil {
 		b.t.Fatalf("%s: %v", script, err)
 	}
 	return result
 }
 
-// until waits for an expression to be true in the page.
+func tryEval[T any](b *browser, script string) (result T, err error) {
+	script = "(async () => {" + script + "})()"
+	if b.firefox != nil {
+		err = b.firefox.evaluate(script, &result)
+		return result, err
+	}
+	ctx, cancel := context.WithTimeout(b.ctx, scriptTimeout)
+	defer cancel()
+	return chromedp.Run(ctx, chromedp.Evaluate[T](script, chromedp.EvalAwaitPromise))
+}
+
+// until waits for an expression to be true in the page. One that throws is not true yet: the page may be
+// changing, or may still lack what the expression reads.
 func (b *browser) until(format string, args ...any) {
 	b.t.Helper()
 	condition := fmt.Sprintf(format, args...)
-	eventually(b.t, condition, func() bool { return eval[bool](b, "return Boolean(%s)", condition) })
+	await(b.t, condition, func() (bool, error) {
+		holds, err := tryEval[bool](b, "return Boolean("+condition+")")
+		if err == nil && !holds {
+			err = errors.New("it is false")
+		}
+		return holds, err
+	})
 }
 
-// awaitPage waits until Chromium has gone on to a path. A script that is running when the page changes fails, so until would not do.
+// awaitPage waits until the browser has gone on to a path.
 func (b *browser) awaitPage(path string) {
 	b.t.Helper()
-	eventually(b.t, "the page "+path, func() bool {
-		at, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("location.pathname"))
-		return err == nil && at == path
-	})
+	b.until("location.pathname === %q", path)
 }
 
 // screenshot saves the page into the folder that KITELINE_SCREENSHOTS names, if any.

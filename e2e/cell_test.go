@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -54,9 +55,7 @@ func startUp(t *testing.T, c *cell) *cell {
 	t.Helper()
 	t.Cleanup(func() {
 		c.stop()
-		if t.Failed() {
-			c.showLogs()
-		}
+		c.showLogsOfFailure()
 	})
 	c.start()
 	return c
@@ -142,17 +141,28 @@ func (c *cell) file(id room.ID, name string) string {
 	return fmt.Sprintf("%s/live/%s/%s", c.Edges[0], id, name)
 }
 
-func (c *cell) showLogs() {
+func (c *cell) showLogsOfFailure() {
+	if !c.t.Failed() && !panicked.Load() {
+		return
+	}
 	for _, path := range must(filepath.Glob(filepath.Join(c.dir, "*.log"))) {
 		text := must(os.ReadFile(path))
 		c.t.Logf("%s ends:\n%s", filepath.Base(path), text[max(0, len(text)-2000):])
 	}
 }
 
-// download returns the body at url, which must be there.
+// download returns the body at url, which must be there. An edge answers 503 through an election of the ledger's leader,
+// which a busy machine can cause. Like a player, download then asks again, for as long as a feed may hold still.
 func download(t *testing.T, url string) []byte {
 	t.Helper()
 	status, body := request(t, http.MethodGet, url, "", "")
+	if status == http.StatusServiceUnavailable {
+		t.Logf("GET %s: %d %s", url, status, body)
+		within(3*time.Second, func() bool {
+			status, body = request(t, http.MethodGet, url, "", "")
+			return status != http.StatusServiceUnavailable
+		})
+	}
 	if status != http.StatusOK {
 		t.Fatalf("GET %s: %d %s", url, status, body)
 	}
@@ -186,6 +196,16 @@ func eventually(t *testing.T, what string, done func() bool) {
 	}
 }
 
+// await is eventually for a call that must come to succeed. It returns the result, or fails with the last error.
+func await[T any](t *testing.T, what string, try func() (T, error)) (result T) {
+	t.Helper()
+	var err error
+	if !within(time.Minute, func() bool { result, err = try(); return err == nil }) {
+		t.Fatalf("gave up waiting for %s: %v", what, err)
+	}
+	return result
+}
+
 // within reports whether done becomes true in time.
 func within(limit time.Duration, done func() bool) bool {
 	for deadline := time.Now().Add(limit); !done(); time.Sleep(100 * time.Millisecond) {
@@ -196,9 +216,17 @@ func within(limit time.Duration, done func() bool) bool {
 	return true
 }
 
-func must[T any](v T, err error) T {
+// panicked says that check has failed. A test that panics has not failed yet when it cleans up.
+var panicked atomic.Bool
+
+func check(err error) {
 	if err != nil {
+		panicked.Store(true)
 		panic(err)
 	}
+}
+
+func must[T any](v T, err error) T {
+	check(err)
 	return v
 }

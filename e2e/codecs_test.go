@@ -123,7 +123,7 @@ func TestVP8AndHighCamerasShareARoomAndItsFeed(t *testing.T) {
 	t.Parallel()
 	const red, green, blue = 0, 1, 2
 	c := startCell(t)
-	r := must(c.operator.CreateRoom(t.Context(), api.NewRoom{}))
+	r := c.createRoom(api.NewRoom{})
 	b := c.join(r.HostToken)
 	eval[any](b, `
 		const pen = new OffscreenCanvas(1, 1).getContext("2d", {willReadFrequently: true});

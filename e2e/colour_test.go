@@ -15,7 +15,7 @@ import (
 func TestABrowsersColourReachesTheFeed(t *testing.T) {
 	t.Parallel()
 	c := startCell(t, "control=--admission=off")
-	id := must(c.operator.CreateRoom(t.Context(), api.NewRoom{})).ID
+	id := c.createRoom(api.NewRoom{}).ID
 	b := openBrowser(t, c.API[0]+"/openapi.json")
 	for _, camera := range []string{`[149, 74, 64], {matrix: "bt709", fullRange: false}`, `[134, 75, 61], {matrix: "smpte170m", fullRange: true}`} {
 		eval[any](b, `

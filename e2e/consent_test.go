@@ -19,7 +19,7 @@ func (c *cell) openStudio(token string) *browser {
 }
 
 func (c *cell) emptyRoom() (api.CreatedRoom, *api.Client) {
-	r := must(c.operator.CreateRoom(c.t.Context(), api.NewRoom{Engine: room.Synthetic}))
+	r := c.createRoom(api.NewRoom{Engine: room.Synthetic})
 	return r, c.operator.As(r.HostToken)
 }
 

@@ -41,7 +41,7 @@ func TestGStreamerIsInTheFeedWithinThreeSeconds(t *testing.T) {
 	}
 	for i := range runs {
 		r := &runs[i]
-		r.room = must(c.operator.CreateRoom(t.Context(), api.NewRoom{Speakers: 1})).ID // a real one, by default
+		r.room = c.createRoom(api.NewRoom{Speakers: 1}).ID // a real one, by default
 		eventually(t, "a feed", func() bool { n, _ := c.segments(r.room); return n > 0 })
 		r.encoder = c.startEncoder(r.room, r.flags...)
 		r.first = c.firstSegmentAfter(r.room, time.Now()) + 1

@@ -23,7 +23,7 @@ func TestAClientThatCannotConnectSaysWhyAndHoldsNoSeat(t *testing.T) {
 	t.Parallel()
 	needDefaultRoute(t) // A Chromium that has been refused the camera cannot connect without one.
 	c := startCell(t)
-	r := must(c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic, Speakers: room.MaxSeats}))
+	r := c.createRoom(api.NewRoom{Engine: room.Synthetic, Speakers: room.MaxSeats})
 	invite := func(id room.ID) string { return must(c.operator.Invite(t.Context(), id)).Token }
 
 	// Each of these speakers has their offer or its answer spoiled. The slowest takes two timeouts, so they start first.

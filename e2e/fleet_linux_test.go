@@ -34,6 +34,8 @@ func inOwnNetwork(t *testing.T) bool {
 			t.Fatalf("%v:\n%s", err, output)
 		case strings.Contains(string(output), "--- SKIP"):
 			t.Skipf("%s", output)
+		default:
+			t.Logf("%s", output)
 		}
 		return false
 	}

@@ -71,7 +71,7 @@ func TestALayoutAndItsMessagesOutlastTheMixerAndObeyAKickAndADeletion(t *testing
 	}))
 	defer receiver.Close()
 	c, dir := startCell(t, "control=--admission=off", "control=--seat-timeout=10m", "control=--webhook="+receiver.URL), t.TempDir()
-	r := must(c.operator.CreateRoom(t.Context(), api.NewRoom{Portrait: true}))
+	r := c.createRoom(api.NewRoom{Portrait: true})
 	id := r.ID
 	must(c.operator.As(r.HostToken).JoinAs(t.Context(), id, "山田 سارة"))
 	c.connectBare(id, r.HostToken, false)
@@ -152,7 +152,7 @@ func TestALayoutAndItsMessagesOutlastTheMixerAndObeyAKickAndADeletion(t *testing
 //e2e:cores 3
 func TestPlayersSurfaceTheFeedsEventsLiveAndInReplay(t *testing.T) {
 	c := startCell(t, "control=--admission=off", "control=--seat-timeout=10m")
-	r := must(c.operator.CreateRoom(t.Context(), api.NewRoom{Profile: "thin"}))
+	r := c.createRoom(api.NewRoom{Profile: "thin"})
 	must(c.operator.As(r.HostToken).JoinAs(t.Context(), r.ID, "<b>Zoë</b>"))
 	c.connectBare(r.ID, r.HostToken, false)
 	c.letRun(r.ID, 4)

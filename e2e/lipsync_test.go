@@ -14,7 +14,7 @@ import (
 //e2e:cores 3
 func TestAnEncoderWithLookaheadIsSeenWhenItIsHeard(t *testing.T) {
 	c := startCell(t)
-	id := must(c.operator.CreateRoom(t.Context(), api.NewRoom{Speakers: 1})).ID
+	id := c.createRoom(api.NewRoom{Speakers: 1}).ID
 	encoder := c.startEncoder(id, "--cued", "--height=180", "--x264=speed-preset=veryfast bframes=0 threads=1 rc-lookahead=30")
 	c.letRun(id, 9)
 	check(encoder.Process.Signal(syscall.SIGUSR1))

@@ -43,6 +43,7 @@ func openFirefox(t *testing.T, url string, extra prefs) *browser {
 	t.Cleanup(func() {
 		_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL)
 		_ = cmd.Wait()
+		within(stopPatience, func() bool { return os.RemoveAll(profile) == nil }) // Its other processes may write as they die.
 	})
 
 	m := new(marionette)

@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -47,8 +48,14 @@ func (c *manualCell) expectMembers(want ...*manualNode) {
 }
 
 func (c *manualCell) leader() *manualNode {
-	members := must(c.operator.Members(c.t.Context())).Members
-	return c.node(members[slices.IndexFunc(members, func(m api.Member) bool { return m.State == "leader" })].Name)
+	c.t.Helper()
+	return await(c.t, "a leader", func() (*manualNode, error) {
+		members := must(c.operator.Members(c.t.Context())).Members
+		if i := slices.IndexFunc(members, func(m api.Member) bool { return m.State == "leader" }); i >= 0 {
+			return c.node(members[i].Name), nil
+		}
+		return nil, fmt.Errorf("the members are %+v", members)
+	})
 }
 
 // startControl starts one more control node, which knows only of seed.

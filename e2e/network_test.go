@@ -41,7 +41,7 @@ func TestTwoChromiumsTalkThroughLossyLinks(t *testing.T) {
 	talk := must(time.ParseDuration(cmp.Or(os.Getenv("KITELINE_TALK"), "5s")))
 	settings := scenario.Link{Loss: 0.05, Delay: 40 * time.Millisecond, Jitter: 20 * time.Millisecond}
 	c := startCell(t)
-	id := must(c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic, Profile: feed.Standard})).ID
+	id := c.createRoom(api.NewRoom{Engine: room.Synthetic, Profile: feed.Standard}).ID
 	var browsers []*browser
 	for seed := range uint64(2) {
 		browsers = append(browsers, c.joinWith(c.behind(settings, seed, false), must(c.operator.Invite(t.Context(), id)).Token))

@@ -39,6 +39,8 @@ type manualCell struct {
 	*cell
 	nodes []*manualNode
 	join  []string // the default of every node's --join
+
+	beenReady bool // Some of its nodes have been awaited.
 }
 
 // A manualNode is one node through all its restarts. A test may change its
@@ -65,9 +67,8 @@ func planCell(t *testing.T, flags ...string) *manualCell {
 	c := &manualCell{cell: &cell{t: t, dir: t.TempDir(), port: freePorts(t), flags: flags}}
 	c.AdminToken = token.ForOperator(must(mesh.CreateSecret(c.secretFile())), time.Hour)
 	t.Cleanup(func() {
-		if killNodes(c.nodes...); t.Failed() {
-			c.showLogs()
-		}
+		killNodes(c.nodes...)
+		c.showLogsOfFailure()
 	})
 	for range 3 {
 		c.join = append(c.join, c.add(ledger.Control).addr())
@@ -266,10 +267,19 @@ func (n *manualNode) ready() bool {
 	return ok
 }
 
+// awaitReady waits until some nodes are ready. If they are all those of a new cell, it waits for that to settle too.
 func awaitReady(nodes ...*manualNode) {
+	awaited := map[*manualCell]int{}
 	for _, n := range nodes {
 		n.cell.t.Helper()
 		eventually(n.cell.t, n.name+" to be ready", n.ready)
+		awaited[n.cell]++
+	}
+	for c, count := range awaited {
+		if !c.beenReady && count == len(c.nodes) {
+			c.settle()
+		}
+		c.beenReady = true
 	}
 }
 
@@ -299,10 +309,4 @@ func copyDir(t *testing.T, from string) (to string) {
 		t.Fatalf("copy %s: %v: %s", from, err, out)
 	}
 	return to
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
 }

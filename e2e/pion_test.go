@@ -38,7 +38,7 @@ func seatPion(t *testing.T, c *cell, profiles ...dtls.SRTPProtectionProfile) {
 	pool := must(speaker.NewPool(feed.Standard, 1))
 	defer pool.Close()
 
-	id := must(c.operator.CreateRoom(ctx, api.NewRoom{Engine: room.Synthetic, Profile: feed.Standard, Speakers: 4})).ID
+	id := c.createRoom(api.NewRoom{Engine: room.Synthetic, Profile: feed.Standard, Speakers: 4}).ID
 	seat := func() api.Invitation {
 		guest := must(c.operator.Invite(ctx, id))
 		must(c.operator.As(guest.Token).Change(ctx, id, room.Join, guest.Speaker))

@@ -200,7 +200,7 @@ func TestAbsentSpeakersLoseTheirSeatsAndEmptyRoomsEnd(t *testing.T) {
 	}
 
 	run("a guest loses the network, returns, and is killed", func(t *testing.T, c *cell) {
-		r := must(c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic}))
+		r := c.createRoom(api.NewRoom{Engine: room.Synthetic})
 		invitation := must(c.operator.Invite(t.Context(), r.ID))
 		c.call(r.ID, room.Host, r.HostToken)
 		guest := c.call(r.ID, 2, invitation.Token)
@@ -234,7 +234,7 @@ func TestAbsentSpeakersLoseTheirSeatsAndEmptyRoomsEnd(t *testing.T) {
 	})
 
 	run("a muted guest outlasts the host, and then vanishes too", func(t *testing.T, c *cell) {
-		r := must(c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic}))
+		r := c.createRoom(api.NewRoom{Engine: room.Synthetic})
 		invitation := must(c.operator.Invite(t.Context(), r.ID))
 		told := c.followSignals(r.ID)
 		host, guest := c.call(r.ID, room.Host, r.HostToken), c.call(r.ID, 2, invitation.Token)
@@ -254,13 +254,13 @@ func TestAbsentSpeakersLoseTheirSeatsAndEmptyRoomsEnd(t *testing.T) {
 	})
 
 	run("nobody joins", func(t *testing.T, c *cell) {
-		r := must(c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic}))
+		r := c.createRoom(api.NewRoom{Engine: room.Synthetic})
 		delivered(r.ID).await(t, "end 0 by 0 empty")
 		c.awaitClosedRecording(r.ID)
 	})
 
 	run("the host takes a seat and follows signaling, but never connects", func(t *testing.T, c *cell) {
-		r := must(c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic}))
+		r := c.createRoom(api.NewRoom{Engine: room.Synthetic})
 		told := c.followSignals(r.ID)
 		must(c.operator.As(r.HostToken).Change(t.Context(), r.ID, room.Join, room.Host))
 		for _, line := range []string{"disconnected [1]", "leave 1 by 0 disconnected", "end 0 by 0 empty"} {
@@ -270,7 +270,7 @@ func TestAbsentSpeakersLoseTheirSeatsAndEmptyRoomsEnd(t *testing.T) {
 	})
 
 	run("a WHIP client on TCP sends no media, and then stops", func(t *testing.T, c *cell) {
-		r := must(c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic}))
+		r := c.createRoom(api.NewRoom{Engine: room.Synthetic})
 		told := c.followSignals(r.ID)
 		peer := c.whipOverTCP(r)
 		time.Sleep(shownGoneWithin + roomTimeout)

@@ -27,7 +27,7 @@ func TestVideoThatTheMixerWillNotTakeIsReportedEverywhereUntilItIsMended(t *test
 	defer receiver.Close()
 	bad, good := encodeColour(t, onlyHigh, "red", "-profile:v", "high444", "-pix_fmt", "yuv444p"), encodeColour(t, onlyHigh, "red")
 	c := startCell(t, "control=--admission=off", "control=--webhook="+receiver.URL)
-	r := must(c.operator.CreateRoom(t.Context(), api.NewRoom{}))
+	r := c.createRoom(api.NewRoom{})
 	host := ann.open(t, c.API[0]+"/studio#token="+r.HostToken)
 	host.enter(ann.name)
 

@@ -16,7 +16,7 @@ import (
 func TestASyntheticSpeakerIsSeenAndHeardInARealRoom(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)
-	r := must(c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Real}))
+	r := c.createRoom(api.NewRoom{Engine: room.Real})
 	must(c.operator.Change(t.Context(), r.ID, room.Join, room.Host))
 	pool := must(speaker.NewPool(feed.Standard, 1))
 	defer pool.Close()

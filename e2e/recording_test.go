@@ -68,7 +68,7 @@ func (c *cell) onDisks(data []byte) bool {
 func (c *cell) neighbours(of room.ID) (ids []room.ID) {
 	mixer := must(c.operator.Room(c.t.Context(), of)).Mixer
 	for range 5 {
-		ids = append(ids, must(c.operator.CreateRoom(c.t.Context(), api.NewRoom{Engine: room.Synthetic, Mixer: mixer})).ID)
+		ids = append(ids, c.createRoom(api.NewRoom{Engine: room.Synthetic, Mixer: mixer}).ID)
 	}
 	return ids
 }

@@ -81,7 +81,7 @@ func TestEveryWayOfSendingH264IsSeenAfterAnUnmuteAndAFailover(t *testing.T) {
 		streams = append(streams, avctest.Styles[name].Encode(t, blinks, 120*30))
 	}
 	c := startCell(t, "control=--admission=off")
-	r := must(c.operator.CreateRoom(t.Context(), api.NewRoom{}))
+	r := c.createRoom(api.NewRoom{})
 	var guests []api.Invitation
 	for _, stream := range streams[:room.Slots] {
 		guests = append(guests, c.seatStream(r.ID, must(c.operator.Invite(t.Context(), r.ID)), stream))

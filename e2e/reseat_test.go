@@ -56,12 +56,13 @@ func TestAKickedGuestCannotSilenceTheNextInTheirSeat(t *testing.T) {
 	}
 }
 
-// cutTCP drops the TCP connections from one node to others, and any new one to the same ports.
+// cutTCP drops the TCP connections from one node to others, and any new one that a node makes to those.
+// New ones are stopped first: a node that has just started may connect after its connections have been listed.
 func (c *manualCell) cutTCP(from *manualNode, to ...*manualNode) {
 	shell(c.t, "nft add table ip cut; nft add chain ip cut in '{ type filter hook input priority 0; }'")
 	for _, n := range to {
+		shell(c.t, "nft add rule ip cut in tcp dport { %d, %d } tcp flags syn drop", n.port, n.port+2) // The second is the ledger's.
 		shell(c.t, `ss -Htnp state established dport ge :%d and dport lt :%d | grep 'pid=%d,' | while read _ _ from to _; do
-			nft add rule ip cut in tcp dport ${to##*:} tcp flags syn drop
 			nft add rule ip cut in tcp sport ${from##*:} tcp dport ${to##*:} drop
 			nft add rule ip cut in tcp dport ${from##*:} tcp sport ${to##*:} drop
 		done`, n.port, n.port+portsPerNode, from.cmd.Process.Pid)

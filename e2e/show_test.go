@@ -226,7 +226,7 @@ func (c *cell) expectFaces(id room.ID, voices []voice) {
 func TestEveryWordOfARealShowIsKeptThroughTheDeathOfARelayAndAMixer(t *testing.T) {
 	t.Parallel()
 	c := startCell(t, "control=--admission=off")
-	id := must(c.operator.CreateRoom(t.Context(), api.NewRoom{})).ID
+	id := c.createRoom(api.NewRoom{}).ID
 	var voices []voice
 	for i, v := range []voice{
 		{name: "Chromium", colour: "0xff0000"}, {name: "Firefox", colour: "0x00ff00"},

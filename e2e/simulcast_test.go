@@ -98,7 +98,7 @@ func (c *cell) awaitSharpness(id room.ID, sharp bool) (segment int) {
 
 // startSimulcast opens a room in which a browser sends the striped camera, and a Chromium watches it.
 func (c *cell) startSimulcast(sender *browser) (r api.CreatedRoom, listener *browser) {
-	r = must(c.operator.CreateRoom(c.t.Context(), api.NewRoom{}))
+	r = c.createRoom(api.NewRoom{})
 	eval[any](sender, stripedCamera+`
 		const {Control, Speaker} = await import(%q);
 		window.speaker = new Speaker(new Control(%s, %q), media);

@@ -31,7 +31,7 @@ func TestARoomGetsARelayAtItsSiteAndReturnsThere(t *testing.T) {
 	c.expectVerb("capacity", "oslo", false)
 	id := c.openShowAt("oslo", 2)
 	c.expectVerb("room create --engine synthetic --profile thin --speakers 1 --site oslo", "oslo", false)
-	if r := must(c.operator.CreateRoom(ctx, api.NewRoom{Engine: room.Synthetic, Speakers: 1, Site: "atlantis"})); r.Site != "lima" {
+	if r := c.createRoom(api.NewRoom{Engine: room.Synthetic, Speakers: 1, Site: "atlantis"}); r.Site != "lima" {
 		t.Errorf("a room that asked for an unknown site is at %q, want the emptier lima", r.Site)
 	}
 	awaitSite := func(site string) {

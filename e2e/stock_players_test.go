@@ -26,7 +26,7 @@ func (c *cell) expectShakaToPlay(id room.ID) {
 //e2e:cores 3
 func TestShakaPlaysSyntheticAndRealRoomsLive(t *testing.T) {
 	c := startCell(t)
-	id := must(c.operator.CreateRoom(t.Context(), api.NewRoom{Speakers: 1})).ID
+	id := c.createRoom(api.NewRoom{Speakers: 1}).ID
 	c.startEncoder(id, "--height=180")
 	c.letRun(id, 8)
 	c.expectShakaToPlay(c.demo)

@@ -282,7 +282,7 @@ func TestSpeechThatANarrowedUplinkDelaysIsInTheFeedOrTheSpeakersTrack(t *testing
 //e2e:cores 4
 func TestAWholeTrackHasTheBestSimulcastLayer(t *testing.T) {
 	c := startOpenCell(t)
-	r := must(c.operator.CreateRoom(t.Context(), api.NewRoom{WholeTracks: true}))
+	r := c.createRoom(api.NewRoom{WholeTracks: true})
 	c.join(must(c.operator.Invite(t.Context(), r.ID)).Token)
 	eval[any](openBrowser(t, c.API[0]+"/openapi.json"), stripedCamera+`
 		const {Control, Speaker} = await import(%q);

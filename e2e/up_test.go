@@ -61,7 +61,7 @@ func TestAnEmptyRoomYieldsItsSegments(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)
 	for _, profile := range []feed.Profile{feed.Standard, feed.Thin} {
-		id := must(c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic, Profile: profile})).ID
+		id := c.createRoom(api.NewRoom{Engine: room.Synthetic, Profile: profile}).ID
 		c.letRun(id, 1)
 		c.end(id)
 		ffmpeg(t, c.file(id, "replay.m3u8"), "-f", "null")

@@ -43,7 +43,7 @@ func TestABacklogOfFormat5IsRecordedAfterTheUpgrade(t *testing.T) {
 	check(json.Unmarshal(must(os.ReadFile(filepath.Join(c.dir, "testimony"))), &old))
 	seams := node.Seams{WallSkewMS: time.Until(old.Stopped.Add(time.Minute)).Milliseconds()}
 	check(os.WriteFile(filepath.Join(c.dir, "seams"), must(json.Marshal(seams)), 0o600))
-	c.operator = api.NewClient(c.API, old.Operator, nil)
+	c.AdminToken, c.operator = old.Operator, api.NewClient(c.API, old.Operator, nil)
 	startNodes(c.nodes...)
 	awaitReady(c.nodes...)
 

@@ -105,6 +105,11 @@ func runAll(tests []test) (done []result, _ error) {
 		done, free, running = append(done, r), append(free, r.cpus...), running-1
 		tally[r.report()]++
 	}
+	for _, r := range done {
+		if r.err != nil {
+			fmt.Print(r.failure())
+		}
+	}
 	fmt.Printf("%d passed, %d failed, %d skipped\n", tally["PASS"], tally["FAIL"], tally["SKIP"])
 	if tally["FAIL"] > 0 {
 		return done, fmt.Errorf("%d of %d tests failed", tally["FAIL"], len(tests))
@@ -161,9 +166,18 @@ func (r result) report() (outcome string) {
 	}
 	fmt.Printf("%s %s (%.0fs, %.1f of %d cores)\n", outcome, r.name, r.took.Seconds(), r.cpu.Seconds()/r.took.Seconds(), len(r.cpus))
 	for line := range strings.Lines(r.output) {
-		if outcome != "PASS" || strings.Contains(line, "known bug") {
+		verdict := strings.Contains(line, "--- FAIL: "+r.name+" ") || strings.TrimSpace(line) == "FAIL" // It comes below, with its reasons.
+		if outcome != "PASS" && !verdict || strings.Contains(line, "known bug") {
 			fmt.Print(line)
 		}
 	}
+	if r.err != nil {
+		fmt.Print(r.failure())
+	}
 	return outcome
+}
+
+// failure says in a few lines why a test failed.
+func (r result) failure() string {
+	return fmt.Sprintf("--- FAIL: %s (%.2fs)\n%s", r.name, r.took.Seconds(), lastMessages(r.output))
 }
