@@ -108,7 +108,11 @@ type nodeRemoveCmd struct {
 func (c *nodeRemoveCmd) Run(ctx context.Context) error {
 	var left api.MemberList
 	return operate(&c.operator, func(cell *api.Client) (api.Removal, error) {
+		expected := c.expect(ctx, cell)
 		removal, err := cell.RemoveNode(ctx, c.Node)
+		if err == nil && !removal.Removed && !c.expect(ctx, cell).Removed {
+			removal = expected
+		}
 		if removal.WasMember {
 			left, err = c.await(ctx, cell.In(removal.Cell))
 		}
@@ -123,6 +127,19 @@ func (c *nodeRemoveCmd) Run(ctx context.Context) error {
 			printMembers(w, left)
 		}
 	})
+}
+
+// expect returns what the removal will do. A removal takes so long that the client asks a second
+// control node, which finds no such node if the first has just removed it.
+func (c *nodeRemoveCmd) expect(ctx context.Context, cell *api.Client) api.Removal {
+	nodes, _ := cell.Nodes(ctx) // The removal reports a cell that does not answer.
+	i := slices.IndexFunc(nodes, func(n api.Node) bool { return n.Name == c.Node })
+	if i < 0 {
+		return api.Removal{}
+	}
+	list, _ := cell.In(nodes[i].Cell).Members(ctx)
+	wasMember := slices.ContainsFunc(list.Members, func(m api.Member) bool { return m.Name == c.Node })
+	return api.Removal{Removed: true, WasMember: wasMember, Cell: nodes[i].Cell}
 }
 
 type nodeForceQuorumCmd struct {
