@@ -96,6 +96,7 @@ type post struct {
 	id        room.ID
 	placement room.Placement
 	intake    intake
+	bid       bool // for its head, which waits until the room has gone live
 	claimed   bool
 	over      bool // the feed has ended, or a later epoch has it
 
@@ -223,6 +224,10 @@ func (m *mixer) followRoom(id room.ID, state ledger.Room) {
 		state.Seats.EndedAt = max(state.Seats.EndedAt, c.Now().Add(c.Lag()))
 	}
 	m.change(p, func(now clock.Time) { p.room.Seat(now, state.Seats, state.SeatsRev) })
+	if !p.bid && !state.Seats.Rehearses() {
+		p.bid = true
+		m.publisher.Claim(ledger.Bid{Room: id, Epoch: placement.Mixer.Epoch}, p.room.engine.Init(), media.Openings(p.room.engine)...)
+	}
 	m.publisher.Seat(id, state.Seats, state.SeatsRev)
 }
 
@@ -240,7 +245,6 @@ func (m *mixer) take(id room.ID, placement room.Placement, engine media.Engine) 
 		p.room.KeepWholeTracks()
 	}
 	p.room.opened, p.usage.Pools, m.posts[id] = placement.Booking.At, m.pools, p
-	m.publisher.Claim(ledger.Bid{Room: id, Epoch: placement.Mixer.Epoch}, engine.Init(), media.Openings(engine)...)
 	return p
 }
 

@@ -86,7 +86,7 @@ type turn struct {
 
 	messaged uint64 // the version of the last message that its parts, or the head's, have
 
-	fromOpening bool // its first part is the room's, and has long been due
+	fromOpening bool // its first part is the room's, and began before we learned of its seats
 
 	jumped feed.Part // the last part that jumped
 	// The parts before redo were refused in an earlier turn, or fell due while the claim waited.
@@ -145,6 +145,8 @@ func (r *Room) Hear(now clock.Time, o publish.Outcome) (resubscribe bool) {
 		t.origin, t.messaged = now.Add(-r.phase()), o.Head.Messaged
 		if t.next > 0 {
 			t.origin = o.Head.CapturedAt(t.next).Add(-r.profile.Start(t.next))
+		} else if live := r.seats.LiveAt; live != 0 {
+			t.origin, t.fromOpening = min(live, now).Add(-r.phase()/feed.PartsPerSegment), true
 		} else if r.opened != 0 && now.Sub(r.opened) > feed.Replayable {
 			t.origin, t.fromOpening = r.opened.Add(-r.phase()), true
 		}

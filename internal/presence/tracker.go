@@ -46,12 +46,19 @@ type witness struct {
 	since, until clock.Time
 }
 
+// A sitting is a speaker in a seat, since a version. All who went live together have the same.
+type sitting struct {
+	speaker room.Speaker
+	since   uint64
+}
+
+func sittingOf(seat room.Seat) sitting { return sitting{seat.Speaker, seat.Since} }
+
 // An absence is a room that has a disconnected speaker, or no speaker.
 type absence struct {
 	relays [2]room.Post // that report it
-	// seats holds when each seat fell silent. Its key is the seat's Since, which no two seats
-	// share, so a speaker who takes a seat again between two steps starts from zero.
-	seats   map[uint64]clock.Time
+	// seats holds when each seat fell silent. A speaker who takes a seat again between two steps starts from zero.
+	seats   map[sitting]clock.Time
 	empty   bool       // no speaker is connected
 	emptied clock.Time // since when
 }
@@ -193,9 +200,9 @@ func (a *absence) next(now clock.Time, r *ledger.Room, silent []room.Seat) *abse
 	if a == nil || a.relays != [2]room.Post{primary, standby} && a.relays != [2]room.Post{standby, primary} {
 		a = &absence{relays: [2]room.Post{primary, standby}}
 	}
-	seats := make(map[uint64]clock.Time, len(silent))
+	seats := make(map[sitting]clock.Time, len(silent))
 	for _, seat := range silent {
-		seats[seat.Since] = cmp.Or(a.seats[seat.Since], now)
+		seats[sittingOf(seat)] = cmp.Or(a.seats[sittingOf(seat)], now)
 	}
 	a.seats = seats
 	if !a.empty {
@@ -219,7 +226,7 @@ func (t *Tracker) expire(a *absence, silent []room.Seat, witnesses []*witness) (
 		return timeout > 0 && until.Sub(max(start, since)) >= timeout
 	}
 	for _, seat := range silent {
-		if lasted(a.seats[seat.Since], t.timeouts.SeatTimeout) {
+		if lasted(a.seats[sittingOf(seat)], t.timeouts.SeatTimeout) {
 			changes = append(changes, room.Change{Op: room.Leave, Speaker: seat.Speaker, Timeout: room.Disconnected})
 		}
 	}

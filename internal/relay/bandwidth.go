@@ -104,7 +104,7 @@ func (c *conn) chooseLayers() {
 		if !ok || i >= d.slots[rtc.Video] {
 			continue
 		}
-		slot, source := &d.videos[i], &c.stage.seats[seat]
+		slot, source := &d.videos[i], c.sourceOf(i)
 		rates, ok := layerRates(source.video, repair)
 		if !ok {
 			slot.target = 0 // A camera that starts is shown at once, and the pacer guards the link until its bitrate is known.
@@ -152,7 +152,7 @@ func (c *conn) deliverPaced(now clock.Time, tick time.Duration) (sent int) {
 	for _, leftovers := range [...]bool{false, true} {
 		for n := range d.slots[rtc.Video] {
 			i := (first + n) % d.slots[rtc.Video]
-			slot, source := &d.videos[i], c.stage.seats[room.SeatInSlot(c.seat, i)].video
+			slot, source := &d.videos[i], c.sourceOf(i).video
 			if !leftovers {
 				slot.limitLag(source, d.bandwidth.Congested())
 			}

@@ -106,6 +106,7 @@ func (c *cell) announce() {
 		if ch.source = uint64(1 + i); !c.alone {
 			ch.peer, ch.peerSource, ch.peerFrom = relayNames[1-i], uint64(2-i), epoch.Add(roomLead)
 		}
+		ch.setStaging(&c.seats)
 		r.core.carry(c.now, ch)
 	}
 }
@@ -440,7 +441,7 @@ func (g *guest) step() {
 	if g.obeys && age%time.Second == 0 {
 		g.active.report(g.cell.now)
 	}
-	sends := g.active != nil && (!g.obeys || g.cell.seats.Seat[slices.Index(g.cell.guests, g)].Live())
+	sends := g.active != nil && (!g.obeys || g.cell.seats.Seat[slices.Index(g.cell.guests, g)].Speaks())
 	if sends && age%(20*ms) == 0 && !g.silent {
 		size := 160
 		if g.variable {

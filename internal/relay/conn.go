@@ -189,7 +189,7 @@ func (c *conn) listens(now clock.Time) bool {
 	ready := c.proven || now.Sub(c.secured) > keysDoubt
 	ours := c.stage.assignment.primary || now.Sub(c.mediaAt) < standbyLife
 	life := deliveryLife
-	if c.stage.seats[c.seat].Live() && c.heard.Sub(c.mediaAt) < capture.MaxFrameGap {
+	if c.stage.seats[c.seat].Speaks() && c.heard.Sub(c.mediaAt) < capture.MaxFrameGap {
 		life = uplinkLife
 	}
 	return ready && ours && !c.elsewhere && now.Sub(c.heard) < life
@@ -252,7 +252,7 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 	}
 	if repair := receiver.Receive(now, p, func(p rtc.Packet) { c.receiveMedia(now, kind, layer, p) }); !repair {
 		c.rtpAt, c.mediaAt, c.elsewhere = now, now, false
-		if seat := &c.stage.seats[c.seat]; seat.Live() {
+		if seat := &c.stage.seats[c.seat]; seat.Speaks() {
 			seat.requests.see(now)
 		}
 	} else if receiver.Foreign(p) {
@@ -354,7 +354,7 @@ func (c *conn) receiveSenderReport(now clock.Time, m rtc.Message) {
 	if !c.listening {
 		c.stage.hurry() // They may be moving here, and need a sender report for the RTT.
 	}
-	if !c.stage.seats[c.seat].Live() || c.core().shedder.dropped() > 0 {
+	if seat := &c.stage.seats[c.seat]; !seat.Speaks() || seat.VideoMuted || c.core().shedder.dropped() > 0 {
 		c.mediaAt = now // A speaker who is muted, or whose video we drop, may have no other way to show where they listen.
 	}
 }

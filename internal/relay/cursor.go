@@ -27,7 +27,7 @@ func (s *subscription) export(now clock.Time, to *subscriber, replay bool) {
 	for i := range s.cursors {
 		c := &s.cursors[i]
 		run := trunk.Run{Speaker: c.stream.speaker, Stream: c.stream.id, Replay: replay, Spare: s.scope == trunk.Backup || !c.stream.local}
-		run.Encoder = s.epoch != 0 && c.stream.encoder
+		run.Encoder, run.OffAir = s.epoch != 0 && c.stream.encoder, c.stream.history.OffAir
 		s.send(to, run, &c.stream.history, &c.at)
 		if c.stream.simulcast() {
 			s.exportLayers(now, to, run, c)
@@ -69,7 +69,8 @@ func (s *subscription) exportLayers(now clock.Time, to *subscriber, run trunk.Ru
 	}
 	if s.scope == trunk.Peer && c.revision != st.revision {
 		c.revision, core.records = st.revision, st.appendStates(core.records[:0])
-		to.say(trunk.Message{Kind: trunk.Packets, ID: s.id, Run: trunk.Run{Speaker: st.speaker, Stream: st.id, States: true, Records: core.records}})
+		states := trunk.Run{Speaker: st.speaker, Stream: st.id, States: true, OffAir: run.OffAir, Records: core.records}
+		to.say(trunk.Message{Kind: trunk.Packets, ID: s.id, Run: states})
 	}
 	needed, since, ready := st.layersFor(s.wants[st.seat]), s.since, true
 	for _, l := range st.layers {

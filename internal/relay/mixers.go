@@ -15,10 +15,11 @@ import (
 type layout struct {
 	seats     [room.MaxSeats]room.Seat
 	spotlight room.Speaker
+	rehearsal bool
 	ended     bool
 }
 
-func layoutOf(s *room.Seats) layout { return layout{s.Seat, s.Spotlight, s.Ended} }
+func layoutOf(s *room.Seats) layout { return layout{s.Seat, s.Spotlight, s.Rehearsal, s.Ended} }
 
 // toldSeats are what a mixer has been told of, or is being told of until stop is called.
 type toldSeats struct {

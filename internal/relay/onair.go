@@ -77,11 +77,12 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 		c.lastAudio = p.Stamp
 	}
 	seat := &c.stage.seats[c.seat]
-	if !seat.Live() || c.held.since != seat.Since {
+	if !seat.Speaks() || c.held.since != seat.Since {
 		c.held = hold{since: seat.Since}
 	}
 	unstalled, earliest := now, now
-	if now.Sub(seat.onAirSince) < 2*consentLife || len(c.held.packets) > 0 { // Later, nothing from before the unmute is still on its way.
+	// Later, nothing from before the unmute is still on its way.
+	if now.Sub(max(seat.onAirSince, seat.videoSince)) < 2*consentLife || len(c.held.packets) > 0 {
 		unstalled, earliest = c.earliest(p, ssrc)
 	}
 	p.MayBeFresh = !p.Video && c.capture.MayBeFresh(now, p.Time, p.Stamp) // It is on air either way.
@@ -91,12 +92,12 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 	// A round trip rules out a stall only for what was sent after it, which a repaired packet was not.
 	last := &c.offAir[kindOf(p)][p.Layer]
 	switch {
-	case !seat.onAir(unstalled) || last.muted.follows(p, ssrc):
+	case !seat.admits(p, unstalled) || last.muted.follows(p, ssrc):
 		last.muted.advance(p, ssrc)
 		c.core().counts[countMuted]++
 	case !p.Video && !c.admitAudio(now):
 		c.core().counts[countFlood]++
-	case !seat.onAir(earliest) || last.held.follows(p, ssrc):
+	case !seat.admits(p, earliest) || last.held.follows(p, ssrc):
 		last.held.advance(p, ssrc)
 		c.hold(p)
 	default:
@@ -194,7 +195,7 @@ func (c *conn) release(now clock.Time, by dating, ours bool) {
 		}
 		// A date that is after the packet's own arrival shows that a clock has jumped since.
 		earliest := capture.Stamp{Capture: track.earliest}.After(p.Codec().Time(p.Time).Sub(p.Codec().Time(track.Time))).Earliest()
-		if c.held.since == seat.Since && seat.onAir(earliest) && earliest <= p.Latest() {
+		if c.held.since == seat.Since && seat.admits(&p, earliest) && earliest <= p.Latest() {
 			c.accept(now, &p)
 		} else {
 			c.core().counts[countMuted]++

@@ -1,7 +1,7 @@
 // Package relay forwards each speaker of a room to the others, and to the mixer,
 // without decoding.
 //
-// It guarantees that only seated, unmuted speakers are passed on; that each of a
+// It guarantees that only seated, unmuted speakers are passed on, and to a mixer only those who are on air; that each of a
 // listener's slots is numbered without a break, and names whoever is behind it; that every
 // packet bears its capture time on the room clock; and that no packet is let go
 // before it is saved (see package packetlog). It waits for no other node: with the
@@ -321,6 +321,7 @@ func (r *relay) assignmentOf(id room.ID, state ledger.Room) (ch assignment, ours
 	n, placement := r.node, state.Placement
 	ch = assignment{room: id, opened: placement.Booking.At, seats: state.Seats.Seat, onAirAt: state.Seats.OnAirAt, primary: placement.Relay.HeldBy(n.Name, n.Run)}
 	ch.unknown, ch.ended = placement.Relay.Vacant(), state.Seats.Ended
+	ch.setStaging(&state.Seats)
 	ch.real = placement.Engine == room.Real
 	ch.thin = placement.Profile == feed.Thin
 	for i, t := range state.Seats.Takeovers {

@@ -47,6 +47,10 @@ type assignment struct {
 	source, peerSource uint64
 	peerFrom           clock.Time // on the room clock, when the other relay was appointed
 
+	hearsBackstage [room.MaxSeats]bool       // see room.Seats.HearsBackstage
+	videoOnAt      [room.MaxSeats]clock.Time // on the room clock; see room.Staging
+	rehearsal      bool
+
 	// takeovers has the Count of each seat's [room.Takeover], unless its encoder is at this relay.
 	takeovers [room.MaxSeats]uint64
 }
@@ -118,6 +122,9 @@ func (s *stage) update(now clock.Time, to assignment) {
 	if to.ended && !from.ended {
 		s.flushAged(now)
 	}
+	if from.rehearsal && !to.rehearsal {
+		s.log.Begin(now)
+	}
 	to.source = max(to.source, from.source)
 	if to.unknown {
 		s.keepEncoders(&to)
@@ -143,17 +150,18 @@ func (s *stage) update(now clock.Time, to assignment) {
 		if s.inherited == now {
 			seat.requests.asked = now // the relay that we replace may just have asked
 		}
-		if next.Live() != seat.Live() {
-			seat.requests.setOnAir(now, next.Live())
+		if next.Speaks() != seat.Speaks() {
+			seat.requests.setOnAir(now, next.Speaks())
 		}
-		if !next.Live() || next.Since != seat.Since {
+		if !next.Speaks() || next.Since != seat.Since {
 			seat.endStreams(func(*stream) bool { return true })
 			seat.orphan = nil
 			seat.onAirSince = s.unmutedBy(now, to.onAirAt[i], next.Speaker != seat.Speaker)
 		}
-		if !next.Live() && seat.conn != nil {
+		if !next.Speaks() && seat.conn != nil {
 			seat.conn.elsewhere = false // we can no longer see where they send
 		}
+		s.updateVideo(now, i, next)
 		seat.Seat = next
 		for _, st := range seat.streams {
 			if st.local {
@@ -180,7 +188,8 @@ func (s *stage) open(i int, id trunk.Stream, local bool) *stream {
 		oldest := seat.streams[0]
 		seat.endStreams(func(st *stream) bool { return st == oldest })
 	}
-	st := newStream(packetlog.Origin{Source: s.assignment.source, Speaker: seat.Speaker, Stream: id, Local: local}, s.log)
+	origin := packetlog.Origin{Source: s.assignment.source, Speaker: seat.Speaker, Stream: id, Local: local, OffAir: !seat.Live()}
+	st := newStream(origin, s.log)
 	st.seat, st.local = uint8(i), local
 	seat.streams = append(seat.streams, st)
 	for _, sub := range s.subscriptions {
@@ -253,8 +262,8 @@ func (s *stage) hearsEncoder(now clock.Time) bool {
 func (s *stage) receiveRun(now clock.Time, run trunk.Run) {
 	i, ok := s.seatOf(run.Speaker)
 	seat := &s.seats[i]
-	if !ok || !seat.Live() {
-		if !run.States { // Either relay may be the later to hear of a change, and a mixer decides what was on air.
+	if !ok || !seat.takes(&run) {
+		if !run.States && !run.OffAir { // Either relay may be the later to hear of a change, and a mixer decides what was on air.
 			s.log.Copy(now, run)
 		}
 		return

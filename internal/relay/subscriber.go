@@ -92,8 +92,13 @@ func (s *subscription) covers(local bool) bool {
 	return s.scope != trunk.Log && local != (s.scope == trunk.Copies)
 }
 
+// takes reports whether the subscription gets a stream. One that is off air is only for the other relay's listeners.
+func (s *subscription) takes(st *stream) bool {
+	return s.covers(st.local) && (!st.history.OffAir || s.scope == trunk.Peer)
+}
+
 func (s *subscription) follow(st *stream) {
-	if s.covers(st.local) {
+	if s.takes(st) {
 		s.cursors = append(s.cursors, cursor{stream: st})
 	}
 }
@@ -156,7 +161,7 @@ func (s *subscriber) subscribe(now clock.Time, stage *stage, r trunk.Request) {
 	for i := range stage.seats {
 		seat := &stage.seats[i]
 		for _, st := range seat.streams {
-			if sub.covers(st.local) {
+			if sub.takes(st) {
 				sub.cursors = append(sub.cursors, sub.replayOf(seat, st, r.Since))
 			}
 		}

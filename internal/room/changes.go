@@ -48,6 +48,8 @@ type Change struct {
 	User, Actor User
 	// Moderator, in an Invite, makes the guest one. Banned, in a Kick, says that it is part of a ban.
 	Moderator, Banned bool
+	// Backstage, in an Invite or an Accept, has the guest begin there.
+	Backstage bool
 	// Metadata is what a SetMetadata sets.
 	Metadata string
 	// Operator says that the operator asks, and not the host.
@@ -75,6 +77,9 @@ func (c Change) Digest() uint64 {
 	text := fmt.Appendf(nil, "%s %d %s", c.Op, c.Speaker, c.GivenName())
 	if c.Op == VideoOff && c.Stopped {
 		text = append(text, "stopped"...)
+	}
+	if c.ToBackstage() {
+		text = append(text, "backstage"...)
 	}
 	if c.Layout != nil {
 		layout, _ := json.Marshal(c.Layout) // It came from JSON.
@@ -106,7 +111,7 @@ func (op Op) Names() bool { return op == Join || op == Ask || op == Rename }
 // An Event is a change that happened, at its place in the room's order.
 type Event struct {
 	Version  uint64  `json:"version" doc:"The change's place in the room's order, from 1, with no gaps."`
-	Op       Op      `json:"op" enum:"invite,join,leave,kick,mute,unmute,end,ask,accept,spotlight,rename,mic_on,mic_off,camera_on,screen_on,video_off,layout,message,restream,ban,unban,promote,demote,hand_over,metadata"`
+	Op       Op      `json:"op" enum:"invite,join,leave,kick,mute,unmute,end,ask,accept,spotlight,rename,mic_on,mic_off,camera_on,screen_on,video_off,layout,message,restream,ban,unban,promote,demote,hand_over,metadata,backstage,on_stage,go_live,mute_video,unmute_video"`
 	Speaker  Speaker `json:"speaker,omitempty" doc:"Whom the change is about."`
 	By       Speaker `json:"by" doc:"Who asked for it. The operator acts as the host, and a viewer or the cell itself as 0."`
 	Seat     int     `json:"seat" doc:"The seat that changed, or -1 if none did."`
@@ -120,11 +125,13 @@ type Event struct {
 	Actor     User   `json:"actor,omitzero" required:"false" doc:"The user who asked for it, without metadata."`
 	Moderator bool   `json:"moderator,omitempty" doc:"Of an invite: the guest is a moderator."`
 	Metadata  string `json:"metadata,omitempty" doc:"Of a change of the room's metadata: the new text."`
+
+	Staged // of an invite, an accept or a join
 }
 
 // Change returns the change that, applied to the version before, makes e.
 func (e Event) Change() Change {
-	c := Change{Op: e.Op, Speaker: e.Speaker, By: e.By, Operator: e.Operator, Name: e.Name, Timeout: e.Reason}
+	c := Change{Op: e.Op, Speaker: e.Speaker, By: e.By, Operator: e.Operator, Name: e.Name, Timeout: e.Reason, Backstage: e.Backstage}
 	c.User, c.Actor, c.Moderator, c.Metadata = e.User, e.Actor, e.Moderator, e.Metadata
 	if e.Reason == Banned {
 		c.Timeout, c.Banned = "", true

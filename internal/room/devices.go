@@ -67,7 +67,7 @@ type VideoPause struct {
 }
 
 func (s Seat) resumesVideoIn(later Seat) bool {
-	return s.Video == NoVideo && later.Video != NoVideo && later.Speaker == s.Speaker
+	return s.Shows() == NoVideo && later.Shows() != NoVideo && later.Speaker == s.Speaker
 }
 
 // Date notes the time for each seat that has gone on air since earlier, or whose video has been turned off or on, and for a new message.
@@ -75,13 +75,20 @@ func (s *Seats) Date(earlier *Seats, now clock.Time) {
 	for i := range s.MessagesAfter(earlier.Version) {
 		s.Messages[len(s.Messages)-1-i].At = now // Apply has copied the list.
 	}
+	if earlier.Rehearsal && !s.Rehearsal {
+		s.LiveAt = now
+	}
 	for i, seat := range s.Seat {
-		if seat.Live() && seat.Since != earlier.Seat[i].Since {
+		if seat.Speaks() && seat.Since != earlier.Seat[i].Since {
 			s.OnAirAt[i] = now
 		}
-		if was := earlier.Seat[i]; seat.Video == NoVideo && was.Video != NoVideo {
+		was := earlier.Seat[i]
+		if was.VideoMuted && !seat.VideoMuted {
+			s.VideoOnAt[i] = now
+		}
+		if seat.Shows() == NoVideo && was.Shows() != NoVideo {
 			s.VideoOffAt[i] = now
-		} else if was.resumesVideoIn(seat) {
+		} else if was.resumesVideoIn(seat) && !s.Rehearsal {
 			pause := VideoPause{s.Version, seat.Speaker, s.VideoOffAt[i], now}
 			if s.VideoStopped[i] {
 				pause.To = min(now, pause.From.Add(StopTime))
@@ -94,7 +101,7 @@ func (s *Seats) Date(earlier *Seats, now clock.Time) {
 // Featured returns whose tile is the large one in the feed, or Nobody for the grid. Text on a screen
 // cannot be read in a small tile, so without a spotlight it is the first speaker on air who shares one.
 func (s *Seats) Featured() Speaker {
-	sharing := slices.IndexFunc(s.Seat[:], func(seat Seat) bool { return seat.Live() && seat.Video == Screen })
+	sharing := slices.IndexFunc(s.Seat[:], func(seat Seat) bool { return seat.Live() && seat.Shows() == Screen })
 	if s.Spotlight == Nobody && sharing >= 0 {
 		return s.Seat[sharing].Speaker
 	}

@@ -34,7 +34,7 @@ func (p Position) Precedes(q Position) bool {
 	return p.Relayed != 0 && p.Relayed <= q.Relayed || p.Mixer != 0 && p.Mixer == q.Mixer && p.Composed <= q.Composed
 }
 
-// An Exit is the end of a spell on air: by a kick, a mute, a leave or the room's end.
+// An Exit is the end of a spell on air: by a kick, a mute, a leave, a move to backstage or the room's end.
 // The feed keeps the speaker in the parts that precede its position, however late those are composed or committed.
 type Exit struct {
 	Version uint64 `json:"version"` // of the change
@@ -47,6 +47,9 @@ type Exit struct {
 	Video        VideoSource `json:"video,omitempty"`
 	VideoOffAt   clock.Time  `json:"video_off_at,omitempty"`
 	VideoStopped bool        `json:"video_stopped,omitempty"`
+
+	// VideoOnly says that a MuteVideo has ended the picture, and the spell goes on. Since is then Version, with which no stream began.
+	VideoOnly bool `json:"video_only,omitempty"`
 
 	Position
 	Cutoff Cutoff `json:"cutoff,omitzero"`
@@ -83,14 +86,26 @@ func (s *Seats) CanRemember(e Event, next *Seats) bool {
 	case e.Op == SendMessage:
 		return len(s.Messages) < MaxUnsavedMessages
 	case e.Seat < 0:
-	case next.Seat[e.Seat].Live() && !s.Seat[e.Seat].Live():
-		own := count(s.Exits.Latest, func(x Exit) bool { return x.Speaker == e.Speaker })
-		return own < maxOwn && len(s.Exits.Latest)+MaxSeats <= maxUnsaved
+	case s.Seat[e.Seat].entersIn(next.Seat[e.Seat]) && !s.Exits.fit(e.Speaker):
+		return false
 	case s.Seat[e.Seat].resumesVideoIn(next.Seat[e.Seat]):
 		own := count(s.VideoPauses, func(p VideoPause) bool { return p.Speaker == e.Speaker })
 		return own < maxOwn && len(s.VideoPauses) < maxUnsaved
 	}
 	return true
+}
+
+// entersIn reports whether a later state of the seat has put its speaker, or their video, on air.
+func (s Seat) entersIn(later Seat) bool {
+	return later.Live() && (!s.Live() || s.VideoMuted && !later.VideoMuted)
+}
+
+// mutesVideoIn reports whether a later state of the seat has taken its video off the air by a MuteVideo.
+func (s Seat) mutesVideoIn(later Seat) bool { return s.Live() && !s.VideoMuted && later.VideoMuted }
+
+// fit reports whether there is space for one more of who's, and for one of each seat.
+func (x *Exits) fit(who Speaker) bool {
+	return count(x.Latest, func(x Exit) bool { return x.Speaker == who }) < maxOwn && len(x.Latest)+MaxSeats <= maxUnsaved
 }
 
 func count[T any](list []T, is func(T) bool) (n int) {
@@ -107,11 +122,15 @@ func (s *Seats) noteExits(earlier *Seats) {
 	for i, was := range earlier.Seat {
 		if was.endsIn(s.Seat[i]) {
 			exit := Exit{Version: s.Version, Seat: i, Speaker: was.Speaker, User: was.User.ID, Since: was.Since, OnAirAt: earlier.OnAirAt[i],
-				Video: was.Video, VideoOffAt: earlier.VideoOffAt[i], VideoStopped: earlier.VideoStopped[i]}
+				Video: was.Shows(), VideoOffAt: earlier.VideoOffAt[i], VideoStopped: earlier.VideoStopped[i]}
+			s.Exits.Latest = append(slices.Clip(s.Exits.Latest), exit)
+		} else if was.mutesVideoIn(s.Seat[i]) {
+			exit := Exit{Version: s.Version, Seat: i, Speaker: was.Speaker, User: was.User.ID, Since: s.Version, VideoOnly: true}
 			s.Exits.Latest = append(slices.Clip(s.Exits.Latest), exit)
 		}
 	}
-	for len(s.Exits.Latest) > maxUnsaved { // Only in a copy that follows the events, and knows of no feed.
+	// Each seat's video may have an exit of its own. More come only in a copy that follows the events, and knows of no feed.
+	for len(s.Exits.Latest) > maxUnsaved+MaxSeats {
 		s.Exits.forget(0)
 	}
 }
@@ -119,7 +138,11 @@ func (s *Seats) noteExits(earlier *Seats) {
 // PlaceExits gives a position to the exits after a version.
 // The position must have been reported before s is written.
 func (s *Seats) PlaceExits(after uint64, at Position) {
-	s.amendExits(after, func(x *Exit) { x.Position = at })
+	s.amendExits(after, func(x *Exit) {
+		if x.Position = at; x.VideoOnly {
+			s.placeVideoMute(x)
+		}
+	})
 }
 
 func (s *Seats) amendExits(after uint64, amend func(*Exit)) {

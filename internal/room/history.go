@@ -32,6 +32,7 @@ const (
 var ops = []Op{
 	Invite, Join, Leave, Kick, Mute, Unmute, Ask, Accept, Spotlight, End, MicOn, MicOff, CameraOn, ScreenOn, VideoOff, Rename,
 	SetLayout, SendMessage, BanUser, UnbanUser, Promote, Demote, HandOver, SetMetadata, Restream,
+	Backstage, OnStage, GoLive, MuteVideo, UnmuteVideo,
 }
 
 func flagIf(set bool, flag byte) byte {
@@ -68,6 +69,8 @@ func (s Seats) Public() Seats {
 	s.History, s.Exits, s.Witnesses, s.EndedAt, s.Asking = nil, Exits{}, nil, 0, slices.Clone(s.Asking)
 	s.Takeovers, s.VideoPauses, s.Messages = [MaxSeats]Takeover{}, nil, nil
 	s.Identities, s.Restreams = Identities{}, nil
+	s.LiveAt = 0
+	clear(s.VideoOnAt[:])
 	clear(s.OnAirAt[:])
 	clear(s.VideoOffAt[:])
 	clear(s.VideoStopped[:])

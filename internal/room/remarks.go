@@ -11,6 +11,7 @@ type Remark struct {
 	Banned    bool    `json:"banned,omitempty"`
 	// Detail says that the event has a [Detail] under its version.
 	Detail bool `json:"detail,omitempty"`
+	Staged
 }
 
 // remembers reports whether the history has the event of a version.
@@ -18,7 +19,7 @@ func (s *Seats) remembers(version uint64) bool { return version+Remembered > s.V
 
 // remark adds the remark that the latest event needs, if any, and drops those that the history has outrun.
 func (s *Seats) remark(e *Event) {
-	r := Remark{Moderator: e.Moderator, Banned: e.Reason == Banned, Detail: e.Op.hasDetail()}
+	r := Remark{Moderator: e.Moderator, Banned: e.Reason == Banned, Detail: e.Op.hasDetail(), Staged: e.Staged}
 	if e.By != Host && e.By != e.Speaker {
 		r.By = e.By
 	}
@@ -37,7 +38,7 @@ func (s *Seats) recall(e *Event) {
 		return
 	}
 	r := s.Identities.Remarks[i]
-	if e.Moderator = r.Moderator; r.By != Nobody {
+	if e.Moderator, e.Staged = r.Moderator, r.Staged; r.By != Nobody {
 		e.By = r.By
 	}
 	if r.Banned {

@@ -28,7 +28,7 @@ var (
 	// ownOps are the changes that any speaker may make to their own seat, besides those of their name and devices.
 	ownOps = []Op{Join, Leave, Mute, Unmute}
 	// moderatorOps are those that a moderator may make to plain guests.
-	moderatorOps = []Op{Accept, Kick, Mute, Unmute, BanUser, UnbanUser}
+	moderatorOps = []Op{Accept, Kick, Mute, Unmute, BanUser, UnbanUser, Backstage, OnStage, MuteVideo, UnmuteVideo}
 )
 
 // A Moderator is an invited guest, seated or not, who may make the moderatorOps.
@@ -113,7 +113,7 @@ func (s *Seats) demote(who Speaker) {
 	s.Moderators = withoutAny(s.Moderators, func(m Moderator) bool { return m.Speaker == who })
 }
 
-// handOver changes no seat's speaker, and nobody's time on air, so it concerns no relay or mixer.
+// handOver changes no seat's speaker, and nobody's time on air.
 func (s *Seats) handOver(to Speaker, u User) error {
 	if err := s.checkGuest(to); err != nil {
 		return err

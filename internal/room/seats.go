@@ -49,14 +49,13 @@ type Seat struct {
 	// MutedBy sums up Mutes: the host for the host's or the operator's, else the speaker for their own, else Nobody.
 	MutedBy Speaker `json:"muted_by,omitempty"`
 	Mutes   Mutes   `json:"mutes,omitzero"`
-	// Since is the version of the join or unmute that began the current spell on
-	// air. It tells a reader that skipped versions whether the spell was broken.
+	// Since is the version of the last join, unmute, move to or from backstage, or go_live.
+	// It tells a reader that skipped versions whether the spell was broken.
 	Since uint64 `json:"since,omitempty"`
 	Devices
+	Staged
+	Rehearsal bool `json:"rehearsal,omitempty" doc:"The room has not gone live."`
 }
-
-// Live reports whether the seat's sound and picture may be shown.
-func (s Seat) Live() bool { return s.Speaker != Nobody && s.MutedBy == Nobody }
 
 // endsIn reports whether the seat has a spell on air that is over in a later state of it.
 func (s Seat) endsIn(later Seat) bool { return s.Live() && (!later.Live() || later.Since != s.Since) }
@@ -87,6 +86,8 @@ type Seats struct {
 	// VideoPauses are those that are over, and that the saved feed has not passed. Whoever writes the change adds to them.
 	VideoPauses []VideoPause `json:"video_pauses,omitempty" hidden:"true"`
 
+	Staging
+
 	Layout Layout `json:"layout,omitzero" required:"false"`
 	// Messages are those that may not be in a saved part yet. Whoever writes a change drops the others.
 	Messages []Message `json:"messages,omitempty" hidden:"true"`
@@ -108,10 +109,10 @@ type Takeover struct {
 	Relay string `json:"relay,omitempty"` // the encoder's
 }
 
-// Silences reports whether a spell on air in earlier is over in s.
+// Silences reports whether a spell on air in earlier, or its video, is over in s.
 func (s *Seats) Silences(earlier *Seats) bool {
 	for i, was := range earlier.Seat {
-		if was.endsIn(s.Seat[i]) {
+		if was.endsIn(s.Seat[i]) || was.mutesVideoIn(s.Seat[i]) {
 			return true
 		}
 	}
@@ -174,6 +175,7 @@ func (s Seats) Apply(c Change) (Seats, Event, error) {
 	}
 	e.setActor(c.Actor)
 	next.creditMutes()
+	next.restage(&e, &c)
 	next.rebind(&e)
 	next.remark(&e)
 	next.noteExits(&s)
@@ -229,6 +231,8 @@ func (s *Seats) change(e *Event, c *Change) (err error) {
 			return ErrNotSeated
 		}
 		s.Spotlight = e.Speaker
+	case Backstage, OnStage, GoLive, MuteVideo, UnmuteVideo:
+		err = s.stage(e)
 	case SetLayout:
 		err = s.setLayout(c.Layout)
 	case Restream:

@@ -46,7 +46,7 @@ func (s *speaker) place(now clock.Time, relays api.Relays) {
 func (s *speaker) rank() (ahead int) {
 	own := s.seats.Find(s.Speaker)
 	for i, seat := range s.seats.Seat {
-		if own >= 0 && seat.Speaker != room.Nobody && (seat.Live() && !s.live() || seat.Live() == s.live() && i < own) {
+		if own >= 0 && seat.Speaker != room.Nobody && (seat.Speaks() && !s.live() || seat.Speaks() == s.live() && i < own) {
 			ahead++
 		}
 	}

@@ -45,7 +45,7 @@ type listener struct {
 	warmer   Warmer                      // the observer, if it is one
 	active   *connection                 // where media goes; nil until one is ready
 	sources  uint32                      // the room's Source of Nobody
-	onAir    [room.MaxSeats]room.Speaker // by seat, those whom seats shows as live
+	onAir    [room.MaxSeats]room.Speaker // by seat, those whom seats lets us play, and ourselves if we may speak
 	down     Traffic
 }
 
@@ -153,7 +153,7 @@ func (s *speaker) hear(signal api.Signal) {
 		s.place(s.loop.now, *signal.Relays)
 	}
 	for i, seat := range s.seats.Seat {
-		if s.onAir[i] = room.Nobody; seat.Live() {
+		if s.onAir[i] = room.Nobody; seat.Speaks() && (!seat.Backstage || s.seats.HearsBackstage(s.Speaker)) {
 			s.onAir[i] = seat.Speaker
 		}
 	}

@@ -25,8 +25,8 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// A Stream names what a speaker sends over one connection, from a join or an unmute until the next
-// mute. Its audio and each layer of its video have their own numbering, which means
+// A Stream names what a speaker sends over one connection, under one [room.Seat.Since]
+// and no mute. Its audio and each layer of its video have their own numbering, which means
 // nothing in another stream.
 type Stream uint64
 
@@ -224,6 +224,7 @@ type Run struct {
 	Encoder bool   // tells a mixer that the speaker is one, and so has no other relay
 	Saved   bool   // their source's committed offset has passed them, so they come only as context for decoding
 	Stored  bool   // from a subscription of the scope Log
+	OffAir  bool   // from backstage or a rehearsal: only for the other relay's listeners
 	// Arrived is a time by which all of them had reached their source. For the other relay, it is also a watermark that covers them.
 	Arrived clock.Time
 	Records []byte // see Packet.Append

@@ -145,6 +145,7 @@ const (
 
 	savedBit  = 0x01
 	storedBit = 0x02
+	offAirBit = 0x04
 
 	replayBit  = 0x80
 	spareBit   = 0x40
@@ -190,6 +191,9 @@ func (m Message) Append(b []byte) []byte {
 	if m.Run.Stored {
 		logBits |= storedBit
 	}
+	if m.Run.OffAir {
+		logBits |= offAirBit
+	}
 	logged := logBits != 0 || m.Run.Arrived != 0
 	if logged {
 		m.Loop = logSize
@@ -234,7 +238,7 @@ func (m *Message) Read(b []byte) (int, error) {
 		if b[1] >= logSize {
 			logBits := b[messageHeader+logSize-1]
 			m.Run.Arrived = clock.Time(le.Uint64(b[messageHeader+sourceSize:]))
-			m.Run.Saved, m.Run.Stored = logBits&savedBit != 0, logBits&storedBit != 0
+			m.Run.Saved, m.Run.Stored, m.Run.OffAir = logBits&savedBit != 0, logBits&storedBit != 0, logBits&offAirBit != 0
 		}
 	case Current, Unknown, Tick, Resumes, Reached, Copied, Covered:
 		m.Source, m.UpTo = uint64(le.Uint32(b[8:])), clock.Time(value)

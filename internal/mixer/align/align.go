@@ -124,7 +124,7 @@ func New(profile feed.Profile, engine media.Engine) *Aligner {
 // part composed from here on, but for those that precede the position of their exit.
 func (a *Aligner) Seat(now clock.Time, seats *room.Seats) {
 	for _, exit := range seats.Exits.Latest {
-		if exit.Version <= a.version {
+		if exit.Version <= a.version || exit.VideoOnly {
 			continue
 		}
 		ended := endedSpell{a.spells[exit.Seat], exit.Seat, newVideoState(now, exit.Video, exit.VideoOffAt, exit.VideoStopped), min(now, exit.Relayed).Add(-maxShift)}
@@ -144,7 +144,7 @@ func (a *Aligner) Seat(now clock.Time, seats *room.Seats) {
 		a.featured = seats.Featured()
 	}
 	for i, seat := range seats.Seat {
-		a.video[i] = newVideoState(now, seat.Video, seats.VideoOffAt[i], seats.VideoStopped[i])
+		a.video[i] = newVideoState(now, seat.Shows(), seats.VideoOffAt[i], seats.VideoStopped[i])
 		if !seat.Live() {
 			a.spells[i] = spell{}
 		} else if seat.Since != a.spells[i].since {

@@ -55,6 +55,7 @@ type Origin struct {
 	Speaker room.Speaker
 	Stream  trunk.Stream
 	Local   bool // they come to this relay straight from the speaker
+	OffAir  bool // they are only for listeners, so the log has no part in them
 }
 
 type page struct {
@@ -206,6 +207,9 @@ func (h *History) seekPage(t clock.Time) Position {
 
 // Unsaved returns the position of the first record that is not saved, and that a watermark does not cover, and whether there is any.
 func (h *History) Unsaved(watermark clock.Time) (Position, bool) {
+	if h.OffAir {
+		return 0, false
+	}
 	at := h.saved.end
 	for i := 0; i < len(h.marks) && h.marks[i].arrived <= watermark; i++ {
 		at = h.marks[i].end
@@ -301,7 +305,11 @@ func (h *History) Forget(t clock.Time) {
 }
 
 // Close leaves the history to its log, which keeps what a mixer may need.
-func (h *History) Close() { h.closed = true }
+func (h *History) Close() {
+	if h.closed = true; h.OffAir {
+		h.drop(len(h.pages))
+	}
+}
 
 func (h *History) drop(n int) {
 	if n <= 0 {

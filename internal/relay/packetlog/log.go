@@ -68,9 +68,15 @@ func New(now clock.Time, id room.ID, pool *Pool, tail *Tail, store *Store) *Log 
 	return &Log{room: id, pool: pool, tail: tail, store: store, began: now, safe: now.Add(-Overdue), copies: map[trunk.Source]*History{}}
 }
 
+// Begin says that the room's feed starts now, after a rehearsal. No commit is overdue yet.
+func (l *Log) Begin(now clock.Time) { l.safe = max(l.safe, now.Add(-Overdue)) }
+
 // Open makes h an empty history of the log's. Its owner appends to it and has it forget, until it closes it.
 func (l *Log) Open(h *History, origin Origin) {
-	if *h = (History{pool: l.pool, room: l.room, Origin: origin}); origin.Local {
+	if *h = (History{pool: l.pool, room: l.room, Origin: origin}); origin.OffAir {
+		return
+	}
+	if origin.Local {
 		h.tail = l.tail
 	}
 	l.histories = append(l.histories, h)

@@ -1,0 +1,77 @@
+package relay
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// A speaker who is backstage, or in a rehearsal, is off air and is still forwarded. Their streams are off air for life,
+// since going on air opens new ones. Only listeners get them, here and at the other relay: no mixer, log or disk does.
+
+// leastEncoding is the time that we allow any sender's video encoder, beyond what its offer states, when video goes on air
+// that it was already sending. A client may state 0, which holds only for a mute, under which it sends nothing.
+const leastEncoding = 200 * time.Millisecond
+
+func (a *assignment) setStaging(seats *room.Seats) {
+	a.rehearsal, a.videoOnAt = seats.Rehearsal, seats.VideoOnAt
+	for i := range seats.Seat {
+		a.hearsBackstage[i] = seats.HearsBackstage(seats.Seat[i].Speaker)
+	}
+}
+
+// nobody is the source of a slot whose listener may not have its seat. It is never written to.
+var nobody seat
+
+// sourceOf returns the seat that fills one of the listener's slots.
+func (c *conn) sourceOf(slot int) *seat {
+	s := c.stage
+	source := &s.seats[room.SeatInSlot(c.seat, slot)]
+	if source.Backstage && !s.assignment.hearsBackstage[c.seat] {
+		return &nobody
+	}
+	return source
+}
+
+// admits is [seat.onAir] for a packet of either kind.
+func (s *seat) admits(p *trunk.Packet, earliest clock.Time) bool {
+	return s.onAir(earliest) && (!p.Video || !s.VideoMuted && earliest >= s.videoSince)
+}
+
+// takes reports whether a run of the other relay's is for the seat's listeners. Either relay may be the later to hear of a change.
+func (s *seat) takes(run *trunk.Run) bool {
+	if run.OffAir {
+		return s.Speaks() && run.Stream.Within(s.Since)
+	}
+	return s.Live()
+}
+
+// updateVideo applies to a seat what its next state means for its video.
+func (s *stage) updateVideo(now clock.Time, i int, next room.Seat) {
+	seat := &s.seats[i]
+	unmuted := seat.VideoMuted && !next.VideoMuted
+	restarts := next.Since != seat.Since && (seat.Speaks() || seat.Backstage || seat.Rehearsal)
+	switch {
+	case next.Speaker != seat.Speaker:
+		seat.videoSince, seat.needsKeyframe = 0, false
+		if at := s.assignment.videoOnAt[i]; at != 0 && s.inherited == now {
+			seat.videoSince = s.unmutedBy(now, at, true)
+		}
+	case next.VideoMuted:
+		seat.video = nil
+	case unmuted || restarts && next.Live():
+		seat.videoSince, seat.needsKeyframe = now.Add(leastEncoding), true
+	case restarts:
+		seat.needsKeyframe = true
+	}
+	if !unmuted {
+		return
+	}
+	for listener := range s.seats {
+		if slot, ok := room.SlotOfSeat(listener, i); ok && s.seats[listener].conn != nil {
+			s.seats[listener].conn.downlink.videos[slot].suspend(now) // The keyframe that we hold is from before.
+		}
+	}
+}
