@@ -54,7 +54,7 @@ bench: build ## Print the figures that we judge speed by. It takes 32 quiet core
 	@scripts/bench
 
 tools:
-	@scripts/need ffmpeg chromium espeak-ng varnish firefox-esr iproute2 nftables ceph-mon ceph-osd radosgw curl openssl etcd-server $(GSTREAMER) $(FONTS)
+	@scripts/need ffmpeg chromium espeak-ng varnish varnish-vmod-digest firefox-esr iproute2 nftables ceph-mon ceph-osd radosgw curl openssl etcd-server $(GSTREAMER) $(FONTS)
 
 clean: ## Remove what was built. Recordings in data/ are kept
 	rm -rf bin web/node_modules web/types $(LIBDATACHANNEL)

@@ -1,10 +1,11 @@
 # A cache in front of the edges: varnishd -a :80 -f deploy/varnish.vcl -s malloc,1g -s Transient=malloc,1g
 #
-# It needs next to nothing. The edges' Cache-Control says how long to keep what, no
-# URL names a viewer, and Varnish sends one request upstream for all who wait on the same.
+# It needs next to nothing. The edges' Cache-Control says how long to keep what, and Varnish sends
+# one request upstream for all who wait on the same. For private rooms, see varnish-private.vcl.
 
 vcl 4.1;
 import directors;
+import std;
 
 probe ready { .url = "/readyz"; .interval = 0.5s; .timeout = 0.5s; .window = 2; .threshold = 2; .initial = 2; }
 
@@ -29,12 +30,42 @@ sub vcl_init {
 }
 
 sub vcl_recv {
+    if (req.restarts == 0) {
+        unset req.http.Kiteline-Hits;
+        unset req.http.Kiteline-URL;
+    }
     unset req.http.Cookie;
     set req.backend_hint = edges.backend();
     # Varnish would fetch a whole download into memory for each client, however slowly they read.
     # The edge decodes the path, so an escape may spell that name too.
     if (req.url ~ "recording\.mp4|^[^?]*%") {
         return (pipe);
+    }
+}
+
+# The edges count a room's viewers by the requests for a segment, and see only one of ours. So before we fetch the beginning of
+# a segment, we look up the third before it, and pass on its hits. An edge believes them if its --caches has our address.
+sub vcl_miss {
+    if (req.restarts == 0 && req.url ~ "/\d{1,10}(\.0)?\.m4s$") {
+        set req.http.Kiteline-URL = req.url;
+        set req.url = regsub(req.url, "[^/]*$", "") + (std.integer(regsub(req.url, ".*/(\d+)[^/]*$", "\1"), 0) - 3) + regsub(req.url, ".*/\d+", "");
+        return (restart);
+    }
+    call resume;
+}
+
+sub vcl_hit {
+    if (req.http.Kiteline-URL) {
+        set req.http.Kiteline-Hits = obj.hits - 1;
+    }
+    call resume;
+}
+
+sub resume {
+    if (req.http.Kiteline-URL) {
+        set req.url = req.http.Kiteline-URL;
+        unset req.http.Kiteline-URL;
+        return (restart);
     }
 }
 

@@ -98,6 +98,9 @@ type tokenCmd struct {
 	Operator operatorTokenCmd `cmd:"" default:"withargs" help:"Sign an operator's token with the cell's secret."`
 	Room     roomTokenCmd     `cmd:"" help:"Renew the token of a room's host, guest or audience."`
 	Webhook  webhookSecretCmd `cmd:"" help:"Print the secret with which a receiver checks the webhook's signatures."`
+
+	Viewer     viewerTokenCmd `cmd:"" help:"Print the links with which one viewer can watch a private room."`
+	ViewerKeys viewerKeysCmd  `cmd:"" help:"Print the keys with which a CDN checks viewers' tokens."`
 }
 
 type secretFlag struct {

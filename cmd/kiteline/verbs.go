@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"strings"
 	"text/tabwriter"
@@ -157,6 +158,9 @@ type roomCreateCmd struct {
 
 	WholeTracks bool `help:"Save all that each speaker sends in their own track, and not only what the mix leaves out."`
 
+	Private   bool          `help:"Show the feed only to viewers with a token, from 'kiteline token viewer'."`
+	Retention time.Duration `env:"-" placeholder:"DURATION" help:"Delete the recording this long after the room's end, whatever the stores' own retention."`
+
 	Simulcast bool     `help:"Hold less of a mixer, since the speakers send simulcast, as our client does."`
 	Portrait  bool     `help:"Make the picture upright, for phones."`
 	Ladder    []string `placeholder:"WxH@FPS:KBPS" help:"The video renditions, best first. The default is 1280x720@30:2000,640x360@30:360."`
@@ -165,6 +169,7 @@ type roomCreateCmd struct {
 func (c *roomCreateCmd) Run(ctx context.Context) error {
 	ask := api.NewRoom{Profile: c.Profile, Engine: c.Engine, Speakers: c.Speakers, Site: c.Site, Relay: c.Relay, Mixer: c.Mixer}
 	ask.WholeTracks, ask.Simulcast, ask.Portrait = c.WholeTracks, c.Simulcast, c.Portrait
+	ask.Private, ask.RetentionS = c.Private, int64(math.Ceil(c.Retention.Seconds()))
 	for _, text := range c.Ladder {
 		var r feed.Rung
 		if _, err := fmt.Sscanf(text+"\n", "%dx%d@%d:%d\n", &r.Width, &r.Height, &r.FrameRate, &r.BitRate); err != nil {

@@ -28,6 +28,9 @@ type NewRoom struct {
 
 	WholeTracks bool `json:"whole_tracks,omitempty" doc:"Save all that each speaker sends on air in their own track, and not only what the mix leaves out. It takes about three times the storage."`
 
+	Private    bool  `json:"private,omitempty" doc:"Serve the feed and the recording only to viewers who have a token from the route viewer-tokens."`
+	RetentionS int64 `json:"retention_s,omitempty" minimum:"0" maximum:"3155760000" doc:"Delete the recording this many seconds after the room's end, whether the stores' own retention is longer or shorter. By default theirs holds."`
+
 	Simulcast bool        `json:"simulcast,omitempty" doc:"Book the room for speakers who send simulcast, as our client does. It then holds less of a mixer. Others may still join, and get what the mixer can spare."`
 	Portrait  bool        `json:"portrait,omitempty" doc:"Make a real room's picture upright, for phones: the default ladder is then 720x1280 and 360x640."`
 	Ladder    feed.Ladder `json:"ladder,omitempty" maxItems:"4" doc:"The video renditions of a real room, best first, all of one shape and at most 1080p. The default is 1280x720 at 2 Mbit/s and 640x360 at 360 kbit/s, both at 30 frames/s. A rendition with only audio is always added."`
@@ -49,6 +52,10 @@ type Room struct {
 	Speakers int          `json:"speakers" doc:"How many seats are taken."`
 
 	WholeTracks bool `json:"whole_tracks,omitempty" doc:"All that each speaker sends on air is saved."`
+
+	Private    bool  `json:"private,omitempty" doc:"Watching takes a viewer's token."`
+	RetentionS int64 `json:"retention_s,omitempty" doc:"The room's own retention, in seconds."`
+	Viewers    int   `json:"viewers" doc:"How many were watching about ten seconds ago, at all edges of all cells."`
 
 	Ladder feed.Ladder `json:"ladder,omitempty" doc:"The video renditions of a real room, best first."`
 
@@ -240,6 +247,9 @@ type Recording struct {
 	Segments uint64    `json:"segments" doc:"Each is one second long."`
 	Bytes    int64     `json:"bytes" doc:"The size of one copy, with the speakers' tracks. It is an estimate for a recording from before format 6."`
 	Cursor   string    `json:"cursor" doc:"Pass it as after, to list the recordings that follow this one."`
+
+	Private    bool  `json:"private,omitempty" doc:"Watching takes a viewer's token."`
+	RetentionS int64 `json:"retention_s,omitempty" doc:"The room's own retention, in seconds."`
 }
 
 // RecordingList holds a page of the recordings, in the order in which their rooms ended. Live rooms come last.

@@ -40,6 +40,7 @@ type Signal struct {
 	Relays   *Relays     `json:"relays,omitempty" doc:"Sent at the start, and whenever the relays change."`
 	Notice   *Notice     `json:"notice,omitempty" doc:"Sent to the speaker whom it is about, and to the host."`
 	Presence *Presence   `json:"presence,omitempty" doc:"Sent at the start, and whenever it changes."`
+	Viewers  *int        `json:"viewers,omitempty" doc:"How many are watching. A stream that asks for it gets it at the start, and whenever it changes."`
 	Token    string      `json:"token,omitempty" doc:"A new token, to use from now on. A seated speaker gets one when theirs has under 12 hours left. A stream ends when its client's newest token expires."`
 }
 

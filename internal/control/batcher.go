@@ -343,7 +343,7 @@ func terms(ask api.NewRoom) room.Placement {
 		Profile: cmp.Or(ask.Profile, feed.Standard), Engine: cmp.Or(ask.Engine, room.Real),
 		Booking: room.Booking{
 			Speakers: cmp.Or(ask.Speakers, admission.UsualSpeakers), Relay: ask.Relay, Mixer: ask.Mixer, Site: ask.Site,
-			WholeTracks: ask.WholeTracks, Simulcast: ask.Simulcast,
+			WholeTracks: ask.WholeTracks, Simulcast: ask.Simulcast, Policy: ask.Policy(),
 		},
 	}
 	if p.Ladder = ask.Ladder; p.Engine == room.Real && p.Ladder == nil {

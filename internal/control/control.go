@@ -32,12 +32,14 @@ import (
 	"golang.org/x/time/rate"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/audience"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/control/admission"
 	"kiteline.dev/kiteline/internal/control/cell"
 	"kiteline.dev/kiteline/internal/control/federation"
 	"kiteline.dev/kiteline/internal/control/health"
 	"kiteline.dev/kiteline/internal/control/placement"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	ledgermember "kiteline.dev/kiteline/internal/ledger/member"
@@ -168,6 +170,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	}()
 	routes := withStorage(n.HasStorage, s.routes())
 	n.Mesh.Mux.Handle(federation.Prefix+"/", s.cells.Handler(fromOtherCells(routes)))
+	n.Mesh.Mux.Handle("GET "+audience.Path, audience.Handler(func(string) audience.Counts { return s.signals.census.Totals() }))
 	n.ServePublic(ctx, routes)
 	s.awaitDispensable(ctx)
 	return nil
@@ -186,6 +189,7 @@ type server struct {
 
 	relaySlots relaySlots
 	tokens     token.Key
+	viewerKeys token.ViewerKeys
 	salts      atomic.Pointer[ledger.Salts] // See roomIDSalts.
 	metrics    *metrics
 
@@ -193,8 +197,8 @@ type server struct {
 	deleter     *catalog.Deleter
 	tracks      *trackReaders
 	uploads     *uploads
-	register    func(context.Context, room.ID) error // See [catalog.Registrar].
-	lastCatalog atomic.Pointer[ledger.Catalog]       // that the batcher has seen
+	register    func(context.Context, room.ID, *feed.Head) error // See [catalog.Registrar].
+	lastCatalog atomic.Pointer[ledger.Catalog]                   // that the batcher has seen
 
 	sendSeats    func(ctx context.Context, via string, to room.Post, r *ledger.Room) error
 	memberStates func(context.Context, ledger.Members) map[string]ledgermember.Health
@@ -228,7 +232,8 @@ func newServer(config Config, name string, secret mesh.Secret, l ledger.Ledger, 
 		cell: model, admission: admitter, turns: shed.NewQueue(shed.RequestsPerRound), queue: newQueue(metrics), signals: newSignals(mirror, roomClock, metrics), limiters: newLimiters(),
 	}
 	s.lastCatalog.Store(new(ledger.Catalog))
-	s.register = func(context.Context, room.ID) error { return nil }
+	s.register = func(context.Context, room.ID, *feed.Head) error { return nil }
+	s.viewerKeys = token.NewViewerKeys(secret)
 	return s
 }
 
@@ -242,6 +247,7 @@ func (s *server) work(ctx context.Context) {
 	wg.Go(func() { s.pauses.Watch(ctx) })
 	wg.Go(func() { s.plan(ctx) })
 	wg.Go(func() { s.trackPresence(ctx) })
+	wg.Go(func() { s.countViewers(ctx) })
 	wg.Go(func() { _, _ = s.roomIDSalts(ctx) }) // Saves it before any rotation. After a failure, the next opening does.
 	if s.config.Webhook != "" {
 		wg.Go(func() { s.callWebhook(ctx) })

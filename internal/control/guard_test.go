@@ -53,8 +53,9 @@ var credentialTable = map[string]struct{ body, allowed string }{
 	"POST /v1/rooms/{room}/images":   {string(greyPNG(8)), "operator host"},
 	"POST /v1/rooms/{room}/messages": {`{"data":"hello"}`, "operator host"},
 
-	"PATCH /v1/rooms/{room}":    {`{"metadata":"a title"}`, "operator host"},
-	"GET /v1/rooms/{room}/bans": {"", "operator host moderator"},
+	"PATCH /v1/rooms/{room}":              {`{"metadata":"a title"}`, "operator host"},
+	"GET /v1/rooms/{room}/bans":           {"", "operator host moderator"},
+	"POST /v1/rooms/{room}/viewer-tokens": {"", "operator host"},
 
 	"GET /v1/rooms/{room}/tracks":        {"", "operator host"},
 	"GET /v1/rooms/{room}/tracks/{name}": {"", "operator host"},

@@ -78,6 +78,7 @@ func (s *server) describe(r ledger.Room) api.Room {
 		ID: r.ID, Cell: s.cells.Name(), Profile: p.Profile, Engine: p.Engine, Speakers: r.Seats.Taken(),
 		Site: relay.Site, Relay: p.Relay.Node, Standby: p.Standby.Node, Mixer: p.Mixer.Node, WholeTracks: p.Booking.WholeTracks,
 		Ladder: p.Ladder, Metadata: r.Details.Metadata(&r.Seats),
+		Private: p.Booking.Private, RetentionS: int64(p.Booking.Retention.Seconds()), Viewers: s.signals.census.Totals()[r.ID],
 	}
 }
 
@@ -112,21 +113,15 @@ func (s *server) showRoom(ctx context.Context, in *InRoom) (*output[api.RoomDeta
 		ICEServers: s.iceServers(holder(ctx), &r.Seats),
 		Presence:   s.signals.presenceIn(&r),
 	}
-	var edges []string
-	for _, n := range s.mirror.Nodes(ledger.Control, ledger.Edge) {
-		switch {
-		case n.Role == ledger.Control:
-			detail.Control = append(detail.Control, n.URL)
-		case n.State == ledger.Up:
-			edges = append(edges, n.URL)
-		}
+	for _, n := range s.mirror.Nodes(ledger.Control) {
+		detail.Control = append(detail.Control, n.URL)
 	}
 	for _, c := range s.cells.Directory().Others() {
 		if s.cells.Reachable(c) {
-			detail.Control, edges = append(detail.Control, c.URLs(ledger.Control)...), append(edges, c.URLs(ledger.Edge)...)
+			detail.Control = append(detail.Control, c.URLs(ledger.Control)...)
 		}
 	}
-	for _, edge := range edges {
+	for _, edge := range slices.Concat(s.edgeURLs()) {
 		detail.Feeds = append(detail.Feeds, edge+"/live/"+string(r.ID)+"/index.m3u8")
 		detail.Watch = append(detail.Watch, edge+"/watch/"+string(r.ID))
 	}
@@ -217,8 +212,9 @@ func (s *server) nameGuest(ctx context.Context, id room.ID, k Keyed, c room.Chan
 
 func (s *server) follow(ctx context.Context, in *struct {
 	InRoom
-	After int64  `header:"Last-Event-ID" default:"-1" minimum:"-1" doc:"Resume after this version of the seats."`
-	Token string `query:"access_token" doc:"The token, for a client that can set no header."`
+	After   int64  `header:"Last-Event-ID" default:"-1" minimum:"-1" doc:"Resume after this version of the seats."`
+	Token   string `query:"access_token" doc:"The token, for a client that can set no header."`
+	Viewers bool   `query:"viewers" doc:"Also send the count of the room's viewers."`
 },
 ) (*huma.StreamResponse, error) {
 	if s.signals.cutOff.Load() {
@@ -237,6 +233,7 @@ func (s *server) follow(ctx context.Context, in *struct {
 	st.operator = holder(ctx).Role == token.Operator
 	user := holder(ctx).User
 	sign := func() string { return s.sign(st.room, st.who, user) }
+	st.viewers.wanted = in.Viewers
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		_, w := humago.Unwrap(ctx)
 		held := bearer(ctx, token.Guest)

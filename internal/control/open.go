@@ -62,7 +62,7 @@ func (s *server) openHere(ctx context.Context, r *Request) (api.CreatedRoom, *ap
 	if refusal := s.open(ctx, r); refusal != nil {
 		return api.CreatedRoom{}, refusal
 	}
-	if err := s.register(ctx, r.Room); err != nil {
+	if err := s.register(ctx, r.Room, r.Placement.FirstHead()); err != nil {
 		return api.CreatedRoom{}, refuse(api.Unavailable, "%v; ask again with the same %s", err, api.KeyHeader)
 	}
 	described := s.describe(ledger.Room{ID: r.Room, Placement: r.Placement})

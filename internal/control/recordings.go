@@ -122,6 +122,7 @@ func (s *server) ownRecordings(ctx context.Context, after catalog.Position, limi
 	}
 	for _, f := range feeds {
 		r := api.Recording{ID: f.Room, Segments: f.Next.Segment(), Cursor: f.Position.String()}
+		r.Private, r.RetentionS = f.Private, int64(f.Retention.Seconds())
 		state, known := s.mirror.Room(f.Room)
 		r.Live = known && !state.Seats.Ended
 		if f.Next > 0 {

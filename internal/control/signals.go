@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/audience"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/connlimit"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -53,6 +54,7 @@ type signals struct {
 	// streams. Either way its speakers go to a node that can tell them of a kick.
 	cutOff, behind atomic.Bool
 	shortOfCPU     atomic.Bool // See busyPing.
+	census         audience.Census
 
 	mu      sync.Mutex
 	streams map[room.ID][]*stream
@@ -177,6 +179,9 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 			}
 			st.lease.renewable = !st.operator && r.Seats.Find(st.who) >= 0
 			text, last = st.news(s.clock.Now(), &r, s.presenceIn(&r))
+			if !last {
+				text = st.viewers.append(text, s.census.Totals()[st.room])
+			}
 		case due := <-ping.C:
 			if s.cutOff.Load() {
 				ping.Reset(4 * pingGrid)
@@ -237,6 +242,7 @@ type stream struct {
 	relays   api.Relays
 	late     []room.Speaker
 	presence *api.Presence // nil until the first is told
+	viewers  viewerNews
 }
 
 func newStream(id room.ID, who room.Speaker, seats int64) *stream {

@@ -19,7 +19,11 @@ const playlistType = "application/vnd.apple.mpegurl"
 type request struct {
 	room        room.ID
 	file, query string
-	gzip        bool // the client accepts it
+	token       string // the viewer's, from the path, or empty
+	gzip        bool   // the client accepts it
+	// hits is the value of hitsHeader. It counts only in a request fromCache.
+	hits      int
+	fromCache bool
 }
 
 // An answer is a file of a feed, or a refusal. Its body is shared with other answers.
@@ -70,6 +74,9 @@ func (a *answer) headers(set func(name, value string)) {
 	}
 	if a.status == http.StatusServiceUnavailable {
 		set("Retry-After", "1")
+	}
+	if a.status == http.StatusUnauthorized {
+		set("WWW-Authenticate", "Bearer")
 	}
 }
 

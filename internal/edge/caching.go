@@ -10,6 +10,8 @@ const (
 	// asks for one such URL until the playlist has grown, and stalls for as long as anyone keeps that.
 	briefly = "public, max-age=0, s-maxage=1"
 	never   = "no-cache, max-age=0"
+	// A multivariant playlist has the viewer's token in the URLs of its backups.
+	personal = "private, no-store, max-age=0"
 	// What is missing now may exist in a moment.
 	refusedForNow = "no-store, max-age=0"
 )

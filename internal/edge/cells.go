@@ -108,12 +108,12 @@ func (refusedUpstream) Error() string { return "the room's cell refused" }
 
 // find answers a request from the room's cell. It passes on only what names a file, and in one spelling,
 // so a viewer cannot make us fetch the same thing twice.
-func (c *otherCells) find(ctx context.Context, u *upstream, r request) (answer, error) {
+func (c *otherCells) find(ctx context.Context, u *upstream, p pass, r request) (answer, error) {
 	f, ok := parseFile(r.file)
 	if !ok {
 		return answer{}, errNoFile
 	}
-	path, due := string(r.room)+"/"+r.file, time.Duration(0)
+	path, due := p.meshPath(r.file), time.Duration(0)
 	first, live := c.windows.GetIfPresent(r.room)
 	listed := func(part feed.Part) bool { return part.Segment() >= first && part.Segment() <= first+2*window }
 	fetch := func() (answer, error) {
@@ -139,7 +139,7 @@ func (c *otherCells) find(ctx context.Context, u *upstream, r request) (answer, 
 		due, live = feed.SegmentDuration/feed.PartsPerSegment, live && listed(part)
 	case f.kind == mediaFile:
 		live = live && listed(f.first)
-	case f.kind != initFile:
+	case f.kind != initFile && f.kind != viewersFile:
 		get = func() (answer, error) { return c.playlists.get(path, fetch) }
 	}
 	for began, before := time.Now(), c.fetched.Load(); ; {
@@ -220,15 +220,19 @@ func (l *latestFetches[T]) run(path string) {
 // serveOtherCells adds the routes by which other cells' edges fetch our feeds. They never lead on to a third cell.
 func (s *hls) serveOtherCells(mux *http.ServeMux, cellID string, notReady func() error) {
 	prefix := "GET " + meshPrefix(cellID)
-	mux.HandleFunc(prefix+"/live/{room}/{file...}", func(w http.ResponseWriter, r *http.Request) {
-		id := room.ID(r.PathValue("room"))
-		a, err := s.find(r.Context(), request{room: id, file: r.PathValue("file"), query: r.URL.RawQuery})
-		a = s.outcome(r.Context(), a, err)
-		w.Header().Set(leaseHeader, s.heads.lease(id).String())
-		a.writeTo(w)
-	})
-	mux.HandleFunc(prefix+"/live/{room}/"+recordingName, s.downloads.serveOwn)
-	mux.HandleFunc(prefix+"/live/{room}/"+thumbnailName, s.downloads.serveOwn)
+	for _, folder := range []string{publicFolder, admittedFolder} {
+		mux.HandleFunc(prefix+folder+"{room}/{file...}", func(w http.ResponseWriter, r *http.Request) {
+			p, file := pass{room: room.ID(r.PathValue("room")), hasToken: folder == admittedFolder}, r.PathValue("file")
+			if file == recordingName || file == thumbnailName {
+				s.downloads.serveOwn(w, r, p)
+				return
+			}
+			a, err := s.find(r.Context(), p, request{room: p.room, file: file, query: r.URL.RawQuery})
+			a = s.outcome(r.Context(), a, err)
+			w.Header().Set(leaseHeader, s.heads.lease(p.room).String())
+			a.writeTo(w)
+		})
+	}
 	mux.HandleFunc(prefix+heartbeatPath, func(w http.ResponseWriter, r *http.Request) {
 		if err := notReady(); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)

@@ -5,7 +5,7 @@
 // shown. It fetches a part once and renders a playlist once, however many wait
 // for them, and does nothing for a room that nobody watches. Only a room's two
 // owners read the ledger and the stores for it (owners.go). An edge keeps no state
-// that matters, and its URLs name no viewer, so a CDN can stand in front (docs/viewers.md).
+// that matters, and a file is the same for every viewer, so a CDN can stand in front (docs/viewers.md).
 //
 // It serves the feeds of the service's other cells too, from their edges (cells.go).
 package edge
@@ -14,10 +14,12 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"kiteline.dev/kiteline/internal/audience"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -25,12 +27,16 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/bucket"
 	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/token"
 	"kiteline.dev/kiteline/web"
 )
 
 // Config holds an edge's own flags.
 type Config struct {
 	CacheMB uint64 `default:"1024" help:"The most memory to hold parts in (${default}), and as much again for other cells' feeds. A watched room needs about 0.7 MB."`
+	// Caches has a room's count take in the viewers behind them. It is off because anybody can forge the header.
+	// Turn it on for caches that set it themselves, as deploy/varnish.vcl does. See journal/counting-viewers.md.
+	Caches []netip.Prefix `placeholder:"CIDR" help:"The caches in front of this edge, whose Kiteline-Hits is believed. Any other cache counts as one viewer."`
 }
 
 // Run serves viewers until ctx ends or the node is drained.
@@ -49,6 +55,9 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	feeds.others = newOtherCells(config.CacheMB<<20, n.Mesh.Multiplexed)
 	cellID := n.Stamp().Cell
 	feeds.serveOtherCells(n.Mesh.Mux, cellID, n.NotReady)
+	feeds.keys, feeds.caches = token.NewViewerKeys(n.Secret), config.Caches
+	feeds.totals.fetch = func() (audience.Counts, error) { return fetchTotals(ctx, n.Mirror, n.Mesh.HTTP) }
+	feeds.serveCounts(n.Mesh.Mux, cellID)
 	directoryRead, haveDirectory := context.WithCancel(ctx)
 	go ledger.WatchDirectory(ctx, n.Ledger, func(d ledger.Directory) {
 		// After a recovery the ledger holds the directory of the empty cell that it was, until a control node replaces that.
@@ -86,16 +95,18 @@ func (s *hls) reporter() func() heartbeat.Report {
 
 func (s *hls) routes() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /live/{room}/{file...}", lane{s})
-	mux.Handle("GET /live/{room}/"+recordingName, s.downloads)
-	mux.Handle("GET /live/{room}/"+thumbnailName, s.downloads)
-	mux.HandleFunc("OPTIONS /live/", func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Access-Control-Allow-Origin", "*")
-		w.Header().Set("Access-Control-Allow-Methods", "GET, HEAD")
-		w.Header().Set("Access-Control-Allow-Headers", "*")
-		w.Header().Set("Access-Control-Max-Age", "86400")
-		w.WriteHeader(http.StatusNoContent)
-	})
+	for _, prefix := range []string{"", "/t/{token}"} {
+		mux.Handle("GET "+prefix+"/live/{room}/{file...}", lane{s})
+		mux.Handle("GET "+prefix+"/live/{room}/"+recordingName, s.downloads)
+		mux.Handle("GET "+prefix+"/live/{room}/"+thumbnailName, s.downloads)
+		mux.HandleFunc("OPTIONS "+prefix+"/live/", func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Access-Control-Allow-Origin", "*")
+			w.Header().Set("Access-Control-Allow-Methods", "GET, HEAD")
+			w.Header().Set("Access-Control-Allow-Headers", "*")
+			w.Header().Set("Access-Control-Max-Age", "86400")
+			w.WriteHeader(http.StatusNoContent)
+		})
+	}
 	pages := http.NewServeMux()
 	web.Mount(pages, s.cell, func() ledger.Directory { return s.others.known.Load().directory })
 	mux.Handle("GET /", pages)

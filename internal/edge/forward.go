@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httputil"
+	"path"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -15,7 +16,7 @@ import (
 const downloadSilence = time.Second
 
 // forward streams a download from the room's cell. It has a connection of its own, so that no live part waits behind it.
-func (d *downloads) forward(w http.ResponseWriter, r *http.Request, u *upstream) {
+func (d *downloads) forward(w http.ResponseWriter, r *http.Request, u *upstream, viewer pass) {
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
 	progress, release := d.active.AdmitDownload(w, r)
@@ -23,8 +24,12 @@ func (d *downloads) forward(w http.ResponseWriter, r *http.Request, u *upstream)
 	proxy := httputil.ReverseProxy{
 		Transport: routedTransport{u, d.mesh},
 		Rewrite: func(p *httputil.ProxyRequest) {
-			p.Out.URL.Scheme, p.Out.URL.Path = "https", meshPrefix(u.cell.ID)+r.URL.Path
+			p.Out.URL.Scheme, p.Out.URL.Path = "https", meshPrefix(u.cell.ID)+viewer.meshPath(path.Base(r.URL.Path))
 			p.Out.URL.RawPath, p.Out.URL.RawQuery = "", r.URL.Query().Encode()
+		},
+		ModifyResponse: func(res *http.Response) error {
+			res.Header.Set("Cache-Control", d.hls.limitCaching(viewer, res.Header.Get("Cache-Control")))
+			return nil
 		},
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) { d.hls.refusal(err).writeTo(w) },
 	}

@@ -4,15 +4,18 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"kiteline.dev/kiteline/internal/audience"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/token"
 )
 
 // mostAhead is how many parts are fetched before they are asked for: a little more than the hold-back.
@@ -40,6 +43,10 @@ type hls struct {
 	downloads *downloads
 	others    *otherCells
 	cell      *ledger.Mirror // of its nodes
+	keys      token.ViewerKeys
+	tally     audience.Tally
+	totals    totals
+	caches    []netip.Prefix
 	// served and refused count answers. blocked counts the requests that wait.
 	served, refused, blocked atomic.Int64
 	servedBytes              atomic.Int64
@@ -47,14 +54,24 @@ type hls struct {
 
 // answer answers a viewer.
 func (s *hls) answer(ctx context.Context, r request) (a answer) {
-	var err error
+	p, err := s.admit(r.room, r.token)
+	if err != nil {
+		return s.refusal(err)
+	}
 	if u := s.others.upstreamOf(r.room); u != nil {
-		a, err = s.others.find(ctx, u, r)
+		a, err = s.others.find(ctx, u, p, r)
 	} else {
-		a, err = s.find(ctx, r)
+		a, err = s.find(ctx, p, r)
 	}
 	if isMain := r.file == mainName || r.file == mainReplayName; isMain && a.playlist != nil {
-		a = playlist(&text{plain: withBackups(a.playlist.plain, r.room, s.backups())}, never)
+		a = playlist(&text{plain: withBackups(a.playlist.plain, r, s.backups())}, never)
+		if p.hasToken {
+			a.caching = personal
+		}
+	}
+	if err == nil && a.status == http.StatusOK {
+		a.caching = s.limitCaching(p, a.caching)
+		s.count(r)
 	}
 	if r.gzip {
 		a.compress()
@@ -85,6 +102,9 @@ func (s *hls) refusal(err error) answer {
 }
 
 func refusal(err error) answer {
+	if isUnauthorized(err) {
+		return unauthorized(err)
+	}
 	a := newAnswer("text/plain; charset=utf-8", refusedForNow, []byte(err.Error()+"\n"))
 	switch {
 	case errors.Is(err, errNoRoom), errors.Is(err, errNoFile):
@@ -98,46 +118,48 @@ func refusal(err error) answer {
 }
 
 // find looks for a file of one of this cell's feeds.
-func (s *hls) find(ctx context.Context, r request) (a answer, err error) {
+func (s *hls) find(ctx context.Context, p pass, r request) (a answer, err error) {
 	switch f, ok := parseFile(r.file); {
 	case !r.room.Valid():
 		err = errNoRoom
 	case !ok:
 		err = errNoFile
 	case f.keyframes:
-		a, err = s.keyframes(ctx, r.room, f)
+		a, err = s.keyframes(ctx, p, f)
+	case f.kind == viewersFile:
+		a, err = s.viewers(ctx, p)
 	case f.kind == mainFile:
-		a, err = s.multivariant(ctx, r.room, liveName)
+		a, err = s.multivariant(ctx, p, liveName)
 	case f.kind == mainReplayFile:
-		a, err = s.multivariant(ctx, r.room, replayName)
+		a, err = s.multivariant(ctx, p, replayName)
 	case f.kind == liveFile && isReload(r.query):
-		a, err = s.reload(ctx, r.room, f.rendition, r.query)
+		a, err = s.reload(ctx, p, f.rendition, r.query)
 	case f.kind == initFile:
-		a, err = s.initialization(ctx, r.room, f)
+		a, err = s.initialization(ctx, p, f)
 	case f.kind == mediaFile:
-		a, err = s.media(ctx, r.room, f)
+		a, err = s.media(ctx, p, f)
 	default:
-		a, err = s.current(ctx, r.room, f)
+		a, err = s.current(ctx, p, f)
 	}
 	return a, s.others.doubt(r.room, err)
 }
 
 // begun returns a fresh view of a feed that has a segment, or has ended. Players take an
 // empty playlist for an error, so a feed that is about to begin is waited for.
-func (s *hls) begun(ctx context.Context, id room.ID) (*view, error) {
-	v, err := s.heads.fresh(ctx, id)
+func (s *hls) begun(ctx context.Context, p pass) (*view, error) {
+	v, err := s.fresh(ctx, p)
 	if firstSegment := feed.FirstPart(1) - 1; err == nil && v.Next <= firstSegment {
-		return s.block(ctx, id, firstSegment)
+		return s.block(ctx, p.room, firstSegment)
 	}
 	return v, err
 }
 
 // current answers with a rendition's playlist as it is now.
-func (s *hls) current(ctx context.Context, id room.ID, f file) (answer, error) {
+func (s *hls) current(ctx context.Context, p pass, f file) (answer, error) {
 	asked := s.heads.now()
-	v, err := s.begun(ctx, id)
+	v, err := s.begun(ctx, p)
 	if err == nil && f.kind == liveFile {
-		v, err = s.awaitResumption(ctx, id, v, asked)
+		v, err = s.awaitResumption(ctx, p.room, v, asked)
 	}
 	switch {
 	case err != nil:
@@ -175,8 +197,8 @@ func (s *hls) awaitResumption(ctx context.Context, id room.ID, v *view, asked cl
 
 // initialization answers once the parts that a new viewer asks for next are in hand too. It would
 // forgive a slow edge a wait for each, and so be late. One long wait sends it to another.
-func (s *hls) initialization(ctx context.Context, id room.ID, f file) (answer, error) {
-	v, err := s.holding(ctx, id, f)
+func (s *hls) initialization(ctx context.Context, p pass, f file) (answer, error) {
+	v, err := s.holding(ctx, p, f)
 	if err == nil {
 		err = s.stock(v, f.rendition, nil)
 	}
@@ -226,17 +248,17 @@ func (s *hls) fetchOpening(ctx context.Context, v *view, rendition int) error {
 }
 
 // reload answers a blocking reload, once the playlist holds the part it names.
-func (s *hls) reload(ctx context.Context, id room.ID, rendition int, query string) (answer, error) {
+func (s *hls) reload(ctx context.Context, p pass, rendition int, query string) (answer, error) {
 	part, ok := parseReload(query)
 	if !ok {
 		return answer{}, errBadReload
 	}
 	var err error
-	v := s.heads.known(id)
+	v := s.known(p)
 	// A player asks for the part after the last that it has seen. If that is past our next, it has seen a newer feed at
 	// another edge. Otherwise it must not wait for a read: on a slow ledger it would give up first, at one edge after another.
 	if v == nil || part > v.Next {
-		if v, err = s.heads.fresh(ctx, id); err != nil {
+		if v, err = s.fresh(ctx, p); err != nil {
 			return answer{}, err
 		}
 	}
@@ -244,11 +266,11 @@ func (s *hls) reload(ctx context.Context, id room.ID, rendition int, query strin
 		if part.Segment() > (max(v.Next, 1)-1).Segment()+2 {
 			return answer{}, errBadReload
 		}
-		if v, err = s.block(ctx, id, part); err != nil {
+		if v, err = s.block(ctx, p.room, part); err != nil {
 			return answer{}, err
 		}
 	} else if !v.Ended { // Between two segments, video.js asks for the last part that it has, until the playlist has grown.
-		s.heads.keepFollowing(id)
+		s.heads.keepFollowing(p.room)
 	}
 	if !v.has(rendition) {
 		return answer{}, errNoFile
@@ -265,8 +287,8 @@ func (s *hls) behind(v *view) time.Duration {
 }
 
 // media answers with a part, or with a segment, which is its parts joined.
-func (s *hls) media(ctx context.Context, id room.ID, f file) (answer, error) {
-	v, err := s.holding(ctx, id, f)
+func (s *hls) media(ctx context.Context, p pass, f file) (answer, error) {
+	v, err := s.holding(ctx, p, f)
 	if err != nil {
 		return answer{}, err
 	}
@@ -309,16 +331,16 @@ func (s *hls) readAhead(v *view, rendition int, from feed.Part) {
 
 // holding returns a view in which a file is committed. It
 // waits for a single part that the playlist hints at, and for nothing else.
-func (s *hls) holding(ctx context.Context, id room.ID, f file) (v *view, err error) {
+func (s *hls) holding(ctx context.Context, p pass, f file) (v *view, err error) {
 	first, last := f.first, f.last
 	hinted := func() bool { return first == last && last == v.Next && !v.Ended }
-	if v = s.heads.known(id); v == nil || (last >= v.Next && !hinted()) {
-		if v, err = s.heads.fresh(ctx, id); err != nil {
+	if v = s.known(p); v == nil || (last >= v.Next && !hinted()) {
+		if v, err = s.fresh(ctx, p); err != nil {
 			return nil, err
 		}
 	}
 	if hinted() {
-		if v, err = s.block(ctx, id, last); err != nil {
+		if v, err = s.block(ctx, p.room, last); err != nil {
 			return nil, err
 		}
 	}

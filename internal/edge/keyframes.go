@@ -12,16 +12,15 @@ import (
 
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
-	"kiteline.dev/kiteline/internal/room"
 )
 
 var errNoVideo = errors.New("it has no video")
 
 // keyframes answers with a file of the I-frame stream, which players show while a viewer scrubs. Nothing is
 // saved for it. Each segment of the smallest video opens with a keyframe, and that is cut out when it is asked for.
-func (s *hls) keyframes(ctx context.Context, id room.ID, f file) (answer, error) {
+func (s *hls) keyframes(ctx context.Context, p pass, f file) (answer, error) {
 	if f.kind == liveFile || f.kind == replayFile {
-		v, err := s.begun(ctx, id)
+		v, err := s.begun(ctx, p)
 		if err != nil {
 			return answer{}, err
 		}
@@ -30,7 +29,7 @@ func (s *hls) keyframes(ctx context.Context, id room.ID, f file) (answer, error)
 		}
 		return playlist(v.keyframeReplay.get(func() []byte { return keyframePlaylist(&v.Head, 0, eventTag) }), never), nil
 	}
-	v, err := s.holding(ctx, id, f)
+	v, err := s.holding(ctx, p, f)
 	if err != nil {
 		return answer{}, err
 	}

@@ -32,7 +32,10 @@ type lane struct{ hls *hls }
 // ServeHTTP answers a request for a file of a feed, and then stays with its
 // connection if it can.
 func (l lane) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	first := request{room.ID(r.PathValue("room")), r.PathValue("file"), r.URL.RawQuery, acceptsGzip(r.Header.Get("Accept-Encoding"))}
+	first := request{
+		room: room.ID(r.PathValue("room")), file: r.PathValue("file"), query: r.URL.RawQuery, token: r.PathValue("token"),
+		gzip: acceptsGzip(r.Header.Get("Accept-Encoding")), hits: parseHits(r.Header.Get(hitsHeader)), fromCache: l.hls.isCache(r.RemoteAddr),
+	}
 	if r.Method == http.MethodGet && r.Proto == "HTTP/1.1" && r.ContentLength == 0 && !r.Close {
 		if conn, buffered, err := http.NewResponseController(w).Hijack(); err == nil {
 			server := r.Context().Value(http.ServerContextKey).(*http.Server)
@@ -53,7 +56,7 @@ func (l lane) serve(server *http.Server, conn *laneConn, r request) {
 		_, err := reply.WriteTo(conn.Conn)
 		return err
 	}
-	for plain := true; plain; {
+	for plain, fromCache := true, r.fromCache; plain; r.fromCache = fromCache {
 		a, now := l.hls.answer(context.Background(), r), time.Now()
 		head = appendHead(head[:0], &a, now)
 		reply = append(append(vector[:0], head), a.body[:]...)
@@ -105,7 +108,7 @@ func appendHead(b []byte, a *answer, now time.Time) []byte {
 func parsePlain(b []byte) (r request, size int, ok bool) {
 	head, _, whole := bytes.Cut(b, []byte("\r\n\r\n"))
 	line, headers, _ := bytes.Cut(head, []byte(" HTTP/1.1\r\n"))
-	target, isGet := bytes.CutPrefix(line, []byte("GET /live/"))
+	target, isGet := bytes.CutPrefix(line, []byte("GET /"))
 	if !whole || !isGet || len(headers) == 0 || bytes.ContainsFunc(target, func(c rune) bool { return !isPlain(c) }) {
 		return r, 0, false
 	}
@@ -115,9 +118,19 @@ func parsePlain(b []byte) (r request, size int, ok bool) {
 		}
 		if name, value, _ := bytes.Cut(header, []byte(":")); bytes.EqualFold(name, []byte("Accept-Encoding")) {
 			r.gzip = acceptsGzip(string(value))
+		} else if bytes.EqualFold(name, []byte(hitsHeader)) {
+			r.hits = parseHits(string(bytes.TrimSpace(value)))
 		}
 	}
 	path, query, _ := strings.Cut(string(target), "?")
+	rest, hasToken := strings.CutPrefix(path, "t/")
+	if hasToken {
+		r.token, path, _ = strings.Cut(rest, "/")
+	}
+	path, isFeed := strings.CutPrefix(path, "live/")
+	if !isFeed || hasToken && len(r.token) <= len("..") { // net/http would clean such a path.
+		return r, 0, false
+	}
 	id, file, _ := strings.Cut(path, "/")
 	r.room, r.file, r.query = room.ID(id), file, query
 	if _, isFile := parseFile(file); !isFile || !r.room.Valid() {

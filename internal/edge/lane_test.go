@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"kiteline.dev/kiteline/internal/api"
 )
 
 func TestAConnectionMayPassInAndOutOfTheLane(t *testing.T) {
@@ -57,6 +59,7 @@ func TestAConnectionMayPassInAndOutOfTheLane(t *testing.T) {
 func FuzzPlainRequestsEndWhereNetHTTPSays(f *testing.F) {
 	f.Add([]byte("GET /live/r/index.m3u8?_HLS_msn=1&_HLS_part=0 HTTP/1.1\r\nHost: e\r\nConnection: keep-alive\r\n\r\nGET"))
 	f.Add([]byte("GET /live/r/0.m4s HTTP/1.1\r\nHost: e\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n"))
+	f.Add([]byte("GET /t/1.a.b/live/r/0.m4s HTTP/1.1\r\nHost: e\r\nKiteline-Hits: 3\r\n\r\n"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r, size, ok := parsePlain(data)
 		source := bytes.NewReader(data)
@@ -66,7 +69,7 @@ func FuzzPlainRequestsEndWhereNetHTTPSays(f *testing.F) {
 			return
 		}
 		if theirs.ContentLength != 0 || theirs.Close || len(data)-size != in.Buffered()+source.Len() ||
-			theirs.URL.Path != fmt.Sprintf("/live/%s/%s", r.room, r.file) || theirs.URL.RawQuery != r.query {
+			theirs.URL.Path != api.FeedURL("", r.token, r.room)+r.file || theirs.URL.RawQuery != r.query {
 			t.Errorf("we read %+v in %d bytes, and net/http %+v", r, size, theirs)
 		}
 	})

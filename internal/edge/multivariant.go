@@ -13,9 +13,9 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
+	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/room"
 )
 
 const (
@@ -33,8 +33,8 @@ const (
 )
 
 // multivariant answers with the playlist of a feed's renditions, whose own playlists have a name: the live one's or the replay's.
-func (s *hls) multivariant(ctx context.Context, id room.ID, name string) (answer, error) {
-	v, err := s.begun(ctx, id)
+func (s *hls) multivariant(ctx context.Context, p pass, name string) (answer, error) {
+	v, err := s.begun(ctx, p)
 	if err != nil {
 		return answer{}, err
 	}
@@ -150,13 +150,13 @@ func (s *hls) backups() (urls []string) {
 }
 
 // withBackups repeats a multivariant playlist's variants for each of some edges. A player turns to those when its own fail.
-func withBackups(playlist []byte, id room.ID, edges []string) []byte {
+func withBackups(playlist []byte, r request, edges []string) []byte {
 	b := slices.Clone(playlist)
 	for _, edge := range edges {
 		var tag []byte
 		for line := range bytes.Lines(playlist) {
 			if bytes.HasPrefix(tag, []byte(variantTag)) {
-				b = fmt.Appendf(b, "%s%s/live/%s/%s", tag, edge, id, line)
+				b = fmt.Appendf(b, "%s%s%s", tag, api.FeedURL(edge, r.token, r.room), line)
 			}
 			tag = line
 		}

@@ -16,6 +16,7 @@ const (
 	liveName       = "index.m3u8"
 	replayName     = "replay.m3u8"
 	initName       = "init.mp4"
+	viewersName    = "viewers.json"
 	// keyframesFolder holds the I-frame playlists, whose segments are the first frames of the smallest video's.
 	keyframesFolder = "keyframes"
 )
@@ -32,6 +33,7 @@ const (
 	replayFile
 	initFile
 	mediaFile
+	viewersFile
 )
 
 // A file is a parsed path within a feed.
@@ -58,6 +60,8 @@ func parseFile(path string) (f file, ok bool) {
 		return file{kind: mainFile}, true
 	case path == mainReplayName:
 		return file{kind: mainReplayFile}, true
+	case path == viewersName:
+		return file{kind: viewersFile}, true
 	case !nested:
 		name = path
 	case dir == keyframesFolder:

@@ -48,24 +48,27 @@ func newDownloads(s *hls, mesh http.RoundTripper) *downloads {
 }
 
 func (d *downloads) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if u := d.hls.others.upstreamOf(room.ID(r.PathValue("room"))); u != nil {
-		d.forward(w, r, u)
+	if p, err := d.hls.admit(room.ID(r.PathValue("room")), r.PathValue("token")); err != nil {
+		d.hls.refusal(err).writeTo(w)
+	} else if u := d.hls.others.upstreamOf(p.room); u != nil {
+		d.forward(w, r, u, p)
 	} else {
-		d.serveOwn(w, r)
+		d.serveOwn(w, r, p)
 	}
 }
 
-func (d *downloads) serveOwn(w http.ResponseWriter, r *http.Request) {
+func (d *downloads) serveOwn(w http.ResponseWriter, r *http.Request, p pass) {
 	w.Header().Set("Access-Control-Allow-Origin", "*")
-	if id := room.ID(r.PathValue("room")); path.Base(r.URL.Path) == thumbnailName {
-		d.serveThumbnail(w, r, id)
+	if path.Base(r.URL.Path) == thumbnailName {
+		d.serveThumbnail(w, r, p)
 	} else {
-		d.serveRecording(w, r, id)
+		d.serveRecording(w, r, p)
 	}
 }
 
-func (d *downloads) serveRecording(w http.ResponseWriter, r *http.Request, id room.ID) {
-	l, from, err := d.layoutOf(r.Context(), id, r.URL.Query())
+func (d *downloads) serveRecording(w http.ResponseWriter, r *http.Request, p pass) {
+	id := p.room
+	l, from, err := d.layoutOf(r.Context(), p, r.URL.Query())
 	if err != nil {
 		d.refuse(w, id, err)
 		return
@@ -118,11 +121,11 @@ func secondsIn(query url.Values, name string, otherwise float64) (float64, error
 	return min(seconds, endless), nil
 }
 
-func (d *downloads) headOf(ctx context.Context, id room.ID) (*feed.Head, error) {
-	if !id.Valid() {
+func (d *downloads) headOf(ctx context.Context, p pass) (*feed.Head, error) {
+	if !p.room.Valid() {
 		return nil, errNoRoom
 	}
-	v, err := d.hls.heads.fresh(ctx, id)
+	v, err := d.hls.fresh(ctx, p)
 	if err != nil {
 		return nil, err
 	}
@@ -131,13 +134,13 @@ func (d *downloads) headOf(ctx context.Context, id room.ID) (*feed.Head, error) 
 
 // layoutOf returns the layout of a recording or of the clip that a query names, and its first part.
 // A clip is widened to whole segments, since each of those begins with a keyframe.
-func (d *downloads) layoutOf(ctx context.Context, id room.ID, query url.Values) (layout, feed.Part, error) {
+func (d *downloads) layoutOf(ctx context.Context, p pass, query url.Values) (layout, feed.Part, error) {
 	start, startErr := secondsIn(query, "from", 0)
 	end, endErr := secondsIn(query, "to", math.Inf(1))
 	if startErr != nil || endErr != nil || start >= end {
 		return layout{}, 0, errBadTime
 	}
-	head, err := d.headOf(ctx, id)
+	head, err := d.headOf(ctx, p)
 	if err != nil {
 		return layout{}, 0, err
 	}
@@ -145,7 +148,7 @@ func (d *downloads) layoutOf(ctx context.Context, id room.ID, query url.Values) 
 	if from >= to {
 		return layout{}, 0, fmt.Errorf("%w: the recording has %d s", errNoFile, recorded(head).Segment())
 	}
-	l, err := d.layouts.get(ctx, id, head, to)
+	l, err := d.layouts.get(ctx, p.room, head, to)
 	if err == nil && (from > 0 || query.Has("to")) {
 		l, err = l.clip(from, to)
 	}

@@ -8,7 +8,6 @@ import (
 	"strconv"
 
 	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/room"
 )
 
 const (
@@ -20,26 +19,26 @@ const (
 // serveThumbnail answers with a feed's latest thumbnail, or with its last by the second that the parameter t names.
 //
 // A mixer saves a new one with each part that someone has left. So the latest shows nobody who is not in the latest part.
-func (d *downloads) serveThumbnail(w http.ResponseWriter, r *http.Request, id room.ID) {
-	jpeg, err := d.thumbnail(r.Context(), id, r.URL.Query())
+func (d *downloads) serveThumbnail(w http.ResponseWriter, r *http.Request, p pass) {
+	jpeg, err := d.thumbnail(r.Context(), p, r.URL.Query())
 	if err != nil {
-		d.refuse(w, id, err)
+		d.refuse(w, p.room, err)
 		return
 	}
 	w.Header().Set("Content-Type", "image/jpeg")
 	w.Header().Set("X-Content-Type-Options", "nosniff") // The bytes are the codec's, which is not trusted.
-	w.Header().Set("Cache-Control", "public, max-age=1")
+	w.Header().Set("Cache-Control", d.hls.limitCaching(p, "public, max-age=1"))
 	w.Header().Set("Content-Length", strconv.Itoa(len(jpeg)))
 	d.hls.served.Add(1)
 	_, _ = w.Write(jpeg) // The client may have gone.
 }
 
-func (d *downloads) thumbnail(ctx context.Context, id room.ID, query url.Values) ([]byte, error) {
+func (d *downloads) thumbnail(ctx context.Context, p pass, query url.Values) ([]byte, error) {
 	second, err := secondsIn(query, "t", endless)
 	if err != nil {
 		return nil, err
 	}
-	head, err := d.headOf(ctx, id)
+	head, err := d.headOf(ctx, p)
 	if err != nil {
 		return nil, err
 	}

@@ -178,7 +178,7 @@ type attempt struct {
 	err    error
 }
 
-// fetch returns the cell's answer for a path under /live/, which a healthy edge may hold back for up to due.
+// fetch returns the cell's answer for a [pass.meshPath], which a healthy edge may hold back for up to due.
 // If the edge in use fails or is late, it asks the standby too. Whichever answers first is used from then on.
 func (u *upstream) fetch(path string, due time.Duration, live bool) (answer, error) {
 	inFlight := u.other
@@ -243,7 +243,7 @@ func (u *upstream) try(ctx context.Context, r *route, path string, attempts chan
 
 func (u *upstream) download(ctx context.Context, addr, path string) (answer, error) {
 	asked := time.Now()
-	resp, err := u.get(ctx, addr, "/live/"+path)
+	resp, err := u.get(ctx, addr, path)
 	if err != nil {
 		return answer{}, err
 	}

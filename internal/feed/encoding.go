@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 )
@@ -17,6 +18,9 @@ import (
 const (
 	untaggedHead = 1 // formats 1 to 5
 	headVersion  = 2
+	// policyHead is headVersion with a [Policy]. A build that skipped that would show a private
+	// feed to all, or delete a recording early. It refuses a head of this version instead.
+	policyHead = 3
 )
 
 // The tagged fields of a head.
@@ -30,6 +34,7 @@ const (
 	fieldBytes
 	fieldVariants
 	fieldMessaged
+	fieldPolicy
 )
 
 // bundledBit marks a Ref as Bundled, in its encoded size. No pack is that large.
@@ -38,7 +43,11 @@ const bundledBit = 1 << 27
 // Encode returns the form in which the ledger keeps h.
 func (h *Head) Encode() []byte {
 	e := encoder{buf: make([]byte, 0, 128+12*(len(h.Recent)+len(h.Index))+len(h.Cursors))}
-	e.number(headVersion)
+	if h.Policy == (Policy{}) {
+		e.number(headVersion)
+	} else {
+		e.number(policyHead)
+	}
 	e.bytes([]byte(h.Profile))
 	e.number(h.Epoch)
 	e.number(uint64(h.Next))
@@ -92,6 +101,12 @@ func (h *Head) encodeFields() []byte {
 	if h.Messaged != 0 {
 		e.field(fieldMessaged, func(e *encoder) { e.number(h.Messaged) })
 	}
+	if h.Policy != (Policy{}) {
+		e.field(fieldPolicy, func(e *encoder) {
+			e.flag(h.Private)
+			e.number(uint64(h.Retention / time.Second))
+		})
+	}
 	return append(e.buf, h.Unknown...)
 }
 
@@ -99,7 +114,7 @@ func (h *Head) encodeFields() []byte {
 func DecodeHead(data []byte) (Head, error) {
 	d := decoder{buf: data}
 	version := d.number()
-	if version != headVersion && version != untaggedHead {
+	if version < untaggedHead || version > policyHead {
 		return Head{}, errors.New("the head has an unknown version; upgrade this node")
 	}
 	h := Head{Profile: Profile(d.bytes()), Epoch: d.number(), Next: Part(d.number()), Ended: d.flag()}
@@ -107,14 +122,14 @@ func DecodeHead(data []byte) (Head, error) {
 		h.Anchors = append(h.Anchors, Anchor{Segment: d.number(), At: clock.Time(d.number())})
 	}
 	h.Init, h.Index, h.Recent, h.Cursors = d.ref(), d.refs(), d.refs(), d.bytes()
-	if version == headVersion {
+	if version != untaggedHead {
 		if err := h.decodeFields(decoder{buf: d.bytes()}); err != nil {
 			return Head{}, err
 		}
 	} else if h.Ended && len(d.buf) > 0 {
 		h.EndedAt = clock.Time(d.number())
 	}
-	if !d.done() || !h.wellFormed() {
+	if !d.done() || !h.wellFormed() || (version == policyHead) != (h.Policy != Policy{}) {
 		return Head{}, errMalformedHead
 	}
 	return h, nil
@@ -132,6 +147,8 @@ func (h *Head) decodeFields(d decoder) error {
 			if n := value.number(); n != PartsPerSegment {
 				return fmt.Errorf("the feed has %d parts to a segment, and this binary knows only %d; upgrade this node", n, PartsPerSegment)
 			}
+		case fieldPolicy:
+			h.Policy = Policy{Private: value.flag(), Retention: time.Duration(uint32(value.number())) * time.Second}
 		case fieldMessaged:
 			h.Messaged = value.number()
 		case fieldEndedAt:

@@ -43,6 +43,7 @@ type Anchor struct {
 // A Head is a feed's last commit: everything before Next is saved and may be
 // announced. It holds all that a successor needs to continue.
 type Head struct {
+	Policy
 	Profile Profile
 	Epoch   uint64 // of the only mixer that may commit
 	Next    Part   // the first part that is not saved yet

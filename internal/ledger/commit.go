@@ -31,8 +31,8 @@ type Head struct {
 }
 
 // NewFeed is the step that gives a new room its empty feed.
-func NewFeed(id room.ID, profile feed.Profile) Op {
-	return Put(HeadKey(id), (&feed.Head{Profile: profile}).Encode())
+func NewFeed(id room.ID, first *feed.Head) Op {
+	return Put(HeadKey(id), first.Encode())
 }
 
 func decodeHead(e Entry) (Head, error) {

@@ -10,7 +10,7 @@ import (
 
 func TestADamagedHeadIsLeftAloneAndHoldsUpNoOtherRoom(t *testing.T) {
 	kv := memory.New()
-	rev := write(t, kv, ledger.Put(ledger.HeadKey("bad"), []byte("rot")), ledger.NewFeed("good", feed.Standard))
+	rev := write(t, kv, ledger.Put(ledger.HeadKey("bad"), []byte("rot")), ledger.NewFeed("good", &feed.Head{Profile: feed.Standard}))
 	heads, err := ledger.Claim(t.Context(), kv, 1, []ledger.Bid{{Room: "bad", Epoch: 1}, {Room: "good", Epoch: 1}})
 	if must(t, err); !heads[0].Damaged || heads[0].Rev != rev || heads[1].Epoch != 1 {
 		t.Errorf("the claim gives %+v", heads)

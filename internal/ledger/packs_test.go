@@ -23,7 +23,7 @@ func TestAPackIsNeverBothCommittedAndVoid(t *testing.T) {
 			}
 		}
 		kv := memory.New()
-		_, err := kv.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.NewFeed("r", feed.Standard)}})
+		_, err := kv.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.NewFeed("r", &feed.Head{Profile: feed.Standard})}})
 		must(err)
 		_, err = ledger.Claim(ctx, kv, writer, []ledger.Bid{{Room: "r", Epoch: 1}})
 		must(err)
@@ -76,7 +76,7 @@ func TestAPackIsNeverBothCommittedAndVoid(t *testing.T) {
 
 func TestACommitThatIsRepeatedAfterItsPackWasSettledGetsTheRightAnswer(t *testing.T) {
 	ctx, kv := t.Context(), memory.New()
-	res, err := kv.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.NewFeed("r", feed.Standard)}})
+	res, err := kv.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.NewFeed("r", &feed.Head{Profile: feed.Standard})}})
 	kept, void := feed.PackID{Writer: 1}, feed.PackID{Writer: 1, Seq: 1}
 	first := []ledger.Advance{{Room: "r", From: res.Rev, Head: feed.Head{Profile: feed.Standard, Epoch: 1}}}
 	verdicts, failure := ledger.Commit(ctx, kv, kept, first)

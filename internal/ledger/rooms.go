@@ -259,7 +259,7 @@ func (a *Amendment) txn() Txn {
 		}
 		t := Txn{
 			If:   append(unopened, Absent(closedToRoomsKey)),
-			Then: []Op{PutJSON(SeatsKey(a.ID), a.Seats), PutJSON(PlaceKey(a.ID), a.Placement), NewFeed(a.ID, a.Placement.Profile)},
+			Then: []Op{PutJSON(SeatsKey(a.ID), a.Seats), PutJSON(PlaceKey(a.ID), a.Placement), NewFeed(a.ID, a.Placement.FirstHead())},
 		}
 		t.Then = append(t.Then, keepDetails(a.ID, nil, &a.Seats.Identities, a.Details)...)
 		return t

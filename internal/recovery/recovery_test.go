@@ -97,7 +97,7 @@ func (c *cell) Read(ctx context.Context, ref feed.Ref) ([]byte, error) {
 // publish saves and commits a part for each letter, one at a time. A full stop ends the feed.
 func (c *cell) publish(id room.ID, letters string) {
 	if _, open := c.next[id]; !open {
-		c.do(ledger.NewFeed(id, feed.Standard))
+		c.do(ledger.NewFeed(id, &feed.Head{Profile: feed.Standard}))
 		c.publisher.Claim(ledger.Bid{Room: id, Epoch: 1}, []byte("^"))
 		c.settle()
 	}
@@ -500,7 +500,7 @@ func TestARecoveryThatMightDestroyOrLoseDataIsRefused(t *testing.T) {
 		prepare  func(c *cell) *recovery
 	}{
 		{"has rooms of its own", false, func(c *cell) *recovery {
-			c.do(ledger.PutIdentity(ledger.NewIdentity()), ledger.NewFeed("theirs", feed.Standard))
+			c.do(ledger.PutIdentity(ledger.NewIdentity()), ledger.NewFeed("theirs", &feed.Head{Profile: feed.Standard}))
 			return c.recovery()
 		}},
 		{"different cells", false, func(c *cell) *recovery {
@@ -509,14 +509,14 @@ func TestARecoveryThatMightDestroyOrLoseDataIsRefused(t *testing.T) {
 			return r
 		}},
 		{"most of the stores obey", true, func(c *cell) *recovery {
-			c.do(ledger.PutIdentity(c.stamp.Identity), ledger.NewFeed("live", feed.Standard))
+			c.do(ledger.PutIdentity(c.stamp.Identity), ledger.NewFeed("live", &feed.Head{Profile: feed.Standard}))
 			r, obeying := c.recovery(), ledger.Stamp{Identity: c.stamp.Identity}
 			r.stamps = append(r.stamps, obeying, obeying)
 			return r
 		}},
 		{"most of the stores obey", false, func(c *cell) *recovery {
 			obeying := ledger.Stamp{Identity: ledger.NewIdentity()}
-			c.do(ledger.PutIdentity(obeying.Identity), ledger.NewFeed("live", feed.Standard))
+			c.do(ledger.PutIdentity(obeying.Identity), ledger.NewFeed("live", &feed.Head{Profile: feed.Standard}))
 			r := c.recovery()
 			r.stamps = append(r.stamps, obeying, obeying)
 			return r

@@ -60,6 +60,11 @@ type Placement struct {
 	Booking   Booking `json:"booking,omitzero"`
 }
 
+// FirstHead returns the head of the room's feed before its first part.
+func (p *Placement) FirstHead() *feed.Head {
+	return &feed.Head{Profile: p.Profile, Policy: p.Booking.Policy}
+}
+
 // HandingOver reports whether the standby is to become the primary once the speakers have connected to it.
 func (p *Placement) HandingOver() bool { return p.Successor != 0 && p.Successor == p.Standby.Epoch }
 
@@ -77,4 +82,5 @@ type Booking struct {
 	WholeTracks bool `json:"whole_tracks,omitempty"`
 	// Simulcast says that the speakers are expected to send simulcast, so the mixer decodes mostly small layers.
 	Simulcast bool `json:"simulcast,omitempty"`
+	feed.Policy
 }

@@ -40,7 +40,7 @@ func newShow(t *testing.T) *show {
 	s.intake = newIntake(s.kv, duties{bucket: s.client, catalog: catalog.New(s.client.Read)}, slog.New(slog.DiscardHandler), nil)
 	s.server = httptest.NewTLSServer(addendum.Handler(s.intake.save))
 	t.Cleanup(s.server.Close)
-	_, err := s.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.PutJSON(ledger.SeatsKey(showID), room.Seats{}), ledger.NewFeed(showID, feed.Thin)}})
+	_, err := s.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.PutJSON(ledger.SeatsKey(showID), room.Seats{}), ledger.NewFeed(showID, &feed.Head{Profile: feed.Thin})}})
 	s.must(err)
 	s.change(room.Invite, room.Host, 0)
 	return s

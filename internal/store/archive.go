@@ -26,16 +26,17 @@ const answersPerMove = 2 * ledger.AnswersKept
 // An archivist moves the heads of retired rooms from the ledger to the catalog. It
 // writes packs as a mixer does, and they are settled, copied and repaired as a mixer's are.
 type archivist struct {
-	kv      ledger.KV
-	bucket  bucket.Bucket
-	catalog *catalog.Catalog
-	time    *timekeeper
-	now     func() clock.Time
-	next    feed.PackID
+	kv        ledger.KV
+	bucket    bucket.Bucket
+	catalog   *catalog.Catalog
+	deleter   *catalog.Deleter
+	time      *timekeeper
+	now, wall func() clock.Time
+	next      feed.PackID
 }
 
 func newArchivist(kv ledger.KV, b bucket.Bucket, c *catalog.Catalog, now func() clock.Time) *archivist {
-	return &archivist{kv, b, c, &timekeeper{kv: kv, now: now}, now, feed.PackID{Writer: rand.Uint64()}}
+	return &archivist{kv, b, c, catalog.NewDeleter(kv, b.Write), &timekeeper{kv: kv, now: now}, now, now, feed.PackID{Writer: rand.Uint64()}}
 }
 
 // onDuty returns a chore that runs c once a period on the first of the stores that are up. That one
@@ -59,7 +60,11 @@ func (a *archivist) archive(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for batch := range slices.Chunk(ended, ledger.MovesPerTxn) {
+	movable := ended
+	if unordered != nil { // Such a catalog has no place for an expiry.
+		movable = slices.DeleteFunc(slices.Clone(ended), func(f ledger.Feed) bool { return f.Retention > 0 })
+	}
+	for batch := range slices.Chunk(movable, ledger.MovesPerTxn) {
 		retired, err := a.retired(ctx, batch)
 		if err == nil && len(retired) > 0 {
 			err = a.move(ctx, retired)
@@ -68,7 +73,7 @@ func (a *archivist) archive(ctx context.Context) error {
 			return err
 		}
 	}
-	return errors.Join(unordered, ledger.ForgetRefusals(ctx, a.kv, a.now()))
+	return errors.Join(unordered, a.expire(ctx, ended), ledger.ForgetRefusals(ctx, a.kv, a.now()))
 }
 
 // retired leaves out the feeds whose rooms control has yet to retire, for which it needs

@@ -86,7 +86,7 @@ func TestEndedRoomsLeaveTheLedgerAndStayRecorded(t *testing.T) {
 		}
 	}
 
-	old, err := endedBefore(t.Context(), nil, a.catalog, current, 4*hour)
+	old, err := a.catalog.Outlived(t.Context(), current.Root, 4*hour, nil)
 	c.must(err)
 	for id, h := range kept {
 		if slices.Contains(old, id) != (h.End() < 4*hour) {

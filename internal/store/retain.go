@@ -2,10 +2,13 @@ package store
 
 import (
 	"context"
+	"errors"
+	"log/slog"
 	"slices"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/room"
@@ -23,20 +26,24 @@ func retain(ctx context.Context, n *node.Node, k *timekeeper, c *catalog.Catalog
 			return
 		}
 		ids, err := expired(ctx, k, c, retention, clock.At(n.Wall()))
-		for batch := range slices.Chunk(ids, ledger.DeletionsPerTxn) {
-			deleted, failure := deleter.DeleteEnded(ctx, batch)
-			for _, id := range deleted {
-				n.Log.Info("deleted a recording that had outlived the retention", "room", id)
-			}
-			if failure != nil {
-				err = failure
-				break
-			}
-		}
-		if err != nil && ctx.Err() == nil {
+		if err = errors.Join(err, deleteExpired(ctx, deleter, ids)); err != nil && ctx.Err() == nil {
 			n.Log.Warn("cannot apply the retention, and will try again", "in", period, "err", err)
 		}
 	}
+}
+
+func deleteExpired(ctx context.Context, deleter *catalog.Deleter, ids []room.ID) error {
+	slices.Sort(ids) // A head that has just moved to the catalog is found twice.
+	for batch := range slices.Chunk(slices.Compact(ids), ledger.DeletionsPerTxn) {
+		deleted, err := deleter.DeleteEnded(ctx, batch)
+		for _, id := range deleted {
+			slog.Info("deleted a recording that had outlived the retention", "room", id)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // finishDeletions returns the chore that finishes the deletions which were begun and not
@@ -56,34 +63,65 @@ func finishDeletions(kv ledger.KV, deleter *catalog.Deleter) chore {
 	}
 }
 
-// expired returns the recordings that have outlived the retention: all, or some and an error.
-// A deletion cannot be undone, so the cell's uptime and this machine's wall clock must both say that it is time.
+// expired returns the recordings that have outlived the stores' retention, and have none of their own: all, or some and an error.
 func expired(ctx context.Context, k *timekeeper, c *catalog.Catalog, retention time.Duration, wall clock.Time) ([]room.ID, error) {
 	ended, err := k.advance(ctx)
 	if err != nil {
 		return nil, err
 	}
-	current, err := ledger.ReadCatalog(ctx, k.kv)
+	all, err := dateRecordings(ctx, k.kv, ended, wall)
 	if err != nil {
 		return nil, err
 	}
-	uptime, _, _, err := ledger.ReadUptime(ctx, k.kv) // It is read last, so it covers that catalog.
-	if err != nil {
-		return nil, err
-	}
-	return endedBefore(ctx, ended, c, current, min(uptime.Cutoff(retention), wall.Add(-retention)))
+	cutoff := all.cutoff(retention)
+	recent, deleted := all.inLedger(func(h *feed.Head) bool { return h.Retention == 0 && h.RetainedFrom() < cutoff })
+	listed, err := c.Outlived(ctx, all.root, cutoff, deleted)
+	return append(recent, listed...), err
 }
 
-// endedBefore returns those of some feeds and of a catalog's recordings that ended before t.
-func endedBefore(ctx context.Context, ended []ledger.Feed, c *catalog.Catalog, current ledger.Catalog, t clock.Time) ([]room.ID, error) {
-	var recent, deleted []room.ID
-	for _, f := range ended {
+// expire deletes the recordings that have outlived a retention of their own. The feeds are from [timekeeper.advance].
+func (a *archivist) expire(ctx context.Context, ended []ledger.Feed) error {
+	all, err := dateRecordings(ctx, a.kv, ended, a.wall())
+	if err != nil {
+		return err
+	}
+	due := func(h *feed.Head) bool { return h.Retention > 0 && h.RetainedFrom() < all.cutoff(h.Retention) }
+	recent, deleted := all.inLedger(due)
+	listed, err := a.catalog.Expired(ctx, all.root, all.wall, deleted, due)
+	return errors.Join(err, deleteExpired(ctx, a.deleter, append(recent, listed...)))
+}
+
+// datedRecordings is all the ended recordings, with an uptime that covers them.
+type datedRecordings struct {
+	ended  []ledger.Feed
+	root   feed.Ref // of the catalog
+	uptime ledger.Uptime
+	wall   clock.Time
+}
+
+func dateRecordings(ctx context.Context, kv ledger.KV, ended []ledger.Feed, wall clock.Time) (*datedRecordings, error) {
+	current, err := ledger.ReadCatalog(ctx, kv)
+	if err != nil {
+		return nil, err
+	}
+	uptime, _, _, err := ledger.ReadUptime(ctx, kv) // It is read last, so it covers that catalog.
+	return &datedRecordings{ended, current.Root, uptime, wall}, err
+}
+
+// cutoff returns the date before which recordings have outlived a retention.
+// A deletion cannot be undone, so the cell's uptime and this machine's wall clock must both say that it is time.
+func (d *datedRecordings) cutoff(retention time.Duration) clock.Time {
+	return min(d.uptime.Cutoff(retention), d.wall.Add(-retention))
+}
+
+// inLedger returns those of the ledger's recordings that are due, and those that it has as deleted.
+func (d *datedRecordings) inLedger(isDue func(*feed.Head) bool) (due, deleted []room.ID) {
+	for _, f := range d.ended {
 		if f.Deleted {
 			deleted = append(deleted, f.Room)
-		} else if f.RetainedFrom() < t {
-			recent = append(recent, f.Room)
+		} else if isDue(&f.Head.Head) {
+			due = append(due, f.Room)
 		}
 	}
-	listed, err := c.EndedBefore(ctx, current.Root, t, deleted)
-	return append(recent, listed...), err
+	return due, deleted
 }

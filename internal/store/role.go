@@ -96,8 +96,9 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	}
 	working, stopChores := context.WithCancel(ctx)
 	defer stopChores()
-	deleter := catalog.NewDeleter(n.Ledger, d.bucket.Write)
 	archivist := newArchivist(n.Ledger, d.bucket, d.catalog, n.Clock.Now)
+	archivist.wall = func() clock.Time { return clock.At(n.Wall()) }
+	deleter := archivist.deleter
 	archive := chore(archivist.archive).onDuty(n.Name, n.Mirror, archiveEvery)
 	for _, c := range append(d.chores, archive, archivist.time.watch, finishDeletions(n.Ledger, deleter).onDuty(n.Name, n.Mirror, round)) {
 		chores.Go(func() { c.repeat(working, n) })

@@ -115,7 +115,7 @@ func (w *world) mixer(writer, epoch uint64, rooms ...room.ID) *mixer {
 	m := &mixer{New(writer), w, map[room.ID]Part{}}
 	for _, id := range rooms {
 		_, err := w.ledger.Do(w.t.Context(), ledger.Txn{
-			If: []ledger.Compare{ledger.Absent(ledger.HeadKey(id))}, Then: []ledger.Op{ledger.NewFeed(id, feed.Standard)},
+			If: []ledger.Compare{ledger.Absent(ledger.HeadKey(id))}, Then: []ledger.Op{ledger.NewFeed(id, &feed.Head{Profile: feed.Standard})},
 		})
 		w.must(err)
 		m.Claim(ledger.Bid{Room: id, Epoch: epoch}, []byte("^"))

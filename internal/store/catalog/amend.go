@@ -43,7 +43,15 @@ func (c *Catalog) Enter(ctx context.Context, root feed.Ref, records []Record, b 
 		amended, err := c.amend(ctx, slot{Ref: root}, 0, changes, b)
 		return amended.Ref, err
 	}
-	timeline, err := c.amendTimeline(ctx, root, changes, b)
+	trees, err := c.trees(ctx, root)
+	if err != nil {
+		return feed.Ref{}, err
+	}
+	expiries, err := c.amendExpiries(ctx, slot{Ref: trees.Expiries}, records, changes, b)
+	if err != nil {
+		return feed.Ref{}, err
+	}
+	timeline, err := c.amendTimeline(ctx, root, slot{Ref: trees.Ref}, changes, b)
 	if err != nil {
 		return feed.Ref{}, err
 	}
@@ -51,7 +59,7 @@ func (c *Catalog) Enter(ctx context.Context, root feed.Ref, records []Record, b 
 	if err != nil {
 		return feed.Ref{}, err
 	}
-	return saveRoot(p, timeline, b), nil
+	return saveRoot(p, timeline, expiries, b), nil
 }
 
 // addEntries adds the records' heads to b, and returns their slots.

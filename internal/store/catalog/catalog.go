@@ -10,12 +10,10 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/maypok86/otter/v2"
 
@@ -152,25 +150,4 @@ func (c *Catalog) Head(ctx context.Context, root feed.Ref, id room.ID) (feed.Hea
 	}
 	_, h, err := c.entry(ctx, s.Ref)
 	return h, true, err
-}
-
-// EndedBefore returns the rooms that ended before t, but for some whose entries may
-// have been erased. It reads no page that leads to none of them.
-func (c *Catalog) EndedBefore(ctx context.Context, root feed.Ref, t clock.Time, except []room.ID) (ids []room.ID, err error) {
-	passed := map[Key]bool{}
-	for _, id := range except {
-		passed[KeyOf(id)] = true
-	}
-	due, err := c.search(ctx, root, func(s slot) bool { return s.recorded() && s.Ended < t && !passed[s.Key] })
-	if err != nil {
-		return nil, err
-	}
-	for batch := range slices.Chunk(due, parallelReads) { // An entry that cannot be read holds up only its batch.
-		read, failure := readEach(ctx, batch, func(ctx context.Context, s slot) (room.ID, error) {
-			id, _, err := c.entry(ctx, s.Ref)
-			return id, err
-		})
-		ids, err = append(ids, read...), cmp.Or(err, failure)
-	}
-	return ids, err
 }

@@ -50,7 +50,7 @@ func TestMarksAreHandedOnAndBackAndDeleteNoRecording(t *testing.T) {
 	p := b.Finish()
 	_ = first.write(ctx, p)
 	_ = ledger.MoveToCatalog(ctx, first.kv, nil, ledger.Catalog{}, root, p.ID)
-	_, _ = first.kv.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.NewFeed("live", feed.Standard)}})
+	_, _ = first.kv.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.NewFeed("live", &feed.Head{Profile: feed.Standard})}})
 	ids = append(ids, "live")
 
 	handOver(t, first, second)

@@ -48,7 +48,7 @@ func NewRegistrar(kv ledger.KV, write func(context.Context, pack.Pack) error) *R
 }
 
 // Register saves a checkpoint of a room that has been opened.
-func (r *Registrar) Register(ctx context.Context, id room.ID) error {
+func (r *Registrar) Register(ctx context.Context, id room.ID, first *feed.Head) error {
 	r.mu.Lock()
 	if r.filling == nil || r.filling.rooms == recordsPerPack {
 		g := &registration{builder: pack.NewBuilder(r.next), done: make(chan struct{})}
@@ -59,7 +59,7 @@ func (r *Registrar) Register(ctx context.Context, id room.ID) error {
 		})
 	}
 	g := r.filling
-	g.builder.Add(pack.Label{Room: id, Kind: pack.Checkpoint}, (&feed.Head{Profile: feed.Standard}).Encode())
+	g.builder.Add(pack.Label{Room: id, Kind: pack.Checkpoint}, first.Encode())
 	g.rooms++
 	r.mu.Unlock()
 

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/pack"
@@ -32,7 +33,7 @@ func TestRoomsThatOpenTogetherShareAPack(t *testing.T) {
 			time.Sleep(time.Millisecond)
 			opening.Go(func() {
 				id, began := room.ID(fmt.Sprint(i)), time.Now()
-				err := r.Register(t.Context(), id)
+				err := r.Register(t.Context(), id, &feed.Head{Profile: feed.Standard})
 				if _, ok := saved.Load(id); err != nil || !ok || time.Since(began) > registerInterval {
 					t.Errorf("room %s is saved: %v, after %v: %v", id, ok, time.Since(began), err)
 				}

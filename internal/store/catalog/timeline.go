@@ -64,27 +64,33 @@ func (s slot) position() Position { return swapDigits(s.Key) }
 // HasTimeline reports whether a catalog needs no [Catalog.AddTimeline].
 func HasTimeline(root feed.Ref) bool { return int(root.Size) != pageSize }
 
-func (c *Catalog) timeline(ctx context.Context, root feed.Ref) (top slot, _ error) {
+// trees is what follows the catalog's root page: the roots of the timeline and of the expiries.
+type trees struct {
+	feed.Ref
+	Expiries feed.Ref `json:",omitzero"`
+}
+
+func (c *Catalog) trees(ctx context.Context, root feed.Ref) (t trees, _ error) {
 	if root == (feed.Ref{}) {
-		return slot{}, nil
+		return trees{}, nil
 	}
 	data, err := c.read(ctx, root)
 	if err == nil {
-		err = json.Unmarshal(data[min(pageSize, len(data)):], &top.Ref)
+		err = json.Unmarshal(data[min(pageSize, len(data)):], &t)
 	}
 	if err != nil {
-		return slot{}, fmt.Errorf("read the root of the catalog of recordings: %w", err)
+		return trees{}, fmt.Errorf("read the root of the catalog of recordings: %w", err)
 	}
-	return top, nil
+	return t, nil
 }
 
-func saveRoot(p *page, timeline slot, b *pack.Builder) feed.Ref {
-	text, _ := json.Marshal(timeline.Ref) // Numbers always encode.
+func saveRoot(p *page, timeline, expiries slot, b *pack.Builder) feed.Ref {
+	text, _ := json.Marshal(trees{timeline.Ref, expiries.Ref}) // Numbers always encode.
 	return b.Add(pack.Label{Kind: pack.CatalogPage}, append(p.encode(), text...))
 }
 
 // amendTimeline returns the timeline for a catalog that has had some changes.
-func (c *Catalog) amendTimeline(ctx context.Context, root feed.Ref, changes []slot, b *pack.Builder) (slot, error) {
+func (c *Catalog) amendTimeline(ctx context.Context, root feed.Ref, top slot, changes []slot, b *pack.Builder) (slot, error) {
 	keys := make([]Key, len(changes))
 	for i, change := range changes {
 		keys[i] = change.Key
@@ -101,10 +107,6 @@ func (c *Catalog) amendTimeline(ctx context.Context, root feed.Ref, changes []sl
 		if change.recorded() {
 			moves = append(moves, change.onTimeline())
 		}
-	}
-	top, err := c.timeline(ctx, root)
-	if err != nil {
-		return slot{}, err
 	}
 	return c.amend(ctx, top, 0, moves, b)
 }
@@ -164,7 +166,8 @@ func (c *Catalog) rightOf(ctx context.Context, root feed.Ref, after Position) (s
 		all, err := c.search(ctx, root, slot.recorded)
 		return inOrder(all), err
 	}
-	s, err := c.timeline(ctx, root)
+	trees, err := c.trees(ctx, root)
+	s := slot{Ref: trees.Ref}
 	for depth := 0; s.isPage(); depth++ {
 		p, err := c.page(ctx, s.Ref)
 		if err != nil {

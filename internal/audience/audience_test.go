@@ -1,0 +1,69 @@
+package audience
+
+import (
+	"context"
+	"maps"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kiteline.dev/kiteline/internal/room"
+)
+
+func TestATallyFollowsItsViewers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var tally Tally
+		segment := uint64(100)
+		watch := func(seconds, viewers int) {
+			for range seconds {
+				time.Sleep(time.Second)
+				segment++
+				for i := range viewers {
+					tally.Add("r", segment-uint64(i%4), 1) // Some are further behind than others.
+				}
+			}
+		}
+		expect := func(when string, want int) {
+			t.Helper()
+			if got := tally.Counts(func(room.ID) bool { return true })["r"]; got != want {
+				t.Errorf("%s there are %d viewers; want %d", when, got, want)
+			}
+		}
+		watch(6, 40)
+		expect("at first", 40)
+		for early := range uint64(90) {
+			tally.Add("r", early, 1)
+		}
+		tally.Add("r", segment-4, 9)
+		expect("after a download and some changes of rendition", 40)
+		time.Sleep(5 * time.Second)
+		expect("in a failover", 40)
+		watch(6, 7)
+		expect("after most have left", 7)
+		watch(7, 0)
+		expect("after all have left", 0)
+		if len(tally.rooms) > 0 {
+			t.Error("the room is remembered")
+		}
+	})
+}
+
+func TestACensusAddsUpEdgesAndForgetsASilentOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var census Census
+		edges := map[string]Counts{"a": {"r": 3, "s": 1}, "b": {"r": 4}}
+		for i, want := range []Counts{{"r": 7, "s": 1}, {"r": 7, "s": 1}, {"r": 4}} {
+			census.Round(t.Context(), []string{"a", "b"}, func(ctx context.Context, addr string) (Counts, error) {
+				if edges[addr] == nil {
+					<-ctx.Done()
+				}
+				return edges[addr], ctx.Err()
+			})
+			if got := census.Totals(); !maps.Equal(got, want) {
+				t.Errorf("round %d gives %v; want %v", i, got, want)
+			}
+			delete(edges, "a")
+			time.Sleep(Interval)
+		}
+	})
+}

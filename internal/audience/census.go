@@ -1,0 +1,90 @@
+package audience
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"kiteline.dev/kiteline/internal/fetch"
+)
+
+const (
+	// Interval is the time between two rounds of a census.
+	Interval = 2 * time.Second
+	// Path is where an edge serves its counts on the mesh, and a control node its totals.
+	Path = "/audience"
+)
+
+// Handler serves [Path] with the counts of the rooms of the cell whose ID the request names.
+func Handler(counts func(cellID string) Counts) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_ = json.NewEncoder(w).Encode(counts(r.URL.Query().Get("cell"))) // If the peer has gone, it asks again.
+	})
+}
+
+// Fetch asks the node at a mesh address about one cell's rooms. A dead node does not answer, so ctx needs a deadline.
+func Fetch(ctx context.Context, client *http.Client, addr, cellID string) (counts Counts, _ error) {
+	body, err := fetch.Get(ctx, client, "https://"+addr+Path+"?cell="+url.QueryEscape(cellID))
+	if err == nil {
+		err = json.Unmarshal(body, &counts)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("ask the node at %s about viewers: %w", addr, err)
+	}
+	return counts, nil
+}
+
+// A Census adds up the counts of edges. The zero value is ready.
+type Census struct {
+	reports map[string]report // by the edge's address
+	totals  atomic.Pointer[Counts]
+}
+
+type report struct {
+	counts Counts
+	at     time.Time
+}
+
+// Totals returns the outcome of the last round, which must not be changed. It may be called during a round.
+func (c *Census) Totals() Counts {
+	if totals := c.totals.Load(); totals != nil {
+		return *totals
+	}
+	return nil
+}
+
+// Round asks the edges at some addresses, for at most [Interval]. The last answer of one that is silent counts
+// for about as long as its viewers take to show at other edges.
+func (c *Census) Round(ctx context.Context, edges []string, ask func(ctx context.Context, addr string) (Counts, error)) {
+	ctx, cancel := context.WithTimeout(ctx, Interval)
+	defer cancel()
+	if c.reports == nil {
+		c.reports = map[string]report{}
+	}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, addr := range edges {
+		asking.Go(func() {
+			if counts, err := ask(ctx, addr); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				c.reports[addr] = report{counts, time.Now()}
+			}
+		})
+	}
+	asking.Wait()
+	maps.DeleteFunc(c.reports, func(_ string, r report) bool { return time.Since(r.at) >= silence })
+	totals := Counts{}
+	for _, r := range c.reports {
+		for id, viewers := range r.counts {
+			totals[id] += viewers
+		}
+	}
+	c.totals.Store(&totals)
+}

@@ -1,0 +1,99 @@
+package token
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"hash"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// A viewer's token lets its holder watch one room. It is in the path of every request, where a CDN has to check it
+// too, so it is no JWT but EXPIRES.NONCE.MAC: Unix seconds, 16 random hex digits, and the first macDigits
+// hex digits of the HMAC-SHA256 of ROOM/EXPIRES.NONCE. deploy/varnish-private.vcl has the same check.
+const (
+	macDigits      = 32
+	maxViewerToken = 64 // characters
+)
+
+// ErrNotForRoom is why a viewer's token is refused, unless it has only expired.
+var ErrNotForRoom = errors.New("the token is malformed, or was not given out for this room")
+
+// ViewerKeys sign and check viewers' tokens. The first signs and any verifies, so the secret can be rotated.
+type ViewerKeys []*viewerKey
+
+type viewerKey struct {
+	text    string
+	signers sync.Pool // An edge checks a token for each request. Setting up an HMAC costs three times as much as using it.
+}
+
+type signer struct {
+	hash.Hash
+	scratch []byte
+}
+
+// NewViewerKeys derives the keys from the service's secret.
+func NewViewerKeys(secret mesh.Secret) (keys ViewerKeys) {
+	for _, each := range secret.All() {
+		k := &viewerKey{text: hex.EncodeToString(each.Key("viewers' tokens"))}
+		k.signers.New = func() any { return &signer{Hash: hmac.New(sha256.New, []byte(k.text))} }
+		keys = append(keys, k)
+	}
+	return keys
+}
+
+// Texts returns the keys for a CDN. Each text is itself the HMAC's key, and is good for nothing but watching.
+func (keys ViewerKeys) Texts() (texts []string) {
+	for _, k := range keys {
+		texts = append(texts, k.text)
+	}
+	return texts
+}
+
+// Sign returns a new token for a room.
+func (keys ViewerKeys) Sign(id room.ID, expires time.Time) string {
+	var nonce [8]byte
+	_, _ = rand.Read(nonce[:]) // It never fails.
+	claims := fmt.Sprintf("%d.%x", expires.Unix(), nonce)
+	return fmt.Sprintf("%s.%s", claims, keys[0].mac(id, claims))
+}
+
+// Check returns when a token expires, if it is good for a room at now.
+func (keys ViewerKeys) Check(text string, id room.ID, now time.Time) (expires time.Time, _ error) {
+	end := len(text) - macDigits - 1
+	if end < 0 || len(text) > maxViewerToken || text[end] != '.' || !id.Valid() {
+		return time.Time{}, ErrNotForRoom
+	}
+	for _, k := range keys {
+		if mac := k.mac(id, text[:end]); !hmac.Equal(mac[:], []byte(text[end+1:])) {
+			continue
+		}
+		digits, _, _ := strings.Cut(text, ".")
+		seconds, _ := strconv.ParseInt(digits, 10, 64) // We wrote them.
+		if expires = time.Unix(seconds, 0); !now.Before(expires) {
+			return time.Time{}, ErrExpired
+		}
+		return expires, nil
+	}
+	return time.Time{}, ErrNotForRoom
+}
+
+func (k *viewerKey) mac(id room.ID, claims string) (digits [macDigits]byte) {
+	s := k.signers.Get().(*signer)
+	defer k.signers.Put(s)
+	s.Reset()
+	s.scratch = append(append(append(s.scratch[:0], id...), '/'), claims...)
+	s.Write(s.scratch)
+	s.scratch = s.Sum(s.scratch[:0])
+	hex.Encode(digits[:], s.scratch[:macDigits/2])
+	return digits
+}
