@@ -9,16 +9,35 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"slices"
 	"time"
 
+	"kiteline.dev/kiteline/internal/lab"
 	"kiteline.dev/kiteline/internal/lab/fleet"
 	"kiteline.dev/kiteline/internal/lab/scenario"
 	"kiteline.dev/kiteline/internal/textfile"
 )
 
+type measureCmd struct {
+	Dir      string `type:"path" help:"Where to put the nodes' disks while they run. By default, with the temporary files."`
+	Kiteline string `type:"path" placeholder:"FILE" help:"The binary to run. By default, the one beside this one."`
+}
+
+func (c *measureCmd) Run(ctx context.Context) error {
+	binary, err := findKiteline(c.Kiteline)
+	if err != nil {
+		return err
+	}
+	measured, err := fleet.Measure(ctx, lab.Options{Binary: binary, Dir: c.Dir}, runtime.NumCPU())
+	if err == nil {
+		fmt.Println(measured)
+	}
+	return err
+}
+
 type planCmd struct {
 	File     string         `arg:"" type:"path" help:"The scenario, such as scenarios/peak.yaml."`
-	Machines string         `required:"" type:"path" placeholder:"FILE" help:"The machines, with a line of '[NAME=]HOST CORES [REGION]' for each."`
+	Machines string         `required:"" type:"path" placeholder:"FILE" help:"The machines, with a line of '[NAME=]HOST CORES [REGION]' for each, and then what 'kitelab measure' printed there."`
 	Out      string         `required:"" type:"path" placeholder:"DIR" help:"Where to write the plan. Every machine needs a copy."`
 	Rooms    int            `placeholder:"N" help:"Scale the groups to N rooms in all, and their audiences in proportion."`
 	Viewers  *int           `placeholder:"N" help:"Scale the audiences to N viewers in all instead."`
@@ -48,6 +67,11 @@ func (c *planCmd) Run() error {
 	}
 	fmt.Printf("%s: %d rooms and %d viewers on %d of the %d machines, with %d shards and %d cells of %v.\n",
 		s.Name, s.RoomCount(), s.ViewerCount(), len(plan.Machines), len(machines), plan.Shards, plan.Cells, plan.Scenario.Cluster)
+	for _, m := range machines {
+		if m.Speed > 0 && !slices.ContainsFunc(plan.Machines, func(used *fleet.Machine) bool { return used.Name == m.Name }) {
+			fmt.Printf("%s is left out: %v.\n", m.Name, m.Measurement)
+		}
+	}
 	fmt.Printf("Each store will write about %.1f GB, and needs that much above its floor.\n", plan.StoreBytes()/1e9)
 	fmt.Printf("On each machine, as root: kitelab machine %s --start TIME --record DIR\n", c.Out)
 	return plan.Save(c.Out)
@@ -75,6 +99,7 @@ type machineCmd struct {
 	Kiteline  string         `type:"path" placeholder:"FILE" help:"The binary to test. By default, the one beside this one."`
 	TouchMB   int            `default:"1024" name:"touch-mb" placeholder:"N" help:"Touch this much memory for each core first (${default}), since a fresh virtual machine is slow to supply it."`
 	ProfileAt *time.Duration `placeholder:"TIME" help:"Record 10 s of each node's CPU profile, this long after the end of the ramp."`
+	PlayOut   bool           `help:"Go on even if the ramp lags. By default that stops the run on all machines."`
 }
 
 func (c *machineCmd) Run(ctx context.Context) error {
@@ -84,7 +109,7 @@ func (c *machineCmd) Run(ctx context.Context) error {
 	}
 	err = fleet.Run(ctx, fleet.Options{
 		PlanDir: c.Plan, Name: c.Name, Start: c.Start, Binary: binary, Dir: cmp.Or(c.Dir, os.TempDir()), Record: c.Record,
-		Memory: c.TouchMB << 20 * runtime.NumCPU(), ProfileAt: c.ProfileAt,
+		Memory: c.TouchMB << 20 * runtime.NumCPU(), ProfileAt: c.ProfileAt, PlayOut: c.PlayOut,
 	})
 	if errors.Is(err, fleet.ErrNoPart) && c.Name == "" {
 		slog.Info(err.Error())

@@ -20,6 +20,7 @@ type cli struct {
 	Run      runCmd      `cmd:"" help:"Run a scenario, and judge it."`
 	Capacity capacityCmd `cmd:"" help:"Find the most rooms with which a scenario passes three runs out of three."`
 	Browsers browsersCmd `cmd:"" help:"Measure what real Chromiums see and hear of each other, through lossy links."`
+	Measure  measureCmd  `cmd:"" help:"Measure this machine under load, for its line in the list of machines."`
 	Plan     planCmd     `cmd:"" help:"Lay a scenario out on a list of machines."`
 	Machine  machineCmd  `cmd:"" help:"Play this machine's part in a plan: its nodes, its load and its faults."`
 	Check    checkCmd    `cmd:"" help:"Merge the records of the machines or shards of a run, and judge them."`

@@ -61,6 +61,9 @@ func printProgress(crew *crew, now, before reading) {
 	if p.Refused > 0 {
 		fmt.Fprintf(&line, " %d refused", p.Refused)
 	}
+	if now.at < time.Second && p.Late > 0 {
+		fmt.Fprintf(&line, " %.2f%% sent late", 100*float64(p.Late)/float64(p.Sent))
+	}
 	line.WriteString("   cores:")
 	for _, role := range slices.Sorted(maps.Keys(now.usage)) {
 		fmt.Fprintf(&line, " %s %.2f", role, now.cores(role, before))

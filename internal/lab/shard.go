@@ -29,6 +29,8 @@ type Shard struct {
 
 	// BeforeReadBack, if set, is called after the pause, and returns once every node has been restarted.
 	BeforeReadBack func()
+	// OnRampLag, if set, is called if the lab lags in the ramp as it must not in the judged time.
+	OnRampLag func(error)
 }
 
 // The files of a shard's record.
@@ -70,6 +72,9 @@ func (s Shard) Drive(ctx context.Context) error {
 	slog.Info("driving a shard of "+s.Scenario.Name, "workers", len(crew.workers), "ramp_ends", crew.clock.Zero.UTC())
 
 	crew.announceOutages(slices.Repeat(check.CellOutages(s.Scenario, plannedFaults(s.Scenario)), len(s.Cells)))
+	if s.OnRampLag != nil {
+		go s.watchRamp(crew)
+	}
 	usage := meter(crew, func() map[string]proc.Usage { return map[string]proc.Usage{} })
 	if err := crew.awaitLoad(); err != nil {
 		return err
@@ -91,6 +96,18 @@ func (s Shard) Drive(ctx context.Context) error {
 		os.WriteFile(filepath.Join(s.Dir, tallyFile), saved.Bytes(), 0o644),
 		os.WriteFile(filepath.Join(s.Dir, manifestFile), text, 0o644),
 	)
+}
+
+// watchRamp holds the frames of the ramp so far to the limit on lag. Among few frames one short stall would be too
+// many, so it waits for half of the ramp, and counts at least so many.
+func (s Shard) watchRamp(crew *crew) {
+	const fewest = 20_000
+	for at := -s.Scenario.Ramp / 2; at <= 0 && crew.clock.Reach(crew.ctx, at); at += time.Second {
+		if p := crew.progress(); p.Late*100 > max(p.Sent, fewest) {
+			s.OnRampLag(fmt.Errorf("%v before the ramp's end, %d of %d frames had been sent over %v late", -at, p.Late, p.Sent, record.MaxLag))
+			return
+		}
+	}
 }
 
 // plannedFaults returns a scenario's faults as someone else is expected to apply them. A shard learns the real ones

@@ -56,7 +56,7 @@ func Check(dirs []string, outside Outside) (*report.Report, error) {
 	}
 	first := manifests[0]
 	tallies := check.NewTallies(first.Scenario, first.Cells)
-	usage, homes := map[string]record.Usage{}, map[string]int{}
+	usage, homes, clients := map[string]record.Usage{}, map[string]int{}, map[string][]string{}
 	maps.Copy(usage, outside.Usage)
 	var stagger time.Duration
 	for i, m := range manifests {
@@ -68,7 +68,11 @@ func Check(dirs []string, outside Outside) (*report.Report, error) {
 		if err != nil {
 			return nil, fmt.Errorf("reading the record in %s: %w", dirs[i], err)
 		}
-		outside.addShard(m, own, homes)
+		machine, rooms := outside.addShard(m, own)
+		for _, room := range rooms {
+			homes[room] = machine
+		}
+		clients[outside.Machines[machine].Name] = append(rooms, own.Watched()...)
 		tallies.Add(own)
 		usage["lab"], stagger = usage["lab"].Add(m.Usage), max(stagger, m.Zero.Sub(first.Zero).Abs())
 	}
@@ -85,6 +89,9 @@ func Check(dirs []string, outside Outside) (*report.Report, error) {
 	}
 	r := outside.judgeCells(tallies, runs)
 	attribute(r, homes)
+	if !r.Valid {
+		r.Undisturbed = outside.undisturbed(tallies, runs, clients)
+	}
 	return r, nil
 }
 
@@ -116,8 +123,8 @@ func (f OutsideFault) since(zero time.Time) record.Fault {
 	return applied
 }
 
-// addShard adds a shard's figures to those of its machine, and files that machine's index in homes under each of its rooms.
-func (o *Outside) addShard(m manifest, own check.Tallies, homes map[string]int) {
+// addShard adds a shard's figures to those of its machine. It returns that machine's index, and the shard's rooms.
+func (o *Outside) addShard(m manifest, own check.Tallies) (int, []string) {
 	i := slices.IndexFunc(o.Machines, func(known report.Machine) bool { return known.Shard != nil && known.Shard.Index == m.Shard.Index })
 	if i < 0 {
 		i, o.Machines = len(o.Machines), append(o.Machines, report.Machine{Name: fmt.Sprint("shard-", m.Shard.Index)})
@@ -128,12 +135,10 @@ func (o *Outside) addShard(m manifest, own check.Tallies, homes map[string]int) 
 	})
 	figures.Index, figures.Cores, figures.RSSMB = m.Shard.Index, math.Round(1000*m.Usage.Cores)/1000, math.Round(m.Usage.RSSMB)
 	figures.Broken, machine.Shard = map[string]int{}, &figures
-	for _, room := range rooms {
-		homes[room] = i
-	}
 	for _, reason := range invalid {
 		o.Invalid = append(o.Invalid, fmt.Sprintf("%s, whose host stole up to %.0f%%: %s", machine.Name, 100*machine.Steal.Max, reason))
 	}
+	return i, rooms
 }
 
 // sumUpCell returns a cell's own figures, from the verdict on it alone and from the machines of its nodes.

@@ -35,7 +35,9 @@ func (s *study) capacity() {
 
 // capacity judges the whole run, the ramp included, because that is when most rooms are asked for.
 func (j *judgment) capacity() {
+	var openings record.Histogram
 	for _, r := range j.Rooms {
+		openings.Add(r.Opening.Span().Length())
 		i := slices.IndexFunc(j.run.Scenario.Rooms, func(g scenario.Group) bool { return g.Name == r.Group })
 		mayRefuse := i >= 0 && j.run.Scenario.Rooms[i].MayBeRefused
 		j.opening(r, mayRefuse)
@@ -48,7 +50,7 @@ func (j *judgment) capacity() {
 			j.unansweredGuest(r, c)
 		}
 	}
-	j.report.RoomsPeak = j.mostRooms()
+	j.report.RoomsPeak, j.report.Opening = j.mostRooms(), spread(openings)
 	j.filled()
 }
 

@@ -127,7 +127,7 @@ func figuresOf(r *report.Report) []*float64 {
 		&r.RepairOverhead, &r.RepairOverheadGood, &r.RepairOverheadUp, &r.RepairOverheadDown, &r.LabLag,
 		&r.SpeakerKbpsUp, &r.SpeakerKbpsDown,
 	}
-	spreads := []*report.Spread{&r.SpeakerDelay.Audio, &r.SpeakerDelay.Video, &r.FirstPicture, &r.SeatChange, &r.JoinReach}
+	spreads := []*report.Spread{&r.SpeakerDelay.Audio, &r.SpeakerDelay.Video, &r.FirstPicture, &r.Opening, &r.SeatChange, &r.JoinReach}
 	for i := range r.Groups {
 		spreads = append(spreads, &r.Groups[i].SpeakerDelay.Audio, &r.Groups[i].SpeakerDelay.Video)
 	}

@@ -31,6 +31,7 @@ func (ts Tallies) Shard(local func(cell int, relay string) bool) (figures report
 	}
 	figures.Rooms, figures.Local = len(rooms), rounded(float64(near)/float64(max(1, all)), 3)
 	figures.LabSent, figures.LabLag, invalid = effort.keptUp()
+	figures.Lagged = len(invalid) > 0
 	return figures, rooms, invalid
 }
 

@@ -3,16 +3,12 @@ package check
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/rtc"
 )
 
-const (
-	leastSent = 0.999
-	maxLag    = 20 * time.Millisecond
-)
+const leastSent = 0.999
 
 // effort counts what the lab's speakers sent against what the profile calls for. Sound is sent by the same loop as
 // pictures, but only while a speaker talks, so pictures are what can be counted.
@@ -46,7 +42,7 @@ func (s *sums) keptUp() (sent, lagMs float64, behind []string) {
 		behind = append(behind, fmt.Sprintf("the lab sent %.2f%% of the frames that the profile calls for; for one, %s", 100*sent, s.Shirker))
 	}
 	sending, waking := s.SendLag.Quantile(0.99), s.WakeLag.Quantile(0.99)
-	if max(sending, waking) > maxLag {
+	if max(sending, waking) > record.MaxLag {
 		behind = append(behind, fmt.Sprintf(
 			"the lab's scheduling lag at p99 was %v for sending frames and %v for waking; give it more cores or fewer rooms", sending, waking))
 	}

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"math"
@@ -33,6 +34,8 @@ func (p *Plan) Check(roots []string) (*report.Report, error) {
 			return nil, fmt.Errorf("%s is a record of another plan", dirs[m.Name])
 		case first != nil && !r.Zero.Equal(first.Zero):
 			return nil, fmt.Errorf("the records of %s and %s are of runs with different start times", first.Machine, m.Name)
+		case r.Stopped != "":
+			return nil, errors.New(r.Stopped)
 		case m.Shard != nil:
 			shards = append(shards, dirs[m.Name])
 		}
@@ -112,7 +115,7 @@ func (p *Plan) addMachine(outside *lab.Outside, m *Machine, r *Record) {
 	}
 	outside.ClockError = max(outside.ClockError, r.ClockError)
 
-	shown := report.Machine{Name: m.Name, Region: m.Region, Cores: m.Cores}
+	shown := report.Machine{Name: m.Name, Region: m.Region, Cores: m.Cores, Speed: m.Speed}
 	if m.Shard != nil {
 		shown.Shard = &report.Shard{Index: *m.Shard}
 	}

@@ -21,7 +21,7 @@ type Layout struct {
 	Apart  string `enum:",speakers,viewers" default:"" placeholder:"WHO" help:"Put the speakers on other machines than the relays, or the viewers on other machines than the edges."`
 	// Share fits a plan on fewer machines; the saving was not measured. It is off because shared machines spoil the figures. Turn it on
 	// for a rehearsal. See journal/one-command-a-machine.md.
-	Share bool `help:"If machines are short, let control nodes, mixers and stores share what the others leave. This is for rehearsals."`
+	Share bool `help:"If machines are short, let the cells' control nodes, mixers and stores share what the others leave. This is for rehearsals."`
 	Port  int  `default:"7000" help:"The first port to use on each machine (${default}). Each node takes 128."`
 }
 
@@ -46,6 +46,8 @@ const (
 	controls  = 3
 	// faultZone holds a small relay or mixer on each machine that has a large one. It is what "ROLE:zone" kills.
 	faultZone = "small"
+	// A small node has one of so many of the cores that its machine gives to its role.
+	smallShare = 9
 )
 
 func divideUp(a, b int) int { return (a + b - 1) / b }
@@ -94,16 +96,25 @@ func (l Layout) duties() (front, back []duty) {
 		face(l.Relays, true, scenario.Relay, scenario.Edge)
 	}
 	for cell := range l.Cells {
-		alone := func(machines int, role scenario.Role) []duty {
-			return slices.Repeat([]duty{{cell: cell, roles: []scenario.Role{role}}}, machines)
+		for i := range max(controls, l.Stores) {
+			d := duty{cell: cell}
+			if i < controls {
+				d.roles = append(d.roles, scenario.Control)
+			}
+			if i < l.Stores {
+				d.roles = append(d.roles, scenario.Store)
+			}
+			back = append(back, d)
 		}
-		back = slices.Concat(back, alone(controls, scenario.Control), alone(l.Mixers, scenario.Mixer), alone(l.Stores, scenario.Store))
+	}
+	for i := range l.Mixers * l.Cells {
+		back = append(back, duty{cell: i / l.Mixers, roles: []scenario.Role{scenario.Mixer}})
 	}
 	return front, back
 }
 
-// Lay makes the plan for a scenario, on as many of the machines as it needs, in the order of their list. The scenario's
-// own cluster, zones and cpus are replaced.
+// Lay makes the plan for a scenario, on as many of the machines as it needs: the best, or the first if they were not
+// measured. The scenario's own cluster, zones and cpus are replaced.
 func Lay(s *scenario.Scenario, machines []*Machine, l Layout) (*Plan, error) {
 	if s.Cells() > 1 {
 		return nil, errors.New("`cells` is for a run on one machine; leave it out, and give --cells")
@@ -125,21 +136,27 @@ func Lay(s *scenario.Scenario, machines []*Machine, l Layout) (*Plan, error) {
 	sized := *s
 	sized.Cluster, sized.Zones, sized.CPUs = map[scenario.Role]int{}, 0, nil
 	p := &Plan{ID: strconv.FormatUint(rand.Uint64(), 36), Scenario: &sized, Cells: l.Cells, Port: l.Port, Crossing: l.crossing()}
-	for _, m := range alternateRegions(machines)[:needed] {
+	p.Zones = cmp.Or(s.Zones, smallShare)
+	for _, m := range alternateRegions(bestFirst(machines))[:needed] {
 		p.Machines = append(p.Machines, new(*m))
 	}
-	// A cell's duties go to neighbouring machines, which are in different regions.
-	slices.SortStableFunc(front, func(a, b duty) int { return cmp.Compare(a.cell, b.cell) })
+	// A late control node delays a whole cell, so those get the best machines. A viewer's buffer hides a late mixer.
+	ledgers := min(needed-len(front), len(back)-l.Mixers*l.Cells)
+	facing := p.Machines[ledgers : ledgers+len(front)]
+	behind := slices.Concat(p.Machines[:ledgers], p.Machines[ledgers+len(front):])
+	if machines[0].Region != "" { // A cell's duties then go to neighbouring machines, which are in different regions.
+		slices.SortStableFunc(front, func(a, b duty) int { return cmp.Compare(a.cell, b.cell) })
+	}
 	shardsIn := make([]int, l.Cells)
 	for i, d := range front {
-		if p.assign(p.Machines[i], d); d.shard {
-			p.Machines[i].Shard = new(shardsIn[d.cell]*l.Cells + d.cell)
+		if p.assign(facing[i], d); d.shard {
+			facing[i].Shard = new(shardsIn[d.cell]*l.Cells + d.cell)
 			shardsIn[d.cell]++
 			p.Shards++
 		}
 	}
 	for i, d := range back {
-		p.assign(p.Machines[len(front)+i%(needed-len(front))], d)
+		p.assign(behind[i%len(behind)], d)
 	}
 	for _, role := range scenario.Roles {
 		sized.Cluster[role] = len(p.role(0, role))
@@ -168,8 +185,8 @@ func alternateRegions(machines []*Machine) []*Machine {
 // assign gives a machine the nodes of a duty.
 //
 // To kill a tenth of the machines would send their rooms' speakers across the network to a few others, and fill those.
-// So where the scenario kills a zone, each machine has a second, small node in that zone. Control deals rooms by cores,
-// so one core beside eight holds a ninth of the load, and the failover is spread over all machines.
+// So where the scenario kills a zone, each machine has a second, small node in that zone, and the failover is spread
+// over all machines. The zone's share of the rooms ask for those nodes, to which control would give only the small rooms.
 func (p *Plan) assign(m *Machine, d duty) {
 	add := func(role scenario.Role, zone string, cores int) {
 		p.Nodes = append(p.Nodes, &Node{
@@ -182,7 +199,7 @@ func (p *Plan) assign(m *Machine, d duty) {
 		zone := scenario.Selector{Role: role, Pick: scenario.Zone}
 		killed := slices.ContainsFunc(p.Scenario.Faults, func(f scenario.Fault) bool { return slices.Contains(f.Node, zone) })
 		if killed && (role == scenario.Relay || role == scenario.Mixer) {
-			add(role, faultZone, divideUp(m.Cores, 9))
+			add(role, faultZone, divideUp(m.Cores, smallShare))
 		}
 	}
 }
@@ -231,9 +248,6 @@ func (l Layout) crossing() []string {
 	if l.Apart == "viewers" {
 		viewers = "viewers' requests: all"
 	}
-	rest := "standby connections, signaling, the API, trunks, packs, edges' reads and etcd: all"
-	if l.Share {
-		rest += ", except between nodes that share a machine"
-	}
+	rest := "standby connections, signaling, the API, trunks, packs, edges' reads and etcd: all, except between nodes that share a machine"
 	return []string{speakers, viewers, rest}
 }

@@ -40,7 +40,7 @@ func mustLay(t *testing.T, name string, rooms, machines int, l Layout) *Plan {
 }
 
 func TestPeakFitsItsMachines(t *testing.T) {
-	for rooms, want := range map[int]struct{ cells, machines int }{2000: {1, 16}, 8000: {2, 44}, 20000: {5, 110}} {
+	for rooms, want := range map[int]struct{ cells, machines int }{2000: {1, 13}, 8000: {2, 38}, 20000: {5, 95}} {
 		p := mustLay(t, "peak", rooms, 120, Layout{})
 		if p.Cells != want.cells || len(p.Machines) != want.machines {
 			t.Errorf("%d rooms got %d cells on %d machines, want %v", rooms, p.Cells, len(p.Machines), want)
@@ -58,7 +58,7 @@ func TestPeakFitsItsMachines(t *testing.T) {
 			t.Errorf("%d rooms: %d of %d shards, and %d faults", rooms, len(shards), p.Shards, len(p.Faults))
 		}
 	}
-	if _, err := lay(t, "peak", 20000, 109, Layout{}); err == nil || !strings.Contains(err.Error(), "need 110 machines") {
+	if _, err := lay(t, "peak", 20000, 94, Layout{}); err == nil || !strings.Contains(err.Error(), "need 95 machines") {
 		t.Errorf("too few machines gave %v", err)
 	}
 }

@@ -35,6 +35,8 @@ type Options struct {
 	Memory int
 	// ProfileAt, if set, is when to take a CPU profile of each node, from the end of the ramp.
 	ProfileAt *time.Duration
+	// PlayOut keeps this machine from stopping a run whose nodes are late for the ramp, or whose ramp lags.
+	PlayOut bool
 }
 
 // ErrNoPart is Run's answer on a machine that the plan does not use.
@@ -95,9 +97,33 @@ func Run(ctx context.Context, opts Options) (err error) {
 
 	raiseFileLimit()
 	heap.BreakIn(opts.Memory)
-	p.perform(ctx)
+	stopped := p.performUnlessStopped(ctx)
+	return errors.Join(ctx.Err(), stopped, p.save())
+}
+
+// performUnlessStopped returns why the run was stopped in its ramp, if it was. It leaves no node running.
+func (p *part) performUnlessStopped(ctx context.Context) error {
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	stopped := make(chan error, 1)
+	go func() {
+		const lastNews = 10 * time.Second // after the ramp, by when every machine has heard of a stop
+		ramp, cancel := context.WithDeadline(running, p.clock.Zero.Add(lastNews))
+		defer cancel()
+		reason := p.stages.awaitStop(ramp, p.machine)
+		if stopped <- reason; reason != nil {
+			stop()
+		}
+	}()
+	p.perform(running)
 	p.killAll()
-	return errors.Join(ctx.Err(), p.save())
+	stop()
+	reason := <-stopped
+	if reason != nil {
+		p.note(func(r *Record) { r.Stopped = reason.Error() })
+		p.invalid("waiting for the others to stop", p.stages.pass(ctx, readBack, stageLimit))
+	}
+	return reason
 }
 
 // find returns the machine of this name, or without a name the one whose address is ours.
@@ -153,7 +179,9 @@ func (p *part) note(change func(*Record)) {
 
 // perform takes the machine through the stages of a run.
 func (p *part) perform(ctx context.Context) {
-	p.invalid("starting the nodes for the ramp", p.boot(ctx, p.Start))
+	unready := p.boot(ctx, p.Start)
+	p.invalid("starting the nodes for the ramp", unready)
+	p.stop(unready)
 	slog.Info("ready", "machine", p.machine.Name, "nodes", len(p.nodes), "ramp_in", time.Until(p.Start).Round(time.Second))
 
 	var watching sync.WaitGroup
@@ -180,23 +208,41 @@ func (p *part) perform(ctx context.Context) {
 }
 
 func (p *part) shard(beforeReadBack func()) lab.Shard {
-	job := load.Job{Scenario: p.plan.Scenario, Cells: p.cells, Shard: load.Share{Index: *p.machine.Shard, Of: p.plan.Shards}}
-	for _, n := range p.nodes {
-		switch n.Role {
-		case scenario.Edge:
-			job.Edge = n.at(publicPort)
-		case scenario.Relay:
-			job.Site = n.Machine
-		}
-	}
+	job := p.plan.job(p.machine)
+	job.Cells = p.cells
 	first := slices.IndexFunc(p.plan.Machines, func(m *Machine) bool { return m.Shard != nil && *m.Shard == 0 })
 	hub := netip.AddrPortFrom(p.plan.Machines[first].Addr, uint16(p.plan.Port+1))
-	return lab.Shard{Job: job, Start: p.Start, Hub: hub.String(), Dir: p.Record, BeforeReadBack: beforeReadBack}
+	return lab.Shard{Job: job, Start: p.Start, Hub: hub.String(), Dir: p.Record, BeforeReadBack: beforeReadBack, OnRampLag: p.stop}
+}
+
+// job returns the load of a machine that has a shard.
+func (p *Plan) job(m *Machine) load.Job {
+	job := load.Job{
+		Scenario: p.Scenario, Shard: load.Share{Index: *m.Shard, Of: p.Shards}, Weights: p.weights(),
+		Joined: p.Cells > 1, Zone: load.Zone{Every: p.Zones},
+	}
+	for _, n := range p.Nodes {
+		switch {
+		case n.Role == scenario.Mixer && n.Zone == faultZone && n.Cell == *m.Shard%p.Cells:
+			job.Zone.Mixers = append(job.Zone.Mixers, n.Name)
+		case n.Machine != m.Name:
+		case n.Role == scenario.Edge:
+			job.Edge = n.at(publicPort)
+		case n.Role == scenario.Relay && n.Zone == faultZone:
+			job.Zone.Site = n.site()
+		case n.Role == scenario.Relay:
+			job.Site = n.site()
+		}
+	}
+	return job
 }
 
 // restart kills every node of the run, once every room has ended, and starts them again once all are dead. What they
 // serve after that, they had saved.
 func (p *part) restart(ctx context.Context) {
+	if ctx.Err() != nil {
+		return
+	}
 	p.invalid("waiting for the load to end", p.stages.pass(ctx, loadEnded, stageLimit))
 	p.saveMetrics(ctx)
 	p.killAll()

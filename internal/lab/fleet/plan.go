@@ -33,6 +33,7 @@ type Plan struct {
 	Scenario *scenario.Scenario // at the size of the run; its Cluster counts the nodes of one cell
 	Cells    int
 	Shards   int
+	Zones    int // one room in so many asks for the nodes that a fault of a zone kills
 	Port     int // at which each machine tells its stage; shard 0's hub has the next one
 	Machines []*Machine
 	Nodes    []*Node
@@ -47,6 +48,7 @@ type Machine struct {
 	Cores  int
 	Region string `json:",omitempty"` // each role of each cell is spread over all regions
 	Shard  *int   `json:",omitempty"` // the shard of the lab that it drives, in cell Shard modulo Cells
+	Measurement
 }
 
 // A Node is one kiteline process. Its name is unique within its cell.
@@ -70,6 +72,14 @@ const (
 
 func (n *Node) at(offset int) string {
 	return netip.AddrPortFrom(n.Addr, uint16(n.Port+offset)).String()
+}
+
+// site tells apart the two relays of a machine, so that a room can ask for either.
+func (n *Node) site() string {
+	if n.Zone == faultZone {
+		return n.Machine + "-" + faultZone
+	}
+	return n.Machine
 }
 
 func (n *Node) String() string { return scenario.CellName(n.Cell) + "/" + n.Name }
@@ -104,7 +114,7 @@ func (p *Plan) arguments(n *Node, dir, secret string) []string {
 		members = append(members, control.at(0))
 	}
 	args := []string{
-		string(n.Role), "--name", n.Name, "--zone", n.Zone, "--site", n.Machine, "--machine", n.Machine, "--dir", dir, "--secret-file", secret,
+		string(n.Role), "--name", n.Name, "--zone", n.Zone, "--site", n.site(), "--machine", n.Machine, "--dir", dir, "--secret-file", secret,
 		"--listen", n.Addr.String(), "--port", strconv.Itoa(n.Port), "--debug-addr", n.at(debugPort), "--join", strings.Join(members, ","),
 	}
 	if n.Role == scenario.Control && p.Cells > 1 {
@@ -175,7 +185,7 @@ func (p *Plan) cluster(secret mesh.Secret) any {
 		all.API, all.Edges, all.AdminToken = append(all.API, cell.API...), append(all.Edges, cell.Edges...), cell.AdminToken
 	}
 	for _, n := range p.Nodes {
-		all.Nodes = append(all.Nodes, listed{n, scenario.CellName(n.Cell), n.Machine})
+		all.Nodes = append(all.Nodes, listed{n, scenario.CellName(n.Cell), n.site()})
 	}
 	return all
 }
@@ -214,7 +224,8 @@ func Load(dir string) (*Plan, error) {
 	return p, nil
 }
 
-// ReadMachines reads a list with a line of "[NAME=]HOST CORES [REGION]" for each machine. A # begins a comment.
+// ReadMachines reads a list with a line of "[NAME=]HOST CORES [REGION] [speed=N steal=N]" for each machine.
+// A # begins a comment.
 func ReadMachines(list io.Reader) (machines []*Machine, _ error) {
 	lines := bufio.NewScanner(list)
 	for number := 1; lines.Scan(); number++ {
@@ -226,6 +237,9 @@ func ReadMachines(list io.Reader) (machines []*Machine, _ error) {
 		if err == nil && slices.ContainsFunc(machines, func(o *Machine) bool { return o.Name == m.Name || o.Addr == m.Addr }) {
 			err = fmt.Errorf("%s (%v) is listed twice", m.Name, m.Addr)
 		}
+		if err == nil && len(machines) > 0 && (m.Speed == 0) != (machines[0].Speed == 0) {
+			err = errors.New("give a speed for every machine, or for none")
+		}
 		if err != nil {
 			return nil, fmt.Errorf("line %d of the list of machines: %w", number, err)
 		}
@@ -235,8 +249,17 @@ func ReadMachines(list io.Reader) (machines []*Machine, _ error) {
 }
 
 func parseMachine(fields []string) (*Machine, error) {
+	var measured Measurement
+	if i := slices.IndexFunc(fields[1:], func(field string) bool { return strings.Contains(field, "=") }); i >= 0 {
+		words := strings.Join(fields[1+i:], " ")
+		_, err := fmt.Sscanf(words+"\n", "speed=%g steal=%g\n", &measured.Speed, &measured.Steal)
+		if sound := measured.Speed > 0 && measured.Steal >= 0 && measured.Steal < 1; err != nil || !sound {
+			return nil, fmt.Errorf("%q is not what `kitelab measure` prints", words)
+		}
+		fields = fields[:1+i]
+	}
 	if len(fields) < 2 || len(fields) > 3 {
-		return nil, errors.New("write [NAME=]HOST CORES [REGION]")
+		return nil, errors.New("write [NAME=]HOST CORES [REGION] [speed=N steal=N]")
 	}
 	name, host, named := strings.Cut(fields[0], "=")
 	if !named {
@@ -246,7 +269,7 @@ func parseMachine(fields []string) (*Machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Machine{Name: name, Region: strings.Join(fields[2:], "")}
+	m := &Machine{Name: name, Region: strings.Join(fields[2:], ""), Measurement: measured}
 	m.Addr, _ = netip.AddrFromSlice(addr.IP.To4())
 	if m.Cores, err = strconv.Atoi(fields[1]); err != nil || m.Cores < 1 {
 		return nil, fmt.Errorf("%q is not a number of cores", fields[1])

@@ -27,6 +27,7 @@ type Record struct {
 	Zero       time.Time     // the end of the ramp
 	ClockError time.Duration // against the plan's first machine
 	Faults     []AppliedFault
+	Stopped    string `json:",omitempty"` // why the run ended in its ramp, if it did
 	Invalid    []string
 	Crashes    []string
 

@@ -33,14 +33,16 @@ const (
 
 // A status is all that one machine can learn from another.
 type status struct {
-	Stage stage
-	Time  time.Time
+	Stage   stage
+	Time    time.Time
+	Stopped *string `json:",omitempty"` // by which machine the run was, and why
 }
 
 // stages serves this machine's status, and reads those of the others.
 type stages struct {
 	plan    *Plan
 	reached atomic.Int32
+	stopped atomic.Pointer[string]
 	server  *http.Server
 }
 
@@ -55,7 +57,7 @@ func serveStages(plan *Plan, m *Machine) (*stages, error) {
 	}
 	s := &stages{plan: plan}
 	s.server = &http.Server{ReadHeaderTimeout: stageLimit, Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(status{stage(s.reached.Load()), time.Now()}) // A reader that has gone asks again.
+		_ = json.NewEncoder(w).Encode(status{stage(s.reached.Load()), time.Now(), s.stopped.Load()}) // A reader that has gone asks again.
 	})}
 	go func() { _ = s.server.Serve(listener) }() // It returns when it is closed.
 	return s, nil

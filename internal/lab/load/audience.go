@@ -59,12 +59,12 @@ func (w *Worker) shares(v venue) bool {
 	return v.viewers > crowd && (w.job.Spread || w.job.Worker.Of > 1)
 }
 
-// seats reports whether viewer n of a shared audience is ours.
-func (j Job) seats(n int) bool {
-	if j.Spread {
-		return j.holds(n)
+// seatsViewer reports whether viewer n of a shared audience is ours.
+func (w *Worker) seatsViewer(n int) bool {
+	if w.job.Spread {
+		return w.dealt.holds(n)
 	}
-	return j.Worker.has(n)
+	return w.job.Worker.has(n)
 }
 
 // hear starts or ends this worker's part of a room's audience.
@@ -80,7 +80,7 @@ func (w *Worker) hear(ctx context.Context, news News) *audience {
 	a := w.newAudience(ctx, news)
 	w.audiences[news.Name] = a
 	for n := range v.viewers {
-		if !w.shares(v) || w.job.seats(n) {
+		if !w.shares(v) || w.seatsViewer(n) {
 			arrives := news.At + time.Duration(float64(v.group.Viewers.ArriveOver)*float64(n)/float64(v.viewers))
 			w.clients.Go(func() { w.watch(a, fmt.Sprint(news.Name, " viewer ", n), arrives, v.group.Viewers.Stay) })
 		}
@@ -104,7 +104,7 @@ func (w *Worker) newAudience(ctx context.Context, news News) *audience {
 	doors, shut := w.until(ctx, w.clock.Duration)
 	watching, dismiss := context.WithCancel(ctx)
 	return &audience{
-		Audience: viewer.NewAudience(cfg), cell: news.Cell, home: w.job.holds(news.Venue), doors: doors, watching: watching,
+		Audience: viewer.NewAudience(cfg), cell: news.Cell, home: w.dealt.holds(news.Venue), doors: doors, watching: watching,
 		close: func() {
 			shut()
 			time.AfterFunc(endLimit, dismiss)

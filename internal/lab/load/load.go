@@ -33,7 +33,10 @@ type Job struct {
 	Scenario *scenario.Scenario
 	Cells    []cluster.Access // see isService
 	Shard    Share            // of the scenario's rooms, for this machine
+	Weights  []float64        // of each shard's share; by default they are equal
 	Worker   Share            // of the shard's
+	Joined   bool             // the cells are one service, although the scenario describes only one of them
+	Zone     Zone             // that some of the shard's rooms ask for in place of its site
 	Site     string           // that the shard's rooms ask for, if any
 	Spread   bool             // large audiences are spread over all shards, and not only over the workers of one
 	Spare    netip.Prefix     // addresses that its speakers may have, if there are any
@@ -42,7 +45,7 @@ type Job struct {
 }
 
 // isService reports whether the clients use any node of any cell, and leave it to the service where a room goes.
-// Otherwise a shard asks one cell first, so that each gets a like share, and a room's clients use only its cell.
+// Otherwise a room's clients use only its cell, and unless the cells are joined, a shard asks one of them first.
 func (j Job) isService() bool { return j.Scenario.Cells() > 1 }
 
 // access returns what the clients of a room in a cell are told. A node's place in it is its number.
@@ -55,9 +58,6 @@ func (j Job) access(cell int) cluster.Access {
 
 func (j Job) firstCell() int { return j.Shard.Index % len(j.Cells) }
 
-// holds reports whether the i-th of some things that are dealt to the shards, and then to their workers, is ours.
-func (j Job) holds(i int) bool { return j.Shard.has(i) && j.Worker.has(i/max(1, j.Shard.Of)) }
-
 // A Worker does a Job: first Drive, then ReadBack, then Save.
 type Worker struct {
 	// Outages is what the worker's viewers have been told of each cell. It may be set at any time.
@@ -65,7 +65,8 @@ type Worker struct {
 
 	job       Job
 	clock     record.Clock
-	venues    []venue       // of the whole scenario
+	venues    []venue // of the whole scenario
+	dealt     hand
 	operators []*api.Client // of each cell
 	service   *api.Client   // of all cells, if they are one service
 	pool      *speaker.Pool
@@ -76,6 +77,7 @@ type Worker struct {
 
 	clients sync.WaitGroup // everything that Drive waits for
 	counts  struct{ rooms, refused, speakers, viewers, changes atomic.Int64 }
+	ramp    record.RampLag
 
 	mu        sync.Mutex
 	audiences map[string]*audience // by the name of the room
@@ -83,11 +85,17 @@ type Worker struct {
 }
 
 // Progress says how a worker's load stands.
-type Progress struct{ Rooms, Refused, Speakers, Viewers, Changes int64 }
+type Progress struct {
+	Rooms, Refused, Speakers, Viewers, Changes int64
+	Sent, Late                                 int64 // frames, in the ramp
+}
 
 // Add returns the load of both.
 func (p Progress) Add(q Progress) Progress {
-	return Progress{p.Rooms + q.Rooms, p.Refused + q.Refused, p.Speakers + q.Speakers, p.Viewers + q.Viewers, p.Changes + q.Changes}
+	return Progress{
+		p.Rooms + q.Rooms, p.Refused + q.Refused, p.Speakers + q.Speakers, p.Viewers + q.Viewers, p.Changes + q.Changes,
+		p.Sent + q.Sent, p.Late + q.Late,
+	}
 }
 
 // tail keeps the rooms open after the judged time, so that its last frames reach listeners and the feed.
@@ -96,13 +104,13 @@ const tail = 2 * time.Second
 // NewWorker prepares a job. tell must pass News on to every other worker that shares an audience.
 func NewWorker(job Job, clock record.Clock, tell func(News)) (*Worker, error) {
 	w := &Worker{
-		job: job, clock: clock, venues: plan(job.Scenario), tell: tell,
+		job: job, clock: clock, venues: plan(job.Scenario), dealt: job.hand(), tell: tell,
 		tallies: check.NewTallies(job.Scenario, len(job.Cells)), audiences: map[string]*audience{},
 	}
 	w.hosts, w.records = map[string]string{}, make([]sync.Map, len(job.Cells))
 	w.Outages = make([]viewer.Outages, len(job.Cells))
-	if job.isService() {
-		w.service = newOperator(job.access(0))
+	if job.isService() || job.Joined {
+		w.service = newOperator(cluster.Join(job.Cells))
 	}
 	for cell, own := range job.Cells {
 		w.operators = append(w.operators, newOperator(own).In(api.OwnCell))
@@ -113,9 +121,9 @@ func NewWorker(job Job, clock record.Clock, tell func(News)) (*Worker, error) {
 	speakers := 0
 	for i, v := range w.venues {
 		switch {
-		case job.holds(i) && v.group.Stock(): // Such a speaker costs its loop twice as much.
+		case w.dealt.holds(i) && (v.group.Stock() || !job.Spare.IsValid()): // Sockets of its own make a speaker dearer for its loop.
 			speakers += 2 * v.speakers
-		case job.holds(i):
+		case w.dealt.holds(i):
 			speakers += v.speakers
 		}
 	}
@@ -135,7 +143,7 @@ func (w *Worker) Drive(ctx context.Context, heard <-chan News) {
 		w.clients.Go(func() { w.trackMixers(ctx, cell) })
 	}
 	for i := range w.venues {
-		if w.job.holds(i) {
+		if w.dealt.holds(i) {
 			w.clients.Go(func() { w.hold(ctx, i) })
 		}
 	}
@@ -159,7 +167,9 @@ func (w *Worker) until(ctx context.Context, at record.Time) (context.Context, co
 // Progress may be called at any time.
 func (w *Worker) Progress() Progress {
 	c := &w.counts
-	return Progress{c.rooms.Load(), c.refused.Load(), c.speakers.Load(), c.viewers.Load(), c.changes.Load()}
+	return Progress{
+		c.rooms.Load(), c.refused.Load(), c.speakers.Load(), c.viewers.Load(), c.changes.Load(), w.ramp.Sent.Load(), w.ramp.Late.Load(),
+	}
 }
 
 // readers is how many feeds are read back at once: enough to keep the edges and the disks busy.

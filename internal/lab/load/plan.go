@@ -1,7 +1,6 @@
 package load
 
 import (
-	"cmp"
 	"fmt"
 	"hash/fnv"
 	"maps"
@@ -109,11 +108,6 @@ func dealViewers(g *scenario.Group) []int {
 	}
 }
 
-// A Share is part Index of Of equal ones, counting from 0. The zero Share is the whole.
-type Share struct{ Index, Of int }
-
-func (s Share) has(i int) bool { return i%cmp.Or(s.Of, 1) == s.Index }
-
 // mostSpeakers is what the venue is likely to grow to in the given time, at most.
 func (v venue) mostSpeakers(within time.Duration) int {
 	ops := v.group.SeatOps
@@ -139,12 +133,13 @@ func Speakers(s *scenario.Scenario) (n int) {
 
 // Workers returns how many processes the job's shard needs, if each may open so many files.
 func (j Job) Workers(files int) int {
-	s, needed := j.Scenario, 0
+	s, dealt, needed := j.Scenario, j.hand(), 0
 	for i, v := range plan(s) {
 		if j.Spread && v.viewers > crowd {
-			needed, v.viewers = needed+filesPerViewer*v.viewers/j.Shard.Of, 0
+			ours, _ := dealt.rank(v.viewers)
+			needed, v.viewers = needed+filesPerViewer*ours, 0
 		}
-		if j.Shard.has(i) {
+		if _, ours := dealt.rank(i); ours {
 			needed += filesPerSpeaker*v.mostSpeakers(s.Ramp+s.Duration) + filesPerViewer*(v.viewers+1)
 		}
 	}

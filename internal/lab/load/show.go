@@ -84,6 +84,8 @@ func (s *show) open(ctx context.Context) bool {
 	ctx, cancel := s.until(ctx, s.clock.Duration+lastCall)
 	defer cancel()
 	wish := api.NewRoom{Engine: room.Synthetic, Profile: feed.Profile(s.job.Scenario.Profile), Speakers: s.venue.speakers, Site: s.job.Site}
+	rank, _ := s.dealt.rank(s.index)
+	s.job.Zone.steer(&wish, rank+s.job.Shard.Index)
 	if i, ok := s.venue.group.Place[scenario.Relay]; ok {
 		wish.Relay = scenario.Relay.Node(i)
 	}
@@ -93,7 +95,7 @@ func (s *show) open(ctx context.Context) bool {
 
 	var created api.CreatedRoom
 	s.record.Opening = s.request(ctx, func(ctx context.Context) (err error) {
-		if s.job.isService() {
+		if s.service != nil {
 			created, err = s.createInService(ctx, wish)
 		} else {
 			created, err = s.createInSomeCell(ctx, wish)
@@ -125,12 +127,16 @@ func (s *show) createInSomeCell(ctx context.Context, wish api.NewRoom) (created 
 
 // createInService asks any control node. A refusal speaks for every cell, so refusals are filed under each in turn.
 func (s *show) createInService(ctx context.Context, wish api.NewRoom) (api.CreatedRoom, error) {
-	s.control, s.cell = s.service.Via(s.draw.IntN(s.job.Scenario.Count(scenario.Control))), s.index%len(s.job.Cells)
+	via := s.draw.IntN(len(s.job.Cells) * s.job.Scenario.Cluster[scenario.Control])
+	s.control, s.cell = s.service.Via(via), s.index%len(s.job.Cells)
 	created, err := s.control.CreateRoom(ctx, wish)
 	for cell := range s.job.Cells {
 		if created.Cell == scenario.CellName(cell) {
 			s.cell = cell
 		}
+	}
+	if !s.job.isService() {
+		s.control = s.operators[s.cell].Via(via % len(s.job.Cells[s.cell].API))
 	}
 	return created, err
 }
@@ -198,6 +204,7 @@ func (s *show) speak(who room.Speaker, p *person) {
 	seed, network := seeds.Uint64(), link.New(settings, seeds.Uint64(), time.Now())
 	observer := s.record.Speaker(s.clock, who, settings)
 	observer.Suffers(network)
+	observer.CountIn(&s.ramp)
 	cfg := speaker.Config{
 		Control: s.job.access(s.cell).API, Token: p.token, Room: s.record.ID, Speaker: who,
 		Profile: feed.Profile(s.job.Scenario.Profile), Talking: s.venue.group.Talking, Seed: seed, Stubborn: true,

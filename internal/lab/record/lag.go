@@ -2,11 +2,24 @@ package record
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 )
 
-// lagPeriod is half of the 20 ms that make a run invalid, so no stall of that length falls between two samples.
-const lagPeriod = 10 * time.Millisecond
+// MaxLag is how late the lab may be at p99 in a valid run.
+const MaxLag = 20 * time.Millisecond
+
+// lagPeriod lets no stall of MaxLag fall between two samples.
+const lagPeriod = MaxLag / 2
+
+// A RampLag counts the frames that were sent in the ramp, and those of them that were later than MaxLag.
+type RampLag struct{ Sent, Late atomic.Int64 }
+
+func (r *RampLag) add(lag time.Duration) {
+	if r.Sent.Add(1); lag > MaxLag {
+		r.Late.Add(1)
+	}
+}
 
 // MeasureLag returns how late this process was woken while the run was judged, by asking to be woken on a fixed
 // schedule. A stall counts once for every waking that it delayed. It returns when ctx or the judged time ends.

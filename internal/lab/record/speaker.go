@@ -42,6 +42,7 @@ type Speaker struct {
 
 	room  *Room
 	clock Clock
+	ramp  *RampLag
 	// unfiled frames go into Heard a second's worth at a time. One by one, each would miss the cache five times.
 	unfiled []playing
 }
@@ -83,12 +84,17 @@ func (s *Speaker) Suffers(l *link.Link) {
 	}
 }
 
+// CountIn has the frames of the ramp counted. Call it before the speaker starts.
+func (s *Speaker) CountIn(ramp *RampLag) { s.ramp = ramp }
+
 // Sent records a frame's capture, and how late the lab was to send it.
 func (s *Speaker) Sent(f speaker.Frame, captured, at time.Time) {
 	t := s.clock.Of(captured)
 	s.Captured[f.Kind].Set(f.Number, t)
 	if s.clock.Judged().Has(t) {
 		s.Lag.Add(at.Sub(captured))
+	} else if t < 0 && s.ramp != nil {
+		s.ramp.add(at.Sub(captured))
 	}
 }
 

@@ -25,11 +25,19 @@ type Cell struct {
 	Millicores    map[string]float64 `json:"millicores_per_room,omitempty"`
 }
 
+// Undisturbed is the verdict on those rooms of an invalid run that touched no disturbed machine. It is never a pass.
+type Undisturbed struct {
+	Disturbed []string       `json:"disturbed_machines"` // on which the lab lagged, or whose host took over a quarter in some second
+	Rooms     int            `json:"rooms"`
+	Broken    map[string]int `json:"broken"` // by promise
+}
+
 // A Machine holds the figures of one machine, for the judged time.
 type Machine struct {
-	Name   string `json:"name"`
-	Region string `json:"region,omitempty"`
-	Cores  int    `json:"cores,omitempty"`
+	Name   string  `json:"name"`
+	Region string  `json:"region,omitempty"`
+	Cores  int     `json:"cores,omitempty"`
+	Speed  float64 `json:"speed,omitempty"` // as it was measured before the run
 
 	Steal      Level `json:"steal"` // a share of all its cores, as is Busy
 	Busy       Level `json:"busy"`
@@ -72,6 +80,7 @@ type Shard struct {
 	RSSMB   float64 `json:"rss_mb"`
 	LabSent float64 `json:"lab_frames_sent"`
 	LabLag  float64 `json:"lab_lag_ms_p99"`
+	Lagged  bool    `json:"lagged,omitempty"` // so that the run is invalid
 	// Local is the share of its rooms' time in which their relay was on the same machine.
 	Local  float64        `json:"relay_local"`
 	Broken map[string]int `json:"broken,omitempty"` // in its rooms, by promise

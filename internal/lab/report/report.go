@@ -42,6 +42,7 @@ type Report struct {
 	HoldMax         float64 `json:"hold_ms_max"`
 	PlayerStallMax  float64 `json:"player_stall_ms_max"`
 	FirstPicture    Spread  `json:"first_picture_ms"`
+	Opening         Spread  `json:"opening_ms"`
 	SeatChange      Spread  `json:"seat_change_ms"`
 	JoinReach       Spread  `json:"join_reach_ms"`
 	FeedDateSkewMax float64 `json:"feed_date_skew_ms_max"`
@@ -68,10 +69,11 @@ type Report struct {
 	Steal      []Steal `json:"steal,omitempty"`
 
 	// These are set in a run across machines.
-	ByCell     []Cell             `json:"by_cell,omitempty"`
-	Machines   []Machine          `json:"machines,omitempty"`
-	Millicores map[string]float64 `json:"millicores_per_room,omitempty"`
-	Crossing   []string           `json:"crossed_the_network,omitempty"`
+	ByCell      []Cell             `json:"by_cell,omitempty"`
+	Machines    []Machine          `json:"machines,omitempty"`
+	Millicores  map[string]float64 `json:"millicores_per_room,omitempty"`
+	Crossing    []string           `json:"crossed_the_network,omitempty"`
+	Undisturbed *Undisturbed       `json:"undisturbed,omitempty"` // if it is invalid
 
 	Groups  []Group              `json:"groups"`
 	Faults  []Fault              `json:"faults"`

@@ -52,7 +52,7 @@ func (r *Report) Figures() []Figure {
 		{"viewers",
 			fmt.Sprintf("at most %g ms behind, held %g ms (%g stalled), announcements at most %g ms apart, first picture %v",
 				r.BehindLiveMax, r.HoldMax, r.PlayerStallMax, r.AnnounceGapMax, r.FirstPicture)},
-		{"seats", fmt.Sprintf("a change %v, a join or unmute reaches the others %v", r.SeatChange, r.JoinReach)},
+		{"seats", fmt.Sprintf("an opening %v, a change %v, a join or unmute reaches the others %v", r.Opening, r.SeatChange, r.JoinReach)},
 		{"calm",
 			fmt.Sprintf("repair overhead %.3f (%.3f up, %.3f down, %.3f on good links), at most %d keyframe requests in 3 s and %d signaling requests in 1 s",
 				r.RepairOverhead, r.RepairOverheadUp, r.RepairOverheadDown, r.RepairOverheadGood, r.KeyframeRequestsMax, r.SignalingRequestsMax)},
@@ -142,5 +142,9 @@ func (r *Report) writeBreaches(w io.Writer) {
 	}
 	for _, reason := range r.Invalid {
 		fmt.Fprintf(w, "\nThe run is invalid: %s.\n", reason)
+	}
+	if u := r.Undisturbed; u != nil {
+		fmt.Fprintf(w, "\n%d rooms touched none of the machines that lagged or were stolen from, %v. Broken in those rooms: %s. That is no pass.\n",
+			u.Rooms, u.Disturbed, listBroken(u.Broken))
 	}
 }
