@@ -79,10 +79,10 @@ func (c *cell) probeControl() {
 	}
 	for i, s := range live {
 		if i > 0 {
-			s.probe(Prompt, control.Request{Change: room.Change{Op: room.Invite, By: room.Host}}, func(*control.Request) {})
+			s.probe(Prompt, control.Request{Change: room.Change{Op: room.Invite, By: s.host()}}, func(*control.Request) {})
 			continue
 		}
-		s.probe(Prompt, control.Request{Change: room.Change{Op: room.End, By: room.Host}}, func(*control.Request) {
+		s.probe(Prompt, control.Request{Change: room.Change{Op: room.End, By: s.host()}}, func(*control.Request) {
 			c.after(100*time.Millisecond, c.probeAdmission) // The other control nodes' mirrors must hear of the end.
 		})
 	}

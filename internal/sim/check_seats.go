@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"reflect"
 	"slices"
 
@@ -20,11 +21,15 @@ type version struct {
 func (s *show) witnessSeats(seats room.Seats) {
 	c := s.cell
 	if s.versions == nil {
-		s.versions = []version{{at: c.now}}
+		opened, _ := room.Open(s.asks[0].request.Open.Host, "")
+		s.versions = []version{{Seats: opened, at: c.now}}
 		s.begin()
 		c.checkCapacity()
 	}
-	events, _ := seats.EventsAfter(s.seats().Version)
+	held, _ := c.state.Room(s.id)
+	maps.Copy(s.details, held.Details)
+	seats.Metadata = held.Details.Metadata(&seats)
+	events, _ := held.Details.EventsAfter(&seats, s.seats().Version)
 	for _, told := range events {
 		next, event, err := s.seats().Apply(told.Change())
 		if err != nil || event != told {
@@ -34,6 +39,9 @@ func (s *show) witnessSeats(seats room.Seats) {
 		c.note("%s: %+v", s.id, event)
 		c.result.SeatChanges++
 		s.versions = append(s.versions, version{next, event, c.now})
+		if c.moderated {
+			s.checkModeration()
+		}
 		if event.Op == room.Join {
 			s.addSpeaker(event.Speaker)
 		}
@@ -93,7 +101,7 @@ func (s *show) checkAnswers() {
 		}
 		during := s.during(a)
 		if first.Refusal != nil {
-			if !slices.ContainsFunc(during, func(v version) bool { _, _, err := v.Apply(change); return err != nil }) {
+			if !slices.ContainsFunc(during, func(v version) bool { _, err := v.Decide(change, s.details); return err != nil }) {
 				c.breach(SeatOrder, "room %s: %+v was valid throughout, and refused: %v", s.id, change, first.Refusal)
 			}
 			continue
@@ -101,10 +109,15 @@ func (s *show) checkAnswers() {
 		i := slices.IndexFunc(during[1:], func(v version) bool { return v.event == first.Event })
 		if i < 0 || claimed[first.Event.Version] {
 			c.breach(SeatOrder, "room %s: %+v was answered with %+v, which is not its own", s.id, change, first.Event)
-		} else if _, event, _ := during[i].Apply(change); event != first.Event {
+		} else if d, _ := during[i].Decide(change, s.details); d.Event != first.Event {
 			c.breach(SeatOrder, "room %s: %+v was answered with another change, %+v", s.id, change, first.Event)
 		}
 		claimed[first.Event.Version] = true
+	}
+	for i, v := range s.versions[1:] {
+		if leadsTo(s.versions[i].event, v.event) {
+			claimed[uint64(i)] = true
+		}
 	}
 	if uint64(len(claimed)) != s.seats().Version {
 		c.breach(SeatOrder, "room %s has had %d changes, of which %d were asked for", s.id, s.seats().Version, len(claimed))

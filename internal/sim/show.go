@@ -24,7 +24,8 @@ type show struct {
 	budget   *retry.Budget // Its clients share one.
 
 	placement room.Placement
-	versions  []version // The seats, by version.
+	versions  []version    // The seats, by version.
+	details   room.Details // All that the ledger has ever held.
 	head      feed.Head
 	parts     []savedPart
 	tracks    map[*speaker]*track
@@ -43,7 +44,7 @@ type ask struct {
 func (s *show) seats() *version { return &s.versions[len(s.versions)-1] }
 
 func (c *cell) newShow(id room.ID) *show {
-	c.shows[id] = &show{cell: c, id: id, budget: c.newBudget(), tracks: map[*speaker]*track{}}
+	c.shows[id] = &show{cell: c, id: id, budget: c.newBudget(), tracks: map[*speaker]*track{}, details: room.Details{}}
 	return c.shows[id]
 }
 
@@ -56,7 +57,8 @@ func (c *cell) openRooms() {
 			at = c.between(0, troubleTime)
 		}
 		c.after(at, func() {
-			s.ask(control.Request{Open: &api.NewRoom{Engine: room.Synthetic, Profile: c.profile, Speakers: 3}}, func(r *control.Request) {
+			wish := api.NewRoom{Engine: room.Synthetic, Profile: c.profile, Speakers: 3, Host: c.someUser()}
+			s.ask(control.Request{Open: &wish}, func(r *control.Request) {
 				if r.Refusal == nil {
 					s.change(room.Join, room.Host, room.Host)
 					s.invite()
@@ -73,7 +75,7 @@ func (s *show) change(op room.Op, who, by room.Speaker) {
 }
 
 func (s *show) invite() {
-	s.ask(control.Request{Change: room.Change{Op: room.Invite, By: room.Host}}, func(r *control.Request) {
+	s.ask(control.Request{Change: room.Change{Op: room.Invite, By: s.host(), User: s.cell.someUser()}}, func(r *control.Request) {
 		if r.Refusal == nil {
 			s.guests = append(s.guests, r.Event.Speaker)
 			s.change(room.Join, r.Event.Speaker, r.Event.Speaker)
@@ -94,12 +96,14 @@ func (s *show) keepChangingSeats() {
 		for again := true; again; again = c.chance(0.4) {
 			switch {
 			case c.chance(0.01):
-				s.change(room.End, room.Nobody, room.Host)
+				s.change(room.End, room.Nobody, s.inCharge())
 			case c.chance(0.1):
 				s.invite()
+			case c.moderated && c.chance(0.4):
+				s.moderate(who)
 			default:
 				op := pick(c.world, []room.Op{room.Join, room.Join, room.Leave, room.Kick, room.Mute, room.Mute, room.Unmute, room.Unmute, room.Unmute})
-				s.change(op, who, pick(c.world, []room.Speaker{room.Host, who}))
+				s.change(op, who, pick(c.world, []room.Speaker{s.inCharge(), who}))
 			}
 		}
 	})

@@ -133,6 +133,8 @@ const (
 	Faults Trouble = "faults"
 	// Overloads gives all work a cost, and slows nodes and the ledger down. A third of its runs have faults too.
 	Overloads Trouble = "overloads"
+	// Moderation is Faults in rooms of users, with moderators, bans, and hosts who hand their role over.
+	Moderation Trouble = "moderation"
 )
 
 // Run runs one seed, and tells its story to transcript unless that is nil.
@@ -149,6 +151,7 @@ type cell struct {
 	goodLinks float64 // The share of speakers on good links.
 	profile   feed.Profile
 	healed    bool
+	moderated bool
 
 	hosts    []*host // The nodes.
 	etcd     *etcd
@@ -156,6 +159,7 @@ type cell struct {
 	controls map[*host]*controlNode
 	relays   map[uint64]*relay      // By run.
 	nodes    map[string]ledger.Node // As the ledger holds them.
+	state    *ledger.Mirror         // Likewise.
 	disks    []*disk
 	shows    map[room.ID]*show
 	opened   []*show
@@ -183,6 +187,9 @@ func newCell(trouble Trouble, seed uint64, transcript io.Writer) *cell {
 		world: newWorld(seed), trouble: trouble, transcript: transcript, digest: xxhash.New(),
 		controls: map[*host]*controlNode{}, relays: map[uint64]*relay{}, shows: map[room.ID]*show{}, nodes: map[string]ledger.Node{},
 		client: relentlessClient, slowLedgerTimeout: etcdTimeout, hear: (*health.Monitor).Hear,
+	}
+	if c.state, c.moderated = ledger.NewMirror(), trouble == Moderation; c.moderated {
+		c.trouble = Faults
 	}
 	c.nodeRooms = 1 + c.IntN(2)
 	c.admission.NodeRooms = c.nodeRooms
@@ -255,6 +262,9 @@ func (c *cell) run() Result {
 // witness shows each write to the checkers, at the instant that it takes effect.
 func (c *cell) witness(u ledger.Update) {
 	_, _ = c.digest.Write(binary.AppendVarint(nil, int64(c.now))) // A digest never fails.
+	if c.moderated {
+		c.state.Apply(u)
+	}
 	for _, e := range u.Events {
 		_, _ = c.digest.Write(e.Value)
 		if e.Deleted {

@@ -37,6 +37,11 @@ func TestSeeds(t *testing.T) {
 			t.Error("some kind of trouble never came about")
 		}
 	})
+	t.Run("moderation", func(t *testing.T) {
+		if total := runSeeds(t, Moderation); *seeds >= 100 && min(total.Takeovers, total.Refused, total.Unanswered) == 0 {
+			t.Error("some kind of trouble never came about")
+		}
+	})
 	t.Run("overloads", func(t *testing.T) {
 		if total := runSeeds(t, Overloads); *seeds >= 100 && min(total.Shed, total.Evacuations, total.Unanswered, total.Jumps) == 0 {
 			t.Error("some kind of trouble never came about")
@@ -66,7 +71,7 @@ func runSeeds(t *testing.T, trouble Trouble) (total Tally) {
 
 func TestASeedReplaysExactly(t *testing.T) {
 	each(10, func(seed uint64) bool {
-		for _, trouble := range []Trouble{Faults, Overloads} {
+		for _, trouble := range []Trouble{Faults, Overloads, Moderation} {
 			if a, b := Run(trouble, seed, nil), Run(trouble, seed, io.Discard); a.Digest != b.Digest || a.Tally != b.Tally {
 				t.Errorf("seed %d of the %s gave %+v, and then %+v", seed, trouble, a, b)
 			}

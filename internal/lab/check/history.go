@@ -14,7 +14,7 @@ type history struct {
 	// requests holds every change that was asked for. One whose answer was lost counts as done if some speaker was
 	// told of it, and as answered then.
 	requests []record.Change
-	// done holds those that took effect, in the room's order.
+	// done holds those that took effect, in the room's order, with the kicks of each ban.
 	done []record.Change
 	// told holds the first telling of each version.
 	told map[uint64]record.Signal
@@ -42,6 +42,7 @@ func newHistory(r *record.Room) history {
 		}
 	}
 	slices.SortStableFunc(h.done, func(a, b record.Change) int { return cmp.Compare(a.Event.Version, b.Event.Version) })
+	h.done = withSideEffects(newSeats(r), h.done)
 	return h
 }
 
@@ -52,7 +53,8 @@ func (h *history) settle(told record.Signal) {
 		return
 	}
 	for i, c := range h.requests {
-		aboutSame := c.Speaker == event.Speaker || c.Op == room.Invite || c.Op == room.End
+		sameText := (c.User.ID == "" || c.User == event.User) && c.Metadata == event.Metadata
+		aboutSame := sameText && event.Reason != room.Banned && (c.Speaker == event.Speaker || c.Op == room.Invite || c.Op == room.End)
 		if c.Outcome == record.Unknown && c.Op == event.Op && c.By == event.By && aboutSame && c.Asked <= told.At {
 			h.requests[i].Outcome, h.requests[i].Event, h.requests[i].Answered = record.Done, event, told.At
 			return
@@ -62,13 +64,14 @@ func (h *history) settle(told record.Signal) {
 
 // version returns the change that has the given place in the order.
 func (h *history) version(version uint64) (record.Change, bool) {
-	i := slices.IndexFunc(h.requests, func(c record.Change) bool {
-		return c.Outcome == record.Done && c.Event.Version == version
-	})
-	if i < 0 {
-		return record.Change{}, false
+	for _, changes := range [][]record.Change{h.requests, h.done} {
+		for i := range changes {
+			if c := &changes[i]; c.Outcome == record.Done && c.Event.Version == version {
+				return *c, true
+			}
+		}
 	}
-	return h.requests[i], true
+	return record.Change{}, false
 }
 
 // A spell is a time in which a speaker is on air: from asking for a join or an unmute until someone asks for what
@@ -91,7 +94,7 @@ func (h *history) seated(who room.Speaker) record.Span {
 			span.From = min(span.From, c.Asked)
 		}
 	}
-	for _, c := range h.requests {
+	for _, c := range slices.Concat(h.requests, h.done) {
 		gone := c.Op == room.End || c.Speaker == who && (c.Op == room.Leave || c.Op == room.Kick)
 		if gone && (c.Outcome == record.Done || c.Outcome == record.Unknown) {
 			span.To = min(span.To, c.Asked)
@@ -158,7 +161,8 @@ func announcedBy(feed []record.Part, t record.Time) record.Time {
 
 // closed returns when the room's end was asked for, or Never.
 func (h *history) closed() record.Time {
-	if i := slices.IndexFunc(h.requests, func(c record.Change) bool { return c.Op == room.End && c.By == room.Host }); i >= 0 {
+	ends := func(c record.Change) bool { return c.Op == room.End && c.Outcome != record.Forbidden }
+	if i := slices.IndexFunc(h.requests, ends); i >= 0 {
 		return h.requests[i].Asked
 	}
 	return record.Never

@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -28,9 +29,12 @@ const (
 	searchTime = 10 * time.Second
 )
 
-var seatsModel = porcupine.Model{
-	Init: func() any { return seats{} },
-	Step: func(state, change, _ any) (bool, any) { return state.(seats).step(change.(record.Change)) },
+func seatsModel(r *record.Room) porcupine.Model {
+	return porcupine.Model{
+		Init:  func() any { return newSeats(r) },
+		Equal: reflect.DeepEqual,
+		Step:  func(state, change, _ any) (bool, any) { return state.(seats).step(change.(record.Change)) },
+	}
 }
 
 func describe(c record.Change) string {
@@ -49,11 +53,15 @@ func describe(c record.Change) string {
 
 func (s *study) seatOrder() {
 	s.linearizable()
-	states := []seats{{}} // by version
+	states := []seats{newSeats(s.record)} // by version
 	for _, c := range s.history.done {
-		ok, next := states[len(states)-1].step(c)
-		if !ok {
+		last := states[len(states)-1]
+		if len(last.objections(c.Change)) > 0 {
 			break // Some change is known to nobody, or the history is not linearizable.
+		}
+		next, event := last.apply(c.Change)
+		if event != c.Event {
+			break
 		}
 		states = append(states, next)
 	}
@@ -71,7 +79,7 @@ func (s *study) linearizable() {
 		}
 	}
 	s.checked(orderLinear, len(operations))
-	result, info := porcupine.CheckOperationsVerbose(seatsModel, operations, searchTime)
+	result, info := porcupine.CheckOperationsVerbose(seatsModel(s.record), operations, searchTime)
 	if result == porcupine.Ok {
 		return
 	}

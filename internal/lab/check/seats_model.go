@@ -9,13 +9,15 @@ import (
 )
 
 // seats is the lab's own model of a room's seats. It is written from the API's documentation and uses none of the
-// system's logic, so that a mistake there can't excuse itself here. It is comparable, as Porcupine needs.
+// system's logic, so that a mistake there can't excuse itself here.
 type seats struct {
-	version uint64
-	sitting [room.MaxSeats]room.Speaker
-	mutes   string // for each speaker number, seated or not, a byte with ownMute and hostsMute; the lab never acts as the operator
-	guests  string // for each guest so far, whether the invitation stands
-	ended   bool
+	version     uint64
+	sitting     [room.MaxSeats]room.Speaker
+	mutes       string // for each speaker number, seated or not, a byte with ownMute and hostsMute; the lab never acts as the operator
+	guests      string // for each guest so far, whether the invitation stands
+	ended       bool
+	firstKicked bool // speaker 1, after handing over
+	roles
 }
 
 const (
@@ -41,7 +43,7 @@ func (s *seats) setMutes(who room.Speaker, mutes byte) {
 // shownMutes returns a speaker's mutes as the API gives them: each by itself, and summed up as muted_by.
 func (s seats) shownMutes(who room.Speaker) (room.Mutes, room.Speaker) {
 	mutes := s.mutesOn(who)
-	return room.Mutes{Self: mutes&ownMute != 0, Host: mutes&hostsMute != 0}, [...]room.Speaker{room.Nobody, who, room.Host, room.Host}[mutes]
+	return room.Mutes{Self: mutes&ownMute != 0, Host: mutes&hostsMute != 0}, [...]room.Speaker{room.Nobody, who, s.host(), s.host()}[mutes]
 }
 
 // sideOf returns the mute that a change sets or lifts.
@@ -57,7 +59,7 @@ func (s seats) guest(who room.Speaker) int { return int(who) - int(room.Host) - 
 
 func (s seats) admits(who room.Speaker) bool {
 	i := s.guest(who)
-	return who == room.Host || i >= 0 && i < len(s.guests) && s.guests[i:i+1] == invited
+	return who == room.Host && !s.firstKicked || i >= 0 && i < len(s.guests) && s.guests[i:i+1] == invited
 }
 
 func (s seats) seatOf(who room.Speaker) int {
@@ -74,17 +76,16 @@ func (s seats) objections(c room.Change) (reasons []record.Outcome) {
 			reasons = append(reasons, reason)
 		}
 	}
-	seat, hostOnly := s.seatOf(c.Speaker), c.Op == room.Invite || c.Op == room.Kick || c.Op == room.End
+	seat, seatedGuests := s.seatOf(c.Speaker), len(others(others(s.sitting[:], room.Nobody), s.host()))
 	object(s.ended, record.Ended)
-	object(!s.admits(c.By), record.NotInvited)
-	object(c.By != room.Host && (hostOnly || c.Speaker != c.By), record.Forbidden)
+	s.objectToRoles(c, object)
 	switch c.Op {
 	case room.Join:
 		object(!s.admits(c.Speaker), record.NotInvited)
 		object(seat >= 0, record.Seated)
-		object(c.Speaker != room.Host && !slices.Contains(s.sitting[1:], room.Nobody), record.Full)
+		object(c.Speaker != s.host() && seatedGuests == 8, record.Full)
 	case room.Kick:
-		object(c.Speaker == room.Host, record.Forbidden)
+		object(c.Speaker == s.host(), record.Forbidden)
 		object(!s.admits(c.Speaker), record.NotInvited)
 	case room.Leave, room.Mute, room.Unmute:
 		object(seat < 0, record.NotSeated)
@@ -95,7 +96,7 @@ func (s seats) objections(c room.Change) (reasons []record.Outcome) {
 	return reasons
 }
 
-// apply makes a change to which there is no objection.
+// apply makes a change to which there is no objection, without its side effects.
 func (s seats) apply(c room.Change) (seats, room.Event) {
 	s.version++
 	e := room.Event{Version: s.version, Op: c.Op, Speaker: c.Speaker, By: c.By, Seat: s.seatOf(c.Speaker)}
@@ -104,9 +105,9 @@ func (s seats) apply(c room.Change) (seats, room.Event) {
 		s.guests += invited
 		e.Speaker, e.Seat = room.Host+room.Speaker(len(s.guests)), -1
 	case room.Join:
-		e.Seat = 0
-		if c.Speaker != room.Host {
-			e.Seat = 1 + slices.Index(s.sitting[1:], room.Nobody)
+		e.Seat, e.Name = slices.Index(s.sitting[:], room.Nobody), s.users[c.Speaker].Name
+		if free := slices.Index(s.sitting[1:], room.Nobody); c.Speaker != s.host() && free >= 0 {
+			e.Seat = 1 + free
 		}
 		s.sitting[e.Seat] = c.Speaker
 		e.Mutes, _ = s.shownMutes(c.Speaker)
@@ -117,7 +118,9 @@ func (s seats) apply(c room.Change) (seats, room.Event) {
 		s.setMutes(c.Speaker, s.mutesOn(c.Speaker)&^sideOf(c))
 		e.Mutes, _ = s.shownMutes(c.Speaker)
 	case room.Kick, room.Leave:
-		if c.Op == room.Kick {
+		if c.Op == room.Kick && c.Speaker == room.Host {
+			s.firstKicked = true
+		} else if c.Op == room.Kick {
 			i := s.guest(c.Speaker)
 			s.guests = s.guests[:i] + kicked + s.guests[i+1:]
 		}
@@ -125,9 +128,10 @@ func (s seats) apply(c room.Change) (seats, room.Event) {
 			s.sitting[e.Seat] = room.Nobody
 		}
 	case room.End:
-		s = seats{version: s.version, ended: true}
+		s = seats{version: s.version, ended: true, roles: s.roles}
 		e.Speaker, e.Seat = room.Nobody, -1
 	}
+	s.applyToRoles(c, &e)
 	return s, e
 }
 
@@ -143,6 +147,9 @@ func (s seats) step(c record.Change) (bool, seats) {
 	case len(objections) > 0:
 		return c.Outcome == record.Unknown || slices.Contains(objections, c.Outcome), s
 	}
+	for _, effect := range s.sideEffects(c.Change) {
+		s, _ = s.apply(effect)
+	}
 	next, event := s.apply(c.Change)
 	return c.Outcome == record.Unknown || c.Outcome == record.Done && c.Event == event, next
 }
@@ -154,5 +161,5 @@ func (s seats) shows(snapshot *room.Seats) bool {
 			return false
 		}
 	}
-	return snapshot.Ended == s.ended
+	return snapshot.Ended == s.ended && s.showsRoles(snapshot)
 }

@@ -71,6 +71,7 @@ var outcomes = map[api.Code]record.Outcome{
 	api.Ended:      record.Ended,
 	api.Full:       record.Full,
 	api.NotInvited: record.NotInvited,
+	api.Banned:     record.Banned,
 	api.Seated:     record.Seated,
 	api.NotSeated:  record.NotSeated,
 	api.Forbidden:  record.Forbidden,

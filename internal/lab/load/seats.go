@@ -17,7 +17,7 @@ import (
 // churn changes the seats at the group's rates, until the run is at a time.
 func (s *show) churn(ctx context.Context, until record.Time) {
 	rates := s.venue.group.SeatOps
-	total := rates.Join + rates.Leave + rates.Kick + rates.Mute + rates.Unmute
+	total := rates.Join + rates.Leave + rates.Kick + rates.Mute + rates.Unmute + rates.Moderate
 	if total == 0 {
 		return
 	}
@@ -25,7 +25,12 @@ func (s *show) churn(ctx context.Context, until record.Time) {
 	schedule := seeded(s.job.Scenario.Seed, s.record.Name+" changes")
 	mean := time.Duration(min(float64(time.Minute)/total, float64(record.Never)))
 	for at := s.clock.Now() + about(mean, schedule); at < until && s.clock.Reach(ctx, at); at += about(mean, schedule) {
-		op, racing := opAt(rates, total*schedule.Float64()), schedule.Float64() < rates.Racing
+		point, racing := total*schedule.Float64(), schedule.Float64() < rates.Racing
+		if point > total-rates.Moderate {
+			s.moderate(ctx, racing)
+			continue
+		}
+		op := opAt(rates, point)
 		c, ok := target(s.seats, op, s.draw)
 		if op == room.Join {
 			c, ok = s.invite(ctx)
@@ -54,8 +59,8 @@ func opAt(rates scenario.SeatOps, point float64) room.Op {
 func target(seats room.Seats, op room.Op, draw *rand.Rand) (room.Change, bool) {
 	var choices []room.Change
 	for _, seat := range seats.Seat {
-		c := room.Change{Op: op, Speaker: seat.Speaker, By: room.Host}
-		switch guest := seat.Speaker > room.Host; {
+		c := room.Change{Op: op, Speaker: seat.Speaker, By: seats.HostNow()}
+		switch guest := seat.Speaker != room.Nobody && seat.Speaker != c.By; {
 		case op == room.Kick && guest, op == room.Mute && seat.Live():
 		case op == room.Leave && guest:
 			c.By = seat.Speaker
@@ -84,7 +89,7 @@ func (s *show) contest(ctx context.Context, c room.Change) room.Change {
 			return lastSeat
 		}
 	}
-	host := func(op room.Op) room.Change { return room.Change{Op: op, Speaker: c.Speaker, By: room.Host} }
+	host := func(op room.Op) room.Change { return room.Change{Op: op, Speaker: c.Speaker, By: s.seats.HostNow()} }
 	self := func(op room.Op) room.Change { return room.Change{Op: op, Speaker: c.Speaker, By: c.Speaker} }
 	rivals := map[room.Op][2]room.Change{
 		room.Join:   {host(room.Join), host(room.Mute)},
@@ -98,10 +103,14 @@ func (s *show) contest(ctx context.Context, c room.Change) room.Change {
 
 // invite names a new guest, and returns their request for a seat.
 func (s *show) invite(ctx context.Context) (join room.Change, ok bool) {
+	return s.inviteAs(ctx, s.newUser(), false)
+}
+
+func (s *show) inviteAs(ctx context.Context, user room.User, moderator bool) (join room.Change, ok bool) {
 	var invitation api.Invitation
-	c := record.Change{Change: room.Change{Op: room.Invite, By: room.Host}}
+	c := record.Change{Change: room.Change{Op: room.Invite, By: s.seats.HostNow(), User: user, Moderator: moderator}}
 	c.Request = s.request(ctx, func(ctx context.Context) (err error) {
-		invitation, err = s.control.As(s.people[room.Host].token).Invite(ctx, s.record.ID)
+		invitation, err = s.control.As(s.people[c.By].token).InviteAs(ctx, s.record.ID, api.InvitationRequest{User: user, Moderator: moderator})
 		return err
 	})
 	if c.Event, ok = invitation.Event, c.Outcome == record.Done; ok {
@@ -130,9 +139,14 @@ func (s *show) change(ctx context.Context, changes ...room.Change) {
 func (s *show) ask(ctx context.Context, client *api.Client, c room.Change) record.Change {
 	answer := record.Change{Change: c}
 	answer.Request = s.request(ctx, func(ctx context.Context) (err error) {
-		if c.Op == room.End {
+		switch c.Op {
+		case room.End:
 			answer.Event, err = client.EndRoom(ctx, s.record.ID)
-		} else {
+		case room.BanUser, room.UnbanUser:
+			answer.Event, err = client.ChangeUser(ctx, s.record.ID, c.Op, c.User.ID)
+		case room.SetMetadata:
+			answer.Event, err = client.SetMetadata(ctx, s.record.ID, c.Metadata)
+		default:
 			answer.Event, err = client.Change(ctx, s.record.ID, c.Op, c.Speaker)
 		}
 		return err
@@ -149,7 +163,7 @@ func (s *show) settle(ctx context.Context, answers ...record.Change) {
 		s.record.Changed(c)
 		s.counts.changes.Add(1)
 		if c.Outcome == record.Done {
-			s.seats, _, _ = s.seats.Apply(c.Change) // a refusal shows in the version
+			s.seats, _, _ = s.seats.Apply(c.Event.Change()) // a refusal shows in the version, as do the kicks of a ban
 			doubt = doubt || s.seats.Version != c.Event.Version
 		}
 		doubt = doubt || c.Outcome == record.Unknown

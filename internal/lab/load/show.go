@@ -76,6 +76,7 @@ type show struct {
 type person struct {
 	token string
 	odd   bool
+	gone  bool               // they have lost their seat
 	stop  context.CancelFunc // of their speaker; nil until they are seated
 }
 
@@ -92,6 +93,9 @@ func (s *show) open(ctx context.Context) bool {
 	if i, ok := s.venue.group.Place[scenario.Mixer]; ok {
 		wish.Mixer = scenario.Mixer.Node(i)
 	}
+
+	wish.Host = s.newUser()
+	s.record.Host = wish.Host
 
 	var created api.CreatedRoom
 	s.record.Opening = s.request(ctx, func(ctx context.Context) (err error) {
@@ -165,7 +169,7 @@ func (s *show) run(ctx context.Context, ends record.Time) {
 		ends = s.clock.Duration + tail
 	}
 	s.clock.Reach(ctx, ends)
-	s.change(asking, room.Change{Op: room.End, By: room.Host})
+	s.change(asking, room.Change{Op: room.End, By: s.seats.HostNow()})
 
 	time.AfterFunc(farewell, silence)
 	s.announce(ctx, News{Venue: s.index, Name: s.record.Name, Ended: true})
@@ -180,15 +184,15 @@ func (s *show) run(ctx context.Context, ends record.Time) {
 func (s *show) follow() {
 	for who := room.Host; who <= room.Host+room.Speaker(s.seats.Guests) && !s.seats.Ended; who++ {
 		switch p, seated := s.people[who], s.seats.Find(who) >= 0; {
-		case p == nil:
+		case p == nil || p.gone:
 		case seated && p.stop == nil:
 			s.speak(who, p)
 		case !seated && p.stop != nil && s.seats.Admits(who):
 			p.stop()
-			delete(s.people, who)
+			p.gone = true
 		case !seated && p.stop != nil:
 			time.AfterFunc(defiance, p.stop)
-			delete(s.people, who)
+			p.gone = true
 		}
 	}
 }

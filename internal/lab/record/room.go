@@ -13,6 +13,7 @@ type Room struct {
 	Group   string
 	ID      room.ID // empty unless the room was admitted
 	Opening Request
+	Host    room.User // as the opening named them
 	// Hosts names the control node at each host and port, which is all that a speaker knows of it.
 	Hosts map[string]string
 
@@ -50,6 +51,7 @@ const (
 	Ended      Outcome = "ended"
 	Full       Outcome = "full"
 	NotInvited Outcome = "not invited"
+	Banned     Outcome = "banned"
 	Seated     Outcome = "seated"
 	NotSeated  Outcome = "not seated"
 	Forbidden  Outcome = "forbidden" // only the host may do that, or it may not be done to the host

@@ -72,7 +72,9 @@ type SeatOps struct {
 	Kick   float64 `yaml:"kick"`
 	Mute   float64 `yaml:"mute"`
 	Unmute float64 `yaml:"unmute"`
-	Racing float64 `yaml:"racing"` // the share that is sent together with a conflicting change
+	// Moderate is the rate of bans, promotions, demotions and hand-overs together. With it, every speaker is a user.
+	Moderate float64 `yaml:"moderate,omitempty"`
+	Racing   float64 `yaml:"racing"` // the share that is sent together with a conflicting change
 }
 
 // Viewers describes the audience of a group.

@@ -118,8 +118,8 @@ func (s *Scenario) checkGroup(m *mistakes, g Group) {
 	m.unless(odd <= 1+1e-9, "the shares of odd_guests are disjoint, but add up to %v", odd)
 
 	ops := g.SeatOps
-	notNegative(m, "a rate in seat_ops", min(ops.Join, ops.Leave, ops.Kick, ops.Mute, ops.Unmute))
-	notNegative(m, "the sum of seat_ops", ops.Join+ops.Leave+ops.Kick+ops.Mute+ops.Unmute)
+	notNegative(m, "a rate in seat_ops", min(ops.Join, ops.Leave, ops.Kick, ops.Mute, ops.Unmute, ops.Moderate))
+	notNegative(m, "the sum of seat_ops", ops.Join+ops.Leave+ops.Kick+ops.Mute+ops.Unmute+ops.Moderate)
 	m.share("seat_ops.racing", ops.Racing)
 
 	notNegative(m, "viewers.total", g.Viewers.Total)
