@@ -43,6 +43,8 @@ type Request struct {
 	Session uint64
 	// Relay is the one that has taken the session's offer. See [offerTaken].
 	Relay string
+	// Restream is the destination that the change adds.
+	Restream *ledger.Restream
 	// Abandoned, if set, reports whether the request is past its deadline, or its client has gone.
 	Abandoned func() bool
 
@@ -294,7 +296,7 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 			return room.Event{}, notYet
 		}
 	}
-	if refusal == nil {
+	if refusal = cmp.Or(refusal, u.checkRestream(r.Restream)); refusal == nil {
 		var takes bool
 		takes, refusal = u.admission.AdmitGuest(u.Room, next)
 		u.Admits = u.Admits || takes
@@ -305,6 +307,7 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 			next.EndedAt = u.now
 		}
 		next.Date(&u.Seats, u.now)
+		u.noteRestream(r, event.Version)
 		u.paceExit(q.Caller, &next)
 		u.noteDepartures(&next)
 		u.enrol(&event, &next)

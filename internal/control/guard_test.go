@@ -57,6 +57,10 @@ var credentialTable = map[string]struct{ body, allowed string }{
 	"GET /v1/rooms/{room}/bans":           {"", "operator host moderator"},
 	"POST /v1/rooms/{room}/viewer-tokens": {"", "operator host"},
 
+	"POST /v1/rooms/{room}/restreams":        {`{"url":"rtmp://example.com/app/key"}`, "operator host"},
+	"GET /v1/rooms/{room}/restreams":         {"", "operator host"},
+	"DELETE /v1/rooms/{room}/restreams/{id}": {"", "operator host"},
+
 	"GET /v1/rooms/{room}/tracks":        {"", "operator host"},
 	"GET /v1/rooms/{room}/tracks/{name}": {"", "operator host"},
 }
@@ -68,6 +72,7 @@ var actsAs = map[string]string{"moderator": "guest", "demoted": "guest", "former
 var hostsChanges = []string{
 	"DELETE /v1/rooms/{room}", "PATCH /v1/rooms/{room}", "POST /v1/rooms/{room}/invitations",
 	"PATCH /v1/rooms/{room}/layout", "POST /v1/rooms/{room}/messages", "POST /v1/rooms/{room}/asks",
+	"POST /v1/rooms/{room}/restreams", "DELETE /v1/rooms/{room}/restreams/{id}",
 }
 
 // The routes are read from the API's own description, so a new one fails this
@@ -88,7 +93,7 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 			for _, role := range []string{"host", "guest", "audience"} {
 				credentials["another's-"+role] = elsewhere[role]
 			}
-			request := strings.NewReplacer("{room}", string(id), "{node}", "mixer-0", "{name}", room.DefaultCell).Replace(route)
+			request := strings.NewReplacer("{room}", string(id), "{node}", "mixer-0", "{id}", "1", "{name}", room.DefaultCell).Replace(route)
 			if name == "in-the-URL" {
 				request += "?access_token=" + credentials["operator"]
 			}
@@ -102,6 +107,9 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 			passed = passed || strings.HasSuffix(route, "/recording") && res.StatusCode == api.Live.Status()
 			// Nobody has sent anything, so there is no track to download.
 			passed = passed || strings.HasSuffix(route, "/tracks/{name}") && res.StatusCode == api.NotFound.Status()
+			// The room is synthetic, so no restream can be added, and there is none to remove.
+			passed = passed || route == "POST /v1/rooms/{room}/restreams" && res.StatusCode == api.BadRequest.Status()
+			passed = passed || strings.HasSuffix(route, "/restreams/{id}") && res.StatusCode == api.NotFound.Status()
 			// A ledger in memory, like an operator's own etcd, has no members to list or change.
 			passed = passed || strings.HasSuffix(route, "/members") && res.StatusCode == api.BadRequest.Status()
 			// There is no other cell to add, and the only one cannot be removed.

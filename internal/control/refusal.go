@@ -55,6 +55,8 @@ var codes = []struct {
 	{errReplaced, api.NotSeated},
 	{room.ErrBadName, api.BadRequest},
 	{room.ErrBadLayout, api.BadRequest},
+	{room.ErrRestreams, api.Full},
+	{room.ErrNoRestream, noRestream},
 	{room.ErrBadMessage, api.BadRequest},
 	{art.ErrBadImage, api.BadRequest},
 	{ledger.ErrRecording, api.Live},

@@ -65,6 +65,7 @@ func (s *server) routes() http.Handler {
 	huma.Register(a, s.route("GET /v1/rooms/{room}/whip", token.Guest, "Check a WHIP endpoint"), s.checkWHIP)
 	huma.Register(a, s.route("DELETE /v1/rooms/{room}/whip", token.Guest, "End a WHIP session"), s.endWHIP)
 	huma.Register(a, streamed(a, s.route("GET /v1/rooms/{room}/signals", token.Guest, "Follow a room")), s.follow)
+	s.registerRTMP(a)
 	huma.Register(a, s.route("GET /v1/nodes", token.Operator, "List the nodes"), s.listNodes)
 	huma.Register(a, s.route("POST /v1/nodes/{node}/drain", token.Operator, "Drain a node"), s.drain)
 	huma.Register(a, s.route("DELETE /v1/nodes/{node}", token.Operator, "Remove a retired node"), s.removeNode)

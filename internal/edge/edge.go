@@ -37,6 +37,7 @@ type Config struct {
 	// Caches has a room's count take in the viewers behind them. It is off because anybody can forge the header.
 	// Turn it on for caches that set it themselves, as deploy/varnish.vcl does. See journal/counting-viewers.md.
 	Caches []netip.Prefix `placeholder:"CIDR" help:"The caches in front of this edge, whose Kiteline-Hits is believed. Any other cache counts as one viewer."`
+	RTMPConfig
 }
 
 // Run serves viewers until ctx ends or the node is drained.
@@ -79,6 +80,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	if err := n.Announce(ctx, feeds.reporter()); err != nil {
 		return err
 	}
+	defer feeds.serveRTMP(ctx, n, config.RTMPConfig)()
 	n.ServePublic(ctx, feeds.routes())
 	return nil
 }

@@ -1,0 +1,91 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/restream"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// RTMPConfig holds an edge's flags for RTMP.
+type RTMPConfig struct {
+	Out restream.Config `embed:""`
+}
+
+// serveRTMP sends an announced edge's restreams until ctx ends or the node is drained. wait returns when they have been handed over.
+func (s *hls) serveRTMP(ctx context.Context, n *node.Node, config RTMPConfig) (wait func()) {
+	ctx, stop := context.WithCancel(ctx)
+	restreams := &restream.Service{
+		Config: config.Out, Edge: n.Name, Run: n.Run, Secret: n.Secret, Ledger: n.Ledger, Nodes: n.Mirror,
+		Feeds: committed{s}, Now: n.Clock.Now, Hosts: s.serviceHosts, Metrics: n.Metrics,
+	}
+	var running sync.WaitGroup
+	running.Go(func() { restreams.Serve(ctx) })
+	running.Go(func() {
+		defer stop()
+		select {
+		case <-ctx.Done():
+		case <-n.Draining():
+		}
+	})
+	return running.Wait
+}
+
+// serviceHosts returns the hosts of this cell's nodes, and of those that the directory has of other cells.
+func (s *hls) serviceHosts() (hosts []string) {
+	var endpoints []ledger.Endpoint
+	for _, n := range s.cell.Nodes() {
+		endpoints = append(endpoints, ledger.Endpoint{Addr: n.Addr})
+	}
+	for _, c := range s.others.known.Load().directory.Cells {
+		endpoints = slices.Concat(endpoints, c.Control, c.Edges)
+	}
+	for _, e := range endpoints {
+		if host, _, err := net.SplitHostPort(e.Addr); err == nil {
+			hosts = append(hosts, host)
+		}
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
+}
+
+// committed gives restreams the heads and the parts that viewers get, and shares their reads. It takes no viewer's token.
+type committed struct{ *hls }
+
+func (c committed) Head(ctx context.Context, id room.ID) (*feed.Head, error) {
+	return headIn(c.heads.fresh(ctx, id))
+}
+
+func (c committed) Await(ctx context.Context, id room.ID, part feed.Part) (*feed.Head, error) {
+	v, err := c.heads.await(ctx, id, part)
+	c.heads.keepFollowing(id) // A sender that is behind waits for nothing, and must still learn how far behind it is.
+	if errors.Is(err, errStalled) {
+		return nil, restream.ErrStill
+	}
+	return headIn(v, err)
+}
+
+func headIn(v *view, err error) (*feed.Head, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &v.Head, nil
+}
+
+func (c committed) Init(ctx context.Context, id room.ID, head *feed.Head, rendition int) ([]byte, error) {
+	if rendition >= len(head.Variants) {
+		return nil, errNoFile
+	}
+	return c.cache.readLive(ctx, id, initOf(head, rendition))
+}
+
+func (c committed) Part(ctx context.Context, id room.ID, head *feed.Head, rendition int, part feed.Part) ([]byte, error) {
+	return c.part(ctx, &view{Head: *head, room: id}, rendition, part)
+}

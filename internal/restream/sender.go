@@ -1,0 +1,248 @@
+package restream
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+const (
+	// The wait after a failed connection doubles from minBackoff to maxBackoff. A connection that lasts for maxBackoff resets it.
+	minBackoff, maxBackoff = 500 * time.Millisecond, 15 * time.Second
+	// patience is how long a sender goes without the ledger or the stores. It then hangs up, so that the destination will take another's stream.
+	patience = 5 * time.Second
+)
+
+// These end a sender. After any other error it connects again.
+var (
+	errLost       = errors.New("the restream was removed, or another edge has it")
+	errEnded      = errors.New("the feed has ended")
+	errHandOver   = errors.New("this edge is stopping")
+	errUnreadable = &failure{"unavailable", "the edge could not read the feed; another takes over, or it goes on when the cell is well again"}
+)
+
+// A sender keeps one destination connected, for as long as its record names this edge.
+type sender struct {
+	service *Service
+	ledger.Restream
+	key string
+
+	ctx     context.Context
+	stop    context.CancelCauseFunc
+	serving context.Context // It ends when the sender is to hand over.
+	// resume is what the record's Resume is to be while no connection is live.
+	resume *feed.Part
+}
+
+func newSender(work, serving context.Context, service *Service, r ledger.Restream) *sender {
+	s := &sender{service: service, Restream: r, key: r.Key(), serving: serving}
+	s.ctx, s.stop = context.WithCancelCause(work)
+	return s
+}
+
+// run takes the record, sends, and gives the record back. It returns why it has.
+func (s *sender) run() error {
+	defer s.stop(nil)
+	// Only a live connection has reason to go on for a moment when the edge stops.
+	idle, cancel := context.WithCancelCause(s.ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(s.serving, func() { cancel(errHandOver) })()
+
+	err := s.claim(idle)
+	if err == nil {
+		err = s.awaitFeed(idle)
+	}
+	if err == nil {
+		err = s.keepConnected(idle)
+	}
+	if errors.Is(err, errLost) {
+		return err
+	}
+	_ = s.update(s.ctx, func(r *ledger.Restream) { // If this fails, the record still names this edge, which starts another sender.
+		r.Edge, r.Run, r.State, r.Resume = "", 0, "", s.resume
+		if errors.Is(err, errEnded) {
+			r.State = api.RestreamEnded
+		} else if errors.Is(err, errUnreadable) {
+			s.note(r, errUnreadable)
+		}
+	})
+	return err
+}
+
+func (s *sender) claim(ctx context.Context) error {
+	return s.rewrite(ctx, func(r *ledger.Restream) bool {
+		if r.State == api.RestreamEnded || r.Run != s.service.Run && HasSender(r, s.service.Nodes) {
+			return false
+		}
+		r.Edge, r.Run, r.State, s.resume = s.service.Edge, s.service.Run, api.RestreamConnecting, r.Resume
+		return true
+	})
+}
+
+// awaitFeed returns once the feed has a part. A destination would drop a connection that is idle for as long as a rehearsal.
+func (s *sender) awaitFeed(ctx context.Context) error {
+	head, err := s.head(ctx)
+	if err != nil || head.Next > 0 {
+		return err
+	}
+	s.resume = new(feed.Part(0))
+	err = s.update(ctx, func(r *ledger.Restream) { r.State, r.Resume = api.RestreamWaiting, s.resume })
+	if err == nil {
+		_, err = s.await(ctx, 0)
+	}
+	if err != nil {
+		return err
+	}
+	return s.update(ctx, func(r *ledger.Restream) { r.State = api.RestreamConnecting })
+}
+
+func (s *sender) keepConnected(ctx context.Context) error {
+	for backoff := minBackoff; ; backoff = min(2*backoff, maxBackoff) {
+		began := time.Now()
+		err := s.connectAndSend(ctx)
+		why, failed := errors.AsType[*failure](err)
+		if !failed || why == errUnreadable {
+			return err
+		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if s.State == api.RestreamLive && time.Since(began) > maxBackoff {
+			backoff = minBackoff
+		}
+		s.service.failures.WithLabelValues(why.code).Inc()
+		if s.State != api.RestreamRetrying || s.Failure.Reason != why.reason {
+			slog.Warn("a restream has failed", "room", s.Room, "restream", s.ID, "server", s.Server, "reason", why.reason)
+			if err := s.update(ctx, func(r *ledger.Restream) { s.note(r, why) }); err != nil {
+				return err
+			}
+		}
+		if !clock.Sleep(ctx, backoff/2+rand.N(backoff/2)) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (s *sender) note(r *ledger.Restream, why *failure) {
+	r.State, r.Resume = api.RestreamRetrying, s.resume
+	r.Failure = ledger.RestreamFailure{Code: why.code, Reason: why.reason, At: s.service.Now()}
+}
+
+// connectAndSend makes one connection, and returns why it has ended.
+func (s *sender) connectAndSend(ctx context.Context) error {
+	head, err := s.head(ctx)
+	if err != nil {
+		return err
+	}
+	if head.Ended && startOf(head, s.resume) >= head.Next {
+		return errEnded
+	}
+	if err := s.verify(ctx); err != nil { // A second connection could cost the successor its own.
+		return err
+	}
+	to, err := unseal(s.service.Secret, s.Room, s.Sealed)
+	if err != nil {
+		return errSealed
+	}
+	conn, err := s.service.dial(ctx, to)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if err := s.update(ctx, func(r *ledger.Restream) { r.State, r.Resume = api.RestreamLive, nil }); err != nil {
+		return err
+	}
+	slog.Info("a restream is live", "room", s.Room, "restream", s.ID, "server", s.Server)
+	return s.stream(conn, to.key)
+}
+
+func (s *sender) head(ctx context.Context) (*feed.Head, error) {
+	return insist(ctx, func(ctx context.Context) (*feed.Head, error) { return s.service.Feeds.Head(ctx, s.Room) })
+}
+
+// await returns a head that has a part, and whose parts were all committed while the record named this edge.
+func (s *sender) await(ctx context.Context, part feed.Part) (*feed.Head, error) {
+	for {
+		head, err := insist(ctx, func(ctx context.Context) (*feed.Head, error) {
+			head, err := s.service.Feeds.Await(ctx, s.Room, part)
+			if errors.Is(err, ErrStill) {
+				return nil, nil
+			}
+			return head, err
+		})
+		if err == nil {
+			err = s.verify(ctx)
+		}
+		switch {
+		case err != nil:
+			return nil, err
+		case head == nil:
+		case head.Next <= part:
+			return nil, errEnded
+		default:
+			return head, nil
+		}
+	}
+}
+
+// verify returns errLost unless the record names this edge.
+func (s *sender) verify(ctx context.Context) error {
+	e, err := insist(ctx, func(ctx context.Context) (ledger.Entry, error) { return s.service.read(ctx, s.key) })
+	if r, _ := ledger.Decode[ledger.Restream](e); err == nil && r.Run != s.service.Run {
+		return errLost
+	}
+	return err
+}
+
+// update changes the record, or returns errLost if that no longer names this edge.
+func (s *sender) update(ctx context.Context, change func(*ledger.Restream)) error {
+	return s.rewrite(ctx, func(r *ledger.Restream) bool {
+		ours := r.Run == s.service.Run
+		change(r)
+		return ours
+	})
+}
+
+// rewrite changes the record by a compare-and-swap. It returns errLost if there is none, or if change reports false.
+func (s *sender) rewrite(ctx context.Context, change func(*ledger.Restream) bool) error {
+	written, err := insist(ctx, func(ctx context.Context) (bool, error) {
+		e, err := s.service.read(ctx, s.key)
+		r, _ := ledger.Decode[ledger.Restream](e)
+		if err != nil || r.ID == 0 || !change(&r) {
+			return false, err
+		}
+		r.Changed = s.service.Now()
+		swap := ledger.Txn{If: []ledger.Compare{ledger.Unchanged(s.key, e.Rev)}, Then: []ledger.Op{ledger.PutJSON(s.key, r)}}
+		if res, err := s.service.Ledger.Do(ctx, swap); err != nil || !res.OK {
+			return false, errNoLedger
+		}
+		s.State, s.Failure = r.State, r.Failure
+		return true, nil
+	})
+	if err == nil && !written {
+		return errLost
+	}
+	return err
+}
+
+// insist repeats a call until it succeeds. It returns errUnreadable when its patience is over, or the cause with which ctx has ended.
+func insist[T any](ctx context.Context, call func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, patience, errUnreadable)
+	defer cancel()
+	for {
+		result, err := call(ctx)
+		if err == nil {
+			return result, nil
+		}
+		if !clock.Sleep(ctx, tick) {
+			return result, context.Cause(ctx)
+		}
+	}
+}

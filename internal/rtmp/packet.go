@@ -1,0 +1,107 @@
+package rtmp
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"github.com/bluenviron/gortmplib/pkg/message"
+)
+
+// A Packet is one frame of H.264 or AAC, or the configuration of its decoder.
+type Packet struct {
+	Video bool
+	// Config says that Data is an AVCDecoderConfigurationRecord or an AudioSpecificConfig.
+	Config bool
+	Key    bool
+	// DTS is when it is decoded, and Offset how much later it is shown. The wire has whole milliseconds.
+	DTS, Offset time.Duration
+	Data        []byte // A frame of video has its NAL units after their lengths.
+}
+
+// These errors say that a publisher has chosen another codec.
+var (
+	ErrVideoCodec = errors.New("the video is not H.264; set the encoder's video codec to H.264 (AVC)")
+	ErrAudioCodec = errors.New("the audio is not AAC; set the encoder's audio codec to AAC")
+)
+
+// The fields of an FLV tag's header.
+const (
+	keyframe, interframe, videoCommand = 1, 2, 5
+	enhancedVideo                      = 0x80
+	aacHeader                          = message.CodecMPEG4Audio<<4 | 0x0f // whatever its rate and channels
+	configPacket, framePacket          = 0, 1
+	videoHeaderSize, audioHeaderSize   = 5, 2
+)
+
+// Write sends a packet of a publication. Each kind must open with its Config, at the timestamp of its first frame: the library
+// cannot write a message of several chunks whose timestamp is over 4.6 hours after that of the one before.
+func (c *Conn) Write(p Packet) error {
+	packetType := byte(framePacket)
+	if p.Config {
+		packetType = configPacket
+	}
+	if !p.Video {
+		return c.write(audioChunks, message.TypeAudio, c.stream, p.DTS, append([]byte{aacHeader, packetType}, p.Data...))
+	}
+	frameType, offset := byte(interframe), p.Offset.Milliseconds()
+	if p.Key || p.Config {
+		frameType = keyframe
+	}
+	header := []byte{frameType<<4 | message.CodecH264, packetType, byte(offset >> 16), byte(offset >> 8), byte(offset)}
+	return c.write(videoChunks, message.TypeVideo, c.stream, p.DTS, append(header, p.Data...))
+}
+
+// ErrUnpublished says that a publisher has ended its stream on purpose.
+var ErrUnpublished = errors.New("the encoder has ended its stream")
+
+// Read returns the next packet of a publisher who has been admitted.
+func (c *Conn) Read() (Packet, error) {
+	_ = c.net.SetReadDeadline(time.Now().Add(Timeout)) // If it is closed, the read says so.
+	for {
+		m, err := c.next()
+		if errors.Is(err, io.ErrUnexpectedEOF) {
+			err = io.EOF
+		}
+		if err != nil {
+			return Packet{}, err
+		}
+		p := Packet{DTS: m.Timestamp}
+		switch name := callIn(m).name(); {
+		case name == "FCUnpublish" || name == "deleteStream" || name == "closeStream":
+			err = ErrUnpublished
+		case len(m.Body) == 0:
+		case message.Type(m.Type) == message.TypeVideo:
+			err = p.readVideo(m.Body)
+		case message.Type(m.Type) == message.TypeAudio:
+			err = p.readAudio(m.Body)
+		}
+		if err != nil || len(p.Data) > 0 {
+			return p, err
+		}
+	}
+}
+
+// readVideo leaves Data empty if the tag holds neither a frame nor a configuration.
+func (p *Packet) readVideo(tag []byte) error {
+	switch {
+	case tag[0]&enhancedVideo != 0 || tag[0]&0x0f != message.CodecH264:
+		return ErrVideoCodec
+	case len(tag) < videoHeaderSize || tag[0]>>4 == videoCommand || tag[1] > framePacket:
+		return nil
+	}
+	offset := int32(int8(tag[2]))<<16 | int32(tag[3])<<8 | int32(tag[4])
+	p.Video, p.Config, p.Key = true, tag[1] == configPacket, tag[0]>>4 == keyframe
+	p.Offset, p.Data = time.Duration(offset)*time.Millisecond, tag[videoHeaderSize:]
+	return nil
+}
+
+func (p *Packet) readAudio(tag []byte) error {
+	if tag[0]>>4 != message.CodecMPEG4Audio {
+		return ErrAudioCodec
+	}
+	if len(tag) > audioHeaderSize {
+		p.Config, p.Data = tag[1] == configPacket, tag[audioHeaderSize:]
+	}
+	return nil
+}
