@@ -16,16 +16,16 @@ import (
 // and so may have no standby at first, or another relay or mixer than it asked for.
 func (c *manualCell) settle() {
 	c.t.Helper()
-	for _, control := range c.ofRole(ledger.Control) {
-		await(c.t, control.name+" to know its cell", func() (any, error) { return nil, c.unknownTo(control) })
+	for _, url := range c.API {
+		await(c.t, url+" to know its cell", func() (any, error) { return nil, c.unknownTo(url) })
 	}
 }
 
 // unknownTo returns an error that names a node which a control node does not have as up, if there is one.
-func (c *manualCell) unknownTo(control *manualNode) error {
+func (c *manualCell) unknownTo(url string) error {
 	ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
 	defer cancel()
-	listed, err := api.NewClient([]string{control.url()}, c.AdminToken, nil).Nodes(ctx) // It is partial while another cell is away.
+	listed, err := api.NewClient([]string{url}, c.AdminToken, nil).Nodes(ctx) // It is partial while another cell is away.
 	for _, n := range c.nodes {
 		if !slices.ContainsFunc(listed, func(l api.Node) bool { return l.Name == n.name && l.State == string(ledger.Up) }) {
 			return fmt.Errorf("%s is not up in %+v (%v)", n.name, listed, err) //nolint:errorlint // It may be nil.

@@ -197,7 +197,9 @@ func TestAWholeTrackObeysAMuteAndAKickAndLastsAsLongAsItsRecording(t *testing.T)
 	c.expectVerb("track list "+string(r.ID), name, false)
 	c.expectVerb(fmt.Sprint("track download ", r.ID, " 3-opus.mkv --into ", dir), "has no track", true)
 	c.expectVerb(fmt.Sprint("track download ", r.ID, " --token ", r.HostToken, " --into ", dir), path, false)
-	if log, err := exec.Command("ffmpeg", "-v", "error", "-i", path, "-f", "null", "-").CombinedOutput(); err != nil || len(log) > 0 {
+	// The frames keep their own times. FFmpeg would round them to a rate that it guesses, and complain if two then met.
+	play := exec.Command("ffmpeg", "-v", "error", "-i", path, "-fps_mode", "passthrough", "-enc_time_base:v", "1:1000", "-f", "null", "-")
+	if log, err := play.CombinedOutput(); err != nil || len(log) > 0 {
 		t.Errorf("FFmpeg does not play the file: %v\n%s", err, log)
 	}
 

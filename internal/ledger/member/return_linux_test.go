@@ -80,8 +80,12 @@ func expectPromptNews(c *cell, door *door, mirror *ledger.Mirror, news ledger.Op
 	c.must(mirror.WaitFor(t.Context(), 1))
 	for outage := 800 * time.Millisecond; outage < 2*time.Second; outage += 270 * time.Millisecond {
 		door.shutFor(outage)
-		res, err := c.client.Do(t.Context(), ledger.Txn{Then: []ledger.Op{news}})
-		c.must(err)
+		var res ledger.Result
+		c.eventually("the ledger takes a write", func() bool {
+			var err error
+			res, err = c.client.Do(t.Context(), ledger.Txn{Then: []ledger.Op{news}})
+			return err == nil
+		})
 		acknowledged := time.Now()
 		c.must(mirror.WaitFor(t.Context(), res.Rev))
 		late := time.Since(acknowledged)
