@@ -122,11 +122,25 @@ func (c *Cutoff) Covers(source uint64, arrived clock.Time) bool {
 	return source != 0 && slices.Contains(c.Sources[:], source) && arrived != 0 && arrived <= c.At
 }
 
+func (p VideoPause) hides(who Speaker, captured clock.Time) bool {
+	return p.Speaker == who && p.From < captured.Add(airMargin) && captured < p.To
+}
+
+// BeforeVideoMute reports whether a frame of the interval that x ends is hidden only by a MuteVideo, and reached
+// a source before the cutoff of that. It is saved, as the last frames before a kick are.
+func (l *AirLog) BeforeVideoMute(x *Exit, captured clock.Time, source uint64, arrived clock.Time) bool {
+	return slices.ContainsFunc(l.Exits, func(mute Exit) bool {
+		within := mute.VideoOnly && mute.Speaker == x.Speaker && x.Since < mute.Version && mute.Version < x.Version
+		if !within || mute.Video == NoVideo || mute.OnAir(captured) || !mute.Cutoff.Covers(source, arrived) {
+			return false
+		}
+		return !slices.ContainsFunc(l.Pauses, func(p VideoPause) bool { return p.Version < mute.Version && p.hides(x.Speaker, captured) })
+	})
+}
+
 // VideoOn reports whether the speaker's video was on when they captured a frame, in the interval that x ends.
 func (l *AirLog) VideoOn(x *Exit, captured clock.Time) bool {
-	hides := func(p VideoPause) bool {
-		return p.Speaker == x.Speaker && p.From < captured.Add(airMargin) && captured < p.To
-	}
+	hides := func(p VideoPause) bool { return p.hides(x.Speaker, captured) }
 	last := VideoPause{Speaker: x.Speaker, From: x.VideoOffAt, To: never}
 	if x.VideoStopped {
 		last.To = last.From.Add(StopTime)

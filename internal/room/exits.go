@@ -125,7 +125,7 @@ func (s *Seats) noteExits(earlier *Seats) {
 				Video: was.Shows(), VideoOffAt: earlier.VideoOffAt[i], VideoStopped: earlier.VideoStopped[i]}
 			s.Exits.Latest = append(slices.Clip(s.Exits.Latest), exit)
 		} else if was.mutesVideoIn(s.Seat[i]) {
-			exit := Exit{Version: s.Version, Seat: i, Speaker: was.Speaker, User: was.User.ID, Since: s.Version, VideoOnly: true}
+			exit := Exit{Version: s.Version, Seat: i, Speaker: was.Speaker, User: was.User.ID, Since: s.Version, Video: was.Shows(), VideoOnly: true}
 			s.Exits.Latest = append(slices.Clip(s.Exits.Latest), exit)
 		}
 	}

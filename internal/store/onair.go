@@ -119,7 +119,11 @@ func (d *draft) judge(runs []addendum.Run) (undecided []undecidedRun) {
 			undecided = append(undecided, undecidedRun{run.Speaker, run.Stream, run.Source, run.Arrived, run.Records})
 		}
 		for p := range run.Packets() {
-			if slices.ContainsFunc(proofs, func(by proof) bool { return !p.Video || by.VideoOn(by.exit, p.Capture) }) {
+			shown := func(by proof) bool {
+				videoOn := by.VideoOn(by.exit, p.Capture) && by.VideoOn(by.exit, p.Latest())
+				return !p.Video || videoOn || by.BeforeVideoMute(by.exit, p.Latest(), run.Source, run.Arrived)
+			}
+			if slices.ContainsFunc(proofs, shown) {
 				tracks.Add(run.Speaker, run.Stream, &p)
 				d.kept += len(p.Payload)
 			} else {

@@ -99,8 +99,12 @@ func (s *settlement) save(f *flow, i int) bool {
 }
 
 func (s *settlement) onAir(f *flow, i int, interval *interval) bool {
-	latest := f.packets[i].SentBy(f.stamp(i).Latest())
-	return interval.has(&f.packets[i], latest) && (!f.Video || s.air.cameraOn(interval, f.place(i), latest))
+	p := &f.packets[i]
+	latest := p.SentBy(f.stamp(i).Latest())
+	if !interval.has(p, latest) {
+		return false
+	}
+	return !f.Video || s.air.cameraOn(interval, f.place(i), latest) || s.air.BeforeVideoMute(&interval.Exit, latest, p.source, p.arrived)
 }
 
 // inOtherLayer reports whether another simulcast layer has the picture of packet i: in the mix, or larger and decodable.
