@@ -31,6 +31,8 @@ type NewRoom struct {
 	Private    bool  `json:"private,omitempty" doc:"Serve the feed and the recording only to viewers who have a token from the route viewer-tokens."`
 	RetentionS int64 `json:"retention_s,omitempty" minimum:"0" maximum:"3155760000" doc:"Delete the recording this many seconds after the room's end, whether the stores' own retention is longer or shorter. By default theirs holds."`
 
+	Rehearsal bool `json:"rehearsal,omitempty" doc:"Open the room without a feed. Its speakers can talk, and nothing is saved or served until the change go_live."`
+
 	Simulcast bool        `json:"simulcast,omitempty" doc:"Book the room for speakers who send simulcast, as our client does. It then holds less of a mixer. Others may still join, and get what the mixer can spare."`
 	Portrait  bool        `json:"portrait,omitempty" doc:"Make a real room's picture upright, for phones: the default ladder is then 720x1280 and 360x640."`
 	Ladder    feed.Ladder `json:"ladder,omitempty" maxItems:"4" doc:"The video renditions of a real room, best first, all of one shape and at most 1080p. The default is 1280x720 at 2 Mbit/s and 640x360 at 360 kbit/s, both at 30 frames/s. A rendition with only audio is always added."`
@@ -52,6 +54,7 @@ type Room struct {
 	Speakers int          `json:"speakers" doc:"How many seats are taken."`
 
 	WholeTracks bool `json:"whole_tracks,omitempty" doc:"All that each speaker sends on air is saved."`
+	Rehearsal   bool `json:"rehearsal,omitempty" doc:"The room has not gone live, and has no feed."`
 
 	Private    bool  `json:"private,omitempty" doc:"Watching takes a viewer's token."`
 	RetentionS int64 `json:"retention_s,omitempty" doc:"The room's own retention, in seconds."`
@@ -102,12 +105,14 @@ type Invitation struct {
 
 // SeatChange asks for a change of one speaker's seat.
 type SeatChange struct {
-	Op      room.Op      `json:"op" enum:"join,leave,kick,mute,unmute,accept,spotlight,ban,unban,promote,demote,hand_over,rename,mic_on,mic_off,camera_on,screen_on,video_off" doc:"With the last five, a speaker tells the room of their own devices."`
+	Op      room.Op      `json:"op" enum:"join,leave,kick,mute,unmute,accept,spotlight,ban,unban,promote,demote,hand_over,backstage,on_stage,go_live,mute_video,unmute_video,rename,mic_on,mic_off,camera_on,screen_on,video_off" doc:"With the last five, a speaker tells the room of their own devices."`
 	Speaker room.Speaker `json:"speaker,omitempty" doc:"Whom the change is about. The default is whoever asks, and for a spotlight nobody, which shows the grid."`
 	User    string       `json:"user,omitempty" maxLength:"128" doc:"A user's id, in place of speaker, with ban, unban or demote."`
 	Name    string       `json:"name,omitempty" maxLength:"40" doc:"What to call the speaker, with join or rename."`
 	Stopped bool         `json:"stopped,omitempty" doc:"With video_off: this client sends no video while it is off. Any that comes later is then shown, also if its camera_on is held up."`
 	Client  string       `json:"client,omitempty" maxLength:"64" doc:"As in an offer. Once another client has joined with the same token, this one's leave is refused as not_seated, and its changes of devices as seated."`
+
+	Backstage bool `json:"backstage,omitempty" doc:"With accept: the guest begins backstage."`
 }
 
 // SeatRequest is a viewer's request for a seat.

@@ -19,6 +19,7 @@ const (
 	KeyReused    Code = "key_reused"   // the idempotency key, or the id of a new room, was used for another change
 	Ended        Code = "ended"        // room.ErrEnded
 	Live         Code = "live"         // a recording can be deleted a moment after its room has ended
+	NotLive      Code = "not_live"     // from an edge: the room is rehearsing; ask again after RetryAfter
 	Full         Code = "full"         // room.ErrFull, ErrQueueFull or ErrInvitations
 	NotInvited   Code = "not_invited"  // room.ErrNotInvited
 	Banned       Code = "banned"       // room.ErrBanned
@@ -58,7 +59,7 @@ func (c Code) Status() int {
 // Error is the body of every refusal.
 type Error struct {
 	Status int    `json:"status"`
-	Code   Code   `json:"code" enum:"bad_request,unauthorized,forbidden,not_found,key_reused,ended,live,full,not_invited,banned,seated,not_seated,moved,unsafe,at_capacity,rate_limited,unavailable"`
+	Code   Code   `json:"code" enum:"bad_request,unauthorized,forbidden,not_found,key_reused,ended,live,not_live,full,not_invited,banned,seated,not_seated,moved,unsafe,at_capacity,rate_limited,unavailable"`
 	Reason string `json:"reason" doc:"What was refused, and what to do about it."`
 	// Instead is for a caller to whom one id or key is as good as another.
 	Instead string `json:"instead,omitempty" doc:"With unavailable, if an opening needs a cell that does not answer: a cell to ask, with ?cell=NAME, for a new id or under a new key."`

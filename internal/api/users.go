@@ -11,6 +11,7 @@ import (
 type InvitationRequest struct {
 	User      room.User `json:"user,omitzero" required:"false" doc:"Who the guest is to the application."`
 	Moderator bool      `json:"moderator,omitempty" doc:"Make the guest a moderator. They need not take a seat."`
+	Backstage bool      `json:"backstage,omitempty" doc:"The guest begins backstage."`
 
 	_ struct{} `nullable:"true"` // Many clients send null for no body.
 }

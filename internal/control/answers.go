@@ -162,14 +162,17 @@ func (u *update) noteDepartures(next *room.Seats) {
 }
 
 // exitOps are the changes that can take someone off the air.
-var exitOps = []room.Op{room.Kick, room.Mute, room.Leave, room.End, room.BanUser}
+var exitOps = []room.Op{room.Kick, room.Mute, room.Leave, room.End, room.BanUser, room.Backstage, room.MuteVideo}
 
 // withdraws reports whether a change that leads to next adds a mute, ends a moderator's role, or takes someone out
 // of the room. No budget refuses that. It stays bounded, as it undoes a change that had a budget.
+// The same goes for a move to backstage, a mute of video, and the one change that starts the feed.
 func (u *update) withdraws(op room.Op, next *room.Seats) bool {
 	addsMute := op == room.Mute && next.Seat != u.Seats.Seat
 	revokes := len(next.Invited) < len(u.Seats.Invited) || len(next.Moderators) < len(u.Seats.Moderators)
-	return slices.Contains([]room.Op{room.End, room.Kick, room.Leave}, op) || addsMute || revokes
+	hides := len(next.Backstage) > len(u.Seats.Backstage) || len(next.VideoMuted) > len(u.Seats.VideoMuted)
+	restages := hides && slices.Contains(exitOps, op) || next.Rehearsal != u.Seats.Rehearsal
+	return slices.Contains([]room.Op{room.End, room.Kick, room.Leave}, op) || addsMute || revokes || restages
 }
 
 // digest tells apart the changes that may be asked for under one key.

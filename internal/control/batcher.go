@@ -253,6 +253,7 @@ func (u *update) open(ask api.NewRoom, alone bool, searched *ledger.Catalog) (ro
 	if refusal == nil {
 		u.Placement, u.Admits, u.altered = p, true, true
 		u.Seats, u.Details = seats, details
+		u.Seats.Rehearsal = ask.Rehearsal
 	} else {
 		u.Refusal, u.altered = &ledger.Refusal{At: u.now, Answer: ledger.Answer{Asked: digest, Code: string(refusal.Code), Reason: refusal.Reason}}, true
 	}
@@ -346,7 +347,7 @@ func terms(ask api.NewRoom) room.Placement {
 		Profile: cmp.Or(ask.Profile, feed.Standard), Engine: cmp.Or(ask.Engine, room.Real),
 		Booking: room.Booking{
 			Speakers: cmp.Or(ask.Speakers, admission.UsualSpeakers), Relay: ask.Relay, Mixer: ask.Mixer, Site: ask.Site,
-			WholeTracks: ask.WholeTracks, Simulcast: ask.Simulcast, Policy: ask.Policy(),
+			WholeTracks: ask.WholeTracks, Simulcast: ask.Simulcast, Policy: ask.Policy(), Rehearsal: ask.Rehearsal,
 		},
 	}
 	if p.Ladder = ask.Ladder; p.Engine == room.Real && p.Ladder == nil {

@@ -77,7 +77,7 @@ func (s *server) describe(r ledger.Room) api.Room {
 	return api.Room{
 		ID: r.ID, Cell: s.cells.Name(), Profile: p.Profile, Engine: p.Engine, Speakers: r.Seats.Taken(),
 		Site: relay.Site, Relay: p.Relay.Node, Standby: p.Standby.Node, Mixer: p.Mixer.Node, WholeTracks: p.Booking.WholeTracks,
-		Ladder: p.Ladder, Metadata: r.Details.Metadata(&r.Seats),
+		Ladder: p.Ladder, Metadata: r.Details.Metadata(&r.Seats), Rehearsal: r.Seats.Rehearsal,
 		Private: p.Booking.Private, RetentionS: int64(p.Booking.Retention.Seconds()), Viewers: s.signals.census.Totals()[r.ID],
 	}
 }
@@ -157,6 +157,9 @@ func (s *server) changeSeat(ctx context.Context, in *keyedBody[api.SeatChange]) 
 	if refusal := checkSubject(&in.Body); refusal != nil {
 		return nil, reply(refusal)
 	}
+	if c.Backstage = in.Body.Backstage; c.Backstage && !c.ToBackstage() && !slices.Contains(exitOps, c.Op) {
+		return nil, reply(refuse(api.BadRequest, "only accept takes backstage, and %s does not; use the change backstage first", c.Op))
+	}
 	c.User.ID = in.Body.User
 	ownSeat := c.Speaker == room.Nobody && c.User.ID == "" && c.Op != room.Spotlight
 	if ownSeat {
@@ -171,7 +174,7 @@ func (s *server) changeSeat(ctx context.Context, in *keyedBody[api.SeatChange]) 
 
 func (s *server) invite(ctx context.Context, in *keyedBody[*api.InvitationRequest]) (*output[api.Invitation], error) {
 	guest := cmp.Or(in.Body, &api.InvitationRequest{})
-	c := room.Change{Op: room.Invite, By: holder(ctx).Speaker, User: guest.User, Moderator: guest.Moderator}
+	c := room.Change{Op: room.Invite, By: holder(ctx).Speaker, User: guest.User, Moderator: guest.Moderator, Backstage: guest.Backstage}
 	return s.nameGuest(ctx, in.Room, in.Keyed, c)
 }
 

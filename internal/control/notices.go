@@ -57,7 +57,8 @@ type notice struct {
 // concernsNodes reports whether a change says anything of who is on the air. A kick of someone who has
 // no seat does, since a node may not have heard of their leave. So does a ban, which stands for kicks.
 func concernsNodes(e room.Event) bool {
-	return e.Seat >= 0 || slices.Contains([]room.Op{room.Kick, room.BanUser, room.Demote, room.HandOver, room.Spotlight, room.End}, e.Op)
+	others := []room.Op{room.Demote, room.HandOver, room.Spotlight, room.GoLive}
+	return e.Seat >= 0 || slices.Contains(exitOps, e.Op) || slices.Contains(others, e.Op)
 }
 
 // notifyOfTimeout sends the room's nodes a change whose answer nobody waits for.

@@ -179,12 +179,12 @@ func (s *signals) presenceIn(r *ledger.Room) api.Presence {
 	return p
 }
 
-// onAir returns the problems with media that is meant to be on air, each under its speaker's number.
+// onAir returns the problems with media that is meant to be forwarded, each under its speaker's number.
 func onAir(problems []problem.Problem, seats *room.Seats) (list []problem.Problem) {
 	for _, seat := range seats.Seat {
 		for _, p := range problems {
 			theirs := p.Speaker == seat.Speaker || p.Speaker == room.Nobody
-			if off := p.Media == problem.Video && seat.Video == room.NoVideo; theirs && seat.Live() && !off {
+			if off := p.Media == problem.Video && seat.Shows() == room.NoVideo; theirs && seat.Speaks() && !off {
 				p.Speaker = seat.Speaker
 				list = append(list, p)
 			}

@@ -24,7 +24,7 @@ func uncachedRefusals(next http.Handler) http.Handler {
 type refusalMarker struct{ http.ResponseWriter }
 
 func (w refusalMarker) WriteHeader(status int) {
-	if status >= http.StatusBadRequest {
+	if status >= http.StatusBadRequest && status != http.StatusConflict { // See notLive.
 		w.Header().Set("Cache-Control", refusedForNow)
 	}
 	w.ResponseWriter.WriteHeader(status)

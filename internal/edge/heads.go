@@ -394,7 +394,8 @@ func (w *watched) due(now clock.Time) bool {
 // advance takes a head that was just read. The guess at the room's lag settles
 // where the first look finds the part two times in three.
 func (w *watched) advance(head feed.Head, now clock.Time) {
-	if w.view != nil && head.Next <= w.view.Next && (w.view.Ended || !head.Ended) {
+	goesLive := w.view.rehearses() && !head.Rehearsal
+	if w.view != nil && head.Next <= w.view.Next && (w.view.Ended || !head.Ended) && !goesLive {
 		w.missed = w.missed || w.due(now)
 		if now.Sub(w.advanced).Abs() >= blockLimit {
 			w.wake()

@@ -104,6 +104,8 @@ func (s *hls) refusal(err error) answer {
 func refusal(err error) answer {
 	if isUnauthorized(err) {
 		return unauthorized(err)
+	} else if errors.Is(err, errNotLive) {
+		return notLive()
 	}
 	a := newAnswer("text/plain; charset=utf-8", refusedForNow, []byte(err.Error()+"\n"))
 	switch {

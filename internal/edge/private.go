@@ -37,9 +37,9 @@ func (s *hls) admit(id room.ID, text string) (pass, error) {
 
 func (p pass) barredFrom(v *view) bool { return v != nil && v.Private && !p.hasToken }
 
-// known is [heads.known] for a viewer. One who is barred gets nil, and then the reason from fresh.
+// known is [heads.known] for a viewer. One who is barred, or early, gets nil, and then the reason from fresh.
 func (s *hls) known(p pass) *view {
-	if v := s.heads.known(p.room); !p.barredFrom(v) {
+	if v := s.heads.known(p.room); !p.barredFrom(v) && !v.rehearses() {
 		return v
 	}
 	return nil
@@ -53,6 +53,8 @@ func (s *hls) fresh(ctx context.Context, p pass) (*view, error) {
 	v, err := s.heads.fresh(ctx, p.room)
 	if p.barredFrom(v) {
 		return nil, errPrivate
+	} else if v.rehearses() {
+		return nil, errNotLive
 	}
 	return v, err
 }

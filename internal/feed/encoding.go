@@ -35,6 +35,7 @@ const (
 	fieldVariants
 	fieldMessaged
 	fieldPolicy
+	fieldRehearsal
 )
 
 // bundledBit marks a Ref as Bundled, in its encoded size. No pack is that large.
@@ -107,6 +108,9 @@ func (h *Head) encodeFields() []byte {
 			e.number(uint64(h.Retention / time.Second))
 		})
 	}
+	if h.Rehearsal {
+		e.field(fieldRehearsal, func(e *encoder) { e.flag(true) })
+	}
 	return append(e.buf, h.Unknown...)
 }
 
@@ -151,6 +155,8 @@ func (h *Head) decodeFields(d decoder) error {
 			h.Policy = Policy{Private: value.flag(), Retention: time.Duration(uint32(value.number())) * time.Second}
 		case fieldMessaged:
 			h.Messaged = value.number()
+		case fieldRehearsal:
+			h.Rehearsal = value.flag()
 		case fieldEndedAt:
 			h.EndedAt = clock.Time(value.number())
 		case fieldOffsets:

@@ -51,6 +51,9 @@ type Head struct {
 	// EndedAt is when the mixer heard of the room's end, by the wall clocks if those were ahead. That may be long after its last part. It is 0 until Ended, and before format 4.
 	EndedAt clock.Time
 
+	// Rehearsal says that the room has not gone live, so no part is due.
+	Rehearsal bool
+
 	// Anchors are in order, the first for segment 0. Another is added only after
 	// an outage too long to fill.
 	Anchors []Anchor

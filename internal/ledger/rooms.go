@@ -58,6 +58,7 @@ type File struct {
 	head       Entry
 	version    uint64          // of the seats as they were read
 	identities room.Identities // likewise
+	rehearsed  bool            // likewise
 	// Deleted says that the room's recording has been.
 	Deleted bool
 	// Retired says that the room has ended and only its feed is left.
@@ -163,7 +164,7 @@ func decodeFile(id room.ID, own, cell []Result) (File, error) {
 	f.head, f.Deleted = head, head.Rev != 0 && len(head.Value) == 0
 	if own[3].Entry().Rev != 0 {
 		f.Room, errs[2] = decodeRoom(id, own[3:5])
-		f.version, f.identities = f.Seats.Version, f.Seats.Identities
+		f.version, f.identities, f.rehearsed = f.Seats.Version, f.Seats.Identities, f.Seats.Rehearsal
 	} else {
 		f.Retired, f.CellClosed, f.InService = head.Rev != 0, cell[1].Entry().Rev != 0, cell[2].Entry().Rev != 0
 		f.Catalog, errs[2] = decodeCatalog(cell[0].Entry())
@@ -271,6 +272,8 @@ func (a *Amendment) txn() Txn {
 	if a.Reseated {
 		t.Then = append(t.Then, PutJSON(SeatsKey(a.ID), a.Seats))
 		t.Then = append(t.Then, logAir(a.ID, a.version, &a.Seats)...)
+		t.Then = append(t.Then, dropUnaired(a.ID, &a.Seats)...)
+		a.goLive(&t)
 		t.Then = append(t.Then, a.Restreams.steps(a.ID)...)
 		t.Then = append(t.Then, keepDetails(a.ID, &a.identities, &a.Seats.Identities, a.Details)...)
 		t.Then = append(t.Then, logParticipants(a.ID, a.Participants)...)
@@ -290,6 +293,7 @@ func Place(id room.ID, from int64, p room.Placement) Txn {
 // some or ended the room. It fails if the seats or the placement have changed since r.
 func Vacate(r Room, seats room.Seats) Txn {
 	steps := append(logAir(r.ID, r.Seats.Version, &seats), keepDetails(r.ID, &r.Seats.Identities, &seats.Identities, nil)...)
+	steps = append(steps, dropUnaired(r.ID, &seats)...)
 	return Txn{
 		If:   []Compare{Unchanged(SeatsKey(r.ID), r.SeatsRev), Unchanged(PlaceKey(r.ID), r.PlacementRev)},
 		Then: append(steps, PutJSON(SeatsKey(r.ID), seats), Put(ExitKey(r.ID), nil)),

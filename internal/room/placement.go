@@ -62,7 +62,7 @@ type Placement struct {
 
 // FirstHead returns the head of the room's feed before its first part.
 func (p *Placement) FirstHead() *feed.Head {
-	return &feed.Head{Profile: p.Profile, Policy: p.Booking.Policy}
+	return &feed.Head{Profile: p.Profile, Policy: p.Booking.Policy, Rehearsal: p.Booking.Rehearsal}
 }
 
 // HandingOver reports whether the standby is to become the primary once the speakers have connected to it.
@@ -80,6 +80,8 @@ type Booking struct {
 	Site string `json:"site,omitempty"`
 	// WholeTracks asks that each speaker's track hold all that they send on air, and not only what the mix leaves out.
 	WholeTracks bool `json:"whole_tracks,omitempty"`
+	// Rehearsal says that the room opened without a feed. Its [Staging] says whether it has one by now.
+	Rehearsal bool `json:"rehearsal,omitempty"`
 	// Simulcast says that the speakers are expected to send simulcast, so the mixer decodes mostly small layers.
 	Simulcast bool `json:"simulcast,omitempty"`
 	feed.Policy
