@@ -166,7 +166,7 @@ func oneViewerCannotFillTheQueue(r *hostileRoom) {
 		return
 	}
 
-	identified := r.caller(1, must(r.cell.operator.ViewerToken(r.Context(), r.ID, "user-7")).Token)
+	identified := r.caller(1, must(r.cell.operator.UserToken(r.Context(), r.ID, room.User{ID: "user-7"})).Token)
 	r.ask(identified, "", "Cy")
 	own := r.ask(identified, "", "Cy")
 	r.expect("an identified viewer's ask from the flood's address", own, "")
@@ -206,7 +206,7 @@ func anothersKeyYieldsNoToken(r *hostileRoom) {
 	}
 	var speakers [2]room.Speaker
 	for i := range speakers {
-		viewer := r.caller(1, must(r.cell.operator.ViewerToken(r.Context(), r.ID, fmt.Sprint("user-", i))).Token)
+		viewer := r.caller(1, must(r.cell.operator.UserToken(r.Context(), r.ID, room.User{ID: fmt.Sprint("user-", i)})).Token)
 		speakers[i] = r.ask(viewer, "1", "Ann").Speaker
 	}
 	if speakers[0] == speakers[1] || speakers[0] == first.Speaker {

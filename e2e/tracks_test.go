@@ -127,7 +127,7 @@ func TestOnlyTheHostAndTheOperatorGetTracksThroughAnyCell(t *testing.T) {
 	home, other := startService(t)
 	r, guest := home.openWholeShow()
 	stranger := home.openRoomOfThree(room.Synthetic)
-	viewer := must(home.operator.ViewerToken(t.Context(), r.ID, "ann")).Token
+	viewer := must(home.operator.UserToken(t.Context(), r.ID, room.User{ID: "ann"})).Token
 	const name = "2-pcmu-h264.mkv"
 	for _, c := range []*manualCell{home, other} {
 		list := fmt.Sprintf("%s/v1/rooms/%s/tracks", c.API[0], r.ID)

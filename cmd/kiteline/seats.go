@@ -27,6 +27,13 @@ type seatCmd struct {
 	Unmute    seatChangeCmd `cmd:"" help:"Lift the operator's mute and the host's. A speaker who chose to be off air stays so."`
 	Spotlight seatChangeCmd `cmd:"" help:"Fill the feed with one speaker, or with speaker 0 show the grid."`
 	Kick      seatChangeCmd `cmd:"" help:"Remove a guest for good, or decline a viewer who asked."`
+
+	Ban      userChangeCmd `cmd:"" help:"Remove a user from the room, and keep them out. The host cannot undo that."`
+	Unban    userChangeCmd `cmd:"" help:"Let a banned user ask and be invited again."`
+	Bans     bansCmd       `cmd:"" help:"List a room's banned users."`
+	Promote  seatChangeCmd `cmd:"" help:"Make a guest a moderator."`
+	Demote   seatChangeCmd `cmd:"" help:"Make a moderator a plain guest."`
+	HandOver seatChangeCmd `cmd:"" help:"Make a guest the host, and the host a plain guest."`
 }
 
 // seating is a room's seats, and which of their speakers are disconnected.
@@ -55,10 +62,16 @@ func printSeats(w io.Writer, seats seating) {
 			state += ", microphone off"
 		}
 		state += map[room.VideoSource]string{room.NoVideo: ", video off", room.Screen: ", sharing a screen"}[seat.Video]
+		state += describeUser(&seats.Seats, seat.Speaker, seat.User)
 		fmt.Fprintf(w, "%d\t%d\t%s\t%s\n", i, seat.Speaker, seat.Name, state)
 	}
 	for _, asker := range seats.Asking {
-		fmt.Fprintf(w, "none\t%d\t%s\tasking\n", asker.Speaker, asker.Name)
+		fmt.Fprintf(w, "none\t%d\t%s\tasking%s\n", asker.Speaker, asker.Name, describeUser(&seats.Seats, asker.Speaker, asker.User))
+	}
+	for _, m := range seats.Moderators {
+		if seats.Find(m.Speaker) < 0 {
+			fmt.Fprintf(w, "none\t%d\t%s\tinvited%s\n", m.Speaker, m.User.Name, describeUser(&seats.Seats, m.Speaker, m.User))
+		}
 	}
 }
 
@@ -71,11 +84,16 @@ func (c *seatListCmd) Run(ctx context.Context) error {
 	}, printSeats)
 }
 
-type seatInviteCmd struct{ inRoom }
+type seatInviteCmd struct {
+	inRoom
+	User      userFlags `embed:"" prefix:"user-"`
+	Moderator bool      `help:"Make the guest a moderator."`
+}
 
 func (c *seatInviteCmd) Run(ctx context.Context) error {
+	guest := api.InvitationRequest{User: room.User(c.User), Moderator: c.Moderator}
 	return operate(&c.operator,
-		func(cell *api.Client) (api.Invitation, error) { return cell.Invite(ctx, c.Room) },
+		func(cell *api.Client) (api.Invitation, error) { return cell.InviteAs(ctx, c.Room, guest) },
 		func(w io.Writer, i api.Invitation) { fmt.Fprintf(w, "SPEAKER\tTOKEN\n%d\t%s\n", i.Speaker, i.Token) })
 }
 
@@ -85,13 +103,13 @@ type seatChangeCmd struct {
 }
 
 func (c *seatChangeCmd) Run(ctx context.Context, command *kong.Context) error {
-	op := room.Op(command.Selected().Name)
+	op := room.Op(strings.ReplaceAll(command.Selected().Name, "-", "_"))
 	if c.Speaker == room.Nobody && op != room.Spotlight {
 		return errors.New("speakers are numbered from 1, which is the host")
 	}
 	return operate(&c.operator,
 		func(cell *api.Client) (room.Event, error) { return cell.Change(ctx, c.Room, op, c.Speaker) },
-		func(w io.Writer, e room.Event) { fmt.Fprintf(w, "Done, as change %d of room %s.\n", e.Version, c.Room) })
+		c.printChange)
 }
 
 type tokenCmd struct {
@@ -142,7 +160,7 @@ func (c *roomTokenCmd) Run(ctx context.Context) error {
 	return operate(&c.operator,
 		func(cell *api.Client) (api.Token, error) {
 			if c.Viewer != "" {
-				return cell.ViewerToken(ctx, c.Room, c.Viewer)
+				return cell.UserToken(ctx, c.Room, room.User{ID: c.Viewer})
 			}
 			return cell.Token(ctx, c.Room, c.Speaker)
 		},

@@ -104,6 +104,7 @@ type roomCmd struct {
 	Layout     roomLayoutCmd     `cmd:"" help:"Change how a room's feed looks: its tiles, names, background and logo."`
 	Message    roomMessageCmd    `cmd:"" help:"Put a timed message for viewers into a room's feed."`
 	End        roomEndCmd        `cmd:"" help:"End a room. Its recording stays."`
+	Metadata   roomMetadataCmd   `cmd:"" help:"Replace a room's metadata."`
 	Recordings roomRecordingsCmd `cmd:"" help:"List the oldest recordings, and their sizes."`
 	Delete     roomDeleteCmd     `cmd:"" help:"Delete an ended room's recording, for good."`
 }
@@ -164,12 +165,16 @@ type roomCreateCmd struct {
 	Simulcast bool     `help:"Hold less of a mixer, since the speakers send simulcast, as our client does."`
 	Portrait  bool     `help:"Make the picture upright, for phones."`
 	Ladder    []string `placeholder:"WxH@FPS:KBPS" help:"The video renditions, best first. The default is 1280x720@30:2000,640x360@30:360."`
+
+	Host     userFlags `embed:"" prefix:"host-"`
+	Metadata string    `placeholder:"TEXT" help:"The application's own text about the room."`
 }
 
 func (c *roomCreateCmd) Run(ctx context.Context) error {
 	ask := api.NewRoom{Profile: c.Profile, Engine: c.Engine, Speakers: c.Speakers, Site: c.Site, Relay: c.Relay, Mixer: c.Mixer}
 	ask.WholeTracks, ask.Simulcast, ask.Portrait = c.WholeTracks, c.Simulcast, c.Portrait
 	ask.Private, ask.RetentionS = c.Private, int64(math.Ceil(c.Retention.Seconds()))
+	ask.Host, ask.Metadata = room.User(c.Host), c.Metadata
 	for _, text := range c.Ladder {
 		var r feed.Rung
 		if _, err := fmt.Sscanf(text+"\n", "%dx%d@%d:%d\n", &r.Width, &r.Height, &r.FrameRate, &r.BitRate); err != nil {

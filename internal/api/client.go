@@ -141,12 +141,6 @@ func (c *Client) Token(ctx context.Context, id room.ID, who room.Speaker) (Token
 	return call[Token](ctx, c, http.MethodPost, roomPath(id)+"/tokens", TokenRequest{Speaker: who})
 }
 
-// ViewerToken returns an audience token for one viewer, under the application's own id
-// for them. It takes the host's token, or the operator's.
-func (c *Client) ViewerToken(ctx context.Context, id room.ID, viewer string) (Token, error) {
-	return call[Token](ctx, c, http.MethodPost, roomPath(id)+"/tokens", TokenRequest{Viewer: viewer})
-}
-
 // Nodes lists the cell's nodes. It takes the operator's token.
 func (c *Client) Nodes(ctx context.Context) ([]Node, error) {
 	list, err := call[NodeList](ctx, c, http.MethodGet, c.inCell("/v1/nodes"), nil)

@@ -193,12 +193,13 @@ type server struct {
 	salts      atomic.Pointer[ledger.Salts] // See roomIDSalts.
 	metrics    *metrics
 
-	catalog     *catalog.Catalog
-	deleter     *catalog.Deleter
-	tracks      *trackReaders
-	uploads     *uploads
-	register    func(context.Context, room.ID, *feed.Head) error // See [catalog.Registrar].
-	lastCatalog atomic.Pointer[ledger.Catalog]                   // that the batcher has seen
+	catalog      *catalog.Catalog
+	deleter      *catalog.Deleter
+	tracks       *trackReaders
+	uploads      *uploads
+	register     func(context.Context, room.ID, *feed.Head) error // See [catalog.Registrar].
+	upgradedRuns atomic.Uint64                                    // see checkUpgraded
+	lastCatalog  atomic.Pointer[ledger.Catalog]                   // that the batcher has seen
 
 	sendSeats    func(ctx context.Context, via string, to room.Post, r *ledger.Room) error
 	memberStates func(context.Context, ledger.Members) map[string]ledgermember.Health

@@ -182,7 +182,7 @@ func (s *server) proxy(ctx huma.Context, to ledger.Cell) *api.Error {
 }
 
 // maxUnsent is how far the client of a forwarded signaling stream may fall behind, in bytes. It must then resume.
-const maxUnsent = 64 << 10
+const maxUnsent = api.MaxSignal
 
 // relayStream passes on a signaling stream until either end closes it. It adds no pings of its own, so
 // the client hears the silence of the room's cell.

@@ -155,7 +155,7 @@ func (f *front) cast() (room.ID, map[string]string) {
 	claims := strings.Split(token.ForOperator(secret, time.Hour), ".")[1]
 	return id, map[string]string{
 		"unsigned":  base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + claims + ".",
-		"viewer":    must(f.operator.ViewerToken(f.Context(), id, "ann")).Token,
+		"viewer":    must(f.operator.UserToken(f.Context(), id, room.User{ID: "ann"})).Token,
 		"withdrawn": withdrawn.Token,
 		"forged":    token.ForOperator(mesh.Secret("another"), time.Hour),
 		"expired":   token.ForOperator(secret, -time.Minute),

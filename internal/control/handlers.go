@@ -139,6 +139,9 @@ func (s *server) submit(ctx context.Context, r *Request) (room.Event, *api.Error
 	id := r.Room
 	r.Caller = holder(ctx).caller()
 	r.Change.Operator, r.Change.Actor = r.Caller.Role == token.Operator, holder(ctx).User
+	if refusal := s.checkUpgraded(ctx, r); refusal != nil {
+		return room.Event{}, refusal
+	}
 	if refusal := s.queue.submit(ctx, r); refusal != nil {
 		return room.Event{}, cmp.Or(s.forgotten(ctx, id, refusal), s.recall(ctx, id, refusal))
 	}

@@ -318,7 +318,7 @@ func (s *server) removeNode(ctx context.Context, in *NamedNode) (*output[api.Rem
 		}
 	}
 	if refusal == nil {
-		steps := append(c.steps(next), ledger.Delete(ledger.NodeKey(n.Name)), ledger.DropObjection(n.Name))
+		steps := append(c.steps(next), ledger.Delete(ledger.NodeKey(n.Name)), ledger.Delete(ledger.BuildKey(n.Name)), ledger.DropObjection(n.Name))
 		refusal = s.commit(ctx, c, []ledger.Compare{ledger.Unchanged(ledger.NodeKey(n.Name), n.Rev)}, steps...)
 	}
 	return respond(api.Removal{Removed: true, WasMember: c.isMember(n), Cell: s.cells.Name()}, refusal)

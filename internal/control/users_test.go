@@ -170,7 +170,7 @@ func TestABanTakesAllThatAUserHasWithTheFenceOfAKick(t *testing.T) {
 	}
 	seated, unseated := p.invite(api.InvitationRequest{User: user}), p.invite(api.InvitationRequest{User: user})
 	must(p.do(seated, room.Join, seated))
-	viewer := p.operator.As(must(p.operator.ViewerToken(ctx, p.id, user.ID)).Token)
+	viewer := p.operator.As(must(p.operator.UserToken(ctx, p.id, room.User{ID: user.ID})).Token)
 	asked := must(viewer.Ask(ctx, p.id, "Benny"))
 	p.tokens[asked.Speaker] = asked.Token
 

@@ -35,6 +35,9 @@ var ops = []Op{
 	Backstage, OnStage, GoLive, MuteVideo, UnmuteVideo,
 }
 
+// Recent reports whether the build before this one does not know op.
+func (op Op) Recent() bool { return slices.Index(ops, op) > slices.Index(ops, SendMessage) }
+
 func flagIf(set bool, flag byte) byte {
 	if set {
 		return flag

@@ -1,0 +1,82 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/media/synthetic"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// refusalOf returns the code of the first answer that is not unavailable.
+func (c *cell) refusalOf(call func() error) api.Code {
+	c.t.Helper()
+	return await(c.t, "an answer", func() (api.Code, error) {
+		err := call()
+		if code := api.CodeOf(err); code != api.Unavailable {
+			return code, nil
+		}
+		return "", err
+	})
+}
+
+//e2e:cores 2
+func TestABanAndAHandOverHoldInTheTracksAndThroughARecovery(t *testing.T) {
+	t.Parallel()
+	c, ctx := startOpenManualCell(t), t.Context()
+	r := c.createRoom(api.NewRoom{Engine: room.Synthetic, Speakers: 3, WholeTracks: true, Host: room.User{ID: "ada"}})
+	users := map[room.Speaker]room.User{}
+	seat := func(id string) api.Invitation {
+		user := room.User{ID: id, Name: "Name of " + id, Metadata: `{"avatar": 7}`}
+		guest := must(c.operator.InviteAs(ctx, r.ID, api.InvitationRequest{User: user}))
+		must(c.operator.As(guest.Token).Change(ctx, r.ID, room.Join, room.Nobody))
+		c.talkAs(r.ID, guest)
+		c.awaitSaved(r.ID, guest.Speaker, time.Now())
+		users[guest.Speaker] = user
+		return guest
+	}
+	ben, troll := seat("ben"), seat("troll")
+	mo := must(c.operator.InviteAs(ctx, r.ID, api.InvitationRequest{User: room.User{ID: "mo"}, Moderator: true}))
+
+	must(c.operator.As(mo.Token).ChangeUser(ctx, r.ID, room.BanUser, "troll"))
+	banned := time.Now()
+	c.expectVerb(fmt.Sprint("seat hand-over ", r.ID, " ", ben.Speaker), "Done", false)
+	c.expectVerb(fmt.Sprint("seat list ", r.ID), `the host, user "ben"`, false)
+	c.expectVerb(fmt.Sprint("seat bans ", r.ID), `"troll"`, false)
+	c.expectVerb(fmt.Sprint("seat invite ", r.ID, " --user-id troll"), "banned", true)
+	c.awaitSaved(r.ID, ben.Speaker, time.Now().Add(time.Second))
+
+	checkTracks := func(when string) {
+		t.Helper()
+		tracks := await(t, "the tracks", func() ([]api.Track, error) { return c.operator.As(ben.Token).Tracks(ctx, r.ID) })
+		if len(tracks) < 2 || slices.ContainsFunc(tracks, func(f api.Track) bool { return f.User != users[f.Speaker] }) {
+			t.Errorf("%s, the tracks are %+v", when, tracks)
+		}
+		for who, token := range map[string]string{"the former host": r.HostToken, "a moderator": mo.Token} {
+			if code := c.refusalOf(func() error { _, err := c.operator.As(token).Tracks(ctx, r.ID); return err }); code != api.Forbidden {
+				t.Errorf("%s, %s lists the tracks and gets %q", when, who, code)
+			}
+		}
+		for kind, stamps := range c.savedStamps(r.ID, troll.Speaker) {
+			if len(stamps) == 0 || slices.ContainsFunc(stamps, func(s synthetic.Stamp) bool { return s.Captured >= banned.UnixNano() }) {
+				t.Errorf("%s, the banned user's %v is missing, or goes on after the ban", when, media.Kind(kind))
+			}
+		}
+	}
+	checkTracks("in the live room")
+
+	controls := c.ofRole(ledger.Control)
+	wipeNodes(controls...)
+	startNodes(controls...)
+	must(c.recover())
+	awaitReady(controls...)
+	for who, user := range users {
+		users[who] = room.User{ID: user.ID}
+	}
+	checkTracks("after a recovery")
+}
