@@ -42,6 +42,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 
 ## Order and ownership
 
+- [Users, roles and bans](users.md): roles are in the room and not in tokens, a ban is kicks, and metadata is stored once.
 - [Members never resume](members-never-resume.md): a restarted etcd member always rejoins as a learner, so an old disk can do no harm.
 - [Shares](shares.md): a relay or a mixer follows only its own rooms.
 - [Wrong control disks](wrong-control-disks.md): a log wins a cold start only if it holds what a majority of the disks have seen.

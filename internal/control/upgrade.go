@@ -14,11 +14,15 @@ import (
 // needsThisBuild reports whether r would store something that the build before does not know.
 func (r *Request) needsThisBuild() bool {
 	if o := r.Open; o != nil {
-		return o.Host != room.User{} || o.Metadata != "" || o.Private || o.RetentionS != 0
+		described := room.OpeningDigest(o.Host, o.Metadata) != 0
+		return described || o.Rehearsal || o.Private || o.RetentionS != 0
 	}
 	c := &r.Change
-	plainAsk := c.Op == room.Ask && c.User == room.User{ID: c.User.ID} // That build gave viewers ids too.
-	return c.Op.Recent() || c.Moderator || c.User != room.User{} && !plainAsk
+	user := c.User
+	if c.Op == room.Ask {
+		user.ID = "" // That build gave viewers ids too.
+	}
+	return c.Op.Recent() || c.Moderator || c.Backstage || user != room.User{}
 }
 
 // checkUpgraded refuses r if it needs a build that some node does not run.

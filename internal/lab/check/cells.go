@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 
 	"kiteline.dev/kiteline/internal/lab/report"
@@ -115,6 +116,12 @@ func keepWorst(all, r *report.Report) {
 	for i, figure := range figuresOf(r) {
 		*worst[i] = max(*worst[i], *figure)
 	}
+	byOp := map[string]report.Spread{}
+	maps.Copy(byOp, all.ChangeByOp)
+	for op, s := range r.ChangeByOp {
+		byOp[op] = report.Spread{P50: max(byOp[op].P50, s.P50), P99: max(byOp[op].P99, s.P99)}
+	}
+	all.ChangeByOp = byOp
 	all.KeyframeRequestsMax = max(all.KeyframeRequestsMax, r.KeyframeRequestsMax)
 	all.SignalingRequestsMax = max(all.SignalingRequestsMax, r.SignalingRequestsMax)
 	all.LabSent = min(all.LabSent, r.LabSent)

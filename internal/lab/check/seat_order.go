@@ -9,6 +9,7 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/lab/report"
 	"kiteline.dev/kiteline/internal/lab/scenario"
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -219,6 +220,14 @@ func (j *judgment) seatOrder() {
 func (j *judgment) changeTimes() {
 	var times record.Histogram
 	var slow []straggler
+	byOp := map[room.Op]*record.Histogram{}
+	count := func(op room.Op, took time.Duration) {
+		if byOp[op] == nil {
+			byOp[op] = new(record.Histogram)
+		}
+		byOp[op].Add(took)
+		times.Add(took)
+	}
 	for _, r := range j.Rooms {
 		for _, c := range r.Changes {
 			if c.Outcome != record.Done && c.Outcome != record.Unknown || !j.judged.Has(c.Asked) {
@@ -234,14 +243,17 @@ func (j *judgment) changeTimes() {
 			case took > changeWithin:
 				what := fmt.Sprintf("%s took %s through %v", describe(c), brief(took), c.Via)
 				slow = append(slow, straggler{r.Name, c.Asked, what})
-				times.Add(took)
+				count(c.Op, took)
 			case !outage:
-				times.Add(took)
+				count(c.Op, took)
 			}
 		}
 	}
 	j.judgeP99(orderQuick, int(times.Total()), slow)
-	j.report.SeatChange = spread(times)
+	j.report.SeatChange, j.report.ChangeByOp = spread(times), map[string]report.Spread{}
+	for op, times := range byOp {
+		j.report.ChangeByOp[string(op)] = spread(*times)
+	}
 }
 
 func (j *judgment) reachTimes() {

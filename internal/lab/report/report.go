@@ -35,17 +35,18 @@ type Report struct {
 	Speakers     float64 `json:"speakers"`
 	Viewers      float64 `json:"viewers"`
 
-	SpeakerDelay    Delays  `json:"speaker_delay_ms"`
-	SpeakerGapMax   float64 `json:"speaker_gap_ms_max"`
-	BehindLiveMax   float64 `json:"behind_live_ms_max"`
-	AnnounceGapMax  float64 `json:"announce_gap_ms_max"`
-	HoldMax         float64 `json:"hold_ms_max"`
-	PlayerStallMax  float64 `json:"player_stall_ms_max"`
-	FirstPicture    Spread  `json:"first_picture_ms"`
-	Opening         Spread  `json:"opening_ms"`
-	SeatChange      Spread  `json:"seat_change_ms"`
-	JoinReach       Spread  `json:"join_reach_ms"`
-	FeedDateSkewMax float64 `json:"feed_date_skew_ms_max"`
+	SpeakerDelay    Delays            `json:"speaker_delay_ms"`
+	SpeakerGapMax   float64           `json:"speaker_gap_ms_max"`
+	BehindLiveMax   float64           `json:"behind_live_ms_max"`
+	AnnounceGapMax  float64           `json:"announce_gap_ms_max"`
+	HoldMax         float64           `json:"hold_ms_max"`
+	PlayerStallMax  float64           `json:"player_stall_ms_max"`
+	FirstPicture    Spread            `json:"first_picture_ms"`
+	Opening         Spread            `json:"opening_ms"`
+	SeatChange      Spread            `json:"seat_change_ms"`
+	ChangeByOp      map[string]Spread `json:"change_by_op_ms,omitempty"`
+	JoinReach       Spread            `json:"join_reach_ms"`
+	FeedDateSkewMax float64           `json:"feed_date_skew_ms_max"`
 
 	RepairOverhead     float64 `json:"repair_overhead"`
 	RepairOverheadGood float64 `json:"repair_overhead_good_links"`

@@ -1,0 +1,67 @@
+# Users, roles and bans
+
+## The rules in force
+
+- A token names a speaker and their user. Who is the host or a moderator is in the room's record, and is checked where the change is ordered.
+- A ban is one `kick` for each of the user's speakers and then a `ban`, in one transaction.
+- The record has an 8-byte key for each user, and the id and name of those who are seated, asking or in charge. All other text is in
+  *details*: keys that are written once, that only control's mirrors follow, and that are deleted 64 events after their last mention.
+
+## The problem
+
+A trial application could not be launched. Its user ids appeared in no ask, seat or webhook. One user joined under the host's name, and
+asked again at once after a kick.
+
+## Where metadata lives
+
+The record is rewritten at each change, synced by three members, and sent to three control nodes, two relays and a mixer.
+Only the last option was built; the others were ruled out by arithmetic.
+
+| option | cost |
+|---|---|
+| all in the record | 1.2 KB for each user at each change: 1.2 MB at 1,000 invitations, which is about all that one transaction may hold |
+| one second record for all users | the same size, rewritten at each ask |
+| only in tokens | a webhook or a late signal has no token to read, nor has the host's join on a guest's behalf |
+| a key for each user, read on demand and cached | the signal of a kick could wait for a ledger that has just lost its leader |
+| **a key for each user, in the mirrored state** | a signal reads only memory. A round of changes makes one more read, if any of them is about a user |
+
+Details are written and deleted in the seats' own transaction, so a mirror never has one without the other. The batcher reads them from the
+ledger and not from its mirror, since the answer to a kick must not wait for a watch.
+
+At every limit at once (1,000 invited users and 1,000 bans) the keys make the record about 80 KB; `TestTheLimitsOnUsersBoundTheRecord` holds it under 90.
+Bans stay in the record because an ask must be refused at its place in the order.
+
+## Roles
+
+**A moderator's token of its own kind** was the first plan. Its power must end at a demotion, so the room had to list moderators anyway, and the
+token's kind then said nothing. A moderator is now an invited guest on that list. They have signaling, keys and a seat as any guest does.
+
+**The new host keeps their seat.** Moving them to seat 0 would change every listener's slots, and end two on-air intervals. So seat 0 can be a guest's,
+and the rule "seat 0 is the host's" became "one seat is kept for the host".
+
+**A wrong guess: the guard can go on refusing a guest on a host's route.** That refusal was not recorded. A copy of the guest's `DELETE`, held by a paused
+node until after a hand-over, would then have ended the room. Such requests now reach the batcher, which records the refusal
+(`TestARefusalOutlastsItsCallersRole`). Routes that change nothing read the room from the ledger instead.
+
+A caller's answers stay on the side where they began, so no question reads more keys than before. Moderators and later hosts have lifetime quotas of their own,
+so guests cannot use those up.
+
+## Bans
+
+One `ban` event with a list of speakers would have needed new code in every client, and in each checker of absence. As kicks, it needs none:
+exits, the commit's fence and the wait for the relays are those of a kick. A user has at most 16 speakers, so that a ban's events fit in the history of 64.
+
+## Tracks
+
+Tracks outlive the record. Each user who takes a seat is added once to the air log, which moves to the catalog with the recording, and so is a new host.
+A recovery has only what mixers saved with their parts. They now add the user's id to each exit, and the host. Names and metadata are not recovered: they are the application's own.
+
+## Upgrades
+
+The build before indexes a table of 18 kinds of event, and drops unknown fields when it rewrites a record. So new features wait until every node is upgraded.
+A field in each node's record cannot say so, since an old control node drops that too when it marks the node down. Each node writes `builds/NAME` instead.
+
+## Checks
+
+`go test ./internal/sim -run Seeds/moderation` is a third family of seeds, so the other two keep their stories. The lab's model of seats has roles and bans of its own, and
+`scenarios/extra/moderation.yaml` passed at its first run: 2,252 changes through five faults, with 12,873 checks of the order and 3,868 of absence.
