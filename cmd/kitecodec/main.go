@@ -1,5 +1,6 @@
 // Kitecodec decodes, composes and encodes the video of one real room. A mixer
 // starts it, and speaks to it over its standard input and output.
+// An edge starts one to transcode the sound of each RTMP encoder.
 //
 // It is apart from kiteline because it loads FFmpeg's libraries, which would cost that
 // binary its static linking, and every room its life when they crash.
@@ -35,8 +36,12 @@ func run(abandoned *time.Timer) error {
 	}
 	if !slices.Contains(os.Args, job.NoSandbox) {
 		if err := sandbox.Enter(maxMemory); err != nil {
-			return fmt.Errorf("%w; if you trust every speaker, start the mixer with --no-codec-sandbox", err)
+			return fmt.Errorf("%w; if you trust every speaker, start the node with --no-codec-sandbox", err)
 		}
+	}
+	if slices.Contains(os.Args, job.AACToOpus) {
+		abandoned.Stop() // An encoder may send no sound. The edge ends us, and so does its death.
+		return lib.Transcode(os.Stdin, os.Stdout)
 	}
 	return lib.Serve(os.Stdin, os.Stdout, func() { abandoned.Stop() }, func() { abandoned.Reset(job.IdleLife) })
 }

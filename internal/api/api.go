@@ -168,6 +168,7 @@ type Offer struct {
 	AgeMS  int64  `json:"age_ms,omitempty" minimum:"0" maximum:"1000000000000" doc:"For how long the client has had the seat. The offer is refused as seated while a younger client has a live connection to this relay."`
 
 	EncodingMS *int64 `json:"encoding_ms,omitempty" minimum:"0" maximum:"10000" doc:"The longest that a frame of video takes from its capture until it is sent; 1000 by default. Video goes on air that long after an unmute. State 0 if you send nothing while muted."`
+	Muxed      bool   `json:"muxed,omitempty" doc:"The audio waits for the video, as it does in RTMP, so encoding_ms holds for both."`
 }
 
 // Answer is a relay's answer to an Offer.

@@ -173,10 +173,14 @@ func (c *Client) Capacity(ctx context.Context) (Capacity, error) {
 // their connection there. After a failure, wait a while and make a fresh offer.
 // It states no encoding time, so the speaker must send each frame as it is captured, or none while muted.
 func (c *Client) Offer(ctx context.Context, id room.ID, relay, sdp string) (Answer, error) {
+	return c.SendOffer(ctx, id, Offer{Relay: relay, SDP: sdp, EncodingMS: new(int64(0))})
+}
+
+// SendOffer is like Offer, with all of an offer's fields.
+func (c *Client) SendOffer(ctx context.Context, id room.ID, offer Offer) (Answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, offerLimit)
 	defer cancel()
-	path := roomPath(id) + "/offers?" + url.Values{RelayParam: {relay}}.Encode()
-	offer := Offer{Relay: relay, SDP: sdp, EncodingMS: new(int64(0))}
+	path := roomPath(id) + "/offers?" + url.Values{RelayParam: {offer.Relay}}.Encode()
 	return hedge(ctx, c, request{method: http.MethodPost, path: path, body: offer}, race[Answer]{hedgeAfter: offerPatience, once: true})
 }
 

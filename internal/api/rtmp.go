@@ -64,3 +64,30 @@ func (c *Client) Restreams(ctx context.Context, id room.ID) ([]Restream, error) 
 func (c *Client) RemoveRestream(ctx context.Context, id room.ID, restream uint64) (room.Event, error) {
 	return call[room.Event](ctx, c, http.MethodDelete, fmt.Sprint(roomPath(id), "/restreams/", restream), nil)
 }
+
+// StreamKeyRequest asks for the key with which an RTMP encoder takes a seat.
+type StreamKeyRequest struct {
+	Speaker    room.Speaker `json:"speaker,omitempty" doc:"The host, which is the default, or a guest who is invited."`
+	Name       string       `json:"name,omitempty" maxLength:"40" doc:"What to call the speaker, if their user has no name."`
+	TTLS       int64        `json:"ttl_s,omitempty" minimum:"1" maximum:"604800" doc:"For how many seconds the key can begin a stream. The default is a day."`
+	EncodingMS *int64       `json:"encoding_ms,omitempty" minimum:"0" maximum:"10000" doc:"The longest that the encoder's media takes from its capture to the edge; 3000 by default. It goes on air that long after an unmute."`
+}
+
+// StreamKey is what an encoder's settings need.
+type StreamKey struct {
+	URL     string       `json:"url" doc:"The server."`
+	URLs    []string     `json:"urls" doc:"Every edge's, with url first. Any of them takes the key."`
+	Key     string       `json:"key" doc:"It can take that one speaker's seat, and do nothing else."`
+	Speaker room.Speaker `json:"speaker"`
+	Expires time.Time    `json:"expires"`
+}
+
+// StreamKey returns the settings with which an RTMP encoder takes a seat. It takes the host's token, or the operator's.
+func (c *Client) StreamKey(ctx context.Context, id room.ID, ask StreamKeyRequest) (StreamKey, error) {
+	return call[StreamKey](ctx, c, http.MethodPost, roomPath(id)+"/stream-keys", ask)
+}
+
+// ChangeSeat is like Change, with all of a change's fields.
+func (c *Client) ChangeSeat(ctx context.Context, id room.ID, change SeatChange) (room.Event, error) {
+	return call[room.Event](ctx, c, http.MethodPost, roomPath(id)+"/changes", change)
+}

@@ -92,7 +92,7 @@ func (s *server) connect(ctx context.Context, id room.ID, k Keyed, o api.Offer) 
 	offer := trunk.Offer{Room: id, Speaker: who, Key: k.key(), Client: o.Client, Revision: max(r.SeatsRev, r.PlacementRev), SDP: o.SDP}
 	seat := r.Seats.Find(who)
 	offer.Age, offer.Since, offer.Takeovers = time.Duration(o.AgeMS)*time.Millisecond, r.Seats.Seat[seat].Since, r.Seats.Takeovers[seat].Count
-	if offer.Encoding = defaultEncoding; o.EncodingMS != nil {
+	if offer.Encoding, offer.Muxed = defaultEncoding, o.Muxed; o.EncodingMS != nil {
 		offer.Encoding = time.Duration(*o.EncodingMS) * time.Millisecond
 	}
 	sdp, err := offer.Send(ctx, s.peers, relay.Addr)

@@ -171,6 +171,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	routes := withStorage(n.HasStorage, s.routes())
 	n.Mesh.Mux.Handle(federation.Prefix+"/", s.cells.Handler(fromOtherCells(routes)))
 	n.Mesh.Mux.Handle("GET "+audience.Path, audience.Handler(func(string) audience.Counts { return s.signals.census.Totals() }))
+	n.Mesh.Mux.Handle("/v1/rooms/", routes) // An edge is a client for each of its RTMP encoders.
 	n.ServePublic(ctx, routes)
 	s.awaitDispensable(ctx)
 	return nil

@@ -58,6 +58,7 @@ var credentialTable = map[string]struct{ body, allowed string }{
 	"POST /v1/rooms/{room}/viewer-tokens": {"", "operator host"},
 
 	"POST /v1/rooms/{room}/restreams":        {`{"url":"rtmp://example.com/app/key"}`, "operator host"},
+	"POST /v1/rooms/{room}/stream-keys":      {"", "operator host"},
 	"GET /v1/rooms/{room}/restreams":         {"", "operator host"},
 	"DELETE /v1/rooms/{room}/restreams/{id}": {"", "operator host"},
 
@@ -107,7 +108,8 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 			passed = passed || strings.HasSuffix(route, "/recording") && res.StatusCode == api.Live.Status()
 			// Nobody has sent anything, so there is no track to download.
 			passed = passed || strings.HasSuffix(route, "/tracks/{name}") && res.StatusCode == api.NotFound.Status()
-			// The room is synthetic, so no restream can be added, and there is none to remove.
+			// The room is synthetic, so it takes no encoder, no restream can be added, and there is none to remove.
+			passed = passed || strings.HasSuffix(route, "/stream-keys") && res.StatusCode == api.BadRequest.Status()
 			passed = passed || route == "POST /v1/rooms/{room}/restreams" && res.StatusCode == api.BadRequest.Status()
 			passed = passed || strings.HasSuffix(route, "/restreams/{id}") && res.StatusCode == api.NotFound.Status()
 			// A ledger in memory, like an operator's own etcd, has no members to list or change.

@@ -42,7 +42,7 @@ func (s *server) trackPresence(ctx context.Context) {
 		case r := <-reports:
 			tracker.Hear(r.asked, r.relay, r.Report)
 		case <-ask.C:
-			for _, n := range slices.Concat(s.mirror.Nodes(ledger.Relay), s.mirror.Nodes(ledger.Mixer)) {
+			for _, n := range slices.Concat(s.mirror.Nodes(ledger.Relay), s.mirror.Nodes(ledger.Mixer), s.troubledEdges()) {
 				if n.State != ledger.Down { // One that is down may not know the seats.
 					go s.askRelay(ctx, s.monotonic.Now(), n, reports)
 				}
@@ -63,7 +63,7 @@ func (s *server) trackPresence(ctx context.Context) {
 	}
 }
 
-// askRelay sends a relay's or a mixer's report to reports, if the node answers in time.
+// askRelay sends a relay's, a mixer's or an edge's report to reports, if the node answers in time.
 func (s *server) askRelay(ctx context.Context, now clock.Time, relay ledger.Node, reports chan<- relayReport) {
 	ctx, cancel := context.WithTimeout(ctx, presence.MaxReportAge)
 	defer cancel()

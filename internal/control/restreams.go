@@ -20,6 +20,7 @@ func (s *server) registerRTMP(a huma.API) {
 	huma.Register(a, created(ordered(s.route("POST /v1/rooms/{room}/restreams", token.Host, "Add a restream"))), s.addRestream)
 	huma.Register(a, s.route("GET /v1/rooms/{room}/restreams", token.Host, "List the restreams"), s.listRestreams)
 	huma.Register(a, ordered(s.route("DELETE /v1/rooms/{room}/restreams/{id}", token.Host, "Remove a restream")), s.removeRestream)
+	huma.Register(a, created(s.route("POST /v1/rooms/{room}/stream-keys", token.Host, "Make a stream key")), s.makeStreamKey)
 }
 
 func (s *server) addRestream(ctx context.Context, in *keyedBody[api.NewRestream]) (*output[api.Restream], error) {

@@ -77,10 +77,14 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		continue
 	}
 	n.Unready = func() error { return bucket.Lacking(n, saved, 1) }
-	if err := n.Announce(ctx, feeds.reporter()); err != nil {
+	encoders, err := listenForEncoders(ctx, n, config.In)
+	if err != nil {
 		return err
 	}
-	defer feeds.serveRTMP(ctx, n, config.RTMPConfig)()
+	if err := n.Announce(ctx, encoders.reporter(feeds.reporter())); err != nil {
+		return err
+	}
+	defer feeds.serveRTMP(ctx, n, config.Out, encoders)()
 	n.ServePublic(ctx, feeds.routes())
 	return nil
 }

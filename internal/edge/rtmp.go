@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ingest"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/restream"
@@ -16,18 +17,23 @@ import (
 
 // RTMPConfig holds an edge's flags for RTMP.
 type RTMPConfig struct {
+	In  ingest.Config   `embed:""`
 	Out restream.Config `embed:""`
 }
 
-// serveRTMP sends an announced edge's restreams until ctx ends or the node is drained. wait returns when they have been handed over.
-func (s *hls) serveRTMP(ctx context.Context, n *node.Node, config RTMPConfig) (wait func()) {
+// serveRTMP serves an announced edge's restreams and encoders until ctx ends or the node is drained.
+// wait returns when the restreams have been handed over, and the encoders told.
+func (s *hls) serveRTMP(ctx context.Context, n *node.Node, config restream.Config, encoders *encoderPort) (wait func()) {
 	ctx, stop := context.WithCancel(ctx)
 	restreams := &restream.Service{
-		Config: config.Out, Edge: n.Name, Run: n.Run, Secret: n.Secret, Ledger: n.Ledger, Nodes: n.Mirror,
+		Config: config, Edge: n.Name, Run: n.Run, Secret: n.Secret, Ledger: n.Ledger, Nodes: n.Mirror,
 		Feeds: committed{s}, Now: n.Clock.Now, Hosts: s.serviceHosts, Metrics: n.Metrics,
 	}
 	var running sync.WaitGroup
 	running.Go(func() { restreams.Serve(ctx) })
+	if encoders.listener != nil {
+		running.Go(func() { encoders.Serve(ctx, encoders.listener) })
+	}
 	running.Go(func() {
 		defer stop()
 		select {
@@ -73,6 +79,9 @@ func (c committed) Await(ctx context.Context, id room.ID, part feed.Part) (*feed
 }
 
 func headIn(v *view, err error) (*feed.Head, error) {
+	if errors.Is(err, errNoRoom) { // It has ended in its rehearsal, or its recording was deleted.
+		return &feed.Head{Ended: true}, nil
+	}
 	if err != nil {
 		return nil, err
 	}

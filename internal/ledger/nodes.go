@@ -44,6 +44,8 @@ type Node struct {
 	Addr string `json:"addr"`
 	// URL is where a control node serves the API, or an edge the feeds.
 	URL string `json:"url,omitempty"`
+	// RTMP is where an edge takes encoders, if it does.
+	RTMP string `json:"rtmp,omitempty"`
 	// Webhook says that a control node has one, which whoever deletes a recording must know.
 	Webhook bool `json:"webhook,omitempty"`
 	// Peers is a control node's --peer.

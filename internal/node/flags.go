@@ -22,7 +22,7 @@ type Flags struct {
 	Dir        string   `type:"path" help:"The node's own folder. By default, data/NAME."`
 	Listen     string   `default:"127.0.0.1" placeholder:"HOST" help:"The address to listen on (${default})."`
 	Advertise  string   `placeholder:"HOST" help:"The address at which others reach this node. By default, the one it listens on."`
-	Port       int      `default:"7000" help:"The first of the node's ports, P (${default}). TCP: P for other nodes, P+1 for the public, P+2 and P+3 for etcd. UDP: P for heartbeats to a control node; P and up, one for each of a relay's cores."`
+	Port       int      `default:"7000" help:"The first of the node's ports, P (${default}). TCP: P for other nodes, P+1 for the public, P+2 and P+3 for etcd, or P+2 for an edge's RTMP. UDP: P for heartbeats to a control node; P and up, one for each of a relay's cores."`
 	Join       []string `required:"" placeholder:"HOST:PORT" help:"The control nodes that hold the ledger. They are the members of a new cell; later, one current member is enough to find the rest. A control node that is not a member serves the API only."`
 	SecretFile string   `required:"" type:"path" help:"The file with the cell's secret, from 'kiteline secret'."`
 	// TLSCert keeps tokens secret, and gives the HTTP/2 that Apple's players need. It is off because it needs a certificate. Turn it on

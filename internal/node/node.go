@@ -51,9 +51,10 @@ type Node struct {
 	ChildCPU func() time.Duration
 	// Unready may be set before Announce. It returns why the role cannot do its job now, or nil.
 	Unready func() error
-	// Webhook and Peers may be set before Announce, for the node's record.
+	// Webhook, Peers and RTMP may be set before Announce, for the node's record.
 	Webhook bool
 	Peers   []string
+	RTMP    string
 
 	folder     *folder
 	restart    context.CancelCauseFunc // stops the role
@@ -283,7 +284,7 @@ func (n *Node) catchUp(ctx, runtime context.Context) error {
 // returns until ctx ends. report is called from another goroutine.
 func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) error {
 	record := ledger.Node{Name: n.Name, Role: n.Role, Zone: n.Zone, Site: n.Site, Addr: n.Addr(), Resources: n.resources()}
-	record.Webhook, record.Peers = n.Webhook, n.Peers
+	record.Webhook, record.Peers, record.RTMP = n.Webhook, n.Peers, n.RTMP
 	if n.public != nil {
 		record.URL = n.url()
 	}

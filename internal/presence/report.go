@@ -46,6 +46,8 @@ type Report struct {
 	Codecs map[room.ID][]room.CodecChoice `json:"codecs,omitempty"`
 	// Problems says whose media the node does not carry. A mixer reports nothing else.
 	Problems problem.Report `json:"problems,omitempty"`
+	// OfEncoders says that those are an edge's, whose RTMP encoders may be in any room.
+	OfEncoders bool `json:"of_encoders,omitempty"`
 	// Receiving says that some speaker, in any room, has reached the relay within Silence.
 	Receiving bool `json:"receiving,omitempty"`
 	// Expecting says that some speaker was connected, or sent an SDP offer, so recently

@@ -142,14 +142,14 @@ func (t *Tracker) Step(now clock.Time, c Conditions, lookUp func(room.ID) (ledge
 	return out
 }
 
-// problems gathers the reports' problems. A node's word on a room counts only while it has a post there.
+// problems gathers the reports' problems. A relay's or a mixer's word on a room counts only while it has a post there.
 func (t *Tracker) problems(lookUp func(room.ID) (ledger.Room, bool)) map[room.ID][]problem.Problem {
 	rooms := map[room.ID][]problem.Problem{}
 	for name, w := range t.relays {
 		for _, group := range w.Problems {
 			for _, id := range group.Rooms {
 				r, _ := lookUp(id)
-				if p := &r.Placement; name == p.Relay.Node || name == p.Standby.Node || name == p.Mixer.Node {
+				if p := &r.Placement; w.OfEncoders || name == p.Relay.Node || name == p.Standby.Node || name == p.Mixer.Node {
 					rooms[id] = append(rooms[id], group.Problem)
 				}
 			}

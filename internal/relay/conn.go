@@ -98,6 +98,7 @@ type conn struct {
 	capture   capture.Connection
 	lastAudio capture.Stamp
 	encoding  time.Duration // see trunk.Offer
+	muxed     bool          // likewise
 	held      hold
 	offAir    offAir
 	agedAt    clock.Time // when a packet last came that may have been over agedAfter old

@@ -133,6 +133,9 @@ func (c *conn) earliest(p *trunk.Packet, ssrc uint32) (unstalled, earliest clock
 		stalled = p.Capture.Add(-consentLife) // No connection outlasts a longer stall.
 	}
 	unstalled, earliest = left, min(left, max(stalled, c.greeted, c.checkedAt, c.echoedAt))
+	if !p.Video && c.muxed {
+		return unstalled.Add(-c.encoding), earliest.Add(-c.encoding)
+	}
 	if !p.Video {
 		return unstalled, earliest
 	}

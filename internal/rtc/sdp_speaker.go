@@ -35,10 +35,13 @@ var StockFormats = Formats{
 // SpeakerOffer returns the offer of SpeakerFormats.
 func SpeakerOffer(ours Credentials, id *Identity) string { return SpeakerFormats.Offer(ours, id) }
 
-// Offer returns a synthetic speaker's offer: a section to send each kind, then a pair for every slot.
+// Offer returns our own speaker's offer: a section to send each kind, then a pair for every slot, unless it has no formats for those.
 func (f Formats) Offer(ours Credentials, id *Identity) string {
 	const h264 = "level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=42e01f"
 	mids := make([]string, Kinds*room.MaxSeats)
+	if f.SlotVideo == (VideoFormats{}) {
+		mids = mids[:Kinds]
+	}
 	for i := range mids {
 		mids[i] = strconv.Itoa(i)
 	}

@@ -89,7 +89,7 @@ func (c *Conn) Warn(problem string) error {
 	return c.status("warning", "NetStream.Publish.Warning", problem)
 }
 
-// Refuse tells a publisher why its stream is not taken, or no longer is, and closes the connection. Nobody may be reading it.
+// Refuse tells a publisher why its stream is not taken, or no longer is, and closes the connection.
 func (c *Conn) Refuse(why string) {
 	defer c.Close()
 	if c.status("error", "NetStream.Publish.Rejected", why) != nil {

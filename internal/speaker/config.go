@@ -1,6 +1,7 @@
 // Package speaker is a synthetic speaker: a client that sends and receives
 // synthetic media over the same encrypted WebRTC as a browser, and moves between
 // a room's two relays on its own. docs/speakers.md describes that wire.
+// An edge uses one to send an RTMP encoder's real media (encoder.go).
 //
 // Thousands of speakers share a loop. Each connection has an address and port
 // of its own, but no track has a goroutine or a timer.
@@ -9,6 +10,7 @@ package speaker
 import (
 	"context"
 	"net"
+	"net/http"
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
@@ -34,8 +36,10 @@ type Config struct {
 	// Stock makes the speaker repair loss only as Chromium does, and change relay as our JavaScript client does.
 	Stock bool
 
-	Link     Link     // nil adds nothing to the real network
-	Observer Observer // may be nil
+	Encoder  *Encoder     // nil sends synthetic media
+	HTTP     *http.Client // nil reaches Control over the Link
+	Link     Link         // nil adds nothing to the real network
+	Observer Observer     // may be nil
 }
 
 // A Link is an emulated network, and the clock of the device behind it.

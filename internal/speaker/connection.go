@@ -165,7 +165,10 @@ func (c *connection) offer() {
 	}
 	go func() {
 		ours := rtc.NewCredentials()
-		answer, err := s.control.Offer(s.ctx, s.Room, c.post.Node, s.client.formats.Offer(ours, s.loop.identity))
+		answer, err := s.control.SendOffer(s.ctx, s.Room, s.offerTo(c.post.Node, s.client.formats.Offer(ours, s.loop.identity)))
+		if s.Encoder != nil && api.CodeOf(err) == api.Seated {
+			s.end(err)
+		}
 		var relay rtc.Answer
 		if err == nil && answer.Relay != c.post {
 			err = &api.Error{Code: api.Moved, Reason: "the relay answered for another post than signaling names"}

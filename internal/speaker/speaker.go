@@ -1,6 +1,7 @@
 package speaker
 
 import (
+	"cmp"
 	"context"
 	"hash/crc32"
 	"math/rand/v2"
@@ -68,8 +69,10 @@ func newSpeaker(ctx context.Context, end context.CancelCauseFunc, l *loop, cfg C
 	s.warmer, _ = cfg.Observer.(Warmer)
 	if s.client = &app; cfg.Stock {
 		s.client = &stock
+	} else if cfg.Encoder != nil {
+		s.client = &encoderClient
 	}
-	s.control = api.NewClient(cfg.Control, cfg.Token, newSignaling(s)).Via(s.random.IntN(len(cfg.Control)))
+	s.control = api.NewClient(cfg.Control, cfg.Token, cmp.Or(cfg.HTTP, newSignaling(s))).Via(s.random.IntN(len(cfg.Control)))
 	s.studio = newStudio(cfg, s.random.Uint64())
 	return s
 }

@@ -89,6 +89,9 @@ func (st *studio) turn() {
 
 // capture sends every frame that is due, and returns when the next is.
 func (s *speaker) capture(now clock.Time) clock.Time {
+	if s.Encoder != nil {
+		return s.forward(now)
+	}
 	return min(s.captureVideo(now), s.captureAudio(now))
 }
 

@@ -131,7 +131,7 @@ func (c *connection) sendMedia(kind rtc.Kind, h rtc.Header, payload []byte) rtc.
 		c.sendStock(kind, h, payload)
 	} else {
 		if st.history == nil {
-			st.history = make([][]byte, paces[c.speaker.Profile].history)
+			st.history = make([][]byte, c.speaker.history())
 		}
 		kept := &st.history[int(h.Seq)%len(st.history)]
 		*kept = c.cipher.SealRTP((*kept)[:0], h, payload, 0)
@@ -149,7 +149,7 @@ func (c *connection) retransmit(now clock.Time, nack rtc.Message) {
 	}
 	st := &c.uplink.streams[kind]
 	seq := st.next.Widen(nack.Seq)
-	switch held := min(int(st.packets), paces[c.speaker.Profile].history); {
+	switch held := min(int(st.packets), c.speaker.history()); {
 	case seq >= st.next || seq < st.next-rtc.Seq(held):
 	case c.stock != nil:
 		c.retransmitStock(now, rtc.Kind(kind), seq)
@@ -187,7 +187,10 @@ func (c *connection) senderReports(now clock.Time) []byte {
 	l := c.speaker.loop
 	l.plain = l.plain[:0]
 	for kind, st := range &c.uplink.streams {
-		reading := c.speaker.studio.reading(rtc.Kind(kind), now)
+		reading, known := c.speaker.reading(rtc.Kind(kind), now)
+		if !known {
+			continue
+		}
 		reading.Packets, reading.Bytes = st.packets, st.bytes
 		l.plain = rtc.AppendSenderReport(l.plain, rtc.AudioSSRC+uint32(kind), reading)
 	}

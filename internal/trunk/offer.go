@@ -37,6 +37,8 @@ type Offer struct {
 	Age    time.Duration `json:"age,omitempty"`
 	// Encoding is the longest that the speaker may take to encode a frame of video.
 	Encoding time.Duration `json:"encoding,omitempty"`
+	// Muxed says that their audio waits for that video.
+	Muxed bool `json:"muxed,omitempty"`
 	// Takeovers is the Count of the seat's [room.Takeover]. The relay must know of that too, lest it close this connection later.
 	Takeovers uint64 `json:"takeovers,omitempty"`
 	// Revision is one at which the ledger showed the seat and the placement. The

@@ -32,6 +32,7 @@ const (
 type codec struct {
 	cmd     *exec.Cmd
 	stop    func()
+	stdin   io.Writer
 	jobs    *gob.Encoder
 	replies io.Reader
 	stderr  *stderrHead
@@ -62,7 +63,7 @@ func startCodec(program string, args ...string) (*codec, error) {
 		return nil, fmt.Errorf("start the codec: %w", err)
 	}
 	_ = syscall.Setpriority(syscall.PRIO_PROCESS, c.cmd.Process.Pid, niceness) // it works without
-	c.jobs, c.replies = gob.NewEncoder(stdin), bufio.NewReader(stdout)
+	c.stdin, c.jobs, c.replies = stdin, gob.NewEncoder(stdin), bufio.NewReader(stdout)
 	// A codec whose room has gone exits by itself, and is reaped when we let go of it.
 	c.stop = reaper(c.cmd)
 	runtime.AddCleanup(c, func(stop func()) { go stop() }, c.stop)

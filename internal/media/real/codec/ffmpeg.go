@@ -72,7 +72,8 @@ type swsContext uintptr
 // A Library is libavcodec and libswscale, loaded. The functions that return a status return a negative one for failure.
 type Library struct {
 	release
-	x264 x264
+	handle uintptr // libavcodec's
+	x264   x264
 
 	findEncoder, findDecoder func(name string) uintptr
 
@@ -108,7 +109,7 @@ func Load() (*Library, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the libraries of FFmpeg 5 to 9 are not installed (on Debian, `apt-get install ffmpeg`): %w", err)
 	}
-	lib := &Library{release: found}
+	lib := &Library{release: found, handle: avcodec}
 	var setLogLevel func(int32)
 	for name, function := range map[string]any{
 		"avcodec_find_encoder_by_name": &lib.findEncoder, "avcodec_find_decoder_by_name": &lib.findDecoder,

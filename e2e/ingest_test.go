@@ -1,0 +1,212 @@
+package e2e
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/problem"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/up"
+)
+
+// broadcastFilm encodes 4 s with an encoder's usual settings: the High profile, B-frames, a keyframe every 2 s, and stereo at 44.1 kHz.
+// In turns of a second it is bright with a tone of 1 kHz, and grey with none.
+func broadcastFilm(t *testing.T) (file string) {
+	file = filepath.Join(t.TempDir(), "film.mkv")
+	check(os.WriteFile(file, ffmpegFrom(t, nil,
+		"-f", "lavfi", "-i", "color=gray:16x16:r=30,geq=lum='if(lt(mod(N,60),30),220,130)':cb=128:cr=128,scale=320x180,setsar=1",
+		"-f", "lavfi", "-i", "aevalsrc='0.25*sin(2000*PI*t)*lt(mod(t,2),1)':s=44100:c=stereo", "-t", "4",
+		"-c:v", "libx264", "-preset", "veryfast", "-profile:v", "high", "-pix_fmt", "yuv420p", "-x264-params", "keyint=60:scenecut=0:b-adapt=0",
+		"-c:a", "pcm_s16le", "-f", "matroska"), 0o600))
+	return file
+}
+
+// A broadcaster is FFmpeg, sending a film over RTMP in a loop.
+type broadcaster struct {
+	t      *testing.T
+	cmd    *exec.Cmd
+	output bytes.Buffer
+	exited chan struct{}
+}
+
+func startBroadcaster(t *testing.T, film, url string, options ...string) *broadcaster {
+	b := &broadcaster{t: t, exited: make(chan struct{})}
+	input := []string{"-v", "error", "-re", "-stream_loop", "-1", "-i", film, "-c:v", "copy", "-c:a", "aac"}
+	b.cmd = exec.CommandContext(t.Context(), "ffmpeg", slices.Concat(input, options, []string{"-f", "flv", url})...)
+	b.cmd.Stderr, b.cmd.SysProcAttr = &b.output, up.ChildAttributes()
+	check(b.cmd.Start())
+	go func() { _ = b.cmd.Wait(); close(b.exited) }()
+	return b
+}
+
+func (b *broadcaster) running() bool {
+	select {
+	case <-b.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+// expectRefusal waits for FFmpeg to exit, which must have shown its user a text.
+func (b *broadcaster) expectRefusal(text string) {
+	b.t.Helper()
+	eventually(b.t, "FFmpeg to be told "+text, func() bool { return !b.running() })
+	if !strings.Contains(b.output.String(), text) {
+		b.t.Errorf("FFmpeg says %q, and not %q", &b.output, text)
+	}
+}
+
+// secondsOf returns the grey in the middle of each frame of some of a feed's segments, and the level of the tone during each frame.
+func secondsOf(c *manualCell, id room.ID, from, to int) (greys []byte, levels []float64) {
+	movie := download(c.t, c.file(id, "init.mp4"))
+	for n := from; n < to; n++ {
+		movie = append(movie, download(c.t, c.file(id, fmt.Sprint(n, ".m4s")))...)
+	}
+	const perFrame = 48000 / 15
+	sound := ffmpegFrom(c.t, movie, "-i", "-", "-vn", "-af", "bandpass=f=1000:t=h:w=60", "-ac", "1", "-f", "s16le")
+	for block := range slices.Chunk(sound, 2*perFrame) {
+		var power float64
+		for sample := range slices.Chunk(block, 2) {
+			power += math.Pow(float64(int16(binary.LittleEndian.Uint16(sample)))/(1<<15), 2)
+		}
+		levels = append(levels, math.Sqrt(2*power/perFrame))
+	}
+	greys = middleGreys(c, id, from, to)
+	return greys, append(levels, 0)[:len(greys)]
+}
+
+// awaitBroadcast waits for two new seconds of the feed that have the whole film: its tone at its pitch and level, and in step with its picture.
+func awaitBroadcast(c *manualCell, id room.ID, when string) {
+	c.t.Helper()
+	next := int(time.Since(feedBegan(c, id))/time.Second) + 1
+	await(c.t, "the encoder to be in the feed "+when, func() (_ struct{}, err error) {
+		eventually(c.t, "the feed to go on", func() bool { saved, _ := c.segments(id); return saved >= next+2 })
+		greys, levels := secondsOf(c, id, next, next+2)
+		var bright, inStep int
+		for i, grey := range greys {
+			if grey > 190 {
+				bright++
+			}
+			if grey > 190 && levels[i] > 0.18 || grey > 115 && grey < 150 && levels[i] < 0.02 {
+				inStep++
+			}
+		}
+		if next++; bright < 14 || bright > 16 || inStep < len(greys)-4 {
+			err = fmt.Errorf("the greys are %v, and the tone %.2f", greys, levels)
+		}
+		return struct{}{}, err
+	})
+}
+
+func seatOf(c *manualCell, id room.ID, who room.Speaker) room.Seat {
+	seats := await(c.t, "the room", func() (api.RoomDetail, error) { return c.operator.Room(c.t.Context(), id) }).State
+	if i := seats.Find(who); i >= 0 {
+		return seats.Seat[i]
+	}
+	return room.Seat{}
+}
+
+//e2e:cores 3
+func TestAnRTMPEncoderIsSeatedMutedAndKickedAndOutlivesItsRelay(t *testing.T) {
+	t.Parallel()
+	ctx, film, c := t.Context(), broadcastFilm(t), planCell(t)
+	c.add(ledger.Relay)
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	id := openRealRoom(c, cheapRealRoom).ID
+	guest := must(c.operator.Invite(ctx, id)).Speaker
+	key := must(c.operator.StreamKey(ctx, id, api.StreamKeyRequest{Speaker: guest, Name: "Studio B"}))
+	if status, _ := request(t, http.MethodGet, fmt.Sprint(c.API[0], "/v1/rooms/", id), key.Key, ""); status != http.StatusUnauthorized {
+		t.Errorf("the API answers a stream key with %d", status)
+	}
+	encoder := startBroadcaster(t, film, key.URL+"/"+key.Key)
+	if awaitBroadcast(c, id, "at first"); seatOf(c, id, guest).Name != "Studio B" {
+		t.Errorf("its seat is %+v", seatOf(c, id, guest))
+	}
+
+	// What comes for 3 s after an unmute may have been in the encoder since the mute.
+	began := feedBegan(c, id)
+	must(c.operator.Change(ctx, id, room.Mute, guest))
+	from := int(time.Since(began)/time.Second) + 1
+	must(c.operator.Change(ctx, id, room.Unmute, guest))
+	awaitBroadcast(c, id, "after an unmute")
+	if greys, levels := secondsOf(c, id, from, from+2); slices.Max(greys[:25]) > 190 || slices.Max(levels[:25]) > 0.02 {
+		t.Errorf("after a mute, the greys are %v, and the tone %.2f", greys, levels)
+	}
+
+	killNodes(c.node(must(c.operator.Room(ctx, id)).Relay))
+	awaitBroadcast(c, id, "after its relay's death")
+
+	await(t, "a kick", func() (room.Event, error) { return c.operator.Change(ctx, id, room.Kick, guest) })
+	encoder.expectRefusal("was kicked")
+	startBroadcaster(t, film, key.URL+"/"+key.Key).expectRefusal("was kicked")
+	expectNoNodeLogged(c, key.Key)
+}
+
+//e2e:cores 3
+func TestRTMPEncodersAreRefusedReplacedAndComeBack(t *testing.T) {
+	t.Parallel()
+	ctx, film, c := t.Context(), broadcastFilm(t), planCell(t)
+	secure := c.add(ledger.Edge)
+	files := must(must(mesh.NewIdentity(mesh.Secret("a public authority"), "in", "127.0.0.1")).WriteFiles(t.TempDir()))
+	secure.flags = []string{"--tls-cert", files.Cert, "--tls-key", files.Key}
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	id := openRealRoom(c, cheapRealRoom).ID
+	key := must(c.operator.StreamKey(ctx, id, api.StreamKeyRequest{}))
+	slices.Sort(key.URLs)
+	plain, overTLS := key.URLs[0]+"/"+key.Key, key.URLs[1]+"/"+key.Key
+	if !strings.HasPrefix(overTLS, "rtmps://") {
+		t.Fatalf("the URLs are %v", key.URLs)
+	}
+
+	startBroadcaster(t, film, plain+"A").expectRefusal("not one of this service's")
+	startBroadcaster(t, film, overTLS, "-c:a", "mp3").expectRefusal("audio codec to AAC")
+	startBroadcaster(t, film, plain, "-c:v", "flv").expectRefusal("video codec to H.264")
+	eventually(t, "the host to be told of the codec", func() bool {
+		r, _ := c.operator.Room(ctx, id)
+		return slices.ContainsFunc(r.Problems, func(p problem.Problem) bool { return strings.Contains(p.Message, "video codec to H.264") })
+	})
+
+	first := startBroadcaster(t, film, plain, "-an")
+	eventually(t, "the first encoder's picture", func() bool {
+		saved, _ := c.segments(id)
+		return slices.Max(middleGreys(c, id, saved-1, saved)) > 190
+	})
+	second := startBroadcaster(t, film, overTLS)
+	awaitBroadcast(c, id, "when it has replaced a silent one at another edge")
+	if !first.running() {
+		t.Errorf("the first encoder was cut off, and would take its seat back: %s", &first.output)
+	}
+	check(first.cmd.Process.Signal(syscall.SIGINT))
+	eventually(t, "the first encoder to stop", func() bool { return !first.running() })
+	awaitBroadcast(c, id, "when the one that it replaced has stopped")
+
+	since := seatOf(c, id, room.Host).Since
+	stopNodes(secure)
+	second.expectRefusal("this server is stopping")
+	third := startBroadcaster(t, film, plain)
+	if awaitBroadcast(c, id, "at another edge"); seatOf(c, id, room.Host).Since != since {
+		t.Error("the encoder lost its seat while it was away")
+	}
+	check(third.cmd.Process.Signal(syscall.SIGINT))
+	if !within(30*time.Second, func() bool { return seatOf(c, id, room.Host).Speaker == room.Nobody }) { // A seat times out after a minute.
+		t.Error("an encoder that has ended its stream keeps its seat")
+	}
+	expectNoNodeLogged(c, key.Key)
+}

@@ -1,0 +1,169 @@
+package ingest
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/Eyevinn/mp4ff/avc"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+	"github.com/pion/rtp/codecs"
+
+	"kiteline.dev/kiteline/internal/media/real"
+	"kiteline.dev/kiteline/internal/media/real/job"
+	"kiteline.dev/kiteline/internal/problem"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/rtmp"
+	"kiteline.dev/kiteline/internal/speaker"
+)
+
+const (
+	// maxPayload leaves room in a datagram for the headers, and for those of FEC.
+	maxPayload = 1150
+	opusTime   = job.OpusSamples * time.Second / job.SampleRate
+	// maxSlip is how far the count of samples may be from the encoder's timestamps before a gap is left, or a frame dropped.
+	maxSlip = 3 * opusTime
+	// maxDamaged is how many frames of one kind may fail in a row. That is one or two seconds.
+	maxDamaged = 50
+	// A live stream is at most rtmp.Timeout ahead of the time for which it has run, and one part in fastClock of that.
+	fastClock = 20
+)
+
+// A badSetting is why a stream is refused, in words that name what to change. The room's host is told too.
+type badSetting struct {
+	error
+	media  problem.Media
+	reason problem.Reason
+}
+
+var (
+	errBadH264 = &badSetting{errors.New("the video is not well-formed H.264; restart the encoder"), problem.Video, problem.Undecodable}
+	errBadAAC  = &badSetting{errors.New("the audio does not decode; set the audio codec to AAC-LC, in mono or stereo"), problem.Audio, problem.Undecodable}
+	errTooFast = &badSetting{errors.New("the stream comes faster than it plays; give FFmpeg the option -re"), problem.Unknown, problem.Policed}
+	errTooMuch = &badSetting{
+		fmt.Errorf("the stream has over %d Mbit/s, or a frame of over %d MB; set the bitrate to at most 6,000 kbit/s", rtmp.MaxBitRate/1_000_000, rtmp.MaxFrame>>20),
+		problem.Unknown, problem.Policed,
+	}
+)
+
+// settingBehind returns the setting that has caused a connection's error, or else that error.
+func settingBehind(err error) error {
+	switch {
+	case errors.Is(err, rtmp.ErrVideoCodec):
+		return &badSetting{err, problem.Video, problem.Unsupported}
+	case errors.Is(err, rtmp.ErrAudioCodec):
+		return &badSetting{err, problem.Audio, problem.Unsupported}
+	case errors.Is(err, rtmp.ErrTooMuch):
+		return errTooMuch
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return fmt.Errorf("no media has come for %v", rtmp.Timeout)
+	}
+	return err
+}
+
+// A converter turns one encoder's packets into what WebRTC carries.
+type converter struct {
+	transcode func(adts []byte) ([][]byte, error)
+	damaged   [rtc.Kinds]int // frames in a row
+	began     time.Time
+	firstDTS  time.Duration
+
+	sets      [][]byte // the SPS and the PPS
+	payloader codecs.H264Payloader
+
+	aac     *mpeg4audio.AudioSpecificConfig
+	opusAt  time.Duration // the timestamp of the next frame
+	sounded bool
+}
+
+func newConverter(transcode func([]byte) ([][]byte, error)) *converter {
+	return &converter{transcode: transcode}
+}
+
+func (c *converter) convert(now time.Time, p rtmp.Packet) (samples []speaker.Sample, err error) {
+	switch {
+	case p.Config:
+		return nil, c.configure(p)
+	case c.began.IsZero():
+		c.began, c.firstDTS = now, p.DTS
+	}
+	if age := now.Sub(c.began); p.DTS-c.firstDTS > age+age/fastClock+rtmp.Timeout {
+		return nil, errTooFast
+	}
+	kind, convert := rtc.Audio, c.audio
+	if p.Video {
+		kind, convert = rtc.Video, c.video
+	}
+	samples, err = convert(p)
+	if _, damaged := errors.AsType[*badSetting](err); !damaged {
+		c.damaged[kind] = 0
+	} else if c.damaged[kind]++; c.damaged[kind] < maxDamaged {
+		return nil, nil
+	}
+	return samples, err
+}
+
+func (c *converter) configure(p rtmp.Packet) error {
+	if !p.Video {
+		if c.aac = new(mpeg4audio.AudioSpecificConfig); c.aac.Unmarshal(p.Data) != nil {
+			return errBadAAC
+		}
+		return nil
+	}
+	// Encoders get the record's last fields wrong, and only its parameter sets matter.
+	record, _ := avc.DecodeAVCDecConfRec(p.Data)
+	c.sets = slices.Concat(record.SPSnalus, record.PPSnalus)
+	if len(slices.Concat(c.sets...)) > maxPayload/2 { // They are repeated with each keyframe.
+		return errBadH264
+	}
+	return nil
+}
+
+func (c *converter) video(p rtmp.Packet) ([]speaker.Sample, error) {
+	var units h264.AVCC
+	if units.Unmarshal(p.Data) != nil {
+		return nil, errBadH264
+	}
+	isSPS := func(unit []byte) bool { return h264.NALUType(unit[0]&0x1f) == h264.NALUTypeSPS }
+	if p.Key && !slices.ContainsFunc(units, isSPS) {
+		units = slices.Concat(c.sets, units)
+	}
+	frame, _ := h264.AnnexB(units).Marshal() // It cannot fail.
+	payloads := c.payloader.Payload(maxPayload, frame)
+	return []speaker.Sample{{Kind: rtc.Video, DTS: p.DTS, PTS: p.DTS + p.Offset, Payloads: payloads}}, nil
+}
+
+// audio times the frames of Opus by counting them, since RTMP's timestamps are whole milliseconds, and often rougher.
+func (c *converter) audio(p rtmp.Packet) (samples []speaker.Sample, _ error) {
+	if c.aac == nil {
+		return nil, errBadAAC
+	}
+	// HE-AAC is AAC-LC at half the rate, with extensions that the decoder finds by itself.
+	packet := mpeg4audio.ADTSPacket{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: c.aac.SampleRate, ChannelConfig: c.aac.ChannelConfig, AU: p.Data}
+	adts, err := mpeg4audio.ADTSPackets{&packet}.Marshal()
+	if err != nil || len(adts) > job.MaxAAC {
+		return nil, errBadAAC
+	}
+	frames, err := c.transcode(adts)
+	if errors.Is(err, real.ErrBadAAC) {
+		return nil, errBadAAC
+	} else if err != nil {
+		slog.Warn("an encoder's codec has failed", "err", err)
+		return nil, errNoCodec
+	}
+	switch ahead := c.opusAt - p.DTS; {
+	case !c.sounded || ahead < -maxSlip || ahead > time.Second:
+		c.opusAt, c.sounded = p.DTS, true
+	case ahead > maxSlip && len(frames) > 0:
+		frames = frames[1:]
+	}
+	for _, frame := range frames {
+		samples = append(samples, speaker.Sample{Kind: rtc.Audio, DTS: c.opusAt, PTS: c.opusAt, Payloads: [][]byte{frame}})
+		c.opusAt += opusTime
+	}
+	return samples, nil
+}

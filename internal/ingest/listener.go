@@ -1,0 +1,64 @@
+package ingest
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/problem"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/speaker"
+)
+
+// queuedWarnings bounds those that await the encoder. Further ones are dropped; the room's state has them all.
+const queuedWarnings = 8
+
+// A listener acts on the room's signals for an encoder, which cannot hear them. It is called from the speaker's loop.
+type listener struct {
+	speaker.Unobserved
+	session   *session
+	connected chan struct{} // It is closed once a relay takes the media.
+	once      sync.Once
+	warnings  chan string
+	problems  []problem.Problem
+}
+
+func newListener(s *session) *listener {
+	return &listener{session: s, connected: make(chan struct{}), warnings: make(chan string, queuedWarnings)}
+}
+
+func (l *listener) Moved(string, time.Time) { l.once.Do(func() { close(l.connected) }) }
+
+func (l *listener) Told(signal api.Signal, _ time.Time) {
+	s, who := l.session, l.session.key.Speaker
+	switch e := signal.Event; {
+	case signal.Seats != nil:
+		l.checkSeat(signal.Seats)
+	case signal.Presence != nil:
+		l.warnOf(signal.Presence.Problems)
+	case e == nil || e.Version <= s.joined:
+	case e.Op == room.End:
+		s.unseat(room.ErrEnded)
+	case e.Op == room.Kick && e.Speaker == who:
+		s.unseat(room.ErrNotInvited)
+	case e.Op == room.Leave && e.Speaker == who:
+		s.unseat(errUnseated)
+	}
+}
+
+// checkSeat ends a session whose seat was freed while signaling was down.
+func (l *listener) checkSeat(seats *room.Seats) {
+	if s := l.session; seats.Version >= s.joined && seats.Find(s.key.Speaker) < 0 {
+		s.unseat(errUnseated)
+	}
+}
+
+func (l *listener) warnOf(problems []problem.Problem) {
+	for _, p := range problems {
+		if p.Speaker == l.session.key.Speaker && !slices.Contains(l.problems, p) && len(l.warnings) < queuedWarnings {
+			l.warnings <- p.Message
+		}
+	}
+	l.problems = problems
+}

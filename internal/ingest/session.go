@@ -1,0 +1,226 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/media/real"
+	"kiteline.dev/kiteline/internal/media/real/job"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtmp"
+	"kiteline.dev/kiteline/internal/speaker"
+	"kiteline.dev/kiteline/internal/token"
+)
+
+// queuedSamples bounds those that await the speaker's next turn. When it is full, the encoder's connection is not read.
+const queuedSamples = 32
+
+// Each of these is told to the encoder, so none names a node or an address.
+var (
+	errReplaced = errors.New("another encoder or browser has taken this seat, so this stream is not used; restart it to take the seat back")
+	errUnseated = errors.New("this speaker has been taken out of their seat")
+	errNoSeat   = errors.New("the room could not be reached; connect again")
+	errNoCodec  = errors.New("this server cannot run its codec; its log says why")
+)
+
+// A session is one connection that has shown a good key.
+type session struct {
+	server *Server
+	conn   *rtmp.Conn
+	key    token.StreamKey
+	client string // by which control and the relays tell it from the seat's other clients
+	joined uint64 // a version of the room at which it had the seat
+	token  string
+	api    *api.Client
+
+	// connected ends when the connection is to be closed, and seated as soon as the seat is no longer this session's.
+	connected, seated context.Context
+	hangUp, unseat    context.CancelCauseFunc
+	packets           chan rtmp.Packet // It is nil until the encoder is admitted.
+}
+
+func newSession(ctx context.Context, server *Server, conn *rtmp.Conn, key token.StreamKey) *session {
+	s := &session{server: server, conn: conn, key: key, client: rand.Text()}
+	s.connected, s.hangUp = context.WithCancelCause(ctx)
+	s.seated, s.unseat = context.WithCancelCause(s.connected)
+	return s
+}
+
+func (s *session) seat() seatID { return seatID{s.key.Room, s.key.Speaker} }
+
+func (s *session) run() {
+	err := s.speak()
+	if errors.Is(err, errReplaced) && s.packets != nil {
+		err = s.discard()
+	}
+	if errors.Is(err, context.Canceled) {
+		err = errStopping
+	}
+	slog.Info("an encoder's stream has ended", "room", s.key.Room, "speaker", s.key.Speaker, "why", err)
+	if setting, ok := errors.AsType[*badSetting](err); ok {
+		s.server.complain(s, setting)
+	}
+	if errors.Is(err, rtmp.ErrUnpublished) { // One whose connection broke keeps its seat, as any speaker does for a while.
+		ctx, cancel := context.WithTimeout(context.Background(), rtmp.Timeout)
+		defer cancel()
+		s.conn.Close()
+		_ = s.change(ctx, room.Leave, "") // It is refused if a later client has the seat. If it fails, the seat times out.
+		return
+	}
+	s.hangUp(err)
+	s.conn.Refuse(err.Error())
+}
+
+func (s *session) change(ctx context.Context, op room.Op, name string) error {
+	_, err := s.api.ChangeSeat(ctx, s.key.Room, api.SeatChange{Op: op, Name: name, Client: s.client})
+	return err
+}
+
+// join takes the seat, or takes it over.
+func (s *session) join(ctx context.Context) error {
+	// Only the room knows the speaker's user, which their token must carry.
+	operator := token.NewKey(s.server.Secret).Sign(token.Holder{Role: token.Operator, Speaker: room.Host}, s.server.Now().Add(time.Minute).UTC())
+	s.api = api.NewClient(s.server.Control, operator, s.server.HTTP)
+	own, err := s.api.Token(ctx, s.key.Room, s.key.Speaker)
+	if s.token, s.api = own.Token, s.api.As(own.Token); err == nil {
+		err = s.change(ctx, room.Join, s.key.Name)
+	}
+	if err != nil && api.CodeOf(err) != api.Seated {
+		return err
+	}
+	r, err := s.api.Room(ctx, s.key.Room)
+	i := r.State.Find(s.key.Speaker)
+	if s.joined = r.State.Version; err != nil || i < 0 {
+		return err
+	}
+	// An encoder says nothing of its devices, so its video would stay hidden if an earlier client had turned its own off.
+	if r.State.Seat[i].Video != room.Camera {
+		err = s.change(ctx, room.CameraOn, "")
+	}
+	if r.State.Seat[i].MicOff && err == nil {
+		err = s.change(ctx, room.MicOn, "")
+	}
+	return err
+}
+
+// refusal returns what an encoder is told of the API's error.
+func (s *session) refusal(err error) error {
+	known := map[api.Code]error{
+		api.Ended: room.ErrEnded, api.NotFound: room.ErrEnded, api.Full: room.ErrFull, api.NotInvited: room.ErrNotInvited,
+		api.Banned: room.ErrBanned, api.Seated: errReplaced, api.Forbidden: err,
+	}
+	if known[api.CodeOf(err)] == nil && s.seated.Err() == nil {
+		slog.Warn("cannot seat an encoder", "room", s.key.Room, "speaker", s.key.Speaker, "err", err)
+	}
+	return cmp.Or(known[api.CodeOf(err)], context.Cause(s.seated), errNoSeat)
+}
+
+// speak passes the stream on for as long as the session has the seat, and returns why it no longer has.
+func (s *session) speak() error {
+	var args []string
+	if s.server.NoCodecSandbox {
+		args = append(args, job.NoSandbox)
+	}
+	codec, err := real.NewTranscoder(s.server.Codec, args...)
+	if err != nil {
+		slog.Warn("cannot start an encoder's codec", "err", err)
+		return errNoCodec
+	}
+	defer codec.Close()
+	starting, cancel := context.WithTimeoutCause(s.seated, rtmp.Timeout, errNoSeat)
+	defer cancel()
+	if err := s.join(starting); err != nil {
+		return s.refusal(err)
+	}
+	pool, err := speaker.NewPool(feed.Thin, 1) // That profile's loop wakes least often, every 4 ms.
+	if err != nil {
+		return s.refusal(err)
+	}
+	defer pool.Close()
+
+	samples, signals := make(chan speaker.Sample, queuedSamples), newListener(s)
+	var speaking sync.WaitGroup
+	defer speaking.Wait()
+	defer s.unseat(nil)
+	speaking.Go(func() {
+		err := pool.Speak(s.seated, speaker.Config{
+			Control: s.server.Control, HTTP: s.server.HTTP, Token: s.token, Room: s.key.Room, Speaker: s.key.Speaker, Profile: feed.Thin,
+			Encoder: &speaker.Encoder{Client: s.client, Seated: time.Now(), Delay: s.key.Encoding, Samples: samples}, Observer: signals,
+		})
+		s.unseat(s.refusal(err))
+	})
+	// The encoder starts only now, since its next keyframe may be seconds after its first.
+	select {
+	case <-signals.connected:
+	case <-starting.Done():
+		return context.Cause(starting)
+	}
+	s.server.supersede(s)
+	if err := s.conn.Admit(); err != nil {
+		return err
+	}
+	slog.Info("an encoder has its seat", "room", s.key.Room, "speaker", s.key.Speaker)
+	s.packets = make(chan rtmp.Packet)
+	go s.read()
+	return s.forward(newConverter(codec.Transcode), samples, signals.warnings)
+}
+
+func (s *session) read() {
+	for {
+		p, err := s.conn.Read()
+		if err != nil {
+			s.hangUp(settingBehind(err))
+			return
+		}
+		select {
+		case s.packets <- p:
+		case <-s.connected.Done():
+			return
+		}
+	}
+}
+
+func (s *session) forward(c *converter, samples chan<- speaker.Sample, warnings <-chan string) error {
+	for {
+		select {
+		case <-s.seated.Done():
+			return context.Cause(s.seated)
+		case warning := <-warnings:
+			_ = s.conn.Warn(warning) // If the connection has gone, its reader says so.
+		case p := <-s.packets:
+			converted, err := c.convert(time.Now(), p)
+			if err != nil {
+				return err
+			}
+			for _, sample := range converted {
+				select {
+				case samples <- sample:
+				case <-s.seated.Done():
+				}
+			}
+		}
+	}
+}
+
+// discard keeps the connection of an encoder that has been replaced. If it were closed, the encoder would reconnect and take the seat back.
+func (s *session) discard() error {
+	_ = s.conn.Warn(errReplaced.Error()) // If the connection has gone, its reader says so.
+	go func() {
+		_ = s.api.Follow(s.connected, s.key.Room, func(api.Signal) {}) // It ends with the room, or with the speaker's invitation.
+		s.hangUp(errReplaced)
+	}()
+	for {
+		select {
+		case <-s.packets:
+		case <-s.connected.Done():
+			return context.Cause(s.connected)
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package speaker
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+// An Encoder is a source of real media, which a speaker sends in place of synthetic media. Such a speaker has no slots,
+// and sends whatever its seat's state, as a WHIP encoder does. Unlike that, it moves between the room's relays.
+type Encoder struct {
+	// Client is the name under which the seat was taken, and Seated when that was. [Pool.Speak] returns the refusal
+	// [api.Seated] once a younger client has the seat.
+	Client string
+	Seated time.Time
+	// Delay is the longest that a sample of either kind takes from its capture to Samples, unless its link stalls.
+	Delay   time.Duration
+	Samples <-chan Sample
+
+	// epoch is when timestamp 0 would have come, going by the quickest sample, and latest the last sample's DTS.
+	epoch  clock.Time
+	latest time.Duration
+}
+
+// A Sample is one frame of Opus or H.264, as the payloads of its RTP packets.
+type Sample struct {
+	Kind     rtc.Kind
+	DTS, PTS time.Duration
+	Payloads [][]byte
+}
+
+const (
+	// encoderHistory is a second of packets at the relay's limit.
+	encoderHistory = 1500
+	// An encoder's clock may run slow by one part in maxDrift. Its timestamps have begun anew if they step back by over maxReordering.
+	maxDrift, maxReordering = 1000, 2 * time.Second
+)
+
+var encoderClient = func() client {
+	c := app
+	c.formats.AudioCodec, c.formats.Media[rtc.Audio], c.formats.RED, c.formats.SlotVideo = rtc.Opus, 111, 0, rtc.VideoFormats{}
+	return c
+}()
+
+func encoderTicks(kind rtc.Kind, t time.Duration) uint32 {
+	const opusClockRate = 48000
+	return uint32(t.Microseconds() * [rtc.Kinds]int64{opusClockRate, media.VideoClockRate}[kind] / 1e6)
+}
+
+// forward sends the samples that have come. It is due again at the loop's next turn.
+func (s *speaker) forward(now clock.Time) clock.Time {
+	e := s.Encoder
+	for range len(e.Samples) {
+		sample := <-e.Samples
+		e.observe(now, sample.DTS)
+		if ticks := encoderTicks(sample.Kind, sample.PTS); sample.Kind == rtc.Video {
+			s.active.sendVideo(ticks, sample.Payloads)
+		} else {
+			s.active.sendMedia(rtc.Audio, rtc.Header{Type: s.client.formats.Media[rtc.Audio], Time: ticks}, sample.Payloads[0])
+		}
+	}
+	return now
+}
+
+func (e *Encoder) observe(now clock.Time, dts time.Duration) {
+	if e.epoch == 0 || dts < e.latest-maxReordering {
+		e.epoch, e.latest = now.Add(-dts), dts
+	}
+	e.epoch, e.latest = min(now.Add(-dts), e.epoch.Add(max(0, dts-e.latest)/maxDrift)), max(e.latest, dts)
+}
+
+// reading returns what the speaker's clocks show now. An encoder's are its timestamps, so they are unknown until its first sample.
+func (s *speaker) reading(kind rtc.Kind, now clock.Time) (_ rtc.Reading, known bool) {
+	e := s.Encoder
+	if e == nil {
+		return s.studio.reading(kind, now), true
+	}
+	age := now.Sub(e.epoch)
+	return rtc.Reading{NTP: rtc.NTPAt(clock.At(e.Seated).Add(age)), Time: encoderTicks(kind, age)}, e.epoch != 0
+}
+
+// history returns how many packets of each kind can be retransmitted.
+func (s *speaker) history() int {
+	if s.Encoder != nil {
+		return encoderHistory
+	}
+	return paces[s.Profile].history
+}
+
+// offerTo returns the request that has an SDP offer for a relay. It may be called from any goroutine.
+func (s *speaker) offerTo(relay, sdp string) api.Offer {
+	offer := api.Offer{Relay: relay, SDP: sdp, EncodingMS: new(int64)}
+	if e := s.Encoder; e != nil {
+		offer.Client, offer.AgeMS, *offer.EncodingMS, offer.Muxed = e.Client, time.Since(e.Seated).Milliseconds(), e.Delay.Milliseconds(), true
+	}
+	return offer
+}
