@@ -117,4 +117,18 @@ var mutants = []mutant{
 			also: &mutant{file: "internal/relay/onair.go", old: " && seat.admits(&p, earliest) && ", new: " && "},
 		},
 	},
+	{
+		// A seat that is backstage counts as on air.
+		name: "backstage-on-air", scenario: "backstage.yaml", breaks: "absent",
+		file: "internal/room/stage.go",
+		old:  "s.Speaks() && !s.Backstage && ",
+		new:  "s.Speaks() && ",
+	},
+	{
+		// A relay forwards those who are backstage to the guests on stage, whose clients discard them.
+		name: "backstage-overheard", scenario: "backstage.yaml", breaks: "absent",
+		file: "internal/relay/backstage.go",
+		old:  "if source.Backstage && ",
+		new:  "if false && ",
+	},
 }

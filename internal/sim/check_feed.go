@@ -37,6 +37,7 @@ type track [media.Kinds]*frame
 func (s *show) witnessHead(h feed.Head) {
 	c, old := s.cell, s.head
 	s.head = h
+	s.checkRehearsal(&h)
 	switch {
 	case h.Epoch < old.Epoch:
 		c.breach(Ownership, "room %s: epoch %d has written after epoch %d", s.id, h.Epoch, old.Epoch)
@@ -156,6 +157,7 @@ func (s *show) witnessFrame(k *cut, f *frame, seat int, at clock.Time, continues
 		f.mixedAt = at
 	}
 
+	s.checkVideoMute(k, f)
 	// The speaker must have been on air when the part was composed or, if it was composed late, when the relays had
 	// all of it. That is stricter than the promise, which counts from the acknowledgement, and asks only about the part's first frame.
 	now := s.versions[k.seats].Seat[seat]
@@ -197,7 +199,9 @@ func (s *show) checkProgress() {
 		}
 		return
 	}
-	s.checkNodes()
+	if s.checkNodes(); seats.Rehearsal {
+		return
+	}
 	if len(s.parts) == 0 || c.now.Sub(s.head.CapturedAt(s.head.Next)).Abs() > maxBehind {
 		c.breach(Progress, "room %s: its feed is not live", s.id)
 		return
@@ -210,6 +214,9 @@ func (s *show) checkProgress() {
 		spared := false
 		for _, f := range slices.Concat(sp.sent[:]...) {
 			if f.mixed || f.captured >= until || until.Sub(f.captured) >= wholeFor || f.captured.Sub(sp.moved) <= moveLoss {
+				continue
+			}
+			if f.kind == media.Video && slices.Contains(seats.VideoMuted, sp.id) {
 				continue
 			}
 			if spared || !s.crowdedOut(f) {

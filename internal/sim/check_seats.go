@@ -22,6 +22,7 @@ func (s *show) witnessSeats(seats room.Seats) {
 	c := s.cell
 	if s.versions == nil {
 		opened, _ := room.Open(s.asks[0].request.Open.Host, "")
+		opened.Rehearsal = s.asks[0].request.Open.Rehearsal
 		s.versions = []version{{Seats: opened, at: c.now}}
 		s.begin()
 		c.checkCapacity()
@@ -48,6 +49,7 @@ func (s *show) witnessSeats(seats room.Seats) {
 	}
 	s.seats().Exits, s.seats().EndedAt = seats.Exits, seats.EndedAt // These times follow from no event. The check of absence catches an exit that is placed too late.
 	s.seats().OnAirAt, s.seats().VideoOffAt, s.seats().VideoPauses = seats.OnAirAt, seats.VideoOffAt, seats.VideoPauses
+	s.seats().LiveAt, s.seats().VideoOnAt = seats.LiveAt, seats.VideoOnAt
 	if !reflect.DeepEqual(s.seats().Seats, seats) {
 		c.breach(SeatOrder, "room %s: its events lead to %+v, and not to %+v", s.id, s.seats().Seats, seats)
 	}

@@ -34,6 +34,7 @@ type mixerNode struct {
 
 // An assignment is one room on one mixer, for one epoch.
 type assignment struct {
+	bid bool // for its head
 	*mixer.Room
 	id        room.ID
 	placement room.Placement
@@ -188,10 +189,13 @@ func (m *mixerNode) follow(id room.ID, state ledger.Room) {
 	if !ours {
 		return
 	}
+	e := engine{m.cell.shows[id], assigned.Epoch}
 	if p == nil {
-		e := engine{m.cell.shows[id], assigned.Epoch}
 		p = &assignment{Room: mixer.NewRoom(id, state.Placement.Profile, e), id: id}
 		m.assignments = append(m.assignments, p)
+	}
+	if !p.bid && !state.Seats.Rehearses() {
+		p.bid = true
 		m.publisher.Claim(ledger.Bid{Room: id, Epoch: assigned.Epoch}, e.Init())
 	}
 	p.placement = state.Placement

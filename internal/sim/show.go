@@ -57,7 +57,7 @@ func (c *cell) openRooms() {
 			at = c.between(0, troubleTime)
 		}
 		c.after(at, func() {
-			wish := api.NewRoom{Engine: room.Synthetic, Profile: c.profile, Speakers: 3, Host: c.someUser()}
+			wish := api.NewRoom{Engine: room.Synthetic, Profile: c.profile, Speakers: 3, Host: c.someUser(), Rehearsal: c.staged(0.5)}
 			s.ask(control.Request{Open: &wish}, func(r *control.Request) {
 				if r.Refusal == nil {
 					s.change(room.Join, room.Host, room.Host)
@@ -75,7 +75,8 @@ func (s *show) change(op room.Op, who, by room.Speaker) {
 }
 
 func (s *show) invite() {
-	s.ask(control.Request{Change: room.Change{Op: room.Invite, By: s.host(), User: s.cell.someUser()}}, func(r *control.Request) {
+	invite := room.Change{Op: room.Invite, By: s.host(), User: s.cell.someUser(), Backstage: s.cell.staged(0.3)}
+	s.ask(control.Request{Change: invite}, func(r *control.Request) {
 		if r.Refusal == nil {
 			s.guests = append(s.guests, r.Event.Speaker)
 			s.change(room.Join, r.Event.Speaker, r.Event.Speaker)
@@ -101,6 +102,8 @@ func (s *show) keepChangingSeats() {
 				s.invite()
 			case c.moderated && c.chance(0.4):
 				s.moderate(who)
+			case c.staged(0.7):
+				s.restage(who)
 			default:
 				op := pick(c.world, []room.Op{room.Join, room.Join, room.Leave, room.Kick, room.Mute, room.Mute, room.Unmute, room.Unmute, room.Unmute})
 				s.change(op, who, pick(c.world, []room.Speaker{s.inCharge(), who}))

@@ -135,6 +135,8 @@ const (
 	Overloads Trouble = "overloads"
 	// Moderation is Faults in rooms of users, with moderators, bans, and hosts who hand their role over.
 	Moderation Trouble = "moderation"
+	// Staging is Faults in rooms with rehearsals, guests backstage and mutes of video.
+	Staging Trouble = "staging"
 )
 
 // Run runs one seed, and tells its story to transcript unless that is nil.
@@ -235,7 +237,7 @@ func (c *cell) run() Result {
 	}
 	c.runFor(time.Second)
 	c.openRooms()
-	if c.trouble == Faults || c.chance(1.0/3) {
+	if c.trouble != Overloads || c.chance(1.0/3) {
 		c.planFaults()
 	}
 	if c.trouble == Overloads {
@@ -276,7 +278,9 @@ func (c *cell) witness(u ledger.Update) {
 			c.shows[room.ID(id)].witnessPlacement(must(ledger.Decode[room.Placement](e.Entry)))
 		} else if name, ok := strings.CutPrefix(e.Key, ledger.NodesPrefix); ok {
 			c.nodes[name] = must(ledger.DecodeNode(e.Entry))
-		} else if id, ok := strings.CutPrefix(e.Key, ledger.HeadsPrefix); ok {
+		} else if id, ok := strings.CutPrefix(e.Key, ledger.HeadsPrefix); ok && len(e.Value) == 0 {
+			c.shows[room.ID(id)].witnessNoRecording()
+		} else if ok {
 			c.shows[room.ID(id)].witnessHead(must(feed.DecodeHead(e.Value)))
 		}
 	}

@@ -1,6 +1,7 @@
 package speaker
 
 import (
+	"slices"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -153,7 +154,7 @@ func (s *speaker) play(c *connection, t *track, stamp synthetic.Stamp) {
 		return
 	}
 	f := Frame{room.Speaker(stamp.Source - s.sources), t.kind, stamp.Index}
-	if s.dismissed(f.Speaker) {
+	if s.dismissed(f.Speaker) || t.kind == rtc.Video && slices.Contains(s.videoMuted, f.Speaker) {
 		s.observer.Discarded(f, c.post.Node, s.loop.wall)
 	} else {
 		s.observer.Played(f, s.loop.wall)

@@ -48,6 +48,8 @@ type listener struct {
 	sources  uint32                      // the room's Source of Nobody
 	onAir    [room.MaxSeats]room.Speaker // by seat, those whom seats lets us play, and ourselves if we may speak
 	down     Traffic
+
+	videoMuted []room.Speaker // as in seats
 }
 
 // A sender is the part that each step needs.
@@ -160,6 +162,7 @@ func (s *speaker) hear(signal api.Signal) {
 			s.onAir[i] = seat.Speaker
 		}
 	}
+	s.videoMuted = s.seats.VideoMuted
 	if s.live() && !wasLive && s.active != nil {
 		s.studio.keyAt = s.loop.now.Add(airLead)
 	}

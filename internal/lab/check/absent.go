@@ -24,7 +24,7 @@ const (
 	linkQueue = 200 * time.Millisecond
 )
 
-// A ban is the time from the acknowledgement of a kick or mute until an unmute or a new seat is asked for.
+// A ban is the time from the acknowledgement of a kick, a mute or a move to backstage until what lifts it is asked for.
 type ban struct {
 	record.Span
 	Op      room.Op
@@ -49,7 +49,10 @@ type linger struct {
 // bans returns all of a room's, in order.
 func (h *history) bans() (bans []ban) {
 	for _, c := range h.done {
-		if c.Op != room.Kick && c.Op != room.Mute {
+		if c.Op == room.Invite && c.Backstage {
+			c.Op = room.Backstage
+		}
+		if !slices.Contains([]room.Op{room.Kick, room.Mute, room.Backstage, room.MuteVideo}, c.Op) {
 			continue
 		}
 		b := ban{record.Span{From: c.Answered, To: record.Never}, c.Op, c.Event.Speaker}
@@ -57,8 +60,7 @@ func (h *history) bans() (bans []ban) {
 			// A lift that raced with the ban counts if it may have come second.
 			later := lift.Outcome == record.Done && lift.Event.Version > c.Event.Version ||
 				lift.Outcome == record.Unknown && lift.Answered >= c.Asked
-			putsOnAir := (lift.Op == room.Unmute || lift.Op == room.Join) && !lift.Event.Mutes.Any()
-			if later && lift.Speaker == b.Speaker && putsOnAir {
+			if later && lift.Speaker == b.Speaker && b.liftedBy(&lift) {
 				b.To = min(b.To, lift.Asked)
 			}
 		}
@@ -77,9 +79,14 @@ func (s *study) absent() {
 	for _, b := range s.history.bans() {
 		s.absentFromFeed(b)
 		s.noteBannedFrames(b)
+		if slices.Contains(stageOps, b.Op) {
+			s.neverMixed(b)
+		}
 		for i, listener := range s.record.Speakers {
 			if sender := s.speakers[b.Speaker]; sender != nil && sender != listener {
-				s.absentAtListener(b, i, sender)
+				for _, b := range s.atListener(b, i) {
+					s.absentAtListener(b, i, sender)
+				}
 			}
 		}
 	}
@@ -94,7 +101,7 @@ func (s *study) absentFromFeed(b ban) {
 		}
 		seen := slices.ContainsFunc(part.Pictures, func(in record.Input) bool { return in.Speaker == b.Speaker })
 		heard := slices.ContainsFunc(part.Sounds, func(in record.Sound) bool { return in.Speaker == b.Speaker })
-		if (seen || heard) && s.firstCaptured(part) >= b.From {
+		if (seen || heard && b.covers(rtc.Audio)) && s.firstCaptured(part) >= b.From {
 			s.breach(absentFeed, b.From, "%v begins %s after the %s of speaker %d was acknowledged, and holds them",
 				part.File, brief(s.firstCaptured(part)-b.From), b.Op, b.Speaker)
 			return
@@ -110,7 +117,7 @@ func (s *study) noteBannedFrames(b ban) {
 	for kind := range rtc.Kind(rtc.Kinds) {
 		var numbers record.Numbers
 		for number, at := range sender.Captured[kind].All() {
-			if b.Has(at) {
+			if b.Has(at) && b.covers(kind) {
 				numbers.Add(number)
 			}
 		}
@@ -152,7 +159,11 @@ func (s *study) absentAtListener(b ban, index int, sender *record.Speaker) {
 	if banned.Length() == 0 {
 		return
 	}
-	last := lastIn(heard(listener, sender), banned)
+	played, ignored := heard(listener, sender), listener.Ignored[sender.ID]
+	if !b.covers(rtc.Audio) {
+		played, ignored = &record.Tracks{rtc.Video: played[rtc.Video]}, unplayedVideo(listener, sender, banned)
+	}
+	last := lastIn(played, banned)
 	if listener.Link.Class() == scenario.Good {
 		s.checked(absentPlayed, 1)
 		if last != record.Never {
@@ -165,7 +176,7 @@ func (s *study) absentAtListener(b ban, index int, sender *record.Speaker) {
 			relays = append(relays, source.Relay)
 		}
 	}
-	for _, ignored := range listener.Ignored[sender.ID] {
+	for _, ignored := range ignored {
 		if at := min(ignored.To, banned.To); ignored.Touches(banned) && (last == record.Never || at > last) {
 			last = at
 		}

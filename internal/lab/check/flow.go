@@ -38,19 +38,19 @@ type cut struct {
 
 const theFeed = -1
 
-// spells returns the times in which both ends of a flow are on air. The feed always is.
+// spells returns the times in which a flow is due: its sender is on air for the feed, or speaks where its unmuted listener hears them.
 func (r *roomTally) spells(f *flow) []spell {
 	if f.To == theFeed {
 		return r.Speakers[f.From].Spells
 	}
 	var both []spell
-	for _, a := range r.Speakers[f.From].Spells {
-		for _, b := range r.Speakers[f.To].Spells {
-			s := spell{a.Within(b.Span), max(a.ShowsFrom, b.ShowsFrom), a.Announced, max(a.Granted, b.Granted)}
+	for _, a := range r.Speakers[f.From].talks() {
+		for _, b := range r.Speakers[f.To].talks() {
+			s := spell{Span: a.Within(b.Span), ShowsFrom: max(a.ShowsFrom, b.ShowsFrom), Announced: a.Announced, Granted: max(a.Granted, b.Granted)}
 			if b.To < a.To {
 				s.Announced = b.Announced
 			}
-			if s.Length() > 0 {
+			if hears := !a.Backstage || b.Backstage || r.Speakers[f.To].Hosts; hears && s.Length() > 0 {
 				both = append(both, s)
 			}
 		}
@@ -58,12 +58,16 @@ func (r *roomTally) spells(f *flow) []spell {
 	return both
 }
 
-// findShown fills in when each of the flow's spells showed, given when each picture was captured and when it arrived.
-func (r *roomTally) findShown(f *flow, captured, arrived *record.Timeline) {
+// findShown fills in when each of the flow's spells showed, given when each frame was captured and when it arrived.
+// That takes a picture, unless the sender's video is muted.
+func (r *roomTally) findShown(f *flow, captured, arrived *record.Tracks) {
 	for _, s := range r.spells(f) {
-		shown := record.Never
-		for number, at := range arrived.All() {
-			if c := captured.At(number); s.ShowsFrom <= c && c < s.To {
+		shown, kind := record.Never, rtc.Video
+		if r.Speakers[f.From].Dark.Touches(record.Span{From: s.From, To: s.From + longestJoin}) {
+			kind = rtc.Audio
+		}
+		for number, at := range arrived[kind].All() {
+			if c := captured[kind].At(number); s.ShowsFrom <= c && c < s.To {
 				shown = min(shown, at)
 			}
 		}

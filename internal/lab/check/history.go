@@ -18,10 +18,12 @@ type history struct {
 	done []record.Change
 	// told holds the first telling of each version.
 	told map[uint64]record.Signal
+	// rehearsal says that the room opened without a feed.
+	rehearsal bool
 }
 
 func newHistory(r *record.Room) history {
-	h := history{requests: slices.Clone(r.Changes), told: map[uint64]record.Signal{}}
+	h := history{requests: slices.Clone(r.Changes), told: map[uint64]record.Signal{}, rehearsal: r.Rehearsal}
 	slices.SortStableFunc(h.requests, func(a, b record.Change) int { return cmp.Compare(a.Asked, b.Asked) })
 	for _, s := range r.Speakers {
 		for _, signal := range s.Signals {
@@ -84,6 +86,8 @@ type spell struct {
 	Announced record.Time
 	// Granted is when the join or the unmute was answered.
 	Granted record.Time
+	// Either of these makes it a time off air, in which only other speakers get the speaker.
+	Backstage, Rehearsal bool
 }
 
 // seated returns when a speaker had a seat. A client goes when it has asked to, whether or not it hears the answer.
@@ -103,36 +107,34 @@ func (h *history) seated(who room.Speaker) record.Span {
 	return span
 }
 
-// spells returns when a speaker was on air, up to the time at which it went.
-func (h *history) spells(who room.Speaker, went record.Time, feed []record.Part) (spells []spell) {
-	onAir, ended := false, -record.Never
+// spells returns when a speaker was on air, and when they were forwarded only to other speakers, up to the time at which they went.
+func (h *history) spells(who room.Speaker, went record.Time, feed []record.Part) (onAir, offAir []spell) {
+	var spells []spell
+	now, ended := standing{rehearsal: h.rehearsal}, -record.Never
 	for _, c := range h.done {
-		if c.Event.Speaker != who && c.Op != room.End {
-			continue
+		was := now
+		if now = was.after(&c, who); now != was && was.speaks {
+			last := &spells[len(spells)-1]
+			last.To, last.Announced, ended = c.Asked, announcedBy(feed, c.Asked), c.Answered
 		}
-		switch c.Op {
-		case room.Join, room.Unmute:
-			if c.Event.Mutes.Any() { // The model of the seats checks that it is so.
-				continue
-			}
-			if !onAir {
-				spells = append(spells, spell{record.Span{From: c.Asked, To: record.Never}, h.showsFrom(c, ended), record.Never, c.Answered})
-			}
-			onAir = true
-		case room.Mute, room.Kick, room.Leave, room.End:
-			if onAir {
-				last := &spells[len(spells)-1]
-				last.To, last.Announced, ended = c.Asked, announcedBy(feed, c.Asked), c.Answered
-			}
-			onAir = false
+		if now != was && now.speaks {
+			spells = append(spells, spell{
+				Span: record.Span{From: c.Asked, To: record.Never}, ShowsFrom: h.showsFrom(c, ended), Announced: record.Never, Granted: c.Answered,
+				Backstage: now.backstage, Rehearsal: now.rehearsal,
+			})
 		}
 	}
 	for i := range spells {
 		if spells[i].To > went {
 			spells[i].To, spells[i].Announced = went, announcedBy(feed, went)
 		}
+		if spells[i].Backstage || spells[i].Rehearsal {
+			offAir = append(offAir, spells[i])
+		} else {
+			onAir = append(onAir, spells[i])
+		}
 	}
-	return spells
+	return onAir, offAir
 }
 
 // showsFrom returns from when a picture shows that a join or an unmute has taken effect, given when the change that

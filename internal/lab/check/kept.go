@@ -47,7 +47,7 @@ func (s *study) kept() {
 				if relayed == record.Never && rtc.Kind(kind) == rtc.Video && s.mixed[who.ID][kind].At(number) == record.Never {
 					tally.Owed.Unseen.Add(number)
 				}
-				if relayed == record.Never || !due.Has(at) {
+				if dark := rtc.Kind(kind) == rtc.Video && tally.Dark.Has(at); relayed == record.Never || !due.Has(at) || dark {
 					continue
 				}
 				if received++; s.mixed[who.ID][kind].At(number) == record.Never {
@@ -85,7 +85,7 @@ func (s *study) keptTimes(index int) record.Spans {
 		onAir = append(onAir, record.Span{From: spell.ShowsFrom, To: spell.To - beforeLeaving})
 	}
 	for _, c := range s.history.done {
-		if c.Op == room.Mute && c.Event.Speaker == who.ID {
+		if (c.Op == room.Mute || c.Op == room.Backstage) && c.Event.Speaker == who.ID {
 			leaving = append(leaving, record.Span{From: c.Asked - beforeLeaving, To: c.Answered})
 		}
 	}

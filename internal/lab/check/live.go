@@ -62,7 +62,7 @@ func (j *judgment) live() {
 
 // running judges a feed's start. A failover excuses viewers a hold, but no feed a late start.
 func (j *judgment) running(r *roomTally, a *record.Audience) {
-	wait := record.Span{From: r.Opening.Answered, To: r.Opening.Answered + runningWithin}
+	wait := record.Span{From: r.Live, To: r.Live + runningWithin}
 	j.checked(liveRuns, 1)
 	switch {
 	case a.Running <= wait.To || r.Closed <= wait.To:

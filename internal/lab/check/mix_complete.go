@@ -59,11 +59,11 @@ func (s *study) mixComplete() {
 			continue
 		}
 		f := flow{From: from, To: theFeed}
-		s.room.findShown(&f, &sender.Captured[rtc.Video], &mixed[rtc.Video])
+		s.room.findShown(&f, &sender.Captured, mixed)
 		counted := s.room.counted(&f, s.judged, nil)
 		for kind := range f.Missed {
 			var missed framesBuilder
-			for number, at := range sender.Captured[kind].All() {
+			for number, at := range s.due[from][kind].All() {
 				if counted.Has(at) && mixed[kind].At(number) == record.Never {
 					missed.add(number, at)
 				}

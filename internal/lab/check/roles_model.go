@@ -23,7 +23,7 @@ const mostModerators, mostPerUser, mostBans = 16, 16, 1000
 
 // newSeats returns the model of a room that has just been opened.
 func newSeats(r *record.Room) seats {
-	return seats{roles: roles{users: map[room.Speaker]room.User{room.Host: r.Host}}}
+	return seats{roles: roles{users: map[room.Speaker]room.User{room.Host: r.Host}}, staging: staging{rehearsal: r.Rehearsal}}
 }
 
 func (r roles) host() room.Speaker { return cmp.Or(r.handedTo, room.Host) }
@@ -50,7 +50,8 @@ func (s seats) entitled(c room.Change) bool {
 	}
 	hasRole := func(who room.Speaker) bool { return who == s.host() || s.isModerator(who) }
 	protected := hasRole(c.Speaker) || slices.ContainsFunc(s.speakersOf(s.subject(c)), hasRole)
-	return s.isModerator(c.By) && !protected && slices.Contains([]room.Op{room.Kick, room.Mute, room.Unmute, room.BanUser, room.UnbanUser}, c.Op)
+	theirs := append([]room.Op{room.Kick, room.Mute, room.Unmute, room.BanUser, room.UnbanUser}, stageOps...)
+	return s.isModerator(c.By) && (movesSelf(c) || !protected && slices.Contains(theirs, c.Op))
 }
 
 // objectToRoles adds the objections that follow from users, roles and bans.

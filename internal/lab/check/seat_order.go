@@ -165,13 +165,14 @@ type reach struct {
 // before it showed took at least as long as it lasted.
 func (s *study) noteReach(f *flow) {
 	for i, both := range s.room.spells(f) {
-		begunBySender := slices.ContainsFunc(s.room.Speakers[f.From].Spells, func(own spell) bool {
+		begunBySender := slices.ContainsFunc(s.room.Speakers[f.From].talks(), func(own spell) bool {
 			return own.From == both.From
 		})
 		r := reach{f.From, f.To, both.From, min(f.Shown[i], both.To) - both.From}
 		// One that was asked for in the ramp is judged only if it is still missing, past its 5 s, once the ramp is over.
 		judged := s.judged.Has(r.Asked) || r.Asked < 0 && r.Took > max(longestJoin, -r.Asked)
-		if !begunBySender || !judged || f.Shown[i] == record.Never && r.Took <= reachWithin {
+		dark := s.room.Speakers[f.From].Dark.Touches(record.Span{From: r.Asked, To: r.Asked + longestJoin})
+		if dark || !begunBySender || !judged || f.Shown[i] == record.Never && r.Took <= reachWithin {
 			continue
 		}
 		same := func(other reach) bool { return other.Speaker == r.Speaker && other.Asked == r.Asked }

@@ -18,6 +18,7 @@ type seats struct {
 	ended       bool
 	firstKicked bool // speaker 1, after handing over
 	roles
+	staging
 }
 
 const (
@@ -87,6 +88,8 @@ func (s seats) objections(c room.Change) (reasons []record.Outcome) {
 	case room.Kick:
 		object(c.Speaker == s.host(), record.Forbidden)
 		object(!s.admits(c.Speaker), record.NotInvited)
+	case room.Backstage, room.OnStage, room.MuteVideo, room.UnmuteVideo:
+		object(!s.admits(c.Speaker), record.NotInvited)
 	case room.Leave, room.Mute, room.Unmute:
 		object(seat < 0, record.NotSeated)
 		mutes, side := s.mutesOn(c.Speaker), sideOf(c)
@@ -128,10 +131,11 @@ func (s seats) apply(c room.Change) (seats, room.Event) {
 			s.sitting[e.Seat] = room.Nobody
 		}
 	case room.End:
-		s = seats{version: s.version, ended: true, roles: s.roles}
+		s = seats{version: s.version, ended: true, roles: s.roles, staging: s.staging}
 		e.Speaker, e.Seat = room.Nobody, -1
 	}
 	s.applyToRoles(c, &e)
+	s.applyToStaging(c, &e)
 	return s, e
 }
 
@@ -161,5 +165,5 @@ func (s seats) shows(snapshot *room.Seats) bool {
 			return false
 		}
 	}
-	return snapshot.Ended == s.ended && s.showsRoles(snapshot)
+	return snapshot.Ended == s.ended && s.showsRoles(snapshot) && s.showsStaging(snapshot)
 }

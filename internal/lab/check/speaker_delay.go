@@ -52,19 +52,19 @@ func (s *study) speakerDelay() {
 				continue
 			}
 			played := heard(listener, sender)
-			s.room.findShown(&f, &sender.Captured[rtc.Video], &played[rtc.Video])
+			s.room.findShown(&f, &sender.Captured, played)
 			counted := s.room.counted(&f, s.judged, nil)
 			for kind := range f.Missed {
 				delays := new(record.Histogram)
 				if limit == goodDelay {
 					delays = &s.delays[kind]
-					s.Arrivals.count(kind, &sender.Captured[kind], &played[kind], counted)
+					s.Arrivals.count(kind, &s.due[from][kind], &played[kind], counted)
 				}
-				f.Missed[kind] = findLate(&sender.Captured[kind], &played[kind], counted, limit, delays)
+				f.Missed[kind] = findLate(&s.due[from][kind], &played[kind], counted, limit, delays)
 			}
 			if limit == goodDelay {
 				s.noteReach(&f)
-				s.noteGaps(&played[rtc.Video], counted)
+				s.noteGaps(&played[rtc.Video], counted.Without(s.room.Speakers[from].Dark...))
 			}
 			s.room.Flows = append(s.room.Flows, f)
 		}

@@ -15,6 +15,7 @@ import (
 type roomTally struct {
 	Name, Group string
 	Opening     record.Request
+	Live        record.Time // when the opening, or the go_live after a rehearsal, was answered
 	Closed      record.Time
 	record.Placement
 	Changes  []record.Change
@@ -42,6 +43,9 @@ type speakerTally struct {
 	Long   bool // see scenario.Link.Long
 	Seated record.Span
 	Spells []spell
+	OffAir []spell      // backstage, or in a rehearsal
+	Dark   record.Spans // see history.dark
+	Hosts  bool         // throughout
 	Sent   [rtc.Kinds]frames
 	Owed   debt
 
@@ -64,6 +68,7 @@ type study struct {
 	history  history
 	speakers map[room.Speaker]*record.Speaker
 	mixed    map[room.Speaker]*record.Tracks // where in the feed each frame is
+	due      []*record.Tracks                // see dueFrames; in the order of the record's speakers
 	delays   *[rtc.Kinds]record.Histogram    // between good links
 	room     *roomTally                      // what is left for the judgment
 }
@@ -77,6 +82,7 @@ func studyRoom(sc *scenario.Scenario, r *record.Room) *sums {
 		room: &roomTally{Name: r.Name, Group: r.Group, Opening: r.Opening, Closed: history.closed(), Placement: r.Placement},
 	}
 	found.Rooms, found.Delays[r.Group] = []*roomTally{s.room}, s.delays
+	s.room.Live = history.wentLive(r).Answered
 	s.keepChanges()
 	for _, who := range r.Speakers {
 		s.addSpeaker(who)
@@ -87,6 +93,7 @@ func studyRoom(sc *scenario.Scenario, r *record.Room) *sums {
 	s.content()
 	s.seatOrder()
 	s.absent()
+	s.rehearsal()
 	s.speakerDelay()
 	s.mixComplete()
 	s.kept()
@@ -111,9 +118,12 @@ func (s *study) addSpeaker(who *record.Speaker) {
 	s.speakers[who.ID], s.mixed[who.ID] = who, new(record.Tracks)
 	t := speakerTally{ID: who.ID, Class: who.Link.Class(), Rebinds: who.Rebinds, Controls: who.Controls, Relays: who.Relays}
 	t.Long, t.Seated = who.Link.Long(), s.history.seated(who.ID)
-	t.Spells = s.history.spells(who.ID, t.Seated.To, s.record.Feed)
+	t.Spells, t.OffAir = s.history.spells(who.ID, t.Seated.To, s.record.Feed)
+	t.Dark, t.Hosts = s.history.dark(who.ID), s.history.hostsThroughout(who.ID)
+	due := dueFrames(who, t.Dark)
+	s.due = append(s.due, due)
 	for kind := range t.Sent {
-		t.Sent[kind] = framesOf(&who.Captured[kind])
+		t.Sent[kind] = framesOf(&due[kind])
 	}
 	for i, at := range who.Requests {
 		if !s.judged.Has(at) {

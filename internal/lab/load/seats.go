@@ -17,7 +17,7 @@ import (
 // churn changes the seats at the group's rates, until the run is at a time.
 func (s *show) churn(ctx context.Context, until record.Time) {
 	rates := s.venue.group.SeatOps
-	total := rates.Join + rates.Leave + rates.Kick + rates.Mute + rates.Unmute + rates.Moderate
+	total := rates.Join + rates.Leave + rates.Kick + rates.Mute + rates.Unmute + rates.Moderate + rates.Stage
 	if total == 0 {
 		return
 	}
@@ -28,6 +28,10 @@ func (s *show) churn(ctx context.Context, until record.Time) {
 		point, racing := total*schedule.Float64(), schedule.Float64() < rates.Racing
 		if point > total-rates.Moderate {
 			s.moderate(ctx, racing)
+			continue
+		}
+		if point > total-rates.Moderate-rates.Stage {
+			s.restage(ctx, racing)
 			continue
 		}
 		op := opAt(rates, point)
@@ -61,7 +65,7 @@ func target(seats room.Seats, op room.Op, draw *rand.Rand) (room.Change, bool) {
 	for _, seat := range seats.Seat {
 		c := room.Change{Op: op, Speaker: seat.Speaker, By: seats.HostNow()}
 		switch guest := seat.Speaker != room.Nobody && seat.Speaker != c.By; {
-		case op == room.Kick && guest, op == room.Mute && seat.Live():
+		case op == room.Kick && guest, op == room.Mute && seat.Speaks():
 		case op == room.Leave && guest:
 			c.By = seat.Speaker
 		case op == room.Unmute && seat.MutedBy != room.Nobody:
@@ -109,8 +113,10 @@ func (s *show) invite(ctx context.Context) (join room.Change, ok bool) {
 func (s *show) inviteAs(ctx context.Context, user room.User, moderator bool) (join room.Change, ok bool) {
 	var invitation api.Invitation
 	c := record.Change{Change: room.Change{Op: room.Invite, By: s.seats.HostNow(), User: user, Moderator: moderator}}
+	c.Backstage = s.viaBackstage()
+	terms := api.InvitationRequest{User: user, Moderator: moderator, Backstage: c.Backstage}
 	c.Request = s.request(ctx, func(ctx context.Context) (err error) {
-		invitation, err = s.control.As(s.people[c.By].token).InviteAs(ctx, s.record.ID, api.InvitationRequest{User: user, Moderator: moderator})
+		invitation, err = s.control.As(s.people[c.By].token).InviteAs(ctx, s.record.ID, terms)
 		return err
 	})
 	if c.Event, ok = invitation.Event, c.Outcome == record.Done; ok {

@@ -97,6 +97,9 @@ func (s *show) open(ctx context.Context) bool {
 	wish.Host = s.newUser()
 	s.record.Host = wish.Host
 
+	wish.Rehearsal = s.venue.group.Rehearses()
+	s.record.Rehearsal, s.seats.Rehearsal = wish.Rehearsal, wish.Rehearsal
+
 	var created api.CreatedRoom
 	s.record.Opening = s.request(ctx, func(ctx context.Context) (err error) {
 		if s.service != nil {
@@ -154,7 +157,10 @@ func (s *show) run(ctx context.Context, ends record.Time) {
 	defer s.records[s.cell].Delete(s.record.ID)
 	var silence context.CancelFunc
 	s.offAir, silence = context.WithCancel(ctx)
-	probed := s.attract(ctx)
+	var probed <-chan []record.Part
+	if !s.record.Rehearsal {
+		probed = s.attract(ctx)
+	}
 
 	asking, cancel := s.until(ctx, s.clock.Duration+lastCall)
 	defer cancel()
@@ -163,6 +169,10 @@ func (s *show) run(ctx context.Context, ends record.Time) {
 		if join, ok := s.invite(asking); ok {
 			s.change(asking, join)
 		}
+	}
+	if s.record.Rehearsal {
+		s.rehearse(asking, min(ends, s.clock.Duration))
+		probed = s.attract(ctx)
 	}
 	s.churn(asking, min(ends, s.clock.Duration))
 	if ends >= s.clock.Duration {

@@ -14,6 +14,8 @@ type Room struct {
 	ID      room.ID // empty unless the room was admitted
 	Opening Request
 	Host    room.User // as the opening named them
+	// Rehearsal says that it opened without a feed.
+	Rehearsal bool
 	// Hosts names the control node at each host and port, which is all that a speaker knows of it.
 	Hosts map[string]string
 

@@ -49,6 +49,9 @@ type Group struct {
 	OpenOver time.Duration  `yaml:"open_over"` // with Start, how long the opening takes
 	Lifetime time.Duration  `yaml:"lifetime"`  // the mean life of a room; zero is for ever
 
+	Rehearsal time.Duration  `yaml:"rehearsal"` // the mean time for which a room has no feed
+	LiveAt    *time.Duration `yaml:"live_at"`   // instead: when all of the group's rooms go live
+
 	Place        map[Role]int `yaml:"place"`  // the relay and the mixer that the rooms ask to start on
 	Client       string       `yaml:"client"` // how the speakers repair loss; empty means "app"
 	MayBeRefused bool         `yaml:"may_be_refused"`
@@ -58,6 +61,9 @@ type Group struct {
 	SeatOps   SeatOps    `yaml:"seat_ops"`
 	Viewers   Viewers    `yaml:"viewers"`
 }
+
+// Rehearses reports whether the group's rooms open without a feed.
+func (g *Group) Rehearses() bool { return g.Rehearsal > 0 || g.LiveAt != nil }
 
 // An OddGuest gives one guest a link of their own in a share of a group's rooms.
 type OddGuest struct {
@@ -74,6 +80,7 @@ type SeatOps struct {
 	Unmute float64 `yaml:"unmute"`
 	// Moderate is the rate of bans, promotions, demotions and hand-overs together. With it, every speaker is a user.
 	Moderate float64 `yaml:"moderate,omitempty"`
+	Stage    float64 `yaml:"stage"`  // moves to and from backstage, and mutes and unmutes of video, together
 	Racing   float64 `yaml:"racing"` // the share that is sent together with a conflicting change
 }
 

@@ -98,6 +98,7 @@ func (s *Scenario) checkGroup(m *mistakes, g Group) {
 	notNegative(m, "open_over", g.OpenOver)
 	m.unless(g.OpenOver == 0 || g.Start != nil, "open_over needs start")
 	notNegative(m, "lifetime", g.Lifetime)
+	notNegative(m, "rehearsal", g.Rehearsal)
 	checkKeys(m, "place", g.Place, Relay, Mixer)
 	for _, role := range []Role{Relay, Mixer} {
 		if index, ok := g.Place[role]; ok {
@@ -118,8 +119,8 @@ func (s *Scenario) checkGroup(m *mistakes, g Group) {
 	m.unless(odd <= 1+1e-9, "the shares of odd_guests are disjoint, but add up to %v", odd)
 
 	ops := g.SeatOps
-	notNegative(m, "a rate in seat_ops", min(ops.Join, ops.Leave, ops.Kick, ops.Mute, ops.Unmute, ops.Moderate))
-	notNegative(m, "the sum of seat_ops", ops.Join+ops.Leave+ops.Kick+ops.Mute+ops.Unmute+ops.Moderate)
+	notNegative(m, "a rate in seat_ops", min(ops.Join, ops.Leave, ops.Kick, ops.Mute, ops.Unmute, ops.Moderate, ops.Stage))
+	notNegative(m, "the sum of seat_ops", ops.Join+ops.Leave+ops.Kick+ops.Mute+ops.Unmute+ops.Moderate+ops.Stage)
 	m.share("seat_ops.racing", ops.Racing)
 
 	notNegative(m, "viewers.total", g.Viewers.Total)
