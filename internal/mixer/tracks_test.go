@@ -150,6 +150,7 @@ func (s *taping) step() {
 		shot, payloads := s.camera.Capture(int64(at))
 		for i, payload := range payloads {
 			p := trunk.Packet{Video: true, Key: shot.Key && i == 0, Marker: i == len(payloads)-1, Seq: s.packets, Time: 6000 * s.frames}
+			p.Unmutes = s.seats.VideoUnmutes[0]
 			p.Payload, s.packets = slices.Clone(payload), s.packets+1
 			s.send(p, at)
 		}

@@ -16,7 +16,7 @@ import (
 const leastEncoding = 200 * time.Millisecond
 
 func (a *assignment) setStaging(seats *room.Seats) {
-	a.rehearsal, a.videoOnAt = seats.Rehearsal, seats.VideoOnAt
+	a.rehearsal, a.videoOnAt, a.videoUnmutes = seats.Rehearsal, seats.VideoOnAt, seats.VideoUnmutes
 	for i := range seats.Seat {
 		a.hearsBackstage[i] = seats.HearsBackstage(seats.Seat[i].Speaker)
 	}
@@ -51,7 +51,8 @@ func (s *seat) takes(run *trunk.Run) bool {
 // updateVideo applies to a seat what its next state means for its video.
 func (s *stage) updateVideo(now clock.Time, i int, next room.Seat) {
 	seat := &s.seats[i]
-	unmuted := seat.VideoMuted && !next.VideoMuted
+	unmuted := seat.videoUnmutes != s.assignment.videoUnmutes[i] // We may have missed the mute.
+	seat.videoUnmutes = s.assignment.videoUnmutes[i]
 	restarts := next.Since != seat.Since && (seat.Speaks() || seat.Backstage || seat.Rehearsal)
 	switch {
 	case next.Speaker != seat.Speaker:

@@ -112,6 +112,9 @@ func (c *conn) accept(now clock.Time, p *trunk.Packet) {
 	if p.Unbounded || now.Sub(p.Earliest()) > agedAfter || c.sendOnly() {
 		c.agedAt = now
 	}
+	if p.Video {
+		p.Unmutes = seat.videoUnmutes
+	}
 	if c.stream == nil || c.stream.ended {
 		before := c.stream
 		c.stream = c.stage.open(c.seat, c.core().nextStream(seat.Since), true)

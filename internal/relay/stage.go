@@ -49,6 +49,7 @@ type assignment struct {
 
 	hearsBackstage [room.MaxSeats]bool       // see room.Seats.HearsBackstage
 	videoOnAt      [room.MaxSeats]clock.Time // on the room clock; see room.Staging
+	videoUnmutes   [room.MaxSeats]uint16
 	rehearsal      bool
 
 	// takeovers has the Count of each seat's [room.Takeover], unless its encoder is at this relay.

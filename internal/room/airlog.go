@@ -126,6 +126,13 @@ func (p VideoPause) hides(who Speaker, captured clock.Time) bool {
 	return p.Speaker == who && p.From < captured.Add(airMargin) && captured < p.To
 }
 
+// MissedVideoMute reports whether a frame of the interval that x ends may have been captured under a mute that its relay missed.
+func (l *AirLog) MissedVideoMute(x *Exit, captured clock.Time, unmutes uint16) bool {
+	return slices.ContainsFunc(l.Pauses, func(p VideoPause) bool {
+		return p.Speaker == x.Speaker && p.Version > x.Since && p.Version < x.Version && p.Missed(captured, unmutes)
+	})
+}
+
 // BeforeVideoMute reports whether a frame of the interval that x ends is hidden only by a MuteVideo, and reached
 // a source before the cutoff of that. It is saved, as the last frames before a kick are.
 func (l *AirLog) BeforeVideoMute(x *Exit, captured clock.Time, source uint64, arrived clock.Time) bool {

@@ -64,6 +64,12 @@ type VideoPause struct {
 	Speaker Speaker    `json:"speaker"`
 	From    clock.Time `json:"from"`
 	To      clock.Time `json:"to"`
+	Unmutes uint16     `json:"unmutes,omitempty"` // the seat's [Staging.VideoUnmutes] at its end
+}
+
+// Missed reports whether video was captured since the pause began, and taken by a relay that had not heard how it ended.
+func (p VideoPause) Missed(captured clock.Time, unmutes uint16) bool {
+	return p.Unmutes != 0 && int16(unmutes-p.Unmutes) < 0 && captured > p.From
 }
 
 func (s Seat) resumesVideoIn(later Seat) bool {
@@ -89,7 +95,7 @@ func (s *Seats) Date(earlier *Seats, now clock.Time) {
 		if seat.Shows() == NoVideo && was.Shows() != NoVideo {
 			s.VideoOffAt[i] = now
 		} else if was.resumesVideoIn(seat) && !s.Rehearsal {
-			pause := VideoPause{s.Version, seat.Speaker, s.VideoOffAt[i], now}
+			pause := VideoPause{s.Version, seat.Speaker, s.VideoOffAt[i], now, s.VideoUnmutes[i]}
 			if s.VideoStopped[i] {
 				pause.To = min(now, pause.From.Add(StopTime))
 			}

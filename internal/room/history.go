@@ -74,6 +74,7 @@ func (s Seats) Public() Seats {
 	s.Identities, s.Restreams = Identities{}, nil
 	s.LiveAt = 0
 	clear(s.VideoOnAt[:])
+	clear(s.VideoUnmutes[:])
 	clear(s.OnAirAt[:])
 	clear(s.VideoOffAt[:])
 	clear(s.VideoStopped[:])

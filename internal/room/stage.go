@@ -33,6 +33,9 @@ type Staging struct {
 
 	// VideoMutedByOperator are those of VideoMuted whose mute only the operator can lift.
 	VideoMutedByOperator []Speaker `json:"video_muted_by_operator,omitempty"`
+	// VideoUnmutes counts, for each seat, the times that a mute of its video has ended. A relay marks
+	// video with the count that it knows. So what it took because it had missed a mute shows, whatever any clock says.
+	VideoUnmutes [MaxSeats]uint16 `json:"video_unmutes,omitzero" hidden:"true"`
 	// LiveAt is when the rehearsal ended, and VideoOnAt when each seat's video was last unmuted. Whoever writes the change sets them.
 	LiveAt    clock.Time           `json:"live_at,omitempty" hidden:"true"`
 	VideoOnAt [MaxSeats]clock.Time `json:"video_on_at,omitzero" hidden:"true"`
@@ -115,6 +118,9 @@ func (s *Seats) restage(e *Event, c *Change) {
 		staged := Staged{slices.Contains(s.Backstage, seat.Speaker), slices.Contains(s.VideoMuted, seat.Speaker)}
 		if staged.Backstage != seat.Backstage || s.Rehearsal != seat.Rehearsal {
 			seat.Since = s.Version
+		}
+		if seat.VideoMuted && !staged.VideoMuted {
+			s.VideoUnmutes[i]++
 		}
 		seat.Staged, seat.Rehearsal = staged, s.Rehearsal
 		s.VideoStopped[i] = s.VideoStopped[i] && !staged.VideoMuted

@@ -41,14 +41,18 @@ type relay struct {
 
 // A relayedStream is one speaker's connection.
 type relayedStream struct {
-	room    room.ID
-	speaker room.Speaker
-	id      trunk.Stream
-	capture capture.Connection
-	since   uint64         // The speaker's on-air period, or 0 if they are off air.
-	from    clock.Time     // Nothing captured earlier belongs to it.
-	coming  []arrival      // Sent, and still on the speaker's link.
-	held    []trunk.Packet // In order of arrival.
+	room      room.ID
+	speaker   room.Speaker
+	id        trunk.Stream
+	capture   capture.Connection
+	since     uint64         // The speaker's on-air period, or 0 if they are off air.
+	from      clock.Time     // Nothing captured earlier belongs to it.
+	coming    []arrival      // Sent, and still on the speaker's link.
+	held      []trunk.Packet // In order of arrival.
+	rehearsed bool           // Its room has.
+	// As the worst case, the relay hears of a mute of the video only when it is over, at videoFrom.
+	videoFrom clock.Time
+	unmutes   uint16
 	// wantsKeyframe is set when a on-air period begins or a mixer asks, until the speaker sends one.
 	wantsKeyframe bool
 }
@@ -72,7 +76,15 @@ func (s *relayedStream) receive(a arrival) {
 		kind = rtc.Video
 	}
 	p.Time, p.Stamp = s.capture.Packet(a.at, kind, rtc.Header{SSRC: uint32(kind), Seq: rtc.Seq(p.Seq), Time: uint32(p.Time)}, false)
-	if s.since != 0 && p.Capture.Add(-captureError) >= s.from {
+	from := s.from
+	if p.Video {
+		from, p.Unmutes = max(from, s.videoFrom), s.unmutes
+	}
+	earliest := p.Capture.Add(-captureError)
+	if s.rehearsed { // The mixer then adds no margin of its own, and relies on a real relay's going by the lower bound.
+		earliest = min(earliest, p.Earliest())
+	}
+	if s.since != 0 && earliest >= from {
 		s.held = append(s.held, p)
 	} else if s.since != 0 && p.Key { // A real relay asks until it has one.
 		s.wantsKeyframe = true
@@ -153,9 +165,13 @@ func (r *relay) tick() {
 // followSeat starts a new stream with each on-air period.
 func (r *relay) followSeat(s *relayedStream) {
 	state, _ := r.mirror.Room(s.room)
+	s.rehearsed = state.Placement.Booking.Rehearsal
 	var since uint64
 	if i := state.Seats.Find(s.speaker); i >= 0 && state.Seats.Seat[i].Live() {
 		since = state.Seats.Seat[i].Since
+		if unmutes := state.Seats.VideoUnmutes[i]; unmutes != s.unmutes {
+			s.unmutes, s.videoFrom, s.wantsKeyframe = unmutes, r.world.now, true
+		}
 	}
 	if since != s.since {
 		s.id, s.since, s.from = trunk.NewStream(since, r.world.Uint64()), since, r.world.now

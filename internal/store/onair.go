@@ -120,7 +120,7 @@ func (d *draft) judge(runs []addendum.Run) (undecided []undecidedRun) {
 		}
 		for p := range run.Packets() {
 			shown := func(by proof) bool {
-				videoOn := by.VideoOn(by.exit, p.Capture) && by.VideoOn(by.exit, p.Latest())
+				videoOn := by.VideoOn(by.exit, p.Capture) && by.VideoOn(by.exit, p.Latest()) && !by.MissedVideoMute(by.exit, p.Latest(), p.Unmutes)
 				return !p.Video || videoOn || by.BeforeVideoMute(by.exit, p.Latest(), run.Source, run.Arrived)
 			}
 			if slices.ContainsFunc(proofs, shown) {

@@ -66,6 +66,8 @@ type Packet struct {
 	Colour    media.ColourTag // of video, as RTP has told it
 	Seq       int64           // the sequence number, widened so that it never wraps
 	Time      int64           // the RTP timestamp, widened likewise, in the codec's own ticks
+	// Unmutes is, for video, its seat's [room.Staging.VideoUnmutes] as the relay knew it.
+	Unmutes uint16
 	capture.Stamp
 	Payload []byte // without padding; empty if the packet was only padding
 }
@@ -110,6 +112,9 @@ func (p *Packet) AudioRate() int {
 const RecordHeader = levelAt + 1
 
 const captureAt, senderAt, errorAt, levelAt = 19, 27, 31, 33
+
+// A Seq fits in seqBits, with its sign. The Unmutes are XORed into the bits above.
+const seqBits = 48
 
 // errorUnit is the precision of a stamp's Error on the wire, which holds up to 6.5 s.
 const errorUnit = 100 * time.Microsecond
@@ -161,7 +166,7 @@ func (p *Packet) Append(b []byte) []byte {
 		flags |= byte(p.Postponed) << postponementShift
 	}
 	b = append(le.AppendUint16(b, uint16(len(p.Payload))), flags)
-	b = le.AppendUint64(b, uint64(p.Seq))
+	b = le.AppendUint64(b, uint64(p.Seq)^uint64(p.Unmutes)<<seqBits)
 	b = le.AppendUint64(b, uint64(p.Time))
 	b = le.AppendUint32(le.AppendUint64(b, uint64(p.Capture)), uint32(p.Sender))
 	b = le.AppendUint16(b, uint16(min(p.Error/errorUnit, math.MaxUint16)))
@@ -193,7 +198,9 @@ func (p *Packet) Read(b []byte) int {
 	if top := Postponement(b[2] >> postponementShift); !p.Video && top != 0 {
 		p.VP8, p.Layer, p.Postponed, p.Held = false, OnlyLayer, top%heldAudio, top == heldAudio
 	}
-	p.Seq = int64(le.Uint64(b[3:]))
+	seq := int64(le.Uint64(b[3:]))
+	p.Seq = seq << (64 - seqBits) >> (64 - seqBits)
+	p.Unmutes = uint16((seq ^ p.Seq) >> seqBits)
 	p.Time = int64(le.Uint64(b[11:]))
 	p.Capture = clock.Time(le.Uint64(b[captureAt:]))
 	p.Sender = capture.SenderTime(le.Uint32(b[senderAt:]))

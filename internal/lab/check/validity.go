@@ -15,7 +15,7 @@ const leastSent = 0.999
 func (s *study) effort() {
 	for i, who := range s.record.Speakers {
 		s.SendLag.Merge(who.Lag)
-		pictures := s.room.Speakers[i].Sent[rtc.Video]
+		pictures := framesOf(&who.Captured[rtc.Video])
 		first, began := pictures.first()
 		if !began {
 			continue // That is the system's doing, and breaks mix_complete.

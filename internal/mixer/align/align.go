@@ -202,6 +202,15 @@ func (a *Aligner) videoFrom(s *speaker, end clock.Time) (from clock.Time) {
 	return from
 }
 
+// dropMuted drops the frames of a spell that a relay took because it had missed a mute of the video.
+func (a *Aligner) dropMuted(s *speaker, since uint64) {
+	for _, pause := range a.pauses {
+		if pause.Speaker == s.id && pause.Version > since {
+			s.frames = slices.DeleteFunc(s.frames, func(f videoFrame) bool { return f.stream.Within(since) && pause.Missed(f.Capture, f.unmutes) })
+		}
+	}
+}
+
 // Receive takes a run. It does not ask for a seat, since
 // a relay may have learned of one before we have.
 func (a *Aligner) Receive(run leftover.Copy) {
@@ -285,6 +294,7 @@ func (a *Aligner) Compose(now clock.Time, part feed.Part, at clock.Time) *media.
 			s.estimator.Observe(rtc.Audio, cur.audio.Stamp)
 		}
 		s.decode(g, &a.report)
+		a.dropMuted(s, spell.since)
 		end := at.Add(g.length())
 		video, from := state.at(end), a.videoFrom(s, end)
 		if video == room.NoVideo && state.stopped {
@@ -310,7 +320,9 @@ func (a *Aligner) Compose(now clock.Time, part feed.Part, at clock.Time) *media.
 // will not rewind to any of those.
 func (a *Aligner) Forget(before clock.Time) {
 	a.ended = slices.DeleteFunc(a.ended, func(e endedSpell) bool { return e.until < before })
-	a.pauses = slices.DeleteFunc(a.pauses, func(p room.VideoPause) bool { return p.To.Add(maxShift) < before })
+	a.pauses = slices.DeleteFunc(a.pauses, func(p room.VideoPause) bool {
+		return p.To.Add(maxShift) < before && (p.Unmutes == 0 || p.To.Add(memory) < before)
+	})
 	a.speakers = slices.DeleteFunc(a.speakers, func(s *speaker) bool {
 		s.forget(before.Add(-a.Reach()))
 		onAir := slices.ContainsFunc(a.spells[:], func(sp spell) bool { return sp.speaker == s.id })

@@ -147,7 +147,8 @@ func (l *layer) decodeFrame(packets []packet, to *speaker, g *grid, report *Repo
 		report.Late++
 	}
 	if !placed.Unbounded {
-		to.frames = insert(to.frames, videoFrame{place: place{l.Stream, l.Layer, first.Seq, placed, first.Capture}, image: decoded, area: l.area, window: window})
+		at := place{l.Stream, l.Layer, first.Seq, placed, first.Capture}
+		to.frames = insert(to.frames, videoFrame{place: at, image: decoded, area: l.area, window: window, unmutes: first.Unmutes})
 	}
 	return true
 }

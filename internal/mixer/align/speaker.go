@@ -50,10 +50,11 @@ func videoWindow(p feed.Profile) time.Duration { return p.FrameTime(1)/2 + video
 
 type videoFrame struct {
 	place
-	image  media.Picture
-	area   int           // of its simulcast layer
-	window time.Duration // the grid's, or what the doubt about its capture time leaves of maxDoubt
-	shown  bool
+	image   media.Picture
+	area    int           // of its simulcast layer
+	window  time.Duration // the grid's, or what the doubt about its capture time leaves of maxDoubt
+	shown   bool
+	unmutes uint16 // see trunk.Packet
 }
 
 type audioFrame struct {

@@ -101,10 +101,11 @@ func (s *settlement) save(f *flow, i int) bool {
 func (s *settlement) onAir(f *flow, i int, interval *interval) bool {
 	p := &f.packets[i]
 	latest := p.SentBy(f.stamp(i).Latest())
-	if !interval.has(p, latest) {
-		return false
+	if has := interval.has(p, latest); !has || !f.Video {
+		return has
 	}
-	return !f.Video || s.air.cameraOn(interval, f.place(i), latest) || s.air.BeforeVideoMute(&interval.Exit, latest, p.source, p.arrived)
+	shown := s.air.cameraOn(interval, f.place(i), latest) && !s.air.MissedVideoMute(&interval.Exit, latest, p.Unmutes)
+	return shown || s.air.BeforeVideoMute(&interval.Exit, latest, p.source, p.arrived)
 }
 
 // inOtherLayer reports whether another simulcast layer has the picture of packet i: in the mix, or larger and decodable.
