@@ -432,7 +432,7 @@ func TestABrowserWithoutSignalingPlaysNobodyUnderAnothersName(t *testing.T) {
 	eval[any](b, `
 		const real = fetch, add = RTCPeerConnection.prototype.addTransceiver;
 		window.cut = new AbortController();
-		window.fetch = (url, options) => real(url, url.endsWith("/signals") ? {...options, signal: cut.signal} : options);
+		window.fetch = (url, options) => real(url, url.includes("/signals") ? {...options, signal: cut.signal} : options);
 		window.receivers = [];
 		RTCPeerConnection.prototype.addTransceiver = function (...kind) { const t = add.call(this, ...kind); return receivers.push(t.receiver), t; };`)
 	c.joinWith(b, must(c.operator.Invite(t.Context(), id)).Token)

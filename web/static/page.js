@@ -2,6 +2,8 @@
 
 import { Directory } from "./client/directory.js";
 
+const FLASH_MS = 4000;
+
 /** The page's elements, by id. */
 export const ui = Object.fromEntries([...document.querySelectorAll("[id]")].map((element) => [element.id, element]));
 
@@ -18,16 +20,66 @@ export function make(tag, properties, ...children) {
   return element;
 }
 
+/** Sets an element's text if that has changed. A screen reader speaks each assignment, and a selection is lost with it. */
+export function setText(element, text) {
+  if (element.textContent !== text) element.textContent = text;
+}
+
+/** Names a button that may show only its icon. */
+export function label(button, words) {
+  setText(button, words);
+  if (button.title !== words) button.title = words;
+}
+
+/**
+ * Makes an element's children look like new ones. A child with the same `key`, or else in the same place, is kept and updated,
+ * and with it the focus, a click that has begun, and its handlers.
+ */
+export function redraw(parent, children) {
+  const keyOf = (node, i) => `${node.nodeName} ${node.key ?? `#${i}`}`;
+  const present = new Map([...parent.childNodes].map((node, i) => [keyOf(node, i), node]));
+  const wanted = children.map((child, i) => update(present.get(keyOf(child, i)), child));
+  for (const node of [...parent.childNodes]) if (!wanted.includes(node)) node.remove();
+  wanted.forEach((node, i) => parent.childNodes[i] === node || parent.insertBefore(node, parent.childNodes[i] ?? null));
+}
+
+function update(node, model) {
+  if (!node) return model;
+  if (node instanceof Text) return setText(node, model.data), node;
+  for (const name of node.getAttributeNames()) if (!model.hasAttribute(name)) node.removeAttribute(name);
+  for (const { name, value } of model.attributes) if (node.getAttribute(name) !== value) node.setAttribute(name, value);
+  redraw(node, [...model.childNodes]);
+  return node;
+}
+
 /** Shows one of the page's sections, and moves the keyboard's focus into it. */
 export function show(section) {
   for (const other of document.querySelectorAll("main > section")) other.hidden = other !== section;
-  section.querySelector("[autofocus]")?.focus();
+  [...section.querySelectorAll("[autofocus]")].find(({ hidden }) => !hidden)?.focus();
 }
 
 /** Tells the person something, in the page's status line. */
 export function say(text, trouble = false) {
   ui.status.textContent = text;
   ui.status.classList.toggle("trouble", trouble);
+}
+
+/** Says for a few seconds that something has worked. */
+export function flash(text) {
+  say(text);
+  setTimeout(() => ui.status.textContent === text && say(""), FLASH_MS);
+}
+
+/** Puts text on the clipboard. Where the browser refuses that, the person gets it to copy: in a field that has it, or in a prompt. */
+export async function copy(text, what, field) {
+  field?.select();
+  try {
+    await navigator.clipboard.writeText(text);
+    flash(`${what} is copied.`);
+  } catch {
+    if (field) flash(`${what} is selected, for you to copy.`);
+    else prompt(`${what}, for you to copy:`, text);
+  }
 }
 
 /** Wraps a handler, so that whatever goes wrong in it is said in plain words. */
@@ -40,6 +92,15 @@ export const trying = (handler) => async (event) => {
     say(explain(error), true);
   }
 };
+
+/** Is like `trying`, and ignores whatever comes while the handler is still at work, as a second tap does. */
+export function singly(handler) {
+  let work;
+  return (event) => {
+    event?.preventDefault();
+    return (work ??= trying(handler)(event).finally(() => (work = undefined)));
+  };
+}
 
 /** Returns an error as a sentence. */
 export function explain(error) {
@@ -75,7 +136,7 @@ export function remembered(name) {
 for (const type of ["click", "keydown"]) {
   addEventListener(type, (event) => {
     const repeated = event.detail > 1 || (event.repeat && event.key === "Enter");
-    if (!repeated || !event.target.closest?.("button")) return;
+    if (!repeated || !event.target.closest?.("button:not([data-repeats])")) return;
     event.preventDefault();
     event.stopPropagation();
   }, { capture: true });

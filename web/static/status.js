@@ -1,7 +1,7 @@
 // The operator's view of the service, looked at often enough to watch a failover happen.
 
 import { Service } from "./client/service.js";
-import { cell, explain, link, make, say, ui } from "./page.js";
+import { cell, explain, link, make, redraw, say, setText, ui } from "./page.js";
 
 const LOOK_MS = 500;
 // Each room that is listed is followed like a viewer would, so a large service shows a sample.
@@ -11,9 +11,28 @@ const ROOMS_PER_SECOND = 2000;
 const LOG_LINES = 30;
 // An answer that is overdue by this much is no longer shown. That is longer than a request takes to pass over a dead node.
 const OVERDUE_MS = 4000;
+// A part is due every half second, about half a second late. A feed that is further behind than the second figure breaks a promise.
+const [LATE_FEED_S, STALLED_FEED_S] = [1.5, 4];
+const RESOURCES = {
+  relay: "Relays' CPU", mixer: "Mixers' CPU", edge: "Edges' CPU", cores: "Shared CPU", engine: "Mixers with codecs", network: "Network",
+  store: "Stores' writes", disk: "Stores' disks", inodes: "Stores' inodes", ledger: "Ledger's disks", commits: "Ledger's writes",
+};
 
 const last = new Map();
+/** What is wrong, by the part of the page that has found it. Each finding is [its class, its words]. */
+const findings = { nodes: undefined, rooms: [] };
+const count = (number, noun) => `${number.toLocaleString()} ${noun}${number === 1 ? "" : "s"}`;
 const percent = (share) => `${Math.round(100 * share)}%`;
+
+function judge(part, found) {
+  findings[part] = found;
+  if (!findings.nodes) return;
+  const all = [...findings.nodes, ...findings.rooms];
+  const worst = ["bad", "warn"].find((tone) => all.some(([other]) => other === tone)) ?? "good";
+  ui.overall.className = worst;
+  setText(ui.verdict, { good: "All is well", warn: "Working, but needs attention", bad: "In trouble" }[worst]);
+  redraw(ui.findings, all.filter(([, words]) => words).map(([, words]) => make("li", {}, words)));
+}
 
 /** Logs that something has changed since the last look. */
 function note(subject, value, words) {
@@ -25,55 +44,79 @@ function note(subject, value, words) {
 }
 
 function card(className, title, fill, detail) {
-  const meter = fill === undefined ? "" : make("meter", { value: fill, high: 0.9, optimum: 0, ariaLabel: `${title} is ${percent(fill)} full` });
-  return make("li", { className }, make("b", {}, title), make("div", { className: "quiet" }, detail), meter);
+  const ariaLabel = `${title} is ${percent(fill)} full`;
+  const meter = fill === undefined ? "" : make("meter", { value: fill, high: 0.9, optimum: 0, ariaLabel });
+  return make("li", { key: title, className }, make("b", {}, title), make("div", { className: "quiet" }, detail), meter);
 }
 
 const spaceFor = (left) => `space for ${left < 0 ? "any number" : left} more`;
-const cards = (items) => make("ul", { className: "cards small" }, ...items);
+const cards = (items) => make("ul", { className: "cards" }, ...items);
 
 function cellCard({ name, state, reachable, rooms, rooms_left: left }) {
   const shown = reachable ? state : "unreachable";
   note(`cell ${name}`, shown, `cell ${name} is ${shown}`);
   if (!reachable) return card("down", `cell ${name}`, undefined, shown);
-  return card(state, `cell ${name}`, left < 0 || state !== "active" ? undefined : rooms / (rooms + left || 1), `${rooms} live, ${state === "active" ? spaceFor(left) : state}`);
+  const fill = left < 0 || state !== "active" ? undefined : rooms / (rooms + left || 1);
+  return card(state, `cell ${name}`, fill, `${count(rooms, "room")}, ${state === "active" ? spaceFor(left) : state}`);
 }
 
 function kindCard({ engine, profile, speakers, rooms_left: left }, i) {
-  return card("", `${engine}, ${profile}${i === 0 ? " (default)" : ""}`, undefined, `${spaceFor(left)}, of ${speakers} speakers each`);
+  const title = `${engine === "real" ? "Real cameras" : "Synthetic media"}, ${profile}${i === 0 ? " (default)" : ""}`;
+  return card("", title, undefined, `${spaceFor(left)}, of ${speakers} speakers each`);
 }
 
-function nodeCard({ cell, name, role, state, rooms, standbys, fill }, where) {
+function nodeCard({ cell, name, role, state, rooms, standbys, fill, disk }, where) {
   note(`${cell} ${name}`, state, `${name}${where} is ${state}`);
-  const work = { relay: `, ${rooms} + ${standbys} standby`, mixer: `, ${rooms} mixed` }[role] ?? "";
-  return card(state, name, fill, state + work);
+  const work = { relay: `, carries ${count(rooms, "room")}, standby for ${standbys}`, mixer: `, mixes ${count(rooms, "room")}` }[role];
+  return card(state, name, fill, state + (work ?? (disk ? `, ${(disk.free_bytes / 1e9).toFixed(0)} GB free` : "")));
+}
+
+function resourceCard({ name, fill, reserve }) {
+  return card("", RESOURCES[name] ?? name, fill, `${percent(fill)} booked. Reserve: ${reserve.replace(": ", ", as ")}.`);
+}
+
+function findingsOf(nodes, unreachable, capacity) {
+  const named = (some, words) => (some.length ? [["warn", `${words}: ${some.map(({ name }) => name).join(", ")}.`]] : []);
+  const roles = [...Map.groupBy(nodes, ({ cell, role }) => `${role} of cell ${cell}`)];
+  return [
+    ...unreachable.map(({ cell }) => ["bad", `Cell ${cell} does not answer.`]),
+    ...roles.filter(([, all]) => all.every(({ state }) => state === "down")).map(([role]) => ["bad", `Every ${role} is down.`]),
+    ...["Down", "Degraded", "Draining"].flatMap((words) => named(nodes.filter(({ state }) => state === words.toLowerCase()), words)),
+    ...named(nodes.filter(({ disk }) => disk && disk.state !== "ok"), "Short of disk"),
+    ...(capacity.rooms_left === 0 ? [["warn", "New rooms of the default kind are refused."]] : []),
+    ...capacity.resources.filter(({ shortage }) => shortage).map(({ shortage }) => ["warn", explain({ message: shortage })]),
+  ];
 }
 
 async function drawNodes(control) {
-  const [{ cells }, { nodes, unreachable = [] }, capacity] = await Promise.all(["cells", "nodes", "capacity"].map((list) => control.request("GET", `/v1/${list}`)));
+  const lists = ["cells", "nodes", "capacity"].map((list) => control.request("GET", `/v1/${list}`));
+  const [{ cells }, { nodes, unreachable = [] }, capacity] = await Promise.all(lists);
   note("service", true, "the service answers again");
   say("");
-  ui.kinds.replaceChildren(...(capacity.kinds ?? []).map(kindCard));
+  judge("nodes", findingsOf(nodes, unreachable, capacity));
+  redraw(ui.kinds, (capacity.kinds ?? []).map(kindCard));
   const lacking = capacity.unreachable?.map(({ cell }) => cell).join(" and ");
-  ui.summary.textContent = `${capacity.rooms} live, and ${spaceFor(capacity.rooms_left)} of the default kind${lacking ? `, not counting cell ${lacking}` : ""}`;
-  ui.cells.replaceChildren(...(cells.length > 1 ? cells.map(cellCard) : []));
-  ui.nodes.replaceChildren(...cells.flatMap(({ name }) => {
+  const space = `${spaceFor(capacity.rooms_left)} of the default kind${lacking ? `, not counting cell ${lacking}` : ""}`;
+  setText(ui.summary, `${count(capacity.rooms, "live room")}, and ${space}.`);
+  redraw(ui.cells, cells.length > 1 ? cells.map(cellCard) : []);
+  const title = (words, caption) => make("h3", {}, words, " ", make("small", {}, caption));
+  redraw(ui.nodes, cells.flatMap(({ name }) => {
     const where = cells.length > 1 ? ` in cell ${name}` : "";
     const here = ({ cell }) => cell === name;
-    const heading = make("h2", {}, `Nodes${where}`);
+    const heading = title(`Nodes${where}`, "Each bar shows how much of the node is booked.");
     if (unreachable.some(here)) return [heading, make("p", { className: "bad" }, unreachable.find(here).reason)];
     return [
       heading, cards(nodes.filter(here).map((node) => nodeCard(node, where))),
-      make("h2", {}, `Capacity spoken for${where}`),
-      cards(capacity.resources.filter(here).map(({ name, fill, reserve }) => card("", `${name} ${percent(fill)}`, fill, reserve))),
+      title(`Capacity${where}`, "New rooms are refused when any reaches 100%. The reserve is kept free for a failure."),
+      cards(capacity.resources.filter(here).map(resourceCard)),
     ];
   }));
 }
 
 /** Returns how long ago the end of a room's playlist was captured, in seconds. */
-async function distanceFromLive(room) {
+async function distanceFromLive(room, prefix) {
   const playlist = await Promise.any(cell.edges.slice(0, 2).map(async (edge) => {
-    const response = await fetch(`${edge}/live/${room}/index.m3u8`, { signal: AbortSignal.timeout(2 * LOOK_MS) });
+    const response = await fetch(`${edge}${prefix}/live/${room}/index.m3u8`, { signal: AbortSignal.timeout(2 * LOOK_MS) });
     return response.ok ? response.text() : Promise.reject();
   }));
   const [date, ...lines] = playlist.split("#EXT-X-PROGRAM-DATE-TIME:").pop().split("\n");
@@ -81,19 +124,37 @@ async function distanceFromLive(room) {
   return (Date.now() - Date.parse(date)) / 1000 - parts;
 }
 
+/** Viewers' tokens for the private rooms that are listed. */
+let viewerTokens = new Map();
+
+/** Returns the words for a room's feed, their class, and whether it is stalled. */
+async function describeFeed(control, room) {
+  if (room.rehearsal) return ["in rehearsal", "quiet"];
+  const needsToken = room.private && !(Date.parse(viewerTokens.get(room.id)?.expires) > Date.now());
+  if (needsToken) viewerTokens.set(room.id, await control.room(room.id).viewerToken().catch(() => undefined));
+  const token = viewerTokens.get(room.id)?.token;
+  const behind = await distanceFromLive(room.id, token ? `/t/${token}` : "").catch(() => NaN);
+  return [isNaN(behind) ? "no answer" : `${behind.toFixed(1)} s behind`, behind < LATE_FEED_S ? "" : "bad", behind > STALLED_FEED_S];
+}
+
 async function drawRooms(control) {
   const { rooms } = await control.request("GET", "/v1/rooms");
   // The list is ordered by cell. The first few of each stay the same as other rooms come and go.
   const byCell = [...Map.groupBy(rooms, (room) => room.cell).values()];
   const sample = byCell.flatMap((ofCell) => ofCell.slice(0, Math.ceil(ROOMS_SHOWN / byCell.length)));
-  ui.rooms.replaceChildren(...await Promise.all(sample.map(async (room) => {
-    for (const role of ["relay", "mixer"]) note(`${room.id} ${role}`, room[role], `room ${room.id} has moved to ${room[role]}`);
-    const behind = await distanceFromLive(room.id).catch(() => NaN);
-    // A part is due every half second, about half a second late.
-    const distance = make("span", { className: behind < 1.5 ? "" : "bad" }, isNaN(behind) ? "no answer" : `${behind.toFixed(1)} s`);
-    const name = make("a", { href: `${cell.edges[0]}/watch/${room.id}` }, room.id);
-    return make("tr", {}, ...[name, room.cell, room.engine, room.speakers, room.relay, room.standby ?? "none", room.mixer, distance].map((value) => make("td", {}, value)));
-  })));
+  viewerTokens = new Map(sample.map(({ id }) => [id, viewerTokens.get(id)]));
+  const feeds = await Promise.all(sample.map((room) => describeFeed(control, room)));
+  const stalled = feeds.filter(([, , stalled]) => stalled).length;
+  judge("rooms", stalled ? [["bad", `Over ${STALLED_FEED_S} s behind live: ${count(stalled, "feed")} of the ${sample.length} listed.`]] : []);
+  setText(ui.sampled, sample.length < rooms.length ? `${sample.length} of the ${rooms.length.toLocaleString()} are listed.` : "");
+  redraw(ui.rooms, sample.map((room, i) => {
+    const { id, engine, speakers, viewers = 0, relay, standby = "none", mixer } = room;
+    for (const role of ["relay", "mixer"]) note(`${id} ${role}`, room[role], `room ${id} has moved to ${room[role]}`);
+    const name = make("a", { href: viewerTokens.get(id)?.watch ?? `${cell.edges[0]}/watch/${id}` }, id);
+    const feed = make("span", { className: feeds[i][1] }, feeds[i][0]);
+    const values = [name, room.cell, engine, speakers, viewers, relay, standby, mixer, feed];
+    return make("tr", { key: id }, ...values.map((value) => make("td", {}, value)));
+  }));
   return (1000 * rooms.length) / ROOMS_PER_SECOND;
 }
 
@@ -101,7 +162,8 @@ async function drawRooms(control) {
 async function forgetNodes(since) {
   for (const list of [ui.cells, ui.kinds, ui.nodes]) list.replaceChildren();
   note("service", false, "the service does not answer");
-  ui.summary.textContent = `state unknown: no answer since ${since.toLocaleTimeString()}`;
+  judge("nodes", [["bad"]]);
+  setText(ui.summary, `Its state is unknown: no answer since ${since.toLocaleTimeString()}.`);
   const probe = (url) => fetch(`${url}/static/cell.json`, { cache: "no-store", signal: AbortSignal.timeout(2 * LOOK_MS) });
   const reached = (await Promise.allSettled(cell.control.map(probe))).filter(({ value }) => value?.ok).length;
   if (!last.get("service")) say(`The service does not answer. This page reaches ${reached} of ${cell.control.length} control nodes.`, true);
@@ -109,7 +171,8 @@ async function forgetNodes(since) {
 
 function forgetRooms(_, failure) {
   const why = failure ? explain(failure) : "The service does not answer.";
-  ui.rooms.replaceChildren(make("tr", {}, make("td", { colSpan: 8, className: "bad" }, `Unknown. ${why}`)));
+  judge("rooms", [["bad", "The rooms cannot be listed."]]);
+  redraw(ui.rooms, [make("tr", {}, make("td", { colSpan: 9, className: "bad" }, `Unknown. ${why}`))]);
 }
 
 /** Draws a part of the page again and again, and calls forget while that is overdue. It ends if the token is refused. */
@@ -125,10 +188,15 @@ async function keep(draw, forget) {
     }
   } catch (error) {
     clearInterval(watchdog);
-    for (const part of [ui.summary, ui.cells, ui.kinds, ui.nodes, ui.rooms]) part.replaceChildren();
-    say(explain(error), true);
+    giveUp(explain(error));
   }
 }
 
+function giveUp(why) {
+  for (const part of [ui.findings, ui.summary, ui.cells, ui.kinds, ui.nodes, ui.rooms]) part.replaceChildren();
+  [ui.overall.className, ui.verdict.textContent] = ["quiet", "Unknown"];
+  say(why, true);
+}
+
 if (link.has("token")) await Promise.all([keep(drawNodes, forgetNodes), keep(drawRooms, forgetRooms)]);
-else say("This page needs the operator's token. `kiteline pages` prints a link that has it.", true);
+else giveUp("This page needs the operator's token. `kiteline pages` prints a link that has it.");

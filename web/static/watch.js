@@ -1,97 +1,93 @@
-// Plays the room that the page's path names: live, or with ?replay from its start.
-// A link that holds the room's audience token also lets the viewer ask for a seat.
+// Plays the room that the page's path names: live, or with ?replay from its start. A private room's link has a viewer's
+// token as #viewer=. One that holds an audience's token as #token= also lets the viewer ask for a seat.
 
 import { Player } from "./client/player.js";
-import { cell, explain, link, remembered, say, trying, ui } from "./page.js";
+import { cell, explain, link, setText, ui } from "./page.js";
+
+const BADGES = {
+  connecting: "CONNECTING",
+  early: "NOT LIVE YET",
+  live: "LIVE",
+  paused: "PAUSED",
+  rewound: "REPLAY",
+  waiting: "WAITING FOR THE FEED",
+  ended: "ENDED",
+};
+const DRAW_MS = 250;
+const COUNT_MS = 5000;
+const REWIND_S = 10;
 
 const room = location.pathname.split("/").pop();
-const replay = new URLSearchParams(location.search).has("replay");
-
 // A control node serves this page too, but no feed.
 const edges = [...new Set(cell.control.includes(location.origin) ? cell.edges : [location.origin, ...cell.edges])];
+const replay = new URLSearchParams(location.search).has("replay");
+const player = new Player(ui.feed, edges, room, { replay, token: link.get("viewer") ?? undefined });
+let [stageIsEmpty, mayAsk, counting] = [false, false, false];
 
-const BADGES = { connecting: "CONNECTING", live: "LIVE", paused: "PAUSED", rewound: "REPLAY", waiting: "WAITING FOR THE FEED", ended: "ENDED" };
-const BADGE_MS = 250;
+/** Returns why there is no picture, if there is none. */
+function curtain() {
+  if (player.unreachable) return "The feed cannot be reached. Trying again…";
+  if (player.state === "early") return "The show has not started yet. It will play here when it does.";
+  if (!player.playlist) return "Connecting…";
+  if (player.rendition?.video === false) return "Your connection is too slow for the picture. It will come back when that improves.";
+  if (ui.feed.ended) return "The show has ended.";
+  return stageIsEmpty ? "Nobody is on stage just now." : "";
+}
 
-const UNREACHABLE = "The feed cannot be reached. Trying again…";
-const SOUND_ONLY = "Your connection is too slow for the picture. It will come back when that improves.";
+function behind() {
+  const seconds = (Date.now() - player.capturedAt) / 1000;
+  if (isNaN(seconds) || !ui.feed.readyState || player.state === "ended") return "";
+  return seconds < 600 ? `${seconds.toFixed(1)} s behind` : `${Math.round(seconds / 60)} min behind`;
+}
 
-// Plays the live end of the feed, or a replay from its start.
-async function play() {
-  const player = new Player(ui.feed, edges, room, { replay });
-  const began = performance.now();
-  let trouble = "";
-  // The picture's own text cannot be read aloud.
-  player.timeline.addEventListener("tiles", () => {
-    const names = player.timeline.tiles.map(({ name }) => name).filter(Boolean);
-    ui.feed.ariaDescription = names.length ? `On air: ${names.join(", ")}` : "";
-  });
+function draw() {
+  const { state, playlist } = player;
+  ui.badge.hidden = false;
+  ui.badge.classList.toggle("live", state === "live");
+  setText(ui.badge, BADGES[state]);
+  setText(ui.behind, behind());
+  setText(ui.curtain, curtain());
+  ui.unmute.hidden = !ui.feed.muted || ui.feed.paused;
+  ui.transport.hidden = !playlist;
+  ui.toLive.hidden = state !== "rewound" && state !== "paused";
+  ui.recording.href = player.url("recording.mp4");
+  ui.ask.hidden = !mayAsk || state === "ended";
+  if (state === "ended") ui.audience.hidden = true;
+  else if (playlist && !counting) countViewers();
+}
 
-  function draw() {
-    const was = trouble;
-    trouble = player.unreachable ? UNREACHABLE : player.rendition?.video === false ? SOUND_ONLY : "";
-    if (trouble && ui.status.textContent !== trouble && (trouble !== was || !kept.ask)) say(trouble, true);
-    if (was && !trouble) sayIfMuted();
-    if (!player.playlist) return;
-    const live = !player.playlist.ended;
-    ui.other.hidden = replay && !live;
-    ui.ask.hidden = !live || !link.has("token");
-    Object.assign(ui.badge, { hidden: false, textContent: BADGES[player.state] });
-    ui.badge.classList.toggle("live", ui.badge.textContent === "LIVE");
-    ui.behind.textContent = live && !replay && ui.feed.readyState ? `${((Date.now() - player.capturedAt) / 1000).toFixed(1)} s behind` : "";
-  }
+async function countViewers() {
+  counting = true;
+  const count = await player.viewers().catch(() => 0);
+  ui.audience.hidden = !count;
+  setText(ui.viewers, count.toLocaleString());
+  setTimeout(() => (counting = false), COUNT_MS);
+}
 
-  // A player that waits for the feed fires no events, so this goes by the clock.
-  const timer = setInterval(draw, BADGE_MS);
-  const error = await player.play().catch((error) => error);
+function playFrom(seconds) {
+  ui.feed.currentTime = Math.max(0, seconds);
+  ui.feed.play().catch(() => {}); // A later seek or pause has overtaken it.
+}
+
+// The picture's own text cannot be read aloud.
+player.timeline.on("tiles", ({ detail: { tiles } }) => {
+  const names = tiles.map(({ name }) => name).filter(Boolean);
+  ui.feed.ariaDescription = names.length ? `On air: ${names.join(", ")}` : "";
+  stageIsEmpty = tiles.length === 0;
+});
+ui.unmute.onclick = () => ((ui.feed.muted = false), ui.feed.focus());
+ui.rewind.onclick = () => playFrom(ui.feed.currentTime - REWIND_S);
+// A browser that plays the live feed by itself has only its last seconds.
+ui.toStart.onclick = () => (Player.supported ? playFrom(0) : (history.replaceState(null, "", `?replay${location.hash}`), location.reload()));
+ui.toLive.onclick = () => (player.goLive(), ui.rewind.focus());
+if (link.has("token")) import("./ask.js").then(() => (mayAsk = true));
+
+// A player that waits for the feed fires no events, so this goes by the clock.
+const timer = setInterval(draw, DRAW_MS);
+player.play().catch((error) => {
   clearInterval(timer);
-  [ui.badge.hidden, ui.behind.textContent] = [true, ""];
-  say(explain(error), true);
-}
-
-const ASKED = "The host has been asked. Keep watching: you will be taken to the studio when they accept.";
-const DECLINED = "The host has no seat for you this time.";
-
-function sayIfMuted() {
-  if (kept.ask) say(ASKED);
-  else if (ui.status.textContent !== DECLINED) say(ui.feed.muted ? "The sound is off until you turn it on." : "");
-}
-
-// The ask that waits for the host's answer. Only its token can take the seat, so it must outlive a reload.
-const kept = remembered(`ask ${room}`);
-
-async function askForSeat() {
-  ui.askButton.disabled = true;
-  try {
-    const { Control } = await import("./client/control.js");
-    const name = ui.asker.value.trim();
-    if (!name) throw new Error("give a name, so that the host knows who asks");
-    kept.ask ??= { token: (await new Control(cell, link.get("token")).ask(name)).token, name };
-    say(ASKED);
-    const ask = kept.ask;
-    const accepted = await hostAccepts(new Control(cell, ask.token)).finally(() => (kept.ask = undefined));
-    if (accepted) location.href = `/studio#${new URLSearchParams(ask)}`;
-    else say(DECLINED);
-  } finally {
-    ui.askButton.disabled = false;
-  }
-}
-
-async function hostAccepts(guest) {
-  const stop = new AbortController();
-  await guest.follow(({ seats, event }) => {
-    if (seats?.invited?.includes(guest.speaker) || (event?.op === "accept" && event.speaker === guest.speaker)) stop.abort();
-  }, stop.signal).catch((error) => error.code === "not_invited" || Promise.reject(error));
-  return stop.signal.aborted;
-}
-
-ui.ask.onsubmit = trying(askForSeat);
-if (kept.ask) {
-  ui.asker.value = kept.ask.name;
-  ui.ask.onsubmit();
-}
-ui.other.textContent = replay ? "Watch live" : "Watch from the start";
-ui.other.href = location.pathname + (replay ? "" : "?replay") + location.hash;
-ui.feed.onplaying = ui.feed.onvolumechange = sayIfMuted;
-
-play();
+  player.stop();
+  for (const element of [ui.badge, ui.behind, ui.audience, ui.unmute, ui.transport, ui.ask, ui.feed]) element.hidden = true;
+  const uninvited = error.code === "unauthorized" && !link.has("viewer");
+  ui.curtain.textContent = uninvited ? "This show is private. Ask its host for a link." : explain(error);
+});

@@ -1,10 +1,22 @@
 // What travels over the HTTP API, signaling and webhooks. `GET /openapi.json` describes each field.
 
-/** The speaker who opens a room as its host. */
+/** The speaker who is a room's host at first. After a hand-over, `Room.host` is another. */
 export const HOST = 1;
 
 /**
+ * @typedef {object} User Who someone is to your application.
+ * @property {string} id
+ * @property {string} [name] Whoever has one cannot join or ask under another.
+ * @property {string} [metadata] Up to 1,024 bytes, which everyone in the room can read.
+ */
+
+/**
  * @typedef {object} NewRoom
+ * @property {User} [host]
+ * @property {string} [metadata] Up to 4,096 bytes.
+ * @property {boolean} [private] Only the holders of viewers' tokens can watch.
+ * @property {boolean} [rehearsal] The room has no feed and no recording until it goes live.
+ * @property {number} [retention_s] For how long after its end the recording is kept.
  * @property {"real" | "synthetic"} [engine] Real, the default, mixes cameras and microphones. Synthetic is for load tests.
  * @property {"standard" | "thin"} [profile]
  * @property {number} [speakers] How many are expected, with the host. Capacity is held for them. The default is 4.
@@ -30,6 +42,11 @@ export const HOST = 1;
  * @property {string} [standby]
  * @property {string} mixer
  * @property {number} speakers How many seats are taken.
+ * @property {number} [viewers]
+ * @property {string} [metadata]
+ * @property {boolean} [private]
+ * @property {boolean} [rehearsal]
+ * @property {number} [retention_s]
  * @property {boolean} [whole_tracks]
  * @property {Rung[]} [ladder]
  */
@@ -48,10 +65,12 @@ export const HOST = 1;
 
 /**
  * @typedef {"mic_on" | "mic_off" | "camera_on" | "screen_on" | "video_off"} DeviceOp
- * @typedef {"join" | "leave" | "kick" | "mute" | "unmute" | "accept" | "spotlight" | "rename" | DeviceOp} ChangeOp
- * @typedef {ChangeOp | "invite" | "ask" | "end" | "layout" | "message"} Op
+ * @typedef {"backstage" | "on_stage" | "mute_video" | "unmute_video"} StageOp
+ * @typedef {"ban" | "promote" | "demote" | "hand_over"} RoleOp
+ * @typedef {"join" | "leave" | "kick" | "mute" | "unmute" | "accept" | "spotlight" | "rename" | DeviceOp | StageOp | RoleOp} ChangeOp
+ * @typedef {ChangeOp | "invite" | "ask" | "end" | "layout" | "message" | "go_live" | "unban" | "metadata" | "restream"} Op
  * @typedef {{self?: boolean, host?: boolean, operator?: boolean}} Mutes Each side that keeps a speaker off the air.
- * @typedef {{speaker?: number, name?: string}} Person
+ * @typedef {{speaker?: number, name?: string, user?: User}} Person
  */
 
 /**
@@ -59,12 +78,18 @@ export const HOST = 1;
  * @property {number} version From 1, with no gaps.
  * @property {Op} op
  * @property {number} [speaker] Whom it is about.
+ * @property {User} [user] Who that is.
+ * @property {User} [actor] Who `by` is.
  * @property {number} by Who asked for it: 0 for a viewer, or the service itself.
  * @property {boolean} [operator] The operator asked, and not the host.
  * @property {number} seat The seat that changed, or -1.
  * @property {string} [name]
  * @property {Mutes} [mutes]
- * @property {"disconnected" | "empty"} [reason] Set if a timeout made the change.
+ * @property {"disconnected" | "empty" | "banned"} [reason] Set if a timeout or a ban made the change.
+ * @property {boolean} [moderator]
+ * @property {boolean} [backstage]
+ * @property {boolean} [video_muted]
+ * @property {string} [metadata]
  * @property {Layout} [layout]
  *
  * @typedef {SeatEvent & {speaker: number, token: string}} Invitation
@@ -75,6 +100,9 @@ export const HOST = 1;
  * @property {number} [speaker]
  * @property {string} [name]
  * @property {Mutes} [mutes]
+ * @property {User} [user]
+ * @property {boolean} [backstage]
+ * @property {boolean} [video_muted]
  * @property {boolean} [mic_off]
  * @property {"screen" | "off"} [video]
  */
@@ -83,6 +111,13 @@ export const HOST = 1;
  * @typedef {object} Seats A room's whole state at one version.
  * @property {number} version
  * @property {SeatState[]} seats
+ * @property {number} [host] Absent while that is speaker 1.
+ * @property {User} [host_user]
+ * @property {{speaker: number, user?: User}[]} [moderators]
+ * @property {string} [metadata]
+ * @property {boolean} [rehearsal]
+ * @property {number[]} [backstage]
+ * @property {number[]} [video_muted]
  * @property {number[]} [invited]
  * @property {number[]} [silenced]
  * @property {Person[]} [asking]
@@ -113,6 +148,7 @@ export const HOST = 1;
  * @property {Relays} [relays]
  * @property {{speaker: number, late: boolean}} [notice]
  * @property {Presence} [presence]
+ * @property {number} [viewers]
  * @property {string} [token]
  *
  * @typedef {{node: string, run: number, epoch: number}} Post
@@ -145,6 +181,38 @@ export const HOST = 1;
  */
 
 /**
- * @typedef {{id: string, live: boolean, until?: string, segments: number, bytes: number, cursor: string}} Recording
+ * @typedef {object} ViewerToken
+ * @property {string} token For a Player.
+ * @property {string} expires
+ * @property {string} feed The playlist, for any other player.
+ * @property {string[]} feeds The same at each edge.
+ * @property {string} watch The watch page.
+ */
+
+/**
+ * @typedef {object} Restream An RTMP destination. Its key is never shown again.
+ * @property {number} id
+ * @property {string} [name]
+ * @property {string} server
+ * @property {number} rendition
+ * @property {"waiting" | "connecting" | "live" | "retrying" | "ended"} state
+ * @property {string} [edge]
+ * @property {{code: string, reason: string, at: string}} [error] The last one, which stays when it is live again.
+ *
+ * @typedef {{speaker: number, url: string, urls: string[], key: string, expires: string}} StreamKey Where an RTMP encoder takes a seat.
+ */
+
+/**
+ * @typedef {object} Recording
+ * @property {string} id
+ * @property {boolean} live
+ * @property {string} [until]
+ * @property {number} segments Each is one second long.
+ * @property {number} bytes
+ * @property {string} cursor
+ * @property {boolean} [private]
+ * @property {number} [retention_s]
+ *
+ * @typedef {{user: User, version: number, operator?: boolean}} Ban
  * @typedef {{unreachable?: {cell: string, reason: string}[]}} Gaps The cells that a list lacks.
  */

@@ -60,7 +60,8 @@ export class Client extends EventTarget {
     if (body instanceof Blob) return this.slowly(method, path, body).then((response) => response.json());
     const headers = { "Content-Type": "application/json", "Idempotency-Key": key ?? randomText(), "Request-Timeout-Ms": `${PATIENCE_MS}` };
     return this.#retry(() => this.#hedge(path, headers, { method, body: JSON.stringify(body) }), tries).catch((error) => {
-      if (error.instead && !key) return this.request(method, `${path}?cell=${error.instead}`, body, tries);
+      const anyKeyWillDo = error.instead && method === "POST" && !key && !path.includes("?");
+      if (anyKeyWillDo) return this.request(method, `${path}?cell=${error.instead}`, body, tries);
       throw error;
     });
   }

@@ -4,7 +4,8 @@ import { Client } from "./client.js";
 import { backOff, isFinal, Refusal } from "./errors.js";
 import { randomText, readToken } from "./tokens.js";
 
-/** @import { ChangeOp, Invitation, Layout, Post, RoomDetail, SeatEvent, Signal, Track } from "./api.js" */
+/** @import { Ban, ChangeOp, Invitation, Layout, Post, Restream, RoomDetail } from "./api.js" */
+/** @import { SeatEvent, Signal, StreamKey, Track, User, ViewerToken } from "./api.js" */
 /** @import { Directory } from "./directory.js" */
 
 /**
@@ -30,7 +31,9 @@ export class Control extends Client {
     this.room = /** @type {string} */ (claims.room);
     /** The holder's number in the room. */
     this.speaker = claims.speaker;
+    /** The token's kind. Who is the host or a moderator at present is for the Room to say. */
     this.role = claims.role;
+    this.user = claims.user;
   }
 
   get #path() {
@@ -44,11 +47,20 @@ export class Control extends Client {
 
   /**
    * Returns a token with which viewers can ask for a seat. It takes the host's.
-   * @param {string} [viewer] The application's id for one viewer, whose limits are then their own.
+   * @param {User | string} [viewer] One user, or their id. They then have limits of their own, and can be banned.
    * @returns {Promise<string>}
    */
   async audienceToken(viewer) {
-    return (await this.request("POST", `${this.#path}/tokens`, { speaker: 0, viewer })).token;
+    const whose = typeof viewer === "string" ? { viewer } : { user: viewer };
+    return (await this.request("POST", `${this.#path}/tokens`, { speaker: 0, ...whose })).token;
+  }
+
+  /**
+   * Returns a token with which to watch a private room, or its recording. It takes the host's.
+   * @param {{user?: User, ttl_s?: number}} [terms] It lasts 6 hours by default. @returns {Promise<ViewerToken>}
+   */
+  viewerToken(terms = {}) {
+    return this.request("POST", `${this.#path}/viewer-tokens`, terms);
   }
 
   /** Returns a fresh token for a speaker whom the room knows. It takes the host's. @param {number} speaker @returns {Promise<string>} */
@@ -59,15 +71,53 @@ export class Control extends Client {
   /**
    * Asks for a seat, with the audience's token. The one returned can follow the
    * room, and can join once the host has accepted.
-   * @param {string} name @returns {Promise<Invitation>}
+   * @param {string} [name] Needed unless the token's user has one. @returns {Promise<Invitation>}
    */
   ask(name) {
     return this.request("POST", `${this.#path}/asks`, { name, secret: randomText() });
   }
 
-  /** Names a new guest, whose token joins until they are kicked. @returns {Promise<Invitation>} */
-  invite() {
-    return this.request("POST", `${this.#path}/invitations`);
+  /**
+   * Names a new guest, whose token joins until they are kicked. A moderator need never join.
+   * @param {{user?: User, moderator?: boolean, backstage?: boolean}} [guest] @returns {Promise<Invitation>}
+   */
+  invite(guest = {}) {
+    return this.request("POST", `${this.#path}/invitations`, guest);
+  }
+
+  /** Lets in a viewer who asks. @param {number} speaker @param {{backstage?: boolean}} [where] */
+  accept(speaker, where) {
+    return this.#submit({ op: "accept", speaker, ...where });
+  }
+
+  /** Ends a rehearsal, and starts the feed and the recording. It takes the host's token. */
+  goLive() {
+    return this.#submit({ op: "go_live" });
+  }
+
+  /** Kicks a user from their seat, their asks and their invitations, and refuses all of their tokens. @param {string} user Their id. */
+  ban(user) {
+    return this.#submit({ op: "ban", user });
+  }
+
+  /** @param {string} user Their id. */
+  unban(user) {
+    return this.#submit({ op: "unban", user });
+  }
+
+  /** @returns {Promise<Ban[]>} */
+  async bans() {
+    return (await this.request("GET", `${this.#path}/bans`)).bans ?? [];
+  }
+
+  /** Replaces the room's metadata. It takes the host's token. @param {string} metadata @returns {Promise<SeatEvent>} */
+  setMetadata(metadata) {
+    return this.request("PATCH", this.#path, { metadata });
+  }
+
+  /** @param {object} change @returns {Promise<SeatEvent>} */
+  #submit(change) {
+    return this.request("POST", `${this.#path}/changes`, change);
   }
 
   /**
@@ -80,7 +130,7 @@ export class Control extends Client {
    * @returns {Promise<SeatEvent>}
    */
   change(op, speaker = this.speaker, name, client, stopped) {
-    const answer = this.request("POST", `${this.#path}/changes`, { op, speaker, name, client, stopped });
+    const answer = this.#submit({ op, speaker, name, client, stopped });
     if (speaker === this.speaker && (op === "mute" || op === "unmute")) {
       this.dispatchEvent(new CustomEvent("ownmute", { detail: { muted: op === "mute", answer } }));
     }
@@ -110,6 +160,32 @@ export class Control extends Client {
    */
   sendMessage(data) {
     return this.request("POST", `${this.#path}/messages`, { data });
+  }
+
+  /**
+   * Sends the feed to an RTMP or RTMPS destination too. It takes the host's token, as do the next three.
+   * @param {{url: string, key?: string, name?: string, rendition?: number}} destination @returns {Promise<Restream>}
+   */
+  addRestream(destination) {
+    return this.request("POST", `${this.#path}/restreams`, destination);
+  }
+
+  /** @returns {Promise<Restream[]>} */
+  async restreams() {
+    return (await this.request("GET", `${this.#path}/restreams`)).restreams ?? [];
+  }
+
+  /** @param {number} id @returns {Promise<SeatEvent>} */
+  removeRestream(id) {
+    return this.request("DELETE", `${this.#path}/restreams/${id}`);
+  }
+
+  /**
+   * Returns the URL and the key with which an RTMP encoder takes the seat of the host, or of an invited guest.
+   * @param {number} speaker @param {{name?: string, ttl_s?: number, encoding_ms?: number}} [terms] @returns {Promise<StreamKey>}
+   */
+  streamKey(speaker, terms) {
+    return this.request("POST", `${this.#path}/stream-keys`, { speaker, ...terms });
   }
 
   /** Lists the speakers' saved tracks, also after the room's end. It takes the host's token. @returns {Promise<Track[]>} */
@@ -150,7 +226,7 @@ export class Control extends Client {
     for (let failures = 0, failure; !stop.aborted; await backOff(failures++, failure)) {
       const node = this.nodes.present;
       try {
-        for await (const line of this.lines(`${this.#path}/signals`, resume, stop)) {
+        for await (const line of this.lines(`${this.#path}/signals?viewers=true`, resume, stop)) {
           failures = 0;
           if (line === "event: farewell") return;
           if (!line.startsWith("data: ")) continue;

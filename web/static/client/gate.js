@@ -1,16 +1,20 @@
 // Drops each frame that names another speaker than its slot's, before it is decoded. A page hears of a frame only once
 // that has been played, so this runs in a worker, as an encoded transform.
 
+/** @typedef {{audio?: number, video?: number}} Admission The speaker whom a slot may play, in each kind of media. */
+
 /** The worker's script. A page of another site can start it only from a blob, so it must stand alone. */
 function work() {
-  /** @type {(number | undefined)[]} */
-  let speakers = [];
-  self.addEventListener("message", ({ data }) => (speakers = data));
+  /** @type {any[]} */
+  let admissions = [];
+  self.addEventListener("message", ({ data }) => (admissions = data));
   self.addEventListener("rtctransform", (/** @type {any} */ { transformer }) => {
+    const { slot, kind } = transformer.options;
     let dropped = false;
     const filter = new TransformStream({
       transform(frame, out) {
-        const stranger = frame.getMetadata().contributingSources?.some((/** @type {number} */ source) => source !== speakers[transformer.options.slot]);
+        const speaker = admissions[slot]?.[kind];
+        const stranger = frame.getMetadata().contributingSources?.some((/** @type {number} */ source) => source !== speaker);
         if (!stranger) out.enqueue(frame);
         if (!stranger && dropped && frame.type === "delta") transformer.sendKeyFrameRequest?.().catch(() => {});
         dropped = stranger;
@@ -36,12 +40,12 @@ export class Gate {
   /** Puts a slot's receiver behind the gate. It throws if the browser cannot. @param {RTCRtpReceiver} receiver @param {number} slot */
   guard(receiver, slot) {
     if (!this.#worker || this.#failed) throw new Error("the page's Content-Security-Policy must allow worker-src blob:");
-    receiver.transform = new RTCRtpScriptTransform(this.#worker, { slot });
+    receiver.transform = new RTCRtpScriptTransform(this.#worker, { slot, kind: receiver.track.kind });
   }
 
-  /** @param {(number | undefined)[]} speakers Whom each slot may play. */
-  admit(speakers) {
-    this.#worker?.postMessage(speakers);
+  /** @param {Admission[]} admissions By slot. */
+  admit(admissions) {
+    this.#worker?.postMessage(admissions);
   }
 
   close() {

@@ -2,6 +2,7 @@
 // feeds: in every rendition, segment n covers n to n + 1 s and opens with a keyframe.
 
 import { Failure } from "./errors.js";
+import { Access } from "./player/access.js";
 import { Adapter, Download, LEAST_CUSHION_S, pace } from "./player/adapt.js";
 import { Edges, NoFeed, sleep } from "./player/edges.js";
 import { parsePlaylist, parseRenditions } from "./player/playlist.js";
@@ -69,13 +70,15 @@ export class Player {
    * @param {HTMLVideoElement} video
    * @param {string[]} edges Their origins, in order of preference.
    * @param {string} room
-   * @param {{replay?: boolean}} [options] `replay` plays from the feed's start, as the player of an ended room always does.
+   * @param {object} [options]
+   * @param {boolean} [options.replay] Plays from the feed's start, as the player of an ended room always does.
+   * @param {import("./player/access.js").TokenSource} [options.token] For a private room. A function is called before each expiry.
    */
-  constructor(video, edges, room, { replay = false } = {}) {
+  constructor(video, edges, room, { replay = false, token } = {}) {
     const { signal } = this.#stop;
     this.#video = video;
     this.timeline = new Timeline(video);
-    this.#edges = new Edges(edges, room, signal);
+    this.#edges = new Edges(edges, room, new Access(token), signal);
     this.#rewound = replay;
     for (const event of ["timeupdate", "play"]) video.addEventListener(event, () => this.#wake(), { signal });
     video.addEventListener("error", () => this.#interrupt(), { signal });
@@ -83,12 +86,12 @@ export class Player {
   }
 
   /**
-   * It is "waiting" while the feed stands still for longer than a failover may hold it.
-   * @returns {"connecting" | "live" | "paused" | "rewound" | "waiting" | "ended"}
+   * It is "early" until the room goes live, and "waiting" while the feed stands still for longer than a failover may hold it.
+   * @returns {"connecting" | "early" | "live" | "paused" | "rewound" | "waiting" | "ended"}
    */
   get state() {
     const recent = (/** @type {number} */ ms) => now() - ms / 1000 <= LONGEST_HOLD_S + 0.5; // A playlist grows twice a second.
-    if (!this.playlist) return "connecting";
+    if (!this.playlist) return this.#edges.early ? "early" : "connecting";
     if (this.playlist.ended) return "ended";
     if (this.#video.paused && this.#video.played.length) return "paused";
     if (this.#rewound) return "rewound";
@@ -99,6 +102,11 @@ export class Player {
   /** Returns the URL of one of the feed's files, such as "recording.mp4" or "thumbnail.jpg", at the edge in use. @param {string} file */
   url(file) {
     return this.#edges.url(file);
+  }
+
+  /** Asks how many watch the room, at all edges. The count changes every few seconds. @returns {Promise<number>} */
+  viewers() {
+    return this.#edges.get("viewers.json", asText((text) => JSON.parse(text).viewers));
   }
 
   /** Returns to the live end, after a rewind or a pause. */
@@ -133,11 +141,11 @@ export class Player {
   /** Plays until `stop`, through the death of any edge. It throws a Failure, with the code not_found or unsupported. */
   async play() {
     const ticker = setInterval(() => this.#stayLive(), TICK_MS);
-    [this.#began, this.#video.autoplay] = [performance.now(), true];
+    this.#video.autoplay = true;
     try {
       const listed = Player.supported ? this.#edges.get("main.m3u8", asText(parseRenditions)) : [];
       const [renditions, playlist] = await Promise.all([listed, this.#getPlaylist("")]);
-      [this.#adapter, this.playlist] = [new Adapter(renditions, now()), playlist];
+      [this.#adapter, this.playlist, this.#began] = [new Adapter(renditions, now()), playlist, performance.now()];
       await Promise.all([this.#followPlaylist(), renditions.length ? this.#keepPlaying() : this.#leaveToBrowser()]);
     } catch (error) {
       if (!this.#stopped) throw error;

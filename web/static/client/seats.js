@@ -1,32 +1,25 @@
 // The seats as a page should show them: what signaling says of each, and what arrives on its slot.
 
 import { SELF } from "./activity.js";
-import { HOST } from "./api.js";
 
 /** @import { Activity, Link } from "./activity.js" */
-/** @import { Mutes, Problem, Signal } from "./api.js" */
+/** @import { Signal } from "./api.js" */
 /** @import { Connection } from "./connection.js" */
 /** @import { Devices } from "./devices.js" */
-/** @import { Room } from "./room.js" */
+/** @import { Admission } from "./gate.js" */
+/** @import { Occupant, Room } from "./room.js" */
 
 /**
- * @typedef {object} Seat A taken seat.
- * @property {number} seat
- * @property {number} speaker
- * @property {string} name
+ * @typedef {Occupant & Reception} Seat A taken seat.
+ *
+ * @typedef {object} Reception
  * @property {boolean} self
- * @property {number} mutedBy 1 if the host or the operator has muted it, else the speaker if they are off air, else 0.
- * @property {Mutes} mutes Each side that keeps them off the air.
- * @property {boolean} micOff They have turned off their microphone, or have none.
- * @property {"camera" | "screen" | "off"} video What they say that their video is.
+ * @property {number} mutedBy The host, under any mute but the speaker's own. Else the speaker if they are off air, else 0.
  * @property {boolean} showsVideo False while the stream has no video, or only an old frame. Hide it then, and play on.
- * @property {boolean} spotlit
  * @property {boolean} talking
  * @property {Link} link How their media reaches us, or how ours reaches the relay.
  * @property {boolean} poor Their link, or ours, has lately been bad enough to notice.
- * @property {Problem[]} problems What is not carried of their media, and why. A guest learns only their own.
  * @property {boolean} late Their frames keep coming too late for the feed.
- * @property {boolean} disconnected Nothing has come from them for 3 s. They keep the seat for a minute.
  * @property {boolean} undecodable We get no video of them, as we have no codec in common.
  * @property {boolean} cannotSeeUs They get no video of us, for the same reason.
  * @property {MediaStream | null} stream Null while the seat is muted or we are not connected.
@@ -58,31 +51,37 @@ export class SeatView {
     if (event?.op === "screen_on" || event?.op === "video_off") this.#videoSaidAt[event.seat] = performance.now();
   }
 
+  /** Returns whom each slot may play. A relay enforces the same, but may be out of touch with the ledger. @returns {Admission[]} */
+  admissions() {
+    const room = this.#room;
+    const getsBackstage = room.roleOf(this.#self) !== "guest" || room.seatOf(this.#self)?.backstage;
+    return room.seats.filter(({ speaker }) => speaker !== this.#self).map(({ speaker, backstage, video_muted }) =>
+      backstage && !getsBackstage ? {} : { audio: speaker, video: video_muted ? undefined : speaker });
+  }
+
   /** @param {Connection | undefined} active @param {boolean} offAir Our own choice, which the room may not have yet. @returns {Seat[]} */
   list(active, offAir) {
     const [room, activity] = [this.#room, this.#activity];
     const own = room.seats.findIndex(({ speaker }) => speaker === this.#self);
-    return room.seats.flatMap(({ speaker, name = "", ...said }, seat) => {
-      if (!speaker) return [];
+    return room.occupants.map((said) => {
+      const { seat, speaker } = said;
       const self = seat === own;
       const mutes = { ...said.mutes, ...(self && offAir && { self: true }) };
-      const mutedBy = mutes.host || mutes.operator ? HOST : mutes.self ? speaker : 0;
+      const mutedBy = mutes.host || mutes.operator ? room.host : mutes.self ? speaker : 0;
       const slot = self ? SELF : own >= 0 && seat > own ? seat - 1 : seat;
       // Media that arrives outranks signaling, which may be down while a speaker returns or turns their camera on.
       const [audible, visible] = [self || Boolean(active?.plays(slot, "audio")), self || Boolean(active?.plays(slot, "video"))];
       const arriving = (audible || visible) && activity.receiving.has(slot);
-      const disconnected = room.presence.disconnected.includes(speaker) && !arriving;
-      const { micOff, video } = self ? this.#devices : { micOff: !!said.mic_off, video: said.video ?? /** @type {const} */ ("camera") };
+      const disconnected = said.disconnected && !arriving;
+      const { micOff, video } = self ? this.#devices : said;
       const hasVideo = self ? video !== "off" : visible && !disconnected && this.#hasVideo(seat, slot);
-      const problems = room.presence.problems.filter((problem) => problem.speaker === speaker);
       return {
-        seat, speaker, name, mutedBy, mutes, self, micOff, video, disconnected, problems,
-        spotlit: speaker === room.spotlight,
+        ...said, mutedBy, mutes, self, micOff, video, disconnected,
         undecodable: this.#unseen(speaker, this.#self),
         cannotSeeUs: this.#unseen(this.#self, speaker),
-        showsVideo: !mutedBy && hasVideo,
+        showsVideo: !mutedBy && !said.videoMuted && hasVideo,
         talking: !mutedBy && audible && activity.talking.has(slot),
-        late: problems.some(({ reason }) => reason === "late"),
+        late: said.problems.some(({ reason }) => reason === "late"),
         link: activity.link(slot),
         poor: activity.isPoor(slot) && (self || video !== "screen"), // A still screen counts as frozen.
         // A seat is discarded as soon as we are told, whatever a relay still sends.

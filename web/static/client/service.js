@@ -2,18 +2,45 @@
 
 import { Client } from "./client.js";
 import { Control } from "./control.js";
+import { Refusal } from "./errors.js";
 
 /** @import { Gaps, NewRoom, OpenedRoom, Recording, RoomSummary } from "./api.js" */
 
 export class Service extends Client {
   /**
-   * Opens a room. Its seats are empty: the host joins with `host_token`.
+   * Opens a room, in whichever cell has space. Its seats are empty: the host joins with `host_token`.
    * @param {NewRoom} [room]
    * @param {string} [key] An idempotency key of your own, such as your show's id. A second call with it opens no second room.
    * @returns {Promise<OpenedRoom>}
    */
-  openRoom(room = {}, key) {
-    return this.request("POST", "/v1/rooms", room, undefined, key);
+  async openRoom(room = {}, key) {
+    if (key !== undefined) return this.request("POST", "/v1/rooms", room, undefined, key);
+    const tried = new Set();
+    for (let next; ; ) {
+      const { id, cell, alternatives } = await this.newRoomId(room, next);
+      tried.add(cell);
+      try {
+        return await this.openRoomById(id, room);
+      } catch (error) {
+        if (!(error instanceof Refusal)) throw error;
+        next = (error.code === "at_capacity" ? alternatives : [error.instead])?.find((other) => other && !tried.has(other));
+        if (!next) throw error;
+      }
+    }
+  }
+
+  /**
+   * Returns an id for a room that is not open yet. A backend that saves it first can repeat `openRoomById` after a crash.
+   * @param {NewRoom} [room] It chooses the cell, unless that is named. @param {string} [cell]
+   * @returns {Promise<{id: string, cell: string, alternatives?: string[]}>}
+   */
+  newRoomId(room = {}, cell) {
+    return this.request("POST", `/v1/room-ids${cell ? `?cell=${encodeURIComponent(cell)}` : ""}`, room);
+  }
+
+  /** Opens the room of such an id, or returns it if it is open. @param {string} id @param {NewRoom} [room] @returns {Promise<OpenedRoom>} */
+  openRoomById(id, room = {}) {
+    return this.request("PUT", `/v1/rooms/${encodeURIComponent(id)}`, room);
   }
 
   /** Returns the API of one room, in which the operator may do all that the host may. @param {string} id */

@@ -43,7 +43,7 @@ export function eventsIn(fragment) {
 }
 
 /**
- * Fires "tiles" whenever they change, and "message" each time that the video plays one's frame.
+ * Fires "tiles" at first and whenever they change, and "message" each time that the video plays one's frame.
  * @extends {Emitter<{tiles: CustomEvent<Tiles>, message: CustomEvent<Message>}>}
  */
 export class Timeline extends Emitter {
@@ -51,6 +51,8 @@ export class Timeline extends Emitter {
   tiles = [];
 
   #video;
+  /** The tiles that were last told, as JSON. */
+  #told = "";
   /** @type {TextTrack | undefined} */
   #own;
   /** The versions of the messages whose cues are active. */
@@ -103,8 +105,8 @@ export class Timeline extends Emitter {
       .filter((value) => value?.info === DESCRIPTION)
       .map((value) => JSON.parse(value.data));
     const latest = events.filter((event) => event.type === "tiles").sort((a, b) => b.time - a.time)[0];
-    if (latest && JSON.stringify(latest.tiles) !== JSON.stringify(this.tiles)) {
-      this.tiles = latest.tiles;
+    if (latest && JSON.stringify(latest.tiles) !== this.#told) {
+      [this.tiles, this.#told] = [latest.tiles, JSON.stringify(latest.tiles)];
       this.emit("tiles", latest);
     }
     const [before, messages] = [this.#active, events.filter((event) => event.type === "message")];

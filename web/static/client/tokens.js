@@ -7,7 +7,7 @@ import { Refusal } from "./errors.js";
  * @property {"operator" | "host" | "guest" | "audience"} role
  * @property {string} [room] An operator's token has none.
  * @property {number} speaker The holder's number in the room, or 0 for the audience.
- * @property {string} [viewer] The application's id for one viewer.
+ * @property {import("./api.js").User} [user]
  * @property {Date} expires
  */
 

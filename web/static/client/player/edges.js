@@ -7,6 +7,8 @@ import { Failure } from "../errors.js";
 const HEDGE_MS = 850;
 // A request is made anew when nothing has come for so long, before its headers or within its body.
 const SILENCE_MS = 1500;
+// Every edge would give these refusals alike.
+const [UNAUTHORIZED, NOT_LIVE] = [401, 409];
 
 /** @param {number} ms */
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
@@ -24,8 +26,12 @@ export class NoFeed extends Failure {
  */
 
 export class Edges {
+  /** Whether the room was last said to be in rehearsal. */
+  early = false;
+
   #origins;
   #room;
+  #access;
   #stop;
   #inUse = 0;
   #failing = 0; // requests that every edge has failed twice
@@ -33,23 +39,25 @@ export class Edges {
   /**
    * @param {string[]} origins In order of preference.
    * @param {string} room
+   * @param {import("./access.js").Access} access
    * @param {AbortSignal} stop Ends every request.
    */
-  constructor(origins, room, stop) {
+  constructor(origins, room, access, stop) {
     if (origins.length === 0) throw new TypeError("give the URL of at least one edge");
     this.#origins = origins;
     this.#room = room;
+    this.#access = access;
     this.#stop = stop;
   }
 
   /** Returns a file's URL, by default at the edge in use. @param {string} file */
   url(file, edge = this.#inUse) {
-    return `${this.#origins[edge]}/live/${this.#room}/${file}`;
+    return `${this.#origins[edge]}${this.#access.prefix}/live/${encodeURIComponent(this.#room)}/${file}`;
   }
 
   /** Whether no edge gives a file that is needed. They are still being asked. */
   get unreachable() {
-    return this.#failing > 0;
+    return this.#failing > 0 && !this.early;
   }
 
   /**
@@ -62,13 +70,25 @@ export class Edges {
    */
   async get(file, use, { signal = this.#stop, progress } = {}) {
     const patience = 2 * this.#origins.length;
-    let failures = 0;
+    let [failures, refusals] = [0, 0];
     try {
       for (;;) {
-        const [asked, silent] = [this.#inUse, new AbortController()];
+        await this.#access.ready();
+        const [asked, prefix, silent] = [this.#inUse, this.#access.prefix, new AbortController()];
         let timer = setTimeout(() => silent.abort(), SILENCE_MS);
         try {
           const response = await this.#ask(file, AbortSignal.any([silent.signal, signal, this.#stop]));
+          this.early = response.status === NOT_LIVE;
+          if (this.early) {
+            await response.arrayBuffer().then(() => sleep(1000 + 500 * Math.random()));
+            refusals = 0;
+            continue;
+          }
+          if (response.status === UNAUTHORIZED) {
+            const { reason } = await response.json();
+            if (++refusals <= 2 && await this.#access.replace(prefix)) continue;
+            throw new Failure("unauthorized", reason);
+          }
           return use(await read(response, (received, total) => {
             clearTimeout(timer);
             timer = setTimeout(() => silent.abort(), SILENCE_MS);
@@ -77,10 +97,11 @@ export class Edges {
         } catch (error) {
           signal.throwIfAborted();
           this.#stop.throwIfAborted();
-          if (error instanceof NoFeed) throw error;
+          if (error instanceof Failure) throw error;
         } finally {
           clearTimeout(timer);
         }
+        this.early = false;
         if (this.#inUse === asked) this.#inUse = (asked + 1) % this.#origins.length;
         if (++failures === patience) this.#failing++;
         if (failures >= patience) await sleep(500 + 500 * Math.random());
@@ -106,7 +127,7 @@ export class Edges {
         const response = await fetch(this.url(file, edge), { signal: AbortSignal.any([signal, loser.signal]) }).catch(() => undefined);
         clearTimeout(hedge);
         pending.delete(loser);
-        if (response?.ok) {
+        if (response && (response.ok || [UNAUTHORIZED, NOT_LIVE].includes(response.status))) {
           if (edge !== first) this.#inUse = edge;
           resolve(response);
         } else if (response?.status === 404) reject(new NoFeed());

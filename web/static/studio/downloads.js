@@ -1,0 +1,40 @@
+// The recording, and the speakers' own tracks, for the host.
+
+import { flash, make, redraw, say, setText, singly, ui } from "../page.js";
+import { whileShown } from "./panel.js";
+import { kept, nameOf, session, viewersLinks } from "./session.js";
+
+// A list of tracks costs the stores some reads.
+const REFRESH_MS = 10000;
+
+const clock = (seconds) => `${Math.floor(seconds / 60)}:${String(Math.floor(seconds % 60)).padStart(2, "0")}`;
+
+/** A track names only its speaker's number, and they may have left by then. */
+export function rememberNames(seats) {
+  const names = Object.fromEntries(seats.map(({ speaker, name }) => [`${session.control.room} ${speaker}`, name]));
+  if (Object.entries(names).some(([key, name]) => kept.names?.[key] !== name)) kept.names = { ...kept.names, ...names };
+}
+
+/** A link cannot carry the host's token, so the page fetches the file and hands it to the browser. */
+async function save(name) {
+  say("Fetching the track…");
+  const href = URL.createObjectURL(await (await session.control.downloadTrack(name)).blob());
+  make("a", { href, download: `${session.control.room}-${name}` }).click();
+  setTimeout(() => URL.revokeObjectURL(href), REFRESH_MS);
+  flash("The track is in your downloads.");
+}
+
+whileShown(ui.downloads, async () => {
+  const { control, room } = session;
+  const ifAny = (error) => (error.code === "not_found" ? [] : Promise.reject(error));
+  const [links, tracks = []] = room.rehearsal ? [] : await Promise.all([viewersLinks(), control.tracks()]).catch(ifAny);
+  ui.recording.hidden = !links;
+  if (links) ui.recording.href = new URL("recording.mp4", links.feed);
+  const aboutTracks = tracks.length ? "Each speaker's own media, in step with the recording:" : "No speaker has a separate track.";
+  setText(ui.aboutTracks, links ? aboutTracks : "Nothing is recorded.");
+  redraw(ui.savedTracks, tracks.map(({ name, speaker, from_s, to_s, bytes }) => make("li", { key: name },
+    make("div", {},
+      make("bdi", {}, nameOf({ speaker, name: kept.names?.[`${control.room} ${speaker}`] })),
+      make("p", { className: "quiet small" }, `${clock(from_s)} to ${clock(to_s)}, ${(bytes / 1e6).toFixed(1)} MB`)),
+    make("button", { onclick: singly(() => save(name)) }, "Download"))));
+}, REFRESH_MS);

@@ -1,0 +1,94 @@
+// The panel of settings, with the host's invitations and layouts.
+
+import { copy, explain, say, singly, trying, ui } from "../page.js";
+import { isHost, ownRole, session, studioLink, viewersLinks } from "./session.js";
+
+const REFRESH_MS = 2000;
+// On a smaller screen the panel covers the tiles.
+const roomy = matchMedia("(width > 48rem) and (height > 30rem)");
+
+let shownRole, shownLayout;
+
+function showPanel(shown) {
+  [ui.panel.hidden, ui.togglePanel.ariaExpanded] = [!shown, shown];
+}
+
+export function drawPanel() {
+  const fits = { host: isHost(), moderator: ownRole() !== "guest", seated: Boolean(session.speaker) };
+  for (const [who, fit] of Object.entries(fits)) ui.stage.querySelectorAll(`[data-${who}]`).forEach((element) => (element.hidden = !fit));
+  if (shownRole !== ownRole()) {
+    shownRole = ownRole();
+    (isHost() ? ui.inviting : session.speaker ? ui.panelDevices : ui.banning).open = true;
+    showPanel(isHost() && roomy.matches);
+    ui.shared.hidden = ui.encoderAccess.hidden = true;
+    ui.sharedLink.value = ui.encoderKey.value = "";
+  }
+  drawLayout();
+}
+
+function drawLayout() {
+  const { layout, spotlight } = session.room;
+  const kind = (layout.kind ?? "grid") === "grid" && spotlight ? "spotlight" : (layout.kind ?? "grid");
+  for (const button of ui.kinds.children) button.ariaPressed = button.value === kind;
+  if (shownLayout === layout) return; // Redrawing would undo a choice that is on its way.
+  [shownLayout, ui.layoutFit.value, ui.layoutNames.checked] = [layout, layout.fit ?? "auto", !layout.hide_names];
+  ui.plain.hidden = !layout.background?.image && !layout.logo?.image;
+}
+
+const setLayout = (change) => session.control.setLayout(change).catch((error) => ((shownLayout = undefined), Promise.reject(error)));
+
+/** Refreshes a list as an element comes into view, and then now and again while it is there. It returns a way to do so at once. */
+export function whileShown(element, draw, everyMs = REFRESH_MS) {
+  let timer;
+  async function refresh() {
+    if (!element.checkVisibility()) return;
+    if (!document.hidden) await draw().catch((error) => element.checkVisibility() && say(explain(error), true));
+    clearTimeout(timer);
+    timer = setTimeout(refresh, everyMs);
+  }
+  new IntersectionObserver((entries) => entries.at(-1).isIntersecting && refresh()).observe(element);
+  return refresh;
+}
+
+async function share(purpose, url) {
+  [ui.shared.hidden, ui.sharedFor.textContent, ui.sharedLink.value] = [false, purpose, url];
+  await copy(url, "The link", ui.sharedLink);
+}
+
+ui.invite.onclick = singly(async () => {
+  const as = ui.inviteAs.value;
+  const { token } = await session.control.invite(as ? { [as]: true } : {});
+  await share(`This link seats one guest, ${ui.inviteAs.selectedOptions[0].text}`, studioLink(token));
+});
+ui.share.onclick = singly(async () => {
+  const [{ watch, expires }, token] = await Promise.all([viewersLinks(), session.control.audienceToken()]);
+  const until = expires ? ` watch until ${new Date(expires).toLocaleTimeString([], { timeStyle: "short" })}, and` : "";
+  await share(`Viewers with this link can${until} ask for a seat`, `${watch}${watch.includes("#") ? "&" : "#"}token=${token}`);
+});
+
+for (const button of ui.kinds.children) {
+  button.onclick = trying(async () => {
+    if (button.value === "grid" && session.room.spotlight) await session.control.change("spotlight", 0);
+    await setLayout({ kind: button.value });
+  });
+}
+ui.layoutFit.onchange = trying(() => setLayout({ fit: ui.layoutFit.value }));
+ui.layoutNames.onchange = trying(() => setLayout({ hide_names: !ui.layoutNames.checked }));
+ui.plain.onclick = trying(() => setLayout({ background: {}, logo: {} }));
+for (const input of document.querySelectorAll("[data-image]")) {
+  input.onchange = trying(async () => {
+    const [file, use] = [input.files[0], input.dataset.image];
+    input.value = ""; // The same file may be chosen again.
+    if (file) await setLayout({ [use]: { ...session.room.layout[use], image: (await session.control.uploadImage(file)).id } });
+  });
+}
+
+ui.togglePanel.onclick = () => showPanel(ui.panel.hidden);
+ui.toInvite.onclick = () => {
+  showPanel(ui.panel.hidden || !ui.inviting.open);
+  ui.inviting.open = true;
+  ui.invite.focus();
+};
+ui.panel.onkeydown = ({ key }) => {
+  if (key === "Escape") showPanel(false), ui.togglePanel.focus();
+};

@@ -1,0 +1,63 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { test } from "node:test";
+import { readToken, Service } from "kiteline/server";
+import { Access } from "../static/client/player/access.js";
+import { Edges } from "../static/client/player/edges.js";
+
+const tokenOf = (claims) => `x.${Buffer.from(JSON.stringify(claims)).toString("base64url")}.x`;
+const operator = tokenOf({ role: "operator", speaker: 1 });
+const refusal = (status, code, more) => [status, { code, reason: `it is ${code}`, ...more }];
+
+/** Starts a node whose answer to each request is [status, body], and returns its URL and the requests so far. */
+async function node(t, answer) {
+  const asked = [];
+  const server = createServer((request, response) => {
+    asked.push(request);
+    const [status, body] = answer(`${request.method} ${request.url}`);
+    response.writeHead(status, { Connection: "close" }).end(JSON.stringify(body));
+  }).listen(0, "127.0.0.1");
+  t.after(() => server.close());
+  await once(server, "listening");
+  return [`http://127.0.0.1:${server.address().port}`, asked];
+}
+
+test("a token's user is read as UTF-8", () => {
+  const user = { id: "u1", name: "Zoë 李" };
+  assert.deepEqual(readToken(tokenOf({ user, exp: 60 })), { user, expires: new Date(60000) });
+  assert.throws(() => readToken("x"), { code: "unauthorized" });
+});
+
+test("a change goes to the next node under the same key, and later rooms start there", async (t) => {
+  const [[bad, askedBad], [good, askedGood]] = [await node(t, () => refusal(503, "unavailable")), await node(t, () => [200, {}])];
+  const service = new Service([bad, good], operator);
+  await service.room("a").ban("u1");
+  assert.equal(askedGood[0].headers["idempotency-key"], askedBad[0].headers["idempotency-key"]);
+  assert.equal(service.room("b").nodes.present, 1);
+});
+
+for (const [why, answer] of [["is full", refusal(503, "at_capacity")], ["is lost", refusal(503, "unavailable", { instead: "b" })]]) {
+  test(`a room opens in another cell if the first ${why}, and each cell is tried once`, async (t) => {
+    const answers = {
+      "POST /v1/room-ids": [201, { id: "a-1", cell: "a", alternatives: ["b"] }],
+      "PUT /v1/rooms/a-1": answer,
+      "POST /v1/room-ids?cell=b": [201, { id: "b-1", cell: "b", alternatives: ["a"] }],
+      "PUT /v1/rooms/b-1": [201, { id: "b-1" }],
+    };
+    const service = new Service((await node(t, (request) => answers[request]))[0], operator);
+    assert.equal((await service.openRoom()).id, "b-1");
+    answers["PUT /v1/rooms/b-1"] = refusal(503, "at_capacity");
+    await assert.rejects(service.openRoom(), { code: "at_capacity" });
+  });
+}
+
+test("a player replaces a token that is refused, and gives up if that does not help", async (t) => {
+  const [edge] = await node(t, (request) => (request === "GET /t/good/live/r/file" ? [200, 1] : refusal(401, "unauthorized")));
+  const get = (token) => new Edges([edge], "r", new Access(token), t.signal).get("file", (body) => body.length);
+  const tokens = ["old", "good"];
+  assert.equal(await get(async () => tokens.shift()), 1);
+  for (const token of [undefined, "old", () => `${Math.random()}`, () => Promise.reject(new Error("logged out"))]) {
+    await assert.rejects(get(token), { code: "unauthorized" });
+  }
+});
