@@ -56,6 +56,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [The ledger's own links](the-ledgers-own-links.md): a cut that lasted twice as long for Raft, and a choked leader.
 - [One answer](one-answer.md) for each seat change, by compare-and-swap, with no leader among the control nodes.
 - [Mutes](mutes.md): the speaker, the host and the operator have one each.
+- [Backstage](backstage.md): one notion of on air for backstage, rehearsals and muted video.
 - [Webhooks](webhook-ids.md) carry one event each, so that a retry keeps its id.
 - [One service](one-service.md) of several cells: ids name their cell, requests are forwarded, and one idempotency key follows one plan.
 - [Callers](callers.md): limits, keys and places among the asks belong to one caller, even in an audience that shares a token.

@@ -34,6 +34,11 @@ type seatCmd struct {
 	Promote  seatChangeCmd `cmd:"" help:"Make a guest a moderator."`
 	Demote   seatChangeCmd `cmd:"" help:"Make a moderator a plain guest."`
 	HandOver seatChangeCmd `cmd:"" help:"Make a guest the host, and the host a plain guest."`
+
+	Backstage   seatChangeCmd `cmd:"" help:"Take a speaker off the air. They can still talk with the host."`
+	OnStage     seatChangeCmd `cmd:"" help:"Bring a speaker from backstage."`
+	MuteVideo   seatChangeCmd `cmd:"" help:"Take only a speaker's picture away. The host cannot undo that."`
+	UnmuteVideo seatChangeCmd `cmd:"" help:"Lift any mute of a speaker's video."`
 }
 
 // seating is a room's seats, and which of their speakers are disconnected.
@@ -49,15 +54,18 @@ func printSeats(w io.Writer, seats seating) {
 		switch {
 		case seat.Speaker == room.Nobody:
 			continue
-		case disconnected && seat.Live():
+		case disconnected && seat.Speaks():
 			state = "disconnected"
-		case !seat.Live():
+		case !seat.Speaks():
 			m := seat.Mutes
 			sides := either(m.Operator, " and the operator", "") + either(m.Host, " and the host", "") + either(m.Self, " and the speaker", "")
 			state = either(disconnected, "disconnected, ", "") + "muted by" + strings.TrimPrefix(sides, " and")
+		case !seat.Live():
+			state = either(seat.Rehearsal, "rehearsing", "off air")
 		case seat.Speaker == seats.Spotlight:
 			state = "in the spotlight"
 		}
+		state += either(seat.Backstage, ", backstage", "") + either(seat.VideoMuted, ", video muted", "")
 		if seat.MicOff {
 			state += ", microphone off"
 		}
@@ -88,10 +96,11 @@ type seatInviteCmd struct {
 	inRoom
 	User      userFlags `embed:"" prefix:"user-"`
 	Moderator bool      `help:"Make the guest a moderator."`
+	Backstage bool      `help:"Have the guest begin backstage."`
 }
 
 func (c *seatInviteCmd) Run(ctx context.Context) error {
-	guest := api.InvitationRequest{User: room.User(c.User), Moderator: c.Moderator}
+	guest := api.InvitationRequest{User: room.User(c.User), Moderator: c.Moderator, Backstage: c.Backstage}
 	return operate(&c.operator,
 		func(cell *api.Client) (api.Invitation, error) { return cell.InviteAs(ctx, c.Room, guest) },
 		func(w io.Writer, i api.Invitation) { fmt.Fprintf(w, "SPEAKER\tTOKEN\n%d\t%s\n", i.Speaker, i.Token) })

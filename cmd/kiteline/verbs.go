@@ -103,6 +103,7 @@ type roomCmd struct {
 	Create     roomCreateCmd     `cmd:"" help:"Open a room, and print its host's token."`
 	Layout     roomLayoutCmd     `cmd:"" help:"Change how a room's feed looks: its tiles, names, background and logo."`
 	Message    roomMessageCmd    `cmd:"" help:"Put a timed message for viewers into a room's feed."`
+	GoLive     roomGoLiveCmd     `cmd:"" help:"End a room's rehearsal, and start its feed."`
 	End        roomEndCmd        `cmd:"" help:"End a room. Its recording stays."`
 	Metadata   roomMetadataCmd   `cmd:"" help:"Replace a room's metadata."`
 	Recordings roomRecordingsCmd `cmd:"" help:"List the oldest recordings, and their sizes."`
@@ -158,6 +159,7 @@ type roomCreateCmd struct {
 	Mixer    string       `placeholder:"NODE" help:"Start on this mixer, if it has room."`
 
 	WholeTracks bool `help:"Save all that each speaker sends in their own track, and not only what the mix leaves out."`
+	Rehearsal   bool `help:"Open the room without a feed, until 'kiteline room go-live'."`
 
 	Private   bool          `help:"Show the feed only to viewers with a token, from 'kiteline token viewer'."`
 	Retention time.Duration `env:"-" placeholder:"DURATION" help:"Delete the recording this long after the room's end, whatever the stores' own retention."`
@@ -172,7 +174,7 @@ type roomCreateCmd struct {
 
 func (c *roomCreateCmd) Run(ctx context.Context) error {
 	ask := api.NewRoom{Profile: c.Profile, Engine: c.Engine, Speakers: c.Speakers, Site: c.Site, Relay: c.Relay, Mixer: c.Mixer}
-	ask.WholeTracks, ask.Simulcast, ask.Portrait = c.WholeTracks, c.Simulcast, c.Portrait
+	ask.WholeTracks, ask.Simulcast, ask.Portrait, ask.Rehearsal = c.WholeTracks, c.Simulcast, c.Portrait, c.Rehearsal
 	ask.Private, ask.RetentionS = c.Private, int64(math.Ceil(c.Retention.Seconds()))
 	ask.Host, ask.Metadata = room.User(c.Host), c.Metadata
 	for _, text := range c.Ladder {
@@ -189,6 +191,14 @@ func (c *roomCreateCmd) Run(ctx context.Context) error {
 			printRooms(w, []api.Room{r.Room})
 			fmt.Fprintf(w, "\nHOST'S TOKEN\n%s\n\nAUDIENCE'S TOKEN\n%s\n", r.HostToken, r.AudienceToken)
 		})
+}
+
+type roomGoLiveCmd struct{ inRoom }
+
+func (c *roomGoLiveCmd) Run(ctx context.Context) error {
+	return operate(&c.operator,
+		func(cell *api.Client) (room.Event, error) { return cell.Change(ctx, c.Room, room.GoLive, room.Nobody) },
+		func(w io.Writer, _ room.Event) { fmt.Fprintf(w, "Room %s is live.\n", c.Room) })
 }
 
 type roomEndCmd struct{ inRoom }

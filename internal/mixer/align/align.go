@@ -46,6 +46,7 @@ type Aligner struct {
 	layout   room.Layout
 	names    map[room.Speaker]string
 	video    [room.MaxSeats]videoState
+	unmutes  [room.MaxSeats]uint16 // see room.Staging
 	speakers []*speaker
 	spells   [room.MaxSeats]spell
 	// ended are the spells that are over, oldest first, and that a feed which is behind may still owe some parts.
@@ -140,6 +141,7 @@ func (a *Aligner) Seat(now clock.Time, seats *room.Seats) {
 		}
 	}
 	a.noteLooks(seats)
+	a.unmutes = seats.VideoUnmutes
 	if a.version = seats.Version; !seats.Ended {
 		a.featured = seats.Featured()
 	}
@@ -200,15 +202,6 @@ func (a *Aligner) videoFrom(s *speaker, end clock.Time) (from clock.Time) {
 		}
 	}
 	return from
-}
-
-// dropMuted drops the frames of a spell that a relay took because it had missed a mute of the video.
-func (a *Aligner) dropMuted(s *speaker, since uint64) {
-	for _, pause := range a.pauses {
-		if pause.Speaker == s.id && pause.Version > since {
-			s.frames = slices.DeleteFunc(s.frames, func(f videoFrame) bool { return f.stream.Within(since) && pause.Missed(f.Capture, f.unmutes) })
-		}
-	}
 }
 
 // Receive takes a run. It does not ask for a seat, since
@@ -294,7 +287,7 @@ func (a *Aligner) Compose(now clock.Time, part feed.Part, at clock.Time) *media.
 			s.estimator.Observe(rtc.Audio, cur.audio.Stamp)
 		}
 		s.decode(g, &a.report)
-		a.dropMuted(s, spell.since)
+		a.dropMuted(s, seat, spell.since)
 		end := at.Add(g.length())
 		video, from := state.at(end), a.videoFrom(s, end)
 		if video == room.NoVideo && state.stopped {
