@@ -49,7 +49,7 @@ var promises = []promise{
 	{"Webhooks", "hooked signed", ""},
 	{"The queue of asks", "asks", "the shares of addresses"},
 	{"Any cell answers for any room", "linearizable@cells* one_answer@cells* told@cells* read_own@cells*", "the 1.5 s"},
-	{"One key, one room, in several cells", "one_room@cells* one_room_apart", "cells that are added or removed"},
+	{"One key, one room, in several cells", "one_room@cells* one_room_apart", "ids, and cells that are added or removed"},
 	{"Within 4 s of live", "live", ""},
 	{"Holds of 3 s at most", "hold", ""},
 	{"Never backward", "forward final hold", ""},

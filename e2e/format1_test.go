@@ -70,7 +70,7 @@ func recordFormat1(t *testing.T, binary, archive string) {
 		var r api.CreatedRoom
 		eventually(t, "a room", func() bool {
 			var err error
-			r, err = c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic, Profile: feed.Thin, Speakers: 1})
+			r, err = c.openWithoutID()
 			return err == nil
 		})
 		must(c.operator.As(r.HostToken).Change(t.Context(), r.ID, room.Join, room.Host))

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"os"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -61,7 +59,7 @@ func TestAKeyOpensNoSecondRoomWhileItsCellIsUnreachableOrRemoved(t *testing.T) {
 }
 
 //e2e:cores 3
-func TestOfThreeCellsAnyTwoOpenRoomsForNewKeys(t *testing.T) {
+func TestWithoutTheHomeIDsOpenRoomsAndKeysWait(t *testing.T) {
 	main := planCell(t)
 	b, c := main.planPeer("b"), main.planPeer("c")
 	for _, cell := range []*manualCell{main, b, c} {
@@ -69,14 +67,20 @@ func TestOfThreeCellsAnyTwoOpenRoomsForNewKeys(t *testing.T) {
 	}
 	b.awaitCells("b active, c active, main active")
 	_, key := b.openIn("main")
-	time.Sleep(2 * time.Second) // Each cell hears of the others' registrars.
+	b.awaitImports()
 	killNodes(main.nodes...)
 	b.awaitCells("b active, c active, main unreachable")
 	b.expectKeyRefused(key, api.Unavailable)
 	for i := range 4 {
-		if r := b.open(b.API[i%3], fmt.Sprint("new ", i)); r.ID == "" {
-			t.Errorf("a new key gets %+v", r)
-		}
+		must(b.operator.Via(i).CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic, Profile: "thin", Speakers: 1}))
+	}
+	if r := b.tryKey("new"); r.Code != api.Unavailable || !strings.Contains(r.text, `"instead"`) {
+		t.Errorf("without the home, a new key gets %v", r)
+	}
+	startNodes(main.nodes...)
+	b.awaitCells("b active, c active, main active")
+	if r := b.open(b.API[0], "new"); r.ID == "" {
+		t.Errorf("with the home back, the key gets %+v", r)
 	}
 }
 
@@ -255,15 +259,12 @@ func TestKeysWaitForAFirstCellThatWasRemovedByForce(t *testing.T) {
 }
 
 //e2e:cores 3
-func TestNewKeysOpenRoomsWhileACellThatWasAloneIsDown(t *testing.T) {
+func TestNewKeysOpenRoomsWhileACellThatWasAloneIsDrainedAndDown(t *testing.T) {
 	main := startUnlimited(planCell(t))
 	awaitOpenings(main)
 	_, key := main.openIn("main")
 	b, c := startUnlimited(main.planPeer("b")), startUnlimited(main.planPeer("c"))
 	c.awaitCells("b active, c active, main active")
-	for _, registry := range []string{"cells=main", `cells="main, b"`} {
-		c.awaitLogOfAny(ledger.Control, "earlier registrars now", registry)
-	}
 	for i := range 12 {
 		if r := openSmallRoom(b, b.API[0]+"/v1/rooms", fmt.Sprint("before the flag ", i)); r.ID.Cell() != "main" {
 			t.Errorf("while main has no --peer, a key gets %v", r)
@@ -271,22 +272,13 @@ func TestNewKeysOpenRoomsWhileACellThatWasAloneIsDown(t *testing.T) {
 	}
 	main.declarePeer(b)
 	b.openIn("b")
+	main.run("cell drain main")
+	b.awaitCells("b active, c active, main draining")
+	b.awaitImports()
 	killNodes(main.nodes...)
 	b.awaitCells("b active, c active, main unreachable")
 	b.openIn("b")
 	b.expectKeyRefused(key, api.Unavailable)
-}
-
-// awaitLogOfAny waits until some node of a role has logged a line with all the texts.
-func (c *manualCell) awaitLogOfAny(role ledger.Role, texts ...string) {
-	c.t.Helper()
-	eventually(c.t, fmt.Sprint("a line with ", texts), func() bool {
-		return slices.ContainsFunc(c.ofRole(role), func(n *manualNode) bool {
-			return slices.ContainsFunc(strings.Split(string(must(os.ReadFile(n.logFile()))), "\n"), func(line string) bool {
-				return !slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(line, text) })
-			})
-		})
-	})
 }
 
 //e2e:cores 3

@@ -102,6 +102,7 @@ func startUnlimitedService(t *testing.T) (main, b *manualCell) {
 	awaitReady(slices.Concat(main.nodes, b.nodes)...)
 	main.awaitCells("b active, main active")
 	b.awaitCells("b active, main active")
+	main.awaitImports()
 	return main, b
 }
 

@@ -58,6 +58,7 @@ func startService(t *testing.T) (main, b *manualCell) {
 	awaitReady(slices.Concat(main.nodes, b.nodes)...)
 	main.awaitCells("b active, main active")
 	b.awaitCells("b active, main active")
+	main.awaitImports()
 	return main, b
 }
 
@@ -79,6 +80,15 @@ func (c *manualCell) awaitCells(want string) {
 			return strings.Join(got, ", ") == want
 		})
 	}
+}
+
+// awaitImports waits until the home has the keys of every other cell.
+func (c *manualCell) awaitImports() {
+	c.t.Helper()
+	eventually(c.t, "the home to import all keys", func() bool {
+		cells, err := c.operator.Cells(c.t.Context())
+		return err == nil && !slices.ContainsFunc(cells, func(cell api.Cell) bool { return cell.Keys == "pending" })
+	})
 }
 
 // An opening is a room or a refusal.

@@ -75,7 +75,7 @@ func recordOldBacklog(t *testing.T, binary string) {
 	open := func() (r api.CreatedRoom) {
 		eventually(t, "a room", func() (ok bool) {
 			var err error
-			r, err = c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic, Profile: feed.Thin, Speakers: 1})
+			r, err = c.openWithoutID()
 			return err == nil
 		})
 		must(c.operator.As(r.HostToken).Change(t.Context(), r.ID, room.Join, room.Host))

@@ -200,7 +200,7 @@ func recordOldCell(t *testing.T, binary, oldCell string) {
 		var r api.CreatedRoom
 		eventually(t, "a room", func() (ok bool) {
 			var err error
-			r, err = c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic, Profile: feed.Thin, Speakers: 1})
+			r, err = c.openWithoutID()
 			return err == nil
 		})
 		c.end(speak(r.ID, r.HostToken))

@@ -18,15 +18,15 @@ type cellCmd struct {
 }
 
 func printCells(w io.Writer, cells []api.Cell) {
-	fmt.Fprintln(w, "CELL\tSTATE\tROOMS\tLEFT")
+	fmt.Fprintln(w, "CELL\tSTATE\tROOMS\tLEFT\tKEYS")
 	for _, c := range cells {
 		switch {
 		case !c.Reachable:
 			fmt.Fprintf(w, "%s\t%s\t-\tunreachable: %s\n", c.Name, c.State, c.Reason)
 		case c.RoomsLeft < 0:
-			fmt.Fprintf(w, "%s\t%s\t%d\tno limit\n", c.Name, c.State, c.Rooms)
+			fmt.Fprintf(w, "%s\t%s\t%d\tno limit\t%s\n", c.Name, c.State, c.Rooms, c.Keys)
 		default:
-			fmt.Fprintf(w, "%s\t%s\t%d\t%d\n", c.Name, c.State, c.Rooms, c.RoomsLeft)
+			fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\n", c.Name, c.State, c.Rooms, c.RoomsLeft, c.Keys)
 		}
 	}
 }

@@ -18,6 +18,7 @@ type Cell struct {
 	RoomsLeft int        `json:"rooms_left" doc:"How many more of the default kind it would admit, or -1 if nothing limits that."`
 	Kinds     []RoomKind `json:"kinds,omitempty" doc:"The same for each kind of room, the default first."`
 	Sites     []Site     `json:"sites,omitempty"`
+	Keys      string     `json:"keys,omitempty" enum:"home,imported,pending" doc:"In a list: an opening with a new idempotency key needs the home, and each cell whose keys that has yet to import."`
 	Control   []string   `json:"control" doc:"The URLs of its control nodes."`
 }
 

@@ -14,6 +14,7 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/control/admission"
 	"kiteline.dev/kiteline/internal/control/cell"
+	"kiteline.dev/kiteline/internal/control/federation"
 	"kiteline.dev/kiteline/internal/control/placement"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -28,8 +29,8 @@ type Request struct {
 	Room room.ID
 	// Open asks for the room to be opened. Its id serves as the idempotency key.
 	Open *api.NewRoom
-	// Alone says that no other cell was asked about that key, because the cell knew of none.
-	Alone bool
+	// Epoch, if set, is the only one in which that key may open a room.
+	Epoch ledger.KeyEpoch
 	// Catalog is one that does not list the room to be opened. If it is not the latest,
 	// it is replaced by that, and the refusal is errNewCatalog.
 	Catalog ledger.Catalog
@@ -179,7 +180,7 @@ func (b *Batcher) decide(now clock.Time, files []ledger.File, byRoom map[room.ID
 		u.Seats.Messages = file.UnsavedMessages()
 		for _, r := range byRoom[file.ID] {
 			if r.Open != nil {
-				r.Placement, r.Refusal = u.open(*r.Open, r.Alone, &r.Catalog)
+				r.Placement, r.Refusal = u.open(*r.Open, r.Epoch, &r.Catalog)
 			} else {
 				r.Event, r.Refusal = u.change(r)
 			}
@@ -218,7 +219,7 @@ func usedUp(id room.ID) *api.Error {
 	return refuse(api.KeyReused, "that id or idempotency key opened room %s, which has ended; use a new one", id)
 }
 
-func (u *update) open(ask api.NewRoom, alone bool, searched *ledger.Catalog) (room.Placement, *api.Error) {
+func (u *update) open(ask api.NewRoom, epoch ledger.KeyEpoch, searched *ledger.Catalog) (room.Placement, *api.Error) {
 	// Only a try that is still in time is given the tokens of a room that has ended.
 	if u.Retired || u.Deleted || u.Seats.Ended && u.now.Sub(u.Placement.Booking.At) > room.AnswerLife {
 		return room.Placement{}, usedUp(u.ID)
@@ -234,6 +235,13 @@ func (u *update) open(ask api.NewRoom, alone bool, searched *ledger.Catalog) (ro
 		}
 		return p, nil
 	}
+	if *searched != u.Catalog {
+		*searched = u.Catalog
+		return room.Placement{}, errNewCatalog
+	}
+	if epoch != "" && epoch != u.KeyEpoch {
+		return room.Placement{}, federation.ErrChanging
+	}
 	digest := xxhash.Sum64(fmt.Append(nil, terms(ask))) ^ seats.Identities.Opening
 	switch {
 	case u.Refusal == nil:
@@ -241,13 +249,6 @@ func (u *update) open(ask api.NewRoom, alone bool, searched *ledger.Catalog) (ro
 		return room.Placement{}, refuse(api.KeyReused, "that id or idempotency key was refused a room on other terms; use a new one")
 	default:
 		return room.Placement{}, refusalIn(u.Refusal.Answer)
-	}
-	if alone && u.InService {
-		return room.Placement{}, refuse(api.Unavailable, "the cell has just met another; ask again with the same key")
-	}
-	if *searched != u.Catalog {
-		*searched = u.Catalog
-		return room.Placement{}, errNewCatalog
 	}
 	p, refusal := u.admit(ask)
 	if refusal == nil {

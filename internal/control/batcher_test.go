@@ -200,11 +200,23 @@ func (m *meeting) Do(ctx context.Context, txn ledger.Txn) (ledger.Result, error)
 // Another try of its key may be opening a room in the other cell.
 func TestAnOpeningThatWasDecidedAloneDoesNotOutlastAMeeting(t *testing.T) {
 	w := NewWorld(t, Config{}, 1, 1)
-	kv, r := &meeting{KV: w.KV}, &control.Request{Room: "late", Open: &api.NewRoom{Engine: room.Synthetic}, Alone: true}
+	kv, r := &meeting{KV: w.KV}, &control.Request{Room: "late", Open: &api.NewRoom{Engine: room.Synthetic}, Epoch: ledger.Alone}
 	for ; !r.Answered; w.CatchUp() {
 		_ = w.Batcher.Decide(t.Context(), kv, w.Now, []*control.Request{r})
 	}
 	if CodeOf(r) != api.Unavailable {
 		t.Errorf("it gets %+v", r)
+	}
+}
+
+// The home has found the key's room in the catalog, and this node has yet to read that.
+func TestAnOpeningOfAnotherEpochIsLookedForInTheCatalogFirst(t *testing.T) {
+	w := NewWorld(t, Config{}, 1, 1)
+	if err := ledger.MoveToCatalog(t.Context(), w.KV, nil, ledger.Catalog{}, feed.Ref{Size: 1}, feed.PackID{}); err != nil {
+		t.Fatal(err)
+	}
+	r := &control.Request{Room: "old", Open: &api.NewRoom{Engine: room.Synthetic}, Epoch: "another"}
+	if _ = w.Batcher.Decide(t.Context(), w.KV, w.Now, []*control.Request{r}); r.Catalog.Rev == 0 {
+		t.Errorf("it gets %+v", r.Refusal)
 	}
 }

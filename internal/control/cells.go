@@ -41,10 +41,27 @@ func (s *server) listCells(context.Context, *struct{}) (*output[api.CellList], e
 		return nil, reply(refuse(api.Unavailable, "cell %s has not joined its service yet; ask another cell", s.cells.Name()))
 	}
 	var list api.CellList
-	for _, m := range s.cells.Members() {
-		list.Cells = append(list.Cells, describeCell(m))
+	members, home := s.cells.Members(), s.cells.Directory().Home()
+	for _, m := range members {
+		c := describeCell(m)
+		c.Keys = keysOf(m.Cell, home, members)
+		list.Cells = append(list.Cells, c)
 	}
 	return respond(list, nil)
+}
+
+// keysOf returns [api.Cell.Keys].
+func keysOf(c, home ledger.Cell, members []federation.Member) string {
+	hasImported := func(m federation.Member) bool {
+		return m.ID == home.ID && slices.Contains(m.Imports, ledger.Import{Cell: c.ID, Term: c.Term})
+	}
+	switch {
+	case c.ID == home.ID:
+		return "home"
+	case slices.ContainsFunc(members, hasImported):
+		return "imported"
+	}
+	return "pending"
 }
 
 // changed describes a cell whose record has just been written.
@@ -113,7 +130,7 @@ func (s *server) removeCell(ctx context.Context, in *cellRemoval) (*output[api.R
 	case in.Force:
 		slog.Warn("removing a cell by force; its rooms and recordings leave the service", "cell", c.Name)
 	case own:
-		refusal = cmp.Or(s.mayLeave(ctx, in.AbandonRecordings), api.AsRefusal(s.cells.MayLeave()))
+		refusal = cmp.Or(s.mayLeave(ctx, in.AbandonRecordings), api.AsRefusal(s.cells.MayLeave(ctx)))
 	default:
 		path := "/v1/cells/" + c.Name
 		if in.AbandonRecordings {

@@ -133,7 +133,8 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	s.cells = federation.New(federation.Config{
 		Name: config.Cell, Peers: config.Peer, Addr: n.Addr(), Ledger: n.Ledger, Mirror: n.Mirror, Clock: n.Clock, HTTP: n.Mesh.Multiplexed,
 		Ready: func() error { return cmp.Or(n.NotReady(), s.signals.outOfTouch()) }, Capacity: capacity, Opened: s.hasOpened, Known: s.isKnown,
-		Salts: s.roomIDSalts, Marks: catalog.NewMarks(n.Ledger, s.catalog, saved.Write), AwaitWitnesses: n.AwaitWitnesses,
+		Salts: s.roomIDSalts, Marks: catalog.NewMarks(n.Ledger, s.catalog, saved.Write),
+		AwaitWitnesses: n.AwaitWitnesses, AwaitWitnessesOfWrites: n.AwaitWitnessesOfWrites,
 		Turn: func(ctx context.Context) error { return s.turns.Wait(ctx, shed.Background) },
 	})
 	hearing := newHearing()

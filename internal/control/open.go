@@ -3,7 +3,6 @@ package control
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"net/http"
 
 	"kiteline.dev/kiteline/internal/api"
@@ -24,20 +23,19 @@ func (s *server) createRoom(ctx context.Context, in *struct {
 	if refusal != nil {
 		return nil, reply(refusal)
 	}
-	several := s.cells.Several()
-	alone := !forwarded(ctx) && in.Cell == "" && in.Key != "" && !several
-	if alone {
-		if err := s.cells.CheckAlone(ctx, in.Key); err != nil {
-			return nil, reply(api.AsRefusal(err))
+	if only.ID == s.cells.Directory().Self {
+		epoch := federation.EpochOf(ctx)
+		if !forwarded(ctx) && in.Cell == "" && in.Key != "" {
+			var err error
+			if epoch, err = s.cells.CheckAlone(ctx, in.Key); err != nil {
+				return nil, reply(api.AsRefusal(err))
+			}
 		}
+		return respond(s.openKeyed(ctx, key, ask, epoch))
 	}
-	if forwarded(ctx) || !several || in.Cell != "" && only.ID == s.cells.Directory().Self {
-		return respond(s.openKeyed(ctx, key, ask, alone))
-	}
-	request := federation.Request{Method: http.MethodPost, Path: "/v1/rooms", Header: s.asHolder(ctx)}
+	request := s.openingRequest(ctx, http.MethodPost, "/v1/rooms", ask)
 	request.Header.Set(api.KeyHeader, key)
-	request.Body, _ = json.Marshal(ask) // It was JSON a moment ago.
-	if in.Cell != "" {                  // The cell gives each key one answer, so no other needs to be asked.
+	if in.Cell != "" { // The cell gives each key one answer, so no other needs to be asked.
 		created, err := federation.Ask[api.CreatedRoom](ctx, s.cells, only, request)
 		return respond(created, api.AsRefusal(err))
 	}
@@ -45,7 +43,7 @@ func (s *server) createRoom(ctx context.Context, in *struct {
 	return respond(created, api.AsRefusal(err))
 }
 
-func (s *server) openKeyed(ctx context.Context, key string, ask *api.NewRoom, alone bool) (api.CreatedRoom, *api.Error) {
+func (s *server) openKeyed(ctx context.Context, key string, ask *api.NewRoom, epoch ledger.KeyEpoch) (api.CreatedRoom, *api.Error) {
 	ids, err := s.idsOf(ctx, key)
 	var opened room.ID
 	if err == nil {
@@ -54,7 +52,10 @@ func (s *server) openKeyed(ctx context.Context, key string, ask *api.NewRoom, al
 	if err != nil {
 		return api.CreatedRoom{}, refuse(api.Unavailable, "%v", err)
 	}
-	return s.openHere(ctx, &Request{Room: cmp.Or(opened, ids[0]), Open: ask, Alone: alone})
+	if ids[0].Cell() == "" { // A node that has heard of another cell would give the key another id.
+		epoch = ledger.Alone
+	}
+	return s.openHere(ctx, &Request{Room: cmp.Or(opened, ids[0]), Open: ask, Epoch: epoch})
 }
 
 // openHere opens a room in this cell, or finds it open.

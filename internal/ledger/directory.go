@@ -19,9 +19,6 @@ const directoryKey = "directory"
 // closedToRoomsKey is present while the directory says that this cell takes no new rooms. Every opening compares it.
 const closedToRoomsKey = "closed-to-rooms"
 
-// inServiceKey is present while the directory has other members. An opening that was decided without them compares it.
-const inServiceKey = "in-service"
-
 // CellState says what part a cell plays in its service.
 type CellState string
 
@@ -40,7 +37,7 @@ type Endpoint struct {
 	NoPeer bool `json:"no_peer,omitempty"`
 }
 
-// Cell is the directory's record of one cell. Only that cell writes it, except to remove it, forget it or add it back, and to join two records that a recovery has parted.
+// Cell is the directory's record of one cell. Only that cell writes it, except to remove it, forget it or add it back.
 type Cell struct {
 	// ID is the cell's [Identity.Cell], which tells apart two cells that were given one name.
 	ID    string    `json:"id"`
@@ -56,18 +53,11 @@ type Cell struct {
 	// Named is when the cell took its name, in Unix seconds. If two cells with one name join
 	// on different sides of a partition, the earlier keeps it.
 	Named int64 `json:"named"`
-	// Registrars has the registries that may have recorded idempotency keys, as far as this cell took part, the current one last.
-	// It is empty until the cell has met another.
-	Registrars []Registry `json:"registrars,omitempty"`
-	// Holds has the earlier registries of whose keys the cell has a full copy, and Namings those of the cells that it copied from.
-	Holds   []Registry `json:"holds,omitempty"`
-	Namings []Naming   `json:"namings,omitempty"`
-	// Turns rises with the cell's recoveries, and the changes of its state that change the registrars. IntactFrom is the first era of which no recovery has cost it keys.
-	Turns      uint64 `json:"turns,omitempty"`
-	IntactFrom uint64 `json:"intact_from,omitempty"`
+	// ServedAlone says that the cell had rooms before it met another.
+	ServedAlone bool `json:"served_alone,omitempty"`
 	// Forgotten says that the cell was removed, and that the operator has given up the keys that it alone knew.
 	Forgotten bool `json:"forgotten,omitempty"`
-	// Lineage is the cell's [Identity.Lineage] when it last wrote Registrars.
+	// Lineage is the cell's [Identity.Lineage], by which the others learn of its recovery.
 	Lineage uint64 `json:"lineage,omitempty"`
 	// Moves counts the times that the operator has vouched for the cell's addresses, with `kiteline cell add`.
 	Moves uint64 `json:"moves,omitempty"`
@@ -124,11 +114,14 @@ type Directory struct {
 	// Recalled says that a recovery has made this copy from a [Service], and that it has met no other since.
 	Recalled bool `json:"recalled,omitempty"`
 	// RecalledVersion is the version that the cell's own record had before that recovery, and counts its changes of state since.
-	// The record's own starts again at 0, so that the service's, which has its registrars, replaces it.
+	// The record's own starts again at 0, so that the service's replaces it.
 	RecalledVersion uint64 `json:"recalled_version,omitempty"`
 	// Accepted is the cell's own control nodes as of its last exchange with another cell. The members exchange nothing
 	// with a copy of the cell's disks, so a copy keeps the original's here.
 	Accepted []Endpoint `json:"accepted,omitempty"`
+	// Imports say whose idempotency keys this cell has, and Namings how those cells named their rooms. No other cell merges them.
+	Imports []Import `json:"imports,omitempty"`
+	Namings []Naming `json:"namings,omitempty"`
 }
 
 // Unjoined reports whether the cell belongs to a service of which it knows nothing yet.
@@ -172,16 +165,6 @@ func (d Directory) Members() []Cell {
 // Others returns the members but for the cell that holds this copy.
 func (d Directory) Others() []Cell {
 	return slices.DeleteFunc(d.Members(), func(c Cell) bool { return c.ID == d.Self })
-}
-
-// Era returns that of the current [Registry]. It counts all that could bring earlier registrars back.
-func (d Directory) Era() (era uint64) {
-	for _, c := range d.Cells {
-		if era += 2*c.Term + c.Turns; c.State == CellRemoved {
-			era++
-		}
-	}
-	return era
 }
 
 // Elsewhere returns the other cell that a room belongs to. It reports false if the room is this
@@ -243,28 +226,19 @@ func ReadDirectory(ctx context.Context, kv KV) (Directory, error) {
 	return Decode[Directory](e)
 }
 
-// ReadDirectoryEntry is [ReadDirectory] for a caller that may have decoded that revision before.
-func ReadDirectoryEntry(ctx context.Context, kv KV) (Entry, error) {
-	return read(ctx, kv, directoryKey)
-}
-
 // UpdateDirectory replaces the ledger's directory by what change makes of it, and returns the result.
 // It writes nothing if that is the same, and calls change again if another write came between.
 func UpdateDirectory(ctx context.Context, kv KV, change func(Directory) (Directory, error)) (Directory, error) {
 	for {
-		e, err := read(ctx, kv, directoryKey)
-		if err != nil {
-			return Directory{}, err
-		}
-		old, err := Decode[Directory](e)
+		old, rev, upgraded, err := readForUpdate(ctx, kv)
 		if err != nil {
 			return Directory{}, err
 		}
 		next, err := change(old)
-		if err != nil || reflect.DeepEqual(next, old) {
+		if next.Imports = next.importsAfter(old); err != nil || !upgraded && reflect.DeepEqual(next, old) {
 			return old, err
 		}
-		res, err := kv.Do(ctx, Txn{If: []Compare{Unchanged(directoryKey, e.Rev)}, Then: putDirectory(next)})
+		res, err := kv.Do(ctx, Txn{If: []Compare{Unchanged(directoryKey, rev)}, Then: putDirectory(next)})
 		if err != nil {
 			return old, fmt.Errorf("write the directory of cells: %w", err)
 		}
@@ -274,15 +248,29 @@ func UpdateDirectory(ctx context.Context, kv KV, change func(Directory) (Directo
 	}
 }
 
-func putDirectory(d Directory) []Op {
-	flag := func(key string, present bool) Op {
-		if present {
-			return Put(key, nil)
-		}
-		return Delete(key)
+// readForUpdate returns the ledger's directory and its revision. One of several cells that was stored without an epoch is upgraded.
+func readForUpdate(ctx context.Context, kv KV) (d Directory, rev int64, upgraded bool, _ error) {
+	res, err := kv.Do(ctx, Txn{Then: []Op{Get(directoryKey), Get(keyEpochKey)}})
+	if err != nil {
+		return d, 0, false, fmt.Errorf("read the directory of cells: %w", err)
 	}
-	closed := !d.IsMember(d.Self) || d.Own().State != CellActive
-	return []Op{PutJSON(directoryKey, d), flag(closedToRoomsKey, closed), flag(inServiceKey, len(d.Others()) > 0)}
+	stored := res.Ops[0].Entry()
+	d, err = Decode[Directory](stored)
+	if upgraded = len(d.Cells) > 1 && res.Ops[1].Entry().Rev == 0; upgraded {
+		d, err = d.upgraded(stored)
+	}
+	return d, stored.Rev, upgraded, err
+}
+
+func putDirectory(d Directory) []Op {
+	closed, epoch := Delete(closedToRoomsKey), Delete(keyEpochKey)
+	if !d.IsMember(d.Self) || d.Own().State != CellActive {
+		closed = Put(closedToRoomsKey, nil)
+	}
+	if e := d.KeyEpoch(); e != Alone {
+		epoch = Put(keyEpochKey, []byte(e))
+	}
+	return []Op{PutJSON(directoryKey, d), closed, epoch}
 }
 
 // WatchDirectory calls apply with the directory, zero if there is none yet, and then with each later version, until ctx is done.

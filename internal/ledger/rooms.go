@@ -67,8 +67,8 @@ type File struct {
 	Refusal *Refusal
 	// CellClosed says, for a room that is not open, that the cell is draining or has left its service.
 	CellClosed bool
-	// InService says, for such a room, that the cell is not alone.
-	InService bool
+	// KeyEpoch is, for such a room, that of the cell.
+	KeyEpoch KeyEpoch
 	// Catalog is where its head is if it was retired long ago, and nothing is left in the ledger.
 	Catalog Catalog
 }
@@ -105,7 +105,7 @@ func ReadAnswers(ctx context.Context, kv KV, salts Salts, ids []room.ID, questio
 	for _, id := range ids {
 		gets = append(gets, Get(tallyKey(id)), Get(listKey(id)), Get(HeadKey(id)), Get(SeatsKey(id)), Get(PlaceKey(id)), Get(refusalKey(id)))
 	}
-	gets = append(gets, Get(catalogKey), Get(closedToRoomsKey), Get(inServiceKey))
+	gets = append(gets, Get(catalogKey), Get(closedToRoomsKey), Get(keyEpochKey))
 	starts := []int{len(gets)} // of each question's reads, and then their end
 	for _, q := range questions {
 		gets = append(gets, q.reads(salts)...)
@@ -166,7 +166,7 @@ func decodeFile(id room.ID, own, cell []Result) (File, error) {
 		f.Room, errs[2] = decodeRoom(id, own[3:5])
 		f.version, f.identities, f.rehearsed = f.Seats.Version, f.Seats.Identities, f.Seats.Rehearsal
 	} else {
-		f.Retired, f.CellClosed, f.InService = head.Rev != 0, cell[1].Entry().Rev != 0, cell[2].Entry().Rev != 0
+		f.Retired, f.CellClosed, f.KeyEpoch = head.Rev != 0, cell[1].Entry().Rev != 0, keyEpochIn(cell[2].Entry())
 		f.Catalog, errs[2] = decodeCatalog(cell[0].Entry())
 		f.Refusal, errs[3] = Decode[*Refusal](own[5].Entry())
 	}
@@ -252,8 +252,8 @@ func (a *Amendment) txn() Txn {
 	if a.SeatsRev == 0 {
 		// The head outlives the state, here or in the catalog, so a room's id is never used again.
 		unopened := []Compare{Absent(HeadKey(a.ID)), Unchanged(catalogKey, a.Catalog.Rev), Absent(refusalKey(a.ID))}
-		if !a.InService {
-			unopened = append(unopened, Absent(inServiceKey))
+		if a.KeyEpoch != "" {
+			unopened = append(unopened, a.KeyEpoch.holds())
 		}
 		if a.Refusal != nil {
 			return Txn{If: unopened, Then: []Op{PutJSON(refusalKey(a.ID), a.Refusal)}}

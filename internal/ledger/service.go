@@ -13,7 +13,7 @@ const maxService = 1000
 // for the cell's own record and as many others as fit. Those have no versions, so that the service's records replace them.
 type Service string
 
-// serviceOf gives the removed cells their addresses too, if all fit. They may have to hand their keys over again.
+// serviceOf gives the removed cells their addresses too, if all fit. Their keys may have to be imported again.
 func serviceOf(d Directory) Service {
 	s, whole := abridge(d, func(c Cell) bool { return !c.Forgotten })
 	if !whole {
@@ -43,7 +43,7 @@ func abridge(d Directory, addressed func(Cell) bool) (s Service, whole bool) {
 func (d Directory) brief(c Cell, addressed bool) Cell {
 	brief := Cell{ID: c.ID, Name: c.Name, State: c.State, BareIDs: c.BareIDs, Named: c.Named, Term: c.Term, Forgotten: c.Forgotten}
 	if c.ID == d.Self {
-		brief.Version, brief.Stated = max(c.Version, d.RecalledVersion), c.Stated
+		brief.Version, brief.Stated, brief.ServedAlone = max(c.Version, d.RecalledVersion), c.Stated, c.ServedAlone
 	} else if addressed {
 		for _, e := range c.Control[:min(3, len(c.Control))] {
 			brief.Control = append(brief.Control, Endpoint{Addr: e.Addr})
@@ -84,19 +84,12 @@ func (s Service) Recall(cell string, found Directory) Directory {
 // a record that lacks it, as that of a cell that was restored from a backup may. That cell learns of it, and writes a record that has it.
 func (d Directory) Meet(records ...Cell) Directory {
 	met, latest := d, d.Own()
-	ours, theirs := d.Era(), Directory{Cells: records}.Era()
 	for _, c := range records {
 		if c.ID == d.Self && latest.lacksStateOf(c) {
 			latest = c
 		}
-		switch known, listed := d.ByID(c.ID); {
-		case c.ID != d.Self && c.lacksStateOf(known):
-		case !listed:
-			met = met.With(c)
-		case c.supersedes(known):
-			met = met.With(c.withPast(known, ours))
-		default:
-			met = met.With(known.withPast(c, theirs))
+		if known, _ := d.ByID(c.ID); c.ID == d.Self || !c.lacksStateOf(known) {
+			met = met.Merge(c)
 		}
 	}
 	met.Recalled = false
@@ -104,36 +97,10 @@ func (d Directory) Meet(records ...Cell) Directory {
 	// Changes before format 4 have no time.
 	older := own.Stated == latest.Stated && own.Version < d.RecalledVersion && own.Term == latest.Term && own.State != latest.State && own.State != CellRemoved
 	if older || own.lacksStateOf(latest) {
-		own.State, own.Stated, own.Turns, own.Version = latest.State, latest.Stated, own.Turns+1, max(own.Version, d.RecalledVersion)+1
+		own.State, own.Stated, own.Version = latest.State, latest.Stated, max(own.Version, d.RecalledVersion)+1
 		return met.With(own)
 	}
 	return met
-}
-
-// withPast returns c with what a record that it supersedes says of the cell's idempotency keys. A recovered cell goes on from the best
-// record that it has met, so its next may be written without knowledge of that one. era is that of the directory which held that one.
-func (c Cell) withPast(old Cell, era uint64) Cell {
-	if len(c.Registrars) == 0 || len(old.Registrars) == 0 {
-		return c
-	}
-	if c.Lineage != old.Lineage { // Up to that era, the cell may have recorded keys in another ledger.
-		old.Turns, old.IntactFrom = old.Turns+1, max(old.IntactFrom, era+1)
-	}
-	c.Turns, c.IntactFrom = max(c.Turns, old.Turns), max(c.IntactFrom, old.IntactFrom)
-	if c.IntactFrom > 0 { // A cell that was never recovered drops only registries that it has not used.
-		c.Registrars = union(c.Registrars, old.Registrars, Registry.Equal)
-		c.Namings = union(c.Namings, old.Namings, func(a, b Naming) bool { return a == b })
-	}
-	return c
-}
-
-func union[T any](list, more []T, equal func(T, T) bool) []T {
-	for _, one := range more {
-		if !slices.ContainsFunc(list, func(other T) bool { return equal(one, other) }) {
-			list = append(slices.Clip(list), one)
-		}
-	}
-	return list
 }
 
 // FollowService keeps the Service in a bound client's stamp current, until ctx ends.

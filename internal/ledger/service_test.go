@@ -60,7 +60,7 @@ func TestALoneCellIsRecoveredInItsLatestState(t *testing.T) {
 
 // The first cell that b meets was recovered too. A third was away, and has b's old record.
 func TestACellThatWasAwayUndoesNoDrainOfARecoveredOne(t *testing.T) {
-	old := Cell{ID: "b", Name: "b", State: CellActive, Version: 8, Registrars: []Registry{{Cells: []string{"a", "b", "c"}}}}
+	old := Cell{ID: "b", Name: "b", State: CellActive, Version: 8, Edges: []Endpoint{{Addr: "edge"}}}
 	before := Directory{Self: "b"}.Merge(Cell{ID: "a", Name: "a", State: CellActive, Version: 5}, old)
 	drain := func(d Directory) Directory {
 		own := d.Own()
@@ -75,7 +75,7 @@ func TestACellThatWasAwayUndoesNoDrainOfARecoveredOne(t *testing.T) {
 		"before the recovery": recoverAndMeet(drain(before)), "after it": drain(recoverAndMeet(before)),
 		"before two": serviceOf(recoverAndMeet(drain(before))).Recall("b", Directory{}),
 	} {
-		if own := d.Meet(old).Own(); own.State != CellDraining || !own.supersedes(old) || len(own.Registrars) == 0 {
+		if own := d.Meet(old).Own(); own.State != CellDraining || !own.supersedes(old) || len(own.Edges) == 0 {
 			t.Errorf("drained %s, the cell has %+v", name, own)
 		}
 	}

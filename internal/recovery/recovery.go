@@ -234,9 +234,8 @@ func (r *recovery) directory(cell string) ledger.Directory {
 		}
 	}
 	d := latest.Service.Recall(cell, r.remains.Directory)
-	if own := d.Own(); d.Recalled {
-		own.Namings = r.namings
-		return d.With(own)
+	if d.Recalled {
+		d.Namings = r.namings
 	}
 	return d
 }

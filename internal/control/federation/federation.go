@@ -1,9 +1,9 @@
 // Package federation makes one service of the cells that share a secret.
 //
 // Cells share no state. Each ledger holds its own copy of the directory of cells, and each control node
-// polls the control nodes of every cell (link.go), merging directories when they differ (gossip.go). On that
-// rest the forwarding of requests (forward.go), the choice of a cell for a new room (choose.go), and the
-// protocol by which one idempotency key opens one room (opening.go, registrars.go, handover.go).
+// polls the cells in turn (link.go, polls.go), merging directories when they differ (gossip.go). On that
+// rest the forwarding of requests (forward.go), the choice of a cell for a new room (choose.go, roomids.go), and the
+// home cell, through which one idempotency key opens one room (opening.go, home.go, imports.go).
 //
 // A node reaches its own cell as it does any other, so all of this works while its own ledger is down.
 // A cell that is alone polls nobody.
@@ -52,6 +52,8 @@ type Config struct {
 	Turn func(context.Context) error
 	// AwaitWitnesses returns once no copy of the ledger can pass that lacks what it has now. It may be nil.
 	AwaitWitnesses func(context.Context) error
+	// AwaitWitnessesOfWrites does so for what this node has written, which costs the ledger nothing.
+	AwaitWitnessesOfWrites func(context.Context) error
 	// Capacity returns the cell's capacity.
 	Capacity func() api.Capacity
 	// Opened reports whether an idempotency key has ever opened a room in the cell.
@@ -67,8 +69,6 @@ type Config struct {
 type Federation struct {
 	config Config
 	view   atomic.Pointer[view]
-	// lastReading spares most lookups the decoding of the directory.
-	lastReading atomic.Pointer[reading]
 	// lineage is the ledger's. It is set before the node starts, which it does afresh after a recovery.
 	lineage uint64
 	// unjoined is why no --peer has taken the cell in yet.
@@ -79,16 +79,20 @@ type Federation struct {
 type view struct {
 	ledger.Directory
 	digest     uint64 // of the whole directory
-	registrars registrars
-	membership uint64 // a digest of the members and the registrars
+	epoch      ledger.KeyEpoch
+	home       string        // its ID
+	unimported []ledger.Cell // if this cell is the home
 	peers      []*peer
 	replaced   chan struct{} // is closed by the next version
 }
 
 // newView returns a view that has no peers yet.
 func newView(d ledger.Directory) *view {
-	r := registrarsOf(d)
-	return &view{Directory: d, digest: digestOf(d.Cells), registrars: r, membership: r.digest(), replaced: make(chan struct{})}
+	v := &view{Directory: d, digest: digestOf(d.Cells), epoch: d.KeyEpoch(), home: d.Home().ID, replaced: make(chan struct{})}
+	if v.home == d.Self {
+		v.unimported = d.Unimported()
+	}
+	return v
 }
 
 // New returns the federation of a cell that is alone, until it is started.
@@ -97,7 +101,7 @@ func New(config Config) *Federation {
 		config.AwaitWitnesses = func(context.Context) error { return nil }
 	}
 	f := &Federation{config: config}
-	f.view.Store(&view{replaced: make(chan struct{})})
+	f.view.Store(newView(ledger.Directory{}))
 	return f
 }
 
@@ -143,8 +147,9 @@ func (f *Federation) Start(ctx, runtime context.Context) error {
 	}
 	f.adopt(runtime, d)
 	go ledger.WatchDirectory(runtime, f.config.Ledger, func(d ledger.Directory) { f.adopt(runtime, d) })
+	go f.keepPolling(runtime)
 	go f.keepRecord(runtime)
-	go f.keepKeys(runtime)
+	go f.keepImporting(runtime)
 	go f.joinAll(runtime)
 	return nil
 }
@@ -167,7 +172,7 @@ func (f *Federation) name(ctx context.Context) (ledger.Directory, error) {
 		}
 		name := cmp.Or(f.config.Name, own.Name, room.DefaultCell)
 		if name == own.Name {
-			return f.withRegistrars(d), nil
+			return f.withLineage(d), nil
 		}
 		hasRooms, err := ledger.HasRooms(ctx, f.config.Ledger)
 		switch {
@@ -181,11 +186,11 @@ func (f *Federation) name(ctx context.Context) (ledger.Directory, error) {
 	})
 }
 
-// keepRecord keeps the addresses and the registrars in the cell's own record current.
+// keepRecord keeps the addresses in the cell's own record current.
 func (f *Federation) keepRecord(ctx context.Context) {
 	for {
 		v := f.view.Load()
-		if _, changed := f.withAddresses(v.Directory); changed || f.hasOldRegistrars(v.Directory) {
+		if _, changed := f.withAddresses(v.Directory); changed {
 			if _, err := f.update(ctx, func(d ledger.Directory) (ledger.Directory, error) { return d, nil }); err != nil {
 				slog.Debug("cannot update this cell's record in the directory", "err", err)
 			}
@@ -212,6 +217,17 @@ func (f *Federation) withAddresses(d ledger.Directory) (_ ledger.Directory, chan
 	return d.With(own), true
 }
 
+// withLineage returns d with the ledger's lineage in the cell's own record. A recovery loses plans and refusals, so it must begin an epoch.
+// Until a recalled directory has met another, it has no lineages at all, and so an epoch of its own.
+func (f *Federation) withLineage(d ledger.Directory) ledger.Directory {
+	own := d.Own()
+	if !isShared(d) || !d.IsMember(d.Self) || own.Lineage == f.lineage {
+		return d
+	}
+	own.Lineage, own.Version = f.lineage, own.Version+1
+	return d.With(own)
+}
+
 // registered reports whether the mirror has this node at its address. Until then it may have none of the cell's.
 func (f *Federation) registered() bool {
 	return hasControl(ledger.Cell{Control: f.endpoints(ledger.Control)}, f.config.Addr)
@@ -221,16 +237,17 @@ func isShared(d ledger.Directory) bool { return len(d.Cells) > 1 && !d.Recalled 
 
 func (f *Federation) endpoints(role ledger.Role) (endpoints []ledger.Endpoint) {
 	nodes := f.config.Mirror.Nodes(role)
-	own := func(addr string) bool {
-		return slices.ContainsFunc(nodes, func(n ledger.Node) bool { return n.Addr == addr })
+	foreign := func(addr string) bool {
+		return !slices.ContainsFunc(nodes, func(n ledger.Node) bool { return n.Addr == addr })
 	}
 	for _, n := range nodes {
-		endpoints = append(endpoints, ledger.Endpoint{Addr: n.Addr, URL: n.URL, NoPeer: role == ledger.Control && every(n.Peers, own)})
+		noPeer := role == ledger.Control && !slices.ContainsFunc(n.Peers, foreign)
+		endpoints = append(endpoints, ledger.Endpoint{Addr: n.Addr, URL: n.URL, NoPeer: noPeer})
 	}
 	return endpoints
 }
 
-// adopt makes d the node's view, starts polling the addresses that are new in it, and stops polling those that are gone.
+// adopt makes d the node's view, with the links that it still has a use for.
 func (f *Federation) adopt(ctx context.Context, d ledger.Directory) {
 	old := f.view.Load()
 	next := newView(d)
@@ -244,13 +261,6 @@ func (f *Federation) adopt(ctx context.Context, d ledger.Directory) {
 	if ids := next.undeclared(); len(ids) > 0 && !slices.Equal(ids, old.undeclared()) {
 		slog.Warn("while a cell that has served alone has no --peer, idempotency keys open rooms in no other; "+declareAdvice,
 			"cell", next.names(ids))
-	}
-	for _, p := range old.peers {
-		for _, l := range p.links {
-			if kept := next.peer(p.ID); kept == nil || !slices.Contains(kept.links, l) {
-				l.stop()
-			}
-		}
 	}
 	for _, c := range d.Cells {
 		if before, _ := old.ByID(c.ID); before.State != c.State && len(d.Cells) > 1 {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"net/http"
 	"slices"
 
@@ -18,20 +17,32 @@ const Prefix = "/cells"
 const (
 	statusPath   = "/status"
 	exchangePath = "/exchange"
-	lookupPath   = "/lookup"
-	keysPath     = "/keys"
+	assignPath   = "/keys/assign"
+	importedPath = "/keys/imported"
+	lookupPath   = "/keys/find"
+	keysPath     = "/keys/list"
 	probePath    = "/probe"
 	// cellHeader has the ID of the cell that a request is for, or that a response is from.
 	cellHeader = "Kiteline-Cell-Id"
-	// lineageHeader has the lineage of the ledger whose answers an opening relies on.
-	lineageHeader = "Kiteline-Lineage"
+	// epochHeader has the epoch in which an opening was planned.
+	epochHeader = "Kiteline-Key-Epoch"
 )
+
+type epochKey struct{}
+
+// EpochOf returns the only epoch in which a forwarded request may open a room, or "" if any will do.
+func EpochOf(ctx context.Context) ledger.KeyEpoch {
+	epoch, _ := ctx.Value(epochKey{}).(ledger.KeyEpoch)
+	return epoch
+}
 
 // Handler serves [Prefix] on the mesh. The requests that other nodes forward go to the cell's API.
 func (f *Federation) Handler(forwarded http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+statusPath, func(w http.ResponseWriter, _ *http.Request) { respond(w, f.status(), nil) })
 	mux.Handle("POST "+exchangePath, serve(f.serveExchange))
+	mux.Handle("POST "+assignPath, serve(f.serveAssign))
+	mux.Handle("POST "+importedPath, serve(f.serveImported))
 	mux.Handle("POST "+lookupPath, serve(f.serveLookup))
 	mux.Handle("POST "+keysPath, serve(f.serveKeys))
 	mux.HandleFunc("POST "+probePath, func(w http.ResponseWriter, _ *http.Request) { respond(w, struct{}{}, nil) })
@@ -43,9 +54,8 @@ func (f *Federation) Handler(forwarded http.Handler) http.Handler {
 			w.WriteHeader(http.StatusMisdirectedRequest)
 			return
 		}
-		if lineage := r.Header.Get(lineageHeader); lineage != "" && lineage != fmt.Sprint(f.lineage) {
-			respond(w, nil, api.Refusal(api.Unavailable, "cell %s has just been recovered; ask again with the same key", f.Name()))
-			return
+		if epoch := r.Header.Get(epochHeader); epoch != "" {
+			r = r.WithContext(context.WithValue(r.Context(), epochKey{}, ledger.KeyEpoch(epoch)))
 		}
 		mux.ServeHTTP(w, r)
 	}))
@@ -98,7 +108,7 @@ func (f *Federation) Forward(ctx context.Context, to ledger.Cell, r Request) (*h
 	// A node that has lost its ledger can still take offers, so it is tried after those that are ready.
 	var ready, unready []*link
 	for _, l := range p.links {
-		if _, _, err := l.state(); err == nil {
+		if l.usable() {
 			ready = append(ready, l)
 		} else {
 			unready = append(unready, l)
@@ -118,10 +128,12 @@ func (f *Federation) Forward(ctx context.Context, to ledger.Cell, r Request) (*h
 
 // try returns nil if the link has failed, or fails before the response begins.
 func (f *Federation) try(ctx context.Context, l *link, r Request) *http.Response {
-	_, open, _ := l.state()
+	open, _ := l.state()
 	if open.Err() != nil {
 		return nil
 	}
+	l.waiting.Add(1)
+	defer l.waiting.Add(-1)
 	ctx, cancel := context.WithCancel(ctx)
 	defer context.AfterFunc(open, cancel)()
 	res, err := f.send(ctx, l.addr, l.cell, r)

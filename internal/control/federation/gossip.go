@@ -145,20 +145,21 @@ func hasControl(c ledger.Cell, addr string) bool {
 	return slices.ContainsFunc(c.Control, func(e ledger.Endpoint) bool { return e.Addr == addr })
 }
 
-// update changes the ledger's directory, with the cell's current addresses and registrars, and gives the node's view a moment to show it.
+// update changes the ledger's directory, with the cell's current addresses and lineage, and gives the node's view a moment to show it.
 func (f *Federation) update(ctx context.Context, change func(ledger.Directory) (ledger.Directory, error)) (ledger.Directory, error) {
 	before := f.view.Load()
 	d, err := ledger.UpdateDirectory(ctx, f.config.Ledger, func(d ledger.Directory) (ledger.Directory, error) {
+		alone := len(d.Cells) == 1
 		d, err := change(d)
+		if err == nil && alone && len(d.Cells) > 1 {
+			d, err = f.withServedAlone(ctx, d)
+		}
 		if err != nil {
 			return d, err
 		}
 		d, _ = f.withAddresses(d)
-		return f.withRegistrars(d), nil
+		return f.withLineage(d), nil
 	})
-	if err == nil && len(d.Own().Registrars) > len(before.Own().Registrars) {
-		d, err = ledger.UpdateDirectory(ctx, f.config.Ledger, func(d ledger.Directory) (ledger.Directory, error) { return f.withoutUnused(ctx, d) })
-	}
 	if err == nil && digestOf(d.Cells) != before.digest {
 		select {
 		case <-before.replaced:
@@ -282,9 +283,7 @@ func (f *Federation) Amend(ctx context.Context, id string, change func(ledger.Di
 		if id == d.Self {
 			c.Stated = max(c.Stated+1, time.Now().UnixMilli())
 		}
-		if c.Version++; !currentRegistry(d.With(c)).Equal(currentRegistry(d)) {
-			c.Turns++
-		}
+		c.Version++
 		return d.With(c), nil
 	})
 	if err != nil {
@@ -303,7 +302,7 @@ func (f *Federation) spread(ctx context.Context, peers []*peer) {
 	for _, p := range peers {
 		all.Go(func() {
 			for _, l := range p.links {
-				if _, open, _ := l.state(); open.Err() != nil {
+				if open, _ := l.state(); open.Err() != nil {
 					continue
 				}
 				if _, err := f.exchange(ctx, l.addr, false); err == nil {

@@ -108,7 +108,6 @@ func copyIsBelieved(t *testing.T, originalDown bool) bool {
 	s.connect()
 	here := s.cells["c0"]
 	here.config.Mirror = ledger.NewMirror()
-	close(here.view.Load().replaced) // No watch follows the ledger.
 	if _, err := ledger.UpdateDirectory(t.Context(), here.config.Ledger, func(ledger.Directory) (ledger.Directory, error) { return here.Directory(), nil }); err != nil {
 		t.Fatal(err)
 	}
@@ -265,50 +264,20 @@ func TestARestoredCellOutrunsNoLaterDrain(t *testing.T) {
 	}
 }
 
-// Cells A and B lose their ledgers while C is away. The keys that only they had recorded are then known to the rooms' cells alone.
-func TestCellsThatAreRecoveredWhileAThirdIsAwayAreNotTakenForIntact(t *testing.T) {
-	for writes, report := range map[int]func(string, ...any){0: t.Errorf, 6: t.Errorf} {
-		ids := []string{"A", "B", "C"}
-		c := ledger.Directory{Self: "C"}
-		for _, id := range ids {
-			c = c.With(ledger.Cell{ID: id, Name: id, State: ledger.CellActive, Registrars: []ledger.Registry{{Cells: ids}}, Lineage: 1, Version: 5})
-		}
-		recalled := func(id string) ledger.Directory {
-			return ledger.Service("").Recall(id, ledger.Directory{Self: id, Cells: c.Cells})
-		}
-		a, b := recalled("A"), recalled("B")
-		gossip := func(cells ...*ledger.Directory) {
-			for i := range 4 * len(cells) {
-				d := cells[i%len(cells)]
-				_ = meet(d, cells[(i+1)%len(cells)])
-				*d = (&Federation{lineage: c.Own().Lineage + map[string]uint64{"A": 1, "B": 1}[d.Self]}).withRegistrars(*d)
-			}
-		}
-		gossip(&a, &b)
-		for range writes { // as for each edge that is added
-			set(&b, "B", ledger.CellActive)
-		}
-		gossip(&a, &b, &c)
-		if registrarsOf(c).quorum(func(id string) bool { return id != "A" }) {
-			report("after %d writes of B's record, B and C may call a key new whose room is in A", writes)
-		}
-	}
-}
-
 // Cells are drained, get new nodes and lose their ledgers, while any two may or may not meet. One keeps its ledger.
-func TestNoRecoveredCellCountsForKeysThatItHasLost(t *testing.T) {
+func TestNoRecoveredCellEndsInAnEpochOfItsLostLedger(t *testing.T) {
 	for seed := range uint64(150) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		type cell struct {
 			ledger.Directory
 			lineage uint64
-			// served has the registries that were current in its ledger, and lost those that were in its earlier ones.
-			served, lost []ledger.Registry
+			// served has the epochs of its ledger, and lost those of its earlier ones.
+			served, lost []ledger.KeyEpoch
 		}
 		var cells []*cell
 		write := func(c *cell) {
-			if c.Directory = (&Federation{lineage: c.lineage}).withRegistrars(c.Directory); isShared(c.Directory) {
-				c.served = append(c.served, currentRegistry(c.Directory))
+			if c.Directory = (&Federation{lineage: c.lineage}).withLineage(c.Directory); isShared(c.Directory) {
+				c.served = append(c.served, c.KeyEpoch())
 			}
 		}
 		exchange := func(a, b *cell) {
@@ -331,7 +300,6 @@ func TestNoRecoveredCellCountsForKeysThatItHasLost(t *testing.T) {
 		}
 		heal()
 		keeper := cells[random.IntN(len(cells))]
-		var used []ledger.Registry // Two cells at least must agree on a registry that takes keys.
 		for step := range 60 {
 			c, other := cells[random.IntN(len(cells))], cells[random.IntN(len(cells))]
 			switch own, dice := c.Own(), random.IntN(12); {
@@ -340,16 +308,14 @@ func TestNoRecoveredCellCountsForKeysThatItHasLost(t *testing.T) {
 				c.lost, c.served = append(c.lost, c.served...), nil
 			case dice < 3 && !c.Recalled:
 				own.State = []ledger.CellState{ledger.CellActive, ledger.CellDraining}[dice%2]
-				own.Stated, own.Turns, own.Version = int64(step+1), own.Turns+1, own.Version+1
+				own.Stated, own.Version = int64(step+1), own.Version+1
 				c.Directory = c.With(own)
 				write(c)
 			case dice < 6 && !c.Recalled:
 				own.Version += 3
 				c.Directory = c.With(own)
 			case c != other:
-				if exchange(c, other); c == keeper || other == keeper {
-					used = append(used, currentRegistry(keeper.Directory))
-				}
+				exchange(c, other)
 			}
 		}
 		heal()
@@ -357,13 +323,8 @@ func TestNoRecoveredCellCountsForKeysThatItHasLost(t *testing.T) {
 			if !reflect.DeepEqual(c.Cells, keeper.Cells) {
 				t.Fatalf("seed %d: cell %s has\n%+v\nand cell %s has\n%+v", seed, c.Self, c.Cells, keeper.Self, keeper.Cells)
 			}
-			for _, r := range used {
-				if slices.ContainsFunc(c.lost, r.Equal) && c.Own().IntactFrom <= r.Era {
-					t.Fatalf("seed %d: cell %s has lost the keys of %+v, and has the record %+v", seed, c.Self, r, c.Own())
-				}
-			}
-			if c.Own().IntactFrom > c.Era() {
-				t.Fatalf("seed %d: cell %s does not count in the current era, %d: %+v", seed, c.Self, c.Era(), c.Own())
+			if slices.Contains(c.lost, c.KeyEpoch()) || c.Own().Lineage != c.lineage {
+				t.Fatalf("seed %d: cell %s has lost the plans and refusals of its epoch, and has the record %+v", seed, c.Self, c.Own())
 			}
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net/http"
 	"slices"
 	"sync"
@@ -18,7 +17,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
@@ -31,10 +29,16 @@ type Status struct {
 	Capacity api.Capacity `json:"capacity"`
 	// Nodes names all of the cell's nodes.
 	Nodes []string `json:"nodes"`
+	// Imports are those of the node's directory, if its cell is the home.
+	Imports []ledger.Import `json:"imports,omitempty"`
 }
 
 func (f *Federation) status() Status {
-	s := Status{Digest: f.view.Load().digest, Capacity: f.config.Capacity()}
+	v := f.view.Load()
+	s := Status{Digest: v.digest, Capacity: f.config.Capacity()}
+	if v.home == v.Self {
+		s.Imports = v.Imports
+	}
 	if err := f.config.Ready(); err != nil {
 		s.Unready = err.Error()
 	}
@@ -53,31 +57,33 @@ type peer struct {
 	ledger.Cell
 	// links has one for each of the cell's control nodes, in the order in which this node prefers them.
 	links []*link
-	*limits
+	*contact
 }
 
-// limits are what a node may have under way with one cell. They outlast changes of its record.
-type limits struct {
-	slots      chan struct{}
-	exchanging sync.Mutex
+// A contact is what a node has heard from one cell, and has under way with it. It outlasts changes of the cell's record.
+type contact struct {
+	slots  chan struct{}
+	polled atomic.Bool
+	latest atomic.Pointer[Status] // of any node that was ready
+
+	exchanging      sync.Mutex
+	failedExchanges int
 }
 
 // connect returns the peer for a cell's record, keeping what it can of the one for its last record.
 func (f *Federation) connect(ctx context.Context, c ledger.Cell, old *peer) *peer {
 	if old == nil {
-		old = &peer{limits: &limits{slots: make(chan struct{}, maxInFlight)}}
+		old = &peer{contact: &contact{slots: make(chan struct{}, maxInFlight)}}
 	}
-	p := &peer{Cell: c, limits: old.limits}
+	p := &peer{Cell: c, contact: old.contact}
 	for _, e := range c.Control {
 		if i := slices.IndexFunc(old.links, func(l *link) bool { return l.addr == e.Addr }); i >= 0 {
 			p.links = append(p.links, old.links[i])
 			continue
 		}
-		polling, stop := context.WithCancel(ctx)
-		l := &link{cell: c.ID, addr: e.Addr, stop: stop}
+		l := &link{cell: c.ID, addr: e.Addr}
 		l.open, l.close = context.WithCancelCause(ctx)
 		p.links = append(p.links, l)
-		go f.poll(polling, l, c.Name, &p.exchanging)
 	}
 	// The nth control node of a cell prefers the nth of every other. That spreads the load, keeps a
 	// client's rate limit on one node, and takes a client that hedges to a different node there too.
@@ -87,26 +93,23 @@ func (f *Federation) connect(ctx context.Context, c ledger.Cell, old *peer) *pee
 	return p
 }
 
-// status returns the status of the first of the cell's nodes that is ready, or else why none is.
+// status returns the cell's latest status, or why none of its nodes is ready.
 func (p *peer) status() (Status, error) {
-	why := errors.New("it has no control node")
-	for _, l := range p.links {
-		s, _, err := l.state()
-		if err == nil {
-			return s, nil
-		}
-		why = err
+	switch latest := p.latest.Load(); {
+	case len(p.links) == 0:
+		return Status{}, errors.New("it has no control node")
+	case !p.reachable():
+		_, why := p.links[len(p.links)-1].state()
+		return Status{}, cmp.Or(why, errUnreachable)
+	case latest == nil:
+		return Status{}, errUnpolled
+	default:
+		return *latest, nil
 	}
-	return Status{}, why
 }
 
 // reachable reports whether any of the cell's nodes is ready, or has yet to answer its first poll.
-func (p *peer) reachable() bool {
-	return slices.ContainsFunc(p.links, func(l *link) bool {
-		_, _, err := l.state()
-		return err == nil || errors.Is(err, errUnpolled)
-	})
-}
+func (p *peer) reachable() bool { return slices.ContainsFunc(p.links, (*link).usable) }
 
 // takesRooms reports whether the cell is ready, and has space.
 func (p *peer) takesRooms() bool {
@@ -118,29 +121,27 @@ func (p *peer) takesRooms() bool {
 // which ends all that waits on it, and works again with the next poll that is answered.
 type link struct {
 	cell, addr string
-	stop       context.CancelFunc
+	polling    sync.Mutex
+	waiting    atomic.Int32 // requests
 
-	mu     sync.Mutex
-	status *Status         // from the last poll that was answered
-	open   context.Context // ends, with the cause, when the link fails
-	close  context.CancelCauseFunc
+	mu      sync.Mutex
+	unready error           // from the last poll that was answered
+	open    context.Context // ends, with the cause, when the link fails
+	close   context.CancelCauseFunc
 }
 
 var errUnpolled = errors.New("it has not answered yet")
 
-// state returns the node's last status, a context that ends when the link fails, and why the node is not ready, if it is not.
-func (l *link) state() (_ Status, open context.Context, _ error) {
+// state returns a context that ends when the link fails, and why the node is not ready, if it is known not to be.
+func (l *link) state() (open context.Context, _ error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	switch {
-	case l.status == nil && l.open.Err() == nil:
-		return Status{}, l.open, errUnpolled
-	case l.status == nil:
-		return Status{}, l.open, context.Cause(l.open)
-	case l.open.Err() == nil && l.status.Unready != "":
-		return *l.status, l.open, fmt.Errorf("%s is not ready: %s", l.addr, l.status.Unready)
-	}
-	return *l.status, l.open, context.Cause(l.open)
+	return l.open, cmp.Or(context.Cause(l.open), l.unready)
+}
+
+func (l *link) usable() bool {
+	_, err := l.state()
+	return err == nil
 }
 
 // fail reports whether the link worked until now.
@@ -155,45 +156,13 @@ func (l *link) fail(err error) bool {
 func (l *link) answered(s Status) (failed bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.status, failed = &s, l.open.Err() != nil; failed {
+	if l.unready = nil; s.Unready != "" {
+		l.unready = fmt.Errorf("%s is not ready: %s", l.addr, s.Unready)
+	}
+	if failed = l.open.Err() != nil; failed {
 		l.open, l.close = context.WithCancelCause(context.Background())
 	}
 	return failed
-}
-
-// poll asks a node for its status until ctx ends, and exchanges directories with it when they differ.
-func (f *Federation) poll(ctx context.Context, l *link, cell string, exchanging *sync.Mutex) {
-	const warnEvery = 10 // A few exchanges fail whenever a ledger changes its leader.
-	var failures atomic.Int64
-	for {
-		var s Status
-		err := f.call(ctx, l.addr, l.cell, statusPath, nil, &s)
-		switch {
-		case ctx.Err() != nil:
-			return
-		case err != nil:
-			if l.fail(err) {
-				slog.Warn("cannot reach a control node of the service", "cell", cell, "err", err)
-			}
-		case l.answered(s):
-			slog.Info("reached a control node of the service again", "cell", cell, "addr", l.addr)
-		}
-		// The other may have our new addresses by an exchange that has not left them accepted here.
-		v := f.view.Load()
-		if due := s.Digest != v.digest || checkAccepted(v.Directory) != nil; err == nil && due && l.cell != v.Self && exchanging.TryLock() {
-			go func() {
-				defer exchanging.Unlock()
-				if _, err := f.exchange(ctx, l.addr, false); err == nil {
-					failures.Store(0)
-				} else if failures.Add(1)%warnEvery == 0 {
-					slog.Warn("cannot exchange directories", "cell", cell, "err", err)
-				}
-			}()
-		}
-		if !clock.Sleep(ctx, pollInterval) {
-			return
-		}
-	}
 }
 
 // send makes one request of the control node at addr. Unless cell is "", that node must be of the cell with that ID:

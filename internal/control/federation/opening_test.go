@@ -1,170 +1,18 @@
 package federation
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
 	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/ledger/memory"
-	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/store/catalog"
-	"kiteline.dev/kiteline/internal/store/pack"
 )
-
-// A testService has one node for each cell, and counts the requests between them. Nobody polls: connect sets the statuses.
-type testService struct {
-	t        *testing.T
-	cells    map[string]*testCell
-	requests atomic.Int64
-}
-
-type testCell struct {
-	*Federation
-	keys      sync.Map // those that have opened a room
-	packs     sync.Map
-	record    ledger.Cell
-	down      bool
-	noCatalog bool
-}
-
-func (s *testService) RoundTrip(r *http.Request) (*http.Response, error) {
-	s.requests.Add(1)
-	c, w := s.cells[r.URL.Host], httptest.NewRecorder()
-	if c.down {
-		return nil, errors.New("it is down")
-	}
-	c.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		respond(w, api.CreatedRoom{Room: api.Room{Cell: r.URL.Host}}, c.open(r.Context(), r.Header.Get(api.KeyHeader)))
-	})).ServeHTTP(w, r)
-	return w.Result(), nil
-}
-
-func (c *testCell) salts(context.Context) (ledger.Salts, error) {
-	return ledger.SaltsOf([]byte(c.record.ID)), nil
-}
-
-func (c *testCell) open(ctx context.Context, key string) error {
-	c.keys.Store(key, true)
-	salts, _ := c.salts(ctx)
-	_, err := c.config.Ledger.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(salts.BareIDs(key)[0]), nil)}})
-	return err
-}
-
-func (c *testCell) marks() *catalog.Marks {
-	read := func(_ context.Context, ref feed.Ref) ([]byte, error) {
-		data, _ := c.packs.Load(ref.Pack)
-		return data.([]byte)[ref.Offset:][:ref.Size], nil
-	}
-	write := func(_ context.Context, p pack.Pack) error {
-		c.packs.Store(p.ID, slices.Concat(p.Chunks...))
-		return nil
-	}
-	return catalog.NewMarks(c.config.Ledger, catalog.New(read), write)
-}
-
-func newTestService(t *testing.T, cells int) *testService {
-	s := &testService{t: t, cells: map[string]*testCell{}}
-	s.grow(cells)
-	return s
-}
-
-// grow adds cells, each at a site of its own name.
-func (s *testService) grow(by int) {
-	for range by {
-		id, kv := fmt.Sprint("c", len(s.cells)), memory.New()
-		c := &testCell{record: ledger.Cell{ID: id, Name: id, State: ledger.CellActive, Named: int64(len(s.cells)), Control: []ledger.Endpoint{{Addr: id}}}}
-		c.Federation = New(Config{Ledger: kv, Clock: clock.New(), HTTP: &http.Client{Transport: s},
-			Salts: c.salts,
-			Turn:  func(context.Context) error { return nil },
-			Opened: func(_ context.Context, key string) (bool, error) {
-				if c.noCatalog {
-					return false, errors.New("the stores are down")
-				}
-				_, opened := c.keys.Load(key)
-				return opened, nil
-			},
-			Known: func(ctx context.Context, id room.ID) (bool, error) {
-				heads, err := ledger.Heads(ctx, c.config.Ledger, []room.ID{id})
-				return err == nil && heads[0].Rev != 0, err
-			}})
-		s.cells[id], c.config.Marks = c, c.marks()
-	}
-	s.connect()
-}
-
-// connect has the cells exchange their records, and the registrars that are up copy what keys they can.
-func (s *testService) connect(cuts ...[2]string) {
-	s.gossip(cuts...)
-	copied := false
-	for _, c := range s.cells {
-		v := c.view.Load()
-		for _, r := range v.unheld() {
-			if c.down {
-				break
-			}
-			if namings, err := c.copyKeys(s.t.Context(), v, r); err == nil {
-				c.record, copied = withKeys(v.With(c.record), r.Registry, namings).Own(), true
-			}
-		}
-	}
-	if copied {
-		s.gossip(cuts...)
-	}
-}
-
-// gossip has the cells exchange their records, and gives each node links to those that are up, but for the pairs that are cut.
-func (s *testService) gossip(cuts ...[2]string) {
-	var d ledger.Directory
-	for _, c := range s.cells {
-		d = d.With(c.record)
-	}
-	for range 2 { // A recovery begins an era, which the others then note.
-		for id, c := range s.cells {
-			var err error
-			d.Self = id
-			if d, err = c.withoutUnused(s.t.Context(), c.withRegistrars(d)); err != nil {
-				s.t.Fatal(err)
-			}
-			c.record = d.Own()
-		}
-	}
-	for from, c := range s.cells {
-		d.Self = from
-		if _, err := ledger.UpdateDirectory(s.t.Context(), c.config.Ledger, func(ledger.Directory) (ledger.Directory, error) { return d, nil }); err != nil {
-			s.t.Fatal(err)
-		}
-		v := newView(d)
-		for _, to := range d.Members() {
-			l := &link{cell: to.ID, addr: to.ID, status: &Status{Capacity: api.Capacity{RoomsLeft: 100, Sites: []api.Site{{Name: to.ID, RoomsLeft: 100}}}}}
-			if l.open, l.close = context.WithCancelCause(s.t.Context()); s.cells[to.ID].down || slices.Contains(cuts, [2]string{from, to.ID}) {
-				l.close(nil)
-			}
-			v.peers = append(v.peers, &peer{Cell: to, links: []*link{l}, limits: &limits{slots: make(chan struct{}, maxInFlight)}})
-		}
-		c.view.Store(v)
-	}
-}
-
-func (s *testService) forgetPlans() {
-	for _, c := range s.cells {
-		if err := ledger.ForgetRefusals(s.t.Context(), c.config.Ledger, c.config.Clock.Now().Add(2*room.AnswerLife)); err != nil {
-			s.t.Fatal(err)
-		}
-	}
-}
 
 // try returns the cell of a key's room, or why there is none.
 func (s *testService) try(via int, key, site string) (string, error) {
@@ -189,7 +37,7 @@ func TestAnOpeningCostsTheSameInAServiceOfAnySize(t *testing.T) {
 			for _, c := range []struct {
 				key, site string
 				most      int64
-			}{{"", "", 1}, {fmt.Sprint("anywhere ", i), "", 6}, {fmt.Sprint("near ", i), "c7", 8}} {
+			}{{"", "", 1}, {fmt.Sprint("anywhere ", i), "", 3}, {fmt.Sprint("near ", i), "c7", 3}} {
 				s.requests.Store(0)
 				if cell := s.open(i%cells, c.key, c.site); s.requests.Load() > c.most || c.site != "" && cell != c.site {
 					t.Fatalf("%d cells: %+v took %d requests, and opened in %s", cells, c, s.requests.Load(), cell)
@@ -231,15 +79,33 @@ func TestAKeyFindsItsRoomLongAfterAndWithMoreCells(t *testing.T) {
 	retry("with a cell unreachable")
 }
 
-func TestNewKeysOpenRoomsWhileAnyOneCellIsDown(t *testing.T) {
+func TestNewKeysNeedTheHomeAndNoOtherCell(t *testing.T) {
 	s := newTestService(t, 4)
+	s.open(0, "old", "c2")
 	for id, c := range s.cells {
 		c.down = true
 		s.connect()
 		for i := range 20 {
-			s.open(i%4, fmt.Sprint("without ", id, i), "")
+			_, err := s.try(i%4, fmt.Sprint("without ", id, i), "")
+			if waits := api.CodeOf(err) == api.Unavailable && api.AsRefusal(err).Instead != ""; id == "c0" && !waits || id != "c0" && err != nil {
+				t.Errorf("without %s, a new key gets %+v", id, api.AsRefusal(err))
+			}
+		}
+		if id != "c2" && s.open(1, "old", "c1") != "c2" {
+			t.Errorf("without %s, a key does not find its room", id)
 		}
 		c.down = false
+	}
+}
+
+func TestAnIDIsGivenWhileAnyCellAnswers(t *testing.T) {
+	s := newTestService(t, 4)
+	for _, id := range []string{"c0", "c1", "c2"} {
+		s.cells[id].down = true // No poll has shown that yet.
+	}
+	id, err := s.cells["c3"].NewRoomID(t.Context(), api.NewRoom{Site: "c0"}, Request{Method: http.MethodPost, Path: "/v1/room-ids"})
+	if err != nil || id.Cell != "c3" {
+		t.Errorf("the id is %+v (%v)", id, err)
 	}
 }
 
@@ -330,7 +196,7 @@ func (s *testService) countRooms(t *testing.T, seed uint64) int {
 	return len(rooms)
 }
 
-func TestAKeyThatARecoveredRegistrarHasLostOpensNoSecondRoom(t *testing.T) {
+func TestAKeyThatARecoveredHomeHasLostOpensNoSecondRoom(t *testing.T) {
 	for _, cells := range []int{2, 3} {
 		s := newTestService(t, cells)
 		s.connect([2]string{"c0", "c2"})
@@ -382,30 +248,28 @@ func TestAKeyThatTheSecondCellMissedOutlivesTheFirst(t *testing.T) {
 	s.open(0, "old", "")
 	s.cells["c0"].record.State = ledger.CellRemoved
 	s.connect()
-	second := s.cells["c1"]
-	if _, err := ledger.UpdateDirectory(t.Context(), second.config.Ledger, func(ledger.Directory) (ledger.Directory, error) { return second.Directory(), nil }); err != nil {
-		t.Fatal(err)
-	}
-	if second.CheckAlone(t.Context(), "old") == nil {
+	if _, err := s.cells["c1"].CheckAlone(t.Context(), "old"); err == nil {
 		t.Errorf("the key may open a second room")
 	}
 }
 
-func TestNewKeysOpenRoomsWithoutTheFirstCell(t *testing.T) {
-	s := grownFromOne(t, "old")
-	s.cells["c0"].down = true
-	s.connect()
-	if _, err := s.try(1, "new", ""); err != nil {
-		t.Errorf("a new key gets: %v", err)
-	}
-}
-
-func TestNewKeysOpenRoomsWithoutTheFirstOfTwoCells(t *testing.T) {
-	bug := knownbug.Expect(t, "New keys wait for the first of two cells")
+func TestNewKeysOpenRoomsWithoutTheHome(t *testing.T) {
+	bug := knownbug.Expect(t, "A new idempotency key waits for the home cell")
 	s := newTestService(t, 2)
 	s.cells["c0"].down = true
 	s.connect()
 	if _, err := s.try(1, "new", ""); err != nil {
 		bug.Errorf("a new key gets: %v", err)
+	}
+}
+
+func TestNewKeysOpenRoomsWithoutAHomeThatWasDrained(t *testing.T) {
+	s := grownFromOne(t, "old")
+	s.cells["c0"].setState(ledger.CellDraining)
+	s.connect()
+	s.cells["c0"].down = true
+	s.connect()
+	if _, err := s.try(1, "new", ""); err != nil {
+		t.Errorf("a new key gets: %v", err)
 	}
 }

@@ -2,7 +2,6 @@ package federation
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -10,31 +9,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/ledger/memory"
-	"kiteline.dev/kiteline/internal/room"
 )
-
-// lose removes a cell by force.
-func (c *testCell) lose() { c.record.State, c.down = ledger.CellRemoved, true }
-
-// recoverLedger keeps a cell's rooms, and loses its plans and marks.
-func (s *testService) recoverLedger(c *testCell) {
-	c.config.Ledger, c.lineage = memory.New(), c.lineage+1
-	c.config.Marks = c.marks()
-	c.lastReading.Store(nil)
-	for key := range c.keys.Range {
-		if err := c.open(s.t.Context(), key.(string)); err != nil {
-			s.t.Fatal(err)
-		}
-	}
-}
 
 // tryAnyhow is try at a cell that may be alone.
 func (s *testService) tryAnyhow(c *testCell, key, site string) error {
@@ -42,10 +21,11 @@ func (s *testService) tryAnyhow(c *testCell, key, site string) error {
 		_, err := s.try(int(c.record.Named), key, site)
 		return err
 	}
-	if err := c.CheckAlone(s.t.Context(), key); err != nil {
+	epoch, err := c.CheckAlone(s.t.Context(), key)
+	if err != nil {
 		return err
 	}
-	return c.open(s.t.Context(), key)
+	return c.admit(s.t.Context(), key, epoch)
 }
 
 func (s *testService) expect(via, key string, want api.Code) {
@@ -59,14 +39,16 @@ func TestKeysAreHandedOnUntilNoCellOfTheirTimeIsLeft(t *testing.T) {
 	s := grownFromOne(t, "alone")
 	s.open(1, "of three", "c1")
 	for i := range 5 {
+		s.cells[fmt.Sprint("c", i)].setState(ledger.CellDraining)
+		s.connect()
 		s.cells[fmt.Sprint("c", i)].lose()
 		s.grow(1)
 		s.forgetPlans()
 	}
-	s.cells["c5"].down = true
+	s.cells["c7"].down = true
 	s.connect()
 	s.expect("c6", "new", "")
-	s.cells["c5"].down = false
+	s.cells["c7"].down = false
 	s.connect()
 	s.expect("c6", "alone", api.KeyReused)
 	s.expect("c6", "of three", api.KeyReused)
@@ -95,12 +77,12 @@ func TestTheFirstOfTwoCellsLeavesOnlyOnceTheOtherHasItsKeys(t *testing.T) {
 	s.connect([2]string{"c0", "c1"})
 	s.open(0, "old", "")
 	first := s.cells["c0"]
-	first.record.State, first.record.Turns = ledger.CellDraining, 1
-	if s.gossip(); first.MayLeave() == nil {
+	first.setState(ledger.CellDraining)
+	if s.gossip(); first.MayLeave(t.Context()) == nil {
 		t.Error("it may leave before the handover")
 	}
-	if s.connect(); first.MayLeave() != nil {
-		t.Errorf("after the handover: %v", first.MayLeave())
+	if s.connect(); first.MayLeave(t.Context()) != nil {
+		t.Errorf("after the handover: %v", first.MayLeave(t.Context()))
 	}
 	first.lose()
 	s.connect()
@@ -108,25 +90,19 @@ func TestTheFirstOfTwoCellsLeavesOnlyOnceTheOtherHasItsKeys(t *testing.T) {
 	s.expect("c1", "new", "")
 }
 
-func TestARegistrarThatIsBehindItsLedgerRecordsNoPlan(t *testing.T) {
+func TestAHomeThatIsBehindItsLedgerRecordsNoPlan(t *testing.T) {
 	s := newTestService(t, 2)
 	first := s.cells["c0"]
 	stale := first.view.Load()
 	s.grow(1)
 	first.view.Store(stale)
-	found, err := first.serveLookup(t.Context(), lookup{Key: []byte("late"), Membership: stale.membership, Proposal: ledger.Plan{Cells: []string{"c0"}}})
-	if err != nil || !found.OtherMembership {
+	found, err := first.serveAssign(t.Context(), keyRequest{Key: []byte("late"), Epoch: stale.epoch, Proposal: []string{"c0"}})
+	if plan, _ := ledger.ReadPlan(t.Context(), first.config.Ledger, nameOf([]byte("late"))); !isChanging(err) || plan.Cells != nil {
 		t.Errorf("it answers %+v (%v)", found, err)
 	}
 }
 
-func TestTheRegistrarsOfFormat3AreRead(t *testing.T) {
-	var c ledger.Cell
-	err := json.Unmarshal([]byte(`{"registrars": [["a"], {"cells": ["a", "b"], "era": 2}]}`), &c)
-	if want := []ledger.Registry{{Cells: []string{"a"}}, {Cells: []string{"a", "b"}, Era: 2}}; err != nil || !slices.EqualFunc(c.Registrars, want, ledger.Registry.Equal) {
-		t.Errorf("got %+v (%v)", c.Registrars, err)
-	}
-}
+var opposite = map[ledger.CellState]ledger.CellState{ledger.CellActive: ledger.CellDraining, ledger.CellDraining: ledger.CellActive}
 
 // Any number of cells are added, drained, recovered, removed and added back, with and without time for a handover.
 func TestNoKeyOpensTwoRoomsHoweverManyCellsAreLost(t *testing.T) {
@@ -150,8 +126,7 @@ func TestNoKeyOpensTwoRoomsHoweverManyCellsAreLost(t *testing.T) {
 			case 3:
 				s.recoverLedger(c)
 			case 4:
-				c.record.Turns++
-				c.record.State = map[bool]ledger.CellState{true: ledger.CellDraining, false: ledger.CellActive}[c.record.State == ledger.CellActive]
+				c.setState(opposite[c.record.State])
 			case 5, 6:
 				if members > 1 {
 					c.lose()
@@ -182,28 +157,24 @@ func TestNoKeyOpensTwoRoomsHoweverManyCellsAreLost(t *testing.T) {
 	}
 }
 
-func TestNoPlanAndNoHandoverCountsBeforeItIsWitnessed(t *testing.T) {
-	unwitnessed := func(context.Context) error { return errors.New("the stores are down") }
+func TestNoPlanAndNoImportCountsBeforeItIsWitnessed(t *testing.T) {
 	s := newTestService(t, 2)
-	s.connect([2]string{"c0", "c1"})
 	s.open(0, "old", "")
-	first, second := s.cells["c0"], s.cells["c1"]
-	first.record.State, first.record.Turns, second.config.AwaitWitnesses = ledger.CellDraining, 1, unwitnessed
-	if s.connect(); first.MayLeave() == nil {
-		t.Error("the keys count as handed over")
+	first := s.cells["c0"]
+	first.config.AwaitWitnesses = func(context.Context) error { return errors.New("the stores are down") }
+	for range 2 { // The second try finds the plan of the first.
+		s.expect("c1", "new", api.Unavailable)
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), pollInterval)
-	defer cancel()
-	in := lookup{Key: []byte("new"), Membership: second.view.Load().membership, Proposal: ledger.Plan{Cells: []string{"c0"}}}
-	if found, err := second.serveLookup(ctx, in); err == nil {
-		t.Errorf("a registrar answers %+v", found)
+	first.setState(ledger.CellDraining)
+	if s.connect(); first.MayLeave(t.Context()) == nil {
+		t.Error("the keys count as imported")
 	}
+	s.expect("c1", "newer", api.Unavailable)
 }
 
 func TestADrainIsNotAcknowledgedBeforeItIsWitnessed(t *testing.T) {
 	c := newTestService(t, 1).cells["c0"]
 	c.config.Mirror, c.config.AwaitWitnesses = ledger.NewMirror(), func(context.Context) error { return errors.New("the stores are down") }
-	close(c.view.Load().replaced) // No watch follows the ledger.
 	_, err := c.Amend(t.Context(), "c0", func(_ ledger.Directory, c *ledger.Cell) error {
 		c.State = ledger.CellDraining
 		return nil
@@ -219,16 +190,16 @@ func TestACellThatIsRecoveredAfterItsRemovalHandsItsKeysOver(t *testing.T) {
 		own := c.Directory().Own()
 		own.State = state
 		install(t, c, ledger.Service("").Recall("c0", c.Directory().With(own)))
-		if _, err := c.serveKeys(t.Context(), keysRequest{Registry: ledger.Registry{Cells: []string{"c0", "c1"}, Era: 2}}); (err == nil) != hands {
+		if _, err := c.serveKeys(t.Context(), keysRequest{Epoch: "a later one", Left: true}); (err == nil) != hands {
 			t.Errorf("a recovered cell that is %s answers %v", state, err)
 		}
 	}
 }
 
-// interrupt leaves a key's plan at one registrar, as a try does that goes no further.
+// interrupt leaves a key's plan at the home, as a try does that goes no further.
 func (s *testService) interrupt(at, key string, plan ...string) {
 	c := s.cells[at]
-	if _, err := c.find(s.t.Context(), c.Directory(), []byte(key), ledger.Plan{Cells: append(plan, endOfPlan)}); err != nil {
+	if _, err := c.recordPlan(s.t.Context(), c.view.Load(), []byte(key), plan); err != nil {
 		s.t.Fatal(err)
 	}
 }
@@ -245,7 +216,7 @@ func withoutThird(t *testing.T) *testService {
 func TestAHandoverDoesNotMakeANewKeyReused(t *testing.T) {
 	s := withoutThird(t)
 	s.interrupt("c0", "new", "c1", "c0")
-	s.cells["c0"].record.State, s.cells["c0"].record.Turns = ledger.CellDraining, 1
+	s.cells["c0"].setState(ledger.CellDraining)
 	s.connect()
 	s.expect("c1", "new", "")
 	for range 2 {
@@ -258,9 +229,7 @@ func TestAHandoverDoesNotMakeANewKeyReused(t *testing.T) {
 func TestAPlanThatWasHandedOverOpensNoSecondRoom(t *testing.T) {
 	for _, removed := range []bool{false, true} {
 		s := newTestService(t, 4)
-		for _, registrar := range []string{"c0", "c1", "c2"} {
-			s.interrupt(registrar, "key", "c0", "c3")
-		}
+		s.interrupt("c0", "key", "c0", "c3")
 		if err := s.cells["c3"].open(t.Context(), "key"); err != nil {
 			t.Fatal(err)
 		}
@@ -270,65 +239,6 @@ func TestAPlanThatWasHandedOverOpensNoSecondRoom(t *testing.T) {
 		s.connect()
 		_, _ = s.try(0, "key", "")
 		s.countRooms(t, 0)
-	}
-}
-
-func TestACopiedPlanKeepsTheGreaterAgeAndReplacesNoOther(t *testing.T) {
-	kv, now := memory.New(), clock.New().Now()
-	ours := map[room.ID]ledger.Plan{"older": {Cells: []string{"a"}, Age: 9}, "younger": {Cells: []string{"a"}, Age: 1}, "rival": {Cells: []string{"b"}}}
-	theirs := map[room.ID]ledger.Plan{}
-	for _, opening := range []room.ID{"older", "younger", "rival", "absent"} {
-		if _, err := ledger.RecordPlan(t.Context(), kv, opening, ours[opening], now); err != nil {
-			t.Fatal(err)
-		}
-		theirs[opening] = ledger.Plan{Cells: []string{"a"}, Age: 5}
-	}
-	if rivals, err := ledger.CopyPlans(t.Context(), kv, theirs, now); err != nil || !slices.Equal(rivals, []room.ID{"rival"}) {
-		t.Errorf("the rivals are %v (%v)", rivals, err)
-	}
-	for opening, age := range map[room.ID]time.Duration{"older": 9, "younger": 5, "rival": 0, "absent": 5} {
-		if p, err := ledger.RecordPlan(t.Context(), kv, opening, ledger.Plan{}, now); err != nil || p.Age != age || p.Copied == (opening == "rival") {
-			t.Errorf("%s has %+v (%v)", opening, p, err)
-		}
-	}
-}
-
-func TestAnArbiterWithOtherNewsIsWaitedForAndThenPassedOver(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newTestService(t, 3)
-		v, second := s.cells["c0"].view.Load(), s.cells["c1"]
-		v.membership++
-		if _, err := second.agree(t.Context(), Opening{Key: "new"}, true); !errors.Is(err, errMembership) {
-			t.Errorf("a patient try gets: %v", err)
-		}
-		if planned, err := ledger.HasPlans(t.Context(), second.config.Ledger); planned || err != nil {
-			t.Errorf("the second registrar has a plan (%v)", err)
-		}
-		s.open(1, "new", "c1")
-	})
-}
-
-func TestADrainDoesNotChangeTheArbiter(t *testing.T) {
-	s := newTestService(t, 2)
-	s.cells["c0"].record.Named = 2
-	s.connect()
-	s.open(0, "old", "")
-	s.cells["c1"].record.State, s.cells["c1"].record.Turns = ledger.CellDraining, 1
-	s.connect()
-	if ids := s.cells["c0"].view.Load().registrars.ids(); ids[0] != "c1" {
-		t.Errorf("they arbitrate in the order %v", ids)
-	}
-}
-
-func TestThePlanOfTwoRegistrarsOutranksThatOfARecoveredThird(t *testing.T) {
-	s := newTestService(t, 3)
-	s.interrupt("c1", "key", "c1", "c0")
-	s.interrupt("c2", "key", "c1", "c0")
-	s.recoverLedger(s.cells["c0"])
-	s.interrupt("c0", "key", "c0")
-	s.connect()
-	if cell := s.open(0, "key", "c0"); cell != "c1" {
-		t.Errorf("it opens in %q", cell)
 	}
 }
 
@@ -346,7 +256,7 @@ func TestAMarkThatIsHandedOverTellsWhetherARemovedCellMayHaveItsRoom(t *testing.
 	s.interrupt("c0", "new", "c1", "c0")
 	s.open(0, "later", "c0")
 	s.forgetPlans()
-	s.cells["c0"].record.State, s.cells["c0"].record.Turns = ledger.CellDraining, 1
+	s.cells["c0"].setState(ledger.CellDraining)
 	s.connect()
 	s.expect("c1", "new", "")
 	s.cells["c0"].lose()
@@ -359,11 +269,10 @@ func TestAMarkThatIsHandedOverTellsWhetherARemovedCellMayHaveItsRoom(t *testing.
 }
 
 func TestNoCellCopiesMarksThatItWouldNotLookFor(t *testing.T) {
-	s := withoutThird(t)
-	for removals, hands := range []bool{false, true} {
-		in := keysRequest{Registry: ledger.Registry{Cells: []string{"c0", "c1", "c2"}}, Removals: uint64(removals)}
-		if _, err := s.cells["c0"].serveKeys(t.Context(), in); (err == nil) != hands {
-			t.Errorf("a cell that knows of %d removals gets %v", removals, err)
+	before, s := newTestService(t, 3).cells["c0"].Directory(), withoutThird(t)
+	for epoch, hands := range map[ledger.KeyEpoch]bool{before.KeyEpoch(): false, s.cells["c1"].Directory().KeyEpoch(): true} {
+		if _, err := s.cells["c0"].serveKeys(t.Context(), keysRequest{Epoch: epoch}); (err == nil) != hands {
+			t.Errorf("a cell that knows of the removal (%v) gets %v", hands, err)
 		}
 	}
 }
@@ -371,7 +280,6 @@ func TestNoCellCopiesMarksThatItWouldNotLookFor(t *testing.T) {
 func TestAKeyThatWasTriedAcrossARecoveryOpensItsRoomAtOnce(t *testing.T) {
 	s := newTestService(t, 2)
 	s.interrupt("c0", "key", "c1", "c0")
-	s.interrupt("c1", "key", "c1", "c0")
 	s.recoverLedger(s.cells["c0"])
 	s.gossip()
 	_, _ = s.try(0, "key", "c0")
@@ -381,15 +289,13 @@ func TestAKeyThatWasTriedAcrossARecoveryOpensItsRoomAtOnce(t *testing.T) {
 	}
 }
 
-// Each of three tries reached one registrar, and another each time.
-func TestAKeyWhoseRegistrarsAllHaveOtherPlansOpensItsRoomAtOnce(t *testing.T) {
-	bug := knownbug.Expect(t, "A key that is tried while a registrar fails can wait a minute")
+func TestAKeyWhoseTriesAllProposedOtherPlansOpensItsRoomAtOnce(t *testing.T) {
 	s := newTestService(t, 3)
-	for _, registrar := range []string{"c0", "c1", "c2"} {
-		s.interrupt(registrar, "key", registrar)
+	for _, cell := range []string{"c1", "c0", "c2"} {
+		s.interrupt("c0", "key", cell)
 	}
-	if _, err := s.try(0, "key", ""); err != nil {
-		bug.Errorf("it gets: %v", err)
+	if cell := s.open(0, "key", "c2"); cell != "c1" {
+		t.Errorf("it opens in %q", cell)
 	}
 }
 
@@ -407,7 +313,7 @@ func TestAFirstCellFromABackupOlderThanItsServiceOpensNoSecondRoom(t *testing.T)
 		t.Errorf("an opening without a key goes to %s", cell)
 	}
 
-	first.record.State, first.record.Turns = ledger.CellDraining, 1
+	first.setState(ledger.CellDraining)
 	s.connect()
 	_, err := s.try(1, "while it drains", "")
 	if refusal := api.AsRefusal(err); refusal == nil || refusal.Instead != "c1" || !strings.Contains(refusal.Reason, "--peer") {
@@ -419,15 +325,13 @@ func TestAFirstCellFromABackupOlderThanItsServiceOpensNoSecondRoom(t *testing.T)
 	}
 }
 
-// The first cell of the plan has refused the key, and is recovered. At first nobody knows of that, and then no registrar has copied the plans yet.
+// The first cell of the plan has refused the key, and is recovered. At first nobody knows of that, and then the home has imported nothing yet.
 func TestAPlanFromBeforeARecoveryOpensNoSecondRoomBeforeTheHandover(t *testing.T) {
 	for _, first := range []string{"c0", "c3"} {
 		s := newTestService(t, 5)
 		s.cells[first].lineage = 1
 		s.connect()
-		for _, registrar := range []string{"c0", "c1", "c2"} {
-			s.interrupt(registrar, "key", first, "c4")
-		}
+		s.interrupt("c0", "key", first, "c4")
 		if err := s.cells["c4"].open(t.Context(), "key"); err != nil {
 			t.Fatal(err)
 		}
