@@ -6,13 +6,13 @@
 // It fails if a room does not open, or stops committing after the leader's death. It judges no
 // other promise, and its figures are no substitute for a run.
 //
-//	make build && go test ./e2e/rehearsal -bench . -benchtime 1x -rooms 8000
+//	make build && go test ./e2e/rehearsal -bench Control -benchtime 1x -rooms 8000
 //
 // For a service of several cells, run one rehearsal for each, on any machines. All of them wait until the
 // service has -service-rooms rooms, and so measure, and lose their leaders, at the same time.
 //
 //	go test -c -o bin/rehearsal ./e2e/rehearsal
-//	bin/rehearsal -test.bench . -test.benchtime 1x -kiteline bin/kiteline -rooms 4000 -open-rate 50 -service-rooms 100000 \
+//	bin/rehearsal -test.bench Control -test.benchtime 1x -kiteline bin/kiteline -rooms 4000 -open-rate 50 -service-rooms 100000 \
 //		-cell c7 -host THIS_HOST -port 7000 -peer FIRST_HOST:7000 -secret-file secret
 package rehearsal
 
@@ -84,6 +84,7 @@ type stage struct {
 	cast     []*understudy
 	secret   mesh.Secret
 	addrs    []string // of the control nodes
+	urls     []string
 	figures  []string
 	refusal  atomic.Pointer[error] // the last failure to open a room
 
@@ -94,16 +95,8 @@ type stage struct {
 }
 
 func BenchmarkControl(b *testing.B) {
-	s := newStage(b)
-	for role, atPeak := range peakNodes {
-		count := max(3, atPeak**rooms/peakRooms)
-		if role == ledger.Relay {
-			count = cmp.Or(*relays, count)
-		}
-		for i := range count {
-			s.cast = append(s.cast, s.newUnderstudy(role, i, count))
-		}
-	}
+	s := newStage(b, site{*cellName, *firstPort, *peer, *secretFile})
+	s.castUnderstudies()
 	time.Sleep(2 * time.Second) // for the understudies' first heartbeats
 	var shows []show
 	s.reportRates("ramp-", func() {
@@ -131,10 +124,29 @@ func BenchmarkControl(b *testing.B) {
 	}
 }
 
-func newStage(b *testing.B) *stage {
+func (s *stage) castUnderstudies() {
+	for role, atPeak := range peakNodes {
+		count := max(3, atPeak**rooms/peakRooms)
+		if role == ledger.Relay {
+			count = cmp.Or(*relays, count)
+		}
+		for i := range count {
+			s.cast = append(s.cast, s.newUnderstudy(role, i, count))
+		}
+	}
+}
+
+// A site is a cell's place in its service.
+type site struct {
+	name             string
+	port             int
+	peer, secretFile string
+}
+
+func newStage(b *testing.B, at site) *stage {
 	s, dir := &stage{B: b}, b.TempDir()
-	secretFile := cmp.Or(*secretFile, filepath.Join(dir, "secret"))
-	secret, port := must(mesh.CreateSecret(secretFile)), *firstPort
+	secretFile := cmp.Or(at.secretFile, filepath.Join(dir, "secret"))
+	secret, port := must(mesh.CreateSecret(secretFile)), at.port
 	var join, urls []string
 	for i := range 3 {
 		join = append(join, fmt.Sprint(*host, ":", port+10*i))
@@ -155,16 +167,16 @@ func newStage(b *testing.B) *stage {
 		return cmd
 	}
 	for i := range join {
-		flags := []string{"--debug-addr", s.debug[i], "--admission", "off", "--cell", *cellName}
-		if *peer != "" {
-			flags = append(flags, "--peer", *peer)
+		flags := []string{"--debug-addr", s.debug[i], "--admission", "off", "--cell", at.name}
+		if at.peer != "" {
+			flags = append(flags, "--peer", at.peer)
 		}
 		s.controls = append(s.controls, start(ledger.Control, i, port+10*i, flags...))
 	}
 	for i := range max(3, peakStores**rooms/peakRooms) {
 		start(ledger.Store, i, port+30+i)
 	}
-	s.secret, s.addrs = secret, join
+	s.secret, s.addrs, s.urls = secret, join, urls
 	s.ledger = ledger.Config{Endpoints: must(member.Endpoints(join)), TLS: must(mesh.NewIdentity(secret, "rehearsal")).TLS()}
 	s.operator = api.NewClient(urls, token.ForOperator(secret, time.Hour), &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 2000}}).In(api.OwnCell)
 	for _, addr := range s.debug {
