@@ -104,7 +104,7 @@ export class Client extends EventTarget {
       const ask = async (/** @type {number} */ node) => {
         waiting++;
         try {
-          resolve(await (await this.#fetch(node, path, headers, { ...options, signal: AbortSignal.timeout(PATIENCE_MS) })).json());
+          resolve(await (await this.#fetch(node, path, headers, { ...options, signal: this.#deadline(String(options.body)) })).json());
           if (waiting > 1 && this.nodes.present === first) this.nodes.present = node;
         } catch (error) {
           if (isFinal(error) || waiting === 1) reject(error);
@@ -115,6 +115,22 @@ export class Client extends EventTarget {
       const hedge = () => this.#mayHedge(String(options.body)) && ask(this.nodes.after(first));
       if (this.nodes.urls.length > 1) timer = setTimeout(hedge, HEDGE_MS);
     }).finally(() => clearTimeout(timer));
+  }
+
+  /**
+   * Gives a bulky request twice as long while signaling is heard. Our uplink is then the likely delay,
+   * and what we gave up would still have to cross it, ahead of the next try.
+   * @param {string} body
+   */
+  #deadline(body) {
+    if (body.length <= BULKY_BYTES) return AbortSignal.timeout(PATIENCE_MS);
+    const late = new AbortController();
+    const abortAfter = (/** @type {number} */ ms, unless = () => false) => {
+      AbortSignal.timeout(ms).onabort = () => unless() || late.abort();
+    };
+    abortAfter(PATIENCE_MS, () => performance.now() - this.#heardAt < SILENCE_MS);
+    abortAfter(2 * PATIENCE_MS);
+    return late.signal;
   }
 
   /** @param {string} body */
