@@ -325,7 +325,7 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 
 // apply returns the outcome of c.
 func (u *update) apply(c room.Change, session uint64) (room.Decision, error) {
-	if err := u.checkSession(c, session); err != nil {
+	if err := cmp.Or(u.checkSession(c, session), u.checkFormerGuest(&c)); err != nil {
 		return room.Decision{Seats: u.Seats}, err
 	}
 	return u.Seats.Decide(c, u.Details)

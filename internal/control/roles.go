@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"slices"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -69,6 +70,17 @@ func (s *server) checkRole(ctx context.Context, meantFor token.Role) *api.Error 
 	}
 	return refuse(api.Forbidden, "that takes the %s's token, and speaker %d does not have that role in room %s", meantFor, c.Speaker, c.Room)
 }
+
+// checkFormerGuest refuses a kicked guest on one of the host's routes as any guest is refused there.
+func (u *update) checkFormerGuest(c *room.Change) error {
+	kicked := c.By != room.Nobody && !u.Seats.Ended && !u.Seats.Knows(c.By)
+	if kicked && !u.Seats.Bans(c.Actor.ID) && slices.Contains(hostRouteOps, c.Op) {
+		return room.ErrForbidden
+	}
+	return nil
+}
+
+var hostRouteOps = []room.Op{room.Ask, room.Invite, room.End, room.SetLayout, room.SendMessage, room.SetMetadata}
 
 // in returns the speaker that the client is in a room. The operator is whoever is the host.
 func (c client) in(seats *room.Seats) room.Speaker {

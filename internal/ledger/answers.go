@@ -261,5 +261,8 @@ func bundle(steps []Op) (bundles []Op) {
 	for few := range slices.Chunk(steps, 8) {
 		bundles = append(bundles, Nest(Txn{Then: few}))
 	}
+	if len(bundles) > MaxOps/8 { // A ban has steps for each speaker that it kicks.
+		return bundle(bundles)
+	}
 	return bundles
 }

@@ -46,7 +46,8 @@ func flagIf(set bool, flag byte) byte {
 }
 
 // split returns the packed events.
-func (h History) split() (events []History) {
+func (h History) split() []History {
+	events := make([]History, 0, Remembered)
 	for len(h) >= eventHeader {
 		size := min(eventHeader+int(h[eventHeader-1]), len(h))
 		events, h = append(events, h[:size]), h[size:]
