@@ -114,7 +114,7 @@ func awaitBroadcast(c *manualCell, id room.ID, when string) {
 }
 
 func seatOf(c *manualCell, id room.ID, who room.Speaker) room.Seat {
-	seats := await(c.t, "the room", func() (api.RoomDetail, error) { return c.operator.Room(c.t.Context(), id) }).State
+	seats := placementOf(c, id).State
 	if i := seats.Find(who); i >= 0 {
 		return seats.Seat[i]
 	}
@@ -125,7 +125,9 @@ func seatOf(c *manualCell, id room.ID, who room.Speaker) room.Seat {
 func TestAnRTMPEncoderIsSeatedMutedAndKickedAndOutlivesItsRelay(t *testing.T) {
 	t.Parallel()
 	ctx, film, c := t.Context(), broadcastFilm(t), planCell(t)
-	c.add(ledger.Relay)
+	for _, role := range []ledger.Role{ledger.Relay, ledger.Relay, ledger.Mixer} {
+		c.add(role)
+	}
 	startNodes(c.nodes...)
 	awaitReady(c.nodes...)
 	id := openRealRoom(c, cheapRealRoom).ID
@@ -149,10 +151,19 @@ func TestAnRTMPEncoderIsSeatedMutedAndKickedAndOutlivesItsRelay(t *testing.T) {
 		t.Errorf("after a mute, the greys are %v, and the tone %.2f", greys, levels)
 	}
 
-	killNodes(c.node(must(c.operator.Room(ctx, id)).Relay))
+	drained := c.node(placementOf(c, id).Relay)
+	must(c.operator.DrainUntilConfirmed(ctx, drained.name))
+	drained.awaitStop()
+	awaitBroadcast(c, id, "after its relay's drain")
+	killNodes(c.node(placementOf(c, id).Relay))
 	awaitBroadcast(c, id, "after its relay's death")
+	killNodes(c.node(placementOf(c, id).Mixer), c.leader())
+	awaitBroadcast(c, id, "after the deaths of its mixer and of the leader")
 
-	await(t, "a kick", func() (room.Event, error) { return c.operator.Change(ctx, id, room.Kick, guest) })
+	eventually(t, "a kick", func() bool {
+		_, err := c.operator.Change(ctx, id, room.Kick, guest)
+		return err == nil || api.CodeOf(err) == api.NotInvited // A try that was unavailable may have taken effect.
+	})
 	encoder.expectRefusal("was kicked")
 	startBroadcaster(t, film, key.URL+"/"+key.Key).expectRefusal("was kicked")
 	expectNoNodeLogged(c, key.Key)

@@ -122,6 +122,10 @@ func awaitRestream(c *manualCell, id room.ID, number uint64, what string, is fun
 
 func restreamIsLive(r api.Restream) bool { return r.State == api.RestreamLive }
 
+func placementOf(c *manualCell, id room.ID) api.RoomDetail {
+	return await(c.t, "the room", func() (api.RoomDetail, error) { return c.operator.Room(c.t.Context(), id) })
+}
+
 func expectNoNodeLogged(c *manualCell, secret string) {
 	for _, n := range c.nodes {
 		if bytes.Contains(must(os.ReadFile(n.logFile())), []byte(secret)) {
@@ -142,11 +146,23 @@ func TestARestreamOutlivesANodeOfEachRoleAndObeysAKick(t *testing.T) {
 	}
 	startNodes(c.nodes...)
 	awaitReady(c.nodes...)
-	id, server := openRealRoom(c, cheapRealRoom).ID, startPlatform(c)
+	terms := cheapRealRoom
+	terms.Private, terms.Rehearsal = true, true
+	id, server := c.createRoom(terms).ID, startPlatform(c)
+	restream := must(c.operator.AddRestream(ctx, id, api.NewRestream{URL: server.url, Key: platformKey})).ID
+	awaitRestream(c, id, restream, "waiting at an edge", func(r api.Restream) bool { return r.State == api.RestreamWaiting && r.Edge != "" })
+	must(c.operator.Change(ctx, id, room.GoLive, room.Nobody))
+
+	viewer := must(c.operator.AdmitViewer(ctx, id, api.ViewerRequest{})).Token
+	watchAtALiveEdge := func() {
+		edges := c.ofRole(ledger.Edge)
+		c.Edges = []string{edges[slices.IndexFunc(edges, (*manualNode).running)].url() + "/t/" + viewer}
+	}
+	watchAtALiveEdge()
+	eventually(t, "the room's first segment", func() bool { _, ok := tryDownload(c.file(id, "0.m4s")); return ok })
 	began, guest := feedBegan(c, id), startFilmCamera(c, id, film)
 	awaitMotion(c, id)
 
-	restream := must(c.operator.AddRestream(ctx, id, api.NewRestream{URL: server.url, Key: platformKey})).ID
 	inside := must(c.operator.AddRestream(ctx, id, api.NewRestream{URL: strings.Replace(server.url, "127.0.0.1", "127.0.0.2", 1), Key: platformKey}))
 	awaitRestream(c, id, inside.ID, "forbidden", func(r api.Restream) bool { return r.Error != nil && r.Error.Code == "forbidden_address" })
 	awaitRestream(c, id, restream, "live", restreamIsLive)
@@ -162,13 +178,10 @@ func TestARestreamOutlivesANodeOfEachRoleAndObeysAKick(t *testing.T) {
 	drained.awaitStop()
 	server.awaitMedia(began, "the drain of its edge")
 
-	placed := func() api.RoomDetail {
-		return await(t, "the room", func() (api.RoomDetail, error) { return c.operator.Room(ctx, id) })
-	}
 	for _, choose := range []func() *manualNode{
 		sender,
-		func() *manualNode { return c.node(placed().Mixer) },
-		func() *manualNode { return c.node(placed().Relay) },
+		func() *manualNode { return c.node(placementOf(c, id).Mixer) },
+		func() *manualNode { return c.node(placementOf(c, id).Relay) },
 		c.leader,
 		func() *manualNode { return c.node("store-0") },
 	} {
@@ -178,7 +191,7 @@ func TestARestreamOutlivesANodeOfEachRoleAndObeysAKick(t *testing.T) {
 	}
 
 	must(c.operator.EndRoom(ctx, id))
-	c.Edges = slices.DeleteFunc(c.Edges, func(url string) bool { _, up := tryDownload(url + "/healthz"); return !up })
+	watchAtALiveEdge()
 	var lastFrame int
 	eventually(t, "the feed to end", func() bool {
 		replay, _ := tryDownload(c.file(id, "replay.m3u8"))

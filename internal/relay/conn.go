@@ -176,6 +176,9 @@ func (c *conn) clientName() string {
 	return c.client
 }
 
+// pinned reports whether the speaker is a WHIP encoder, which has one relay and follows no move. An RTMP encoder's edge names a client.
+func (c *conn) pinned() bool { return c.sendOnly() && c.client == "" }
+
 // sendOnly reports whether the speaker has no slots, like a WHIP encoder.
 func (c *conn) sendOnly() bool { return c.downlink.slots == [rtc.Kinds]int{} }
 

@@ -230,7 +230,7 @@ func (s *stage) shelters(now clock.Time) bool {
 	cutOff := !s.assignment.primary && (peer == nil || now.Sub(peer.linkedTo) > standbyLife)
 	for i := range s.seats {
 		for c := range s.seats[i].conns {
-			if c.sendOnly() && (!cutOff || now.Sub(c.heard) < standbyLife) || !s.assignment.primary && c.listening && now.Sub(c.rtpAt) < standbyLife {
+			if c.pinned() && (!cutOff || now.Sub(c.heard) < standbyLife) || !s.assignment.primary && c.listening && now.Sub(c.rtpAt) < standbyLife {
 				return true
 			}
 		}
@@ -243,7 +243,7 @@ func (s *stage) shelters(now clock.Time) bool {
 func (s *stage) keepEncoders(to *assignment) {
 	to.takeovers = s.assignment.takeovers
 	for i := range s.seats {
-		if seat := &s.seats[i]; seat.conn != nil && seat.conn.sendOnly() {
+		if seat := &s.seats[i]; seat.conn != nil && seat.conn.pinned() {
 			to.seats[i] = room.Seat{Speaker: seat.Speaker, MutedBy: room.Host}
 		}
 	}
@@ -252,7 +252,7 @@ func (s *stage) keepEncoders(to *assignment) {
 // hearsEncoder reports whether an encoder is connected and alive.
 func (s *stage) hearsEncoder(now clock.Time) bool {
 	for i := range s.seats {
-		if c := s.seats[i].conn; c.alive(now) && c.sendOnly() {
+		if c := s.seats[i].conn; c.alive(now) && c.pinned() {
 			return true
 		}
 	}
