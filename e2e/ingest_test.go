@@ -201,7 +201,8 @@ func TestRTMPEncodersAreRefusedReplacedAndComeBack(t *testing.T) {
 	})
 	second := startBroadcaster(t, film, overTLS)
 	awaitBroadcast(c, id, "when it has replaced a silent one at another edge")
-	if !first.running() {
+	c.node("edge-0").awaitLog("an encoder has been replaced")
+	if awaitBroadcast(c, id, "when the other has tried to come back"); !first.running() {
 		t.Errorf("the first encoder was cut off, and would take its seat back: %s", &first.output)
 	}
 	check(first.cmd.Process.Signal(syscall.SIGINT))

@@ -121,6 +121,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 
 ## Saving and serving
 
+- [RTMP, out and in](rtmp.md) is the edges' work: restreams of committed parts, and an ordinary speaker for each encoder.
 - [The cost of saving](cost-of-saving.md): one copy from the mixer, and past the page cache.
 - [The parts in hand](parts-in-hand.md) are the only copy in a long outage, and were lost in two ways.
 - [The fate of packs](fate-of-packs.md) is a watermark and a few exceptions in the ledger.

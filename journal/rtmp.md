@@ -22,7 +22,7 @@ The server can refuse only with "authentication failed". The commands of a publi
 | Where does a successor start? | Recording progress is a write a second for each destination, and the dead sender may have sent more. | Past the head that it reads after its claim. Only a clean stop records a place |
 | How does a sender learn that it is out? | A watch may lag, and an edge that is cut off from the ledger still borrows heads from other edges. | It reads its record before each part, in batches of up to 100 |
 
-An edge's death therefore leaves a gap: 3.4 s in each of two runs, of which 2.25 s is the wait for its heartbeats. A drain left none.
+An edge's death therefore leaves a gap: 2.5 to 3.4 s in five runs, of which 2.25 s is the wait for its heartbeats. A drain left none.
 
 ## In
 
@@ -34,7 +34,7 @@ An edge's death therefore leaves a gap: 3.4 s in each of two runs, of which 2.25
 
 Two things that a WHIP encoder does not have:
 
-- **Its audio waits for its video,** by over 2 s with x264's defaults. The relay let audio through at once after an unmute, so muted or backstage speech would have gone on air.
+- **Its audio waits for its video,** by about 2 s with x264's defaults. The relay let audio through at once after an unmute, so muted or backstage speech would have gone on air.
   Dropping it at the edge would race the relay's own news of the change. So the offer says `muxed`, and the relay holds both kinds to `encoding_ms`.
 - **It follows a move.** Relays took every connection without slots for one that cannot, so a drain would have waited for the show's end. They now go by whether it names a client.
 

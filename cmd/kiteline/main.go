@@ -32,6 +32,7 @@ type cli struct {
 	Room     roomCmd     `cmd:"" group:"Operate a cell" help:"List, show, create and end rooms."`
 	Seat     seatCmd     `cmd:"" group:"Operate a cell" help:"Invite, accept, mute, spotlight and kick, as a room's host would."`
 	Track    trackCmd    `cmd:"" group:"Operate a cell" help:"List and download the speakers' own saved tracks."`
+	RTMP     rtmpCmd     `cmd:"" name:"rtmp" group:"Operate a cell" help:"Restream a room, or let an encoder into it."`
 	Node     nodeCmd     `cmd:"" group:"Operate a cell" help:"List, drain and remove nodes, and change the ledger's members."`
 	Cell     cellCmd     `cmd:"" group:"Operate a cell" help:"List, add, drain and remove the cells of a service."`
 	Capacity capacityCmd `cmd:"" group:"Operate a cell" help:"Show how much more the service will admit."`

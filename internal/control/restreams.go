@@ -29,7 +29,8 @@ func (s *server) addRestream(ctx context.Context, in *keyedBody[api.NewRestream]
 	if err != nil {
 		return nil, reply(refuse(api.BadRequest, "%v", err))
 	}
-	added := ledger.Restream{Room: in.Room, Name: ask.Name, Server: to.String(), Rendition: ask.Rendition, Sealed: to.Seal(s.secret, in.Room)}
+	added := ledger.Restream{Room: in.Room, Name: ask.Name, Server: to.String(), Rendition: ask.Rendition}
+	added.Sealed = to.Seal(s.secret, in.Room)
 	digest := hashOf(ask.URL, ask.Key, ask.Name, strconv.Itoa(ask.Rendition))
 	change := room.Change{Op: room.Restream, By: holder(ctx).Speaker, Restream: &room.RestreamChange{Digest: digest}}
 	event, refusal := s.submit(ctx, &Request{Room: in.Room, Key: in.key(), Change: change, Restream: &added})
@@ -82,7 +83,7 @@ func (u *update) checkRestream(r *ledger.Restream) *api.Error {
 	switch ladder := u.Placement.Ladder; {
 	case r == nil:
 	case len(ladder) == 0:
-		return refuse(api.BadRequest, "room %s has a synthetic feed, whose audio RTMP cannot carry; only a real room can be restreamed", u.ID)
+		return refuse(api.BadRequest, "room %s has a synthetic feed, whose audio RTMP cannot carry; restream a real room", u.ID)
 	case r.Rendition >= len(ladder):
 		return refuse(api.BadRequest, "room %s has the renditions 0 to %d, and no rendition %d", u.ID, len(ladder)-1, r.Rendition)
 	}

@@ -41,11 +41,12 @@ type badSetting struct {
 }
 
 var (
-	errBadH264 = &badSetting{errors.New("the video is not well-formed H.264; restart the encoder"), problem.Video, problem.Undecodable}
-	errBadAAC  = &badSetting{errors.New("the audio does not decode; set the audio codec to AAC-LC, in mono or stereo"), problem.Audio, problem.Undecodable}
-	errTooFast = &badSetting{errors.New("the stream comes faster than it plays; give FFmpeg the option -re"), problem.Unknown, problem.Policed}
+	errBadH264 = &badSetting{errors.New("the H.264 is malformed; restart the encoder"), problem.Video, problem.Undecodable}
+	errBadAAC  = &badSetting{errors.New("the audio does not decode; choose AAC-LC in stereo"), problem.Audio, problem.Undecodable}
+	errTooFast = &badSetting{errors.New("the stream is faster than real time; give FFmpeg -re"), problem.Unknown, problem.Policed}
 	errTooMuch = &badSetting{
-		fmt.Errorf("the stream has over %d Mbit/s, or a frame of over %d MB; set the bitrate to at most 6,000 kbit/s", rtmp.MaxBitRate/1_000_000, rtmp.MaxFrame>>20),
+		fmt.Errorf("the stream has over %d Mbit/s, or a frame of over %d MB; set the bitrate to at most 6,000 kbit/s",
+			rtmp.MaxBitRate/1_000_000, rtmp.MaxFrame>>20),
 		problem.Unknown, problem.Policed,
 	}
 )
@@ -143,7 +144,9 @@ func (c *converter) audio(p rtmp.Packet) (samples []speaker.Sample, _ error) {
 		return nil, errBadAAC
 	}
 	// HE-AAC is AAC-LC at half the rate, with extensions that the decoder finds by itself.
-	packet := mpeg4audio.ADTSPacket{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: c.aac.SampleRate, ChannelConfig: c.aac.ChannelConfig, AU: p.Data}
+	packet := mpeg4audio.ADTSPacket{
+		Type: mpeg4audio.ObjectTypeAACLC, SampleRate: c.aac.SampleRate, ChannelConfig: c.aac.ChannelConfig, AU: p.Data,
+	}
 	adts, err := mpeg4audio.ADTSPackets{&packet}.Marshal()
 	if err != nil || len(adts) > job.MaxAAC {
 		return nil, errBadAAC

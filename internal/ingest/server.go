@@ -31,7 +31,7 @@ import (
 type Config struct {
 	RTMPPort    uint16 `name:"rtmp-port" group:"RTMP" placeholder:"PORT" help:"The TCP port for encoders, which speaks RTMPS if the node has a certificate. By default, P+2."`
 	RTMPURL     string `name:"rtmp-url" group:"RTMP" placeholder:"URL" help:"Where encoders reach that port, as in rtmps://in.example.com/live, if that is not at the node's own address. Edges may share one."`
-	MaxEncoders int    `group:"RTMP" default:"32" placeholder:"N" help:"The most encoders that this edge takes (${default}). With 0 it opens no port for them."`
+	MaxEncoders int    `group:"RTMP" default:"16" placeholder:"N" help:"The most encoders that this edge takes (${default}). Each needs about 0.07 cores. With 0 it opens no port for them."`
 	// NoCodecSandbox lets encoders in where there is no seccomp, and gains nothing else. It is off because an exploit of the AAC decoder
 	// could then read the cell's secret. Turn it on only for speakers whom you trust. See journal/codec-sandbox.md.
 	NoCodecSandbox bool `group:"RTMP" help:"Run the audio codec without its sandbox, where there is none, as on macOS. Only for speakers whom you trust."`

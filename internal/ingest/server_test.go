@@ -48,7 +48,7 @@ func TestNoKeyCanFillAnEdge(t *testing.T) {
 		if time.Sleep(complaintLife - 1); len(s.Problems()) != 1 {
 			t.Error("the complaint is gone too soon")
 		}
-		if time.Sleep(1); len(s.Problems())+len(s.seats)+s.sessions > 0 {
+		if time.Sleep(time.Nanosecond); len(s.Problems())+len(s.seats)+s.sessions > 0 {
 			t.Errorf("an idle edge remembers %v", s.seats)
 		}
 	})

@@ -86,7 +86,8 @@ func (s *session) change(ctx context.Context, op room.Op, name string) error {
 // join takes the seat, or takes it over.
 func (s *session) join(ctx context.Context) error {
 	// Only the room knows the speaker's user, which their token must carry.
-	operator := token.NewKey(s.server.Secret).Sign(token.Holder{Role: token.Operator, Speaker: room.Host}, s.server.Now().Add(time.Minute).UTC())
+	expires := s.server.Now().Add(time.Minute).UTC()
+	operator := token.NewKey(s.server.Secret).Sign(token.Holder{Role: token.Operator, Speaker: room.Host}, expires)
 	s.api = api.NewClient(s.server.Control, operator, s.server.HTTP)
 	own, err := s.api.Token(ctx, s.key.Room, s.key.Speaker)
 	if s.token, s.api = own.Token, s.api.As(own.Token); err == nil {
@@ -211,6 +212,7 @@ func (s *session) forward(c *converter, samples chan<- speaker.Sample, warnings 
 
 // discard keeps the connection of an encoder that has been replaced. If it were closed, the encoder would reconnect and take the seat back.
 func (s *session) discard() error {
+	slog.Info("an encoder has been replaced", "room", s.key.Room, "speaker", s.key.Speaker)
 	_ = s.conn.Warn(errReplaced.Error()) // If the connection has gone, its reader says so.
 	go func() {
 		_ = s.api.Follow(s.connected, s.key.Room, func(api.Signal) {}) // It ends with the room, or with the speaker's invitation.

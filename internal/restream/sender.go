@@ -16,7 +16,7 @@ import (
 const (
 	// The wait after a failed connection doubles from minBackoff to maxBackoff. A connection that lasts for maxBackoff resets it.
 	minBackoff, maxBackoff = 500 * time.Millisecond, 15 * time.Second
-	// patience is how long a sender goes without the ledger or the stores. It then hangs up, so that the destination will take another's stream.
+	// patience is how long a sender goes without the ledger or the stores. It then hangs up, so that another can connect.
 	patience = 5 * time.Second
 )
 
@@ -25,7 +25,7 @@ var (
 	errLost       = errors.New("the restream was removed, or another edge has it")
 	errEnded      = errors.New("the feed has ended")
 	errHandOver   = errors.New("this edge is stopping")
-	errUnreadable = &failure{"unavailable", "the edge could not read the feed; another takes over, or it goes on when the cell is well again"}
+	errUnreadable = &failure{"unavailable", "the edge could not read the feed; it goes on as soon as any edge can"}
 )
 
 // A sender keeps one destination connected, for as long as its record names this edge.

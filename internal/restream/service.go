@@ -114,10 +114,11 @@ func (s *Service) Serve(ctx context.Context) {
 
 func (s *Service) register() {
 	metrics := promauto.With(s.Metrics)
-	s.sent = metrics.NewCounter(prometheus.CounterOpts{Name: "kiteline_restream_bytes_total", Help: "Bytes of media sent to RTMP destinations."})
+	s.sent = metrics.NewCounter(
+		prometheus.CounterOpts{Name: "kiteline_restream_bytes_total", Help: "Bytes of media sent to RTMP destinations."})
 	s.failures = metrics.NewCounterVec(
-		prometheus.CounterOpts{Name: "kiteline_restream_failures_total", Help: "Connections to RTMP destinations that failed."}, []string{"code"})
-	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "kiteline_restreams", Help: "RTMP destinations that this edge has taken."}, func() float64 {
+		prometheus.CounterOpts{Name: "kiteline_restream_failures_total", Help: "Failed connections to destinations."}, []string{"code"})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "kiteline_restreams", Help: "This edge's RTMP destinations."}, func() float64 {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		return float64(len(s.senders))

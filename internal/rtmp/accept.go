@@ -96,6 +96,7 @@ func (c *Conn) Refuse(why string) {
 		return
 	}
 	// Closing a socket that has unread bytes resets it, and the publisher would never read the reason.
-	_ = c.net.SetReadDeadline(time.Now().Add(time.Second))
-	_, _ = io.CopyN(io.Discard, c.net, MaxBitRate/8)
+	const lingerSeconds = 3
+	_ = c.net.SetReadDeadline(time.Now().Add(lingerSeconds * time.Second))
+	_, _ = io.CopyN(io.Discard, c.net, lingerSeconds*MaxBitRate/8)
 }

@@ -94,7 +94,8 @@ func (s *speaker) history() int {
 func (s *speaker) offerTo(relay, sdp string) api.Offer {
 	offer := api.Offer{Relay: relay, SDP: sdp, EncodingMS: new(int64)}
 	if e := s.Encoder; e != nil {
-		offer.Client, offer.AgeMS, *offer.EncodingMS, offer.Muxed = e.Client, time.Since(e.Seated).Milliseconds(), e.Delay.Milliseconds(), true
+		offer.Client, offer.AgeMS = e.Client, time.Since(e.Seated).Milliseconds()
+		*offer.EncodingMS, offer.Muxed = e.Delay.Milliseconds(), true
 	}
 	return offer
 }

@@ -2,7 +2,6 @@ package real
 
 import (
 	"errors"
-	"fmt"
 	"math"
 	"math/cmplx"
 	"testing"
@@ -34,7 +33,7 @@ func TestAACOfAnyRateAndLayoutBecomesTheSameToneInOpus(t *testing.T) {
 		for _, p := range packets {
 			frames, err := transcode(p)
 			if err != nil {
-				t.Fatal(fmt.Errorf("%s: %w", format, err))
+				t.Fatalf("%s: %v", format, err)
 			}
 			for _, frame := range frames {
 				sound, _ := listener.Decode(frame, true)
