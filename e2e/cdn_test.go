@@ -14,21 +14,27 @@ import (
 )
 
 // varnish puts a stock Varnish before the cell's edges, with the config that we ship.
-func (c *cell) varnish() (url string, pid int) {
+func (c *cell) varnish() (url string, pid int) { return c.varnishWith("varnish.vcl") }
+
+// varnishAddr is in the cell's block of ports, past those of its nodes.
+func (c *cell) varnishAddr() string { return fmt.Sprint("127.0.0.1:", c.port+1150) }
+
+// varnishWith is varnish with one of our configs, and some more variables in its environment.
+func (c *cell) varnishWith(vcl string, env ...string) (url string, pid int) {
 	dir := must(os.MkdirTemp("", "varnish"))
 	c.t.Cleanup(func() { os.RemoveAll(dir) })
 	port := func(edge int) string { return c.Edges[edge][strings.LastIndex(c.Edges[edge], ":")+1:] }
-	config := strings.NewReplacer("8001", port(0), "8101", port(1)).Replace(string(must(os.ReadFile("../deploy/varnish.vcl"))))
-	if err := os.WriteFile(filepath.Join(dir, "vcl"), []byte(config), 0o600); err != nil {
-		c.t.Fatal(err)
+	for _, name := range []string{"varnish.vcl", vcl} {
+		config := strings.NewReplacer("8001", port(0), "8101", port(1)).Replace(string(must(os.ReadFile("../deploy/" + name))))
+		check(os.WriteFile(filepath.Join(dir, name), []byte(config), 0o600))
 	}
 	program, err := exec.LookPath("varnishd")
 	if err != nil {
 		program = "/usr/sbin/varnishd" // which only root has on the PATH
 	}
-	addr := fmt.Sprint("127.0.0.1:", c.port+50)
-	cmd := exec.Command(program, "-F", "-j", "none", "-T", "none", "-a", addr, "-n", filepath.Join(dir, "work"), "-f", filepath.Join(dir, "vcl"))
-	cmd.Stderr = c.t.Output()
+	addr := c.varnishAddr()
+	cmd := exec.Command(program, "-F", "-j", "none", "-T", "none", "-a", addr, "-n", filepath.Join(dir, "work"), "-f", filepath.Join(dir, vcl))
+	cmd.Stderr, cmd.Env = c.t.Output(), append(os.Environ(), env...)
 	if err := cmd.Start(); err != nil {
 		c.t.Fatalf("`make tools` installs Varnish: %v", err)
 	}

@@ -20,8 +20,8 @@ const viewerTokenLife = 6 * time.Hour
 // admitViewer gives out a viewer's token for a live or ended room. It writes nothing.
 func (s *server) admitViewer(ctx context.Context, in *inRoomBody[*api.ViewerRequest]) (*output[api.ViewerToken], error) {
 	ask := cmp.Or(in.Body, &api.ViewerRequest{})
-	if err := ask.User.Validate(); err != nil {
-		return nil, reply(refusalOf(in.Room, err))
+	if refusal := badInput(ask.User.Validate()); refusal != nil {
+		return nil, reply(refusal)
 	}
 	// The mirror may lack a ban that another node has just acknowledged.
 	r, refusal := s.lookUp(ctx, in.Room, func(*ledger.Room) bool { return ask.User.ID == "" })
