@@ -124,7 +124,7 @@ func (s *hls) routes() http.Handler {
 		}
 		pages.ServeHTTP(w, r)
 	})
-	return uncachedRefusals(mux)
+	return lane{s}.before(uncachedRefusals(mux))
 }
 
 func (s *hls) register(metrics prometheus.Registerer) {

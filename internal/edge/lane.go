@@ -29,13 +29,26 @@ const requestSize = 1536
 // refuse a request, or understand an odd one.
 type lane struct{ hls *hls }
 
-// ServeHTTP answers a request for a file of a feed, and then stays with its
-// connection if it can.
+// ServeHTTP answers a request that a router has found to be for a file of a feed.
 func (l lane) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	first := request{
-		room: room.ID(r.PathValue("room")), file: r.PathValue("file"), query: r.URL.RawQuery, token: r.PathValue("token"),
-		gzip: acceptsGzip(r.Header.Get("Accept-Encoding")), hits: parseHits(r.Header.Get(hitsHeader)), fromCache: l.hls.isCache(r.RemoteAddr),
-	}
+	l.enter(w, r, request{room: room.ID(r.PathValue("room")), file: r.PathValue("file"), query: r.URL.RawQuery, token: r.PathValue("token")})
+}
+
+// before returns a handler that spares plain requests the router, which goes over a path several times. A token makes the path long.
+func (l lane) before(router http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if first := (request{}); r.Method == http.MethodGet && first.parseTarget(r.RequestURI) {
+			l.enter(w, r, first)
+		} else {
+			router.ServeHTTP(w, r)
+		}
+	})
+}
+
+// enter answers a request, and then stays with its connection if it can.
+func (l lane) enter(w http.ResponseWriter, r *http.Request, first request) {
+	first.gzip = acceptsGzip(r.Header.Get("Accept-Encoding"))
+	first.hits, first.fromCache = parseHits(r.Header.Get(hitsHeader)), l.hls.isCache(r.RemoteAddr)
 	if r.Method == http.MethodGet && r.Proto == "HTTP/1.1" && r.ContentLength == 0 && !r.Close {
 		if conn, buffered, err := http.NewResponseController(w).Hijack(); err == nil {
 			server := r.Context().Value(http.ServerContextKey).(*http.Server)
@@ -108,8 +121,8 @@ func appendHead(b []byte, a *answer, now time.Time) []byte {
 func parsePlain(b []byte) (r request, size int, ok bool) {
 	head, _, whole := bytes.Cut(b, []byte("\r\n\r\n"))
 	line, headers, _ := bytes.Cut(head, []byte(" HTTP/1.1\r\n"))
-	target, isGet := bytes.CutPrefix(line, []byte("GET /"))
-	if !whole || !isGet || len(headers) == 0 || bytes.ContainsFunc(target, func(c rune) bool { return !isPlain(c) }) {
+	target, isGet := bytes.CutPrefix(line, []byte("GET "))
+	if !whole || !isGet || len(headers) == 0 {
 		return r, 0, false
 	}
 	for header := range bytes.SplitSeq(headers, []byte("\r\n")) {
@@ -122,25 +135,43 @@ func parsePlain(b []byte) (r request, size int, ok bool) {
 			r.hits = parseHits(string(bytes.TrimSpace(value)))
 		}
 	}
-	path, query, _ := strings.Cut(string(target), "?")
-	rest, hasToken := strings.CutPrefix(path, "t/")
-	if hasToken {
-		r.token, path, _ = strings.Cut(rest, "/")
-	}
-	path, isFeed := strings.CutPrefix(path, "live/")
-	if !isFeed || hasToken && len(r.token) <= len("..") { // net/http would clean such a path.
-		return r, 0, false
-	}
-	id, file, _ := strings.Cut(path, "/")
-	r.room, r.file, r.query = room.ID(id), file, query
-	if _, isFile := parseFile(file); !isFile || !r.room.Valid() {
+	if !r.parseTarget(string(target)) {
 		return r, 0, false
 	}
 	return r, len(head) + len("\r\n\r\n"), true
 }
 
-func isPlain(c rune) bool {
-	return 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9' || strings.ContainsRune("/.?=&_-", c)
+// parseTarget fills in what a request's target says, if that plainly names a file of a feed.
+func (r *request) parseTarget(target string) bool {
+	path, query, _ := strings.Cut(target, "?")
+	path, isPublic := strings.CutPrefix(path, "/live/")
+	if !isPublic {
+		rest, hasToken := strings.CutPrefix(path, "/t/")
+		r.token, path, _ = strings.Cut(rest, "/live/")
+		if !hasToken || len(r.token) <= len("..") || strings.Contains(r.token, "/") { // net/http would clean a path with dots.
+			return false
+		}
+	}
+	id, file, _ := strings.Cut(path, "/")
+	r.room, r.file, r.query = room.ID(id), file, query
+	_, isFile := parseFile(file)
+	return isFile && r.room.Valid() && isPlain(target)
+}
+
+var plainBytes = func() (plain [256]bool) {
+	for _, c := range "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789/.?=&_-" {
+		plain[c] = true
+	}
+	return plain
+}()
+
+func isPlain[Text string | []byte](text Text) bool {
+	for i := range len(text) {
+		if !plainBytes[text[i]] {
+			return false
+		}
+	}
+	return true
 }
 
 // harmless reports whether a header is well formed, and has no say in where the
@@ -149,7 +180,7 @@ func harmless(header []byte) bool {
 	name, value, ok := bytes.Cut(header, []byte(":"))
 	is := func(want string) bool { return bytes.EqualFold(name, []byte(want)) }
 	switch {
-	case !ok || len(name) == 0 || bytes.ContainsFunc(name, func(c rune) bool { return !isPlain(c) }) || bytes.ContainsAny(value, "\r\n"):
+	case !ok || len(name) == 0 || !isPlain(name) || bytes.ContainsAny(value, "\r\n"):
 		return false
 	case is("Connection"):
 		return bytes.EqualFold(value, []byte(" keep-alive"))
