@@ -3,7 +3,7 @@
 LINT := bin/tools/golangci-lint
 LINT_VERSION := v2.15.0
 ETCD := bin/tools/etcd
-PACKAGES := ./audit ./mutants ./cmd/... ./internal/... ./scripts/e2e ./web
+PACKAGES := . ./player ./speaker ./audit ./mutants ./cmd/... ./internal/... ./scripts/e2e ./web
 # For names in scripts other than Latin, Greek and Cyrillic, and for emoji.
 FONTS := $(addprefix fonts-noto-,core cjk color-emoji)
 # For the WHIP encoder of the end-to-end tests.
@@ -45,6 +45,7 @@ unit: tools $(WEB_TOOLS) ## Test the packages, under the race detector
 	cd web && npm test
 
 e2e: build tools $(WEB_TOOLS) $(ETCD) $(LIBDATACHANNEL) $(FFMPEG_WHIP) ## Test real cells, with real clients and faults
+	go mod download # The Go example is built from the module cache.
 	go run ./scripts/e2e
 
 mutants: build ## Plant bugs in the servers, and show that the lab catches each. It takes about ten minutes

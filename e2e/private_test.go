@@ -154,7 +154,7 @@ func TestViewersWithTokensOfTheirOwnShareVarnishsCopy(t *testing.T) {
 //e2e:cores 4
 func TestAPrivateRoomIsGuardedInEveryCellAndAfterARecovery(t *testing.T) {
 	far, home := startService(t)
-	terms := api.NewRoom{Speakers: 1, Private: true, RetentionS: 3600, Ladder: feed.Ladder{{Width: 320, Height: 180, FrameRate: 15, BitRate: 200_000}}}
+	terms := api.NewRoom{Speakers: 1, Private: true, RetentionS: 3600, Ladder: smallLadder}
 	id := await(t, "a room", func() (api.CreatedRoom, error) { return home.operator.In("b").CreateRoom(t.Context(), terms) }).ID
 	edges := []string{home.Edges[0], far.Edges[0]}
 	files := strings.Fields(`main.m3u8 replay.m3u8 1/index.m3u8 keyframes/index.m3u8 keyframes/0.m4s init.mp4 1.m4s 1/0.1.m4s

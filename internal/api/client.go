@@ -138,7 +138,12 @@ func (c *Client) JoinAs(ctx context.Context, id room.ID, name string) (room.Even
 // Token returns a fresh token for who, or with Nobody for the audience. It takes
 // the host's token, or the operator's.
 func (c *Client) Token(ctx context.Context, id room.ID, who room.Speaker) (Token, error) {
-	return call[Token](ctx, c, http.MethodPost, roomPath(id)+"/tokens", TokenRequest{Speaker: who})
+	return c.RequestToken(ctx, id, TokenRequest{Speaker: who})
+}
+
+// RequestToken is like Token, with all of a request's fields.
+func (c *Client) RequestToken(ctx context.Context, id room.ID, r TokenRequest) (Token, error) {
+	return call[Token](ctx, c, http.MethodPost, roomPath(id)+"/tokens", r)
 }
 
 // Nodes lists the cell's nodes. It takes the operator's token.

@@ -96,7 +96,16 @@ func AppendSignal(b []byte, s Signal) []byte {
 // It returns nil after the event that ends the room or kicks the token's holder.
 // Otherwise it returns ctx's error, or a refusal that no other node would undo.
 func (c *Client) Follow(ctx context.Context, id room.ID, hear func(Signal)) error {
-	f := follower{client: c, room: id, hear: hear}
+	return c.follow(ctx, id, "", hear)
+}
+
+// FollowWithViewers is like Follow, with the count of the room's viewers among the signals.
+func (c *Client) FollowWithViewers(ctx context.Context, id room.ID, hear func(Signal)) error {
+	return c.follow(ctx, id, "?viewers=true", hear)
+}
+
+func (c *Client) follow(ctx context.Context, id room.ID, query string, hear func(Signal)) error {
+	f := follower{client: c, room: id, query: query, hear: hear}
 	for failures := 0; ; failures++ {
 		heard, err := f.listen(ctx)
 		if !passing(err) {
@@ -119,6 +128,7 @@ func (c *Client) Follow(ctx context.Context, id room.ID, hear func(Signal)) erro
 type follower struct {
 	client *Client
 	room   room.ID
+	query  string
 	hear   func(Signal)
 	resume http.Header // nil until the seats are known
 	relays uint64      // the version last heard, since another node may be behind
@@ -132,7 +142,7 @@ func (f *follower) listen(parent context.Context) (heard bool, err error) {
 	// The first wait includes the handshakes, which a bad link makes long.
 	watchdog := time.AfterFunc(2*silence, cancel)
 	defer watchdog.Stop()
-	c, req := f.client.toward(f.room), request{method: http.MethodGet, path: roomPath(f.room) + "/signals", header: f.resume}
+	c, req := f.client.toward(f.room), request{method: http.MethodGet, path: roomPath(f.room) + "/signals" + f.query, header: f.resume}
 	open := func(ctx context.Context, node int32) (io.ReadCloser, error) { return c.open(ctx, node, req) }
 	stream := race[io.ReadCloser]{try: open, hedgeAfter: HedgeAfter, once: true}.run(ctx, c)
 	defer func() {

@@ -40,7 +40,7 @@ func (c *Client) InviteAs(ctx context.Context, id room.ID, r InvitationRequest) 
 
 // UserToken returns an audience token for one user, with which they can ask for a seat. It takes the host's token, or the operator's.
 func (c *Client) UserToken(ctx context.Context, id room.ID, user room.User) (Token, error) {
-	return call[Token](ctx, c, http.MethodPost, roomPath(id)+"/tokens", TokenRequest{User: user})
+	return c.RequestToken(ctx, id, TokenRequest{User: user})
 }
 
 // ChangeUser bans, unbans or demotes the user with that id.

@@ -3,20 +3,17 @@ package control
 import (
 	"bytes"
 	"context"
-	"crypto/hmac"
-	"crypto/sha256"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/shed"
+	signing "kiteline.dev/kiteline/internal/webhook"
 )
 
 // This file is the wire of Standard Webhooks: one signed POST, and what the receiver's answer asks for.
@@ -28,13 +25,9 @@ const longestPause = 5 * time.Minute
 // could not be told again, and a proxy's mistake looks the same, so the room is only tried far less often.
 var errGone = errors.New("the receiver answered 410 Gone; change or remove --webhook")
 
-const webhookPurpose = "webhooks"
-
 // WebhookSecret returns the secret with which a receiver checks deliveries, in
 // the form that libraries for Standard Webhooks take.
-func WebhookSecret(secret mesh.Secret) string {
-	return "whsec_" + base64.StdEncoding.EncodeToString(secret.Key(webhookPurpose))
-}
+func WebhookSecret(secret mesh.Secret) string { return signing.Secret(secret) }
 
 // post sends one message, once any wait that the receiver has asked for is over. It returns nil if that accepted it.
 func (w *webhook) post(ctx context.Context, id string, body []byte) error {
@@ -48,7 +41,7 @@ func (w *webhook) post(ctx context.Context, id string, body []byte) error {
 	if err != nil {
 		return err
 	}
-	w.sign(req.Header, id, body)
+	signing.Sign(w.secret, req.Header, id, body, w.wall()) // A receiver compares that with its own wall clock.
 	res, err := w.client.Do(req)
 	if err == nil {
 		_, _ = io.CopyN(io.Discard, res.Body, 4<<10) // A body that is read lets the connection be used again.
@@ -85,20 +78,4 @@ func (w *webhook) waitAskedBy(res *http.Response) time.Duration {
 		return time.Second
 	}
 	return 0
-}
-
-// sign adds the headers of Standard Webhooks, with a signature for each line of
-// the cell's secret.
-func (w *webhook) sign(h http.Header, id string, body []byte) {
-	sent := strconv.FormatInt(w.wall().Unix(), 10) // A receiver compares it with its own wall clock.
-	var signatures []string
-	for _, secret := range w.secret.All() {
-		mac := hmac.New(sha256.New, secret.Key(webhookPurpose))
-		fmt.Fprintf(mac, "%s.%s.%s", id, sent, body)
-		signatures = append(signatures, "v1,"+base64.StdEncoding.EncodeToString(mac.Sum(nil)))
-	}
-	h.Set("Content-Type", "application/json")
-	h.Set("Webhook-Id", id)
-	h.Set("Webhook-Timestamp", sent)
-	h.Set("Webhook-Signature", strings.Join(signatures, " "))
 }

@@ -87,6 +87,14 @@ type Packet struct {
 	raw []byte
 }
 
+// FirstCSRC returns that of a received packet, or 0. Parsing leaves it out of the Header, so that no relay passes on a speaker's own.
+func (p *Packet) FirstCSRC() uint32 {
+	if len(p.raw) == 0 || p.raw[0]&0x0f == 0 {
+		return 0
+	}
+	return be.Uint32(p.raw[headerSize:])
+}
+
 // TypeOf returns the payload type of an RTP datagram that is still sealed, and so may be forged.
 func TypeOf(datagram []byte) uint8 { return datagram[1] &^ markerBit }
 

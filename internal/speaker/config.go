@@ -37,6 +37,7 @@ type Config struct {
 	Stock bool
 
 	Encoder  *Encoder     // nil sends synthetic media
+	Listener Listener     // with an Encoder; nil receives nothing
 	HTTP     *http.Client // nil reaches Control over the Link
 	Link     Link         // nil adds nothing to the real network
 	Observer Observer     // may be nil

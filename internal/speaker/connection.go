@@ -278,6 +278,8 @@ func (c *connection) receive(now clock.Time, datagram []byte) {
 		}
 	case protocol == rtc.DTLS && c.handshake != nil && c.cipher == nil:
 		c.handshake.Feed(datagram)
+	case protocol == rtc.RTP && c.cipher != nil:
+		c.receiveReal(now, datagram)
 	case protocol == rtc.RTCP && c.cipher != nil:
 		if messages, ok := c.cipher.OpenRTCP(datagram); ok {
 			c.heard, c.fed = now, now

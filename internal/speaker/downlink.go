@@ -49,7 +49,8 @@ type track struct {
 	kind        rtc.Kind
 	receiver    rtc.Receiver
 	decoder     decoder
-	nacks       nackList // of a stock speaker, which does not ask the receiver what is missing
+	frames      *assembler // of a speaker with a Listener
+	nacks       nackList   // of a stock speaker, which does not ask the receiver what is missing
 }
 
 func (c *connection) track(slot int, kind rtc.Kind) *track {

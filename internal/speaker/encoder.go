@@ -9,8 +9,8 @@ import (
 	"kiteline.dev/kiteline/internal/rtc"
 )
 
-// An Encoder is a source of real media, which a speaker sends in place of synthetic media. Such a speaker has no slots,
-// and sends whatever its seat's state, as a WHIP encoder does. Unlike that, it moves between the room's relays.
+// An Encoder is a source of real media, which a speaker sends in place of synthetic media. Such a speaker has slots only
+// for a [Listener], and sends whatever its seat's state, as a WHIP encoder does. Unlike that, it moves between the room's relays.
 type Encoder struct {
 	// Client is the name under which the seat was taken, and Seated when that was. [Pool.Speak] returns the refusal
 	// [api.Seated] once a younger client has the seat.
@@ -62,6 +62,7 @@ func (s *speaker) forward(now clock.Time) clock.Time {
 			s.active.sendMedia(rtc.Audio, rtc.Header{Type: s.client.formats.Media[rtc.Audio], Time: ticks}, sample.Payloads[0])
 		}
 	}
+	s.listen(now)
 	return now
 }
 

@@ -194,7 +194,7 @@ func (l *loop) turn() {
 // are in the cache, and only what it says travels on. A stock speaker needs the bytes, to decode RED and FEC.
 func (l *loop) take(c *connection, datagram []byte) {
 	delays, n := c.down.Pass(l.wall, len(datagram))
-	if rtc.Classify(datagram) != rtc.RTP {
+	if rtc.Classify(datagram) != rtc.RTP || c.speaker.client == &listeningClient {
 		for _, delay := range delays[:n] {
 			l.launch(passage{conn: c, way: inbound, data: l.keep(datagram)}, delay)
 		}

@@ -71,6 +71,8 @@ func newSpeaker(ctx context.Context, end context.CancelCauseFunc, l *loop, cfg C
 	s.warmer, _ = cfg.Observer.(Warmer)
 	if s.client = &app; cfg.Stock {
 		s.client = &stock
+	} else if cfg.Listener != nil {
+		s.client = &listeningClient
 	} else if cfg.Encoder != nil {
 		s.client = &encoderClient
 	}

@@ -44,11 +44,24 @@ type signer struct {
 // NewViewerKeys derives the keys from the service's secret.
 func NewViewerKeys(secret mesh.Secret) (keys ViewerKeys) {
 	for _, each := range secret.All() {
-		k := &viewerKey{text: hex.EncodeToString(each.Key("viewers' tokens"))}
-		k.signers.New = func() any { return &signer{Hash: hmac.New(sha256.New, []byte(k.text))} }
-		keys = append(keys, k)
+		keys = append(keys, newViewerKey(hex.EncodeToString(each.Key("viewers' tokens"))))
 	}
 	return keys
+}
+
+// ParseViewerKeys undoes [ViewerKeys.Texts], joined by commas.
+func ParseViewerKeys(texts string) (keys ViewerKeys, _ error) {
+	for text := range strings.SplitSeq(strings.TrimSpace(texts), ",") {
+		if key, err := hex.DecodeString(text); err != nil || len(key) != sha256.Size {
+			return nil, errors.New("the keys are not what `kiteline token viewer-keys` prints")
+		}
+		keys = append(keys, newViewerKey(text))
+	}
+	return keys, nil
+}
+
+func newViewerKey(text string) *viewerKey {
+	return &viewerKey{text, sync.Pool{New: func() any { return &signer{Hash: hmac.New(sha256.New, []byte(text))} }}}
 }
 
 // Texts returns the keys for a CDN. Each text is itself the HMAC's key, and is good for nothing but watching.

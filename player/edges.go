@@ -1,0 +1,106 @@
+package player
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/retry"
+)
+
+const (
+	// patience is how long an edge has for an answer. It doubles, up to maxDoublings times, whenever no edge was quick enough.
+	patience     = 3 * feed.SegmentDuration / 2
+	maxDoublings = 3
+	maxFile      = 64 << 20 // bytes
+)
+
+// edges fetches a feed's files. It stays with the edge that last answered.
+type edges struct {
+	client  *http.Client
+	renew   func(context.Context) ([]string, error)
+	folders []string
+	current int
+}
+
+// use takes the URLs of a playlist. An error does not repeat one, since it may have a token.
+func (e *edges) use(feeds []string) error {
+	if len(feeds) == 0 {
+		return errors.New("player: there is no URL of a feed")
+	}
+	folders := make([]string, len(feeds))
+	for i, text := range feeds {
+		if u, err := url.Parse(text); err != nil || u.Host == "" || !strings.HasPrefix(u.Scheme, "http") || !strings.HasSuffix(text, ".m3u8") {
+			return errors.New("player: a feed's URL is that of its playlist, such as http://EDGE/live/ROOM/main.m3u8")
+		}
+		folders[i] = text[:strings.LastIndex(text, "/")+1]
+	}
+	if len(folders) != len(e.folders) {
+		e.current = rand.IntN(len(folders))
+	}
+	e.folders = folders
+	return nil
+}
+
+// get asks one edge after another, until one has the file or refuses it for good.
+func (e *edges) get(ctx context.Context, file string) ([]byte, error) {
+	for failures, renewed := 0, false; ; {
+		rounds := failures / len(e.folders)
+		body, err := e.ask(ctx, file, patience<<min(rounds, maxDoublings))
+		switch code := api.CodeOf(err); {
+		case code == api.Unauthorized && e.renew != nil && !renewed:
+			feeds, err := e.renew(ctx)
+			if err == nil {
+				err = e.use(feeds)
+			}
+			if renewed = true; err != nil {
+				return nil, fmt.Errorf("player: renew the token: %w", err)
+			}
+			continue
+		case code != api.Unavailable:
+			return body, err
+		}
+		failures, renewed, e.current = failures+1, false, (e.current+1)%len(e.folders)
+		if failures%len(e.folders) == 0 {
+			clock.Sleep(ctx, retry.Backoff(rounds))
+		}
+		if ctx.Err() != nil {
+			return nil, fmt.Errorf("player: fetch %s: %w; the last try: %s", file, ctx.Err(), err.Error())
+		}
+	}
+}
+
+// ask makes one request.
+func (e *edges) ask(ctx context.Context, file string, limit time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, e.folders[e.current]+file, nil)
+	if err != nil {
+		return nil, err
+	}
+	res, err := e.client.Do(req)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", req.URL.Host, errors.Unwrap(err)) // The outer error has the token.
+	}
+	defer res.Body.Close()
+	body, err := io.ReadAll(http.MaxBytesReader(nil, res.Body, maxFile))
+	switch res.StatusCode {
+	case http.StatusOK:
+		return body, err
+	case http.StatusUnauthorized, http.StatusForbidden:
+		return nil, api.Refusal(api.Unauthorized, "%s refuses the viewer: %.300s", req.URL.Host, bytes.TrimSpace(body))
+	case http.StatusNotFound:
+		return nil, api.Refusal(api.NotFound, "%.300s", bytes.TrimSpace(body))
+	}
+	return nil, fmt.Errorf("%s answers %s: %.300s", req.URL.Host, res.Status, bytes.TrimSpace(body))
+}

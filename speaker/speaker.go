@@ -1,0 +1,215 @@
+// Package speaker takes a seat in a real room, sends Opus and H.264, and receives the other speakers' media.
+//
+// A speaker stays connected to both of its room's relays, and moves to the other after 300 ms of silence. It encodes
+// and decodes nothing, does not adapt its bit rate, and needs UDP to the relays.
+package speaker
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	mathrand "math/rand/v2"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/pion/rtp/codecs"
+
+	"kiteline.dev/kiteline"
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/rtc"
+	core "kiteline.dev/kiteline/internal/speaker"
+	"kiteline.dev/kiteline/internal/token"
+)
+
+// Config says who joins, and how.
+type Config struct {
+	// Control has the URLs of one or more control nodes.
+	Control []string
+	// Token is a host's or a guest's, and names the room.
+	Token string
+	// Name is what to call the speaker, unless the token's user has one.
+	Name string
+	// Listen has the others' media come on [Speaker.Frames].
+	Listen bool
+	// HTTP, if set, reaches the control nodes. It must have no timeout.
+	HTTP *http.Client
+}
+
+const (
+	// queued is how many frames may wait in each direction: about two seconds of a full room.
+	queued = 1024
+	// encodingTime is the longest that a frame is taken to need from its capture to its Write. After an
+	// unmute the relay leaves out that much, so that nothing from under the mute goes on air.
+	encodingTime = time.Second
+)
+
+// ErrLeft is the [Speaker.Err] after [Speaker.Leave].
+var ErrLeft = errors.New("speaker: has left the room")
+
+// A Speaker has a seat. It is safe for concurrent use.
+type Speaker struct {
+	holder   kiteline.Holder
+	client   string
+	control  atomic.Pointer[api.Client] // with the latest token
+	samples  chan core.Sample
+	frames   chan Frame
+	keyframe atomic.Bool
+
+	seated context.Context
+	unseat context.CancelCauseFunc
+	done   chan struct{}
+}
+
+// Join takes a seat, in place of any other client with the same token, and returns once a relay is connected. The ctx bounds only that.
+func Join(ctx context.Context, config Config) (*Speaker, error) {
+	urls, err := api.ControlURLs(config.Control)
+	if err != nil {
+		return nil, err
+	}
+	holder := token.HolderOf(config.Token)
+	if holder.Role != token.Host && holder.Role != token.Guest {
+		return nil, api.Refusal(api.Unauthorized, "a speaker needs the token of a room's host or of a guest")
+	}
+	s := &Speaker{
+		holder: holder, client: rand.Text(), done: make(chan struct{}),
+		samples: make(chan core.Sample, queued), frames: make(chan Frame, queued),
+	}
+	s.control.Store(api.NewClient(urls, config.Token, config.HTTP))
+	pool, err := core.NewPool(feed.Thin, 1)
+	if err != nil {
+		return nil, err
+	}
+	joined, err := s.join(ctx, config.Name)
+	if err != nil {
+		pool.Close()
+		return nil, err
+	}
+
+	news := &observer{speaker: s, joined: joined, connected: make(chan struct{})}
+	inner := core.Config{
+		Control: urls, Token: config.Token, HTTP: config.HTTP, Room: holder.Room, Speaker: holder.Speaker, Profile: feed.Thin,
+		Encoder: &core.Encoder{Client: s.client, Seated: time.Now(), Delay: encodingTime, Samples: s.samples},
+		Seed:    mathrand.Uint64(), Observer: news,
+	}
+	if config.Listen {
+		inner.Listener = s.hear
+	}
+	s.seated, s.unseat = context.WithCancelCause(context.WithoutCancel(ctx))
+	go func() {
+		s.unseat(pool.Speak(s.seated, inner))
+		pool.Close()
+		close(s.frames)
+		close(s.done)
+	}()
+	select {
+	case <-news.connected:
+		return s, nil
+	case <-s.done:
+		return nil, s.Err()
+	case <-ctx.Done():
+		go s.Leave(context.WithoutCancel(ctx)) //nolint:errcheck // The seat's timeout frees it otherwise.
+		return nil, fmt.Errorf("speaker: reach a relay over UDP: %w", ctx.Err())
+	}
+}
+
+// join returns a version of the room at which the speaker had a seat.
+func (s *Speaker) join(ctx context.Context, name string) (version uint64, _ error) {
+	event, err := s.change(ctx, kiteline.SeatChange{Op: kiteline.Join, Name: name})
+	if api.CodeOf(err) != api.Seated {
+		return event.Version, err
+	}
+	r, err := s.control.Load().Room(ctx, s.holder.Room)
+	return r.State.Version, err
+}
+
+func (s *Speaker) change(ctx context.Context, change kiteline.SeatChange) (kiteline.Event, error) {
+	change.Client = s.client
+	return s.control.Load().ChangeSeat(ctx, s.holder.Room, change)
+}
+
+// WriteAudio sends one packet of Opus, of 10 ms or more. Write each when it is due, as a microphone would.
+// The time of its capture counts from any moment, which must be the same for all audio and video.
+func (s *Speaker) WriteAudio(opus []byte, captured time.Duration) error {
+	if len(opus) == 0 || len(opus) > rtc.MaxPayload {
+		return fmt.Errorf("speaker: a packet of Opus has 1 to %d bytes, not %d", rtc.MaxPayload, len(opus))
+	}
+	return s.send(rtc.Audio, [][]byte{bytes.Clone(opus)}, captured)
+}
+
+// WriteVideo is WriteAudio for one frame of H.264, in Annex B and with no B-frames. A keyframe must have its SPS and PPS.
+func (s *Speaker) WriteVideo(frame []byte, captured time.Duration) error {
+	payloads := new(codecs.H264Payloader).Payload(rtc.MaxPayload, frame)
+	if annexB := bytes.HasPrefix(frame, []byte{0, 0, 1}) || bytes.HasPrefix(frame, []byte{0, 0, 0, 1}); !annexB || len(payloads) == 0 {
+		return errors.New("speaker: a frame of H.264 begins with a start code, and has a picture")
+	}
+	return s.send(rtc.Video, payloads, captured)
+}
+
+func (s *Speaker) send(kind rtc.Kind, payloads [][]byte, captured time.Duration) error {
+	select {
+	case s.samples <- core.Sample{Kind: kind, DTS: captured, PTS: captured, Payloads: payloads}:
+	case <-s.seated.Done():
+	}
+	return s.Err()
+}
+
+// KeyframeWanted reports whether anyone has needed a keyframe since the last call, as after a move to the other relay.
+// Ask before you encode each frame. Video that cannot heed that should have a keyframe every second.
+func (s *Speaker) KeyframeWanted() bool { return s.keyframe.Swap(false) }
+
+// Done is closed when the speaker has stopped.
+func (s *Speaker) Done() <-chan struct{} { return s.done }
+
+// Err is nil while the speaker has its seat. Then it is [ErrLeft], or a *kiteline.Error: Ended with the room, NotInvited
+// after a kick or a ban, Seated if another client has taken over, and NotSeated if the seat was freed.
+func (s *Speaker) Err() error { return context.Cause(s.seated) }
+
+// Leave stops the speaker, and gives up its seat if it still has that.
+func (s *Speaker) Leave(ctx context.Context) error {
+	s.unseat(ErrLeft)
+	<-s.done
+	switch _, err := s.change(ctx, kiteline.SeatChange{Op: kiteline.Leave}); api.CodeOf(err) {
+	case api.NotSeated, api.NotInvited, api.Banned, api.Ended:
+		return nil
+	default:
+		return err
+	}
+}
+
+// An observer passes on what happens on the speaker's loop.
+type observer struct {
+	core.Unobserved
+	speaker   *Speaker
+	joined    uint64 // A control node that lags may tell of the seats from before this version.
+	connected chan struct{}
+	moved     bool
+}
+
+func (o *observer) AskedForKeyframe(time.Time) { o.speaker.keyframe.Store(true) }
+
+func (o *observer) Moved(string, time.Time) {
+	if o.speaker.keyframe.Store(true); !o.moved {
+		o.moved = true
+		close(o.connected)
+	}
+}
+
+func (o *observer) Told(signal api.Signal, _ time.Time) {
+	s, e := o.speaker, signal.Event
+	own := func(op kiteline.Op) bool { return e != nil && e.Op == op && e.Speaker == s.holder.Speaker }
+	switch {
+	case signal.Token != "":
+		s.control.Store(s.control.Load().As(signal.Token))
+	case e != nil && e.Op == kiteline.End, signal.Seats != nil && signal.Seats.Ended:
+		s.unseat(api.Refusal(api.Ended, "room %s has ended", s.holder.Room))
+	case own(kiteline.Kick):
+		s.unseat(api.Refusal(api.NotInvited, "the speaker was removed from room %s", s.holder.Room))
+	case own(kiteline.Leave) && e.Version > o.joined,
+		signal.Seats != nil && signal.Seats.Version > o.joined && signal.Seats.Find(s.holder.Speaker) < 0:
+		s.unseat(api.Refusal(api.NotSeated, "the speaker's seat in room %s was freed; join again", s.holder.Room))
+	}
+}
