@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/scenario"
 	"kiteline.dev/kiteline/internal/lab/viewer"
@@ -18,6 +20,7 @@ type News struct {
 	Venue int
 	Name  string
 	ID    room.ID     // when it opens
+	Token string      // when it opens, if it is private
 	Cell  int         // when it opens
 	At    record.Time // when it opens
 	Ended bool
@@ -36,7 +39,7 @@ type audience struct {
 
 // attract starts the room's audience, and returns where its probe will report.
 func (s *show) attract(ctx context.Context) <-chan []record.Part {
-	a := s.announce(ctx, News{Venue: s.index, Name: s.record.Name, ID: s.record.ID, Cell: s.cell, At: s.clock.Now()})
+	a := s.announce(ctx, News{Venue: s.index, Name: s.record.Name, ID: s.record.ID, Token: s.viewerToken(ctx), Cell: s.cell, At: s.clock.Now()})
 	probed := make(chan []record.Part, 1)
 	go func() {
 		// Other viewers give up on an ended room whose end an outage hides. The probe must see all that was saved.
@@ -45,6 +48,19 @@ func (s *show) attract(ctx context.Context) <-chan []record.Part {
 		probed <- a.Probe(ctx)
 	}()
 	return probed
+}
+
+// viewerToken returns the token of a private room's audience. One serves them all, since an edge remembers none.
+func (s *show) viewerToken(ctx context.Context) string {
+	const week = 7 * 24 * 3600
+	ctx, cancel := s.until(ctx, s.clock.Duration+lastCall)
+	defer cancel()
+	for asking := s.venue.group.Private; asking; asking = clock.Sleep(ctx, time.Second) {
+		if t, err := s.control.AdmitViewer(ctx, s.record.ID, api.ViewerRequest{TTLS: week}); err == nil {
+			return t.Token
+		}
+	}
+	return "" // In a private room the viewers are then refused, which fails the run.
 }
 
 // announce tells the news of one of this worker's rooms to all workers that watch it.
@@ -94,6 +110,7 @@ func (w *Worker) newAudience(ctx context.Context, news News) *audience {
 		Clock: w.clock, Name: news.Name, ID: news.ID, Link: v.group.Viewers.Link, Shared: w.shares(v), Outages: &w.Outages[news.Cell], Near: w.job.Edge,
 		Seed: seeded(w.job.Scenario.Seed, fmt.Sprint(news.Name, " audience ", w.job.Worker.Index*max(1, w.job.Shard.Of)+w.job.Shard.Index)).Uint64(),
 	}
+	cfg.Token = news.Token
 	for i, url := range w.job.access(news.Cell).Edges {
 		cfg.Edges = append(cfg.Edges, viewer.Edge{Name: scenario.Edge.Node(i), Addr: strings.TrimPrefix(url, "http://")})
 	}

@@ -94,6 +94,7 @@ func (s *show) open(ctx context.Context) bool {
 		wish.Mixer = scenario.Mixer.Node(i)
 	}
 
+	wish.Private = s.venue.group.Private
 	wish.Host = s.newUser()
 	s.record.Host = wish.Host
 

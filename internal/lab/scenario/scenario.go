@@ -55,6 +55,7 @@ type Group struct {
 	Place        map[Role]int `yaml:"place"`  // the relay and the mixer that the rooms ask to start on
 	Client       string       `yaml:"client"` // how the speakers repair loss; empty means "app"
 	MayBeRefused bool         `yaml:"may_be_refused"`
+	Private      bool         `yaml:"private"` // its viewers need a token
 
 	Link      Link       `yaml:"link"`
 	OddGuests []OddGuest `yaml:"odd_guests"`

@@ -21,6 +21,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/lab/link"
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/scenario"
@@ -38,6 +39,7 @@ type Config struct {
 	Clock record.Clock
 	Name  string // the Name in the room's record
 	ID    room.ID
+	Token string // the viewers' token, if the room is private
 	Edges []Edge
 	Near  string        // the Addr of the edge that viewers try first; by default each draws one
 	Link  scenario.Link // of every viewer but the probe
@@ -89,11 +91,11 @@ const keptListings = 4
 
 // NewAudience returns an audience without viewers. The room must have been admitted.
 func NewAudience(cfg Config) *Audience {
-	folder := "/live/" + string(cfg.ID)
+	folder := api.FeedURL("", cfg.Token, cfg.ID)
 	return &Audience{
 		Config:     cfg,
-		live:       &url.URL{Path: folder + "/index.m3u8"},
-		replay:     &url.URL{Path: folder + "/replay.m3u8"},
+		live:       &url.URL{Path: folder + "index.m3u8"},
+		replay:     &url.URL{Path: folder + "replay.m3u8"},
 		Dial:       (&net.Dialer{KeepAlive: -1}).DialContext,
 		scout:      make(chan struct{}, 1),
 		paths:      map[record.File]string{},
