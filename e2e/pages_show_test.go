@@ -7,6 +7,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -104,4 +105,27 @@ func TestAPlayerOutlivesItsViewersTokens(t *testing.T) {
 	b.until(`(await fetch(given[0].feed)).status === 401`)
 	b.until("video.currentTime > %f", eval[float64](b, "return video.currentTime")+5)
 	eval[any](b, "player.stop(); await playing")
+}
+
+//e2e:cores 3
+func TestAHostWithoutASeatBringsInAnEncoderAndRestreams(t *testing.T) {
+	film, c := broadcastFilm(t), planOpenCell(t)
+	c.ofRole(ledger.Edge)[0].flags = []string{"--restream-allow=127.0.0.1/32"}
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	host, server := c.openStudio(c.createRoom(cheapRealRoom).HostToken), startPlatform(c)
+	host.press("", "Manage the show without a seat")
+
+	host.until(`(encoding.open = true) && (encoderName.value = "Studio B")`)
+	host.press("", "Make a stream key")
+	host.until("encoderKey.value")
+	startBroadcaster(t, film, eval[string](host, `return encoderURL.value + "/" + encoderKey.value`))
+	host.until(`tiles.innerText.includes("Studio B")`)
+
+	eval[any](host, `[restreaming.open, restreamURL.value, restreamKey.value] = [true, %q, %q]`, server.url, platformKey)
+	host.press("", "Add destination")
+	host.until(`restreams.querySelector("p").innerText === "live" && !restreamKey.value`)
+	server.awaitFrame(0, "its first")
+	host.press("Destinations", "Remove")
+	host.until("restreams.children.length === 0")
 }

@@ -145,7 +145,8 @@ async function drawRooms(control) {
   viewerTokens = new Map(sample.map(({ id }) => [id, viewerTokens.get(id)]));
   const feeds = await Promise.all(sample.map((room) => describeFeed(control, room)));
   const stalled = feeds.filter(([, , stalled]) => stalled).length;
-  judge("rooms", stalled ? [["bad", `Over ${STALLED_FEED_S} s behind live: ${count(stalled, "feed")} of the ${sample.length} listed.`]] : []);
+  const finding = `Over ${STALLED_FEED_S} s behind live: ${count(stalled, "feed")} of the ${sample.length} listed.`;
+  judge("rooms", stalled ? [["bad", finding]] : []);
   setText(ui.sampled, sample.length < rooms.length ? `${sample.length} of the ${rooms.length.toLocaleString()} are listed.` : "");
   redraw(ui.rooms, sample.map((room, i) => {
     const { id, engine, speakers, viewers = 0, relay, standby = "none", mixer } = room;
@@ -166,7 +167,8 @@ async function forgetNodes(since) {
   setText(ui.summary, `Its state is unknown: no answer since ${since.toLocaleTimeString()}.`);
   const probe = (url) => fetch(`${url}/static/cell.json`, { cache: "no-store", signal: AbortSignal.timeout(2 * LOOK_MS) });
   const reached = (await Promise.allSettled(cell.control.map(probe))).filter(({ value }) => value?.ok).length;
-  if (!last.get("service")) say(`The service does not answer. This page reaches ${reached} of ${cell.control.length} control nodes.`, true);
+  if (last.get("service")) return;
+  say(`The service does not answer. This page reaches ${reached} of ${cell.control.length} control nodes.`, true);
 }
 
 function forgetRooms(_, failure) {

@@ -49,6 +49,7 @@ function draw() {
   setText(ui.curtain, curtain());
   ui.unmute.hidden = !ui.feed.muted || ui.feed.paused;
   ui.transport.hidden = !playlist;
+  ui.feed.toggleAttribute("controls", Boolean(playlist));
   ui.toLive.hidden = state !== "rewound" && state !== "paused";
   ui.recording.href = player.url("recording.mp4");
   ui.ask.hidden = !mayAsk || state === "ended";
@@ -77,8 +78,12 @@ player.timeline.on("tiles", ({ detail: { tiles } }) => {
 });
 ui.unmute.onclick = () => ((ui.feed.muted = false), ui.feed.focus());
 ui.rewind.onclick = () => playFrom(ui.feed.currentTime - REWIND_S);
-// A browser that plays the live feed by itself has only its last seconds.
-ui.toStart.onclick = () => (Player.supported ? playFrom(0) : (history.replaceState(null, "", `?replay${location.hash}`), location.reload()));
+ui.toStart.onclick = () => {
+  if (Player.supported) return playFrom(0);
+  // A browser that plays the live feed by itself has only its last seconds.
+  history.replaceState(null, "", `?replay${location.hash}`);
+  location.reload();
+};
 ui.toLive.onclick = () => (player.goLive(), ui.rewind.focus());
 if (link.has("token")) import("./ask.js").then(() => (mayAsk = true));
 

@@ -35,7 +35,10 @@ export class Announcer {
     this.#newName = name;
   }
 
-  /** Another client with our token may change a device. If it never connects, we must say ours again. @param {SeatEvent} event About us. */
+  /**
+   * Another client with our token may change a device. If it never connects, we must say ours again.
+   * @param {SeatEvent} event About us.
+   */
   hear({ op, version }) {
     const device = [["mic_on", "mic_off"], ["camera_on", "screen_on", "video_off"]].findIndex((ops) => ops.includes(op));
     if (device >= 0 && this.#announced && version > this.#announcedAt) this.#announced[device] = op;
@@ -61,7 +64,10 @@ export class Announcer {
     }
   }
 
-  /** Makes one change at a time until the room knows our devices, so quick toggles stay in order. @param {(string | undefined)[]} announced */
+  /**
+   * Makes one change at a time until the room knows our devices, so quick toggles stay in order.
+   * @param {(string | undefined)[]} announced
+   */
   async #announce(announced) {
     this.#announcing = true;
     for (let failures = 0; !this.#owner.stop.aborted; ) {

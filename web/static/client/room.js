@@ -52,7 +52,10 @@ export class Room extends Emitter {
   /** @type {Required<Presence>} */
   presence = { disconnected: [], codecs: [], problems: [] };
 
-  /** Follows the room until it ends, the token's holder is kicked, or stop is aborted. @param {Control} control @param {AbortSignal} stop */
+  /**
+   * Follows the room until it ends, the token's holder is kicked, or stop is aborted.
+   * @param {Control} control @param {AbortSignal} stop
+   */
   follow(control, stop = new AbortController().signal) {
     return control.follow((signal) => this.hear(signal), stop);
   }

@@ -38,7 +38,10 @@ export class Service extends Client {
     return this.request("POST", `/v1/room-ids${cell ? `?cell=${encodeURIComponent(cell)}` : ""}`, room);
   }
 
-  /** Opens the room of such an id, or returns it if it is open. @param {string} id @param {NewRoom} [room] @returns {Promise<OpenedRoom>} */
+  /**
+   * Opens the room of such an id, or returns it if it is open.
+   * @param {string} id @param {NewRoom} [room] @returns {Promise<OpenedRoom>}
+   */
   openRoomById(id, room = {}) {
     return this.request("PUT", `/v1/rooms/${encodeURIComponent(id)}`, room);
   }
@@ -63,7 +66,10 @@ export class Service extends Client {
     return this.request("GET", `/v1/recordings?${new URLSearchParams({ after, limit: `${limit}` })}`);
   }
 
-  /** Deletes an ended room's recording and tracks for good, and reports whether it had any. @param {string} id @returns {Promise<boolean>} */
+  /**
+   * Deletes an ended room's recording and tracks for good, and reports whether it had any.
+   * @param {string} id @returns {Promise<boolean>}
+   */
   async deleteRecording(id) {
     return (await (await this.slowly("DELETE", `/v1/rooms/${encodeURIComponent(id)}/recording`)).json()).deleted;
   }

@@ -38,10 +38,12 @@ function fitTiles() {
   const [across, whole] = [ui.tiles.clientWidth - 1, ui.tiles.clientHeight - 1];
   const leadHeight = ui.tiles.querySelector(".lead") ? Math.min(count ? LEAD_SHARE * whole : whole, across) : -GAP_PX;
   const share = (length, parts) => (length + GAP_PX) / parts - GAP_PX;
-  const sizes = Array.from({ length: count }, (_, i) => [share(across, i + 1), share(whole - leadHeight - GAP_PX, Math.ceil(count / (i + 1)))]);
-  const face = ([width, height]) => Math.min(width * 0.8, height);
+  const down = whole - leadHeight - GAP_PX;
+  const sizes = Array.from({ length: count }, (_, i) => [share(across, i + 1), share(down, Math.ceil(count / (i + 1)))]);
+  const face = ([width, height]) => Math.min(width * 0.75, height);
   const [width, height] = sizes.reduce((best, size) => (face(size) > face(best) ? size : best), [0, 0]);
-  const lengths = { "--width": Math.min(width, (height * 16) / 9), "--height": Math.min(height, (width * 16) / 9), "--lead-height": leadHeight };
+  const [widest, tallest] = [(height * 16) / 9, across > whole ? width : (width * 16) / 9];
+  const lengths = { "--width": Math.min(width, widest), "--height": Math.min(height, tallest), "--lead-height": leadHeight };
   for (const [name, length] of Object.entries(lengths)) ui.tiles.style.setProperty(name, `${Math.floor(length)}px`);
 }
 
@@ -130,7 +132,8 @@ function describeLink({ link, poor, late, disconnected, mutedBy, self }) {
   const fair = link.loss > GOOD_LINK.loss || link.roundTripMs > GOOD_LINK.roundTripMs;
   const [bars, tone, verdict] = poor || late ? [1, "bad", "Poor"] : fair ? [2, "warn", "Fair"] : [3, "good", "Good"];
   const roundTrip = link.roundTripMs ? `, round trip ${Math.ceil(link.roundTripMs)} ms` : "";
-  return { bars, tone, words: `${verdict} link: ${10 * Math.round(link.kbps / 10)} kbit/s, ${Math.round(100 * link.loss)}% lost${roundTrip}` };
+  const figures = `${10 * Math.round(link.kbps / 10)} kbit/s, ${Math.round(100 * link.loss)}% lost${roundTrip}`;
+  return { bars, tone, words: `${verdict} link: ${figures}` };
 }
 
 function drawPerson() {
