@@ -145,6 +145,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [A room's two owners](edge-owners.md) are the only edges that read the ledger and the stores for it.
 - [Players adapt](adapting.md) to their link and leave a dead edge; and why video.js stalled.
 - [Our own player](our-own-player.md) gives every build a watch page that plays.
+- [One source for the npm package and the pages](npm-package.md), with no build between them.
 
 ## Knowing that it works
 

@@ -40,7 +40,7 @@ function fitTiles() {
   const share = (length, parts) => (length + GAP_PX) / parts - GAP_PX;
   const down = whole - leadHeight - GAP_PX;
   const sizes = Array.from({ length: count }, (_, i) => [share(across, i + 1), share(down, Math.ceil(count / (i + 1)))]);
-  const face = ([width, height]) => Math.min(width * 0.75, height);
+  const face = ([width, height]) => Math.min(width * (across > whole ? 0.75 : 1), height);
   const [width, height] = sizes.reduce((best, size) => (face(size) > face(best) ? size : best), [0, 0]);
   const [widest, tallest] = [(height * 16) / 9, across > whole ? width : (width * 16) / 9];
   const lengths = { "--width": Math.min(width, widest), "--height": Math.min(height, tallest), "--lead-height": leadHeight };
