@@ -44,3 +44,6 @@ One run each, with seed 1, on four cores that the cell shared with the lab. Ever
 
 The relays took 0.73 to 0.80 cores before that instant, and 0.72 from 5 s after it. So rehearsals do not make a relay look faster to admission than it is.
 The mixers went from 0.17 to 0.55 cores, and their gauge credits only the parts that they cut.
+
+`backstage-zombies.yaml`, with paused and cut-off mixers and relays, passed too. Rooms that use none of this cost what they did. By `BenchmarkRoomsPerCore`, four
+alternating runs each, a relay's core carried 180 to 194 before and 181 to 194 after, and a mixer's 294 to 322 and 300 to 308.

@@ -27,3 +27,16 @@ func TestAnEarlyViewerIsToldToWaitUntilTheRoomGoesLive(t *testing.T) {
 		o.expect(get("r/index.m3u8"), http.StatusOK, "0.m4s")
 	})
 }
+
+func TestAnEarlyViewerInAnotherCellIsToldTheSame(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		o.head.Rehearsal = true
+		o.commit()
+		far, _ := twoCells(o)
+		o.expect(get(far, "r/index.m3u8"), http.StatusConflict, `"code":"not_live"`)
+		o.head.Rehearsal = false
+		o.commit()
+		go o.mix(2)
+		o.expect(get(far, "r/index.m3u8"), http.StatusOK, "0.m4s")
+	})
+}
