@@ -23,10 +23,10 @@ Only the last option was built; the others were ruled out by arithmetic.
 | one second record for all users | the same size, rewritten at each ask |
 | only in tokens | a webhook or a late signal has no token to read, nor has the host's join on a guest's behalf |
 | a key for each user, read on demand and cached | the signal of a kick could wait for a ledger that has just lost its leader |
-| **a key for each user, in the mirrored state** | a signal reads only memory. A round of changes makes one more read, if any of them is about a user |
+| **a key for each user, in the mirrored state** | a signal reads only memory. So does a change, unless the mirror has yet to hear of its user |
 
-Details are written and deleted in the seats' own transaction, so a mirror never has one without the other. The batcher reads them from the
-ledger and not from its mirror, since the answer to a kick must not wait for a watch.
+Details are written and deleted in the seats' own transaction, so a mirror never has one without the other. The batcher reads from the
+ledger any that its mirror lacks, since the answer to a kick must not wait for a watch.
 
 At every limit at once (1,000 invited users and 1,000 bans) the keys make the record about 80 KB; `TestTheLimitsOnUsersBoundTheRecord` holds it under 90.
 Bans stay in the record because an ask must be refused at its place in the order.

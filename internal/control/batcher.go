@@ -132,8 +132,8 @@ func (b *Batcher) round(ctx context.Context, kv ledger.KV, now clock.Time, ids [
 	if err != nil {
 		return err
 	}
-	err = ledger.ReadUsers(ctx, kv, files, func(f *ledger.File) []room.Speaker { return concerned(&f.Seats, byRoom[f.ID]) })
-	if err != nil {
+	want := func(f *ledger.File) []room.Speaker { return concerned(&f.Seats, byRoom[f.ID]) }
+	if err := ledger.ReadUsers(ctx, kv, files, want, b.cell.Details); err != nil {
 		return err
 	}
 	// This comes after the reads. If the node is paused later, the write fails unless its room has stood still.

@@ -94,3 +94,15 @@ func BenchmarkAChange(b *testing.B) {
 		})
 	}
 }
+
+func TestANodeWhoseMirrorIsBehindStillKnowsEachUser(t *testing.T) {
+	w := NewWorld(t, Config{}, 1, 1)
+	id := w.Open(1, Pairs)[0]
+	invite, ban := w.Changing(id, room.Invite, room.Nobody), w.Changing(id, room.BanUser, 3)
+	invite.Change.User.ID = "troll"
+	for _, r := range []*control.Request{invite, ban} {
+		if err := w.Batcher.Decide(t.Context(), w.KV, w.Now, []*control.Request{r}); err != nil || r.Event.User.ID != "troll" {
+			t.Fatalf("the %s gets %+v, %v, %v", r.Change.Op, r.Event, r.Refusal, err)
+		}
+	}
+}

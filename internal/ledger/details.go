@@ -20,9 +20,10 @@ func detailKey(id room.ID, key room.DetailKey) string {
 	return fmt.Sprintf("%s%d.%d", detailsOf(id), key.Speaker, key.Version)
 }
 
-// ReadUsers adds to each file's details the users of the speakers that want names. It reads nothing if there are none.
+// ReadUsers adds to each file's details the users of the speakers that want names. A speaker's user never changes,
+// so it reads only those that are not among the known details of the room, however old those are.
 // A user can be missing only if the room has changed since its file was read, so that nothing decided from that can be written.
-func ReadUsers(ctx context.Context, kv KV, files []File, want func(*File) []room.Speaker) error {
+func ReadUsers(ctx context.Context, kv KV, files []File, want func(*File) []room.Speaker, known func(room.ID) room.Details) error {
 	type wanted struct {
 		file *File
 		key  room.DetailKey
@@ -32,7 +33,14 @@ func ReadUsers(ctx context.Context, kv KV, files []File, want func(*File) []room
 	for i := range files {
 		for _, who := range want(&files[i]) {
 			w := wanted{&files[i], room.DetailKey{Speaker: who}}
-			all, gets = append(all, w), append(gets, Get(detailKey(w.file.ID, w.key)))
+			if w.file.Details == nil {
+				w.file.Details = room.Details{}
+			}
+			if detail, ok := known(w.file.ID)[w.key]; ok {
+				w.file.Details[w.key] = detail
+			} else {
+				all, gets = append(all, w), append(gets, Get(detailKey(w.file.ID, w.key)))
+			}
 		}
 	}
 	if len(gets) == 0 {
@@ -43,9 +51,6 @@ func ReadUsers(ctx context.Context, kv KV, files []File, want func(*File) []room
 		return fmt.Errorf("read %d users: %w", len(gets), err)
 	}
 	for i, w := range all {
-		if w.file.Details == nil {
-			w.file.Details = room.Details{}
-		}
 		if w.file.Details[w.key], err = Decode[room.Detail](got[i].Entry()); err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalid, err)
 		}

@@ -244,3 +244,9 @@ func (c *Cell) countOnNodes(r *Room, sign int) {
 		}
 	}
 }
+
+// Details returns a room's details as the mirror has them. The cell need not be open.
+func (c *Cell) Details(id room.ID) room.Details {
+	r, _ := c.mirror.Room(id)
+	return r.Details
+}
