@@ -19,6 +19,9 @@ type Layout struct {
 	Stores int    `placeholder:"N" help:"Machines for stores in each cell."`
 	Edges  int    `placeholder:"N" help:"With --apart=viewers, machines for edges in each cell, and as many for their viewers."`
 	Apart  string `enum:",speakers,viewers" default:"" placeholder:"WHO" help:"Put the speakers on other machines than the relays, or the viewers on other machines than the edges."`
+	// ControlAlone spares the ledger a store's traffic and disk. It is off because it takes three more machines for each cell. Turn it on
+	// where hosts steal. See journal/twenty-thousand-rooms.md.
+	ControlAlone bool `help:"Give the control nodes machines of their own. By default they share with the stores."`
 	// Share fits a plan on fewer machines; the saving was not measured. It is off because shared machines spoil the figures. Turn it on
 	// for a rehearsal. See journal/one-command-a-machine.md.
 	Share bool `help:"If machines are short, let the cells' control nodes, mixers and stores share what the others leave. This is for rehearsals."`
@@ -95,21 +98,19 @@ func (l Layout) duties() (front, back []duty) {
 	default:
 		face(l.Relays, true, scenario.Relay, scenario.Edge)
 	}
-	for cell := range l.Cells {
-		for i := range max(controls, l.Stores) {
-			d := duty{cell: cell}
-			if i < controls {
-				d.roles = append(d.roles, scenario.Control)
-			}
-			if i < l.Stores {
-				d.roles = append(d.roles, scenario.Store)
-			}
-			back = append(back, d)
+	serve := func(machines int, roles ...scenario.Role) {
+		for i := range machines * l.Cells {
+			back = append(back, duty{cell: i / machines, roles: roles})
 		}
 	}
-	for i := range l.Mixers * l.Cells {
-		back = append(back, duty{cell: i / l.Mixers, roles: []scenario.Role{scenario.Mixer}})
+	shared := min(controls, l.Stores)
+	if l.ControlAlone {
+		shared = 0
 	}
+	serve(shared, scenario.Control, scenario.Store)
+	serve(controls-shared, scenario.Control)
+	serve(l.Stores-shared, scenario.Store)
+	serve(l.Mixers, scenario.Mixer)
 	return front, back
 }
 

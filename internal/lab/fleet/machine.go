@@ -201,6 +201,7 @@ func (p *part) perform(ctx context.Context) {
 	})
 	if p.machine.Shard != nil {
 		p.invalid("driving the shard", p.shard(restart).Drive(ctx))
+		slog.Info("the shard is done", "at", p.clock.Now().Round(time.Second))
 	}
 	restart()
 	s := p.plan.Scenario
