@@ -27,8 +27,26 @@ type hold struct {
 	since   uint64 // see room.Seat
 }
 
-// offAir has the last packet of each track that was dropped as muted, and the last that was held.
-type offAir [rtc.Kinds][trunk.Layers]struct{ muted, held highest }
+// offAir has the last packet of each track that was dropped as muted, the last that was held, and the first that went on air.
+type offAir [rtc.Kinds][trunk.Layers]struct {
+	muted, held highest
+	first       firstOnAir
+}
+
+// A firstOnAir is the first packet of a track that went on air after an unmute.
+type firstOnAir struct {
+	highest
+	unmuted clock.Time
+	offset  clock.Time // its earliest capture time, less its media time
+}
+
+// bound returns the earliest capture time of a packet. If it has no bounds and was sent before f, only f can date it.
+func (f *firstOnAir) bound(p *trunk.Packet, ssrc uint32, earliest clock.Time) clock.Time {
+	if f.follows(p, ssrc) {
+		return min(earliest, f.offset+p.Codec().Time(p.Time))
+	}
+	return earliest
+}
 
 type highest struct {
 	seq  int64
@@ -91,6 +109,11 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 	}
 	// A round trip rules out a stall only for what was sent after it, which a repaired packet was not.
 	last := &c.offAir[kindOf(p)][p.Layer]
+	unmuted := seat.onAirSince
+	if p.Video {
+		unmuted = max(unmuted, seat.videoSince)
+	}
+	unstalled = last.first.bound(p, ssrc, unstalled)
 	switch {
 	case !seat.admits(p, unstalled) || last.muted.follows(p, ssrc):
 		last.muted.advance(p, ssrc)
@@ -101,6 +124,9 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 		last.held.advance(p, ssrc)
 		c.hold(p)
 	default:
+		if last.first.unmuted != unmuted {
+			last.first = firstOnAir{highest{p.Seq, ssrc}, unmuted, earliest - p.Codec().Time(p.Time)}
+		}
 		c.releaseOrphan(now, dating{p, earliest})
 		c.release(now, dating{p, earliest}, true)
 		c.accept(now, p)
