@@ -204,8 +204,9 @@ func (p *part) perform(ctx context.Context) {
 		slog.Info("the shard is done", "at", p.clock.Now().Round(time.Second))
 	}
 	restart()
-	s := p.plan.Scenario
-	p.invalid("waiting for the read-back", p.stages.pass(ctx, readBack, stageLimit+s.Ramp+s.Duration))
+	if s := p.plan.Scenario; ctx.Err() == nil {
+		p.invalid("waiting for the read-back", p.stages.pass(ctx, readBack, stageLimit+s.Ramp+s.Duration))
+	}
 }
 
 func (p *part) shard(beforeReadBack func()) lab.Shard {

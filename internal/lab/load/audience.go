@@ -3,7 +3,6 @@ package load
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -114,9 +113,13 @@ func (w *Worker) newAudience(ctx context.Context, news News) *audience {
 	for i, url := range w.job.access(news.Cell).Edges {
 		cfg.Edges = append(cfg.Edges, viewer.Edge{Name: scenario.Edge.Node(i), Addr: strings.TrimPrefix(url, "http://")})
 	}
-	// The near edge may be of another cell, since any edge serves any feed. No fault of the room's cell names it.
-	if near := w.job.Edge; near != "" && !slices.Contains(w.job.Cells[news.Cell].Edges, "http://"+near) {
-		cfg.Edges = append(cfg.Edges, viewer.Edge{Name: "the edge at " + near, Addr: near})
+	// Any edge of a service serves any feed. No fault of the room's cell names those of the others.
+	for cell, other := range w.job.Cells {
+		for _, url := range other.Edges {
+			if addr := strings.TrimPrefix(url, "http://"); w.job.Joined && cell != news.Cell {
+				cfg.Edges = append(cfg.Edges, viewer.Edge{Name: "the edge at " + addr, Addr: addr})
+			}
+		}
 	}
 	doors, shut := w.until(ctx, w.clock.Duration)
 	watching, dismiss := context.WithCancel(ctx)
