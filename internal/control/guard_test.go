@@ -91,6 +91,7 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 			"audience viewer banned-viewer kicked banned withdrawn asker guest demoted former-host moderator new-host host operator") {
 			id, credentials := f.cast()
 			f.recast(id, name, credentials)
+			f.catchUp()
 			for _, role := range []string{"host", "guest", "audience"} {
 				credentials["another's-"+role] = elsewhere[role]
 			}

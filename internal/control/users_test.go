@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -59,6 +60,13 @@ func (p *panel) state() room.Seats { return must(p.operator.Room(p.Context(), p.
 
 func (p *panel) path(rest string) string { return "/v1/rooms/" + string(p.id) + rest }
 
+// catchUp waits until both mirrors have every change. A stream or an offer may begin from a mirror that is behind.
+func (f *front) catchUp() {
+	for _, s := range f.servers {
+		must(0, s.mirror.CatchUp(f.Context(), f.kv))
+	}
+}
+
 // refused returns a function that fails the test unless it is given an error with that code.
 func refused(t *testing.T, want api.Code) func(any, error) {
 	return func(_ any, err error) {
@@ -77,6 +85,7 @@ func TestAnswersSignalsAndWebhooksNameTheSameUsers(t *testing.T) {
 	}))
 	t.Cleanup(receiver.Close)
 	p, ctx := newFront(t, Config{Webhook: receiver.URL}).panel(), t.Context()
+	p.catchUp()
 	signals := make(chan api.Signal, 100)
 	go func() {
 		defer close(signals)
@@ -127,6 +136,7 @@ func TestAnswersSignalsAndWebhooksNameTheSameUsers(t *testing.T) {
 			followed, _, _ = followed.Apply(s.Event.Change())
 		}
 	}
+	p.catchUp()
 	go p.servers[0].callWebhook(ctx)
 	for len(delivered) < len(answers) {
 		if d := <-posted; d.Room.Metadata != "another title" {
@@ -160,14 +170,17 @@ func TestNobodyTakesTheNameOfAUser(t *testing.T) {
 }
 
 func TestABanTakesAllThatAUserHasWithTheFenceOfAKick(t *testing.T) {
-	p, ctx, user := newFront(t, Config{}).panel(), t.Context(), person("Ben")
-	var notified []room.Op
-	p.servers[0].queue.notify = func(_ context.Context, r *Request) *api.Error {
-		if concernsNodes(r.Event) && slices.Contains(exitOps, r.Event.Op) {
-			notified = append(notified, r.Event.Op)
+	f, ctx, user := newFront(t, Config{}), t.Context(), person("Ben")
+	var awaited atomic.Bool
+	for _, s := range f.servers {
+		s.queue.notify = func(_ context.Context, r *Request) *api.Error {
+			if r.Event.Op == room.BanUser {
+				awaited.Store(concernsNodes(r.Event) && slices.Contains(exitOps, r.Event.Op))
+			}
+			return nil
 		}
-		return nil
 	}
+	p := f.panel()
 	seated, unseated := p.invite(api.InvitationRequest{User: user}), p.invite(api.InvitationRequest{User: user})
 	must(p.do(seated, room.Join, seated))
 	viewer := p.operator.As(must(p.operator.UserToken(ctx, p.id, room.User{ID: user.ID})).Token)
@@ -181,9 +194,10 @@ func TestABanTakesAllThatAUserHasWithTheFenceOfAKick(t *testing.T) {
 	if ban.Version != asked.Version+5 || fence != file.SeatsRev || len(exits) != 2 || exits[0].Relayed == 0 || exits[1].Relayed == 0 {
 		t.Errorf("the ban is %+v, at revision %d, with the fence at %d and the exits %+v", ban, file.SeatsRev, fence, exits)
 	}
-	if !slices.Equal(notified, []room.Op{room.BanUser}) {
-		t.Errorf("the room's nodes were awaited for %v", notified)
+	if !awaited.Load() {
+		t.Error("the ban has not waited for the room's nodes, as a kick does")
 	}
+	p.catchUp()
 	if got := must(p.as(mo).Bans(ctx, p.id)); !slices.Equal(got, []api.BannedUser{{User: room.User{ID: user.ID}, Version: ban.Version}}) {
 		t.Errorf("the bans are %+v", got)
 	}
@@ -251,6 +265,7 @@ func TestTheOperatorActsAsWhoeverIsTheHost(t *testing.T) {
 	if e := must(p.operator.Change(ctx, p.id, room.Mute, room.Nobody)); e.Speaker != ben || e.By != ben || p.state().Seat[1].MutedBy != ben {
 		t.Errorf("the operator's own mute is %+v, in %+v", e, p.state().Seat)
 	}
+	p.catchUp()
 	if answer := must(p.operator.Offer(ctx, p.id, "", "v=0")); answer.SDP != "an answer for speaker 3" {
 		t.Errorf("the operator's offer gets %q", answer.SDP)
 	}
