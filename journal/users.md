@@ -65,3 +65,27 @@ A field in each node's record cannot say so, since an old control node drops tha
 
 `go test ./internal/sim -run Seeds/moderation` is a third family of seeds, so the other two keep their stories. The lab's model of seats has roles and bans of its own, and
 `scenarios/extra/moderation.yaml` passed at its first run: 2,252 changes through five faults, with 12,873 checks of the order and 3,868 of absence.
+
+A round that banned 63 users of 16 invitations each had 261 steps in one list, where etcd takes 128. Long lists of steps are now nested once more.
+
+## Cost
+
+`go test ./internal/control -run XXX -bench AChange` decides, writes and mirrors one change in a room of six. On one core of a busy machine, in turn:
+
+| | µs | allocations |
+|---|---|---|
+| before users (d710ae1) | 166, 146, 145 | 371 |
+| an anonymous room | 143, 151, 155 | 374 |
+| four users, with 1 KB of metadata each | 163, 224, 178 | 429 |
+
+**The target of 50 ms at p99 in a cell of 4,000 rooms was missed.** These are runs of `scenarios/extra/moderation-full-cell.yaml` at 29507b6, with the whole cell and the lab on one
+machine of 32 cores and one disk. Its 400 moderated rooms made about 230 changes a second.
+
+| seed | cores waited for the host, s | p50, ms | p99 of the new calls, ms | p99 of a mute, ms | verdict |
+|---|---|---|---|---|---|
+| 32285 | 274 | 199 | 1,026 to 1,381 | 1,148 | failed: changes and openings took over 1 s |
+| 32393 | 88 | 55 | 196 to 505 | 456 | passed |
+| 27252 | 89 | 59 | 305 to 432 | 424 | failed: 20 openings in the ramp took over 1 s |
+
+A new call takes as long as a mute does. But in those runs each round with a user in it made a second read, which all of its changes waited for, mutes too.
+That read is now made only if the mirror lacks the user.
