@@ -116,6 +116,7 @@ func BenchmarkControl(b *testing.B) {
 	s.awaitService()
 	time.Sleep(3 * time.Second)
 	s.measureSteadyState()
+	s.measureCalls()
 	s.measureTakeover()
 	s.measureLeaderLoss(shows)
 	b.ReportMetric(0, "ns/op")

@@ -68,6 +68,7 @@ type Config struct {
 // A Federation is one control node's view of its service. It is safe for concurrent use.
 type Federation struct {
 	config Config
+	plans  ledger.KV // writes them in batches
 	view   atomic.Pointer[view]
 	// lineage is the ledger's. It is set before the node starts, which it does afresh after a recovery.
 	lineage uint64
@@ -100,7 +101,7 @@ func New(config Config) *Federation {
 	if config.AwaitWitnesses == nil {
 		config.AwaitWitnesses = func(context.Context) error { return nil }
 	}
-	f := &Federation{config: config}
+	f := &Federation{config: config, plans: ledger.NewGatherer(config.Ledger)}
 	f.view.Store(newView(ledger.Directory{}))
 	return f
 }

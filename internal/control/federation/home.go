@@ -103,7 +103,7 @@ func (f *Federation) recordPlan(ctx context.Context, v *view, key []byte, propos
 		return ledger.ReadPlan(ctx, f.config.Ledger, nameOf(key))
 	}
 	plan := ledger.Plan{At: f.config.Clock.Now(), Cells: proposal, Epoch: v.epoch}
-	plan, recorded, err := ledger.RecordPlan(ctx, f.config.Ledger, v.Directory, nameOf(key), plan)
+	plan, recorded, err := ledger.RecordPlan(ctx, f.plans, v.Directory, nameOf(key), plan)
 	switch {
 	case err != nil:
 		return plan, err

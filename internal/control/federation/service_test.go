@@ -177,6 +177,7 @@ func (s *testService) link(c *testCell, cuts [][2]string) {
 		s.t.Fatal(err)
 	}
 	v := newView(d)
+	c.plans = c.config.Ledger // Batches would only slow the tests.
 	for _, to := range d.Members() {
 		p := c.connect(s.t.Context(), to, nil)
 		p.latest.Store(&Status{Capacity: api.Capacity{RoomsLeft: 100, Sites: []api.Site{{Name: to.ID, RoomsLeft: 100}}}})
