@@ -102,7 +102,7 @@ func TestARecordingIsServedAndDeletedFromTheCatalog(t *testing.T) {
 	c := startCell(t)
 	id := c.demo
 	segments := c.end(id)
-	time.Sleep(30 * time.Second) // until the room is retired
+	time.Sleep(room.AnswerLife) // Its head stays in the ledger until then, and moves at the next of the stores' rounds.
 	entry := append([]byte(id), (&feed.Head{Profile: feed.Standard}).Encode()[:len(feed.Standard)]...)
 	eventually(t, "its head to be in a pack", func() bool { return c.onDisks(entry) })
 	time.Sleep(time.Second) // and out of the ledger
