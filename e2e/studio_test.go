@@ -26,7 +26,7 @@ type person struct {
 var (
 	ann = person{"Ann", "red", 300}
 	bob = person{"Bob", "lime", 700}
-	cyd = person{"Cyd", "blue", 1100}
+	cyd = person{"Cyd", "blue", 1600} // A loud mix of the other two has their sums and differences, such as 2 x 700 - 300 Hz.
 )
 
 func (p person) open(t *testing.T, url string) *browser {
