@@ -21,6 +21,8 @@ const (
 	// stale is how long before a part a packet must have been captured for us to
 	// skip it if we can, as after an outage.
 	stale = time.Second
+	// maxReordering, in ticks, is how far a B-frame may precede the frame before it. That is 16 frames at 25 a second.
+	maxReordering = 16 * media.VideoClockRate / 25
 	// notDue is the place of a packet that waits for a later one to show its age.
 	notDue = clock.Time(math.MaxInt64 / 2)
 )
@@ -30,6 +32,8 @@ type inbox struct {
 	packets []packet
 	next    int64 // packets before this are done with
 	run     run
+	// reordered says that the track has B-frames. Their stamps follow the order of decoding, and their timestamps do not.
+	reordered bool
 }
 
 // add keeps p unless it is a duplicate, and returns how many packets made way. The last part was composed for a time.
@@ -50,6 +54,12 @@ func (in *inbox) add(p *trunk.Packet, composed clock.Time) (dropped int) {
 	}
 	if p.Seq < in.next || i > 0 && in.packets[i-1].Seq == p.Seq {
 		return dropped
+	}
+	if p.Video && i > 0 {
+		last := &in.packets[i-1]
+		if back := last.Time - p.Time; 0 < back && back <= maxReordering && min(len(p.Payload), len(last.Payload)) > 0 {
+			in.reordered = true
+		}
 	}
 	in.packets = slices.Insert(in.packets, i, packet{Packet: *p})
 	return dropped
@@ -81,7 +91,13 @@ func (in *inbox) place(e *capture.Estimator, f fit) {
 			p.placed = next.placed // It is of the same frame.
 			continue
 		}
-		p.placed = f.place(e, p.Stamp, newest.After(time.Duration(float64(p.Time-newest.Time)*tick)))
+		hindsight := p.Stamp
+		if !in.reordered {
+			hindsight = newest.After(time.Duration(float64(p.Time-newest.Time) * tick))
+		} else if p.Sender != 0 && newest.Sender != 0 {
+			hindsight = newest.After(p.Sender.Sub(newest.Sender))
+		}
+		p.placed = f.place(e, p.Stamp, hindsight)
 		switch {
 		case !p.MayBeFresh:
 			next = p
