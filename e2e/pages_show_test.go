@@ -19,7 +19,7 @@ func (b *browser) choose(name, action string) {
 	b.until(`[...personActions.children].some((button) => button.innerText === %q && !button.click())`, action)
 }
 
-//e2e:cores 3
+//e2e:cores 4
 func TestThePagesRunAPrivateShowFromItsRehearsalToAHandOver(t *testing.T) {
 	c := startOpenManualCell(t)
 	r := c.createRoom(api.NewRoom{Engine: room.Synthetic, Private: true, Rehearsal: true})
