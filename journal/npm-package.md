@@ -32,6 +32,7 @@ A flag around its own seeks would stay set after a start at 0, which fires no ev
 
 - Cropping each camera to its tile left only the eyes of a guest with an upright phone. A camera now fills its tile only if their shapes are within a factor of 2.
 - Buttons on a tile cover the face on a phone and backstage, so a phone has only **More**. Hiding them on every tile under 256 pixels also took Kick from a desktop with five speakers, which the test of double clicks caught.
+- The host had a "poor link" on loopback. The relay reported 12% lost of the thumbnail, which is one packet, and the worst stream decided. Loss is now averaged over all packets. Why it reported that packet, on a busy machine, was not looked into.
 - A message that floats moves no button under the pointer. On the watch page it covered the picture for as long as an ask waited, so there it has a line of its own.
 
 axe-core found one fault, a heading's level, in the lobby, the studio, its dialog, the watch page and the status page, and none once that was mended.

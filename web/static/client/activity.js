@@ -68,12 +68,11 @@ export class Activity {
       if (now.framesDecoded > 0 && now.framesDecoded !== this.#last.get(now.id)?.framesDecoded) {
         this.#videoRuns.set(slot, { from: this.videoRun(slot)?.from ?? performance.now(), to: performance.now() });
       }
-      if (froze || now.fractionLost > POOR_LOSS || now.roundTripTime > POOR_ROUND_TRIP_S) {
-        this.#poorAt.set(slot, performance.now());
-      }
+      if (froze || now.roundTripTime > POOR_ROUND_TRIP_S) this.#poorAt.set(slot, performance.now());
     }
     const slots = [...new Set(stats.map(slotOf))];
     this.#links = new Map(slots.map((slot) => [slot, this.#measure(slot, stats.filter((s) => slotOf(s) === slot))]));
+    if (this.link(SELF).loss > POOR_LOSS) this.#poorAt.set(SELF, performance.now());
     this.#last = new Map(stats.map((s) => [s.id, s]));
   }
 
@@ -85,7 +84,10 @@ export class Activity {
     const most = (/** @type {string} */ field) => Math.max(0, ...stats.map((s) => s[field] ?? 0));
     const ms = Math.max(1, ...streams.map((s) => grown(s, "timestamp")));
     const kbps = (8 * (sum("bytesReceived") + sum("bytesSent"))) / ms;
-    const loss = slot === SELF ? most("fractionLost") : sum("packetsLost") / (sum("packetsLost") + sum("packetsReceived") || 1);
+    // The relay reports on each of our streams. One packet is an eighth of a thumbnail's report, so each counts by its packets.
+    const lostOf = (/** @type {any} */ s) => grown(s, "packetsSent") * (stats.find(({ localId }) => localId === s.id)?.fractionLost ?? 0);
+    const lost = sum("packetsLost") + streams.reduce((total, s) => total + lostOf(s), 0);
+    const loss = lost / (sum("packetsSent") + sum("packetsReceived") + sum("packetsLost") || 1);
     const before = this.link(slot);
     return {
       kbps: before.kbps + LINK_WEIGHT * (kbps - before.kbps),

@@ -120,6 +120,7 @@ export const HOST = 1;
  * @property {number[]} [video_muted]
  * @property {number[]} [invited]
  * @property {number[]} [silenced]
+ * @property {Record<number, Mutes>} [left_muted]
  * @property {Person[]} [asking]
  * @property {number} [spotlight]
  * @property {Layout} [layout]
@@ -172,6 +173,7 @@ export const HOST = 1;
  * @typedef {object} Track A Matroska file of one speaker's own media.
  * @property {string} name
  * @property {number} speaker
+ * @property {User} [user]
  * @property {"opus" | "PCMU"} [audio]
  * @property {"H264" | "VP8"} [video]
  * @property {number} from_s

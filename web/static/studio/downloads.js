@@ -9,7 +9,7 @@ const REFRESH_MS = 10000;
 
 const clock = (seconds) => `${Math.floor(seconds / 60)}:${String(Math.floor(seconds % 60)).padStart(2, "0")}`;
 
-/** A track names only its speaker's number, and they may have left by then. */
+/** A track has no name for a speaker who is not a user, and they may have left by then. */
 export function rememberNames(seats) {
   const names = Object.fromEntries(seats.map(({ speaker, name }) => [`${session.control.room} ${speaker}`, name]));
   if (Object.entries(names).some(([key, name]) => kept.names?.[key] !== name)) kept.names = { ...kept.names, ...names };
@@ -32,9 +32,9 @@ whileShown(ui.downloads, async () => {
   if (links) ui.recording.href = new URL("recording.mp4", links.feed);
   const aboutTracks = tracks.length ? "Each speaker's own media, in step with the recording:" : "No speaker has a separate track.";
   setText(ui.aboutTracks, links ? aboutTracks : "Nothing is recorded.");
-  redraw(ui.savedTracks, tracks.map(({ name, speaker, from_s, to_s, bytes }) => make("li", { key: name },
+  redraw(ui.savedTracks, tracks.map(({ name, speaker, user, from_s, to_s, bytes }) => make("li", { key: name },
     make("div", {},
-      make("bdi", {}, nameOf({ speaker, name: kept.names?.[`${control.room} ${speaker}`] })),
+      make("bdi", {}, nameOf({ speaker, name: user?.name ?? kept.names?.[`${control.room} ${speaker}`] })),
       make("p", { className: "quiet small" }, `${clock(from_s)} to ${clock(to_s)}, ${(bytes / 1e6).toFixed(1)} MB`)),
     make("button", { onclick: singly(() => save(name)) }, "Download"))));
 }, REFRESH_MS);
