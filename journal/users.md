@@ -89,3 +89,4 @@ machine of 32 cores and one disk. Its 400 moderated rooms made about 230 changes
 
 A new call takes as long as a mute does. But in those runs each round with a user in it made a second read, which all of its changes waited for, mutes too.
 That read is now made only if the mirror lacks the user.
+The runs have not been repeated since, nor made with the build before, so we do not know how much of the miss is the machine's.
