@@ -40,3 +40,12 @@ round trip for 30 s, or if the speaker has moved on and never reported their clo
 In one run behind queues of seconds, two frames from under a mute were played 6 s after the unmute, and saved. A round trip rules out a stall only for what is sent after it, and a repaired packet
 is older than that. So one without bounds now shares the fate of any later packet of its track that was dropped or held. `TestMutedSpeechThatIsRepairedAfterAnUnmuteStaysOffAir` leaks without this.
 The run's record does not say whether its two frames were repairs, so that they were is an inference.
+
+Two more showed in [runs across machines](twenty-thousand-rooms.md): six saved tracks in some 21,000 rooms held one to three packets from under a mute. Five were the last that a relay was sent before the unmute, or before a move.
+
+| how a last packet got through | test |
+|---|---|
+| No later packet had been dropped, so it shared no fate. A queue that drained had left its repair without bounds. | `TestTheLastPacketOfAMuteStaysOffAirIfItIsRepairedAfterAQueueHasDrained` |
+| A minute after an unmute the relay stopped checking, since nothing could be on its way for so long. But a standby learns of a loss only at the speaker's next visit, and asks for it then. In the run that was 65 s later. | `TestTheLastPacketOfAMuteStaysOffAirIfItIsRepairedMinutesLater` |
+
+Now the first packet of a track that goes on air dates all that were sent before it. The records fit these causes, and do not prove them. The sixth track held the third and fourth packets of a mute, behind queues of seconds, and we have no cause for it.

@@ -40,9 +40,9 @@ type firstOnAir struct {
 	offset  clock.Time // its earliest capture time, less its media time
 }
 
-// bound returns the earliest capture time of a packet. If it has no bounds and was sent before f, only f can date it.
+// bound returns the earliest capture time of a packet. One that was sent before f is a repair, which may be of any age.
 func (f *firstOnAir) bound(p *trunk.Packet, ssrc uint32, earliest clock.Time) clock.Time {
-	if f.follows(p, ssrc) {
+	if ssrc == f.ssrc && p.Seq < f.seq {
 		return min(earliest, f.offset+p.Codec().Time(p.Time))
 	}
 	return earliest

@@ -46,3 +46,29 @@ func TestTheLastPacketOfAMuteStaysOffAirIfItIsRepairedAfterAQueueHasDrained(t *t
 		t.Error("the mixer lacks speech from after the unmute that was repaired as late")
 	}
 }
+
+// The last packet of a muted speaker's visit to the standby is lost. Only their next visit shows that, long after the unmute.
+func TestTheLastPacketOfAMuteStaysOffAirIfItIsRepairedMinutesLater(t *testing.T) {
+	c := newCell(t)
+	talker := c.join(clean)
+	mixer := c.relays[standby].tap(trunk.Local, c.now)
+	c.run(5 * time.Second)
+	c.change(room.Mute, talker.id)
+	muted, e := c.now, talker.ends[standby]
+	talker.move(standby)
+	c.run(2 * time.Second)
+	lost := rtc.Header{SSRC: rtc.AudioSSRC, Seq: e.seq[rtc.Audio]}
+	e.withheld = func(key rtc.Header) bool { return key == lost }
+	c.run(20 * ms)
+	talker.move(primary)
+	c.run(time.Second)
+	unmuted := c.now
+	c.change(room.Unmute, talker.id)
+	c.run(3 * consentLife)
+	e.withheld = nil
+	talker.move(standby)
+	c.run(time.Second)
+	if got, _ := mixer.share(talker, false, muted, unmuted); got > 0 {
+		t.Error("the mixer has the muted speech")
+	}
+}
