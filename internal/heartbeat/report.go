@@ -26,6 +26,8 @@ type Report struct {
 	// WakeDelay is how late a relay's or a mixer's timers have lately fired. On a node with little
 	// to do that is about 1 ms, unless other processes are taking its cores.
 	WakeDelay time.Duration `json:"wake_delay,omitempty"`
+	// Steal is the percentage of a relay's or a mixer's machine that its host has taken at a recent peak. It halves in about 3 s.
+	Steal int `json:"steal,omitempty"`
 	// Lateness is how long work has lately waited inside the node. On a relay that is datagrams in the socket of
 	// its slowest loop, 5 to 20 ms when all is well, plus the time for which its rooms have been sent no
 	// video, up to 1 s. On a mixer it is parts that are ready to be cut, or how far most rooms have fallen behind for want of CPU, and on a

@@ -10,6 +10,7 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/tariff"
 )
 
@@ -18,8 +19,10 @@ import (
 func (n *Node) withCPU(ctx context.Context, report func() heartbeat.Report) func() heartbeat.Report {
 	since, used, busy := time.Now(), n.cpuTime(), 0.0
 	var wakeDelay atomic.Int64
+	steal := func() int { return 0 }
 	if n.Role == ledger.Relay || n.Role == ledger.Mixer {
 		go measureWakeDelay(ctx, &wakeDelay)
+		steal = recentSteal()
 	}
 	var speed tariff.Speed
 	cores, late := n.resources().Cores, false
@@ -33,8 +36,19 @@ func (n *Node) withCPU(ctx context.Context, report func() heartbeat.Report) func
 		}
 		r.Speed = speed
 		r.LedgerLost, r.Rev = n.Ledger.Lost(), n.Mirror.LastChange()
-		r.Busy, r.WakeDelay = busy, time.Duration(wakeDelay.Load())
+		r.Busy, r.WakeDelay, r.Steal = busy, time.Duration(wakeDelay.Load()), steal()
 		return r
+	}
+}
+
+// recentSteal returns the function that gives each heartbeat its [heartbeat.Report.Steal].
+func recentSteal() func() int {
+	const decay = 0.98
+	var meter machine.StealMeter
+	var peak float64
+	return func() int {
+		peak = max(meter.Read(), decay*peak)
+		return int(100 * peak)
 	}
 }
 

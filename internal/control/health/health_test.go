@@ -437,3 +437,15 @@ func TestARelayWhoseLinkOnlyLosesPacketsIsFoundInTime(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostThatStealsExcusesAShortDelayOfHeartbeatsButNoLongOne(t *testing.T) {
+	r := newRig(t, 6, 3, 3)
+	r.reports["relay-0"].Steal, r.reports["relay-1"].Steal = 40, 40
+	r.pass(time.Second)
+	r.delay(40*ms, "relay-0", "control")
+	r.want(5 * time.Second)
+	r.delay(150*ms, "relay-1", "control")
+	r.want(1500*ms, "relay-1 degraded")
+	r.reports["relay-0"].Steal = 5
+	r.want(time.Second, "relay-0 degraded")
+}

@@ -21,6 +21,9 @@ const massSilence = 1500 * time.Millisecond
 const (
 	// maxDelay is how much longer than usual a heartbeat may take. More means a bad path, or a queue on a narrow link.
 	maxDelay = 10 * time.Millisecond
+	// On a machine whose host steals over maxSteal percent, packets wait for a core as the node's own work does. Their delay
+	// then says nothing of the path, and has the limit of that work, maxRelayLateness.
+	maxSteal = 10
 	// maxLoss is the share of a relay's heartbeats that may be lost. From about there TCP stalls its trunks for seconds.
 	maxLoss = 0.12
 	// maxRelayLateness is where a relay withholds some room's video for 300 ms to keep audio flowing.
@@ -241,6 +244,9 @@ func (*survey) ledgerLost(t *track) (float64, bool) {
 func (s *survey) delay(t *track) (float64, bool) {
 	if t.delay > maxDelay/2 && !s.agreed(t) {
 		return 0, true // The delay is on this observer's side.
+	}
+	if t.report.Steal > maxSteal {
+		return share(t.delay, maxRelayLateness), true
 	}
 	return share(t.delay, maxDelay), true
 }
