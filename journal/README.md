@@ -166,4 +166,4 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Fuzzing](fuzzing.md).
 - [A second reading](reading-through.md) of the tree.
 - [One command on each machine](one-command-a-machine.md): a plan, silent kills on a shared address, and a verdict for each machine.
-- [How far one machine goes](one-machine.md), and [how far many do](many-machines.md).
+- [How far one machine goes](one-machine.md), [how far many do](many-machines.md), and [20,000 rooms as one service](twenty-thousand-rooms.md).

@@ -39,7 +39,7 @@ type machineLoad struct {
 }
 
 var machineLoads = map[string]machineLoad{
-	"thin":     {relayNear: 310, relayApart: 75, mixer: 1400, store: 1400, edgeApart: 2500, feedBytes: 14_000},
+	"thin":     {relayNear: 310, relayApart: 75, mixer: 1400, store: 1400, edgeApart: 2500, feedBytes: 16_000},
 	"standard": {relayNear: 25, relayApart: 20, mixer: 50, store: 70, edgeApart: 300, feedBytes: 102_000},
 }
 

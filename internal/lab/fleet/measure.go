@@ -56,7 +56,7 @@ func (m *Machine) power() float64 {
 }
 
 // bestFirst orders machines by how likely they are to keep up. A slow one can be given fewer rooms, but steal makes any
-// load late: every shard has lagged that lost a fifth of its cores (journal/one-command-a-machine.md).
+// load late, and a full shard lags once it loses about a fifth of its cores (journal/twenty-thousand-rooms.md).
 func bestFirst(machines []*Machine) []*Machine {
 	const hopeless = 0.2
 	worth := func(m *Machine) float64 { return m.Speed * (1 - m.Steal/hopeless) }
