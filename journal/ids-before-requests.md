@@ -44,3 +44,32 @@ A new home hears from every cell in the new epoch before it calls a key new, so 
 
 - We expected the limit of [a restored first cell](bugs/a-cell-restored-from-before-its-service.md) to go with the registrars. It is gone for ids. For keys its proof assumes no protocol, so it stays, and so does the rule about `--peer`.
 - The batcher at first compared the epoch before it had looked at the newest catalog. A spent key was then `unavailable` for good at a node that had opened no room since its start. `TestARecoveredFirstCellDoesNotDenyItsService` found that.
+- The home's first batch of plans held two tries of one key, and etcd refuses a transaction that writes a key twice. The second try now waits for the next batch.
+
+## Figures
+
+`go test ./e2e/rehearsal -bench Openings -benchtime 1x -rooms 4000 -open-rate 200`, with and without `-by-key`, on 32 cores of an EPYC. Five cells are offered 1,000 openings a second until they have 20,000 rooms.
+Each room's feed is committed, and nobody joins. All cells share one disk. A key gets one try. There were three runs of each, alternating in pairs. The shares are means over the ramp, and count the writing of the database.
+
+| | rooms a second | failed, of 20,000 | p99, ms | apply thread of the home | of the busiest other cell |
+|---|---|---|---|---|---|
+| by id, while the registrars existed | 986 to 995 | 0 | 165 to 681 | 21 to 30% | 22 to 32% |
+| **by id** | 989 to 993 | 0 | 180 to 358 | 21 to 25% | 21 to 27% |
+| by key, with registrars | 680 to 837 | 1,668 to 5,160 | 2,513 to 3,651 | 57 to 66% | 55 to 70% |
+| by key, with a home | 861 to 988 | 0, 0 and 742 | 487 to 2,734 | 40 to 59% | 24 to 35% |
+| the same, in the second series | 963 to 967 | 0 | 895 to 1,138 | 50 to 52% | 30 to 33% |
+| **by key, with the plans in batches** | 941 to 986 | 0 | 649 to 789 | 37 to 45% | 27 to 32% |
+
+The target was a third. Ids meet it, and keys miss it at the home. By key, the home ends with 32,000 keys in its ledger and the others with 12,500. Each registrar had about 30,000.
+
+The same rehearsal times the other calls in one cell of 4,000 rooms (`-bench Control -rooms 4000 -open-rate 100`). The target was 50 ms at p99. This is one run, on 10 cores of a machine whose disk others were using.
+
+| call | p50, ms | p99, ms |
+|---|---|---|
+| an id, or a viewer's token | under 1 | 7 to 8 |
+| a user's token, or the list of bans, which read the ledger | 4 | 86 and 161 |
+| the opening of an id | 38 | 513 |
+| changes of roles, bans, metadata, the stage and video | 30 to 33 | 301 to 513 |
+| a plain mute, for comparison | 27 | 368 |
+
+A new change costs what an old one does, and both miss the target. During that run's ramp a change took 60 ms at p99. We have not traced the later tail.

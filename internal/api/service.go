@@ -14,7 +14,7 @@ type Cell struct {
 	State     string     `json:"state" enum:"active,draining,removed" doc:"A draining cell gets no new rooms."`
 	Reachable bool       `json:"reachable" doc:"Whether the node that was asked hears from a control node there that is ready."`
 	Reason    string     `json:"reason,omitempty" doc:"Why it is not reachable."`
-	Rooms     int        `json:"rooms" doc:"Its live rooms, as of half a second ago. 0 if it is not reachable."`
+	Rooms     int        `json:"rooms" doc:"Its live rooms, as of the last poll. 0 if it is not reachable."`
 	RoomsLeft int        `json:"rooms_left" doc:"How many more of the default kind it would admit, or -1 if nothing limits that."`
 	Kinds     []RoomKind `json:"kinds,omitempty" doc:"The same for each kind of room, the default first."`
 	Sites     []Site     `json:"sites,omitempty"`
