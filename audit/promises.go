@@ -135,6 +135,19 @@ var promises = []promise{
 	{"An edge that asks an owner is as fresh as one", "fresh forward undenied unserved", "the load on the ledger; sites"},
 	{"HTTP/2 gives the same answers", "", "all of it"},
 	{"A recovery keeps late media, and fences late PUTs", "preserved@recover-un* track_absent@recover-un*", "the late PUTs"}, // P120
+	{"A user is the same everywhere", "", "all of it"},
+	{"A ban is a kick, and shuts the API", "", "all of it"},
+	{"A role ends at its place in the order", "", "all of it"},
+	{"A hand-over keeps the media, and moves the tracks", "", "all of it"},
+	{"Backstage and muted video are never on air", "", "all of it"},
+	{"Only the crew gets backstage", "", "all of it"},
+	{"A rehearsal has no feed until it goes live", "", "all of it"},
+	{"A restream has only committed parts", "", "all of it"},
+	{"A bad destination harms nothing, and keys stay secret", "", "all of it"},
+	{"A stream key takes one seat", "", "all of it"}, // P130
+	{"An encoder is told what is wrong", "", "all of it"},
+	{"The npm package's calls happen once", "", "all of it"},
+	{"Our player rewinds and renews", "", "all of it"},
 }
 
 func (p promise) restsOn(check, run string) bool {
