@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 	"sync"
-	"syscall"
 	"time"
 )
 
@@ -28,11 +27,10 @@ const (
 
 // Process returns the pool that all of this process's listeners share. Its size
 // follows from RLIMIT_NOFILE, which Go raises to the hard limit at start-up.
-var Process = sync.OnceValue(func() *Pool {
-	limit := syscall.Rlimit{Cur: 1024}
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // On failure, assume the traditional default.
-	return NewPool(sizeFor(int(min(limit.Cur, 2*maxConns))))
-})
+var Process = sync.OnceValue(func() *Pool { return NewPool(sizeFor(int(min(openFiles(), 2*maxConns)))) })
+
+// usualFiles is the traditional limit on open files, for a system that states none.
+const usualFiles = 1024
 
 func sizeFor(files int) int {
 	reserve := min(max(files/reserveShare, minReserve), files/2)

@@ -1,0 +1,5 @@
+//go:build !unix
+
+package connlimit
+
+func openFiles() uint64 { return usualFiles }
