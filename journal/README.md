@@ -143,6 +143,10 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Clips, thumbnails, and an hour that opens at once](usable-recordings.md) come from the feed's index and its bundles.
 - [An indexed download](an-indexed-download.md) is made from sample tables in the feed's index pages.
 - [An edge's own HTTP/2](edge-http2.md) writes a part in one system call, and lets a slow client give one up.
+- [Private rooms](private-rooms.md) are marked in every head, and a CDN checks their tokens itself.
+- [Counting viewers](counting-viewers.md) by the requests for one segment.
+- [A room's own retention](a-rooms-own-retention.md) has a tree of its own in the catalog.
+- [The Go module](the-go-module.md) wraps the client and the speaker that we use ourselves.
 - [A room's two owners](edge-owners.md) are the only edges that read the ledger and the stores for it.
 - [Players adapt](adapting.md) to their link and leave a dead edge; and why video.js stalled.
 - [Our own player](our-own-player.md) gives every build a watch page that plays.
