@@ -77,9 +77,12 @@ func raised(class string, side ledger.Side) bool {
 	return side == ledger.Guests && (class == hostClass || class == moderatorClass)
 }
 
-// withinQuota reports whether a caller of that class may have one more answer. Once they may not, they never may again in that class.
+// withinQuota reports whether a caller of that class may have one more answer. Once they may not, they never may again in that class,
+// and once they have been told `full`, in none.
 func (u *update) withinQuota(c ledger.Caller, class string, side ledger.Side) bool {
 	switch t := &u.Tally; {
+	case u.Accounts[c].Spent:
+		return false
 	case raised(class, side):
 		return t.Raised[class] < hostQuota
 	case side == ledger.Guests:
@@ -89,7 +92,7 @@ func (u *update) withinQuota(c ledger.Caller, class string, side ledger.Side) bo
 }
 
 // afford returns the side that keeps a change's answer, or refuses one too many. withdraws says that it succeeds, and is exempt from the budgets.
-// Such a refusal is not recorded, so it must either hold for good or leave the key open.
+// Such a refusal cannot always be recorded, so it must either hold for good or leave the key open.
 func (u *update) afford(c ledger.Caller, class string, change room.Change, withdraws bool) (ledger.Side, *api.Error) {
 	side := sideOf(c, class)
 	declines := (change.Op == room.Kick || change.Op == room.Leave) && !u.Seats.Admits(change.Speaker)
@@ -104,6 +107,17 @@ func (u *update) afford(c ledger.Caller, class string, change room.Change, withd
 		return side, refuse(api.RateLimited, "room %s has been asked for too many changes; ask again shortly, with the same key", u.ID)
 	}
 	return side, nil
+}
+
+// closeAccount records the first `full` that a guest is told. Another role has another quota, under which
+// a copy of that request, or of a later one that was refused, could otherwise succeed.
+func (u *update) closeAccount(r *Request, class string, side ledger.Side, refusal *api.Error) {
+	q := r.question()
+	if account := u.Accounts[q.Caller]; refusal.Code == api.Full && side == ledger.Guests && !account.Spent {
+		account.Spent = true
+		u.Accounts[q.Caller] = account
+		u.record(q, class, side, ledger.Answer{Asked: r.digest(), Code: string(refusal.Code), Reason: refusal.Reason})
+	}
 }
 
 func (u *update) classOf(r *Request) string {

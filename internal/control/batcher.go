@@ -284,6 +284,7 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 	}
 	side, tooMany := u.afford(q.Caller, class, c, err == nil && u.withdraws(c.Op, &next))
 	if tooMany != nil {
+		u.closeAccount(r, class, side, tooMany)
 		return room.Event{}, tooMany
 	}
 	if wait := u.offAirFor(q.Caller, &next); err == nil && wait > 0 {

@@ -133,6 +133,8 @@ type Account struct {
 	Total int `json:"total,omitempty"`
 	// BackAt is when a guest who has taken themselves off the air may go on it again.
 	BackAt clock.Time `json:"back_at,omitempty"`
+	// Spent says that a guest has been refused for want of quota. No later role gives them more.
+	Spent bool `json:"spent,omitempty"`
 }
 
 // A Tally sums up a room's answers. It is written with each, so its revision fences them all.

@@ -71,7 +71,7 @@ func runSeeds(t *testing.T, trouble Trouble) (total Tally) {
 
 func TestASeedReplaysExactly(t *testing.T) {
 	each(10, func(seed uint64) bool {
-		for _, trouble := range []Trouble{Faults, Overloads, Moderation} {
+		for _, trouble := range []Trouble{Faults, Overloads, Moderation, Staging} {
 			if a, b := Run(trouble, seed, nil), Run(trouble, seed, io.Discard); a.Digest != b.Digest || a.Tally != b.Tally {
 				t.Errorf("seed %d of the %s gave %+v, and then %+v", seed, trouble, a, b)
 			}
