@@ -67,7 +67,7 @@ func (s *server) openHere(ctx context.Context, r *Request) (api.CreatedRoom, *ap
 		return api.CreatedRoom{}, refuse(api.Unavailable, "%v; ask again with the same %s", err, api.KeyHeader)
 	}
 	described := s.describe(ledger.Room{ID: r.Room, Placement: r.Placement})
-	described.Metadata = r.Open.Metadata
+	described.Metadata, described.Rehearsal = r.Open.Metadata, r.Open.Rehearsal
 	host, audience := s.sign(r.Room, room.Host, r.Open.Host), s.sign(r.Room, room.Nobody, room.User{})
 	return api.CreatedRoom{Room: described, HostToken: host, AudienceToken: audience}, nil
 }

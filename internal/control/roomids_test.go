@@ -75,3 +75,13 @@ func TestAPageOfAnyOriginMayOpenAnID(t *testing.T) {
 		t.Errorf("pages may use %q", allowed)
 	}
 }
+
+func TestAnOpeningsAnswerSaysThatItsRoomRehearses(t *testing.T) {
+	f := newFront(t, Config{})
+	for _, rehearsal := range []bool{false, true} {
+		r := must(f.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic, Rehearsal: rehearsal}))
+		if r.Rehearsal != rehearsal {
+			t.Errorf("a room that was opened with rehearsal: %v is described as %+v", rehearsal, r.Room)
+		}
+	}
+}
