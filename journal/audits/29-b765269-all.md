@@ -7,8 +7,8 @@ No run that finished lost or changed an announced part, or broke `preserved`, `a
 |---|---|---|
 | `runs`, `returns` | `single-cameras` | **Kiteline.** [A mixer crashed.](../bugs/an-order-that-was-no-longer-due-crashed-a-mixer.md) Fixed. |
 | `three_copies` | `disks`, `cold` | **Kiteline.** [All stores wanted a void pack.](../bugs/a-forgotten-void-pack-was-wanted-for-good.md) Fixed. |
-| `in_step` | `late` | **Kiteline.** The tracks of two guests with a round trip of 1.4 s were 670 ms late throughout. The relay's dates are right within seconds, but the file never catches up. [A known issue](../../docs/known-issues.md#audio-that-is-dated-late-keeps-its-track-late-until-the-next-gap). Overlapping frames would mend the timestamps, and leave a tool that ignores them late for good. |
-| `recorded` | `bare` | **Kiteline.** Up to 900 ms from just before all relays and mixers were wiped: [a known issue](../../docs/known-issues.md#what-only-a-rooms-relays-hold-is-lost-with-all-of-them). |
+| `in_step` | `late` | **Kiteline.** The tracks of two guests with a round trip of 1.4 s were 670 ms late throughout. The relay's dates are right within seconds, but the file never catches up. A known issue at the time. Overlapping frames would mend the timestamps, and leave a tool that ignores them late for good. |
+| `recorded` | `bare` | **Kiteline.** Up to 900 ms from just before all relays and mixers were wiped: a known issue at the time. |
 | `track_absent`, `tracks_last` | five `backlog-*`, `cells`, `cells-up`, `chaos` | **The audit.** It took the Opus silence of a track with only video for speech. Without that silence, all eight records pass both checks. Mended. |
 | `video_present` | `single-cameras` | **The audit.** The conversion to BT.709 moved 7 of 16 colors beyond its tolerance, and it found those in no frame. So `video_absent` was blind to them in this whole run. Mended. |
 | `erased` | `handin-pause`, `handin-recover` | **Probably the audit.** The packet that it looked for has the same bytes as another room's, if their phases agree. The deleted room is not in the record, so this is not proven. It now looks for a packet of each speaker that no other room heard. |
