@@ -6,7 +6,7 @@
 
 A key names no cell, so the cells had to agree on where it opens its room. The three oldest were *registrars*, and [a quorum of them](bugs/one-key-opened-rooms-in-two-cells.md) recorded each key's plan.
 That was a consensus protocol of our own, with no ballots and with its own [reconfiguration](bugs/a-key-was-forgotten-with-its-cell.md). Ten reports in [bugs/](bugs) mention it. Three tries could leave three plans, and the key then waited a minute.
-Every opening by our own client wrote to the same three cells, and the rehearsal of 100,000 rooms had bypassed all that with `?cell=`. The last commit with the registrars is `fc4e12e4`.
+Every opening by our own client wrote to the same three cells, and the rehearsal of 100,000 rooms had bypassed all that with `?cell=`. Commit `fc4e12e4` has both them and ids.
 
 ## The id
 
