@@ -148,6 +148,10 @@ var promises = []promise{
 	{"An encoder is told what is wrong", "", "all of it"},
 	{"The npm package's calls happen once", "", "all of it"},
 	{"Our player rewinds and renews", "", "all of it"},
+	{"A private room takes a token", "", "all of it"},
+	{"A room has its own retention", "", "all of it"}, // P135
+	{"A room counts its viewers", "", "all of it"},
+	{"The Go speaker and player outlive a node", "", "all of it"},
 }
 
 func (p promise) restsOn(check, run string) bool {
