@@ -4,11 +4,14 @@ import (
 	"net/http"
 	"path"
 	"strings"
+	"time"
 )
 
 // lifetime returns the Cache-Control that docs/viewers.md gives an answer for a file of the feed.
 func lifetime(file string, status int) string {
 	switch {
+	case status == http.StatusConflict: // not_live
+		return "public, max-age=0, s-maxage=1"
 	case status >= http.StatusBadRequest:
 		return "no-store, max-age=0"
 	case strings.Contains(file, "_HLS_part="):
@@ -25,6 +28,12 @@ func lifetime(file string, status int) string {
 func (r *room) wantLifetime(file string, resp response) {
 	if resp.status != 0 && !r.old.Load() {
 		got := resp.header.Get("Cache-Control")
-		r.expect("lifetimes", got == lifetime(file, resp.status), "a %d for %s of room %s has Cache-Control %q", resp.status, file, r.log.ID, got)
+		want := lifetime(file, resp.status)
+		ok := got == want
+		if r.pass != "" && strings.HasSuffix(want, "immutable") { // Its lifetime ends with its token.
+			age, err := time.ParseDuration(strings.TrimPrefix(got, "public, must-revalidate, max-age=") + "s")
+			ok = err == nil && age <= passLife+time.Second
+		}
+		r.expect("lifetimes", ok, "a %d for %s of room %s has Cache-Control %q", resp.status, file, r.log.ID, got)
 	}
 }

@@ -72,6 +72,8 @@ var checks = []struct {
 	{"messages", inDrills, false, eachRoom(checkMessages)},
 	{"layouts", inDrills, false, eachRoom(checkLayouts)},
 	{"completed", inDrills, false, eachRoom(checkCompleted)},
+	{"overheard", inDrills, false, eachShow(checkOverheard)},
+	{"first_segment", inDrills, false, eachShow(checkFirstSegment)},
 	{"slots", always, false, eachRoom(checkSlots)},
 	{"unforwarded", whenTimed, true, eachRoom(checkUnforwarded)},
 	{"speakers", func(rec *record) bool { return whenTimed(rec) || rec.Rules.Outage }, true, eachRoom(checkSpeakers)},

@@ -11,7 +11,7 @@ func checkTiles(_ *record, room *roomRecord, v *result) {
 	// A part is composed by the seats of a moment after its capture, which is this much later if its mixer died.
 	const composed = 3500 * time.Millisecond
 	const held, astray = 3 * time.Second, 300 * time.Millisecond
-	if !room.Real {
+	if !room.Real || room.Show {
 		return
 	}
 	var state seating

@@ -82,7 +82,7 @@ func (s seating) apply(c change) (next seating, e event, codes string) {
 	if s.version++; s.old && c.By == operator {
 		c.By = host
 	}
-	e = event{s.version, c.Speaker, c.By, seat, c.Op, mutes{}, c.By == operator}
+	e = event{Version: s.version, Speaker: c.Speaker, By: c.By, Seat: seat, Op: c.Op, Operator: c.By == operator}
 	if e.Operator {
 		e.By = host
 	}
@@ -279,7 +279,7 @@ func checkOrder(rec *record, room *roomRecord, v *result) {
 			history = append(history, porcupine.Operation{Input: c, Call: int64(c.Call), Return: int64(c.Return)})
 		}
 	}
-	result, search := porcupine.CheckOperationsVerbose(porcupine.Model{
+	model := porcupine.Model{
 		Init: func() any { return seating{old: room.OldBuild} },
 		Step: func(state, input, _ any) (bool, any) {
 			s, c := state.(seating), input.(change)
@@ -300,7 +300,11 @@ func checkOrder(rec *record, room *roomRecord, v *result) {
 			}
 			return a.Refusal == "" && a.Event == e, next
 		},
-	}, history, patience)
+	}
+	if room.Show {
+		model = showModel
+	}
+	result, search := porcupine.CheckOperationsVerbose(model, history, patience)
 	longest := slices.MaxFunc(append(slices.Concat(search.PartialLinearizations()...), nil), func(a, b []int) int { return len(a) - len(b) })
 	for i, op := range history {
 		if result != porcupine.Ok && !slices.Contains(longest, i) {

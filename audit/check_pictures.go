@@ -30,7 +30,7 @@ func (v *voice) shown(tone int) (shown []packet) {
 func inVideo(check func(*record, *roomRecord, *result)) func(*record, *roomRecord, *result) {
 	return func(rec *record, room *roomRecord, v *result) {
 		seen := *room
-		seen.Segments = slices.Clone(room.Segments)
+		seen.Segments, seen.ofVideo = slices.Clone(room.Segments), true
 		for i, s := range room.Segments {
 			seen.Segments[i].Tones = s.Colors
 		}

@@ -16,7 +16,7 @@ func checkOneAnswer(_ *record, room *roomRecord, v *result) {
 
 // done reports whether the change took place.
 func (c change) done() bool {
-	return c.Op != "read" && len(c.Answers) > 0 && c.Answers[0].Refusal == ""
+	return !isRead(c.Op) && len(c.Answers) > 0 && c.Answers[0].Refusal == ""
 }
 
 // ofLayout reports whether the change leaves its speaker on or off the air.
@@ -28,6 +28,13 @@ func (c change) ofFeed() bool { return c.Op == "layout" || c.Op == "message" }
 // acknowledged returns the events of the changes that took place, by version.
 func (room *roomRecord) acknowledged() map[int]event {
 	acknowledged := map[int]event{}
+	if room.Show { // A ban or a demotion may make more events than its answer.
+		room.replay(func(_ change, _ cast, events []event) {
+			for _, e := range events {
+				acknowledged[e.Version] = e
+			}
+		})
+	}
 	for _, c := range room.Changes {
 		if c.done() {
 			acknowledged[c.Answers[0].Event.Version] = c.Answers[0].Event
@@ -85,6 +92,9 @@ type stretch struct {
 
 // stretches relies on a stage's changes being asked one at a time.
 func stretches(room *roomRecord) (all []stretch) {
+	if room.Show {
+		return showStretches(room)
+	}
 	for _, v := range room.Voices {
 		own := slices.DeleteFunc(slices.Clone(room.Changes), func(c change) bool { return !c.done() || c.Speaker != v.Speaker || c.ofLayout() })
 		for i, c := range own {

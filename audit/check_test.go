@@ -12,9 +12,9 @@ const second = time.Second
 func faultless() *record {
 	room := &roomRecord{ID: "a", Real: true, Whole: true, Voices: []*voice{{Speaker: host, Tone: hostTone, To: 30 * second}, {Speaker: 2, To: 30 * second}}}
 	for i, e := range []event{
-		{1, 1, 1, 0, "join", mutes{}, false}, {2, 2, 1, -1, "invite", mutes{}, false},
-		{3, 2, 2, 1, "join", mutes{}, false}, {4, 2, 1, 1, "mute", mutes{Host: true}, false},
-		{5, 0, 1, -1, "message", mutes{}, false}, {6, 0, 1, -1, "layout", mutes{}, false},
+		{Version: 1, Speaker: 1, By: 1, Op: "join"}, {Version: 2, Speaker: 2, By: 1, Seat: -1, Op: "invite"},
+		{Version: 3, Speaker: 2, By: 2, Seat: 1, Op: "join"}, {Version: 4, Speaker: 2, By: 1, Seat: 1, Op: "mute", Mutes: mutes{Host: true}},
+		{Version: 5, By: 1, Seat: -1, Op: "message"}, {Version: 6, By: 1, Seat: -1, Op: "layout"},
 	} {
 		at := []moment{0, 10, 20, 10000, 20000, 21000}[i] * time.Millisecond
 		room.Changes = append(room.Changes, change{e.Op, e.By, e.Speaker, at, at + time.Millisecond, []answer{{Event: e}, {Event: e}}})
@@ -83,8 +83,8 @@ func failover(do, role string) []fault {
 func liftMute(room *roomRecord, setter, lifter int, set mutes) {
 	room.Changes = room.Changes[:3]
 	for i, by := range []int{setter, lifter} {
-		e := event{4 + i, 2, by, 1, []string{"mute", "unmute"}[i], []mutes{set, {}}[i], by == operator}
-		if e.Operator {
+		e := event{Version: 4 + i, Speaker: 2, By: by, Seat: 1, Op: []string{"mute", "unmute"}[i], Mutes: []mutes{set, {}}[i]}
+		if e.Operator = by == operator; e.Operator {
 			e.By = host
 		}
 		at := moment(10+i) * second
@@ -153,6 +153,14 @@ func TestEachCheckCatchesWhatIsPlanted(t *testing.T) {
 			"gap":         func(_ rec, r room) { r.Segments = slices.Delete(r.Segments, 4, 5) },
 			"short sound": func(_ rec, r room) { r.Segments[4].Audio[1]-- },
 			"backward":    func(_ rec, r room) { r.Segments[4].Captured -= second },
+		},
+		"overheard": {
+			"backstage":   func(_ rec, r room) { r.Voices[2].Heard = []packet{{Sent: 20 * second}} },
+			"muted video": func(_ rec, r room) { r.Voices[1].Seen = []picture{{packet: packet{Tone: 1, Sent: 20 * second}}} },
+		},
+		"first_segment": {
+			"early": func(_ rec, r room) { r.Segments[0].Captured -= second },
+			"late":  func(_ rec, r room) { r.Segments[0].Captured += second },
 		},
 		"decodes": {"undecodable": func(_ rec, r room) { r.Undecoded = "no" }},
 		"aligned": {"old sound": func(_ rec, r room) { r.Segments[5].Tones = r.Segments[4].Tones }},
@@ -317,7 +325,10 @@ func TestEachCheckCatchesWhatIsPlanted(t *testing.T) {
 		"video_present": {"a second missing": func(_ rec, r room) { r.Segments[5].Colors = [frames]uint32{} }},
 	}
 	for _, check := range checks {
-		var v result
+		faultless, v := faultless, result{}
+		if check.name == "overheard" || check.name == "first_segment" {
+			faultless = faultlessShow
+		}
 		if check.run(faultless(), &v); len(v.Broken) > 0 || v.Checked == 0 || len(plants[check.name]) == 0 {
 			t.Errorf("%s must pass a faultless record, and have a violation planted: %+v", check.name, v)
 		}

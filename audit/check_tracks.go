@@ -38,9 +38,9 @@ func (room *roomRecord) videoOff(speaker int) (surely, maybe []span) {
 		last := len(surely) - 1
 		switch off := last >= 0 && surely[last].To == never; {
 		case !c.done() || c.Speaker != speaker:
-		case c.Op == "video_off" && !off:
+		case (c.Op == "video_off" || c.Op == "mute_video") && !off:
 			surely, maybe = append(surely, span{c.Return, never}), append(maybe, span{c.Call - lastWords, never})
-		case (c.Op == "camera_on" || c.Op == "screen_on" || c.Op == "join") && off:
+		case (c.Op == "camera_on" || c.Op == "screen_on" || c.Op == "join" || c.Op == "unmute_video") && off:
 			surely[last].To, maybe[last].To = c.Call-onItsWay, c.Return
 		}
 	}

@@ -98,42 +98,47 @@ func chaos(races bool, roles ...string) func(*trial) error {
 	}
 	return func(s *trial) error {
 		s.crowd(races)
-		var group sync.WaitGroup
-		var busy sync.Map
-		slots, spoiled := make(chan struct{}, 3), map[string]*node{}
-		for until := now() + *duration; now() < until && s.ctx.Err() == nil; s.wait(s.rng.Float64() * 2.5) {
-			n := s.nth(pickFrom(s, roles...), s.rng.IntN(6))
-			do, seconds := s.anyFault(n), pickFrom(s, 0.1, 0.3, 0.6, 1, 2, 4, 8)
-			if kind := n.cell + n.role; (n.role == "control" || n.role == "store") && s.rng.IntN(4) == 0 {
-				// Only ever the same one, so that no write can have all of its copies spoiled.
-				if spoiled[kind] == nil {
-					spoiled[kind] = n
-				}
-				n, do = spoiled[kind], pickFrom(s, "wipe", "rewind")
-			}
-			if s.up == nil && s.rng.IntN(12) == 0 {
-				do = "drain"
-			}
-			if do == "fill" || do == "choke" {
-				seconds *= 3
-			}
-			if _, taken := busy.LoadOrStore(n, true); taken {
-				continue
-			}
-			slots <- struct{}{}
-			group.Go(func() {
-				undo := s.hit(do, true, n)
-				s.wait(seconds)
-				undo()
-				busy.Delete(n)
-				<-slots
-			})
-		}
-		group.Wait()
-		s.well()
-		s.wait(15)
+		s.havoc(roles...)
 		return nil
 	}
+}
+
+// havoc deals random faults to nodes of some roles, up to three at a time, and lets the cell get well.
+func (s *trial) havoc(roles ...string) {
+	var group sync.WaitGroup
+	var busy sync.Map
+	slots, spoiled := make(chan struct{}, 3), map[string]*node{}
+	for until := now() + *duration; now() < until && s.ctx.Err() == nil; s.wait(s.rng.Float64() * 2.5) {
+		n := s.nth(pickFrom(s, roles...), s.rng.IntN(6))
+		do, seconds := s.anyFault(n), pickFrom(s, 0.1, 0.3, 0.6, 1, 2, 4, 8)
+		if kind := n.cell + n.role; (n.role == "control" || n.role == "store") && s.rng.IntN(4) == 0 {
+			// Only ever the same one, so that no write can have all of its copies spoiled.
+			if spoiled[kind] == nil {
+				spoiled[kind] = n
+			}
+			n, do = spoiled[kind], pickFrom(s, "wipe", "rewind")
+		}
+		if s.up == nil && s.rng.IntN(12) == 0 {
+			do = "drain"
+		}
+		if do == "fill" || do == "choke" {
+			seconds *= 3
+		}
+		if _, taken := busy.LoadOrStore(n, true); taken {
+			continue
+		}
+		slots <- struct{}{}
+		group.Go(func() {
+			undo := s.hit(do, true, n)
+			s.wait(seconds)
+			undo()
+			busy.Delete(n)
+			<-slots
+		})
+	}
+	group.Wait()
+	s.well()
+	s.wait(15)
 }
 
 // timeouts deals faults that outlast the seat timeout to a cell whose speakers never stop talking. Nobody may lose a seat.

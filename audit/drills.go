@@ -86,6 +86,13 @@ var drills = map[string]drill{
 	"timeouts":       {run: timeouts, setup: withTimeouts("8s", "15s")},
 	"freeze":         {run: freeze},
 	"sleeper":        {run: sleeper},
+	// Users, roles, backstage, rehearsals and private feeds.
+	"shows":         {run: showtime},
+	"shows-cameras": {run: showtime, real: true},
+	"shows-cells":   {run: showtime, setup: twoCells},
+	"shows-handin":  {run: lateShows(false)},
+	"shows-recover": {run: lateShows(true)},
+	"shows-rtmp":    {run: streamKeys, real: true},
 	// Disks.
 	"cold":       {run: cold},
 	"bare":       {run: bare},

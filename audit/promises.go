@@ -135,23 +135,26 @@ var promises = []promise{
 	{"An edge that asks an owner is as fresh as one", "fresh forward undenied unserved", "the load on the ledger; sites"},
 	{"HTTP/2 gives the same answers", "", "all of it"},
 	{"A recovery keeps late media, and fences late PUTs", "preserved@recover-un* track_absent@recover-un*", "the late PUTs"}, // P120
-	{"A user is the same everywhere", "", "all of it"},
-	{"A ban is a kick, and shuts the API", "", "all of it"},
-	{"A role ends at its place in the order", "", "all of it"},
-	{"A hand-over keeps the media, and moves the tracks", "", "all of it"},
-	{"Backstage and muted video are never on air", "", "all of it"},
-	{"Only the crew gets backstage", "", "all of it"},
-	{"A rehearsal has no feed until it goes live", "", "all of it"},
+	{"A user is the same everywhere", "told@shows* hooked@shows* linearizable@shows*", "names and metadata; the users in a state or a list of tracks"},
+	{"A ban is a kick, and shuts the API", "linearizable@shows* absent@shows* track_absent@shows* stream_key", "asks; anonymous speakers"},
+	{"A role ends at its place in the order", "linearizable@shows*", "a moderator's mutes; a former host with another's token, which is a known issue"},
+	{"A hand-over keeps the media, and moves the tracks", "last_host recorded@shows* preserved@shows*", "a gap in what the speakers get"},
+	{"Backstage and muted video are never on air", "absent@shows* video_absent@shows* all_absent@shows* track_absent@shows*", "a track's last 200 ms before a return; muted video in the lower renditions"},
+	{"Only the crew gets backstage", "overheard", "that the crew does get it"},
+	{"A rehearsal has no feed until it goes live", "not_live first_segment linearizable@shows*", "a full cell; a room that never goes live"},
 	{"A restream has only committed parts", "", "all of it"},
-	{"A bad destination harms nothing, and keys stay secret", "", "all of it"},
-	{"A stream key takes one seat", "", "all of it"}, // P130
+	{"A bad destination harms nothing, and keys stay secret", "undialed untold@shows-rtmp", "slow, dead and refusing destinations; signals and webhooks"},
+	{"A stream key takes one seat", "stream_key", "mutes; a relay's death"}, // P130
 	{"An encoder is told what is wrong", "", "all of it"},
 	{"The npm package's calls happen once", "", "all of it"},
 	{"Our player rewinds and renews", "", "all of it"},
-	{"A private room takes a token", "", "all of it"},
+	{"A private room takes a token", "private untold lifetimes@shows* linearizable@shows*", "a real cache; a rotation"},
 	{"A room has its own retention", "", "all of it"}, // P135
 	{"A room counts its viewers", "", "all of it"},
 	{"The Go speaker and player outlive a node", "", "all of it"},
+	{"A restream lasts as long as its feed", "", "all of it"},
+	{"Users, bans and destinations have limits", "", "all of it"},
+	{"Late media is judged alike in any order", "preserved@shows-recover track_absent@shows-recover", "a relay that never hands in"}, // P140
 }
 
 func (p promise) restsOn(check, run string) bool {

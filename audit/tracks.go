@@ -74,7 +74,7 @@ func (c *cell) readEarlyTracks(rooms []*room) {
 			tracks, err := r.readTracks()
 			if r.log.EarlyTracks = append(r.log.EarlyTracks, tracks...); err == nil && r.log.WholeTracks && len(rooms) > 1 {
 				r.tryTracks(false, map[string]string{
-					"a guest":             r.request(host+1, "", "", "").token,
+					"a guest":             r.request(r.lastHost()%2+1, "", "", "").token,
 					"another room's host": rooms[(i+1)%len(rooms)].request(host, "", "", "").token,
 				})
 			}
@@ -128,7 +128,7 @@ func isSilence(frame []byte) bool {
 
 // tryTracks asks for the list and for the host's file with each kind of token.
 func (r *room) tryTracks(deleted bool, more map[string]string) {
-	more["the host"], more["the operator"], more["the audience"], more["nobody"] = r.request(host, "", "", "").token, r.admin, r.audience, ""
+	more["the host"], more["the operator"], more["the audience"], more["nobody"] = r.request(r.lastHost(), "", "", "").token, r.admin, r.audience, ""
 	for bearer, token := range more {
 		for _, path := range []string{"/rooms/" + r.log.ID + "/tracks", "/rooms/" + r.log.ID + "/tracks/" + hostsTrack} {
 			resp := r.settle(request{method: "GET", path: path, token: token}, rand.IntN(6))
