@@ -79,7 +79,7 @@ func (s cast) refuses(c change) (codes string) {
 		return when(s.bannedUsers.has(who/2), "banned")
 	case "join":
 		guests := slices.DeleteFunc(slices.Clone(s.seats[:]), func(seated int) bool { return seated == 0 || seated == s.host })
-		return when(!s.known.has(who), "not_invited") + when(s.seat(who) >= 0, "seated") + when(who != s.host && len(guests) == 8, "full")
+		return when(!s.known.has(who), "not_invited") + when(s.seat(who) >= 0, "seated") + when(who != s.host && len(guests) >= 8, "full")
 	case "leave":
 		return when(s.seat(who) < 0, "not_seated")
 	case "ban":
@@ -87,7 +87,8 @@ func (s cast) refuses(c change) (codes string) {
 	case "unban":
 		return when(c.By != operator && s.usersBannedByOperator.has(who/2), "forbidden")
 	case "kick", "promote", "demote", "hand_over":
-		return when(!s.known.has(who), "not_invited") + when(who == s.host, "forbidden")
+		seatless := c.Op == "hand_over" && s.seat(who) < 0 && s.seat(0) < 0
+		return when(!s.known.has(who), "not_invited") + when(who == s.host, "forbidden") + when(seatless, "full")
 	case "backstage", "on_stage", "mute_video", "unmute_video":
 		locked := c.Op == "unmute_video" && c.By != operator && s.videoMutedByOperator.has(who)
 		return when(!s.known.has(who), "not_invited") + when(locked, "forbidden")

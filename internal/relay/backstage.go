@@ -35,6 +35,15 @@ func (c *conn) sourceOf(slot int) *seat {
 	return source
 }
 
+// letBackstage has the listener's view of backstage begin now, and not at the keyframes that we hold.
+func (c *conn) letBackstage(now clock.Time) {
+	for i, source := range c.stage.assignment.seats {
+		if slot, ok := room.SlotOfSeat(c.seat, i); ok && source.Backstage {
+			c.downlink.videos[slot].suspend(now)
+		}
+	}
+}
+
 // admits is [seat.onAir] for a packet of either kind.
 func (s *seat) admits(p *trunk.Packet, earliest clock.Time) bool {
 	return s.onAir(earliest) && (!p.Video || !s.VideoMuted && earliest >= s.videoSince)

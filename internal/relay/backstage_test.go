@@ -179,3 +179,26 @@ func TestAMuteOfVideoLeavesTheSoundWhole(t *testing.T) {
 		}
 	}
 }
+
+func TestAGuestWhoIsLetBackstageSeesNothingOfItFromBefore(t *testing.T) {
+	for _, op := range []room.Op{room.Backstage, room.Promote, room.HandOver} {
+		for _, relay := range []int{primary, standby} {
+			c := newCell(t)
+			_, listener, talker := c.join(clean), c.join(clean), c.join(clean)
+			c.run(time.Second)
+			talker.move(relay)
+			c.change(room.Backstage, talker.id)
+			hidden := c.now
+			c.run(5 * time.Second)
+			c.change(op, listener.id)
+			admitted := c.now
+			c.run(2 * time.Second)
+			if first := listener.firstPicture(talker, admitted); first.Sub(admitted) > 550*ms {
+				t.Errorf("the picture came %v after the %s", first.Sub(admitted), op)
+			}
+			if share := listener.share(talker, true, hidden, admitted.Add(-50*ms), time.Minute); share > 0 {
+				t.Errorf("after a %s, a guest got %.0f%% of the pictures from before it", op, 100*share)
+			}
+		}
+	}
+}

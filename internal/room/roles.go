@@ -118,6 +118,9 @@ func (s *Seats) handOver(to Speaker, u User) error {
 	if err := s.checkGuest(to); err != nil {
 		return err
 	}
+	if s.Find(to) < 0 && s.Taken() == MaxSeats { // No seat could be kept for them.
+		return ErrFull
+	}
 	s.demote(to)
 	s.Invited = slices.Concat(without(s.Invited, slices.Index(s.Invited, to)), []Speaker{s.HostNow()})
 	s.Host, s.HostUser = to, u
@@ -147,7 +150,7 @@ func (s *Seats) freeSeat(who Speaker) int {
 	switch {
 	case who == s.HostNow():
 		return slices.IndexFunc(s.Seat[:], free)
-	case count(s.Seat[:], func(seat Seat) bool { return !free(seat) && seat.Speaker != s.HostNow() }) == Slots:
+	case count(s.Seat[:], func(seat Seat) bool { return !free(seat) && seat.Speaker != s.HostNow() }) >= Slots:
 		return -1
 	}
 	return 1 + slices.IndexFunc(s.Seat[1:], free)

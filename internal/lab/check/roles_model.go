@@ -68,6 +68,7 @@ func (s seats) objectToRoles(c room.Change, object func(bool, record.Outcome)) {
 		object(c.Speaker == s.host(), record.Forbidden)
 		object(!s.admits(c.Speaker), record.NotInvited)
 		object(c.Op == room.Promote && !s.isModerator(c.Speaker) && len(s.moderators) == mostModerators, record.Full)
+		object(c.Op == room.HandOver && s.seatOf(c.Speaker) < 0 && !slices.Contains(s.sitting[:], room.Nobody), record.Full)
 	case room.BanUser:
 		object(user == s.users[s.host()].ID, record.Forbidden)
 		object(!slices.Contains(s.banned, user) && len(s.banned) == mostBans, record.Full)

@@ -25,3 +25,21 @@ func TestAFormerHostHasNoPowerThroughTheTokensThatTheyMade(t *testing.T) {
 		bug.Errorf("a former host, who is banned, has ended the room")
 	}
 }
+
+func TestAKickedGuestsKeyHasOneAnswerThroughABan(t *testing.T) {
+	bug := knownbug.Expect(t, "A kicked guest's key can get two different refusals")
+	p := newFront(t, Config{}).panel()
+	join := func() string {
+		res, body := p.raw("POST "+p.path("/changes"), p.tokens[ben], "one key", `{"op":"join"}`)
+		if res.StatusCode != http.StatusForbidden {
+			t.Fatal(body)
+		}
+		return body
+	}
+	must(p.do(ada, room.Kick, ben))
+	first := join()
+	p.raw("POST "+p.path("/changes"), p.tokens[ada], "", `{"op":"ban","user":"id-of-Ben"}`)
+	if second := join(); second != first {
+		bug.Errorf("it got %s, and then %s", first, second)
+	}
+}
