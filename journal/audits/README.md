@@ -45,3 +45,5 @@ each passed once, and failed at seed 5101 with a lag of over 300 ms (`aligned`, 
 [Run 30](30-8918633-rounds.md) repeats the rounds and three drills after the fixes of run 29. No promise broke.
 
 [Run 31](31-50b33b3-the-ladder-and-the-tail.md) follows the ladder, the layouts and the relays' tails. It found three defects, which are fixed. By the last run of each drill, 81 promises held, none broke, and 39 were not checked.
+
+[Run 32](32-users-and-backstage.md) adds users, backstage and private rooms. It found five defects: two are fixed, and three are known issues.
