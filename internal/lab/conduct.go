@@ -128,7 +128,7 @@ func (b brief) perform(ctx context.Context, net *network.Network) (*report.Repor
 	}
 	defer c.Stop()
 
-	job := load.Job{Scenario: s, Cells: c.Cells, Spare: net.Spare, Raw: b.Raw}
+	job := load.Job{Scenario: s, Cells: c.Cells, Spare: net.Spare, Regions: c.Regions(), Raw: b.Raw}
 	crew, err := hire(ctx, assignment{Job: job, Profile: b.Profile, ProfileAt: b.ProfileAt}, nil)
 	if err != nil {
 		return nil, err
@@ -160,7 +160,7 @@ func judge(tallies check.Tallies, run record.Run) *report.Report {
 	if len(tallies) == 1 {
 		return tallies[0].Judge(run)
 	}
-	runs := slices.Repeat([]record.Run{{Scenario: run.Scenario, Faults: run.Faults, Usage: run.Usage}}, len(tallies))
+	runs := slices.Repeat([]record.Run{{Scenario: run.Scenario, Faults: run.Faults, Usage: run.Usage, Crossed: run.Crossed}}, len(tallies))
 	for cell := range runs {
 		runs[cell].Cell = cell
 	}
@@ -194,6 +194,7 @@ func (b brief) watch(crew *crew, c *cluster.Cluster) (record.Run, error) {
 	})
 	watching.Go(func() { run.Usage = meter(crew, c.Usage) })
 	watching.Go(func() { run.Steal = meterSteal(crew.ctx, crew.clock, c.CoreSets(), proc.ReadSteal) })
+	watching.Go(func() { run.Crossed = c.MeterBorders(crew.ctx, crew.clock) })
 	if b.Scenario.Flat {
 		watching.Go(func() { run.Gauges = gauge(crew, c) })
 	}

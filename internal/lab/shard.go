@@ -53,6 +53,9 @@ func (s Shard) Drive(ctx context.Context) error {
 	if s.Scenario.Cells() > 1 {
 		return errors.New("`cells` is for a run on one machine; here the scenario describes one cell, and each --cluster is one")
 	}
+	if len(s.Scenario.Regions.Names) > 0 {
+		return errors.New("`regions` is for a run on one machine, where the lab makes the network between the nodes")
+	}
 	if late := time.Since(s.Start); late > 0 {
 		return fmt.Errorf("the ramp should have begun %v ago", late.Round(time.Millisecond))
 	}

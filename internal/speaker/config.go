@@ -11,6 +11,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"net/netip"
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
@@ -51,6 +52,12 @@ type Link interface {
 	NextRebind(t time.Time) (at time.Time, ok bool)
 	Clock() (offset time.Duration, ppm float64)
 	DialSignaling(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// A Router is a Link on which some relays are farther than others.
+type Router interface {
+	// PathsTo is used in place of Paths for all that passes between the speaker and an address.
+	PathsTo(relay netip.Addr) (up, down Path)
 }
 
 // A Path is one direction of a Link.

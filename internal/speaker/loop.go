@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/prefetch"
 	"kiteline.dev/kiteline/internal/rtc"
 )
 
@@ -321,6 +322,10 @@ func (l *loop) open(c *connection) error {
 	}
 	if err != nil {
 		return err
+	}
+	if router, ok := c.speaker.Link.(Router); ok {
+		up, down := router.PathsTo(c.relay.Addr.Addr())
+		c.up, c.down = linkPath{up, prefetch.Behind(up)}, linkPath{down, prefetch.Behind(down)}
 	}
 	l.shut(c)
 	c.bound, c.port, l.repairs[n] = true, n, c.downlink.dues.first()

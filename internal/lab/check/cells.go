@@ -96,6 +96,7 @@ func label(r *report.Report, cell string) {
 func addCounts(all, r *report.Report) {
 	all.RoomsRefused, all.RoomsPeak = all.RoomsRefused+r.RoomsRefused, all.RoomsPeak+r.RoomsPeak
 	all.Rooms, all.Speakers, all.Viewers = rounded(all.Rooms+r.Rooms, 1), rounded(all.Speakers+r.Speakers, 1), rounded(all.Viewers+r.Viewers, 1)
+	addRegions(all.Regions, r.Regions)
 	all.ForwardedPackets += r.ForwardedPackets
 	for i, g := range r.Groups {
 		sums := &all.Groups[i].Delivery
@@ -137,6 +138,9 @@ func figuresOf(r *report.Report) []*float64 {
 	spreads := []*report.Spread{&r.SpeakerDelay.Audio, &r.SpeakerDelay.Video, &r.FirstPicture, &r.Opening, &r.SeatChange, &r.JoinReach}
 	for i := range r.Groups {
 		spreads = append(spreads, &r.Groups[i].SpeakerDelay.Audio, &r.Groups[i].SpeakerDelay.Video)
+	}
+	for i := range r.Regions {
+		spreads = append(spreads, &r.Regions[i].SpeakerDelay.Audio, &r.Regions[i].SpeakerDelay.Video)
 	}
 	for _, s := range spreads {
 		figures = append(figures, &s.P50, &s.P99)

@@ -81,11 +81,12 @@ func (s *study) lively() record.Spans {
 		if who.Link.Class() != scenario.Good {
 			continue
 		}
+		cutOff := parted(s.scenario, s.room.route(&f))
 		for i, on := range s.room.Speakers[f.From].Spells {
 			span := record.Span{From: f.Shown[i] + settleTime, To: min(on.To-beforeLeaving, on.Announced)}
 			span.To = max(span.To, s.lastPicture(who, on.Span))
 			for run := range s.room.Speakers[f.From].Sent[rtc.Video].runs() {
-				spans = append(spans, span.Within(record.Span{From: run.first, To: run.last}))
+				spans = append(spans, record.Spans{span.Within(record.Span{From: run.first, To: run.last})}.Without(cutOff...)...)
 			}
 		}
 	}

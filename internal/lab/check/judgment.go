@@ -20,9 +20,10 @@ type judgment struct {
 	run    record.Run
 	judged record.Span
 
-	audiences map[string][]*record.Audience // by room
-	paths     map[groupPath][rtc.Kinds]share
-	report    *report.Report
+	audiences   map[string][]*record.Audience // by room
+	paths       map[groupPath][rtc.Kinds]share
+	routeShares map[record.Route][rtc.Kinds]share // between good links
+	report      *report.Report
 }
 
 // maxReadings bounds how often a run is judged. It allows every choice for eight caps on bandwidth.
@@ -76,6 +77,7 @@ func (t *Tally) judge(run record.Run, e excuses) *report.Report {
 	j := &judgment{
 		sums: t.sums, verdicts: verdicts{}, excuses: e, run: run, judged: record.Span{To: run.Scenario.Duration},
 		audiences: map[string][]*record.Audience{}, paths: map[groupPath][rtc.Kinds]share{},
+		routeShares: map[record.Route][rtc.Kinds]share{},
 	}
 	j.merge(j.Verdicts)
 	for _, a := range j.Audiences {

@@ -163,6 +163,7 @@ func (j *judgment) mixComplete() {
 		excused, troubles := j.inFeed(r), j.troubles(r)
 		for i := range r.Mixes {
 			f := &r.Mixes[i]
+			excused := append(parted(j.run.Scenario, r.route(f)), excused...)
 			j.judgeJoined(r, f, troubles, excused)
 			shares := j.shares(r, f, troubles, excused)
 			j.addToPath(r, f, shares)

@@ -54,13 +54,15 @@ func (s *study) speakerDelay() {
 			played := heard(listener, sender)
 			s.room.findShown(&f, &sender.Captured, played)
 			counted := s.room.counted(&f, s.judged, nil)
+			route := s.room.route(&f)
+			apart := s.scenario.Regions.Apart(route.From, route.To).Delay
 			for kind := range f.Missed {
 				delays := new(record.Histogram)
 				if limit == goodDelay {
-					delays = &s.delays[kind]
+					delays = &s.Routes.at(route).Delays[kind]
 					s.Arrivals.count(kind, &s.due[from][kind], &played[kind], counted)
 				}
-				f.Missed[kind] = findLate(&s.due[from][kind], &played[kind], counted, limit, delays)
+				f.Missed[kind] = findLate(&s.due[from][kind], &played[kind], counted, apart, limit, delays)
 			}
 			if limit == goodDelay {
 				s.noteReach(&f)
@@ -70,16 +72,22 @@ func (s *study) speakerDelay() {
 		}
 		s.noteComebacks(from)
 	}
+	for _, route := range s.Routes {
+		for kind, delays := range route.Delays {
+			s.delays[kind].Merge(delays)
+		}
+	}
 }
 
 // findLate returns the frames that count and took longer than limit, and adds the delay of all that count to delays.
-func findLate(captured, played *record.Timeline, counted record.Spans, limit time.Duration, delays *record.Histogram) frames {
+// The delay between two regions, apart, is taken off first.
+func findLate(captured, played *record.Timeline, counted record.Spans, apart, limit time.Duration, delays *record.Histogram) frames {
 	var late framesBuilder
 	for number, at := range captured.All() {
 		if !counted.Has(at) {
 			continue
 		}
-		delay := played.At(number) - at
+		delay := played.At(number) - at - apart
 		delays.Add(delay)
 		if delay > limit {
 			late.add(number, at)
@@ -131,7 +139,8 @@ func (j *judgment) speakerDelay() {
 		sent, got := make([][rtc.Kinds]share, len(r.Speakers)), make([][rtc.Kinds]share, len(r.Speakers))
 		for i := range r.Flows {
 			f := &r.Flows[i]
-			shares := j.shares(r, f, troubles, excused)
+			shares := j.shares(r, f, troubles, append(parted(j.run.Scenario, r.route(f)), excused...))
+			j.addToRoute(r, f, shares)
 			j.addToPath(r, f, shares)
 			// A flow counts for the speaker whose link decides what is promised: for both, if both are good.
 			from, to := r.Speakers[f.From].Class, r.Speakers[f.To].Class
@@ -158,6 +167,7 @@ func (j *judgment) speakerDelay() {
 	j.judgePath(delayPoor, poorToGood, poorShare, floorFrames)
 	j.judgePath(delayPoor, goodToPoor, poorShare, floorFrames)
 	j.reportDelays()
+	j.reportRegions()
 }
 
 func (j *judgment) reportDelays() {

@@ -41,6 +41,7 @@ type speakerTally struct {
 	ID     room.Speaker
 	Class  scenario.Class
 	Long   bool // see scenario.Link.Long
+	Region int
 	Seated record.Span
 	Spells []spell
 	OffAir []spell      // backstage, or in a rehearsal
@@ -60,9 +61,10 @@ type speakerTally struct {
 type study struct {
 	*sums
 	verdicts
-	profile feed.Profile
-	judged  record.Span
-	offers  int // that a join makes
+	scenario *scenario.Scenario
+	profile  feed.Profile
+	judged   record.Span
+	offers   int // that a join makes
 
 	record   *record.Room
 	history  history
@@ -76,7 +78,7 @@ type study struct {
 func studyRoom(sc *scenario.Scenario, r *record.Room) *sums {
 	found, history := newSums(), newHistory(r)
 	s := &study{
-		sums: found, verdicts: found.Verdicts, profile: feed.Profile(sc.Profile), judged: record.Span{To: sc.Duration},
+		sums: found, verdicts: found.Verdicts, scenario: sc, profile: feed.Profile(sc.Profile), judged: record.Span{To: sc.Duration},
 		offers: min(joinOffers, sc.Cluster[scenario.Relay]), record: r, history: history, delays: new([rtc.Kinds]record.Histogram),
 		speakers: map[room.Speaker]*record.Speaker{}, mixed: map[room.Speaker]*record.Tracks{},
 		room: &roomTally{Name: r.Name, Group: r.Group, Opening: r.Opening, Closed: history.closed(), Placement: r.Placement},
@@ -118,6 +120,10 @@ func (s *study) addSpeaker(who *record.Speaker) {
 	s.speakers[who.ID], s.mixed[who.ID] = who, new(record.Tracks)
 	t := speakerTally{ID: who.ID, Class: who.Link.Class(), Rebinds: who.Rebinds, Controls: who.Controls, Relays: who.Relays}
 	t.Long, t.Seated = who.Link.Long(), s.history.seated(who.ID)
+	t.Region = who.Region
+	for route, bytes := range who.Crossed {
+		s.Routes.at(route).Bytes += bytes
+	}
 	t.Spells, t.OffAir = s.history.spells(who.ID, t.Seated.To, s.record.Feed)
 	t.Dark, t.Hosts = s.history.dark(who.ID), s.history.hostsThroughout(who.ID)
 	due := dueFrames(who, t.Dark)

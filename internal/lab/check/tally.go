@@ -44,6 +44,7 @@ type sums struct {
 	Tracks    map[string]*record.SavedTracks            // by room
 
 	Delays                            map[string]*[rtc.Kinds]record.Histogram // between good links, by group
+	Routes                            routes
 	FirstPictures                     record.Histogram
 	Behind, SpeakerGaps, AnnounceGaps record.Peaks
 	Arrivals                          arrivals
@@ -58,7 +59,7 @@ type sums struct {
 func newSums() *sums {
 	return &sums{
 		Verdicts: verdicts{}, Shared: map[string]map[record.File]*record.Copies{}, Delays: map[string]*[rtc.Kinds]record.Histogram{},
-		Tracks: map[string]*record.SavedTracks{},
+		Tracks: map[string]*record.SavedTracks{}, Routes: routes{},
 	}
 }
 
@@ -147,6 +148,7 @@ func (t *Tally) add(other *sums) {
 			s.Delays[group][kind].Merge(delays[kind])
 		}
 	}
+	s.Routes.merge(other.Routes)
 	s.FirstPictures.Merge(other.FirstPictures)
 	s.Behind.Merge(other.Behind)
 	s.SpeakerGaps.Merge(other.SpeakerGaps)

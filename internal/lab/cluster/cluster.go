@@ -63,6 +63,7 @@ type Cluster struct {
 	cfg       Config
 	nodes     []*node
 	operators []*api.Client // of each cell
+	borders   map[record.Route]*network.Wire
 
 	mu      sync.Mutex // guards what follows, and the state of the nodes
 	active  []*fault
@@ -80,7 +81,7 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 	if err := checkStarves(cfg.Scenario); err != nil {
 		return nil, err
 	}
-	c := &Cluster{cfg: cfg}
+	c := &Cluster{cfg: cfg, borders: newBorders(cfg.Scenario)}
 	if err := errors.Join(os.MkdirAll(cfg.DataDir, 0o700), os.MkdirAll(cfg.LogDir, 0o755)); err != nil {
 		return nil, err
 	}
@@ -111,9 +112,9 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 	return c, nil
 }
 
-// BreaksPaths reports whether a scenario needs a network whose paths can fail. A silent death is such a failure.
+// BreaksPaths reports whether a scenario needs a network whose paths can fail. A silent death is such a failure, and so is distance.
 func BreaksPaths(s *scenario.Scenario) bool {
-	return slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool {
+	return len(s.Regions.Names) > 1 || slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool {
 		return f.Do.Kills() || f.Do == scenario.Cut || f.Do == scenario.Degrade
 	})
 }
@@ -122,6 +123,9 @@ func BreaksPaths(s *scenario.Scenario) bool {
 func checkNetwork(s *scenario.Scenario, net *network.Network) error {
 	if net.Breakable() {
 		return nil
+	}
+	if len(s.Regions.Names) > 1 {
+		return network.ErrLoopback
 	}
 	for _, f := range s.Faults {
 		if f.Do == scenario.Cut || f.Do == scenario.Degrade {

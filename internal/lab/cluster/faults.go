@@ -261,12 +261,19 @@ func (c *Cluster) reconcile() (err error) {
 	return err
 }
 
-// paths returns the condition of each path that a fault in force touches.
+// paths returns the condition of each path that leads to another region, or that a fault in force touches.
 func (c *Cluster) paths() map[network.Path]network.Condition {
 	paths := map[network.Path]network.Condition{}
 	worsen := func(from, to *network.Host, lost bool, wires ...*network.Wire) {
 		if path := (network.Path{From: from, To: to}); from != to {
 			paths[path] = network.Condition{Lost: paths[path].Lost || lost, Wires: append(paths[path].Wires, wires...)}
+		}
+	}
+	for _, from := range c.nodes {
+		for _, to := range c.nodes {
+			if wire := c.borders[record.Route{From: from.region, To: to.region}]; wire != nil {
+				worsen(from.host, to.host, false, wire)
+			}
 		}
 	}
 	for _, f := range c.active {

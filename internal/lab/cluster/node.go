@@ -34,6 +34,7 @@ type node struct {
 	name, zone string
 	role       scenario.Role
 	cell       int
+	region     int
 	host       *network.Host
 	disk       *disk.Disk
 	inside     *http.Client // dials from the node's own host, so no cut stands in its way
@@ -51,6 +52,7 @@ type node struct {
 
 func (c *Cluster) newNode(role scenario.Role, group, index int) (n *node, err error) {
 	n = &node{name: role.Node(index), zone: c.cfg.Scenario.Zone(index), role: role, cell: c.cfg.Scenario.CellOf(role, index)}
+	n.region = c.cfg.Scenario.RegionOf(role, index)
 	if n.host, err = c.cfg.Network.Add(byte(group), byte(index)); err != nil {
 		return nil, err
 	}
@@ -85,6 +87,9 @@ func (c *Cluster) arguments(n *node) []string {
 	}
 	if s.Cells() > 1 && n.role == scenario.Control {
 		args = append(args, "--cell", scenario.CellName(n.cell), "--peer", c.role(scenario.Control)[0].host.At(0))
+	}
+	if len(s.Regions.Names) > 0 {
+		args = append(args, "--site", s.Regions.Names[n.region])
 	}
 	if s.NodeRooms > 0 && n.role == scenario.Control {
 		args = append(args, "--node-rooms", strconv.Itoa(s.NodeRooms))

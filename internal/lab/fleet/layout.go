@@ -117,6 +117,9 @@ func (l Layout) duties() (front, back []duty) {
 // Lay makes the plan for a scenario, on as many of the machines as it needs: the best, or the first if they were not
 // measured. The scenario's own cluster, zones and cpus are replaced.
 func Lay(s *scenario.Scenario, machines []*Machine, l Layout) (*Plan, error) {
+	if len(s.Regions.Names) > 0 {
+		return nil, errors.New("`regions` is for a run on one machine; leave it out, and give each machine a region")
+	}
 	if s.Cells() > 1 {
 		return nil, errors.New("`cells` is for a run on one machine; leave it out, and give --cells")
 	}

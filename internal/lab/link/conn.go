@@ -25,23 +25,28 @@ const (
 // it and all behind it wait one more round trip. Dial suits http.Transport, and
 // is safe for concurrent use. A cap applies to each connection on its own.
 func (l *Link) Dial(ctx context.Context, network, address string) (net.Conn, error) {
-	return l.dial(ctx, network, address, l.settings)
+	return l.dial(ctx, network, address, l.settings, nil)
 }
 
 // DialSignaling is like Dial, for a speaker's signaling, which suffers only the
 // link's delay and outages.
 func (l *Link) DialSignaling(ctx context.Context, network, address string) (net.Conn, error) {
-	return l.dial(ctx, network, address, scenario.Link{Delay: l.settings.Delay, Jitter: l.settings.Jitter, Outage: l.settings.Outage})
+	return l.dial(ctx, network, address, l.forSignaling(), nil)
 }
 
-func (l *Link) dial(ctx context.Context, network, address string, settings scenario.Link) (net.Conn, error) {
+func (l *Link) forSignaling() scenario.Link {
+	return scenario.Link{Delay: l.settings.Delay, Jitter: l.settings.Jitter, Outage: l.settings.Outage}
+}
+
+func (l *Link) dial(ctx context.Context, network, address string, settings scenario.Link, across *border) (net.Conn, error) {
 	var dialer net.Dialer
-	if settings == (scenario.Link{}) {
+	if settings == (scenario.Link{}) && across == nil {
 		return dialer.DialContext(ctx, network, address)
 	}
 	stream := firstConn + 2*l.dialed.Add(1)
 	up := newPath(settings, l.outages, l.seed, stream)
 	down := newPath(settings, l.outages, l.seed, stream+1)
+	up.across, down.across = across, across
 	if !sleepUntil(down.carry(up.carry(time.Now(), 1), 1), ctx.Done()) {
 		return nil, ctx.Err()
 	}
@@ -66,6 +71,9 @@ func (p *Path) carry(now time.Time, size int) time.Time {
 			resends++
 		}
 		worst = max(worst, resends)
+	}
+	if p.across != nil {
+		sent = p.across.carry(sent, &p.random)
 	}
 	return sent.Add(p.flight() * time.Duration(1+2*worst))
 }

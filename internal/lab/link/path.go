@@ -32,6 +32,8 @@ type Path struct {
 
 	free   time.Time // when a capped link will have sent all that it holds
 	filled time.Time // see Filled
+
+	across *border // that a stream crosses as well, if any
 }
 
 func newPath(settings scenario.Link, outages schedule, seed, stream uint64) *Path {
@@ -89,11 +91,13 @@ func (p *Path) lose() bool {
 	return p.lost
 }
 
-func (p *Path) flight() time.Duration {
-	if p.settings.Jitter == 0 {
-		return p.settings.Delay
+func (p *Path) flight() time.Duration { return flight(&p.settings, &p.random) }
+
+func flight(l *scenario.Link, random *rand.Rand) time.Duration {
+	if l.Jitter == 0 {
+		return l.Delay
 	}
-	return p.settings.Delay + time.Duration(p.random.Int64N(int64(p.settings.Jitter)))
+	return l.Delay + time.Duration(random.Int64N(int64(l.Jitter)))
 }
 
 // SetKbps changes the path's cap. Zero lifts it. What is already queued leaves at the old rate.

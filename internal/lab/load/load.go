@@ -31,17 +31,18 @@ import (
 // A Job is what one worker is to do.
 type Job struct {
 	Scenario *scenario.Scenario
-	Cells    []cluster.Access // see isService
-	Shard    Share            // of the scenario's rooms, for this machine
-	Weights  []float64        // of each shard's share; by default they are equal
-	Worker   Share            // of the shard's
-	Joined   bool             // the cells are one service, although the scenario describes only one of them
-	Zone     Zone             // that some of the shard's rooms ask for in place of its site
-	Site     string           // that the shard's rooms ask for, if any
-	Spread   bool             // large audiences are spread over all shards, and not only over the workers of one
-	Spare    netip.Prefix     // addresses that its speakers may have, if there are any
-	Edge     string           // the host and port of the edge that its viewers try first, if any
-	Raw      string           // the folder for the worker's whole record, if that is to be kept
+	Cells    []cluster.Access   // see isService
+	Shard    Share              // of the scenario's rooms, for this machine
+	Weights  []float64          // of each shard's share; by default they are equal
+	Worker   Share              // of the shard's
+	Joined   bool               // the cells are one service, although the scenario describes only one of them
+	Zone     Zone               // that some of the shard's rooms ask for in place of its site
+	Site     string             // that the shard's rooms ask for, if any
+	Spread   bool               // large audiences are spread over all shards, and not only over the workers of one
+	Spare    netip.Prefix       // addresses that its speakers may have, if there are any
+	Regions  map[netip.Addr]int // of the nodes that are not in the first
+	Edge     string             // the host and port of the edge that its viewers try first, if any
+	Raw      string             // the folder for the worker's whole record, if that is to be kept
 }
 
 // isService reports whether the clients use any node of any cell, and leave it to the service where a room goes.

@@ -14,6 +14,7 @@ type Wire struct {
 	fates   *link.Path
 	flying  []flight // in order of arrival
 	timer   *time.Timer
+	sent    int64
 	landing sync.Mutex // held while packets are handed on, so that those with one delay keep their order
 }
 
@@ -39,6 +40,7 @@ func (w *Wire) send(size int, deliver func()) {
 	if len(w.flying) >= maxFlying {
 		return
 	}
+	w.sent += int64(size)
 	now := time.Now()
 	delays, copies := w.fates.Pass(now, size)
 	for _, delay := range delays[:copies] {
@@ -55,6 +57,13 @@ func (w *Wire) Filled() time.Time {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.fates.Filled()
+}
+
+// Sent returns how many bytes have set out over the wire.
+func (w *Wire) Sent() int64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.sent
 }
 
 // dueBy counts the packets that arrive no later than t.

@@ -92,6 +92,7 @@ type Run struct {
 	Faults   []Fault
 	Usage    map[string]Usage // by role, and for "lab"
 	Steal    []Steal
+	Crossed  Crossed // from node to node, in the judged time
 	// ClockError bounds how far the clocks of the load machines may differ. It is zero on one machine.
 	ClockError time.Duration
 	// Invalid lists what kept the lab from doing as the scenario says, such as a fault that it could not apply.

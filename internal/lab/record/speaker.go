@@ -18,6 +18,7 @@ import (
 type Speaker struct {
 	ID          room.Speaker
 	Link        scenario.Link
+	Region      int
 	FirstOutage Time // of its link, or Never
 
 	Captured Tracks                   // each frame that it sent
@@ -39,10 +40,12 @@ type Speaker struct {
 	Received, Media, Repair int64     // packets of media, and bytes both ways; padding counts as repair
 	// UplinkMedia and UplinkRepair are the parts of those that the speaker sent.
 	UplinkMedia, UplinkRepair int64
+	Crossed                   Crossed // between it and relays
 
-	room  *Room
-	clock Clock
-	ramp  *RampLag
+	room     *Room
+	clock    Clock
+	ramp     *RampLag
+	regional *link.Regional // nil without regions
 	// unfiled frames go into Heard a second's worth at a time. One by one, each would miss the cache five times.
 	unfiled []playing
 }
@@ -186,7 +189,11 @@ func (s *Speaker) Rebound(at time.Time) { s.Rebinds = append(s.Rebinds, s.clock.
 // Counted records a second's traffic, and files its frames.
 func (s *Speaker) Counted(up, down speaker.Traffic, at time.Time) {
 	s.file()
-	if s.clock.Judged().Has(s.clock.Of(at)) {
+	judged := s.clock.Judged().Has(s.clock.Of(at))
+	if s.regional != nil {
+		s.countCrossed(judged)
+	}
+	if judged {
 		s.Received += int64(down.Packets)
 		s.Media += int64(up.Media + down.Media)
 		s.Repair += int64(up.Repair + up.Padding + down.Repair + down.Padding)

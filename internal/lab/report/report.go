@@ -77,6 +77,7 @@ type Report struct {
 	Undisturbed *Undisturbed       `json:"undisturbed,omitempty"` // if it is invalid
 
 	Groups  []Group              `json:"groups"`
+	Regions []Route              `json:"regions,omitempty"`
 	Faults  []Fault              `json:"faults"`
 	Outages []Outage             `json:"outages"`
 	Gauges  map[string][]float64 `json:"gauges,omitempty"`

@@ -97,6 +97,7 @@ func (r *Report) WriteText(w io.Writer) error {
 				g.Name, d.Path, d.Kind, d.Due, d.Missed, d.Through(), d.Excused)
 		}
 	}
+	r.writeRegions(table)
 	r.writeFaults(table)
 	r.writeMachines(table)
 	fmt.Fprintf(table, "\npromise\tverdict\tchecked\tbroken\texcused\n")

@@ -49,13 +49,19 @@ type Fault struct {
 	For  *time.Duration `yaml:"for"` // nil is for ever
 
 	From   Selectors     `yaml:"from"`    // of a cut; empty means everyone
+	Region string        `yaml:"region"`  // that a cut parts from all others, speakers and all; Parse fills in Node and From
 	OneWay bool          `yaml:"one_way"` // a cut loses only what its nodes send
 	Link   *Link         `yaml:"link"`    // of a degrade
 	By     time.Duration `yaml:"by"`      // of a slow disk or a skew
 	Share  float64       `yaml:"share"`   // of a starve
 }
 
-func (f Fault) String() string { return fmt.Sprintf("the %s of %v at %v", f.Do, f.Node, f.At) }
+func (f Fault) String() string {
+	if f.Region != "" {
+		return fmt.Sprintf("the %s of region %s at %v", f.Do, f.Region, f.At)
+	}
+	return fmt.Sprintf("the %s of %v at %v", f.Do, f.Node, f.At)
+}
 
 // Delay returns what a slow disk adds to each sync, or the most that a degrade adds to each packet.
 func (f Fault) Delay() time.Duration {

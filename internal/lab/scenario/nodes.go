@@ -28,6 +28,7 @@ const (
 	AllViewers  Role = "viewers"  // in Fault.From
 	cellCount   Role = "cells"    // in Scenario.Cluster
 	wholeCell   Role = "cell"     // in a selector, until Parse replaces it by the cell's nodes
+	wholeRegion Role = "region"   // likewise
 )
 
 // Roles lists the roles in the order in which a cluster starts them.
@@ -73,6 +74,8 @@ type Selector struct {
 	// InCell confines the choice to the nodes of one Cell, as in "control:leader@1".
 	InCell bool `json:",omitempty"`
 	Cell   int  `json:",omitempty"`
+	// Region is the NAME of "region:NAME".
+	Region string `json:",omitempty"`
 }
 
 // Clients reports whether the selector names speakers or viewers rather than nodes.
@@ -82,6 +85,8 @@ func (s Selector) String() string {
 	switch {
 	case s.Clients():
 		return string(s.Role)
+	case s.Role == wholeRegion:
+		return fmt.Sprintf("%s:%s", s.Role, s.Region)
 	case s.InCell:
 		return fmt.Sprintf("%v@%d", Selector{Role: s.Role, Pick: s.Pick, Index: s.Index}, s.Cell)
 	case s.Pick == Numbered:
@@ -104,6 +109,9 @@ func parseSelector(text string) (Selector, error) {
 		return s, err
 	}
 	role, which, _ := strings.Cut(text, ":")
+	if Role(role) == wholeRegion {
+		return Selector{Role: wholeRegion, Region: which}, nil
+	}
 	s := Selector{Role: Role(role), Pick: Pick(which)}
 	if !slices.Contains(Roles, s.Role) && s.Role != wholeCell {
 		return s, fmt.Errorf("%q does not begin with a role: use one of %v", text, Roles)
@@ -114,7 +122,7 @@ func parseSelector(text string) (Selector, error) {
 	if s.Role != wholeCell && (s.Pick == Any || s.Pick == Busiest || s.Pick == Zone || s.Pick == Leader && s.Role == Control) {
 		return s, nil
 	}
-	return s, fmt.Errorf("%q names no node: use ROLE:N, ROLE:any, ROLE:busiest, ROLE:zone, control:leader or cell:N", text)
+	return s, fmt.Errorf("%q names no node: use ROLE:N, ROLE:any, ROLE:busiest, ROLE:zone, control:leader, cell:N or region:NAME", text)
 }
 
 // Selectors is a list of selectors, which a file may write as a single one.

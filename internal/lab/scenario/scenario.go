@@ -33,6 +33,7 @@ type Scenario struct {
 	CPUs      map[Role]int      `yaml:"cpus"`       // cores for each process of a role, and for Shared
 	Flags     map[Role][]string `yaml:"flags"`      // added to the command line of each node of a role
 	Flat      bool              `yaml:"flat"`       // the run also fails if what the nodes hold grows
+	Regions   Regions           `yaml:"regions"`
 
 	Rooms  []Group `yaml:"rooms"`
 	Faults []Fault `yaml:"faults"` // in order of time
@@ -57,10 +58,11 @@ type Group struct {
 	MayBeRefused bool         `yaml:"may_be_refused"`
 	Private      bool         `yaml:"private"` // its viewers need a token
 
-	Link      Link       `yaml:"link"`
-	OddGuests []OddGuest `yaml:"odd_guests"`
-	SeatOps   SeatOps    `yaml:"seat_ops"`
-	Viewers   Viewers    `yaml:"viewers"`
+	From      map[string]float64 `yaml:"from"` // the weight of each region among the speakers; by default all are in the first
+	Link      Link               `yaml:"link"`
+	OddGuests []OddGuest         `yaml:"odd_guests"`
+	SeatOps   SeatOps            `yaml:"seat_ops"`
+	Viewers   Viewers            `yaml:"viewers"`
 }
 
 // Rehearses reports whether the group's rooms open without a feed.
@@ -149,11 +151,12 @@ func Parse(text []byte) (*Scenario, error) {
 		s.Rooms[i].Name = cmp.Or(s.Rooms[i].Name, fmt.Sprintf("group-%d", i))
 	}
 	for i, f := range s.Faults {
-		s.Faults[i].Node, s.Faults[i].From = s.expandCells(f.Node), s.expandCells(f.From)
+		s.Faults[i].Node, s.Faults[i].From = s.expandRegions(s.expandCells(f.Node)), s.expandRegions(s.expandCells(f.From))
 	}
 	if err := s.validate(); err != nil {
 		return nil, err
 	}
+	s.nameSides()
 	slices.SortStableFunc(s.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
 	return s, nil
 }

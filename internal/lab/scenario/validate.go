@@ -42,6 +42,7 @@ func (s *Scenario) validate() error {
 	notNegative(m, "ramp", s.Ramp)
 	m.unless(s.Duration > 0, "duration is missing: say how long to judge, as in 60s")
 	s.checkCluster(m)
+	s.checkRegions(m)
 	m.unless(s.RoomCount() > 0, "rooms is empty: give at least one group with a count")
 	for i, g := range s.Rooms {
 		m.where = fmt.Sprintf("group %s: ", g.Name)
@@ -109,6 +110,7 @@ func (s *Scenario) checkGroup(m *mistakes, g Group) {
 		m.unless(s.CellOf(Relay, g.Place[Relay]) == s.CellOf(Mixer, g.Place[Mixer]), "place names a relay and a mixer in different cells")
 	}
 
+	s.checkOrigins(m, g.From)
 	checkLink(m, "link", g.Link)
 	odd := 0.0
 	for _, guest := range g.OddGuests {
@@ -152,7 +154,10 @@ func (s *Scenario) checkFault(m *mistakes, f Fault) {
 	if f.For != nil {
 		notNegative(m, "for", *f.For)
 	}
-	m.unless(len(f.Node) > 0, "node is missing")
+	m.unless(len(f.Node) > 0 || f.Region != "", "node is missing")
+	if f.Region != "" {
+		s.checkRegionCut(m, f)
+	}
 	for _, nodes := range f.Node {
 		m.unless(!nodes.Clients(), "%v can only be named in the `from` of a cut", nodes)
 		m.unless(f.Do != Corrupt || nodes.Role == Store, "only a store can be corrupted")
@@ -173,6 +178,8 @@ func (s *Scenario) checkFault(m *mistakes, f Fault) {
 
 func (s *Scenario) checkExists(m *mistakes, nodes Selector) {
 	switch {
+	case nodes.Role == wholeRegion:
+		s.checkRegionHasNodes(m, nodes.Region)
 	case nodes.Role == wholeCell, nodes.Cell >= s.Cells():
 		m.unless(false, "there is no %v: the cluster's cells are numbered from 0 to %d", nodes, s.Cells()-1)
 	case nodes.InCell:
