@@ -194,7 +194,8 @@ func (b brief) watch(crew *crew, c *cluster.Cluster) (record.Run, error) {
 	})
 	watching.Go(func() { run.Usage = meter(crew, c.Usage) })
 	watching.Go(func() { run.Steal = meterSteal(crew.ctx, crew.clock, c.CoreSets(), proc.ReadSteal) })
-	watching.Go(func() { run.Crossed = c.MeterBorders(crew.ctx, crew.clock) })
+	var lagged error
+	watching.Go(func() { run.Crossed, lagged = c.MeterBorders(crew.ctx, crew.clock) })
 	if b.Scenario.Flat {
 		watching.Go(func() { run.Gauges = gauge(crew, c) })
 	}
@@ -207,5 +208,8 @@ func (b brief) watch(crew *crew, c *cluster.Cluster) (record.Run, error) {
 	}
 	err := crew.awaitLoad()
 	watching.Wait()
+	if lagged != nil {
+		run.Invalid = append(run.Invalid, lagged.Error())
+	}
 	return run, err
 }

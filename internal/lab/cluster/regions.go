@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"net/netip"
@@ -37,15 +38,21 @@ func (c *Cluster) Regions() map[netip.Addr]int {
 }
 
 // MeterBorders returns what the nodes sent each other between regions in the judged time, once that is over.
-func (c *Cluster) MeterBorders(ctx context.Context, clock record.Clock) record.Crossed {
-	crossed := record.Crossed{}
+// An error means that the lab fell behind in carrying it.
+func (c *Cluster) MeterBorders(ctx context.Context, clock record.Clock) (record.Crossed, error) {
+	before, crossed := map[record.Route]network.Counts{}, record.Crossed{}
 	clock.Reach(ctx, 0)
 	for route, wire := range c.borders {
-		crossed[route] = -wire.Sent()
+		before[route] = wire.Counts()
 	}
 	clock.Reach(ctx, clock.Duration)
+	var landed, late int64
 	for route, wire := range c.borders {
-		crossed[route] += wire.Sent()
+		was, is := before[route], wire.Counts()
+		crossed[route], landed, late = is.Bytes-was.Bytes, landed+is.Landed-was.Landed, late+is.Late-was.Late
 	}
-	return crossed
+	if 100*late > landed {
+		return crossed, fmt.Errorf("the lab carried %d of %d packets between regions over %v late", late, landed, record.MaxLag)
+	}
+	return crossed, nil
 }

@@ -3,18 +3,22 @@ package network
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kiteline.dev/kiteline/internal/lab/link"
+	"kiteline.dev/kiteline/internal/lab/record"
 )
 
 // A Wire carries packets as one direction of a link does. Several paths may share one, and with it its capacity.
 type Wire struct {
-	mu      sync.Mutex
-	fates   *link.Path
-	flying  []flight // in order of arrival
-	timer   *time.Timer
-	sent    int64
+	mu     sync.Mutex
+	fates  *link.Path
+	flying []flight // in order of arrival
+	timer  *time.Timer
+
+	bytes, landed, late atomic.Int64 // see Counts
+
 	landing sync.Mutex // held while packets are handed on, so that those with one delay keep their order
 }
 
@@ -40,7 +44,7 @@ func (w *Wire) send(size int, deliver func()) {
 	if len(w.flying) >= maxFlying {
 		return
 	}
-	w.sent += int64(size)
+	w.bytes.Add(int64(size))
 	now := time.Now()
 	delays, copies := w.fates.Pass(now, size)
 	for _, delay := range delays[:copies] {
@@ -59,12 +63,14 @@ func (w *Wire) Filled() time.Time {
 	return w.fates.Filled()
 }
 
-// Sent returns how many bytes have set out over the wire.
-func (w *Wire) Sent() int64 {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.sent
+// Counts say what a wire has carried.
+type Counts struct {
+	Bytes        int64 // that have set out
+	Landed, Late int64 // packets, and those of them that the lab handed on over record.MaxLag after their time
 }
+
+// Counts returns them as they are now.
+func (w *Wire) Counts() Counts { return Counts{w.bytes.Load(), w.landed.Load(), w.late.Load()} }
 
 // dueBy counts the packets that arrive no later than t.
 func (w *Wire) dueBy(t time.Time) int {
@@ -86,5 +92,8 @@ func (w *Wire) land() {
 
 	for _, f := range due {
 		f.deliver()
+		if w.landed.Add(1); time.Since(f.arrives) > record.MaxLag {
+			w.late.Add(1)
+		}
 	}
 }
