@@ -13,7 +13,7 @@ import (
 	"kiteline.dev/kiteline/internal/token"
 )
 
-// A private feed is guarded in two steps. The edge that a viewer asks checks their token, which
+// A private feed is guarded in two steps (journal/private-rooms.md). The edge that a viewer asks checks their token, which
 // takes no lookup, and turns the request into a pass. The room's cell, which has the head, gives no view of a private one
 // to a pass without a token. Whatever answers a viewer gets its first view from [hls.known] or [hls.fresh].
 
