@@ -13,7 +13,7 @@ func inRenditions(check func(*record, *roomRecord, *result)) func(*record, *room
 		for _, form := range room.Renditions {
 			other := *room
 			other.Segments, v.room = form.Segments, "room "+room.ID+", "+form.Name+": "
-			if form.ofTiles() {
+			if other.ofVideo = form.ofVideo(); form.ofTiles() {
 				other.Segments = byPart(form.Segments)
 			}
 			check(rec, &other, v)
@@ -22,6 +22,10 @@ func inRenditions(check func(*record, *roomRecord, *result)) func(*record, *room
 }
 
 func (form rendition) ofTiles() bool { return strings.HasPrefix(form.Name, "the tiles") }
+
+func (form rendition) ofVideo() bool {
+	return strings.HasPrefix(form.Name, "the video") || form.Name == "the thumbnails"
+}
 
 // byPart moves whoever is in any frame of a part to its last. Tiles keep their places
 // throughout a part, so one is there from the start of the part in which its speaker goes on air.
@@ -40,6 +44,10 @@ func byPart(segments []segment) []segment {
 func checkRenditions(_ *record, room *roomRecord, v *result) {
 	for _, form := range room.Renditions {
 		v.require(form.Undecoded == "", "%s: %s", form.Name, form.Undecoded)
+		if room.Show {
+			checkShown(*room, form, v)
+			continue
+		}
 		shown := 0
 		for _, s := range form.Segments {
 			if slices.ContainsFunc(s.Tones[:], func(tones uint32) bool { return tones>>hostTone != 0 }) {
@@ -48,6 +56,28 @@ func checkRenditions(_ *record, room *roomRecord, v *result) {
 		}
 		// The old build's segments have no events and no thumbnails.
 		v.require(2*shown >= len(form.Segments) || room.OldBuild && shown > 0, "the host is in %d of %d segments of %s", shown, len(form.Segments), form.Name)
+	}
+}
+
+// checkShown is for a show, whose host may be off the air. It wants each speaker in half of the segments throughout which they were on it.
+func checkShown(room roomRecord, form rendition, v *result) {
+	room.ofVideo = form.ofVideo() || form.ofTiles()
+	due, shown := map[int]int{}, map[int]int{}
+	for _, on := range stretches(&room) {
+		for _, s := range form.Segments {
+			if !on.onAir || s.Captured < on.from || s.Captured+time.Second > on.to {
+				continue
+			}
+			has := func(tones uint32) bool { return tones>>on.Tone&1 != 0 || on.Tone == hostTone && tones>>hostTone != 0 }
+			if due[on.Speaker]++; slices.ContainsFunc(s.Tones[:], has) {
+				shown[on.Speaker]++
+			}
+		}
+	}
+	for who, n := range due {
+		if who == host || n >= 10 { // One fault could cover a shorter stay.
+			v.require(2*shown[who] >= n, "speaker %d is in %d of their %d segments of %s", who, shown[who], n, form.Name)
+		}
 	}
 }
 

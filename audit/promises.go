@@ -139,7 +139,7 @@ var promises = []promise{
 	{"A ban is a kick, and shuts the API", "linearizable@shows* absent@shows* track_absent@shows* stream_key", "asks; anonymous speakers"},
 	{"A role ends at its place in the order", "linearizable@shows*", "a moderator's mutes; a former host with another's token, which is a known issue"},
 	{"A hand-over keeps the media, and moves the tracks", "last_host recorded@shows* preserved@shows*", "a gap in what the speakers get"},
-	{"Backstage and muted video are never on air", "absent@shows* video_absent@shows* all_absent@shows* track_absent@shows*", "a track's last 200 ms before a return; muted video in the lower renditions"},
+	{"Backstage and muted video are never on air", "absent@shows* video_absent@shows* all_absent@shows* track_absent@shows*", "a track's last 200 ms before a return"},
 	{"Only the crew gets backstage", "overheard", "that the crew does get it"},
 	{"A rehearsal has no feed until it goes live", "not_live first_segment linearizable@shows*", "a full cell; a room that never goes live"},
 	{"A restream has only committed parts", "", "all of it"},
