@@ -41,16 +41,17 @@ func runScript(t *testing.T, dir, script string, env ...string) string {
 	return string(out)
 }
 
+// buildOutside copies an example's files to a new folder, and builds ./show there with our module from a Git URL.
+//
 // The repository is made from the working tree, whatever its history. The example has a module cache of its own,
 // which gets the other modules from ours, so nothing needs the network.
-//
-//e2e:cores 3
-func TestTheGoExampleIsBuiltFromAGitURLAndRunsAShow(t *testing.T) {
+func buildOutside(t *testing.T, files string) string {
+	t.Helper()
 	project, repository := t.TempDir(), t.TempDir()
 	runScript(t, "..", `git init -q --bare -b main "$REPOSITORY"
 		export GIT_DIR="$REPOSITORY" GIT_WORK_TREE=.
 		git add -A && git -c user.name=test -c user.email=test@localhost commit -qm all
-		cp example/*.go go.sum "$PROJECT"`, "REPOSITORY="+repository, "PROJECT="+project, "GIT_CONFIG_GLOBAL=/dev/null")
+		cp -r $FILES go.sum "$PROJECT"`, "FILES="+files, "REPOSITORY="+repository, "PROJECT="+project, "GIT_CONFIG_GLOBAL=/dev/null")
 	imports := runScript(t, project, `export GOPROXY="file://$(go env GOMODCACHE)/cache/download" GOFLAGS="$(go env GOFLAGS) -modcacherw"
 		export GOMODCACHE="$PWD/.modules" GIT_CONFIG_GLOBAL="$PWD/.gitconfig" GOSUMDB=off CGO_ENABLED=0
 		git config --global protocol.allow never && git config --global protocol.file.allow always
@@ -64,6 +65,12 @@ func TestTheGoExampleIsBuiltFromAGitURLAndRunsAShow(t *testing.T) {
 	if strings.Contains(imports, "etcd") || strings.Contains(imports, "grpc") {
 		t.Errorf("the example compiles the servers' libraries:\n%s", imports)
 	}
+	return project
+}
+
+//e2e:cores 3
+func TestTheGoExampleIsBuiltFromAGitURLAndRunsAShow(t *testing.T) {
+	project := buildOutside(t, "example/*.go")
 	runScript(t, project, exampleFiles)
 
 	c := planCell(t)

@@ -70,7 +70,7 @@ export const HOST = 1;
  * @typedef {"join" | "leave" | "kick" | "mute" | "unmute" | "accept" | "spotlight" | "rename" | DeviceOp | StageOp | RoleOp} ChangeOp
  * @typedef {ChangeOp | "invite" | "ask" | "end" | "layout" | "message" | "go_live" | "unban" | "metadata" | "restream"} Op
  * @typedef {{self?: boolean, host?: boolean, operator?: boolean}} Mutes Each side that keeps a speaker off the air.
- * @typedef {{speaker?: number, name?: string, user?: User}} Person
+ * @typedef {{speaker: number, name?: string, user?: User}} Person
  */
 
 /**
