@@ -158,6 +158,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [The tests since the ladder](the-tests-of-the-ladder.md): the same for the ladder, the holes and the tail.
 - [Tests that fail by chance](failures-by-chance.md): a cut that leaked, what 1,826 runs found, and the thinnest margins.
 - [Faults come from outside](faults-from-outside.md) the nodes.
+- [Regions in the lab](regions-in-the-lab.md), and what one relay a room does across an ocean.
 - [A light viewer](a-light-viewer.md), so that 50,000 fit on one machine.
 - [A cheaper lab](a-cheaper-lab.md): one socket for 400 speakers, each at an address of its own.
 - [Judging in two steps](judging-in-two-steps.md) keeps a large run's record small.
