@@ -60,3 +60,24 @@ These are one run each of `scenarios/extra/region-cut.yaml`, on three cores. Bot
 - **Cut for 15 s.** The longest gap in a speaker's video was 17.3 s, and one of 16.7 s was between two speakers on the same side.
   `calm` broke, with 630 requests for 74 speakers. The far relays were down for 17 s. `kept` held, but it asks only for what somebody heard.
 - **Killed,** with `node: "region:us"`. The longest gap was 3.8 s. Placement knows nothing of regions, so a room may have both its relays in one.
+
+## A design, from reading
+
+None of this is built. It is a star: the primary, the standby and the mixer stay at home, and each far site in use gets a pair of *leaf* relays, which are ordinary sources.
+Only the traffic between a leaf and the primary crosses the ocean. The mixer reads it through the primary's copies, as it reads a standby's now.
+
+- A placement lists its leaves, each a site with two posts. A cutoff gets a list of more sources, since its pair is stored.
+- Control tells each speaker their own pair as primary and standby, so a client's failover stays as it is. Signals, offers and WHIP take a site, and a client probes the sites.
+- A far link is one ordered stream for each room, over UDP with repair. It carries today's trunk messages, so watermarks and wants survive.
+  Reno's congestion control, as in stock QUIC, would give this path about 2 Mbit/s (calculated).
+- A stage's one peer becomes a list. The primary passes streams on between leaves, never back, and merges their wants.
+
+| trap | what follows |
+|---|---|
+| A join takes 1.36 s without the ocean. | About four more round trips fit. Appoint leaves at the opening, and probe in parallel. |
+| Control cannot tell a cut from a death. | A speaker who still hears their leaf stays, and its source stays listed until its log is fetched. |
+| A kick waits for every relay that has speakers. | In a cut it is `unavailable`, or the region could not talk on. |
+| A mixer subscribes at every source, and keeps a trunk to every relay. | Each stream would cross twice, and far trunks would count against the mixer's health. |
+| No relay of a split room has all its speakers. | A dead leaf needs its own rule of coverage, or the feed waits. |
+| Rebalancing knows no sites. | It moves rooms across the ocean. |
+| The lab takes a room to have one pair of relays. | A leaf's death would excuse the wrong rooms. |

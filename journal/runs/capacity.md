@@ -7,7 +7,7 @@ No player stalled in any run. The lab lagged 5 ms at p99, but 6 with seed 41412 
 
 | target | result |
 |---|---|
-| `main.yaml`: 680 rooms required, 780 aimed at | **Missed.** 420 passed its one run, and 400 two of three. Admission refused rooms at 460 and at 500. |
+| `main.yaml`: 680 rooms required, 780 aimed at | **Missed.** 420 passed three runs of four, and 400 two of three. Admission refused rooms at 460 and at 500. |
 | `stock.yaml`: 680 rooms | **Missed.** Of 400, 258 to 299 were open on average, so all three runs failed. |
 | All servers at 0.6 of 3298f5c's CPU | **Missed.** 0.95, by the medians of 7.29 and 7.70 cores. |
 
@@ -60,6 +60,17 @@ It broke five times, in three of the ten runs of the new code, each with at most
 
 So in three at least the track has some of the first frame, and it or an earlier one is not whole there. A lossier workload then gave breaches of the same form, and [their cause is fixed](../bugs/a-frame-repaired-after-a-keyframe-did-not-decode.md). All the runs here are from before that fix.
 
+## After that fix
+
+The build is d710ae1c. `kept` held in all twelve runs.
+
+| scenario | seeds | verdicts |
+|---|---|---|
+| main, 420 | 850497, 864569, 189208 | The first **failed** `capacity`, and the others passed. |
+| stock | 542843, 697932, 116504 | All **failed**, with rooms refused. |
+| failover | 664677, 881520, 525969 | All passed, with announcements up to about 1.32 s apart. |
+| lossy | 167822, 164808, 404017 | All passed, with a p99 of 288 to 312. |
+
 ## Not run
 
-`failover.yaml`, `lossy.yaml`, and `main.yaml` against the baseline, 7ce7194.
+`main.yaml` against the baseline, 7ce7194.
