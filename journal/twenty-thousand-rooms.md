@@ -3,4 +3,60 @@
 **The question**, which only separate machines can answer: do five cells of 4,000 rooms keep every promise of `peak.yaml` as one service, while 2,000 rooms
 lose their relay and then their mixer? One machine of 32 cores carries about 2,300 such rooms, lab included.
 
-We run one cell first, on the fewest machines that carry it, and mend what that shows. Then we run the whole, at most three times.
+**Not on our machines.** Of three attempts, one stopped in its ramp. Two carried 20,000 rooms, 121,000 speakers and 100,000 viewers to the end, and refused no room. Both were **invalid, and failed**:
+only `saved` and `numbers` held. LARGEST
+
+## The runs
+
+All are `peak.yaml` at full length with five viewers a room, on virtual EPYCs of 8 cores whose network is a tunnel on those cores. A front machine has two relays, an edge and a shard of the lab.
+**What crossed the network:** speakers' media only once a room had left its machine's relay, and viewers' requests only once an edge had failed them. Standby connections, signaling, the API, trunks, packs, edges' reads and etcd always did.
+Control had machines of its own in all but the first. The reports lack the steal of each second, and their addresses are replaced.
+
+| rooms | commit | machines; rooms on a front one | verdict | what broke |
+|---|---|---|---|---|
+| 4,000 | just before e02fb9bc | 22; 250 | invalid, and failed. It has no report: a worker of the lab panicked, and we failed to copy 10 records | Six shards' records show a collapse. One host took 55% of its machine, and the disks that control shared with the stores filled. |
+| 20,000 | 927384d8 | 135; 235 | stopped itself halfway up the ramp | Three shards lagged. |
+| [20,000](runs/service-20000-invalid-b.json) | 927384d8 | 135; 235 | invalid (13 of 85 shards lagged), and failed | All but `saved` and `numbers`. |
+| [2,000](runs/service-2000-invalid.json) | 17e60ebc | 18; 222 | invalid: 3 shards lagged | Time limits only. It had the worst 18 of 57 machines. |
+| [4,000](runs/service-4000-invalid-b.json) | 17e60ebc | 39; 143 | invalid by steal | 333 time limits after one evacuation, and one answer of 1.04 s. |
+| [20,000](runs/service-20000-invalid-c.json) | just before 8b08311a, with its fix | 185; 148 | invalid (22 of 135 shards lagged), and failed | All but `saved` and `numbers`. One cell lost its ledger. |
+| [4,000](runs/service-4000-invalid-c.json) | 51f1e8ba | 38; 148 | invalid: one shard lagged | Nothing. |
+| 4,000 | 51f1e8ba | 40; 138 | stopped itself at the ramp's end | One shard lagged. |
+| [4,000](runs/service-4000-invalid-e.json) | 51f1e8ba | 41; 133 | invalid by steal | One opening of 1.04 s, and a stall of up to 0.75 s. |
+LASTROW
+
+[`openings.yaml`](runs/service-openings.json) **passed** at 17e60ebc, on 55 machines with control beside the stores: 20,000 rooms of one speaker, opened through any of five cells in 20 s. It has no faults.
+[The rehearsal](runs/service-rehearsal-failed.json) of five cells in namespaces, shortened, failed for one opening of 1.1 s. An earlier one drowned: its 90 nodes filled 4 cores.
+
+| target | measured | |
+|---|---|---|
+| at most 64 machines | 135 and 185, and neither was enough | missed |
+| a room costs at most 1.1 times what it does at 2,000 | control 0.78, relay 1.05, mixer 0.92, store 0.86, edge 1.16, from the two invalid runs with about 230 rooms on a machine | missed by the edges. Outside the cell whose 50,000 viewers scattered, they were at 0.91 to 1.02 |
+| 1,000 openings a second | 1,000, answered in 126 ms at the median and 537 at p99 | met |
+| no apply thread over a third busy | 29% at the median and 45% at most in any 10 s with under 2% of steal, and up to 91% with more | missed |
+
+The relays' fault took 10% of the rooms in one cell and 11% in five, where it used to take 23%. The mixers' took 12 to 13%. No mixer that died had over about 300 rooms, so these runs say nothing of `storm.yaml`'s stall.
+
+## Each class of breach
+
+| what broke | cause | whose | now |
+|---|---|---|---|
+| `speaker_delay`, joins, and `absent` at listeners | A host that steals delays heartbeats by over 10 ms, and control took all of that relay's rooms away. Their speakers, who are on the same machine, then sent 100,000 packets a second through its tunnel, which queued for seconds. In the run of 4,000 with 334 breaches, 333 were on that machine, and they began with the move. | The trigger was ours, and the queue the machines'. | Fixed: while its host steals, a node's limit is 100 ms. The next run of 4,000 degraded no node. At 20,000 this reason fell from 119 times to 28, under more steal. A machine that loses half its cores still goes. |
+| `absent`, in six saved tracks | [The last packet of a mute, repaired late](an-unmute-fails-closed.md#a-leak-that-was-left). | ours | Two causes are reproduced and fixed, and the last run of 20,000 had none. One track is unexplained. |
+| A cell had no ledger from its leader's death to the end, 70 s | Another member had lost 60% of its cores for minutes, and was 4,400 entries behind in applying at the end. The third gave up on an election, and a cold start waits for every member that runs. We infer that the slow one was stopping: etcd applies its whole backlog first. | The machines took two members of three. The long wait is ours. | **Open.** Its 162,696 breaches of `kept` are speech that was never announced. Whether the relays' logs still had it, the lab did not look. |
+| Commits paused about 10 s after the leader's death, for 2 s at 4,000 rooms and 7 s at 2,000 | Unknown. The second time the leader lost 55% to its host, but the first time only 5 to 10%, with no election and no slow sync. | probably ours | **Open.** |
+| `kept`, 4 times in video and 165 times in the other run's four cells | Unknown. All that we looked at were in rooms behind those queues, or on a machine that lost half its cores. | perhaps ours: no overload may lose a frame | **Open**, and not reproduced. |
+| `content`, about 9,000 times in each run, 80% and 98% of them on one machine | Speakers behind a standing queue were mixed up to 430 ms from their capture. We take the queue to have been one-way, which [no relay can tell](../docs/limits.md) from a long path. One picture ran backward, for no cause that we know. | The machines', but for that picture. | Not reproduced. |
+| `seat_order`: 7 histories with no order, and 548 speakers never told | All were on two machines that lost 40 and 55% on average. Control freed 145 seats in that cell after a minute's silence, and the lab's model knows no such change. | The machines' and the lab's, by inference. | |
+| Openings over 1 s, `live` and `hold` in whole cells | A control node's host took a quarter to a half, and its apply thread went from 29% to 70% and more. | the machines' | |
+
+## What did not help
+
+- **Measuring the machines first.** Steal wanders. Its correlation between the measurement and a ramp a minute later was 0.15, and 33 of 102 machines that had been under 5% were over 10%. In the two full runs, 117 of 135 and 157 of 185 machines lost over a quarter
+  in some second. So **no room of any invalid run was undisturbed**. Measuring still finds the slow machines, from 51 to 109 rooms a core, and the broken ones.
+- **More machines.** With 148 rooms on each in place of 235, as large a share of the shards lagged, since the mean steal had risen from 8% to 13%. We do not know whether our own machines caused that.
+- **Control beside the stores** saves 15 machines and served the openings. But a store of a full cell writes 12 GB or more, and our disks had 24.
+- **Letting viewers turn to any edge of the service** is right, and came in after the first full run, in which the large room's viewers all fell on its own cell's 17 edges. Fetches between cells went from 0.8 million to 11 million, and a room's cost to the edges from 1.7 millicores to 3.7.
+- **Half as many speakers on each of the lab's loops** may have helped a little. In the first run, two shards with it lagged 16 and 17 ms, and four without it 18 to 26, for about the same CPU.
+
+A pass at this size needs hosts that do not steal. Whether it needs anything else is not known.
