@@ -1,6 +1,6 @@
 # How far does it go on separate machines?
 
-The target is 20,000 rooms. **The largest valid pass of the whole of `peak.yaml` is 4,000 rooms. Three runs of 8,000, in two cells, were invalid. This code has not run 20,000.**
+These runs came before [those of 20,000 rooms](twenty-thousand-rooms.md). **The largest valid pass of the whole of `peak.yaml` was 4,000 rooms. Three runs of 8,000, in two cells, were invalid.**
 `saved`, `numbers` and `content` held in every run. The sections from [the first runs](#the-first-runs) on are about older code.
 
 ## One service, on machines of 8 cores

@@ -4,7 +4,7 @@
 lose their relay and then their mixer? One machine of 32 cores carries about 2,300 such rooms, lab included.
 
 **Not on our machines.** Of three attempts, one stopped in its ramp. Two carried 20,000 rooms, 121,000 speakers and 100,000 viewers to the end, and refused no room. Both were **invalid, and failed**:
-only `saved` and `numbers` held. LARGEST
+only `saved` and `numbers` held. **The largest valid pass is one cell of 4,000 rooms**, on the sixth start at that size; the five before it were invalid.
 
 ## The runs
 
@@ -23,7 +23,7 @@ Control had machines of its own in all but the first. The reports lack the steal
 | [4,000](runs/service-4000-invalid-c.json) | 51f1e8ba | 38; 148 | invalid: one shard lagged | Nothing. |
 | 4,000 | 51f1e8ba | 40; 138 | stopped itself at the ramp's end | One shard lagged. |
 | [4,000](runs/service-4000-invalid-e.json) | 51f1e8ba | 41; 133 | invalid by steal | One opening of 1.04 s, and a stall of up to 0.75 s. |
-LASTROW
+| [4,000](runs/service-4000.json) | 51f1e8ba | 41; 133 | **passed** | Nothing. Video p99 was 320 ms, and no player stalled. |
 
 [`openings.yaml`](runs/service-openings.json) **passed** at 17e60ebc, on 55 machines with control beside the stores: 20,000 rooms of one speaker, opened through any of five cells in 20 s. It has no faults.
 [The rehearsal](runs/service-rehearsal-failed.json) of five cells in namespaces, shortened, failed for one opening of 1.1 s. An earlier one drowned: its 90 nodes filled 4 cores.
@@ -44,8 +44,8 @@ The relays' fault took 10% of the rooms in one cell and 11% in five, where it us
 | `speaker_delay`, joins, and `absent` at listeners | A host that steals delays heartbeats by over 10 ms, and control took all of that relay's rooms away. Their speakers, who are on the same machine, then sent 100,000 packets a second through its tunnel, which queued for seconds. In the run of 4,000 with 334 breaches, 333 were on that machine, and they began with the move. | The trigger was ours, and the queue the machines'. | Fixed: while its host steals, a node's limit is 100 ms. The next run of 4,000 degraded no node. At 20,000 this reason fell from 119 times to 28, under more steal. A machine that loses half its cores still goes. |
 | `absent`, in six saved tracks | [The last packet of a mute, repaired late](an-unmute-fails-closed.md#a-leak-that-was-left). | ours | Two causes are reproduced and fixed, and the last run of 20,000 had none. One track is unexplained. |
 | A cell had no ledger from its leader's death to the end, 70 s | Another member had lost 60% of its cores for minutes, and was 4,400 entries behind in applying at the end. The third gave up on an election, and a cold start waits for every member that runs. We infer that the slow one was stopping: etcd applies its whole backlog first. | The machines took two members of three. The long wait is ours. | **Open.** Its 162,696 breaches of `kept` are speech that was never announced. Whether the relays' logs still had it, the lab did not look. |
-| Commits paused about 10 s after the leader's death, for 2 s at 4,000 rooms and 7 s at 2,000 | Unknown. The second time the leader lost 55% to its host, but the first time only 5 to 10%, with no election and no slow sync. | probably ours | **Open.** |
-| `kept`, 4 times in video and 165 times in the other run's four cells | Unknown. All that we looked at were in rooms behind those queues, or on a machine that lost half its cores. | perhaps ours: no overload may lose a frame | **Open**, and not reproduced. |
+| `hold`: announcements pause 10 s after the leader's death | Unknown. They were 1.7, 2.0 and 2.7 s apart at that moment in three of four full cells that we looked at. The last stalled players, with 5 to 10% of steal, no election and no slow sync. With 55%, at 2,000 rooms, it was 7 s. | ours, since its time is fixed | **Open.** |
+| `kept`, 4 times in video and 165 times in the other run's four cells | Unknown. Most of those that we looked at were in rooms behind those queues, or on machines that lagged. | perhaps ours: no overload may lose a frame | **Open**, and not reproduced. |
 | `content`, about 9,000 times in each run, 80% and 98% of them on one machine | Speakers behind a standing queue were mixed up to 430 ms from their capture. We take the queue to have been one-way, which [no relay can tell](../docs/limits.md) from a long path. One picture ran backward, for no cause that we know. | The machines', but for that picture. | Not reproduced. |
 | `seat_order`: 7 histories with no order, and 548 speakers never told | All were on two machines that lost 40 and 55% on average. Control freed 145 seats in that cell after a minute's silence, and the lab's model knows no such change. | The machines' and the lab's, by inference. | |
 | Openings over 1 s, `live` and `hold` in whole cells | A control node's host took a quarter to a half, and its apply thread went from 29% to 70% and more. | the machines' | |

@@ -128,7 +128,7 @@ On a quiet EPYC with 32 cores, three runs each, each build with its own lab. 7da
 
 Ten of the eleven frozen scenarios fit one machine. **Nine passed, and `overload.yaml` failed all three of its valid runs.** Six of our own failed.
 [bench.md](bench.md) has the baseline beside it, [odd-scenarios.md](../odd-scenarios.md) the random files, and [earlier.md](earlier.md) older runs.
-[many-machines.md](../many-machines.md) explains the `peak-*.json` files.
+[many-machines.md](../many-machines.md) explains the `peak-*.json` files, and [twenty-thousand-rooms.md](../twenty-thousand-rooms.md) the `service-*.json` files.
 
 The machine is virtual, with 32 cores of Intel Xeon (Emerald Rapids). `main`, `storm`, `crowd` and the first and last `overload` had it to themselves, and most others ran side by side on cores of their own.
 The command is `bin/kitelab run scenarios/NAME.yaml --seed N`. Times are in ms. A long hold in a run that passed falls in an outage, such as the seconds of `zombies.yaml` without a majority.
