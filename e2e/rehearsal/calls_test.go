@@ -1,13 +1,11 @@
 package rehearsal
 
 import (
-	"os"
 	"sync"
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/probe"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -15,10 +13,6 @@ import (
 // An understudy mixes no real room, so RTMP is left out.
 func (s *stage) measureCalls() {
 	var calls sync.Map // from a call's name to its *samples
-	dump := func(n string) { _ = os.WriteFile(os.Getenv("PROBE")+n, s.get(s.leader(), "/metrics"), 0o644) }
-	dump("/before")
-	defer dump("/after")
-	defer probe.Since("window", time.Now())
 	var shows sync.WaitGroup
 	for i, end := 0, time.Now().Add(*duration); time.Now().Before(end); i++ {
 		shows.Go(func() { s.playCalls(s.operator.Via(i), &calls) })
@@ -38,10 +32,6 @@ func (s *stage) playCalls(c *api.Client, calls *sync.Map) {
 		return func(_ any, err error) {
 			took, _ := calls.LoadOrStore(name, new(samples))
 			took.(*samples).add(start, err)
-			probe.Since("call-"+name, start)
-			if err != nil {
-				probe.Since("FAILED", start)
-			}
 			time.Sleep(200 * time.Millisecond)
 			start = time.Now()
 		}

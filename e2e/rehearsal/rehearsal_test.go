@@ -43,7 +43,6 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/member"
 	"kiteline.dev/kiteline/internal/mesh"
-	"kiteline.dev/kiteline/internal/probe"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/token"
 )
@@ -118,9 +117,6 @@ func BenchmarkControl(b *testing.B) {
 	time.Sleep(3 * time.Second)
 	s.measureSteadyState()
 	s.measureCalls()
-	if probe.Knob("FAULTS", 0) == 0 {
-		return
-	}
 	s.measureTakeover()
 	s.measureLeaderLoss(shows)
 	b.ReportMetric(0, "ns/op")
@@ -161,7 +157,7 @@ func newStage(b *testing.B, at site) *stage {
 	start := func(role ledger.Role, i, port int, flags ...string) *exec.Cmd {
 		name := fmt.Sprint(role, "-", i)
 		cmd := exec.CommandContext(b.Context(), *kiteline, append([]string{
-			string(role), "--name", name, "--dir", filepath.Join(cmp.Or(os.Getenv("DIR_"+string(role)), dir), name), "--port", strconv.Itoa(port),
+			string(role), "--name", name, "--dir", filepath.Join(dir, name), "--port", strconv.Itoa(port),
 			"--join", strings.Join(join, ","), "--secret-file", secretFile, "--log-level", "warn", "--listen", *host,
 		}, flags...)...)
 		cmd.Stderr = os.Stderr

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -19,7 +18,6 @@ import (
 	"kiteline.dev/kiteline/internal/control/placement"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/probe"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -126,7 +124,6 @@ func (b *Batcher) round(ctx context.Context, kv ledger.KV, now clock.Time, ids [
 			}
 		}
 	}
-	t0 := time.Now()
 	salts, err := b.Salts(ctx)
 	if err != nil {
 		return err
@@ -139,20 +136,15 @@ func (b *Batcher) round(ctx context.Context, kv ledger.KV, now clock.Time, ids [
 	if err := ledger.ReadUsers(ctx, kv, files, want, b.cell.Details); err != nil {
 		return err
 	}
-	probe.Since("read", t0)
-	t0 = time.Now()
 	// This comes after the reads. If the node is paused later, the write fails unless its room has stood still.
 	for _, id := range ids {
 		byRoom[id] = slices.DeleteFunc(byRoom[id], func(r *Request) bool { return r.Abandoned != nil && r.Abandoned() })
 	}
 	amendments, warrant := b.decide(now, files, byRoom)
-	probe.Since("decide", t0)
-	t0 = time.Now()
 	if len(amendments) == 0 {
 		return nil
 	}
 	written, rev, err := ledger.Amend(ctx, kv, warrant, amendments)
-	probe.Since("write", t0)
 	for i, ok := range written {
 		if a := &amendments[i]; ok {
 			if a.Reseated {

@@ -46,7 +46,6 @@ import (
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/presence"
-	"kiteline.dev/kiteline/internal/probe"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/shed"
 	"kiteline.dev/kiteline/internal/store/bucket"
@@ -113,7 +112,7 @@ const gcPercent = 300
 // Run plays the control role until ctx ends or the node is drained.
 func Run(ctx context.Context, n *node.Node, config Config) error {
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(probe.Knob("GC", gcPercent))
+		debug.SetGCPercent(gcPercent)
 	}
 	saved, err := bucket.Open(n)
 	if err != nil {

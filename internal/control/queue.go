@@ -11,7 +11,6 @@ import (
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/probe"
 )
 
 const (
@@ -51,8 +50,6 @@ func newQueue(m *metrics) *queue {
 // submit waits for r's answer, or until ctx ends. Unless it returns nil, r must not be read.
 func (q *queue) submit(ctx context.Context, r *Request) *api.Error {
 	defer prometheus.NewTimer(q.metrics.waits).ObserveDuration()
-	t0 := time.Now()
-	defer probe.Since("submit", t0)
 	t := ticket{r, ctx, make(chan struct{})}
 	r.Abandoned = t.abandoned
 	select {
@@ -63,18 +60,14 @@ func (q *queue) submit(ctx context.Context, r *Request) *api.Error {
 	}
 	select {
 	case <-t.done:
-		probe.Since("batched", t0)
-		t1 := time.Now()
 		if r.Refusal == nil {
 			witnessed := make(chan error, 1) // A kick must reach the room's nodes though no witness answers.
 			await := q.awaitWitnesses        // The answer may be one that another node has written.
 			if r.written {
 				await = q.awaitWitnessesOfWrites
 			}
-			go func() { witnessed <- await(ctx); probe.Since("witness", t1) }()
-			r.Refusal = q.notify(ctx, r)
-			probe.Since("notify", t1)
-			if r.Refusal == nil && <-witnessed != nil {
+			go func() { witnessed <- await(ctx) }()
+			if r.Refusal = q.notify(ctx, r); r.Refusal == nil && <-witnessed != nil {
 				r.Refusal = refuse(api.Unavailable, "the change is in force, but the stores have not confirmed it; "+
 					"ask again with the same %s", api.KeyHeader)
 			}
@@ -90,7 +83,6 @@ func (q *queue) submit(ctx context.Context, r *Request) *api.Error {
 
 func (q *queue) serve(ctx context.Context, batcher *Batcher, kv ledger.KV, clock *clock.Clock, interval time.Duration) {
 	var batch []ticket
-	interval = time.Duration(probe.Knob("ROUND", int(interval.Milliseconds()))) * time.Millisecond
 	var lastRound time.Duration
 	for ctx.Err() == nil {
 		if batch = slices.DeleteFunc(q.fill(ctx, batch, lastRound), ticket.abandoned); len(batch) == 0 {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"math"
 	"net/http"
@@ -32,7 +31,6 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/probe"
 	"kiteline.dev/kiteline/internal/shed"
 )
 
@@ -153,19 +151,6 @@ func (m *Member) start(cfg config.ServerConfig) (_ *etcd, err error) {
 
 func (m *Member) serverConfig(id uint64) config.ServerConfig {
 	log := etcdLogger(m.cfg.Log).WithOptions(m.restartIfFull()...)
-	var began time.Time
-	log = log.WithOptions(zap.WrapCore(func(c zapcore.Core) zapcore.Core {
-		quiet := zapcore.NewCore(zapcore.NewJSONEncoder(zap.NewProductionEncoderConfig()), zapcore.AddSync(io.Discard), zap.InfoLevel)
-		return zapcore.NewTee(c, zapcore.RegisterHooks(quiet, func(e zapcore.Entry) error {
-			switch e.Message {
-			case "compact tree index":
-				began = time.Now()
-			case "finished scheduled compaction":
-				probe.Since("compaction", began)
-			}
-			return nil
-		}))
-	}))
 	return config.ServerConfig{
 		Name:        m.cfg.Self,
 		DataDir:     m.disk.folder(id),
@@ -185,9 +170,9 @@ func (m *Member) serverConfig(id uint64) config.ServerConfig {
 		MaxLearners:         math.MaxInt,
 
 		AutoCompactionMode:      "periodic",
-		AutoCompactionRetention: time.Duration(probe.Knob("HISTORY", 5)) * time.Second,
-		CompactionBatchLimit:    probe.Knob("COMPACT", compactedPerFlush),
-		BackendBatchLimit:       probe.Knob("FLUSH", writesPerFlush),
+		AutoCompactionRetention: history,
+		CompactionBatchLimit:    compactedPerFlush,
+		BackendBatchLimit:       writesPerFlush,
 		BackendBatchInterval:    history, // Each compaction ends in a flush, so a longer interval would change nothing.
 		MaxWALFiles:             2,
 		MaxSnapFiles:            2,
