@@ -118,6 +118,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Bandwidth](bandwidth.md) is measured while a queue stands, by our own estimator: pion's and LiveKit's take random loss for congestion.
 - [Huge pages](huge-pages.md), since a packet's cost is mostly waiting for memory.
 - [Timer slack](timer-slack.md) of 1 ms takes 4% off relays and mixers.
+- [The tail of a change](the-tail-of-a-change.md) in a full cell is the ledger's compaction, and no setting that we tried brings it within 50 ms.
 - [The cost of control](cost-of-control.md): a seat change is one entry in the log, where it was five, and half of the rest was waking threads.
 
 ## Saving and serving

@@ -72,4 +72,4 @@ The same rehearsal times the other calls in one cell of 4,000 rooms (`-bench Con
 | changes of roles, bans, metadata, the stage and video | 30 to 33 | 301 to 513 |
 | a plain mute, for comparison | 27 | 368 |
 
-A new change costs what an old one does, and both miss the target. During that run's ramp a change took 60 ms at p99. We have not traced the later tail.
+A new change costs what an old one does, and both miss the target. During that run's ramp a change took 60 ms at p99. The later tail is [the ledger's compaction](the-tail-of-a-change.md).
