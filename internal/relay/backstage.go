@@ -35,11 +35,11 @@ func (c *conn) sourceOf(slot int) *seat {
 	return source
 }
 
-// letBackstage has the listener's view of backstage begin now, and not at the keyframes that we hold.
-func (c *conn) letBackstage(now clock.Time) {
+// letBackstage has the listener's view of backstage begin at a time, and not at an older keyframe that we hold.
+func (c *conn) letBackstage(since clock.Time) {
 	for i, source := range c.stage.assignment.seats {
 		if slot, ok := room.SlotOfSeat(c.seat, i); ok && source.Backstage {
-			c.downlink.videos[slot].suspend(now)
+			c.downlink.videos[slot].suspend(since)
 		}
 	}
 }

@@ -202,3 +202,20 @@ func TestAGuestWhoIsLetBackstageSeesNothingOfItFromBefore(t *testing.T) {
 		}
 	}
 }
+
+func TestAGuestWhoJoinsBackstageSeesNothingOfItFromBefore(t *testing.T) {
+	c := newCell(t)
+	c.change(room.Backstage, room.Host)
+	talker := c.join(clean)
+	c.run(5 * time.Second)
+	c.seats.Backstage = append(c.seats.Backstage, talker.id+1)
+	admitted := c.now
+	listener := c.join(clean)
+	c.run(3 * time.Second)
+	if first := listener.firstPicture(talker, admitted); first.Sub(admitted) > 2*time.Second {
+		t.Errorf("the picture came %v after the join", first.Sub(admitted))
+	}
+	if share := listener.share(talker, true, epoch, admitted.Add(-50*ms), time.Minute); share > 0 {
+		t.Errorf("they got %.0f%% of the pictures from before they joined", 100*share)
+	}
+}

@@ -162,8 +162,10 @@ func (s *stage) update(now clock.Time, to assignment) {
 		if !next.Speaks() && seat.conn != nil {
 			seat.conn.elsewhere = false // we can no longer see where they send
 		}
-		if to.hearsBackstage[i] && !from.hearsBackstage[i] && seat.conn != nil {
-			seat.conn.letBackstage(now)
+		if to.hearsBackstage[i] && (!from.hearsBackstage[i] || next.Speaker != seat.Speaker) {
+			if seat.letIn = now; seat.conn != nil {
+				seat.conn.letBackstage(now)
+			}
 		}
 		s.updateVideo(now, i, next)
 		seat.Seat = next
