@@ -28,7 +28,7 @@ build: ## Build bin/kiteline, its codec and bin/kitelab
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
 test: lint unit e2e ## Lint, and run every test
-	@echo "$$(grep -rh --include='*_test.go' 'knownbug\.Expect' e2e internal | wc -l) tests show the README's known issues and limits, and are expected to fail."
+	@echo "$$(grep -rh --include='*_test.go' 'knownbug\.Expect' e2e internal | wc -l) tests show docs/known-issues.md and docs/limits.md, and are expected to fail."
 
 quick: lint tools build ## Lint, test the packages and the simulation, and run a score of end-to-end tests. It takes five minutes
 	go test $(PACKAGES) # The race detector alone would take the five minutes.

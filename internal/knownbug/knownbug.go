@@ -17,7 +17,7 @@ type Bug struct {
 	shown atomic.Bool
 }
 
-// Expect marks t as showing the bug with this title in the README's known issues or limits.
+// Expect marks t as showing the bug with this title in docs/known-issues.md or docs/limits.md.
 // The test fails if the bug does not show, so that a fix must take the mark away.
 func Expect(t testing.TB, title string) *Bug {
 	b := &Bug{t: t, title: title}

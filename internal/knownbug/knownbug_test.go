@@ -23,11 +23,8 @@ func titles(t *testing.T, pattern string, paths ...string) []string {
 		}
 		all = append(all, text...)
 	}
-	return matches(pattern, string(all))
-}
-
-func matches(pattern, text string) (found []string) {
-	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
+	var found []string
+	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(string(all), -1) {
 		found = append(found, match[1])
 	}
 	return slices.Compact(slices.Sorted(slices.Values(found)))
@@ -43,19 +40,9 @@ func TestEveryKnownIssueHasATestAndADescription(t *testing.T) {
 			return err
 		})
 	}
-	const entry = `(?m)^- \*\*(.+?)\.\*\*`
-	listed := titles(t, entry, "README.md")
-	if diff := cmp.Diff(listed, titles(t, `knownbug\.Expect\w*\(\w+, "(.+?)"\)`, tests...)); diff != "" {
-		t.Errorf("-in the README +in tests:\n%s", diff)
-	}
-	for heading, page := range map[string]string{"Known issues": "docs/known-issues.md", "Limits": "docs/limits.md"} {
-		section := titles(t, `(?s)\n## `+heading+`\n(.*?)\n## `, "README.md")
-		if diff := cmp.Diff(matches(entry, strings.Join(section, "")), titles(t, `(?m)^## (.+)`, page)); diff != "" {
-			t.Errorf("-under %q in the README +in %s:\n%s", heading, page, diff)
-		}
-	}
-	if diff := cmp.Diff(listed, titles(t, `(?m)^## (.+)`, "docs/known-issues.md", "docs/limits.md")); diff != "" {
-		t.Errorf("-in the README +in the docs:\n%s", diff)
+	described := titles(t, `(?m)^### (.+)`, "docs/known-issues.md", "docs/limits.md")
+	if diff := cmp.Diff(described, titles(t, `knownbug\.Expect\w*\(\w+, "(.+?)"\)`, tests...)); diff != "" {
+		t.Errorf("-in the docs +in tests:\n%s", diff)
 	}
 }
 
