@@ -266,6 +266,10 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 	if earlier, ok := u.Answers[q]; ok {
 		return outcome(earlier, r)
 	}
+	if u.Retired && !u.Deleted && u.TallyRev == 0 {
+		// Late media brings a head back from the catalog, but not the room's answers. So this is as for a room that is still there.
+		return room.Event{}, noSuchRoom(u.ID)
+	}
 	if refusal := missing(u.File); refusal != nil {
 		return room.Event{}, refusal
 	}
@@ -338,10 +342,12 @@ func missing(f ledger.File) *api.Error {
 	case f.Retired:
 		return refusalOf(f.ID, room.ErrEnded)
 	case f.SeatsRev == 0:
-		return refuse(api.NotFound, "there is no room %q", f.ID)
+		return noSuchRoom(f.ID)
 	}
 	return nil
 }
+
+func noSuchRoom(id room.ID) *api.Error { return refuse(api.NotFound, "there is no room %q", id) }
 
 // terms fills in what a request for a room leaves open.
 func terms(ask api.NewRoom) room.Placement {
