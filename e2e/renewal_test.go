@@ -42,7 +42,7 @@ func TestASpeakerWhoseTokenHasRunOutOutlivesAControlNode(t *testing.T) {
 	}
 }
 
-// The steps are those of "Rotation" in docs/control.md.
+// The steps are those of "Rotating the secret" in docs/operating.md.
 //
 //e2e:cores 3
 func TestASeatedSpeakerOutlivesARotationOfTheSecret(t *testing.T) {
