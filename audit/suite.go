@@ -38,12 +38,14 @@ func choose(patterns string) (runs []*run, err error) {
 	for pattern := range strings.SplitSeq(patterns, ",") {
 		count := len(runs)
 		for _, name := range names {
-			if (pattern == name || !drills[name].alone && (pattern == "all" || matches(pattern, name))) && (!drills[name].previous || *previous != "") {
+			d := drills[name]
+			wanted := pattern == name || !d.alone && (pattern == "all" || matches(pattern, name))
+			if wanted && (d.previous == nil || *d.previous != "") {
 				runs = append(runs, &run{name: name})
 			}
 		}
 		if len(runs) == count {
-			return nil, fmt.Errorf("%q is none of %v, or needs --previous", pattern, names)
+			return nil, fmt.Errorf("%q is none of %v, or needs --previous or --rolling-from", pattern, names)
 		}
 	}
 	return runs, nil
