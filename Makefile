@@ -3,7 +3,7 @@
 LINT := bin/tools/golangci-lint
 LINT_VERSION := v2.15.0
 ETCD := bin/tools/etcd
-PACKAGES := . ./player ./speaker ./audit ./mutants ./cmd/... ./internal/... ./scripts/e2e ./web
+PACKAGES := . ./player ./speaker ./audit ./mutants ./cmd/... ./internal/... ./scripts/e2e ./scripts/release ./web
 # For names in scripts other than Latin, Greek and Cyrillic, and for emoji.
 FONTS := $(addprefix fonts-noto-,core cjk color-emoji)
 # For the WHIP encoder of the end-to-end tests.
@@ -14,7 +14,7 @@ FFMPEG_WHIP := bin/tools/_ffmpeg
 # The type checker, and the stock players of the end-to-end tests.
 WEB_TOOLS := web/node_modules/.package-lock.json
 
-.PHONY: help run build test quick lint unit e2e mutants bench tools clean
+.PHONY: help run build test quick lint unit e2e mutants bench release licences tools clean
 
 help: ## Show this list
 	@awk -F ':.*## ' '/^[a-z0-9]+:.*## / {printf "make %-8s %s\n", $$1, $$2}' Makefile
@@ -44,7 +44,8 @@ unit: tools $(WEB_TOOLS) ## Test the packages, under the race detector
 	go test ./internal/sim # It has one thread to a seed, and the detector would make it ten times slower.
 	cd web && npm test
 
-e2e: build tools $(WEB_TOOLS) $(ETCD) $(LIBDATACHANNEL) $(FFMPEG_WHIP) ## Test real cells, with real clients and faults
+# With the release made first, the tests of installing find its packages compiled.
+e2e: build release tools $(WEB_TOOLS) $(ETCD) $(LIBDATACHANNEL) $(FFMPEG_WHIP) ## Test real cells, with real clients and faults
 	go mod download # The Go example is built from the module cache.
 	go run ./scripts/e2e
 
@@ -53,6 +54,13 @@ mutants: build ## Plant bugs in the servers, and show that the lab catches each.
 
 bench: build ## Print the figures that we judge speed by. It takes 32 quiet cores
 	@scripts/bench
+
+release: ## Pack the programs, the manual and deploy/ into an archive in bin/
+	@rm -f bin/kiteline-*.tar.gz
+	@go run ./scripts/release
+
+licences: ## Rewrite THIRD-PARTY.md after a change of the dependencies
+	go run ./scripts/release -licences
 
 tools:
 	@scripts/need ffmpeg chromium espeak-ng varnish varnish-vmod-digest firefox-esr iproute2 nftables ceph-mon ceph-osd radosgw curl openssl etcd-server $(GSTREAMER) $(FONTS)

@@ -16,12 +16,17 @@ import (
 	"kiteline.dev/kiteline/internal/media/real/codec"
 	"kiteline.dev/kiteline/internal/media/real/job"
 	"kiteline.dev/kiteline/internal/sandbox"
+	"kiteline.dev/kiteline/internal/version"
 )
 
 // maxMemory is about twice what nine cameras at the mixer's limits need.
 const maxMemory = 1 << 30
 
 func main() {
+	if slices.Contains(os.Args, "--version") {
+		fmt.Println(version.Line("kitecodec"))
+		return
+	}
 	abandoned := time.AfterFunc(job.IdleLife, func() { os.Exit(0) })
 	if err := run(abandoned); err != nil {
 		fmt.Fprintln(os.Stderr, err)

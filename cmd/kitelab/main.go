@@ -14,9 +14,12 @@ import (
 	"github.com/alecthomas/kong"
 
 	"kiteline.dev/kiteline/internal/lab"
+	"kiteline.dev/kiteline/internal/version"
 )
 
 type cli struct {
+	Version kong.VersionFlag `help:"Print the version, and exit."`
+
 	Run      runCmd      `cmd:"" help:"Run a scenario, and judge it."`
 	Capacity capacityCmd `cmd:"" help:"Find the most rooms with which a scenario passes three runs out of three."`
 	Browsers browsersCmd `cmd:"" help:"Measure what real Chromiums see and hear of each other, through lossy links."`
@@ -48,6 +51,7 @@ func main() {
 		kong.Description("Load, break and judge a Kiteline cluster. Exits 0 if every promise held, 1 if one broke, "+
 			"and 2 on a bad file or an invalid run."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.Vars{"version": version.Line("kitelab")},
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.Exit(func(code int) { os.Exit(min(code, 1) * exitInvalid) }),
 	)

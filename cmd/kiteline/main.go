@@ -1,6 +1,10 @@
 // Kiteline is a live co-hosting service: speakers talk over WebRTC, and viewers
 // watch one merged, saved feed over LL-HLS. This one binary is every node of a
 // cell, and the operator's command line.
+//
+// The setting below repeats that of go.mod, which does not count when another module installs this one.
+//
+//go:debug x509negativeserial=1
 package main
 
 import (
@@ -13,10 +17,12 @@ import (
 	"github.com/alecthomas/kong"
 
 	"kiteline.dev/kiteline/internal/up"
+	"kiteline.dev/kiteline/internal/version"
 )
 
 type cli struct {
-	Config configFlag `placeholder:"FILE" help:"Read flags from a JSON file, keyed by flag name."`
+	Version kong.VersionFlag `env:"-" help:"Print the version, and exit."`
+	Config  configFlag       `placeholder:"FILE" help:"Read flags from a JSON file, keyed by flag name."`
 	// configRead is Config once that has been read, which is before any flag is set.
 	configRead configFlag
 
@@ -59,6 +65,7 @@ func (c *cli) parser(ctx context.Context) *kong.Kong {
 		kong.Description("Live rooms whose feed goes on when a node dies. Start with 'kiteline up'."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.DefaultEnvars("KITELINE"),
+		kong.Vars{"version": version.Line("kiteline")},
 		kong.Bind(c),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 	)

@@ -222,10 +222,10 @@ type nodeCmd struct {
 }
 
 func printNodes(w io.Writer, nodes []api.Node) {
-	fmt.Fprintln(w, "NODE\tROLE\tZONE\tSTATE\tROOMS\tSTANDBYS\tFILL\tDISK\tCELL\tEXPOSED")
+	fmt.Fprintln(w, "NODE\tROLE\tZONE\tSTATE\tROOMS\tSTANDBYS\tFILL\tDISK\tCELL\tEXPOSED\tVERSION")
 	for _, n := range nodes {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%.0f%%\t%s\t%s\t%d\n",
-			n.Name, n.Role, n.Zone, n.State, n.Rooms, n.Standbys, 100*n.Fill, describeDisk(n.Disk), n.Cell, n.Exposed)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%.0f%%\t%s\t%s\t%d\t%s\n",
+			n.Name, n.Role, n.Zone, n.State, n.Rooms, n.Standbys, 100*n.Fill, describeDisk(n.Disk), n.Cell, n.Exposed, cmp.Or(n.Version, "-"))
 	}
 }
 

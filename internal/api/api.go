@@ -194,6 +194,7 @@ type Node struct {
 	Cores        float64 `json:"cores" doc:"The most cores that the node can keep busy."`
 	LinkMbps     float64 `json:"link_mbps,omitempty" doc:"What its machine's link carries in each direction. Absent if that is unknown, and then it limits nothing."`
 	RoomsPerCore float64 `json:"rooms_per_core,omitempty" doc:"A relay's or a mixer's benchmark: the standard rooms of six that keep one core completely busy."`
+	Version      string  `json:"version,omitempty" doc:"Of the node's build, as its --version prints it. Absent for a build from before that flag."`
 	Disk         *Disk   `json:"disk,omitempty" doc:"Of a store, or of a control node that holds the ledger."`
 }
 

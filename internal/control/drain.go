@@ -28,7 +28,7 @@ func (s *server) drain(ctx context.Context, in *NamedNode) (*drainOutput, error)
 		return nil, reply(refusal)
 	}
 	out := &drainOutput{http.StatusAccepted, api.Drain{Run: n.Run}}
-	out.Body.Node = api.Node{Name: n.Name, Role: string(n.Role), Zone: n.Zone, Site: n.Site, URL: n.URL}
+	out.Body.Node = api.Node{Name: n.Name, Role: string(n.Role), Zone: n.Zone, Site: n.Site, URL: n.URL, Version: n.Version}
 	for _, known := range s.admission.Nodes() {
 		if known.Name == n.Name {
 			out.Body.Node = known

@@ -50,6 +50,8 @@ type Node struct {
 	Webhook bool `json:"webhook,omitempty"`
 	// Peers is a control node's --peer.
 	Peers []string `json:"peers,omitempty"`
+	// Version names the process's build, for the operator.
+	Version string `json:"version,omitempty"`
 	// Resources is what the process has to work with.
 	Resources machine.Resources `json:"resources,omitzero"`
 	// Run names this life of the process. It grows with every restart, whatever

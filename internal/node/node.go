@@ -27,6 +27,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger/member"
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/version"
 )
 
 // A Node is one running process of a cell.
@@ -285,6 +286,7 @@ func (n *Node) catchUp(ctx, runtime context.Context) error {
 func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) error {
 	record := ledger.Node{Name: n.Name, Role: n.Role, Zone: n.Zone, Site: n.Site, Addr: n.Addr(), Resources: n.resources()}
 	record.Webhook, record.Peers, record.RTMP = n.Webhook, n.Peers, n.RTMP
+	record.Version = version.String()
 	if n.public != nil {
 		record.URL = n.url()
 	}
@@ -297,7 +299,7 @@ func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) err
 			controls := func() []ledger.Node { return n.Mirror.Nodes(ledger.Control) }
 			go heartbeat.Send(ctx, heartbeat.NewKeys(n.Secret), registered, controls, n.withCPU(ctx, report))
 			go n.watchForDrain(ctx)
-			n.Log.Info("up", "role", n.Role, "zone", n.Zone, "addr", record.Addr, "run", n.Run,
+			n.Log.Info("up", "role", n.Role, "zone", n.Zone, "addr", record.Addr, "run", n.Run, "version", record.Version,
 				"cores", record.Resources.Cores, "link_mbps", record.Resources.LinkMbps, "rooms_per_core", n.RoomsPerCore)
 			return nil
 		}
