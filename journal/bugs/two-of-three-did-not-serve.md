@@ -26,7 +26,7 @@
 4. The exception is a new try by the very same members. A new era's `voters` are those who took part, and nobody else is promoted until a majority of those vote.
    So if the earlier try had served, one of them would have its log.
 
-No clock enters either proof. The stores' [vouching](../../docs/ledger.md#superblocks) comes after it, as after any cold start.
+No clock enters either proof. The stores' [vouching](../../docs/ledger.md#verification) comes after it, as after any cold start.
 
 The simpler rule was to start from any majority, and to rely on the stores' stamps. A stamp is up to a second old, so one disk that had lost its last second would have lost announced parts.
 

@@ -28,7 +28,7 @@ type Layout struct {
 	Port  int  `default:"7000" help:"The first port to use on each machine (${default}). Each node takes 128."`
 }
 
-// What one machine is given, by profile. The network is the limit before the cores are: docs/lab.md has the figures.
+// What one machine is given, by profile. The network is the limit before the cores are.
 type machineLoad struct {
 	relayNear  int // rooms whose speakers are on the same machine, so that only a failover's cross the network
 	relayApart int // rooms whose speakers are all on other machines
