@@ -55,7 +55,7 @@ func (s cast) forbids(c change) (codes string) {
 	case s.ended:
 		return "ended"
 	case c.By == operator || c.By == s.host:
-	case s.bannedUsers.has(c.By / 2):
+	case s.bannedUsers.has(c.By/2) && isRead(c.Op):
 		return "banned"
 	case !s.known.has(c.By):
 		return "not_invited forbidden"

@@ -90,3 +90,21 @@ machine of 32 cores and one disk. Its 400 moderated rooms made about 230 changes
 A new call takes as long as a mute does. But in those runs each round with a user in it made a second read, which all of its changes waited for, mutes too.
 That read is now made only if the mirror lacks the user.
 The runs have not been repeated since, nor made with the build before, so we do not know how much of the miss is the machine's.
+
+## A former host's tokens
+
+A host could make a token for any speaker. One for their successor was the host's token after a hand-over, even if its maker had been banned.
+
+| option | why or why not |
+|---|---|
+| A token names its maker, and dies with their role. | A hand-over would cut off every guest whose token the host had renewed. |
+| Only the operator makes another speaker's token. | Programs renew their anonymous guests' tokens with the host's, as the manual has always allowed. |
+| **Only the operator makes the token of another speaker who has a user.** | Chosen. A guest whom the backend invited, or who asked with their own token, has a token that no host has seen. |
+
+What is left is [a limit](../docs/limits.md#a-former-host-can-act-as-a-successor-whom-they-invited-themselves): a host has seen each invitation that they made.
+
+## One refusal for a removed guest
+
+A room records no answer to a guest whom it has removed, so that they cost it nothing. Their changes were refused as `banned` during a ban and as `not_invited` otherwise,
+so one key could get both. Recording those refusals would let a banned guest write to the ledger, and a list of the speakers whom a ban removed would grow without a bound.
+Their changes are now always `not_invited`. A read has no key, and still says `banned`, as does the kick's event.

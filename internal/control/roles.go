@@ -74,7 +74,7 @@ func (s *server) checkRole(ctx context.Context, meantFor token.Role) *api.Error 
 // checkFormerGuest refuses a kicked guest on one of the host's routes as any guest is refused there.
 func (u *update) checkFormerGuest(c *room.Change) error {
 	kicked := c.By != room.Nobody && !u.Seats.Ended && !u.Seats.Knows(c.By)
-	if kicked && !u.Seats.Bans(c.Actor.ID) && slices.Contains(hostRouteOps, c.Op) {
+	if kicked && slices.Contains(hostRouteOps, c.Op) {
 		return room.ErrForbidden
 	}
 	return nil
@@ -89,6 +89,10 @@ func (c client) in(seats *room.Seats) room.Speaker {
 	}
 	return c.Speaker
 }
+
+// speaksFor reports whether the client may have the token of a speaker whom the application has identified.
+// A host may not have another's: it would give them any role that the speaker gets later, their own included.
+func (c client) speaksFor(who room.Speaker) bool { return c.Role == token.Operator || c.Speaker == who }
 
 // unwelcome returns why a room does not serve the client, or nil.
 func (c client) unwelcome(r *ledger.Room) *api.Error {

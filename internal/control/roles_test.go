@@ -1,7 +1,6 @@
 package control
 
 import (
-	"encoding/json"
 	"net/http"
 	"testing"
 
@@ -10,24 +9,36 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-func TestAFormerHostHasNoPowerThroughTheTokensThatTheyMade(t *testing.T) {
-	bug := knownbug.Expect(t, "A former host can act as the new one, with a token that they made before")
+func TestAHostCannotMakeTheTokenOfAnotherUsersSpeaker(t *testing.T) {
 	p, ctx := newFront(t, Config{}).panel(), t.Context()
-	var made api.Token
-	res, body := p.raw("POST "+p.path("/tokens"), p.tokens[ada], "", `{"speaker":3}`)
-	if err := json.Unmarshal([]byte(body), &made); err != nil || res.StatusCode != http.StatusCreated {
-		t.Fatal(body, err)
+	for _, who := range []room.Speaker{ben, mo} {
+		refused(t, api.Forbidden)(p.as(ada).Token(ctx, p.id, who))
+		must(p.operator.Token(ctx, p.id, who))
+	}
+	made := []string{
+		must(p.as(ada).Token(ctx, p.id, ada)).Token,
+		must(p.as(ada).Token(ctx, p.id, p.invite(api.InvitationRequest{}))).Token,
+		must(p.as(ada).UserToken(ctx, p.id, person("Ben"))).Token,
+		must(p.as(ada).InviteAs(ctx, p.id, api.InvitationRequest{User: person("Ben")})).Token,
 	}
 	must(p.do(ada, room.HandOver, ben))
 	must(p.do(ben, room.BanUser, ada))
-	refused(t, api.Banned)(p.as(ada).EndRoom(ctx, p.id))
-	if _, err := p.operator.As(made.Token).EndRoom(ctx, p.id); err == nil {
-		bug.Errorf("a former host, who is banned, has ended the room")
+	for _, token := range made {
+		refused(t, api.Forbidden)(p.operator.As(token).EndRoom(ctx, p.id))
+	}
+}
+
+func TestAFormerHostHasNoPowerThroughTheirOwnInvitation(t *testing.T) {
+	bug := knownbug.Expect(t, "A former host can act as a successor whom they invited themselves")
+	p, ctx := newFront(t, Config{}).panel(), t.Context()
+	invitation := must(p.as(ada).InviteAs(ctx, p.id, api.InvitationRequest{}))
+	must(p.do(ada, room.HandOver, invitation.Speaker))
+	if _, err := p.operator.As(invitation.Token).EndRoom(ctx, p.id); err == nil {
+		bug.Errorf("the token that a former host has handed out has ended the room")
 	}
 }
 
 func TestAKickedGuestsKeyHasOneAnswerThroughABan(t *testing.T) {
-	bug := knownbug.Expect(t, "A kicked guest's key can get two different refusals")
 	p := newFront(t, Config{}).panel()
 	join := func() string {
 		res, body := p.raw("POST "+p.path("/changes"), p.tokens[ben], "one key", `{"op":"join"}`)
@@ -40,6 +51,6 @@ func TestAKickedGuestsKeyHasOneAnswerThroughABan(t *testing.T) {
 	first := join()
 	p.raw("POST "+p.path("/changes"), p.tokens[ada], "", `{"op":"ban","user":"id-of-Ben"}`)
 	if second := join(); second != first {
-		bug.Errorf("it got %s, and then %s", first, second)
+		t.Errorf("it got %s, and then %s", first, second)
 	}
 }

@@ -203,7 +203,7 @@ func TestABanTakesAllThatAUserHasWithTheFenceOfAKick(t *testing.T) {
 	}
 	banned := refused(t, api.Banned)
 	for _, who := range []room.Speaker{ben, seated, unseated, asked.Speaker} {
-		banned(p.do(who, room.Join, who))
+		refused(t, api.NotInvited)(p.do(who, room.Join, who))
 		banned(p.as(who).Room(ctx, p.id))
 		banned(p.as(who).Offer(ctx, p.id, "", "v=0"))
 		banned(nil, p.as(who).Follow(ctx, p.id, func(api.Signal) {}))

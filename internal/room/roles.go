@@ -62,7 +62,7 @@ func (s *Seats) permit(c Change) error {
 	case c.By == Nobody && (c.Op == Ask || c.Timeout != ""):
 		return nil
 	case !s.Knows(c.By):
-		return s.Stranger(c.Actor)
+		return ErrNotInvited // No record is kept of this refusal, so it must not depend on a ban, which can begin and end.
 	case personal && !own:
 		return ErrNotOwn
 	case own || c.By == s.HostNow():

@@ -13,7 +13,7 @@ import (
 var (
 	ErrEnded       = errors.New("the room has ended")
 	ErrFull        = errors.New("all eight guest seats are taken; try again when a guest has left")
-	ErrNotInvited  = errors.New("that guest was kicked, or has no invitation; ask the host for a new one")
+	ErrNotInvited  = errors.New("that guest was kicked or banned, or has no invitation; ask the host for a new one")
 	ErrSeated      = errors.New("that speaker has a seat already")
 	ErrNotSeated   = errors.New("that speaker has no seat")
 	ErrForbidden   = errors.New("only the host may do that")

@@ -93,7 +93,7 @@ func TestWhoMayDoWhatToWhom(t *testing.T) {
 		{Change{Op: Leave, Speaker: ben, Timeout: Disconnected}, nil},
 		{Change{Op: Kick, Speaker: ben, By: ada, Operator: true}, ErrKickHost},
 		{Change{Op: BanUser, Speaker: ada, By: ben}, nil},
-		{Change{Op: Join, Speaker: adasPhone, By: adasPhone}, ErrBanned},
+		{Change{Op: Join, Speaker: adasPhone, By: adasPhone}, ErrNotInvited},
 		{Change{Op: End, By: ben}, nil},
 	} {
 		if _, err := r.do(step.Change); !errors.Is(err, step.err) {

@@ -56,9 +56,8 @@ func (s seats) entitled(c room.Change) bool {
 
 // objectToRoles adds the objections that follow from users, roles and bans.
 func (s seats) objectToRoles(c room.Change, object func(bool, record.Outcome)) {
-	callerBanned, user := slices.Contains(s.banned, s.users[c.By].ID), s.subject(c)
-	object(callerBanned, record.Banned)
-	object(!callerBanned && !s.admits(c.By), record.NotInvited)
+	user := s.subject(c)
+	object(!s.admits(c.By), record.NotInvited)
 	object(!s.entitled(c), record.Forbidden)
 	switch c.Op {
 	case room.Invite:

@@ -47,7 +47,7 @@ func TestTheModelRefusesPowersThatHaveEnded(t *testing.T) {
 		}
 	}
 	for _, c := range []record.Change{
-		{Change: room.Change{Op: room.Join, By: 4, Speaker: 4}, Request: record.Request{Outcome: record.Banned}},
+		{Change: room.Change{Op: room.Join, By: 4, Speaker: 4}, Request: record.Request{Outcome: record.NotInvited}},
 		{Change: room.Change{Op: room.Invite, By: 5, User: room.User{ID: "troll"}}, Request: record.Request{Outcome: record.Banned}},
 		{Change: room.Change{Op: room.UnbanUser, By: 2, User: room.User{ID: "troll"}}, Request: record.Request{Outcome: record.Forbidden}},
 		{Change: room.Change{Op: room.End, By: 1}, Request: record.Request{Outcome: record.Forbidden}},
