@@ -55,7 +55,7 @@ type heads struct {
 	kv            ledger.KV
 	catalog       *catalog.Catalog
 	now           func() clock.Time
-	leaderInReach func() bool
+	ledgerInReach func() bool
 	hurry         chan struct{}
 	owners        *owners
 	borrowed      latestFetches[*view]
@@ -103,7 +103,7 @@ func newHeads(kv ledger.KV, c *catalog.Catalog, now func() clock.Time) *heads {
 	})
 	return &heads{
 		delays: delays, kv: kv, catalog: c, now: now, hurry: make(chan struct{}, 1), lookups: semaphore.NewWeighted(maxLookups),
-		rooms: map[room.ID]*watched{}, next: make(chan struct{}), leaderInReach: func() bool { return false },
+		rooms: map[room.ID]*watched{}, next: make(chan struct{}), ledgerInReach: func() bool { return false },
 	}
 }
 
@@ -267,12 +267,12 @@ func (h *heads) poll(ctx context.Context, alsoDue bool) {
 	if len(ids) == 0 {
 		return
 	}
-	// A ledger that is silent for longer than an election, with no leader in reach, is lost.
-	// A leader that answers its probes is as slow for every edge, and a new read would only queue behind this one.
+	// This edge has lost the ledger if a read outlasts an election, and neither the leader nor a majority answers its probes.
+	// A slow leader or a long election is the same for every edge, so viewers would gain nothing by moving. The read then runs to its own timeout.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer time.AfterFunc(ledger.MaxElection, func() {
-		for h.leaderInReach() && clock.Sleep(ctx, pollTick) {
+		for h.ledgerInReach() && clock.Sleep(ctx, pollTick) {
 			continue
 		}
 		cancel()

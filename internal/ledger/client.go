@@ -222,6 +222,9 @@ func (c *Client) Replaced() <-chan struct{} { return c.fence.replaced }
 // Leader returns the endpoint of the member that leads, or "" if none is known to.
 func (c *Client) Leader() string { return c.router.leader() }
 
+// InReach reports whether the leader answers this client's probes, or a majority of the members, which can elect one.
+func (c *Client) InReach() bool { return c.router.leader() != "" || c.router.hearsMajority() }
+
 // Lost returns for how long no member in reach has known a leader, or zero if one does. It never waits.
 func (c *Client) Lost() time.Duration {
 	if since := c.router.lost.Load(); since != nil {

@@ -268,6 +268,18 @@ func (r *router) leader() string {
 	return r.route.endpoint.addr
 }
 
+func (r *router) hearsMajority() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	heard := 0
+	for _, e := range r.all() {
+		if e.view != (view{}) {
+			heard++
+		}
+	}
+	return 2*heard > len(r.all())
+}
+
 // serves reports whether via is still the route, and goes to a leader that answers its probes.
 func (r *router) serves(via *route) bool {
 	r.mu.Lock()
