@@ -68,7 +68,7 @@ type (
 	ProblemMedia  = problem.Media
 	CodecChoice   = room.CodecChoice
 	Relays        = api.Relays
-	Post          = room.Post
+	Post          = room.Assignment
 	Offer         = api.Offer
 	Answer        = api.Answer
 	ICEServer     = api.ICEServer

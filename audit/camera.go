@@ -16,7 +16,7 @@ const (
 	pictureLength = 3 * packetLength
 	pictureSize   = 1100
 	keyEvery      = 2 * time.Second
-	stampSize     = 16 // hexadecimal digits, as zero bytes would look like a start code
+	tagSize       = 16 // hexadecimal digits, as zero bytes would look like a start code
 )
 
 // A camera makes H.264 frames of one packet each: a single macroblock in its speaker's color.
@@ -47,7 +47,7 @@ func (c *camera) film(tone int, at moment) []byte {
 		payload = append(binary.BigEndian.AppendUint16(payload, uint16(len(unit))), unit...)
 	}
 	payload = append(binary.BigEndian.AppendUint16(payload, uint16(pictureSize-len(payload)-2)), filler)
-	payload = append(payload, bytes.Repeat([]byte{0xff}, pictureSize-len(payload)-stampSize)...)
+	payload = append(payload, bytes.Repeat([]byte{0xff}, pictureSize-len(payload)-tagSize)...)
 	return fmt.Appendf(payload, "%014x%02x", int64(at), tone)
 }
 
@@ -66,8 +66,8 @@ func nal(header byte, fields string) []byte {
 
 func pictureOf(payload []byte) picture {
 	const sps = 7
-	stamp, _ := strconv.ParseUint(string(payload[pictureSize-stampSize:]), 16, 64) // Zero is a frame that nobody sent.
-	return picture{packet{int(stamp & 0xff), moment(stamp >> 8), now()}, payload[3]&0x1f == sps}
+	frameTag, _ := strconv.ParseUint(string(payload[pictureSize-tagSize:]), 16, 64) // Zero is a frame that nobody sent.
+	return picture{packet{int(frameTag & 0xff), moment(frameTag >> 8), now()}, payload[3]&0x1f == sps}
 }
 
 // color returns the chroma of a tone's speaker. The 17 colors lie on a circle, far from gray and from each other.

@@ -35,23 +35,23 @@ func hum(tone int, at moment, mark uint16) []byte {
 	if tone == hostTone {
 		sounded = clockTone(at)
 	}
-	stamp := uint64(mark)<<48 | uint64(at/time.Millisecond)<<8 | uint64(tone)
+	frameTag := uint64(mark)<<48 | uint64(at/time.Millisecond)<<8 | uint64(tone)
 	for i := range payload {
 		// Every pitch fits a packet a whole number of times, so the phase runs on.
 		payload[i] = muLaw(int(loudness * math.Sin(2*math.Pi*pitch(sounded)*float64(i)/sampleRate)))
 		if i < 64 {
-			payload[i] = payload[i]&^1 | byte(stamp>>i&1)
+			payload[i] = payload[i]&^1 | byte(frameTag>>i&1)
 		}
 	}
 	return payload
 }
 
-func stampOf(payload []byte) (tone int, at moment) {
-	var stamp uint64
+func tagOf(payload []byte) (tone int, at moment) {
+	var frameTag uint64
 	for i, b := range payload[:min(64, len(payload))] {
-		stamp |= uint64(b&1) << i
+		frameTag |= uint64(b&1) << i
 	}
-	return int(stamp & 0xff), moment(stamp<<16>>24) * time.Millisecond
+	return int(frameTag & 0xff), moment(frameTag<<16>>24) * time.Millisecond
 }
 
 func muLaw(sample int) byte {

@@ -85,7 +85,7 @@ func (c *cell) readEarlyTracks(rooms []*room) {
 	c.expect("readable", err == nil, "%v", err)
 }
 
-// demux has ffprobe find the frames of a Matroska file, and reads their stamps.
+// demux has ffprobe find the frames of a Matroska file, and reads their frame tags.
 func demux(file []byte) (t savedTrack, err error) {
 	cmd := exec.Command("ffprobe", "-v", "fatal", "-fflags", "+noparse+nofillin", "-of", "json",
 		"-show_entries", "packet=codec_type,pts_time,pos,size", "-")
@@ -102,11 +102,11 @@ func demux(file []byte) (t savedTrack, err error) {
 		const blockHeader = 4
 		frame, at := file[p.Pos+blockHeader:][:p.Size], moment(p.Time*float64(time.Second))
 		if p.Kind == "video" {
-			if stamp, err := strconv.ParseUint(string(frame[max(0, p.Size-stampSize):]), 16, 64); err == nil {
-				t.Pictures = append(t.Pictures, packet{int(stamp & 0xff), moment(stamp >> 8), at})
+			if frameTag, err := strconv.ParseUint(string(frame[max(0, p.Size-tagSize):]), 16, 64); err == nil {
+				t.Pictures = append(t.Pictures, packet{int(frameTag & 0xff), moment(frameTag >> 8), at})
 			}
 		} else if !isSilence(frame) {
-			tone, sent := stampOf(frame)
+			tone, sent := tagOf(frame)
 			t.Sound = append(t.Sound, packet{tone, sent, at})
 		}
 	}

@@ -49,7 +49,7 @@ func TestHalfOfAFullRelaysRoomsTurnHostile(t *testing.T) {
 	relay.flags = []string{"--loops=1", "--rooms-per-core=1"}
 	startNodes(c.nodes...)
 	awaitReady(c.nodes...)
-	honest, dear := c.fill(api.NewRoom{Engine: room.Synthetic, Speakers: speakers})
+	honest, costlyRooms := c.fill(api.NewRoom{Engine: room.Synthetic, Speakers: speakers})
 	var ears []*ear
 	var talkers []room.Speaker
 	for _, id := range honest {
@@ -57,7 +57,7 @@ func TestHalfOfAFullRelaysRoomsTurnHostile(t *testing.T) {
 		c.talkAs(id, talker)
 		ears, talkers = append(ears, c.talkAs(id, c.seatNewGuest(id))), append(talkers, talker.Speaker)
 	}
-	flooders := c.connectRawGuests(t, slices.Repeat(dear, speakers))
+	flooders := c.connectRawGuests(t, slices.Repeat(costlyRooms, speakers))
 	for i, id := range honest {
 		eventually(t, "the honest rooms' video", func() bool {
 			_, ok := tryDownload(c.file(id, "0.m4s"))
@@ -72,7 +72,7 @@ func TestHalfOfAFullRelaysRoomsTurnHostile(t *testing.T) {
 			a.sendFrame(time.Now(), rtc.Video, keyframe...)
 		}
 	})
-	for _, id := range dear {
+	for _, id := range costlyRooms {
 		eventually(t, "a hostile room to be told", func() bool { return c.overAllowance(id) })
 	}
 	before, began := make([]int, len(ears)), time.Now()
@@ -104,11 +104,11 @@ func TestAFullLinkIsRationed(t *testing.T) {
 		}
 		return len(rooms) == 4
 	})
-	honest, dear := rooms[0], rooms[1:]
+	honest, costlyRooms := rooms[0], rooms[1:]
 	talker := c.seatNewGuest(honest)
 	c.talkAs(honest, talker)
 	listener := c.talkAs(honest, c.seatNewGuest(honest))
-	senders := c.connectRawGuests(t, slices.Repeat(dear, speakers))
+	senders := c.connectRawGuests(t, slices.Repeat(costlyRooms, speakers))
 
 	filler := append([]byte{0, 0, 0, 1, 12}, bytes.Repeat([]byte{0xff}, 850)...)
 	keyframe := hostile.Payloads(append((&hostile.Video{Width: 1, Height: 1}).Keyframe(), filler...))
@@ -120,8 +120,8 @@ func TestAFullLinkIsRationed(t *testing.T) {
 			}
 		}
 	})
-	for _, id := range dear {
-		eventually(t, "a dear room to be told", func() bool { return c.overAllowance(id) })
+	for _, id := range costlyRooms {
+		eventually(t, "a costly room to be told", func() bool { return c.overAllowance(id) })
 	}
 	before := listener.count(talker.Speaker, media.Video)
 	eventually(t, "the honest room's video", func() bool { return listener.count(talker.Speaker, media.Video) > before+45 })
@@ -150,7 +150,7 @@ func TestHalfOfAFullMixersCamerasTurnDear(t *testing.T) {
 	mixer.wrapper, mixer.flags = []string{"taskset", "-c", cores[0] + "," + cores[1]}, []string{"--rooms-per-core=160"}
 	startNodes(c.nodes...)
 	awaitReady(c.nodes...)
-	honest, dear := c.fill(api.NewRoom{Engine: room.Real, Speakers: 1})
+	honest, costlyRooms := c.fill(api.NewRoom{Engine: room.Real, Speakers: 1})
 	for _, id := range honest {
 		startFilmCamera(c, id, film)
 	}
@@ -163,10 +163,10 @@ func TestHalfOfAFullMixersCamerasTurnDear(t *testing.T) {
 		defer c.watchFeed(t, id)()
 	}
 
-	for _, id := range dear {
+	for _, id := range costlyRooms {
 		startFilmCamera(c, id, costly)
 	}
-	eventually(t, "a dear room to be told", func() bool { return slices.ContainsFunc(dear, c.overAllowance) })
+	eventually(t, "a costly room to be told", func() bool { return slices.ContainsFunc(costlyRooms, c.overAllowance) })
 	c.letRun(honest[0], 8)
 	for i, id := range honest {
 		to, _ := c.segments(id)

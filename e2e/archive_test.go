@@ -17,7 +17,7 @@ import (
 	"kiteline.dev/kiteline/internal/token"
 )
 
-// throughPausesOfBothRelays pauses each of a room's relays for long enough to lose its post, while the cell has no mixer.
+// throughPausesOfBothRelays pauses each of a room's relays for long enough to lose its assignment, while the cell has no mixer.
 func throughPausesOfBothRelays(t *testing.T, relays int, pause time.Duration) {
 	c, id, mixer := showOnRelays(t, relays, 1)
 	c.letRun(id, 2)

@@ -90,8 +90,8 @@ func TestARehearsalOutlastsItsNodesAndIsRecordedOnlyOnceItIsLive(t *testing.T) {
 		}
 	})
 	for seat, who := range []room.Speaker{room.Host, guest.Speaker} {
-		for kind, stamps := range c.savedStamps(show.ID, who) {
-			if len(stamps) == 0 || time.Unix(0, stamps[0].Captured).Before(onAir[seat]) {
+		for kind, frameTags := range c.savedFrameTags(show.ID, who) {
+			if len(frameTags) == 0 || time.Unix(0, frameTags[0].Captured).Before(onAir[seat]) {
 				t.Errorf("the saved %v of speaker %d is empty, or begins before they were on air", media.Kind(kind), who)
 			}
 		}

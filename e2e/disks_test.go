@@ -124,7 +124,7 @@ func TestAMistakeWithTheControlDisksDestroysNothing(t *testing.T) {
 		return bytes.Contains(body, []byte("kiteline recover"))
 	})
 	for _, n := range controls {
-		n.awaitUnready("by the stamp of store-")
+		n.awaitUnready("by the superblock of store-")
 	}
 	signalNodes(syscall.SIGSTOP, s.ofRole(ledger.Store)...) // Nobody then objects, so the next empty disks become a cell's.
 	coldStartOn(controls, t.TempDir(), t.TempDir(), t.TempDir())

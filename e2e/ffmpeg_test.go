@@ -59,7 +59,7 @@ func TestFFmpegDecodesEveryFrameAndTheExactSamples(t *testing.T) {
 	c.letRun(c.demo, 6)
 	segments := c.end(c.demo)
 
-	// What the speakers hummed follows from their stamps, without the feed's own samples.
+	// What the speakers hummed follows from their frame tags, without the feed's own samples.
 	var want []int16
 	var reader synthetic.Reader
 	for n := range segments {

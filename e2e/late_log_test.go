@@ -15,22 +15,22 @@ import (
 
 // keptTimes returns when each of a speaker's frames was captured that is in the feed or in their saved track, in order.
 func (c *manualCell) keptTimes(id room.ID, who room.Speaker, kind media.Kind) (times []time.Time) {
-	stamps := c.savedStamps(id, who)
+	frameTags := c.savedFrameTags(id, who)
 	var reader synthetic.Reader
 	for _, data := range synthetic.Split(slices.Concat(c.announced(id)...)) {
 		part := must(reader.Read(data))
 		for _, span := range part.Spans {
-			stamps[media.Audio] = append(stamps[media.Audio], span.Stamp)
+			frameTags[media.Audio] = append(frameTags[media.Audio], span.FrameTag)
 		}
 		for _, frame := range part.Frames {
 			for _, input := range frame.Inputs {
-				stamps[media.Video] = append(stamps[media.Video], input.Stamp)
+				frameTags[media.Video] = append(frameTags[media.Video], input.FrameTag)
 			}
 		}
 	}
-	for _, stamp := range stamps[kind] {
-		if stamp.Source == speaker.Source(id, who) {
-			times = append(times, time.Unix(0, stamp.Captured))
+	for _, frameTag := range frameTags[kind] {
+		if frameTag.Source == speaker.Source(id, who) {
+			times = append(times, time.Unix(0, frameTag.Captured))
 		}
 	}
 	slices.SortFunc(times, time.Time.Compare)
@@ -155,8 +155,8 @@ func TestWhatIsMixedFromARestartedRelaysLogIsNotInTheTracksToo(t *testing.T) {
 	if !slices.ContainsFunc(c.keptTimes(id, room.Host, media.Audio), inTheOutage) {
 		t.Error("the recording has nothing of that time")
 	}
-	saved := c.savedStamps(id, room.Host)[media.Audio]
-	saved = slices.DeleteFunc(saved, func(s synthetic.Stamp) bool { return !inTheOutage(time.Unix(0, s.Captured)) })
+	saved := c.savedFrameTags(id, room.Host)[media.Audio]
+	saved = slices.DeleteFunc(saved, func(s synthetic.FrameTag) bool { return !inTheOutage(time.Unix(0, s.Captured)) })
 	if len(saved) > 20 {
 		t.Errorf("the track has %d of the 200 packets of 4 s", len(saved))
 	}

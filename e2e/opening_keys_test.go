@@ -91,7 +91,7 @@ func TestAnOldKeyOpensNoSecondRoomWhileItsCellsStoresAreDown(t *testing.T) {
 	live, liveKey := main.openIn("b")
 	must(main.operator.As(live.HostToken).Change(t.Context(), live.ID, room.Join, room.Host))
 	must(main.operator.EndRoom(t.Context(), first.ID))
-	time.Sleep(130 * time.Second) // The ended room and the keys' marks move to the catalogs.
+	time.Sleep(130 * time.Second) // The ended room and the keys' tombstones move to the catalogs.
 	if again := main.open(main.API[1], liveKey); again.ID != live.ID {
 		t.Errorf("the key of room %s now gives %+v", live.ID, again)
 	}

@@ -147,7 +147,7 @@ func TestARecoveredFirstCellDoesNotDenyItsService(t *testing.T) {
 	t.Log("b is retired, and main is recovered again.")
 	main.run("cell remove b --force")
 	killNodes(b.nodes...)
-	time.Sleep(2 * time.Second) // for the stamps
+	time.Sleep(2 * time.Second) // for the superblocks
 	main.recoverOnEmptyDisks()
 	time.Sleep(3 * time.Second)
 	if again := main.open(main.API[0], key); again.Code == "" && again.ID != own.ID {

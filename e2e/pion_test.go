@@ -157,8 +157,8 @@ func (e *ear) count(who room.Speaker, kind media.Kind) int {
 
 // listen plays one of pion's tracks until it ends.
 func (e *ear) listen(id room.ID, track *webrtc.TrackRemote) {
-	play := func(kind media.Kind, stamp synthetic.Stamp) {
-		e.Played(speaker.Frame{Speaker: room.Speaker(stamp.Source - speaker.Source(id, room.Nobody)), Kind: kind}, time.Now())
+	play := func(kind media.Kind, timestamp synthetic.FrameTag) {
+		e.Played(speaker.Frame{Speaker: room.Speaker(timestamp.Source - speaker.Source(id, room.Nobody)), Kind: kind}, time.Now())
 	}
 	for last := (synthetic.Shot{}); ; {
 		p, _, err := track.ReadRTP()
@@ -166,12 +166,12 @@ func (e *ear) listen(id room.ID, track *webrtc.TrackRemote) {
 			return
 		}
 		if track.Kind() == webrtc.RTPCodecTypeAudio {
-			if stamp, ok := synthetic.ReadSound(p.Payload); ok {
-				play(media.Audio, stamp)
+			if timestamp, ok := synthetic.ReadSound(p.Payload); ok {
+				play(media.Audio, timestamp)
 			}
 		} else if shot, ok := synthetic.ReadShot(p.Payload); ok && shot.Follows(last) {
 			last = shot
-			play(media.Video, shot.Stamp)
+			play(media.Video, shot.FrameTag)
 		}
 	}
 }

@@ -119,10 +119,10 @@ func (c *cell) awaitEnded(id room.ID) {
 // savedParts returns one past the highest part of a room on the disk of a store.
 func savedParts(store *manualNode, id room.ID) (next feed.Part) {
 	d := disk.ReadOnly(store.dir)
-	for _, shelf := range must(d.Shelves()) {
-		for _, seq := range must(d.List(shelf)) {
-			data, _ := os.ReadFile(d.Path(shelf.Pack(seq))) // It may have been collected since.
-			next = max(next, partsIn(shelf.Pack(seq), data, id))
+	for _, packRange := range must(d.Ranges()) {
+		for _, seq := range must(d.List(packRange)) {
+			data, _ := os.ReadFile(d.Path(packRange.Pack(seq))) // It may have been collected since.
+			next = max(next, partsIn(packRange.Pack(seq), data, id))
 		}
 	}
 	return next
@@ -160,15 +160,15 @@ func (c *manualCell) removeHead(id room.ID) {
 	})
 }
 
-// awaitVouched waits until a room's relay has on its disk that somebody was on air until a time.
-func (c *manualCell) awaitVouched(id room.ID, until time.Time) {
+// awaitAttested waits until a room's relay has on its disk that somebody was on air until a time.
+func (c *manualCell) awaitAttested(id room.ID, until time.Time) {
 	c.t.Helper()
 	relay := c.node(must(c.operator.Room(c.t.Context(), id)).Relay)
 	eventually(c.t, "the relay to read the seats", func() bool {
 		var logs map[room.ID]room.AirLog
 		data, _ := os.ReadFile(filepath.Join(relay.dir, packetlog.AirFile)) // It may not be there yet.
 		return len(data) > 4 && json.Unmarshal(data[4:], &logs) == nil &&
-			slices.ContainsFunc(logs[id].Exits, func(x room.Exit) bool { return x.Relayed.UTC().After(until) })
+			slices.ContainsFunc(logs[id].Revocations, func(x room.Revocation) bool { return x.Relayed.UTC().After(until) })
 	})
 }
 
@@ -251,7 +251,7 @@ func TestRecoverRebuildsTheLedgerFromTheStores(t *testing.T) {
 	kickedAt := kickBehindTheStores(2, stores[:2]...).Add(api.HedgeAfter) // An answer would be overdue by then.
 	announced, _ := c.segments(kicked)
 	spoken := time.Now() // The kick is in force, and no later part can be recovered.
-	c.awaitVouched(kicked, spoken.Add(2*time.Second))
+	c.awaitAttested(kicked, spoken.Add(2*time.Second))
 	killNodes(controls...)
 	signalNodes(syscall.SIGCONT, stores[:2]...)
 	eventually(t, "a whole uncommitted segment to be saved", func() bool { return savedParts(stores[0], kicked).Segment() > uint64(announced) })

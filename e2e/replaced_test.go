@@ -46,7 +46,7 @@ func TestAClientThatReachesOnlyTheStandbyTakesOverAtOnce(t *testing.T) {
 	c := startOpenManualCell(t, ledger.Relay)
 	s := c.openEncoderShow()
 	r := must(c.operator.Room(t.Context(), s.id))
-	recorded := func() bool { // Only the encoder's audio has that stamp.
+	recorded := func() bool { // Only the encoder's audio has that frame tag.
 		return slices.ContainsFunc(c.lastSegment(s.id), func(p *synthetic.Part) bool {
 			return slices.ContainsFunc(p.Spans, func(span synthetic.Span) bool { return span.Source == speaker.Source(s.id, s.whip) })
 		})

@@ -130,7 +130,7 @@ func TestACellStartsAfterARecoveryThroughAHostThatNoNodeUses(t *testing.T) {
 	awaitReady(c.nodes...)
 	c.wantServed(id, announced)
 
-	t.Log("On a ledger that was serving, the control nodes then restart, and the bucket must vouch for it.")
+	t.Log("On a ledger that was serving, the control nodes then restart, and the bucket must verify it.")
 	must(c.recoverOnBucket(s3.alias(t), "--force"))
 	awaitReady(c.nodes...)
 	c.wantServed(id, announced)

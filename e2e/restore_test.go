@@ -212,7 +212,7 @@ func TestABackupThatComesLateIsMergedWithTheNewCell(t *testing.T) {
 	stopNodes(others...)
 	for _, n := range others {
 		if n.role == ledger.Store {
-			check(os.Remove(filepath.Join(n.dir, node.StampFile)))
+			check(os.Remove(filepath.Join(n.dir, node.SuperblockFile)))
 		} else {
 			wipeNodes(n)
 		}

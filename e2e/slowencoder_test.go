@@ -50,7 +50,7 @@ func TestNothingThatASlowEncoderFilmedUnderAMuteIsSaved(t *testing.T) {
 	must(c.operator.Change(t.Context(), r.ID, room.Unmute, guest.Speaker))
 	c.awaitSaved(r.ID, guest.Speaker, unmuted)
 
-	pictures := c.savedStamps(r.ID, guest.Speaker)[media.Video]
+	pictures := c.savedFrameTags(r.ID, guest.Speaker)[media.Video]
 	if pictures[0].Index != 0 {
 		t.Errorf("the track opens with picture %d", pictures[0].Index)
 	}

@@ -22,8 +22,8 @@ import (
 // packsIn counts the packs in a store's folder.
 func packsIn(dir string) (count int) {
 	d := disk.ReadOnly(dir)
-	for _, shelf := range must(d.Shelves()) {
-		count += len(must(d.List(shelf)))
+	for _, packRange := range must(d.Ranges()) {
+		count += len(must(d.List(packRange)))
 	}
 	return count
 }

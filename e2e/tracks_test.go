@@ -69,19 +69,19 @@ func (c *cell) savedTrack(id room.ID, who room.Speaker) (frames []track.Frame) {
 	return frames
 }
 
-// savedStamps returns the stamps of a synthetic speaker's saved audio and video.
-func (c *cell) savedStamps(id room.ID, who room.Speaker) (stamps [media.Kinds][]synthetic.Stamp) {
+// savedFrameTags returns the frame tags of a synthetic speaker's saved audio and video.
+func (c *cell) savedFrameTags(id room.ID, who room.Speaker) (frameTags [media.Kinds][]synthetic.FrameTag) {
 	c.t.Helper()
 	for _, f := range c.savedTrack(id, who) {
 		if f.Codec == media.H264 {
 			if shot, ok := synthetic.ReadSavedShot(f.Data); ok {
-				stamps[media.Video] = append(stamps[media.Video], shot.Stamp)
+				frameTags[media.Video] = append(frameTags[media.Video], shot.FrameTag)
 			}
-		} else if stamp, ok := synthetic.ReadSound(f.Data); ok {
-			stamps[media.Audio] = append(stamps[media.Audio], stamp)
+		} else if frameTag, ok := synthetic.ReadSound(f.Data); ok {
+			frameTags[media.Audio] = append(frameTags[media.Audio], frameTag)
 		}
 	}
-	return stamps
+	return frameTags
 }
 
 // loudSteps has FFmpeg decode a file, and reports for each 20 ms of it whether there is sound.
@@ -116,8 +116,8 @@ func (c *cell) openWholeShow() (r api.CreatedRoom, guest api.Invitation) {
 func (c *cell) awaitSaved(id room.ID, who room.Speaker, after time.Time) {
 	c.t.Helper()
 	eventually(c.t, "the speaker's track to grow", func() bool {
-		stamps, later := c.savedStamps(id, who), func(s synthetic.Stamp) bool { return s.Captured > after.UnixNano() }
-		return slices.ContainsFunc(stamps[media.Audio], later) && slices.ContainsFunc(stamps[media.Video], later)
+		frameTags, later := c.savedFrameTags(id, who), func(s synthetic.FrameTag) bool { return s.Captured > after.UnixNano() }
+		return slices.ContainsFunc(frameTags[media.Audio], later) && slices.ContainsFunc(frameTags[media.Video], later)
 	})
 }
 
@@ -182,12 +182,12 @@ func TestAWholeTrackObeysAMuteAndAKickAndLastsAsLongAsItsRecording(t *testing.T)
 	c.end(r.ID)
 	c.checkRecording(r.ID, len(c.announced(r.ID)))
 
-	for kind, stamps := range c.savedStamps(r.ID, guest.Speaker) {
-		for i, s := range stamps {
+	for kind, frameTags := range c.savedFrameTags(r.ID, guest.Speaker) {
+		for i, s := range frameTags {
 			if muted <= s.Captured && s.Captured < unmuted || kicked <= s.Captured {
 				t.Fatalf("%v frame %d is from off air", media.Kind(kind), s.Index)
 			}
-			if before := stamps[max(0, i-1)]; i > 0 && s.Index != before.Index+1 && (s.Captured < muted) == (before.Captured < muted) {
+			if before := frameTags[max(0, i-1)]; i > 0 && s.Index != before.Index+1 && (s.Captured < muted) == (before.Captured < muted) {
 				t.Errorf("the %v goes from frame %d to %d", media.Kind(kind), before.Index, s.Index)
 			}
 		}

@@ -121,7 +121,7 @@ func upgradeFrom(t *testing.T, version int) {
 	t.Log("every folder is marked, so that the old binary refuses it, and a restart changes nothing")
 	stopNodes(c.nodes...)
 	for _, n := range c.nodes {
-		if !bytes.Contains(must(os.ReadFile(filepath.Join(n.dir, node.StampFile))), fmt.Append(nil, `"format":`, format.Version)) {
+		if !bytes.Contains(must(os.ReadFile(filepath.Join(n.dir, node.SuperblockFile))), fmt.Append(nil, `"format":`, format.Version)) {
 			t.Errorf("the folder of %s still has the old format", n.name)
 		}
 	}

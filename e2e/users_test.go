@@ -62,8 +62,8 @@ func TestABanAndAHandOverHoldInTheTracksAndThroughARecovery(t *testing.T) {
 				t.Errorf("%s, %s lists the tracks and gets %q", when, who, code)
 			}
 		}
-		for kind, stamps := range c.savedStamps(r.ID, troll.Speaker) {
-			if len(stamps) == 0 || slices.ContainsFunc(stamps, func(s synthetic.Stamp) bool { return s.Captured >= banned.UnixNano() }) {
+		for kind, frameTags := range c.savedFrameTags(r.ID, troll.Speaker) {
+			if len(frameTags) == 0 || slices.ContainsFunc(frameTags, func(s synthetic.FrameTag) bool { return s.Captured >= banned.UnixNano() }) {
 				t.Errorf("%s, the banned user's %v is missing, or goes on after the ban", when, media.Kind(kind))
 			}
 		}

@@ -11,11 +11,11 @@ type mutant struct {
 	also *mutant
 }
 
-// uninformedMixer keeps a mixer that has lost the ledger from hearing of exits, which its relay and control both send it.
+// uninformedMixer keeps a mixer that has lost the ledger from hearing of revocations, which its relay and control both send it.
 var uninformedMixer = &mutant{file: "internal/node/seats.go", old: "case self != nil && ", new: "case self != nil && n.Role != ledger.Mixer && "}
 
 // trustingMixer is an uninformedMixer that also never refuses a part by itself: it makes no seat check, and keeps
-// its parts when it hears of an exit. After a cut, either would come before the first commit of a part that is stale.
+// its parts when it hears of a revocation. After a cut, either would come before the first commit of a part that is stale.
 var trustingMixer = &mutant{
 	file: "internal/mixer/publish/seatcheck.go", old: "if p.checking || ", new: "if true || ",
 	also: &mutant{file: "internal/mixer/publish/seatcheck.go", old: "f != nil && rev > f.seatsRev", new: "false", also: uninformedMixer},
@@ -35,7 +35,7 @@ var mutants = []mutant{
 		// The commit's compare is missing, where it is the last defence.
 		name: "no-seat-compare", scenario: "stale-seats.yaml", breaks: "absent",
 		file: "internal/ledger/commit.go",
-		old:  ", NotSince(ExitKey(a.Room), a.SeatsRev)",
+		old:  ", NotSince(RevocationKey(a.Room), a.SeatsRev)",
 		new:  "",
 		also: trustingMixer,
 	},

@@ -19,7 +19,7 @@ import (
 
 // play runs this process as one node, in a role with settings of type C.
 func play[C any](ctx context.Context, role ledger.Role, flags node.Flags, config C, run func(context.Context, *node.Node, C) error) error {
-	options := node.Options{OpenStamps: bucket.OpenStamps, Finisher: recovery.Finisher}
+	options := node.Options{OpenSuperblocks: bucket.OpenSuperblocks, Finisher: recovery.Finisher}
 	if role == ledger.Store {
 		options.Prepare = recovery.ServeDisk
 	}

@@ -41,7 +41,7 @@ type understudy struct {
 func (s *stage) newUnderstudy(role ledger.Role, index, peers int) *understudy {
 	ctx, stop := context.WithCancel(s.Context())
 	name, config := fmt.Sprintf("%s-%d", role, index), s.ledger
-	config.Node, config.Stamp.Role = name, role
+	config.Node, config.Superblock.Role = name, role
 	u := &understudy{stage: s, client: must(ledger.Dial(config)), stop: stop, index: index, peers: peers}
 	s.Cleanup(u.client.Close)
 	s.await("an understudy obeys the ledger", func() bool { return u.client.Bind(ctx) == nil })

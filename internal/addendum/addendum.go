@@ -40,7 +40,7 @@ type Log struct {
 	Room room.ID
 	Runs []Run
 	// Vouched is who was on air until the relay last read the room's seats. It counts if a recovery has cut the room's own log short.
-	Vouched room.AirLog
+	Vouched room.AirLog // The name is on the wire: gob sends it.
 }
 
 // Upload hands logs in to the store at addr. After nil, each packet is saved or is never to be, and the relay

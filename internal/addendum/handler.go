@@ -8,7 +8,7 @@ import (
 	"slices"
 )
 
-// Handler answers [Upload]. It gives save at most one log for each room, with what the first vouches for.
+// Handler answers [Upload]. It gives save at most one log for each room, with what the first attests.
 func Handler(save func(context.Context, []Log) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		var sent, logs []Log

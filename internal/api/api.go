@@ -173,8 +173,8 @@ type Offer struct {
 
 // Answer is a relay's answer to an Offer.
 type Answer struct {
-	Relay room.Post `json:"relay"`
-	SDP   string    `json:"sdp"`
+	Relay room.Assignment `json:"relay"`
+	SDP   string          `json:"sdp"`
 }
 
 // Node is one process of the cell.

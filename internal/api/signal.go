@@ -59,12 +59,12 @@ func (p Presence) Equal(q Presence) bool {
 }
 
 // Relays names the two relays to which a speaker holds connections. A connection
-// stays good for as long as its Post is one of them, in either place.
+// stays good for as long as its Assignment is one of them, in either place.
 type Relays struct {
-	Version uint64    `json:"version"`
-	Primary room.Post `json:"primary,omitzero"`
-	Standby room.Post `json:"standby,omitzero"`
-	TurnMS  int64     `json:"turn_ms,omitempty" doc:"Paces the offers to a relay that is new to a connected speaker. The room's speakers take turns of this length, in the order of their seats, with the muted last. Each offers at a random moment of their turn. If a later message names that relay as the primary with shorter turns, what is left of the wait shrinks in proportion."`
+	Version uint64          `json:"version"`
+	Primary room.Assignment `json:"primary,omitzero"`
+	Standby room.Assignment `json:"standby,omitzero"`
+	TurnMS  int64           `json:"turn_ms,omitempty" doc:"Paces the offers to a relay that is new to a connected speaker. The room's speakers take turns of this length, in the order of their seats, with the muted last. Each offers at a random moment of their turn. If a later message names that relay as the primary with shorter turns, what is left of the wait shrinks in proportion."`
 }
 
 // A Notice says that a speaker's frames have begun, or ceased, to come always

@@ -5,7 +5,7 @@
 // echoes our sender report left the sender after our report left us, which bounds it from below. So does the answer to an ICE check.
 // A queue, wherever it is, can only loosen a bound. It can never make one wrong.
 //
-// On a relay, a [Connection] collects those bounds and writes them on each packet, as a [Stamp].
+// On a relay, a [Connection] collects those bounds and writes them on each packet, as its [Bounds].
 // On a mixer, one [Estimator] for each speaker combines the stamps of all their tracks and connections,
 // by way of the sender's own clock, and decides where each frame belongs or that it is too uncertain to mix.
 //
@@ -33,8 +33,8 @@ const (
 // than a speaker ever stays at one relay.
 const MaxFrameGap = 250 * time.Millisecond
 
-// A Stamp says when one packet was captured.
-type Stamp struct {
+// Bounds say when one packet was captured.
+type Bounds struct {
 	// Capture is the best estimate, on the room clock. The packet was captured no later than Capture+Error.
 	Capture clock.Time
 	Error   time.Duration
@@ -50,13 +50,13 @@ type Stamp struct {
 }
 
 // Earliest returns the lower bound on the capture time, unless the stamp is Unbounded.
-func (s Stamp) Earliest() clock.Time { return s.Capture.Add(-s.Error) }
+func (s Bounds) Earliest() clock.Time { return s.Capture.Add(-s.Error) }
 
 // Latest returns the upper bound on the capture time.
-func (s Stamp) Latest() clock.Time { return s.Capture.Add(s.Error) }
+func (s Bounds) Latest() clock.Time { return s.Capture.Add(s.Error) }
 
 // After returns the stamp of what was captured d later, by the sender's clocks.
-func (s Stamp) After(d time.Duration) Stamp {
+func (s Bounds) After(d time.Duration) Bounds {
 	s.Capture, s.Error = s.Capture.Add(d), s.Error+d.Abs()/driftDivisor
 	if s.Sender != 0 {
 		s.Sender = max(1, s.Sender+SenderTime(d.Milliseconds()))
@@ -65,14 +65,14 @@ func (s Stamp) After(d time.Duration) Stamp {
 }
 
 // at returns the stamp of what was captured at a time on the sender's clock.
-func (s Stamp) at(t SenderTime) Stamp { return s.After(t.Sub(s.Sender)) }
+func (s Bounds) at(t SenderTime) Bounds { return s.After(t.Sub(s.Sender)) }
 
 // Video that seems to lag its audio by less than minEncoding may only be jittery. By more than maxEncoding, a report is wrong.
 const minEncoding, maxEncoding = 40 * time.Millisecond, 2 * time.Second
 
 // BeforeEncoding returns the stamp of a video frame by that of a recent audio packet of the same sender, if that shows it
 // to be older. Without exact reports, a frame's own bounds count its time in the encoder as time before its capture.
-func (s Stamp) BeforeEncoding(audio Stamp) Stamp {
+func (s Bounds) BeforeEncoding(audio Bounds) Bounds {
 	apart := s.Sender.Sub(audio.Sender)
 	if s.Sender == 0 || audio.Sender == 0 || audio.Unbounded || apart.Abs() > maxEncoding {
 		return s
@@ -89,7 +89,7 @@ const sameInstant = 8 * time.Millisecond
 
 // Precedes reports whether s is of an earlier camera frame than t, which may be in another simulcast layer.
 // The sender's clock tells that exactly. Until sender reports have told that clock, the estimates must do.
-func (s Stamp) Precedes(t Stamp) bool {
+func (s Bounds) Precedes(t Bounds) bool {
 	if s.Sender != 0 && t.Sender != 0 {
 		return t.Sender.Sub(s.Sender) > sameInstant
 	}

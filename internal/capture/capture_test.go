@@ -26,7 +26,7 @@ type pipeline struct {
 
 func newPipeline() *pipeline { return &pipeline{Connection: NewConnection(epoch, rtc.PCMU, 0)} }
 
-func (p *pipeline) packet(now clock.Time, kind rtc.Kind, seq rtc.Seq, timestamp uint32) Stamp {
+func (p *pipeline) packet(now clock.Time, kind rtc.Kind, seq rtc.Seq, timestamp uint32) Bounds {
 	_, s := p.Packet(now, kind, rtc.Header{SSRC: uint32(kind), Seq: seq, Time: timestamp}, false)
 	p.mixer.Observe(kind, s)
 	return p.mixer.Place(s, s, tolerance)
@@ -107,7 +107,7 @@ func TestCaptureTimesSurvive(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			random, line := rand.New(rand.NewPCG(1, 2)), newPipeline()
-			line.RTCP(epoch, nil, &Echo{RTT: 2 * flight})
+			line.RTCP(epoch, nil, &ReceiverReport{RTT: 2 * flight})
 			var seq [rtc.Kinds]rtc.Seq
 			var now clock.Time
 			for age := time.Duration(0); age < max(test.length, 30*s); age += 20 * ms {
@@ -124,7 +124,7 @@ func TestCaptureTimesSurvive(t *testing.T) {
 						if !m.noReport {
 							reports = append(reports, report(m.kind, epoch.Add(m.reported), h.Time))
 						}
-						line.RTCP(epoch.Add(age+flight+m.queue), reports, &Echo{RTT: 2*flight + m.queue})
+						line.RTCP(epoch.Add(age+flight+m.queue), reports, &ReceiverReport{RTT: 2*flight + m.queue})
 					}
 					capture := line.packet(now, m.kind, h.Seq, h.Time).Capture
 
@@ -140,15 +140,15 @@ func TestCaptureTimesSurvive(t *testing.T) {
 
 func TestALatePacketKeepsItsPlaceAndMovesNothing(t *testing.T) {
 	line := newPipeline()
-	line.RTCP(epoch, nil, &Echo{RTT: 80 * ms})
-	stamp := func(seq rtc.Seq, arrival time.Duration) time.Duration {
+	line.RTCP(epoch, nil, &ReceiverReport{RTT: 80 * ms})
+	bounds := func(seq rtc.Seq, arrival time.Duration) time.Duration {
 		return line.packet(epoch.Add(arrival), rtc.Audio, seq, uint32(160*seq)).Capture.Sub(epoch)
 	}
 	for _, p := range []struct {
 		seq     rtc.Seq
 		arrival time.Duration
 	}{{0, 40 * ms}, {2, 80 * ms}, {1, 900 * ms}, {1, 901 * ms}, {44, 920 * ms}} {
-		if got, want := stamp(p.seq, p.arrival), time.Duration(p.seq)*20*ms; got != want {
+		if got, want := bounds(p.seq, p.arrival), time.Duration(p.seq)*20*ms; got != want {
 			t.Errorf("packet %d is stamped %v, want %v", p.seq, got, want)
 		}
 	}
@@ -173,7 +173,7 @@ func (m move) play(seed uint64, stamped func(age time.Duration, kind rtc.Kind, m
 	leg := func() time.Duration { return flight + time.Duration(random.Int64N(int64(20*ms))) }
 	line := newPipeline()
 	for range 5 {
-		line.RTCP(epoch.Add(-idle), nil, &Echo{RTT: leg() + leg() + m.probed})
+		line.RTCP(epoch.Add(-idle), nil, &ReceiverReport{RTT: leg() + leg() + m.probed})
 	}
 	var now clock.Time
 	var seq [rtc.Kinds]rtc.Seq
@@ -199,7 +199,7 @@ func (m move) play(seed uint64, stamped func(age time.Duration, kind rtc.Kind, m
 					reports = append(reports, report(rtc.Kind(kind), epoch.Add(age-90*time.Second+when(m.stepped && age >= length/2, m.jump)), ticks(kind)))
 				}
 			}
-			line.RTCP(now, reports, &Echo{RTT: now.Sub(epoch.Add(age)) + leg() + m.down(age)})
+			line.RTCP(now, reports, &ReceiverReport{RTT: now.Sub(epoch.Add(age)) + leg() + m.down(age)})
 		}
 	}
 }
@@ -303,40 +303,40 @@ func TestTimestampsThatJumpBehindAQueueMisplaceNothing(t *testing.T) {
 // If the speaker has fallen silent by then, no prompt packet follows to put the others right.
 func TestAFirstWordThatWasHeldUpInTheSenderIsNotMisplaced(t *testing.T) {
 	const flight, stall = 40 * ms, 240 * ms
-	for echoAfter := range 3 {
+	for receiverReportAfter := range 3 {
 		line := newPipeline()
-		echo := func(sent time.Duration) {
-			line.RTCP(epoch.Add(sent+flight), []Report{report(rtc.Audio, epoch.Add(sent), uint32(8*sent/ms))}, &Echo{RTT: 2 * flight})
+		report := func(sent time.Duration) {
+			line.RTCP(epoch.Add(sent+flight), []Report{report(rtc.Audio, epoch.Add(sent), uint32(8*sent/ms))}, &ReceiverReport{RTT: 2 * flight})
 		}
 		var seq rtc.Seq
 		packet := func(captured, sent time.Duration) (bounded bool) {
 			seq++
 			s := line.packet(epoch.Add(sent+flight), rtc.Audio, seq, uint32(8*captured/ms))
 			if late := s.Capture.Sub(epoch.Add(captured)); !s.Unbounded && late.Abs() > 25*ms {
-				t.Errorf("with the echo after %d packets, number %d is stamped %v late", echoAfter, seq, late)
+				t.Errorf("with the echo after %d packets, number %d is stamped %v late", receiverReportAfter, seq, late)
 			}
 			return !s.Unbounded
 		}
 		for i := range time.Duration(5) {
-			echo(i * 100 * ms)
+			report(i * 100 * ms)
 		}
 		for i := range time.Duration(3) {
-			if int(i) == echoAfter {
-				echo(time.Second + stall + i*ms)
+			if int(i) == receiverReportAfter {
+				report(time.Second + stall + i*ms)
 			}
 			packet(time.Second+i*60*ms, time.Second+stall+i*ms)
 		}
 		if !packet(1500*ms, 1500*ms) {
-			t.Errorf("with the echo after %d packets, the next word is not placed", echoAfter)
+			t.Errorf("with the echo after %d packets, the next word is not placed", receiverReportAfter)
 		}
 	}
 }
 
 // With a second of jitter, the first echoes may be lucky ones that have overtaken the first picture.
-func TestAFewQuickEchoesVouchForNothing(t *testing.T) {
+func TestAFewQuickReceiverReportsVouchForNothing(t *testing.T) {
 	line, now := newPipeline(), epoch.Add(2*time.Second)
 	for range 3 {
-		line.RTCP(now, nil, &Echo{RTT: 150 * ms})
+		line.RTCP(now, nil, &ReceiverReport{RTT: 150 * ms})
 	}
 	if !line.packet(now.Add(ms), rtc.Video, 0, 0).Unbounded {
 		t.Error("the frame is bounded")
@@ -367,40 +367,40 @@ func TestVideoThatWaitsInABrowsersPacerIsNotMisplaced(t *testing.T) {
 			now := epoch.Add(age + queue + flight)
 			if ticks := uint32(rtc.H264.Ticks(now.Add(-flight))); age%s == 0 {
 				line.RTCP(now, []Report{report(rtc.Video, now.Add(-flight), ticks)}, nil)
-				line.RTCP(now, nil, &Echo{RTT: 2 * flight})
+				line.RTCP(now, nil, &ReceiverReport{RTT: 2 * flight})
 			}
-			stamp := line.packet(now, rtc.Video, rtc.Seq(age/ms), uint32(rtc.H264.Ticks(epoch.Add(age))))
-			if miss := stamp.Capture.Sub(epoch.Add(age)); age > 2*s && (stamp.Unbounded || miss.Abs() > 40*ms) {
-				t.Fatalf("behind a queue of %v, a frame is stamped %+v, %v from its capture", queue, stamp, miss)
+			bounds := line.packet(now, rtc.Video, rtc.Seq(age/ms), uint32(rtc.H264.Ticks(epoch.Add(age))))
+			if miss := bounds.Capture.Sub(epoch.Add(age)); age > 2*s && (bounds.Unbounded || miss.Abs() > 40*ms) {
+				t.Fatalf("behind a queue of %v, a frame is stamped %+v, %v from its capture", queue, bounds, miss)
 			}
 		}
 	}
 }
 
-func TestAQuickEchoBeforeTheFirstPacketIsNotLost(t *testing.T) {
+func TestAQuickReceiverReportBeforeTheFirstPacketIsNotLost(t *testing.T) {
 	const ssrc = 1
 	began := epoch
 	report := func(written time.Duration) []Report {
 		return []Report{{SSRC: ssrc, Reading: rtc.Reading{NTP: rtc.NTPAt(began.Add(written)), Time: uint32(rtc.PCMU.Ticks(clock.Time(written)))}}}
 	}
 	c := NewConnection(began, rtc.PCMU, 0)
-	c.RTCP(began.Add(25*ms), report(0), &Echo{RTT: 50 * ms})
-	c.RTCP(began.Add(180*ms), report(60*ms), &Echo{RTT: 240 * ms})
-	_, stamp := c.Packet(began.Add(200*ms), rtc.Audio, rtc.Header{SSRC: ssrc, Seq: 1, Time: uint32(rtc.PCMU.Ticks(clock.Time(80 * ms)))}, false)
-	if stamp.Unbounded || stamp.Capture.Sub(began.Add(80*ms)).Abs() > stamp.Error {
-		t.Errorf("the first packet's stamp is %+v", stamp)
+	c.RTCP(began.Add(25*ms), report(0), &ReceiverReport{RTT: 50 * ms})
+	c.RTCP(began.Add(180*ms), report(60*ms), &ReceiverReport{RTT: 240 * ms})
+	_, bounds := c.Packet(began.Add(200*ms), rtc.Audio, rtc.Header{SSRC: ssrc, Seq: 1, Time: uint32(rtc.PCMU.Ticks(clock.Time(80 * ms)))}, false)
+	if bounds.Unbounded || bounds.Capture.Sub(began.Add(80*ms)).Abs() > bounds.Error {
+		t.Errorf("the first packet's stamp is %+v", bounds)
 	}
 }
 
 // A pion client echoes only if its program reads the receivers' RTCP.
-func TestAListenerThatReportsWithoutEchoesIsSoonMixed(t *testing.T) {
+func TestAListenerThatReportsWithoutReceiverReportsIsSoonMixed(t *testing.T) {
 	line := newPipeline()
 	for age := time.Duration(0); age < 30*time.Second; age += 20 * ms {
 		if age%(80*ms) == 0 {
 			line.SentReport(true)
 		}
 		if age%time.Second == 980*ms {
-			line.NoEcho()
+			line.ReportWithoutRTT()
 		}
 		s := line.packet(epoch.Add(age+40*ms), rtc.Audio, rtc.Seq(age/ms), uint32(8*age/ms))
 		if miss := s.Capture.Sub(epoch.Add(age)); age > 2*time.Second && (s.Unbounded || miss.Abs() > 25*ms) {
@@ -452,7 +452,7 @@ func TestAnEncodersRareAndWrongReportsMisplaceNothing(t *testing.T) {
 			}
 			switch age {
 			case 500 * ms:
-				line.RTCP(now, []Report{report(rtc.Audio, now, ticks(age+2600*ms))}, &Echo{RTT: rtt})
+				line.RTCP(now, []Report{report(rtc.Audio, now, ticks(age+2600*ms))}, &ReceiverReport{RTT: rtt})
 			case 23 * time.Second:
 				line.RTCP(now, []Report{report(rtc.Audio, now, ticks(2*age))}, nil)
 			}
@@ -579,9 +579,9 @@ func overtaken(line *pipeline) (worst time.Duration) {
 	return worst
 }
 
-func TestAnAnswerPlacesNothingOfASenderThatEchoedWhileIdle(t *testing.T) {
+func TestAnAnswerPlacesNothingOfASenderThatAnsweredWhileIdle(t *testing.T) {
 	line := newPipeline()
-	line.RTCP(epoch, nil, &Echo{RTT: 80 * ms})
+	line.RTCP(epoch, nil, &ReceiverReport{RTT: 80 * ms})
 	if worst := overtaken(line); worst > tolerance {
 		t.Errorf("audio is placed %v after its capture", worst)
 	}
@@ -589,7 +589,7 @@ func TestAnAnswerPlacesNothingOfASenderThatEchoedWhileIdle(t *testing.T) {
 
 func TestASenderThatStopsEchoingIsBelievedThoughItAnswers(t *testing.T) {
 	line := newPipeline()
-	line.RTCP(epoch, nil, &Echo{RTT: 80 * ms})
+	line.RTCP(epoch, nil, &ReceiverReport{RTT: 80 * ms})
 	placed := false
 	for seq := range rtc.Seq(1500) {
 		now := epoch.Add(time.Duration(seq) * 20 * ms)
@@ -611,7 +611,7 @@ func TestAnAnswerThatOvertakesAllElseMisplacesNothing(t *testing.T) {
 }
 
 // A mixer keeps a speaker's narrowest stamp for minutes, so a single false one would have them mixed late for as long.
-func TestAPathWhoseLengthComesIntoDoubtGivesNoNarrowStamp(t *testing.T) {
+func TestAPathWhoseLengthComesIntoDoubtGivesNoNarrowBounds(t *testing.T) {
 	c, bounded := NewConnection(epoch, rtc.PCMU, 2*time.Second), 0
 	for seq := range rtc.Seq(100) {
 		captured, h := epoch.Add(time.Duration(seq)*20*ms), rtc.Header{Seq: seq, Time: 160 * uint32(seq)}

@@ -31,16 +31,16 @@ const (
 
 	// A sender is taken for one that does not echo when it has ignored ignoredReports of ours, and the connection is
 	// handshakeMultiple times as old as its handshake was long. If a queue may be the cause
-	// (see mayYetEcho), it takes ignoredByReceiver reports, which is about 20 s of probing.
+	// (see mayYetAnswer), it takes ignoredByReceiver reports, which is about 20 s of probing.
 	ignoredReports    = 20
 	ignoredByReceiver = 200
 	handshakeMultiple = 10
 	// No media can leave a sender before its handshake has ended. So a frame that comes within promptStart of that has met no longer queue.
 	promptStart = 300 * time.Millisecond
 
-	// A sender that has echoed none of our reports for echoGap is sent ICE checks, but no sooner than checkGap after its last answer.
-	echoGap  = 2 * time.Second
-	checkGap = 500 * time.Millisecond
+	// A sender that has echoed none of our reports for receiverReportGap is sent ICE checks, but no sooner than checkGap after its last answer.
+	receiverReportGap = 2 * time.Second
+	checkGap          = 500 * time.Millisecond
 	// Audio that comes late after a silence is looked into for resumeProbing. If it is still late then, that is a queue.
 	resumeProbing = time.Second
 	// Audio that seems tooLate would be too far from its place, if that were only because its timestamps had stood still.
@@ -50,8 +50,8 @@ const (
 // DefaultRTT stands in for an RTT that has not been measured.
 const DefaultRTT = 100 * time.Millisecond
 
-// An Echo is a reception report that names one of our sender reports.
-type Echo struct {
+// A ReceiverReport is a reception report that names one of our sender reports.
+type ReceiverReport struct {
 	RTT  time.Duration
 	Held time.Duration // by the sender, before they answered
 }
@@ -77,25 +77,25 @@ type Connection struct {
 	path      path
 	uplink    uplink
 	minRTT    time.Duration // DefaultRTT before the first echo
-	echoed    bool
+	answered  bool
 	steady    int           // how many frames in a row have had a steady delay
 	ignored   int           // our reports since the last echo
 	receives  bool          // the sender has media to receive
 	sendOnly  bool          // it never will
 	videoLag  time.Duration // see LipSync
 	deaf      bool          // it has reported on that media without an echo, so it does not read our reports
-	echoDue   clock.Time    // no first echo is overdue before this
+	reportDue clock.Time    // no first echo is overdue before this
 	idleAt    clock.Time    // when the sender was first heard in the latest silence of their audio
 	awayAt    clock.Time    // when they were first known to send to the other relay in that silence
 	resumedAt clock.Time    // when that silence ended
 	burstAt   clock.Time    // the last frame of the burst that ended it
 	burstIn   clock.Time    // and its transit
 
-	securedAt  clock.Time // the end of the handshake
-	promptAt   clock.Time // the last frame that was as quick as the first of a prompt track
-	echoedAt   clock.Time // the last echo of a report
-	exactAt    clock.Time // the last that came with a sender report
-	answeredAt clock.Time // the last answer to an ICE check
+	securedAt        clock.Time // the end of the handshake
+	promptAt         clock.Time // the last frame that was as quick as the first of a prompt track
+	receiverReportAt clock.Time // the last echo of a report
+	exactAt          clock.Time // the last that came with a sender report
+	answeredAt       clock.Time // the last answer to an ICE check
 	// expectsExact says that the sender echoed before it sent any media, as a browser on a standby
 	// does not, and that it has not since sent a report and an echo apart.
 	expectsExact bool
@@ -115,7 +115,7 @@ func NewConnection(now clock.Time, audio rtc.Codec, handshake time.Duration) Con
 		path:      path{least: handshake},
 		minRTT:    DefaultRTT,
 		securedAt: now,
-		echoDue:   now.Add(handshakeMultiple * (handshake + DefaultRTT)),
+		reportDue: now.Add(handshakeMultiple * (handshake + DefaultRTT)),
 	}
 }
 
@@ -124,14 +124,14 @@ func NewConnection(now clock.Time, audio rtc.Codec, handshake time.Duration) Con
 // Such a sender has nothing to report on, so no echo is waited for, however slow the handshake was. An echo that comes
 // all the same is ignored: the next may be 20 s away, and until then nothing would correct a bound that was wrong.
 // It is not asked for sender reports either. They serve a move, which it never makes, and the request hangs GStreamer 1.22.
-func (c *Connection) SendOnly() { c.sendOnly, c.echoDue = true, 0 }
+func (c *Connection) SendOnly() { c.sendOnly, c.reportDue = true, 0 }
 
 // SentReport notes that we have sent a sender report, and whether the speaker has media to
 // receive. A browser echoes only then.
 func (c *Connection) SentReport(receives bool) { c.ignored, c.receives = c.ignored+1, receives }
 
-// WantsEcho reports whether extra sender reports would help, because a running track is still Unbounded.
-func (c *Connection) WantsEcho(now clock.Time) bool {
+// WantsReceiverReport reports whether extra sender reports would help, because a running track is still Unbounded.
+func (c *Connection) WantsReceiverReport(now clock.Time) bool {
 	for t := range c.all() {
 		if !t.converged && now.Sub(t.heard) < MaxFrameGap {
 			return !c.believed(now)
@@ -143,8 +143,8 @@ func (c *Connection) WantsEcho(now clock.Time) bool {
 // WantsCheck reports whether to send an ICE check with a sender report, since the report may not be echoed soon enough.
 // A sender of exact reports needs none, and only those show a queue inside it.
 func (c *Connection) WantsCheck(now clock.Time) bool {
-	overdue := now.Sub(c.echoedAt) > echoGap && now.Sub(c.answeredAt) > checkGap
-	return now.Sub(c.exactAt) > settleTime && (overdue || c.WantsEcho(now))
+	overdue := now.Sub(c.receiverReportAt) > receiverReportGap && now.Sub(c.answeredAt) > checkGap
+	return now.Sub(c.exactAt) > settleTime && (overdue || c.WantsReceiverReport(now))
 }
 
 // Resuming reports whether the audio has just come back from a silence, in which a browser's timestamps stand still if it
@@ -156,7 +156,7 @@ func (c *Connection) Resuming(now clock.Time) bool {
 // MayBeFresh reports whether an audio packet, which has just been given its timestamp and stamp, seems old
 // only for lack of what [Connection.Resuming] waits for. See [Refresh]. The first after the silence does not count, nor any
 // in a burst with it: they may have been on their way when the sender was suspended, and the timestamps would not show it.
-func (c *Connection) MayBeFresh(now clock.Time, ticks int64, s Stamp) bool {
+func (c *Connection) MayBeFresh(now clock.Time, ticks int64, s Bounds) bool {
 	if s.Unbounded || now.Sub(s.Latest()) < tooLate || !c.Resuming(now) {
 		return false
 	}
@@ -195,12 +195,12 @@ func (c *Connection) WantsReport(now clock.Time, ssrc uint32) bool {
 }
 
 func (c *Connection) believed(now clock.Time) bool {
-	return now > c.echoDue && (c.ignored >= ignoredByReceiver || c.ignored >= ignoredReports && !c.mayYetEcho())
+	return now > c.reportDue && (c.ignored >= ignoredByReceiver || c.ignored >= ignoredReports && !c.mayYetAnswer())
 }
 
 // provenByHandshake reports whether a sender that has completed no other round trip is still as quick as it was just after its handshake.
 func (c *Connection) provenByHandshake(now clock.Time) bool {
-	return !c.echoed && c.answeredAt == 0 && c.ignored >= ignoredReports && now.Sub(c.promptAt) < MaxFrameGap
+	return !c.answered && c.answeredAt == 0 && c.ignored >= ignoredReports && now.Sub(c.promptAt) < MaxFrameGap
 }
 
 // Assumed returns how much older than its stamps a track's packets may be. In a sender
@@ -210,10 +210,10 @@ func (c *Connection) Assumed(ssrc uint32) time.Duration {
 	return max(0, t.offset.hi.Sub(t.proven))
 }
 
-// mayYetEcho reports whether a queue could explain why a sender has not echoed. Our reports travel with
+// mayYetAnswer reports whether a queue could explain why a sender has not echoed. Our reports travel with
 // our media, so no queue explains a sender that has reported on the media and has never named a report.
-func (c *Connection) mayYetEcho() bool {
-	return c.answeredAt != 0 || c.receives && (c.echoed || !c.deaf)
+func (c *Connection) mayYetAnswer() bool {
+	return c.answeredAt != 0 || c.receives && (c.answered || !c.deaf)
 }
 
 // Overloaded notes that the relay is behind. Its own queue must not pass for the length of the path.
@@ -223,8 +223,8 @@ func (c *Connection) Overloaded() {
 	}
 }
 
-// NoEcho notes a reception report on our media that names none of our sender reports.
-func (c *Connection) NoEcho() { c.deaf = true }
+// ReportWithoutRTT notes a reception report on our media that names none of our sender reports.
+func (c *Connection) ReportWithoutRTT() { c.deaf = true }
 
 // Heard notes a datagram of the sender's that is not media.
 func (c *Connection) Heard(now clock.Time) {
@@ -252,22 +252,22 @@ func (c *Connection) paused(now, media clock.Time) bool {
 }
 
 // RTCP takes in what one datagram held: any sender reports, and an echo or nil.
-func (c *Connection) RTCP(now clock.Time, reports []Report, echo *Echo) {
+func (c *Connection) RTCP(now clock.Time, reports []Report, report *ReceiverReport) {
 	c.Heard(now)
-	if echoes, reported := echo != nil && !c.sendOnly, len(reports) > 0; echoes != reported {
-		c.expectsExact = echoes && !c.tracks[rtc.Audio].started && !c.tracks[rtc.Video].started
+	if roundTrips, reported := report != nil && !c.sendOnly, len(reports) > 0; roundTrips != reported {
+		c.expectsExact = roundTrips && !c.tracks[rtc.Audio].started && !c.tracks[rtc.Video].started
 	}
 	sent := interval{-unknown, unknown}
-	if echo != nil && !c.sendOnly {
-		rtt := echo.RTT + echo.Held/driftDivisor // the sender measured Held by their own clock
+	if report != nil && !c.sendOnly {
+		rtt := report.RTT + report.Held/driftDivisor // the sender measured Held by their own clock
 		c.measure(rtt)
 		c.measurePath(rtt)
-		if c.echoedAt, c.ignored = now, 0; len(reports) > 0 {
+		if c.receiverReportAt, c.ignored = now, 0; len(reports) > 0 {
 			c.exactAt = now
 		}
 		sent = interval{now.Add(-rtt), now}
 		for t := range c.all() {
-			t.window.echo(rtt)
+			t.window.report(rtt)
 		}
 	}
 	for _, r := range reports {
@@ -280,10 +280,10 @@ func (c *Connection) RTCP(now clock.Time, reports []Report, echo *Echo) {
 }
 
 func (c *Connection) measure(rtt time.Duration) {
-	if c.minRTT += c.minRTT / rttCreep; !c.echoed || rtt < c.minRTT {
+	if c.minRTT += c.minRTT / rttCreep; !c.answered || rtt < c.minRTT {
 		c.minRTT = rtt
 	}
-	c.echoed = true
+	c.answered = true
 }
 
 // keepEarly remembers a report for a track that has not started. A recent one with a shorter RTT stays instead:
@@ -336,7 +336,7 @@ func (c *Connection) report(now clock.Time, t *track, r Report, sent interval) {
 
 // Packet returns an RTP packet's timestamp, widened so that it never wraps, and its stamp.
 // Each SSRC is a track, so the caller must bound their number.
-func (c *Connection) Packet(now clock.Time, kind rtc.Kind, h rtc.Header, retransmitted bool) (int64, Stamp) {
+func (c *Connection) Packet(now clock.Time, kind rtc.Kind, h rtc.Header, retransmitted bool) (int64, Bounds) {
 	return c.DatedPacket(now, kind, h, retransmitted, 0)
 }
 
@@ -344,7 +344,7 @@ func (c *Connection) Packet(now clock.Time, kind rtc.Kind, h rtc.Header, retrans
 // Chromium says so in a track's first packet, in the first after its timestamps have slipped, and once a second.
 //
 // The date stands in for a sender report until one comes, which takes seconds if our request for it is lost.
-func (c *Connection) DatedPacket(now clock.Time, kind rtc.Kind, h rtc.Header, retransmitted bool, date rtc.NTP) (int64, Stamp) {
+func (c *Connection) DatedPacket(now clock.Time, kind rtc.Kind, h rtc.Header, retransmitted bool, date rtc.NTP) (int64, Bounds) {
 	t := &c.tracks[kind]
 	if t.started && t.ssrc != h.SSRC {
 		t = c.layer(t.codec, h.SSRC)
@@ -362,7 +362,7 @@ func (c *Connection) DatedPacket(now clock.Time, kind rtc.Kind, h rtc.Header, re
 		}
 	}
 	if h.Seq <= max(t.jumpedAfter, t.pausedAfter) {
-		return ticks, Stamp{Capture: now, Unbounded: true} // its timestamp is from before a discontinuity
+		return ticks, Bounds{Capture: now, Unbounded: true} // its timestamp is from before a discontinuity
 	}
 	// Only a frame's first packet shows the path's delay. Later ones are paced, and a retransmission may be of any age.
 	if first || h.Seq > t.seq && ticks != t.ticks && !retransmitted {
@@ -378,7 +378,7 @@ func (c *Connection) DatedPacket(now clock.Time, kind rtc.Kind, h rtc.Header, re
 	if !t.reported && t.toDate != 0 {
 		t.toSender = t.toDate
 	}
-	return ticks, c.stamp(now, t, media)
+	return ticks, c.bounds(now, t, media)
 }
 
 // layer returns the track of a further simulcast layer, which it adds if it is new.
@@ -429,16 +429,16 @@ func (c *Connection) frame(now clock.Time, t *track, transit clock.Time) {
 	// A frame that comes within the jitter after an answer may have been sent before it.
 	if w.answeredAt != 0 && now.Sub(w.answeredAt) > steadyJitter {
 		c.measure(w.answer)
-		w.echo(w.answer)
+		w.report(w.answer)
 		w.answeredAt = 0
 	}
 	if t.prompt && transit.Sub(t.offset.hi) <= rttJitter {
 		c.promptAt = now
 	}
 	if (w.frames >= believedFrames || t.offset.width() > longRTT) && (c.believed(now) || c.provenByHandshake(now)) {
-		w.echo(c.minRTT)
+		w.report(c.minRTT)
 	}
-	if w.echoed && !t.exact && c.steady >= steadyFrames {
+	if w.answered && !t.exact && c.steady >= steadyFrames {
 		c.pair(t, transit)
 	}
 	if t.proven = min(t.proven, t.offset.hi); !c.believed(now) {
@@ -498,11 +498,11 @@ func (c *Connection) width(now clock.Time, t *track) (width time.Duration, longP
 	return width, false
 }
 
-func (c *Connection) stamp(now clock.Time, t *track, media clock.Time) Stamp {
+func (c *Connection) bounds(now clock.Time, t *track, media clock.Time) Bounds {
 	width, longPath := c.width(now, t)
-	s := Stamp{Capture: (media + t.offset.hi).Add(-width / 2), Error: width / 2, Unbounded: !t.converged, LongPath: longPath}
+	s := Bounds{Capture: (media + t.offset.hi).Add(-width / 2), Error: width / 2, Unbounded: !t.converged, LongPath: longPath}
 	if width < 0 || s.Capture > now {
-		return Stamp{Capture: now, Unbounded: true} // Timestamps that are centuries ahead overflow the bounds.
+		return Bounds{Capture: now, Unbounded: true} // Timestamps that are centuries ahead overflow the bounds.
 	}
 	if (t.reported || t.toDate != 0) && (t.converged || t.keptSenderClock()) {
 		s.Sender = senderTimeAt(media + t.toSender)

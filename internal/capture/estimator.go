@@ -12,14 +12,14 @@ import (
 // clock does not change when the speaker moves to another relay, so a new connection's packets
 // are placed at once and as precisely as before, even if its own bounds have met only queues.
 type Estimator struct {
-	best [rtc.Kinds]Stamp
+	best [rtc.Kinds]Bounds
 	// quickest has the earliest upper bound among the Unbounded stamps. A speaker who overruns their uplink from the start
 	// gets no other kind, and only their first packets show that a later connection has taken a queue for its path.
-	quickest [rtc.Kinds]Stamp
+	quickest [rtc.Kinds]Bounds
 }
 
 // Observe takes in the stamp of a packet, from any of the speaker's connections.
-func (e *Estimator) Observe(kind rtc.Kind, s Stamp) {
+func (e *Estimator) Observe(kind rtc.Kind, s Bounds) {
 	if s.Sender == 0 {
 		return
 	}
@@ -29,7 +29,7 @@ func (e *Estimator) Observe(kind rtc.Kind, s Stamp) {
 		}
 		return
 	} else if quickest.Sender != 0 && contradict(s, quickest.at(s.Sender)) {
-		*quickest = Stamp{}
+		*quickest = Bounds{}
 	}
 	known, consistent := e.predict(kind, s)
 	if consistent && s.Error > known.Error {
@@ -42,10 +42,10 @@ func (e *Estimator) Observe(kind rtc.Kind, s Stamp) {
 }
 
 // predict returns what a track's best stamp implies for the packet stamped s, unless the two contradict each other.
-func (e *Estimator) predict(kind rtc.Kind, s Stamp) (Stamp, bool) {
+func (e *Estimator) predict(kind rtc.Kind, s Bounds) (Bounds, bool) {
 	best := e.best[kind]
 	if best.Sender == 0 || s.Sender == 0 {
-		return Stamp{}, false
+		return Bounds{}, false
 	}
 	known := best.at(s.Sender)
 	return known, !contradict(s, known)
@@ -54,9 +54,9 @@ func (e *Estimator) predict(kind rtc.Kind, s Stamp) (Stamp, bool) {
 // Place returns the tightest bounds on a packet that its relay stamped own. They are Unbounded, and the
 // packet is to be left out, unless its Capture is within tolerance of the truth or it has come over a long path.
 //
-// Hindsight is what the newest packet of the same track implies for this one (see [Stamp.After]).
+// Hindsight is what the newest packet of the same track implies for this one (see [Bounds.After]).
 // The relay had learned more by then, which matters most to a track's first packets.
-func (e *Estimator) Place(own, hindsight Stamp, tolerance time.Duration) Stamp {
+func (e *Estimator) Place(own, hindsight Bounds, tolerance time.Duration) Bounds {
 	placed := own
 	if !contradict(own, hindsight) {
 		placed = intersect(own, hindsight)
@@ -88,7 +88,7 @@ func (e *Estimator) Place(own, hindsight Stamp, tolerance time.Duration) Stamp {
 
 // Refresh returns the place of a packet that [Connection.MayBeFresh], given what the next packet that is not in such doubt implies for it.
 // If that is much later, the timestamps had stood still through a silence. Otherwise it was a queue, and the packet stays where it was placed.
-func Refresh(placed, implied Stamp) Stamp {
+func Refresh(placed, implied Bounds) Bounds {
 	if !implied.Unbounded && implied.Earliest().Sub(placed.Latest()) > maxJump {
 		return implied
 	}
@@ -96,13 +96,13 @@ func Refresh(placed, implied Stamp) Stamp {
 }
 
 // contradict reports whether two stamps of one packet show a discontinuity.
-func contradict(a, b Stamp) bool {
+func contradict(a, b Bounds) bool {
 	return !a.Unbounded && a.Earliest().Sub(b.Latest()) > maxJump || !b.Unbounded && b.Earliest().Sub(a.Latest()) > maxJump
 }
 
 // intersect combines two stamps of one packet. Upper bounds come from arrivals and are never wrong, so the earlier
 // one wins. The result keeps the width of the narrower stamp, since no bounds can be closer than the path's RTT.
-func intersect(a, b Stamp) Stamp {
+func intersect(a, b Bounds) Bounds {
 	latest := min(a.Latest(), b.Latest())
 	if !b.Unbounded && (a.Unbounded || b.Error < a.Error) {
 		a.Error, a.Unbounded = b.Error, false

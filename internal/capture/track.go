@@ -52,19 +52,19 @@ type track struct {
 
 // A window is the frames of a steady run that have not yet been paired with an echo.
 type window struct {
-	floor  clock.Time // their least transit
-	frames int
-	echoed bool
-	rtt    time.Duration // the least among the echoes that came between them
+	floor    clock.Time // their least transit
+	frames   int
+	answered bool
+	rtt      time.Duration // the least among the echoes that came between them
 
 	// These are of the answer to an ICE check that does not count as an echo yet.
 	answeredAt clock.Time
 	answer     time.Duration
 }
 
-func (w *window) echo(rtt time.Duration) {
-	if !w.echoed || rtt < w.rtt {
-		w.echoed, w.rtt = true, rtt
+func (w *window) report(rtt time.Duration) {
+	if !w.answered || rtt < w.rtt {
+		w.answered, w.rtt = true, rtt
 	}
 }
 

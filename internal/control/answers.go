@@ -101,7 +101,7 @@ func (u *update) afford(c ledger.Caller, class string, change room.Change, withd
 		// No quota bounds the asks, so this decline is kept only as long as they are. Its asker is gone for good, so no later copy can succeed.
 		side = ledger.Viewers
 	case withdraws:
-	case !within && !slices.Contains(exitOps, change.Op):
+	case !within && !slices.Contains(revocationOps, change.Op):
 		return side, refuse(api.Full, "room %s has had as many changes from this caller as it can remember, and takes only their mutes, leaves, kicks and its end; go on in a new room", u.ID)
 	case !within || !u.withinBudget(c, class):
 		return side, refuse(api.RateLimited, "room %s has been asked for too many changes; ask again shortly, with the same key", u.ID)
@@ -175,8 +175,8 @@ func (u *update) noteDepartures(next *room.Seats) {
 	}
 }
 
-// exitOps are the changes that can take someone off the air.
-var exitOps = []room.Op{room.Kick, room.Mute, room.Leave, room.End, room.BanUser, room.Backstage, room.MuteVideo}
+// revocationOps are the changes that can take someone off the air.
+var revocationOps = []room.Op{room.Kick, room.Mute, room.Leave, room.End, room.BanUser, room.Backstage, room.MuteVideo}
 
 // withdraws reports whether a change that leads to next adds a mute, ends a moderator's role, or takes someone out
 // of the room. No budget refuses that. It stays bounded, as it undoes a change that had a budget.
@@ -185,7 +185,7 @@ func (u *update) withdraws(op room.Op, next *room.Seats) bool {
 	addsMute := op == room.Mute && next.Seat != u.Seats.Seat
 	revokes := len(next.Invited) < len(u.Seats.Invited) || len(next.Moderators) < len(u.Seats.Moderators)
 	hides := len(next.Backstage) > len(u.Seats.Backstage) || len(next.VideoMuted) > len(u.Seats.VideoMuted)
-	restages := hides && slices.Contains(exitOps, op) || next.Rehearsal != u.Seats.Rehearsal
+	restages := hides && slices.Contains(revocationOps, op) || next.Rehearsal != u.Seats.Rehearsal
 	return slices.Contains([]room.Op{room.End, room.Kick, room.Leave}, op) || addsMute || revokes || restages
 }
 

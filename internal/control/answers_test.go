@@ -149,7 +149,7 @@ func TestAskersCannotGetAGuestsNewKeyRefused(t *testing.T) {
 	}
 }
 
-func TestACallerWhoHasFilledTheirQuotaIsRefusedAloneAndNeverAnExit(t *testing.T) {
+func TestACallerWhoHasFilledTheirQuotaIsRefusedAloneAndNeverARevocation(t *testing.T) {
 	w := NewWorld(t, Config{}, 1, 1)
 	id := w.Open(1, api.NewRoom{Engine: room.Synthetic, Speakers: 4})[0]
 	fill := func(request func() *control.Request, perMinute, most int) {

@@ -170,7 +170,7 @@ func answer(requests []*Request, state *ledger.Room) {
 func (b *Batcher) decide(now clock.Time, files []ledger.File, byRoom map[room.ID][]*Request) (amendments []ledger.Amendment, _ ledger.Warrant) {
 	b.cell.Open()
 	defer b.cell.Close()
-	before, wishes, size := b.admission.Mark(), false, 0
+	before, wishes, size := b.admission.Snapshot(), false, 0
 	for _, file := range files {
 		if size > roundBytes {
 			break // The rest wait for the next round.
@@ -185,11 +185,11 @@ func (b *Batcher) decide(now clock.Time, files []ledger.File, byRoom map[room.ID
 				r.Event, r.Refusal = u.change(r)
 			}
 		}
-		if (u.Exits || u.deferred) && u.awaitsPosition(byRoom[file.ID][0]) {
+		if (u.Revocations || u.deferred) && u.awaitsPosition(byRoom[file.ID][0]) {
 			continue
 		}
-		if u.Exits {
-			placeExits(&u.Seats, file.Seats.Version, &u.Placement, b.cell.Position(&u.Placement), now)
+		if u.Revocations {
+			placeRevocations(&u.Seats, file.Seats.Version, &u.Placement, b.cell.Position(&u.Placement), now)
 		}
 		if u.altered {
 			amendments, size = append(amendments, u.Amendment), size+u.Size()
@@ -209,7 +209,7 @@ type update struct {
 	*Batcher
 	now      clock.Time
 	altered  bool
-	deferred bool // An exit is refused for now.
+	deferred bool // A revocation is refused for now.
 }
 
 // errNewCatalog reaches no client.
@@ -315,10 +315,10 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 		}
 		next.Date(&u.Seats, u.now)
 		u.noteRestream(r, event.Version)
-		u.paceExit(q.Caller, &next)
+		u.paceRevocation(q.Caller, &next)
 		u.noteDepartures(&next)
 		u.enrol(&event, &next)
-		u.Exits = u.Exits || next.Ended || next.Silences(&u.Seats)
+		u.Revocations = u.Revocations || next.Ended || next.Silences(&u.Seats)
 		u.Seats, u.Details, u.Reseated, a.Event = next, decision.Details, true, event
 	} else {
 		a.Code, a.Reason = string(refusal.Code), refusal.Reason

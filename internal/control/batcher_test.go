@@ -93,7 +93,7 @@ func TestARefusalDoesNotTouchTheSeats(t *testing.T) {
 	}
 }
 
-func TestOnlyAnExitRefusesWhatWasMixedBeforeIt(t *testing.T) {
+func TestOnlyARevocationRefusesWhatWasMixedBeforeIt(t *testing.T) {
 	w := NewWorld(t, Config{}, 1, 1)
 	id := w.Open(1, Pairs)[0]
 	for seq, step := range []struct {

@@ -38,16 +38,16 @@ type runSlots struct {
 	*semaphore.Weighted
 }
 
-func (r *relaySlots) of(post room.Post) *semaphore.Weighted {
+func (r *relaySlots) of(assignment room.Assignment) *semaphore.Weighted {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.byName == nil {
 		r.byName = map[string]runSlots{}
 	}
-	if slots, ok := r.byName[post.Node]; !ok || slots.run < post.Run {
-		r.byName[post.Node] = runSlots{post.Run, semaphore.NewWeighted(offersInFlight)}
+	if slots, ok := r.byName[assignment.Node]; !ok || slots.run < assignment.Run {
+		r.byName[assignment.Node] = runSlots{assignment.Run, semaphore.NewWeighted(offersInFlight)}
 	}
-	return r.byName[post.Node].Weighted
+	return r.byName[assignment.Node].Weighted
 }
 
 func badOffer(id room.ID, why error) *api.Error {
@@ -64,31 +64,31 @@ func (s *server) offer(ctx context.Context, in *keyedBody[api.Offer]) (*output[a
 // connect passes the offer of the request's holder to a relay of the room.
 func (s *server) connect(ctx context.Context, id room.ID, k Keyed, o api.Offer) (api.Answer, *api.Error) {
 	c := holder(ctx)
-	postIn := func(r *ledger.Room) room.Post {
+	assignmentIn := func(r *ledger.Room) room.Assignment {
 		switch p := &r.Placement; o.Relay {
 		case "", p.Relay.Node:
 			return p.Relay
 		case p.Standby.Node:
 			return p.Standby
 		}
-		return room.Post{}
+		return room.Assignment{}
 	}
-	r, refusal := s.lookUp(ctx, id, func(r *ledger.Room) bool { return r.Seats.Find(c.in(&r.Seats)) >= 0 && !postIn(r).Vacant() })
-	who, post := c.in(&r.Seats), postIn(&r)
+	r, refusal := s.lookUp(ctx, id, func(r *ledger.Room) bool { return r.Seats.Find(c.in(&r.Seats)) >= 0 && !assignmentIn(r).Vacant() })
+	who, assignment := c.in(&r.Seats), assignmentIn(&r)
 	switch {
 	case refusal != nil:
 		return api.Answer{}, refusal
 	case r.Seats.Find(who) < 0:
 		return api.Answer{}, refusalOf(id, room.ErrNotSeated)
-	case post.Vacant():
+	case assignment.Vacant():
 		return api.Answer{}, refusalOf(id, trunk.ErrNotHere)
 	}
-	slots := s.relaySlots.of(post)
+	slots := s.relaySlots.of(assignment)
 	if slots.Acquire(ctx, 1) != nil {
 		return api.Answer{}, refusalOf(id, trunk.ErrBusy)
 	}
 	defer slots.Release(1)
-	relay, _ := s.mirror.Node(post.Node)
+	relay, _ := s.mirror.Node(assignment.Node)
 	offer := trunk.Offer{Room: id, Speaker: who, Key: k.key(), Client: o.Client, Revision: max(r.SeatsRev, r.PlacementRev), SDP: o.SDP}
 	seat := r.Seats.Find(who)
 	offer.Age, offer.Since, offer.Takeovers = time.Duration(o.AgeMS)*time.Millisecond, r.Seats.Seat[seat].Since, r.Seats.Takeovers[seat].Count
@@ -96,7 +96,7 @@ func (s *server) connect(ctx context.Context, id room.ID, k Keyed, o api.Offer) 
 		offer.Encoding = time.Duration(*o.EncodingMS) * time.Millisecond
 	}
 	sdp, err := offer.Send(ctx, s.peers, relay.Addr)
-	return api.Answer{Relay: post, SDP: sdp}, refusalOf(id, err)
+	return api.Answer{Relay: assignment, SDP: sdp}, refusalOf(id, err)
 }
 
 // iceServers returns the TURN servers, with the kind of expiring credential that

@@ -133,7 +133,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	s.cells = federation.New(federation.Config{
 		Name: config.Cell, Peers: config.Peer, Addr: n.Addr(), Ledger: n.Ledger, Mirror: n.Mirror, Clock: n.Clock, HTTP: n.Mesh.Multiplexed,
 		Ready: func() error { return cmp.Or(n.NotReady(), s.signals.outOfTouch()) }, Capacity: capacity, Opened: s.hasOpened, Known: s.isKnown,
-		Salts: s.roomIDSalts, Marks: catalog.NewMarks(n.Ledger, s.catalog, saved.Write),
+		Salts: s.roomIDSalts, Tombstones: catalog.NewTombstones(n.Ledger, s.catalog, saved.Write),
 		AwaitWitnesses: n.AwaitWitnesses, AwaitWitnessesOfWrites: n.AwaitWitnessesOfWrites,
 		Turn: func(ctx context.Context) error { return s.turns.Wait(ctx, shed.Background) },
 	})
@@ -203,7 +203,7 @@ type server struct {
 	upgradedRuns atomic.Uint64                                    // see checkUpgraded
 	lastCatalog  atomic.Pointer[ledger.Catalog]                   // that the batcher has seen
 
-	sendSeats    func(ctx context.Context, via string, to room.Post, r *ledger.Room) error
+	sendSeats    func(ctx context.Context, via string, to room.Assignment, r *ledger.Room) error
 	memberStates func(context.Context, ledger.Members) map[string]ledgermember.Health
 	onS3         bool
 

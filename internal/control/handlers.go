@@ -154,13 +154,13 @@ func (s *server) endRoom(ctx context.Context, in *keyedInRoom) (*output[room.Eve
 
 func (s *server) changeSeat(ctx context.Context, in *keyedBody[api.SeatChange]) (*output[room.Event], error) {
 	c := room.Change{Op: in.Body.Op, Speaker: in.Body.Speaker, Name: in.Body.Name, Stopped: in.Body.Stopped}
-	if c.Name != c.GivenName() && !slices.Contains(exitOps, c.Op) { // Nobody stays on air because of a spare field.
+	if c.Name != c.GivenName() && !slices.Contains(revocationOps, c.Op) { // Nobody stays on air because of a spare field.
 		return nil, reply(refuse(api.BadRequest, "only join and rename take a name, and %s does not", c.Op))
 	}
 	if refusal := checkSubject(&in.Body); refusal != nil {
 		return nil, reply(refusal)
 	}
-	if c.Backstage = in.Body.Backstage; c.Backstage && !c.ToBackstage() && !slices.Contains(exitOps, c.Op) {
+	if c.Backstage = in.Body.Backstage; c.Backstage && !c.ToBackstage() && !slices.Contains(revocationOps, c.Op) {
 		return nil, reply(refuse(api.BadRequest, "only accept takes backstage, and %s does not; use the change backstage first", c.Op))
 	}
 	c.User.ID = in.Body.User

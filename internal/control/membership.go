@@ -339,7 +339,7 @@ func (s *server) awaitSilence(ctx context.Context, name string) (run uint64, _ *
 	}
 	ctx, cancel := context.WithTimeout(ctx, 4*heartbeat.Interval(n.Role))
 	defer cancel()
-	_, err = node.FetchStamp(ctx, s.peers, n.Addr)
+	_, err = node.FetchSuperblock(ctx, s.peers, n.Addr)
 	if err != nil && n.State != ledger.Down {
 		<-ctx.Done()
 	}

@@ -16,7 +16,7 @@ import (
 
 // A change to a seat is in force only where it is known: a relay forwards, and a mixer records, by the seats that it
 // last saw. Either may have lost the ledger. So before a control node acknowledges such a change, it
-// sends the seats to the room's nodes itself, and waits until each has them by either way, or has lost its post.
+// sends the seats to the room's nodes itself, and waits until each has them by either way, or has lost its assignment.
 
 const (
 	// noticeInterval is how often a change that waits looks at the heartbeats, and repeats a send that has failed.
@@ -58,7 +58,7 @@ type notice struct {
 // no seat does, since a node may not have heard of their leave. So does a ban, which stands for kicks.
 func concernsNodes(e room.Event) bool {
 	others := []room.Op{room.Demote, room.HandOver, room.Spotlight, room.GoLive}
-	return e.Seat >= 0 || slices.Contains(exitOps, e.Op) || slices.Contains(others, e.Op)
+	return e.Seat >= 0 || slices.Contains(revocationOps, e.Op) || slices.Contains(others, e.Op)
 }
 
 // notifyOfTimeout sends the room's nodes a change whose answer nobody waits for.
@@ -80,7 +80,7 @@ func (s *server) notify(ctx context.Context, r *Request) *api.Error {
 	defer cancel()
 	began, tick := time.Now(), time.NewTicker(noticeInterval)
 	defer tick.Stop()
-	for n.send(ctx); slices.ContainsFunc(n.posts(), n.unconfirmed) || n.beforeCutoff(began); {
+	for n.send(ctx); slices.ContainsFunc(n.assignments(), n.unconfirmed) || n.beforeCutoff(began); {
 		select {
 		case got := <-n.receipts:
 			if got.to.sending, got.to.arrived = false, got.err == nil; got.direct {
@@ -104,25 +104,25 @@ func (s *server) notify(ctx context.Context, r *Request) *api.Error {
 	return nil
 }
 
-// posts returns those whose holders must have the change. An exit fences the mixer's commits, so that is only sent it.
-func (n *notice) posts() []room.Post {
+// assignments returns those whose holders must have the change. A revocation fences the mixer's commits, so that is only sent it.
+func (n *notice) assignments() []room.Assignment {
 	p := &n.state.Placement
-	if slices.Contains(exitOps, n.op) {
-		return []room.Post{p.Relay, p.Standby}
+	if slices.Contains(revocationOps, n.op) {
+		return []room.Assignment{p.Relay, p.Standby}
 	}
-	return []room.Post{p.Relay, p.Standby, p.Mixer}
+	return []room.Assignment{p.Relay, p.Standby, p.Mixer}
 }
 
-func (n *notice) progressOf(post room.Post) *progress {
-	to := recipient{post.Node, post.Run}
+func (n *notice) progressOf(assignment room.Assignment) *progress {
+	to := recipient{assignment.Node, assignment.Run}
 	if n.progress[to] == nil {
 		n.progress[to] = new(progress)
 	}
 	return n.progress[to]
 }
 
-func (n *notice) unconfirmed(post room.Post) bool {
-	return !post.Vacant() && !n.progressOf(post).arrived
+func (n *notice) unconfirmed(assignment room.Assignment) bool {
+	return !assignment.Vacant() && !n.progressOf(assignment).arrived
 }
 
 // send starts a send to each of the room's present nodes that needs one.
@@ -131,19 +131,19 @@ func (n *notice) send(ctx context.Context) {
 		n.state.Placement, n.state.PlacementRev = now.Placement, now.PlacementRev
 	}
 	state, p := n.state, &n.state.Placement
-	for _, post := range []room.Post{p.Relay, p.Standby, p.Mixer} {
-		to := n.progressOf(post)
-		if to.sending || !n.unconfirmed(post) {
+	for _, assignment := range []room.Assignment{p.Relay, p.Standby, p.Mixer} {
+		to := n.progressOf(assignment)
+		if to.sending || !n.unconfirmed(assignment) {
 			continue
 		}
-		via := post.Node
-		if post == p.Mixer && to.tries%2 == 1 {
+		via := assignment.Node
+		if assignment == p.Mixer && to.tries%2 == 1 {
 			via = p.Relay.Node // A mixer that is cut off from control alone is still recording.
 		}
 		to.sending, to.tries = true, to.tries+1
 		go func() {
 			select {
-			case n.receipts <- receipt{to, n.sendSeats(ctx, via, post, &state), via == post.Node}:
+			case n.receipts <- receipt{to, n.sendSeats(ctx, via, assignment, &state), via == assignment.Node}:
 			case <-ctx.Done():
 			}
 		}()
@@ -158,33 +158,33 @@ func (n *notice) awaited() (name string, dispensable bool) {
 	n.cell.Open()
 	defer n.cell.Close()
 	p, primaryHasIt := &n.state.Placement, false
-	for _, post := range n.posts() {
-		node := n.cell.Assignee(post)
+	for _, assignment := range n.assignments() {
+		node := n.cell.Assignee(assignment)
 		switch {
-		case node == nil && n.unconfirmed(post) && n.cell.Rev() < n.state.PlacementRev:
-			return post.Node, false
+		case node == nil && n.unconfirmed(assignment) && n.cell.Rev() < n.state.PlacementRev:
+			return assignment.Node, false
 		case node == nil:
-		case !n.unconfirmed(post) || node.Report.Rev >= n.state.SeatsRev:
-			primaryHasIt = primaryHasIt || post == p.Relay
-		case node.Missing() && (n.op == room.End || n.progressOf(post).refused):
+		case !n.unconfirmed(assignment) || node.Report.Rev >= n.state.SeatsRev:
+			primaryHasIt = primaryHasIt || assignment == p.Relay
+		case node.Missing() && (n.op == room.End || n.progressOf(assignment).refused):
 		default:
 			cutOff := node.Missing() || node.State == ledger.Degraded || node.Report.LedgerLost > standbyPatience
-			return post.Node, post == p.Standby && primaryHasIt && cutOff && !node.Report.Shelters.Has(n.state.ID)
+			return assignment.Node, assignment == p.Standby && primaryHasIt && cutOff && !node.Report.SoleRelayOf.Has(n.state.ID)
 		}
 	}
 	return "", false
 }
 
-// beforeCutoff reports whether a relay that has not confirmed the change may still take packets which an exit's [room.Cutoff] covers.
-// Earlier exits count too, since a kick of someone who has just been muted has none of its own.
+// beforeCutoff reports whether a relay that has not confirmed the change may still take packets which a revocation's [room.Cutoff] covers.
+// Earlier revocations count too, since a kick of someone who has just been muted has none of its own.
 func (n *notice) beforeCutoff(began time.Time) bool {
-	if !slices.Contains(exitOps, n.op) {
+	if !slices.Contains(revocationOps, n.op) {
 		return false
 	}
 	p, now := &n.state.Placement, n.monotonic.Now()
 	present := n.health.Reached(now, p.Relay.Node, p.Relay.Run)
-	return slices.ContainsFunc(n.state.Seats.Exits.Latest, func(x room.Exit) bool {
-		// Both relays' clocks had reached the position before the exit was written. Only an end's may be older than longestErasure.
+	return slices.ContainsFunc(n.state.Seats.Revocations.Latest, func(x room.Revocation) bool {
+		// Both relays' clocks had reached the position before the revocation was written. Only an end's may be older than longestErasure.
 		waited := time.Since(began) > min(x.Cutoff.At.Sub(x.Relayed), longestErasure+room.NoticeTime)
 		if waited || present.Sub(x.Cutoff.At) > longestErasure {
 			return false
@@ -195,7 +195,7 @@ func (n *notice) beforeCutoff(began time.Time) bool {
 				return id != 0
 			}
 			source := p.Sources[i]
-			confirmed := n.progressOf(room.Post{Node: source.Node, Run: source.Run}).arrived
+			confirmed := n.progressOf(room.Assignment{Node: source.Node, Run: source.Run}).arrived
 			return !confirmed && n.health.Reached(now, source.Node, source.Run) <= x.Cutoff.At
 		})
 	})
@@ -209,7 +209,7 @@ func (n *notice) dropStandby(ctx context.Context) {
 		return
 	}
 	name := p.Standby.Node
-	p.Version, p.Since, p.Standby = p.Version+1, now, room.Post{}
+	p.Version, p.Since, p.Standby = p.Version+1, now, room.Assignment{}
 	p.ListSources(now)
 	if res, err := n.ledger.Do(ctx, ledger.Place(n.state.ID, n.state.PlacementRev, p)); err == nil && res.OK {
 		n.state.Placement, n.state.PlacementRev = p, res.Rev

@@ -29,7 +29,7 @@ func TestAChangeIsAcknowledgedOnlyOnceTheNodesThatNeedItHaveIt(t *testing.T) {
 		id, _ := f.show(1)
 		var healed atomic.Bool
 		s := f.servers[0]
-		s.sendSeats = func(_ context.Context, _ string, to room.Post, _ *ledger.Room) error {
+		s.sendSeats = func(_ context.Context, _ string, to room.Assignment, _ *ledger.Room) error {
 			if strings.HasPrefix(to.Node, string(c.deaf)) && !healed.Load() {
 				return errors.New("no route")
 			}
@@ -60,7 +60,7 @@ func TestEveryNodeOfARoomIsSentWhatChangesItsFeed(t *testing.T) {
 	f := newFront(t, Config{})
 	id, _ := f.show(2)
 	s, sent := f.servers[0], make(chan string, 16)
-	s.sendSeats = func(_ context.Context, _ string, to room.Post, _ *ledger.Room) error {
+	s.sendSeats = func(_ context.Context, _ string, to room.Assignment, _ *ledger.Room) error {
 		sent <- to.Node
 		return nil
 	}
@@ -86,17 +86,17 @@ func TestEveryNodeOfARoomIsSentWhatChangesItsFeed(t *testing.T) {
 	expectSends(timeout)
 }
 
-// The relay that loses its post meanwhile may be cut off, and go on taking packets that the cutoff covers.
-func TestAnExitThatARelayHasMissedIsAcknowledgedOnlyAfterItsCutoff(t *testing.T) {
+// The relay that loses its assignment meanwhile may be cut off, and go on taking packets that the cutoff covers.
+func TestARevocationThatARelayHasMissedIsAcknowledgedOnlyAfterItsCutoff(t *testing.T) {
 	f := newFront(t, Config{})
 	id, _ := f.show(1)
 	s := f.servers[0]
-	s.sendSeats = func(context.Context, string, room.Post, *ledger.Room) error { return nil }
+	s.sendSeats = func(context.Context, string, room.Assignment, *ledger.Room) error { return nil }
 	r := &Request{Room: id, Key: "key", Change: room.Change{Op: room.Kick, Speaker: 2, By: room.Host}}
 	if refusal := s.queue.submit(t.Context(), r); refusal != nil {
 		t.Fatal(refusal)
 	}
-	p, cutoff := &r.State.Placement, r.State.Seats.Exits.Latest[0].Cutoff
+	p, cutoff := &r.State.Placement, r.State.Seats.Revocations.Latest[0].Cutoff
 	if !cutoff.Covers(p.SourceOf(p.Relay.Node, p.Relay.Run), cutoff.At) {
 		t.Fatalf("the cutoff %+v does not cover the room's relay", cutoff)
 	}
@@ -107,7 +107,7 @@ func TestAnExitThatARelayHasMissedIsAcknowledgedOnlyAfterItsCutoff(t *testing.T)
 	if confirmed.beforeCutoff(time.Now()) {
 		t.Error("a kick waits although its relays have confirmed it")
 	}
-	p.Relay = room.Post{}
+	p.Relay = room.Assignment{}
 	if refusal := s.notify(t.Context(), r); refusal != nil || s.clock.Now() < cutoff.At {
 		t.Errorf("%v before its cutoff, the kick gets %v", cutoff.At.Sub(s.clock.Now()), refusal)
 	}

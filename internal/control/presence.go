@@ -112,7 +112,7 @@ func (s *server) applyTimeouts(ctx context.Context, expired []presence.Expiry) e
 		if seats.Ended {
 			seats.EndedAt = now
 		}
-		placeExits(&seats, e.Room.Seats.Version, &e.Room.Placement, positions[e.Room.ID], now)
+		placeRevocations(&seats, e.Room.Seats.Version, &e.Room.Placement, positions[e.Room.ID], now)
 		txns[i], next[i] = ledger.Vacate(e.Room, seats), seats
 	}
 	written, rev, err := ledger.DoEach(ctx, s.ledger, txns)

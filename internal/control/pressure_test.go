@@ -18,7 +18,7 @@ import (
 
 func TestRequestsAreRankedByTheirURLs(t *testing.T) {
 	s := &server{mirror: ledger.NewMirror(), cells: federation.New(federation.Config{})}
-	placed := ledger.PutJSON(ledger.PlaceKey("r"), room.Placement{Relay: room.Post{Node: "a"}, Standby: room.Post{Node: "b"}})
+	placed := ledger.PutJSON(ledger.PlaceKey("r"), room.Placement{Relay: room.Assignment{Node: "a"}, Standby: room.Assignment{Node: "b"}})
 	s.mirror.Apply(ledger.Update{Rev: 1, Events: []ledger.Event{{Entry: ledger.Entry{Key: placed.Key, Value: placed.Value, Rev: 1}}}})
 	for request, want := range map[string]shed.Class{
 		"POST /v1/rooms/r/changes":        shed.Speaker,

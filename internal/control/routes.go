@@ -32,6 +32,7 @@ An offer should repeat its relay in the URL, as ?relay=NAME, so that an overload
 func (s *server) routes() http.Handler {
 	config := huma.DefaultConfig("Kiteline", "1")
 	config.Info.Description = description
+	config.Components.Schemas = huma.NewMapRegistry("#/components/schemas/", schemaName)
 	config.Formats = map[string]huma.Format{"application/json": strictJSON, "json": strictJSON}
 	config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", nil
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer", BearerFormat: "JWT"}}

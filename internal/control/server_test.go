@@ -109,7 +109,7 @@ func newFront(t testing.TB, config Config) *front {
 	return f
 }
 
-// beat gives s a heartbeat of the relay, since an exit needs a position. The monitor's clock stands still, so it misses nobody.
+// beat gives s a heartbeat of the relay, since a revocation needs a position. The monitor's clock stands still, so it misses nobody.
 func beat(s *server) {
 	for _, n := range s.mirror.Nodes(ledger.Relay) {
 		s.health.Hear(0, 0, heartbeat.Heartbeat{Node: n.Name, Run: n.Run, Sent: time.Duration(s.monotonic.Now()), Report: heartbeat.Report{Relayed: s.clock.Now()}})

@@ -8,25 +8,25 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// Every exit makes the room's mixer do its latest work again, so guests who went off the air and on again faster
-// than that would stop the feed. No exit may be refused or delayed. Instead a room's guests share one token bucket
-// for their own exits, and one who finds it empty stays off the air until it has made up for theirs.
+// Every revocation makes the room's mixer do its latest work again, so guests who went off the air and on again faster
+// than that would stop the feed. No revocation may be refused or delayed. Instead a room's guests share one token bucket
+// for their own revocations, and one who finds it empty stays off the air until it has made up for theirs.
 const (
-	exitInterval = time.Second
-	exitBurst    = 3
+	revocationInterval = time.Second
+	revocationBurst    = 3
 	// longestOffAir bounds that wait, which a step of the room clock could lengthen.
 	longestOffAir = 20 * time.Second
 )
 
-// paceExit charges a plain guest whose change takes them off the air.
-func (u *update) paceExit(caller ledger.Caller, next *room.Seats) {
+// paceRevocation charges a plain guest whose change takes them off the air.
+func (u *update) paceRevocation(caller ledger.Caller, next *room.Seats) {
 	operator := caller.ID != 0
 	if operator || u.Seats.Moderates(caller.By) || !next.Silences(&u.Seats) {
 		return
 	}
-	u.Tally.ExitsUntil = min(max(u.Tally.ExitsUntil, u.now).Add(exitInterval), u.now.Add(longestOffAir))
+	u.Tally.RevocationsUntil = min(max(u.Tally.RevocationsUntil, u.now).Add(revocationInterval), u.now.Add(longestOffAir))
 	account := u.Accounts[caller]
-	account.BackAt = u.Tally.ExitsUntil.Add(-exitBurst * exitInterval)
+	account.BackAt = u.Tally.RevocationsUntil.Add(-revocationBurst * revocationInterval)
 	u.Accounts[caller] = account
 }
 

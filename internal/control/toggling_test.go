@@ -9,7 +9,7 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-func TestGuestsCannotMakeExitsFasterThanOneASecond(t *testing.T) {
+func TestGuestsCannotMakeRevocationsFasterThanOneASecond(t *testing.T) {
 	for _, ops := range [][2]room.Op{{room.Mute, room.Unmute}, {room.Leave, room.Join}} {
 		for _, guests := range []room.Speaker{1, 7} {
 			w := NewWorld(t, Config{Off: true}, 1, 1)
@@ -20,19 +20,19 @@ func TestGuestsCannotMakeExitsFasterThanOneASecond(t *testing.T) {
 				w.Ask(r)
 				return CodeOf(r)
 			}
-			exits, off := 0, map[room.Speaker]bool{}
+			revocations, off := 0, map[room.Speaker]bool{}
 			for end := w.Now.Add(10 * time.Second); w.Now < end; w.Now = w.Now.Add(100 * time.Millisecond) {
 				for who := room.Host + 1; who <= room.Host+guests; who++ {
 					if !off[who] {
-						if exits++; own(ops[0], who) != "" {
+						if revocations++; own(ops[0], who) != "" {
 							t.Fatalf("a %s was refused", ops[0])
 						}
 					}
 					off[who] = own(ops[1], who) != ""
 				}
 			}
-			if exits < 10 || exits > 10+3+int(guests) {
-				t.Errorf("%d guests made %d exits by %s in 10 s", guests, exits, ops[0])
+			if revocations < 10 || revocations > 10+3+int(guests) {
+				t.Errorf("%d guests made %d revocations by %s in 10 s", guests, revocations, ops[0])
 			}
 			const bystander = room.MaxSeats
 			if own(room.Mute, bystander) != "" {

@@ -22,7 +22,7 @@ import (
 func (f *front) recordTrack(id room.ID) {
 	var chunks track.Builder
 	var table feed.Bundle
-	chunks.Add(room.Host, 1, &trunk.Packet{Stamp: capture.Stamp{Capture: clock.Time(time.Hour)}, Payload: make([]byte, 160)})
+	chunks.Add(room.Host, 1, &trunk.Packet{Bounds: capture.Bounds{Capture: clock.Time(time.Hour)}, Payload: make([]byte, 160)})
 	data, b := chunks.Finish()[0].AddTo(&table, nil), pack.NewBuilder(feed.PackID{})
 	head := feed.Head{Profile: feed.Standard, Next: 1, Bytes: 1, Anchors: []feed.Anchor{{At: 1}}}
 	head.Recent = []feed.Ref{b.AddBundle(pack.Label{Room: id}, table, data)}

@@ -175,7 +175,7 @@ func TestABanTakesAllThatAUserHasWithTheFenceOfAKick(t *testing.T) {
 	for _, s := range f.servers {
 		s.queue.notify = func(_ context.Context, r *Request) *api.Error {
 			if r.Event.Op == room.BanUser {
-				awaited.Store(concernsNodes(r.Event) && slices.Contains(exitOps, r.Event.Op))
+				awaited.Store(concernsNodes(r.Event) && slices.Contains(revocationOps, r.Event.Op))
 			}
 			return nil
 		}
@@ -189,10 +189,10 @@ func TestABanTakesAllThatAUserHasWithTheFenceOfAKick(t *testing.T) {
 
 	ban := must(p.do(mo, room.BanUser, ben))
 	file := must(ledger.ReadRoom(ctx, p.kv, p.id))
-	fence := must(p.kv.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.Get(ledger.ExitKey(p.id))}})).Ops[0].Entry().Rev
-	exits := file.Seats.Exits.Latest
-	if ban.Version != asked.Version+5 || fence != file.SeatsRev || len(exits) != 2 || exits[0].Relayed == 0 || exits[1].Relayed == 0 {
-		t.Errorf("the ban is %+v, at revision %d, with the fence at %d and the exits %+v", ban, file.SeatsRev, fence, exits)
+	fence := must(p.kv.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.Get(ledger.RevocationKey(p.id))}})).Ops[0].Entry().Rev
+	revocations := file.Seats.Revocations.Latest
+	if ban.Version != asked.Version+5 || fence != file.SeatsRev || len(revocations) != 2 || revocations[0].Relayed == 0 || revocations[1].Relayed == 0 {
+		t.Errorf("the ban is %+v, at revision %d, with the fence at %d and the revocations %+v", ban, file.SeatsRev, fence, revocations)
 	}
 	if !awaited.Load() {
 		t.Error("the ban has not waited for the room's nodes, as a kick does")

@@ -117,16 +117,16 @@ func (s *server) tellOfRecovery(ctx context.Context) {
 	w := s.newWebhook()
 	left, advanced := 0, time.Now()
 	for passes := 0; clock.Sleep(ctx, retry.BackoffUpTo(maxDeliveryBackoff, passes)); passes++ {
-		untold, err := ledger.Untold(ctx, s.ledger)
-		if err == nil && len(untold) == 0 {
+		unsentEnds, err := ledger.WebhookOutbox(ctx, s.ledger)
+		if err == nil && len(unsentEnds) == 0 {
 			return
 		}
-		if len(untold) != left {
-			left, advanced = len(untold), time.Now()
+		if len(unsentEnds) != left {
+			left, advanced = len(unsentEnds), time.Now()
 		}
-		for ids := range slices.Chunk(slices.Collect(maps.Keys(untold)), ledger.RoomsPerTxn) {
+		for ids := range slices.Chunk(slices.Collect(maps.Keys(unsentEnds)), ledger.RoomsPerTxn) {
 			if err == nil && (s.isFirst() || time.Since(advanced) > w.standInAfter()) {
-				err = w.tellEnds(ctx, ids, untold)
+				err = w.tellEnds(ctx, ids, unsentEnds)
 			}
 		}
 	}
@@ -139,7 +139,7 @@ func (w *webhook) tellEnds(ctx context.Context, ids []room.ID, strikeOff map[roo
 	for i, id := range ids {
 		posts.Go(func() {
 			ended := ledger.Room{ID: id, Seats: room.Seats{Version: api.RecoveredVersion, Ended: true}}
-			if w.config.Webhook == "" || w.deliver(ctx, ended.ID, ledger.Told{Rev: 1}, w.untold(ended, ledger.Told{Rev: 1})).err == nil {
+			if w.config.Webhook == "" || w.deliver(ctx, ended.ID, ledger.Told{Rev: 1}, w.unsentEnds(ended, ledger.Told{Rev: 1})).err == nil {
 				accepted[i].Then = strikeOff[id]
 			}
 		})
@@ -154,11 +154,11 @@ func (s *server) checkTold(ctx context.Context) *api.Error {
 	if s.config.Webhook == "" {
 		return nil
 	}
-	untold, err := ledger.Untold(ctx, s.ledger)
+	unsentEnds, err := ledger.WebhookOutbox(ctx, s.ledger)
 	if err != nil {
 		return api.AsRefusal(err)
 	}
-	behind := len(untold)
+	behind := len(unsentEnds)
 	for _, r := range s.mirror.Rooms() {
 		told, err := ledger.ReadTold(ctx, s.ledger, []room.ID{r.ID})
 		heads, headsErr := s.endedHeads(ctx, []room.ID{r.ID})
@@ -212,7 +212,7 @@ func (w *webhook) start(ctx context.Context, first bool) error {
 			if eventsTold {
 				go func() { w.done <- w.deliverRecorded(ctx, r, told[i], heads[id]) }()
 			} else {
-				go func() { w.done <- w.deliver(ctx, id, told[i], w.untold(r, told[i])) }()
+				go func() { w.done <- w.deliver(ctx, id, told[i], w.unsentEnds(r, told[i])) }()
 			}
 		}
 	}
@@ -281,9 +281,9 @@ type message struct {
 	api.Delivery
 }
 
-// untold returns what the receiver has yet to accept of a room. Each event is a message of its own: how
+// unsentEnds returns what the receiver has yet to accept of a room. Each event is a message of its own: how
 // events were grouped would depend on when they were sent, and a retry could not repeat that.
-func (w *webhook) untold(r ledger.Room, told ledger.Told) (messages []message) {
+func (w *webhook) unsentEnds(r ledger.Room, told ledger.Told) (messages []message) {
 	add := func(id string, version uint64, d api.Delivery) {
 		d.Room = w.describe(r)
 		messages = append(messages, message{fmt.Sprintf("%s-%s%d", r.ID, id, version), version, d})

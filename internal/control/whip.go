@@ -160,7 +160,7 @@ func (e encoder) seat(ctx context.Context, name string, offer api.Offer) (string
 
 // takeOver undoes what an earlier client in the seat has left. An encoder says nothing of its devices, so its video would
 // otherwise stay hidden. And it connects to one relay, so that client could otherwise go on at the other.
-func (e encoder) takeOver(ctx context.Context, at room.Post) *api.Error {
+func (e encoder) takeOver(ctx context.Context, at room.Assignment) *api.Error {
 	taken := e.request(offerTaken, "")
 	taken.Relay = at.Node
 	if _, refusal := e.submit(ctx, taken); refusal != nil && refusal.Code != api.Seated {
@@ -234,11 +234,11 @@ func (s *server) yieldIfUnused(ctx context.Context, id room.ID, who room.Speaker
 		return nil
 	}
 	var heard []uint64 // sessions
-	for _, post := range [...]room.Post{f.Placement.Relay, f.Placement.Standby} {
-		if post.Vacant() {
+	for _, assignment := range [...]room.Assignment{f.Placement.Relay, f.Placement.Standby} {
+		if assignment.Vacant() {
 			continue
 		}
-		relay, _ := s.mirror.Node(post.Node)
+		relay, _ := s.mirror.Node(assignment.Node)
 		key, err := trunk.Occupant(ctx, s.peers, relay.Addr, id, seated)
 		if err != nil {
 			return refusalOf(id, err)

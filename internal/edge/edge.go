@@ -54,7 +54,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	feeds.serveOwned(n.Mesh.Mux)
 	feeds.downloads = newDownloads(feeds, n.Mesh.HTTP.Transport)
 	feeds.others = newOtherCells(config.CacheMB<<20, n.Mesh.Multiplexed)
-	cellID := n.Stamp().Cell
+	cellID := n.Superblock().Cell
 	feeds.serveOtherCells(n.Mesh.Mux, cellID, n.NotReady)
 	feeds.keys, feeds.caches = token.NewViewerKeys(n.Secret), config.Caches
 	feeds.totals.fetch = func() (audience.Counts, error) { return fetchTotals(ctx, n.Mirror, n.Mesh.HTTP) }

@@ -20,12 +20,12 @@ const (
 	Thumbnail
 	// Metadata is what the feed tells a page about the part's frames. Its ID is 0.
 	Metadata
-	// Vouch, in an addendum, is a relay's word of who was on air. Its ID is 0.
-	Vouch
+	// Attestation, in an addendum, is a relay's word of who was on air. Its ID is 0.
+	Attestation
 	// Undecided, in an addendum, is packets of which nothing shows yet whether they were on air. Nobody gets those.
-	// Its Note names it, and its ID stands for the vouches by which it was judged.
+	// Its Note names it, and its ID stands for the attestations by which it was judged.
 	Undecided
-	// Rejudged has no bytes. It says that the Undecided track with its Note has been judged by the vouches that its ID stands for.
+	// Rejudged has no bytes. It says that the Undecided track with its Note has been judged by the attestations that its ID stands for.
 	Rejudged
 )
 

@@ -15,7 +15,7 @@ import "fmt"
 //
 //	1  Builds before disks named their cell. Their disks and ledgers are adopted as they are.
 //	2  Disks name their cell and format. Packs carry committed heads and records of deletion.
-//	3  Exits with positions, stored answers, proposals in packs, and a checksum in each member's database.
+//	3  Revocations with positions, stored answers, proposals in packs, and a checksum in each member's database.
 //	4  The time of a room's end in its head, fences in packs, and relays' archives.
 //	5  The stores' roster and their record of elapsed time. In S3, the records of void packs.
 //	6  A part is a bundle of tracks. Heads have tagged fields, with the length of a part and each source's offset.

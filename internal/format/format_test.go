@@ -33,7 +33,7 @@ var (
 	encoding  = regexp.MustCompile(`\.(Append|Put)(Uint\d+|Uvarint|Varint)\(|binary\.Append\(`)
 	// others is what the patterns miss: types that go into JSON with no tags, tables whose order is stored, and encoders that only call others.
 	others = []string{
-		"ledger/member.status", "ledger/member.pledge", "ledger/member.checksum",
+		"ledger/member.status", "ledger/member.promise", "ledger/member.checksum",
 		"relay/packetlog.entry", "relay/packetlog.summary", "relay/packetlog.extent",
 		"relay/packetlog.Tail.say", "relay/packetlog.Tail.commit",
 		"room.ops", "feed.untaggedHead", "feed.Bundle.Encode", "feed.Head.Encode", "feed.Head.WithSampleTables", "media.VideoTrack",

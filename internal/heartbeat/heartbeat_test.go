@@ -65,7 +65,7 @@ func TestAHeartbeatIsTimedByItsArrival(t *testing.T) {
 }
 
 func TestARelaysRoomsDoNotFragmentAHeartbeat(t *testing.T) {
-	report := Report{Shelters: make(RoomSet, roomSetBytes), Stranded: slices.Repeat([]room.ID{"abcdefghijklmnop"}, MaxStranded)}
+	report := Report{SoleRelayOf: make(RoomSet, roomSetBytes), Stranded: slices.Repeat([]room.ID{"abcdefghijklmnop"}, MaxStranded)}
 	if datagram, _ := keys.seal(Heartbeat{Report: report}); len(datagram) > maxDatagram-400 {
 		t.Errorf("they take %d bytes, which leaves too few for the rest", len(datagram))
 	}

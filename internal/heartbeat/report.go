@@ -36,13 +36,13 @@ type Report struct {
 	// Relayed is a relay's room clock, and Composed how many parts a mixer has composed. See [room.Position].
 	Relayed  clock.Time `json:"relayed,omitempty"`
 	Composed uint64     `json:"composed,omitempty"`
-	// Shelters holds the rooms in which a speaker may have no other relay than this one: an encoder, or anyone
+	// SoleRelayOf holds the rooms in which a speaker may have no other relay than this one: an encoder, or anyone
 	// who uses it as the room's standby.
-	Shelters RoomSet `json:"shelters,omitempty"`
-	// Stranded has up to [MaxStranded] rooms in which a relay has lost its post, and whose encoder still sends to it.
+	SoleRelayOf RoomSet `json:"shelters,omitempty"`
+	// Stranded has up to [MaxStranded] rooms in which a relay has lost its assignment, and whose encoder still sends to it.
 	Stranded []room.ID `json:"stranded,omitempty"`
 	// Listeners is how many speakers of synthetic rooms a relay sends to. StockListeners is how many of them
-	// share their room with a stock client, which makes the room dearer to forward.
+	// share their room with a stock client, which makes the room costlier to forward.
 	Listeners      int `json:"listeners,omitempty"`
 	StockListeners int `json:"stock_listeners,omitempty"`
 	// Excess is what the rooms of a relay or a mixer have lately cost beyond their prices.

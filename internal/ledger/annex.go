@@ -25,14 +25,14 @@ func airKey(id room.ID, version uint64) string {
 	return annexKey(id, fmt.Sprintf("air/%016x", version))
 }
 
-// logAir returns the steps that record the exits and the video pauses which seats have gained since a version.
+// logAir returns the steps that record the revocations and the video pauses which seats have gained since a version.
 func logAir(id room.ID, since uint64, seats *room.Seats) []Op {
 	added := seats.AirLogAfter(since)
 	if added.Empty() {
 		return nil
 	}
-	for i := range added.Exits {
-		added.Exits[i].User = "" // The list of participants has each user once.
+	for i := range added.Revocations {
+		added.Revocations[i].User = "" // The list of participants has each user once.
 	}
 	steps := []Op{PutJSON(airKey(id, seats.Version), added)}
 	if seats.Version > airLogVersions {
@@ -132,7 +132,7 @@ type Addendum struct {
 // CommitAddenda adds the addenda in a durable pack, of a writer that is enrolled, to the recordings of up to [MovesPerTxn] rooms.
 // It adds none if a recording has been deleted, retired or moved since its annex was read. The pack is then collected.
 //
-// Exits need no fence here. The media had arrived before the annex was read, and so before any exit that this missed.
+// Revocations need no fence here. The media had arrived before the annex was read, and so before any revocation that this missed.
 func CommitAddenda(ctx context.Context, kv KV, pack feed.PackID, addenda []Addendum) error {
 	t := Txn{Then: []Op{Put(packKey(keptPrefix, pack), nil)}}
 	for _, a := range addenda {

@@ -144,9 +144,9 @@ type Tally struct {
 	Sides [sides]Generation `json:"sides"`
 	// Classes has the rate of each class of callers.
 	Classes map[string]Rate `json:"classes,omitempty"`
-	// ExitsUntil is when the guests' own exits would have ended, had they come at the pace that is allowed.
-	ExitsUntil clock.Time              `json:"exits_until,omitempty"`
-	Sessions   [room.MaxSeats]Sessions `json:"sessions,omitzero"`
+	// RevocationsUntil is when the guests' own revocations would have ended, had they come at the pace that is allowed.
+	RevocationsUntil clock.Time              `json:"exits_until,omitempty"`
+	Sessions         [room.MaxSeats]Sessions `json:"sessions,omitzero"`
 	// Raised counts, by class, those of the guests' answers that went to a moderator or to a later host.
 	Raised map[string]int `json:"raised,omitempty"`
 	// ParticipantBytes is the size of the room's list of participants, in bytes.

@@ -9,7 +9,7 @@ import (
 // bucketHostsKey holds the [BucketHosts].
 const bucketHostsKey = "bucket-hosts"
 
-// BucketHosts are the hosts that are known to lead to the cell's bucket. A replica has the bucket's name and its stamps, so neither
+// BucketHosts are the hosts that are known to lead to the cell's bucket. A replica has the bucket's name and its superblocks, so neither
 // can tell the two apart. There are none until a control node has named its own.
 type BucketHosts []string
 

@@ -48,13 +48,13 @@ type Config struct {
 	TLS *tls.Config
 	// Prefix goes before every key, in an etcd that holds other things too.
 	Prefix string
-	// Node and Stamp are the name and the saved stamp of a node that will call
+	// Node and Superblock are the name and the saved superblock of a node that will call
 	// [Client.Bind]. Until then, and in the operator's tools, nothing is fenced.
-	Node  string
-	Stamp Stamp
-	// BucketStamps returns the stamps in S3: the shared one, and those of the named control nodes.
+	Node       string
+	Superblock Superblock
+	// BucketSuperblocks returns the superblocks in S3: the shared one, and those of the named control nodes.
 	// A control node of a cell on S3 needs it.
-	BucketStamps func(ctx context.Context, controls []string) ([]Stamp, error)
+	BucketSuperblocks func(ctx context.Context, controls []string) ([]Superblock, error)
 	// BucketHost is where it reads them.
 	BucketHost string
 	// Addr is where the node's packs can be read, if it is a store. A control node needs a Finisher.
@@ -69,7 +69,7 @@ type Config struct {
 func Dial(cfg Config) (*Client, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{keys: keyspace(cfg.Prefix), stop: stop, tls: cfg.TLS}
-	c.fence = &fence{witness: witness{name: cfg.Node, bucketStamps: cfg.BucketStamps, bucketHost: cfg.BucketHost}, stamp: cfg.Stamp, replaced: make(chan struct{})}
+	c.fence = &fence{witness: witness{name: cfg.Node, bucketSuperblocks: cfg.BucketSuperblocks, bucketHost: cfg.BucketHost}, superblock: cfg.Superblock, replaced: make(chan struct{})}
 	c.fence.othersStayed, c.fence.addr, c.fence.finisher = cfg.OthersStayed, cfg.Addr, cfg.Finisher
 	c.router = newRouter(ctx, func(ctx context.Context, e *endpoint) error { return c.fence.vet(ctx, connection{c.keys, e}) })
 	if err := c.SetEndpoints(cfg.Endpoints); err != nil {
@@ -114,7 +114,7 @@ func (c *Client) SetEndpoints(addrs []string) error {
 }
 
 // Do implements [KV]. A transaction that only reads is repeated until it is
-// answered, for up to two seconds. The error is a [*Mismatch] or a [*Doubt] if the only
+// answered, for up to two seconds. The error is a [*Mismatch] or an [*Unverified] if the only
 // members in reach hold a ledger that the node must not obey.
 func (c *Client) Do(ctx context.Context, t Txn) (Result, error) {
 	trying, cancel := context.WithTimeout(ctx, leaderlessTimeout)
@@ -172,9 +172,9 @@ func (c connection) Do(ctx context.Context, t Txn) (Result, error) {
 	return c.keys.decodeTxn(resp, resp.GetHeader().GetRevision()), nil
 }
 
-// Bind checks the node's stamp against the ledger, and fences all later calls and
+// Bind checks the node's superblock against the ledger, and fences all later calls and
 // watches by it. A control node gives an empty ledger its identity. Bind may be called
-// again after an error, which is a [*Mismatch] or a [*Doubt] if the node must not obey the ledger.
+// again after an error, which is a [*Mismatch] or an [*Unverified] if the node must not obey the ledger.
 func (c *Client) Bind(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, leaderlessTimeout)
 	defer cancel()
@@ -191,28 +191,28 @@ func (c *Client) Bind(ctx context.Context) error {
 	return err
 }
 
-// Object leaves the objection of a node that has found its stamp refused before [Client.Bind], and returns why it was.
+// Object leaves the objection of a node that has found its superblock refused before [Client.Bind], and returns why it was.
 func (c *Client) Object(ctx context.Context) error {
-	_, err := c.fence.testify(ctx, c, c.Stamp())
+	_, err := c.fence.testify(ctx, c, c.Superblock())
 	return cmp.Or(err, errFenced)
 }
 
-// RenewStamp writes the mark of a bound client, and returns the stamp to save. The
+// RenewSuperblock writes the high-water mark of a bound client, and returns the superblock to save. The
 // new mark is later than everything that the node has read before the call.
-func (c *Client) RenewStamp(ctx context.Context) (Stamp, error) {
-	// Every write renews the mark, and this key never exists.
-	_, err := c.Do(ctx, Txn{Then: []Op{Delete(MarksPrefix)}})
-	return c.Stamp(), err
+func (c *Client) RenewSuperblock(ctx context.Context) (Superblock, error) {
+	// Every write renews the high-water mark, and this key never exists.
+	_, err := c.Do(ctx, Txn{Then: []Op{Delete(HighWaterMarksPrefix)}})
+	return c.Superblock(), err
 }
 
-// Witness makes the node refuse any ledger that lacks the mark which another node has just written, and writes nothing.
-// The caller must then save the stamp. If it reports false, the ledger may have started anew, and has to be asked.
-func (c *Client) Witness(of Identity, m Mark) bool { return c.fence.takeWitnessed(of, m) }
+// Witness makes the node refuse any ledger that lacks the high-water mark which another node has just written, and writes nothing.
+// The caller must then save the superblock. If it reports false, the ledger may have started anew, and has to be asked.
+func (c *Client) Witness(of Identity, m HighWaterMark) bool { return c.fence.takeWitnessed(of, m) }
 
-// Stamp returns the node's current stamp.
-func (c *Client) Stamp() Stamp {
-	stamp, _ := c.fence.state()
-	return stamp
+// Superblock returns the node's current superblock.
+func (c *Client) Superblock() Superblock {
+	superblock, _ := c.fence.state()
+	return superblock
 }
 
 // Replaced is closed when the ledger has been given a new identity that the node may

@@ -150,41 +150,41 @@ type Advance struct {
 // AnySeats is the SeatsRev of an advance whose parts have been shown to be older than any kick or mute.
 const AnySeats = 1 << 62
 
-// A LastExit is the revision at which a speaker last went off the air in a room, and the room's seats as of the same read.
-type LastExit struct {
+// A LastRevocation is the revision at which a speaker last went off the air in a room, and the room's seats as of the same read.
+type LastRevocation struct {
 	Rev   int64
 	Seats room.Seats
 }
 
-// LastExits reads the last exit of each room. Any exit that it misses was acknowledged after the call began.
+// LastRevocations reads the last revocation of each room. Any revocation that it misses was acknowledged after the call began.
 // It is zero for a room that has had none since its revision in known. After an error it returns what it had read.
-func LastExits(ctx context.Context, kv KV, ids []room.ID, known []int64) (exits []LastExit, _ error) {
+func LastRevocations(ctx context.Context, kv KV, ids []room.ID, known []int64) (revocations []LastRevocation, _ error) {
 	for batch := range slices.Chunk(ids, HeadsPerTxn) {
 		gets := make([]Op, len(batch))
 		for i, id := range batch {
-			gets[i] = Nest(Txn{If: []Compare{NotSince(ExitKey(id), known[len(exits)+i])}, Else: []Op{Get(ExitKey(id)), Get(SeatsKey(id))}})
+			gets[i] = Nest(Txn{If: []Compare{NotSince(RevocationKey(id), known[len(revocations)+i])}, Else: []Op{Get(RevocationKey(id)), Get(SeatsKey(id))}})
 		}
 		res, err := kv.Do(ctx, Txn{Then: gets})
 		if err != nil {
-			return exits, fmt.Errorf("check the seats of %d rooms: %w", len(batch), err)
+			return revocations, fmt.Errorf("check the seats of %d rooms: %w", len(batch), err)
 		}
 		for _, got := range res.Ops {
-			exits = append(exits, lastExit(got.Ops))
+			revocations = append(revocations, lastRevocation(got.Ops))
 		}
 	}
-	return exits, nil
+	return revocations, nil
 }
 
-// ExitRevs is the revisions alone of [LastExits], which takes a plain read.
-func ExitRevs(ctx context.Context, kv KV, ids []room.ID) (revs []int64, _ error) {
+// RevocationRevs is the revisions alone of [LastRevocations], which takes a plain read.
+func RevocationRevs(ctx context.Context, kv KV, ids []room.ID) (revs []int64, _ error) {
 	for batch := range slices.Chunk(ids, HeadsPerTxn) {
 		gets := make([]Op, len(batch))
 		for i, id := range batch {
-			gets[i] = Get(ExitKey(id))
+			gets[i] = Get(RevocationKey(id))
 		}
 		res, err := kv.Do(ctx, Txn{Then: gets})
 		if err != nil {
-			return nil, fmt.Errorf("read the exits of %d rooms: %w", len(batch), err)
+			return nil, fmt.Errorf("read the revocations of %d rooms: %w", len(batch), err)
 		}
 		for _, got := range res.Ops {
 			revs = append(revs, got.Entry().Rev)
@@ -193,13 +193,13 @@ func ExitRevs(ctx context.Context, kv KV, ids []room.ID) (revs []int64, _ error)
 	return revs, nil
 }
 
-// lastExit decodes the reads of a room's exit and seats, if they were made. Seats that do not decode permit no part.
-func lastExit(reads []Result) (exit LastExit) {
+// lastRevocation decodes the reads of a room's revocation and seats, if they were made. Seats that do not decode permit no part.
+func lastRevocation(reads []Result) (revocation LastRevocation) {
 	if len(reads) == 2 {
-		exit.Rev = reads[0].Entry().Rev
-		exit.Seats, _ = Decode[room.Seats](reads[1].Entry())
+		revocation.Rev = reads[0].Entry().Rev
+		revocation.Seats, _ = Decode[room.Seats](reads[1].Entry())
 	}
-	return exit
+	return revocation
 }
 
 // Verdict is the ledger's answer to an [Advance].
@@ -207,9 +207,9 @@ type Verdict struct {
 	// Committed says that Head is the one that was asked for. If it is false,
 	// either the advance never applies, or a later epoch has built on it.
 	Committed bool
-	// Head is the room's as of the answer, and so is Exit unless it was committed.
-	Head Head
-	Exit LastExit
+	// Head is the room's as of the answer, and so is Revocation unless it was committed.
+	Head       Head
+	Revocation LastRevocation
 }
 
 // ErrVoid says that a pack was given up for lost before it was committed. No room
@@ -229,9 +229,9 @@ func Commit(ctx context.Context, kv KV, pack feed.PackID, advances []Advance) ([
 		head := HeadKey(a.Room)
 		values[i] = a.Head.Encode()
 		ops[i] = Nest(Txn{
-			If:   []Compare{Unchanged(head, a.From), NotSince(ExitKey(a.Room), a.SeatsRev)},
+			If:   []Compare{Unchanged(head, a.From), NotSince(RevocationKey(a.Room), a.SeatsRev)},
 			Then: []Op{Put(head, values[i])},
-			Else: []Op{Get(head), Get(ExitKey(a.Room)), Get(SeatsKey(a.Room))},
+			Else: []Op{Get(head), Get(RevocationKey(a.Room)), Get(SeatsKey(a.Room))},
 		})
 	}
 	kept := packKey(keptPrefix, pack)
@@ -252,7 +252,7 @@ func Commit(ctx context.Context, kv KV, pack feed.PackID, advances []Advance) ([
 		found := res.Ops[i].Ops[0].Entry()
 		head := headOf(found)
 		// Finding the very head that we asked for means that an earlier try got through.
-		verdicts[i] = Verdict{Committed: bytes.Equal(found.Value, values[i]), Head: head, Exit: lastExit(res.Ops[i].Ops[1:])}
+		verdicts[i] = Verdict{Committed: bytes.Equal(found.Value, values[i]), Head: head, Revocation: lastRevocation(res.Ops[i].Ops[1:])}
 	}
 	return verdicts, nil
 }

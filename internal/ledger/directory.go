@@ -57,9 +57,9 @@ type Cell struct {
 	ServedAlone bool `json:"served_alone,omitempty"`
 	// Forgotten says that the cell was removed, and that the operator has given up the keys that it alone knew.
 	Forgotten bool `json:"forgotten,omitempty"`
-	// Lineage is the cell's [Identity.Lineage], by which the others learn of its recovery.
-	Lineage uint64 `json:"lineage,omitempty"`
-	// Moves counts the times that the operator has vouched for the cell's addresses, with `kiteline cell add`.
+	// RecoveryGeneration is the cell's [Identity.RecoveryGeneration], by which the others learn of its recovery.
+	RecoveryGeneration uint64 `json:"lineage,omitempty"`
+	// Moves counts the times that the operator has confirmed the cell's addresses, with `kiteline cell add`.
 	Moves uint64 `json:"moves,omitempty"`
 	// Term counts the times that the cell was added back after a removal, and Version its own writes.
 	Term    uint64 `json:"term,omitempty"`

@@ -11,18 +11,18 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// followAfterLoss is how long a node still hears of a room in which it has lost its post. A relay
+// followAfterLoss is how long a node still hears of a room in which it has lost its assignment. A relay
 // forwards such a room for [room.MoveTime] after it hears of the loss, and must obey kicks meanwhile.
 const followAfterLoss = 2 * room.MoveTime
 
-// whileHeld is the expiry of a node's interest in a room in which it holds a post.
+// whileHeld is the expiry of a node's interest in a room in which it holds an assignment.
 const whileHeld = clock.Time(math.MaxInt64)
 
 // A Dispatcher follows the whole state once, and gives each relay and mixer its share: every node's
 // record, and the rooms whose placement names it. So a change to a room costs the same however
 // many nodes the cell has. Each member of the ledger runs one. It is safe for concurrent use.
 //
-// A share goes by the node's name and not by its run, so a node also hears of the posts that its
+// A share goes by the node's name and not by its run, so a node also hears of the assignments that its
 // restart has cost it, and can refuse an offer that was meant for them.
 type Dispatcher struct {
 	mu        sync.Mutex
@@ -36,7 +36,7 @@ type Dispatcher struct {
 	ahead     []*Share                          // those whose node has seen more than the dispatcher
 }
 
-// A loss says when a node will stop hearing of a room, unless it is given a post there again.
+// A loss says when a node will stop hearing of a room, unless it is given an assignment there again.
 type loss struct {
 	room  room.ID
 	node  string

@@ -19,8 +19,8 @@ func putSeats(id room.ID, version uint64) ledger.Op {
 	return ledger.PutJSON(ledger.SeatsKey(id), room.Seats{Version: version})
 }
 
-func putPosts(id room.ID, relay, standby, mixer string) ledger.Op {
-	return ledger.PutJSON(ledger.PlaceKey(id), room.Placement{Relay: room.Post{Node: relay}, Standby: room.Post{Node: standby}, Mixer: room.Post{Node: mixer}})
+func putAssignments(id room.ID, relay, standby, mixer string) ledger.Op {
+	return ledger.PutJSON(ledger.PlaceKey(id), room.Placement{Relay: room.Assignment{Node: relay}, Standby: room.Assignment{Node: standby}, Mixer: room.Assignment{Node: mixer}})
 }
 
 func TestAShareHoldsOnlyItsNodesRooms(t *testing.T) {
@@ -50,15 +50,15 @@ func TestAShareHoldsOnlyItsNodesRooms(t *testing.T) {
 			t.Errorf("%s: the node was sent %v, want %v", what, got, want)
 		}
 	}
-	step("two rooms open", []string{"place/a", "seats/a"}, putSeats("a", 1), putPosts("a", "relay-0", "", ""), putSeats("b", 1), putPosts("b", "relay-1", "", ""))
+	step("two rooms open", []string{"place/a", "seats/a"}, putSeats("a", 1), putAssignments("a", "relay-0", "", ""), putSeats("b", 1), putAssignments("b", "relay-1", "", ""))
 	step("another's room changes", nil, putSeats("b", 2))
 	step("its own room changes", []string{"seats/a"}, putSeats("a", 2))
 	step("a node starts", []string{"nodes/edge-0"}, ledger.PutJSON(ledger.NodeKey("edge-0"), ledger.Node{}))
-	step("a new post brings the seats", []string{"place/b", "seats/b"}, putPosts("b", "relay-1", "relay-0", ""))
-	step("it loses both posts", []string{"place/a", "place/b"}, putPosts("a", "relay-1", "", ""), putPosts("b", "relay-1", "", ""))
+	step("a new assignment brings the seats", []string{"place/b", "seats/b"}, putAssignments("b", "relay-1", "relay-0", ""))
+	step("it loses both assignments", []string{"place/a", "place/b"}, putAssignments("a", "relay-1", "", ""), putAssignments("b", "relay-1", "", ""))
 	now = now.Add(room.MoveTime + time.Second)
 	step("a kick while it may still be forwarding", []string{"seats/a"}, putSeats("a", 3))
-	step("it regains one post", []string{"place/b"}, putPosts("b", "relay-0", "", ""))
+	step("it regains one assignment", []string{"place/b"}, putAssignments("b", "relay-0", "", ""))
 	now = now.Add(time.Minute)
 	step("a later kick takes the lost room away", []string{"-place/a", "-seats/a"}, putSeats("a", 4))
 	step("the lost room changes again", nil, putSeats("a", 5))
@@ -66,7 +66,7 @@ func TestAShareHoldsOnlyItsNodesRooms(t *testing.T) {
 }
 
 // A node moves at random among dispatchers that lag and lose their history. Its mirror must
-// always show the ledger as it was at the mirror's revision, with every room in which it had a post.
+// always show the ledger as it was at the mirror's revision, with every room in which it had an assignment.
 func TestAShareIsTheLedgerAtOneRevision(t *testing.T) {
 	for seed := range uint64(50) {
 		random, l := rand.New(rand.NewPCG(seed, 0)), memory.New()
@@ -77,7 +77,7 @@ func TestAShareIsTheLedgerAtOneRevision(t *testing.T) {
 		for i := range 400 {
 			id := room.ID(fmt.Sprint("room-", random.IntN(6)))
 			write(t, l, [][]ledger.Op{
-				{putSeats(id, uint64(i))}, {putSeats(id, uint64(i)), putPosts(id, node(), node(), node())}, {putPosts(id, node(), "", node())}, ledger.Retire(id).Then,
+				{putSeats(id, uint64(i))}, {putSeats(id, uint64(i)), putAssignments(id, node(), node(), node())}, {putAssignments(id, node(), "", node())}, ledger.Retire(id).Then,
 			}[random.IntN(4)]...)
 			whole.Apply(l.Since(ledger.StatePrefix, whole.Rev()))
 			history[whole.Rev()] = whole.Rooms()
@@ -119,7 +119,7 @@ func TestAnEtcdThatIsNotOursSendsEveryRoom(t *testing.T) {
 	t.Parallel()
 	c, m := startEtcd(t), ledger.NewMirror()
 	go m.FollowShare(t.Context(), c, "relay-0")
-	must(t, m.WaitFor(t.Context(), write(t, c, putSeats("a", 1), putPosts("a", "relay-0", "", ""), putSeats("b", 1))))
+	must(t, m.WaitFor(t.Context(), write(t, c, putSeats("a", 1), putAssignments("a", "relay-0", "", ""), putSeats("b", 1))))
 	if len(m.Rooms()) != 2 {
 		t.Errorf("the mirror holds %v", m.Rooms())
 	}

@@ -40,7 +40,7 @@ func (d Directory) KeyEpoch() KeyEpoch {
 		member := d.IsMember(c.ID)
 		fmt.Fprintln(digest, c.ID, c.Term, c.State == CellRemoved, member)
 		if member {
-			fmt.Fprintln(digest, c.Lineage)
+			fmt.Fprintln(digest, c.RecoveryGeneration)
 		}
 		if member && !pastHome {
 			fmt.Fprintln(digest, c.State, c.Stated)

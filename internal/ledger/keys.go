@@ -12,12 +12,12 @@ import (
 // its share of it. The state changes at the pace of people. Heads change many times a
 // second, and are read only by those who need them.
 const (
-	StatePrefix = "state/"
-	NodesPrefix = StatePrefix + "nodes/"
-	SeatsPrefix = StatePrefix + "seats/"
-	PlacePrefix = StatePrefix + "place/"
-	HeadsPrefix = "heads/"
-	ExitsPrefix = "exits/"
+	StatePrefix       = "state/"
+	NodesPrefix       = StatePrefix + "nodes/"
+	SeatsPrefix       = StatePrefix + "seats/"
+	PlacePrefix       = StatePrefix + "place/"
+	HeadsPrefix       = "heads/"
+	RevocationsPrefix = "exits/"
 )
 
 // NodeKey holds a [Node].
@@ -35,9 +35,9 @@ const runKey = "run"
 // HeadKey holds the head of a room's feed.
 func HeadKey(id room.ID) string { return HeadsPrefix + string(id) }
 
-// ExitKey is written by each change that takes someone off the air in a room, or
+// RevocationKey is written by each change that takes someone off the air in a room, or
 // ends it. It has no value: its revision fences the commits of the room's feed.
-func ExitKey(id room.ID) string { return ExitsPrefix + string(id) }
+func RevocationKey(id room.ID) string { return RevocationsPrefix + string(id) }
 
 func read(ctx context.Context, kv KV, key string) (Entry, error) {
 	res, err := kv.Do(ctx, Txn{Then: []Op{Get(key)}})

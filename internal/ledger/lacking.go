@@ -11,7 +11,7 @@ import (
 
 // A bucket may lack packs that it has acknowledged, as when its host name fails over to a replica. So it is audited against the ledger.
 const (
-	// lackingPrefix has a key WRITER/SEQ for each shelf that an audit found short. It holds how many packs the shelf lacks.
+	// lackingPrefix has a key WRITER/SEQ for each pack range that an audit found short. It holds how many packs the range lacks.
 	lackingPrefix = "packs/lacking/"
 	// unauditedKey lists the writers of which an older format may have removed packs from the bucket, and left no record of that.
 	unauditedKey = "packs/unaudited"
@@ -98,7 +98,7 @@ func Kept(ctx context.Context, kv KV, writer, from, to uint64) (seqs []uint64, _
 	return seqs, err
 }
 
-// Lacking returns how many packs the bucket was last found to lack on each shelf, by the shelf's first pack.
+// Lacking returns how many packs the bucket was last found to lack in each pack range, by its first pack.
 func Lacking(ctx context.Context, kv KV) (map[feed.PackID]int, error) {
 	counts := map[feed.PackID]int{}
 	return counts, scan(ctx, kv, lackingPrefix, func(e Entry) error {
@@ -110,7 +110,7 @@ func Lacking(ctx context.Context, kv KV) (map[feed.PackID]int, error) {
 	})
 }
 
-// NoteLacking records how many packs the bucket lacks on the shelf that begins with first.
+// NoteLacking records how many packs the bucket lacks in the pack range that begins with first.
 func NoteLacking(ctx context.Context, kv KV, first feed.PackID, count int) error {
 	step := PutJSON(packKey(lackingPrefix, first), count)
 	if count == 0 {

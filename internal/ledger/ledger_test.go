@@ -257,7 +257,7 @@ func TestEachRegistrationIsANewIncarnation(t *testing.T) {
 func TestReadingManyFilesWritesNothingToTheLog(t *testing.T) {
 	t.Parallel()
 	cfg := startMember(t)
-	cfg.Stamp.Role = ledger.Control
+	cfg.Superblock.Role = ledger.Control
 	node := dial(t, cfg)
 	bind(t, node)
 	conn, err := grpc.NewClient(cfg.Endpoints[0], grpc.WithTransportCredentials(credentials.NewTLS(cfg.TLS)))

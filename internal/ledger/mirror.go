@@ -63,7 +63,7 @@ func (m *Mirror) Follow(ctx context.Context, w Watcher) { w.Watch(ctx, StatePref
 func (m *Mirror) FollowNodes(ctx context.Context, w Watcher) { w.Watch(ctx, NodesPrefix, m.Apply) }
 
 // FollowShare is Follow for a relay or a mixer. Its mirror holds every node, but only the rooms in which
-// the named node has a post or has just lost one. The other rooms cost it and the ledger nothing.
+// the named node has an assignment or has just lost one. The other rooms cost it and the ledger nothing.
 func (m *Mirror) FollowShare(ctx context.Context, c *Client, node string) {
 	c.WatchShare(ctx, node, m.Apply)
 }

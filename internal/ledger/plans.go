@@ -11,7 +11,7 @@ import (
 )
 
 // A key under plansPrefix holds a [Plan], in the service's home. It is forgotten like a refusal, and leaves
-// an empty head under the name of its mark, which moves to the catalog as a deleted room's does.
+// an empty head under the name of its tombstone, which moves to the catalog as a deleted room's does.
 const plansPrefix = refusalsPrefix + "plans/"
 
 // A Plan lists the cells that every try of one idempotency key asks, in order. The key fixes its room's id in each.
@@ -31,8 +31,8 @@ func (d Directory) Removals() (n uint64) {
 	return n
 }
 
-// MarkName returns the name of an opening's mark, which says that the service's first so many removals took no cell of its plan.
-func MarkName(opening room.ID, removals uint64) room.ID {
+// PlanTombstoneName returns the name of an opening's tombstone, which says that the service's first so many removals took no cell of its plan.
+func PlanTombstoneName(opening room.ID, removals uint64) room.ID {
 	if removals == 0 {
 		return opening
 	}
@@ -44,12 +44,12 @@ func (d Directory) LacksAny(p Plan) bool {
 	return slices.ContainsFunc(p.Cells, func(id string) bool { _, listed := d.ByID(id); return listed && !d.IsMember(id) })
 }
 
-// putMark writes the mark of a plan. A cell that has left may know of removals that its service does not, so its marks count none.
-func (d Directory) putMark(opening room.ID, p Plan) Op {
+// putTombstone writes the tombstone of a plan. A cell that has left may know of removals that its service does not, so its tombstones count none.
+func (d Directory) putTombstone(opening room.ID, p Plan) Op {
 	if d.LacksAny(p) || !d.IsMember(d.Self) {
 		return Put(HeadKey(opening), nil)
 	}
-	return Put(HeadKey(MarkName(opening, d.Removals())), nil)
+	return Put(HeadKey(PlanTombstoneName(opening, d.Removals())), nil)
 }
 
 // ReadPlan returns the plan of an opening, or zero.
@@ -80,7 +80,7 @@ func RecordPlan(ctx context.Context, kv KV, d Directory, opening room.ID, propos
 		if err != nil || proposal.At.Sub(held.At) <= room.AnswerLife {
 			return held, false, err
 		}
-		t.If[0], t.Then = Unchanged(key, res.Ops[0].Entry().Rev), []Op{t.Then[0], d.putMark(opening, held)}
+		t.If[0], t.Then = Unchanged(key, res.Ops[0].Entry().Rev), []Op{t.Then[0], d.putTombstone(opening, held)}
 	}
 }
 

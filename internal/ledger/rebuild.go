@@ -14,7 +14,7 @@ import (
 
 // roomPrefixes cover every key that belongs to a room. A rebuilt ledger has none of them.
 var roomPrefixes = []string{
-	SeatsPrefix, PlacePrefix, HeadsPrefix, ExitsPrefix, RestreamsPrefix, annexPrefix, answersPrefix, refusalsPrefix, toldKey(""),
+	SeatsPrefix, PlacePrefix, HeadsPrefix, RevocationsPrefix, RestreamsPrefix, annexPrefix, answersPrefix, refusalsPrefix, toldKey(""),
 }
 
 // unrecoveredPrefix has an empty key for each store that holds more than the ledger was rebuilt from.
@@ -65,7 +65,7 @@ func (h *Halt) holds() Compare { return ValueIs(haltKey, Equal, h.objection.Valu
 // Begin halts the ledger. One that had no rooms when from was read must still have none. It may be called again after an error.
 func (h *Halt) Begin(ctx context.Context, from Remains) error {
 	const why = "`kiteline recover` is rebuilding the ledger"
-	t := Txn{Then: []Op{h.objection, PutJSON(doubtKey, Doubt{Why: why, Disputed: true})}}
+	t := Txn{Then: []Op{h.objection, PutJSON(unverifiedKey, Unverified{Why: why, Disputed: true})}}
 	if !from.HasRooms() {
 		t.If = from.unchanged()
 	}
@@ -91,9 +91,9 @@ func (h *Halt) Do(ctx context.Context, t Txn) (Result, error) {
 	return res.Ops[0], nil
 }
 
-// Resume undoes the halt of a recovery that has written nothing else. The stores then vouch for the ledger afresh.
+// Resume undoes the halt of a recovery that has written nothing else. The stores then verify the ledger afresh.
 func (h *Halt) Resume(ctx context.Context) error {
-	if _, err := h.kv.Do(ctx, Txn{If: []Compare{h.holds()}, Then: append(RaiseDoubt().Then, Delete(haltKey))}); err != nil {
+	if _, err := h.kv.Do(ctx, Txn{If: []Compare{h.holds()}, Then: append(MarkUnverified().Then, Delete(haltKey))}); err != nil {
 		return fmt.Errorf("resume the ledger: %w", err)
 	}
 	return nil
@@ -134,7 +134,7 @@ func (r *Remains) unchanged() []Compare {
 
 // ReadRemains reads a ledger that is about to be rebuilt.
 func ReadRemains(ctx context.Context, kv KV) (r Remains, err error) {
-	res, err := kv.Do(ctx, Txn{Then: []Op{Get(IdentityKey), Get(doubtKey), Get(roomIDSaltKey), GetPrefix(unrecoveredPrefix), Get(haltKey), Get(directoryKey), Get(storageKey), Get(bucketHostsKey), GetPrefix(lackingPrefix)}})
+	res, err := kv.Do(ctx, Txn{Then: []Op{Get(IdentityKey), Get(unverifiedKey), Get(roomIDSaltKey), GetPrefix(unrecoveredPrefix), Get(haltKey), Get(directoryKey), Get(storageKey), Get(bucketHostsKey), GetPrefix(lackingPrefix)}})
 	if err != nil {
 		return Remains{}, fmt.Errorf("read the ledger's identity: %w", err)
 	}
@@ -149,12 +149,12 @@ func ReadRemains(ctx context.Context, kv KV) (r Remains, err error) {
 		return err
 	})
 	r.Catalog, errs[4] = ReadCatalog(ctx, kv)
-	var doubt Doubt
-	doubt, errs[5] = Decode[Doubt](res.Ops[1].Entry())
+	var unverified Unverified
+	unverified, errs[5] = Decode[Unverified](res.Ops[1].Entry())
 	r.Directory, errs[6] = Decode[Directory](res.Ops[5].Entry())
 	r.Storage, r.Lacking = string(res.Ops[6].Entry().Value), len(res.Ops[8].Entries) > 0
 	r.BucketHosts, errs[7] = Decode[BucketHosts](res.Ops[7].Entry())
-	r.Disputed, r.Halted, r.Salts = doubt.Disputed, res.Ops[4].Entry().Rev != 0, SaltsOf(res.Ops[2].Entry().Value)
+	r.Disputed, r.Halted, r.Salts = unverified.Disputed, res.Ops[4].Entry().Rev != 0, SaltsOf(res.Ops[2].Entry().Value)
 	for _, e := range res.Ops[3].Entries {
 		r.Unrecovered = append(r.Unrecovered, strings.TrimPrefix(e.Key, unrecoveredPrefix))
 	}
@@ -221,8 +221,8 @@ func (h *Halt) Rebuild(ctx context.Context, from Remains, to Rebuilt) error {
 		If: append(from.unchanged(), h.holds()),
 		Then: []Op{
 			PutIdentity(to.Identity), PutJSON(catalogKey, to.Catalog), Put(deletionsKey, nil), Put(storageKey, []byte(to.Storage)), putSalts(to.Salts...),
-			PutJSON(recoveredKey, to.At), Delete(bucketStampedKey), startTimeline(), PutJSON(unauditedKey, []uint64{}), deleteAll(lackingPrefix),
-			Delete(doubtKey), deleteAll(vouchersPrefix), deleteAll(objectionsPrefix), deleteAll(unrecoveredPrefix),
+			PutJSON(recoveredKey, to.At), Delete(bucketSuperblockKey), startTimeline(), PutJSON(unauditedKey, []uint64{}), deleteAll(lackingPrefix),
+			Delete(unverifiedKey), deleteAll(approvalsPrefix), deleteAll(objectionsPrefix), deleteAll(unrecoveredPrefix),
 			PutJSON(uptimeKey, Uptime{}), // It may not cover the recordings that were found.
 		},
 		Else: []Op{Get(catalogKey)},

@@ -15,9 +15,9 @@ import (
 // A head is made with its room, before any of its parts. Some time after the room
 // has been retired it moves to the catalog, which is in packs, and whose root is under
 // catalogKey. A recording is deleted by putting an empty head in the ledger, which
-// leaves only a mark in the catalog when it moves in its turn.
+// leaves only a tombstone in the catalog when it moves in its turn.
 //
-// The stores erase a room's bytes only when they find that empty head or that mark. A
+// The stores erase a room's bytes only when they find that empty head or that tombstone. A
 // room that is in neither place is left alone. The revision of deletionsKey tells them
 // when to look.
 //

@@ -43,7 +43,7 @@ func ForgetRefusals(ctx context.Context, kv KV, now clock.Time) error {
 		if err == nil && now.Sub(refusal.At) > room.AnswerLife {
 			t := Txn{If: []Compare{Unchanged(e.Key, e.Rev)}, Then: []Op{Delete(e.Key)}}
 			if opening, isPlan := strings.CutPrefix(e.Key, plansPrefix); isPlan {
-				t.Then = append(t.Then, d.putMark(room.ID(opening), refusal))
+				t.Then = append(t.Then, d.putTombstone(room.ID(opening), refusal))
 			}
 			old = append(old, t)
 		}

@@ -13,7 +13,7 @@ import (
 //
 // The first names new rooms. It is drawn at random for each new or rebuilt ledger, because that may lack
 // a room that was opened before, and must never give its id to another. The others are those of earlier
-// ledgers, by which an old idempotency key still finds its room. Every stamp has a copy, for the next recovery.
+// ledgers, by which an old idempotency key still finds its room. Every superblock has a copy, for the next recovery.
 const roomIDSaltKey = "room-id-salt"
 
 // FirstSaltPurpose derives from the cell's secret the salt that ledgers had up to format 2.
@@ -21,7 +21,7 @@ const FirstSaltPurpose = "room ids"
 
 const (
 	saltSize = 32
-	// maxSalts is as many recoveries as a stamp has space for. The oldest are then forgotten.
+	// maxSalts is as many recoveries as a superblock has space for. The oldest are then forgotten.
 	maxSalts = 48
 )
 
@@ -33,7 +33,7 @@ func SaltsOf(joined []byte) Salts { return Salts(base64.StdEncoding.EncodeToStri
 
 // Each returns the salts, the newest first.
 func (s Salts) Each() [][]byte {
-	joined, _ := base64.StdEncoding.DecodeString(string(s)) // A stamp is checked as it is read.
+	joined, _ := base64.StdEncoding.DecodeString(string(s)) // A superblock is checked as it is read.
 	return slices.Collect(slices.Chunk(joined, saltSize))
 }
 

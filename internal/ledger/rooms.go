@@ -212,8 +212,8 @@ type Amendment struct {
 	Participants room.Participants
 	// Reseated says that the seats have changed, and not only the answers.
 	Reseated bool
-	// Exits says that someone has gone off the air, or that the room has ended.
-	Exits bool
+	// Revocations says that someone has gone off the air, or that the room has ended.
+	Revocations bool
 	// Admits says that the change takes capacity.
 	Admits bool
 }
@@ -278,8 +278,8 @@ func (a *Amendment) txn() Txn {
 		t.Then = append(t.Then, keepDetails(a.ID, &a.identities, &a.Seats.Identities, a.Details)...)
 		t.Then = append(t.Then, logParticipants(a.ID, a.Participants)...)
 	}
-	if a.Exits {
-		t.Then = append(t.Then, Put(ExitKey(a.ID), nil))
+	if a.Revocations {
+		t.Then = append(t.Then, Put(RevocationKey(a.ID), nil))
 	}
 	return t
 }
@@ -296,7 +296,7 @@ func Vacate(r Room, seats room.Seats) Txn {
 	steps = append(steps, dropUnaired(r.ID, &seats)...)
 	return Txn{
 		If:   []Compare{Unchanged(SeatsKey(r.ID), r.SeatsRev), Unchanged(PlaceKey(r.ID), r.PlacementRev)},
-		Then: append(steps, PutJSON(SeatsKey(r.ID), seats), Put(ExitKey(r.ID), nil)),
+		Then: append(steps, PutJSON(SeatsKey(r.ID), seats), Put(RevocationKey(r.ID), nil)),
 	}
 }
 
@@ -304,7 +304,7 @@ func Vacate(r Room, seats room.Seats) Txn {
 // feed, which must have ended.
 func Retire(id room.ID, only ...Compare) Txn {
 	return Txn{If: only, Then: []Op{
-		Delete(SeatsKey(id)), Delete(PlaceKey(id)), Delete(ExitKey(id)), Delete(toldKey(id)),
+		Delete(SeatsKey(id)), Delete(PlaceKey(id)), Delete(RevocationKey(id)), Delete(toldKey(id)),
 		deletePrefix(restreamsOf(id)), deletePrefix(detailsOf(id)),
 	}}
 }

@@ -241,7 +241,7 @@ func (r *router) reconsider(e *endpoint, v view) {
 		ctx, cancel := context.WithTimeout(r.ctx, leaderlessTimeout)
 		defer cancel()
 		err := r.vet(ctx, e)
-		if _, doubted := errors.AsType[*Doubt](err); doubted || Refused(err) {
+		if _, isUnverified := errors.AsType[*Unverified](err); isUnverified || Refused(err) {
 			refusal = &err
 		}
 		e.refused.Store(err != nil)

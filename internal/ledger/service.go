@@ -6,10 +6,10 @@ import (
 	"slices"
 )
 
-// maxService is the bytes of JSON that a stamp has space for, which hold about five cells.
+// maxService is the bytes of JSON that a superblock has space for, which hold about five cells.
 const maxService = 1000
 
-// A Service is what a stamp keeps of the [Directory], so that a recovered cell knows its name, and that it is not alone. It is JSON
+// A Service is what a superblock keeps of the [Directory], so that a recovered cell knows its name, and that it is not alone. It is JSON
 // for the cell's own record and as many others as fit. Those have no versions, so that the service's records replace them.
 type Service string
 
@@ -56,7 +56,7 @@ func (d Directory) brief(c Cell, addressed bool) Cell {
 // cell's does unless it lacks a drain or an undrain. Any other may be an old copy, whose next version of the cell's own record would undo those that came after it.
 func (s Service) Recall(cell string, found Directory) Directory {
 	var cells []Cell
-	_ = json.Unmarshal([]byte(s), &cells) // An older stamp has none.
+	_ = json.Unmarshal([]byte(s), &cells) // An older superblock has none.
 	d := Directory{Self: cell}.Merge(cells...)
 	if found.Self == cell {
 		for _, c := range found.Cells {
@@ -103,13 +103,13 @@ func (d Directory) Meet(records ...Cell) Directory {
 	return met
 }
 
-// FollowService keeps the Service in a bound client's stamp current, until ctx ends.
+// FollowService keeps the Service in a bound client's superblock current, until ctx ends.
 func (c *Client) FollowService(ctx context.Context) {
 	WatchDirectory(ctx, c, func(d Directory) {
 		c.fence.mu.Lock()
 		defer c.fence.mu.Unlock()
-		if d.Self == c.fence.stamp.Cell {
-			c.fence.stamp.Service = serviceOf(d)
+		if d.Self == c.fence.superblock.Cell {
+			c.fence.superblock.Service = serviceOf(d)
 		}
 	})
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func TestAStampRemembersItsCellAndSomeOthersOfAnyService(t *testing.T) {
+func TestASuperblockRemembersItsCellAndSomeOthersOfAnyService(t *testing.T) {
 	d := Directory{Self: "id7"}
 	for i := range 40 {
 		control := []Endpoint{{Addr: "control-a.example.com:7000"}, {Addr: "control-b.example.com:7000"}, {Addr: "control-c.example.com:7000"}}
@@ -29,12 +29,12 @@ func TestARecoveredCellEndsInItsLatestState(t *testing.T) {
 		state := []CellState{CellActive, CellDraining}[version%2]
 		return Directory{Self: "b"}.Merge(Cell{ID: "a", Name: "a", State: CellActive, Version: 1}, Cell{ID: "b", Name: "b", State: state, Version: version})
 	}
-	for _, tc := range []struct{ ledger, stamp, service uint64 }{{1, 2, 2}, {2, 3, 3}, {1, 1, 2}, {3, 3, 2}, {1, 4, 3}, {4, 3, 3}} {
-		d := serviceOf(at(tc.stamp)).Recall("b", at(tc.ledger))
+	for _, tc := range []struct{ ledger, superblock, service uint64 }{{1, 2, 2}, {2, 3, 3}, {1, 1, 2}, {3, 3, 2}, {1, 4, 3}, {4, 3, 3}} {
+		d := serviceOf(at(tc.superblock)).Recall("b", at(tc.ledger))
 		if !d.Recalled || d.Own().Version != 0 {
 			t.Errorf("%+v: the restored record may pass for a later one: %+v", tc, d)
 		}
-		want, service := at(max(tc.ledger, tc.stamp, tc.service)).Own().State, at(tc.service)
+		want, service := at(max(tc.ledger, tc.superblock, tc.service)).Own().State, at(tc.service)
 		for _, d := range []Directory{d, serviceOf(d).Recall("b", Directory{})} { // The second is recovered twice.
 			if met := d.Meet(service.Cells...); met.Own().State != want || service.Merge(met.Cells...).Own().State != want {
 				t.Errorf("%+v: the cell is %s, want %s", tc, met.Own().State, want)
@@ -47,12 +47,12 @@ func TestALoneCellIsRecoveredInItsLatestState(t *testing.T) {
 	at := func(version uint64) Directory {
 		return Directory{Self: "a"}.With(Cell{ID: "a", Name: "a", State: []CellState{CellActive, CellDraining}[version%2], Version: version})
 	}
-	for _, tc := range []struct{ ledger, stamp uint64 }{{0, 1}, {1, 2}, {2, 1}, {1, 1}} {
-		d := serviceOf(at(tc.stamp)).Recall("a", at(tc.ledger))
+	for _, tc := range []struct{ ledger, superblock uint64 }{{0, 1}, {1, 2}, {2, 1}, {1, 1}} {
+		d := serviceOf(at(tc.superblock)).Recall("a", at(tc.ledger))
 		if d.Self == "" {
 			d = at(tc.ledger)
 		}
-		if want := at(max(tc.ledger, tc.stamp)).Own(); d.Own().State != want.State || d.Own().Version != want.Version || d.Recalled {
+		if want := at(max(tc.ledger, tc.superblock)).Own(); d.Own().State != want.State || d.Own().Version != want.Version || d.Recalled {
 			t.Errorf("%+v: the directory is %+v", tc, d)
 		}
 	}

@@ -18,13 +18,13 @@ const finishTimeout = time.Minute
 // finishedMark is the value of a pack's mark if [Finish] made it. Its writer does not know that the pack is in use.
 var finishedMark = []byte("finished")
 
-// A Finisher commits the packs that are saved and that a ledger in doubt has not seen committed, as it
-// may be a copy from just before they were announced. It is given the addresses of the stores that have vouched.
-// It returns a disputed [Doubt] if the packs are older than the ledger.
+// A Finisher commits the packs that are saved and that an unverified ledger has not seen committed, as it
+// may be a copy from just before they were announced. It is given the addresses of the stores that have approved.
+// It returns a disputed [Unverified] if the packs are older than the ledger.
 type Finisher func(ctx context.Context, kv KV, stores []string) error
 
 // ErrUncopied is a [Finisher]'s error for a pack that can get no second copy.
-var ErrUncopied = &Doubt{Why: "the ledger has started from its disks, and waits for space: parts that may have been announced are on one store, " +
+var ErrUncopied = &Unverified{Why: "the ledger has started from its disks, and waits for space: parts that may have been announced are on one store, " +
 	"and no other takes a copy; free some space on the full stores, start those that are down, or add one"}
 
 // A StoreFailure says that the store at an address did not answer.
@@ -62,13 +62,13 @@ func Finish(ctx context.Context, kv KV, packs []feed.PackID, advances []Advance)
 	return nil
 }
 
-// inDoubt is a ledger for as long as some compares hold, which name its doubt. Its calls have their own deadlines.
-type inDoubt struct {
+// unverifiedLedger is a ledger for as long as some compares hold, which name its verification. Its calls have their own deadlines.
+type unverifiedLedger struct {
 	kv   KV
 	hold []Compare
 }
 
-func (d inDoubt) Do(ctx context.Context, t Txn) (Result, error) {
+func (d unverifiedLedger) Do(ctx context.Context, t Txn) (Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, leaderlessTimeout)
 	defer cancel()
 	if !t.Writes() {
@@ -84,11 +84,11 @@ func (d inDoubt) Do(ctx context.Context, t Txn) (Result, error) {
 	return res.Ops[0], nil
 }
 
-// finishCommits runs the node's Finisher. It leaves out a store that fails, and returns a doubt if the others are too few.
-func (w *witness) finishCommits(ctx context.Context, kv KV, h hearing, storage string) error {
+// finishCommits runs the node's Finisher. It leaves out a store that fails, and returns an [Unverified] if the others are too few.
+func (w *witness) finishCommits(ctx context.Context, kv KV, h review, storage string) error {
 	for all := true; w.finisher != nil && h.hasRooms; all = false {
 		var stores []string
-		for _, v := range h.vouchers {
+		for _, v := range h.approvals {
 			if v.Storage == storage {
 				stores = append(stores, v.Addr)
 			}
@@ -100,11 +100,11 @@ func (w *witness) finishCommits(ctx context.Context, kv KV, h hearing, storage s
 		slog.Warn("cannot read the packs that were saved as the ledger stopped", "err", err)
 		failure, ok := errors.AsType[*StoreFailure](err)
 		if ok {
-			maps.DeleteFunc(h.vouchers, func(_ string, v voucher) bool { return v.Addr == failure.Addr })
+			maps.DeleteFunc(h.approvals, func(_ string, v approval) bool { return v.Addr == failure.Addr })
 		}
 		if !ok || len(h.silentStores(storage)) > 0 {
-			_, _ = kv.Do(ctx, Txn{Then: []Op{deleteAll(vouchersPrefix)}}) // The stores vouch again, from where they now are.
-			return &Doubt{Why: "the ledger has started from its disks, and waits for the packs that it may lack: " + err.Error()}
+			_, _ = kv.Do(ctx, Txn{Then: []Op{deleteAll(approvalsPrefix)}}) // The stores verify it again, from where they now are.
+			return &Unverified{Why: "the ledger has started from its disks, and waits for the packs that it may lack: " + err.Error()}
 		}
 	}
 	return nil

@@ -23,10 +23,10 @@ func isSoundEtcd(version string) bool {
 func checkEtcd(addr, version string, err error) error {
 	switch {
 	case status.Code(err) == codes.PermissionDenied:
-		return &Doubt{Disputed: true, Why: fmt.Sprintf("the etcd at %s refuses this node its status, "+
+		return &Unverified{Disputed: true, Why: fmt.Sprintf("the etcd at %s refuses this node its status, "+
 			"as 3.6.0 to 3.6.11 do for all users but root; upgrade it to 3.6.12 or later", addr)}
 	case err == nil && !isSoundEtcd(version):
-		return &Doubt{Disputed: true, Why: fmt.Sprintf("the etcd at %s is version %q, which can lose events and give stale reads; "+
+		return &Unverified{Disputed: true, Why: fmt.Sprintf("the etcd at %s is version %q, which can lose events and give stale reads; "+
 			"upgrade it to one of %s, or a later release of that series", addr, version, soundEtcds)}
 	}
 	return nil

@@ -18,8 +18,8 @@ const (
 	EventDescription = "kiteline"
 )
 
-// A Stage is all that a part shows and says besides the speakers' own media. Only an engine that is a [Layout] is given one.
-type Stage struct {
+// A Scene is all that a part shows and says besides the speakers' own media. Only an engine that is a [Layout] is given one.
+type Scene struct {
 	Layout room.Layout
 	// Cast are those who are on air, in the order of their seats, with or without video.
 	Cast []layout.Member

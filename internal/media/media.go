@@ -162,8 +162,8 @@ type Composition struct {
 	Spans []Span
 	// Unheard is set by an Encoder that could not encode the spans. The mixer reads and clears it between two parts.
 	Unheard bool
-	// Stage may be nil, for a grid of the seats that have video.
-	Stage *Stage
+	// Scene may be nil, for a grid of the seats that have video.
+	Scene *Scene
 	// Messages are in the order of their frames.
 	Messages []Message
 	// Lender is asked if cameras need more than they are sure of. If it is nil, they get all that an engine's own limits allow.

@@ -18,7 +18,7 @@ func (s *taping) stage(op room.Op, age time.Duration) {
 		s.t.Fatal(err)
 	}
 	s.seats.Date(&before, s.now)
-	s.seats.PlaceExits(before.Version, room.Position{Relayed: s.now.Add(-age)})
+	s.seats.PlaceRevocations(before.Version, room.Position{Relayed: s.now.Add(-age)})
 	s.seats.SetCutoff(before.Version, room.Cutoff{At: s.now, Sources: [2]uint64{1}})
 	if op == room.OnStage || op == room.GoLive {
 		s.stream = trunk.NewStream(s.seats.Seat[0].Since, 1)
@@ -116,8 +116,8 @@ func TestAGuestBackstageHasNoTileOrName(t *testing.T) {
 	parts := 0
 	for due, _ := s.room.Due(s.now); due <= s.now; due, _ = s.room.Due(s.now) {
 		if c := s.room.Cut(s.now).composition; c.At >= moved {
-			if parts++; len(c.Stage.Cast) != 1 {
-				t.Errorf("the cast is %+v", c.Stage.Cast)
+			if parts++; len(c.Scene.Cast) != 1 {
+				t.Errorf("the cast is %+v", c.Scene.Cast)
 			}
 		}
 	}

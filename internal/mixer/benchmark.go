@@ -117,14 +117,14 @@ func (s *benchmarkSpeaker) upTo(now clock.Time) trunk.Run {
 		at := benchmarkStart.Add(feed.Standard.FrameTime(uint64(s.frames)))
 		shot, payloads := s.camera.Capture(int64(at))
 		for i, payload := range payloads {
-			p := trunk.Packet{Video: true, Seq: s.packets, Time: s.frames * 6000, Stamp: capture.Stamp{Capture: at}, Payload: payload}
+			p := trunk.Packet{Video: true, Seq: s.packets, Time: s.frames * 6000, Bounds: capture.Bounds{Capture: at}, Payload: payload}
 			p.Key, p.Marker = shot.Key && i == 0, i == len(payloads)-1
 			run.Records, s.packets = p.Append(run.Records), s.packets+1
 		}
 	}
 	for ; benchmarkStart.Add(time.Duration(s.slots)*20*time.Millisecond) < now; s.slots++ {
 		if (s.slots+8*int64(s.who))%50 < 12 {
-			p := trunk.Packet{Seq: s.sounded, Time: s.slots * 160, Stamp: capture.Stamp{Capture: benchmarkStart.Add(time.Duration(s.slots) * 20 * time.Millisecond)}}
+			p := trunk.Packet{Seq: s.sounded, Time: s.slots * 160, Bounds: capture.Bounds{Capture: benchmarkStart.Add(time.Duration(s.slots) * 20 * time.Millisecond)}}
 			p.Payload = synthetic.NewMicrophone(feed.Standard, uint32(s.who)).Capture(nil, uint32(s.slots), int64(p.Capture))
 			run.Records, s.sounded = p.Append(run.Records), s.sounded+1
 		}

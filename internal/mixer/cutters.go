@@ -15,9 +15,9 @@ const roomsPerCutter = 8
 
 // An order asks for a room's next part, for which the relays have delivered up to due.
 type order struct {
-	post *post
-	due  clock.Time
-	real bool
+	assignment *assignment
+	due        clock.Time
+	real       bool
 	// adrift allows the room to skip time, as the relays have said what they have of it.
 	adrift bool
 	outage bool // the ledger is out of reach
@@ -26,13 +26,13 @@ type order struct {
 
 // A receipt says that an order is done with.
 type receipt struct {
-	post     *post
-	cut      bool // unless the room had changed meanwhile
-	lag      time.Duration
-	report   align.Report
-	problems []problem.Problem
-	took     time.Duration // see Draft.took
-	saved    int           // the part's bytes, with the speakers' own tracks
+	assignment *assignment
+	cut        bool // unless the room had changed meanwhile
+	lag        time.Duration
+	report     align.Report
+	problems   []problem.Problem
+	took       time.Duration // see Draft.took
+	saved      int           // the part's bytes, with the speakers' own tracks
 }
 
 // cutters carry out orders, on as many cores as those are worth. Nobody waits for
@@ -71,7 +71,7 @@ func (c *cutters) take() (order, bool) {
 	defer c.mu.Unlock()
 	for c.next < len(c.orders) {
 		o := c.orders[c.next]
-		if c.next++; o.post.cutting.CompareAndSwap(false, true) {
+		if c.next++; o.assignment.cutting.CompareAndSwap(false, true) {
 			return o, true
 		}
 	}

@@ -15,10 +15,10 @@ func TestACutterThatIsHeldUpHoldsUpOnlyItsRoom(t *testing.T) {
 		var done pile[room.ID]
 		release := make(chan struct{})
 		c := cutters{carryOut: func(o order) {
-			if o.post.id == "stuck" {
+			if o.assignment.id == "stuck" {
 				<-release
 			}
-			done.add(o.post.id)
+			done.add(o.assignment.id)
 		}}
 		expect := func(want ...room.ID) {
 			t.Helper()
@@ -27,10 +27,10 @@ func TestACutterThatIsHeldUpHoldsUpOnlyItsRoom(t *testing.T) {
 				t.Errorf("%v were cut, want %v", got, want)
 			}
 		}
-		stuck := order{post: &post{id: "stuck"}}
+		stuck := order{assignment: &assignment{id: "stuck"}}
 		c.assign([]order{stuck})
 		expect()
-		c.assign([]order{stuck, {post: &post{id: "a"}}, {post: &post{id: "b"}}})
+		c.assign([]order{stuck, {assignment: &assignment{id: "a"}}, {assignment: &assignment{id: "b"}}})
 		expect("a", "b")
 		close(release)
 		expect("stuck")

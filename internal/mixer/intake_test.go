@@ -181,7 +181,7 @@ func TestARelayThatIsNoLongerListedIsReadUntilItLetsTheRoomGo(t *testing.T) {
 	})
 }
 
-func TestAFeedWaitsAWhileForAnEncodersRelayThatHasLostItsPost(t *testing.T) {
+func TestAFeedWaitsAWhileForAnEncodersRelayThatHasLostItsAssignment(t *testing.T) {
 	for _, test := range []struct {
 		encoder     bool
 		pause, want time.Duration
@@ -200,7 +200,7 @@ func TestAFeedWaitsAWhileForAnEncodersRelayThatHasLostItsPost(t *testing.T) {
 	}
 }
 
-func TestANewMixerWaitsAMomentForTheReplayOfARelayThatHasLostItsPost(t *testing.T) {
+func TestANewMixerWaitsAMomentForTheReplayOfARelayThatHasLostItsAssignment(t *testing.T) {
 	withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
 		ends[0].set(func(f *farEnd) { f.queued = true })
 		ends[1].set(func(f *farEnd) { f.linked = 1 })
@@ -388,7 +388,7 @@ func TestAFeedGoesOnWithoutAStandbyThatIsDownThoughThePrimaryStillWaits(t *testi
 }
 
 // A failover may hold the feed for 3 s. If the standby is only paused, it hands in what its speakers sent before they moved.
-func TestAFeedGoesOnWithoutAStandbyThatHasLostItsPost(t *testing.T) {
+func TestAFeedGoesOnWithoutAStandbyThatHasLostItsAssignment(t *testing.T) {
 	if waited := waitForAStandby(t, true, func(r *rig) { r.appoint(r.primary, nil) }); waited >= 3*time.Second {
 		t.Errorf("it waited %v", waited)
 	}
@@ -431,19 +431,19 @@ func TestAFeedIsStalledOnlyByAPrimaryThatNoStandbyCoversFor(t *testing.T) {
 }
 
 func TestCatchingUpGoesFirstUntilOthersHaveWaitedOutTheirCourtesy(t *testing.T) {
-	overdue := func(id room.ID, by time.Duration, catchingUp bool) *post {
-		return &post{id: id, due: opening.Add(-by), urgency: Urgency{catchingUp: catchingUp}}
+	overdue := func(id room.ID, by time.Duration, catchingUp bool) *assignment {
+		return &assignment{id: id, due: opening.Add(-by), urgency: Urgency{catchingUp: catchingUp}}
 	}
-	posts := []*post{
+	assignments := []*assignment{
 		overdue("on time", 50*time.Millisecond, false),
 		overdue("taken over", time.Second, true),
 		overdue("taken over, and furthest behind", 2*time.Second, true),
 		overdue("kept waiting", courtesy+time.Millisecond, false),
 	}
-	slices.SortFunc(posts, byUrgency(opening))
+	slices.SortFunc(assignments, byUrgency(opening))
 	for i, want := range []room.ID{"kept waiting", "taken over, and furthest behind", "taken over", "on time"} {
-		if posts[i].id != want {
-			t.Errorf("place %d goes to the room %q, want %q", i, posts[i].id, want)
+		if assignments[i].id != want {
+			t.Errorf("place %d goes to the room %q, want %q", i, assignments[i].id, want)
 		}
 	}
 }
@@ -553,7 +553,7 @@ func TestARelayThatHasLongBeenWaitedForGetsTimeToReplay(t *testing.T) {
 	})
 }
 
-func TestNoCopiesAreFetchedForAStandbyThatHasYetToLearnOfItsPost(t *testing.T) {
+func TestNoCopiesAreFetchedForAStandbyThatHasYetToLearnOfItsAssignment(t *testing.T) {
 	withRig(t, func(_ [2]*farEnd, r *rig, wait func() time.Duration) {
 		r.appoint(r.primary, r.add(&farEnd{unknown: true}))
 		wait()

@@ -56,11 +56,11 @@ type mixer struct {
 	metrics   *metrics
 	pools     tariff.Pools
 
-	relays    relays
-	posts     map[room.ID]*post
-	due       []*post
-	orders    []order
-	isolation isolation
+	relays      relays
+	assignments map[room.ID]*assignment
+	due         []*assignment
+	orders      []order
+	isolation   isolation
 
 	cutters cutters
 	// These need no bound of their own: a room has one receipt, and at most a window's worth of outcomes.
@@ -91,8 +91,8 @@ func (p *pile[T]) take() (items []T) {
 	return items
 }
 
-// A post is our appointment to mix one room.
-type post struct {
+// An assignment is our appointment to mix one room.
+type assignment struct {
 	id        room.ID
 	placement room.Placement
 	intake    intake
@@ -131,7 +131,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	}
 	m := &mixer{
 		node: n, bucket: saved, metrics: newMetrics(n.Metrics),
-		relays: relays{}, posts: map[room.ID]*post{}, pools: tariff.NewPools(),
+		relays: relays{}, assignments: map[room.ID]*assignment{}, pools: tariff.NewPools(),
 		engines: openEngines(ctx, n.Log, config), fonts: art.NewFonts(filepath.Join(n.Dir, "fonts")),
 	}
 	n.Benchmark(measureRoomsPerCore)
@@ -174,7 +174,7 @@ func (m *mixer) drained() bool {
 	if !m.node.IsDraining() {
 		return false
 	}
-	for _, p := range m.posts {
+	for _, p := range m.assignments {
 		if !p.over {
 			return false
 		}
@@ -182,10 +182,10 @@ func (m *mixer) drained() bool {
 	return true
 }
 
-// follow brings the trunks and the posts into line with the ledger.
+// follow brings the trunks and the assignments into line with the ledger.
 func (m *mixer) follow(ctx context.Context, changes ledger.Changes) {
 	if changes.Nodes && m.relays.follow(ctx, m.node.Mesh, m.node.Mirror.Nodes(ledger.Relay)) {
-		changes.Rooms = slices.AppendSeq(changes.Rooms, maps.Keys(m.posts))
+		changes.Rooms = slices.AppendSeq(changes.Rooms, maps.Keys(m.assignments))
 	}
 	if changes.Nodes {
 		m.resizePools()
@@ -202,11 +202,11 @@ func (m *mixer) follow(ctx context.Context, changes ledger.Changes) {
 }
 
 func (m *mixer) followRoom(id room.ID, state ledger.Room) {
-	p, placement := m.posts[id], state.Placement
+	p, placement := m.assignments[id], state.Placement
 	ours := placement.Mixer.HeldBy(m.node.Name, m.node.Run)
 	if p != nil && p.placement.Mixer != placement.Mixer {
 		m.retire(p)
-		delete(m.posts, id)
+		delete(m.assignments, id)
 		p = nil
 	}
 	if !ours {
@@ -231,8 +231,8 @@ func (m *mixer) followRoom(id room.ID, state ledger.Room) {
 	m.publisher.Seat(id, state.Seats, state.SeatsRev)
 }
 
-func (m *mixer) take(id room.ID, placement room.Placement, engine media.Engine) *post {
-	p := &post{id: id, room: NewRoom(id, placement.Profile, engine)}
+func (m *mixer) take(id room.ID, placement room.Placement, engine media.Engine) *assignment {
+	p := &assignment{id: id, room: NewRoom(id, placement.Profile, engine)}
 	p.intake = intake{room: id, epoch: placement.Mixer.Epoch, lock: &p.mu, deliver: func(run trunk.Run, watermark clock.Time) {
 		p.noteDelivery(watermark)
 		p.room.Watermark(run.Source, watermark)
@@ -244,11 +244,11 @@ func (m *mixer) take(id room.ID, placement room.Placement, engine media.Engine) 
 	if placement.Booking.WholeTracks {
 		p.room.KeepWholeTracks()
 	}
-	p.room.opened, p.usage.Pools, m.posts[id] = placement.Booking.At, m.pools, p
+	p.room.opened, p.usage.Pools, m.assignments[id] = placement.Booking.At, m.pools, p
 	return p
 }
 
-func (m *mixer) retire(p *post) {
+func (m *mixer) retire(p *assignment) {
 	p.over, p.due, p.problems = true, 0, nil
 	p.intake.close()
 	p.usage.Close()
@@ -256,7 +256,7 @@ func (m *mixer) retire(p *post) {
 }
 
 // change applies news to a room, and then sees what the room needs.
-func (m *mixer) change(p *post, apply func(now clock.Time)) {
+func (m *mixer) change(p *assignment, apply func(now clock.Time)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := m.node.Clock.Now()
@@ -282,7 +282,7 @@ func (m *mixer) change(p *post, apply func(now clock.Time)) {
 
 func (m *mixer) hearOutcomes() {
 	for _, o := range m.outcomes.take() {
-		p := m.posts[o.Room]
+		p := m.assignments[o.Room]
 		switch {
 		case p == nil || p.placement.Mixer.Epoch != o.Epoch:
 		case o.Kind == publish.Deposed || o.Head.Ended:

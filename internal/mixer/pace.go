@@ -53,7 +53,7 @@ func (p *pace) behind(now clock.Time) time.Duration {
 	return p.deficit + max(0, p.overrun(now))
 }
 
-// A majority finds by how much most rooms of a kind are behind, so that one dear room does not speak for its mixer.
+// A majority finds by how much most rooms of a kind are behind, so that one costly room does not speak for its mixer.
 type majority struct {
 	rooms  int
 	behind []time.Duration // of those that are

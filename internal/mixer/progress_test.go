@@ -140,21 +140,21 @@ func TestASuccessorShowsNoVideoThatWasOff(t *testing.T) {
 	expectPictures(t, got, "[%d %[1]d]", 126, 140)
 }
 
-func TestASuccessorMixesTheFirstOfOverTwentySpells(t *testing.T) {
-	for _, exits := range []int{20, 21} {
+func TestASuccessorMixesTheFirstOfOverTwentyIntervals(t *testing.T) {
+	for _, revocations := range []int{20, 21} {
 		s := started(t)
 		s.wait(10 * time.Second)
-		for range exits {
+		for range revocations {
 			s.change(room.Mute, 2)
 			s.wait(time.Second)
 			s.change(room.Unmute, 2)
 			s.cameras[1].RequestKeyframe()
 			s.wait(time.Second)
 		}
-		if got := s.takeOverLate(opening); exits == 20 {
+		if got := s.takeOverLate(opening); revocations == 20 {
 			expectPictures(t, got, "[%d %[1]d]", 4, 52)
 		} else if !strings.Contains(got, "[30 30]") {
-			t.Errorf("after %d exits, the feed lacks the guest's first 10 s", exits)
+			t.Errorf("after %d revocations, the feed lacks the guest's first 10 s", revocations)
 		}
 	}
 }

@@ -15,10 +15,10 @@ var realTariff = tariff.Of(&room.Placement{Engine: room.Real})
 
 // decode has each room's cameras want so many times their price, of which a rationed room's get one.
 // It returns the cores that all the rooms took, and which of them were ever rationed.
-func decode(posts []*post, d time.Duration, times func(room, part int) float64) (cores float64, rationed []bool) {
-	rationed = make([]bool, len(posts))
+func decode(assignments []*assignment, d time.Duration, times func(room, part int) float64) (cores float64, rationed []bool) {
+	rationed = make([]bool, len(assignments))
 	for part := range int(d / partLength) {
-		for i, p := range posts {
+		for i, p := range assignments {
 			n := times(i, part)
 			if ration := p.lender(1).ration; ration > 0 {
 				n, rationed[i] = min(n, float64(ration.Microseconds())/float64(realTariff.Decode)), true
@@ -32,10 +32,10 @@ func decode(posts []*post, d time.Duration, times func(room, part int) float64) 
 }
 
 // fullMixer returns 20 real rooms whose prices are so many times what their mixer may book, and its cores.
-func fullMixer(speakers int, fill float64) ([]*post, float64) {
+func fullMixer(speakers int, fill float64) ([]*assignment, float64) {
 	const rooms = 20
 	size := float64(rooms*realTariff.Mixer(speakers).CPU) / fill
-	return postsOn(tariff.Cost{CPU: int64(size), Bytes: 1e9}, room.Real, rooms, speakers), size / tariff.MixerShare / 1e6
+	return assignmentsOn(tariff.Cost{CPU: int64(size), Bytes: 1e9}, room.Real, rooms, speakers), size / tariff.MixerShare / 1e6
 }
 
 // atTheirPrice is a camera with a keyframe in every other part.
@@ -43,26 +43,26 @@ func atTheirPrice(_, part int) float64 { return 1.3 - 0.6*float64(part%2) }
 
 func TestAFullMixerBearsRoomsAtJustUnderTwiceTheirPrice(t *testing.T) {
 	for _, speakers := range []int{1, 6} {
-		for _, dear := range []int{2, 10, 19} {
-			t.Run(fmt.Sprintf("%d rooms of %d", dear, speakers), func(t *testing.T) {
-				posts, cores := fullMixer(speakers, 1)
+		for _, costly := range []int{2, 10, 19} {
+			t.Run(fmt.Sprintf("%d rooms of %d", costly, speakers), func(t *testing.T) {
+				assignments, cores := fullMixer(speakers, 1)
 				times := func(room, part int) float64 {
-					if room < dear {
+					if room < costly {
 						return 1.95
 					}
 					return atTheirPrice(room, part)
 				}
-				decode(posts, 30*time.Second, atTheirPrice)
-				onset, early := decode(posts, 20*time.Second, times)
-				took, late := decode(posts, time.Minute, times)
+				decode(assignments, 30*time.Second, atTheirPrice)
+				onset, early := decode(assignments, 20*time.Second, times)
+				took, late := decode(assignments, time.Minute, times)
 				if t.Logf("%.3f of the cores in the first 20 s, and then %.3f", onset/cores, took/cores); took > cores {
 					t.Error("the mixer cannot keep up")
 				}
-				if slices.Contains(slices.Concat(early[dear:], late[dear:]), true) {
+				if slices.Contains(slices.Concat(early[costly:], late[costly:]), true) {
 					t.Error("a room that costs its price was rationed")
 				}
-				decode(posts, 5*time.Second, atTheirPrice)
-				if _, rationed := decode(posts, time.Minute, atTheirPrice); slices.Contains(rationed, true) {
+				decode(assignments, 5*time.Second, atTheirPrice)
+				if _, rationed := decode(assignments, time.Minute, atTheirPrice); slices.Contains(rationed, true) {
 					t.Error("the rationing has outlasted its cause")
 				}
 			})
@@ -74,11 +74,11 @@ func TestAMixerRationsNoOrdinaryRoom(t *testing.T) {
 	for _, fill := range []float64{1, 1.5, 100} {
 		for name, times := range map[string]func(room, part int) float64{
 			"all at their price": atTheirPrice,
-			"dear and cheap":     func(room, _ int) float64 { return []float64{1.9, 0.7, 0.7, 0.7}[room%4] },
+			"costly and cheap":   func(room, _ int) float64 { return []float64{1.9, 0.7, 0.7, 0.7}[room%4] },
 		} {
-			posts, _ := fullMixer(6, fill)
-			decode(posts[:8], 30*time.Second, times)
-			_, rationed := decode(posts, time.Minute, func(room, part int) float64 {
+			assignments, _ := fullMixer(6, fill)
+			decode(assignments[:8], 30*time.Second, times)
+			_, rationed := decode(assignments, time.Minute, func(room, part int) float64 {
 				if takenOver := room >= 8 && part == 0; takenOver {
 					return 10 // All that a camera can save up.
 				}
@@ -92,9 +92,9 @@ func TestAMixerRationsNoOrdinaryRoom(t *testing.T) {
 }
 
 func TestACodecCatchesUpOnAMixerThatRationsOthers(t *testing.T) {
-	posts, _ := fullMixer(6, 1)
-	decode(posts[:18], 30*time.Second, func(int, int) float64 { return 1.95 })
-	_, rationed := decode(posts, time.Minute, func(room, part int) float64 {
+	assignments, _ := fullMixer(6, 1)
+	decode(assignments[:18], 30*time.Second, func(int, int) float64 { return 1.95 })
+	_, rationed := decode(assignments, time.Minute, func(room, part int) float64 {
 		switch {
 		case room < 18:
 			return 1.95
@@ -109,35 +109,35 @@ func TestACodecCatchesUpOnAMixerThatRationsOthers(t *testing.T) {
 }
 
 // onFullLink returns 20 real rooms of six that book all of their mixer's link that they may, and a part's price in bytes.
-func onFullLink() ([]*post, float64) {
+func onFullLink() ([]*assignment, float64) {
 	price := realTariff.Mixer(6).Bytes
-	posts := postsOn(tariff.Cost{}, room.Real, 20, 6)
-	resize(posts[0].usage.Pools, tariff.Cost{CPU: 1e9, Bytes: 20 * price}, 20*price)
-	return posts, float64(price) * partLength.Seconds()
+	assignments := assignmentsOn(tariff.Cost{}, room.Real, 20, 6)
+	resize(assignments[0].usage.Pools, tariff.Cost{CPU: 1e9, Bytes: 20 * price}, 20*price)
+	return assignments, float64(price) * partLength.Seconds()
 }
 
 // relayed plays some time, in which the relays drop most of a room's media while it is rationed. It hears of that a part late.
 // It returns the rooms' mean cost in prices, and which of them were ever rationed.
-func relayed(posts []*post, d time.Duration, times func(room int) float64, part func(times float64) receipt) (mean float64, ever []bool) {
-	ever, told := make([]bool, len(posts)), make([]bool, len(posts))
+func relayed(assignments []*assignment, d time.Duration, times func(room int) float64, part func(times float64) receipt) (mean float64, ever []bool) {
+	ever, told := make([]bool, len(assignments)), make([]bool, len(assignments))
 	for range d / partLength {
-		for i, p := range posts {
+		for i, p := range assignments {
 			n := times(i)
 			if told[i] {
 				n = 0.5
 			}
 			told[i], ever[i] = p.rationed, ever[i] || p.rationed
 			p.meter(new(part(n)), 1)
-			mean += n / float64(len(posts)) / float64(d/partLength)
+			mean += n / float64(len(assignments)) / float64(d/partLength)
 		}
 	}
 	return mean, ever
 }
 
-// dearFirst has the first so many rooms cost just under their guarantee, and the rest their price.
-func dearFirst(dear int) func(int) float64 {
+// costlyFirst has the first so many rooms cost just under their guarantee, and the rest their price.
+func costlyFirst(costly int) func(int) float64 {
 	return func(room int) float64 {
-		if room < dear {
+		if room < costly {
 			return 1.95
 		}
 		return 1
@@ -150,28 +150,28 @@ func TestAMixerHoldsBackTheRoomsThatOverfillItsLink(t *testing.T) {
 		"packets that it lags": func(bytes int) receipt { return receipt{lag: time.Second, report: align.Report{Bytes: bytes}} },
 		"saved tracks":         func(bytes int) receipt { return receipt{saved: bytes / tariff.Copies} },
 	} {
-		for _, dear := range []int{3, 10, 19} {
-			posts, price := onFullLink()
+		for _, costly := range []int{3, 10, 19} {
+			assignments, price := onFullLink()
 			costing := func(times float64) receipt { return part(int(times * price)) }
-			_, early := relayed(posts, 20*time.Second, dearFirst(dear), costing)
-			mean, late := relayed(posts, time.Minute, dearFirst(dear), costing)
-			if t.Logf("%s, %d dear: %.3f of the link", name, dear, tariff.LinkShare*mean); tariff.LinkShare*mean > 1 {
+			_, early := relayed(assignments, 20*time.Second, costlyFirst(costly), costing)
+			mean, late := relayed(assignments, time.Minute, costlyFirst(costly), costing)
+			if t.Logf("%s, %d costly: %.3f of the link", name, costly, tariff.LinkShare*mean); tariff.LinkShare*mean > 1 {
 				t.Error("the link is overfilled")
 			}
-			if slices.Contains(slices.Concat(early[dear:], late[dear:]), true) {
+			if slices.Contains(slices.Concat(early[costly:], late[costly:]), true) {
 				t.Errorf("%s: a room that costs its price is held back", name)
 			}
-			if slices.ContainsFunc(posts[dear:], func(p *post) bool { return p.capped }) {
+			if slices.ContainsFunc(assignments[costly:], func(p *assignment) bool { return p.capped }) {
 				t.Errorf("%s: a room that costs its price is capped", name)
 			}
 		}
 	}
 }
 
-func TestABacklogIsNotTakenForADearRoom(t *testing.T) {
-	posts, price := onFullLink()
+func TestABacklogIsNotTakenForACostlyRoom(t *testing.T) {
+	assignments, price := onFullLink()
 	for part := range 120 {
-		for _, p := range posts {
+		for _, p := range assignments {
 			r := receipt{report: align.Report{Bytes: int(price)}}
 			if p.since = 100; part < 60 {
 				p.noteDelivery(50)
@@ -196,15 +196,15 @@ func TestSyntheticRoomsAreRationedOnlyOnAMixerThatIsLate(t *testing.T) {
 		return receipt{report: align.Report{Decoded: int(frames * partLength.Seconds())}}
 	}
 	for _, late := range []bool{false, true} {
-		posts := postsOn(tariff.Cost{CPU: rooms * price, Bytes: 1e9}, room.Synthetic, rooms, 6)
-		for _, p := range posts {
+		assignments := assignmentsOn(tariff.Cost{CPU: rooms * price, Bytes: 1e9}, room.Synthetic, rooms, 6)
+		for _, p := range assignments {
 			p.usage.Saturated = late
 		}
-		if _, ever := relayed(posts, time.Minute, func(int) float64 { return 1.2 }, costing); slices.Contains(ever, true) {
+		if _, ever := relayed(assignments, time.Minute, func(int) float64 { return 1.2 }, costing); slices.Contains(ever, true) {
 			t.Error("rooms in which everybody talks are rationed")
 		}
-		relayed(posts, 20*time.Second, dearFirst(3), costing)
-		mean, ever := relayed(posts, time.Minute, dearFirst(3), costing)
+		relayed(assignments, 20*time.Second, costlyFirst(3), costing)
+		mean, ever := relayed(assignments, time.Minute, costlyFirst(3), costing)
 		if fits := tariff.MixerShare*mean <= 1; fits != late || ever[0] != late || slices.Contains(ever[3:], true) {
 			t.Errorf("late is %v: the rooms take %.3f of the cores, and rationed are %v", late, tariff.MixerShare*mean, ever)
 		}

@@ -100,7 +100,7 @@ func (s *realShow) run(d time.Duration, commit bool) {
 			run, payloads := trunk.Run{Speaker: room.Host, Stream: trunk.NewStream(s.seats.Seat[0].Since, 1)}, s.film[s.frames%60]
 			for i, payload := range payloads {
 				s.seq++
-				p := trunk.Packet{Video: true, Seq: s.seq, Time: s.frames * 3000, Stamp: capture.Stamp{Capture: at}, Payload: payload}
+				p := trunk.Packet{Video: true, Seq: s.seq, Time: s.frames * 3000, Bounds: capture.Bounds{Capture: at}, Payload: payload}
 				p.Key, p.Marker = s.frames%60 == 0 && i == 0, i == len(payloads)-1
 				run.Records = p.Append(run.Records)
 			}

@@ -56,7 +56,7 @@ func (m *mixer) report() {
 	replaying, awaited := map[*relay]bool{}, map[*relay]bool{}
 	var troubled []problem.InRoom
 	var syntheticRooms, realRooms majority
-	for _, p := range m.posts {
+	for _, p := range m.assignments {
 		if !p.claimed || p.over {
 			continue
 		}
@@ -100,6 +100,6 @@ func (m *mixer) report() {
 			r.Delayed = append(r.Delayed, name)
 		}
 	}
-	m.metrics.rooms.Set(float64(len(m.posts)))
+	m.metrics.rooms.Set(float64(len(m.assignments)))
 	m.latest.Store(&roundReport{r, troubled, time.Now()})
 }

@@ -142,7 +142,7 @@ func (s *show) missUnmute() room.Seats {
 // obey cuts each part that is due, as a mixer's rounds do.
 func (s *show) obey(outage bool) {
 	for {
-		draft, r := order{post: &post{room: s.room}, due: s.now, outage: outage}.compose(s.now)
+		draft, r := order{assignment: &assignment{room: s.room}, due: s.now, outage: outage}.compose(s.now)
 		if !r.cut {
 			return
 		}

@@ -137,18 +137,18 @@ func (r *rig) add(f *farEnd) *relay {
 	return f.relay
 }
 
-// appoint gives the room's posts to these relays, either of which may be nil.
+// appoint gives the room's assignments to these relays, either of which may be nil.
 func (r *rig) appoint(primary, standby *relay) {
 	r.mu.Lock()
 	p := &r.placement
 	p.Version++
-	post := func(at *relay) room.Post {
+	assignment := func(at *relay) room.Assignment {
 		if at == nil {
-			return room.Post{}
+			return room.Assignment{}
 		}
-		return room.Post{Node: at.name, Run: at.run, Epoch: p.Version}
+		return room.Assignment{Node: at.name, Run: at.run, Epoch: p.Version}
 	}
-	p.Relay, p.Standby = post(primary), post(standby)
+	p.Relay, p.Standby = assignment(primary), assignment(standby)
 	p.ListSources(clock.At(time.Now()))
 	r.mu.Unlock()
 	r.follow(p, r.cell, 0)

@@ -50,7 +50,7 @@ func (s *show) change(op room.Op, who room.Speaker) {
 	if s.seats, _, err = s.seats.Apply(room.Change{Op: op, Speaker: who, By: room.Host}); err != nil {
 		s.t.Fatal(err)
 	}
-	s.seats.PlaceExits(s.seats.Version-1, room.Position{Relayed: s.now})
+	s.seats.PlaceRevocations(s.seats.Version-1, room.Position{Relayed: s.now})
 	s.room.Seat(s.now, s.seats, int64(s.seats.Version))
 }
 
@@ -79,7 +79,7 @@ func (s *show) wait(d time.Duration) {
 			// Padding fills each frame up to four packets, so that numbers follow from the frame's.
 			run := trunk.Run{Speaker: room.Speaker(i + 1), Stream: trunk.NewStream(s.seats.Seat[i].Since, 1)}
 			for j := range 4 {
-				p := trunk.Packet{Video: true, Seq: int64(shot.Index)*4 + int64(j), Time: int64(shot.Index), Stamp: capture.Stamp{Capture: s.filmedTo}}
+				p := trunk.Packet{Video: true, Seq: int64(shot.Index)*4 + int64(j), Time: int64(shot.Index), Bounds: capture.Bounds{Capture: s.filmedTo}}
 				if j < len(payloads) {
 					p.Key, p.Marker, p.Payload = shot.Key && j == 0, j == len(payloads)-1, payloads[j]
 				}
@@ -302,8 +302,8 @@ func TestALongerOutageKeepsItsBeginningAndCostsOneSkip(t *testing.T) {
 	}
 }
 
-func TestARefusalAtTheEndOfAnOutageKeepsEveryoneUpToTheExit(t *testing.T) {
-	for name, exit := range map[string]struct {
+func TestARefusalAtTheEndOfAnOutageKeepsEveryoneUpToTheRevocation(t *testing.T) {
+	for name, revocation := range map[string]struct {
 		position       time.Duration // before the kick
 		together, gone int           // the guest's last picture, and the first that must lack them
 	}{
@@ -312,7 +312,7 @@ func TestARefusalAtTheEndOfAnOutageKeepsEveryoneUpToTheExit(t *testing.T) {
 		s := started(t)
 		s.standStill(30 * time.Second)
 		s.seats, _, _ = s.seats.Apply(room.Change{Op: room.Kick, Speaker: 2, By: room.Host})
-		s.seats.PlaceExits(s.seats.Version-1, room.Position{Relayed: s.now.Add(-exit.position)})
+		s.seats.PlaceRevocations(s.seats.Version-1, room.Position{Relayed: s.now.Add(-revocation.position)})
 		s.wait(2 * time.Second) // The guest's relay has not heard of the kick, and goes on.
 		s.room.Seat(s.now, s.seats, int64(s.seats.Version))
 		s.refuse()
@@ -322,7 +322,7 @@ func TestARefusalAtTheEndOfAnOutageKeepsEveryoneUpToTheExit(t *testing.T) {
 		got := strings.Join(s.commit(), "\n")
 		for picture := 4; picture < 158; picture++ {
 			both, alone := strings.Count(got, fmt.Sprintf("[%d %[1]d]", picture)), strings.Count(got, fmt.Sprintf("[%d]", picture))
-			if both+alone != 1 || picture <= exit.together && both == 0 || picture >= exit.gone && alone == 0 {
+			if both+alone != 1 || picture <= revocation.together && both == 0 || picture >= revocation.gone && alone == 0 {
 				t.Fatalf("with %s, the host's picture %d is in the feed %d times with the guest's, and %d alone:\n%s", name, picture, both, alone, got)
 			}
 		}
@@ -389,7 +389,7 @@ func TestAFeedGoesOnWhenTheCellComesBackWithAnEarlierTime(t *testing.T) {
 		"2.0 @-59m59.857s [7]* [8] [9]")
 }
 
-func TestAMixerLivesThroughABackwardStepOfTheClockAfterAnExit(t *testing.T) {
+func TestAMixerLivesThroughABackwardStepOfTheClockAfterARevocation(t *testing.T) {
 	for _, step := range []time.Duration{10 * time.Second, time.Hour} {
 		s := started(t)
 		s.change(room.Kick, 2) // The guest's relay has not heard of it, and goes on.
@@ -500,7 +500,7 @@ func TestARoomCutsOnWhileItsPartsAreSpooled(t *testing.T) {
 func refusedLate(t *testing.T) *show {
 	s := started(t)
 	s.seats, _, _ = s.seats.Apply(room.Change{Op: room.Kick, Speaker: 2, By: room.Host})
-	s.seats.PlaceExits(s.seats.Version-1, room.Position{Relayed: s.now})
+	s.seats.PlaceRevocations(s.seats.Version-1, room.Position{Relayed: s.now})
 	s.spoolFor(90 * time.Second)
 	s.room.Seat(s.now, s.seats, int64(s.seats.Version))
 	if !s.refuse() {
@@ -509,7 +509,7 @@ func refusedLate(t *testing.T) *show {
 	return s
 }
 
-func TestAnExitThatTheMixerHearsOfLateCostsTheOthersNothing(t *testing.T) {
+func TestARevocationThatTheMixerHearsOfLateCostsTheOthersNothing(t *testing.T) {
 	s := refusedLate(t)
 	s.wait(3 * time.Second)
 	expectPictures(t, s.replay(opening), "[%d]", 6, 465)
@@ -518,12 +518,12 @@ func TestAnExitThatTheMixerHearsOfLateCostsTheOthersNothing(t *testing.T) {
 	}
 }
 
-func TestAMixerThatHearsOfAnExitLateKeepsWhatTheRelaysHaveLost(t *testing.T) {
+func TestAMixerThatHearsOfARevocationLateKeepsWhatTheRelaysHaveLost(t *testing.T) {
 	s := refusedLate(t)
 	expectPictures(t, s.replay(s.now.Add(-4*time.Second)), "[%d]", 260, 445)
 }
 
-func TestAMixerThatHearsOfAnExitLateNeedsNoRelayForItsLastSeconds(t *testing.T) {
+func TestAMixerThatHearsOfARevocationLateNeedsNoRelayForItsLastSeconds(t *testing.T) {
 	s := refusedLate(t)
 	s.cut()
 	got := strings.Join(s.commit(), "\n")
@@ -552,7 +552,7 @@ func filmHost(s *show, d time.Duration, packets int) {
 		shot, payloads := s.cameras[0].Capture(int64(s.filmedTo))
 		run := trunk.Run{Speaker: room.Host, Stream: trunk.NewStream(s.seats.Seat[0].Since, 1)}
 		for j := range packets {
-			p := trunk.Packet{Video: true, Seq: int64(int(shot.Index)*packets + j), Time: int64(shot.Index), Stamp: capture.Stamp{Capture: s.filmedTo}}
+			p := trunk.Packet{Video: true, Seq: int64(int(shot.Index)*packets + j), Time: int64(shot.Index), Bounds: capture.Bounds{Capture: s.filmedTo}}
 			if j < len(payloads) {
 				p.Key, p.Marker, p.Payload = shot.Key && j == 0, j == len(payloads)-1, payloads[j]
 			}
@@ -613,7 +613,7 @@ func timeOfCut(t *testing.T, eachOpensAKeyframe bool) time.Duration {
 	s := started(t)
 	for connection := range uint64(4) {
 		for seq := range int64(6000) {
-			p := trunk.Packet{Video: true, Key: eachOpensAKeyframe, Seq: seq, Stamp: capture.Stamp{Capture: s.now}, Payload: []byte{0x67, 0}}
+			p := trunk.Packet{Video: true, Key: eachOpensAKeyframe, Seq: seq, Bounds: capture.Bounds{Capture: s.now}, Payload: []byte{0x67, 0}}
 			s.room.Receive(trunk.Run{Speaker: 2, Stream: trunk.NewStream(s.seats.Seat[1].Since, 2+connection), Records: p.Append(nil)})
 		}
 	}

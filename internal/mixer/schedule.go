@@ -43,8 +43,8 @@ func (u *Urgency) Rank(now, due clock.Time) clock.Time {
 	return due
 }
 
-func byUrgency(now clock.Time) func(a, b *post) int {
-	return func(a, b *post) int {
+func byUrgency(now clock.Time) func(a, b *assignment) int {
+	return func(a, b *assignment) int {
 		return cmp.Or(cmp.Compare(a.urgency.Rank(now, a.due), b.urgency.Rank(now, b.due)), cmp.Compare(a.due, b.due))
 	}
 }
@@ -55,7 +55,7 @@ func (m *mixer) cutDue() {
 	now, lost := m.node.Clock.Now(), m.node.Ledger.Lost() > 0
 	isolated := m.isolation.observe(lost)
 	m.due, m.orders = m.due[:0], m.orders[:0]
-	for _, p := range m.posts {
+	for _, p := range m.assignments {
 		if p.due > now.Add(feed.SegmentDuration) { // The room clock has stepped back.
 			m.change(p, func(clock.Time) {})
 		}
@@ -83,7 +83,7 @@ func (m *mixer) cutDue() {
 }
 
 // passWatermarks tells the room how far each source has delivered.
-func (p *post) passWatermarks() {
+func (p *assignment) passWatermarks() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for source, upTo := range p.intake.watermarks {
@@ -113,12 +113,12 @@ func (m *mixer) cut(o order) {
 }
 
 func (o order) compose(now clock.Time) (Draft, receipt) {
-	p := o.post
+	p := o.assignment
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	skips := o.adrift && p.room.adrift(now)
 	if due, ok := p.room.Due(now); !ok || due > o.due && !skips || p.room.awaitsSeats(now, o.outage) {
-		return Draft{}, receipt{post: p}
+		return Draft{}, receipt{assignment: p}
 	}
 	draft := p.room.Cut(now)
 	return draft, receipt{p, true, now.Sub(o.due), p.room.Report(), p.room.Problems(), 0, 0}
@@ -126,7 +126,7 @@ func (o order) compose(now clock.Time) (Draft, receipt) {
 
 func (m *mixer) hearReceipts() {
 	for _, r := range m.receipts.take() {
-		p := r.post
+		p := r.assignment
 		m.change(p, p.pace.finish)
 		p.ready = 0
 		p.cutting.Store(false)

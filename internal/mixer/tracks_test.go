@@ -29,7 +29,7 @@ type taping struct {
 	seats room.Seats
 	// delay returns how long a packet takes to reach the relay. If that is negative, it is lost.
 	delay func(p *trunk.Packet, at time.Duration) time.Duration
-	// cutoff is that of the next exit.
+	// cutoff is that of the next revocation.
 	cutoff room.Cutoff
 
 	stream          trunk.Stream
@@ -81,7 +81,7 @@ func (s *taping) change(op room.Op) {
 		s.t.Fatal(err)
 	}
 	s.seats.SetCutoff(before.Version, s.cutoff)
-	switch s.seats.PlaceExits(before.Version, room.Position{Relayed: s.now}); op {
+	switch s.seats.PlaceRevocations(before.Version, room.Position{Relayed: s.now}); op {
 	case room.Join, room.Unmute:
 		s.stream = trunk.NewStream(s.seats.Seat[0].Since, 1)
 		s.camera.RequestKeyframe()
@@ -135,7 +135,7 @@ func (s *taping) deliver(p logged) {
 }
 
 func (s *taping) send(p trunk.Packet, captured clock.Time) {
-	p.Stamp = capture.Stamp{Capture: captured, Error: 15 * time.Millisecond}
+	p.Bounds = capture.Bounds{Capture: captured, Error: 15 * time.Millisecond}
 	if delay := s.delay(&p, captured.Sub(opening)); delay >= 0 {
 		s.onTheWay = append(s.onTheWay, logged{p, s.stream, s.now.Add(delay)})
 	}
@@ -355,11 +355,11 @@ func TestAnOrdinaryEndLeavesTheRelayNothingToHandIn(t *testing.T) {
 	}
 }
 
-// exitBehindAQueue has a speaker go off air whose every packet is delayed, so that no stamp can show it to be older than its arrival.
-func exitBehindAQueue(t *testing.T, op room.Op, delay time.Duration, source uint64) *taping {
+// revocationBehindAQueue has a speaker go off air whose every packet is delayed, so that no stamp can show it to be older than its arrival.
+func revocationBehindAQueue(t *testing.T, op room.Op, delay time.Duration, source uint64) *taping {
 	s := newTaping(t, false)
 	s.delay = func(p *trunk.Packet, _ time.Duration) time.Duration {
-		p.Stamp = capture.Stamp{Capture: p.Capture.Add(delay / 2), Error: delay / 2, Unbounded: true}
+		p.Bounds = capture.Bounds{Capture: p.Capture.Add(delay / 2), Error: delay / 2, Unbounded: true}
 		return delay
 	}
 	s.run(8 * time.Second)
@@ -369,9 +369,9 @@ func exitBehindAQueue(t *testing.T, op room.Op, delay time.Duration, source uint
 	return s
 }
 
-func TestAllThatARelayTookBeforeAnExitsCutoffIsSavedAndNoMore(t *testing.T) {
+func TestAllThatARelayTookBeforeARevocationsCutoffIsSavedAndNoMore(t *testing.T) {
 	for _, op := range []room.Op{room.Mute, room.Leave} {
-		s := exitBehindAQueue(t, op, 3*time.Second, 1)
+		s := revocationBehindAQueue(t, op, 3*time.Second, 1)
 		for _, p := range s.log {
 			if want := p.arrived <= s.cutoff.At; s.isSaved(p) != want {
 				t.Fatalf("a packet that came %v after the cutoff of a %s is saved: %v", p.arrived.Sub(s.cutoff.At), op, !want)
@@ -380,8 +380,8 @@ func TestAllThatARelayTookBeforeAnExitsCutoffIsSavedAndNoMore(t *testing.T) {
 	}
 }
 
-func TestACutoffCoversNoRelayThatItsExitDidNotWaitFor(t *testing.T) {
-	s := exitBehindAQueue(t, room.Mute, 3*time.Second, 2)
+func TestACutoffCoversNoRelayThatItsRevocationDidNotWaitFor(t *testing.T) {
+	s := revocationBehindAQueue(t, room.Mute, 3*time.Second, 2)
 	for _, p := range s.log {
 		if after := p.arrived.Sub(s.cutoff.At.Add(-room.NoticeTime)); after >= 0 && s.isSaved(p) {
 			t.Fatalf("a packet that came %v after the mute is saved", after)
@@ -390,7 +390,7 @@ func TestACutoffCoversNoRelayThatItsExitDidNotWaitFor(t *testing.T) {
 }
 
 func TestAnEndLeavesWhatMayBeOldToBeHandedIn(t *testing.T) {
-	s := exitBehindAQueue(t, room.End, 3*time.Second, 1)
+	s := revocationBehindAQueue(t, room.End, 3*time.Second, 1)
 	for _, p := range s.log {
 		if p.arrived <= s.cutoff.At && p.arrived < s.head.Offsets.Of(1) && !s.isSaved(p) {
 			t.Fatalf("the relay lets go of a packet from %v before the cutoff", s.cutoff.At.Sub(p.Capture))

@@ -48,15 +48,15 @@ func resize(pools tariff.Pools, size tariff.Cost, link int64) {
 const backfillParts = 10
 
 // noteDelivery takes the watermark that comes with a run of packets. One that the feed has passed is of a backlog.
-func (p *post) noteDelivery(watermark clock.Time) {
+func (p *assignment) noteDelivery(watermark clock.Time) {
 	if watermark < p.since {
 		p.backfill.Store(backfillParts)
 	}
 }
 
 // meter notes what a part has cost. It goes by the feed's time, so a room that catches up costs no more for that.
-// The video that relays drop is gone for good, so a backlog must never look like a dear room.
-func (p *post) meter(r *receipt, speed float64) {
+// The video that relays drop is gone for good, so a backlog must never look like a costly room.
+func (p *assignment) meter(r *receipt, speed float64) {
 	t := tariff.Of(&p.placement)
 	price := t.Mixer(p.speakers)
 	packets, bytes := r.report.Packets, max(r.report.Bytes, tariff.Copies*r.saved)
@@ -64,7 +64,7 @@ func (p *post) meter(r *receipt, speed float64) {
 	case p.backfill.Load() > 0:
 		p.backfill.Add(-1)
 		packets, bytes = 0, min(bytes, priced)
-	case r.lag > courtesy: // Its packets may be those of many parts. Or it is late because dear rooms fill the link.
+	case r.lag > courtesy: // Its packets may be those of many parts. Or it is late because costly rooms fill the link.
 		packets, bytes = 0, min(bytes, tariff.Guarantee*priced)
 	}
 	cpu, synthetic := time.Duration(speed*float64(r.took)), p.placement.Engine != room.Real
@@ -75,7 +75,7 @@ func (p *post) meter(r *receipt, speed float64) {
 	standing := p.usage.Observe(cpu, bytes, price, partLength)
 	if gauge := p.usage.Pools.Gauge; synthetic {
 		gauge.Credit(price.CPU+p.usage.Excess().CPU, partLength, cpu, usualUse)
-	} else { // A real room's price is for the dearest cameras, so it earns only what it used.
+	} else { // A real room's price is for the costliest cameras, so it earns only what it used.
 		gauge.Credit(math.MaxInt32, partLength, cpu, 1)
 	}
 	// A real room's engine keeps to the CPU that it is lent. All other work follows from the packets, which only a relay may drop.
@@ -84,7 +84,7 @@ func (p *post) meter(r *receipt, speed float64) {
 }
 
 // wants returns what the relays are to be told.
-func (p *post) wants() trunk.Wants {
+func (p *assignment) wants() trunk.Wants {
 	wants := p.room.Wants()
 	for seat := range wants {
 		wants[seat].Capped, wants[seat].Rationed = p.capped, p.rationed
@@ -100,7 +100,7 @@ type lender struct {
 	ration        time.Duration // see media.Composition
 }
 
-func (p *post) lender(speed float64) lender {
+func (p *assignment) lender(speed float64) lender {
 	t := tariff.Of(&p.placement)
 	l := lender{meter: &p.usage, price: t.Mixer(p.speakers).CPU, camera: t.Decode, speed: speed}
 	if p.usage.OverRation() {

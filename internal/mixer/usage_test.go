@@ -9,7 +9,7 @@ import (
 	"kiteline.dev/kiteline/internal/tariff"
 )
 
-func TestOnlyADearRoomHasAnExcess(t *testing.T) {
+func TestOnlyACostlyRoomHasAnExcess(t *testing.T) {
 	talking, flooding := align.Report{Decoded: 45, Packets: 250}, align.Report{Decoded: 192, Packets: 1500}
 	for _, tt := range []struct {
 		name     string
@@ -27,7 +27,7 @@ func TestOnlyADearRoomHasAnExcess(t *testing.T) {
 		{"a hostile camera", room.Real, 1, 1, receipt{took: 400 * time.Millisecond}, 453},
 		{"one that keeps its room late", room.Real, 1, 1, receipt{lag: time.Second, took: 400 * time.Millisecond}, 453},
 	} {
-		p := &post{placement: room.Placement{Engine: tt.engine}, speakers: tt.speakers}
+		p := &assignment{placement: room.Placement{Engine: tt.engine}, speakers: tt.speakers}
 		for range 64 {
 			p.meter(&tt.part, tt.speed)
 		}
@@ -48,26 +48,26 @@ func TestARoomsWorkReachesItsMeter(t *testing.T) {
 	}
 }
 
-func postsOn(size tariff.Cost, engine room.Engine, rooms, speakers int) (posts []*post) {
+func assignmentsOn(size tariff.Cost, engine room.Engine, rooms, speakers int) (assignments []*assignment) {
 	pools := tariff.NewPools()
 	resize(pools, size, 0)
 	for range rooms {
-		posts = append(posts, &post{placement: room.Placement{Engine: engine}, speakers: speakers, usage: tariff.Meter{Pools: pools}})
+		assignments = append(assignments, &assignment{placement: room.Placement{Engine: engine}, speakers: speakers, usage: tariff.Meter{Pools: pools}})
 	}
-	return posts
+	return assignments
 }
 
 // The first room has a 1080p camera from the start. Then half of the rooms take all that they are lent.
-func TestDearCamerasGetOnlyWhatTheirMixerCanSpare(t *testing.T) {
+func TestCostlyCamerasGetOnlyWhatTheirMixerCanSpare(t *testing.T) {
 	const ms, encoding, sure, size = time.Millisecond, 140 * time.Millisecond, 180 * time.Millisecond, 2_800_000
-	posts := postsOn(tariff.Cost{CPU: size, Bytes: 1e9}, room.Real, 8, 1)
+	assignments := assignmentsOn(tariff.Cost{CPU: size, Bytes: 1e9}, room.Real, 8, 1)
 	wants := []time.Duration{330 * ms, 90 * ms, 90 * ms, 90 * ms, 90 * ms, 90 * ms, 90 * ms, 90 * ms}
 	for part := range 120 {
 		if part == 20 {
 			copy(wants[4:], []time.Duration{600 * ms, 600 * ms, 600 * ms, 600 * ms})
 		}
 		var sum time.Duration
-		for i, p := range posts {
+		for i, p := range assignments {
 			got := min(wants[i], sure)
 			if wants[i] > sure {
 				got += p.lender(1).Lend(1, sure, wants[i]-sure)
@@ -88,7 +88,7 @@ func TestAFullMixerHasTheRelaysCapARoom(t *testing.T) {
 	for name, tt := range map[string]struct {
 		engine room.Engine
 		part   receipt
-		dear   bool
+		costly bool
 	}{
 		"six who all talk":     {room.Synthetic, receipt{report: align.Report{Decoded: 45, Packets: 250, Bytes: 130_000}, saved: 51_000}, false},
 		"a flood of packets":   {room.Synthetic, receipt{report: align.Report{Decoded: 192, Packets: 1500}}, true},
@@ -97,11 +97,11 @@ func TestAFullMixerHasTheRelaysCapARoom(t *testing.T) {
 		"a codec that is slow": {room.Real, receipt{took: time.Second}, false},
 	} {
 		for _, size := range []tariff.Cost{{}, {CPU: 1e7, Bytes: 1e9}} {
-			p := postsOn(size, tt.engine, 1, 6)[0]
+			p := assignmentsOn(size, tt.engine, 1, 6)[0]
 			for range 20 {
 				p.meter(&tt.part, 1)
 			}
-			if p.capped != (tt.dear && size.CPU == 0) {
+			if p.capped != (tt.costly && size.CPU == 0) {
 				t.Errorf("%s on a mixer of %+v: capped is %v", name, size, p.capped)
 			}
 		}

@@ -19,38 +19,38 @@ import (
 )
 
 const (
-	// bucketFile, in a node's folder, holds the --s3 that was last found to have the cell's stamp.
+	// bucketFile, in a node's folder, holds the --s3 that was last found to have the cell's superblock.
 	// So a node can restart while S3 is down.
 	bucketFile = "bucket"
 	// probeRoute is where a node that has the cell's bucket reads a peer's probe from it.
 	probeRoute = "/stamp/probe/"
 )
 
-// probeOwner returns the owner of the stamp that a node writes as a probe.
+// probeOwner returns the owner of the superblock that a node writes as a probe.
 func probeOwner(node string) string { return "probe-" + node }
 
 // A bucketCheck finds out whether a node's --s3 leads to the cell's bucket. Another service may have one of the same name, or a replica.
 type bucketCheck struct {
 	*Node
-	stamped bool // The bucket is known to have the cell's stamp.
+	hasSuperblock bool // The bucket is known to have the cell's superblock.
 	// missed says that a peer has not found a probe. No other is written, since a replica may win a race to copy one back.
 	missed bool
 }
 
 // awaitBucket returns once --s3 is known to lead to the cell's bucket.
 func (n *Node) awaitBucket(ctx context.Context) error {
-	path, log := filepath.Join(n.Dir, bucketFile), newStampLog(n)
-	known := n.Stamp().Cell + " " + n.S3
+	path, log := filepath.Join(n.Dir, bucketFile), newSuperblockLog(n)
+	known := n.Superblock().Cell + " " + n.S3
 	text, _ := os.ReadFile(path)
-	for c := (bucketCheck{Node: n, stamped: string(text) == known}); ; {
+	for c := (bucketCheck{Node: n, hasSuperblock: string(text) == known}); ; {
 		err := c.check(ctx)
-		if _, doubted := errors.AsType[*ledger.Doubt](err); err != nil && !doubted {
-			err = &ledger.Doubt{Why: "this node cannot tell yet whether --s3 is its cell's bucket: " + err.Error()}
+		if _, isUnverified := errors.AsType[*ledger.Unverified](err); err != nil && !isUnverified {
+			err = &ledger.Unverified{Why: "this node cannot tell yet whether --s3 is its cell's bucket: " + err.Error()}
 		}
 		if log.verdict(err); err == nil {
 			break
 		}
-		if !clock.Sleep(ctx, stampInterval/4) {
+		if !clock.Sleep(ctx, superblockInterval/4) {
 			return ctx.Err()
 		}
 	}
@@ -62,13 +62,13 @@ func (n *Node) awaitBucket(ctx context.Context) error {
 }
 
 func (c *bucketCheck) check(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, 10*stampInterval)
+	ctx, cancel := context.WithTimeout(ctx, 10*superblockInterval)
 	defer cancel()
-	if !c.stamped {
-		if err := c.checkStamp(ctx); err != nil {
+	if !c.hasSuperblock {
+		if err := c.checkSuperblock(ctx); err != nil {
 			return err
 		}
-		c.stamped = true
+		c.hasSuperblock = true
 	}
 	hosts, err := ledger.ReadBucketHosts(ctx, c.Ledger)
 	switch {
@@ -76,7 +76,7 @@ func (c *bucketCheck) check(ctx context.Context) error {
 		return err
 	case len(hosts) > 0:
 		if err := c.probe(ctx); err != nil {
-			return &ledger.Doubt{Why: fmt.Sprintf("%s may be a replica, since %v; %s", c.S3, err, hosts.Advice()), Disputed: c.missed}
+			return &ledger.Unverified{Why: fmt.Sprintf("%s may be a replica, since %v; %s", c.S3, err, hosts.Advice()), Disputed: c.missed}
 		}
 	case c.Role != ledger.Control:
 		return errors.New("no control node has named its host")
@@ -84,25 +84,25 @@ func (c *bucketCheck) check(ctx context.Context) error {
 	return ledger.AddBucketHost(ctx, c.Ledger, hosts, c.BucketHost())
 }
 
-// checkStamp returns nil if the bucket has the cell's stamp. A control node gives it its first.
-func (n *Node) checkStamp(ctx context.Context) error {
-	stamped, err := ledger.BucketStamped(ctx, n.Ledger)
+// checkSuperblock returns nil if the bucket has the cell's superblock. A control node gives it its first.
+func (n *Node) checkSuperblock(ctx context.Context) error {
+	hasSuperblock, err := ledger.BucketHasSuperblock(ctx, n.Ledger)
 	if err != nil {
 		return err
 	}
-	stamps, err := n.bucket.Stamps(ctx, nil)
-	switch own := n.Stamp(); {
+	superblocks, err := n.bucket.Superblocks(ctx, nil)
+	switch own := n.Superblock(); {
 	case err != nil:
-	case len(stamps) > 0 && stamps[0].Cell != own.Cell, len(stamps) == 0 && stamped:
-		return &ledger.Doubt{Why: fmt.Sprintf("%s lacks the stamp of cell %s; correct its --s3", n.S3, own.Cell), Disputed: true}
-	case len(stamps) > 0:
+	case len(superblocks) > 0 && superblocks[0].Cell != own.Cell, len(superblocks) == 0 && hasSuperblock:
+		return &ledger.Unverified{Why: fmt.Sprintf("%s lacks the superblock of cell %s; correct its --s3", n.S3, own.Cell), Disputed: true}
+	case len(superblocks) > 0:
 	case n.Role == ledger.Control:
-		err = n.bucket.SaveStamp(ctx, "", own)
+		err = n.bucket.SaveSuperblock(ctx, "", own)
 	default:
-		return errors.New("no control node has stamped it")
+		return errors.New("no control node has written one")
 	}
-	if err == nil && !stamped {
-		err = ledger.NoteBucketStamped(ctx, n.Ledger)
+	if err == nil && !hasSuperblock {
+		err = ledger.NoteBucketSuperblock(ctx, n.Ledger)
 	}
 	return err
 }
@@ -117,8 +117,8 @@ func (c *bucketCheck) probe(ctx context.Context) error {
 		return err
 	}
 	peers := union(c.Join, addrsOf(reachable(slices.DeleteFunc(nodes, func(peer ledger.Node) bool { return peer.Role == ledger.Relay }))))
-	probe := ledger.Stamp{Identity: c.Stamp().Identity, Name: rand.Text()}
-	if err := c.bucket.SaveStamp(ctx, probeOwner(c.Name), probe); err != nil {
+	probe := ledger.Superblock{Identity: c.Superblock().Identity, Name: rand.Text()}
+	if err := c.bucket.SaveSuperblock(ctx, probeOwner(c.Name), probe); err != nil {
 		return err
 	}
 	var found probeReply
@@ -126,7 +126,7 @@ func (c *bucketCheck) probe(ctx context.Context) error {
 	if err != nil || json.Unmarshal(body, &found) != nil || found.Identity != probe.Identity {
 		return errors.New("no node has looked in the cell's bucket for what is written there")
 	}
-	if c.missed = !slices.Contains(found.Stamps, probe); c.missed {
+	if c.missed = !slices.Contains(found.Superblocks, probe); c.missed {
 		return ErrProbeMissed
 	}
 	return nil
@@ -135,16 +135,16 @@ func (c *bucketCheck) probe(ctx context.Context) error {
 // A probeReply has the identity of the reader's ledger too, since a recovery may have given the cell another bucket.
 type probeReply struct {
 	ledger.Identity
-	Stamps []ledger.Stamp `json:"stamps"`
+	Superblocks []ledger.Superblock `json:"stamps"`
 }
 
 func (n *Node) serveProbe(w http.ResponseWriter, r *http.Request) {
-	stamps, err := n.bucket.Stamps(r.Context(), []string{probeOwner(r.PathValue("node"))})
+	superblocks, err := n.bucket.Superblocks(r.Context(), []string{probeOwner(r.PathValue("node"))})
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	_ = json.NewEncoder(w).Encode(probeReply{n.Stamp().Identity, stamps}) // The peer will ask again.
+	_ = json.NewEncoder(w).Encode(probeReply{n.Superblock().Identity, superblocks}) // The peer will ask again.
 }
 
 func addrsOf(nodes []ledger.Node) (addrs []string) {

@@ -18,17 +18,17 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
-// StampFile is the file in a node's folder that holds its [ledger.Stamp].
+// SuperblockFile is the file in a node's folder that holds its [ledger.Superblock].
 //
 // The file has two slots of one disk block each, which are overwritten in turn. So
 // saving needs no free space, and a torn write or a flipped bit leaves the other slot.
 // A slot is one line of JSON. Every later format must keep that, and the key "format".
-const StampFile = "stamp"
+const SuperblockFile = "stamp"
 
 const slotSize = 4096
 
 type slot struct {
-	ledger.Stamp
+	ledger.Superblock
 	// Lock is in the slots of formats 4 and 5, whose checksums cover it.
 	Lock   string `json:"lock,omitempty"`
 	Serial uint64 `json:"serial"` // counts the saves
@@ -60,9 +60,9 @@ type folder struct {
 	failed   bool // the last save did
 }
 
-// openFolder locks a folder and reads its stamp, which is blank if it has none. It refuses,
+// openFolder locks a folder and reads its superblock, which is blank if it has none. It refuses,
 // and leaves as it is, a folder that is in use, belongs to another role or has a newer format.
-func openFolder(path string, blank ledger.Stamp) (*folder, error) {
+func openFolder(path string, blank ledger.Superblock) (*folder, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
@@ -78,14 +78,14 @@ func openFolder(path string, blank ledger.Stamp) (*folder, error) {
 	return f, nil
 }
 
-func (f *folder) load(blank ledger.Stamp) error {
+func (f *folder) load(blank ledger.Superblock) error {
 	if err := syscall.Flock(int(f.dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
 		return fmt.Errorf("another process is using %s; stop it, or choose another --dir", f.dir.Name())
 	}
-	saved, err := readSlots(f.stampPath())
+	saved, err := readSlots(f.superblockPath())
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		saved.Stamp = blank
+		saved.Superblock = blank
 	case err != nil:
 		return err
 	case saved.Role != blank.Role:
@@ -96,7 +96,7 @@ func (f *folder) load(blank ledger.Stamp) error {
 	return nil
 }
 
-// readSlots returns the newest sound slot of a stamp file.
+// readSlots returns the newest sound slot of a superblock file.
 func readSlots(path string) (newest slot, err error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
@@ -122,38 +122,38 @@ func readSlots(path string) (newest slot, err error) {
 	return newest, nil
 }
 
-func (f *folder) stampPath() string { return filepath.Join(f.dir.Name(), StampFile) }
+func (f *folder) superblockPath() string { return filepath.Join(f.dir.Name(), SuperblockFile) }
 
-func (f *folder) stamp() ledger.Stamp { return f.saved.Load().Stamp }
+func (f *folder) superblock() ledger.Superblock { return f.saved.Load().Superblock }
 
-// update saves the stamp that latest returns, unless that is durable already. Any number of goroutines may call it.
-func (f *folder) update(latest func() ledger.Stamp) (err error) {
+// update saves the superblock that latest returns, unless that is durable already. Any number of goroutines may call it.
+func (f *folder) update(latest func() ledger.Superblock) (err error) {
 	f.updating.Lock()
 	defer f.updating.Unlock()
-	if stamp := latest(); f.failed || stamp != f.stamp() {
-		err = f.save(stamp)
+	if superblock := latest(); f.failed || superblock != f.superblock() {
+		err = f.save(superblock)
 		f.failed = err != nil
 	}
 	return err
 }
 
-// save makes a stamp durable. After an error, stamp returns the new one all the same.
-func (f *folder) save(stamp ledger.Stamp) error {
-	next := slot{Stamp: stamp, Serial: f.saved.Load().Serial + 1}
+// save makes a superblock durable. After an error, superblock returns the new one all the same.
+func (f *folder) save(superblock ledger.Superblock) error {
+	next := slot{Superblock: superblock, Serial: f.saved.Load().Serial + 1}
 	if len(next.line()) >= slotSize-len("4294967295") { // The CRC is still to come.
 		next.Roster = ""
 	}
 	f.saved.Store(&next)
-	err := writeSynced(f.stampPath(), 0, next.encode(), int64(next.Serial%2)*slotSize)
+	err := writeSynced(f.superblockPath(), 0, next.encode(), int64(next.Serial%2)*slotSize)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	// The file gets its name only when it is whole, since a damaged one stops the node.
-	draft := f.stampPath() + ".new"
+	draft := f.superblockPath() + ".new"
 	if err := writeSynced(draft, os.O_CREATE, bytes.Repeat(next.encode(), 2), 0); err != nil {
 		return err
 	}
-	return errors.Join(os.Rename(draft, f.stampPath()), f.dir.Sync())
+	return errors.Join(os.Rename(draft, f.superblockPath()), f.dir.Sync())
 }
 
 func writeSynced(path string, flags int, data []byte, offset int64) error {

@@ -71,9 +71,9 @@ func (f *Flags) DialLedger(identity *mesh.Identity) (*ledger.Client, error) {
 
 // ledgerConfig returns what a node's client needs to check a ledger.
 func (n *Node) ledgerConfig() ledger.Config {
-	config := ledger.Config{Node: n.Name, Addr: n.Addr(), Stamp: n.Stamp()}
+	config := ledger.Config{Node: n.Name, Addr: n.Addr(), Superblock: n.Superblock()}
 	if n.bucket != nil {
-		config.BucketStamps, config.BucketHost = n.bucketStamps, n.BucketHost()
+		config.BucketSuperblocks, config.BucketHost = n.bucketSuperblocks, n.BucketHost()
 	}
 	if !n.embedded() {
 		config.OthersStayed = func(ctx context.Context) bool { return n.othersStayed(ctx, n.Mirror.Nodes()) }

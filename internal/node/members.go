@@ -13,7 +13,7 @@ import (
 )
 
 // seedsFile, in a node's folder, lets the node find its cell when every address in --join has
-// been replaced. It only says where to look: the stamp decides whether to obey what is there.
+// been replaced. It only says where to look: the superblock decides whether to obey what is there.
 const seedsFile = "seeds"
 
 type savedSeeds struct {

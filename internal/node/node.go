@@ -57,29 +57,29 @@ type Node struct {
 	Peers   []string
 	RTMP    string
 
-	folder     *folder
-	restart    context.CancelCauseFunc // stops the role
-	refusal    atomic.Pointer[error]   // why the node does not obey the ledger that it reaches
-	renewals   *rounds                 // of the node's own stamp
-	witnessed  *rounds                 // of other nodes' stamps, for a change of this node's
-	bucket     StampBucket             // of a node that has packs in S3
-	ownStamps  stampRotation           // of the node's own stamps there
-	public     *http.Server            // of a control node or an edge
-	member     *member.Member          // of a control node, unless the ledger is in an etcd of the operator's
-	gate       gate
-	memberUp   atomic.Bool // The HTTP servers start first, and may use member once this is set.
-	memberList atomic.Pointer[ledger.Members]
-	registered atomic.Pointer[ledger.Node]
-	ledgerSeen atomic.Pointer[time.Time] // when a write was last known to succeed
-	draining   chan struct{}
+	folder         *folder
+	restart        context.CancelCauseFunc // stops the role
+	refusal        atomic.Pointer[error]   // why the node does not obey the ledger that it reaches
+	renewals       *rounds                 // of the node's own superblock
+	witnessed      *rounds                 // of other nodes' superblocks, for a change of this node's
+	bucket         SuperblockBucket        // of a node that has packs in S3
+	ownSuperblocks superblockRotation      // of the node's own superblocks there
+	public         *http.Server            // of a control node or an edge
+	member         *member.Member          // of a control node, unless the ledger is in an etcd of the operator's
+	gate           gate
+	memberUp       atomic.Bool // The HTTP servers start first, and may use member once this is set.
+	memberList     atomic.Pointer[ledger.Members]
+	registered     atomic.Pointer[ledger.Node]
+	ledgerSeen     atomic.Pointer[time.Time] // when a write was last known to succeed
+	draining       chan struct{}
 }
 
 // Options are the steps of a node's start that other packages supply. Each may be nil.
 type Options struct {
 	// Prepare is called once the mesh listens, and before the ledger is consulted.
 	Prepare func(*Node) error
-	// OpenStamps returns the way to the stamps in S3. It is called if the node has packs there.
-	OpenStamps func(*Node) (StampBucket, error)
+	// OpenSuperblocks returns the way to the superblocks in S3. It is called if the node has packs there.
+	OpenSuperblocks func(*Node) (SuperblockBucket, error)
 	// Finisher returns a control node's.
 	Finisher func(*Node) ledger.Finisher
 }
@@ -113,7 +113,7 @@ func Run(ctx context.Context, role ledger.Role, flags Flags, options Options, pl
 		}
 	}
 	if n.S3 != "" && role != ledger.Relay {
-		if n.bucket, err = options.OpenStamps(n); err != nil {
+		if n.bucket, err = options.OpenSuperblocks(n); err != nil {
 			return err
 		}
 		if role == ledger.Control {
@@ -174,7 +174,7 @@ func prepare(role ledger.Role, flags Flags) (*Node, *mesh.Identity, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	blank := ledger.Stamp{Name: flags.Name, Role: role, HoldsLog: role == ledger.Control && flags.embedded()}
+	blank := ledger.Superblock{Name: flags.Name, Role: role, HoldsLog: role == ledger.Control && flags.embedded()}
 	if role != ledger.Relay {
 		blank.Storage = flags.Storage()
 	}
@@ -191,10 +191,10 @@ func prepare(role ledger.Role, flags Flags) (*Node, *mesh.Identity, error) {
 		Mirror: ledger.NewMirror(), Log: log, Metrics: metrics, folder: folder, draining: make(chan struct{}),
 		renewals: newRounds(), witnessed: newRounds(),
 	}
-	n.serveStamp()
+	n.serveSuperblock()
 	n.Mesh.Mux.HandleFunc("GET "+runRoute, n.serveRun)
 	if role == ledger.Store {
-		n.Mesh.Mux.Handle("POST "+member.PledgePath, member.Witness(flags.Dir, n.Stamp))
+		n.Mesh.Mux.Handle("POST "+member.PromisePath, member.Witness(flags.Dir, n.Superblock))
 	}
 	n.Mesh.Mux.HandleFunc("PUT "+seatsRoute, n.takeSeats)
 	return n, identity, nil
@@ -209,7 +209,7 @@ func (n *Node) startMember(identity *mesh.Identity) (*member.Member, error) {
 	}
 	m, err := member.Start(member.Config{
 		Self: n.Addr(), Seeds: n.Join, Listen: n.Listen, Dir: filepath.Join(n.Dir, "ledger"),
-		CertFile: files.Cert, KeyFile: files.Key, CAFile: files.Authority, Log: n.Log, Stamp: n.Stamp, Restart: Restart,
+		CertFile: files.Cert, KeyFile: files.Key, CAFile: files.Authority, Log: n.Log, Superblock: n.Superblock, Restart: Restart,
 	})
 	if err != nil {
 		return nil, err
@@ -251,10 +251,10 @@ func (n *Node) catchUp(ctx, runtime context.Context) error {
 		defer started()
 		n.admitControls(starting)
 	}
-	go n.keepStamp(runtime)
+	go n.keepSuperblock(runtime)
 	go n.serveWitnessed(runtime)
 	if n.bucket != nil && n.Role != ledger.Edge {
-		go keepSharedStamp(runtime, n.bucket, n.Ledger.Stamp, newStampLog(n).saved)
+		go keepSharedSuperblock(runtime, n.bucket, n.Ledger.Superblock, newSuperblockLog(n).saved)
 	}
 	if err := n.followMembers(ctx, runtime); err != nil {
 		return err

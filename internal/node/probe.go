@@ -21,14 +21,14 @@ import (
 const newProbeRoute = "/stamp/new-probe/"
 
 type newProbe struct {
-	Host  string       `json:"host"`
-	Owner string       `json:"owner"`
-	Stamp ledger.Stamp `json:"stamp"`
+	Host       string            `json:"host"`
+	Owner      string            `json:"owner"`
+	Superblock ledger.Superblock `json:"stamp"`
 }
 
 func (n *Node) serveNewProbe(w http.ResponseWriter, r *http.Request) {
-	probe := newProbe{n.BucketHost(), probeOwner(n.Name + "-for-" + r.PathValue("reader")), ledger.Stamp{Identity: ledger.NewIdentity()}} // It is random.
-	if err := n.bucket.SaveStamp(r.Context(), probe.Owner, probe.Stamp); err != nil {
+	probe := newProbe{n.BucketHost(), probeOwner(n.Name + "-for-" + r.PathValue("reader")), ledger.Superblock{Identity: ledger.NewIdentity()}} // It is random.
+	if err := n.bucket.SaveSuperblock(r.Context(), probe.Owner, probe.Superblock); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
@@ -39,8 +39,8 @@ func (n *Node) serveNewProbe(w http.ResponseWriter, r *http.Request) {
 var ErrProbeMissed = errors.New("what is written there is not in the cell's bucket")
 
 // ProbeHost returns the host at which the control node at addr has its bucket, and an error unless what it writes there is in bucket at once.
-func ProbeHost(ctx context.Context, mesh *http.Client, addr string, bucket StampBucket, reader string) (host string, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, 10*stampInterval)
+func ProbeHost(ctx context.Context, mesh *http.Client, addr string, bucket SuperblockBucket, reader string) (host string, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, 10*superblockInterval)
 	defer cancel()
 	var probe newProbe
 	body, err := fetch.Get(ctx, mesh, "https://"+addr+newProbeRoute+url.PathEscape(reader))
@@ -50,8 +50,8 @@ func ProbeHost(ctx context.Context, mesh *http.Client, addr string, bucket Stamp
 	if err != nil {
 		return "", fmt.Errorf("ask for a probe: %w", err)
 	}
-	stamps, err := bucket.Stamps(ctx, []string{probe.Owner})
-	if err == nil && !slices.Contains(stamps, probe.Stamp) {
+	superblocks, err := bucket.Superblocks(ctx, []string{probe.Owner})
+	if err == nil && !slices.Contains(superblocks, probe.Superblock) {
 		err = fmt.Errorf("%s may be a replica, since %w", probe.Host, ErrProbeMissed)
 	}
 	return probe.Host, err
@@ -61,7 +61,7 @@ func ProbeHost(ctx context.Context, mesh *http.Client, addr string, bucket Stamp
 func (n *Node) admitControls(ctx context.Context) {
 	for _, addr := range n.seeds() {
 		go func() {
-			for clock.Sleep(ctx, stampInterval) {
+			for clock.Sleep(ctx, superblockInterval) {
 				if err := n.admitControl(ctx, addr); err == nil || errors.Is(err, ErrProbeMissed) {
 					return
 				}

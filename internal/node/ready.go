@@ -9,9 +9,9 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
-// ledgerLostAfter is how long a node may fail to renew its stamp and still be ready. It
+// ledgerLostAfter is how long a node may fail to renew its superblock and still be ready. It
 // outlasts an election, so a load balancer does not see one.
-const ledgerLostAfter = 3 * stampInterval
+const ledgerLostAfter = 3 * superblockInterval
 
 var errJoining = errors.New("this node is still joining its cell")
 

@@ -18,18 +18,18 @@ const seatsRoute = "/seats"
 // seatsTimeout bounds one send, since a dead node is silent.
 const seatsTimeout = 1500 * time.Millisecond
 
-// sentSeats are a room's seats as the ledger had them at Rev, for the holder of a post.
+// sentSeats are a room's seats as the ledger had them at Rev, for the holder of an assignment.
 type sentSeats struct {
-	Via   string     `json:"via"`
-	To    room.Post  `json:"to"`
-	Room  room.ID    `json:"room"`
-	Seats room.Seats `json:"seats"`
-	Rev   int64      `json:"rev"`
+	Via   string          `json:"via"`
+	To    room.Assignment `json:"to"`
+	Room  room.ID         `json:"room"`
+	Seats room.Seats      `json:"seats"`
+	Rev   int64           `json:"rev"`
 }
 
-// SendSeats sends a room's seats to the holder of a post, by way of the node called via, which may be that one.
+// SendSeats sends a room's seats to the holder of an assignment, by way of the node called via, which may be that one.
 // It returns nil once the holder has them or later ones, or has restarted. It outlives ctx, since a request that is abandoned costs its connection.
-func (n *Node) SendSeats(ctx context.Context, via string, to room.Post, r *ledger.Room) error {
+func (n *Node) SendSeats(ctx context.Context, via string, to room.Assignment, r *ledger.Room) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), seatsTimeout)
 	defer cancel()
 	peer, known := n.Mirror.Node(via)

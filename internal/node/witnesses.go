@@ -15,17 +15,17 @@ import (
 )
 
 const (
-	// renewRoute is where a node witnesses the mark in the query, or with none renews its own. It answers once it has saved its stamp.
+	// renewRoute is where a node witnesses the high-water mark in the query, or with none renews its own. It answers once it has saved its superblock.
 	renewRoute = "/stamp/renewed"
 	// witnessTimeout is how long any one store, or S3, is waited for.
 	witnessTimeout = 3 * time.Second
 	// witnessPause is the time before witnesses that have failed, or stores that are slow, are asked again.
 	witnessPause = 100 * time.Millisecond
-	// maxWitnesses is how many stores are asked, since each syncs its stamp.
+	// maxWitnesses is how many stores are asked, since each syncs its superblock.
 	maxWitnesses = 4
 )
 
-// AwaitWitnesses returns once two stores, or S3, have a stamp that is later than all that the ledger
+// AwaitWitnesses returns once two stores, or S3, have a superblock that is later than all that the ledger
 // had done before the call. They then refuse any copy of the ledger that lacks it.
 //
 // It fails only when ctx ends. What the ledger has done is in force all the same, but must not be acknowledged.
@@ -38,14 +38,14 @@ func (n *Node) AwaitWitnesses(ctx context.Context) error {
 	return n.AwaitWitnessesOfWrites(ctx)
 }
 
-// renewMark moves the node's mark past all that the ledger has done.
+// renewMark moves the node's high-water mark past all that the ledger has done.
 func (n *Node) renewMark(ctx context.Context) error {
-	_, err := n.Ledger.RenewStamp(ctx)
+	_, err := n.Ledger.RenewSuperblock(ctx)
 	return err
 }
 
 // AwaitWitnessesOfWrites is [Node.AwaitWitnesses] for this node's own writes, and for all that came before them.
-// Each has renewed the node's mark, so the witnesses only save that, and nobody writes to the ledger.
+// Each has renewed the node's high-water mark, so the witnesses only save that, and nobody writes to the ledger.
 func (n *Node) AwaitWitnessesOfWrites(ctx context.Context) error {
 	for n.witnessed.await(ctx) != nil {
 		if !clock.Sleep(ctx, witnessPause) {
@@ -72,18 +72,18 @@ func (n *Node) serveWitnessed(ctx context.Context) {
 }
 
 // CallStores is one try of [Node.AwaitWitnesses].
-func (n *Node) CallStores(ctx context.Context) (stamped bool) {
+func (n *Node) CallStores(ctx context.Context) (hasSuperblock bool) {
 	return n.renewMark(ctx) == nil && n.showMark(ctx)
 }
 
-// showMark reports whether the witnesses have saved the node's mark.
+// showMark reports whether the witnesses have saved the node's high-water mark.
 func (n *Node) showMark(ctx context.Context) bool {
 	if n.bucket == nil {
 		stores := n.Mirror.Nodes(ledger.Store)
 		up, need := reachable(stores), min(ledger.WitnessQuorum, len(stores))
-		return len(up) >= need && n.renewAt(ctx, up[:min(len(up), maxWitnesses)], n.Ledger.Stamp(), need, witnessTimeout)
+		return len(up) >= need && n.renewAt(ctx, up[:min(len(up), maxWitnesses)], n.Ledger.Superblock(), need, witnessTimeout)
 	}
-	return n.stampBucket(ctx)
+	return n.saveBucketSuperblock(ctx)
 }
 
 // reachable returns the nodes that are not down.
@@ -91,10 +91,10 @@ func reachable(nodes []ledger.Node) []ledger.Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(peer ledger.Node) bool { return peer.State == ledger.Down })
 }
 
-// renewAt asks some nodes to witness the mark in a stamp, or with none to renew their own, and reports
+// renewAt asks some nodes to witness the high-water mark in a superblock, or with none to renew their own, and reports
 // whether need of them have done so in time.
 // A node answers only to its own name, if one is given, so one at the old address of another does not count twice.
-func (n *Node) renewAt(ctx context.Context, peers []ledger.Node, of ledger.Stamp, need int, timeout time.Duration) bool {
+func (n *Node) renewAt(ctx context.Context, peers []ledger.Node, of ledger.Superblock, need int, timeout time.Duration) bool {
 	answers := make(chan error, len(peers))
 	for _, peer := range peers {
 		go func() { // It outlives the call, since a request that is abandoned costs its connection.
@@ -112,30 +112,30 @@ func (n *Node) renewAt(ctx context.Context, peers []ledger.Node, of ledger.Stamp
 	return need == 0
 }
 
-func witnessQuery(node string, of ledger.Stamp) string {
+func witnessQuery(node string, of ledger.Superblock) string {
 	query := url.Values{"node": {node}}
-	if of.Mark.Key != "" {
-		query.Set("mark", of.Mark.Key)
-		query.Set("of", fmt.Sprint(of.Mark.Rev, of.Format, of.Lineage, " ", of.Cell))
+	if of.HighWaterMark.Key != "" {
+		query.Set("mark", of.HighWaterMark.Key)
+		query.Set("of", fmt.Sprint(of.HighWaterMark.Rev, of.Format, of.RecoveryGeneration, " ", of.Cell))
 	}
 	return query.Encode()
 }
 
-// parseWitnessed returns the identity and the mark in a [witnessQuery], if it has them.
-func parseWitnessed(r *http.Request) (of ledger.Stamp) {
-	if _, err := fmt.Sscan(r.FormValue("of"), &of.Mark.Rev, &of.Format, &of.Lineage, &of.Cell); err != nil {
-		return ledger.Stamp{}
+// parseWitnessed returns the identity and the high-water mark in a [witnessQuery], if it has them.
+func parseWitnessed(r *http.Request) (of ledger.Superblock) {
+	if _, err := fmt.Sscan(r.FormValue("of"), &of.HighWaterMark.Rev, &of.Format, &of.RecoveryGeneration, &of.Cell); err != nil {
+		return ledger.Superblock{}
 	}
-	of.Mark.Key = r.FormValue("mark")
+	of.HighWaterMark.Key = r.FormValue("mark")
 	return of
 }
 
-// witness returns nil once the node's folder refuses any ledger that lacks the mark in a peer's stamp.
-func (n *Node) witness(ctx context.Context, of ledger.Stamp, save func() error) error {
-	if of.Mark.Key == "" {
+// witness returns nil once the node's folder refuses any ledger that lacks the high-water mark in a peer's superblock.
+func (n *Node) witness(ctx context.Context, of ledger.Superblock, save func() error) error {
+	if of.HighWaterMark.Key == "" {
 		return n.renewals.await(ctx)
 	}
-	if n.Ledger.Witness(of.Identity, of.Mark) {
+	if n.Ledger.Witness(of.Identity, of.HighWaterMark) {
 		return save()
 	}
 	if _, err := of.Check(ctx, n.Ledger); err != nil {
@@ -144,15 +144,15 @@ func (n *Node) witness(ctx context.Context, of ledger.Stamp, save func() error) 
 	return n.renewals.await(ctx)
 }
 
-// mustDoubt reports whether a starting node has a reason of its own to doubt the ledger. An embedded
-// one is in doubt after every cold start, but the operator's etcd may be restored without our knowing,
+// needsVerification reports whether a starting node has a reason of its own to have the ledger verified. An embedded
+// one is unverified after every cold start, but the operator's etcd may be restored without our knowing,
 // so some node must have been running on it. And the first store to join is often started with others, which may object.
-func (n *Node) mustDoubt(ctx context.Context) (bool, error) {
+func (n *Node) needsVerification(ctx context.Context) (bool, error) {
 	first := n.Role == ledger.Store && n.bucket == nil
 	if n.embedded() && !first {
 		return false, nil
 	}
-	if _, err := n.Stamp().Check(ctx, n.Ledger); err != nil {
+	if _, err := n.Superblock().Check(ctx, n.Ledger); err != nil {
 		return false, err
 	}
 	nodes, err := ledger.Nodes(ctx, n.Ledger)
@@ -163,13 +163,13 @@ func (n *Node) mustDoubt(ctx context.Context) (bool, error) {
 	return !n.othersStayed(ctx, nodes), nil
 }
 
-// othersStayed reports whether any node can renew its mark. One that is starting, or has been away from the ledger, cannot.
+// othersStayed reports whether any node can renew its high-water mark. One that is starting, or has been away from the ledger, cannot.
 func (n *Node) othersStayed(ctx context.Context, nodes []ledger.Node) bool {
 	peers := reachable(nodes)
 	for _, addr := range n.Join {
 		peers = append(peers, ledger.Node{Addr: addr})
 	}
-	return n.renewAt(ctx, peers, ledger.Stamp{}, 1, ledger.MaxElection)
+	return n.renewAt(ctx, peers, ledger.Superblock{}, 1, ledger.MaxElection)
 }
 
 // HasStorage reports whether the cell has had a place for packs. A ledger that no store has joined

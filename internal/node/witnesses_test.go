@@ -24,7 +24,7 @@ func (d delays) RoundTrip(r *http.Request) (*http.Response, error) {
 	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
 }
 
-// closedLedger returns a client that gives its stamp, and reaches no ledger.
+// closedLedger returns a client that gives its superblock, and reaches no ledger.
 func closedLedger(t *testing.T) *ledger.Client {
 	server := httptest.NewServer(http.NotFoundHandler())
 	defer server.Close()
@@ -81,7 +81,7 @@ func TestAChangeDoesNotQueueBehindASlowStoresRound(t *testing.T) {
 }
 
 func TestAStoreReadsTheMarkThatItIsShown(t *testing.T) {
-	for _, shown := range []ledger.Stamp{{}, {Identity: ledger.NewIdentity(), Mark: ledger.Mark{Key: "marks/T/control:a b&c", Rev: 7}}} {
+	for _, shown := range []ledger.Superblock{{}, {Identity: ledger.NewIdentity(), HighWaterMark: ledger.HighWaterMark{Key: "marks/T/control:a b&c", Rev: 7}}} {
 		if got := parseWitnessed(httptest.NewRequest(http.MethodGet, "/?"+witnessQuery("a", shown), nil)); got != shown {
 			t.Errorf("shown %+v, it reads %+v", shown, got)
 		}

@@ -46,19 +46,19 @@ type witness struct {
 	since, until clock.Time
 }
 
-// A sitting is a speaker in a seat, since a version. All who went live together have the same.
-type sitting struct {
+// An occupancy is a speaker in a seat, since a version. All who went live together have the same.
+type occupancy struct {
 	speaker room.Speaker
 	since   uint64
 }
 
-func sittingOf(seat room.Seat) sitting { return sitting{seat.Speaker, seat.Since} }
+func occupancyOf(seat room.Seat) occupancy { return occupancy{seat.Speaker, seat.Since} }
 
 // An absence is a room that has a disconnected speaker, or no speaker.
 type absence struct {
-	relays [2]room.Post // that report it
+	relays [2]room.Assignment // that report it
 	// seats holds when each seat fell silent. A speaker who takes a seat again between two steps starts from zero.
-	seats   map[sitting]clock.Time
+	seats   map[occupancy]clock.Time
 	empty   bool       // no speaker is connected
 	emptied clock.Time // since when
 }
@@ -142,7 +142,7 @@ func (t *Tracker) Step(now clock.Time, c Conditions, lookUp func(room.ID) (ledge
 	return out
 }
 
-// problems gathers the reports' problems. A relay's or a mixer's word on a room counts only while it has a post there.
+// problems gathers the reports' problems. A relay's or a mixer's word on a room counts only while it has an assignment there.
 func (t *Tracker) problems(lookUp func(room.ID) (ledger.Room, bool)) map[room.ID][]problem.Problem {
 	rooms := map[room.ID][]problem.Problem{}
 	for name, w := range t.relays {
@@ -166,12 +166,12 @@ func (t *Tracker) problems(lookUp func(room.ID) (ledger.Room, bool)) map[room.ID
 
 // witnesses returns the relays of a room, or nil unless all of them report on it.
 func (t *Tracker) witnesses(r *ledger.Room) (all []*witness) {
-	for _, post := range [...]room.Post{r.Placement.Relay, r.Placement.Standby} {
-		if post.Vacant() {
+	for _, assignment := range [...]room.Assignment{r.Placement.Relay, r.Placement.Standby} {
+		if assignment.Vacant() {
 			continue
 		}
-		w := t.relays[post.Node]
-		if w == nil || w.Run != post.Run {
+		w := t.relays[assignment.Node]
+		if w == nil || w.Run != assignment.Run {
 			return nil
 		}
 		if _, reported := w.Silent[r.ID]; !reported {
@@ -197,12 +197,12 @@ func silentAtAll(r *ledger.Room, witnesses []*witness) (silent []room.Seat) {
 // unless the room has other relays now. The same two may have changed places.
 func (a *absence) next(now clock.Time, r *ledger.Room, silent []room.Seat) *absence {
 	primary, standby := r.Placement.Relay, r.Placement.Standby
-	if a == nil || a.relays != [2]room.Post{primary, standby} && a.relays != [2]room.Post{standby, primary} {
-		a = &absence{relays: [2]room.Post{primary, standby}}
+	if a == nil || a.relays != [2]room.Assignment{primary, standby} && a.relays != [2]room.Assignment{standby, primary} {
+		a = &absence{relays: [2]room.Assignment{primary, standby}}
 	}
-	seats := make(map[sitting]clock.Time, len(silent))
+	seats := make(map[occupancy]clock.Time, len(silent))
 	for _, seat := range silent {
-		seats[sittingOf(seat)] = cmp.Or(a.seats[sittingOf(seat)], now)
+		seats[occupancyOf(seat)] = cmp.Or(a.seats[occupancyOf(seat)], now)
 	}
 	a.seats = seats
 	if !a.empty {
@@ -226,7 +226,7 @@ func (t *Tracker) expire(a *absence, silent []room.Seat, witnesses []*witness) (
 		return timeout > 0 && until.Sub(max(start, since)) >= timeout
 	}
 	for _, seat := range silent {
-		if lasted(a.seats[sittingOf(seat)], t.timeouts.SeatTimeout) {
+		if lasted(a.seats[occupancyOf(seat)], t.timeouts.SeatTimeout) {
 			changes = append(changes, room.Change{Op: room.Leave, Speaker: seat.Speaker, Timeout: room.Disconnected})
 		}
 	}

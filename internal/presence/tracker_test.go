@@ -37,7 +37,7 @@ func newRig(t *testing.T, timeouts Timeouts) *rig {
 }
 
 func seatedRoom(id room.ID) ledger.Room {
-	r := ledger.Room{ID: id, Placement: room.Placement{Relay: room.Post{Node: "a", Run: 1}, Standby: room.Post{Node: "b", Run: 1}}}
+	r := ledger.Room{ID: id, Placement: room.Placement{Relay: room.Assignment{Node: "a", Run: 1}, Standby: room.Assignment{Node: "b", Run: 1}}}
 	r.Seats = room.Seats{Version: 3, Invited: []room.Speaker{guest}}
 	r.Seats.Seat[0], r.Seats.Seat[1] = room.Seat{Speaker: room.Host, Since: 1}, room.Seat{Speaker: guest, Since: 3}
 	return r
@@ -171,7 +171,7 @@ func TestANewRelayStartsTheCountAgainButASwapOrALostReportDoesNot(t *testing.T) 
 
 func TestTheLastSpeakersOfARelayTimeOutOnceTheyHaveStoppedTrying(t *testing.T) {
 	r := newRig(t, defaults)
-	r.room.Placement.Standby = room.Post{}
+	r.room.Placement.Standby = room.Assignment{}
 	r.silence(room.Host, guest)
 	r.reports["a"].Receiving = false
 	r.expect(30 * time.Second)

@@ -39,7 +39,7 @@ func (c *cell) airOf(id room.ID) (ends string, video bool) {
 	check(err)
 	var air room.AirLog
 	check(json.Unmarshal(must(c.Read(c.Context(), head.AirLog)), &air))
-	for _, x := range air.Exits {
+	for _, x := range air.Revocations {
 		ends, video = ends+fmt.Sprintf("%d:%d ", x.Speaker, x.Relayed), video || air.VideoOn(&x, 1)
 	}
 	return ends, video
@@ -73,7 +73,7 @@ func TestALiveRoomsAirLogComesBackUpToItsLastPart(t *testing.T) {
 		c.publisher.Seat("live", seats, 1)
 		c.publish("live", "ab")
 		seats.Version, seats.Seat[1] = 4, room.Seat{}
-		seats.Exits.Latest = []room.Exit{{Version: 4, Seat: 1, Speaker: 2, Since: 3, Position: room.Position{Relayed: kickedAt}}}
+		seats.Revocations.Latest = []room.Revocation{{Version: 4, Seat: 1, Speaker: 2, Since: 3, Position: room.Position{Relayed: kickedAt}}}
 		c.publisher.Seat("live", seats, 2)
 		for _, letter := range "cd" {
 			part := c.next["live"]
@@ -90,7 +90,7 @@ func TestALiveRoomsAirLogComesBackUpToItsLastPart(t *testing.T) {
 			if ends, video := c.airOf("live"); ends != test.want || video != test.video {
 				t.Errorf("with %s, the intervals end at %q and video is %v, want %q and %v", test.name, ends, video, test.want, test.video)
 			}
-			c.stamp.Identity = must(ledger.ReadIdentity(t.Context(), c.kv))
+			c.superblock.Identity = must(ledger.ReadIdentity(t.Context(), c.kv))
 		}
 	}
 }

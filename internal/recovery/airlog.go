@@ -18,7 +18,7 @@ const airLogsPerPack = 256 << 10
 
 // rebuildAirLog gives an air log to a room that was not in the catalog, from the news that its mixers saved with its parts.
 //
-// A part is proposed only if it starts before every exit that its seats lack, and its pack or an earlier one has the news of
+// A part is proposed only if it starts before every revocation that its seats lack, and its pack or an earlier one has the news of
 // those seats. So whoever the latest news has on air was so until the last part began. Nothing shows that of any later time.
 func (inv *inventory) rebuildAirLog(ctx context.Context, r *recording, entries []pack.Entry) error {
 	complete, version := r.lostParts == 0, uint64(0)
@@ -40,20 +40,20 @@ func (inv *inventory) rebuildAirLog(ctx context.Context, r *recording, entries [
 	if complete && r.head.Next > 0 {
 		until = r.head.CapturedAt(r.head.Next - 1)
 	}
-	if r.airLog.Close(version, until); !complete { // Exits and pauses may be missing.
+	if r.airLog.Close(version, until); !complete { // Revocations and pauses may be missing.
 		r.airLog.HideVideo()
 	}
 	return nil
 }
 
 // saveAirLogs saves the rebuilt logs, and names each in its room's head.
-func saveAirLogs(ctx context.Context, recordings []*recording, lineage uint64, save catalog.Saver) (err error) {
+func saveAirLogs(ctx context.Context, recordings []*recording, generation uint64, save catalog.Saver) (err error) {
 	rest := slices.DeleteFunc(slices.Clone(recordings), func(r *recording) bool { return r.airLog.Empty() })
 	for len(rest) > 0 && err == nil {
 		err = save(ctx, func(b *pack.Builder) error {
 			for ; len(rest) > 0 && b.Size() < airLogsPerPack; rest = rest[1:] {
 				text, _ := json.Marshal(rest[0].airLog) // It has no type that can fail.
-				rest[0].head.AirLog = b.Add(pack.Label{Room: rest[0].room, Kind: pack.AirLog, Part: feed.Part(lineage)}, text)
+				rest[0].head.AirLog = b.Add(pack.Label{Room: rest[0].room, Kind: pack.AirLog, Part: feed.Part(generation)}, text)
 			}
 			return nil
 		})

@@ -16,7 +16,7 @@ import (
 	"kiteline.dev/kiteline/internal/store/bucket"
 )
 
-// These checks decide whether a recovery may begin, and which lineage it makes.
+// These checks decide whether a recovery may begin, and which recovery generation it makes.
 
 var errHealthy = errors.New("the ledger matches the stores, so there is nothing to recover, and nothing was changed")
 
@@ -35,16 +35,16 @@ func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
 	// A store that obeys the ledger may be a wiped one that has joined a new cell. Those that refuse it say whose the packs are.
 	var refusing []string
 	obeying := 0
-	for _, stamp := range r.stamps {
-		if err := format.Check("a store", stamp.Format); err != nil {
+	for _, superblock := range r.superblocks {
+		if err := format.Check("a store", superblock.Format); err != nil {
 			return ledger.Identity{}, err
 		}
-		_, err := stamp.Check(ctx, r.kv)
+		_, err := superblock.Check(ctx, r.kv)
 		if _, mismatch := errors.AsType[*ledger.Mismatch](err); mismatch {
-			refusing = append(refusing, stamp.Cell)
+			refusing = append(refusing, superblock.Cell)
 		} else if err != nil {
 			return ledger.Identity{}, err
-		} else if stamp.Cell != "" {
+		} else if superblock.Cell != "" {
 			obeying++
 		}
 	}
@@ -72,8 +72,8 @@ func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
 				"If no disk that has it can be brought back, pass --force to rebuild it from the packs, which ends all rooms")
 		}
 	default:
-		// Disks of format 1 have no stamp, and adopt a ledger that knows nothing of their packs.
-		if shelves, err := newInventory(r.sources).shelves(ctx); len(shelves) == 0 {
+		// Disks of format 1 have no superblock, and adopt a ledger that knows nothing of their packs.
+		if packRanges, err := newInventory(r.sources).packRanges(ctx); len(packRanges) == 0 {
 			return next, cmp.Or(err, errHealthy)
 		}
 		next.Cell = cmp.Or(current.Cell, ledger.NewIdentity().Cell)
@@ -82,20 +82,20 @@ func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
 		return next, fmt.Errorf("the stores belong to cell %s, but the ledger is of cell %s and has rooms of its own; check --join. %s",
 			next.Cell, current.Cell, lateBackup)
 	}
-	for _, seen := range append(slices.Clip(r.stamps), ledger.Stamp{Identity: current}) {
+	for _, seen := range append(slices.Clip(r.superblocks), ledger.Superblock{Identity: current}) {
 		if seen.Cell == next.Cell {
-			next.Lineage = max(next.Lineage, seen.Lineage)
+			next.RecoveryGeneration = max(next.RecoveryGeneration, seen.RecoveryGeneration)
 		}
 	}
-	// A backup knows nothing of later recoveries, whose lineages other nodes and cells may have seen. The time sets this one above those.
-	next.Lineage = max(next.Lineage+1, uint64(max(time.Now().Unix(), 0)))
+	// A backup knows nothing of later recoveries, whose generations other nodes and cells may have seen. The time sets this one above those.
+	next.RecoveryGeneration = max(next.RecoveryGeneration+1, uint64(max(time.Now().Unix(), 0)))
 	return next, nil
 }
 
 // catalogIsLost reports whether each of the cell's stores says that it lacks the pack with the catalog's root.
 func (r *recovery) catalogIsLost(ctx context.Context) bool {
 	root := r.remains.Catalog.Root
-	if root == (feed.Ref{}) || r.storage != ledger.OnDisks || len(r.absent) > 0 || len(r.sources) < max(1, r.latestStamp().Stores) {
+	if root == (feed.Ref{}) || r.storage != ledger.OnDisks || len(r.absent) > 0 || len(r.sources) < max(1, r.latestSuperblock().Stores) {
 		return false
 	}
 	return !slices.ContainsFunc(r.sources, func(s source) bool {
@@ -114,15 +114,15 @@ func (r *recovery) countStores(ctx context.Context) error {
 	}
 	empty := 0
 	for _, s := range r.sources {
-		shelves, err := s.Shelves(ctx)
+		packRanges, err := s.Ranges(ctx)
 		if err != nil {
 			return err
 		}
-		if len(shelves) == 0 {
+		if len(packRanges) == 0 {
 			empty++
 		}
 	}
-	latest := r.latestStamp()
+	latest := r.latestSuperblock()
 	absent, filled := slices.Clone(r.absent), len(r.sources)-empty
 	if unnamed := latest.Stores - len(r.sources) - len(absent); unnamed > 0 {
 		absent = append(absent, slices.Repeat([]string{"one that --store does not name"}, unnamed)...)
@@ -148,12 +148,12 @@ func (r *recovery) checkSecondStore() error {
 		return nil
 	}
 	const risk = "only one of the cell's stores answers, so the new catalog would be on one disk. If no other can be started, name one on an empty folder in its place"
-	stamp := r.stamps[0]
+	superblock := r.superblocks[0]
 	switch {
-	case cmp.Or(stamp.Stores, 1+len(r.absent)) == 1:
+	case cmp.Or(superblock.Stores, 1+len(r.absent)) == 1:
 		return nil
-	case stamp.Peer.Name == "" && len(r.remains.Stores) < bucket.Quorum && !r.dryRun: // No second store could be listed, so one copy would do from now on.
-		return fmt.Errorf("%s. Nothing was changed, and --force does not help, since the stamp of an older build names no other store", risk)
+	case superblock.Peer.Name == "" && len(r.remains.Stores) < bucket.Quorum && !r.dryRun: // No second store could be listed, so one copy would do from now on.
+		return fmt.Errorf("%s. Nothing was changed, and --force does not help, since the superblock of an older build names no other store", risk)
 	}
 	return r.accept(risk)
 }
@@ -163,9 +163,9 @@ func (r *recovery) readsElsewhere() bool {
 	return len(r.remains.BucketHosts) > 0 && r.remains.Storage != r.storage || r.remains.BucketHosts.Excludes(r.bucketHost)
 }
 
-// readsReplica reports whether the bucket that is read has the stamp of the ledger's cell, but may not be the ledger's own.
+// readsReplica reports whether the bucket that is read has the superblock of the ledger's cell, but may not be the ledger's own.
 func (r *recovery) readsReplica() bool {
-	return r.bucketHost != "" && r.remains.HasRooms() && r.stamps[0].Cell == r.remains.Identity.Cell && r.readsElsewhere()
+	return r.bucketHost != "" && r.remains.HasRooms() && r.superblocks[0].Cell == r.remains.Identity.Cell && r.readsElsewhere()
 }
 
 // accept returns nil if the operator has agreed to a risk.

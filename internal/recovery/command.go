@@ -122,12 +122,12 @@ func (c *Command) awaitRestarts(ctx context.Context, r *recovery, m *mesh.Mesh) 
 	var asking sync.WaitGroup
 	for _, addr := range addrs {
 		asking.Go(func() {
-			_, err := await(ctx, c.Wait, func(ctx context.Context) (ledger.Stamp, error) {
-				stamp, err := node.FetchStamp(ctx, m.HTTP, addr)
-				if err == nil && stamp.Identity != r.rebuilt {
+			_, err := await(ctx, c.Wait, func(ctx context.Context) (ledger.Superblock, error) {
+				superblock, err := node.FetchSuperblock(ctx, m.HTTP, addr)
+				if err == nil && superblock.Identity != r.rebuilt {
 					err = errors.New("see its log")
 				}
-				return stamp, err
+				return superblock, err
 			})
 			if err != nil {
 				fmt.Fprintf(r.out, "The node at %s has not rejoined yet: %v\n", addr, err)
@@ -138,7 +138,7 @@ func (c *Command) awaitRestarts(ctx context.Context, r *recovery, m *mesh.Mesh) 
 }
 
 // probeControls finds the hosts at which the control nodes reach the very bucket that is read.
-func (c *Command) probeControls(ctx context.Context, r *recovery, m *mesh.Mesh, s3 node.StampBucket) {
+func (c *Command) probeControls(ctx context.Context, r *recovery, m *mesh.Mesh, s3 node.SuperblockBucket) {
 	hosts, errs := make([]string, len(c.Join)), make([]error, len(c.Join))
 	var asking sync.WaitGroup
 	for i, addr := range c.Join {
@@ -159,8 +159,8 @@ func (c *Command) openBucket(ctx context.Context, r *recovery, flags node.Flags,
 	if err != nil {
 		return err
 	}
-	stamp, err := await(ctx, c.Wait, s3.Stamp)
-	r.sources, r.stamps = []source{s3Source{s3}}, []ledger.Stamp{stamp}
+	superblock, err := await(ctx, c.Wait, s3.Superblock)
+	r.sources, r.superblocks = []source{s3Source{s3}}, []ledger.Superblock{superblock}
 	if err == nil && !c.DryRun {
 		c.probeControls(ctx, r, m, s3)
 	}
@@ -170,10 +170,10 @@ func (c *Command) openBucket(ctx context.Context, r *recovery, flags node.Flags,
 // reachStores sorts the stores into those that answer and those that are absent.
 func (c *Command) reachStores(ctx context.Context, r *recovery, m *mesh.Mesh) error {
 	addrs := slices.Compact(slices.Sorted(slices.Values(c.Store)))
-	stamps, errs := make([]ledger.Stamp, len(addrs)), make([]error, len(addrs))
+	superblocks, errs := make([]ledger.Superblock, len(addrs)), make([]error, len(addrs))
 	var asking sync.WaitGroup
 	for i, addr := range addrs {
-		asking.Go(func() { stamps[i], errs[i] = await(ctx, c.Wait, storeSource{m.HTTP, addr}.Stamp) })
+		asking.Go(func() { superblocks[i], errs[i] = await(ctx, c.Wait, storeSource{m.HTTP, addr}.Superblock) })
 	}
 	asking.Wait()
 	for i, addr := range addrs {
@@ -181,12 +181,12 @@ func (c *Command) reachStores(ctx context.Context, r *recovery, m *mesh.Mesh) er
 		case errs[i] != nil:
 			fmt.Fprintf(r.out, "The store at %s does not answer: %v\n", addr, errs[i])
 			r.absent = append(r.absent, addr)
-		case stamps[i].Role != ledger.Store:
-			return fmt.Errorf("--store: the node at %s is a %s node", addr, stamps[i].Role)
-		case stamps[i].Storage != ledger.OnDisks:
-			return fmt.Errorf("--store: the store at %s has its packs on %s; give --s3 as the nodes have it", addr, stamps[i].Storage)
+		case superblocks[i].Role != ledger.Store:
+			return fmt.Errorf("--store: the node at %s is a %s node", addr, superblocks[i].Role)
+		case superblocks[i].Storage != ledger.OnDisks:
+			return fmt.Errorf("--store: the store at %s has its packs on %s; give --s3 as the nodes have it", addr, superblocks[i].Storage)
 		default:
-			r.sources, r.stamps = append(r.sources, storeSource{m.HTTP, addr}), append(r.stamps, stamps[i])
+			r.sources, r.superblocks = append(r.sources, storeSource{m.HTTP, addr}), append(r.superblocks, superblocks[i])
 		}
 	}
 	if len(r.sources) == 0 {

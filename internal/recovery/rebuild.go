@@ -20,7 +20,7 @@ import (
 // These steps write what a recovery has found to the stores and the ledger.
 
 // writeCatalog saves the air logs and a new catalog in packs of a new writer, and returns its root.
-func (r *recovery) writeCatalog(ctx context.Context, inv *inventory, recordings []*recording, lineage uint64) (feed.Ref, error) {
+func (r *recovery) writeCatalog(ctx context.Context, inv *inventory, recordings []*recording, generation uint64) (feed.Ref, error) {
 	w := inv.writer(rand.Uint64(), 0)
 	save := func(ctx context.Context, fill func(*pack.Builder) error) error {
 		b := pack.NewBuilder(feed.PackID{Writer: w.ID, Seq: w.Settled})
@@ -33,10 +33,10 @@ func (r *recovery) writeCatalog(ctx context.Context, inv *inventory, recordings 
 		w.Settled++
 		return nil
 	}
-	if err := saveAirLogs(ctx, recordings, lineage, save); err != nil {
+	if err := saveAirLogs(ctx, recordings, generation, save); err != nil {
 		return feed.Ref{}, err
 	}
-	return catalog.New(inv.read).Build(ctx, inv.records(recordings, clock.At(time.Now()), lineage), save)
+	return catalog.New(inv.read).Build(ctx, inv.records(recordings, clock.At(time.Now()), generation), save)
 }
 
 // fence has S3 refuse the PUTs that were sent before the halt, and that it has not carried out yet.
@@ -74,9 +74,9 @@ func (r *recovery) save(ctx context.Context, p pack.Pack) error {
 
 // listStores tells the ledger which stores the cell has.
 func (r *recovery) listStores(ctx context.Context) error {
-	for i, stamp := range r.stamps {
-		if store, ok := r.sources[i].(storeSource); ok && stamp.Name != "" {
-			if err := r.write(ctx, func(ctx context.Context) error { return ledger.ListStore(ctx, r.halt, stamp.Name, store.addr) }); err != nil {
+	for i, superblock := range r.superblocks {
+		if store, ok := r.sources[i].(storeSource); ok && superblock.Name != "" {
+			if err := r.write(ctx, func(ctx context.Context) error { return ledger.ListStore(ctx, r.halt, superblock.Name, store.addr) }); err != nil {
 				return err
 			}
 		}
@@ -85,7 +85,7 @@ func (r *recovery) listStores(ctx context.Context) error {
 		return err
 	}
 	// A cell that listed only one would announce what is on one disk.
-	if peer := r.stamps[0].Peer; r.storage == ledger.OnDisks && len(r.stamps) == 1 && peer.Name != "" {
+	if peer := r.superblocks[0].Peer; r.storage == ledger.OnDisks && len(r.superblocks) == 1 && peer.Name != "" {
 		fmt.Fprintf(r.out, "The cell waits for a second store before it saves anything. Start %s, or, if it is gone for good, start another and remove it with `kiteline node remove`.\n", peer.Name)
 		return r.write(ctx, func(ctx context.Context) error { return ledger.ListStore(ctx, r.halt, peer.Name, peer.Addr) })
 	}
@@ -95,10 +95,10 @@ func (r *recovery) listStores(ctx context.Context) error {
 // unlistStores removes the stores of a restored ledger that the cell has replaced since, for which every cold start would wait.
 // It tells them from those that are away by the latest roster, or because as many have answered as the cell last had.
 func (r *recovery) unlistStores(ctx context.Context) error {
-	latest := r.latestStamp()
+	latest := r.latestSuperblock()
 	for _, store := range r.remains.Stores {
 		switch {
-		case r.storage != ledger.OnDisks || slices.ContainsFunc(r.stamps, func(s ledger.Stamp) bool { return s.Name == store.Name || s.Name == "" }):
+		case r.storage != ledger.OnDisks || slices.ContainsFunc(r.superblocks, func(s ledger.Superblock) bool { return s.Name == store.Name || s.Name == "" }):
 		case !latest.Roster.Excludes(store.Name) && (latest.Stores == 0 || len(r.sources) < latest.Stores):
 			fmt.Fprintf(r.out, "The ledger lists %s, which has not answered. If it is gone for good, remove it with `kiteline node remove`, or a restart of the cell may wait for it.\n", store.Name)
 		default:
@@ -134,15 +134,15 @@ func (r *recovery) closeWriters(ctx context.Context, inv *inventory) error {
 
 // noteAbsent records in the bucket which of a writer's packs it does not hold, so that no audit wants them.
 func (r *recovery) noteAbsent(ctx context.Context, s3 s3Source, w *ledger.Writer) error {
-	shelves := map[pack.Shelf][]ledger.Span{}
+	packRanges := map[pack.Range][]ledger.Span{}
 	for _, s := range w.Missing {
 		for s.From < s.To {
-			shelf := pack.ShelfOf(feed.PackID{Writer: w.ID, Seq: s.From})
-			end := min(s.To, shelf.First+pack.ShelfSize)
-			shelves[shelf], s.From = append(shelves[shelf], ledger.Span{From: s.From, To: end}), end
+			packRange := pack.RangeOf(feed.PackID{Writer: w.ID, Seq: s.From})
+			end := min(s.To, packRange.First+pack.RangeSize)
+			packRanges[packRange], s.From = append(packRanges[packRange], ledger.Span{From: s.From, To: end}), end
 		}
 	}
-	return inParallel(ctx, slices.Collect(maps.Keys(shelves)), func(ctx context.Context, shelf pack.Shelf) error {
-		return r.write(ctx, func(ctx context.Context) error { return s3.NoteAbsent(ctx, shelf, shelves[shelf]) })
+	return inParallel(ctx, slices.Collect(maps.Keys(packRanges)), func(ctx context.Context, packRange pack.Range) error {
+		return r.write(ctx, func(ctx context.Context) error { return s3.NoteAbsent(ctx, packRange, packRanges[packRange]) })
 	})
 }

@@ -42,16 +42,16 @@ type recovery struct {
 	kv      ledger.KV
 	remains ledger.Remains
 	halt    *ledger.Halt // takes every write to the ledger
-	// sources are the stores that answer, or the bucket, and stamps are theirs.
-	sources []source
-	stamps  []ledger.Stamp
+	// sources are the stores that answer, or the bucket, and superblocks are theirs.
+	sources     []source
+	superblocks []ledger.Superblock
 	// absent names the cell's other stores.
 	absent []string
 	// storage is where the packs are, and bucketHost where a bucket is read.
 	storage, bucketHost string
 	// controlsHosts have been shown to lead to that bucket too.
 	controlsHosts []string
-	// firstSalt is what the secret gives, for stamps that are too old to have any.
+	// firstSalt is what the secret gives, for superblocks that are too old to have any.
 	firstSalt ledger.Salts
 
 	// quiesce is how long packs may still be saved after the halt.
@@ -63,8 +63,8 @@ type recovery struct {
 
 	// surveyedAgain says that the packs have been read once more, behind the fence.
 	surveyedAgain bool
-	// untold are the rooms whose end the webhook is to be told of.
-	untold []room.ID
+	// unsentEnds are the rooms whose end the webhook is to be told of.
+	unsentEnds []room.ID
 	// namings came with the keys that other cells have handed over.
 	namings []ledger.Naming
 	// rebuilt is the ledger's new identity, once run has succeeded.
@@ -91,7 +91,7 @@ func (r *recovery) run(ctx context.Context) error {
 	var inv *inventory
 	var root feed.Ref
 	if err == nil {
-		inv, root, err = r.survey(ctx, identity.Lineage)
+		inv, root, err = r.survey(ctx, identity.RecoveryGeneration)
 	}
 	if err != nil && !r.dryRun && !haltedBefore {
 		err = errors.Join(err, r.write(context.WithoutCancel(ctx), r.halt.Resume))
@@ -104,7 +104,9 @@ func (r *recovery) run(ctx context.Context) error {
 		err = r.closeWriters(ctx, inv)
 	}
 	if err == nil {
-		err = r.write(ctx, func(ctx context.Context) error { return ledger.ListUntold(ctx, r.halt, identity.Lineage, r.untold) })
+		err = r.write(ctx, func(ctx context.Context) error {
+			return ledger.AddToWebhookOutbox(ctx, r.halt, identity.RecoveryGeneration, r.unsentEnds)
+		})
 	}
 	if err == nil {
 		to := ledger.Rebuilt{Identity: identity, Catalog: root, Storage: r.storage, At: clock.At(time.Now()), Salts: r.salts(), Directory: r.directory(identity.Cell)}
@@ -115,7 +117,7 @@ func (r *recovery) run(ctx context.Context) error {
 		return fmt.Errorf("%w; it is safe to run the command again", err)
 	}
 	r.rebuilt = identity
-	fmt.Fprintf(r.out, "The ledger of cell %s is rebuilt, as lineage %d. All its rooms have ended. The nodes rejoin by themselves.\n", identity.Cell, identity.Lineage)
+	fmt.Fprintf(r.out, "The ledger of cell %s is rebuilt, as recovery generation %d. All its rooms have ended. The nodes rejoin by themselves.\n", identity.Cell, identity.RecoveryGeneration)
 	return nil
 }
 
@@ -133,8 +135,8 @@ func (r *recovery) beginHalt(ctx context.Context, next ledger.Identity) (ledger.
 	return r.nextIdentity(ctx)
 }
 
-// survey reads the packs and reports. Unless this is a dry run it saves the new lineage's catalog, and returns its root.
-func (r *recovery) survey(ctx context.Context, lineage uint64) (inv *inventory, root feed.Ref, err error) {
+// survey reads the packs and reports. Unless this is a dry run it saves the new recovery generation's catalog, and returns its root.
+func (r *recovery) survey(ctx context.Context, generation uint64) (inv *inventory, root feed.Ref, err error) {
 	if inv, err = r.takeInventory(ctx); err != nil {
 		return nil, root, err
 	}
@@ -157,13 +159,13 @@ func (r *recovery) survey(ctx context.Context, lineage uint64) (inv *inventory, 
 		if complete, err = r.fence(ctx, inv); err == nil && !complete && !r.surveyedAgain {
 			fmt.Fprintln(r.out, "S3 has stored a pack since it was listed, so it is read again.")
 			r.surveyedAgain = true
-			return r.survey(ctx, lineage)
+			return r.survey(ctx, generation)
 		}
 		if err == nil {
-			r.untold, err = untold(ctx, inv, recordings)
+			r.unsentEnds, err = unsentEnds(ctx, inv, recordings)
 		}
 		if err == nil {
-			root, err = r.writeCatalog(ctx, inv, recordings, lineage)
+			root, err = r.writeCatalog(ctx, inv, recordings, generation)
 		}
 		if err != nil {
 			err = fmt.Errorf("%w; it is safe to run the command again", err)
@@ -172,10 +174,10 @@ func (r *recovery) survey(ctx context.Context, lineage uint64) (inv *inventory, 
 	return inv, root, err
 }
 
-// untold returns the rooms that were live when the ledger was lost, and those whose end control may still have been retrying, deleted or not.
-func untold(ctx context.Context, inv *inventory, recordings []*recording) (ids []room.ID, _ error) {
+// unsentEnds returns the rooms that were live when the ledger was lost, and those whose end control may still have been retrying, deleted or not.
+func unsentEnds(ctx context.Context, inv *inventory, recordings []*recording) (ids []room.ID, _ error) {
 	var lost clock.Time
-	for _, e := range inv.untold {
+	for _, e := range inv.unsentEnds {
 		lost = max(lost, clock.Time(e.Part))
 	}
 	for _, r := range recordings {
@@ -186,7 +188,7 @@ func untold(ctx context.Context, inv *inventory, recordings []*recording) (ids [
 			ids = append(ids, r.room)
 		}
 	}
-	for _, e := range inv.untold {
+	for _, e := range inv.unsentEnds {
 		if lost.Sub(clock.Time(e.Part)) >= ledger.TellFor {
 			continue
 		}
@@ -199,11 +201,11 @@ func untold(ctx context.Context, inv *inventory, recordings []*recording) (ids [
 	return slices.Compact(slices.Sorted(slices.Values(ids))), nil
 }
 
-// latestStamp returns the stamp of the source that saw the ledger last. It knows how many stores there were, also if the ledger does not.
-func (r *recovery) latestStamp() (latest ledger.Stamp) {
-	for _, stamp := range r.stamps {
-		if cmp.Or(cmp.Compare(stamp.Lineage, latest.Lineage), cmp.Compare(stamp.Rev(), latest.Rev())) > 0 {
-			latest = stamp
+// latestSuperblock returns the superblock of the source that saw the ledger last. It knows how many stores there were, also if the ledger does not.
+func (r *recovery) latestSuperblock() (latest ledger.Superblock) {
+	for _, superblock := range r.superblocks {
+		if cmp.Or(cmp.Compare(superblock.RecoveryGeneration, latest.RecoveryGeneration), cmp.Compare(superblock.Rev(), latest.Rev())) > 0 {
+			latest = superblock
 		}
 	}
 	return latest
@@ -214,9 +216,9 @@ func (r *recovery) salts() (salts []ledger.Salts) {
 	if r.remains.HasRooms() {
 		salts = append(salts, r.remains.Salts)
 	}
-	for _, stamp := range r.stamps {
-		if stamp.Cell != "" {
-			salts = append(salts, cmp.Or(stamp.Salts, r.firstSalt))
+	for _, superblock := range r.superblocks {
+		if superblock.Cell != "" {
+			salts = append(salts, cmp.Or(superblock.Salts, r.firstSalt))
 		}
 	}
 	if len(salts) == 0 {
@@ -225,12 +227,12 @@ func (r *recovery) salts() (salts []ledger.Salts) {
 	return salts
 }
 
-// directory returns what the latest stamp and the ledger remember of the cell's service.
+// directory returns what the latest superblock and the ledger remember of the cell's service.
 func (r *recovery) directory(cell string) ledger.Directory {
-	var latest ledger.Stamp
-	for _, stamp := range r.stamps {
-		if stamp.Cell == cell && stamp.Service != "" && cmp.Or(cmp.Compare(stamp.Lineage, latest.Lineage), cmp.Compare(stamp.Rev(), latest.Rev())) > 0 {
-			latest = stamp
+	var latest ledger.Superblock
+	for _, superblock := range r.superblocks {
+		if superblock.Cell == cell && superblock.Service != "" && cmp.Or(cmp.Compare(superblock.RecoveryGeneration, latest.RecoveryGeneration), cmp.Compare(superblock.Rev(), latest.Rev())) > 0 {
+			latest = superblock
 		}
 	}
 	d := latest.Service.Recall(cell, r.remains.Directory)
@@ -260,14 +262,14 @@ func (r *recovery) bucketHosts() ledger.BucketHosts {
 
 func (r *recovery) takeInventory(ctx context.Context) (*inventory, error) {
 	inv := newInventory(r.sources)
-	inv.copying, inv.lineage = !r.dryRun, max(r.latestStamp().Lineage, r.remains.Identity.Lineage)
-	shelves, err := inv.shelves(ctx)
+	inv.copying, inv.generation = !r.dryRun, max(r.latestSuperblock().RecoveryGeneration, r.remains.Identity.RecoveryGeneration)
+	packRanges, err := inv.packRanges(ctx)
 	progress, began := rate.Sometimes{Interval: progressInterval}, time.Now()
-	for i := 0; err == nil && i < len(shelves); i++ {
+	for i := 0; err == nil && i < len(packRanges); i++ {
 		progress.Do(func() {
-			fmt.Fprintf(r.out, "Reading the packs' tables: %d%%, %d packs, %d rooms\n", 100*i/len(shelves), inv.packs, len(inv.rooms))
+			fmt.Fprintf(r.out, "Reading the packs' tables: %d%%, %d packs, %d rooms\n", 100*i/len(packRanges), inv.packs, len(inv.rooms))
 		})
-		err = inv.scan(ctx, shelves[i])
+		err = inv.scan(ctx, packRanges[i])
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; nothing was changed. Run the command again, and stop a store first if it keeps failing", err)

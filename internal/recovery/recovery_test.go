@@ -30,12 +30,12 @@ import (
 // Each pack goes to two of them, which is the least that a write may leave.
 type cell struct {
 	testing.TB
-	kv      *memory.Ledger
-	dirs    []string
-	disks   []*disk.Disk
-	sources []source
-	stamp   ledger.Stamp
-	written int
+	kv         *memory.Ledger
+	dirs       []string
+	disks      []*disk.Disk
+	sources    []source
+	superblock ledger.Superblock
+	written    int
 
 	publisher *publish.Publisher
 	next      map[room.ID]publish.Part
@@ -55,8 +55,8 @@ func check(err error) { must(0, err) }
 
 func newCell(t testing.TB) *cell {
 	c := &cell{TB: t, kv: memory.New(), publisher: publish.New(1), next: map[room.ID]publish.Part{}}
-	c.stamp = ledger.Stamp{Identity: ledger.NewIdentity(), Role: ledger.Store}
-	c.do(ledger.PutIdentity(c.stamp.Identity))
+	c.superblock = ledger.Superblock{Identity: ledger.NewIdentity(), Role: ledger.Store}
+	c.do(ledger.PutIdentity(c.superblock.Identity))
 	for range 3 {
 		dir, mux := t.TempDir(), http.NewServeMux()
 		serveDisk(mux, dir)
@@ -133,7 +133,7 @@ func (c *cell) settle() {
 }
 
 func (c *cell) kick(id room.ID) {
-	c.do(ledger.Put(ledger.SeatsKey(id), nil), ledger.Put(ledger.ExitKey(id), nil))
+	c.do(ledger.Put(ledger.SeatsKey(id), nil), ledger.Put(ledger.RevocationKey(id), nil))
 }
 
 func (c *cell) delete(id room.ID) { check(catalog.NewDeleter(c.kv, c.Write).Delete(c.Context(), id)) }
@@ -157,9 +157,9 @@ func (c *cell) backUp() *memory.Ledger {
 	return backup
 }
 
-// replaceLedger has the stores note the ledger in their stamp, and then loses it.
+// replaceLedger has the stores note the ledger in their superblock, and then loses it.
 func (c *cell) replaceLedger(by *memory.Ledger) {
-	c.stamp.Mark = ledger.Mark{Key: ledger.MarksPrefix + "store", Rev: c.do(ledger.Put(ledger.MarksPrefix+"store", nil))}
+	c.superblock.HighWaterMark = ledger.HighWaterMark{Key: ledger.HighWaterMarksPrefix + "store", Rev: c.do(ledger.Put(ledger.HighWaterMarksPrefix+"store", nil))}
 	c.kv = by
 }
 
@@ -167,7 +167,7 @@ func (c *cell) recovery() *recovery {
 	return &recovery{
 		wait: time.Minute, storage: ledger.OnDisks,
 		kv: c.kv, remains: must(ledger.ReadRemains(c.Context(), c.kv)), out: io.Discard,
-		sources: slices.Clone(c.sources), stamps: []ledger.Stamp{c.stamp},
+		sources: slices.Clone(c.sources), superblocks: []ledger.Superblock{c.superblock},
 	}
 }
 
@@ -220,7 +220,7 @@ func (c *cell) wantEventful() {
 	if got := c.feeds("cataloged", "deleted", "ended", "live", "kicked", "other"); got != want {
 		c.Errorf("recovered %s\nwant      %s", got, want)
 	}
-	if _, err := c.stamp.Check(c.Context(), c.kv); err != nil {
+	if _, err := c.superblock.Check(c.Context(), c.kv); err != nil {
 		c.Errorf("the stores refuse the rebuilt ledger: %v", err)
 	}
 }
@@ -309,7 +309,7 @@ func TestARecoveryThatIsInterruptedAtAnyWriteCanBeRunAgain(t *testing.T) {
 		if r.run(t.Context()) == nil {
 			return
 		}
-		if _, err := c.stamp.Check(t.Context(), c.kv); err == nil {
+		if _, err := c.superblock.Check(t.Context(), c.kv); err == nil {
 			t.Fatalf("the stores obey a ledger whose recovery stopped after %d writes", writes)
 		}
 		check(c.recovery().run(t.Context()))
@@ -505,24 +505,24 @@ func TestARecoveryThatMightDestroyOrLoseDataIsRefused(t *testing.T) {
 		}},
 		{"different cells", false, func(c *cell) *recovery {
 			r := c.recovery()
-			r.stamps = append(r.stamps, ledger.Stamp{Identity: ledger.NewIdentity(), Mark: c.stamp.Mark})
+			r.superblocks = append(r.superblocks, ledger.Superblock{Identity: ledger.NewIdentity(), HighWaterMark: c.superblock.HighWaterMark})
 			return r
 		}},
 		{"most of the stores obey", true, func(c *cell) *recovery {
-			c.do(ledger.PutIdentity(c.stamp.Identity), ledger.NewFeed("live", &feed.Head{Profile: feed.Standard}))
-			r, obeying := c.recovery(), ledger.Stamp{Identity: c.stamp.Identity}
-			r.stamps = append(r.stamps, obeying, obeying)
+			c.do(ledger.PutIdentity(c.superblock.Identity), ledger.NewFeed("live", &feed.Head{Profile: feed.Standard}))
+			r, obeying := c.recovery(), ledger.Superblock{Identity: c.superblock.Identity}
+			r.superblocks = append(r.superblocks, obeying, obeying)
 			return r
 		}},
 		{"most of the stores obey", false, func(c *cell) *recovery {
-			obeying := ledger.Stamp{Identity: ledger.NewIdentity()}
+			obeying := ledger.Superblock{Identity: ledger.NewIdentity()}
 			c.do(ledger.PutIdentity(obeying.Identity), ledger.NewFeed("live", &feed.Head{Profile: feed.Standard}))
 			r := c.recovery()
-			r.stamps = append(r.stamps, obeying, obeying)
+			r.superblocks = append(r.superblocks, obeying, obeying)
 			return r
 		}},
 		{"newer kiteline", false, func(c *cell) *recovery {
-			c.stamp.Format++
+			c.superblock.Format++
 			return c.recovery()
 		}},
 		{"has changed since", false, func(c *cell) *recovery {
@@ -535,8 +535,8 @@ func TestARecoveryThatMightDestroyOrLoseDataIsRefused(t *testing.T) {
 			return c.recovery()
 		}},
 		{"cannot be read", true, func(c *cell) *recovery {
-			shelves := must(newInventory(c.sources).shelves(c.Context()))
-			tombstones := shelves[len(shelves)-1].Pack(0) // The deleter's is the only writer with a large number.
+			packRanges := must(newInventory(c.sources).packRanges(c.Context()))
+			tombstones := packRanges[len(packRanges)-1].Pack(0) // The deleter's is the only writer with a large number.
 			everywhere(c, tombstones, func(path string) error { return os.Truncate(path, 10) })
 			return c.recovery()
 		}},
@@ -556,7 +556,7 @@ func TestARecoveryThatMightDestroyOrLoseDataIsRefused(t *testing.T) {
 func TestTheBackupsOfALargerCellMustCoverItsPacks(t *testing.T) {
 	for restored, enough := range map[int]bool{1: false, 2: false, 3: true} {
 		c := eventful(t)
-		c.stamp.Stores = 5
+		c.superblock.Stores = 5
 		r := c.recovery()
 		r.sources = slices.Concat(r.sources[:restored], newCell(t).sources, newCell(t).sources)[:5]
 		if err := r.run(t.Context()); (err == nil) != enough || !enough && !strings.Contains(err.Error(), "restore more of their backups") {
@@ -571,9 +571,9 @@ type scanningSource struct {
 	meanwhile func()
 }
 
-func (s scanningSource) List(ctx context.Context, shelf pack.Shelf) ([]uint64, error) {
+func (s scanningSource) List(ctx context.Context, packRange pack.Range) ([]uint64, error) {
 	s.meanwhile()
-	return s.source.List(ctx, shelf)
+	return s.source.List(ctx, packRange)
 }
 
 func TestALedgerThatIsServingIsHaltedForItsRecoveryAndResumesAfterARefusal(t *testing.T) {
@@ -604,7 +604,7 @@ func TestARecoveryFromTheWrongPacksChangesNothing(t *testing.T) {
 	c.archive()
 	c.replaceLedger(c.backUp())
 	r := c.recovery()
-	r.sources, r.stamps, r.storage, r.remains.Disputed = newCell(t).sources[:1], []ledger.Stamp{{}}, "S3, in typo", true
+	r.sources, r.superblocks, r.storage, r.remains.Disputed = newCell(t).sources[:1], []ledger.Superblock{{}}, "S3, in typo", true
 	if err := r.run(t.Context()); err == nil || !strings.Contains(err.Error(), "cannot be read") {
 		t.Errorf("got %v", err)
 	}
@@ -677,8 +677,8 @@ func TestTheWebhookIsToldOfARoomThatWasDeletedBeforeItHadHeard(t *testing.T) {
 	}
 	c.replaceLedger(memory.New())
 	check(c.recovery().run(t.Context()))
-	if untold := must(ledger.Untold(t.Context(), c.kv)); len(untold) != 2 || untold["untold"] == nil || untold["live"] == nil {
-		t.Errorf("the webhook is to be told of %v", untold)
+	if unsentEnds := must(ledger.WebhookOutbox(t.Context(), c.kv)); len(unsentEnds) != 2 || unsentEnds["untold"] == nil || unsentEnds["live"] == nil {
+		t.Errorf("the webhook is to be told of %v", unsentEnds)
 	}
 }
 
@@ -692,8 +692,8 @@ func TestTheWebhookIsToldOfARoomThatTheRetentionDeleted(t *testing.T) {
 	check(catalog.NewDeleter(c.kv, c.Write).Delete(t.Context(), "expired")) // as a store does, which has no --webhook
 	c.replaceLedger(memory.New())
 	check(c.recovery().run(t.Context()))
-	if untold := must(ledger.Untold(t.Context(), c.kv)); untold["expired"] == nil {
-		t.Errorf("the webhook is to be told only of %v", untold)
+	if unsentEnds := must(ledger.WebhookOutbox(t.Context(), c.kv)); unsentEnds["expired"] == nil {
+		t.Errorf("the webhook is to be told only of %v", unsentEnds)
 	}
 }
 
@@ -702,8 +702,8 @@ func TestARecoveryFromOneStoreOfTwoListsBoth(t *testing.T) {
 	c.publish("red", "ab")
 	c.replaceLedger(memory.New())
 	r := c.recovery()
-	r.sources, r.stamps, r.force = r.sources[:1], r.stamps[:1], true
-	r.stamps[0].Name, r.stamps[0].Peer = "store-0", ledger.StorePeer{Name: "store-1", Addr: "elsewhere:7000"}
+	r.sources, r.superblocks, r.force = r.sources[:1], r.superblocks[:1], true
+	r.superblocks[0].Name, r.superblocks[0].Peer = "store-0", ledger.StorePeer{Name: "store-1", Addr: "elsewhere:7000"}
 	check(r.run(t.Context()))
 	if stores := must(ledger.Nodes(t.Context(), c.kv, ledger.Store)); len(stores) != 2 {
 		t.Errorf("the ledger lists %v, so one copy of a pack would do", stores)
@@ -713,14 +713,14 @@ func TestARecoveryFromOneStoreOfTwoListsBoth(t *testing.T) {
 func TestARecoveryFromOneStoreOfTwoNeedsForce(t *testing.T) {
 	for _, test := range []struct {
 		name            string
-		stamp           ledger.Stamp
+		superblock      ledger.Superblock
 		absent          []string
 		plain, forcible bool
 	}{
-		{"a cell of one store", ledger.Stamp{Stores: 1}, nil, true, true},
-		{"a cell of two", ledger.Stamp{Stores: 2, Peer: ledger.StorePeer{Name: "store-1"}}, nil, false, true},
-		{"a stamp that names no other", ledger.Stamp{Stores: 2}, nil, false, false},
-		{"a stamp that counts none", ledger.Stamp{}, []string{"elsewhere:7000"}, false, false},
+		{"a cell of one store", ledger.Superblock{Stores: 1}, nil, true, true},
+		{"a cell of two", ledger.Superblock{Stores: 2, Peer: ledger.StorePeer{Name: "store-1"}}, nil, false, true},
+		{"a superblock that names no other", ledger.Superblock{Stores: 2}, nil, false, false},
+		{"a superblock that counts none", ledger.Superblock{}, []string{"elsewhere:7000"}, false, false},
 	} {
 		for force, want := range map[bool]bool{false: test.plain, true: test.forcible} {
 			c := newCell(t)
@@ -729,7 +729,7 @@ func TestARecoveryFromOneStoreOfTwoNeedsForce(t *testing.T) {
 			c.replaceLedger(memory.New())
 			r := c.recovery()
 			r.sources, r.absent, r.force = r.sources[:1], test.absent, force
-			r.stamps[0].Stores, r.stamps[0].Peer = test.stamp.Stores, test.stamp.Peer
+			r.superblocks[0].Stores, r.superblocks[0].Peer = test.superblock.Stores, test.superblock.Peer
 			if err := r.run(t.Context()); (err == nil) != want || !want && !strings.Contains(err.Error(), "only one") {
 				t.Errorf("%s, with force %v: %v", test.name, force, err)
 			}
@@ -817,10 +817,10 @@ func TestARecoveryUnlistsTheStoresThatWereReplaced(t *testing.T) {
 		check(ledger.ListStore(t.Context(), c.kv, "retired", "elsewhere:7000"))
 		c.replaceLedger(c.backUp())
 		r := c.recovery()
-		r.stamps = nil
+		r.superblocks = nil
 		for i := range r.sources {
-			c.stamp.Name, c.stamp.Stores = fmt.Sprint("store-", i), had
-			r.stamps = append(r.stamps, c.stamp)
+			c.superblock.Name, c.superblock.Stores = fmt.Sprint("store-", i), had
+			r.superblocks = append(r.superblocks, c.superblock)
 		}
 		check(r.run(t.Context()))
 		if stores := must(ledger.Nodes(t.Context(), c.kv, ledger.Store)); len(stores) != want {
@@ -837,14 +837,14 @@ func TestARecoveryWithAStoreAwayUnlistsOneThatWasReplaced(t *testing.T) {
 	}
 	c.replaceLedger(c.backUp())
 	r := c.recovery()
-	r.sources, r.absent, r.stamps = r.sources[:2], []string{"store-2"}, nil
-	c.stamp.Roster = ledger.RosterOf([]ledger.Node{{Name: "store-0"}, {Name: "store-1"}, {Name: "store-2"}})
+	r.sources, r.absent, r.superblocks = r.sources[:2], []string{"store-2"}, nil
+	c.superblock.Roster = ledger.RosterOf([]ledger.Node{{Name: "store-0"}, {Name: "store-1"}, {Name: "store-2"}})
 	for i := range r.sources {
-		c.stamp.Name, c.stamp.Stores = fmt.Sprint("store-", i), 3
-		r.stamps = append(r.stamps, c.stamp)
+		c.superblock.Name, c.superblock.Stores = fmt.Sprint("store-", i), 3
+		r.superblocks = append(r.superblocks, c.superblock)
 	}
 	check(r.run(t.Context()))
-	if stores := must(ledger.Nodes(t.Context(), c.kv, ledger.Store)); ledger.RosterOf(stores) != c.stamp.Roster {
+	if stores := must(ledger.Nodes(t.Context(), c.kv, ledger.Store)); ledger.RosterOf(stores) != c.superblock.Roster {
 		t.Errorf("the ledger lists %v", stores)
 	}
 }
@@ -878,7 +878,7 @@ func TestASecondRecoveryKeepsWhatTheFirstHasServed(t *testing.T) {
 			t.Fatalf("%+v: the first recovery gives %s", test, c.feeds("live"))
 		}
 		for range 2 {
-			c.stamp.Identity = must(ledger.ReadIdentity(t.Context(), c.kv))
+			c.superblock.Identity = must(ledger.ReadIdentity(t.Context(), c.kv))
 			if got := c.recovered("live"); got != test.want {
 				t.Errorf("%+v: a later recovery gives %q", test, got)
 			}
@@ -895,7 +895,7 @@ func TestTheCatalogOfARecoveryThatTookNoEffectIsIgnored(t *testing.T) {
 		c.step()
 		genuine := c.kv
 		c.recovered("live")
-		time.Sleep(time.Second) // A lineage is a time in seconds.
+		time.Sleep(time.Second) // A recovery generation is a time in seconds.
 		c.kv, c.publisher = genuine, publish.New(2)
 		c.publisher.Claim(ledger.Bid{Room: "live", Epoch: 2}, nil)
 		c.settle()
@@ -904,7 +904,7 @@ func TestTheCatalogOfARecoveryThatTookNoEffectIsIgnored(t *testing.T) {
 			if got := c.recovered("live"); got != want {
 				t.Errorf("%q was announced, and %q is recovered", want, got)
 			}
-			c.stamp.Identity = must(ledger.ReadIdentity(t.Context(), c.kv))
+			c.superblock.Identity = must(ledger.ReadIdentity(t.Context(), c.kv))
 		}
 	}
 }
@@ -929,7 +929,7 @@ func recoverAsAPackTurnsUp(t *testing.T, olderFormat bool, absent ...string) str
 	for _, disk := range c.disks {
 		check(disk.Put(id, data))
 	}
-	c.stamp.Identity = must(ledger.ReadIdentity(t.Context(), c.kv))
+	c.superblock.Identity = must(ledger.ReadIdentity(t.Context(), c.kv))
 	if olderFormat {
 		c.overwriteEpoch("live")
 	}

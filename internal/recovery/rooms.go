@@ -87,7 +87,7 @@ func (inv *inventory) resolve(ctx context.Context, r *recording) error {
 		r.head.Epoch = epoch
 		return nil
 	}
-	for _, ref := range traces.served(inv.lineage) {
+	for _, ref := range traces.served(inv.generation) {
 		if err := consider(ref, decodeCataloged); err != nil {
 			return err
 		}
@@ -274,21 +274,21 @@ func decodeCataloged(data []byte) (feed.Head, error) {
 
 // record returns the recording as the catalog will hold it. A live feed is ended after its last part.
 // A room with no segment gets a record too, which keeps its id from being used again.
-func (r *recording) record(now clock.Time, lineage uint64) catalog.Record {
+func (r *recording) record(now clock.Time, generation uint64) catalog.Record {
 	head := r.head
 	if !head.Ended {
 		head.EndedAt = now
 	}
 	head.Ended, head.Cursors, head.Profile = true, nil, cmp.Or(head.Profile, feed.Standard)
-	return catalog.Record{Key: catalog.KeyOf(r.room), Room: r.room, Head: head, Ended: cmp.Or(head.RetainedFrom(), now), Lineage: lineage}
+	return catalog.Record{Key: catalog.KeyOf(r.room), Room: r.room, Head: head, Ended: cmp.Or(head.RetainedFrom(), now), RecoveryGeneration: generation}
 }
 
 // records returns all that the new catalog holds. They are ordered by key, so that
 // neighbours share their pages and few are written twice.
-func (inv *inventory) records(recordings []*recording, now clock.Time, lineage uint64) []catalog.Record {
+func (inv *inventory) records(recordings []*recording, now clock.Time, generation uint64) []catalog.Record {
 	records := make([]catalog.Record, 0, len(recordings)+len(inv.deleted))
 	for _, r := range recordings {
-		records = append(records, r.record(now, lineage))
+		records = append(records, r.record(now, generation))
 	}
 	for key := range inv.deleted {
 		records = append(records, catalog.Record{Key: key})

@@ -33,15 +33,15 @@ const (
 // An inventory is what the tables of all the packs say. Its size follows the number of rooms.
 type inventory struct {
 	sources []source
-	// lineage is the latest that the cell has had.
-	lineage uint64
+	// generation is the latest that the cell has had.
+	generation uint64
 
-	mu              sync.Mutex
-	rooms           map[room.ID]*roomTraces
-	deleted         map[catalog.Key]bool
-	untold, namings []pack.Entry              // of those kinds
-	writers         map[uint64]*ledger.Writer // with Settled and Missing as far as the scan has come
-	packs           int
+	mu                  sync.Mutex
+	rooms               map[room.ID]*roomTraces
+	deleted             map[catalog.Key]bool
+	unsentEnds, namings []pack.Entry              // of those kinds
+	writers             map[uint64]*ledger.Writer // with Settled and Missing as far as the scan has come
+	packs               int
 	// damaged lists the packs that may have been acknowledged, and of which no copy can be read where it matters.
 	damaged []feed.PackID
 	// unreadable holds the packs of which no table can be read, acknowledged or not.
@@ -72,37 +72,37 @@ func newInventory(sources []source) *inventory {
 	}
 }
 
-// shelves returns the shelves of all the sources, in order.
-func (inv *inventory) shelves(ctx context.Context) ([]pack.Shelf, error) {
-	var all []pack.Shelf
+// packRanges returns the pack ranges of all the sources, in order.
+func (inv *inventory) packRanges(ctx context.Context) ([]pack.Range, error) {
+	var all []pack.Range
 	for _, s := range inv.sources {
-		shelves, err := s.Shelves(ctx)
+		packRanges, err := s.Ranges(ctx)
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, shelves...)
+		all = append(all, packRanges...)
 	}
-	slices.SortFunc(all, func(a, b pack.Shelf) int {
+	slices.SortFunc(all, func(a, b pack.Range) int {
 		return cmp.Or(cmp.Compare(a.Writer, b.Writer), cmp.Compare(a.First, b.First))
 	})
 	return slices.Compact(all), nil
 }
 
-// scan reads the table of each pack on a shelf, from one of its copies. Shelves must be scanned in order.
-func (inv *inventory) scan(ctx context.Context, shelf pack.Shelf) error {
+// scan reads the table of each pack in a pack range, from one of its copies. Ranges must be scanned in order.
+func (inv *inventory) scan(ctx context.Context, packRange pack.Range) error {
 	holders := map[uint64][]source{}
 	for _, s := range inv.sources {
-		seqs, err := s.List(ctx, shelf)
+		seqs, err := s.List(ctx, packRange)
 		var voids []ledger.Span
 		if s3, ok := s.(s3Source); ok && err == nil {
-			voids, err = s3.Voids(ctx, shelf)
+			voids, err = s3.Voids(ctx, packRange)
 		}
 		if err != nil {
 			return err
 		}
 		for _, seq := range seqs {
 			if (ledger.Writer{Missing: voids}).Misses(seq) {
-				inv.void[shelf.Pack(seq)] = true
+				inv.void[packRange.Pack(seq)] = true
 			} else {
 				holders[seq] = append(holders[seq], s)
 			}
@@ -110,14 +110,14 @@ func (inv *inventory) scan(ctx context.Context, shelf pack.Shelf) error {
 	}
 	seqs := slices.Sorted(maps.Keys(holders))
 	for _, seq := range seqs {
-		w := inv.writer(shelf.Writer, seq)
+		w := inv.writer(packRange.Writer, seq)
 		w.Settled++
 		inv.packs++
 	}
 	return inParallel(ctx, seqs, func(ctx context.Context, seq uint64) error {
 		// Each store takes its share of the reads.
 		first := int(seq % uint64(len(holders[seq])))
-		return inv.scanPack(ctx, shelf.Pack(seq), slices.Concat(holders[seq][first:], holders[seq][:first]))
+		return inv.scanPack(ctx, packRange.Pack(seq), slices.Concat(holders[seq][first:], holders[seq][:first]))
 	})
 }
 
@@ -176,8 +176,8 @@ func (inv *inventory) scanPack(ctx context.Context, id feed.PackID, holders []so
 		switch {
 		case e.Room != "":
 			inv.room(e.Room).note(e)
-		case e.Kind == pack.Untold:
-			inv.untold = append(inv.untold, e)
+		case e.Kind == pack.UnsentEnd:
+			inv.unsentEnds = append(inv.unsentEnds, e)
 		case e.Kind == pack.Namings:
 			inv.namings = append(inv.namings, e)
 		}
@@ -245,12 +245,12 @@ func (t *roomTraces) note(e pack.Entry) {
 	}
 }
 
-// served returns those of a room's entries in the catalog that may have been served by a cell that has reached a lineage.
+// served returns those of a room's entries in the catalog that may have been served by a cell that has reached a recovery generation.
 // A recovery may have been given up after it had saved its own, for the real ledger. So only those of the last one that took effect count.
-func (t *roomTraces) served(lineage uint64) (refs []feed.Ref) {
+func (t *roomTraces) served(generation uint64) (refs []feed.Ref) {
 	var last feed.Part
 	for _, e := range t.cataloged {
-		if uint64(e.Part) <= lineage {
+		if uint64(e.Part) <= generation {
 			last = max(last, e.Part)
 		}
 	}

@@ -27,10 +27,10 @@ import (
 // A pack that is not there gives [fs.ErrNotExist], and one that cannot be read there
 // gives [pack.ErrDamaged]. Any other error says nothing about the pack.
 type source interface {
-	Stamp(ctx context.Context) (ledger.Stamp, error)
-	Shelves(ctx context.Context) ([]pack.Shelf, error)
-	// List returns the sequence numbers of the packs on a shelf.
-	List(ctx context.Context, shelf pack.Shelf) ([]uint64, error)
+	Superblock(ctx context.Context) (ledger.Superblock, error)
+	Ranges(ctx context.Context) ([]pack.Range, error)
+	// List returns the sequence numbers of the packs in a pack range.
+	List(ctx context.Context, packRange pack.Range) ([]uint64, error)
 	// Walk calls visit, from several goroutines, with each pack that lies in its writer's span.
 	Walk(ctx context.Context, spans spans, visit func(feed.PackID)) error
 	// Tail returns the last size bytes of a pack, unverified, or all if it is shorter.
@@ -48,19 +48,19 @@ func (s spans) of(writer uint64) ledger.Span {
 	if span, listed := s[writer]; listed {
 		return span
 	}
-	return ledger.Span{To: pack.ShelfSize}
+	return ledger.Span{To: pack.RangeSize}
 }
 
-func (s spans) touch(shelf pack.Shelf) bool {
-	span := s.of(shelf.Writer)
-	return span.From < shelf.First+pack.ShelfSize && shelf.First < span.To
+func (s spans) touch(packRange pack.Range) bool {
+	span := s.of(packRange.Writer)
+	return span.From < packRange.First+pack.RangeSize && packRange.First < span.To
 }
 
 // s3Source is a bucket as a source.
 type s3Source struct{ *bucket.S3 }
 
-func (s s3Source) List(ctx context.Context, shelf pack.Shelf) ([]uint64, error) {
-	return s.S3.List(ctx, shelf.Writer, shelf.First, shelf.First+pack.ShelfSize)
+func (s s3Source) List(ctx context.Context, packRange pack.Range) ([]uint64, error) {
+	return s.S3.List(ctx, packRange.Writer, packRange.First, packRange.First+pack.RangeSize)
 }
 
 func (s s3Source) Walk(ctx context.Context, spans spans, visit func(feed.PackID)) error {
@@ -87,20 +87,20 @@ type storeSource struct {
 	addr string
 }
 
-func (s storeSource) Stamp(ctx context.Context) (ledger.Stamp, error) {
-	return node.FetchStamp(ctx, s.mesh, s.addr)
+func (s storeSource) Superblock(ctx context.Context) (ledger.Superblock, error) {
+	return node.FetchSuperblock(ctx, s.mesh, s.addr)
 }
 
-func (s storeSource) Shelves(ctx context.Context) (shelves []pack.Shelf, _ error) {
+func (s storeSource) Ranges(ctx context.Context) (packRanges []pack.Range, _ error) {
 	body, err := s.call(ctx, http.MethodGet, "/shelves", nil)
 	if err == nil {
-		err = json.Unmarshal(body, &shelves)
+		err = json.Unmarshal(body, &packRanges)
 	}
-	return shelves, err
+	return packRanges, err
 }
 
-func (s storeSource) List(ctx context.Context, shelf pack.Shelf) (seqs []uint64, _ error) {
-	body, err := s.call(ctx, http.MethodGet, fmt.Sprintf("/shelves/%d/%d", shelf.Writer, shelf.First), nil)
+func (s storeSource) List(ctx context.Context, packRange pack.Range) (seqs []uint64, _ error) {
+	body, err := s.call(ctx, http.MethodGet, fmt.Sprintf("/shelves/%d/%d", packRange.Writer, packRange.First), nil)
 	if err == nil {
 		err = json.Unmarshal(body, &seqs)
 	}
@@ -108,26 +108,26 @@ func (s storeSource) List(ctx context.Context, shelf pack.Shelf) (seqs []uint64,
 }
 
 func (s storeSource) Walk(ctx context.Context, spans spans, visit func(feed.PackID)) error {
-	// A store with millions of shelves may need longer to find them than a silent one is waited for. So it first shows that it is there.
-	if _, err := s.List(ctx, pack.Shelf{}); err != nil {
+	// A store with millions of pack ranges may need longer to find them than a silent one is waited for. So it first shows that it is there.
+	if _, err := s.List(ctx, pack.Range{}); err != nil {
 		return err
 	}
 	patient := *s.mesh
 	patient.Timeout = 0
 	question, _ := json.Marshal(spans) // Numbers always encode.
-	var shelves []pack.Shelf
+	var packRanges []pack.Range
 	body, err := storeSource{&patient, s.addr}.call(ctx, http.MethodPost, "/shelves", question)
 	if err == nil {
-		err = json.Unmarshal(body, &shelves)
+		err = json.Unmarshal(body, &packRanges)
 	}
 	if err != nil {
 		return err
 	}
-	return inParallel(ctx, shelves, func(ctx context.Context, shelf pack.Shelf) error {
-		seqs, err := s.List(ctx, shelf)
+	return inParallel(ctx, packRanges, func(ctx context.Context, packRange pack.Range) error {
+		seqs, err := s.List(ctx, packRange)
 		for _, seq := range seqs {
-			if span := spans.of(shelf.Writer); span.From <= seq && seq < span.To {
-				visit(shelf.Pack(seq))
+			if span := spans.of(packRange.Writer); span.From <= seq && seq < span.To {
+				visit(packRange.Pack(seq))
 			}
 		}
 		return err
@@ -209,25 +209,25 @@ func serveDisk(mux *http.ServeMux, dir string) {
 		})
 	}
 	handle("GET /shelves", http.StatusInternalServerError, func(request) ([]byte, error) {
-		shelves, err := d.Shelves()
+		packRanges, err := d.Ranges()
 		if errors.Is(err, fs.ErrNotExist) {
 			err = nil // The store has never joined a cell.
 		}
-		return asJSON(shelves, err)
+		return asJSON(packRanges, err)
 	})
 	handle("POST /shelves", http.StatusInternalServerError, func(r request) ([]byte, error) {
 		var wanted spans
 		if err := json.NewDecoder(r.Body).Decode(&wanted); err != nil {
 			return nil, err
 		}
-		shelves, err := d.ShelvesWhere(wanted.touch)
+		packRanges, err := d.RangesWhere(wanted.touch)
 		if errors.Is(err, fs.ErrNotExist) {
 			err = nil
 		}
-		return asJSON(shelves, err)
+		return asJSON(packRanges, err)
 	})
 	handle("GET /shelves/{writer}/{seq}", http.StatusInternalServerError, func(r request) ([]byte, error) {
-		return asJSON(d.List(pack.ShelfOf(r.pack())))
+		return asJSON(d.List(pack.RangeOf(r.pack())))
 	})
 	handle("GET /packs/{writer}/{seq}/tail/{size}", statusUnreadable, func(r request) ([]byte, error) {
 		return d.Tail(r.pack(), r.size())

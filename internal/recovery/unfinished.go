@@ -23,13 +23,13 @@ import (
 	"kiteline.dev/kiteline/internal/store/pack"
 )
 
-// Stores stamp the ledger once a second, so they may vouch for a copy that lacks the last commits. Nothing
+// Stores save their superblocks once a second, so they may verify a copy that lacks the last commits. Nothing
 // tells such a copy from a ledger that stopped just before those commits. In both, their packs are saved and
-// unmarked, and each proposes a head. So before any ledger is served after a doubt, those commits are finished.
+// unmarked, and each proposes a head. So before any ledger is served after a verification, those commits are finished.
 //
-// That is safe if they were never made, since a proposal has no part that an exit should have refused.
+// That is safe if they were never made, since a proposal has no part that a revocation should have refused.
 
-// storeTimeout is how long a cell's start waits for a store that has vouched and has then fallen silent.
+// storeTimeout is how long a cell's start waits for a store that has approved and has then fallen silent.
 const storeTimeout = 5 * time.Second
 
 // Finisher returns a control node's [ledger.Finisher].
@@ -58,10 +58,10 @@ func Finisher(n *node.Node) ledger.Finisher {
 	}
 }
 
-// newestChecked is how many writers' last shelves a cold start lists, beside those that were in use.
+// newestChecked is how many writers' last pack ranges a cold start lists, beside those that were in use.
 const newestChecked = 16
 
-// checkBucket disputes a ledger whose newest packs are not in the bucket. That is then an old copy, and its stamps vouch
+// checkBucket disputes a ledger whose newest packs are not in the bucket. That is then an old copy, and its superblocks speak
 // for nothing. It passes a bucket that the stores have already reported, since the cell has gone on in that one.
 func checkBucket(ctx context.Context, kv ledger.KV, s3 *bucket.S3) error {
 	if reported, err := ledger.Lacking(ctx, kv); err != nil || len(reported) > 0 {
@@ -76,9 +76,9 @@ func checkBucket(ctx context.Context, kv ledger.KV, s3 *bucket.S3) error {
 		return err
 	}
 	return inParallel(ctx, newest, func(ctx context.Context, id feed.PackID) error {
-		lacking, err := s3.Lacks(ctx, kv, pack.ShelfOf(id))
+		lacking, err := s3.Lacks(ctx, kv, pack.RangeOf(id))
 		if len(lacking) > 0 {
-			return &ledger.Doubt{Why: "the bucket lacks packs that were saved in it; " + ledger.LackingAdvice, Disputed: true}
+			return &ledger.Unverified{Why: "the bucket lacks packs that were saved in it; " + ledger.LackingAdvice, Disputed: true}
 		}
 		return err
 	})
@@ -177,7 +177,7 @@ func (u *unfinished) finish(ctx context.Context, kv ledger.KV, ids []room.ID) er
 	if err != nil {
 		return err
 	}
-	exits, err := ledger.ExitRevs(ctx, kv, ids)
+	revocations, err := ledger.RevocationRevs(ctx, kv, ids)
 	if err != nil {
 		return err
 	}
@@ -185,7 +185,7 @@ func (u *unfinished) finish(ctx context.Context, kv ledger.KV, ids []room.ID) er
 	var packs []feed.PackID
 	err = inParallel(ctx, ids, func(ctx context.Context, id room.ID) error {
 		i := slices.Index(ids, id)
-		head, needed, err := u.latest(ctx, id, heads[i], exits[i])
+		head, needed, err := u.latest(ctx, id, heads[i], revocations[i])
 		if len(needed) > 0 {
 			u.mu.Lock()
 			defer u.mu.Unlock()
@@ -203,10 +203,10 @@ func (u *unfinished) finish(ctx context.Context, kv ledger.KV, ids []room.ID) er
 
 // latest returns the last proposal of the last epoch that the ledger could have accepted, and the packs that it adds to the
 // head. It includes every other that the ledger did accept. There are no packs if there is no such proposal.
-func (u *unfinished) latest(ctx context.Context, id room.ID, head ledger.Head, exitRev int64) (feed.Head, []feed.PackID, error) {
+func (u *unfinished) latest(ctx context.Context, id room.ID, head ledger.Head, revocationRev int64) (feed.Head, []feed.PackID, error) {
 	var proposals []proposal
 	for _, o := range u.offers[id] {
-		if head.Rev == 0 || head.Ended || head.Damaged || o.seatsRev < exitRev || o.Part < head.Next || o.Part == head.Next && !o.ends {
+		if head.Rev == 0 || head.Ended || head.Damaged || o.seatsRev < revocationRev || o.Part < head.Next || o.Part == head.Next && !o.ends {
 			continue
 		}
 		data, err := u.read(ctx, o.Ref)
@@ -251,7 +251,7 @@ func (u *unfinished) extension(ctx context.Context, head *ledger.Head, p proposa
 }
 
 // secure verifies a pack, and gives it a second copy if its write was cut short. If no store takes one, the ledger must wait.
-// The pack may have been announced, with its second copy on a disk that has come back old, and no stamp is recent enough to rule that out.
+// The pack may have been announced, with its second copy on a disk that has come back old, and no superblock is recent enough to rule that out.
 func (u *unfinished) secure(ctx context.Context, id feed.PackID) error {
 	holders := u.holders[id]
 	if len(holders) == 0 {

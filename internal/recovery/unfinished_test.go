@@ -107,7 +107,7 @@ func TestALostCommitOfALostClaimReplacesAnEarlierMixersPart(t *testing.T) {
 	}
 }
 
-func TestACommitThatAnExitRefusesIsNotFinished(t *testing.T) {
+func TestACommitThatARevocationRefusesIsNotFinished(t *testing.T) {
 	c := newCell(t)
 	c.publish("red", "ab")
 	c.queue("red", "x")
@@ -128,7 +128,7 @@ func TestAFinishedCommitsPackGetsItsSecondCopy(t *testing.T) {
 	}
 }
 
-// A slowLister is the way to a store that takes long to look through its shelves. It counts the bytes of those answers.
+// A slowLister is the way to a store that takes long to look through its pack ranges. It counts the bytes of those answers.
 type slowLister struct {
 	http.RoundTripper
 	bytes *atomic.Int64
@@ -148,24 +148,24 @@ func (l slowLister) RoundTrip(r *http.Request) (*http.Response, error) {
 	return res, err
 }
 
-func TestAColdStartNeitherFetchesNorHurriesTheListOfAllShelves(t *testing.T) {
+func TestAColdStartNeitherFetchesNorHurriesTheListOfAllRanges(t *testing.T) {
 	c := newCell(t)
 	c.publish("red", "a")
 	older := c.snapshot()
 	c.publish("red", "b")
 	c.kv = older
-	const old, shelves = 2, 500
-	check(ledger.CloseWriter(t.Context(), c.kv, ledger.Writer{ID: old, Settled: shelves * pack.ShelfSize}))
+	const old, packRanges = 2, 500
+	check(ledger.CloseWriter(t.Context(), c.kv, ledger.Writer{ID: old, Settled: packRanges * pack.RangeSize}))
 	var listed atomic.Int64
 	for i, s := range c.sources {
-		for n := range uint64(shelves) {
-			check(os.MkdirAll(filepath.Dir(c.disks[i].Path(feed.PackID{Writer: old, Seq: n * pack.ShelfSize})), 0o700))
+		for n := range uint64(packRanges) {
+			check(os.MkdirAll(filepath.Dir(c.disks[i].Path(feed.PackID{Writer: old, Seq: n * pack.RangeSize})), 0o700))
 		}
 		store := s.(storeSource)
 		c.sources[i] = storeSource{&http.Client{Transport: slowLister{store.mesh.Transport, &listed}, Timeout: storeTimeout}, store.addr}
 	}
-	if c.wantLive("red", "ab"); listed.Load() > shelves {
-		t.Errorf("the stores have sent %d bytes of shelves", listed.Load())
+	if c.wantLive("red", "ab"); listed.Load() > packRanges {
+		t.Errorf("the stores have sent %d bytes of pack ranges", listed.Load())
 	}
 }
 
@@ -174,8 +174,8 @@ type fullStore struct{ source }
 
 func (fullStore) Write(context.Context, pack.Pack) error { return errors.New("the disk is full") }
 
-func (fullStore) Stamp(context.Context) (ledger.Stamp, error) {
-	return ledger.Stamp{Mark: ledger.Mark{Rev: math.MaxInt64}}, nil
+func (fullStore) Superblock(context.Context) (ledger.Superblock, error) {
+	return ledger.Superblock{HighWaterMark: ledger.HighWaterMark{Rev: math.MaxInt64}}, nil
 }
 
 // An oldStore is a full one on a disk that was copied at some revision of the ledger, or is blank.
@@ -184,12 +184,12 @@ type oldStore struct {
 	rev int64
 }
 
-func (s oldStore) Stamp(context.Context) (ledger.Stamp, error) {
-	return ledger.Stamp{Mark: ledger.Mark{Rev: s.rev}}, nil
+func (s oldStore) Superblock(context.Context) (ledger.Superblock, error) {
+	return ledger.Superblock{HighWaterMark: ledger.HighWaterMark{Rev: s.rev}}, nil
 }
 
 // rollBack announces the parts "ab", and takes the ledger and the disk with a copy of "b" back to before that part. It
-// returns the stores as they are while all are full, with stamps that are so many revisions later than the ledger's head.
+// returns the stores as they are while all are full, with superblocks that are so many revisions later than the ledger's head.
 func (c *cell) rollBack(stampedAfter int64) (full []source) {
 	c.publish("red", "a")
 	older := c.snapshot()

@@ -138,7 +138,7 @@ func newAbusedRoom(t testing.TB) *abusedRoom {
 	for range room.MaxSeats {
 		c.join(clean)
 	}
-	n.core.carry(epoch, assignment{room: testRoom, seats: c.seats.Seat, primary: true})
+	n.core.carry(epoch, roomSpec{room: testRoom, seats: c.seats.Seat, primary: true})
 	for _, g := range c.guests {
 		a := &abuser{addr: netip.AddrPortFrom(socket.Addr().Addr(), uint16(g.id)), ours: rtc.NewCredentials()}
 		client, server := rtc.NewCiphers(rtc.Secret{byte(g.id)})
@@ -201,15 +201,15 @@ func TestAHostileRoomCostsAboutWhatAdmissionCounts(t *testing.T) {
 	}
 }
 
-func TestADearRoomLosesItsVideoFirst(t *testing.T) {
+func TestACostlyRoomLosesItsVideoFirst(t *testing.T) {
 	c, guests := start(t, clean, clean, clean)
 	r := c.relays[primary]
-	r.core.carry(c.now, assignment{room: "newer", opened: 1, primary: true})
+	r.core.carry(c.now, roomSpec{room: "newer", opened: 1, primary: true})
 	flood(c, guests, 4*time.Second, func(g *guest) { g.sendFrame(rtc.Video, nalDelta, 40) })
 	r.punctual, r.served = 1, 0
 	r.core.step(c.now.Add(idleTick))
-	if dear, newer := r.core.stages[0], r.core.stages[1]; dear.withheld == 0 || newer.withheld != 0 {
-		t.Errorf("video was withheld from the dear room: %v, and from the newer: %v", dear.withheld != 0, newer.withheld != 0)
+	if costly, newer := r.core.rooms[0], r.core.rooms[1]; costly.withheld == 0 || newer.withheld != 0 {
+		t.Errorf("video was withheld from the costly room: %v, and from the newer: %v", costly.withheld != 0, newer.withheld != 0)
 	}
 }
 

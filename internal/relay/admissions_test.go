@@ -103,7 +103,7 @@ func TestAnOfferTakesTheSeatOnlyByFinishingItsHandshake(t *testing.T) {
 	later, held := offerUnder(t, c, guests[0], "later"), offerUnder(t, c, guests[0], "held")
 	finishHandshake(c, later)
 	c.run(deliveryLife + time.Second)
-	if conn := core.stages[0].seats[0].conn; conn == nil || conn.credentials != later || core.byUfrag[held.Ufrag] != nil || core.pending != 0 {
+	if conn := core.rooms[0].seats[0].conn; conn == nil || conn.credentials != later || core.byUfrag[held.Ufrag] != nil || core.pending != 0 {
 		t.Errorf("the seat has another connection, or %d are still pending", core.pending)
 	}
 }

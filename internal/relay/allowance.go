@@ -15,10 +15,10 @@ import (
 type cutback uint8
 
 const (
-	noCutback    cutback = iota
-	dearestVideo         // that of the speakers who send more than the room's mean
-	allVideo             // also what comes by the other relay
-	allButPlain          // audio and feedback beyond what a plain client sends
+	noCutback      cutback = iota
+	costliestVideo         // that of the speakers who send more than the room's mean
+	allVideo               // also what comes by the other relay
+	allButPlain            // audio and feedback beyond what a plain client sends
 )
 
 // These are what a plain client sends, as costs in a token bucket. So much is taken from a speaker whatever their room has used.
@@ -51,7 +51,7 @@ func (r *relay) resizePools() {
 const mixerDelay = 2 * time.Second
 
 // standingAtMixer returns the room's standing by its mixer's word, at a reading after some time.
-func (s *stage) standingAtMixer(elapsed time.Duration) tariff.Standing {
+func (s *roomState) standingAtMixer(elapsed time.Duration) tariff.Standing {
 	if !s.mixerWants.Rationed() {
 		s.usage.rationed = 0
 		return tariff.Within
@@ -63,14 +63,14 @@ func (s *stage) standingAtMixer(elapsed time.Duration) tariff.Standing {
 }
 
 // cutBack takes the room's standing at a reading.
-func (s *stage) cutBack(standing tariff.Standing) {
+func (s *roomState) cutBack(standing tariff.Standing) {
 	switch {
 	case standing == tariff.Within:
 		s.cutback = noCutback
 	case s.cutback == noCutback:
-		s.cutback = dearestVideo
+		s.cutback = costliestVideo
 		s.core.counts[countOverAllowance]++
-		s.markDearest()
+		s.markCostliest()
 	case standing == tariff.Over:
 		s.cutback = min(s.cutback+1, allButPlain)
 	}
@@ -81,7 +81,7 @@ func (s *stage) cutBack(standing tariff.Standing) {
 	}
 }
 
-func (s *stage) markDearest() {
+func (s *roomState) markCostliest() {
 	var sum, senders time.Duration
 	for i := range s.seats {
 		if c := s.seats[i].conn; c != nil {
@@ -90,7 +90,7 @@ func (s *stage) markDearest() {
 	}
 	for i := range s.seats {
 		if c := s.seats[i].conn; c != nil {
-			c.policer.dearest = c.policer.offered*senders >= sum
+			c.policer.costliest = c.policer.offered*senders >= sum
 		}
 	}
 }
@@ -100,7 +100,7 @@ func (c *conn) affordsMedia(now clock.Time, kind rtc.Kind, size int) bool {
 	switch {
 	case kind != rtc.Video:
 		return c.affordsAudio(now, &c.policer.plainAudio, max(plainAudioCost, time.Duration(size)*plainAudioByteCost))
-	case c.stage.cutback == dearestVideo && !c.policer.dearest:
+	case c.room.cutback == costliestVideo && !c.policer.costliest:
 		return true
 	}
 	c.report(now, problem.Video, problem.OverAllowance, overAllowance)
@@ -109,7 +109,7 @@ func (c *conn) affordsMedia(now clock.Time, kind rtc.Kind, size int) bool {
 
 // affordsAudio is asked for each datagram, and again for each frame, since RED can bring several.
 func (c *conn) affordsAudio(now clock.Time, plain *tokenBucket, cost time.Duration) bool {
-	if plain.take(now, cost, connBurst) || c.stage.cutback < allButPlain {
+	if plain.take(now, cost, connBurst) || c.room.cutback < allButPlain {
 		return true
 	}
 	c.report(now, problem.Audio, problem.OverAllowance, overAllowance)
@@ -118,11 +118,11 @@ func (c *conn) affordsAudio(now clock.Time, plain *tokenBucket, cost time.Durati
 
 // affordsFeedback reports whether a room that is cut back still takes some RTCP.
 func (c *conn) affordsFeedback(now clock.Time) bool {
-	return c.policer.plainFeedback.take(now, plainFeedbackCost, connBurst) || c.stage.cutback < allButPlain
+	return c.policer.plainFeedback.take(now, plainFeedbackCost, connBurst) || c.room.cutback < allButPlain
 }
 
 // affordsConnection reports whether a seat may begin another connection. Those of a plain client are in the room's price.
-func (s *stage) affordsConnection(now clock.Time, seat *seat) bool {
+func (s *roomState) affordsConnection(now clock.Time, seat *seat) bool {
 	if seat.plainOffers.take(now, plainOfferCost, plainOfferBurst) {
 		return true
 	}

@@ -31,7 +31,7 @@ func (c *cell) idle() *cell {
 	return c
 }
 
-func (c *cell) stage() *stage { return c.relays[c.lead].core.stagesByRoom[testRoom] }
+func (c *cell) roomState() *roomState { return c.relays[c.lead].core.roomsByID[testRoom] }
 
 func (c *cell) overruns() uint64 {
 	return c.relays[primary].core.counts[countOverAllowance] + c.relays[standby].core.counts[countOverAllowance]
@@ -70,19 +70,19 @@ func runHostile(cells []*cell, hostile int, do hostility, d time.Duration) []flo
 					do(g, n/3)
 				}
 			}
-			s := c.stage()
+			s := c.roomState()
 			before := s.usage.cpu
 			if c.run(ms); s.tidied == c.now {
 				before = 0
 			}
-			costs[i] += 1e6 * float64(s.usage.cpu-before) / float64(d) / float64(s.assignment.tariff().Relay(len(c.guests)).CPU)
+			costs[i] += 1e6 * float64(s.usage.cpu-before) / float64(d) / float64(s.spec.tariff().Relay(len(c.guests)).CPU)
 		}
 	}
 	return costs
 }
 
 func (c *cell) toldOverAllowance() bool {
-	return slices.ContainsFunc(c.stage().presence.problems, func(p problem.Problem) bool { return p.Reason == problem.OverAllowance })
+	return slices.ContainsFunc(c.roomState().presence.problems, func(p problem.Problem) bool { return p.Reason == problem.OverAllowance })
 }
 
 func TestHalfOfAFullRelaysRoomsTurnHostile(t *testing.T) {
@@ -114,7 +114,7 @@ func TestHalfOfAFullRelaysRoomsTurnHostile(t *testing.T) {
 			}
 			c := cells[0]
 			if !c.toldOverAllowance() {
-				t.Errorf("the hostile room is told only %v", c.stage().presence.problems)
+				t.Errorf("the hostile room is told only %v", c.roomState().presence.problems)
 			}
 			if heard := c.guests[0].share(c.guests[1], false, since, c.now.Add(-time.Second), 125*ms); heard < 1 && name != "audio of all sizes" {
 				t.Errorf("the hostile room has only %.1f%% of its audio", 100*heard)
@@ -123,12 +123,12 @@ func TestHalfOfAFullRelaysRoomsTurnHostile(t *testing.T) {
 	}
 }
 
-func TestOnlyTheDearestSpeakerLosesTheirVideoAndOnlyWhileItIsDear(t *testing.T) {
+func TestOnlyTheCostliestSpeakerLosesTheirVideoAndOnlyWhileItIsCostly(t *testing.T) {
 	c, guests := start(t, clean, clean)
 	since := c.now
 	flood(c, guests[:1], 15*time.Second, func(g *guest) { g.sendFrame(rtc.Video, nalKey, 40) })
 	if seen := guests[0].share(guests[1], true, since, c.now.Add(-time.Second), 125*ms); seen < 1 || !c.toldOverAllowance() {
-		t.Errorf("%.1f%% of the other's video was seen, and the problems are %v", 100*seen, c.stage().presence.problems)
+		t.Errorf("%.1f%% of the other's video was seen, and the problems are %v", 100*seen, c.roomState().presence.problems)
 	}
 	c.run(3 * time.Second)
 	since = c.now
@@ -272,11 +272,11 @@ func TestHandshakesCountTowardsTheAllowance(t *testing.T) {
 		}
 		c.run(offerCost)
 	}
-	price := time.Duration(c.stage().assignment.tariff().Relay(2).CPU) * length / 1e6
+	price := time.Duration(c.roomState().spec.tariff().Relay(2).CPU) * length / 1e6
 	if spent > tariff.Guarantee*price {
 		t.Errorf("handshakes took %v, of a price of %v", spent, price)
 	}
-	if c.stage().cutback = allButPlain; offer(guests[1]) != nil {
+	if c.roomState().cutback = allButPlain; offer(guests[1]) != nil {
 		t.Error("the other speaker cannot connect again")
 	}
 }

@@ -15,7 +15,7 @@ import (
 // that it was already sending. A client may state 0, which holds only for a mute, under which it sends nothing.
 const leastEncoding = 200 * time.Millisecond
 
-func (a *assignment) setStaging(seats *room.Seats) {
+func (a *roomSpec) setStaging(seats *room.Seats) {
 	a.rehearsal, a.videoOnAt, a.videoUnmutes = seats.Rehearsal, seats.VideoOnAt, seats.VideoUnmutes
 	for i := range seats.Seat {
 		a.hearsBackstage[i] = seats.HearsBackstage(seats.Seat[i].Speaker)
@@ -27,9 +27,9 @@ var nobody seat
 
 // sourceOf returns the seat that fills one of the listener's slots.
 func (c *conn) sourceOf(slot int) *seat {
-	s := c.stage
+	s := c.room
 	source := &s.seats[room.SeatInSlot(c.seat, slot)]
-	if source.Backstage && !s.assignment.hearsBackstage[c.seat] {
+	if source.Backstage && !s.spec.hearsBackstage[c.seat] {
 		return &nobody
 	}
 	return source
@@ -37,7 +37,7 @@ func (c *conn) sourceOf(slot int) *seat {
 
 // letBackstage has the listener's view of backstage begin at a time, and not at an older keyframe that we hold.
 func (c *conn) letBackstage(since clock.Time) {
-	for i, source := range c.stage.assignment.seats {
+	for i, source := range c.room.spec.seats {
 		if slot, ok := room.SlotOfSeat(c.seat, i); ok && source.Backstage {
 			c.downlink.videos[slot].suspend(since)
 		}
@@ -58,15 +58,15 @@ func (s *seat) takes(run *trunk.Run) bool {
 }
 
 // updateVideo applies to a seat what its next state means for its video.
-func (s *stage) updateVideo(now clock.Time, i int, next room.Seat) {
+func (s *roomState) updateVideo(now clock.Time, i int, next room.Seat) {
 	seat := &s.seats[i]
-	unmuted := seat.videoUnmutes != s.assignment.videoUnmutes[i] // We may have missed the mute.
-	seat.videoUnmutes = s.assignment.videoUnmutes[i]
+	unmuted := seat.videoUnmutes != s.spec.videoUnmutes[i] // We may have missed the mute.
+	seat.videoUnmutes = s.spec.videoUnmutes[i]
 	restarts := next.Since != seat.Since && (seat.Speaks() || seat.Backstage || seat.Rehearsal)
 	switch {
 	case next.Speaker != seat.Speaker:
 		seat.videoSince, seat.needsKeyframe = 0, false
-		if at := s.assignment.videoOnAt[i]; at != 0 && s.inherited == now {
+		if at := s.spec.videoOnAt[i]; at != 0 && s.inherited == now {
 			seat.videoSince = s.unmutedBy(now, at, true)
 		}
 	case next.VideoMuted:

@@ -85,7 +85,7 @@ func TestNothingFromOffAirReachesAMixerOrADisk(t *testing.T) {
 		}
 		talker := c.join(test.link)
 		talker.encoding = 100 * ms
-		mixers := []*tap{c.relays[primary].mixer(1, c.now), c.relays[standby].mixer(1, c.now)}
+		mixers := []*testSubscriber{c.relays[primary].mixer(1, c.now), c.relays[standby].mixer(1, c.now)}
 		c.run(10 * time.Second)
 		for _, r := range c.relays {
 			if !r.core.store.Empty() {
@@ -118,7 +118,7 @@ func TestARelayKeepsNothingThatItsPeerStillTakesForBackstage(t *testing.T) {
 	c.run(2 * time.Second)
 
 	informed := c.relays[primary].core
-	next := informed.stagesByRoom[testRoom].assignment
+	next := informed.roomsByID[testRoom].spec
 	seats, _, _ := c.seats.Apply(room.Change{Op: room.OnStage, Speaker: talker.id, By: room.Host})
 	next.seats = seats.Seat
 	informed.carry(c.now, next)
@@ -154,7 +154,7 @@ func TestAMuteOfVideoLeavesTheSoundWhole(t *testing.T) {
 		c := newCell(t)
 		listener, talker := c.join(clean), c.join(clean)
 		talker.keyEvery, talker.encoding = 0, 100*ms
-		mixer := c.relays[relay].tap(trunk.Local, c.now)
+		mixer := c.relays[relay].testSubscriber(trunk.Local, c.now)
 		c.run(time.Second)
 		talker.move(relay)
 		c.run(3 * time.Second)

@@ -51,7 +51,7 @@ func (b *bandwidth) audioRate(depth uint8) float64 {
 func (b *bandwidth) redDepth() uint8 { return min(redDepth(b.RandomLoss()), b.maxREDDepth) }
 
 // allocate brings the order of the talkers up to date, and then each listener's layers.
-func (s *stage) allocate(now clock.Time, elapsed time.Duration) {
+func (s *roomState) allocate(now clock.Time, elapsed time.Duration) {
 	s.talkers.Update(elapsed)
 	cameras, simulcast := 0, false
 	for i := range s.seats {
@@ -78,7 +78,7 @@ func (c *conn) allocate(now clock.Time) {
 	for b.maxREDDepth = maxREDDepth; b.maxREDDepth > 0 && !b.Fits(b.audioRate(b.maxREDDepth)); {
 		b.maxREDDepth--
 	}
-	if b.Limited() || c.stage.gallery {
+	if b.Limited() || c.room.gallery {
 		b.rationed = true
 		c.chooseLayers()
 	} else if b.rationed {
@@ -99,7 +99,7 @@ func (c *conn) chooseLayers() {
 
 	repair := min(d.repair.budget.overhead(), maxRepairPerLoss*b.RandomLoss())
 	videos, slots := make([]bwe.Video, 0, room.Slots), make([]*videoSlot, 0, room.Slots)
-	for _, seat := range c.stage.talkers.Order() {
+	for _, seat := range c.room.talkers.Order() {
 		i, ok := room.SlotOfSeat(c.seat, int(seat))
 		if !ok || i >= d.slots[rtc.Video] {
 			continue
@@ -120,7 +120,7 @@ func (c *conn) chooseLayers() {
 	if c.formats.SlotRED != [rtc.Codecs]uint8{} {
 		audio = b.audioRate(b.redDepth())
 	}
-	if c.stage.gallery {
+	if c.room.gallery {
 		ceiling = galleryCeiling
 	}
 	b.Allocate(audio, ceiling, videos)
@@ -166,7 +166,7 @@ func (c *conn) deliverPaced(now clock.Time, tick time.Duration) (sent int) {
 				}
 				budget, sent, d.turn = budget-out.wireSize(before), sent+1, i+1
 			}
-			c.stage.hurry()
+			c.room.hurry()
 		}
 	}
 	return sent
@@ -207,7 +207,7 @@ func (c *conn) probe(now clock.Time, tick time.Duration) {
 	if bytes := c.downlink.bandwidth.Padding(now, tick); bytes > 0 {
 		c.core().counts[countProbeBytes] += uint64(c.pad(bytes))
 		c.sendQueued(now, nil)
-		c.stage.hurry()
+		c.room.hurry()
 	}
 }
 

@@ -91,7 +91,7 @@ func newBenchmark() (b *benchmark, err error) {
 	mixer := newSubscriber(b)
 	b.core.attach(mixer)
 	for i := range benchmarkRooms {
-		ch := assignment{room: room.ID(fmt.Sprint(i)), primary: true}
+		ch := roomSpec{room: room.ID(fmt.Sprint(i)), primary: true}
 		for seat := range benchmarkSpeakers {
 			ch.seats[seat] = room.Seat{Speaker: room.Speaker(seat + 1), Since: 1}
 		}

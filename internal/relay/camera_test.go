@@ -259,13 +259,13 @@ func (g *guest) expectHeight(e encoding) {
 
 // A tile is a mixer's subscription, which keeps the video of the first seat.
 type tile struct {
-	*tap
+	*testSubscriber
 	packets []mark
 }
 
 func (r *testRelay) tile(scope trunk.Scope, since clock.Time, e encoding) *tile {
-	t := &tile{tap: &tap{relay: r}}
-	t.subscriber = newSubscriber(t.tap)
+	t := &tile{testSubscriber: &testSubscriber{relay: r}}
+	t.subscriber = newSubscriber(t.testSubscriber)
 	t.deliver = func(run trunk.Run) {
 		for p := range run.Packets() {
 			if run.Speaker == room.Host && p.Video {

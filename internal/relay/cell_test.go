@@ -102,7 +102,7 @@ func (c *cell) change(op room.Op, who room.Speaker) room.Event {
 // announce tells both relays what the ledger says.
 func (c *cell) announce() {
 	for i, r := range c.relays {
-		ch := assignment{room: testRoom, seats: c.seats.Seat, primary: i == c.lead, epoch: r.epoch, thin: c.thin, real: c.real}
+		ch := roomSpec{room: testRoom, seats: c.seats.Seat, primary: i == c.lead, epoch: r.epoch, thin: c.thin, real: c.real}
 		if ch.source = uint64(1 + i); !c.alone {
 			ch.peer, ch.peerSource, ch.peerFrom = relayNames[1-i], uint64(2-i), epoch.Add(roomLead)
 		}
@@ -151,13 +151,13 @@ func (r *testRelay) late() bool {
 func (r *testRelay) accept(*conn) handshake { panic("test guests are given their keys") }
 
 func (r *testRelay) follow(peer string, id room.ID, scope trunk.Scope, since clock.Time) link {
-	t := r.cell.relays[slices.Index(relayNames, peer)].tap(scope, since.Add(-r.core.lead))
+	t := r.cell.relays[slices.Index(relayNames, peer)].testSubscriber(scope, since.Add(-r.core.lead))
 	t.deliver = func(run trunk.Run) { r.core.receiveRun(r.cell.now, id, run) }
 	return t
 }
 
-// A tap is a subscriber with one subscription.
-type tap struct {
+// A testSubscriber is a subscriber with one subscription.
+type testSubscriber struct {
 	relay            *testRelay
 	subscriber       *subscriber
 	deliver          func(trunk.Run)
@@ -167,25 +167,25 @@ type tap struct {
 	current          bool
 	upTo             clock.Time
 	resumes, reached clock.Time // as a mixer was last told them
-	got              []tapped
+	got              []receivedPacket
 }
 
-type tapped struct {
-	stamp
+type receivedPacket struct {
+	frameTag
 	capture clock.Time
 	unsure  bool
 }
 
-func (r *testRelay) tap(scope trunk.Scope, since clock.Time) *tap {
+func (r *testRelay) testSubscriber(scope trunk.Scope, since clock.Time) *testSubscriber {
 	return r.subscribe(trunk.Request{Scope: scope}, since)
 }
 
-func (r *testRelay) subscribe(request trunk.Request, since clock.Time) *tap {
-	t := &tap{relay: r}
+func (r *testRelay) subscribe(request trunk.Request, since clock.Time) *testSubscriber {
+	t := &testSubscriber{relay: r}
 	t.subscriber = newSubscriber(t)
 	t.deliver = func(run trunk.Run) {
 		for p := range run.Packets() {
-			t.got = append(t.got, tapped{readStamp(p.Payload), p.Capture.Add(-r.core.lead), p.Unbounded})
+			t.got = append(t.got, receivedPacket{readFrameTag(p.Payload), p.Capture.Add(-r.core.lead), p.Unbounded})
 		}
 	}
 	r.core.attach(t.subscriber)
@@ -194,10 +194,10 @@ func (r *testRelay) subscribe(request trunk.Request, since clock.Time) *tap {
 	return t
 }
 
-// bothScopes has a tap subscribe to Local and to Copies.
+// bothScopes subscribes to Local and to Copies.
 const bothScopes = trunk.Log + 1
 
-func (t *tap) ask(r trunk.Request) {
+func (t *testSubscriber) ask(r trunk.Request) {
 	if t.both = t.both || r.Scope == bothScopes; t.both {
 		copies := r
 		r.Scope, copies.Scope, copies.ID = trunk.Local, trunk.Copies, 1
@@ -206,25 +206,27 @@ func (t *tap) ask(r trunk.Request) {
 	t.relay.cell.after(0, func() { t.relay.core.request(t.relay.cell.now, t.subscriber, r) })
 }
 
-func (t *tap) UpTo() clock.Time {
+func (t *testSubscriber) UpTo() clock.Time {
 	if t.upTo == 0 {
 		return 0
 	}
 	return t.upTo.Add(t.relay.core.lead)
 }
 
-func (t *tap) Want(w trunk.Wants)             { t.ask(trunk.Request{Verb: trunk.Choose, Wants: w}) }
-func (t *tap) RequestKeyframe(s trunk.Source) { t.ask(trunk.Request{Verb: trunk.Keyframe, Source: s}) }
-func (t *tap) Close()                         { t.relay.cell.after(0, func() { t.relay.core.detach(t.subscriber) }) }
+func (t *testSubscriber) Want(w trunk.Wants) { t.ask(trunk.Request{Verb: trunk.Choose, Wants: w}) }
+func (t *testSubscriber) RequestKeyframe(s trunk.Source) {
+	t.ask(trunk.Request{Verb: trunk.Keyframe, Source: s})
+}
+func (t *testSubscriber) Close() { t.relay.cell.after(0, func() { t.relay.core.detach(t.subscriber) }) }
 
-func (t *tap) backlog() int {
+func (t *testSubscriber) backlog() int {
 	if t.stalled {
 		return maxBacklog
 	}
 	return 0
 }
 
-func (t *tap) send(batch []byte) []byte {
+func (t *testSubscriber) send(batch []byte) []byte {
 	t.relay.cell.after(0, func() {
 		for m := new(trunk.Message); len(batch) > 0; {
 			size, _ := m.Read(batch)
@@ -282,8 +284,8 @@ func (w *wire) carry(c *cell, data []byte, arrive func([]byte)) {
 	c.after(queue+w.delay+time.Duration(c.random.Float64()*float64(w.jitter)), func() { arrive(data) })
 }
 
-// A stamp opens every payload of a test guest.
-type stamp struct {
+// A frameTag opens every payload of a test guest.
+type frameTag struct {
 	NAL         uint8
 	Video       bool
 	Part, Parts uint8
@@ -294,7 +296,7 @@ type stamp struct {
 
 const nalKey, nalDelta = 7, 1
 
-func readStamp(payload []byte) (s stamp) {
+func readFrameTag(payload []byte) (s frameTag) {
 	_, _ = binary.Decode(payload, binary.BigEndian, &s)
 	return s
 }
@@ -479,7 +481,7 @@ func (g *guest) sendFrame(kind rtc.Kind, nal uint8, size int) {
 	if kind == rtc.Video {
 		now = now.Add(-g.encoding)
 	}
-	s := stamp{NAL: nal, Video: kind == rtc.Video, Parts: uint8(parts), Speaker: g.id, Frame: g.frames[kind], Captured: now}
+	s := frameTag{NAL: nal, Video: kind == rtc.Video, Parts: uint8(parts), Speaker: g.id, Frame: g.frames[kind], Captured: now}
 	g.captured[frameID{g.id, s.Video, s.Frame}] = now
 	g.frames[kind]++
 	for ; s.Part < s.Parts; s.Part, s.NAL = s.Part+1, nalDelta {
@@ -560,7 +562,7 @@ func (e *end) receiveMedia(data []byte) {
 		}
 		p.Payload = slices.Clone(p.Payload) // One that FEC has recovered lies in the receiver's own memory.
 		e.got[i] = append(e.got[i], p)
-		s := readStamp(p.Payload)
+		s := readFrameTag(p.Payload)
 		id := frameID{s.Speaker, s.Video, s.Frame}
 		if g.parts[id] |= 1 << s.Part; g.parts[id] == 1<<s.Parts-1 && g.whole[id] == 0 {
 			g.whole[id] = g.cell.now
@@ -585,7 +587,7 @@ func (e *end) receiveFeedback(data []byte) {
 				e.transmit(key)
 			}
 		case m.Type == rtc.ReceiverReport && m.SSRC == rtc.VideoSSRC && e.stock != nil:
-			e.stock.videoEchoed = m.Reception.LastReport != 0
+			e.stock.videoAnswered = m.Reception.LastReport != 0
 		case m.Type == rtc.SenderReport && m.SSRC == rtc.SlotSSRC(0, rtc.Audio):
 			r, _ := e.receiver(m.SSRC)
 			r.NoteReport(g.cell.now, m)

@@ -19,17 +19,17 @@ const (
 )
 
 // contests returns a claim for each seat that has sent to both relays for contestTime, and then counts that time anew.
-func (s *stage) contests(now clock.Time) (claims []trunk.Claim) {
+func (s *roomState) contests(now clock.Time) (claims []trunk.Claim) {
 	for i := range s.seats {
 		seat := &s.seats[i]
 		switch c := seat.conn; {
-		case c == nil || s.assignment.primary || now.Sub(min(c.rtpAt, seat.remoteAt)) > 2*tidyEvery:
+		case c == nil || s.spec.primary || now.Sub(min(c.rtpAt, seat.remoteAt)) > 2*tidyEvery:
 			seat.contestedAt = 0
 		case seat.contestedAt == 0:
 			seat.contestedAt = now
 		case now.Sub(seat.contestedAt) >= contestTime:
 			seat.contestedAt = now
-			claims = append(claims, trunk.Claim{Room: s.assignment.room, Speaker: seat.Speaker, Client: c.clientName(), Began: c.clientBegan})
+			claims = append(claims, trunk.Claim{Room: s.spec.room, Speaker: seat.Speaker, Client: c.clientName(), Began: c.clientBegan})
 		}
 	}
 	return claims
@@ -37,7 +37,7 @@ func (s *stage) contests(now clock.Time) (claims []trunk.Claim) {
 
 // weighClaim closes a seat's connection if the other relay has a younger client. Otherwise it returns the claim of ours, if there is one.
 func (c *core) weighClaim(now clock.Time, theirs trunk.Claim) (ours trunk.Claim) {
-	s := c.stagesByRoom[theirs.Room]
+	s := c.roomsByID[theirs.Room]
 	if s == nil {
 		return ours
 	}

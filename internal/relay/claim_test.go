@@ -10,8 +10,8 @@ import (
 func TestOnlyAnEncoderThatFallsSilentAtATakeoverIsClosed(t *testing.T) {
 	takeover := clock.Time(time.Hour)
 	for sentOn, want := range map[time.Duration]bool{-time.Second: true, time.Second: true, time.Minute: false} {
-		c := &conn{stage: &stage{}, downlink: &downlink{}, heard: takeover.Add(sentOn)}
-		c.stage.seats[0].takenOver = takeover
+		c := &conn{room: &roomState{}, downlink: &downlink{}, heard: takeover.Add(sentOn)}
+		c.room.seats[0].takenOver = takeover
 		if got := c.superseded(c.heard.Add(4 * time.Second)); got != want {
 			t.Errorf("silent from %v after the takeover, it is closed: %v", sentOn, got)
 		}

@@ -34,20 +34,20 @@ type videoCodecs struct {
 }
 
 // noteOffer records the video codecs of a seat's offer.
-func (s *stage) noteOffer(seat int, offer *rtc.Offer) {
+func (s *roomState) noteOffer(seat int, offer *rtc.Offer) {
 	v := &s.seats[seat].codecs
 	v.sends, v.receives, v.preferred = setOf(&offer.Formats.Camera), setOf(&offer.Formats.SlotVideo), offer.PreferredVideo
 }
 
 // codecFor returns the video codec that an admitted speaker should start with.
 func (c *core) codecFor(o trunk.Offer) rtc.Codec {
-	s := c.stagesByRoom[o.Room]
+	s := c.roomsByID[o.Room]
 	seat, _ := s.seatOf(o.Speaker)
 	return s.bestCodec(seat)
 }
 
 // lacking returns the other seats whose speakers take video, but not in every one of some codecs.
-func (s *stage) lacking(sender int, codecs codecSet) (seats []int) {
+func (s *roomState) lacking(sender int, codecs codecSet) (seats []int) {
 	for i := range s.seats {
 		if receives := s.seats[i].codecs.receives; i != sender && receives != 0 && codecs&^receives != 0 {
 			seats = append(seats, i)
@@ -57,7 +57,7 @@ func (s *stage) lacking(sender int, codecs codecSet) (seats []int) {
 }
 
 // bestCodec returns the one of a seat's codecs that most of the others can decode.
-func (s *stage) bestCodec(seat int) rtc.Codec {
+func (s *roomState) bestCodec(seat int) rtc.Codec {
 	v := &s.seats[seat].codecs
 	best := v.preferred
 	for _, c := range rtc.VideoCodecs {
@@ -69,7 +69,7 @@ func (s *stage) bestCodec(seat int) rtc.Codec {
 }
 
 // chooseCodecs returns a choice for each speaker for whom it matters. In a room of like clients there is none, and it allocates nothing.
-func (s *stage) chooseCodecs() (choices []room.CodecChoice) {
+func (s *roomState) chooseCodecs() (choices []room.CodecChoice) {
 	for i := range s.seats {
 		seat := &s.seats[i]
 		if len(s.lacking(i, seat.codecs.sends)) == 0 {
@@ -90,13 +90,13 @@ func (s *stage) chooseCodecs() (choices []room.CodecChoice) {
 }
 
 // logUnseen says, once for each pair of speakers, why a listener gets no video of a speaker.
-func (s *stage) logUnseen(sender, listener int, best rtc.Codec) {
+func (s *roomState) logUnseen(sender, listener int, best rtc.Codec) {
 	from, to := &s.seats[sender], s.seats[listener].Speaker
-	if from.codecs.logged[listener] == to || !s.assignment.primary {
+	if from.codecs.logged[listener] == to || !s.spec.primary {
 		return
 	}
 	from.codecs.logged[listener] = to
-	log := slog.With("room", s.assignment.room, "speaker", from.Speaker, "listener", to, "codec", best.String())
+	log := slog.With("room", s.spec.room, "speaker", from.Speaker, "listener", to, "codec", best.String())
 	if slices.Contains(s.lacking(sender, 1<<best), listener) {
 		log.Warn("the room's clients have no video codec in common: a listener cannot decode a speaker's, and gets only their audio")
 	} else {

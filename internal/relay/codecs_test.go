@@ -57,7 +57,7 @@ func TestARoomsClientsMeetOnACodecWhoeverJoinedFirst(t *testing.T) {
 func TestASlotStaysDecodableWhenItsSourceChangesCodec(t *testing.T) {
 	c := newCell(t)
 	sender, able, unable := c.join(clean), c.join(clean), c.join(clean)
-	s := c.relays[primary].core.stagesByRoom[testRoom]
+	s := c.relays[primary].core.roomsByID[testRoom]
 	for seat := range 2 {
 		s.seats[seat].conn.formats.Camera, s.seats[seat].conn.formats.SlotVideo = both, both
 		s.noteOffer(seat, &rtc.Offer{Formats: s.seats[seat].conn.formats, PreferredVideo: rtc.VP8})

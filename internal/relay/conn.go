@@ -50,8 +50,8 @@ type handshake interface {
 
 // A conn is one speaker's WebRTC connection. This file receives from it, and downlink.go sends.
 type conn struct {
-	stage *stage
-	seat  int
+	room *roomState
+	seat int
 
 	offerKey    string
 	offerDigest uint64 // of its SDP
@@ -96,7 +96,7 @@ type conn struct {
 	arrivals  rtc.Arrivals
 	uplink    *uplink // nil unless the speaker takes a limit from us
 	capture   capture.Connection
-	lastAudio capture.Stamp
+	lastAudio capture.Bounds
 	encoding  time.Duration // see trunk.Offer
 	muxed     bool          // likewise
 	held      hold
@@ -112,18 +112,18 @@ type conn struct {
 	path     path
 	checkRTT time.Duration // of the last ICE check of ours to be answered
 	// checkedAt is when the latest check to be answered left, or 0. Whatever arrives now left the speaker after that.
-	checkedAt clock.Time
-	echoedAt  clock.Time // likewise, of our sender reports
-	reports   reports
-	fir       fir
+	checkedAt  clock.Time
+	answeredAt clock.Time // likewise, of our sender reports
+	reports    reports
+	fir        fir
 	// requested is when our last keyframe request left, or 0 once a later round trip has ended.
 	requested clock.Time
 	answers   bool // a round trip has ended since we last waited for one in vain
 	downlink  *downlink
 }
 
-func newConn(now clock.Time, s *stage, seat int, offer *rtc.Offer, ours rtc.Credentials) *conn {
-	c := &conn{stage: s, seat: seat, credentials: ours, theirs: offer.Credentials, fingerprint: offer.Fingerprint, formats: offer.Formats, passive: offer.Passive, heard: now}
+func newConn(now clock.Time, s *roomState, seat int, offer *rtc.Offer, ours rtc.Credentials) *conn {
+	c := &conn{room: s, seat: seat, credentials: ours, theirs: offer.Credentials, fingerprint: offer.Fingerprint, formats: offer.Formats, passive: offer.Passive, heard: now}
 	c.checker, c.downlink = rtc.NewChecker(ours, c.theirs), &downlink{slots: offer.Slots}
 	c.downlink.targetTopLayers()
 	if c.formats.SendTime != 0 {
@@ -156,15 +156,15 @@ func (c *conn) nackDue(kind rtc.Kind) clock.Time {
 	return due
 }
 
-func (c *conn) core() *core { return c.stage.core }
+func (c *conn) core() *core { return c.room.core }
 
 // alive reports whether the connection, which may be nil, has been heard lately.
 func (c *conn) alive(now clock.Time) bool { return c != nil && now.Sub(c.heard) < deliveryLife }
 
 // superseded reports whether this is an encoder that fell silent about when a later one was answered at the other relay.
-// If both send, [stage.contests] decides.
+// If both send, [roomState.contests] decides.
 func (c *conn) superseded(now clock.Time) bool {
-	takenOver := c.stage.seats[c.seat].takenOver
+	takenOver := c.room.seats[c.seat].takenOver
 	return c.sendOnly() && c.secured < takenOver && c.heard.Sub(takenOver) < standbyLife && now.Sub(c.heard) > standbyLife
 }
 
@@ -184,16 +184,16 @@ func (c *conn) sendOnly() bool { return c.downlink.slots == [rtc.Kinds]int{} }
 
 // logger returns a logger that names the speaker.
 func (c *conn) logger() *slog.Logger {
-	return slog.With("room", c.stage.assignment.room, "speaker", c.stage.seats[c.seat].Speaker)
+	return slog.With("room", c.room.spec.room, "speaker", c.room.seats[c.seat].Speaker)
 }
 
 // listens reports whether this relay is the one to send this speaker the others' media.
 // That is the relay to which they send, or the primary if they send nothing.
 func (c *conn) listens(now clock.Time) bool {
 	ready := c.proven || now.Sub(c.secured) > keysDoubt
-	ours := c.stage.assignment.primary || now.Sub(c.mediaAt) < standbyLife
+	ours := c.room.spec.primary || now.Sub(c.mediaAt) < standbyLife
 	life := deliveryLife
-	if c.stage.seats[c.seat].Speaks() && c.heard.Sub(c.mediaAt) < capture.MaxFrameGap {
+	if c.room.seats[c.seat].Speaks() && c.heard.Sub(c.mediaAt) < capture.MaxFrameGap {
 		life = uplinkLife
 	}
 	return ready && ours && !c.elsewhere && now.Sub(c.heard) < life
@@ -235,8 +235,8 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 	if !c.admitMedia(now, kind, p.Header, len(d.Data)) {
 		return countFlood
 	}
-	c.stage.usage.received(len(d.Data))
-	c.stage.usage.bytes += trunkCopies * len(d.Data)
+	c.room.usage.received(len(d.Data))
+	c.room.usage.bytes += trunkCopies * len(d.Data)
 	c.timeArrival(now, p, kind, len(d.Data))
 	if !ok {
 		c.report(now, problem.Unknown, problem.Unsupported, "the RTP has a payload type that was not negotiated; use a codec from the answer")
@@ -256,15 +256,15 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 	}
 	if repair := receiver.Receive(now, p, func(p rtc.Packet) { c.receiveMedia(now, kind, layer, p) }); !repair {
 		c.rtpAt, c.mediaAt, c.elsewhere = now, now, false
-		if seat := &c.stage.seats[c.seat]; seat.Speaks() {
+		if seat := &c.room.seats[c.seat]; seat.Speaks() {
 			seat.requests.see(now)
 		}
 	} else if receiver.Foreign(p) {
 		c.report(now, problem.Of(kind), problem.Unsupported, "the RTP comes on a second SSRC; a new stream needs a new offer")
 	}
-	c.stage.scheduleNACKs(c.seat, kind, c.nackDue(kind))
+	c.room.scheduleNACKs(c.seat, kind, c.nackDue(kind))
 	if !c.listening {
-		c.stage.hurry()
+		c.room.hurry()
 	}
 	return countReceived
 }
@@ -281,7 +281,7 @@ func (c *conn) receiveMedia(now clock.Time, kind rtc.Kind, layer trunk.Layer, p 
 		}
 		packet.Level = c.audioLevel
 	}
-	packet.Time, packet.Stamp = c.capture.DatedPacket(now, kind, p.Header, p.Retransmitted, p.CaptureTime(c.formats.CaptureTime[kind]))
+	packet.Time, packet.Bounds = c.capture.DatedPacket(now, kind, p.Header, p.Retransmitted, p.CaptureTime(c.formats.CaptureTime[kind]))
 	packet.Time += lead
 	c.passOn(now, &packet, p.SSRC)
 }
@@ -296,18 +296,18 @@ func (c *conn) receiveRTCP(now clock.Time, d rtc.Datagram, stale bool) count {
 	if !c.admitFeedback(now) {
 		return countFlood
 	}
-	c.stage.usage.received(len(d.Data))
+	c.room.usage.received(len(d.Data))
 	c.uplink.countOther(now, len(d.Data))
 	// A sender report and a receiver report that names one of ours bound the sender's clock
 	// only together, so they are gathered first.
-	reports, echo, read := make([]capture.Report, 0, len(c.inline)), capture.Echo{Held: -1}, 0
+	reports, report, read := make([]capture.Report, 0, len(c.inline)), capture.ReceiverReport{Held: -1}, 0
 	for m := range rtc.Messages(messages) {
 		feedback, hasFeedback := rtc.ParseTransportFeedback(m.Body)
 		for read += 1 + min(feedback.Count, logSize); read >= messagesPerCost; read -= messagesPerCost {
 			if !c.admitFeedback(now) {
 				return countFlood
 			}
-			c.stage.usage.cpu += messagesTime
+			c.room.usage.cpu += messagesTime
 		}
 		if stale && m.Type != rtc.SenderReport && m.Type != rtc.ReceiverReport {
 			continue
@@ -318,10 +318,10 @@ func (c *conn) receiveRTCP(now clock.Time, d rtc.Datagram, stale bool) count {
 				reports = append(reports, capture.Report{SSRC: m.SSRC, Reading: m.Reading})
 			}
 		case rtc.ReceiverReport:
-			if rtt, ok := m.Reception.RTT(now); ok && (echo.Held < 0 || m.Reception.Held() < echo.Held) {
-				echo = capture.Echo{RTT: rtt, Held: m.Reception.Held()}
+			if rtt, ok := m.Reception.RTT(now); ok && (report.Held < 0 || m.Reception.Held() < report.Held) {
+				report = capture.ReceiverReport{RTT: rtt, Held: m.Reception.Held()}
 			} else if m.Reception.LastReport == 0 {
-				c.capture.NoEcho()
+				c.capture.ReportWithoutRTT()
 			}
 		case rtc.Nack:
 			c.receiveNACK(now, m.SSRC, m.Seq)
@@ -337,14 +337,14 @@ func (c *conn) receiveRTCP(now clock.Time, d rtc.Datagram, stale bool) count {
 			c.receiveKeyframeRequest(now, m.SSRC)
 		}
 	}
-	if echo.Held < 0 {
+	if report.Held < 0 {
 		c.capture.RTCP(now, reports, nil)
 	} else {
-		c.capture.RTCP(now, reports, &echo)
-		sent := now.Add(-echo.RTT - echo.Held)
-		c.echoedAt = max(c.echoedAt, sent)
-		c.confirmRequest(sent, echo.RTT)
-		c.measure(now, echo)
+		c.capture.RTCP(now, reports, &report)
+		sent := now.Add(-report.RTT - report.Held)
+		c.answeredAt = max(c.answeredAt, sent)
+		c.confirmRequest(sent, report.RTT)
+		c.measure(now, report)
 	}
 	return countReceived
 }
@@ -356,16 +356,16 @@ func (c *conn) receiveSenderReport(now clock.Time, m rtc.Message) {
 		}
 	}
 	if !c.listening {
-		c.stage.hurry() // They may be moving here, and need a sender report for the RTT.
+		c.room.hurry() // They may be moving here, and need a sender report for the RTT.
 	}
-	if seat := &c.stage.seats[c.seat]; !seat.Speaks() || seat.VideoMuted || c.core().shedder.dropped() > 0 {
+	if seat := &c.room.seats[c.seat]; !seat.Speaks() || seat.VideoMuted || c.core().shedder.dropped() > 0 {
 		c.mediaAt = now // A speaker who is muted, or whose video we drop, may have no other way to show where they listen.
 	}
 }
 
-func (c *conn) measure(now clock.Time, echo capture.Echo) {
-	if echo.Held <= maxHeld {
-		c.path.measure(echo.RTT)
+func (c *conn) measure(now clock.Time, report capture.ReceiverReport) {
+	if report.Held <= maxHeld {
+		c.path.measure(report.RTT)
 		if c.downlink.bandwidth.Report(now, c.path.latest-c.path.least) {
 			c.reactToCongestion(now)
 		}

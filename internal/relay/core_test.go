@@ -68,8 +68,8 @@ func TestASlotRunsOnThroughAChangeOfSpeaker(t *testing.T) {
 	for kind, packets := range guests[0].ends[primary].got[:rtc.Kinds] {
 		slices.SortFunc(packets, func(a, b rtc.Packet) int { return cmp.Compare(a.Seq, b.Seq) })
 		for i, p := range packets[1:] {
-			before, s := packets[i], readStamp(p.Payload)
-			was := readStamp(before.Payload)
+			before, s := packets[i], readFrameTag(p.Payload)
+			was := readFrameTag(before.Payload)
 			stepped := rtc.SpeakerFormats.Codec(rtc.Kind(kind)).Time(int64(int32(p.Time - before.Time)))
 			if p.Seq != before.Seq+1 || time.Duration(stepped-(s.Captured-was.Captured)).Abs() > 50*ms || stepped < 0 {
 				t.Fatalf("kind %d: %+v follows %+v", kind, p.Header, before.Header)
@@ -78,7 +78,7 @@ func TestASlotRunsOnThroughAChangeOfSpeaker(t *testing.T) {
 				t.Fatal("the new speaker's picture does not open on a keyframe")
 			}
 		}
-		if last := readStamp(packets[len(packets)-1].Payload); last.Speaker != next.id {
+		if last := readFrameTag(packets[len(packets)-1].Payload); last.Speaker != next.id {
 			t.Errorf("kind %d ends with speaker %d", kind, last.Speaker)
 		}
 	}
@@ -128,7 +128,7 @@ func TestTheRelayEnforcesSeats(t *testing.T) {
 			c.run(time.Second)
 			stubborn, at := guests[1], c.now
 			c.change(op, stubborn.id)
-			late := c.relays[standby].tap(bothScopes, epoch)
+			late := c.relays[standby].testSubscriber(bothScopes, epoch)
 			c.run(2 * time.Second)
 
 			for _, g := range guests {
@@ -136,7 +136,7 @@ func TestTheRelayEnforcesSeats(t *testing.T) {
 					t.Errorf("speaker %d still gets them", g.id)
 				}
 			}
-			if len(late.got) == 0 || slices.ContainsFunc(late.got, func(p tapped) bool { return p.Speaker == stubborn.id }) {
+			if len(late.got) == 0 || slices.ContainsFunc(late.got, func(p receivedPacket) bool { return p.Speaker == stubborn.id }) {
 				t.Error("a replay is empty, or still holds them")
 			}
 		})
@@ -234,7 +234,7 @@ func TestARequestWhoseAnswerFellIntoAMuteIsNotRepeatedInHaste(t *testing.T) {
 func (c *cell) insist(d time.Duration, relays ...int) {
 	for range d / ms {
 		for _, relay := range relays {
-			if s := c.relays[relay].core.stages[0].seats[1].conn.stream; s != nil {
+			if s := c.relays[relay].core.rooms[0].seats[1].conn.stream; s != nil {
 				for _, l := range s.layers {
 					l.demand.wanted = true
 				}
@@ -245,7 +245,7 @@ func (c *cell) insist(d time.Duration, relays ...int) {
 }
 
 func (c *cell) appoint(relay int, primary bool, peer string) {
-	c.relays[relay].core.carry(c.now, assignment{room: testRoom, seats: c.seats.Seat, primary: primary, epoch: c.relays[relay].epoch, peer: peer})
+	c.relays[relay].core.carry(c.now, roomSpec{room: testRoom, seats: c.seats.Seat, primary: primary, epoch: c.relays[relay].epoch, peer: peer})
 }
 
 func (c *cell) expectCalm(asked []clock.Time) {
@@ -388,12 +388,12 @@ func TestKeyframeRequestsAreMergedAndPaced(t *testing.T) {
 	c, guests := start(t, clean, clean, clean)
 	guests[0].keyEvery = 0
 	guests[2].move(standby)
-	mixer, since := c.relays[standby].tap(bothScopes, c.now), c.now
+	mixer, since := c.relays[standby].testSubscriber(bothScopes, c.now), c.now
 	for range 200 {
 		for _, g := range guests[1:] {
 			g.active.sendRTCP(rtc.AppendPLI(nil, rtc.AudioSSRC, rtc.SlotSSRC(0, rtc.Video)))
 		}
-		mixer.RequestKeyframe(c.relays[primary].core.stages[0].seats[0].layers()[0].source())
+		mixer.RequestKeyframe(c.relays[primary].core.rooms[0].seats[0].layers()[0].source())
 		c.run(50 * ms)
 	}
 	expectCalm(t, guests[0])
@@ -403,7 +403,7 @@ func TestKeyframeRequestsAreMergedAndPaced(t *testing.T) {
 func TestMovingBetweenRelaysLosesNothing(t *testing.T) {
 	c, guests := start(t, clean, clean, clean)
 	since := c.now
-	taps := []*tap{c.relays[primary].tap(trunk.Local, since), c.relays[standby].tap(trunk.Local, since)}
+	testSubscribers := []*testSubscriber{c.relays[primary].testSubscriber(trunk.Local, since), c.relays[standby].testSubscriber(trunk.Local, since)}
 	for _, to := range []int{standby, primary} {
 		for _, g := range guests {
 			g.move(to)
@@ -412,10 +412,10 @@ func TestMovingBetweenRelaysLosesNothing(t *testing.T) {
 	}
 	until := c.now
 	c.expectAll(since, 200*ms, guests...)
-	expectTapped(c, slices.Concat(taps[0].got, taps[1].got), since, until, 10*ms, guests...)
+	expectReceived(c, slices.Concat(testSubscribers[0].got, testSubscribers[1].got), since, until, 10*ms, guests...)
 
 	c.run(peerLinger + standbyLife)
-	if s := c.relays[standby].core.stages[0]; s.link != nil || s.seats[0].conn.listening {
+	if s := c.relays[standby].core.rooms[0]; s.link != nil || s.seats[0].conn.listening {
 		t.Error("the standby has not gone idle again")
 	}
 }
@@ -467,14 +467,14 @@ func TestAListenerWhoComesBackIsResentNothingFromBeforeTheyLeft(t *testing.T) {
 	g.move(primary)
 	c.run(time.Second)
 	got := e.got[rtc.Video]
-	if len(got) == 0 || slices.ContainsFunc(got, func(p rtc.Packet) bool { return readStamp(p.Payload).Captured.Sub(left) < time.Second }) {
+	if len(got) == 0 || slices.ContainsFunc(got, func(p rtc.Packet) bool { return readFrameTag(p.Payload).Captured.Sub(left) < time.Second }) {
 		t.Errorf("of %d packets, some are from before they left", len(got))
 	}
 }
 
 func TestAListenerAlwaysHearsFromUs(t *testing.T) {
 	c, guests := start(t, clean)
-	conn := c.relays[primary].core.stages[0].seats[0].conn
+	conn := c.relays[primary].core.rooms[0].seats[0].conn
 	for range 1000 {
 		if c.run(ms); c.now.Sub(conn.reports.anything) > 2*idleTick {
 			t.Fatalf("speaker %d has been sent nothing for %v", guests[0].id, c.now.Sub(conn.reports.anything))
@@ -482,9 +482,9 @@ func TestAListenerAlwaysHearsFromUs(t *testing.T) {
 	}
 }
 
-// expectTapped fails unless got holds every frame of a span, each stamped with
+// expectReceived fails unless got holds every frame of a span, each stamped with
 // about its true capture time.
-func expectTapped(c *cell, got []tapped, since, until clock.Time, tolerance time.Duration, guests ...*guest) {
+func expectReceived(c *cell, got []receivedPacket, since, until clock.Time, tolerance time.Duration, guests ...*guest) {
 	c.Helper()
 	parts := map[frameID]uint8{}
 	whole := map[frameID]bool{}
@@ -511,20 +511,20 @@ func TestAReplayOpensOnTheKeyframeBefore(t *testing.T) {
 	for range 8 {
 		c.run(1300 * ms)
 		since, until := c.now.Add(-replayTime), c.now.Add(-50*ms)
-		mixer := c.relays[primary].tap(bothScopes, since)
+		mixer := c.relays[primary].testSubscriber(bothScopes, since)
 		for mixer.upTo == 0 {
 			c.run(ms)
 		}
-		expectTapped(c, mixer.got, since, until, 10*ms, guests...)
+		expectReceived(c, mixer.got, since, until, 10*ms, guests...)
 		for _, g := range guests {
-			first := mixer.got[slices.IndexFunc(mixer.got, func(p tapped) bool { return p.Video && p.Speaker == g.id })]
+			first := mixer.got[slices.IndexFunc(mixer.got, func(p receivedPacket) bool { return p.Video && p.Speaker == g.id })]
 			if first.NAL != nalKey || since.Sub(first.Captured) > 2100*ms {
 				t.Fatalf("the replay since %v opens with %+v", since, first)
 			}
 		}
 		mixer.Close()
 	}
-	if size := c.relays[primary].core.stages[0].seats[0].video.history.Size(); size > 300<<10 {
+	if size := c.relays[primary].core.rooms[0].seats[0].video.history.Size(); size > 300<<10 {
 		t.Errorf("a history has grown to %d bytes", size)
 	}
 }
@@ -537,15 +537,15 @@ func TestAStepOfTheRoomClockReachesOnlySubscribers(t *testing.T) {
 	for _, r := range c.relays {
 		r.core.lead -= 2 * roomLead
 	}
-	mixer := c.relays[primary].tap(bothScopes, since)
+	mixer := c.relays[primary].testSubscriber(bothScopes, since)
 	c.run(time.Second)
 	c.expectAll(since, 125*ms, guests...)
-	expectTapped(c, slices.DeleteFunc(mixer.got, func(p tapped) bool { return p.Captured < since }), since, since.Add(time.Second), 10*ms, guests...)
+	expectReceived(c, slices.DeleteFunc(mixer.got, func(p receivedPacket) bool { return p.Captured < since }), since, since.Add(time.Second), 10*ms, guests...)
 }
 
 func TestAStalledSubscriberCatchesUp(t *testing.T) {
 	c, guests := start(t, clean, clean)
-	mixer, since := c.relays[primary].tap(trunk.Local, c.now), c.now
+	mixer, since := c.relays[primary].testSubscriber(trunk.Local, c.now), c.now
 	c.run(200 * ms)
 	mixer.stalled = true
 	if c.run(3 * time.Second); c.now.Sub(mixer.upTo) < 3*time.Second {
@@ -553,7 +553,7 @@ func TestAStalledSubscriberCatchesUp(t *testing.T) {
 	}
 	mixer.stalled = false
 	c.expectAll(since, 125*ms, guests...)
-	expectTapped(c, mixer.got, since, mixer.upTo.Add(-50*ms), 10*ms, guests...)
+	expectReceived(c, mixer.got, since, mixer.upTo.Add(-50*ms), 10*ms, guests...)
 }
 
 func TestACaptureTimeIsRightOrMarkedUnsure(t *testing.T) {
@@ -581,17 +581,17 @@ func TestACaptureTimeIsRightOrMarkedUnsure(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, _ := start(t, clean)
-			taps := []*tap{c.relays[primary].tap(trunk.Local, c.now), c.relays[standby].tap(trunk.Local, c.now)}
+			testSubscribers := []*testSubscriber{c.relays[primary].testSubscriber(trunk.Local, c.now), c.relays[standby].testSubscriber(trunk.Local, c.now)}
 			g, since := c.join(test.link), c.now
 			for _, act := range test.acts {
 				act(g)
 				c.run(4 * s)
 			}
 			c.run(4 * s)
-			got := slices.DeleteFunc(slices.Concat(taps[0].got, taps[1].got), func(p tapped) bool { return p.Speaker != g.id })
+			got := slices.DeleteFunc(slices.Concat(testSubscribers[0].got, testSubscribers[1].got), func(p receivedPacket) bool { return p.Speaker != g.id })
 			arrived := c.now.Add(-max(3*s, g.up.delay+s))
-			expectTapped(c, got, since.Add(2*test.link.delay+test.link.jitter), arrived, test.tolerance, g)
-			if len(got) < 100 || slices.ContainsFunc(got, func(p tapped) bool { return p.unsure && p.Captured.Sub(since) > test.unsure }) {
+			expectReceived(c, got, since.Add(2*test.link.delay+test.link.jitter), arrived, test.tolerance, g)
+			if len(got) < 100 || slices.ContainsFunc(got, func(p receivedPacket) bool { return p.unsure && p.Captured.Sub(since) > test.unsure }) {
 				t.Errorf("of %d packets, some are still unsure after %v", len(got), test.unsure)
 			}
 		})
@@ -608,10 +608,10 @@ func TestAFirstSoundIsNeverTimedByTheCamerasReport(t *testing.T) {
 			reading := rtc.Reading{NTP: rtc.NTPAt(c.now), Time: uint32(codecs[kind].Ticks(c.now))}
 			reports = rtc.AppendSenderReport(reports, rtc.AudioSSRC+uint32(kind), reading)
 		}
-		tap := c.relays[standby].tap(trunk.Local, c.now)
-		tap.deliver = func(run trunk.Run) {
+		testSubscriber := c.relays[standby].testSubscriber(trunk.Local, c.now)
+		testSubscriber.deliver = func(run trunk.Run) {
 			for p := range run.Packets() {
-				off := p.Sender.Sub(capture.SenderTime(readStamp(p.Payload).Captured / clock.Time(ms)))
+				off := p.Sender.Sub(capture.SenderTime(readFrameTag(p.Payload).Captured / clock.Time(ms)))
 				if !p.Video && (p.Sender != 0 || len(kinds) > 1) && off.Abs() > 2*ms {
 					t.Errorf("after reports of %v, the audio's sender time is off by %v", kinds, off)
 				}
@@ -627,7 +627,7 @@ func TestAFirstSoundIsNeverTimedByTheCamerasReport(t *testing.T) {
 func TestResendsAreNotTakenForAStalledCapture(t *testing.T) {
 	c, _ := start(t, clean)
 	g, relay := c.join(clean), c.relays[primary]
-	tap := relay.tap(trunk.Local, c.now)
+	testSubscriber := relay.testSubscriber(trunk.Local, c.now)
 	c.run(5 * time.Second)
 	relay.dead = true
 	c.run(time.Second)
@@ -637,7 +637,7 @@ func TestResendsAreNotTakenForAStalledCapture(t *testing.T) {
 	c.run(20 * time.Second)
 
 	var last uint32
-	for _, p := range tap.got {
+	for _, p := range testSubscriber.got {
 		if p.Speaker != g.id || p.Video {
 			continue
 		}
@@ -727,12 +727,12 @@ func TestAFloodIsHeldToItsShare(t *testing.T) {
 
 func TestADroppedRoomLeavesNothingBehind(t *testing.T) {
 	c, _ := start(t, lossy, lossy)
-	core, mixer := c.relays[primary].core, c.relays[primary].tap(trunk.Local, c.now)
+	core, mixer := c.relays[primary].core, c.relays[primary].testSubscriber(trunk.Local, c.now)
 	c.run(100 * ms)
-	stage := weak.Make(core.stages[0])
+	stage := weak.Make(core.rooms[0])
 	core.drop(c.now, testRoom)
 	c.run(100 * ms)
-	if n := len(core.stages) + len(core.byAddr) + len(core.byUfrag) + core.pending + len(mixer.subscriber.byID); n != 0 {
+	if n := len(core.rooms) + len(core.byAddr) + len(core.byUfrag) + core.pending + len(mixer.subscriber.byID); n != 0 {
 		t.Errorf("%d things are left", n)
 	}
 	c.run(spareEvery)
@@ -862,11 +862,11 @@ func TestATakeoversReplaysLeaveInSmallBatchesTheMostUrgentFirst(t *testing.T) {
 // The handshake was quick, so the relay expects a prompt echo, and has sent dozens of reports before any can come.
 func TestAQueueThatBeginsJustAfterTheHandshakeMisplacesNothing(t *testing.T) {
 	c, _ := start(t, clean)
-	tap, since := c.relays[primary].tap(trunk.Local, c.now), c.now
+	testSubscriber, since := c.relays[primary].testSubscriber(trunk.Local, c.now), c.now
 	g := c.join(clean)
 	g.up.delay, g.down.delay = 4*time.Second, 4*time.Second
 	c.run(10 * time.Second)
-	expectTapped(c, tap.got, since.Add(100*ms), since.Add(5*time.Second), 10*ms, g)
+	expectReceived(c, testSubscriber.got, since.Add(100*ms), since.Add(5*time.Second), 10*ms, g)
 }
 
 func TestAnotherOfferUnderTheSameKeyIsRefused(t *testing.T) {

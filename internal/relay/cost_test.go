@@ -96,7 +96,7 @@ func newBench(b *testing.B, tapes []*tape, tick time.Duration) *bench {
 	n.core.attach(mixer)
 	for i := range benchRooms {
 		id := room.ID(fmt.Sprint(i))
-		n.core.carry(epoch, assignment{room: id, seats: tapes[i%len(tapes)].seats, primary: true})
+		n.core.carry(epoch, roomSpec{room: id, seats: tapes[i%len(tapes)].seats, primary: true})
 		n.core.request(epoch, mixer, trunk.Request{Verb: trunk.Subscribe, ID: uint32(i), Room: id})
 		n.speakers = append(n.speakers, make([]*rtc.Socket, 7))
 		for who := room.Host; who <= 6; who++ {

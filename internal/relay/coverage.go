@@ -60,16 +60,16 @@ type coverage struct {
 }
 
 // peerCoverage returns that of the room's other relay, or nil if it has none.
-func (s *stage) peerCoverage() *coverage {
-	if i := slices.IndexFunc(s.coverage, func(c coverage) bool { return c.source == s.assignment.peerSource }); i >= 0 {
+func (s *roomState) peerCoverage() *coverage {
+	if i := slices.IndexFunc(s.coverage, func(c coverage) bool { return c.source == s.spec.peerSource }); i >= 0 {
 		return &s.coverage[i]
 	}
 	return nil
 }
 
 // reassign starts the coverage of a relay that is new to us, and ends all at the room's end.
-func (s *stage) reassign(now clock.Time, from *assignment) {
-	if to := &s.assignment; to.peerSource != 0 && s.peerCoverage() == nil {
+func (s *roomState) reassign(now clock.Time, from *roomSpec) {
+	if to := &s.spec; to.peerSource != 0 && s.peerCoverage() == nil {
 		c := coverage{source: to.peerSource}
 		if to.peerSource > to.source || to.epoch == firstEpoch { // It is new, but we may have heard of it late.
 			c.copied.add(0, min(now, max(0, to.peerFrom.Add(-s.core.lead))))
@@ -77,7 +77,7 @@ func (s *stage) reassign(now clock.Time, from *assignment) {
 		}
 		s.coverage = append(s.coverage[max(0, len(s.coverage)+1-room.MaxSources):], c)
 	}
-	if s.assignment.shelved && from.ended {
+	if s.spec.logOnly && from.ended {
 		for i := range s.coverage {
 			s.coverage[i].covered.add(now.Add(longestMediaGap-room.MoveTime), never)
 		}
@@ -86,19 +86,19 @@ func (s *stage) reassign(now clock.Time, from *assignment) {
 
 // coverEarlierRuns lets the relay speak for the sources that it was before a restart, as far as its folder has their logs.
 // Their offsets would otherwise stand still, and what a mixer takes from those logs would be handed in as well.
-func (s *stage) coverEarlierRuns(name string, sources []room.Source) {
+func (s *roomState) coverEarlierRuns(name string, sources []room.Source) {
 	for _, source := range sources {
 		if source.Node != name {
 			continue
 		}
-		if upTo := s.core.store.Watermark(s.assignment.room, source.ID); upTo != 0 {
+		if upTo := s.core.store.Watermark(s.spec.room, source.ID); upTo != 0 {
 			s.coverage = append(s.coverage, coverage{source: source.ID, storedTo: upTo})
 		}
 	}
 }
 
 // cover brings the coverage up to date.
-func (s *stage) cover(now clock.Time) {
+func (s *roomState) cover(now clock.Time) {
 	if c, l := s.peerCoverage(), cmp.Or(s.link, s.backupLink); c != nil && l != nil {
 		c.follow(s.linkShown)
 		s.linkShown = l.UpTo().Add(-s.core.lead) // Its packets reach us a step after it shows them as delivered.
@@ -114,10 +114,10 @@ type gathering struct {
 
 // gather covers every other source for as long as all who are on air send here. One who is back within regroupTime was
 // not elsewhere meanwhile. At a standby that time is covered in any case: its feed must go on if the primary dies while control is down.
-func (s *stage) gather(now clock.Time) {
+func (s *roomState) gather(now clock.Time) {
 	g, all := &s.gathering, s.hasAllSpeakers(now)
 	if all && !g.lasts && now.Sub(g.to) > regroupTime {
-		if g.from = now; !s.assignment.primary {
+		if g.from = now; !s.spec.primary {
 			g.from = now.Add(-regroupTime)
 		}
 	}
@@ -142,13 +142,13 @@ func (c *coverage) follow(upTo clock.Time) {
 }
 
 // hasAllSpeakers reports whether everybody who is on air sends here. At a standby, somebody must.
-func (s *stage) hasAllSpeakers(now clock.Time) bool {
+func (s *roomState) hasAllSpeakers(now clock.Time) bool {
 	for i := range s.seats {
 		if seat := &s.seats[i]; seat.Live() && (seat.conn == nil || now.Sub(seat.conn.rtpAt) > longestMediaGap) {
 			return false
 		}
 	}
-	return s.assignment.primary || s.listeners() > 0
+	return s.spec.primary || s.listeners() > 0
 }
 
 // reportCopies gives a mixer that has asked for our copies the watermarks of their sources.
@@ -156,8 +156,8 @@ func (s *subscription) reportCopies(now clock.Time, to *subscriber) {
 	if s.scope != trunk.Copies {
 		return
 	}
-	s.stage.gather(now)
-	lead, lost := s.stage.core.lead, s.stage.core.store.LostUpTo()
+	s.room.gather(now)
+	lead, lost := s.room.core.lead, s.room.core.store.LostUpTo()
 	say := func(kind trunk.Kind, source uint64, had spans, from clock.Time) {
 		upTo := had.reach(from)
 		if lost != 0 && lost > from.Add(lead) { // The source may still have what we have dropped. This takes back any earlier word.
@@ -167,7 +167,7 @@ func (s *subscription) reportCopies(now clock.Time, to *subscriber) {
 			to.say(trunk.Message{Kind: kind, ID: s.id, Source: source, UpTo: min(upTo, never/2).Add(lead)})
 		}
 	}
-	for _, c := range s.stage.coverage {
+	for _, c := range s.room.coverage {
 		if c.storedTo != 0 {
 			c.copied = spans{{0, min(c.storedTo.Add(-lead), s.began)}} // What is dated in the future is not replayed.
 		}

@@ -12,24 +12,24 @@ import (
 
 // cutLink keeps a relay from hearing the other, until it is told to mend that or subscribes anew.
 func (r *testRelay) cutLink() (mend func()) {
-	s := r.core.stagesByRoom[testRoom]
+	s := r.core.roomsByID[testRoom]
 	s.needLink(r.cell.now, r.cell.now)
 	r.cell.run(500 * ms)
-	link := s.link.(*tap)
+	link := s.link.(*testSubscriber)
 	link.stalled = true
 	return func() { link.stalled = false }
 }
 
 // detour subscribes as a mixer that cannot hear the other relay.
-func (r *testRelay) detour(since clock.Time) *tap {
+func (r *testRelay) detour(since clock.Time) *testSubscriber {
 	return r.subscribe(trunk.Request{Epoch: 1, Scope: trunk.Copies}, since)
 }
 
 // mayGoOn reports whether a mixer is told that its feed need not wait for the other relay.
-func (t *tap) mayGoOn() bool { return t.covered > t.relay.cell.now.Add(-2*exportEvery) }
+func (t *testSubscriber) mayGoOn() bool { return t.covered > t.relay.cell.now.Add(-2*exportEvery) }
 
 // expectHeldAt fails unless a mixer is told that it has all up to about a time, and no further.
-func (t *tap) expectHeldAt(at clock.Time) {
+func (t *testSubscriber) expectHeldAt(at clock.Time) {
 	c := t.relay.cell
 	c.Helper()
 	if t.mayGoOn() || t.covered.Sub(at).Abs() > longestMediaGap+spareEvery {
@@ -92,14 +92,14 @@ func TestAStandbyThatIsAskedAnewAfterTheEndVouchesOnlyForWhatItHad(t *testing.T)
 	r.cutLink()
 	cutAt := c.now
 	c.run(room.MoveTime)
-	r.core.carry(c.now, assignment{room: testRoom, shelved: true})
+	r.core.carry(c.now, roomSpec{room: testRoom, logOnly: true})
 	mixer := r.detour(cutAt.Add(-time.Second))
 	c.run(time.Second)
 	mixer.expectHeldAt(cutAt)
 }
 
 // skipsSilence reports whether the other relay has nothing of the time that a replay skips, but for the last moment before its death.
-func (t *tap) skipsSilence() bool { return t.covered >= t.resumes.Add(-2*spareEvery) }
+func (t *testSubscriber) skipsSilence() bool { return t.covered >= t.resumes.Add(-2*spareEvery) }
 
 // Nobody sends to the primary for a while, and then the standby dies.
 func TestARelayCallsAGapSilenceOnlyIfTheOtherHasNothingEither(t *testing.T) {
@@ -107,10 +107,10 @@ func TestARelayCallsAGapSilenceOnlyIfTheOtherHasNothingEither(t *testing.T) {
 		befall  func(c *cell, r *testRelay)
 		silence bool
 	}{
-		"it has heard all":     {func(*cell, *testRelay) {}, true},
-		"its link was cut":     {func(_ *cell, r *testRelay) { r.cutLink() }, false},
-		"it was paused":        {func(_ *cell, r *testRelay) { r.dead = true }, false},
-		"it had lost its post": {func(c *cell, r *testRelay) { r.core.carry(c.now, assignment{room: testRoom, shelved: true}) }, false},
+		"it has heard all":           {func(*cell, *testRelay) {}, true},
+		"its link was cut":           {func(_ *cell, r *testRelay) { r.cutLink() }, false},
+		"it was paused":              {func(_ *cell, r *testRelay) { r.dead = true }, false},
+		"it had lost its assignment": {func(c *cell, r *testRelay) { r.core.carry(c.now, roomSpec{room: testRoom, logOnly: true}) }, false},
 	} {
 		c, guests := withStores(t, 1<<30)
 		r := c.relays[primary]
@@ -144,8 +144,8 @@ func TestARelayKnowsThatNobodySendsAfterAnEnd(t *testing.T) {
 		}
 		c.run(time.Second)
 		since := c.now
-		r.core.stagesByRoom[testRoom].assignment.ended = ended
-		r.core.carry(c.now, assignment{room: testRoom, shelved: true})
+		r.core.roomsByID[testRoom].spec.ended = ended
+		r.core.carry(c.now, roomSpec{room: testRoom, logOnly: true})
 		c.run(2 * lookahead)
 		mixer := r.mixer(1, since)
 		if c.run(100 * ms); mixer.skipsSilence() != ended {
@@ -191,7 +191,7 @@ func TestARestartedRelayGivesTheWatermarkOfItsOwnOldLog(t *testing.T) {
 	c.run(5 * time.Second)
 	died := c.now
 	r.restart()
-	r.core.stagesByRoom[testRoom].coverEarlierRuns("own", []room.Source{{ID: 1, Node: "own"}, {ID: 2, Node: "other"}})
+	r.core.roomsByID[testRoom].coverEarlierRuns("own", []room.Source{{ID: 1, Node: "own"}, {ID: 2, Node: "other"}})
 	mixer := r.mixer(1, since)
 	c.run(time.Second)
 	if early := died.Sub(mixer.copied); early < 0 || early > 400*ms {
@@ -224,7 +224,7 @@ func TestWhatAClockThatWasAheadHasTimedIsNotReplayed(t *testing.T) {
 	c.run(3 * time.Second)
 	r.restart()
 	r.core.lead -= ahead
-	r.core.stagesByRoom[testRoom].coverEarlierRuns("own", []room.Source{{ID: 1, Node: "own"}})
+	r.core.roomsByID[testRoom].coverEarlierRuns("own", []room.Source{{ID: 1, Node: "own"}})
 	mixer := r.mixer(1, since)
 	if c.run(time.Second); len(mixer.got) > 0 || mixer.copied >= since.Add(ahead) {
 		t.Errorf("the replay has %d packets, and its watermark is %v past the first", len(mixer.got), mixer.copied.Sub(since)-ahead)

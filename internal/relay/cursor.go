@@ -22,7 +22,7 @@ type cursor struct {
 // export sends what is new in each of the room's streams.
 func (s *subscription) export(now clock.Time, to *subscriber, replay bool) {
 	if s.scope == trunk.Backup {
-		s.wants = s.stage.mixerWants
+		s.wants = s.room.mixerWants
 	}
 	for i := range s.cursors {
 		c := &s.cursors[i]
@@ -41,11 +41,11 @@ func (s *subscription) export(now clock.Time, to *subscriber, replay bool) {
 
 // send sends the records of a history from a position on, and moves the position past them.
 func (s *subscription) send(to *subscriber, run trunk.Run, from *packetlog.History, at *packetlog.Position) {
-	ticked := s.stage.core.watermark
+	ticked := s.room.core.watermark
 	if s.epoch != 0 {
 		ticked = 0 // A mixer needs the arrival itself, however much later it is sent the packets.
 	}
-	run.Source, run.Arrived = from.Source, from.Arrived(ticked, s.stage.core.lead)
+	run.Source, run.Arrived = from.Source, from.Arrived(ticked, s.room.core.lead)
 	for {
 		records, next, saved := from.After(*at)
 		if records == nil || s.until != never && packetlog.FirstCapture(records) > s.until {
@@ -53,7 +53,7 @@ func (s *subscription) send(to *subscriber, run trunk.Run, from *packetlog.Histo
 		}
 		run.Records, run.Saved, *at = records, saved, next
 		to.say(trunk.Message{Kind: trunk.Packets, ID: s.id, Run: run})
-		trunk.Shift(to.batch[len(to.batch)-len(records):], s.stage.core.lead)
+		trunk.Shift(to.batch[len(to.batch)-len(records):], s.room.core.lead)
 	}
 }
 
@@ -62,9 +62,9 @@ func (s *subscription) send(to *subscriber, run trunk.Run, from *packetlog.Histo
 // A layer that is newly needed opens with a replay from its last keyframe, so a change costs no keyframe request and
 // leaves no gap. If no keyframe is held, one is requested, and the subscriber keeps its present layers until then.
 func (s *subscription) exportLayers(now clock.Time, to *subscriber, run trunk.Run, c *cursor) {
-	st, core := c.stream, s.stage.core
+	st, core := c.stream, s.room.core
 	owed := run.Replay && c.following != 0
-	if st != s.stage.seats[st.seat].video && st.captured() < s.since.Add(-skipAfter) && !owed {
+	if st != s.room.seats[st.seat].video && st.captured() < s.since.Add(-skipAfter) && !owed {
 		return // Another stream has taken over, or this one has yet to show a frame.
 	}
 	if s.scope == trunk.Peer && c.revision != st.revision {
@@ -111,7 +111,7 @@ func (s *stream) layersFor(want trunk.Want) trunk.LayerSet {
 }
 
 // forwardWants tells the other relay which of its simulcast layers our listeners and mixers have lately chosen.
-func (s *stage) forwardWants(now clock.Time) {
+func (s *roomState) forwardWants(now clock.Time) {
 	var wants trunk.Wants
 	for i := range s.seats {
 		for _, st := range s.seats[i].streams {

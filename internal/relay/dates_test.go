@@ -58,13 +58,13 @@ func newDatingShow(t *testing.T) *datingShow {
 	for relay, e := range g.ends {
 		secret := rtc.Secret{byte(g.id), byte(relay)}
 		g.dater.keys[e], _ = srtp.CreateContext(secret[:16], secret[32:44], srtp.ProtectionProfileAeadAes128Gcm)
-		c.relays[relay].tap(trunk.Local, c.now).deliver = func(run trunk.Run) {
+		c.relays[relay].testSubscriber(trunk.Local, c.now).deliver = func(run trunk.Run) {
 			for p := range run.Packets() {
 				if run.Speaker != g.id || p.Video {
 					continue
 				}
-				estimator.Observe(rtc.Audio, p.Stamp)
-				if placed, captured := estimator.Place(p.Stamp, p.Stamp, 280*ms), readStamp(p.Payload).Captured; !placed.Unbounded {
+				estimator.Observe(rtc.Audio, p.Bounds)
+				if placed, captured := estimator.Place(p.Bounds, p.Bounds, 280*ms), readFrameTag(p.Payload).Captured; !placed.Unbounded {
 					s.off[captured] = placed.Capture.Add(-roomLead).Sub(captured).Abs()
 				}
 			}

@@ -32,8 +32,8 @@ func (m deafMove) run(t *testing.T) (lost, off time.Duration) {
 			if run.Speaker != g.id || p.Video {
 				continue
 			}
-			estimator.Observe(rtc.Audio, p.Stamp)
-			placed, captured := estimator.Place(p.Stamp, p.Stamp, 280*ms), readStamp(p.Payload).Captured
+			estimator.Observe(rtc.Audio, p.Bounds)
+			placed, captured := estimator.Place(p.Bounds, p.Bounds, 280*ms), readFrameTag(p.Payload).Captured
 			if captured > moved && placed.Unbounded {
 				lost += 20 * ms
 			} else if captured > moved {
@@ -42,7 +42,7 @@ func (m deafMove) run(t *testing.T) (lost, off time.Duration) {
 		}
 	}
 	for _, r := range c.relays {
-		r.tap(trunk.Local, c.now).deliver = mix
+		r.testSubscriber(trunk.Local, c.now).deliver = mix
 	}
 	if c.run(3 * time.Second); m.returns {
 		g.move(standby)

@@ -28,7 +28,7 @@ func TestWhatIsPolicedIsNeverNACKed(t *testing.T) {
 func TestVideoIsNotNACKedUnlessTheOfferAllowsIt(t *testing.T) {
 	c, guests := start(t, clean, clean)
 	g, counts := guests[1], &c.relays[primary].core.counts
-	c.relays[primary].core.stages[0].seats[1].conn.formats.NoVideoNACK = true
+	c.relays[primary].core.rooms[0].seats[1].conn.formats.NoVideoNACK = true
 	before := counts[countNACKed]
 	g.active.seq[rtc.Video] += 3
 	if c.run(time.Second); counts[countNACKed] > before {
@@ -47,14 +47,14 @@ func TestAKeyframeIsFoundBehindAnAccessUnitDelimiter(t *testing.T) {
 	e.seq[rtc.Video]++
 	guests[1].sendFrame(rtc.Video, nalKey, 3000)
 	c.run(60 * ms)
-	if got := c.relays[primary].core.stages[0].seats[1].conn.stream.layers[0].chain.key; uint16(got) != uint16(h.Seq+1) {
+	if got := c.relays[primary].core.rooms[0].seats[1].conn.stream.layers[0].chain.key; uint16(got) != uint16(h.Seq+1) {
 		t.Errorf("a new listener would start at packet %d, and the last keyframe's SPS is packet %d", uint16(got), uint16(h.Seq+1))
 	}
 }
 
 func TestAMixerIsToldWhichPacketsAreAnEncoders(t *testing.T) {
 	c, guests := start(t, clean, clean)
-	c.relays[primary].core.stages[0].seats[1].conn.downlink.slots = [rtc.Kinds]int{}
+	c.relays[primary].core.rooms[0].seats[1].conn.downlink.slots = [rtc.Kinds]int{}
 	marked := map[room.Speaker]bool{}
 	c.relays[primary].mixer(1, c.now).deliver = func(run trunk.Run) { marked[run.Speaker] = run.Encoder }
 	if c.run(time.Second); marked[guests[0].id] || !marked[guests[1].id] {

@@ -25,10 +25,10 @@ func TestASenderWithoutRTCPIsPlacedSoonAfterAJoinAndAMove(t *testing.T) {
 	for _, encoder := range []bool{false, true} {
 		c, g := withoutRTCP(t, encoder, clean)
 		for relay := range c.relays {
-			tap, arrived := c.relays[relay].tap(trunk.Local, c.now), c.now
+			testSubscriber, arrived := c.relays[relay].testSubscriber(trunk.Local, c.now), c.now
 			c.after(clean.delay, func() { g.move(relay) })
 			c.run(10 * time.Second)
-			for _, p := range tap.got {
+			for _, p := range testSubscriber.got {
 				if p.Speaker == g.id && p.Captured.Sub(arrived) > 340*ms && (p.unsure || p.capture.Sub(p.Captured).Abs() > 20*ms) {
 					t.Fatalf("encoder %v: %v after it came to the %s, a packet is stamped %+v", encoder, p.Captured.Sub(arrived), relayNames[relay], p)
 				}
@@ -42,7 +42,7 @@ func TestAStandingQueueMisplacesNothingOfAnEncodersAndLetsNoMutedSpeechOut(t *te
 	for _, from := range []time.Duration{0, 5 * time.Second} {
 		for _, queue := range []time.Duration{500 * ms, 1500 * ms, 4 * time.Second} {
 			c, g := withoutRTCP(t, true, clean)
-			tap := c.relays[primary].tap(trunk.Local, c.now)
+			testSubscriber := c.relays[primary].testSubscriber(trunk.Local, c.now)
 			c.run(from)
 			g.up.delay += queue
 			c.run(15 * time.Second)
@@ -52,7 +52,7 @@ func TestAStandingQueueMisplacesNothingOfAnEncodersAndLetsNoMutedSpeechOut(t *te
 			c.change(room.Unmute, g.id)
 			unmuted := c.now
 			c.run(6 * time.Second)
-			for _, p := range tap.got {
+			for _, p := range testSubscriber.got {
 				misplaced := !p.unsure && p.capture.Sub(p.Captured).Abs() > 280*ms
 				if p.Speaker == g.id && (misplaced || p.Captured > muted && p.Captured < unmuted) {
 					t.Errorf("behind %v from %v, a packet of %v is passed on, stamped %v late", queue, from, p.Captured.Sub(epoch), p.capture.Sub(p.Captured))
@@ -66,7 +66,7 @@ func TestAStandingQueueMisplacesNothingOfAnEncodersAndLetsNoMutedSpeechOut(t *te
 // lostOnWaking suspends a browser, whose next regular report is far off, and returns for how long after that its audio is misplaced.
 func lostOnWaking(t *testing.T, sleep time.Duration) (lost time.Duration) {
 	c, g := withoutRTCP(t, false, clean)
-	e, tap := g.ends[primary], c.relays[primary].tap(trunk.Local, c.now)
+	e, testSubscriber := g.ends[primary], c.relays[primary].testSubscriber(trunk.Local, c.now)
 	g.onReportRequest = func() {
 		e.send(e.cipher.SealRTCP(nil, rtc.AppendSenderReport(nil, rtc.AudioSSRC, rtc.Reading{NTP: rtc.NTPAt(c.now), Time: g.audioTime()})))
 	}
@@ -76,12 +76,12 @@ func lostOnWaking(t *testing.T, sleep time.Duration) (lost time.Duration) {
 	g.active, g.noRTCP, g.up.loss, g.slept = e, true, 0, sleep
 	woke := c.now
 	c.run(6 * time.Second)
-	for _, p := range tap.got {
+	for _, p := range testSubscriber.got {
 		if p.Speaker == g.id && !p.Video && p.Captured > woke && (p.unsure || p.capture.Sub(p.Captured).Abs() > 20*ms) {
 			lost = p.Captured.Sub(woke)
 		}
 	}
-	if last := tap.got[len(tap.got)-10:]; !slices.ContainsFunc(last, func(p tapped) bool { return p.Speaker == g.id && !p.Video }) {
+	if last := testSubscriber.got[len(testSubscriber.got)-10:]; !slices.ContainsFunc(last, func(p receivedPacket) bool { return p.Speaker == g.id && !p.Video }) {
 		t.Errorf("after a sleep of %v, the audio is not passed on", sleep)
 	}
 	return lost

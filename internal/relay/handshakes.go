@@ -66,7 +66,7 @@ func (c *conn) keepEarly(d rtc.Datagram) count {
 // queueHandshake puts the connection in the queue, unless it has been there.
 func (c *conn) queueHandshake(now clock.Time) {
 	if q := &c.core().handshakes; c.greeted == 0 {
-		c.rank, c.greeted = c.stage.newcomers(now), now
+		c.rank, c.greeted = c.room.newcomers(now), now
 		q.waiting = append(q.waiting, c)
 	}
 }
@@ -114,7 +114,7 @@ func (c *conn) abandon() {
 
 // newcomers counts the room's connections that began a handshake lately. Older ones are left out, so
 // that a guest who joins a settled room does not wait behind every speaker of a failover.
-func (s *stage) newcomers(now clock.Time) (n int) {
+func (s *roomState) newcomers(now clock.Time) (n int) {
 	for i := range s.seats {
 		for c := range s.seats[i].conns {
 			if c.greeted != 0 && now.Sub(c.greeted) < deliveryLife {
@@ -127,7 +127,7 @@ func (s *stage) newcomers(now clock.Time) (n int) {
 }
 
 // connecting reports whether any of the room's speakers has a connection that is being set up.
-func (s *stage) connecting() bool {
+func (s *roomState) connecting() bool {
 	for i := range s.seats {
 		if len(s.seats[i].pending) > 0 {
 			return true
@@ -145,7 +145,7 @@ func (c *core) startHandshakes(now clock.Time) {
 	slices.SortStableFunc(q.waiting, func(a, b *conn) int { return a.priority() - b.priority() })
 	started := 0
 	for _, conn := range q.waiting {
-		if c.shedder.behind() && !conn.stage.assignment.primary || !q.budget.take(now, handshakeCost, handshakeBurst*handshakeCost) {
+		if c.shedder.behind() && !conn.room.spec.primary || !q.budget.take(now, handshakeCost, handshakeBurst*handshakeCost) {
 			break
 		}
 		conn.handshake, conn.greeted = c.driver.accept(conn), now
@@ -161,10 +161,10 @@ func (c *core) startHandshakes(now clock.Time) {
 
 // priority orders the handshakes that wait. The lowest goes first.
 func (c *conn) priority() int {
-	if c.stage.assignment.primary {
+	if c.room.spec.primary {
 		return c.rank
 	}
-	return len(c.stage.seats) + c.rank
+	return len(c.room.seats) + c.rank
 }
 
 // dismiss closes a connection, if there is one, and tells it so if it is an encoder's. OBS then posts a new offer.

@@ -38,7 +38,7 @@ func newStorm() *storm {
 
 // greet has speakers of a full room make an offer, a check and a ClientHello. It returns the first refusal.
 func (s *storm) greet(id room.ID, primary bool, seats ...int) error {
-	ch := assignment{room: id, primary: primary}
+	ch := roomSpec{room: id, primary: primary}
 	for i := range ch.seats {
 		ch.seats[i].Speaker = room.Speaker(i + 1)
 	}
@@ -77,7 +77,7 @@ func TestAStormIsPacedAndEveryRoomGetsOneSpeakerBackFirst(t *testing.T) {
 	s.run(time.Second)
 	var order []int
 	for _, c := range s.started {
-		if order = append(order, c.seat); !c.stage.assignment.primary {
+		if order = append(order, c.seat); !c.room.spec.primary {
 			order[len(order)-1] += 100
 		}
 	}
@@ -101,7 +101,7 @@ func TestAJoinDoesNotWaitForAStorm(t *testing.T) {
 	s.run(200 * ms)
 	s.started = nil
 	_ = s.greet("settled", true, 6)
-	if s.run(stepEvery); len(s.started) == 0 || s.started[0].stage.assignment.room != "settled" {
+	if s.run(stepEvery); len(s.started) == 0 || s.started[0].room.spec.room != "settled" {
 		t.Error("the guest of a settled room waited behind the second speakers of a failover")
 	}
 }

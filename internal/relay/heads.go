@@ -29,10 +29,10 @@ const (
 	uploadTimeout = 10 * time.Second
 )
 
-func (p *posting) isShelved() bool { return p.shelved }
-func (p *posting) isLost() bool    { return p.expires != never }
+func (p *heldRoom) isLogOnly() bool { return p.logOnly }
+func (p *heldRoom) isLost() bool    { return p.expires != never }
 
-func (r *relay) roomsThat(are func(*posting) bool) (ids []room.ID) {
+func (r *relay) roomsThat(are func(*heldRoom) bool) (ids []room.ID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for id, p := range r.rooms {
@@ -43,25 +43,25 @@ func (r *relay) roomsThat(are func(*posting) bool) (ids []room.ID) {
 	return ids
 }
 
-// shelveStored takes up the rooms that an earlier process has left in the store. No mixer may be answered before that.
-func (r *relay) shelveStored() {
+// adoptStoredLogs takes up the rooms that an earlier process has left in the store. No mixer may be answered before that.
+func (r *relay) adoptStoredLogs() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	last := r.store.Rooms()
 	for i, id := range slices.Sorted(maps.Keys(last)) {
 		state, _ := r.node.Mirror.Room(id)
-		p := &posting{loop: r.loops[i%len(r.loops)], shelved: true, expires: last[id]}
+		p := &heldRoom{loop: r.loops[i%len(r.loops)], logOnly: true, expires: last[id]}
 		p.told, r.rooms[id] = toldSeats{mixer: state.Placement.Mixer, layout: layoutOf(&state.Seats)}, p
 		p.loop.post(func(now clock.Time) {
-			p.loop.core.carry(now, assignment{room: id, opened: state.Placement.Booking.At, shelved: true})
-			p.loop.core.stagesByRoom[id].coverEarlierRuns(r.node.Name, state.Placement.Sources)
+			p.loop.core.carry(now, roomSpec{room: id, opened: state.Placement.Booking.At, logOnly: true})
+			p.loop.core.roomsByID[id].coverEarlierRuns(r.node.Name, state.Placement.Sources)
 		})
 	}
 }
 
 func (r *relay) followHeads() {
 	for clock.Sleep(r.ctx, headsEvery) {
-		ids := slices.Compact(slices.Sorted(slices.Values(append(r.roomsThat((*posting).isLost), r.store.Unheard()...))))
+		ids := slices.Compact(slices.Sorted(slices.Values(append(r.roomsThat((*heldRoom).isLost), r.store.Unheard()...))))
 		heads, _ := ledger.Heads(r.ctx, r.node.Ledger, ids) // Without the ledger we keep all.
 		for i := range heads {
 			r.followHead(ids[i], &heads[i])
@@ -74,7 +74,7 @@ func (r *relay) followHead(id room.ID, head *ledger.Head) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	over, p := head.Ended || head.Rev == 0, r.rooms[id]
-	if p != nil && p.shelved && (over || head.End() > p.expires.Add(tidyEvery)) {
+	if p != nil && p.logOnly && (over || head.End() > p.expires.Add(tidyEvery)) {
 		l := p.loop
 		l.post(func(now clock.Time) { l.core.drop(now, id) })
 		delete(r.rooms, id)
@@ -88,7 +88,7 @@ func (r *relay) followHead(id room.ID, head *ledger.Head) {
 		r.store.Commit(id, head.End().Add(packetlog.Reach), head.Offsets)
 	case p.isLost():
 		p.loop.post(func(clock.Time) {
-			if s := p.loop.core.stagesByRoom[id]; s != nil {
+			if s := p.loop.core.roomsByID[id]; s != nil {
 				s.log.Commit(head.Epoch, safe, head.Offsets, p.loop.core.lead)
 			}
 		})
@@ -97,11 +97,11 @@ func (r *relay) followHead(id room.ID, head *ledger.Head) {
 	}
 }
 
-// vouch reads the seats of the rooms whose commits are late. The mirror would not do, since nothing says how far behind that is.
-func (r *relay) vouch() {
+// attest reads the seats of the rooms whose commits are late. The mirror would not do, since nothing says how far behind that is.
+func (r *relay) attest() {
 	for clock.Sleep(r.ctx, headsEvery) {
 		logs, _ := ledger.ReadAirLogs(r.ctx, r.node.Ledger, r.store.Owing(), r.node.Clock.Now()) // Without the ledger the last word stands.
-		r.store.Vouch(logs)
+		r.store.Attest(logs)
 	}
 }
 

@@ -26,7 +26,7 @@ func (g *guest) video() []rtc.Packet {
 	g.cell.Helper()
 	packets := slices.SortedFunc(slices.Values(g.active.got[rtc.Video]), func(a, b rtc.Packet) int { return int(a.Seq - b.Seq) })
 	for i, p := range packets[1:] {
-		same, step := readStamp(p.Payload).Frame == readStamp(packets[i].Payload).Frame, int32(p.Time-packets[i].Time)
+		same, step := readFrameTag(p.Payload).Frame == readFrameTag(packets[i].Payload).Frame, int32(p.Time-packets[i].Time)
 		if same && step != 0 || !same && step <= 0 {
 			g.cell.Fatalf("packet %d is %d ticks after packet %d; of the same frame: %v", p.Seq, step, packets[i].Seq, same)
 		}
@@ -133,7 +133,7 @@ func TestASlotLeavesALayerWhoseLastFrameNeverEnds(t *testing.T) {
 func TestALayerWhoseKeyframesNeedSeveralNumbersIsForwardedInWholeFrames(t *testing.T) {
 	c, guests := startStock(t, rtc.StockFormats, clean, clean)
 	listener, speaker := guests[0], guests[1]
-	l := c.relays[primary].core.stages[0].seats[1].video.layers[0]
+	l := c.relays[primary].core.rooms[0].seats[1].video.layers[0]
 	speaker.withhold(time.Hour, 0)
 	c.run(300 * ms)
 	hole := l.chain.scanned
@@ -148,7 +148,7 @@ func TestALayerWhoseKeyframesNeedSeveralNumbersIsForwardedInWholeFrames(t *testi
 	if key.Payload = read.Payload; !wrapped(&key) {
 		t.Fatal("the keyframe is not wrapped")
 	}
-	c.relays[primary].core.stages[0].seats[1].accept(c.now, l.stream, &key, false)
+	c.relays[primary].core.rooms[0].seats[1].accept(c.now, l.stream, &key, false)
 	before := len(listener.active.got[rtc.Video])
 	speaker.withhold(400*ms, 0)
 	c.run(400 * ms)

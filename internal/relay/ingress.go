@@ -48,8 +48,8 @@ func (c *conn) reportBFrames(now clock.Time) {
 	if !c.ingresses[0].HasBFrames() || now.Sub(c.rtpAt) > videoPause {
 		return
 	}
-	for i := range c.stage.seats {
-		if i != c.seat && c.stage.seats[i].codecs.receives.has(rtc.H264) {
+	for i := range c.room.seats {
+		if i != c.seat && c.room.seats[i].codecs.receives.has(rtc.H264) {
 			c.report(now, problem.Video, problem.Unsupported, "the feed plays B-frames, but the other speakers' browsers do not; turn them off")
 		}
 	}

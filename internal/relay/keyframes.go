@@ -141,7 +141,7 @@ func (c *conn) requestKeyframe(now clock.Time) {
 	if c.stream != nil && !c.stream.ended {
 		l = c.stream.neediest(now)
 	}
-	core, limit := c.core(), &c.stage.seats[c.seat].requests
+	core, limit := c.core(), &c.room.seats[c.seat].requests
 	// A queue on the path may let one request catch up with the last, so it lengthens the spacing.
 	if l != nil && !c.awaitRequest(now) && limit.allows(now, requestSpacing+c.path.queue()) && core.requestPace.take(now, requestPace, requestBurst) {
 		core.counts[countKeyframeAsked]++
@@ -179,7 +179,7 @@ func (c *conn) confirmRequest(sent clock.Time, rtt time.Duration) {
 		return
 	}
 	c.requested = 0
-	if limit, queued := &c.stage.seats[c.seat].requests, rtt-c.path.least; c.path.samples > 0 && queued > requestJitter {
+	if limit, queued := &c.room.seats[c.seat].requests, rtt-c.path.least; c.path.samples > 0 && queued > requestJitter {
 		limit.asked = max(limit.asked, sent.Add(queued))
 	}
 }
@@ -201,7 +201,7 @@ func (c *conn) sendFIR(now clock.Time) {
 }
 
 // forwardKeyframeRequests passes our listeners' needs on to the other relay, which applies its own limit.
-func (s *stage) forwardKeyframeRequests(now clock.Time) {
+func (s *roomState) forwardKeyframeRequests(now clock.Time) {
 	for i := range s.seats {
 		for _, st := range s.seats[i].streams {
 			for _, l := range st.layers {

@@ -71,7 +71,7 @@ func TestNoMovesSwapsOrRestartsBringFourRequestsInThreeSeconds(t *testing.T) {
 	}
 }
 
-// drain swaps the relays' posts. The guests follow as they hear of it, and 2 s later the old primary is let go.
+// drain swaps the relays' assignments. The guests follow as they hear of it, and 2 s later the old primary is let go.
 func (c *cell) drain() {
 	c.lead = standby
 	c.announce()
@@ -143,7 +143,7 @@ func TestARequestIsThreeFIRsOrOnePLI(t *testing.T) {
 	for _, delay := range []time.Duration{2 * ms, 40 * ms, 150 * ms} {
 		for fir, datagrams := range map[bool]int{true: firCopies, false: 1} {
 			c, g := seeded(t, 1, wire{delay: delay})
-			c.relays[primary].core.stages[0].seats[1].conn.formats.FIR, g.keyRequests = fir, nil
+			c.relays[primary].core.rooms[0].seats[1].conn.formats.FIR, g.keyRequests = fir, nil
 			c.insist(20*ms, primary)
 			c.run(time.Second)
 			if got := g.active; len(g.keyRequests) != 1 || got.firCopies != datagrams || (got.firSeq != 0) != fir {
@@ -209,7 +209,7 @@ func bunchedByStalls(t *testing.T, moves bool) (bunched []uint64) {
 	for seed := range uint64(30) {
 		c, g := seeded(t, seed, []wire{clean, lossy}[seed%2])
 		for _, r := range c.relays {
-			r.core.stages[0].seats[1].conn.formats.FIR = seed%4 < 2
+			r.core.rooms[0].seats[1].conn.formats.FIR = seed%4 < 2
 		}
 		at, delay, movable := primary, g.down.delay, c.now
 		for range 6 {
@@ -256,7 +256,7 @@ func TestASenderThatStopsAnsweringIsWaitedForOnce(t *testing.T) {
 	c, guests := start(t, clean, clean)
 	g := guests[1]
 	g.keyRequests = nil
-	c.relays[primary].core.stages[0].seats[1].conn.theirs.Password = "wrong"
+	c.relays[primary].core.rooms[0].seats[1].conn.theirs.Password = "wrong"
 	g.noRTCP = true
 	if c.insist(deliveryLife+4*requestSpacing, primary); len(g.keyRequests) < 4 {
 		t.Errorf("%d requests reached the speaker", len(g.keyRequests))

@@ -57,7 +57,7 @@ type layer struct {
 
 type keyframe struct {
 	seq int64
-	capture.Stamp
+	capture.Bounds
 	arrived clock.Time
 	from    packetlog.Position // no packet that is needed to decode from this frame on lies earlier in the history
 }
@@ -94,7 +94,7 @@ func (l *layer) add(now clock.Time, p *trunk.Packet) bool {
 		if len(l.keyframes) == maxKeyframes {
 			l.keyframes = slices.Delete(l.keyframes, 0, 1)
 		}
-		l.keyframes = slices.Insert(l.keyframes, l.keyframeAfter(p.Seq), keyframe{p.Seq, p.Stamp, now, l.firstOfFrame(p)})
+		l.keyframes = slices.Insert(l.keyframes, l.keyframeAfter(p.Seq), keyframe{p.Seq, p.Bounds, now, l.firstOfFrame(p)})
 	}
 	return true
 }

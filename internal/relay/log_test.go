@@ -11,29 +11,29 @@ import (
 )
 
 // mixer subscribes as the mixer of an epoch does when it catches up.
-func (r *testRelay) mixer(epoch uint64, since clock.Time) *tap {
+func (r *testRelay) mixer(epoch uint64, since clock.Time) *testSubscriber {
 	return r.subscribe(trunk.Request{Epoch: epoch, Scope: bothScopes}, since.Add(-captureError))
 }
 
 // progress reports a head that has saved all which reached either relay before safe.
-func (t *tap) progress(since, safe clock.Time) { t.commit(since, safe, safe) }
+func (t *testSubscriber) progress(since, safe clock.Time) { t.commit(since, safe, safe) }
 
-func (t *tap) commit(since, safe, offset clock.Time) {
+func (t *testSubscriber) commit(since, safe, offset clock.Time) {
 	lead := t.relay.core.lead
 	offsets := feed.Offsets{{Source: 1, Before: offset.Add(lead)}, {Source: 2, Before: offset.Add(lead)}}
 	t.ask(trunk.Request{Verb: trunk.Progress, Since: since.Add(lead), Safe: safe.Add(lead), Offsets: offsets})
 }
 
 // catchUp follows a replay to its end, as a mixer that takes all that it is sent.
-func (t *tap) catchUp() {
+func (t *testSubscriber) catchUp() {
 	c := t.relay.cell
 	for c.run(20 * ms); !t.current; c.run(20 * ms) {
 		t.progress(t.reached, t.reached.Add(-time.Second))
 	}
 }
 
-// missed counts the frames of a guest's, from a span, of which the tap lacks a packet.
-func (t *tap) missed(g *guest, video bool, since, until clock.Time) (n int) {
+// missed counts the frames of a guest's, from a span, of which the subscriber lacks a packet.
+func (t *testSubscriber) missed(g *guest, video bool, since, until clock.Time) (n int) {
 	parts, whole := map[frameID]uint8{}, map[frameID]bool{}
 	for _, p := range t.got {
 		id := frameID{p.Speaker, p.Video, p.Frame}
@@ -48,7 +48,7 @@ func (t *tap) missed(g *guest, video bool, since, until clock.Time) (n int) {
 	return n
 }
 
-func (t *tap) expectAll(since, until clock.Time, guests ...*guest) {
+func (t *testSubscriber) expectAll(since, until clock.Time, guests ...*guest) {
 	c := t.relay.cell
 	c.Helper()
 	for _, g := range guests {
@@ -64,7 +64,7 @@ func withStores(t *testing.T, bytes int64) (*cell, []*guest) {
 	c.openStores(bytes)
 	guests := []*guest{c.join(clean), c.join(clean), c.join(clean)}
 	local := trunk.Request{Epoch: 1}
-	mixers := []*tap{c.relays[primary].subscribe(local, c.now), c.relays[standby].subscribe(local, c.now)}
+	mixers := []*testSubscriber{c.relays[primary].subscribe(local, c.now), c.relays[standby].subscribe(local, c.now)}
 	c.keepUp(3*time.Second, 0, mixers...)
 	for _, mixer := range mixers {
 		mixer.Close()
@@ -73,7 +73,7 @@ func withStores(t *testing.T, bytes int64) (*cell, []*guest) {
 }
 
 // keepUp runs on with mixers that commit twice a second, some time behind.
-func (c *cell) keepUp(d, behind time.Duration, mixers ...*tap) {
+func (c *cell) keepUp(d, behind time.Duration, mixers ...*testSubscriber) {
 	for range d / (500 * ms) {
 		c.run(500 * ms)
 		for _, mixer := range mixers {
@@ -242,7 +242,7 @@ func TestOnlyAMixerIsReplayedWhatWasSaidBeforeAKick(t *testing.T) {
 	r, since, kicked := c.relays[primary], c.now.Add(-time.Second), c.now
 	c.change(room.Kick, guests[1].id)
 	c.run(10 * time.Second)
-	mixer, peer := r.mixer(1, since), r.tap(trunk.Peer, since)
+	mixer, peer := r.mixer(1, since), r.testSubscriber(trunk.Peer, since)
 	mixer.catchUp()
 	mixer.expectAll(since, kicked.Add(-100*ms), guests[1])
 	for _, p := range mixer.got {
@@ -325,7 +325,7 @@ func TestASuccessorIsReplayedWhatIsPastTheOffsetWhateverItsCapture(t *testing.T)
 		deliver := successor.deliver
 		successor.deliver = func(run trunk.Run) {
 			for p := range run.Packets() {
-				if s := readStamp(p.Payload); run.Saved && s.Captured.Add(c.guests[s.Speaker-room.Host].up.delay) > head {
+				if s := readFrameTag(p.Payload); run.Saved && s.Captured.Add(c.guests[s.Speaker-room.Host].up.delay) > head {
 					t.Fatalf("the %s calls %+v saved", relayNames[which], s)
 				}
 			}
@@ -364,7 +364,7 @@ func TestAStandbyFetchesTheLogThatItHasMissed(t *testing.T) {
 			c.announce()
 		},
 		"while its link was cut": func(c *cell, r *testRelay) {
-			link := r.core.stagesByRoom[testRoom].backupLink.(*tap)
+			link := r.core.roomsByID[testRoom].backupLink.(*testSubscriber)
 			link.stalled = true
 			c.run(30 * time.Second)
 			link.stalled = false

@@ -62,10 +62,10 @@ type loop struct {
 	booked map[string]int
 
 	// For the heartbeat.
-	lateness latenessMeter
-	shelters atomic.Pointer[heartbeat.RoomSet] // see stage.shelters
-	encoders atomic.Pointer[map[room.ID]bool]  // see stage.hearsEncoder
-	excess   atomic.Pointer[tariff.Cost]
+	lateness    latenessMeter
+	soleRelayOf atomic.Pointer[heartbeat.RoomSet] // see roomState.isSoleRelay
+	encoders    atomic.Pointer[map[room.ID]bool]  // see roomState.hearsEncoder
+	excess      atomic.Pointer[tariff.Cost]
 	// See core.listeners.
 	listeners, stockListeners atomic.Int64
 
@@ -122,7 +122,7 @@ func (l *loop) run(ctx context.Context) {
 	var busy load
 	for began, reported, trimmed := now(), now(), now(); ctx.Err() == nil; {
 		var waited time.Duration
-		if len(l.core.stages) > 0 {
+		if len(l.core.rooms) > 0 {
 			waited = began.Sub(l.readUpTo)
 		}
 		l.step(began)
@@ -160,7 +160,7 @@ func (l *loop) rest(began clock.Time, worked time.Duration) {
 	for until := began.Add(worked + worked/4); l.clock.Now() < until && slices.ContainsFunc(l.pipes, (*trunkPipe).needsCPU); {
 		time.Sleep(time.Millisecond)
 	}
-	if len(l.core.stages) == 0 {
+	if len(l.core.rooms) == 0 {
 		time.Sleep(idleSleep)
 	}
 }
@@ -175,21 +175,21 @@ func (l *loop) hearsEncoder(id room.ID) bool {
 func (l *loop) report(now clock.Time) {
 	l.lateness.withheld.Store(int64(l.core.videoLateness(now)))
 	l.relay.counters.absorb(&l.core.counts)
-	var shelters heartbeat.RoomSet
+	var soleRelayOf heartbeat.RoomSet
 	encoders := map[room.ID]bool{}
-	for _, s := range l.core.stages {
-		if s.shelters(now) {
-			shelters.Add(s.assignment.room)
+	for _, s := range l.core.rooms {
+		if s.isSoleRelay(now) {
+			soleRelayOf.Add(s.spec.room)
 		}
 		for _, ours := range s.contests(now) {
-			go l.relay.claim(s.assignment.peer, ours)
+			go l.relay.claim(s.spec.peer, ours)
 		}
 		if s.hearsEncoder(now) {
-			encoders[s.assignment.room] = true
+			encoders[s.spec.room] = true
 		}
 	}
 	l.encoders.Store(&encoders)
-	l.shelters.Store(&shelters)
+	l.soleRelayOf.Store(&soleRelayOf)
 	excess := l.core.excess()
 	l.excess.Store(&excess)
 	all, stock := l.core.listeners()

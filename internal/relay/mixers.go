@@ -8,7 +8,7 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// A mixer that has not heard of an exit composes parts that the ledger will refuse, and with them goes the speech of all the
+// A mixer that has not heard of a revocation composes parts that the ledger will refuse, and with them goes the speech of all the
 // room. So both of a room's relays, since either may die, tell its mixer of every change of seats, in case that is cut off from control.
 
 // A layout is what of the seats decides a room's feed.
@@ -23,7 +23,7 @@ func layoutOf(s *room.Seats) layout { return layout{s.Seat, s.Spotlight, s.Rehea
 
 // toldSeats are what a mixer has been told of, or is being told of until stop is called.
 type toldSeats struct {
-	mixer  room.Post
+	mixer  room.Assignment
 	layout layout
 	stop   context.CancelFunc
 }

@@ -13,7 +13,7 @@ func TestMuxedAudioGoesOnAirAnEncodingTimeAfterAnUnmute(t *testing.T) {
 	c, talker := withoutRTCP(t, true, wire{delay: 10 * ms})
 	conn := c.relays[primary].core.byAddr[talker.ends[primary].addr]
 	conn.encoding, conn.muxed = 2*time.Second, true
-	mixer := c.relays[primary].tap(trunk.Local, c.now)
+	mixer := c.relays[primary].testSubscriber(trunk.Local, c.now)
 	c.run(5 * time.Second)
 	c.change(room.Mute, talker.id)
 	muted := c.now

@@ -75,7 +75,7 @@ func TestREDCarriesNoAudioFromAMuteIntoTheUnmute(t *testing.T) {
 	c, guests := startStock(t, rtc.StockFormats, lossy, lossy)
 	listener, talker := guests[0], guests[1]
 	talker.silent = true
-	mixer := c.relays[primary].tap(bothScopes, c.now)
+	mixer := c.relays[primary].testSubscriber(bothScopes, c.now)
 	var earlier []rtc.REDBlock
 	muted, frame := map[uint32]bool{}, uint32(1<<20)
 	for turn := range 60 {
@@ -84,7 +84,7 @@ func TestREDCarriesNoAudioFromAMuteIntoTheUnmute(t *testing.T) {
 			frame++
 			muted[frame] = turn%2 == 0
 			payload, e := make([]byte, 160), talker.active
-			_, _ = binary.Encode(payload, binary.BigEndian, stamp{Parts: 1, Speaker: talker.id, Frame: frame, Captured: c.now})
+			_, _ = binary.Encode(payload, binary.BigEndian, frameTag{Parts: 1, Speaker: talker.id, Frame: frame, Captured: c.now})
 			h := rtc.Header{SSRC: rtc.AudioSSRC, Seq: e.seq[rtc.Audio], Time: uint32(rtc.PCMU.Ticks(c.now)), Type: rtc.StockFormats.RED}
 			e.send(e.cipher.SealRTP(nil, h, rtc.AppendRED(nil, 0, payload, earlier...), 0))
 			e.seq[rtc.Audio]++

@@ -79,7 +79,7 @@ func (r *relay) enforceSeats(ctx context.Context, id room.ID) (err error) {
 }
 
 // unmutedBy returns a seat's onAirSince, given when the ledger says that it went on air, and whether its speaker is new to us.
-func (s *stage) unmutedBy(now, onAirAt clock.Time, newcomer bool) clock.Time {
+func (s *roomState) unmutedBy(now, onAirAt clock.Time, newcomer bool) clock.Time {
 	switch {
 	case s.inherited == now && onAirAt != 0: // The keyframe with which they move here must not pass for muted.
 		return min(now, onAirAt.Add(maxClockError-s.core.lead))
@@ -92,9 +92,9 @@ func (s *stage) unmutedBy(now, onAirAt clock.Time, newcomer bool) clock.Time {
 // passOn takes a stamped packet from the speaker, and drops it, holds it or puts it on air.
 func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 	if !p.Video {
-		c.lastAudio = p.Stamp
+		c.lastAudio = p.Bounds
 	}
-	seat := &c.stage.seats[c.seat]
+	seat := &c.room.seats[c.seat]
 	if !seat.Speaks() || c.held.since != seat.Since {
 		c.held = hold{since: seat.Since}
 	}
@@ -103,7 +103,7 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 	if now.Sub(max(seat.onAirSince, seat.videoSince)) < 2*consentLife || len(c.held.packets) > 0 {
 		unstalled, earliest = c.earliest(p, ssrc)
 	}
-	p.MayBeFresh = !p.Video && c.capture.MayBeFresh(now, p.Time, p.Stamp) // It is on air either way.
+	p.MayBeFresh = !p.Video && c.capture.MayBeFresh(now, p.Time, p.Bounds) // It is on air either way.
 	if delay := c.capture.LipSync(kindOf(p)); delay > 0 {
 		p.Capture, p.Postponed = p.Capture.Add(delay), trunk.PostponedBy(delay)
 	}
@@ -134,7 +134,7 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 }
 
 func (c *conn) accept(now clock.Time, p *trunk.Packet) {
-	seat := &c.stage.seats[c.seat]
+	seat := &c.room.seats[c.seat]
 	if p.Unbounded || now.Sub(p.Earliest()) > agedAfter || c.sendOnly() {
 		c.agedAt = now
 	}
@@ -143,25 +143,25 @@ func (c *conn) accept(now clock.Time, p *trunk.Packet) {
 	}
 	if c.stream == nil || c.stream.ended {
 		before := c.stream
-		c.stream = c.stage.open(c.seat, c.core().nextStream(seat.Since), true)
+		c.stream = c.room.open(c.seat, c.core().nextStream(seat.Since), true)
 		if c.stream.inherit(before); c.sendOnly() {
 			c.stream.reach = encoderReach
 		}
 	}
 	if c.stream.encoder = c.sendOnly(); seat.accept(now, c.stream, p, false) {
-		c.stage.hurry()
+		c.room.hurry()
 	}
 }
 
 // earliest returns the earliest time at which a packet can have been captured if its link has not stalled, and the earliest in any case.
 // They differ for a packet without bounds. Only a round trip rules out a stall before it: see [conn.probeOnAir].
 func (c *conn) earliest(p *trunk.Packet, ssrc uint32) (unstalled, earliest clock.Time) {
-	left := c.left(p.Stamp)
+	left := c.left(p.Bounds)
 	stalled := left.Add(-min(c.capture.Assumed(ssrc), consentLife))
 	if p.Unbounded {
 		stalled = p.Capture.Add(-consentLife) // No connection outlasts a longer stall.
 	}
-	unstalled, earliest = left, min(left, max(stalled, c.greeted, c.checkedAt, c.echoedAt))
+	unstalled, earliest = left, min(left, max(stalled, c.greeted, c.checkedAt, c.answeredAt))
 	if !p.Video && c.muxed {
 		return unstalled.Add(-c.encoding), earliest.Add(-c.encoding)
 	}
@@ -175,7 +175,7 @@ func (c *conn) earliest(p *trunk.Packet, ssrc uint32) (unstalled, earliest clock
 // left returns the earliest time at which a packet can have left its sender, unless the link has stalled. A stamp alone does not say
 // that if it is Unbounded, or if its sender echoes no reports. But no packet is on its way for longer than an RTT,
 // or than the handshake took.
-func (c *conn) left(s capture.Stamp) clock.Time {
+func (c *conn) left(s capture.Bounds) clock.Time {
 	rtt := c.path.least
 	switch {
 	case c.path.samples == 0:
@@ -219,14 +219,14 @@ func (c *conn) release(now clock.Time, by dating, ours bool) {
 			}
 		}
 	}
-	seat := &c.stage.seats[c.seat]
+	seat := &c.room.seats[c.seat]
 	c.held.packets = slices.DeleteFunc(c.held.packets, func(p trunk.Packet) bool {
 		track := tracks[kindOf(&p)][p.Layer]
 		if track.Packet == nil {
 			return false
 		}
 		// A date that is after the packet's own arrival shows that a clock has jumped since.
-		earliest := capture.Stamp{Capture: track.earliest}.After(p.Codec().Time(p.Time).Sub(p.Codec().Time(track.Time))).Earliest()
+		earliest := capture.Bounds{Capture: track.earliest}.After(p.Codec().Time(p.Time).Sub(p.Codec().Time(track.Time))).Earliest()
 		if c.held.since == seat.Since && seat.admits(&p, earliest) && earliest <= p.Latest() {
 			c.accept(now, &p)
 		} else {
@@ -239,7 +239,7 @@ func (c *conn) release(now clock.Time, by dating, ours bool) {
 
 // releaseBy dates the held packets of a speaker who has moved on, by what they send to the other relay.
 func (c *conn) releaseBy(now clock.Time, run trunk.Run) {
-	if len(c.held.packets) == 0 && c.stage.seats[c.seat].orphan == nil {
+	if len(c.held.packets) == 0 && c.room.seats[c.seat].orphan == nil {
 		return
 	}
 	for p := range run.Packets() {
@@ -254,13 +254,13 @@ func (c *conn) releaseBy(now clock.Time, run trunk.Run) {
 // bequeath leaves the held packets of a connection that has ended to its seat. A dead downlink often ends with a new connection.
 func (c *conn) bequeath() {
 	if len(c.held.packets) > 0 && c.client != "" {
-		c.stage.seats[c.seat].orphan = c
+		c.room.seats[c.seat].orphan = c
 	}
 }
 
 // releaseOrphan dates what an earlier connection of the same client held. Another client's clock says nothing of that.
 func (c *conn) releaseOrphan(now clock.Time, by dating) {
-	seat := &c.stage.seats[c.seat]
+	seat := &c.room.seats[c.seat]
 	if orphan := seat.orphan; orphan != nil && orphan.client == c.client && by.Sender != 0 && !by.Unbounded {
 		seat.orphan = nil
 		orphan.release(now, by, false)
@@ -271,7 +271,7 @@ func (c *conn) releaseOrphan(now clock.Time, by dating) {
 const agedAfter = 300 * time.Millisecond
 
 // flushAged has the log of a room that has just ended written at once, if it may have to be handed in. A cell is often stopped then.
-func (s *stage) flushAged(now clock.Time) {
+func (s *roomState) flushAged(now clock.Time) {
 	for i := range s.seats {
 		if c := s.seats[i].conn; c != nil && now.Sub(c.agedAt) < packetlog.Overdue {
 			s.log.Flush(s.moment(now))

@@ -17,7 +17,7 @@ func TestAPacketGoesOnAirByTheLowerBoundOfItsCaptureTime(t *testing.T) {
 	conn := c.relays[primary].core.byAddr[talker.ends[primary].addr]
 	for video, ssrc := range map[bool]uint32{false: rtc.AudioSSRC, true: rtc.VideoSSRC} {
 		for _, doubt := range []time.Duration{0, 40 * ms, 5 * time.Second} {
-			p := trunk.Packet{Video: video, Stamp: capture.Stamp{Capture: c.now.Add(-doubt), Error: doubt}}
+			p := trunk.Packet{Video: video, Bounds: capture.Bounds{Capture: c.now.Add(-doubt), Error: doubt}}
 			if unstalled, earliest := conn.earliest(&p, ssrc); max(unstalled, earliest) > p.Earliest() {
 				t.Errorf("with an error of %v, a packet is dated %v after its bound (video: %v)", doubt, unstalled.Sub(p.Earliest()), video)
 			}

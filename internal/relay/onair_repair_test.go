@@ -13,7 +13,7 @@ import (
 func TestTheLastPacketOfAMuteStaysOffAirIfItIsRepairedAfterAQueueHasDrained(t *testing.T) {
 	c := newCell(t)
 	talker := c.join(clean)
-	mixer := c.relays[primary].tap(trunk.Local, c.now)
+	mixer := c.relays[primary].testSubscriber(trunk.Local, c.now)
 	c.run(5 * time.Second)
 	c.change(room.Mute, talker.id)
 	c.run(time.Second)
@@ -51,7 +51,7 @@ func TestTheLastPacketOfAMuteStaysOffAirIfItIsRepairedAfterAQueueHasDrained(t *t
 func TestTheLastPacketOfAMuteStaysOffAirIfItIsRepairedMinutesLater(t *testing.T) {
 	c := newCell(t)
 	talker := c.join(clean)
-	mixer := c.relays[standby].tap(trunk.Local, c.now)
+	mixer := c.relays[standby].testSubscriber(trunk.Local, c.now)
 	c.run(5 * time.Second)
 	c.change(room.Mute, talker.id)
 	muted, e := c.now, talker.ends[standby]

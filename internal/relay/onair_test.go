@@ -12,7 +12,7 @@ import (
 )
 
 // share returns how many of the frames that a guest captured in a span the subscriber got, and how far off its worst stamp is.
-func (t *tap) share(g *guest, video bool, since, until clock.Time) (share float64, off time.Duration) {
+func (t *testSubscriber) share(g *guest, video bool, since, until clock.Time) (share float64, off time.Duration) {
 	got, all := map[uint32]bool{}, 0
 	for _, p := range t.got {
 		if p.Speaker == g.id && p.Video == video && p.Captured >= since && p.Captured < until {
@@ -28,9 +28,9 @@ func (t *tap) share(g *guest, video bool, since, until clock.Time) (share float6
 }
 
 // unmuteWithNoDownlink returns a speaker who has been unmuted without a downlink, and has just moved to the standby.
-func unmuteWithNoDownlink(t *testing.T) (*cell, *guest, *tap) {
+func unmuteWithNoDownlink(t *testing.T) (*cell, *guest, *testSubscriber) {
 	c, talker := withoutRTCP(t, false, clean)
-	mixer := c.relays[standby].tap(trunk.Local, c.now)
+	mixer := c.relays[standby].testSubscriber(trunk.Local, c.now)
 	c.run(5 * time.Second)
 	c.change(room.Mute, talker.id)
 	c.run(5 * time.Second)
@@ -166,7 +166,7 @@ func TestNoVideoFromUnderAMuteOutlastsTheEncodingTimeOfItsOffer(t *testing.T) {
 		c, talker := withoutRTCP(t, true, wire{delay: 10 * ms})
 		talker.keyEvery, talker.spread, talker.encoding = 1, 0, takes
 		c.relays[primary].core.byAddr[talker.ends[primary].addr].encoding = time.Second
-		mixer := c.relays[primary].tap(trunk.Local, c.now)
+		mixer := c.relays[primary].testSubscriber(trunk.Local, c.now)
 		c.run(5 * time.Second)
 		c.change(room.Mute, talker.id)
 		muted := c.now
@@ -188,7 +188,7 @@ func TestAnEncoderIsSeenFromItsOpeningKeyframe(t *testing.T) {
 		c, encoder := joinDeafEncoder(t, wire{delay: delay})
 		encoder.keyEvery = 250
 		c.relays[primary].core.byAddr[encoder.ends[primary].addr].encoding = time.Second
-		mixer := c.relays[primary].tap(trunk.Local, c.now)
+		mixer := c.relays[primary].testSubscriber(trunk.Local, c.now)
 		c.run(3 * time.Second)
 		for _, video := range []bool{false, true} {
 			if got, _ := mixer.share(encoder, video, epoch, c.now.Add(-time.Second)); got < 1 {
@@ -201,7 +201,7 @@ func TestAnEncoderIsSeenFromItsOpeningKeyframe(t *testing.T) {
 // A standby gets speech from under the mute out of a queue, after the unmute. Some is lost, and comes again after a round trip.
 func TestMutedSpeechThatIsRepairedAfterAnUnmuteStaysOffAir(t *testing.T) {
 	c, talker := withoutRTCP(t, false, clean)
-	mixer := c.relays[standby].tap(trunk.Local, c.now)
+	mixer := c.relays[standby].testSubscriber(trunk.Local, c.now)
 	c.run(5 * time.Second)
 	c.change(room.Mute, talker.id)
 	c.run(time.Second)
@@ -255,7 +255,7 @@ func TestAnEndWritesTheLogAtOnceOnlyIfOldPacketsHaveJustCome(t *testing.T) {
 		c.keepUp(3*time.Second, 500*ms, mixer)
 		guests[0].up.delay += queue
 		c.keepUp(time.Second, 500*ms, mixer)
-		before, ended := r.core.store.Counts().Written, r.core.stagesByRoom[testRoom].assignment
+		before, ended := r.core.store.Counts().Written, r.core.roomsByID[testRoom].spec
 		ended.ended = true
 		r.core.carry(c.now, ended)
 		if c.run(200 * ms); (r.core.store.Counts().Written > before) != (queue > 0) {

@@ -10,17 +10,17 @@ import (
 )
 
 // sendQueued sends video packets of the given sizes, a list for each SSRC, and checks
-// that each SSRC's arrive whole and in order. It returns the number of trains.
-func sendQueued(t rapid.TB, sizes [][]int) (trains int) {
+// that each SSRC's arrive whole and in order. It returns the number of GSO batches.
+func sendQueued(t rapid.TB, sizes [][]int) (gsoBatches int) {
 	client, server := rtc.NewCiphers(rtc.Secret{})
 	got := make([][]int, len(sizes))
 	out := outbox{write: func(datagrams []rtc.Datagram) {
 		for _, d := range datagrams {
-			trains++
+			gsoBatches++
 			for data := range slices.Chunk(d.Data, d.Segment) {
 				p, ok := client.OpenRTP(data)
 				if !ok || int(p.Seq) != len(got[p.SSRC]) || len(d.Data) > min(rtc.MaxGSOBytes, rtc.MaxSegments*d.Segment) {
-					t.Fatalf("packet %d of SSRC %d is broken, out of order or in too long a train", p.Seq, p.SSRC)
+					t.Fatalf("packet %d of SSRC %d is broken, out of order or in too long a GSO batch", p.Seq, p.SSRC)
 				}
 				got[p.SSRC] = append(got[p.SSRC], len(p.Payload))
 			}
@@ -35,27 +35,27 @@ func sendQueued(t rapid.TB, sizes [][]int) (trains int) {
 	if out.flush(); !slices.EqualFunc(got, sizes, slices.Equal) {
 		t.Fatalf("sent %v, got %v", sizes, got)
 	}
-	return trains
+	return gsoBatches
 }
 
-func TestTrainsKeepEachStreamInOrder(t *testing.T) {
+func TestGSOBatchesKeepEachStreamInOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		sendQueued(t, rapid.SliceOfN(rapid.SliceOfN(rapid.IntRange(0, rtc.MaxPayload), 0, 25), 0, 8).Draw(t, "sizes"))
 	})
 }
 
-func TestATickNeedsFewTrains(t *testing.T) {
+func TestATickNeedsFewGSOBatches(t *testing.T) {
 	for _, test := range []struct {
-		sizes  [][]int
-		trains int
+		sizes      [][]int
+		gsoBatches int
 	}{
 		{[][]int{{950, 951}, {1100, 1100}, {870}}, 1},
 		{[][]int{{950, 951}, {1100, 1100}, {160}}, 1},
 		{[][]int{{950, 951}, {1100, 1100}, {160, 160}, {160}}, 2},
 		{[][]int{{30, 1100, 1100, 1101}, {950, 950}}, 2},
 	} {
-		if got := sendQueued(t, test.sizes); got != test.trains {
-			t.Errorf("%v left in %d trains, want %d", test.sizes, got, test.trains)
+		if got := sendQueued(t, test.sizes); got != test.gsoBatches {
+			t.Errorf("%v left in %d GSO batches, want %d", test.sizes, got, test.gsoBatches)
 		}
 	}
 }

@@ -50,8 +50,8 @@ func tickFor(tick time.Duration, stock bool) time.Duration {
 // listeners counts the listeners of the synthetic rooms, and those of them whose room has the stock tick.
 // A real room's price assumes that tick, so admission needs no count of those.
 func (c *core) listeners() (all, stock int) {
-	for _, s := range c.stages {
-		if n := s.listeners(); !s.assignment.real {
+	for _, s := range c.rooms {
+		if n := s.listeners(); !s.spec.real {
 			if all += n; s.stock {
 				stock += n
 			}

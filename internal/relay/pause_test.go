@@ -49,7 +49,7 @@ func TestAStandbyVouchesOnlyForWhatItHasOfThePrimary(t *testing.T) {
 		c, guests := start(t, clean, clean)
 		mixer := c.relays[standby].subscribe(trunk.Request{Epoch: 1, Scope: trunk.Copies}, c.now)
 		c.run(time.Second)
-		link, cutAt := c.relays[standby].core.stagesByRoom[testRoom].link.(*tap), c.now
+		link, cutAt := c.relays[standby].core.roomsByID[testRoom].link.(*testSubscriber), c.now
 		link.stalled = true
 		if c.run(cut); mixer.covered > cutAt || cutAt.Sub(mixer.covered) > 2*spareEvery {
 			t.Errorf("it vouches up to %v before its link was cut", cutAt.Sub(mixer.covered))
@@ -76,10 +76,10 @@ func TestAStandbyVouchesForAnEndOnlyIfItHadThatOfThePrimary(t *testing.T) {
 		r := c.relays[standby]
 		mixer := r.subscribe(trunk.Request{Epoch: 1, Scope: trunk.Copies}, c.now)
 		c.run(time.Second)
-		r.core.stagesByRoom[testRoom].link.(*tap).stalled = cut
-		r.core.stagesByRoom[testRoom].assignment.ended = true
+		r.core.roomsByID[testRoom].link.(*testSubscriber).stalled = cut
+		r.core.roomsByID[testRoom].spec.ended = true
 		c.run(room.MoveTime)
-		r.core.carry(c.now, assignment{room: testRoom, shelved: true})
+		r.core.carry(c.now, roomSpec{room: testRoom, logOnly: true})
 		if c.run(3 * time.Second); mixer.mayGoOn() == cut {
 			t.Errorf("its link was cut: %v; it vouches for the end: %v", cut, mixer.mayGoOn())
 		}

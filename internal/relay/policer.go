@@ -17,14 +17,14 @@ type policer struct {
 
 	// These decide what is dropped while the room is over its allowance.
 	offered                                time.Duration // the media that has lately come, as its cost in the bucket
-	dearest                                bool
+	costliest                              bool
 	plainAudio, plainFrames, plainFeedback tokenBucket
 }
 
 // admitMedia charges the speaker for an RTP datagram, and reports whether it is within their limit and their room's allowance.
 // Video cannot use the last tenth of a burst, so that a camera over the limit does not take the microphone with it.
 func (c *conn) admitMedia(now clock.Time, kind rtc.Kind, h rtc.Header, size int) bool {
-	packetCost, byteCost := mediaCosts(c.stage.assignment.real)
+	packetCost, byteCost := mediaCosts(c.room.spec.real)
 	var reserve time.Duration
 	if kind == rtc.Video {
 		reserve = connBurst / 10
@@ -32,8 +32,8 @@ func (c *conn) admitMedia(now clock.Time, kind rtc.Kind, h rtc.Header, size int)
 	cost := max(packetCost, time.Duration(size)*byteCost)
 	c.policer.offered += cost
 	if !c.policer.media.take(now.Add(-reserve), cost, connBurst-reserve) {
-		c.report(now, problem.Of(kind), problem.Policed, tooMuchMedia[c.stage.assignment.real])
-	} else if c.stage.cutback == noCutback || c.affordsMedia(now, kind, size) {
+		c.report(now, problem.Of(kind), problem.Policed, tooMuchMedia[c.room.spec.real])
+	} else if c.room.cutback == noCutback || c.affordsMedia(now, kind, size) {
 		return true
 	}
 	for _, r := range c.receivers {
@@ -45,7 +45,7 @@ func (c *conn) admitMedia(now clock.Time, kind rtc.Kind, h rtc.Header, size int)
 // admitAudio charges the speaker for a new frame of audio, and reports whether it is within their limit.
 func (c *conn) admitAudio(now clock.Time) bool {
 	if c.policer.audio.take(now, audioFrameCost, connBurst) {
-		return c.stage.cutback == noCutback || c.affordsAudio(now, &c.policer.plainFrames, plainAudioCost)
+		return c.room.cutback == noCutback || c.affordsAudio(now, &c.policer.plainFrames, plainAudioCost)
 	}
 	c.report(now, problem.Audio, problem.Policed, "the audio's frames are too short; they must be at least 10 ms long")
 	return false
@@ -54,7 +54,7 @@ func (c *conn) admitAudio(now clock.Time) bool {
 // admitFeedback charges the speaker for some RTCP, and reports whether it is within their limit.
 func (c *conn) admitFeedback(now clock.Time) bool {
 	if c.policer.feedback.take(now, feedbackCost, connBurst) {
-		return c.stage.cutback == noCutback || c.affordsFeedback(now)
+		return c.room.cutback == noCutback || c.affordsFeedback(now)
 	}
 	if !c.policer.loggedFeedback {
 		c.policer.loggedFeedback = true
@@ -67,12 +67,12 @@ func (c *conn) admitFeedback(now clock.Time) bool {
 func (c *conn) admitSetup(now clock.Time, size int) bool {
 	limit := &c.policer.checks
 	if c.cipher == nil {
-		limit = &c.stage.seats[c.seat].setupLimit
+		limit = &c.room.seats[c.seat].setupLimit
 	}
 	if !limit.take(now, setupCost, connBurst) {
 		return false
 	}
-	c.stage.usage.received(size)
+	c.room.usage.received(size)
 	return true
 }
 

@@ -32,7 +32,7 @@ type roomPresence struct {
 }
 
 // newContact returns the contact of a speaker whom the ledger shows in a seat for the first time.
-func (s *stage) newContact(now clock.Time) contact {
+func (s *roomState) newContact(now clock.Time) contact {
 	if s.inherited == now {
 		return contact{expected: now}
 	}
@@ -40,7 +40,7 @@ func (s *stage) newContact(now clock.Time) contact {
 }
 
 // notePresence brings the room's presence up to date.
-func (s *stage) notePresence(now clock.Time) {
+func (s *roomState) notePresence(now clock.Time) {
 	p := roomPresence{vacant: true, codecs: s.chooseCodecs()}
 	for i := range s.seats {
 		seat := &s.seats[i]
@@ -68,7 +68,7 @@ func (s *stage) notePresence(now clock.Time) {
 }
 
 // noteProblems gathers what we do not carry of the room's media, and logs what has changed.
-func (s *stage) noteProblems(now clock.Time, p *roomPresence) {
+func (s *roomState) noteProblems(now clock.Time, p *roomPresence) {
 	p.shared = s.presence.shared
 	if sheds := s.shed(now) || s.core.shedder.dropped() > 0; sheds && s.listeners() > 0 {
 		p.shared.Note(now, problem.Video, problem.Shed, "the relay is overloaded, and gives up video to keep the audio")
@@ -84,26 +84,26 @@ func (s *stage) noteProblems(now clock.Time, p *roomPresence) {
 			p.problems = c.policer.problems.Append(p.problems, now, s.seats[i].Speaker)
 		}
 	}
-	s.core.problemLog.Log(s.assignment.room, s.presence.problems, p.problems)
+	s.core.problemLog.Log(s.spec.room, s.presence.problems, p.problems)
 }
 
 // reportPresence returns the share of the relay's report that covers the core's rooms.
 func (c *core) reportPresence() presence.Report {
 	r := presence.Report{Silent: map[room.ID][]room.Speaker{}, Codecs: map[room.ID][]room.CodecChoice{}}
 	var troubled []problem.InRoom
-	for _, s := range c.stages {
-		if s.assignment.shelved {
+	for _, s := range c.rooms {
+		if s.spec.logOnly {
 			continue
 		}
 		p := &s.presence
 		if p.vacant || p.silent != [room.MaxSeats]room.Speaker{} {
-			r.Silent[s.assignment.room] = slices.DeleteFunc(slices.Clone(p.silent[:]), func(who room.Speaker) bool { return who == room.Nobody })
+			r.Silent[s.spec.room] = slices.DeleteFunc(slices.Clone(p.silent[:]), func(who room.Speaker) bool { return who == room.Nobody })
 		}
-		if p.codecs != nil && s.assignment.primary {
-			r.Codecs[s.assignment.room] = p.codecs
+		if p.codecs != nil && s.spec.primary {
+			r.Codecs[s.spec.room] = p.codecs
 		}
 		if p.problems != nil {
-			troubled = append(troubled, problem.InRoom{Room: s.assignment.room, Problems: p.problems})
+			troubled = append(troubled, problem.InRoom{Room: s.spec.room, Problems: p.problems})
 		}
 		r.Receiving, r.Expecting = r.Receiving || p.receiving, r.Expecting || p.expecting
 	}
@@ -145,7 +145,7 @@ func (r *relay) occupant(ctx context.Context, id room.ID, who room.Speaker) (str
 }
 
 func (c *core) occupant(now clock.Time, id room.ID, who room.Speaker) string {
-	if s := c.stagesByRoom[id]; s != nil {
+	if s := c.roomsByID[id]; s != nil {
 		if i, ok := s.seatOf(who); ok && s.seats[i].conn.alive(now) {
 			return s.seats[i].conn.offerKey
 		}

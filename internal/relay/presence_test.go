@@ -82,7 +82,7 @@ func TestARelayThatTakesARoomOverExpectsItsSpeakers(t *testing.T) {
 func TestATakeoverKeepsOnlyOlderClientsFromTheStandby(t *testing.T) {
 	c, guests := start(t, clean, clean)
 	core := c.relays[standby].core
-	seats, ch := &core.stages[0].seats, core.stages[0].assignment
+	seats, ch := &core.rooms[0].seats, core.rooms[0].spec
 	admits := func(after, age time.Duration) bool {
 		_, err := core.admit(c.now.Add(after), trunk.Offer{Room: testRoom, Speaker: guests[1].id, Client: "browser", Age: age}, &rtc.Offer{}, rtc.NewCredentials())
 		return err == nil

@@ -11,16 +11,16 @@ import (
 )
 
 // runOnLink runs some cells side by side, of which the first so many send more video. It returns the bytes a second of each.
-func runOnLink(cells []*cell, dear int, d time.Duration) []float64 {
+func runOnLink(cells []*cell, costly int, d time.Duration) []float64 {
 	rates := make([]float64, len(cells))
 	for n := range int(d / ms) {
 		for i, c := range cells {
 			for _, g := range c.guests {
-				if i < dear && n%27 == 0 {
+				if i < costly && n%27 == 0 {
 					g.sendFrame(rtc.Video, nalKey, 1000)
 				}
 			}
-			s := c.stage()
+			s := c.roomState()
 			before := s.usage.bytes
 			if c.run(ms); s.tidied == c.now {
 				before = 0
@@ -47,7 +47,7 @@ func TestAFullLinkBearsRoomsAtJustUnderTwiceTheirPrice(t *testing.T) {
 	shareOfLink := func(d time.Duration) float64 {
 		rates := runOnLink(cells, rooms/2, d)
 		share := tariff.LinkShare * (rates[0] + rates[1] + rates[2] + rates[3]) / float64(rooms*price)
-		t.Logf("%.2f of the link; a dear room has %.2f times its price, and another %.2f", share, rates[0]/float64(price), rates[3]/float64(price))
+		t.Logf("%.2f of the link; a costly room has %.2f times its price, and another %.2f", share, rates[0]/float64(price), rates[3]/float64(price))
 		return share
 	}
 	runOnLink(cells, 0, 2*time.Second)
@@ -58,7 +58,7 @@ func TestAFullLinkBearsRoomsAtJustUnderTwiceTheirPrice(t *testing.T) {
 	pools.Bytes.Ration(rooms*price, tariff.LinkShare)
 	shareOfLink(4 * time.Second)
 	if shareOfLink(10*time.Second) > 1 || !cells[0].toldOverAllowance() {
-		t.Errorf("the link is overfilled, or a dear room is told only %v", cells[0].stage().presence.problems)
+		t.Errorf("the link is overfilled, or a costly room is told only %v", cells[0].roomState().presence.problems)
 	}
 	for _, c := range cells[rooms/2:] {
 		if c.expectAll(since, 125*ms, c.guests...); c.overruns() > 0 {
@@ -79,13 +79,13 @@ func TestARelayTakesLessVideoOfARoomThatItsMixerRations(t *testing.T) {
 		is     cutback
 	}{
 		{trunk.Want{Capped: true}, 3 * time.Second, noCutback},
-		{trunk.Want{Capped: true, Rationed: true}, time.Second, dearestVideo},
+		{trunk.Want{Capped: true, Rationed: true}, time.Second, costliestVideo},
 		{trunk.Want{Capped: true, Rationed: true}, 2 * time.Second, allButPlain},
 		{trunk.Want{}, time.Second, noCutback},
 	} {
 		mixer.Want(trunk.Wants{step.want})
-		if c.run(step.length); c.stage().cutback != step.is {
-			t.Errorf("after %v of %+v the cutback is %d, want %d", step.length, step.want, c.stage().cutback, step.is)
+		if c.run(step.length); c.roomState().cutback != step.is {
+			t.Errorf("after %v of %+v the cutback is %d, want %d", step.length, step.want, c.roomState().cutback, step.is)
 		}
 	}
 }

@@ -72,7 +72,7 @@ type relay struct {
 	stranded   atomic.Pointer[[]room.ID]  // see heartbeat.Report
 
 	mu    sync.Mutex
-	rooms map[room.ID]*posting
+	rooms map[room.ID]*heldRoom
 	// offers limits each speaker who has made an offer lately.
 	offers map[seated]tokenBucket
 }
@@ -83,19 +83,19 @@ type seated struct {
 	speaker room.Speaker
 }
 
-// A posting is a room that one of our loops has.
-type posting struct {
+// A heldRoom is a room that one of our loops has.
+type heldRoom struct {
 	loop    *loop
 	expires clock.Time // never, while the room is ours and has not ended
 	primary string
 	weight  int
 	told    toldSeats
-	// shelved says that the room has ended or is no longer ours. We keep only its log, until the feed has passed expires.
-	shelved bool
+	// logOnly says that the room has ended or is no longer ours. We keep only its log, until the feed has passed expires.
+	logOnly bool
 }
 
 // weigh books the room's work on its loop, in place of what was booked before.
-func (p *posting) weigh(primary string, weight int) {
+func (p *heldRoom) weigh(primary string, weight int) {
 	if p.loop.booked[p.primary] -= p.weight; p.loop.booked[p.primary] == 0 {
 		delete(p.loop.booked, p.primary)
 	}
@@ -150,7 +150,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	collectSooner()
 	var loops sync.WaitGroup
 	ctx, stop := context.WithCancel(ctx)
-	r := &relay{ctx: ctx, node: n, identity: identity, counters: newCounters(n.Metrics), steps: newSteps(n.Metrics), rooms: map[room.ID]*posting{}}
+	r := &relay{ctx: ctx, node: n, identity: identity, counters: newCounters(n.Metrics), steps: newSteps(n.Metrics), rooms: map[room.ID]*heldRoom{}}
 	store, stopStore := openStore(n, config.SyncMbps)
 	defer stopStore()
 	r.offers, r.store, r.gauge = map[seated]tokenBucket{}, store, n.Gauge(benchmarkPrice, gaugeTrust, maxLateness)
@@ -170,7 +170,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	for _, l := range r.loops {
 		loops.Go(func() { l.run(ctx) })
 	}
-	r.shelveStored()
+	r.adoptStoredLogs()
 	if err := r.listenTCP(&loops); err != nil {
 		return err
 	}
@@ -187,7 +187,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		return err
 	}
 	loops.Go(r.followHeads)
-	loops.Go(r.vouch)
+	loops.Go(r.attest)
 	loops.Go(r.handIn)
 	return r.followLedger()
 }
@@ -199,8 +199,8 @@ func (r *relay) report() (report heartbeat.Report) {
 	}
 	for _, l := range r.loops {
 		report.Lateness = max(report.Lateness, l.lateness.read(l.clock.Now()))
-		if rooms := l.shelters.Load(); rooms != nil {
-			report.Shelters.Merge(*rooms)
+		if rooms := l.soleRelayOf.Load(); rooms != nil {
+			report.SoleRelayOf.Merge(*rooms)
 		}
 		if excess := l.excess.Load(); excess != nil {
 			report.Excess = report.Excess.Plus(*excess)
@@ -245,7 +245,7 @@ func resolve(ctx context.Context, host string) (netip.Addr, error) {
 	return addrs[0].Unmap(), nil
 }
 
-// longestStranding bounds the wait for a post in a room whose encoder still sends to us. It may have ended without our hearing.
+// longestStranding bounds the wait for an assignment in a room whose encoder still sends to us. It may have ended without our hearing.
 const longestStranding = time.Minute
 
 // drainNotice is how often a drain that cannot finish says why.
@@ -276,11 +276,11 @@ func (r *relay) followLedger() error {
 				draining = time.Now()
 			case left == 0 && r.store.Empty():
 				return nil
-			case time.Since(draining) > drainNotice && r.report().Shelters != nil:
+			case time.Since(draining) > drainNotice && r.report().SoleRelayOf != nil:
 				draining = time.Now()
 				r.node.Log.Warn("the drain waits for encoders and other speakers who send only to this relay; "+
 					"have them connect again, or stop the relay and take them off the air", "rooms", left)
-			case time.Since(draining) > drainNotice && len(r.roomsThat((*posting).isShelved)) == left:
+			case time.Since(draining) > drainNotice && len(r.roomsThat((*heldRoom).isLogOnly)) == left:
 				draining = time.Now()
 				r.node.Log.Warn("the drain waits until what was said on this relay is in the recordings; "+
 					"bring back the mixers and the stores, or stop the relay and risk losing it", "rooms", left)
@@ -299,10 +299,10 @@ func (r *relay) update(id room.ID) *loop {
 	ch, ours := r.assignmentOf(id, state)
 	p, primary := r.rooms[id], state.Placement.Relay.Node
 	switch {
-	case !ours && (p == nil || p.shelved):
+	case !ours && (p == nil || p.logOnly):
 		return nil
 	case p == nil:
-		p = &posting{loop: r.loopFor(primary), told: toldSeats{mixer: state.Placement.Mixer, layout: layoutOf(&state.Seats)}}
+		p = &heldRoom{loop: r.loopFor(primary), told: toldSeats{mixer: state.Placement.Mixer, layout: layoutOf(&state.Seats)}}
 		r.rooms[id] = p
 	}
 	p.weigh(primary, weightOf(state))
@@ -313,13 +313,13 @@ func (r *relay) update(id room.ID) *loop {
 		p.expires = min(p.expires, r.node.Clock.Now().Add(room.MoveTime))
 		return nil
 	}
-	p.expires, p.shelved = never, false
+	p.expires, p.logOnly = never, false
 	return p.loop
 }
 
-func (r *relay) assignmentOf(id room.ID, state ledger.Room) (ch assignment, ours bool) {
+func (r *relay) assignmentOf(id room.ID, state ledger.Room) (ch roomSpec, ours bool) {
 	n, placement := r.node, state.Placement
-	ch = assignment{room: id, opened: placement.Booking.At, seats: state.Seats.Seat, onAirAt: state.Seats.OnAirAt, primary: placement.Relay.HeldBy(n.Name, n.Run)}
+	ch = roomSpec{room: id, opened: placement.Booking.At, seats: state.Seats.Seat, onAirAt: state.Seats.OnAirAt, primary: placement.Relay.HeldBy(n.Name, n.Run)}
 	ch.unknown, ch.ended = placement.Relay.Vacant(), state.Seats.Ended
 	ch.setStaging(&state.Seats)
 	ch.real = placement.Engine == room.Real
@@ -365,13 +365,13 @@ func (r *relay) sweep() int {
 	var stranded []room.ID
 	for id, p := range r.rooms {
 		switch {
-		case p.expires == never || p.shelved:
+		case p.expires == never || p.logOnly:
 		case p.loop.hearsEncoder(id) && now.Sub(p.expires) < longestStranding:
 			stranded = append(stranded, id)
 		case p.expires <= now:
 			p.weigh("", 0)
-			p.shelved = true
-			p.loop.post(func(now clock.Time) { p.loop.core.carry(now, assignment{room: id, shelved: true}) })
+			p.logOnly = true
+			p.loop.post(func(now clock.Time) { p.loop.core.carry(now, roomSpec{room: id, logOnly: true}) })
 		}
 	}
 	stranded = stranded[:min(len(stranded), heartbeat.MaxStranded)] // The map's order gives each its turn.

@@ -84,7 +84,7 @@ func TestALostTailIsRetransmittedWithoutANACK(t *testing.T) {
 	listener, speaker := guests[0], guests[1]
 	last := frameID{speaker.id, true, speaker.frames[rtc.Video]}
 	listener.active.stock.drop = func(p rtc.Packet) bool {
-		return p.Type == fecType || p.Type == videoType && p.Marker && readStamp(p.Payload).Frame == last.number
+		return p.Type == fecType || p.Type == videoType && p.Marker && readFrameTag(p.Payload).Frame == last.number
 	}
 	for speaker.captured[last] == 0 {
 		c.run(ms)
@@ -104,7 +104,7 @@ func TestAConnectionsFirstPacketIsRetransmittedWithoutANACK(t *testing.T) {
 	listener.ends[primary].stock.drop = func(p rtc.Packet) bool {
 		lost := p.Type == videoType && p.Seq == 1
 		if lost {
-			first = frameID{guests[0].id, true, readStamp(p.Payload).Frame}
+			first = frameID{guests[0].id, true, readFrameTag(p.Payload).Frame}
 		}
 		return lost || p.Type == fecType
 	}
@@ -267,7 +267,7 @@ func TestAMoveLeavesNoGapInASlotAndLosesNoneOfItsLastPackets(t *testing.T) {
 		got := listener.active.got[rtc.Audio]
 		slices.SortFunc(got, func(a, b rtc.Packet) int { return int(a.Seq - b.Seq) })
 		for i, p := range got[1:] {
-			if p.Seq != got[i].Seq+1 || readStamp(p.Payload).Frame <= readStamp(got[i].Payload).Frame {
+			if p.Seq != got[i].Seq+1 || readFrameTag(p.Payload).Frame <= readFrameTag(got[i].Payload).Frame {
 				t.Errorf("with %v lost, packet %d follows %d", lost, p.Seq, got[i].Seq)
 			}
 		}

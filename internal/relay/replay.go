@@ -22,7 +22,7 @@ func (s *subscription) advance(now, since clock.Time, to *subscriber) {
 	if s.until == never {
 		return
 	}
-	first, lead := s.stage.log.FirstSince(now, since), s.stage.core.lead
+	first, lead := s.room.log.FirstSince(now, since), s.room.core.lead
 	if stored, ok := s.stored.FirstSince(since.Add(lead)); ok {
 		first = min(first, stored.Add(-lead))
 	}
@@ -39,15 +39,15 @@ func (s *subscription) advance(now, since clock.Time, to *subscriber) {
 }
 
 func (s *subscription) coversSource(source uint64) bool {
-	return s.scope == trunk.Log || s.covers(source != 0 && source == s.stage.assignment.source)
+	return s.scope == trunk.Log || s.covers(source != 0 && source == s.room.spec.source)
 }
 
 // exportStored sends a mixer some of what the store has of the next step of its replay, and reports whether that has all been sent.
 func (s *subscription) exportStored(now clock.Time, to *subscriber) bool {
-	lead := s.stage.core.lead
+	lead := s.room.core.lead
 	// What claims to be from the future was dated by a room clock that has since been set back.
 	span := packetlog.Span{Since: s.since.Add(lead), Until: min(s.until, now.Add(maxClockError)).Add(lead)}
-	if held := s.stage.log.HeldSince(now); s.reached == 0 && s.since >= held {
+	if held := s.room.log.HeldSince(now); s.reached == 0 && s.since >= held {
 		span.HeldSince = held.Add(lead)
 	}
 	return s.stored.Step(span, func(run trunk.Run) {
@@ -60,7 +60,7 @@ func (s *subscription) exportStored(now clock.Time, to *subscriber) bool {
 // Only mixers are sent those, since they know up to when each speaker was on air.
 func (s *subscription) exportClosed(to *subscriber) {
 	sent := map[*packetlog.History]packetlog.Position{}
-	for h := range s.stage.log.Closed() {
+	for h := range s.room.log.Closed() {
 		if !s.coversSource(h.Source) {
 			continue
 		}
@@ -76,8 +76,8 @@ func (s *subscription) exportClosed(to *subscriber) {
 
 // exportLog sends the other relay some of what the store had when it asked, and reports whether that has all been sent.
 func (s *subscription) exportLog(to *subscriber) bool {
-	lead := s.stage.core.lead
-	span := packetlog.Span{Since: s.stage.log.Safe().Add(lead), Until: s.began.Add(lead), ArrivedSince: s.since.Add(lead)}
+	lead := s.room.core.lead
+	span := packetlog.Span{Since: s.room.log.Safe().Add(lead), Until: s.began.Add(lead), ArrivedSince: s.since.Add(lead)}
 	return s.stored.Step(span, func(run trunk.Run) {
 		run.Stored = true
 		to.say(trunk.Message{Kind: trunk.Packets, ID: s.id, Run: run})
@@ -95,9 +95,9 @@ func (s *subscription) lapsed(now clock.Time) bool {
 
 // renew starts a subscription afresh, with a replay. No tick covers it meanwhile.
 func (s *subscriber) renew(now clock.Time, sub *subscription) {
-	s.say(trunk.Message{Kind: trunk.Reached, ID: sub.id, Source: sub.vouchedAs, UpTo: s.ticked})
+	s.say(trunk.Message{Kind: trunk.Reached, ID: sub.id, Source: sub.sentAsSource, UpTo: s.ticked})
 	s.end(sub)
-	s.subscribe(now, sub.stage, trunk.Request{
+	s.subscribe(now, sub.room, trunk.Request{
 		ID: sub.id, Scope: sub.scope, Epoch: sub.epoch, Since: min(sub.next, sub.since), Wants: sub.wants, Offsets: sub.offsets,
 	})
 }

@@ -19,29 +19,29 @@ func TestAReplayHoldsAllOfANewStreamsKeyframe(t *testing.T) {
 		c.random = rand.New(rand.NewPCG(seed, 3))
 		g := c.join(wire{delay: 10 * ms, jitter: 60 * ms, loss: 0.05})
 		g.obeys = true
-		all := c.relays[primary].tap(trunk.Local, c.now)
+		all := c.relays[primary].testSubscriber(trunk.Local, c.now)
 		type takeover struct {
-			*tap
+			*testSubscriber
 			since clock.Time
 		}
 		var mixers []takeover
 		for range 40 {
 			c.run(40 * ms)
 			for _, back := range []time.Duration{20 * ms, 500 * ms} {
-				mixers = append(mixers, takeover{c.relays[primary].tap(trunk.Local, c.now.Add(-back)), c.now.Add(-back)})
+				mixers = append(mixers, takeover{c.relays[primary].testSubscriber(trunk.Local, c.now.Add(-back)), c.now.Add(-back)})
 			}
 		}
 		c.run(time.Second)
 		for _, mixer := range mixers {
-			var opening stamp // the last keyframe before the replay's start, or else the first
+			var opening frameTag // the last keyframe before the replay's start, or else the first
 			for _, p := range all.got {
 				if p.NAL == nalKey && (opening.Parts == 0 || p.Captured <= mixer.since && p.Frame > opening.Frame) {
-					opening = p.stamp
+					opening = p.frameTag
 				}
 			}
 			for _, p := range all.got {
-				if p.Video && p.Frame >= opening.Frame && !slices.ContainsFunc(mixer.got, func(q tapped) bool { return q.stamp == p.stamp }) {
-					t.Fatalf("seed %d: a replay from %v after the keyframe lacks %+v", seed, mixer.since.Sub(opening.Captured), p.stamp)
+				if p.Video && p.Frame >= opening.Frame && !slices.ContainsFunc(mixer.got, func(q receivedPacket) bool { return q.frameTag == p.frameTag }) {
+					t.Fatalf("seed %d: a replay from %v after the keyframe lacks %+v", seed, mixer.since.Sub(opening.Captured), p.frameTag)
 				}
 			}
 		}

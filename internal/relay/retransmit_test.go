@@ -8,7 +8,7 @@ import (
 	"kiteline.dev/kiteline/internal/rtc"
 )
 
-func TestNACKsFetchNothingOfASpeakerSoonAfterTheirExit(t *testing.T) {
+func TestNACKsFetchNothingOfASpeakerSoonAfterTheirRevocation(t *testing.T) {
 	formats := rtc.StockFormats
 	formats.SlotTransportCC = [rtc.Kinds]uint8{} // or its feedback would show that the video has arrived
 	for _, op := range []room.Op{room.Mute, room.Leave} {

@@ -24,12 +24,12 @@ func TestWhatWasCapturedWhileMutedStaysOffAir(t *testing.T) {
 
 func TestARelayThatInheritsARoomMutesOnlyThoseWhoHaveJustGoneOnAir(t *testing.T) {
 	core := newCell(t).relays[primary].core
-	ch := assignment{room: testRoom, epoch: firstEpoch + 1}
+	ch := roomSpec{room: testRoom, epoch: firstEpoch + 1}
 	for i, ago := range []time.Duration{time.Minute, 100 * ms} {
 		ch.seats[i], ch.onAirAt[i] = room.Seat{Speaker: room.Speaker(i + 1), Since: 1}, epoch.Add(roomLead-ago)
 	}
 	core.carry(epoch, ch)
-	if seats, at := &core.stagesByRoom[testRoom].seats, epoch.Add(-50*ms); !seats[0].onAir(at) || seats[1].onAir(at) {
+	if seats, at := &core.roomsByID[testRoom].seats, epoch.Add(-50*ms); !seats[0].onAir(at) || seats[1].onAir(at) {
 		t.Errorf("on air: the old speaker %v, the new one %v", seats[0].onAir(at), seats[1].onAir(at))
 	}
 }
@@ -64,7 +64,7 @@ func TestNothingSaidWhileMutedIsForwarded(t *testing.T) {
 		c.run(3 * time.Second)
 		var leaked time.Duration
 		for _, p := range listener.active.got[rtc.Audio] {
-			if at := readStamp(p.Payload).Captured; at > muted && at < unmuted {
+			if at := readFrameTag(p.Payload).Captured; at > muted && at < unmuted {
 				leaked += 20 * ms
 			}
 		}
@@ -86,8 +86,8 @@ func TestEveryPacketOfASlotNamesItsSpeaker(t *testing.T) {
 			header := slices.Clone(sealed)
 			p, _ := e.cipher.OpenRTP(header)
 			who := room.Speaker(binary.BigEndian.Uint32(sealed[12:]))
-			if named[who] = true; sealed[0]&0x0f != 1 || who != readStamp(p.Payload).Speaker {
-				t.Fatalf("packet %d of SSRC %x is speaker %d's, and has the header %x", key.Seq, key.SSRC, readStamp(p.Payload).Speaker, sealed[:16])
+			if named[who] = true; sealed[0]&0x0f != 1 || who != readFrameTag(p.Payload).Speaker {
+				t.Fatalf("packet %d of SSRC %x is speaker %d's, and has the header %x", key.Seq, key.SSRC, readFrameTag(p.Payload).Speaker, sealed[:16])
 			}
 		}
 	}
@@ -120,7 +120,7 @@ func TestARelaySaysWhichSpeakersHaveNoOtherRelay(t *testing.T) {
 		t.Helper()
 		c.run(standbyLife + time.Second)
 		for i, r := range c.relays {
-			if got := r.core.stages[0].shelters(c.now); got != want[i] {
+			if got := r.core.rooms[0].isSoleRelay(c.now); got != want[i] {
 				t.Errorf("%s, the %s shelters the room: %v", when, relayNames[i], got)
 			}
 		}

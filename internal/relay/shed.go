@@ -63,7 +63,7 @@ func (s *shedder) behind() bool { return s.backlog > 0 || s.dropped() > 0 }
 func (s *shedder) wasLate(now clock.Time) bool { return now.Sub(s.lateAt) < rtc.Patience }
 
 // step does what is due in a room. It takes and returns whether the loop is late.
-func (s *stage) step(now clock.Time, late bool) bool {
+func (s *roomState) step(now clock.Time, late bool) bool {
 	// A packet that seems lost may be among those still unread, and to NACK them all would double the backlog.
 	if now >= s.nextNACK && s.core.shedder.backlog == 0 {
 		s.sendNACKs(now)
@@ -77,7 +77,7 @@ func (s *stage) step(now clock.Time, late bool) bool {
 
 // serve ticks a room that is due, without video if the loop is late. A room whose video was withheld
 // is ticked as soon as there is time, due or not.
-func (s *stage) serve(now clock.Time, late bool) {
+func (s *roomState) serve(now clock.Time, late bool) {
 	switch {
 	case !late:
 		s.withheld = 0
@@ -93,7 +93,7 @@ func (s *stage) serve(now clock.Time, late bool) {
 
 // shed reports whether the room's video has been withheld for too long to be of use. Until then it is only delayed.
 // After that, listeners start again from the next keyframe.
-func (s *stage) shed(now clock.Time) bool {
+func (s *roomState) shed(now clock.Time) bool {
 	return s.withheld != 0 && now.Sub(s.withheld) > rtc.Patience
 }
 
@@ -101,11 +101,11 @@ func (s *stage) shed(now clock.Time) bool {
 // is more. So a loop counts as late once any room has missed its 400 ms. A room that is shed counts as [rtc.Patience].
 func (c *core) videoLateness(now clock.Time) time.Duration {
 	var sum, longest time.Duration
-	for _, s := range c.stages {
+	for _, s := range c.rooms {
 		if s.withheld != 0 {
 			withheld := min(now.Sub(s.withheld), rtc.Patience)
 			sum, longest = sum+withheld, max(longest, withheld)
 		}
 	}
-	return max(sum/time.Duration(max(1, len(c.stages))), longest/3)
+	return max(sum/time.Duration(max(1, len(c.rooms))), longest/3)
 }

@@ -50,7 +50,7 @@ func TestALateLoopGivesUpListenersVideoAndNothingElse(t *testing.T) {
 	for _, g := range guests {
 		g.keyEvery, g.keyRequests = 0, nil
 	}
-	mixer, since := r.tap(trunk.Local, c.now), c.now
+	mixer, since := r.testSubscriber(trunk.Local, c.now), c.now
 	r.punctual = 0
 	c.run(4 * time.Second)
 	until := since.Add(3 * time.Second)
@@ -93,13 +93,13 @@ func TestALoopThatIsLateForAMomentOnlyDelaysVideo(t *testing.T) {
 func TestTheNewestRoomsLoseTheirVideoFirst(t *testing.T) {
 	r := newCell(t).relays[primary]
 	for _, opened := range []clock.Time{3, 1, 4, 2} {
-		r.core.carry(epoch, assignment{room: room.ID(rune('0' + opened)), opened: opened, primary: true})
+		r.core.carry(epoch, roomSpec{room: room.ID(rune('0' + opened)), opened: opened, primary: true})
 	}
 	r.punctual = 2
 	r.core.step(epoch)
-	for _, s := range r.core.stages {
-		if withheld := s.withheld != 0; withheld != (s.assignment.opened > 2) {
-			t.Errorf("room %s had its video withheld: %v", s.assignment.room, withheld)
+	for _, s := range r.core.rooms {
+		if withheld := s.withheld != 0; withheld != (s.spec.opened > 2) {
+			t.Errorf("room %s had its video withheld: %v", s.spec.room, withheld)
 		}
 	}
 }
@@ -208,7 +208,7 @@ func TestARelayThatShedsVideoSaysThatItIsLate(t *testing.T) {
 	const rooms = 20
 	r := newCell(t).relays[primary]
 	for i := range clock.Time(rooms) {
-		r.core.carry(epoch, assignment{room: room.ID(rune('a' + i)), opened: i, primary: true})
+		r.core.carry(epoch, roomSpec{room: room.ID(rune('a' + i)), opened: i, primary: true})
 	}
 	now := epoch
 	for r.punctual = rooms - 1; now.Sub(epoch) < 5*time.Second; now = now.Add(idleTick) {

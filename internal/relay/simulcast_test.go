@@ -33,7 +33,7 @@ func TestASeatOffersItsLayersLowestFirstWithTheirBitrates(t *testing.T) {
 	cam.layer(middle).stopped = true
 	c.run(5 * time.Second)
 	for i, e := range []encoding{low, middle, high} {
-		l := c.relays[primary].core.stages[0].seats[0].layers()[i]
+		l := c.relays[primary].core.rooms[0].seats[0].layers()[i]
 		if share := float64(l.bitrate) / float64(1000*e.kbps); l.size != e.size || share < 0.9 || share > 1.3 || l.running() != (e != middle) {
 			t.Errorf("layer %d is %v at %d bit/s, running: %v; the sender has %+v", i, l.size, l.bitrate, l.running(), e)
 		}
@@ -227,7 +227,7 @@ func TestTheOtherRelayGetsOnlyTheLayersThatItForwards(t *testing.T) {
 		listener.aim(target)
 		c.run(2*time.Second + peerLinger)
 		listener.expectHeight([]encoding{low, middle, high}[target])
-		for i, l := range c.relays[standby].core.stages[0].seats[0].layers() {
+		for i, l := range c.relays[standby].core.rooms[0].seats[0].layers() {
 			if flows := c.now.Sub(l.demand.heard) < 100*ms; flows != (i == 0 || i == target) || l.bitrate == 0 {
 				t.Errorf("with target %d, layer %d has %d bit/s, and comes: %v", target, i, l.bitrate, flows)
 			}
@@ -300,7 +300,7 @@ func TestAnEncoderAtSixMegabitsReachesListenersAndAMixer(t *testing.T) {
 			if n := c.relays[primary].core.counts[countFlood]; n > 0 || len(cam.guest.keyRequests) > 0 {
 				t.Errorf("%d packets were policed, and %d keyframes requested", n, len(cam.guest.keyRequests))
 			}
-			if st := c.relays[primary].core.stages[0].seats[1].video; len(st.first.index) != firstVideoIndex || len(st.audio.index) != firstAudioIndex {
+			if st := c.relays[primary].core.rooms[0].seats[1].video; len(st.first.index) != firstVideoIndex || len(st.audio.index) != firstAudioIndex {
 				t.Errorf("a small stream's indexes have grown to %d and %d", len(st.first.index), len(st.audio.index))
 			}
 		})
@@ -318,7 +318,7 @@ func TestACameraOverTheLimitKeepsItsAudioAndIsLoggedOnce(t *testing.T) {
 	if share := listener.share(cam.guest, false, epoch.Add(time.Second), c.now.Add(-time.Second), 150*ms); share != 1 {
 		t.Errorf("the listener got %.1f%% of the audio", 100*share)
 	}
-	conn := c.relays[primary].core.stages[0].seats[0].conn
+	conn := c.relays[primary].core.rooms[0].seats[0].conn
 	for conn.admitMedia(c.now, rtc.Video, rtc.Header{}, 100) {
 		continue
 	}

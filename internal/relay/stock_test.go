@@ -20,7 +20,7 @@ type stockEnd struct {
 	nacked        map[rtc.Header]clock.Time // the packets that are missing
 	newest        map[uint32]rtc.Seq
 	drop          func(rtc.Packet) bool // loses packets on the downlink
-	videoEchoed   bool                  // a receiver report has shown the video its RTT
+	videoAnswered bool                  // a receiver report has shown the video its RTT
 	recovered     int                   // packets, from FEC
 	bytes         map[uint8]int         // received, by payload type, with padding
 }
@@ -46,7 +46,7 @@ func (s *stockEnd) rtt() time.Duration { return 2*s.guest.up.delay + s.guest.up.
 // mayRetransmit allows one retransmission of a packet in each RTT, if its stream knows the RTT.
 func (s *stockEnd) mayRetransmit(key rtc.Header) bool {
 	now := s.guest.cell.now
-	if now.Sub(s.retransmitted[key]) < s.rtt() && (key.SSRC == rtc.AudioSSRC || s.videoEchoed) {
+	if now.Sub(s.retransmitted[key]) < s.rtt() && (key.SSRC == rtc.AudioSSRC || s.videoAnswered) {
 		return false
 	}
 	s.retransmitted[key] = now

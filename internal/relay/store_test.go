@@ -35,14 +35,14 @@ func (r *testRelay) openStore() {
 
 // restart leaves the relay only its folder.
 func (r *testRelay) restart() {
-	for _, s := range r.core.stages {
+	for _, s := range r.core.rooms {
 		unlink(&s.link)
 		unlink(&s.backupLink)
 	}
 	r.core = newCore(r, 0, 7<<32)
 	r.core.lead = roomLead
 	r.openStore()
-	r.core.carry(r.cell.now, assignment{room: testRoom, shelved: true})
+	r.core.carry(r.cell.now, roomSpec{room: testRoom, logOnly: true})
 }
 
 func bytesIn(dir string) (bytes int64) {
@@ -72,12 +72,12 @@ func TestTheLogOutlivesItsRelaysProcess(t *testing.T) {
 		mixer.expectAll(since, mixer.reached.Add(-100*ms), guests...)
 		mixer.catchUp()
 		mixer.expectAll(since, until, guests...)
-		seen := map[stamp]bool{}
+		seen := map[frameTag]bool{}
 		for _, p := range mixer.got {
-			if seen[p.stamp] || !p.unsure && p.capture.Sub(p.Captured).Abs() > 2*captureError {
+			if seen[p.frameTag] || !p.unsure && p.capture.Sub(p.Captured).Abs() > 2*captureError {
 				t.Fatalf("the %s replays %+v twice, or at another time", relayNames[which], p)
 			}
-			seen[p.stamp] = true
+			seen[p.frameTag] = true
 		}
 	}
 }
@@ -196,7 +196,7 @@ func TestATailThatLacksVideoGivesItsAudioAndNoWatermark(t *testing.T) {
 		t.Errorf("%d audio frames are lost", missed)
 	}
 	if lost := r.core.store.LostUpTo(); lost < until.Add(roomLead) {
-		t.Errorf("the relay would vouch for the last %v", until.Add(roomLead).Sub(lost))
+		t.Errorf("the relay would attest the last %v", until.Add(roomLead).Sub(lost))
 	}
 }
 
@@ -227,8 +227,8 @@ func TestTheTailHoldsOnlyTheLastSecondsAndAStartOnlyWhatIsUnsaved(t *testing.T) 
 }
 
 // handedIn returns, as if a mixer had got them, the packets that a relay would upload now.
-func (r *testRelay) handedIn(onAir func(addendum.Run) bool) *tap {
-	got := r.tap(trunk.Log, never/2)
+func (r *testRelay) handedIn(onAir func(addendum.Run) bool) *testSubscriber {
+	got := r.testSubscriber(trunk.Log, never/2)
 	for upload := r.core.store.Late(1); upload != nil; upload = r.core.store.Late(1) {
 		for _, log := range upload.Logs {
 			for _, run := range log.Runs {
@@ -302,7 +302,7 @@ func TestTheDiskHasNothingOfASpeakerWhoWasOffAir(t *testing.T) {
 	until := c.now.Add(-500 * ms)
 	r.restart()
 	c.run(time.Second)
-	mixer, peer := r.mixer(1, since), r.tap(trunk.Peer, since)
+	mixer, peer := r.mixer(1, since), r.testSubscriber(trunk.Peer, since)
 	mixer.catchUp()
 	mixer.expectAll(since, left.Add(-100*ms), guests...)
 	mixer.expectAll(unmuted.Add(200*ms), until, guests[0], guests[2])

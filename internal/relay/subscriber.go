@@ -59,7 +59,7 @@ type subscriber struct {
 type subscription struct {
 	id      uint32
 	scope   trunk.Scope
-	stage   *stage
+	room    *roomState
 	cursors []cursor
 	wants   trunk.Wants
 	began   clock.Time
@@ -67,13 +67,13 @@ type subscription struct {
 	ended   bool
 
 	// These are for a mixer, which has an epoch. Its replay goes no further than until, and has been sent up to reached.
-	epoch          uint64
-	until, reached clock.Time
-	closed         map[*packetlog.History]packetlog.Position
-	next, vouched  clock.Time   // from when its next part needs packets, and up to when it was last told that it has all
-	vouchedAs      uint64       // the source that we then were
-	offsets        feed.Offsets // from which its replay began
-	stored         *packetlog.Replay
+	epoch               uint64
+	until, reached      clock.Time
+	closed              map[*packetlog.History]packetlog.Position
+	next, sentWatermark clock.Time   // from when its next part needs packets, and up to when it was last told that it has all
+	sentAsSource        uint64       // the source that we then were
+	offsets             feed.Offsets // from which its replay began
+	stored              *packetlog.Replay
 }
 
 func newSubscriber(p pipe) *subscriber {
@@ -110,14 +110,14 @@ func (c *core) request(now clock.Time, from *subscriber, r trunk.Request) {
 	case r.Verb == trunk.Subscribe:
 		from.end(sub)
 		r.Since = r.Since.Add(-c.lead)
-		from.subscribe(now, c.stagesByRoom[r.Room], r)
+		from.subscribe(now, c.roomsByID[r.Room], r)
 	case r.Verb == trunk.Unsubscribe:
 		from.end(sub)
 	case sub == nil:
 	case r.Verb == trunk.Choose:
 		sub.want(r.Wants)
 	case r.Verb == trunk.Progress:
-		sub.stage.log.Commit(sub.epoch, r.Safe, r.Offsets, c.lead)
+		sub.room.log.Commit(sub.epoch, r.Safe, r.Offsets, c.lead)
 		sub.next = max(sub.next, r.Since.Add(-c.lead))
 		sub.advance(now, r.Since.Add(-c.lead), from)
 	default:
@@ -127,14 +127,14 @@ func (c *core) request(now clock.Time, from *subscriber, r trunk.Request) {
 
 func (s *subscription) want(wants trunk.Wants) {
 	if s.wants = wants; s.epoch != 0 {
-		s.stage.mixerWants = wants
+		s.room.mixerWants = wants
 	}
 }
 
 // requestKeyframe ignores a layer that the subscriber no longer gets. Its last frame may have been cut short.
 func (s *subscription) requestKeyframe(now clock.Time, source trunk.Source) {
 	for _, c := range s.cursors {
-		if seat := &s.stage.seats[c.stream.seat]; seat.Video == room.Screen && c.stream.id == source.Stream {
+		if seat := &s.room.seats[c.stream.seat]; seat.Video == room.Screen && c.stream.id == source.Stream {
 			seat.refreshScreen(now, c.stream)
 		}
 		for _, l := range c.stream.layers {
@@ -145,21 +145,21 @@ func (s *subscription) requestKeyframe(now clock.Time, source trunk.Source) {
 	}
 }
 
-func (s *subscriber) subscribe(now clock.Time, stage *stage, r trunk.Request) {
-	if stage == nil {
+func (s *subscriber) subscribe(now clock.Time, state *roomState, r trunk.Request) {
+	if state == nil {
 		s.say(trunk.Message{Kind: trunk.Unknown, ID: r.ID})
 		return
 	}
-	sub := &subscription{id: r.ID, scope: r.Scope, stage: stage, since: r.Since, next: r.Since, epoch: r.Epoch, until: never}
+	sub := &subscription{id: r.ID, scope: r.Scope, room: state, since: r.Since, next: r.Since, epoch: r.Epoch, until: never}
 	if sub.began, sub.offsets = now, r.Offsets; sub.epoch != 0 || r.Scope == trunk.Log {
-		sub.stored = stage.core.store.Replay(stage.assignment.room, sub.coversSource)
+		sub.stored = state.core.store.Replay(state.spec.room, sub.coversSource)
 	}
 	if sub.want(r.Wants); sub.epoch != 0 && now.Sub(r.Since) > replayTime {
 		sub.until = 0
 		sub.advance(now, r.Since, s)
 	}
-	for i := range stage.seats {
-		seat := &stage.seats[i]
+	for i := range state.seats {
+		seat := &state.seats[i]
 		for _, st := range seat.streams {
 			if sub.takes(st) {
 				sub.cursors = append(sub.cursors, sub.replayOf(seat, st, r.Since))
@@ -167,9 +167,9 @@ func (s *subscriber) subscribe(now clock.Time, stage *stage, r trunk.Request) {
 		}
 	}
 	if r.Scope == trunk.Copies {
-		stage.needLink(now, r.Since)
+		state.needLink(now, r.Since)
 	}
-	stage.subscriptions = append(stage.subscriptions, sub)
+	state.subscriptions = append(state.subscriptions, sub)
 	place, _ := slices.BinarySearchFunc(s.waiting, r.Since+1, func(w *subscription, t clock.Time) int { return cmp.Compare(w.since, t) })
 	s.byID[r.ID], s.waiting, s.relay = sub, slices.Insert(s.waiting, place, sub), r.Scope >= trunk.Peer
 }
@@ -184,7 +184,7 @@ func (s *subscription) replayOf(seat *seat, st *stream, since clock.Time) cursor
 	}
 	var had clock.Time
 	if s.epoch == 0 {
-		had = since.Add(s.stage.core.lead - 2*spareEvery) // Its last link had brought no more.
+		had = since.Add(s.room.core.lead - 2*spareEvery) // Its last link had brought no more.
 	}
 	if at, ok := st.history.Unsaved(had); ok {
 		c.at = min(c.at, at)
@@ -204,7 +204,7 @@ func (s *subscriber) end(sub *subscription) {
 		return
 	}
 	sub.ended = true
-	sub.stage.subscriptions = slices.DeleteFunc(sub.stage.subscriptions, func(other *subscription) bool { return other == sub })
+	sub.room.subscriptions = slices.DeleteFunc(sub.room.subscriptions, func(other *subscription) bool { return other == sub })
 	delete(s.byID, sub.id)
 }
 
@@ -249,7 +249,7 @@ func (s *subscriber) exportAll(now clock.Time, subs []*subscription) []*subscrip
 }
 
 func (s *subscriber) exportLive(now clock.Time, sub *subscription) {
-	if !sub.ended && sub.stage.gone {
+	if !sub.ended && sub.room.gone {
 		s.say(trunk.Message{Kind: trunk.Unknown, ID: sub.id})
 		s.end(sub)
 	}
@@ -262,20 +262,20 @@ func (s *subscriber) exportLive(now clock.Time, sub *subscription) {
 		}
 		sub.export(now, s, false)
 		sub.reportCopies(now, s)
-		sub.vouch(s)
+		sub.sendWatermark(s)
 	}
 }
 
-// vouch says how far the subscriber has had all packets, if that has changed: as far as its replay has got, or else as our ticks say.
-func (s *subscription) vouch(to *subscriber) {
-	switch core, source := s.stage.core, s.stage.assignment.source; {
-	case s.reached == s.vouched && source == s.vouchedAs:
+// sendWatermark says how far the subscriber has had all packets, if that has changed: as far as its replay has got, or else as our ticks say.
+func (s *subscription) sendWatermark(to *subscriber) {
+	switch core, source := s.room.core, s.room.spec.source; {
+	case s.reached == s.sentWatermark && source == s.sentAsSource:
 	case s.reached == never:
 		to.say(trunk.Message{Kind: trunk.Current, ID: s.id, Source: source, Loop: core.index})
 	default:
 		to.say(trunk.Message{Kind: trunk.Reached, ID: s.id, Source: source, UpTo: s.reached.Add(core.lead)})
 	}
-	s.vouched, s.vouchedAs = s.reached, s.stage.assignment.source
+	s.sentWatermark, s.sentAsSource = s.reached, s.room.spec.source
 }
 
 func (c *core) replay(now clock.Time, s *subscriber) {
@@ -284,7 +284,7 @@ func (c *core) replay(now clock.Time, s *subscriber) {
 		if sub.ended {
 			return true
 		}
-		if sub.stage.gone {
+		if sub.room.gone {
 			sub.until = never
 		}
 		if sub.reached == sub.until {
@@ -315,7 +315,7 @@ func (c *core) replay(now clock.Time, s *subscriber) {
 		sub.export(now, s, true)
 		sub.reportCopies(now, s)
 		sub.reached = sub.until
-		if sub.vouch(s); sub.until != never {
+		if sub.sendWatermark(s); sub.until != never {
 			return false
 		}
 		if sub.stored = nil; sub.scope != trunk.Copies {

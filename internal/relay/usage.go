@@ -54,37 +54,37 @@ func (u *usage) sent(packets, batches, bytes int) {
 }
 
 // readUsage compares what the room has used in the time that has elapsed with its allowance.
-func (s *stage) readUsage(elapsed time.Duration) {
+func (s *roomState) readUsage(elapsed time.Duration) {
 	speakers := 0
 	for i := range s.seats {
 		if s.seats[i].Speaker != room.Nobody {
 			speakers++
 		}
 	}
-	price := s.assignment.tariff().Relay(max(1, speakers))
+	price := s.spec.tariff().Relay(max(1, speakers))
 	booked := price.CPU
-	if s.stock && !s.assignment.real {
+	if s.stock && !s.spec.real {
 		booked += int64(tariff.BookedStockSurcharge * float64(price.CPU))
 		price.CPU += int64(tariff.StockSurcharge * float64(price.CPU))
 	}
 	u, elapsed := &s.usage, min(elapsed, deliveryLife)
-	if s.assignment.primary {
+	if s.spec.primary {
 		s.core.pools.Gauge.Credit(booked+u.excess.CPU, elapsed, u.cpu, usualUse)
 	}
 	repair := min(float64(u.repairs), excusedLoss*float64(u.packets)) * float64(retransmitTime)
 	u.meter.Excuse(time.Duration(min(repair, excusedShare*float64(price.CPU)*float64(elapsed)/1e6)))
-	if u.meter.Speech = 0; s.thin() && !s.assignment.real {
-		u.meter.Speech = price.Bytes / s.assignment.tariff().Stream * redundantSpeech
+	if u.meter.Speech = 0; s.thin() && !s.spec.real {
+		u.meter.Speech = price.Bytes / s.spec.tariff().Stream * redundantSpeech
 	}
 	u.meter.Capped = s.mixerWants.Capped()
-	u.meter.Standby = !s.assignment.primary || s.assignment.ended
+	u.meter.Standby = !s.spec.primary || s.spec.ended
 	u.meter.Saturated = s.core.shedder.wasLate(s.tidied)
 	s.cutBack(max(u.meter.Observe(u.cpu, u.bytes, price, elapsed), s.standingAtMixer(elapsed)))
 	u.cpu, u.bytes, u.packets, u.repairs, u.excess = 0, 0, 0, 0, u.meter.Excess()
-	s.dear = u.excess.CPU > 0
+	s.costly = u.excess.CPU > 0
 }
 
-func (a *assignment) tariff() *tariff.Tariff {
+func (a *roomSpec) tariff() *tariff.Tariff {
 	var p room.Placement
 	if a.real {
 		p.Engine = room.Real
@@ -96,7 +96,7 @@ func (a *assignment) tariff() *tariff.Tariff {
 
 // excess returns what the rooms cost beyond their prices.
 func (c *core) excess() (sum tariff.Cost) {
-	for _, s := range c.stages {
+	for _, s := range c.rooms {
 		sum = sum.Plus(s.usage.excess)
 	}
 	return sum

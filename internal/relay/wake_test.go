@@ -33,10 +33,10 @@ func newWaking(t *testing.T) *waking {
 	g.onReportRequest = func() {
 		e.send(e.cipher.SealRTCP(nil, rtc.AppendSenderReport(nil, rtc.AudioSSRC, rtc.Reading{NTP: rtc.NTPAt(c.now), Time: g.audioTime()})))
 	}
-	c.relays[primary].tap(trunk.Local, c.now).deliver = func(run trunk.Run) {
+	c.relays[primary].testSubscriber(trunk.Local, c.now).deliver = func(run trunk.Run) {
 		for p := range run.Packets() {
 			if p.Capture = p.Capture.Add(-roomLead); run.Speaker == g.id && !p.Video {
-				w.got = append(w.got, heardAudio{p, readStamp(p.Payload).Captured, c.now})
+				w.got = append(w.got, heardAudio{p, readFrameTag(p.Payload).Captured, c.now})
 			}
 		}
 	}
@@ -66,10 +66,10 @@ func (w *waking) mixed(after time.Duration) map[clock.Time]time.Duration {
 		for i+1 < len(w.got) && w.got[i+1].delivered <= p.captured.Add(after) {
 			i++
 		}
-		by := func(q heardAudio) capture.Stamp {
+		by := func(q heardAudio) capture.Bounds {
 			return q.After(time.Duration(p.Time-q.Time) * time.Second / time.Duration(p.AudioRate()))
 		}
-		placed := new(capture.Estimator).Place(p.Stamp, by(w.got[i]), 280*ms)
+		placed := new(capture.Estimator).Place(p.Bounds, by(w.got[i]), 280*ms)
 		if next := slices.IndexFunc(w.got[:i+1], func(q heardAudio) bool { return q.Seq > p.Seq && !q.MayBeFresh }); p.MayBeFresh && next >= 0 {
 			placed = capture.Refresh(placed, by(w.got[next]))
 		}
@@ -132,7 +132,7 @@ func (w *waking) kept() map[clock.Time]time.Duration {
 	for _, chunk := range keeper.Cut(cut).Chunks {
 		packets, _ := saved.Decode(chunk.Data)
 		for _, p := range packets {
-			captured := readStamp(p.Payload).Captured
+			captured := readFrameTag(p.Payload).Captured
 			kept[captured] = p.Capture.Sub(captured).Abs()
 		}
 	}

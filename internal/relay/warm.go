@@ -39,9 +39,9 @@ func (c *core) warm(datagrams []rtc.Datagram) {
 		prefetch.Of(s.stream)
 		prefetch.Of(&s.downlink.slots)
 		prefetch.Slice(s.ingresses)
-		prefetch.Of(&s.stage.due)
-		prefetch.Of(&s.stage.nackAt[s.seat])
-		prefetch.Of(&s.stage.seats[s.seat])
+		prefetch.Of(&s.room.due)
+		prefetch.Of(&s.room.nackAt[s.seat])
+		prefetch.Of(&s.room.seats[s.seat])
 	}
 	for _, s := range senders {
 		switch {
@@ -74,9 +74,9 @@ func warmSubscriptions(subs []*subscription) {
 	}
 	for _, s := range subs {
 		prefetch.Slice(s.cursors)
-		prefetch.Of(&s.stage.core)
-		prefetch.Of(&s.stage.assignment.source)
-		prefetch.Of(&s.stage.gone)
+		prefetch.Of(&s.room.core)
+		prefetch.Of(&s.room.spec.source)
+		prefetch.Of(&s.room.gone)
 	}
 	each := func(warm func(c *cursor)) {
 		for _, s := range subs {
@@ -91,7 +91,7 @@ func warmSubscriptions(subs []*subscription) {
 }
 
 // warm prepares for a tick.
-func (s *stage) warm() {
+func (s *roomState) warm() {
 	for i := range s.seats {
 		prefetch.Of(s.seats[i].conn)
 		prefetch.Of(s.seats[i].video)

@@ -8,7 +8,7 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 )
 
-// airMargin allows for the difference between one relay's clock and those that dated an exit.
+// airMargin allows for the difference between one relay's clock and those that dated a revocation.
 const airMargin = 300 * time.Millisecond
 
 const never = clock.Time(math.MaxInt64)
@@ -16,45 +16,45 @@ const never = clock.Time(math.MaxInt64)
 // An AirLog says when each of a room's on-air intervals ended, and when video was off in them. The seats
 // forget that once the feed has passed it. The log lasts as long as the recording, for media that turns up later.
 type AirLog struct {
-	Exits  []Exit       `json:"exits,omitempty"`
-	Pauses []VideoPause `json:"pauses,omitempty"`
+	Revocations []Revocation `json:"exits,omitempty"`
+	Pauses      []VideoPause `json:"pauses,omitempty"`
 	Participants
 }
 
 // Empty reports whether the log says nothing.
 func (l *AirLog) Empty() bool {
-	return len(l.Exits)+len(l.Pauses)+len(l.Users) == 0 && l.Host == Nobody
+	return len(l.Revocations)+len(l.Pauses)+len(l.Users) == 0 && l.Host == Nobody
 }
 
 // Add appends another log, which may overlap l.
 func (l *AirLog) Add(more AirLog) {
-	l.Exits, l.Pauses = append(l.Exits, more.Exits...), append(l.Pauses, more.Pauses...)
+	l.Revocations, l.Pauses = append(l.Revocations, more.Revocations...), append(l.Pauses, more.Pauses...)
 	l.Merge(more.Participants)
 }
 
 // AirLogAfter returns what the changes after a version have added to the room's log.
 func (s *Seats) AirLogAfter(version uint64) AirLog {
 	return AirLog{
-		Exits:  slices.DeleteFunc(slices.Clone(s.Exits.Latest), func(x Exit) bool { return x.Version <= version }),
-		Pauses: slices.DeleteFunc(slices.Clone(s.VideoPauses), func(p VideoPause) bool { return p.Version <= version }),
+		Revocations: slices.DeleteFunc(slices.Clone(s.Revocations.Latest), func(x Revocation) bool { return x.Version <= version }),
+		Pauses:      slices.DeleteFunc(slices.Clone(s.VideoPauses), func(p VideoPause) bool { return p.Version <= version }),
 	}
 }
 
-// AddPresent adds what the seats remember, and for each speaker who is on air an exit that never comes.
+// AddPresent adds what the seats remember, and for each speaker who is on air a revocation that never comes.
 func (l *AirLog) AddPresent(s Seats) { l.Add(s.AirNews(0)) }
 
-// AirNews is [Seats.AirLogAfter] with an exit that never comes for each speaker who is on air.
+// AirNews is [Seats.AirLogAfter] with a revocation that never comes for each speaker who is on air.
 func (s Seats) AirNews(version uint64) AirLog {
 	emptied := s
 	emptied.Version, emptied.Seat = s.Version+1, [MaxSeats]Seat{}
-	emptied.noteExits(&s)
-	emptied.PlaceExits(s.Version, Position{Relayed: never})
+	emptied.noteRevocations(&s)
+	emptied.PlaceRevocations(s.Version, Position{Relayed: never})
 	news := emptied.AirLogAfter(version)
 	news.Participants = s.HostNews()
 	return news
 }
 
-// AirLogUntil returns what seats prove that were read from the ledger after a time: any exit that they lack came later.
+// AirLogUntil returns what seats prove that were read from the ledger after a time: any revocation that they lack came later.
 // They may have forgotten pauses before the time to which the feed was saved, so they prove nothing of the video there.
 func (s *Seats) AirLogUntil(asked, saved clock.Time) AirLog {
 	l := s.AirNews(0)
@@ -64,10 +64,10 @@ func (s *Seats) AirLogUntil(asked, saved clock.Time) AirLog {
 }
 
 // Close makes a final log of a room's news, of which the latest was of a version. Whoever was on air then has an
-// exit at a time, before which no later change may have come. Any other interval whose end is unknown is left out.
+// revocation at a time, before which no later change may have come. Any other interval whose end is unknown is left out.
 func (l *AirLog) Close(version uint64, at clock.Time) {
-	var ended, open []Exit
-	for _, x := range l.Exits {
+	var ended, open []Revocation
+	for _, x := range l.Revocations {
 		if x.Relayed != never {
 			ended = append(ended, x)
 		} else if x.Version == version+1 {
@@ -75,8 +75,8 @@ func (l *AirLog) Close(version uint64, at clock.Time) {
 			open = append(open, x)
 		}
 	}
-	seen := map[Exit]bool{}
-	l.Exits = slices.DeleteFunc(append(ended, open...), func(x Exit) bool {
+	seen := map[Revocation]bool{}
+	l.Revocations = slices.DeleteFunc(append(ended, open...), func(x Revocation) bool {
 		repeated := seen[x]
 		seen[x] = true
 		return repeated
@@ -90,32 +90,32 @@ func (l *AirLog) HideVideo() {
 }
 
 func (l *AirLog) hideVideoBefore(to clock.Time) {
-	for _, x := range l.Exits {
+	for _, x := range l.Revocations {
 		if pause := (VideoPause{Speaker: x.Speaker, To: to}); !slices.Contains(l.Pauses, pause) {
 			l.Pauses = append(l.Pauses, pause)
 		}
 	}
 }
 
-// NoticeTime is how long an exit may take, from its decision, to be written and to reach the room's relays.
+// NoticeTime is how long a revocation may take, from its decision, to be written and to reach the room's relays.
 const NoticeTime = 400 * time.Millisecond
 
-// A Cutoff covers what a room's relays go on forwarding until they hear of an exit. That may have been on its way for any time.
+// A Cutoff covers what a room's relays go on forwarding until they hear of a revocation. That may have been on its way for any time.
 //
-// Control acknowledges the exit only once each of Sources has stopped taking the speaker's packets, or its clock has passed At.
+// Control acknowledges the revocation only once each of Sources has stopped taking the speaker's packets, or its clock has passed At.
 // So all that they took by At was captured before the acknowledgement, whatever the sender's timestamps say.
 type Cutoff struct {
 	At      clock.Time `json:"at"`
 	Sources [2]uint64  `json:"sources"` // of the primary and the standby, or 0
 }
 
-// SetCutoff gives a cutoff to the exits after a version.
+// SetCutoff gives a cutoff to the revocations after a version.
 func (s *Seats) SetCutoff(after uint64, c Cutoff) {
-	s.amendExits(after, func(x *Exit) { x.Cutoff = c })
+	s.amendRevocations(after, func(x *Revocation) { x.Cutoff = c })
 }
 
 // OnAir reports whether a packet of the interval that x ends, which was sent by a time on any relay's clock, surely came before x.
-func (x *Exit) OnAir(sent clock.Time) bool { return sent.Add(airMargin) <= x.Relayed }
+func (x *Revocation) OnAir(sent clock.Time) bool { return sent.Add(airMargin) <= x.Relayed }
 
 // Covers reports whether a packet that reached a source by a time, which is 0 if unknown, came before the cutoff.
 func (c *Cutoff) Covers(source uint64, arrived clock.Time) bool {
@@ -127,7 +127,7 @@ func (p VideoPause) hides(who Speaker, captured clock.Time) bool {
 }
 
 // MissedVideoMute reports whether a frame of the interval that x ends may have been captured under a mute that its relay missed.
-func (l *AirLog) MissedVideoMute(x *Exit, captured clock.Time, unmutes uint16) bool {
+func (l *AirLog) MissedVideoMute(x *Revocation, captured clock.Time, unmutes uint16) bool {
 	return slices.ContainsFunc(l.Pauses, func(p VideoPause) bool {
 		return p.Speaker == x.Speaker && p.Version > x.Since && p.Version < x.Version && p.Missed(captured, unmutes)
 	})
@@ -135,8 +135,8 @@ func (l *AirLog) MissedVideoMute(x *Exit, captured clock.Time, unmutes uint16) b
 
 // BeforeVideoMute reports whether a frame of the interval that x ends is hidden only by a MuteVideo, and reached
 // a source before the cutoff of that. It is saved, as the last frames before a kick are.
-func (l *AirLog) BeforeVideoMute(x *Exit, captured clock.Time, source uint64, arrived clock.Time) bool {
-	return slices.ContainsFunc(l.Exits, func(mute Exit) bool {
+func (l *AirLog) BeforeVideoMute(x *Revocation, captured clock.Time, source uint64, arrived clock.Time) bool {
+	return slices.ContainsFunc(l.Revocations, func(mute Revocation) bool {
 		within := mute.VideoOnly && mute.Speaker == x.Speaker && x.Since < mute.Version && mute.Version < x.Version
 		if !within || mute.Video == NoVideo || mute.OnAir(captured) || !mute.Cutoff.Covers(source, arrived) {
 			return false
@@ -146,12 +146,12 @@ func (l *AirLog) BeforeVideoMute(x *Exit, captured clock.Time, source uint64, ar
 }
 
 // VideoOn reports whether the speaker's video was on when they captured a frame, in the interval that x ends.
-func (l *AirLog) VideoOn(x *Exit, captured clock.Time) bool {
+func (l *AirLog) VideoOn(x *Revocation, captured clock.Time) bool {
 	hides := func(p VideoPause) bool { return p.hides(x.Speaker, captured) }
 	last := VideoPause{Speaker: x.Speaker, From: x.VideoOffAt, To: never}
 	if x.VideoStopped {
 		last.To = last.From.Add(StopTime)
 	}
-	offAtExit := x.Video == NoVideo && hides(last)
-	return !offAtExit && !slices.ContainsFunc(l.Pauses, hides)
+	offAtRevocation := x.Video == NoVideo && hides(last)
+	return !offAtRevocation && !slices.ContainsFunc(l.Pauses, hides)
 }

@@ -38,7 +38,7 @@ func TestOnlyASpeakerChangesTheirOwnDevices(t *testing.T) {
 			t.Errorf("step %d: %+v is remembered as %+v", i, event, remembered[0])
 		}
 		if next.Silences(&seats) != (step.op == Mute || step.op == Leave) {
-			t.Errorf("step %d: only a mute or a leave may end the spell on air", i)
+			t.Errorf("step %d: only a mute or a leave may end the on-air interval", i)
 		}
 		seats = next
 	}

@@ -70,7 +70,7 @@ func (h History) with(e Event) History {
 // Public returns s as a client is shown it, without its hidden fields or the origins of its asks.
 func (s Seats) Public() Seats {
 	s.upgradeMutes()
-	s.History, s.Exits, s.Witnesses, s.EndedAt, s.Asking = nil, Exits{}, nil, 0, slices.Clone(s.Asking)
+	s.History, s.Revocations, s.Witnesses, s.EndedAt, s.Asking = nil, Revocations{}, nil, 0, slices.Clone(s.Asking)
 	s.Takeovers, s.VideoPauses, s.Messages = [MaxSeats]Takeover{}, nil, nil
 	s.Identities, s.Restreams = Identities{}, nil
 	s.LiveAt = 0

@@ -41,8 +41,8 @@ func (l *AirLog) UserOf(who Speaker) User {
 	if u, listed := l.Users[who]; listed {
 		return u
 	}
-	if i := slices.IndexFunc(l.Exits, func(x Exit) bool { return x.Speaker == who }); i >= 0 {
-		return User{ID: l.Exits[i].User}
+	if i := slices.IndexFunc(l.Revocations, func(x Revocation) bool { return x.Speaker == who }); i >= 0 {
+		return User{ID: l.Revocations[i].User}
 	}
 	return User{}
 }

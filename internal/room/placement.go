@@ -11,21 +11,21 @@ import (
 // no further move that can wait in that time, and a relay goes on forwarding a room that it has lost.
 const MoveTime = 2 * time.Second
 
-// A Post is one node's appointment to carry a room. The zero Post is vacant.
-type Post struct {
+// An Assignment is one node's appointment to carry a room. The zero Assignment is vacant.
+type Assignment struct {
 	Node string `json:"node"`
-	// Run is the node's incarnation. A node that restarts has lost its posts.
+	// Run is the node's incarnation. A node that restarts has lost its assignments.
 	Run uint64 `json:"run"`
-	// Epoch is the Placement's version when the post was filled, so a node that
-	// is appointed again holds a different post. The mixer's is the room's epoch.
+	// Epoch is the Placement's version when the assignment was filled, so a node that
+	// is appointed again holds a different assignment. The mixer's is the room's epoch.
 	Epoch uint64 `json:"epoch"`
 }
 
-// Vacant reports whether no node holds the post.
-func (p Post) Vacant() bool { return p.Node == "" }
+// Vacant reports whether no node holds the assignment.
+func (p Assignment) Vacant() bool { return p.Node == "" }
 
-// HeldBy reports whether the post belongs to this incarnation of a node.
-func (p Post) HeldBy(node string, run uint64) bool { return p.Node == node && p.Run == run }
+// HeldBy reports whether the assignment belongs to this incarnation of a node.
+func (p Assignment) HeldBy(node string, run uint64) bool { return p.Node == node && p.Run == run }
 
 // An Engine names the way in which a room is mixed. A room keeps it for life.
 type Engine string
@@ -44,9 +44,9 @@ type Placement struct {
 	Engine  Engine       `json:"engine,omitempty"`
 	// Ladder is that of a real room, unless it is from before format 6.
 	Ladder  feed.Ladder `json:"ladder,omitempty"`
-	Relay   Post        `json:"relay,omitzero"`
-	Standby Post        `json:"standby,omitzero"`
-	Mixer   Post        `json:"mixer,omitzero"`
+	Relay   Assignment  `json:"relay,omitzero"`
+	Standby Assignment  `json:"standby,omitzero"`
+	Mixer   Assignment  `json:"mixer,omitzero"`
 	// Sources are the relays that may have media which the feed has not passed yet, oldest first.
 	Sources []Source `json:"sources,omitempty"`
 	// Since is when this version was made. A room is left to settle between moves.

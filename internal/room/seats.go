@@ -50,34 +50,34 @@ type Seat struct {
 	MutedBy Speaker `json:"muted_by,omitempty"`
 	Mutes   Mutes   `json:"mutes,omitzero"`
 	// Since is the version of the last join, unmute, move to or from backstage, or go_live.
-	// It tells a reader that skipped versions whether the spell was broken.
+	// It tells a reader that skipped versions whether the on-air interval was broken.
 	Since uint64 `json:"since,omitempty"`
 	Devices
 	Staged
 	Rehearsal bool `json:"rehearsal,omitempty" doc:"The room has not gone live."`
 }
 
-// endsIn reports whether the seat has a spell on air that is over in a later state of it.
+// endsIn reports whether the seat has an on-air interval that is over in a later state of it.
 func (s Seat) endsIn(later Seat) bool { return s.Live() && (!later.Live() || later.Since != s.Since) }
 
 // Seats is a room's state after Version changes. The zero value is a new room.
 type Seats struct {
-	Version   uint64             `json:"version"`
-	Seat      [MaxSeats]Seat     `json:"seats"`
-	Invited   []Speaker          `json:"invited,omitempty"`    // the guests who may join, oldest first
-	Silenced  []Speaker          `json:"silenced,omitempty"`   // guests who left under the host's or the operator's mute
-	LeftMuted map[Speaker]Mutes  `json:"left_muted,omitempty"` // the mutes of those who have left, and may join again
-	Asking    []Asker            `json:"asking,omitempty"`     // oldest first
-	Spotlight Speaker            `json:"spotlight,omitempty"`  // who fills the feed, or Nobody for the grid
-	Guests    uint32             `json:"guests,omitempty"`     // how many were ever named
-	Peak      int                `json:"peak,omitempty"`       // the most seats that were ever taken at once
-	Ended     bool               `json:"ended,omitempty"`
-	EndedAt   clock.Time         `json:"ended_at,omitempty" hidden:"true"`  // set by whoever writes the end; format 2 has none
-	Witnesses []Speaker          `json:"witnesses,omitempty" hidden:"true"` // the guests who were invited or asking at the end
-	History   History            `json:"history,omitempty" hidden:"true"`
-	Exits     Exits              `json:"exits,omitzero" hidden:"true"`
-	Takeovers [MaxSeats]Takeover `json:"takeovers,omitzero" hidden:"true"` // by seat; these change without an event
-	// OnAirAt is when each seat's last spell on air began, for a feed that is behind. Whoever writes the change sets it.
+	Version     uint64             `json:"version"`
+	Seat        [MaxSeats]Seat     `json:"seats"`
+	Invited     []Speaker          `json:"invited,omitempty"`    // the guests who may join, oldest first
+	Silenced    []Speaker          `json:"silenced,omitempty"`   // guests who left under the host's or the operator's mute
+	LeftMuted   map[Speaker]Mutes  `json:"left_muted,omitempty"` // the mutes of those who have left, and may join again
+	Asking      []Asker            `json:"asking,omitempty"`     // oldest first
+	Spotlight   Speaker            `json:"spotlight,omitempty"`  // who fills the feed, or Nobody for the grid
+	Guests      uint32             `json:"guests,omitempty"`     // how many were ever named
+	Peak        int                `json:"peak,omitempty"`       // the most seats that were ever taken at once
+	Ended       bool               `json:"ended,omitempty"`
+	EndedAt     clock.Time         `json:"ended_at,omitempty" hidden:"true"`  // set by whoever writes the end; format 2 has none
+	Witnesses   []Speaker          `json:"witnesses,omitempty" hidden:"true"` // the guests who were invited or asking at the end
+	History     History            `json:"history,omitempty" hidden:"true"`
+	Revocations Revocations        `json:"exits,omitzero" hidden:"true"`
+	Takeovers   [MaxSeats]Takeover `json:"takeovers,omitzero" hidden:"true"` // by seat; these change without an event
+	// OnAirAt is when each seat's last on-air interval began, for a feed that is behind. Whoever writes the change sets it.
 	OnAirAt [MaxSeats]clock.Time `json:"on_air_at,omitzero" hidden:"true"`
 	// VideoOffAt is when each seat's video was last turned off, for a feed that is behind. Whoever writes the change sets it.
 	VideoOffAt [MaxSeats]clock.Time `json:"video_off_at,omitzero" hidden:"true"`
@@ -109,7 +109,7 @@ type Takeover struct {
 	Relay string `json:"relay,omitempty"` // the encoder's
 }
 
-// Silences reports whether a spell on air in earlier, or its video, is over in s.
+// Silences reports whether an on-air interval in earlier, or its video, is over in s.
 func (s *Seats) Silences(earlier *Seats) bool {
 	for i, was := range earlier.Seat {
 		if was.endsIn(s.Seat[i]) || was.mutesVideoIn(s.Seat[i]) {
@@ -178,7 +178,7 @@ func (s Seats) Apply(c Change) (Seats, Event, error) {
 	next.restage(&e, &c)
 	next.rebind(&e)
 	next.remark(&e)
-	next.noteExits(&s)
+	next.noteRevocations(&s)
 	next.Peak, next.History = max(s.Peak, next.Taken()), s.History.with(e)
 	return next, e, nil
 }

@@ -22,8 +22,8 @@ type Source struct {
 	Led bool `json:"led,omitempty"`
 }
 
-// Holds reports whether the source has this post.
-func (s Source) Holds(p Post) bool { return p.HeldBy(s.Node, s.Run) }
+// Holds reports whether the source has this assignment.
+func (s Source) Holds(p Assignment) bool { return p.HeldBy(s.Node, s.Run) }
 
 // Passed reports whether speakers had left the source by a time.
 func (s Source) Passed(t clock.Time) bool { return s.To != 0 && t > s.To.Add(MoveTime) }
@@ -38,19 +38,19 @@ func (p *Placement) SourceOf(node string, run uint64) uint64 {
 	return 0
 }
 
-// ListSources brings the sources into line with the posts. Whoever changes a relay's post must call it.
+// ListSources brings the sources into line with the assignments. Whoever changes a relay's assignment must call it.
 // A relay that is appointed again while it is listed stays the same source.
 func (p *Placement) ListSources(now clock.Time) {
-	posts := []Post{p.Relay, p.Standby}
+	assignments := []Assignment{p.Relay, p.Standby}
 	sources := slices.Clone(p.Sources) // Copies of a placement share the list.
-	for i, post := range posts {
-		if !post.Vacant() && p.SourceOf(post.Node, post.Run) == 0 {
-			sources = append(sources, Source{ID: post.Epoch*MaxSources + uint64(i), Node: post.Node, Run: post.Run, From: now})
+	for i, assignment := range assignments {
+		if !assignment.Vacant() && p.SourceOf(assignment.Node, assignment.Run) == 0 {
+			sources = append(sources, Source{ID: assignment.Epoch*MaxSources + uint64(i), Node: assignment.Node, Run: assignment.Run, From: now})
 		}
 	}
 	for i := range sources {
 		s := &sources[i]
-		if slices.ContainsFunc(posts, s.Holds) {
+		if slices.ContainsFunc(assignments, s.Holds) {
 			s.To, s.Led = 0, s.Led || s.Holds(p.Relay)
 		} else if s.To == 0 {
 			s.To = now

@@ -7,7 +7,7 @@ import (
 )
 
 // A speaker is on air while they are seated, unmuted and on stage, in a room that is live. Going backstage is
-// an [Exit] like any other. Coming on stage and going live give a seat a new Since, as an unmute does, so
+// a [Revocation] like any other. Coming on stage and going live give a seat a new Since, as an unmute does, so
 // no stream from before belongs to the new on-air interval.
 
 // The changes that say what the audience gets.
@@ -138,7 +138,7 @@ func (c Change) ToBackstage() bool { return c.Backstage && (c.Op == Invite || c.
 
 // placeVideoMute has the video that x ends count as off from its position, and not from when some clock dated the change.
 // From there on it is a camera that is off, to the mix, the tracks and the addenda.
-func (s *Seats) placeVideoMute(x *Exit) {
+func (s *Seats) placeVideoMute(x *Revocation) {
 	if s.Seat[x.Seat].Speaker == x.Speaker {
 		s.VideoOffAt[x.Seat] = min(s.VideoOffAt[x.Seat], x.Relayed)
 	}
@@ -149,8 +149,8 @@ func (s *Seats) placeVideoMute(x *Exit) {
 			pause.From = min(pause.From, x.Relayed)
 		}
 	}
-	for i := range s.Exits.Latest {
-		if later := &s.Exits.Latest[i]; later.Speaker == x.Speaker && later.Version > x.Version {
+	for i := range s.Revocations.Latest {
+		if later := &s.Revocations.Latest[i]; later.Speaker == x.Speaker && later.Version > x.Version {
 			later.VideoOffAt = min(later.VideoOffAt, x.Relayed)
 		}
 	}

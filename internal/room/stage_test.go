@@ -42,7 +42,7 @@ func (p *production) make(changes ...Change) {
 		next.Date(&p.Seats, p.now)
 		p.Seats, p.events = next, append(p.events, e)
 	}
-	p.PlaceExits(before, Position{Relayed: p.relayed()})
+	p.PlaceRevocations(before, Position{Relayed: p.relayed()})
 }
 
 func (p *production) relayed() clock.Time { return p.now.Add(-time.Second / 2) }
@@ -55,7 +55,7 @@ func (p *production) host(op Op, who Speaker) {
 // videoOn reports whether the air log lets a frame of the performer's present interval be saved.
 func (p *production) videoOn(captured clock.Time) bool {
 	log := p.AirNews(0)
-	for _, x := range log.Exits {
+	for _, x := range log.Revocations {
 		if x.Speaker == performer && x.Since == p.Seat[1].Since {
 			return x.OnAir(captured) && log.VideoOn(&x, captured)
 		}
@@ -70,7 +70,7 @@ func TestBackstageAndAMuteOfVideoAreFencedLikeAKick(t *testing.T) {
 		p.host(op, performer)
 		early, late := Position{Relayed: p.relayed()}, Position{Relayed: p.relayed() + 1}
 		if !p.Silences(&before) || !p.Permits(before.Version, early) || p.Permits(before.Version, late) {
-			t.Errorf("%s leaves the exits %+v", op, p.Exits)
+			t.Errorf("%s leaves the revocations %+v", op, p.Revocations)
 		}
 		if soundGoesOn := p.Seat[1].Live() && p.Seat[1].Since == before.Seat[1].Since; soundGoesOn != (op == MuteVideo) {
 			t.Errorf("%s leaves the seat %+v", op, p.Seat[1])
@@ -84,7 +84,7 @@ func TestNoIntervalOffAirIsEverInTheAirLog(t *testing.T) {
 	for _, op := range []Op{Mute, Unmute, GoLive, Backstage, Mute, Unmute, MuteVideo, OnStage, UnmuteVideo, Backstage, Leave, Join, End} {
 		offAir[p.Seat[1].Since] = !p.Seat[1].Live()
 		p.host(op, performer)
-		for _, x := range p.AirNews(0).Exits {
+		for _, x := range p.AirNews(0).Revocations {
 			if x.Speaker == performer && offAir[x.Since] {
 				t.Fatalf("after %s the log has %+v", op, x)
 			}
@@ -92,7 +92,7 @@ func TestNoIntervalOffAirIsEverInTheAirLog(t *testing.T) {
 	}
 }
 
-func TestMutedVideoIsOffFromTheExitsPositionUntilTheUnmute(t *testing.T) {
+func TestMutedVideoIsOffFromTheRevocationsPositionUntilTheUnmute(t *testing.T) {
 	mute, unmute := Change{Op: MuteVideo, Speaker: performer, By: Host}, Change{Op: UnmuteVideo, Speaker: performer, By: Host}
 	own := func(op Op) Change { return Change{Op: op, Speaker: performer, By: performer, Stopped: true} }
 	p := newProduction(t, false)
@@ -173,7 +173,7 @@ func TestARehearsalOwesNoFeedAnything(t *testing.T) {
 	}
 	p.host(GoLive, Nobody)
 	live := p.Seats
-	if len(p.Exits.Latest)+len(p.VideoPauses)+len(p.Messages) > 0 || p.LiveAt != p.now {
+	if len(p.Revocations.Latest)+len(p.VideoPauses)+len(p.Messages) > 0 || p.LiveAt != p.now {
 		t.Errorf("the room goes live with %+v", p.Seats)
 	}
 	if p.host(GoLive, Nobody); p.Seat != live.Seat || p.LiveAt != live.LiveAt {

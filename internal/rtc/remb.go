@@ -31,10 +31,10 @@ func (c *SendClock) Read(now clock.Time, extension []byte) (sent clock.Time, ok 
 	if len(extension) != 3 {
 		return 0, false
 	}
-	stamp := (time.Duration(extension[0])<<16 | time.Duration(be.Uint16(extension[1:]))) * time.Second >> sendTimeFraction
+	timestamp := (time.Duration(extension[0])<<16 | time.Duration(be.Uint16(extension[1:]))) * time.Second >> sendTimeFraction
 	if c.offset == 0 {
-		c.offset = now.Add(-stamp)
+		c.offset = now.Add(-timestamp)
 	}
-	delay := (now.Sub(c.offset) - stamp + sendTimePeriod*3/2) % sendTimePeriod
+	delay := (now.Sub(c.offset) - timestamp + sendTimePeriod*3/2) % sendTimePeriod
 	return now.Add(sendTimePeriod/2 - delay), true
 }

@@ -25,8 +25,8 @@ func TestASendClockFollowsItsSenderThroughWrapsAndPauses(t *testing.T) {
 	var c SendClock
 	const start = clock.Time(1e18)
 	for i, elapsed := range []time.Duration{0, time.Second, 5 * time.Second, 63 * time.Second, time.Hour} {
-		stamp, queue := uint32((elapsed+60*time.Second)<<sendTimeFraction/time.Second), time.Duration(i%3)*time.Second
-		sent, ok := c.Read(start.Add(elapsed+queue), []byte{byte(stamp >> 16), byte(stamp >> 8), byte(stamp)})
+		timestamp, queue := uint32((elapsed+60*time.Second)<<sendTimeFraction/time.Second), time.Duration(i%3)*time.Second
+		sent, ok := c.Read(start.Add(elapsed+queue), []byte{byte(timestamp >> 16), byte(timestamp >> 8), byte(timestamp)})
 		if !ok || sent != start.Add(elapsed) {
 			t.Errorf("a packet that left after %v is dated %v", elapsed, sent.Sub(start))
 		}

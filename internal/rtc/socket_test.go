@@ -19,7 +19,7 @@ func listen(t *testing.T, addr string) *Socket {
 	return s
 }
 
-func TestATrainArrivesAsItsDatagrams(t *testing.T) {
+func TestAGSOBatchArrivesAsItsDatagrams(t *testing.T) {
 	for _, addr := range []string{"127.0.0.1:0", "[::1]:0"} {
 		t.Run(addr, func(t *testing.T) {
 			from, to, batch := listen(t, addr), listen(t, addr), NewBatch(2)

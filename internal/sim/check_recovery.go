@@ -24,7 +24,7 @@ func (s *show) witnessPlacement(next room.Placement) {
 	c, old := s.cell, s.placement
 	s.placement = next
 	c.note("%s is placed: %v, %v, %v", s.id, next.Relay, next.Standby, next.Mixer)
-	for _, move := range [][2]room.Post{{old.Relay, next.Relay}, {old.Mixer, next.Mixer}} {
+	for _, move := range [][2]room.Assignment{{old.Relay, next.Relay}, {old.Mixer, next.Mixer}} {
 		from, to := move[0].Node, move[1].Node
 		if from == to || from == "" || c.nodes[from].State == ledger.Up {
 			continue
@@ -63,7 +63,7 @@ func (c *cell) checkLedgerQueue() {
 // checkNodes checks that a live room's relay, standby and mixer are running, and not marked down.
 func (s *show) checkNodes() {
 	c, p := s.cell, s.placement
-	for _, assigned := range []room.Post{p.Relay, p.Standby, p.Mixer} {
+	for _, assigned := range []room.Assignment{p.Relay, p.Standby, p.Mixer} {
 		if n := c.nodes[assigned.Node]; assigned.Vacant() || n.Run != assigned.Run || n.State == ledger.Down {
 			c.breach(LiveNodes, "room %s lacks a live node: it has %v, %v and %v", s.id, p.Relay, p.Standby, p.Mixer)
 		}

@@ -47,7 +47,7 @@ func (s *show) witnessSeats(seats room.Seats) {
 			s.addSpeaker(event.Speaker)
 		}
 	}
-	s.seats().Exits, s.seats().EndedAt = seats.Exits, seats.EndedAt // These times follow from no event. The check of absence catches an exit that is placed too late.
+	s.seats().Revocations, s.seats().EndedAt = seats.Revocations, seats.EndedAt // These times follow from no event. The check of absence catches a revocation that is placed too late.
 	s.seats().OnAirAt, s.seats().VideoOffAt, s.seats().VideoPauses = seats.OnAirAt, seats.VideoOffAt, seats.VideoPauses
 	s.seats().LiveAt, s.seats().VideoOnAt = seats.LiveAt, seats.VideoOnAt
 	if !reflect.DeepEqual(s.seats().Seats, seats) {

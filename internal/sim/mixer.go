@@ -36,13 +36,13 @@ type mixerNode struct {
 type assignment struct {
 	bid bool // for its head
 	*mixer.Room
-	id        room.ID
-	placement room.Placement
-	claimed   bool // The ledger has answered its claim.
-	urgency   mixer.Urgency
-	over      bool // It was deposed, or its feed has ended.
-	taps      []*tap
-	ready     clock.Time // Since when its next part has waited only for the cutter, or 0.
+	id            room.ID
+	placement     room.Placement
+	claimed       bool // The ledger has answered its claim.
+	urgency       mixer.Urgency
+	over          bool // It was deposed, or its feed has ended.
+	subscriptions []*subscription
+	ready         clock.Time // Since when its next part has waited only for the cutter, or 0.
 }
 
 func (c *cell) bootMixer(p *process) {
@@ -88,7 +88,7 @@ func (m *mixerNode) round() {
 		m.resubscribe(p, p.Since(now))
 		p.listen(now)
 		for _, source := range p.Report().Stuck {
-			for _, t := range p.taps {
+			for _, t := range p.subscriptions {
 				t.requestKeyframe(source.Stream)
 			}
 		}
@@ -140,7 +140,7 @@ func (m *mixerNode) readyToCut(p *assignment, now clock.Time) bool {
 	var sources []cutrule.Source
 	for _, listed := range p.placement.Sources {
 		s := cutrule.Source{Source: listed, Primary: listed.Holds(p.placement.Relay)}
-		if t := p.tapAt(m.cell.relays[listed.Run]); t != nil {
+		if t := p.subscriptionAt(m.cell.relays[listed.Run]); t != nil {
 			s.Watermark, s.Quiet, s.Late = t.upTo, t.quiet, min(t.waited, now.Sub(due))
 		} else {
 			s.Removed = true // Its process never learned of that run.
@@ -152,9 +152,9 @@ func (m *mixerNode) readyToCut(p *assignment, now clock.Time) bool {
 	return cutrule.Awaited(cutrule.Part{Since: p.Since(now), Due: due}, sources) == 0
 }
 
-func (p *assignment) tapAt(r *relay) *tap {
-	if i := slices.IndexFunc(p.taps, func(t *tap) bool { return t.relay == r }); i >= 0 {
-		return p.taps[i]
+func (p *assignment) subscriptionAt(r *relay) *subscription {
+	if i := slices.IndexFunc(p.subscriptions, func(t *subscription) bool { return t.relay == r }); i >= 0 {
+		return p.subscriptions[i]
 	}
 	return nil
 }
@@ -162,7 +162,7 @@ func (p *assignment) tapAt(r *relay) *tap {
 // listen counts a round against each of the room's relays that is silent or behind.
 func (p *assignment) listen(now clock.Time) {
 	due, _ := p.Due(now)
-	for _, t := range p.taps {
+	for _, t := range p.subscriptions {
 		if t.quiet += mixerRound; due <= now && t.upTo < due {
 			t.waited += mixerRound
 		} else if now.Sub(t.upTo) < cutrule.Silence {
@@ -224,7 +224,7 @@ func (m *mixerNode) hear(o publish.Outcome) {
 
 func (m *mixerNode) retire(p *assignment) {
 	p.over = true
-	for _, t := range p.taps {
+	for _, t := range p.subscriptions {
 		t.closed = true
 	}
 	m.publisher.Release(p.id)
@@ -236,13 +236,13 @@ func (m *mixerNode) resubscribe(p *assignment, since clock.Time) {
 	for _, s := range p.placement.Sources {
 		relays = append(relays, m.cell.relays[s.Run])
 	}
-	p.taps = slices.DeleteFunc(p.taps, func(t *tap) bool {
+	p.subscriptions = slices.DeleteFunc(p.subscriptions, func(t *subscription) bool {
 		t.closed = !slices.Contains(relays, t.relay)
 		return t.closed
 	})
 	for _, r := range relays {
-		if r != nil && p.tapAt(r) == nil {
-			p.taps = append(p.taps, r.subscribe(m.process, p.id, since, p.Receive))
+		if r != nil && p.subscriptionAt(r) == nil {
+			p.subscriptions = append(p.subscriptions, r.subscribe(m.process, p.id, since, p.Receive))
 		}
 	}
 }

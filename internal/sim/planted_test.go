@@ -188,7 +188,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 		under  Trouble
 	}{
 		{"no epoch compare", withoutCompare(isCommit, ledger.HeadsPrefix), Ownership, Faults},
-		{"no seat compare", withoutCompare(isCommit, ledger.ExitsPrefix), Absent, Faults},
+		{"no seat compare", withoutCompare(isCommit, ledger.RevocationsPrefix), Absent, Faults},
 		{"announce before durable", func(c *cell) { c.bucket = func(t *task) bucket.Bucket { return hasty{stores{t, c}} } }, Saved, Faults},
 		{"a timed-out commit taken as failed", timeoutsAreRefusals, Saved, Faults},
 		{"no compare of the admissions", withoutCompare(ledger.Txn.Writes, ledger.StatePrefix+"admissions"), Capacity, Faults},

@@ -30,13 +30,13 @@ const (
 // cut off from the ledger forwards speakers who were kicked long ago.
 type relay struct {
 	*process
-	cell     *cell
-	mirror   *ledger.Mirror
-	streams  []*relayedStream
-	taps     []*tap
-	ticked   clock.Time
-	tickDue  clock.Time    // Since when a tick has waited for the CPU, or 0.
-	lateness time.Duration // How long the last tick waited.
+	cell          *cell
+	mirror        *ledger.Mirror
+	streams       []*relayedStream
+	subscriptions []*subscription
+	ticked        clock.Time
+	tickDue       clock.Time    // Since when a tick has waited for the CPU, or 0.
+	lateness      time.Duration // How long the last tick waited.
 }
 
 // A relayedStream is one speaker's connection.
@@ -62,7 +62,7 @@ type arrival struct {
 	at clock.Time
 	trunk.Packet
 	reports []capture.Report
-	echo    *capture.Echo
+	echo    *capture.ReceiverReport
 }
 
 // receive runs the real relay's capture-time code, at the time that its kernel would have noted.
@@ -75,7 +75,7 @@ func (s *relayedStream) receive(a arrival) {
 	if p.Video {
 		kind = rtc.Video
 	}
-	p.Time, p.Stamp = s.capture.Packet(a.at, kind, rtc.Header{SSRC: uint32(kind), Seq: rtc.Seq(p.Seq), Time: uint32(p.Time)}, false)
+	p.Time, p.Bounds = s.capture.Packet(a.at, kind, rtc.Header{SSRC: uint32(kind), Seq: rtc.Seq(p.Seq), Time: uint32(p.Time)}, false)
 	from := s.from
 	if p.Video {
 		from, p.Unmutes = max(from, s.videoFrom), s.unmutes
@@ -91,8 +91,8 @@ func (s *relayedStream) receive(a arrival) {
 	}
 }
 
-// A tap is a mixer's subscription to one room.
-type tap struct {
+// A subscription is a mixer's request for one room's packets.
+type subscription struct {
 	conn
 	relay   *relay
 	room    room.ID
@@ -134,7 +134,7 @@ func (r *relay) wake() {
 // tick takes in what has arrived, forwards it, and tells each mixer how far that goes.
 func (r *relay) tick() {
 	now := r.world.now
-	r.taps = slices.DeleteFunc(r.taps, func(t *tap) bool { return t.closed || t.to.dead })
+	r.subscriptions = slices.DeleteFunc(r.subscriptions, func(t *subscription) bool { return t.closed || t.to.dead })
 	active := map[room.ID]bool{}
 	for _, s := range r.streams {
 		slices.SortStableFunc(s.coming, func(a, b arrival) int { return cmp.Compare(a.at, b.at) })
@@ -148,7 +148,7 @@ func (r *relay) tick() {
 		if len(s.held) > known {
 			active[s.room] = true
 		}
-		for _, t := range r.taps {
+		for _, t := range r.subscriptions {
 			t.forward(s, s.held[known:], false)
 		}
 		for len(s.held) > 0 && now.Sub(s.held[0].Capture) > replayWindow {
@@ -157,7 +157,7 @@ func (r *relay) tick() {
 	}
 	r.cpu.charge(time.Duration(len(active)) * r.cell.costOfRoom(min(now.Sub(r.ticked), socketBuffer)))
 	r.ticked = now
-	for _, t := range r.taps {
+	for _, t := range r.subscriptions {
 		t.send(func() { t.upTo, t.quiet = now, 0 })
 	}
 }
@@ -180,7 +180,7 @@ func (r *relay) followSeat(s *relayedStream) {
 	}
 }
 
-func (t *tap) forward(s *relayedStream, packets []trunk.Packet, replay bool) {
+func (t *subscription) forward(s *relayedStream, packets []trunk.Packet, replay bool) {
 	if s.room != t.room || len(packets) == 0 {
 		return
 	}
@@ -197,11 +197,11 @@ func (t *tap) forward(s *relayedStream, packets []trunk.Packet, replay bool) {
 
 // subscribe replays a room's streams, each from its last keyframe before since,
 // and then follows them.
-func (r *relay) subscribe(mixer *process, id room.ID, since clock.Time, receive func(trunk.Run)) *tap {
-	t := &tap{conn: conn{from: r.process, to: mixer}, relay: r, room: id, receive: receive}
+func (r *relay) subscribe(mixer *process, id room.ID, since clock.Time, receive func(trunk.Run)) *subscription {
+	t := &subscription{conn: conn{from: r.process, to: mixer}, relay: r, room: id, receive: receive}
 	request := conn{from: mixer, to: r.process}
 	request.send(func() {
-		r.taps = append(r.taps, t)
+		r.subscriptions = append(r.subscriptions, t)
 		r.cpu.charge(r.cell.costOfRoom(min(max(0, r.world.now.Sub(since)), replayWindow)) / replayDiscount)
 		for _, s := range r.streams {
 			var from clock.Time
@@ -216,7 +216,7 @@ func (r *relay) subscribe(mixer *process, id room.ID, since clock.Time, receive 
 	return t
 }
 
-func (t *tap) requestKeyframe(id trunk.Stream) {
+func (t *subscription) requestKeyframe(id trunk.Stream) {
 	t.to.world.send(t.to.host, t.relay.process, func() {
 		for _, s := range t.relay.streams {
 			s.wantsKeyframe = s.wantsKeyframe || s.id == id

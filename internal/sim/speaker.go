@@ -109,7 +109,7 @@ func (sp *speaker) report() {
 		a.reports = append(a.reports, capture.Report{SSRC: uint32(kind), Reading: reading})
 	}
 	if down, heard := sp.delay(sp.down); heard {
-		a.echo = &capture.Echo{RTT: up + down}
+		a.echo = &capture.ReceiverReport{RTT: up + down}
 	}
 	if arrives {
 		sp.stream.coming = append(sp.stream.coming, a)

@@ -66,7 +66,7 @@ type Path interface {
 	Pass(now time.Time, size int) (delays [2]time.Duration, n int)
 }
 
-// A Frame names one video frame, or one packet of audio, by the Index of its stamp.
+// A Frame names one video frame, or one packet of audio, by the Index of its frame tag.
 // Audio is numbered by time, so a silence leaves a gap in the numbers.
 type Frame struct {
 	Speaker room.Speaker

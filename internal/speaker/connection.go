@@ -65,7 +65,7 @@ type linkPath struct {
 
 // failoverState is the part that the choice of relay needs.
 type failoverState struct {
-	post                            room.Post
+	assignment                      room.Assignment
 	offerAt                         clock.Time    // never, once the offer has gone
 	turn                            time.Duration // the length of the turns by which offerAt was set, if it was
 	checkAt                         clock.Time
@@ -73,11 +73,11 @@ type failoverState struct {
 	steadySince, promotedAt, leftAt clock.Time
 }
 
-func newConnection(s *speaker, post room.Post, offerAt clock.Time) *connection {
+func newConnection(s *speaker, assignment room.Assignment, offerAt clock.Time) *connection {
 	up, down := s.Link.Paths()
 	c := &connection{
 		ends:          ends{speaker: s, up: linkPath{up, prefetch.Behind(up)}, down: linkPath{down, prefetch.Behind(down)}},
-		failoverState: failoverState{post: post, offerAt: offerAt},
+		failoverState: failoverState{assignment: assignment, offerAt: offerAt},
 		backoff:       minBackoff, uplink: newUplink(s.random),
 	}
 	if c.downlink.dues.feedback = never; s.Stock {
@@ -107,13 +107,13 @@ func (c *connection) close() {
 // so that speakers who failed together do not return together.
 func (c *connection) fail(now clock.Time, err error) {
 	s := c.speaker
-	slog.Debug("a speaker lost a relay", "room", s.Room, "speaker", s.Speaker, "relay", c.post.Node, "err", err)
+	slog.Debug("a speaker lost a relay", "room", s.Room, "speaker", s.Speaker, "relay", c.assignment.Node, "err", err)
 	c.close()
 	wait := c.backoff/2 + s.within(c.backoff/2)
 	if c.backoff > minBackoff { // The first retry goes to another control node, which may have time for it.
 		wait = max(wait, api.RetryAfter(err)+s.within(c.backoff/2))
 	}
-	retry := newConnection(s, c.post, now.Add(wait))
+	retry := newConnection(s, c.assignment, now.Add(wait))
 	retry.backoff = min(2*c.backoff, maxBackoff)
 	for i := range s.conns {
 		if s.conns[i] == c {
@@ -165,13 +165,13 @@ func (c *connection) offer() {
 	}
 	go func() {
 		ours := rtc.NewCredentials()
-		answer, err := s.control.SendOffer(s.ctx, s.Room, s.offerTo(c.post.Node, s.client.formats.Offer(ours, s.loop.identity)))
+		answer, err := s.control.SendOffer(s.ctx, s.Room, s.offerTo(c.assignment.Node, s.client.formats.Offer(ours, s.loop.identity)))
 		if s.Encoder != nil && api.CodeOf(err) == api.Seated {
 			s.end(err)
 		}
 		var relay rtc.Answer
-		if err == nil && answer.Relay != c.post {
-			err = &api.Error{Code: api.Moved, Reason: "the relay answered for another post than signaling names"}
+		if err == nil && answer.Relay != c.assignment {
+			err = &api.Error{Code: api.Moved, Reason: "the relay answered for another assignment than signaling names"}
 		}
 		if err == nil {
 			relay, err = rtc.ParseAnswer(answer.SDP)
@@ -234,7 +234,7 @@ func (c *connection) checked(now, asked clock.Time) {
 		c.steadySince = now
 	}
 	c.heard = now
-	if c == s.active || c.post != s.relays.Primary || s.Stock {
+	if c == s.active || c.assignment != s.relays.Primary || s.Stock {
 		c.checkAt = now.Add(consentInterval - s.within(consentInterval/5))
 	}
 	s.loop.wake(s)

@@ -35,8 +35,8 @@ func (p *pendingFrame) whole() bool {
 }
 
 // add takes a packet that it has not had before, and calls play for each frame
-// that this makes decodable. If it completes a frame that is not, it returns that frame's stamp.
-func (d *decoder) add(now clock.Time, packet *packet, play func(synthetic.Shot)) (waiting synthetic.Stamp) {
+// that this makes decodable. If it completes a frame that is not, it returns that frame's tag.
+func (d *decoder) add(now clock.Time, packet *packet, play func(synthetic.Shot)) (waiting synthetic.FrameTag) {
 	if packet.size == 0 {
 		return waiting
 	}
@@ -58,12 +58,12 @@ func (d *decoder) add(now clock.Time, packet *packet, play func(synthetic.Shot))
 	}
 	whole := p.whole()
 	if whole && !d.decodable(*p) {
-		waiting = p.shot.Stamp
+		waiting = p.shot.FrameTag
 	}
 	for more := whole; more; {
 		i := slices.IndexFunc(d.pending, d.decodable)
 		if more = i >= 0; more {
-			d.decoded.add(d.pending[i].shot.Stamp)
+			d.decoded.add(d.pending[i].shot.FrameTag)
 			play(d.pending[i].shot)
 			d.pending, d.stuckSince = slices.Delete(d.pending, i, i+1), 0
 		}
@@ -111,7 +111,7 @@ func (w *window) has(source, index uint32) bool {
 }
 
 // add marks a frame, and reports whether it is new. One too old to tell is not.
-func (w *window) add(s synthetic.Stamp) bool {
+func (w *window) add(s synthetic.FrameTag) bool {
 	if s.Source != w.source || s.Index > w.newest+windowSpan {
 		*w = window{source: s.Source, newest: s.Index}
 	}

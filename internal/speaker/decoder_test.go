@@ -76,7 +76,7 @@ func TestAWindowLetsEachFrameThroughOnce(t *testing.T) {
 		source, index uint32
 		want          bool
 	}{{1, 10, true}, {1, 10, false}, {1, 8, true}, {1, 264, true}, {1, 10, false}, {1, 8, false}, {1, 11, true}, {1, 9000, true}, {2, 10, true}} {
-		if got := w.add(synthetic.Stamp{Source: step.source, Index: step.index}); got != step.want {
+		if got := w.add(synthetic.FrameTag{Source: step.source, Index: step.index}); got != step.want {
 			t.Errorf("frame %d of %d: new = %v, want %v", step.index, step.source, got, step.want)
 		}
 	}
@@ -92,14 +92,14 @@ func TestADamagedFrameIsNotPlayed(t *testing.T) {
 	}
 
 	audio := synthetic.NewMicrophone(feed.Thin, 1).Capture(nil, 7, 0)
-	stamped := func(payload []byte) bool {
+	tagged := func(payload []byte) bool {
 		return readPacket(feed.Thin, rtc.Audio, rtc.Packet{Payload: payload}).shot.Source != 0
 	}
-	if !stamped(audio) || stamped(audio[:len(audio)-1]) {
+	if !tagged(audio) || tagged(audio[:len(audio)-1]) {
 		t.Error("an audio packet must be played if, and only if, it has all its samples")
 	}
 	for i := range audio {
-		if audio[i] ^= 0x10; stamped(audio) {
+		if audio[i] ^= 0x10; tagged(audio) {
 			t.Fatalf("an audio packet was played with sample %d changed", i)
 		}
 		audio[i] ^= 0x10

@@ -68,17 +68,17 @@ type packet struct {
 	rtc.Header
 	size, padding uint16
 	sum           uint32 // what a video packet adds to its frame's checksum
-	// shot has the stamp of audio, or of a frame in its first packet. Its Source is 0 if there is none.
+	// shot has the frame tag of audio, or of a frame in its first packet. Its Source is 0 if there is none.
 	shot synthetic.Shot
 }
 
-// readPacket gives an audio packet no stamp unless all its samples are intact, so a damaged one is never played.
+// readPacket gives an audio packet no frame tag unless all its samples are intact, so a damaged one is never played.
 func readPacket(profile feed.Profile, kind rtc.Kind, p rtc.Packet) packet {
 	read := packet{Header: p.Header, size: uint16(len(p.Payload)), padding: uint16(p.Padding)}
 	if kind == rtc.Video {
 		read.shot, read.sum = synthetic.ReadPayload(p.Payload)
-	} else if stamp, ok := synthetic.ReadSound(p.Payload); ok && synthetic.IntactSound(profile, stamp, p.Payload) {
-		read.shot.Stamp = stamp
+	} else if frameTag, ok := synthetic.ReadSound(p.Payload); ok && synthetic.IntactSound(profile, frameTag, p.Payload) {
+		read.shot.FrameTag = frameTag
 	}
 	return read
 }
@@ -133,14 +133,14 @@ func (c *connection) decode(now clock.Time, t *track, p *packet) {
 	s := c.speaker
 	if t.kind == rtc.Audio {
 		if p.shot.Source != 0 {
-			s.play(c, t, p.shot.Stamp)
+			s.play(c, t, p.shot.FrameTag)
 		}
 		return
 	}
 	if !p.shot.Key {
 		t.receiver.NoOpening(now, p.Seq)
 	}
-	if waiting := t.decoder.add(now, p, func(shot synthetic.Shot) { s.play(c, t, shot.Stamp) }); waiting.Source != 0 {
+	if waiting := t.decoder.add(now, p, func(shot synthetic.Shot) { s.play(c, t, shot.FrameTag) }); waiting.Source != 0 {
 		s.observer.Undecodable(Frame{room.Speaker(waiting.Source - s.sources), t.kind, waiting.Index}, s.loop.wall)
 	}
 	if c == s.active && t.decoder.wantsKeyframe(now, s.client.stuckFor) {
@@ -150,13 +150,13 @@ func (c *connection) decode(now clock.Time, t *track, p *packet) {
 }
 
 // play shows a frame, unless the other connection has brought it already.
-func (s *speaker) play(c *connection, t *track, stamp synthetic.Stamp) {
-	if !s.played[t.slot][t.kind].add(stamp) {
+func (s *speaker) play(c *connection, t *track, frameTag synthetic.FrameTag) {
+	if !s.played[t.slot][t.kind].add(frameTag) {
 		return
 	}
-	f := Frame{room.Speaker(stamp.Source - s.sources), t.kind, stamp.Index}
+	f := Frame{room.Speaker(frameTag.Source - s.sources), t.kind, frameTag.Index}
 	if s.dismissed(f.Speaker) || t.kind == rtc.Video && slices.Contains(s.videoMuted, f.Speaker) {
-		s.observer.Discarded(f, c.post.Node, s.loop.wall)
+		s.observer.Discarded(f, c.assignment.Node, s.loop.wall)
 	} else {
 		s.observer.Played(f, s.loop.wall)
 	}

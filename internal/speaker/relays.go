@@ -24,18 +24,18 @@ func (s *speaker) place(now clock.Time, relays api.Relays) {
 	}
 	s.relays = relays
 	turn := time.Duration(relays.TurnMS) * time.Millisecond
-	for _, post := range [...]room.Post{relays.Primary, relays.Standby} {
-		switch c := s.connection(post); {
-		case post.Vacant():
-		case c != nil && post == relays.Primary:
+	for _, assignment := range [...]room.Assignment{relays.Primary, relays.Standby} {
+		switch c := s.connection(assignment); {
+		case assignment.Vacant():
+		case c != nil && assignment == relays.Primary:
 			c.shortenTurns(now, turn)
 		case c != nil:
-		case joining && post == relays.Primary:
-			s.firstChoice, s.conns = post, append(s.conns, newConnection(s, post, now))
+		case joining && assignment == relays.Primary:
+			s.firstChoice, s.conns = assignment, append(s.conns, newConnection(s, assignment, now))
 		case joining:
-			s.conns = append(s.conns, newConnection(s, post, now.Add(s.within(joinSpread))))
+			s.conns = append(s.conns, newConnection(s, assignment, now.Add(s.within(joinSpread))))
 		default:
-			c = newConnection(s, post, now.Add(time.Duration(s.rank())*turn+s.within(turn)))
+			c = newConnection(s, assignment, now.Add(time.Duration(s.rank())*turn+s.within(turn)))
 			c.turn, s.conns = turn, append(s.conns, c)
 		}
 	}
@@ -53,9 +53,9 @@ func (s *speaker) rank() (ahead int) {
 	return ahead
 }
 
-func (s *speaker) connection(post room.Post) *connection {
+func (s *speaker) connection(assignment room.Assignment) *connection {
 	for _, c := range s.conns {
-		if c.post == post {
+		if c.assignment == assignment {
 			return c
 		}
 	}
@@ -63,7 +63,7 @@ func (s *speaker) connection(post room.Post) *connection {
 }
 
 func (s *speaker) placed(c *connection) bool {
-	return c.post == s.relays.Primary || c.post == s.relays.Standby
+	return c.assignment == s.relays.Primary || c.assignment == s.relays.Standby
 }
 
 // chooseRelay moves to another relay if there is reason to, and returns when to
@@ -109,7 +109,7 @@ func (s *speaker) chooseRelay(now clock.Time) (next clock.Time) {
 // premature reports whether a standby may merely have won the race to connect. One that
 // was primary when we came had a head start, and the other's offer may not even have left.
 func (s *speaker) premature(standby *connection, now clock.Time) bool {
-	return s.active == nil && standby.post != s.firstChoice && now.Sub(standby.steadySince) <= s.client.probation
+	return s.active == nil && standby.assignment != s.firstChoice && now.Sub(standby.steadySince) <= s.client.probation
 }
 
 // outOfReachAt returns when a join stops waiting for a primary that has answered its offer and no
@@ -151,5 +151,5 @@ func (s *speaker) move(now clock.Time, c *connection) {
 	s.active, s.movedAt = c, now
 	c.uplink.reportAt, c.uplink.reportGap = now.Add(s.client.firstReport), s.client.reportGap
 	s.studio.camera.RequestKeyframe()
-	s.Observer.Moved(c.post.Node, s.loop.wall)
+	s.Observer.Moved(c.assignment.Node, s.loop.wall)
 }

@@ -39,10 +39,10 @@ func choicesOf(stock bool, world func(t time.Duration) (reachable, primary strin
 	for t := time.Duration(0); t < 8*time.Second; t += 10 * ms {
 		l.now, l.wall = epoch.Add(t), epoch.Add(t).UTC()
 		reachable, primary := world(t)
-		s.place(l.now, api.Relays{Primary: room.Post{Node: primary}, Standby: room.Post{Node: strings.Trim("ab", primary)}})
+		s.place(l.now, api.Relays{Primary: room.Assignment{Node: primary}, Standby: room.Assignment{Node: strings.Trim("ab", primary)}})
 		for _, c := range s.conns {
 			c.handshake, c.cipher = new(rtc.Handshake), new(rtc.Cipher)
-			up := strings.Contains(reachable, c.post.Node)
+			up := strings.Contains(reachable, c.assignment.Node)
 			if c.checkAt <= l.now {
 				if c.checkAt = l.now.Add(probeInterval); up {
 					c.checked(l.now, l.now)
@@ -101,7 +101,7 @@ type route struct{ offer, check, handshake time.Duration }
 func joins(seed uint64, trip time.Duration, a, b route) (relay string, at time.Duration) {
 	l := &loop{wakes: []clock.Time{never}}
 	s := newSpeaker(context.Background(), nil, l, Config{Control: []string{"unused"}, Profile: feed.Standard, Link: perfect{}, Observer: Unobserved{}, Seed: seed})
-	s.place(epoch, api.Relays{Primary: room.Post{Node: "a"}, Standby: room.Post{Node: "b"}})
+	s.place(epoch, api.Relays{Primary: room.Assignment{Node: "a"}, Standby: room.Assignment{Node: "b"}})
 	var offered [2]clock.Time
 	for next := epoch; s.active == nil; at += ms {
 		l.now = epoch.Add(at)
@@ -125,7 +125,7 @@ func joins(seed uint64, trip time.Duration, a, b route) (relay string, at time.D
 			}
 		}
 	}
-	return s.active.post.Node, at - ms
+	return s.active.assignment.Node, at - ms
 }
 
 func TestAJoinTakesTheStandbyEarlyOnlyIfThePrimaryIsOutOfReach(t *testing.T) {
@@ -151,7 +151,7 @@ func TestAJoinTakesTheStandbyEarlyOnlyIfThePrimaryIsOutOfReach(t *testing.T) {
 }
 
 func TestSpeakersOfferInTurnsWithTheMutedLast(t *testing.T) {
-	a, b := room.Post{Node: "a"}, room.Post{Node: "b"}
+	a, b := room.Assignment{Node: "a"}, room.Assignment{Node: "b"}
 	for who, turn := range map[room.Speaker]time.Duration{2: 0, 3: 1, 1: 2} {
 		l := &loop{wakes: []clock.Time{never}, now: epoch}
 		s := newSpeaker(context.Background(), nil, l, Config{Control: []string{"unused"}, Profile: feed.Standard, Link: perfect{}, Observer: Unobserved{}, Speaker: who})

@@ -14,7 +14,7 @@ import (
 	"kiteline.dev/kiteline/internal/rtc"
 )
 
-// Source returns what stamps a speaker's synthetic media. A room's sources are
+// Source returns what tags a speaker's synthetic media. A room's sources are
 // consecutive, so its faces differ.
 func Source(id room.ID, who room.Speaker) uint32 {
 	return crc32.ChecksumIEEE([]byte(id))>>1 + uint32(who)
@@ -34,8 +34,8 @@ type speaker struct {
 	random  *rand.Rand
 
 	seats       room.Seats
-	gone        []room.Speaker // the last few who left or were kicked
-	firstChoice room.Post      // the primary when we came
+	gone        []room.Speaker  // the last few who left or were kicked
+	firstChoice room.Assignment // the primary when we came
 }
 
 // A listener is the part of a speaker that each packet from a relay needs.

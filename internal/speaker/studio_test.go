@@ -19,7 +19,7 @@ func TestAnUnmutesKeyframeIsTakenOnceTheRelayWillKeepIt(t *testing.T) {
 		l := &loop{wakes: []clock.Time{never}}
 		cfg := Config{Control: []string{"unused"}, Speaker: room.Host, Profile: feed.Standard, Stubborn: true, Link: perfect{}, Observer: Unobserved{}}
 		s := newSpeaker(context.Background(), nil, l, cfg)
-		c := newConnection(s, room.Post{}, never)
+		c := newConnection(s, room.Assignment{}, never)
 		c.cipher, _ = rtc.NewCiphers(rtc.Secret{})
 		c.rtt = trip
 		s.move(epoch, c)

@@ -70,7 +70,7 @@ func (in *intake) save(ctx context.Context, logs []addendum.Log) error {
 	}
 	for i, d := range drafts {
 		in.bytes.WithLabelValues("false").Add(float64(d.leftOut))
-		if len(d.vouches) > 0 {
+		if len(d.attestations) > 0 {
 			if err := in.rejudge(ctx, &logs[i]); err != nil {
 				return err
 			}
@@ -79,7 +79,7 @@ func (in *intake) save(ctx context.Context, logs []addendum.Log) error {
 	return nil
 }
 
-// rejudge judges what is undecided in a log's room by all the vouches that the room has now. Each step is
+// rejudge judges what is undecided in a log's room by all the attestations that the room has now. Each step is
 // committed by itself, so a relay that tries its upload again gets further.
 func (in *intake) rejudge(ctx context.Context, log *addendum.Log) error {
 	for {
@@ -106,7 +106,7 @@ func (in *intake) rejudge(ctx context.Context, log *addendum.Log) error {
 func (in *intake) draft(ctx context.Context, log *addendum.Log) (*draft, error) {
 	annex, err := in.annex(ctx, log.Room)
 	d := &draft{Annex: annex}
-	if err != nil || !d.needsVouches(log) {
+	if err != nil || !d.needsAttestations(log) {
 		return d, err
 	}
 	tables := make([]feed.Bundle, len(annex.Head.Addenda))
@@ -119,15 +119,15 @@ func (in *intake) draft(ctx context.Context, log *addendum.Log) (*draft, error) 
 	}
 	d.earlier = slices.Concat(tables...)
 	for _, t := range d.earlier {
-		if t.Kind == feed.Vouch {
+		if t.Kind == feed.Attestation {
 			var air room.AirLog
 			if err := in.readJSON(ctx, t.Ref, &air); err != nil {
-				return nil, fmt.Errorf("read what a relay vouched for in room %s: %w", log.Room, err)
+				return nil, fmt.Errorf("read what a relay attested in room %s: %w", log.Room, err)
 			}
 			d.trust(air, t.Ref.CRC)
 		}
 	}
-	d.addVouch(log.Vouched)
+	d.addAttestation(log.Vouched)
 	return d, nil
 }
 

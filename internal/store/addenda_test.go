@@ -55,7 +55,7 @@ func (s *show) change(op room.Op, by room.Speaker, at float64) uint64 {
 	a.Seats, _, err = a.Seats.Apply(room.Change{Op: op, Speaker: guest, By: by})
 	s.must(err)
 	a.Seats.Date(&before, second(at))
-	a.Seats.PlaceExits(before.Version, room.Position{Relayed: second(at)})
+	a.Seats.PlaceRevocations(before.Version, room.Position{Relayed: second(at)})
 	a.Seats.SetCutoff(before.Version, room.Cutoff{At: second(at).Add(room.NoticeTime), Sources: [2]uint64{2}})
 	_, _, err = ledger.Amend(s.t.Context(), s.kv, ledger.Warrant{}, []ledger.Amendment{a})
 	s.must(err)
@@ -77,16 +77,16 @@ func sent(letter byte, since uint64, at float64) addendum.Run {
 
 func (s *show) handIn(runs ...addendum.Run) error { return s.handInWith(room.AirLog{}, runs...) }
 
-// read returns what a relay that reads the ledger at a time can vouch for.
+// read returns what a relay that reads the ledger at a time can attest.
 func (s *show) read(at float64) room.AirLog {
 	logs, err := ledger.ReadAirLogs(s.t.Context(), s.kv, []room.ID{"unknown", showID}, second(at))
 	s.must(err)
 	return logs[showID]
 }
 
-func (s *show) handInWith(vouched room.AirLog, runs ...addendum.Run) error {
+func (s *show) handInWith(attested room.AirLog, runs ...addendum.Run) error {
 	logs := []addendum.Log{
-		{Room: showID, Runs: runs[:1], Vouched: vouched}, {Room: "unknown", Runs: runs, Vouched: vouched}, {Room: showID, Runs: runs[1:]},
+		{Room: showID, Runs: runs[:1], Vouched: attested}, {Room: "unknown", Runs: runs, Vouched: attested}, {Room: showID, Runs: runs[1:]},
 	}
 	return addendum.Upload(s.t.Context(), s.server.Client(), s.server.Listener.Addr().String(), logs)
 }
@@ -148,11 +148,11 @@ func TestOnlyWhatWasOnAirIsSavedHoweverLateItIsHandedIn(t *testing.T) {
 	s.must(s.handIn(log...))
 	s.wantSaved("AbCDeAbCDe")
 
-	s.must(s.archivist(s.kv).archive(t.Context()))
+	s.must(s.archiver(s.kv).archive(t.Context()))
 	s.wantNothingInTheLedger()
 	s.must(s.handIn(log...))
 	s.wantSaved("AbCDeAbCDeAbCDe")
-	s.must(s.archivist(s.kv).archive(t.Context()))
+	s.must(s.archiver(s.kv).archive(t.Context()))
 	s.wantNothingInTheLedger()
 	s.wantSaved("AbCDeAbCDeAbCDe")
 
@@ -212,7 +212,7 @@ func TestLateMediaIsSavedThoughARecoveryHasLostTheAirLog(t *testing.T) {
 }
 
 // The stores are away from second 30, and the ledger is lost after second 50. The relay's client obeys nothing.
-func TestSpeechThatARelayCouldVouchForOutlastsARecovery(t *testing.T) {
+func TestSpeechThatARelayCouldAttestOutlastsARecovery(t *testing.T) {
 	s := newShow(t)
 	joined := s.change(room.Join, guest, 1)
 	saved := s.savedUntil(30)
@@ -221,40 +221,40 @@ func TestSpeechThatARelayCouldVouchForOutlastsARecovery(t *testing.T) {
 	s.change(room.VideoOff, guest, 42)
 	s.change(room.CameraOn, guest, 44)
 	s.change(room.VideoOff, guest, 47)
-	vouched := s.read(50)
+	attested := s.read(50)
 	s.recoverWith(saved)
 	log := []addendum.Run{
 		sent('a', joined, 29), sent('B', joined, 35), sent('x', joined, 39), sent('x', joined, 41),
 		sent('X', unmuted, 43), sent('c', unmuted, 43), sent('D', unmuted, 45), sent('X', unmuted, 48), sent('e', unmuted, 49), sent('x', unmuted, 50),
 	}
-	s.must(s.handInWith(vouched, log...))
+	s.must(s.handInWith(attested, log...))
 	s.wantSaved("aBcDe")
 
-	s.must(s.archivist(s.kv).archive(t.Context()))
+	s.must(s.archiver(s.kv).archive(t.Context()))
 	s.delete(showID)
-	s.must(s.handInWith(vouched, log...))
+	s.must(s.handInWith(attested, log...))
 	s.wantSaved("")
 	if annex, err := ledger.ReadAnnex(t.Context(), s.kv, showID); err != nil || len(annex.Head.Addenda) > 0 {
 		t.Errorf("the deleted recording has the head %+v, %v", annex.Head, err)
 	}
 }
 
-// The stores are away from second 30. One relay is cut off at 35, and goes on taking the guest's packets after the exit at 40.
-func TestARelayThatMissedAnExitVouchesOnlyUntilItsCut(t *testing.T) {
+// The stores are away from second 30. One relay is cut off at 35, and goes on taking the guest's packets after the revocation at 40.
+func TestARelayThatMissedARevocationAttestsOnlyUntilItsCut(t *testing.T) {
 	for _, op := range []room.Op{room.Kick, room.Mute, room.End} {
 		for want, order := range map[string][2]int{"abc": {0, 1}, "bca": {1, 0}} {
 			s := newShow(t)
 			joined := s.change(room.Join, guest, 1)
 			saved, cutOff := s.savedUntil(30), s.read(35)
 			s.change(op, room.Host, 40)
-			vouched := [2]room.AirLog{cutOff, s.read(50)}
+			attested := [2]room.AirLog{cutOff, s.read(50)}
 			runs := [2][]addendum.Run{
 				{sent('a', joined, 34), sent('x', joined, 40.1), sent('X', joined, 45), sent('x', joined, 55)},
 				{sent('b', joined, 36), sent('c', joined, 39), sent('x', joined, 41)}, // The last is a copy from the first relay.
 			}
 			s.recoverWith(saved)
 			for _, relay := range order {
-				s.must(s.handInWith(vouched[relay], runs[relay]...))
+				s.must(s.handInWith(attested[relay], runs[relay]...))
 			}
 			s.wantSaved(want)
 		}
@@ -263,15 +263,15 @@ func TestARelayThatMissedAnExitVouchesOnlyUntilItsCut(t *testing.T) {
 
 // The stores are away from second 30. One relay is cut off at 35, and takes the guest's packets until long after the kick at 45.
 // A second is cut off at 40, and a third follows the ledger until 50.
-func TestSpeechThatAnotherRelayVouchesForOutlastsARecovery(t *testing.T) {
+func TestSpeechThatAnotherRelayAttestsOutlastsARecovery(t *testing.T) {
 	orders := map[string][]int{"abmBnBC": {0, 1, 2}, "abnBCmBC": {0, 2, 1}, "mabBnC": {1, 0, 2}, "nmabBC": {2, 1, 0}, "ab": {0}}
 	for want, order := range orders {
 		s := newShow(t)
 		joined := s.change(room.Join, guest, 1)
-		saved, vouched := s.savedUntil(30), []room.AirLog{s.read(35), s.read(40)}
+		saved, attested := s.savedUntil(30), []room.AirLog{s.read(35), s.read(40)}
 		s.change(room.VideoOff, guest, 43)
 		s.change(room.Kick, room.Host, 45)
-		vouched = append(vouched, s.read(50))
+		attested = append(attested, s.read(50))
 		runs := [][]addendum.Run{
 			{sent('a', joined, 33), sent('b', joined, 34), sent('B', joined, 36), sent('C', joined, 42), sent('X', joined, 44), sent('x', joined, 46)},
 			{sent('m', joined, 39)},
@@ -279,8 +279,8 @@ func TestSpeechThatAnotherRelayVouchesForOutlastsARecovery(t *testing.T) {
 		}
 		s.recoverWith(saved)
 		for _, relay := range order {
-			s.must(s.handInWith(vouched[relay], runs[relay]...))
-			s.must(s.archivist(s.kv).archive(t.Context()))
+			s.must(s.handInWith(attested[relay], runs[relay]...))
+			s.must(s.archiver(s.kv).archive(t.Context()))
 		}
 		s.wantSaved(want)
 	}
@@ -335,7 +335,7 @@ func TestUploadsThatCrossDoNotMissEachOther(t *testing.T) {
 }
 
 // The feed had passed a pause, so the seats have forgotten it. The stores come back from a backup that is older.
-func TestARelayDoesNotVouchForVideoInAPauseThatIsForgotten(t *testing.T) {
+func TestARelayDoesNotAttestVideoInAPauseThatIsForgotten(t *testing.T) {
 	s := newShow(t)
 	joined := s.change(room.Join, guest, 1)
 	saved := s.savedUntil(5)
@@ -345,19 +345,19 @@ func TestARelayDoesNotVouchForVideoInAPauseThatIsForgotten(t *testing.T) {
 	s.must(err)
 	annex.Seats.MakeRoom(second(20))
 	s.recoverWith(saved)
-	vouched := annex.Seats.AirLogUntil(second(30), second(20))
-	s.must(s.handInWith(vouched, sent('A', joined, 4), sent('X', joined, 11), sent('b', joined, 11), sent('C', joined, 21)))
+	attested := annex.Seats.AirLogUntil(second(30), second(20))
+	s.must(s.handInWith(attested, sent('A', joined, 4), sent('X', joined, 11), sent('b', joined, 11), sent('C', joined, 21)))
 	s.wantSaved("AbC")
 }
 
 // In one history the guest is kicked as the ledger is lost, and this relay and the stores do not hear of it. In the other nothing happens.
-func TestSpeechThatNobodyCanVouchForOutlastsTheLedger(t *testing.T) {
+func TestSpeechThatNobodyCanAttestOutlastsTheLedger(t *testing.T) {
 	bug := knownbug.Expect(t, "Speech after a relay last heard from the ledger is lost with the ledger")
 	s := newShow(t)
 	joined := s.change(room.Join, guest, 1)
-	vouched := s.read(30)
+	attested := s.read(30)
 	s.recover(30)
-	s.must(s.handInWith(vouched, sent('a', joined, 31)))
+	s.must(s.handInWith(attested, sent('a', joined, 31)))
 	if s.saved() == "" {
 		bug.Errorf("the upload was answered, and nothing of it is saved")
 	}
@@ -379,11 +379,11 @@ func TestAnUploadThatADeletionOvertakesIsNotCommitted(t *testing.T) {
 			s.retire()
 		}
 		if place == "in the catalog" {
-			s.must(s.archivist(s.kv).archive(t.Context()))
+			s.must(s.archiver(s.kv).archive(t.Context()))
 		}
 		s.intake.write = func(ctx context.Context, p pack.Pack) error {
 			s.delete(showID)
-			s.must(s.archivist(s.kv).archive(ctx))
+			s.must(s.archiver(s.kv).archive(ctx))
 			return s.client.Write(ctx, p)
 		}
 		if s.handIn(sent('a', joined, 2)) == nil {

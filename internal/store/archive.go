@@ -23,9 +23,9 @@ const archiveEvery = 30 * time.Second
 // answersPerMove is about how many answers one move may delete. The ledger does nothing else meanwhile.
 const answersPerMove = 2 * ledger.AnswersKept
 
-// An archivist moves the heads of retired rooms from the ledger to the catalog. It
+// An archiver moves the heads of retired rooms from the ledger to the catalog. It
 // writes packs as a mixer does, and they are settled, copied and repaired as a mixer's are.
-type archivist struct {
+type archiver struct {
 	kv        ledger.KV
 	bucket    bucket.Bucket
 	catalog   *catalog.Catalog
@@ -35,8 +35,8 @@ type archivist struct {
 	next      feed.PackID
 }
 
-func newArchivist(kv ledger.KV, b bucket.Bucket, c *catalog.Catalog, now func() clock.Time) *archivist {
-	return &archivist{kv, b, c, catalog.NewDeleter(kv, b.Write), &timekeeper{kv: kv, now: now}, now, now, feed.PackID{Writer: rand.Uint64()}}
+func newArchiver(kv ledger.KV, b bucket.Bucket, c *catalog.Catalog, now func() clock.Time) *archiver {
+	return &archiver{kv, b, c, catalog.NewDeleter(kv, b.Write), &timekeeper{kv: kv, now: now}, now, now, feed.PackID{Writer: rand.Uint64()}}
 }
 
 // onDuty returns a chore that runs c once a period on the first of the stores that are up. That one
@@ -54,7 +54,7 @@ func (c chore) onDuty(name string, cell *ledger.Mirror, period time.Duration) ch
 	}
 }
 
-func (a *archivist) archive(ctx context.Context) error {
+func (a *archiver) archive(ctx context.Context) error {
 	unordered := a.addTimeline(ctx) // Heads must leave the ledger even if this fails.
 	ended, err := a.time.advance(ctx)
 	if err != nil {
@@ -78,7 +78,7 @@ func (a *archivist) archive(ctx context.Context) error {
 
 // retired leaves out the feeds whose rooms control has yet to retire, for which it needs
 // their heads, those whose answers may still be asked for, and those beyond answersPerMove.
-func (a *archivist) retired(ctx context.Context, feeds []ledger.Feed) (retired []ledger.Feed, err error) {
+func (a *archiver) retired(ctx context.Context, feeds []ledger.Feed) (retired []ledger.Feed, err error) {
 	ids := make([]room.ID, len(feeds))
 	for i, f := range feeds {
 		ids[i] = f.Room
@@ -99,7 +99,7 @@ func (a *archivist) retired(ctx context.Context, feeds []ledger.Feed) (retired [
 	return retired, err
 }
 
-func (a *archivist) move(ctx context.Context, feeds []ledger.Feed) error {
+func (a *archiver) move(ctx context.Context, feeds []ledger.Feed) error {
 	current, err := ledger.ReadCatalog(ctx, a.kv)
 	if err != nil {
 		return err

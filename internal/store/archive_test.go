@@ -33,8 +33,8 @@ func (c *cell) delete(id room.ID) {
 	c.must(catalog.NewDeleter(c.kv, c.client.Write).Delete(c.t.Context(), id))
 }
 
-func (c *cell) archivist(kv ledger.KV) *archivist {
-	return newArchivist(kv, c.client, catalog.New(c.client.Read), clock.New().Now)
+func (c *cell) archiver(kv ledger.KV) *archiver {
+	return newArchiver(kv, c.client, catalog.New(c.client.Read), clock.New().Now)
 }
 
 // expectCatalog checks that the catalog holds just these heads, and the ledger none that has ended.
@@ -59,7 +59,7 @@ func (c *cell) expectCatalog(want map[room.ID]feed.Head) {
 
 func TestEndedRoomsLeaveTheLedgerAndStayRecorded(t *testing.T) {
 	c := newCell(t, 3)
-	a, random, kept := c.archivist(c.kv), rand.New(rand.NewPCG(1, 2)), map[room.ID]feed.Head{}
+	a, random, kept := c.archiver(c.kv), rand.New(rand.NewPCG(1, 2)), map[room.ID]feed.Head{}
 	const hour = clock.Time(3600e9)
 	var deleted []room.ID
 	for round, rooms := range []int{1, 1, 30, 250, 0, 5} {
@@ -99,7 +99,7 @@ func TestTheCatalogIsRepairedAndItsRecordingsAreNotErased(t *testing.T) {
 	c := newCell(t, 3)
 	c.save(2)
 	last := c.end("last", 1)
-	a := c.archivist(c.kv)
+	a := c.archiver(c.kv)
 	c.must(a.archive(t.Context()))
 	c.delete("first")
 	c.must(a.archive(t.Context()))
@@ -128,10 +128,10 @@ func (m *meddled) Do(ctx context.Context, t ledger.Txn) (ledger.Result, error) {
 	return m.KV.Do(ctx, t)
 }
 
-func TestAnArchivistThatIsOvertakenLosesNothing(t *testing.T) {
+func TestAnArchiverThatIsOvertakenLosesNothing(t *testing.T) {
 	c := newCell(t, 3)
 	kv, kept := &meddled{KV: c.kv}, map[room.ID]feed.Head{}
-	slow, other := c.archivist(kv), c.archivist(c.kv)
+	slow, other := c.archiver(kv), c.archiver(c.kv)
 	for name, meddle := range map[room.ID]func(room.ID){
 		"deleted": func(id room.ID) {
 			c.delete(id)
@@ -152,7 +152,7 @@ func TestAnArchivistThatIsOvertakenLosesNothing(t *testing.T) {
 
 func TestAnswersAndRefusalsLeaveTheLedgerOnlyWhenOld(t *testing.T) {
 	c, now := newCell(t, 3), clock.Time(1)
-	a := c.archivist(c.kv)
+	a := c.archiver(c.kv)
 	a.now = func() clock.Time { return now }
 	c.end("ended", 1)
 	q := ledger.Question{Room: "ended", Caller: ledger.Caller{By: room.Host}}

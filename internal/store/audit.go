@@ -39,18 +39,18 @@ type auditor struct {
 	pace      *rate.Limiter
 	downSince map[string]time.Time
 	present   []ledger.Node
-	// gapped holds the shelves with packs that a recovery did not find. Any store that comes up may have them.
-	gapped map[pack.Shelf]bool
+	// gapped holds the pack ranges with packs that a recovery did not find. Any store that comes up may have them.
+	gapped map[pack.Range]bool
 	last   bool // No audit follows this one.
 }
 
 func newAuditor(s *store, w witness) *auditor {
-	return &auditor{store: s, witness: w, pace: rate.NewLimiter(restoreRate, pack.MaxSize), downSince: map[string]time.Time{}, gapped: map[pack.Shelf]bool{}}
+	return &auditor{store: s, witness: w, pace: rate.NewLimiter(restoreRate, pack.MaxSize), downSince: map[string]time.Time{}, gapped: map[pack.Range]bool{}}
 }
 
-// A shelfPlan is what an audit found to do on one shelf.
-type shelfPlan struct {
-	shelf           pack.Shelf
+// A rangePlan is what an audit found to do in one pack range.
+type rangePlan struct {
+	packRange       pack.Range
 	wanted, surplus []feed.PackID
 }
 
@@ -70,8 +70,8 @@ func (a *auditor) audit(ctx context.Context) error {
 	err, left := uncounted, 0
 	for _, plan := range plans {
 		missing, failure := a.restoreAll(ctx, plan.wanted)
-		if failure = errors.Join(failure, a.shed(ctx, plan.shelf, plan.surplus)); failure != nil {
-			a.stock.auditAgain(plan.shelf)
+		if failure = errors.Join(failure, a.shed(ctx, plan.packRange, plan.surplus)); failure != nil {
+			a.diskState.auditAgain(plan.packRange)
 		}
 		err, left = cmp.Or(err, failure), left+missing
 	}
@@ -100,14 +100,14 @@ func (a *auditor) finish(ctx context.Context) {
 	}
 }
 
-// survey plans the shelves that are due for an audit, and counts the kept packs that belong here and are not.
-func (a *auditor) survey(ctx context.Context) (plans []shelfPlan, wanting int, err error) {
+// survey plans the pack ranges that are due for an audit, and counts the kept packs that belong here and are not.
+func (a *auditor) survey(ctx context.Context) (plans []rangePlan, wanting int, err error) {
 	writers, err := ledger.Writers(ctx, a.kv)
 	for _, w := range writers {
-		for _, shelf := range a.stock.startAudit(w.ID, w.Settled) {
-			plan, failure := a.planShelf(ctx, w, shelf, min(shelf.First+pack.ShelfSize, w.Settled))
+		for _, packRange := range a.diskState.startAudit(w.ID, w.Settled) {
+			plan, failure := a.planRange(ctx, w, packRange, min(packRange.First+pack.RangeSize, w.Settled))
 			if plans, wanting = append(plans, plan), wanting+len(plan.wanted); failure != nil {
-				a.stock.auditAgain(shelf)
+				a.diskState.auditAgain(packRange)
 				err = cmp.Or(err, failure)
 			}
 		}
@@ -115,7 +115,7 @@ func (a *auditor) survey(ctx context.Context) (plans []shelfPlan, wanting int, e
 		wanting, err = wanting+len(unsettled), cmp.Or(err, failure)
 		// Later these are mostly third copies on their way, and can wait until they are settled.
 		if len(unsettled) > 0 && (a.last || !a.caughtUp.Load()) {
-			plans = append(plans, shelfPlan{shelf: pack.ShelfOf(unsettled[0]), wanted: unsettled})
+			plans = append(plans, rangePlan{packRange: pack.RangeOf(unsettled[0]), wanted: unsettled})
 		}
 	}
 	return plans, wanting, err
@@ -123,16 +123,16 @@ func (a *auditor) survey(ctx context.Context) (plans []shelfPlan, wanting int, e
 
 // missingUnsettled returns the packs that belong here and are not, among those that are committed and not settled yet.
 func (a *auditor) missingUnsettled(w ledger.Writer) (missing []feed.PackID, err error) {
-	held := map[pack.Shelf][]uint64{}
+	held := map[pack.Range][]uint64{}
 	for _, seq := range w.Marked {
 		id := feed.PackID{Writer: w.ID, Seq: seq}
-		shelf := pack.ShelfOf(id)
-		if _, listed := held[shelf]; !listed {
-			if held[shelf], err = a.disk.List(shelf); err != nil {
+		packRange := pack.RangeOf(id)
+		if _, listed := held[packRange]; !listed {
+			if held[packRange], err = a.disk.List(packRange); err != nil {
 				return missing, err
 			}
 		}
-		if !has(held[shelf], seq) && a.isHome(id) {
+		if !has(held[packRange], seq) && a.isHome(id) {
 			missing = append(missing, id)
 		}
 	}
@@ -150,46 +150,46 @@ func (a *auditor) updateHomes(now time.Time) {
 		return now.Sub(a.downSince[s.Name]) >= absentAfter
 	})
 	if !slices.EqualFunc(present, a.present, func(x, y ledger.Node) bool { return x.Name == y.Name && x.Zone == y.Zone }) {
-		a.stock.auditAllBut(nil)
+		a.diskState.auditAllBut(nil)
 		a.covers.Store(nil)
 	}
 	if !slices.EqualFunc(present, a.present, func(x, y ledger.Node) bool { return x.Rev == y.Rev }) {
-		for shelf := range a.gapped {
-			a.stock.auditAgain(shelf)
+		for packRange := range a.gapped {
+			a.diskState.auditAgain(packRange)
 		}
 	}
 	a.present = present
 }
 
-// planShelf deals with the packs of a shelf before end, which are settled. It deletes the void ones itself.
-func (a *auditor) planShelf(ctx context.Context, w ledger.Writer, shelf pack.Shelf, end uint64) (shelfPlan, error) {
-	plan := shelfPlan{shelf: shelf}
-	voids, err := ledger.Voids(ctx, a.kv, shelf.Writer, shelf.First, end)
+// planRange deals with the packs of a pack range before end, which are settled. It deletes the void ones itself.
+func (a *auditor) planRange(ctx context.Context, w ledger.Writer, packRange pack.Range, end uint64) (rangePlan, error) {
+	plan := rangePlan{packRange: packRange}
+	voids, err := ledger.Voids(ctx, a.kv, packRange.Writer, packRange.First, end)
 	if err != nil {
 		return plan, err
 	}
-	held, err := a.disk.List(shelf)
+	held, err := a.disk.List(packRange)
 	if err != nil {
 		return plan, err
 	}
 	// A pack that a recovery did not find is wanted only if a store has come back with it.
 	elsewhere := sync.OnceValue(func() []uint64 {
-		a.gapped[shelf] = true
-		return slices.Concat(slices.Collect(maps.Values(a.listPeers(ctx, shelf)))...)
+		a.gapped[packRange] = true
+		return slices.Concat(slices.Collect(maps.Values(a.listPeers(ctx, packRange)))...)
 	})
-	collect := slices.ContainsFunc(voids, func(seq uint64) bool { return a.disk.HasFile(shelf.Pack(seq)) })
-	if collect && a.witness.confirmVoids(ctx, a.kv, shelf.Writer, voids) != nil {
+	collect := slices.ContainsFunc(voids, func(seq uint64) bool { return a.disk.HasFile(packRange.Pack(seq)) })
+	if collect && a.witness.confirmVoids(ctx, a.kv, packRange.Writer, voids) != nil {
 		collect = false
-		a.stock.auditAgain(shelf)
+		a.diskState.auditAgain(packRange)
 	}
-	for seq := shelf.First; seq < end; seq++ {
-		id := shelf.Pack(seq)
+	for seq := packRange.First; seq < end; seq++ {
+		id := packRange.Pack(seq)
 		switch here := has(held, seq); {
 		case has(voids, seq):
 			if collect && a.disk.HasFile(id) {
 				err = errors.Join(err, a.delete(id, a.disk.DeleteFile, a.metrics.collected))
 			}
-		case a.stock.isDamaged(id):
+		case a.diskState.isDamaged(id):
 			plan.wanted = append(plan.wanted, id)
 		case here && !a.isHome(id):
 			plan.surplus = append(plan.surplus, id)
@@ -230,13 +230,13 @@ func (a *auditor) restoreAll(ctx context.Context, ids []feed.PackID) (int, error
 
 func (a *auditor) restore(ctx context.Context, id feed.PackID) error {
 	save := a.disk.Put
-	if a.stock.isDamaged(id) {
+	if a.diskState.isDamaged(id) {
 		save = a.disk.Replace // It needs no more space than the reserve has.
 	} else if err := a.disk.Full(); err != nil {
 		return err // Fetching a pack only to refuse it would load the other stores for nothing.
 	}
 	data, err := a.peers.Fetch(ctx, id)
-	if _, unreadable := pack.Contents(id, data); errors.Is(err, bucket.ErrNoCopy) && unreadable == nil && !a.stock.isDamaged(id) {
+	if _, unreadable := pack.Contents(id, data); errors.Is(err, bucket.ErrNoCopy) && unreadable == nil && !a.diskState.isDamaged(id) {
 		// The entries that are sound need their copies all the same.
 		defer a.eraser.arrived(id)
 		defer a.check(id)
@@ -247,7 +247,7 @@ func (a *auditor) restore(ctx context.Context, id feed.PackID) error {
 	if err := save(id, data); err != nil {
 		return err
 	}
-	a.stock.cleared(id)
+	a.diskState.cleared(id)
 	a.eraser.arrived(id)
 	a.metrics.restored.Inc()
 	return a.pace.WaitN(ctx, len(data))
@@ -256,11 +256,11 @@ func (a *auditor) restore(ctx context.Context, id feed.PackID) error {
 // shed deletes the copies that were made while a home was away, or before it
 // joined. Stores may disagree on who is present, so one yields only to three
 // that hold the pack and outweigh it. The three weightiest holders never do.
-func (a *auditor) shed(ctx context.Context, shelf pack.Shelf, ids []feed.PackID) error {
+func (a *auditor) shed(ctx context.Context, packRange pack.Range, ids []feed.PackID) error {
 	if len(ids) == 0 {
 		return nil
 	}
-	holdings := a.listPeers(ctx, shelf)
+	holdings := a.listPeers(ctx, packRange)
 	var err error
 	for _, id := range ids {
 		homes := bucket.Homes(id, a.present)
@@ -269,7 +269,7 @@ func (a *auditor) shed(ctx context.Context, shelf pack.Shelf, ids []feed.PackID)
 		switch {
 		case len(homes) < bucket.Copies || slices.ContainsFunc(homes, lighter):
 		case slices.ContainsFunc(homes, lacking):
-			a.stock.auditAgain(shelf)
+			a.diskState.auditAgain(packRange)
 		default:
 			err = errors.Join(err, a.delete(id, a.disk.Delete, a.metrics.shed))
 		}
@@ -277,12 +277,12 @@ func (a *auditor) shed(ctx context.Context, shelf pack.Shelf, ids []feed.PackID)
 	return err
 }
 
-// listPeers returns what each other store that is up and answers has on a shelf.
-func (s *store) listPeers(ctx context.Context, shelf pack.Shelf) map[string][]uint64 {
+// listPeers returns what each other store that is up and answers has in a pack range.
+func (s *store) listPeers(ctx context.Context, packRange pack.Range) map[string][]uint64 {
 	holdings := map[string][]uint64{}
 	for _, other := range s.mirror.Nodes(ledger.Store) {
 		if other.Name != s.name && other.State == ledger.Up {
-			if seqs, err := s.peers.List(ctx, other, shelf); err == nil {
+			if seqs, err := s.peers.List(ctx, other, packRange); err == nil {
 				holdings[other.Name] = seqs
 			}
 		}
@@ -294,7 +294,7 @@ func (a *auditor) delete(id feed.PackID, remove func(feed.PackID) error, count i
 	if err := remove(id); err != nil {
 		return err
 	}
-	a.stock.cleared(id)
+	a.diskState.cleared(id)
 	count.Inc()
 	return nil
 }

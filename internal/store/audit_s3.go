@@ -21,14 +21,14 @@ import (
 	"kiteline.dev/kiteline/internal/store/pack"
 )
 
-// S3 charges for each listing, so an audit lists only the shelves that are new or were short, and a few of the others.
+// S3 charges for each listing, so an audit lists only the pack ranges that are new or were short, and a few of the others.
 const (
 	bucketAuditEvery = 2 * time.Second
-	// newestAudited is how many writers' last shelves are listed although nothing was added.
+	// newestAudited is how many writers' last pack ranges are listed although nothing was added.
 	newestAudited = 2
-	// oldAudited is how many of all the shelves are listed in their turn, and shortAudited how many of those that were short.
+	// oldAudited is how many of all the pack ranges are listed in their turn, and shortAudited how many of those that were short.
 	oldAudited, shortAudited = 2, 16
-	// maxShort bounds the shelves that the ledger lists as short.
+	// maxShort bounds the pack ranges that the ledger lists as short.
 	maxShort = 1000
 )
 
@@ -42,19 +42,19 @@ type bucketAuditor struct {
 	wanting prometheus.Gauge
 	// changed is called when the bucket is found to lack more packs, or fewer.
 	changed func()
-	// inTurn is called with each old shelf whose turn has come.
-	inTurn func(pack.Shelf)
+	// inTurn is called with each old pack range whose turn has come.
+	inTurn func(pack.Range)
 	why    atomic.Pointer[error]
 
 	reached map[uint64]uint64 // each writer's Reach at the last audit that was finished; nil before the first
-	turn    pack.Shelf        // the next of the old shelves
+	turn    pack.Range        // the next of the old pack ranges
 }
 
 var errUnaudited = errors.New("this store has yet to read whether the bucket lacks any packs")
 
 func newBucketAuditor(kv ledger.KV, s3 *bucket.S3, log *slog.Logger, wanting prometheus.Gauge, changed func()) *bucketAuditor {
-	a := &bucketAuditor{kv: kv, s3: s3, log: log, wanting: wanting, changed: changed, turn: pack.Shelf{Writer: rand.Uint64()}}
-	a.inTurn = func(pack.Shelf) {}
+	a := &bucketAuditor{kv: kv, s3: s3, log: log, wanting: wanting, changed: changed, turn: pack.Range{Writer: rand.Uint64()}}
+	a.inTurn = func(pack.Range) {}
 	a.why.Store(&errUnaudited)
 	return a
 }
@@ -94,9 +94,9 @@ func (a *bucketAuditor) audit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	due, reached := map[pack.Shelf]bool{}, map[uint64]uint64{}
+	due, reached := map[pack.Range]bool{}, map[uint64]uint64{}
 	for _, id := range slices.Concat(newest, someOf(short)) {
-		due[pack.ShelfOf(id)] = true
+		due[pack.RangeOf(id)] = true
 	}
 	for _, w := range writers {
 		reached[w.ID] = w.Reach()
@@ -106,14 +106,14 @@ func (a *bucketAuditor) audit(ctx context.Context) error {
 				continue
 			}
 		}
-		for shelf := pack.ShelfOf(feed.PackID{Writer: w.ID, Seq: max(from, 1) - 1}); shelf.First < w.Reach(); shelf.First += pack.ShelfSize {
-			due[shelf] = true
+		for packRange := pack.RangeOf(feed.PackID{Writer: w.ID, Seq: max(from, 1) - 1}); packRange.First < w.Reach(); packRange.First += pack.RangeSize {
+			due[packRange] = true
 		}
 	}
 	for range oldAudited {
-		shelf := a.takeTurn(writers)
-		due[shelf] = true
-		a.inTurn(shelf)
+		packRange := a.takeTurn(writers)
+		due[packRange] = true
+		a.inTurn(packRange)
 	}
 	if err := a.check(ctx, slices.Collect(maps.Keys(due)), short); err != nil {
 		return err
@@ -122,38 +122,38 @@ func (a *bucketAuditor) audit(ctx context.Context) error {
 	return nil
 }
 
-// someOf draws shortAudited of the shelves that were short.
+// someOf draws shortAudited of the pack ranges that were short.
 func someOf(short map[feed.PackID]int) []feed.PackID {
 	ids := slices.Collect(maps.Keys(short))
 	rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
 	return ids[:min(len(ids), shortAudited)]
 }
 
-// takeTurn returns the next of all the writers' shelves.
-func (a *bucketAuditor) takeTurn(writers []ledger.Writer) pack.Shelf {
+// takeTurn returns the next of all the writers' pack ranges.
+func (a *bucketAuditor) takeTurn(writers []ledger.Writer) pack.Range {
 	i, same := slices.BinarySearchFunc(writers, a.turn.Writer, func(w ledger.Writer, id uint64) int { return cmp.Compare(w.ID, id) })
 	if same && a.turn.First >= writers[i].Reach() {
 		i, same = i+1, false
 	}
 	if !same {
-		a.turn = pack.Shelf{Writer: writers[i%len(writers)].ID}
+		a.turn = pack.Range{Writer: writers[i%len(writers)].ID}
 	}
-	shelf := a.turn
-	a.turn.First += pack.ShelfSize
-	return shelf
+	packRange := a.turn
+	a.turn.First += pack.RangeSize
+	return packRange
 }
 
-// check lists some shelves, and then those before any that it newly finds short, since a replica lacks a run of packs.
-func (a *bucketAuditor) check(ctx context.Context, shelves []pack.Shelf, short map[feed.PackID]int) (failure error) {
-	for len(shelves) > 0 {
-		lacking, errs := make([][]feed.PackID, len(shelves)), make([]error, len(shelves))
-		failure = cmp.Or(failure, inParallel(len(shelves), func(i int) error {
-			lacking[i], errs[i] = a.s3.Lacks(ctx, a.kv, shelves[i])
+// check lists some pack ranges, and then those before any that it newly finds short, since a replica lacks a run of packs.
+func (a *bucketAuditor) check(ctx context.Context, packRanges []pack.Range, short map[feed.PackID]int) (failure error) {
+	for len(packRanges) > 0 {
+		lacking, errs := make([][]feed.PackID, len(packRanges)), make([]error, len(packRanges))
+		failure = cmp.Or(failure, inParallel(len(packRanges), func(i int) error {
+			lacking[i], errs[i] = a.s3.Lacks(ctx, a.kv, packRanges[i])
 			return errs[i]
 		}))
-		var earlier []pack.Shelf
-		for i, shelf := range shelves {
-			first, count := shelf.Pack(shelf.First), len(lacking[i])
+		var earlier []pack.Range
+		for i, packRange := range packRanges {
+			first, count := packRange.Pack(packRange.First), len(lacking[i])
 			noted := short[first]
 			if errs[i] != nil || count == noted || noted == 0 && len(short) >= maxShort {
 				continue
@@ -165,11 +165,11 @@ func (a *bucketAuditor) check(ctx context.Context, shelves []pack.Shelf, short m
 			if err := ledger.NoteLacking(ctx, a.kv, first, count); err != nil {
 				return err
 			}
-			if short[first] = count; noted == 0 && shelf.First > 0 {
-				earlier = append(earlier, pack.ShelfOf(shelf.Pack(shelf.First-1)))
+			if short[first] = count; noted == 0 && packRange.First > 0 {
+				earlier = append(earlier, pack.RangeOf(packRange.Pack(packRange.First-1)))
 			}
 		}
-		shelves = earlier
+		packRanges = earlier
 	}
 	return failure
 }

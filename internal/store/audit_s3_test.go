@@ -171,7 +171,7 @@ func TestAVoidPackIsNotDeletedIfTheLedgerGoesBackFirst(t *testing.T) {
 	if held, err := c.s3.List(t.Context(), 1, 0, 2); len(held) != 2 {
 		t.Errorf("the bucket holds %v (%v)", held, err)
 	}
-	if voids, err := c.s3.Voids(t.Context(), pack.Shelf{Writer: 1}); err != nil || len(voids) > 0 {
+	if voids, err := c.s3.Voids(t.Context(), pack.Range{Writer: 1}); err != nil || len(voids) > 0 {
 		t.Errorf("the bucket records %v as void (%v)", voids, err)
 	}
 }
@@ -211,7 +211,7 @@ func TestALostPackOfAnOlderFormatIsNoticedBesideADeletion(t *testing.T) {
 			c.record(1, "kept")
 			c.check(catalog.NewDeleter(c.kv, c.s3.Write).Delete(t.Context(), "deleted"))
 			if cataloged {
-				c.check(newArchivist(c.kv, c.s3, catalog.New(c.s3.Read), clock.New().Now).archive(t.Context()))
+				c.check(newArchiver(c.kv, c.s3, catalog.New(c.s3.Read), clock.New().Now).archive(t.Context()))
 			}
 			var saved []byte
 			c.Locked(func() {

@@ -29,24 +29,24 @@ func (a *bucketAuditor) baseline(ctx context.Context) error {
 	if err != nil || len(writers) == 0 {
 		return err
 	}
-	needs := &neededPacks{bucketAuditor: a, shelves: map[pack.Shelf]*[pack.ShelfSize]bool{}}
-	var shelves []pack.Shelf
+	needs := &neededPacks{bucketAuditor: a, packRanges: map[pack.Range]*[pack.RangeSize]bool{}}
+	var packRanges []pack.Range
 	for _, w := range writers {
-		for first := uint64(0); first < w.Reach(); first += pack.ShelfSize {
-			shelf := pack.Shelf{Writer: w.ID, First: first}
-			shelves, needs.shelves[shelf] = append(shelves, shelf), new([pack.ShelfSize]bool)
+		for first := uint64(0); first < w.Reach(); first += pack.RangeSize {
+			packRange := pack.Range{Writer: w.ID, First: first}
+			packRanges, needs.packRanges[packRange] = append(packRanges, packRange), new([pack.RangeSize]bool)
 		}
 	}
 	if err := needs.addRecordings(ctx); err != nil {
 		return err
 	}
-	err = inParallel(len(shelves), func(i int) error {
-		lacking, err := a.s3.Lacks(ctx, a.kv, shelves[i])
-		erased := slices.DeleteFunc(lacking, func(id feed.PackID) bool { return needs.shelves[shelves[i]][id.Seq-shelves[i].First] })
+	err = inParallel(len(packRanges), func(i int) error {
+		lacking, err := a.s3.Lacks(ctx, a.kv, packRanges[i])
+		erased := slices.DeleteFunc(lacking, func(id feed.PackID) bool { return needs.packRanges[packRanges[i]][id.Seq-packRanges[i].First] })
 		if err != nil || len(erased) == 0 {
 			return err
 		}
-		return a.s3.NoteAbsent(ctx, shelves[i], bucket.SpansOf(erased)[shelves[i]])
+		return a.s3.NoteAbsent(ctx, packRanges[i], bucket.SpansOf(erased)[packRanges[i]])
 	})
 	if err != nil {
 		return err
@@ -55,18 +55,18 @@ func (a *bucketAuditor) baseline(ctx context.Context) error {
 	return ledger.AuditAllWriters(ctx, a.kv)
 }
 
-// neededPacks says which packs on some shelves the recordings lead to.
+// neededPacks says which packs in some pack ranges the recordings lead to.
 type neededPacks struct {
 	*bucketAuditor
-	mu      sync.Mutex
-	shelves map[pack.Shelf]*[pack.ShelfSize]bool
+	mu         sync.Mutex
+	packRanges map[pack.Range]*[pack.RangeSize]bool
 }
 
 func (n *neededPacks) add(id feed.PackID) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if shelf := pack.ShelfOf(id); n.shelves[shelf] != nil {
-		n.shelves[shelf][id.Seq-shelf.First] = true
+	if packRange := pack.RangeOf(id); n.packRanges[packRange] != nil {
+		n.packRanges[packRange][id.Seq-packRange.First] = true
 	}
 }
 
@@ -74,9 +74,9 @@ func (n *neededPacks) add(id feed.PackID) {
 func (n *neededPacks) read(ctx context.Context, ref feed.Ref) ([]byte, error) {
 	n.add(ref.Pack)
 	data, err := n.s3.Read(ctx, ref)
-	if shelf := pack.ShelfOf(ref.Pack); errors.Is(err, fs.ErrNotExist) {
-		if lacking, _ := n.s3.Lacks(ctx, n.kv, shelf); slices.Contains(lacking, ref.Pack) {
-			err = errors.Join(err, ledger.NoteLacking(ctx, n.kv, shelf.Pack(shelf.First), 1))
+	if packRange := pack.RangeOf(ref.Pack); errors.Is(err, fs.ErrNotExist) {
+		if lacking, _ := n.s3.Lacks(ctx, n.kv, packRange); slices.Contains(lacking, ref.Pack) {
+			err = errors.Join(err, ledger.NoteLacking(ctx, n.kv, packRange.Pack(packRange.First), 1))
 		}
 	}
 	return data, err

@@ -90,7 +90,7 @@ func (c *cell) start(i int, dir string, cfg Config) {
 	s, err := open(ctx, n, c.kv, cfg)
 	c.must(err)
 	go n.Mesh.Serve(ctx, c.listenAs(n.Name)) //nolint:errcheck // it ends only with ctx
-	c.stores[i] = &member{s, dir, stop, newSettler(c.kv, s.stock.reachOf), newAuditor(s, witnessed)}
+	c.stores[i] = &member{s, dir, stop, newSettler(c.kv, s.diskState.reachOf), newAuditor(s, witnessed)}
 }
 
 // silence leaves store i up in the ledger, at an address where nothing answers.

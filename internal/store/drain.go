@@ -30,7 +30,7 @@ func (s *store) drain(ctx context.Context) {
 
 func (s *store) dispensable(ctx context.Context) error {
 	need := min(bucket.Quorum, len(s.mirror.Nodes(ledger.Store))-1)
-	shelves, err := s.disk.Shelves()
+	packRanges, err := s.disk.Ranges()
 	if err != nil {
 		return err
 	}
@@ -38,18 +38,18 @@ func (s *store) dispensable(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, shelf := range shelves {
+	for _, packRange := range packRanges {
 		// Nobody copies or collects the packs of a writer that the ledger does not list.
-		if i := slices.IndexFunc(writers, func(w ledger.Writer) bool { return w.ID == shelf.Writer }); i >= 0 {
-			err = cmp.Or(s.heldElsewhere(ctx, writers[i], shelf, need), err)
+		if i := slices.IndexFunc(writers, func(w ledger.Writer) bool { return w.ID == packRange.Writer }); i >= 0 {
+			err = cmp.Or(s.heldElsewhere(ctx, writers[i], packRange, need), err)
 		}
 	}
 	return err
 }
 
-func (s *store) heldElsewhere(ctx context.Context, w ledger.Writer, shelf pack.Shelf, need int) error {
-	seqs, err := s.List(shelf)
-	holdings := s.listPeers(ctx, shelf)
+func (s *store) heldElsewhere(ctx context.Context, w ledger.Writer, packRange pack.Range, need int) error {
+	seqs, err := s.List(packRange)
+	holdings := s.listPeers(ctx, packRange)
 	for _, seq := range seqs {
 		var lacking []string
 		for name, theirs := range holdings {
@@ -57,7 +57,7 @@ func (s *store) heldElsewhere(ctx context.Context, w ledger.Writer, shelf pack.S
 				lacking = append(lacking, name)
 			}
 		}
-		if id, copies := shelf.Pack(seq), len(holdings)-len(lacking); copies < need && (seq < w.Settled || !w.Closed) {
+		if id, copies := packRange.Pack(seq), len(holdings)-len(lacking); copies < need && (seq < w.Settled || !w.Closed) {
 			err = errors.Join(fmt.Errorf("pack %s is on %d other stores that are up, and must be on %d", id, copies, need), s.passOn(ctx, id, lacking))
 		}
 	}

@@ -14,9 +14,9 @@ import (
 	"kiteline.dev/kiteline/internal/store/pack"
 )
 
-// A shelfVisit is an eraser's work on one shelf. It leaves the shelf's summary true, whichever step fails.
-type shelfVisit struct {
-	shelfTask
+// A rangeVisit is an eraser's work in one pack range. It leaves the range's summary true, whichever step fails.
+type rangeVisit struct {
+	rangeTask
 	*summary
 	// loaded is the checksum of the summary, if it was read from the storage.
 	loaded    uint32
@@ -35,18 +35,18 @@ type packVisit struct {
 	err           error
 }
 
-// visit brings some shelves' summaries up to date, and takes every deleted room out of their packs.
-func (e *eraser) visit(ctx context.Context, visits []*shelfVisit) {
-	eachAtOnce(e.atOnce, visits, func(v *shelfVisit) {
+// visit brings some pack ranges' summaries up to date, and takes every deleted room out of their packs.
+func (e *eraser) visit(ctx context.Context, visits []*rangeVisit) {
+	eachAtOnce(e.atOnce, visits, func(v *rangeVisit) {
 		if v.err = e.load(ctx, v); v.err == nil {
 			v.err = e.list(ctx, v)
 		}
 	})
 	for _, v := range visits {
-		if delete(e.deleted, v.shelf); v.loaded != 0 && v.loaded != e.indexed[v.shelf] {
+		if delete(e.deleted, v.packRange); v.loaded != 0 && v.loaded != e.indexed[v.packRange] {
 			rooms := v.rooms()
-			e.unchecked, e.indexed[v.shelf] = append(e.unchecked, e.index.unknown(rooms)...), v.loaded
-			e.index.add(v.shelf, rooms)
+			e.unchecked, e.indexed[v.packRange] = append(e.unchecked, e.index.unknown(rooms)...), v.loaded
+			e.index.add(v.packRange, rooms)
 		}
 	}
 
@@ -64,31 +64,31 @@ func (e *eraser) visit(ctx context.Context, visits []*shelfVisit) {
 }
 
 // load gives a visit its summary: the one in memory, the saved one, or one that covers nothing.
-func (e *eraser) load(ctx context.Context, v *shelfVisit) (err error) {
+func (e *eraser) load(ctx context.Context, v *rangeVisit) (err error) {
 	if v.summary == nil {
 		var data []byte
-		if data, err = e.storage.loadSummary(ctx, v.shelf); errors.Is(err, fs.ErrNotExist) {
+		if data, err = e.storage.loadSummary(ctx, v.packRange); errors.Is(err, fs.ErrNotExist) {
 			err = nil
 		}
-		v.summary, v.loaded = decodeSummary(v.shelf, e.lineage, data)
+		v.summary, v.loaded = decodeSummary(v.packRange, e.generation, data)
 	}
 	v.uncover(v.reread.has)
-	v.forget(e.deleted[v.shelf])
+	v.forget(e.deleted[v.packRange])
 	return err
 }
 
-func (e *eraser) list(ctx context.Context, v *shelfVisit) error {
+func (e *eraser) list(ctx context.Context, v *rangeVisit) error {
 	if v.covered == everyPack {
 		return nil
 	}
-	seqs, err := e.storage.list(ctx, v.shelf)
+	seqs, err := e.storage.list(ctx, v.packRange)
 	if err != nil {
 		return err
 	}
-	v.uncover(func(seq uint64) bool { return !has(seqs, v.shelf.First+seq) }) // It may return with other bytes.
+	v.uncover(func(seq uint64) bool { return !has(seqs, v.packRange.First+seq) }) // It may return with other bytes.
 	for _, seq := range seqs {
 		if !v.covered.has(seq) {
-			v.uncovered = append(v.uncovered, &packVisit{id: v.shelf.Pack(seq)})
+			v.uncovered = append(v.uncovered, &packVisit{id: v.packRange.Pack(seq)})
 		}
 	}
 	return nil
@@ -131,8 +131,8 @@ func roomsIn(entries []pack.Entry) (rooms []catalog.Key) {
 	return rooms
 }
 
-// finish discards a shelf's spent packs, and covers the others that are now free of deleted rooms.
-func (e *eraser) finish(ctx context.Context, v *shelfVisit) (err error) {
+// finish discards a pack range's spent packs, and covers the others that are now free of deleted rooms.
+func (e *eraser) finish(ctx context.Context, v *rangeVisit) (err error) {
 	var spent []uint64
 	var clean []*packVisit
 	erased := false
@@ -145,15 +145,15 @@ func (e *eraser) finish(ctx context.Context, v *shelfVisit) (err error) {
 			spent = append(spent, p.id.Seq)
 		default:
 			clean = append(clean, p)
-			e.index.add(v.shelf, p.rooms)
+			e.index.add(v.packRange, p.rooms)
 		}
 	}
 	v.cover(clean)
 	if len(spent) > 0 {
-		err = cmp.Or(e.storage.discard(ctx, v.shelf, spent), err)
+		err = cmp.Or(e.storage.discard(ctx, v.packRange, spent), err)
 	}
 	if erased && err == nil {
-		e.log.Info("erased deleted recordings", "from", v.shelf.Pack(v.shelf.First))
+		e.log.Info("erased deleted recordings", "from", v.packRange.Pack(v.packRange.First))
 	}
 	return err
 }

@@ -22,17 +22,17 @@ func (d *onDisk) discover(context.Context) error {
 	if d.listed {
 		return nil
 	}
-	shelves, err := d.disk.Shelves()
+	packRanges, err := d.disk.Ranges()
 	if d.listed = err == nil; d.listed {
-		d.eraser.found(shelves, packSet{})
+		d.eraser.found(packRanges, packSet{})
 	}
 	return err
 }
 
-func (*onDisk) owns(pack.Shelf) bool { return true }
+func (*onDisk) owns(pack.Range) bool { return true }
 
-func (d *onDisk) list(_ context.Context, shelf pack.Shelf) ([]uint64, error) {
-	return d.disk.List(shelf)
+func (d *onDisk) list(_ context.Context, packRange pack.Range) ([]uint64, error) {
+	return d.disk.List(packRange)
 }
 
 func (s *store) tail(_ context.Context, id feed.PackID, size int) ([]byte, error) {
@@ -56,14 +56,14 @@ func (d *onDisk) rewrite(_ context.Context, id feed.PackID, gone func(room.ID) b
 }
 
 // discard keeps packs with nothing in them, since the ledger still counts them. The disk needs no file for that.
-func (d *onDisk) discard(_ context.Context, shelf pack.Shelf, seqs []uint64) error {
-	return d.disk.Empty(shelf, seqs...)
+func (d *onDisk) discard(_ context.Context, packRange pack.Range, seqs []uint64) error {
+	return d.disk.Empty(packRange, seqs...)
 }
 
-func (d *onDisk) loadSummary(_ context.Context, shelf pack.Shelf) ([]byte, error) {
-	return d.disk.Summary(shelf)
+func (d *onDisk) loadSummary(_ context.Context, packRange pack.Range) ([]byte, error) {
+	return d.disk.Summary(packRange)
 }
 
-func (d *onDisk) saveSummary(_ context.Context, shelf pack.Shelf, data []byte) error {
-	return d.disk.SaveSummary(shelf, data)
+func (d *onDisk) saveSummary(_ context.Context, packRange pack.Range, data []byte) error {
+	return d.disk.SaveSummary(packRange, data)
 }

@@ -23,7 +23,7 @@ var lookAgainAfter = []time.Duration{30 * time.Second, 15 * time.Minute}
 // A summary is saved only after the last look, so a store that restarts before that looks at once.
 var bucketLimits = eraseLimits{atOnce: bucket.MaxS3Calls, rewrites: 64, rate: 768 << 20, quiet: 16 * time.Minute}
 
-// inBucket is S3 as an eraser's storage. The stores that are not down divide its shelves among them.
+// inBucket is S3 as an eraser's storage. The stores that are not down divide its pack ranges among them.
 type inBucket struct {
 	kv     ledger.KV
 	s3     *bucket.S3
@@ -56,13 +56,13 @@ func teamOf(self string, cell *ledger.Mirror) team {
 	return t
 }
 
-// owns reports whether a shelf is this store's. Stores that disagree on the team do some work twice, or leave it until they agree.
-func (t team) owns(shelf pack.Shelf) bool {
-	first := shelf.Pack(shelf.First)
+// owns reports whether a pack range is this store's. Stores that disagree on the team do some work twice, or leave it until they agree.
+func (t team) owns(packRange pack.Range) bool {
+	first := packRange.Pack(packRange.First)
 	return !slices.ContainsFunc(t.others, func(other string) bool { return bucket.Weight(first, other) > bucket.Weight(first, t.self) })
 }
 
-func (b *inBucket) owns(shelf pack.Shelf) bool { return b.owners.owns(shelf) }
+func (b *inBucket) owns(packRange pack.Range) bool { return b.owners.owns(packRange) }
 
 func (b *inBucket) discover(ctx context.Context) error {
 	b.lookAgain(time.Now())
@@ -83,14 +83,14 @@ func (b *inBucket) discover(ctx context.Context) error {
 		from, known := b.seen[w.ID]
 		switch {
 		case !known:
-			if failure := b.findShelves(ctx, w); failure != nil {
+			if failure := b.findRanges(ctx, w); failure != nil {
 				err = cmp.Or(err, failure)
 				continue
 			}
 		case from < w.Settled:
-			for _, shelf := range shelvesOf(w.ID, from, w.Reach()) {
-				if b.owns(shelf) {
-					b.eraser.changed(shelf, packSet{})
+			for _, packRange := range rangesOf(w.ID, from, w.Reach()) {
+				if b.owns(packRange) {
+					b.eraser.changed(packRange, packSet{})
 				}
 			}
 		}
@@ -99,39 +99,39 @@ func (b *inBucket) discover(ctx context.Context) error {
 	return err
 }
 
-// findShelves adds a writer's shelves to the backlog, but not those at the start that a retention has emptied.
-func (b *inBucket) findShelves(ctx context.Context, w ledger.Writer) (err error) {
+// findRanges adds a writer's pack ranges to the backlog, but not those at the start that a retention has emptied.
+func (b *inBucket) findRanges(ctx context.Context, w ledger.Writer) (err error) {
 	var first uint64
-	if w.Reach() > pack.ShelfSize {
+	if w.Reach() > pack.RangeSize {
 		if first, err = b.s3.FirstPack(ctx, w.ID); err != nil {
 			return err
 		}
 	}
-	if shelves := shelvesOf(w.ID, first, w.Reach()); b.rereading { // The other stores may not know.
-		b.eraser.found(shelves, everyPack)
+	if packRanges := rangesOf(w.ID, first, w.Reach()); b.rereading { // The other stores may not know.
+		b.eraser.found(packRanges, everyPack)
 	} else {
-		b.eraser.found(slices.DeleteFunc(shelves, func(s pack.Shelf) bool { return !b.owns(s) }), packSet{})
+		b.eraser.found(slices.DeleteFunc(packRanges, func(s pack.Range) bool { return !b.owns(s) }), packSet{})
 	}
 	return nil
 }
 
-// shelvesOf returns the shelves of a writer's packs in [from, to).
-func shelvesOf(writer, from, to uint64) (shelves []pack.Shelf) {
-	for s := pack.ShelfOf(feed.PackID{Writer: writer, Seq: from}); from < to && s.First < to; s.First += pack.ShelfSize {
-		shelves = append(shelves, s)
+// rangesOf returns the pack ranges of a writer's packs in [from, to).
+func rangesOf(writer, from, to uint64) (packRanges []pack.Range) {
+	for s := pack.RangeOf(feed.PackID{Writer: writer, Seq: from}); from < to && s.First < to; s.First += pack.RangeSize {
+		packRanges = append(packRanges, s)
 	}
-	return shelves
+	return packRanges
 }
 
-// revisit is for a shelf whose turn has come in an audit, whoever owns it. That finds a pack which was put there very late.
-func (b *inBucket) revisit(shelf pack.Shelf) {
-	if _, old := b.eraser.waiting(); old < shelvesAtOnce {
-		b.eraser.found([]pack.Shelf{shelf}, packSet{})
+// revisit is for a pack range whose turn has come in an audit, whoever owns it. That finds a pack which was put there very late.
+func (b *inBucket) revisit(packRange pack.Range) {
+	if _, old := b.eraser.waiting(); old < rangesAtOnce {
+		b.eraser.found([]pack.Range{packRange}, packSet{})
 	}
 }
 
-func (b *inBucket) list(ctx context.Context, shelf pack.Shelf) ([]uint64, error) {
-	return b.s3.List(ctx, shelf.Writer, shelf.First, shelf.First+pack.ShelfSize)
+func (b *inBucket) list(ctx context.Context, packRange pack.Range) ([]uint64, error) {
+	return b.s3.List(ctx, packRange.Writer, packRange.First, packRange.First+pack.RangeSize)
 }
 
 func (b *inBucket) tail(ctx context.Context, id feed.PackID, size int) ([]byte, error) {
@@ -153,12 +153,12 @@ func (b *inBucket) rewrite(ctx context.Context, id feed.PackID, gone func(room.I
 }
 
 // discard deletes packs once the bucket has a record of that, without which an audit would take them for lost.
-func (b *inBucket) discard(ctx context.Context, shelf pack.Shelf, seqs []uint64) error {
+func (b *inBucket) discard(ctx context.Context, packRange pack.Range, seqs []uint64) error {
 	spent := make([]feed.PackID, len(seqs))
 	for i, seq := range seqs {
-		spent[i] = shelf.Pack(seq)
+		spent[i] = packRange.Pack(seq)
 	}
-	if err := b.s3.NoteAbsent(ctx, shelf, bucket.SpansOf(spent)[shelf]); err != nil {
+	if err := b.s3.NoteAbsent(ctx, packRange, bucket.SpansOf(spent)[packRange]); err != nil {
 		return err
 	}
 	return b.delete(ctx, spent)
@@ -171,12 +171,12 @@ func (b *inBucket) delete(ctx context.Context, ids []feed.PackID) error {
 	})
 }
 
-func (b *inBucket) loadSummary(ctx context.Context, shelf pack.Shelf) ([]byte, error) {
-	return b.s3.Summary(ctx, shelf)
+func (b *inBucket) loadSummary(ctx context.Context, packRange pack.Range) ([]byte, error) {
+	return b.s3.Summary(ctx, packRange)
 }
 
-func (b *inBucket) saveSummary(ctx context.Context, shelf pack.Shelf, data []byte) error {
-	return b.s3.SaveSummary(ctx, shelf, data)
+func (b *inBucket) saveSummary(ctx context.Context, packRange pack.Range, data []byte) error {
+	return b.s3.SaveSummary(ctx, packRange, data)
 }
 
 func (b *inBucket) lookAgainAt(id feed.PackID) {

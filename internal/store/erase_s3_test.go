@@ -52,10 +52,10 @@ func TestOnS3ADeletionTouchesOnlyItsOwnPacksAndEachOnce(t *testing.T) {
 	c.settle()
 	a, b := c.janitor("a", "b"), c.janitor("b", "a")
 	if first, second := c.erase(a), c.erase(b); first["LIST"]+second["LIST"] != 20 || min(first["LIST"], second["LIST"]) == 0 {
-		t.Errorf("two stores index 20 shelves by %v and %v", first, second)
+		t.Errorf("two stores index 20 pack ranges by %v and %v", first, second)
 	}
 	c.delete(roomNumber(7))
-	// The tombstone's new shelf takes a LIST and two GETs. The PUT is the record of what is absent.
+	// The tombstone's new pack range takes a LIST and two GETs. The PUT is the record of what is absent.
 	if got := c.erase(a, b); fmt.Sprint(got) != "map[DELETE:5 GET:7 LIST:2 PUT:1]" || c.holders(roomNumber(7)) > 0 {
 		t.Errorf("a deletion takes %v, and leaves %d packs", got, c.holders(roomNumber(7)))
 	}

@@ -30,7 +30,7 @@ type history struct {
 
 	mu        sync.Mutex
 	packs     map[uint64][][]byte // by writer
-	summaries map[pack.Shelf][]byte
+	summaries map[pack.Range][]byte
 	work      work
 }
 
@@ -40,7 +40,7 @@ func roomNumber(i int) room.ID { return room.ID(fmt.Sprintf("room-%06d", i)) }
 
 // newHistory gives each room a checkpoint in a pack of its own, as control does, and parts in ten packs that it shares with 49 others.
 func newHistory(t testing.TB, recordings int) *history {
-	h := &history{TB: t, kv: memory.New(), packs: map[uint64][][]byte{}, summaries: map[pack.Shelf][]byte{}}
+	h := &history{TB: t, kv: memory.New(), packs: map[uint64][][]byte{}, summaries: map[pack.Range][]byte{}}
 	var records []catalog.Record
 	var ids []room.ID
 	for i := range recordings {
@@ -83,7 +83,7 @@ func (h *history) add(writer uint64, kind pack.Kind, ids ...room.ID) feed.PackID
 func (h *history) start() work {
 	h.e = newEraser(h.kv, catalog.New(h.Read), h, eraseLimits{atOnce: 8, rewrites: 8, rate: rate.Inf}, 1, slog.New(slog.DiscardHandler))
 	for writer, packs := range h.packs {
-		h.e.found(shelvesOf(writer, 0, uint64(len(packs))), packSet{})
+		h.e.found(rangesOf(writer, 0, uint64(len(packs))), packSet{})
 	}
 	return h.erase()
 }
@@ -101,7 +101,7 @@ func (h *history) delete(id room.ID) {
 }
 
 func (h *history) archive() {
-	h.check(newArchivist(h.kv, h, catalog.New(h.Read), clock.New().Now).archive(h.Context()))
+	h.check(newArchiver(h.kv, h, catalog.New(h.Read), clock.New().Now).archive(h.Context()))
 }
 
 // holders counts the packs with a room's name or bytes.
@@ -134,11 +134,11 @@ func (h *history) Read(_ context.Context, ref feed.Ref) ([]byte, error) {
 
 func (*history) discover(context.Context) error { return nil }
 
-func (*history) owns(pack.Shelf) bool { return true }
+func (*history) owns(pack.Range) bool { return true }
 
-func (h *history) list(_ context.Context, shelf pack.Shelf) (seqs []uint64, _ error) {
+func (h *history) list(_ context.Context, packRange pack.Range) (seqs []uint64, _ error) {
 	h.count(&h.work.lists)
-	for seq := shelf.First; seq < min(shelf.First+pack.ShelfSize, uint64(len(h.packs[shelf.Writer]))); seq++ {
+	for seq := packRange.First; seq < min(packRange.First+pack.RangeSize, uint64(len(h.packs[packRange.Writer]))); seq++ {
 		seqs = append(seqs, seq)
 	}
 	return seqs, nil
@@ -154,24 +154,24 @@ func (h *history) rewrite(_ context.Context, id feed.PackID, gone func(room.ID) 
 	return 0, err
 }
 
-func (h *history) discard(_ context.Context, shelf pack.Shelf, seqs []uint64) error {
+func (h *history) discard(_ context.Context, packRange pack.Range, seqs []uint64) error {
 	for _, seq := range seqs {
-		h.packs[shelf.Writer][seq] = bytes.Join(pack.NewBuilder(shelf.Pack(seq)).Finish().Chunks, nil)
+		h.packs[packRange.Writer][seq] = bytes.Join(pack.NewBuilder(packRange.Pack(seq)).Finish().Chunks, nil)
 	}
 	return nil
 }
 
-func (h *history) loadSummary(_ context.Context, shelf pack.Shelf) ([]byte, error) {
-	if h.count(&h.work.summaries); h.summaries[shelf] == nil {
+func (h *history) loadSummary(_ context.Context, packRange pack.Range) ([]byte, error) {
+	if h.count(&h.work.summaries); h.summaries[packRange] == nil {
 		return nil, fs.ErrNotExist
 	}
-	return h.summaries[shelf], nil
+	return h.summaries[packRange], nil
 }
 
-func (h *history) saveSummary(_ context.Context, shelf pack.Shelf, data []byte) error {
+func (h *history) saveSummary(_ context.Context, packRange pack.Range, data []byte) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.summaries[shelf] = data
+	h.summaries[packRange] = data
 	return nil
 }
 
@@ -181,7 +181,7 @@ func TestADeletionCostsTheSameWhateverElseIsKept(t *testing.T) {
 		h.start()
 		for i, archived := range []bool{false, true} {
 			id := roomNumber(500 + i)
-			if h.delete(id); archived { // The store sees only the mark in the catalog.
+			if h.delete(id); archived { // The store sees only the tombstone in the catalog.
 				h.archive()
 			}
 			w := h.erase()
@@ -241,7 +241,7 @@ func TestAnOlderFileThatIsCopiedOverAPackIsErasedAgain(t *testing.T) {
 	c.delete("last")
 	m.eraser.quiet = 0
 	c.must(m.eraser.erase(t.Context()))
-	_, err = m.disk.Summary(pack.ShelfOf(c.refs[0].Pack))
+	_, err = m.disk.Summary(pack.RangeOf(c.refs[0].Pack))
 	c.must(err)
 
 	c.must(os.WriteFile(path, whole, 0o600))

@@ -21,7 +21,7 @@ func (c *skewedCell) endWith(id room.ID, retention time.Duration) {
 }
 
 func (c *skewedCell) isDeleted(id room.ID) bool {
-	statuses, err := c.archivist.catalog.Statuses(c.t.Context(), c.kv, []room.ID{id})
+	statuses, err := c.archiver.catalog.Statuses(c.t.Context(), c.kv, []room.ID{id})
 	c.check(err)
 	return statuses[0] == catalog.Deleted
 }
@@ -50,7 +50,7 @@ func TestARoomsOwnRetentionHoldsWhetherItIsShorterOrLonger(t *testing.T) {
 			c.t.Error("a room with no retention of its own has gone with the others")
 		}
 		current, _ := ledger.ReadCatalog(c.t.Context(), c.kv)
-		left, err := c.archivist.catalog.Expired(c.t.Context(), current.Root, 1<<62, nil, func(*feed.Head) bool { return true })
+		left, err := c.archiver.catalog.Expired(c.t.Context(), current.Root, 1<<62, nil, func(*feed.Head) bool { return true })
 		if len(left) > 0 || err != nil {
 			c.t.Errorf("the expiries still have %v: %v", left, err)
 		}

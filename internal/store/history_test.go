@@ -20,7 +20,7 @@ func (c *cell) inherit(h *history) {
 		for seq, data := range packs {
 			id := feed.PackID{Writer: writer, Seq: uint64(seq)}
 			for i, m := range c.stores {
-				if seq%pack.ShelfSize == 0 {
+				if seq%pack.RangeSize == 0 {
 					c.must(os.MkdirAll(filepath.Dir(m.disk.Path(id)), 0o700))
 				}
 				if i == 0 {
@@ -85,7 +85,7 @@ func BenchmarkHistory(b *testing.B) {
 			}
 		})
 		b.Run(fmt.Sprint("deletion/", recordings), func(b *testing.B) {
-			cpu, a := 0.0, c.archivist(c.kv)
+			cpu, a := 0.0, c.archiver(c.kv)
 			for i := 1; b.Loop(); i++ {
 				c.delete(roomNumber(i * 7919 % recordings))
 				cpu += c.erase()

@@ -32,9 +32,9 @@ type janitor struct {
 	voids   []feed.PackID // those deleted since then
 }
 
-func newJanitor(kv ledger.KV, s3 *bucket.S3, team func() team, limits eraseLimits, lineage uint64, log *slog.Logger) *janitor {
+func newJanitor(kv ledger.KV, s3 *bucket.S3, team func() team, limits eraseLimits, generation uint64, log *slog.Logger) *janitor {
 	b := &inBucket{kv: kv, s3: s3, team: team, erased: map[time.Time][]feed.PackID{}}
-	b.eraser = newEraser(kv, catalog.New(s3.Read), b, limits, lineage, log)
+	b.eraser = newEraser(kv, catalog.New(s3.Read), b, limits, generation, log)
 	return &janitor{inBucket: b}
 }
 
@@ -51,7 +51,7 @@ func janitorDuties(n *node.Node, cfg Config) (duties, error) {
 		return duties{}, err
 	}
 	team := func() team { return teamOf(n.Name, n.Mirror) }
-	j := newJanitor(n.Ledger, s3, team, cfg.limit(bucketLimits), n.Ledger.Stamp().Lineage, n.Log)
+	j := newJanitor(n.Ledger, s3, team, cfg.limit(bucketLimits), n.Ledger.Superblock().RecoveryGeneration, n.Log)
 	j.witness = n.CallStores
 	j.eraser.publish(n.Metrics)
 	settler := newSettler(n.Ledger, func(writer uint64) uint64 { return j.visit(writer).reach })
@@ -89,7 +89,7 @@ func (j *janitor) collect(ctx context.Context) error {
 	}
 	writers, err := ledger.Writers(ctx, j.kv)
 	team := j.team()
-	for _, w := range slices.DeleteFunc(writers, func(w ledger.Writer) bool { return !team.owns(pack.Shelf{Writer: w.ID}) }) {
+	for _, w := range slices.DeleteFunc(writers, func(w ledger.Writer) bool { return !team.owns(pack.Range{Writer: w.ID}) }) {
 		if v := j.visit(w.ID); v.collected < w.Settled {
 			err = errors.Join(err, j.deleteVoids(ctx, w, v))
 		} else if !v.listed {

@@ -16,14 +16,14 @@ import (
 
 // A draft is an addendum in the making. It takes only those packets into the speakers' tracks that are shown to have been on air.
 //
-// The room's own air log shows that, unless a recovery has cut it short. Then the relays' vouches count too. Each is
+// The room's own air log shows that, unless a recovery has cut it short. Then the relays' attestations count too. Each is
 // no more than its relay has read in the ledger, so it is true of any relay's packets. Relays hand in in any order, and some
-// never do. So none waits for another: the addenda keep the vouches, and the packets that a later one may yet prove.
+// never do. So none waits for another: the addenda keep the attestations, and the packets that a later one may yet prove.
 type draft struct {
 	ledger.Annex
-	earlier feed.Bundle // the tracks of the room's addenda, if it needs vouches
-	vouches []room.AirLog
-	sum     uint32 // of the vouches' checksums, which stands for the set of them
+	earlier      feed.Bundle // the tracks of the room's addenda, if it needs attestations
+	attestations []room.AirLog
+	sum          uint32 // of the attestations' checksums, which stands for the set of them
 
 	table         feed.Bundle
 	data          []byte
@@ -42,18 +42,18 @@ type undecidedRun struct {
 // A proof is the end of one on-air interval, and the log that has it.
 type proof struct {
 	*room.AirLog
-	exit *room.Exit
+	revocation *room.Revocation
 }
 
-// final reports whether control wrote the exit. Any other only says how far its log reaches.
-func (p proof) final() bool { return p.exit.Cutoff != room.Cutoff{} }
+// final reports whether control wrote the revocation. Any other only says how far its log reaches.
+func (p proof) final() bool { return p.revocation.Cutoff != room.Cutoff{} }
 
 // proofsIn returns what each of some logs has of the interval of a speaker's stream.
 func proofsIn(logs []room.AirLog, who room.Speaker, stream trunk.Stream) (found []proof) {
 	for i := range logs {
-		exits := logs[i].Exits
-		if j := slices.IndexFunc(exits, func(x room.Exit) bool { return x.Speaker == who && stream.Within(x.Since) }); j >= 0 {
-			found = append(found, proof{&logs[i], &exits[j]})
+		revocations := logs[i].Revocations
+		if j := slices.IndexFunc(revocations, func(x room.Revocation) bool { return x.Speaker == who && stream.Within(x.Since) }); j >= 0 {
+			found = append(found, proof{&logs[i], &revocations[j]})
 		}
 	}
 	return found
@@ -65,18 +65,18 @@ func (d *draft) ownProofs(who room.Speaker, stream trunk.Stream) (found []proof,
 	return found, d.Room == "" || d.Seats != nil || slices.ContainsFunc(found, proof.final)
 }
 
-// needsVouches reports whether a relay's log concerns an interval whose end the room's own lacks.
-func (d *draft) needsVouches(log *addendum.Log) bool {
+// needsAttestations reports whether a relay's log concerns an interval whose end the room's own lacks.
+func (d *draft) needsAttestations(log *addendum.Log) bool {
 	lacks := func(who room.Speaker, stream trunk.Stream) bool {
 		_, whole := d.ownProofs(who, stream)
 		return !whole
 	}
 	return slices.ContainsFunc(log.Runs, func(run addendum.Run) bool { return lacks(run.Speaker, run.Stream) }) ||
-		slices.ContainsFunc(log.Vouched.Exits, func(x room.Exit) bool { return lacks(x.Speaker, trunk.NewStream(x.Since, 0)) })
+		slices.ContainsFunc(log.Vouched.Revocations, func(x room.Revocation) bool { return lacks(x.Speaker, trunk.NewStream(x.Since, 0)) })
 }
 
 func (d *draft) trust(air room.AirLog, checksum uint32) {
-	d.vouches = append(d.vouches, air)
+	d.attestations = append(d.attestations, air)
 	d.sum += checksum
 }
 
@@ -96,32 +96,32 @@ func (d *draft) addOnce(kind feed.TrackKind, id uint32, data []byte) (added bool
 	return true
 }
 
-func (d *draft) addVouch(air room.AirLog) {
+func (d *draft) addAttestation(air room.AirLog) {
 	text, _ := json.Marshal(air) // It has no type that can fail.
-	if !air.Empty() && d.addOnce(feed.Vouch, 0, text) {
+	if !air.Empty() && d.addOnce(feed.Attestation, 0, text) {
 		d.trust(air, feed.Checksum(text))
 	}
 }
 
-// judge adds the packets that were on air to the speakers' tracks. It returns the runs that only another vouch could decide.
+// judge adds the packets that were on air to the speakers' tracks. It returns the runs that only another attestation could decide.
 func (d *draft) judge(runs []addendum.Run) (undecided []undecidedRun) {
 	var tracks track.Builder
 	for _, run := range runs {
 		proofs, whole := d.ownProofs(run.Speaker, run.Stream)
 		if !whole {
-			proofs = append(proofs, proofsIn(d.vouches, run.Speaker, run.Stream)...)
+			proofs = append(proofs, proofsIn(d.attestations, run.Speaker, run.Stream)...)
 			whole = slices.ContainsFunc(proofs, proof.final)
 		}
 		proofs = slices.DeleteFunc(proofs, func(p proof) bool {
-			return !p.exit.OnAir(run.Arrived) && !p.exit.Cutoff.Covers(run.Source, run.Arrived)
+			return !p.revocation.OnAir(run.Arrived) && !p.revocation.Cutoff.Covers(run.Source, run.Arrived)
 		})
 		if len(proofs) == 0 && !whole {
 			undecided = append(undecided, undecidedRun{run.Speaker, run.Stream, run.Source, run.Arrived, run.Records})
 		}
 		for p := range run.Packets() {
 			shown := func(by proof) bool {
-				videoOn := by.VideoOn(by.exit, p.Capture) && by.VideoOn(by.exit, p.Latest()) && !by.MissedVideoMute(by.exit, p.Latest(), p.Unmutes)
-				return !p.Video || videoOn || by.BeforeVideoMute(by.exit, p.Latest(), run.Source, run.Arrived)
+				videoOn := by.VideoOn(by.revocation, p.Capture) && by.VideoOn(by.revocation, p.Latest()) && !by.MissedVideoMute(by.revocation, p.Latest(), p.Unmutes)
+				return !p.Video || videoOn || by.BeforeVideoMute(by.revocation, p.Latest(), run.Source, run.Arrived)
 			}
 			if slices.ContainsFunc(proofs, shown) {
 				tracks.Add(run.Speaker, run.Stream, &p)
@@ -137,13 +137,13 @@ func (d *draft) judge(runs []addendum.Run) (undecided []undecidedRun) {
 	return undecided
 }
 
-// hold keeps runs for the next vouch.
+// hold keeps runs for the next attestation.
 func (d *draft) hold(runs []undecidedRun) {
 	text, _ := json.Marshal(runs) // It has no type that can fail.
 	d.addOnce(feed.Undecided, d.sum, text)
 }
 
-// stale returns an undecided track that has not been judged by all of the vouches.
+// stale returns an undecided track that has not been judged by all of the attestations.
 func (d *draft) stale() (_ feed.Track, found bool) {
 	for _, t := range d.earlier {
 		judges := func(by feed.Track) bool { return by.Note == t.Note && by.ID == d.sum }

@@ -80,7 +80,7 @@ func expired(ctx context.Context, k *timekeeper, c *catalog.Catalog, retention t
 }
 
 // expire deletes the recordings that have outlived a retention of their own. The feeds are from [timekeeper.advance].
-func (a *archivist) expire(ctx context.Context, ended []ledger.Feed) error {
+func (a *archiver) expire(ctx context.Context, ended []ledger.Feed) error {
 	all, err := dateRecordings(ctx, a.kv, ended, a.wall())
 	if err != nil {
 		return err

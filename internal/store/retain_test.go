@@ -22,14 +22,14 @@ import (
 
 const testRetention = 20 * time.Minute
 
-// A skewedCell is a ledger, a bucket and one store's archivist in virtual time. All its clocks are off by skew.
+// A skewedCell is a ledger, a bucket and one store's archiver in virtual time. All its clocks are off by skew.
 type skewedCell struct {
-	t         *testing.T
-	kv        *memory.Ledger
-	packs     map[feed.PackID][]byte
-	skew      time.Duration
-	archivist *archivist
-	ended     map[room.ID]time.Time // when each room truly ended
+	t        *testing.T
+	kv       *memory.Ledger
+	packs    map[feed.PackID][]byte
+	skew     time.Duration
+	archiver *archiver
+	ended    map[room.ID]time.Time // when each room truly ended
 }
 
 func inSkewedCell(t *testing.T, test func(*skewedCell)) {
@@ -59,8 +59,8 @@ func (c *skewedCell) Read(_ context.Context, ref feed.Ref) ([]byte, error) {
 func (c *skewedCell) now() clock.Time { return clock.At(time.Now().Add(c.skew)) }
 
 func (c *skewedCell) restart(skew time.Duration) {
-	c.skew, c.archivist = skew, newArchivist(c.kv, c, catalog.New(c.Read), c.now)
-	c.check(c.archivist.time.watch(c.t.Context()))
+	c.skew, c.archiver = skew, newArchiver(c.kv, c, catalog.New(c.Read), c.now)
+	c.check(c.archiver.time.watch(c.t.Context()))
 }
 
 func (c *skewedCell) end(id room.ID) {
@@ -76,14 +76,14 @@ func (c *skewedCell) run(d time.Duration) (ids []room.ID) {
 	for range d / archiveEvery {
 		time.Sleep(archiveEvery)
 		var err error
-		ids, err = expired(c.t.Context(), c.archivist.time, c.archivist.catalog, testRetention, c.now())
+		ids, err = expired(c.t.Context(), c.archiver.time, c.archiver.catalog, testRetention, c.now())
 		c.check(err)
 		for _, id := range ids {
 			if age := time.Since(c.ended[id]); age < testRetention-stepTolerance {
 				c.t.Fatalf("%s is deleted %v after its end", id, age)
 			}
 		}
-		c.check(c.archivist.archive(c.t.Context()))
+		c.check(c.archiver.archive(c.t.Context()))
 	}
 	return ids
 }

@@ -96,15 +96,15 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	}
 	working, stopChores := context.WithCancel(ctx)
 	defer stopChores()
-	archivist := newArchivist(n.Ledger, d.bucket, d.catalog, n.Clock.Now)
-	archivist.wall = func() clock.Time { return clock.At(n.Wall()) }
-	deleter := archivist.deleter
-	archive := chore(archivist.archive).onDuty(n.Name, n.Mirror, archiveEvery)
-	for _, c := range append(d.chores, archive, archivist.time.watch, finishDeletions(n.Ledger, deleter).onDuty(n.Name, n.Mirror, round)) {
+	archiver := newArchiver(n.Ledger, d.bucket, d.catalog, n.Clock.Now)
+	archiver.wall = func() clock.Time { return clock.At(n.Wall()) }
+	deleter := archiver.deleter
+	archive := chore(archiver.archive).onDuty(n.Name, n.Mirror, archiveEvery)
+	for _, c := range append(d.chores, archive, archiver.time.watch, finishDeletions(n.Ledger, deleter).onDuty(n.Name, n.Mirror, round)) {
 		chores.Go(func() { c.repeat(working, n) })
 	}
 	if cfg.Retention > 0 {
-		chores.Go(func() { retain(working, n, archivist.time, d.catalog, deleter, cfg.Retention) })
+		chores.Go(func() { retain(working, n, archiver.time, d.catalog, deleter, cfg.Retention) })
 	}
 	select {
 	case <-ctx.Done():
@@ -131,10 +131,10 @@ func diskDuties(ctx context.Context, n *node.Node, cfg Config) (duties, error) {
 	}
 	n.Unready = s.unready
 	auditor := newAuditor(s, n.CallStores)
-	chores := []chore{newSettler(s.kv, s.stock.reachOf).settle, auditor.audit, newScrubber(s).scrub, s.eraser.erase, s.tendDisk}
+	chores := []chore{newSettler(s.kv, s.diskState.reachOf).settle, auditor.audit, newScrubber(s).scrub, s.eraser.erase, s.tendDisk}
 	chores = append(chores, chore(auditor.forgetVoids).every(forgetEvery))
 	s.eraser.publish(n.Metrics)
-	if n.Stamp().Lineage > 1 {
+	if n.Superblock().RecoveryGeneration > 1 {
 		chores = append(chores, s.checkRecovery)
 	}
 	return duties{chores, s.peers, s.eraser.catalog, s.report, s.drain, auditor.finish}, nil

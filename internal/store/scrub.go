@@ -19,8 +19,8 @@ const (
 	runRate    = 200 << 20
 	// leastCharge is what a smaller pack counts as, or a disk with many of those would be read with a whole core.
 	leastCharge = 128 << 10
-	// shelfCharge stands for the audit of a shelf, which a retention may have left with no file.
-	shelfCharge = 1 << 20
+	// rangeCharge stands for the audit of a pack range, which a retention may have left with no file.
+	rangeCharge = 1 << 20
 )
 
 // A scrubber reads the disk over and over, for damage that no viewer has met yet.
@@ -37,43 +37,43 @@ func newScrubber(s *store) *scrubber {
 
 // scrub makes one pass, at a run if damage has been found since the last began.
 func (s *scrubber) scrub(ctx context.Context) error {
-	finds := s.stock.damageFound()
+	finds := s.diskState.damageFound()
 	running := finds > s.finds
 	s.finds = finds
 	if s.pace.SetLimit(strollRate); running {
 		s.pace.SetLimit(runRate)
 	}
-	shelves, err := s.disk.Shelves()
+	packRanges, err := s.disk.Ranges()
 	if err != nil {
 		return err
 	}
-	for _, shelf := range shelves {
-		seqs, err := s.disk.Files(shelf)
+	for _, packRange := range packRanges {
+		seqs, err := s.disk.Files(packRange)
 		if err != nil {
 			return err
 		}
 		for _, seq := range seqs {
-			if err := s.pace.WaitN(ctx, max(s.check(shelf.Pack(seq)), leastCharge)); err != nil {
+			if err := s.pace.WaitN(ctx, max(s.check(packRange.Pack(seq)), leastCharge)); err != nil {
 				return err
 			}
-			if !running && s.stock.damageFound() > finds {
+			if !running && s.diskState.damageFound() > finds {
 				return nil
 			}
 		}
 		// This is how a file that has vanished from under us is noticed.
-		s.stock.auditAgain(shelf)
-		if err := s.pace.WaitN(ctx, shelfCharge); err != nil {
+		s.diskState.auditAgain(packRange)
+		if err := s.pace.WaitN(ctx, rangeCharge); err != nil {
 			return err
 		}
 	}
-	s.stock.auditAllBut(shelves) // And a whole shelf.
+	s.diskState.auditAllBut(packRanges) // And a whole pack range.
 	return nil
 }
 
 // check verifies a pack on the disk, leaves it to the auditor if it is damaged,
 // and returns how many bytes it read.
 func (s *store) check(id feed.PackID) int {
-	if s.stock.isDamaged(id) {
+	if s.diskState.isDamaged(id) {
 		return 0
 	}
 	size := 0
@@ -87,7 +87,7 @@ func (s *store) check(id feed.PackID) int {
 		buf.Release()
 	}
 	s.metrics.scrubbed.Add(float64(size))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && s.stock.spoiled(id) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && s.diskState.spoiled(id) {
 		s.metrics.damaged.Inc()
 		s.warn("found a damaged pack, and will restore it; if this goes on, replace the disk", err)
 	}

@@ -60,15 +60,15 @@ func (s *settler) settle(ctx context.Context) error {
 	return err
 }
 
-// A witness reports whether stamps are saved that refuse any copy of the ledger from before the call.
+// A witness reports whether superblocks are saved that refuse any copy of the ledger from before the call.
 type witness func(context.Context) bool
 
-var errUnwitnessed = errors.New("void packs are kept until the stamps show that they are void")
+var errUnwitnessed = errors.New("void packs are kept until the superblocks show that they are void")
 
 // confirmVoids returns nil if some of a writer's packs, which were read as void, are so in every ledger that can still be served.
 // In a copy from a moment before, a mixer could commit them.
-func (stamped witness) confirmVoids(ctx context.Context, kv ledger.KV, writer uint64, seqs []uint64) error {
-	if !stamped(ctx) {
+func (hasSuperblock witness) confirmVoids(ctx context.Context, kv ledger.KV, writer uint64, seqs []uint64) error {
+	if !hasSuperblock(ctx) {
 		return errUnwitnessed
 	}
 	voids, err := ledger.Voids(ctx, kv, writer, seqs[0], seqs[len(seqs)-1]+1)

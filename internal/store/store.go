@@ -46,17 +46,17 @@ type store struct {
 	disk   *disk.Disk
 	peers  *bucket.Disks
 	// refusal returns why the node does not obey the ledger that it reaches, or nil.
-	refusal func() error
-	lineage uint64 // of the ledger that it does obey
+	refusal    func() error
+	generation uint64 // of the ledger that it does obey
 
-	ctx      context.Context // outlives the requests whose copies are still being made
-	unsynced *semaphore.Weighted
-	fresh    freshPacks
-	stock    stock
-	eraser   *eraser
-	gauge    gauge
-	timed    bool // the disk's speed has been measured
-	metrics  metrics
+	ctx       context.Context // outlives the requests whose copies are still being made
+	unsynced  *semaphore.Weighted
+	fresh     freshPacks
+	diskState diskState
+	eraser    *eraser
+	gauge     gauge
+	timed     bool // the disk's speed has been measured
+	metrics   metrics
 	// recoveryChecked says that the disk has been compared with a rebuilt ledger.
 	recoveryChecked bool
 	warnings        rate.Sometimes
@@ -73,9 +73,9 @@ func open(ctx context.Context, n *node.Node, kv ledger.KV, cfg Config) (*store, 
 		ctx: ctx, unsynced: semaphore.NewWeighted(maxUnsynced), metrics: newMetrics(n.Metrics),
 		fresh: freshPacks{buffers: map[feed.PackID]*disk.Buffer{}}, warnings: rate.Sometimes{Interval: retry.LogInterval},
 	}
-	s.lineage = s.peers.Lineage()
-	s.eraser = newEraser(kv, catalog.New(s.peers.Read), &onDisk{store: s}, cfg.limit(diskLimits), s.lineage, n.Log)
-	if err := s.stock.take(d); err != nil {
+	s.generation = s.peers.RecoveryGeneration()
+	s.eraser = newEraser(kv, catalog.New(s.peers.Read), &onDisk{store: s}, cfg.limit(diskLimits), s.generation, n.Log)
+	if err := s.diskState.take(d); err != nil {
 		return nil, err
 	}
 	n.Mesh.Handle(bucket.Protocol, func(conn net.Conn) {
@@ -88,7 +88,7 @@ func (s *store) warn(what string, err error) { s.warnings.Do(func() { s.log.Warn
 
 // Write implements [bucket.Server]. The copies are made side by side, so a slow
 // disk here does not keep the others from answering.
-func (s *store) Write(id feed.PackID, lineage uint64, r io.Reader, size int, onward []string) (<-chan bucket.Copy, error) {
+func (s *store) Write(id feed.PackID, generation uint64, r io.Reader, size int, onward []string) (<-chan bucket.Copy, error) {
 	buf := disk.NewBuffer(size)
 	defer buf.Release()
 	if _, err := io.ReadFull(r, buf.Data); err != nil {
@@ -99,7 +99,7 @@ func (s *store) Write(id feed.PackID, lineage uint64, r io.Reader, size int, onw
 	}
 	copies := make(chan bucket.Copy, 1+len(onward))
 	// The sender has slept through a recovery. The next one would append this pack to recordings that have ended.
-	if lineage < s.lineage {
+	if generation < s.generation {
 		s.metrics.refused.Inc()
 		for range cap(copies) {
 			copies <- bucket.Copy{Err: fmt.Errorf("%s refuses pack %s: its writer is from before the last recovery", s.name, id)}
@@ -146,7 +146,7 @@ func (s *store) save(id feed.PackID, data []byte) error {
 		return fmt.Errorf("%s refuses pack %s: %w", s.name, id, err)
 	}
 	s.metrics.saved.Add(float64(len(data)))
-	s.stock.added(id)
+	s.diskState.added(id)
 	s.eraser.arrived(id)
 	return nil
 }
@@ -191,9 +191,9 @@ func (s *store) Fetch(id feed.PackID, use func([]byte)) error {
 
 // List implements [bucket.Server]. It leaves out the copies known to be damaged,
 // since the asker means to rely on them.
-func (s *store) List(shelf pack.Shelf) ([]uint64, error) {
-	seqs, err := s.disk.List(shelf)
-	return slices.DeleteFunc(seqs, func(seq uint64) bool { return s.stock.isDamaged(shelf.Pack(seq)) }), err
+func (s *store) List(packRange pack.Range) ([]uint64, error) {
+	seqs, err := s.disk.List(packRange)
+	return slices.DeleteFunc(seqs, func(seq uint64) bool { return s.diskState.isDamaged(packRange.Pack(seq)) }), err
 }
 
 func (s *store) lacks(id feed.PackID) error {

@@ -153,11 +153,11 @@ func TestOnlyPacksThatCanNeverBeCommittedAreCollected(t *testing.T) {
 }
 
 // In a copy of the ledger from a moment before, the pack's mixer could still commit it.
-func TestAVoidPackIsKeptUntilTheStampsShowThat(t *testing.T) {
+func TestAVoidPackIsKeptUntilTheSuperblocksShowThat(t *testing.T) {
 	c := newCell(t, 3)
-	stamped := false
+	hasSuperblock := false
 	for _, m := range c.stores {
-		m.auditor.witness = func(context.Context) bool { return stamped }
+		m.auditor.witness = func(context.Context) bool { return hasSuperblock }
 	}
 	c.must(c.client.Write(t.Context(), c.nextPack()))
 	for c.holders(c.refs[0].Pack) < 3 {
@@ -168,7 +168,7 @@ func TestAVoidPackIsKeptUntilTheStampsShowThat(t *testing.T) {
 	if voids, err := ledger.Voids(t.Context(), c.kv, writer, 0, 1); len(voids) != 1 {
 		t.Fatalf("the pack is not void (%v)", err)
 	}
-	stamped = true
+	hasSuperblock = true
 	c.converge(func(uint64) int { return 0 })
 }
 

@@ -12,15 +12,15 @@ import (
 	"kiteline.dev/kiteline/internal/store/pack"
 )
 
-// A packSet holds some of a shelf's packs. It takes their sequence numbers, or their places on the shelf.
-type packSet [pack.ShelfSize / 64]uint64
+// A packSet holds some of a pack range's packs. It takes their sequence numbers, or their places in the range.
+type packSet [pack.RangeSize / 64]uint64
 
 var everyPack = packSet(slices.Repeat([]uint64{1<<64 - 1}, len(packSet{})))
 
-func (s packSet) has(seq uint64) bool { return s[seq%pack.ShelfSize/64]>>(seq%64)&1 == 1 }
+func (s packSet) has(seq uint64) bool { return s[seq%pack.RangeSize/64]>>(seq%64)&1 == 1 }
 
 func (s *packSet) set(seq uint64, in bool) {
-	word, bit := &s[seq%pack.ShelfSize/64], uint64(1)<<(seq%64)
+	word, bit := &s[seq%pack.RangeSize/64], uint64(1)<<(seq%64)
 	if *word &^= bit; in {
 		*word |= bit
 	}
@@ -33,7 +33,7 @@ func (s packSet) union(other packSet) packSet {
 	return s
 }
 
-// A summary says which rooms are in some of a shelf's packs. It is a cache of their tables, and may list more than they still hold.
+// A summary says which rooms are in some of a pack range's packs. It is a cache of their tables, and may list more than they still hold.
 // It has the rooms' keys, so a deleted recording's name does not outlast it here.
 type summary struct {
 	covered packSet
@@ -42,7 +42,7 @@ type summary struct {
 	touched time.Time
 }
 
-// A summaryRow has the places on the shelf of a room's first pack and its last.
+// A summaryRow has the places in the range of a room's first pack and its last.
 type summaryRow struct {
 	room        catalog.Key
 	first, last uint16
@@ -54,7 +54,7 @@ func (r summaryRow) compare(other summaryRow) int { return r.room.Compare(other.
 func (s *summary) cover(packs []*packVisit) {
 	sorted, added := len(s.rows), map[catalog.Key]int{}
 	for _, p := range packs {
-		place := uint16(p.id.Seq % pack.ShelfSize)
+		place := uint16(p.id.Seq % pack.RangeSize)
 		for _, key := range p.rooms {
 			i, known := added[key]
 			if !known {
@@ -84,7 +84,7 @@ func (s *summary) rooms() []catalog.Key {
 
 // uncover has the packs at some places read again.
 func (s *summary) uncover(at func(place uint64) bool) {
-	for place := range uint64(pack.ShelfSize) {
+	for place := range uint64(pack.RangeSize) {
 		if s.covered.has(place) && at(place) {
 			s.covered.set(place, false)
 			s.unsaved = true
@@ -108,10 +108,10 @@ func (s *summary) forget(gone []catalog.Key) {
 
 // A saved summary is a checksum of all that follows, this header, and the rows.
 type summaryHeader struct {
-	Shelf pack.Shelf
-	// Lineage is that of the ledger. A recovery may follow a merger of backups, so no earlier summary is believed.
-	Lineage uint64
-	Covered packSet
+	Range pack.Range
+	// RecoveryGeneration is that of the ledger. A recovery may follow a merger of backups, so no earlier summary is believed.
+	RecoveryGeneration uint64
+	Covered            packSet
 }
 
 const (
@@ -122,9 +122,9 @@ const (
 
 var order = binary.BigEndian
 
-func (s *summary) encode(shelf pack.Shelf, lineage uint64) (data []byte, checksum uint32) {
+func (s *summary) encode(packRange pack.Range, generation uint64) (data []byte, checksum uint32) {
 	// This fails only for a type of no fixed size.
-	data, _ = binary.Append(make([]byte, checksumSize), order, summaryHeader{shelf, lineage, s.covered})
+	data, _ = binary.Append(make([]byte, checksumSize), order, summaryHeader{packRange, generation, s.covered})
 	data = slices.Grow(data, rowSize*len(s.rows))
 	for _, row := range s.rows {
 		data = order.AppendUint16(order.AppendUint16(append(data, row.room[:]...), row.first), row.last)
@@ -134,15 +134,15 @@ func (s *summary) encode(shelf pack.Shelf, lineage uint64) (data []byte, checksu
 	return data, checksum
 }
 
-// decodeSummary returns one that covers nothing, and 0, unless data is sound and was saved for that shelf in that lineage.
-func decodeSummary(shelf pack.Shelf, lineage uint64, data []byte) (_ *summary, checksum uint32) {
+// decodeSummary returns one that covers nothing, and 0, unless data is sound and was saved for that pack range in that recovery generation.
+func decodeSummary(packRange pack.Range, generation uint64, data []byte) (_ *summary, checksum uint32) {
 	if len(data) < checksumSize || order.Uint32(data) == 0 || order.Uint32(data) != feed.Checksum(data[checksumSize:]) {
 		return new(summary), 0
 	}
 	var header summaryHeader
 	n, err := binary.Decode(data[checksumSize:], order, &header)
 	rows := data[checksumSize+n:]
-	if err != nil || header.Shelf != shelf || header.Lineage != lineage {
+	if err != nil || header.Range != packRange || header.RecoveryGeneration != generation {
 		return new(summary), 0
 	}
 	s := &summary{covered: header.Covered, rows: make([]summaryRow, len(rows)/rowSize)}
@@ -153,44 +153,44 @@ func decodeSummary(shelf pack.Shelf, lineage uint64, data []byte) (_ *summary, c
 	return s, order.Uint32(data)
 }
 
-// A roomIndex leads from each room that is not known to be deleted to the shelves on which it has been seen.
+// A roomIndex leads from each room that is not known to be deleted to the pack ranges in which it has been seen.
 type roomIndex struct {
 	mu   sync.Mutex
-	runs map[catalog.Key][]shelfRun
+	runs map[catalog.Key][]rangeRun
 }
 
-// A shelfRun is some of a writer's shelves in a row, by their numbers.
-type shelfRun struct {
+// A rangeRun is some of a writer's pack ranges in a row, by their numbers.
+type rangeRun struct {
 	writer      uint64
 	first, last uint32
 }
 
-func (x *roomIndex) add(shelf pack.Shelf, rooms []catalog.Key) {
+func (x *roomIndex) add(packRange pack.Range, rooms []catalog.Key) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	n := uint32(shelf.First / pack.ShelfSize)
-	adjoins := func(r shelfRun) bool { return r.writer == shelf.Writer && r.first <= n+1 && n <= r.last+1 }
+	n := uint32(packRange.First / pack.RangeSize)
+	adjoins := func(r rangeRun) bool { return r.writer == packRange.Writer && r.first <= n+1 && n <= r.last+1 }
 	for _, key := range rooms {
 		runs := x.runs[key]
 		if i := slices.IndexFunc(runs, adjoins); i >= 0 {
 			runs[i].first, runs[i].last = min(runs[i].first, n), max(runs[i].last, n)
 		} else {
-			x.runs[key] = append(runs, shelfRun{shelf.Writer, n, n})
+			x.runs[key] = append(runs, rangeRun{packRange.Writer, n, n})
 		}
 	}
 }
 
-// remove forgets a room, and returns its shelves.
-func (x *roomIndex) remove(key catalog.Key) (shelves []pack.Shelf) {
+// remove forgets a room, and returns its pack ranges.
+func (x *roomIndex) remove(key catalog.Key) (packRanges []pack.Range) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for _, r := range x.runs[key] {
 		for n := uint64(r.first); n <= uint64(r.last); n++ {
-			shelves = append(shelves, pack.Shelf{Writer: r.writer, First: n * pack.ShelfSize})
+			packRanges = append(packRanges, pack.Range{Writer: r.writer, First: n * pack.RangeSize})
 		}
 	}
 	delete(x.runs, key)
-	return shelves
+	return packRanges
 }
 
 // unknown returns those of some rooms that the index does not hold, each once.

@@ -10,7 +10,7 @@ import (
 )
 
 // addTimeline gives a catalog of format 5 or before its order by time. If another store amends it meanwhile, the work is done again.
-func (a *archivist) addTimeline(ctx context.Context) error {
+func (a *archiver) addTimeline(ctx context.Context) error {
 	current, err := ledger.ReadCatalog(ctx, a.kv)
 	if err != nil || catalog.HasTimeline(current.Root) {
 		return err

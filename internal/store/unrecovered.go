@@ -54,7 +54,7 @@ func (s *store) checkRecovery(ctx context.Context) error {
 
 func (s *store) readUnrecovered(ctx context.Context) (findings, error) {
 	found := findings{segments: map[room.ID]uint64{}}
-	shelves, err := s.disk.Shelves()
+	packRanges, err := s.disk.Ranges()
 	if err != nil {
 		return found, err
 	}
@@ -62,18 +62,18 @@ func (s *store) readUnrecovered(ctx context.Context) (findings, error) {
 	if err != nil {
 		return found, err
 	}
-	for _, shelf := range shelves {
+	for _, packRange := range packRanges {
 		w := ledger.Writer{Closed: true} // No recovery has seen a writer that is not listed.
-		if i := slices.IndexFunc(writers, func(w ledger.Writer) bool { return w.ID == shelf.Writer }); i >= 0 {
+		if i := slices.IndexFunc(writers, func(w ledger.Writer) bool { return w.ID == packRange.Writer }); i >= 0 {
 			w = writers[i]
 		}
-		if !w.Closed || len(w.Missing) == 0 && shelf.First+pack.ShelfSize <= w.Settled {
+		if !w.Closed || len(w.Missing) == 0 && packRange.First+pack.RangeSize <= w.Settled {
 			continue
 		}
-		seqs, err := s.disk.List(shelf)
+		seqs, err := s.disk.List(packRange)
 		for _, seq := range seqs {
 			if err == nil && (seq >= w.Settled || w.Misses(seq)) {
-				err = cmp.Or(ctx.Err(), s.readFindings(ctx, shelf.Pack(seq), &found))
+				err = cmp.Or(ctx.Err(), s.readFindings(ctx, packRange.Pack(seq), &found))
 			}
 		}
 		if err != nil {

@@ -27,14 +27,14 @@ func (a *auditor) forgetVoids(ctx context.Context) error {
 			delete(voids.Emptied, s.Name)
 		}
 	}
-	shelves := map[pack.Shelf][]uint64{}
+	packRanges := map[pack.Range][]uint64{}
 	for _, v := range voids.Packs {
 		if v.Rev > voids.Emptied[a.name] {
-			shelves[pack.ShelfOf(v.ID)] = append(shelves[pack.ShelfOf(v.ID)], v.ID.Seq)
+			packRanges[pack.RangeOf(v.ID)] = append(packRanges[pack.RangeOf(v.ID)], v.ID.Seq)
 		}
 	}
-	for shelf, seqs := range shelves {
-		if err := a.emptyVoids(ctx, shelf, seqs); err != nil {
+	for packRange, seqs := range packRanges {
+		if err := a.emptyVoids(ctx, packRange, seqs); err != nil {
 			return err
 		}
 	}
@@ -48,22 +48,22 @@ func (a *auditor) forgetVoids(ctx context.Context) error {
 	if len(upTo) >= needed {
 		err = ledger.ForgetVoids(ctx, a.kv, voids.UpTo(slices.Min(slices.Collect(maps.Values(upTo)))))
 	}
-	if err != nil || len(shelves) == 0 {
+	if err != nil || len(packRanges) == 0 {
 		return err
 	}
 	return voids.NoteEmptied(ctx, a.kv, a.name, stores)
 }
 
-func (a *auditor) emptyVoids(ctx context.Context, shelf pack.Shelf, seqs []uint64) error {
-	if err := a.witness.confirmVoids(ctx, a.kv, shelf.Writer, seqs); err != nil {
+func (a *auditor) emptyVoids(ctx context.Context, packRange pack.Range, seqs []uint64) error {
+	if err := a.witness.confirmVoids(ctx, a.kv, packRange.Writer, seqs); err != nil {
 		return err
 	}
 	for _, seq := range seqs {
-		if a.disk.HasFile(shelf.Pack(seq)) { // The audit has not come to it yet.
+		if a.disk.HasFile(packRange.Pack(seq)) { // The audit has not come to it yet.
 			a.metrics.collected.Inc()
 		}
 	}
-	return a.disk.Empty(shelf, seqs...)
+	return a.disk.Empty(packRange, seqs...)
 }
 
 // every returns a chore that runs c once a period.

@@ -17,7 +17,7 @@ func TestTheLedgerForgetsAVoidPackOnceEveryStoreHasEmptiedIt(t *testing.T) {
 	c.converge(func(seq uint64) int { return 3 * int(seq) })
 	for i, m := range c.stores {
 		c.must(m.auditor.forgetVoids(t.Context()))
-		m.stock.auditAllBut(nil)
+		m.diskState.auditAllBut(nil)
 		c.must(m.auditor.audit(t.Context()))
 		if voids, err := ledger.ReadVoids(t.Context(), c.kv); err != nil || (len(voids.Packs) == 0) != (i == 2) {
 			t.Fatalf("after %d stores, the void packs are %v (%v)", i+1, voids.Packs, err)

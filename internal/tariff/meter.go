@@ -67,14 +67,14 @@ func (m *Meter) Excuse(cpu time.Duration) { m.cpu.excused += float64(cpu.Microse
 // OverInBytes reports whether the room has had more traffic than it is allowed.
 func (m *Meter) OverInBytes() bool { return m.bytes.spent > m.bytes.depth() }
 
-// OverRation reports whether the room is one of the dearest on cores that cannot bear them all.
+// OverRation reports whether the room is one of the costliest on cores that cannot bear them all.
 // It goes by the mean as well as the bucket, so that the burst of a codec that catches up is not enough.
 func (m *Meter) OverRation() bool {
 	a := &m.cpu
 	return a.withheld > 0 && a.spent > a.depth() && a.cost > a.allowance()
 }
 
-// OverRationInBytes reports whether the room is one of the dearest on a link that cannot bear them all.
+// OverRationInBytes reports whether the room is one of the costliest on a link that cannot bear them all.
 func (m *Meter) OverRationInBytes() bool { return m.bytes.withheld > 0 && m.OverInBytes() }
 
 // Borrow asks for CPU ahead of its use, and returns how much of the total that the room wants it may have.

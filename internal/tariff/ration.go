@@ -11,7 +11,7 @@ const release = 0.01
 type claim struct{ cost, price, margin float64 }
 
 // A rationing withholds the same part of every room's margin, and the least with which the rooms' costs fit
-// their node. That is max-min fairness: only the dearest rooms notice, and none that costs its price.
+// their node. That is max-min fairness: only the costliest rooms notice, and none that costs its price.
 type rationing struct {
 	bookable, share float64 // see Pool.Ration
 	claims          map[*booking]claim
@@ -50,18 +50,18 @@ func (p *Pool) claim(b *booking, c claim) float64 {
 
 func (r *rationing) leastToWithhold() float64 {
 	var prices, used float64
-	var dear []claim
+	var costly []claim
 	for _, c := range r.claims {
 		prices, used = prices+c.price, used+min(c.cost, c.price)
 		if c.cost > c.price {
-			dear = append(dear, c)
+			costly = append(costly, c)
 		}
 	}
 	// A node with more prices than it may book is taken to be just full, since its size may be what is wrong.
 	spare := bearableShare/r.share*max(r.bookable, prices) - used
 	fits := func(withheld float64) bool {
 		left := spare
-		for _, c := range dear {
+		for _, c := range costly {
 			left -= min(c.cost-c.price, (1-withheld)*c.margin)
 		}
 		return left >= 0

@@ -39,7 +39,7 @@ func TestALinkRationsNoOrdinaryRoom(t *testing.T) {
 	}
 }
 
-func TestOnlyTheDearestRoomsAreRationedAndOnlyWhileTheyDoNotFit(t *testing.T) {
+func TestOnlyTheCostliestRoomsAreRationedAndOnlyWhileTheyDoNotFit(t *testing.T) {
 	m := onOneLink(1)
 	if over := send(time.Minute, m, 1.95, 1.95, 1.1, 0.8); !slices.Equal(over[:4], []bool{true, true, false, false}) {
 		t.Errorf("over their allowance: %v", over)

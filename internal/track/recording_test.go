@@ -143,19 +143,19 @@ func speak(stream trunk.Stream, from, length time.Duration) (packets []sent) {
 	}
 	for i := range int64(length / (20 * time.Millisecond)) {
 		at := opening.Add(from + time.Duration(i)*20*time.Millisecond)
-		p := trunk.Packet{Seq: i, Time: i * 160, Stamp: capture.Stamp{Capture: at}, Payload: microphone.Capture(nil, uint32(i), int64(at))}
+		p := trunk.Packet{Seq: i, Time: i * 160, Bounds: capture.Bounds{Capture: at}, Payload: microphone.Capture(nil, uint32(i), int64(at))}
 		packets = append(packets, sent{stream, p})
 	}
 	slices.SortStableFunc(packets, func(a, b sent) int { return int(a.Capture - b.Capture) })
 	return packets
 }
 
-func stampOf(t *testing.T, f track.Frame) synthetic.Stamp {
+func stampOf(t *testing.T, f track.Frame) synthetic.FrameTag {
 	stamp, ok := synthetic.ReadSound(f.Data)
 	if f.Codec == media.H264 {
 		var shot synthetic.Shot
 		shot, ok = synthetic.ReadSavedShot(f.Data)
-		stamp = shot.Stamp
+		stamp = shot.FrameTag
 	}
 	if !ok {
 		t.Fatalf("the %v frame at %v is not one that was sent", f.Codec, f.At)
@@ -243,7 +243,7 @@ func TestAListOfALongShowReadsLittleAndMissesNothing(t *testing.T) {
 		case 20_010, 40_010:
 			s.summary = track.Summary{First: part, End: part}
 		}
-		p := trunk.Packet{Seq: int64(part), Stamp: capture.Stamp{Capture: s.head.CapturedAt(part)}, Payload: make([]byte, 160)}
+		p := trunk.Packet{Seq: int64(part), Bounds: capture.Bounds{Capture: s.head.CapturedAt(part)}, Payload: make([]byte, 160)}
 		s.addPart(chunksOf(speaker, []sent{{1, p}}))
 	}
 	var got string

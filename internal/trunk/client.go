@@ -100,7 +100,7 @@ func (c *Client) Subscribe(id room.ID, scope Scope, since clock.Time, wants Want
 }
 
 // Mix is Subscribe for the mixer of an epoch, which must report its progress. The replay includes what
-// speakers sent before they went off the air, so the mixer must go by the positions of their exits.
+// speakers sent before they went off the air, so the mixer must go by the positions of their revocations.
 // With each run comes the watermark that its source had just before.
 func (c *Client) Mix(r Request, deliver func(Run, clock.Time)) *Subscription {
 	c.mu.Lock()

@@ -46,7 +46,7 @@ type Want struct {
 	Layers LayerSet
 	// Capped says that a mixer has no more to spare for the room, so that the relay should lend it nothing either.
 	Capped bool
-	// Rationed says that the room is one of the dearest on a mixer that cannot bear them all, so that the relay should take
+	// Rationed says that the room is one of the costliest on a mixer that cannot bear them all, so that the relay should take
 	// less of its video. It implies Capped.
 	Rationed bool
 }

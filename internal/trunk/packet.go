@@ -68,7 +68,7 @@ type Packet struct {
 	Time      int64           // the RTP timestamp, widened likewise, in the codec's own ticks
 	// Unmutes is, for video, its seat's [room.Staging.VideoUnmutes] as the relay knew it.
 	Unmutes uint16
-	capture.Stamp
+	capture.Bounds
 	Payload []byte // without padding; empty if the packet was only padding
 }
 
@@ -82,7 +82,7 @@ func PostponedBy(d time.Duration) Postponement {
 	return Postponement(min(d/postponementUnit, heldAudio-1))
 }
 
-// SentBy returns a time by which the packet had left its speaker, given the upper bound of its stamp. An exit after that does not concern it.
+// SentBy returns a time by which the packet had left its speaker, given the upper bound of its stamp. A revocation after that does not concern it.
 func (p *Packet) SentBy(latest clock.Time) clock.Time {
 	return latest.Add(-time.Duration(p.Postponed) * postponementUnit)
 }

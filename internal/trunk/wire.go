@@ -50,7 +50,7 @@ type Request struct {
 	Scope  Scope
 	Since  clock.Time
 	Safe   clock.Time // no mixer will need what was captured before
-	Epoch  uint64     // of a mixer's post; 0 from a relay
+	Epoch  uint64     // of a mixer's assignment; 0 from a relay
 	Source Source
 	Wants  Wants
 	Room   room.ID

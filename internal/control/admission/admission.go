@@ -95,11 +95,11 @@ func (c *Controller) lacking(r *cell.Room) string {
 	return ""
 }
 
-// A Mark is what was booked at some moment.
-type Mark struct{ booked usage }
+// A Snapshot is what was booked at some moment.
+type Snapshot struct{ booked usage }
 
-// Mark returns what is booked now.
-func (c *Controller) Mark() Mark { return Mark{c.booked} }
+// Snapshot returns what is booked now.
+func (c *Controller) Snapshot() Snapshot { return Snapshot{c.booked} }
 
 // concurrentShare is the share of a limit that all the lanes together may book without seeing each other's admissions.
 const concurrentShare = 0.25
@@ -114,7 +114,7 @@ func (c *Controller) Contended(p *room.Placement) bool {
 
 // Roomy reports whether what has been booked since before fits whatever other control nodes admit
 // meanwhile. It does if it is within one lane's share of every limit, and leaves as much for all the lanes.
-func (c *Controller) Roomy(before Mark) bool {
+func (c *Controller) Roomy(before Snapshot) bool {
 	const share = concurrentShare / ledger.Lanes
 	now := c.usage()
 	return !slices.ContainsFunc(c.limits(), func(l limit) bool {

@@ -32,7 +32,7 @@ func TestARealRoomIsPricedByItsLadderAndItsInputs(t *testing.T) {
 	} {
 		admitted := len(realWorld(t, 4).Open(100, ask))
 		if t.Logf("%d rooms of %+v", admitted, ask); admitted <= last {
-			t.Error("that is no more than of the dearer kind before")
+			t.Error("that is no more than of the costlier kind before")
 		}
 		last = admitted
 	}

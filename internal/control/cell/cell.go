@@ -112,8 +112,8 @@ func (c *Cell) Node(name string) *Node { return c.nodes[name] }
 func (c *Cell) Available(role ledger.Role) []*Node { return Available(c.byRole[role]) }
 
 // Assignee returns the node that an assignment names, unless it has restarted since.
-func (c *Cell) Assignee(post room.Post) *Node {
-	if n := c.nodes[post.Node]; n != nil && !post.Vacant() && n.Run == post.Run {
+func (c *Cell) Assignee(assignment room.Assignment) *Node {
+	if n := c.nodes[assignment.Node]; n != nil && !assignment.Vacant() && n.Run == assignment.Run {
 		return n
 	}
 	return nil
@@ -121,8 +121,8 @@ func (c *Cell) Assignee(post room.Post) *Node {
 
 // Holder returns the node that holds an assignment, unless it is down or has restarted. One that is
 // heard again keeps what it has, or the first of several nodes to come back would be given the rooms of them all.
-func (c *Cell) Holder(post room.Post) *Node {
-	if n := c.Assignee(post); n != nil && (n.State != ledger.Down || !n.Health.Silent) {
+func (c *Cell) Holder(assignment room.Assignment) *Node {
+	if n := c.Assignee(assignment); n != nil && (n.State != ledger.Down || !n.Health.Silent) {
 		return n
 	}
 	return nil
@@ -131,8 +131,8 @@ func (c *Cell) Holder(post room.Post) *Node {
 // Position returns how far a room's nodes have reported its media to be. Either of its relays may have dated
 // a packet, so the one that is further behind counts.
 func (c *Cell) Position(p *room.Placement) room.Position {
-	report := func(post room.Post) (report heartbeat.Report) {
-		if n := c.Assignee(post); n != nil {
+	report := func(assignment room.Assignment) (report heartbeat.Report) {
+		if n := c.Assignee(assignment); n != nil {
 			report = n.Report
 		}
 		return report

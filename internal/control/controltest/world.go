@@ -165,7 +165,7 @@ func (w *World) Do(t ledger.Txn) ledger.Result {
 	return res
 }
 
-// HearRelays has the live relays report their clocks, which an exit needs.
+// HearRelays has the live relays report their clocks, which a revocation needs.
 func (w *World) HearRelays() {
 	for _, f := range w.Nodes {
 		if f.Role == ledger.Relay && !f.Dead {
@@ -177,8 +177,8 @@ func (w *World) HearRelays() {
 
 // Ask runs rounds until every request is answered.
 func (w *World) Ask(requests ...*control.Request) {
-	exits := []room.Op{room.Kick, room.Mute, room.Leave, room.End}
-	if slices.ContainsFunc(requests, func(r *control.Request) bool { return slices.Contains(exits, r.Change.Op) }) {
+	revocations := []room.Op{room.Kick, room.Mute, room.Leave, room.End}
+	if slices.ContainsFunc(requests, func(r *control.Request) bool { return slices.Contains(revocations, r.Change.Op) }) {
 		w.HearRelays()
 	}
 	for len(requests) > 0 {

@@ -60,9 +60,9 @@ type Config struct {
 	Opened func(ctx context.Context, key string) (bool, error)
 	// Known reports whether the cell's ledger or its catalog mentions an id.
 	Known func(context.Context, room.ID) (bool, error)
-	// Salts returns those of the cell's room ids, and Marks lists and copies the ids that cells have used.
-	Salts func(context.Context) (ledger.Salts, error)
-	Marks *catalog.Marks
+	// Salts returns those of the cell's room ids, and Tombstones lists and copies the ids that cells have used.
+	Salts      func(context.Context) (ledger.Salts, error)
+	Tombstones *catalog.Tombstones
 }
 
 // A Federation is one control node's view of its service. It is safe for concurrent use.
@@ -70,8 +70,8 @@ type Federation struct {
 	config Config
 	plans  ledger.KV // writes them in batches
 	view   atomic.Pointer[view]
-	// lineage is the ledger's. It is set before the node starts, which it does afresh after a recovery.
-	lineage uint64
+	// generation is the ledger's. It is set before the node starts, which it does afresh after a recovery.
+	generation uint64
 	// unjoined is why no --peer has taken the cell in yet.
 	unjoined atomic.Pointer[error]
 }
@@ -161,7 +161,7 @@ func (f *Federation) name(ctx context.Context) (ledger.Directory, error) {
 	if err != nil {
 		return ledger.Directory{}, err
 	}
-	f.lineage = identity.Lineage
+	f.generation = identity.RecoveryGeneration
 	return ledger.UpdateDirectory(ctx, f.config.Ledger, func(d ledger.Directory) (ledger.Directory, error) {
 		if d.Self != identity.Cell { // There is none, or `kiteline recover` has put another cell into this ledger.
 			d = ledger.Directory{Self: identity.Cell}
@@ -173,7 +173,7 @@ func (f *Federation) name(ctx context.Context) (ledger.Directory, error) {
 		}
 		name := cmp.Or(f.config.Name, own.Name, room.DefaultCell)
 		if name == own.Name {
-			return f.withLineage(d), nil
+			return f.withGeneration(d), nil
 		}
 		hasRooms, err := ledger.HasRooms(ctx, f.config.Ledger)
 		switch {
@@ -218,14 +218,14 @@ func (f *Federation) withAddresses(d ledger.Directory) (_ ledger.Directory, chan
 	return d.With(own), true
 }
 
-// withLineage returns d with the ledger's lineage in the cell's own record. A recovery loses plans and refusals, so it must begin an epoch.
-// Until a recalled directory has met another, it has no lineages at all, and so an epoch of its own.
-func (f *Federation) withLineage(d ledger.Directory) ledger.Directory {
+// withGeneration returns d with the ledger's recovery generation in the cell's own record. A recovery loses plans and refusals, so it must begin an epoch.
+// Until a recalled directory has met another, it has no generations at all, and so an epoch of its own.
+func (f *Federation) withGeneration(d ledger.Directory) ledger.Directory {
 	own := d.Own()
-	if !isShared(d) || !d.IsMember(d.Self) || own.Lineage == f.lineage {
+	if !isShared(d) || !d.IsMember(d.Self) || own.RecoveryGeneration == f.generation {
 		return d
 	}
-	own.Lineage, own.Version = f.lineage, own.Version+1
+	own.RecoveryGeneration, own.Version = f.generation, own.Version+1
 	return d.With(own)
 }
 

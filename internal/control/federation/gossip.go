@@ -59,7 +59,7 @@ func accept(d, theirs ledger.Directory) (ledger.Directory, error) {
 	return merged, nil
 }
 
-// mayBeOfACopy reports whether a record takes another member away from all its known addresses, and the operator has not vouched for that.
+// mayBeOfACopy reports whether a record takes another member away from all its known addresses, and the operator has not confirmed that.
 // What a recovery has recalled may be older than any move, so it gives way.
 func mayBeOfACopy(d ledger.Directory, c ledger.Cell) bool {
 	known, _ := d.ByID(c.ID)
@@ -90,8 +90,8 @@ func withMove(d ledger.Directory) ledger.Directory {
 type exchangeRequest struct {
 	Directory ledger.Directory `json:"directory"`
 	From      string           `json:"from"` // the caller's mesh address
-	// Vouched says that the operator has asked for the exchange, with `kiteline cell add`.
-	Vouched bool `json:"vouched,omitempty"`
+	// Confirmed says that the operator has asked for the exchange, with `kiteline cell add`.
+	Confirmed bool `json:"vouched,omitempty"`
 }
 
 // An exchangeReply has the directory also when the caller is refused, which is how a cell learns of its removal.
@@ -109,7 +109,7 @@ func (f *Federation) serveExchange(ctx context.Context, in exchangeRequest) (exc
 			return d, err
 		}
 		d, err := accept(d, in.Directory)
-		if err == nil && in.Vouched && isShared(d) && d.IsMember(d.Self) {
+		if err == nil && in.Confirmed && isShared(d) && d.IsMember(d.Self) {
 			d = withMove(d)
 		}
 		return d, err
@@ -124,7 +124,7 @@ func (f *Federation) serveExchange(ctx context.Context, in exchangeRequest) (exc
 // so only the operator can tell it from a cell that has moved. A cell that was removed may call from anywhere, and is told so.
 func checkAddress(d ledger.Directory, in exchangeRequest) error {
 	known, listed := d.ByID(in.Directory.Self)
-	if !listed || known.ID == d.Self || in.Vouched || hasControl(known, in.From) || !d.IsMember(known.ID) && in.Directory.Own().Term <= known.Term {
+	if !listed || known.ID == d.Self || in.Confirmed || hasControl(known, in.From) || !d.IsMember(known.ID) && in.Directory.Own().Term <= known.Term {
 		return nil
 	}
 	return api.Refusal(api.Unavailable, "cell %s is known at other addresses than %s; if it has moved, run `kiteline cell add %[2]s` at another cell; "+
@@ -145,7 +145,7 @@ func hasControl(c ledger.Cell, addr string) bool {
 	return slices.ContainsFunc(c.Control, func(e ledger.Endpoint) bool { return e.Addr == addr })
 }
 
-// update changes the ledger's directory, with the cell's current addresses and lineage, and gives the node's view a moment to show it.
+// update changes the ledger's directory, with the cell's current addresses and recovery generation, and gives the node's view a moment to show it.
 func (f *Federation) update(ctx context.Context, change func(ledger.Directory) (ledger.Directory, error)) (ledger.Directory, error) {
 	before := f.view.Load()
 	d, err := ledger.UpdateDirectory(ctx, f.config.Ledger, func(d ledger.Directory) (ledger.Directory, error) {
@@ -158,7 +158,7 @@ func (f *Federation) update(ctx context.Context, change func(ledger.Directory) (
 			return d, err
 		}
 		d, _ = f.withAddresses(d)
-		return f.withLineage(d), nil
+		return f.withGeneration(d), nil
 	})
 	if err == nil && digestOf(d.Cells) != before.digest {
 		select {
@@ -170,7 +170,7 @@ func (f *Federation) update(ctx context.Context, change func(ledger.Directory) (
 }
 
 // exchange merges directories with the control node at addr, and returns that node's.
-func (f *Federation) exchange(ctx context.Context, addr string, vouched bool) (ledger.Directory, error) {
+func (f *Federation) exchange(ctx context.Context, addr string, confirmed bool) (ledger.Directory, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*pollTimeout) // for the other cell's ledger, and for ours
 	defer cancel()
 	ours, err := f.addressed(f.Directory())
@@ -178,7 +178,7 @@ func (f *Federation) exchange(ctx context.Context, addr string, vouched bool) (l
 		return ledger.Directory{}, err
 	}
 	var reply exchangeReply
-	if err := f.call(ctx, addr, "", exchangePath, exchangeRequest{ours, f.config.Addr, vouched}, &reply); err != nil {
+	if err := f.call(ctx, addr, "", exchangePath, exchangeRequest{ours, f.config.Addr, confirmed}, &reply); err != nil {
 		return ledger.Directory{}, err
 	}
 	if _, listed := reply.Directory.ByID(ours.Self); reply.Refusal != nil && !listed {

@@ -270,13 +270,13 @@ func TestNoRecoveredCellEndsInAnEpochOfItsLostLedger(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		type cell struct {
 			ledger.Directory
-			lineage uint64
+			generation uint64
 			// served has the epochs of its ledger, and lost those of its earlier ones.
 			served, lost []ledger.KeyEpoch
 		}
 		var cells []*cell
 		write := func(c *cell) {
-			if c.Directory = (&Federation{lineage: c.lineage}).withLineage(c.Directory); isShared(c.Directory) {
+			if c.Directory = (&Federation{generation: c.generation}).withGeneration(c.Directory); isShared(c.Directory) {
 				c.served = append(c.served, c.KeyEpoch())
 			}
 		}
@@ -296,7 +296,7 @@ func TestNoRecoveredCellEndsInAnEpochOfItsLostLedger(t *testing.T) {
 			}
 		}
 		for i := range 3 + int(seed%3) {
-			cells = append(cells, &cell{Directory: alone(fmt.Sprint(i), fmt.Sprint("c", i), int64(i)), lineage: 1})
+			cells = append(cells, &cell{Directory: alone(fmt.Sprint(i), fmt.Sprint("c", i), int64(i)), generation: 1})
 		}
 		heal()
 		keeper := cells[random.IntN(len(cells))]
@@ -304,7 +304,7 @@ func TestNoRecoveredCellEndsInAnEpochOfItsLostLedger(t *testing.T) {
 			c, other := cells[random.IntN(len(cells))], cells[random.IntN(len(cells))]
 			switch own, dice := c.Own(), random.IntN(12); {
 			case dice == 0 && c != keeper:
-				c.Directory, c.lineage = ledger.Service("").Recall(c.Self, c.Directory), 1e9+uint64(1000*step+random.IntN(1000))
+				c.Directory, c.generation = ledger.Service("").Recall(c.Self, c.Directory), 1e9+uint64(1000*step+random.IntN(1000))
 				c.lost, c.served = append(c.lost, c.served...), nil
 			case dice < 3 && !c.Recalled:
 				own.State = []ledger.CellState{ledger.CellActive, ledger.CellDraining}[dice%2]
@@ -323,7 +323,7 @@ func TestNoRecoveredCellEndsInAnEpochOfItsLostLedger(t *testing.T) {
 			if !reflect.DeepEqual(c.Cells, keeper.Cells) {
 				t.Fatalf("seed %d: cell %s has\n%+v\nand cell %s has\n%+v", seed, c.Self, c.Cells, keeper.Self, keeper.Cells)
 			}
-			if slices.Contains(c.lost, c.KeyEpoch()) || c.Own().Lineage != c.lineage {
+			if slices.Contains(c.lost, c.KeyEpoch()) || c.Own().RecoveryGeneration != c.generation {
 				t.Fatalf("seed %d: cell %s has lost the plans and refusals of its epoch, and has the record %+v", seed, c.Self, c.Own())
 			}
 		}

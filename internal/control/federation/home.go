@@ -15,10 +15,10 @@ import (
 )
 
 // The home keeps the first plan that it is offered for a key. Refusals are forgotten after a minute, and so is a plan, which leaves
-// a mark for good. A key with neither is new, unless a cell has its room whose keys the home has yet to import (imports.go).
+// a tombstone for good. A key with neither is new, unless a cell has its room whose keys the home has yet to import (imports.go).
 //
-// A key with a mark, or with a plan of another epoch, is looked for in every cell, and opens a room only if all say that it has none.
-// A removed cell cannot be asked, so a mark's name tells whether its plan may have had one.
+// A key with a tombstone, or with a plan of another epoch, is looked for in every cell, and opens a room only if all say that it has none.
+// A removed cell cannot be asked, so a tombstone's name tells whether its plan may have had one.
 
 // planLife is how long a plan is followed. Its last try ends well before it, or a refusal in it, is forgotten.
 const planLife = room.AnswerLife - 10*time.Second
@@ -46,14 +46,14 @@ type finding struct {
 	// Covers has the removed cells whose keys this one knows.
 	Covers []ledger.Import `json:"covers,omitempty"`
 
-	marked bool
-	cell   ledger.Cell
-	err    error
+	hasTombstone bool
+	cell         ledger.Cell
+	err          error
 }
 
 func (found finding) opened() bool { return found.Opened }
 
-// nameOf returns the name under which a key's plan and its marks are stored.
+// nameOf returns the name under which a key's plan and its tombstones are stored.
 func nameOf(key []byte) room.ID {
 	hash := sha256.Sum256(key)
 	return "key-" + room.IDFrom(hash[:])
@@ -83,7 +83,7 @@ func (f *Federation) assign(ctx context.Context, v *view, key []byte, proposal [
 		return existsIn(v.Self), err
 	}
 	ending := len(v.peers) > 0 && f.config.Clock.Now().Sub(plan.At) > planLife
-	mayHaveRoom := own.marked || plan.Epoch != v.epoch || ending
+	mayHaveRoom := own.hasTombstone || plan.Epoch != v.epoch || ending
 	findings := f.askEach(ctx, v.toAsk(mayHaveRoom), keyRequest{Key: key, Epoch: v.epoch})
 	if i := slices.IndexFunc(findings, finding.opened); i >= 0 {
 		return existsIn(findings[i].cell.ID), nil
@@ -198,32 +198,32 @@ func (f *Federation) serveLookup(ctx context.Context, in keyRequest) (found find
 	return f.find(ctx, d, in.Key, plan)
 }
 
-// find looks a key up in this cell. Its plan must have been read first, since that turns into a mark.
+// find looks a key up in this cell. Its plan must have been read first, since that turns into a tombstone.
 func (f *Federation) find(ctx context.Context, d ledger.Directory, key []byte, plan ledger.Plan) (found finding, err error) {
 	if found.Opened, err = f.config.Opened(ctx, string(key)); err != nil || found.Opened {
 		return found, err
 	}
-	outlasted, marked, err := f.oldestMark(ctx, d, key)
+	outlasted, hasTombstone, err := f.oldestTombstone(ctx, d, key)
 	leftSince := func(c ledger.Cell) bool { // A cell that has lost its name leaves with no removal.
 		return !d.IsMember(c.ID) && (outlasted < d.Removals() || c.State != ledger.CellRemoved)
 	}
-	return finding{Orphaned: d.LacksAny(plan) || marked && slices.ContainsFunc(d.Cells, leftSince), Covers: d.FinalImports(), marked: marked}, err
+	return finding{Orphaned: d.LacksAny(plan) || hasTombstone && slices.ContainsFunc(d.Cells, leftSince), Covers: d.FinalImports(), hasTombstone: hasTombstone}, err
 }
 
-// oldestMark returns the fewest removals that a mark of the key counts, be it this cell's or a copy. The copied id of its room counts none.
-func (f *Federation) oldestMark(ctx context.Context, d ledger.Directory, key []byte) (removals uint64, marked bool, _ error) {
+// oldestTombstone returns the fewest removals that a tombstone of the key counts, be it this cell's or a copy. The copied id of its room counts none.
+func (f *Federation) oldestTombstone(ctx context.Context, d ledger.Directory, key []byte) (removals uint64, hasTombstone bool, _ error) {
 	var rooms []room.ID
 	for _, naming := range d.Namings {
 		rooms = append(rooms, naming.RoomIDs(string(key))...)
 	}
 	for removals := range d.Removals() + 1 {
-		mark := ledger.MarkName(nameOf(key), removals)
-		marked, err := f.config.Known(ctx, mark)
-		if err == nil && !marked {
-			marked, err = f.config.Marks.Copied(ctx, append(rooms, mark))
+		tombstone := ledger.PlanTombstoneName(nameOf(key), removals)
+		hasTombstone, err := f.config.Known(ctx, tombstone)
+		if err == nil && !hasTombstone {
+			hasTombstone, err = f.config.Tombstones.Copied(ctx, append(rooms, tombstone))
 		}
-		if rooms = nil; err != nil || marked {
-			return removals, marked, err
+		if rooms = nil; err != nil || hasTombstone {
+			return removals, hasTombstone, err
 		}
 	}
 	return 0, false, nil

@@ -58,7 +58,7 @@ func (f *Federation) serveKeys(ctx context.Context, in keysRequest) (out keysRep
 		return out, err
 	}
 	out.Namings = append(d.Namings, ledger.Naming{Cell: d.Own().Name, Salts: salts})
-	if in.After == (catalog.Key{}) { // A plan turns into a mark, so the plans are read first.
+	if in.After == (catalog.Key{}) { // A plan turns into a tombstone, so the plans are read first.
 		orphaned, err := ledger.OrphanedPlans(ctx, f.config.Ledger, d)
 		if err == nil {
 			err = f.config.AwaitWitnesses(ctx) // A rollback would take the cell back to an earlier epoch.
@@ -71,7 +71,7 @@ func (f *Federation) serveKeys(ctx context.Context, in keysRequest) (out keysRep
 		}
 		out.Covers = d.FinalImports()
 	}
-	used, next, err := f.config.Marks.List(ctx, in.After)
+	used, next, err := f.config.Tombstones.List(ctx, in.After)
 	out.Keys, out.Next = append(out.Keys, used...), next
 	return out, err
 }
@@ -114,7 +114,7 @@ func (f *Federation) importFrom(ctx context.Context, v *view, c ledger.Cell) err
 		if err := f.callWithin(ctx, listTimeout, addr, c.ID, keysPath, in, &out); err != nil {
 			return err
 		}
-		if err := f.config.Marks.Copy(ctx, out.Keys, out.Namings...); err != nil {
+		if err := f.config.Tombstones.Copy(ctx, out.Keys, out.Namings...); err != nil {
 			return err
 		}
 		if imports = append(imports, out.Covers...); len(out.Keys) > 0 {

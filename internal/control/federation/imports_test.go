@@ -251,7 +251,7 @@ func TestAKeyThatGotNoRoomForAMinuteIsNotReused(t *testing.T) {
 	}
 }
 
-func TestAMarkThatIsHandedOverTellsWhetherARemovedCellMayHaveItsRoom(t *testing.T) {
+func TestATombstoneThatIsHandedOverTellsWhetherARemovedCellMayHaveItsRoom(t *testing.T) {
 	s := withoutThird(t)
 	s.interrupt("c0", "new", "c1", "c0")
 	s.open(0, "later", "c0")
@@ -268,7 +268,7 @@ func TestAMarkThatIsHandedOverTellsWhetherARemovedCellMayHaveItsRoom(t *testing.
 	}
 }
 
-func TestNoCellCopiesMarksThatItWouldNotLookFor(t *testing.T) {
+func TestNoCellCopiesTombstonesThatItWouldNotLookFor(t *testing.T) {
 	before, s := newTestService(t, 3).cells["c0"].Directory(), withoutThird(t)
 	for epoch, hands := range map[ledger.KeyEpoch]bool{before.KeyEpoch(): false, s.cells["c1"].Directory().KeyEpoch(): true} {
 		if _, err := s.cells["c0"].serveKeys(t.Context(), keysRequest{Epoch: epoch}); (err == nil) != hands {
@@ -329,7 +329,7 @@ func TestAFirstCellFromABackupOlderThanItsServiceOpensNoSecondRoom(t *testing.T)
 func TestAPlanFromBeforeARecoveryOpensNoSecondRoomBeforeTheHandover(t *testing.T) {
 	for _, first := range []string{"c0", "c3"} {
 		s := newTestService(t, 5)
-		s.cells[first].lineage = 1
+		s.cells[first].generation = 1
 		s.connect()
 		s.interrupt("c0", "key", first, "c4")
 		if err := s.cells["c4"].open(t.Context(), "key"); err != nil {

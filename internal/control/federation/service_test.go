@@ -85,7 +85,7 @@ func (c *testCell) open(ctx context.Context, key string) error {
 	return err
 }
 
-func (c *testCell) marks() *catalog.Marks {
+func (c *testCell) tombstones() *catalog.Tombstones {
 	read := func(_ context.Context, ref feed.Ref) ([]byte, error) {
 		data, _ := c.packs.Load(ref.Pack)
 		return data.([]byte)[ref.Offset:][:ref.Size], nil
@@ -94,7 +94,7 @@ func (c *testCell) marks() *catalog.Marks {
 		c.packs.Store(p.ID, slices.Concat(p.Chunks...))
 		return nil
 	}
-	return catalog.NewMarks(c.config.Ledger, catalog.New(read), write)
+	return catalog.NewTombstones(c.config.Ledger, catalog.New(read), write)
 }
 
 func newTestService(t *testing.T, cells int) *testService {
@@ -128,7 +128,7 @@ func (s *testService) grow(by int) {
 				heads, err := ledger.Heads(ctx, c.config.Ledger, []room.ID{id})
 				return err == nil && heads[0].Rev != 0, err
 			}})
-		s.cells[id], c.config.Marks, c.lineage = c, c.marks(), 1
+		s.cells[id], c.config.Tombstones, c.generation = c, c.tombstones(), 1
 	}
 	s.connect()
 }
@@ -153,7 +153,7 @@ func (s *testService) connect(cuts ...[2]string) {
 func (s *testService) gossip(cuts ...[2]string) {
 	var all ledger.Directory
 	for _, c := range s.cells {
-		c.record.Lineage = c.lineage
+		c.record.RecoveryGeneration = c.generation
 		all = all.With(c.record)
 	}
 	for id, c := range s.cells {
@@ -211,10 +211,10 @@ func (c *testCell) setState(state ledger.CellState) {
 	c.record.State, c.record.Stated, c.deaf = state, c.record.Stated+1, false
 }
 
-// recoverLedger keeps a cell's rooms, and loses its refusals, plans, marks and imports.
+// recoverLedger keeps a cell's rooms, and loses its refusals, plans, tombstones and imports.
 func (s *testService) recoverLedger(c *testCell) {
-	c.config.Ledger, c.lineage, c.deaf = memory.New(), c.lineage+1, false
-	c.config.Marks = c.marks()
+	c.config.Ledger, c.generation, c.deaf = memory.New(), c.generation+1, false
+	c.config.Tombstones = c.tombstones()
 	c.refused.Clear()
 	for key := range c.keys.Range {
 		if err := c.open(s.t.Context(), key.(string)); err != nil {

@@ -44,7 +44,7 @@ func (s *sweep) failOverRelays(r *cell.Room) bool {
 	default:
 		p.Relay = p.Standby // The speakers have moved already.
 	}
-	p.Standby = room.Post{}
+	p.Standby = room.Assignment{}
 	return true
 }
 
@@ -117,7 +117,7 @@ func hears(mixer, relay *cell.Node) bool {
 // explain says, for the log, what became of each of a room's assignments, and what is wrong with the node that had it.
 func (s *sweep) explain(before, after *room.Placement) string {
 	var changes []string
-	note := func(what string, from, to room.Post) {
+	note := func(what string, from, to room.Assignment) {
 		if from.Node != to.Node || from.Run != to.Run {
 			changes = append(changes, fmt.Sprintf("%s %s -> %s%s", what, cmp.Or(from.Node, "none"), cmp.Or(to.Node, "none"), s.trouble(from)))
 		}
@@ -128,14 +128,14 @@ func (s *sweep) explain(before, after *room.Placement) string {
 	return strings.Join(changes, ", ")
 }
 
-func (s *sweep) trouble(post room.Post) string {
-	switch n := s.cell.Assignee(post); {
-	case post.Vacant() || n != nil && n.IsUp():
+func (s *sweep) trouble(assignment room.Assignment) string {
+	switch n := s.cell.Assignee(assignment); {
+	case assignment.Vacant() || n != nil && n.IsUp():
 		return ""
-	case s.cell.Node(post.Node) == nil:
-		return " (" + post.Node + " was removed)"
+	case s.cell.Node(assignment.Node) == nil:
+		return " (" + assignment.Node + " was removed)"
 	case n == nil:
-		return " (" + post.Node + " has restarted)"
+		return " (" + assignment.Node + " has restarted)"
 	case n.State == ledger.Draining || n.Health.Reason == "":
 		return fmt.Sprintf(" (%s is %s)", n.Name, n.State)
 	default:

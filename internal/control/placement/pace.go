@@ -169,14 +169,14 @@ func (s *sweep) schedule(moved []*cell.Room) {
 	}
 	for _, r := range moved {
 		p := &r.Placement
-		post := newestRelay(p)
-		relay := s.cell.Node(post.Node)
+		assignment := newestRelay(p)
+		relay := s.cell.Node(assignment.Node)
 		if relay == nil {
 			continue
 		}
-		turn := time.Duration(float64(rooms[post.Node]) / s.connectRate(relay, post == p.Relay) * float64(time.Second))
+		turn := time.Duration(float64(rooms[assignment.Node]) / s.connectRate(relay, assignment == p.Relay) * float64(time.Second))
 		switch left := p.ConnectBy.Sub(s.now); {
-		case post.Epoch == p.Version:
+		case assignment.Epoch == p.Version:
 			p.Turn, p.ConnectBy = turn, s.now.Add(turn*time.Duration(r.Seated))
 		case turn < p.Turn && left > 0: // A standby has been promoted while its speakers still connect.
 			p.Turn, p.ConnectBy = turn, s.now.Add(time.Duration(float64(left)*float64(turn)/float64(p.Turn)))
@@ -184,8 +184,8 @@ func (s *sweep) schedule(moved []*cell.Room) {
 	}
 }
 
-// newestRelay returns the relay post that was filled last.
-func newestRelay(p *room.Placement) room.Post {
+// newestRelay returns the relay assignment that was filled last.
+func newestRelay(p *room.Placement) room.Assignment {
 	if p.Standby.Epoch > p.Relay.Epoch {
 		return p.Standby
 	}

@@ -22,8 +22,8 @@ const (
 const maxFill = 1.5
 
 // assignment names the node in the placement of that version.
-func assignment(m *cell.Node, version uint64) room.Post {
-	return room.Post{Node: m.Name, Run: m.Run, Epoch: version}
+func assignment(m *cell.Node, version uint64) room.Assignment {
+	return room.Assignment{Node: m.Name, Run: m.Run, Epoch: version}
 }
 
 // mixes reports whether a mixer has the room's engine.

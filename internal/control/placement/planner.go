@@ -163,7 +163,7 @@ func (p *Planner) fromOwnShare(actions []Action) []Action {
 	return slices.Concat(actions[start:], actions[:start])
 }
 
-// window returns the next few rooms. Weighing a room against every node is dear,
+// window returns the next few rooms. Weighing a room against every node is costly,
 // and any of a full node's rooms is as good to move as another.
 func (p *Planner) window() []*cell.Room {
 	const size = 200

@@ -357,13 +357,13 @@ func TestAStandbyThatSpeakersAreUsingIsNotTakenAwayForBalance(t *testing.T) {
 	w := NewWorld(t, Config{}, 2, 1)
 	w.Open(60, Pairs)
 	w.Start(ledger.Relay, 2, "z2")
-	for _, shelters := range []bool{true, false} {
-		w.Node("relay-0").Report.Shelters, w.Node("relay-1").Report.Shelters = nil, nil
-		if shelters {
+	for _, isSoleRelay := range []bool{true, false} {
+		w.Node("relay-0").Report.SoleRelayOf, w.Node("relay-1").Report.SoleRelayOf = nil, nil
+		if isSoleRelay {
 			shelter(w, "relay-0", "relay-1")
 		}
-		if w.Pass(2 * placement.FormerPrimaryTime); (w.Actions[placement.Rebalanced] == 0) != shelters {
-			t.Errorf("with shelter %v, the planner did %v", shelters, w.Actions)
+		if w.Pass(2 * placement.FormerPrimaryTime); (w.Actions[placement.Rebalanced] == 0) != isSoleRelay {
+			t.Errorf("with shelter %v, the planner did %v", isSoleRelay, w.Actions)
 		}
 	}
 }
@@ -483,7 +483,7 @@ func TestAFirstControlNodeThatHasLostTheLedgerHoldsUpNothing(t *testing.T) {
 func shelter(w *World, relays ...string) {
 	for _, name := range relays {
 		for _, r := range w.Mirror.Rooms() {
-			w.Node(name).Report.Shelters.Add(r.ID)
+			w.Node(name).Report.SoleRelayOf.Add(r.ID)
 		}
 	}
 }
@@ -499,14 +499,14 @@ func TestNoMoveThatCanWaitTakesARoomFromARelayThatASpeakerDependsOn(t *testing.T
 		w := NewWorld(t, Config{}, 2, 1)
 		ids := w.Open(40, Pairs)
 		for _, id := range ids[:20] {
-			w.Node("relay-0").Report.Shelters.Add(id)
+			w.Node("relay-0").Report.SoleRelayOf.Add(id)
 		}
 		disturb(w)
 		w.Pass(time.Minute)
 		for i, id := range ids {
 			r, _ := w.Mirror.Room(id)
 			kept := r.Placement.Relay.Node == "relay-0" || r.Placement.Standby.Node == "relay-0"
-			if i < 20 && !kept || i >= 20 && kept && strings.HasPrefix(name, "a drain") && !w.Node("relay-0").Report.Shelters.Has(id) {
+			if i < 20 && !kept || i >= 20 && kept && strings.HasPrefix(name, "a drain") && !w.Node("relay-0").Report.SoleRelayOf.Has(id) {
 				t.Fatalf("after %s, room %d is on %s", name, i, ByPair(r.Placement))
 			}
 		}

@@ -53,7 +53,7 @@ func (s *sweep) rebalanceRoom(r *cell.Room) bool {
 		return true
 	}
 	primary, standby := s.atRest(r)
-	if primary == nil || r.Placement.HandingOver() || shelters(primary, r) { // An encoder would not follow.
+	if primary == nil || r.Placement.HandingOver() || isSoleRelay(primary, r) { // An encoder would not follow.
 		return false
 	}
 	if to := s.betterAtSite(r, primary); to != nil {

@@ -69,7 +69,7 @@ func (s *sweep) reconcile(r *cell.Room) bool {
 	case standby == nil:
 		return s.settled(r, 0) && s.fillStandby(r) || mixed
 	case !s.settled(r, room.MoveTime):
-	case standby.State == ledger.Draining && shelters(standby, r):
+	case standby.State == ledger.Draining && isSoleRelay(standby, r):
 	case standby.State == ledger.Draining:
 		if target := bestStandby(c, r); target != nil {
 			return s.moveStandby(r, target) || mixed
@@ -77,11 +77,11 @@ func (s *sweep) reconcile(r *cell.Room) bool {
 		if standby.Rooms > 0 { // It cannot stop yet anyway, and its last room may take a minute to leave.
 			break
 		}
-		p.Standby = room.Post{} // Of two relays, one can be drained only by doing without.
+		p.Standby = room.Assignment{} // Of two relays, one can be drained only by doing without.
 		return true
-	case standby.Health.Impaired && !shelters(standby, r):
+	case standby.Health.Impaired && !isSoleRelay(standby, r):
 		if mixer != nil && slices.Contains(mixer.Report.Awaited, standby.Name) {
-			p.Standby = room.Post{} // Feeds hold for it, so this waits for no successor.
+			p.Standby = room.Assignment{} // Feeds hold for it, so this waits for no successor.
 			return true
 		}
 		return s.moveStandby(r, bestStandby(c, r)) || mixed
@@ -96,7 +96,7 @@ func (s *sweep) reconcile(r *cell.Room) bool {
 	return mixed
 }
 
-// returnToEncoder gives a post to a relay that lost the room while it was thought dead, and still gets its encoder's media.
+// returnToEncoder gives an assignment to a relay that lost the room while it was thought dead, and still gets its encoder's media.
 // It takes one on which nobody depends, and goes by no pace or zone: the encoder is off the air until then.
 func (s *sweep) returnToEncoder(r *cell.Room) bool {
 	c, p := s.cell, &r.Placement
@@ -104,10 +104,10 @@ func (s *sweep) returnToEncoder(r *cell.Room) bool {
 		switch {
 		case !slices.Contains(n.Report.Stranded, r.ID) || n.Health.Silent || n.Health.Overdue:
 		case p.Relay.Node == n.Name || p.Standby.HeldBy(n.Name, n.Run) || p.HandingOver():
-		case !shelters(c.Holder(p.Standby), r):
+		case !isSoleRelay(c.Holder(p.Standby), r):
 			p.Standby = assignment(n, p.Version)
 			return true
-		case !shelters(c.Holder(p.Relay), r) && s.settled(r, room.MoveTime):
+		case !isSoleRelay(c.Holder(p.Relay), r) && s.settled(r, room.MoveTime):
 			p.Relay = assignment(n, p.Version)
 			return true
 		}
@@ -127,14 +127,14 @@ func (s *sweep) moveMixer(r *cell.Room, to *cell.Node) bool {
 	return true
 }
 
-// shelters reports whether a speaker of the room may have no other relay than this one, which may be nil.
-func shelters(relay *cell.Node, r *cell.Room) bool {
-	return relay != nil && relay.Report.Shelters.Has(r.ID)
+// isSoleRelay reports whether a speaker of the room may have no other relay than this one, which may be nil.
+func isSoleRelay(relay *cell.Node, r *cell.Room) bool {
+	return relay != nil && relay.Report.SoleRelayOf.Has(r.ID)
 }
 
 // moveStandby makes a move that can wait. It does wait while it would take a speaker off the air.
 func (s *sweep) moveStandby(r *cell.Room, to *cell.Node) bool {
-	if shelters(s.cell.Holder(r.Placement.Standby), r) || !s.spend(to) {
+	if isSoleRelay(s.cell.Holder(r.Placement.Standby), r) || !s.spend(to) {
 		return false
 	}
 	r.Placement.Standby = assignment(to, r.Placement.Version)

@@ -10,7 +10,7 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// sourcesOf returns a room's sources. A room from format 5 has no list, and gets one of the relays in its posts.
+// sourcesOf returns a room's sources. A room from format 5 has no list, and gets one of the relays in its assignments.
 // If its primary has not had it from the start, any other relay may have some of it on disk, and is listed too.
 func (s *sweep) sourcesOf(p room.Placement) []room.Source {
 	if len(p.Sources) > 0 {
@@ -47,7 +47,7 @@ func (p *Planner) prunable(now clock.Time, plan []Action) (found []cell.Room) {
 	return found
 }
 
-// prune takes out of the rooms' lists the sources that their heads have passed. No post changes, and so no version.
+// prune takes out of the rooms' lists the sources that their heads have passed. No assignment changes, and so no version.
 func (p *Planner) prune(ctx context.Context, kv ledger.KV, rooms []cell.Room) error {
 	ids := make([]room.ID, len(rooms))
 	for i := range rooms {

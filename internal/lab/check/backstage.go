@@ -41,11 +41,11 @@ func (s standing) after(c *record.Change, who room.Speaker) standing {
 }
 
 // talks returns when the speaker was forwarded to other speakers, on air or not.
-func (s *speakerTally) talks() []spell {
+func (s *speakerTally) talks() []onAirInterval {
 	if len(s.OffAir) == 0 {
-		return s.Spells
+		return s.Intervals
 	}
-	return slices.Concat(s.Spells, s.OffAir)
+	return slices.Concat(s.Intervals, s.OffAir)
 }
 
 // firstDone returns the first change that took effect and is of some kind.

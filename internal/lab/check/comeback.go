@@ -28,7 +28,7 @@ func comebackTimes(s *record.Speaker, judged record.Span) (spans []record.Span) 
 // onAir reports whether all of span would count for the speaker, had its join shown at once.
 func (s *speakerTally) onAir(span, judged record.Span) bool {
 	rebound := slices.ContainsFunc(s.rebinding(), span.Touches)
-	return judged.Covers(span) && !rebound && slices.ContainsFunc(s.Spells, func(on spell) bool {
+	return judged.Covers(span) && !rebound && slices.ContainsFunc(s.Intervals, func(on onAirInterval) bool {
 		return on.From+longestJoin <= span.From && span.To <= on.To-beforeLeaving
 	})
 }

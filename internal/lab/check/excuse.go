@@ -71,10 +71,10 @@ func (f fault) strikes(visits []record.Visit, span record.Span) bool {
 	})
 }
 
-// on reports whether the fault is on the node that had a post of a room. A room that is given to the node before
+// on reports whether the fault is on the node that had an assignment of a room. A room that is given to the node before
 // anyone can have noticed the fault is among its rooms too.
-func (f fault) on(post []record.Visit) bool {
-	return f.strikes(post, f.lasts().Within(f.frames()))
+func (f fault) on(assignment []record.Visit) bool {
+	return f.strikes(assignment, f.lasts().Within(f.frames()))
 }
 
 // stalls reports whether the fault starts a failover for the room: it is on its relay, its mixer or the leader.

@@ -312,7 +312,7 @@ func TestWhatAFaultExcusesOfRequests(t *testing.T) {
 		{"not an unmute, which makes no offer", func(s *sample) {
 			who := s.good[0]
 			for _, op := range []room.Op{room.Mute, room.Unmute} {
-				// Version 1 puts them just after the host's join, which is all that their spells need.
+				// Version 1 puts them just after the host's join, which is all that their on-air intervals need.
 				s.request(room.Change{Op: op, Speaker: who.ID, By: room.Host}, record.Done, 0)
 				s.quiet.Changes[len(s.quiet.Changes)-1].Event = room.Event{Version: 1, Op: op, Speaker: who.ID}
 			}
@@ -351,7 +351,7 @@ func TestWhatIsNeverExcused(t *testing.T) {
 	}
 	expect(t, []planting{
 		{"saved", dark(func(s *sample) { s.audience.Files[record.File{Segment: 9}].Lost = "503" }), savedBack},
-		{"numbers", dark(func(s *sample) { s.quiet.Feed[20].Video.From++ }), numbersStamps},
+		{"numbers", dark(func(s *sample) { s.quiet.Feed[20].Video.From++ }), numbersTimestamps},
 		{"content", dark(func(s *sample) { s.shift(s.poor, rtc.Audio, sec(0.4)) }), contentOnTime},
 		{"absent", dark(lingers(5.1, true)), absentPlayed},
 		{"the order", dark(func(s *sample) { s.change(room.Mute).Event.Version++ }), orderLinear},

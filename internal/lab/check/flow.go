@@ -21,7 +21,7 @@ const (
 // A flow is one speaker's media on its way to one listener, or to the feed.
 type flow struct {
 	From, To int // among the room's speakers; To may be theFeed
-	// Shown holds, for each of the flow's spells, when the first picture that was captured in it arrived, or Never.
+	// Shown holds, for each of the flow's on-air intervals, when the first picture that was captured in it arrived, or Never.
 	Shown []record.Time
 	// Missed holds the frames that would count if no fault excused them, and that came late or not at all.
 	Missed [rtc.Kinds]frames
@@ -29,24 +29,24 @@ type flow struct {
 	Cuts [rtc.Kinds][]cut
 }
 
-// A cut is a frame that the end of a spell's last announced part divides. If the spell ends in a failover, only what
+// A cut is a frame that the end of an on-air interval's last announced part divides. If the interval ends in a failover, only what
 // belongs in that part counts.
 type cut struct {
 	Around record.Span // its time of capture, and no other frame's
-	Ended  record.Time // the spell
+	Ended  record.Time // the on-air interval
 }
 
 const theFeed = -1
 
-// spells returns the times in which a flow is due: its sender is on air for the feed, or speaks where its unmuted listener hears them.
-func (r *roomTally) spells(f *flow) []spell {
+// intervals returns the times in which a flow is due: its sender is on air for the feed, or speaks where its unmuted listener hears them.
+func (r *roomTally) intervals(f *flow) []onAirInterval {
 	if f.To == theFeed {
-		return r.Speakers[f.From].Spells
+		return r.Speakers[f.From].Intervals
 	}
-	var both []spell
+	var both []onAirInterval
 	for _, a := range r.Speakers[f.From].talks() {
 		for _, b := range r.Speakers[f.To].talks() {
-			s := spell{Span: a.Within(b.Span), ShowsFrom: max(a.ShowsFrom, b.ShowsFrom), Announced: a.Announced, Granted: max(a.Granted, b.Granted)}
+			s := onAirInterval{Span: a.Within(b.Span), ShowsFrom: max(a.ShowsFrom, b.ShowsFrom), Announced: a.Announced, Granted: max(a.Granted, b.Granted)}
 			if b.To < a.To {
 				s.Announced = b.Announced
 			}
@@ -58,10 +58,10 @@ func (r *roomTally) spells(f *flow) []spell {
 	return both
 }
 
-// findShown fills in when each of the flow's spells showed, given when each frame was captured and when it arrived.
+// findShown fills in when each of the flow's on-air intervals showed, given when each frame was captured and when it arrived.
 // That takes a picture, unless the sender's video is muted.
 func (r *roomTally) findShown(f *flow, captured, arrived *record.Tracks) {
-	for _, s := range r.spells(f) {
+	for _, s := range r.intervals(f) {
 		shown, kind := record.Never, rtc.Video
 		if r.Speakers[f.From].Dark.Touches(record.Span{From: s.From, To: s.From + longestJoin}) {
 			kind = rtc.Audio
@@ -80,7 +80,7 @@ func (r *roomTally) findShown(f *flow, captured, arrived *record.Tracks) {
 func (r *roomTally) counted(f *flow, judged record.Span, troubles record.Spans) record.Spans {
 	var spans []record.Span
 	good := r.path(f) == goodToGood || r.path(f) == goodToFeed
-	for i, s := range r.spells(f) {
+	for i, s := range r.intervals(f) {
 		span := record.Span{From: f.Shown[i], To: s.To - beforeLeaving}
 		if span.From == record.Never || good {
 			span.From = min(span.From, showsBy(s.From, troubles))

@@ -76,13 +76,13 @@ func (h *history) version(version uint64) (record.Change, bool) {
 	return record.Change{}, false
 }
 
-// A spell is a time in which a speaker is on air: from asking for a join or an unmute until someone asks for what
+// An onAirInterval is a time in which a speaker is on air: from asking for a join or an unmute until someone asks for what
 // ends it.
-type spell struct {
+type onAirInterval struct {
 	record.Span
-	// ShowsFrom is the time after which a picture must be captured to show that the spell has begun.
+	// ShowsFrom is the time after which a picture must be captured to show that the on-air interval has begun.
 	ShowsFrom record.Time
-	// Announced is the capture time up to which the feed had been announced when the spell ended.
+	// Announced is the capture time up to which the feed had been announced when the on-air interval ended.
 	Announced record.Time
 	// Granted is when the join or the unmute was answered.
 	Granted record.Time
@@ -107,38 +107,38 @@ func (h *history) seated(who room.Speaker) record.Span {
 	return span
 }
 
-// spells returns when a speaker was on air, and when they were forwarded only to other speakers, up to the time at which they went.
-func (h *history) spells(who room.Speaker, went record.Time, feed []record.Part) (onAir, offAir []spell) {
-	var spells []spell
+// intervals returns when a speaker was on air, and when they were forwarded only to other speakers, up to the time at which they went.
+func (h *history) intervals(who room.Speaker, went record.Time, feed []record.Part) (onAir, offAir []onAirInterval) {
+	var intervals []onAirInterval
 	now, ended := standing{rehearsal: h.rehearsal}, -record.Never
 	for _, c := range h.done {
 		was := now
 		if now = was.after(&c, who); now != was && was.speaks {
-			last := &spells[len(spells)-1]
+			last := &intervals[len(intervals)-1]
 			last.To, last.Announced, ended = c.Asked, announcedBy(feed, c.Asked), c.Answered
 		}
 		if now != was && now.speaks {
-			spells = append(spells, spell{
+			intervals = append(intervals, onAirInterval{
 				Span: record.Span{From: c.Asked, To: record.Never}, ShowsFrom: h.showsFrom(c, ended), Announced: record.Never, Granted: c.Answered,
 				Backstage: now.backstage, Rehearsal: now.rehearsal,
 			})
 		}
 	}
-	for i := range spells {
-		if spells[i].To > went {
-			spells[i].To, spells[i].Announced = went, announcedBy(feed, went)
+	for i := range intervals {
+		if intervals[i].To > went {
+			intervals[i].To, intervals[i].Announced = went, announcedBy(feed, went)
 		}
-		if spells[i].Backstage || spells[i].Rehearsal {
-			offAir = append(offAir, spells[i])
+		if intervals[i].Backstage || intervals[i].Rehearsal {
+			offAir = append(offAir, intervals[i])
 		} else {
-			onAir = append(onAir, spells[i])
+			onAir = append(onAir, intervals[i])
 		}
 	}
 	return onAir, offAir
 }
 
 // showsFrom returns from when a picture shows that a join or an unmute has taken effect, given when the change that
-// ended the spell before was acknowledged. Pictures may outlive a mute by a second, so an unmute that was asked for
+// ended the on-air interval before was acknowledged. Pictures may outlive a mute by a second, so an unmute that was asked for
 // sooner than that is shown only by one captured after someone had heard of it.
 func (h *history) showsFrom(c record.Change, ended record.Time) record.Time {
 	if c.Asked >= ended+stopWithin {

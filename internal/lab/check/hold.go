@@ -82,7 +82,7 @@ func (s *study) lively() record.Spans {
 			continue
 		}
 		cutOff := parted(s.scenario, s.room.route(&f))
-		for i, on := range s.room.Speakers[f.From].Spells {
+		for i, on := range s.room.Speakers[f.From].Intervals {
 			span := record.Span{From: f.Shown[i] + settleTime, To: min(on.To-beforeLeaving, on.Announced)}
 			span.To = max(span.To, s.lastPicture(who, on.Span))
 			for run := range s.room.Speakers[f.From].Sent[rtc.Video].runs() {

@@ -77,12 +77,12 @@ func (s *study) receipts(sender *record.Speaker) (receipts []receipt) {
 	return receipts
 }
 
-// keptTimes returns when a speaker was on air, less the 1.5 s before each exit. An unmute may have been asked for within those.
+// keptTimes returns when a speaker was on air, less the 1.5 s before each revocation. An unmute may have been asked for within those.
 func (s *study) keptTimes(index int) record.Spans {
 	who := &s.room.Speakers[index]
 	var onAir, leaving []record.Span
-	for _, spell := range who.Spells {
-		onAir = append(onAir, record.Span{From: spell.ShowsFrom, To: spell.To - beforeLeaving})
+	for _, onAirInterval := range who.Intervals {
+		onAir = append(onAir, record.Span{From: onAirInterval.ShowsFrom, To: onAirInterval.To - beforeLeaving})
 	}
 	for _, c := range s.history.done {
 		if (c.Op == room.Mute || c.Op == room.Backstage) && c.Event.Speaker == who.ID {

@@ -70,9 +70,9 @@ func (s *study) mixComplete() {
 			}
 			f.Missed[kind] = missed.frames()
 		}
-		for _, spell := range s.room.spells(&f) {
-			s.noteCut(&f, spell)
-			s.noteUnseen(&f, spell)
+		for _, onAirInterval := range s.room.intervals(&f) {
+			s.noteCut(&f, onAirInterval)
+			s.noteUnseen(&f, onAirInterval)
 		}
 		s.room.Mixes = append(s.room.Mixes, f)
 	}
@@ -81,16 +81,16 @@ func (s *study) mixComplete() {
 // noteEntries looks at each of a speaker's joins and unmutes. Their first frame on air is the first that was captured after the answer.
 func (s *study) noteEntries(index int) {
 	who := s.record.Speakers[index]
-	for _, spell := range s.room.Speakers[index].Spells {
+	for _, onAirInterval := range s.room.Speakers[index].Intervals {
 		first, entered := record.Never, record.Never
 		for kind := range who.Captured {
 			for number, at := range who.Captured[kind].All() {
-				if at >= spell.Granted && at < spell.To {
+				if at >= onAirInterval.Granted && at < onAirInterval.To {
 					first, entered = min(first, at), min(entered, s.mixed[who.ID][kind].At(number))
 				}
 			}
 		}
-		if first > min(spell.To-beforeLeaving, s.judged.To)-enterWithin {
+		if first > min(onAirInterval.To-beforeLeaving, s.judged.To)-enterWithin {
 			continue
 		}
 		if s.checked(mixEnters, 1); entered > first+enterWithin {
@@ -99,20 +99,20 @@ func (s *study) noteEntries(index int) {
 	}
 }
 
-// noteCut looks for a missed packet that was being captured as the spell's last announced part ended. The feed must
+// noteCut looks for a missed packet that was being captured as the on-air interval's last announced part ended. The feed must
 // have all of its samples up to then: those captured by then or, if it was mixed a little later, those that fit the part.
-func (s *study) noteCut(f *flow, spell spell) {
+func (s *study) noteCut(f *flow, onAirInterval onAirInterval) {
 	sender := s.record.Speakers[f.From]
 	length := record.Time(synthetic.PacketSamples(s.profile)) * sampleTime
 	for number, at := range sender.Captured[rtc.Audio].All() {
-		if at >= spell.Announced || at+length <= spell.Announced || s.mixed[sender.ID][rtc.Audio].At(number) != record.Never {
+		if at >= onAirInterval.Announced || at+length <= onAirInterval.Announced || s.mixed[sender.ID][rtc.Audio].At(number) != record.Never {
 			continue
 		}
-		due, heard := int((spell.Announced-at+sampleTime-1)/sampleTime), 0
+		due, heard := int((onAirInterval.Announced-at+sampleTime-1)/sampleTime), 0
 		for _, part := range s.record.Feed {
 			for _, in := range part.Sounds {
 				if in.Speaker == sender.ID && in.Frame == number {
-					if part.Captured.To == spell.Announced && in.At/sampleTime+record.Time(in.To) == record.Time(part.Audio.To-part.Audio.From) {
+					if part.Captured.To == onAirInterval.Announced && in.At/sampleTime+record.Time(in.To) == record.Time(part.Audio.To-part.Audio.From) {
 						due = min(due, int(in.To))
 					}
 					heard += max(0, min(int(in.To), due)-int(in.From))
@@ -120,21 +120,21 @@ func (s *study) noteCut(f *flow, spell spell) {
 			}
 		}
 		if heard >= due {
-			f.Cuts[rtc.Audio] = append(f.Cuts[rtc.Audio], cut{record.Span{From: at - length/2, To: at + length/2}, spell.To})
+			f.Cuts[rtc.Audio] = append(f.Cuts[rtc.Audio], cut{record.Span{From: at - length/2, To: at + length/2}, onAirInterval.To})
 		}
 	}
 }
 
 // noteUnseen looks for a picture from the last frame interval of all that the probe ever had. Its place may be the
 // next part, which nobody can look into if no edge comes back.
-func (s *study) noteUnseen(f *flow, spell spell) {
-	if seen := s.record.Feed; len(seen) == 0 || spell.Announced != seen[len(seen)-1].Captured.To {
+func (s *study) noteUnseen(f *flow, onAirInterval onAirInterval) {
+	if seen := s.record.Feed; len(seen) == 0 || onAirInterval.Announced != seen[len(seen)-1].Captured.To {
 		return
 	}
-	last := record.Span{From: spell.Announced - s.frameTime(), To: spell.Announced}
+	last := record.Span{From: onAirInterval.Announced - s.frameTime(), To: onAirInterval.Announced}
 	for _, at := range s.record.Speakers[f.From].Captured[rtc.Video].All() {
 		if last.Has(at) {
-			f.Cuts[rtc.Video] = append(f.Cuts[rtc.Video], cut{record.Span{From: at - s.frameTime()/2, To: spell.Announced}, spell.To})
+			f.Cuts[rtc.Video] = append(f.Cuts[rtc.Video], cut{record.Span{From: at - s.frameTime()/2, To: onAirInterval.Announced}, onAirInterval.To})
 		}
 	}
 }

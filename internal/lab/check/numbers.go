@@ -3,8 +3,8 @@ package check
 import "kiteline.dev/kiteline/internal/lab/record"
 
 var (
-	numbersRun    = clause{"numbers", "numbers run from the first with no gap and no repeat"}
-	numbersStamps = clause{"numbers", "audio and video timestamps begin exactly where the last ones ended"}
+	numbersRun        = clause{"numbers", "numbers run from the first with no gap and no repeat"}
+	numbersTimestamps = clause{"numbers", "audio and video timestamps begin exactly where the last ones ended"}
 )
 
 // numbers follows the feed as the probe read it. It holds parts to what is promised of segments.
@@ -23,7 +23,7 @@ func (s *study) numbers() {
 		case part.Frames == 0 || last.Frames == 0:
 			// One of them has no timestamps to be read, which breaks content.
 		case part.Video.From != last.Video.To || part.Audio.From != last.Audio.To:
-			s.breach(numbersStamps, part.Captured.From, "%v begins at video %d and audio %d, and %v ended at %d and %d",
+			s.breach(numbersTimestamps, part.Captured.From, "%v begins at video %d and audio %d, and %v ended at %d and %d",
 				part.File, part.Video.From, part.Audio.From, last.File, last.Video.To, last.Audio.To)
 		}
 		if s.judged.Has(last.Announced) {

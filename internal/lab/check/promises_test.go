@@ -64,8 +64,8 @@ func TestNumbers(t *testing.T) {
 		{"a repeat", func(s *sample) { s.quiet.Feed = slices.Insert(s.quiet.Feed, 12, s.quiet.Feed[10:12]...) }, numbersRun},
 		{"a shorter replay", func(s *sample) { s.audience.Replay.Count-- }, numbersRun},
 		{"a replay from the second", func(s *sample) { s.audience.Replay.First++ }, numbersRun},
-		{"video a tick late", func(s *sample) { s.quiet.Feed[10].Video.From++ }, numbersStamps},
-		{"audio a sample early", func(s *sample) { s.quiet.Feed[10].Audio.From-- }, numbersStamps},
+		{"video a tick late", func(s *sample) { s.quiet.Feed[10].Video.From++ }, numbersTimestamps},
+		{"audio a sample early", func(s *sample) { s.quiet.Feed[10].Audio.From-- }, numbersTimestamps},
 	})
 }
 

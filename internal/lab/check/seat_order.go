@@ -161,11 +161,11 @@ type reach struct {
 	Took              time.Duration
 }
 
-// noteReach takes in when each spell of a flow between good links first showed at the listener. One that ended
+// noteReach takes in when each on-air interval of a flow between good links first showed at the listener. One that ended
 // before it showed took at least as long as it lasted.
 func (s *study) noteReach(f *flow) {
-	for i, both := range s.room.spells(f) {
-		begunBySender := slices.ContainsFunc(s.room.Speakers[f.From].talks(), func(own spell) bool {
+	for i, both := range s.room.intervals(f) {
+		begunBySender := slices.ContainsFunc(s.room.Speakers[f.From].talks(), func(own onAirInterval) bool {
 			return own.From == both.From
 		})
 		r := reach{f.From, f.To, both.From, min(f.Shown[i], both.To) - both.From}

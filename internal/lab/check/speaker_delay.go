@@ -48,7 +48,7 @@ func (s *study) speakerDelay() {
 		for to, listener := range s.record.Speakers {
 			f := flow{From: from, To: to}
 			limit := delayLimit(sender.Link.Class(), listener.Link.Class())
-			if from == to || limit == 0 || len(s.room.spells(&f)) == 0 {
+			if from == to || limit == 0 || len(s.room.intervals(&f)) == 0 {
 				continue
 			}
 			played := heard(listener, sender)
@@ -96,7 +96,7 @@ func findLate(captured, played *record.Timeline, counted record.Spans, apart, li
 	return late.frames()
 }
 
-// noteGaps measures the times in which a listener got no video. The wait for a spell's first picture is no gap.
+// noteGaps measures the times in which a listener got no video. The wait for an on-air interval's first picture is no gap.
 func (s *study) noteGaps(played *record.Timeline, counted record.Spans) {
 	for _, span := range counted {
 		last, begun := span.From, false

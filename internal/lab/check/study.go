@@ -38,17 +38,17 @@ type roomTally struct {
 
 // A speakerTally is the same for one of its speakers.
 type speakerTally struct {
-	ID     room.Speaker
-	Class  scenario.Class
-	Long   bool // see scenario.Link.Long
-	Region int
-	Seated record.Span
-	Spells []spell
-	OffAir []spell      // backstage, or in a rehearsal
-	Dark   record.Spans // see history.dark
-	Hosts  bool         // throughout
-	Sent   [rtc.Kinds]frames
-	Owed   debt
+	ID        room.Speaker
+	Class     scenario.Class
+	Long      bool // see scenario.Link.Long
+	Region    int
+	Seated    record.Span
+	Intervals []onAirInterval
+	OffAir    []onAirInterval // backstage, or in a rehearsal
+	Dark      record.Spans    // see history.dark
+	Hosts     bool            // throughout
+	Sent      [rtc.Kinds]frames
+	Owed      debt
 
 	Rebinds          []record.Time
 	Requests         []record.Time // of signaling, within the judged time
@@ -124,7 +124,7 @@ func (s *study) addSpeaker(who *record.Speaker) {
 	for route, bytes := range who.Crossed {
 		s.Routes.at(route).Bytes += bytes
 	}
-	t.Spells, t.OffAir = s.history.spells(who.ID, t.Seated.To, s.record.Feed)
+	t.Intervals, t.OffAir = s.history.intervals(who.ID, t.Seated.To, s.record.Feed)
 	t.Dark, t.Hosts = s.history.dark(who.ID), s.history.hostsThroughout(who.ID)
 	due := dueFrames(who, t.Dark)
 	s.due = append(s.due, due)

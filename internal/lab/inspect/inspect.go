@@ -105,12 +105,12 @@ func describe(w io.Writer, p *synthetic.Part, size int) {
 
 // summarize says what a part has of one seat.
 func summarize(p *synthetic.Part, seat int) (source, pictures, sound string) {
-	var frames, packets []synthetic.Stamp
+	var frames, packets []synthetic.FrameTag
 	held, samples := 0, 0
 	for _, f := range p.Frames {
 		for _, in := range f.Inputs {
 			if in.Seat == seat {
-				frames = append(frames, in.Stamp)
+				frames = append(frames, in.FrameTag)
 			}
 			if in.Seat == seat && in.Held {
 				held++
@@ -119,7 +119,7 @@ func summarize(p *synthetic.Part, seat int) (source, pictures, sound string) {
 	}
 	for _, s := range p.Spans {
 		if s.Seat == seat {
-			packets, samples = append(packets, s.Stamp), samples+s.Len
+			packets, samples = append(packets, s.FrameTag), samples+s.Len
 		}
 	}
 	if len(frames) > 0 {

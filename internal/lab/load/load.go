@@ -122,7 +122,7 @@ func NewWorker(job Job, clock record.Clock, tell func(News)) (*Worker, error) {
 	speakers := 0
 	for i, v := range w.venues {
 		switch {
-		case w.dealt.holds(i) && (v.group.Stock() || !job.Spare.IsValid()): // Sockets of its own make a speaker dearer for its loop.
+		case w.dealt.holds(i) && (v.group.Stock() || !job.Spare.IsValid()): // Sockets of its own make a speaker costlier for its loop.
 			speakers += 2 * v.speakers
 		case w.dealt.holds(i):
 			speakers += v.speakers

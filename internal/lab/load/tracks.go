@@ -118,8 +118,8 @@ func readSavedFrame(profile feed.Profile, f track.Frame) savedFrame {
 		shot, _ := synthetic.ReadSavedShot(f.Data)
 		return savedFrame{shot, rtc.Video, synthetic.IntactSavedShot(f.Data)}
 	}
-	stamp, ok := synthetic.ReadSound(f.Data)
-	return savedFrame{synthetic.Shot{Stamp: stamp, Key: true}, rtc.Audio, ok && synthetic.IntactSound(profile, stamp, f.Data)}
+	frameTag, ok := synthetic.ReadSound(f.Data)
+	return savedFrame{synthetic.Shot{FrameTag: frameTag, Key: true}, rtc.Audio, ok && synthetic.IntactSound(profile, frameTag, f.Data)}
 }
 
 func inspectTracks(profile feed.Profile, name string, id room.ID, files map[room.Speaker][]track.Frame) *record.SavedTracks {
@@ -130,7 +130,7 @@ func inspectTracks(profile feed.Profile, name string, id room.ID, files map[room
 			switch frame := readSavedFrame(profile, f); frame.Source {
 			case speaker.Source(id, who):
 				frames = append(frames, frame)
-			case 0: // Its first packet, which has the stamp and none of the picture, never reached a relay.
+			case 0: // Its first packet, which has the frame tag and none of the picture, never reached a relay.
 			default:
 				saved.Failure = fmt.Sprintf("the %v at %v in the file of speaker %d is another's", frame.kind, f.At, who)
 			}

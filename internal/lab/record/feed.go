@@ -16,14 +16,14 @@ type Part struct {
 	// Flaw says why the part does not decode, or is not what it names. If Frames is zero, it could not even be parsed.
 	Flaw         string
 	Frames       int // of video, evenly spread over Captured
-	Video, Audio Stamps
+	Video, Audio Timestamps
 	Pictures     []Input // what each frame shows, in order
 	Sounds       []Sound // what the audio is the mix of; each speaker's are in order
 	Worked       int     // how many of the frames had their work verified
 }
 
-// Stamps are the timestamps at which a track begins and ends within a part, in the track's own units.
-type Stamps struct{ From, To uint64 }
+// Timestamps are those at which a track begins and ends within a part, in the track's own units.
+type Timestamps struct{ From, To uint64 }
 
 // An Input is a speaker's frame at its place in a part.
 type Input struct {

@@ -19,7 +19,7 @@ const workSample = 20
 
 // A probe looks into every part that its viewer downloads. The methods that a viewer calls do nothing on nil.
 type probe struct {
-	sources uint32 // the stamp of the room's speaker 0
+	sources uint32 // the timestamp of the room's speaker 0
 	rand    *rand.Rand
 	reader  synthetic.Reader
 
@@ -114,23 +114,23 @@ func (p *probe) inspect(part *record.Part, fragment []byte) {
 // list notes the inputs that a part names. It places them by the container's timestamps, not by the mixer's notes.
 func (p *probe) list(part *record.Part, content *synthetic.Part) {
 	part.Frames = len(content.Frames)
-	part.Video = record.Stamps{From: content.Video.Start, To: content.Video.End}
-	part.Audio = record.Stamps{From: content.Audio.Start, To: content.Audio.End}
+	part.Video = record.Timestamps{From: content.Video.Start, To: content.Video.End}
+	part.Audio = record.Timestamps{From: content.Audio.Start, To: content.Audio.End}
 	length := time.Duration(content.Video.End-content.Video.Start) * time.Second / media.VideoClockRate
 
 	part.Pictures = make([]record.Input, 0, part.Frames*len(content.Frames[0].Inputs))
 	for i, frame := range content.Frames {
 		for _, in := range frame.Inputs {
-			part.Pictures = append(part.Pictures, p.input(in.Stamp, length*time.Duration(i)/time.Duration(part.Frames)))
+			part.Pictures = append(part.Pictures, p.input(in.FrameTag, length*time.Duration(i)/time.Duration(part.Frames)))
 		}
 	}
 	part.Sounds = make([]record.Sound, len(content.Spans))
 	for i, s := range content.Spans {
 		at := time.Duration(s.Offset-s.From) * time.Second / synthetic.SampleRate
-		part.Sounds[i] = record.Sound{Input: p.input(s.Stamp, at), From: uint16(s.From), To: uint16(s.From + s.Len)}
+		part.Sounds[i] = record.Sound{Input: p.input(s.FrameTag, at), From: uint16(s.From), To: uint16(s.From + s.Len)}
 	}
 }
 
-func (p *probe) input(stamp synthetic.Stamp, at time.Duration) record.Input {
-	return record.Input{Speaker: room.Speaker(stamp.Source - p.sources), Frame: stamp.Index, At: at}
+func (p *probe) input(timestamp synthetic.FrameTag, at time.Duration) record.Input {
+	return record.Input{Speaker: room.Speaker(timestamp.Source - p.sources), Frame: timestamp.Index, At: at}
 }

@@ -19,7 +19,7 @@ import (
 //   - The freshest log holds all that its own etcd cluster committed. The leader takes the vote from a
 //     member that has gone, and keeps in the log who may still vote. Every commit has reached a
 //     quorum of those, so it is enough to hear from one in each quorum whose disk cannot be old.
-//   - No later cluster has served. The members and the stores pledge that (pledge.go).
+//   - No later cluster has served. The members and the stores promise that (promise.go).
 
 // evictAfter is the silence after which a member loses its vote. One whose process is gone loses it at once.
 const evictAfter = 5 * time.Second
@@ -231,14 +231,14 @@ var errUnproved = errors.New("the others cannot start without them")
 
 // mayGoWithout returns nil if a log with this evidence may start the ledger without the members that
 // are silent in p. It changes nothing.
-func (m *Member) mayGoWithout(ctx context.Context, p poll, found *evidence, pledge pledge) error {
+func (m *Member) mayGoWithout(ctx context.Context, p poll, found *evidence, promise promise) error {
 	if found.list.Version != p.list.Version || !p.accountsFor(found.voters) {
 		return fmt.Errorf("%w, since they may hold the only sound copy of the last writes", errUnproved)
 	}
-	if !m.membersPledge(ctx, p, pledge, dryRun) {
+	if !m.membersPromise(ctx, p, promise, dryRun) {
 		return fmt.Errorf("%w, since a later start may have served", errUnproved)
 	}
-	if !m.storesPledge(ctx, found, pledge, dryRun) {
+	if !m.storesPromise(ctx, found, promise, dryRun) {
 		return fmt.Errorf("%w, unless most of the stores are up and know of no later start", errUnproved)
 	}
 	return nil

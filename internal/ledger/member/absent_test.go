@@ -102,7 +102,7 @@ func TestAStartWithoutTheThirdThatIsInterruptedIsRepeated(t *testing.T) {
 	c.addStores()
 	c.kill(2)
 	c.awaitElectorate(0, 1)
-	pledged := func() uint64 { return loadPledges(c.configs[0].Dir).era() + loadPledges(c.configs[1].Dir).era() }
+	promised := func() uint64 { return loadPromises(c.configs[0].Dir).era() + loadPromises(c.configs[1].Dir).era() }
 	confirmed := func() uint64 { return uint64(c.log.count("bootstrapped the ledger")) }
 	restartUntil := func(progress func() uint64) {
 		c.kill(0, 1)
@@ -115,7 +115,7 @@ func TestAStartWithoutTheThirdThatIsInterruptedIsRepeated(t *testing.T) {
 		}
 	}
 	c.write(10)
-	for _, progress := range []func() uint64{pledged, pledged, confirmed, confirmed, pledged, confirmed} {
+	for _, progress := range []func() uint64{promised, promised, confirmed, confirmed, promised, confirmed} {
 		restartUntil(progress)
 	}
 	c.verify(0, 1)
@@ -193,9 +193,9 @@ func TestAnOldDiskIsNoQuorumWhileTheThirdIsAway(t *testing.T) {
 			down[1].Store(true)
 			defer down[0].Store(false)
 			defer down[1].Store(false)
-			before := loadPledges(c.configs[lagging].Dir).era()
+			before := loadPromises(c.configs[lagging].Dir).era()
 			c.start(old, lagging, away)
-			c.eventually("it has pledged itself", func() bool { return loadPledges(c.configs[lagging].Dir).era() > before })
+			c.eventually("it has promised itself", func() bool { return loadPromises(c.configs[lagging].Dir).era() > before })
 			c.kill(lagging)
 			for end := time.Now().Add(3 * time.Second); time.Now().Before(end); {
 				c.tryWrite() // They fail if it was starting the ledger itself.
@@ -288,9 +288,9 @@ func (c *cell) allVote(members []int) bool {
 
 func TestAStartByAllDoesNotWaitLongForOneDisk(t *testing.T) {
 	t.Parallel()
-	p := loadPledges(t.TempDir())
+	p := loadPromises(t.TempDir())
 	p.saving.Lock() // As if an fsync hung.
-	if err := p.give(pledge{Era: 2, From: 1}, ifItSaves, false); err != nil || p.era() != 2 {
-		t.Errorf("the pledge gives %v, and the era %d", err, p.era())
+	if err := p.give(promise{Era: 2, From: 1}, ifItSaves, false); err != nil || p.era() != 2 {
+		t.Errorf("the promise gives %v, and the era %d", err, p.era())
 	}
 }

@@ -129,13 +129,13 @@ func newCellOf(t testing.TB, listed, nodes int) *cell {
 	return c
 }
 
-// addStores gives the cell an identity, and three stores that do nothing but pledge. Each is down while its flag is set.
+// addStores gives the cell an identity, and three stores that do nothing but promise. Each is down while its flag is set.
 func (c *cell) addStores() (down *[3]atomic.Bool) {
 	down = new([3]atomic.Bool)
-	stamp := ledger.Stamp{Identity: ledger.NewIdentity()}
-	steps := []ledger.Op{ledger.PutIdentity(stamp.Identity)}
+	superblock := ledger.Superblock{Identity: ledger.NewIdentity()}
+	steps := []ledger.Op{ledger.PutIdentity(superblock.Identity)}
 	for i := range down {
-		witness := Witness(c.TempDir(), func() ledger.Stamp { return stamp })
+		witness := Witness(c.TempDir(), func() ledger.Superblock { return superblock })
 		store := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if down[i].Load() {
 				panic(http.ErrAbortHandler)

@@ -37,10 +37,10 @@ func (p poll) competes(s status) bool { return s.hasLog() && !p.foreign(s) }
 
 // witnessesNeeded returns how many members must have a log from which the ledger descends.
 // That is a majority, or else most of the disks are lost or wrong, and an acknowledged write
-// may be on none of the rest. A ledger that has stamped none of them has not served yet, or
-// comes from a build without stamps, and then any log will do.
+// may be on none of the rest. A ledger that is in none of their superblocks has not served yet, or
+// comes from a build without superblocks, and then any log will do.
 func (p poll) witnessesNeeded() int {
-	if len(p.where(func(s status) bool { return s.Mark != ledger.Mark{} || p.foreign(s) })) == 0 {
+	if len(p.where(func(s status) bool { return s.HighWaterMark != ledger.HighWaterMark{} || p.foreign(s) })) == 0 {
 		return 1
 	}
 	return p.list.Majority()
@@ -143,7 +143,7 @@ func (m *Member) bootstrap(ctx context.Context, in *incarnation, p poll, source 
 			return nil, list, fmt.Errorf("copy it from there: %w", err)
 		}
 	}
-	next := p.nextPledge(log, in.id)
+	next := p.nextPromise(log, in.id)
 	if err = reissue(from, cfg.DataDir, etcdMember(in.id, m.cfg.Self), next.Era*era); err == nil {
 		e, err = m.start(cfg)
 	}
@@ -170,8 +170,8 @@ func (m *Member) bootstrap(ctx context.Context, in *incarnation, p poll, source 
 	return e, list, nil
 }
 
-// begin makes the provisional etcd e the first of a new era, once all who must have pledged themselves to it.
-func (m *Member) begin(ctx context.Context, e *etcd, in *incarnation, p poll, next pledge, forced bool) error {
+// begin makes the provisional etcd e the first of a new era, once all who must have promised themselves to it.
+func (m *Member) begin(ctx context.Context, e *etcd, in *incarnation, p poll, next promise, forced bool) error {
 	found, err := e.evidence()
 	if err != nil {
 		return err
@@ -188,15 +188,15 @@ func (m *Member) begin(ctx context.Context, e *etcd, in *incarnation, p poll, ne
 		first.IDs[addr] = 0
 	}
 	first.IDs[m.cfg.Self] = in.id
-	if err := cmp.Or(e.setElectorate(ctx, &first), e.raiseDoubt(ctx)); err != nil {
+	if err := cmp.Or(e.setElectorate(ctx, &first), e.markUnverified(ctx)); err != nil {
 		return err
 	}
-	if !m.membersPledge(ctx, p, next, how) {
-		return errors.New("a member has restarted, or has pledged itself to another start")
+	if !m.membersPromise(ctx, p, next, how) {
+		return errors.New("a member has restarted, or has promised itself to another start")
 	}
-	// After a forced start, the stores' pledge keeps the members that were dropped from starting by themselves.
-	if (partial || forced) && !m.storesPledge(ctx, found, next, durable) && partial {
-		return errors.New("the stores have not pledged themselves to this start")
+	// After a forced start, the stores' promise keeps the members that were dropped from starting by themselves.
+	if (partial || forced) && !m.storesPromise(ctx, found, next, durable) && partial {
+		return errors.New("the stores have not promised themselves to this start")
 	}
 	return confirm(e.Cfg.DataDir)
 }
@@ -210,7 +210,7 @@ func (m *Member) check(ctx context.Context, e *etcd, p poll, forced bool) (ledge
 		}
 	}
 	if !forced && p.list.Cluster != "" {
-		witnesses := p.where(func(s status) bool { return p.competes(s) && e.holds(s.Mark) })
+		witnesses := p.where(func(s status) bool { return p.competes(s) && e.holds(s.HighWaterMark) })
 		if len(witnesses) < p.witnessesNeeded() {
 			return ledger.Members{}, errWithdrawn
 		}

@@ -12,7 +12,7 @@ import (
 )
 
 // dispatch feeds d from this etcd's own database until it stops. Followers do so too, so that
-// a new leader can serve the nodes at once, and knows which of them have lately lost a post.
+// a new leader can serve the nodes at once, and knows which of them have lately lost an assignment.
 func (e *etcd) dispatch(d *ledger.Dispatcher) {
 	started := time.Now()
 	apply := func(u ledger.Update) { d.Apply(clock.Time(time.Since(started)), u) }

@@ -13,7 +13,7 @@ import (
 func TestARelayFollowsItsShareThroughTheLedgersFaults(t *testing.T) {
 	c := newCell(t)
 	place := func(id room.ID, relay string) ledger.Op {
-		return ledger.PutJSON(ledger.PlaceKey(id), room.Placement{Relay: room.Post{Node: relay}})
+		return ledger.PutJSON(ledger.PlaceKey(id), room.Placement{Relay: room.Assignment{Node: relay}})
 	}
 	var version uint64
 	// kick changes the seats of both rooms, and expects the relay to hear of its own within the promised second.

@@ -336,10 +336,10 @@ func (e *etcd) get(key string) (ledger.Entry, error) {
 }
 
 // holds reports whether this etcd's database holds the write that mark names, if it names one.
-func (e *etcd) holds(mark ledger.Mark) bool {
+func (e *etcd) holds(mark ledger.HighWaterMark) bool {
 	own, ownErr := e.get(mark.Key)
 	end, endErr := e.get(mark.EndKey())
-	return mark == ledger.Mark{} || errors.Join(ownErr, endErr) == nil && mark.HeldBy(own, end)
+	return mark == ledger.HighWaterMark{} || errors.Join(ownErr, endErr) == nil && mark.HeldBy(own, end)
 }
 
 func (e *etcd) members() (ledger.Members, error) {
@@ -360,12 +360,12 @@ func (e *etcd) setMembers(ctx context.Context, list ledger.Members) (ledger.Memb
 	return e.members()
 }
 
-// raiseDoubt keeps every node out until the stores have vouched for the ledger, since its disks may all be old copies.
-func (e *etcd) raiseDoubt(ctx context.Context) error {
+// markUnverified keeps every node out until the stores have verified the ledger, since its disks may all be old copies.
+func (e *etcd) markUnverified(ctx context.Context) error {
 	ctx, cancel := e.whileLeading(ctx)
 	defer cancel()
-	if _, err := e.Txn(ctx, ledger.RaiseDoubt().Request()); err != nil {
-		return fmt.Errorf("put the ledger in doubt: %w", err)
+	if _, err := e.Txn(ctx, ledger.MarkUnverified().Request()); err != nil {
+		return fmt.Errorf("mark the ledger as unverified: %w", err)
 	}
 	return nil
 }

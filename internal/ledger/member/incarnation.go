@@ -56,11 +56,11 @@ func (m *Member) status(in *incarnation) status {
 	if in == nil {
 		return status{}
 	}
-	stamp := m.cfg.Stamp()
-	s := status{ID: in.id, Members: in.list, Mark: stamp.Mark, Format: stamp.Format}
+	superblock := m.cfg.Superblock()
+	s := status{ID: in.id, Members: in.list, HighWaterMark: superblock.HighWaterMark, Format: superblock.Format}
 	if in.etcd == nil {
 		s.Waiting, s.Log, s.Damaged, s.Full, s.Withdrawn = true, in.disk.end, in.disk.damaged, in.full, in.withdrawn
-		s.Unbroken, s.Pledged = in.disk.unbroken, m.pledges.era()
+		s.Unbroken, s.Promised = in.disk.unbroken, m.promises.era()
 		return s
 	}
 	s.CaughtUp, s.Voting, s.Latency = in.etcd.caughtUp(), in.voting(), *m.latency.Load()
@@ -81,7 +81,7 @@ func (m *Member) incarnate(ctx context.Context) {
 	if in.full = !m.reserves.suffice(in.disk.freshest); in.full {
 		m.cfg.Log.Error("the ledger's member waits for disk space", "err", m.DiskFull())
 	}
-	m.pledges.unseal()
+	m.promises.unseal()
 	m.holdPort()
 	m.publish(in)
 	defer m.current.Store(nil)
@@ -185,7 +185,7 @@ func (m *Member) worthTrying(ctx context.Context, in *incarnation, p poll, sourc
 		return true
 	}
 	if errors.Is(in.setback, errUnproved) {
-		in.setback = m.mayGoWithout(ctx, p, in.evidence, p.nextPledge(p.of[source].Log, in.id))
+		in.setback = m.mayGoWithout(ctx, p, in.evidence, p.nextPromise(p.of[source].Log, in.id))
 	}
 	return in.setback == nil || !errors.Is(in.setback, errUnproved) && time.Since(in.triedAt) > retry.LogInterval
 }
@@ -197,7 +197,7 @@ func (m *Member) takeSetback(in *incarnation, source string, err error) bool {
 	case err == nil || errors.Is(err, errNewerList):
 		return false
 	case source != m.cfg.Self:
-		m.pledges.unseal()
+		m.promises.unseal()
 		in.setback = fmt.Errorf("%s has the freshest log, and no space on its disk to start from it; nor could this member: %w", source, err)
 	case errors.Is(err, errWithdrawn):
 		m.cfg.Log.Warn("this member leaves the cold start to the others", "why", err)

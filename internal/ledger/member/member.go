@@ -59,8 +59,8 @@ type Config struct {
 	// Seeds is the member list of a new cell. In a cell that exists, the member only asks
 	// these addresses for the current list.
 	Seeds []string
-	// Stamp returns the stamp of the node's folder. It may be nil if nothing stamps the folder.
-	Stamp func() ledger.Stamp `json:"-"`
+	// Superblock returns the superblock of the node's folder. It may be nil if nothing writes a superblock in the folder.
+	Superblock func() ledger.Superblock `json:"-"`
 	// Listen is the host to listen on.
 	Listen string
 	// Dir is the member's own folder.
@@ -109,7 +109,7 @@ type Member struct {
 	peerClient *http.Client
 	streams    *streams
 	contacts   contacts
-	pledges    *pledges
+	promises   *promises
 	heldPort   io.Closer // The clients' port, while it is closed.
 
 	current  atomic.Pointer[incarnation]    // It is nil until the disk has been read.
@@ -125,8 +125,8 @@ type Member struct {
 // the background, and answers no client until it has caught up.
 func Start(cfg Config) (*Member, error) {
 	cfg.Seeds = slices.Compact(slices.Sorted(slices.Values(cfg.Seeds)))
-	if cfg.Stamp == nil {
-		cfg.Stamp = func() ledger.Stamp { return ledger.Stamp{} }
+	if cfg.Superblock == nil {
+		cfg.Superblock = func() ledger.Superblock { return ledger.Superblock{} }
 	}
 	m := &Member{cfg: cfg, started: time.Now(), disk: disk{dir: cfg.Dir, log: cfg.Log}, reserves: newReserves(cfg.Dir), streams: newStreams()}
 	m.latency.Store(&latency{})
@@ -153,7 +153,7 @@ func (m *Member) open() (err error) {
 	if err := os.MkdirAll(m.cfg.Dir, 0o700); err != nil {
 		return err
 	}
-	m.pledges = loadPledges(m.cfg.Dir)
+	m.promises = loadPromises(m.cfg.Dir)
 	m.tlsFiles = transport.TLSInfo{CertFile: m.cfg.CertFile, KeyFile: m.cfg.KeyFile, TrustedCAFile: m.cfg.CAFile, ClientCertAuth: true}
 	if m.tls, err = m.tlsFiles.ServerConfig(); err != nil {
 		return err

@@ -60,7 +60,7 @@ func (m *Member) servePeer(w http.ResponseWriter, r *http.Request) {
 	switch in := m.current.Load(); {
 	case r.Method == http.MethodPost && r.URL.Path == forcePath:
 		m.serveForce(w, r)
-	case r.URL.Path == PledgePath || r.URL.Path == logPath:
+	case r.URL.Path == PromisePath || r.URL.Path == logPath:
 		m.serveColdStart(w, r, in)
 	case in != nil && r.URL.Path == statusPath:
 		m.contacts.askedBy(r.URL.Query().Get("from"))
@@ -84,7 +84,7 @@ func (m *Member) serveColdStart(w http.ResponseWriter, r *http.Request, in *inca
 	case r.URL.Path == logPath:
 		lendLog(w, in.disk.freshest)
 	default:
-		m.pledges.serve(w, r, "")
+		m.promises.serve(w, r, "")
 	}
 }
 

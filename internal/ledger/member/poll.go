@@ -19,10 +19,10 @@ type status struct {
 	// Members is the list in the member's database or on its disk. A member that has no list
 	// reports its seeds, with no Cluster.
 	Members ledger.Members
-	// Mark is a write that the member's node has seen acknowledged. It is zero if the node's
-	// folder has no stamp.
-	Mark ledger.Mark
-	// Format is that of the ledger, by the node's stamp.
+	// HighWaterMark is a write that the member's node has seen acknowledged. It is zero if the node's
+	// folder has no superblock.
+	HighWaterMark ledger.HighWaterMark `json:"Mark"`
+	// Format is that of the ledger, by the node's superblock.
 	Format int
 
 	// Waiting says that this incarnation has not joined or bootstrapped a cluster. Until it
@@ -36,8 +36,8 @@ type status struct {
 	Full bool
 	// Unbroken says that the member's process has written that log itself, so that it cannot be an old copy.
 	Unbroken bool
-	// Pledged is the last era to which the member has pledged itself.
-	Pledged uint64
+	// Promised is the last era to which the member has promised itself.
+	Promised uint64 `json:"Pledged"`
 	// Withdrawn is the fingerprint of a cold start in which the member's log proved to lack
 	// what a majority of the disks have seen.
 	Withdrawn uint64
@@ -72,7 +72,7 @@ func (s status) hasLog() bool { return s.Log != position{} }
 
 // empty reports whether a member waits on a disk that shows no sign of any ledger.
 func (s status) empty() bool {
-	return s.Waiting && !s.hasLog() && !s.Damaged && s.Mark == ledger.Mark{}
+	return s.Waiting && !s.hasLog() && !s.Damaged && s.HighWaterMark == ledger.HighWaterMark{}
 }
 
 // foreignTo reports whether the member's disk belongs to another cell than list does.

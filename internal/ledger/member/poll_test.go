@@ -31,7 +31,7 @@ func rosterOf(enrolments ...enrolment) roster {
 }
 
 func waiting(id, term, index uint64) status {
-	return status{ID: id, Waiting: true, Log: position{term, index}, Members: three, Mark: ledger.Mark{Key: "mark", Rev: 1}}
+	return status{ID: id, Waiting: true, Log: position{term, index}, Members: three, HighWaterMark: ledger.HighWaterMark{Key: "mark", Rev: 1}}
 }
 
 func wiped(id uint64) status {

@@ -87,14 +87,14 @@ const idRemoved = "its ID has been removed from the cluster, and it needs a new 
 // objection returns why the ledger in e is not known to descend from a member's disk, or "".
 // An admitted member deletes its log, so this is what keeps a mistake from destroying one.
 func (e *etcd) objection(list ledger.Members, s status) string {
-	switch stamped := s.Mark != (ledger.Mark{}); {
+	switch hasSuperblock := s.HighWaterMark != (ledger.HighWaterMark{}); {
 	case e.IsIDRemoved(s.ID):
 		return idRemoved
-	case stamped && e.holds(s.Mark):
+	case hasSuperblock && e.holds(s.HighWaterMark):
 		return ""
 	case s.foreignTo(list):
 		return "this disk belongs to another cell than the ledger that is running"
-	case stamped:
+	case hasSuperblock:
 		return "the ledger that is running lacks writes that this disk has seen: one of them comes from a restored copy, or from another cell"
 	}
 	return ""
@@ -122,7 +122,7 @@ func (m *Member) reconcile(ctx context.Context, e *etcd, list ledger.Members) (r
 	if len(actions) == 0 && !due && p.balanced(r) && !stale {
 		return nil, p.isolated(r, nil)
 	}
-	// A leader's database can trail its log, and so lack a mark or a change of the list.
+	// A leader's database can trail its log, and so lack a high-water mark or a change of the list.
 	if e.sync(ctx) != nil {
 		return nil, false
 	}

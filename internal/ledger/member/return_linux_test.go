@@ -101,5 +101,5 @@ func TestAShareResumesSoonAfterASilentOutage(t *testing.T) {
 	leader, _, _ := c.roles()
 	door, mirror := c.doorTo(leader), ledger.NewMirror()
 	go mirror.FollowShare(t.Context(), c.dial(door.Addr().String()), "relay-0")
-	expectPromptNews(c, door, mirror, ledger.PutJSON(ledger.PlaceKey("a"), room.Placement{Relay: room.Post{Node: "relay-0"}}))
+	expectPromptNews(c, door, mirror, ledger.PutJSON(ledger.PlaceKey("a"), room.Placement{Relay: room.Assignment{Node: "relay-0"}}))
 }

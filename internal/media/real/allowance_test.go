@@ -46,7 +46,7 @@ func TestACameraGetsItsShareAndWhatItsMixerLends(t *testing.T) {
 				}
 				c.Frames = append(c.Frames, []media.Tile{{Picture: shown, Usage: usage}})
 			}
-			e.stage.plan = oneTile
+			e.sceneState.plan = oneTile
 			e.borrow(&c)
 			for _, tiles := range c.Frames {
 				e.scene(&c, tiles)

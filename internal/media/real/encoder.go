@@ -31,8 +31,8 @@ type encoder struct {
 	id    uint64
 	codec *codec
 	// decoded is the last picture that the codec has of each camera that has a tile.
-	decoded map[*camera]*picture
-	stage   stage
+	decoded    map[*camera]*picture
+	sceneState sceneState
 	// charged is the work that has been paid for in the current job, for each camera, in macroblocks.
 	charged  map[uint64]int
 	limiter  limiter
@@ -49,7 +49,7 @@ func (e *encoder) Tracks() feed.Bundle { return e.table }
 
 func (e *encoder) Encode(dst []byte, c *media.Composition) []byte {
 	e.table = nil
-	e.setStage(c)
+	e.setScene(c)
 	if e.flac {
 		out := e.run(c, job.Job{})
 		dst = e.appendRendition(dst, c.Part, e.events(c), e.flacTrack(c), e.videoTrack(0, c.Part, out.video[0]))
@@ -90,7 +90,7 @@ func (e *encoder) try(c *media.Composition, j job.Job) (_ output, err error) {
 		if e.codec, err = startCodec(e.program, e.args...); err != nil {
 			return output{}, err
 		}
-		e.decoded, e.stage.sprites = nil, nil // and a codec opens with a keyframe
+		e.decoded, e.sceneState.sprites = nil, nil // and a codec opens with a keyframe
 	}
 	rate := e.format.FrameRate
 	j.Rungs, j.Left = e.rungs, rate-int(e.profile.Ticks(c.Part, rate)%uint64(rate))

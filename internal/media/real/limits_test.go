@@ -160,7 +160,7 @@ func TestACodecThatLiesIsReplaced(t *testing.T) {
 	}
 }
 
-// BenchmarkHostileCamera reports the cores that a room takes whose one camera is as dear as it can be.
+// BenchmarkHostileCamera reports the cores that a room takes whose one camera is as costly as it can be.
 func BenchmarkHostileCamera(b *testing.B) {
 	for name, next := range map[string]func(v *hostile.Video, n int) []byte{
 		"skips":             func(v *hostile.Video, _ int) []byte { return v.Skips(1) },

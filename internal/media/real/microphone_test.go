@@ -48,7 +48,7 @@ func hear(t *testing.T, ms int, packets [][]byte) (pcm []int32, missing int, rep
 	for i, payload := range packets {
 		if len(payload) > 0 {
 			p := trunk.Packet{Opus: true, Seq: seq, Time: int64(i * ms * 48), Payload: payload}
-			p.Stamp = capture.Stamp{Capture: start.Add(time.Duration(i*ms) * time.Millisecond)}
+			p.Bounds = capture.Bounds{Capture: start.Add(time.Duration(i*ms) * time.Millisecond)}
 			run.Records = p.Append(nil) // The aligner keeps it.
 			a.Receive(leftover.Copy{Run: run})
 		}

@@ -84,7 +84,7 @@ type show struct {
 	excesses   []error
 	cast       map[uint64]media.Tile // by camera
 	spotlight  int
-	stage      *media.Stage
+	sceneState *media.Scene
 	thumbnails map[feed.Part][]byte
 	next       feed.Part
 	unheard    bool     // of the last part
@@ -111,7 +111,7 @@ func newShowWith(ladder feed.Ladder, films ...[][][]byte) *show {
 
 func (s *show) run(parts int, spans ...media.Span) {
 	for ; parts > 0; parts, s.next = parts-1, s.next+1 {
-		c := media.Composition{Part: s.next, Spans: spans, Stage: s.stage}
+		c := media.Composition{Part: s.next, Spans: spans, Scene: s.sceneState}
 		rate := s.encoder.FrameRate()
 		sent := func(n uint64) int { return (int(n)*s.speed*profile.FrameRate() + rate - 1) / rate } // before frame n
 		for n := profile.Ticks(s.next, rate); n < profile.Ticks(s.next+1, rate); n++ {

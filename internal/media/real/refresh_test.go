@@ -71,7 +71,7 @@ func TestASenderWithOneKeyframeIsShownForAsLongAsTheCodecLives(t *testing.T) {
 	v := &hostile.Video{Width: 20, Height: 12, References: 1}
 	cam, e, usage := newCamera(), &encoder{engine: &engine{profile: profile, format: usualLadder[0]}}, new(media.Usage)
 	var tile media.Tile
-	e.stage.plan = oneTile
+	e.sceneState.plan = oneTile
 	for n, frame := 0, v.Keyframe(); n < 2*maxChain; n, frame = n+1, v.Skips(1) {
 		tile = media.Tile{Picture: must(cam.Decode(media.H264, hostile.Payloads(frame))), Usage: usage}
 		if scene := e.scene(&media.Composition{}, []media.Tile{tile}); len(scene.Tiles) != 1 || len(scene.Tiles[0].Frames) != 1 {

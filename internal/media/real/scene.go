@@ -24,8 +24,8 @@ const (
 
 func (e *engine) Canvas() image.Point { return image.Pt(e.format.Width, e.format.Height) }
 
-// A stage is what an encoder knows of how its feed looks.
-type stage struct {
+// A sceneState is what an encoder knows of how its feed looks.
+type sceneState struct {
 	plan layout.Plan
 	// departed says that someone had a tile in the last part, and has none in this.
 	departed bool
@@ -39,9 +39,9 @@ type stage struct {
 	told, pictured []media.TileEvent
 }
 
-// setStage lays out a part. The tiles keep their places throughout it, whether or not their video comes.
-func (e *encoder) setStage(c *media.Composition) {
-	s, given := &e.stage, cmp.Or(c.Stage, new(media.Stage))
+// setScene lays out a part. The tiles keep their places throughout it, whether or not their video comes.
+func (e *encoder) setScene(c *media.Composition) {
+	s, given := &e.sceneState, cmp.Or(c.Scene, new(media.Scene))
 	plan := layout.Plan{Layout: &given.Layout, Size: e.Canvas()}
 	plan.Tiles = layout.Arrange(plan.Layout, plan.Size, castOf(c))
 	s.departed = slices.ContainsFunc(s.plan.Tiles, func(was layout.Tile) bool {
@@ -58,10 +58,10 @@ func (e *encoder) setStage(c *media.Composition) {
 	s.plan, s.loud = plan, loud
 }
 
-// castOf returns the members of a part. Without a stage, they are the seats that have video in it.
+// castOf returns the members of a part. Without a scene, they are the seats that have video in it.
 func castOf(c *media.Composition) (cast []layout.Member) {
-	if c.Stage != nil {
-		return c.Stage.Cast
+	if c.Scene != nil {
+		return c.Scene.Cast
 	}
 	for _, t := range slices.Concat(c.Frames...) {
 		if m := (layout.Member{Seat: t.Seat, Featured: t.Spotlit}); !slices.Contains(cast, m) {
@@ -90,7 +90,7 @@ func loudSeats(spans []media.Span, samples int) (loud [room.MaxSeats]bool) {
 
 // addScenes gives a job the part's frames, and the sprites that its codec lacks.
 func (e *encoder) addScenes(j *job.Job, c *media.Composition) {
-	s := &e.stage
+	s := &e.sceneState
 	s.frames = s.frames[:0]
 	for _, tiles := range c.Frames {
 		j.Scenes = append(j.Scenes, e.scene(c, tiles))
@@ -111,7 +111,7 @@ func (e *encoder) addScenes(j *job.Job, c *media.Composition) {
 
 // scene lays out one frame, and notes what the codec will have decoded after it.
 func (e *encoder) scene(c *media.Composition, tiles []media.Tile) (scene job.Scene) {
-	plan, decoded := &e.stage.plan, map[*camera]*picture{}
+	plan, decoded := &e.sceneState.plan, map[*camera]*picture{}
 	var cameras [room.MaxSeats]uint64
 	var video [room.MaxSeats]bool
 	for _, tile := range tiles {
@@ -140,12 +140,12 @@ func (e *encoder) scene(c *media.Composition, tiles []media.Tile) (scene job.Sce
 	for cam := range e.decoded {
 		scene.Key = scene.Key || decoded[cam] == nil
 	}
-	e.decoded, e.stage.frames, scene.Layers = decoded, append(e.stage.frames, video), plan.Layers(cameras)
+	e.decoded, e.sceneState.frames, scene.Layers = decoded, append(e.sceneState.frames, video), plan.Layers(cameras)
 	return scene
 }
 
 // tilesAt describes a frame of the part.
-func (s *stage) tilesAt(frame int, talking [room.MaxSeats]bool) []media.TileEvent {
+func (s *sceneState) tilesAt(frame int, talking [room.MaxSeats]bool) []media.TileEvent {
 	share := func(pixels, of int) float64 { return math.Round(float64(pixels)*1e4/float64(of)) / 1e4 }
 	tiles, size := make([]media.TileEvent, len(s.plan.Tiles)), s.plan.Size
 	for i, t := range s.plan.Tiles {
@@ -160,7 +160,7 @@ func (s *stage) tilesAt(frame int, talking [room.MaxSeats]bool) []media.TileEven
 // events returns what goes before each of a part's renditions. The tiles are told at
 // each change, and with each segment for a viewer who begins there.
 func (e *encoder) events(c *media.Composition) (events []byte) {
-	s, rate := &e.stage, e.format.FrameRate
+	s, rate := &e.sceneState, e.format.FrameRate
 	first := e.profile.Ticks(c.Part, rate)
 	for i := range c.Frames {
 		if i > 0 && (i >= len(s.frames) || s.frames[i] == s.frames[i-1]) {
@@ -175,24 +175,24 @@ func (e *encoder) events(c *media.Composition) (events []byte) {
 
 // needsThumbnail reports whether the part's last frame is to be one. It is whenever the tiles have changed, so that the latest
 // thumbnail shows nobody who is not in the latest part. But the tiles that a room's end takes away stay in it, as its recording's.
-func (s *stage) needsThumbnail(c *media.Composition) bool {
-	if s.pictured != nil && c.Stage != nil && c.Stage.Closing && len(s.plan.Tiles) == 0 {
+func (s *sceneState) needsThumbnail(c *media.Composition) bool {
+	if s.pictured != nil && c.Scene != nil && c.Scene.Closing && len(s.plan.Tiles) == 0 {
 		return false
 	}
 	return s.pictured == nil || c.Part%thumbnailParts == 0 || !slices.Equal(s.lastTiles(c), s.pictured)
 }
 
-func (s *stage) lastTiles(c *media.Composition) []media.TileEvent {
+func (s *sceneState) lastTiles(c *media.Composition) []media.TileEvent {
 	return s.tilesAt(len(c.Frames)-1, [room.MaxSeats]bool{})
 }
 
 // appendThumbnail appends the part's thumbnail, if it needs one, and lists it in the
 // encoder's table. If no codec made it, a black one takes the place of the last.
 func (e *encoder) appendThumbnail(dst []byte, c *media.Composition, thumbnail []byte) []byte {
-	if !e.stage.needsThumbnail(c) {
+	if !e.sceneState.needsThumbnail(c) {
 		return dst
 	}
-	if e.stage.pictured = e.stage.lastTiles(c); thumbnail == nil {
+	if e.sceneState.pictured = e.sceneState.lastTiles(c); thumbnail == nil {
 		var b bytes.Buffer
 		_ = jpeg.Encode(&b, image.NewGray(image.Rectangle{Max: job.ThumbnailSize(e.Canvas())}), nil) // A buffer takes all.
 		thumbnail = b.Bytes()

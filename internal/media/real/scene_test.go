@@ -29,9 +29,9 @@ func (s *show) onStage(t *testing.T, speakers int, l room.Layout) {
 		pictures[id] = ffmpeg(t, nil, "-f", "lavfi", "-i", string(id), "-frames", "1", "-c:v", "png", "-f", "image2pipe")
 	}
 	load := func(_ context.Context, id room.ImageID) ([]byte, error) { return pictures[id], nil }
-	s.stage, s.thumbnails = &media.Stage{Layout: l, Renderer: patient{art.NewRenderer(art.NewFonts(t.TempDir()), load)}}, map[feed.Part][]byte{}
+	s.sceneState, s.thumbnails = &media.Scene{Layout: l, Renderer: patient{art.NewRenderer(art.NewFonts(t.TempDir()), load)}}, map[feed.Part][]byte{}
 	for seat := range speakers {
-		s.stage.Cast = append(s.stage.Cast, layout.Member{Seat: seat, Speaker: room.Speaker(seat + 1), Name: fmt.Sprint("Speaker ", seat)})
+		s.sceneState.Cast = append(s.sceneState.Cast, layout.Member{Seat: seat, Speaker: room.Speaker(seat + 1), Name: fmt.Sprint("Speaker ", seat)})
 	}
 }
 
@@ -68,7 +68,7 @@ func TestACameraFillsAPortraitCanvasOrIsShownWhole(t *testing.T) {
 	s := newShowWith(feed.DefaultLadder(profile, true), film(t, redBetweenBlue, 30))
 	s.onStage(t, 1, room.Layout{HideNames: true})
 	s.run(1)
-	s.stage.Layout.Fit = room.FitInside
+	s.sceneState.Layout.Fit = room.FitInside
 	s.run(1)
 	expectRuns(t, s.sketch(t, 3, 3), "RRR RRR RRR", "--- BRB ---")
 }
@@ -112,11 +112,11 @@ func tileEvents(t *testing.T, rendition []byte) (lines []string) {
 func TestEveryRenditionTellsWhoIsInWhichTile(t *testing.T) {
 	s := newShow(film(t, "color=red:640x360", 30))
 	s.onStage(t, 2, room.Layout{})
-	s.stage.Cast[0].Name, s.stage.Cast[1].Name = `"A"`, "B"
+	s.sceneState.Cast[0].Name, s.sceneState.Cast[1].Name = `"A"`, "B"
 	loud, hum := media.Sound{PCM: slices.Repeat([]int16{3000}, 9600)}, media.Sound{PCM: slices.Repeat([]int16{100}, 9600)}
 	s.run(1, media.Span{Seat: 1, Sound: loud, Len: 9600}, media.Span{Seat: 0, Sound: hum, Len: 9600})
 	s.run(2)
-	s.stage.Cast, s.films = s.stage.Cast[1:], nil
+	s.sceneState.Cast, s.films = s.sceneState.Cast[1:], nil
 	s.run(1)
 	want := []string{`0 "A"@0.0+video B@0.5+talking`, `1 "A"@0.0+video B@0.5`, "1.533 B@0.0"}
 	for _, rendition := range append(s.lower, s.feed) {
@@ -130,9 +130,9 @@ func TestTheLatestThumbnailHasNobodyWhoHasLeft(t *testing.T) {
 	s := redAndBlue(t)
 	s.onStage(t, 2, room.Layout{})
 	s.run(thumbnailParts + 3)
-	s.stage.Cast, s.films = s.stage.Cast[:1], s.films[:1]
+	s.sceneState.Cast, s.films = s.sceneState.Cast[:1], s.films[:1]
 	s.run(1)
-	s.stage.Cast, s.films, s.stage.Closing = nil, nil, true
+	s.sceneState.Cast, s.films, s.sceneState.Closing = nil, nil, true
 	s.run(1)
 	s.encoder = s.NewEncoder().(*encoder)
 	s.encoder.engine = new(*s.encoder.engine)

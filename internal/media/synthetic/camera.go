@@ -11,11 +11,11 @@ import (
 const maxPayload = 1187
 
 // A camera's note opens with one of these.
-const onlyPadding, stamped = 0, 1
+const onlyPadding, tagged = 0, 1
 
 // A Shot is what a camera's frame says of itself.
 type Shot struct {
-	Stamp
+	FrameTag
 	Key bool
 }
 
@@ -42,10 +42,10 @@ func NewCamera(p feed.Profile, source uint32) *Camera {
 	r := ratesOf(p)
 	deltaSize := divideUp(keyInterval*r.cameraBits/8, keyInterval*p.FrameRate()-1+keyWeight)
 	return &Camera{
-		painter:   painter{stage: &r.camera, frameRate: p.FrameRate()},
+		painter:   painter{canvas: &r.camera, frameRate: p.FrameRate()},
 		sps:       sequenceParameters(r.camera.width, r.camera.height),
 		deltaSize: deltaSize,
-		next:      Shot{Stamp{Source: source}, true},
+		next:      Shot{FrameTag{Source: source}, true},
 	}
 }
 
@@ -57,7 +57,7 @@ func (c *Camera) RequestKeyframe() { c.next.Key = true }
 func (c *Camera) Capture(captured int64) (Shot, [][]byte) {
 	shot := c.next
 	shot.Captured = captured
-	c.painter.compose([]Stamp{shot.Stamp})
+	c.painter.compose([]FrameTag{shot.FrameTag})
 	c.slice = c.painter.paint(c.slice[:0], shot.Key, uint64(shot.Index))
 	c.next.Index++
 	c.next.Key = c.painter.depth+1 == keyInterval*c.painter.frameRate
@@ -67,7 +67,7 @@ func (c *Camera) Capture(captured int64) (Shot, [][]byte) {
 		size *= keyWeight
 	}
 	c.buf, c.payloads = c.buf[:0], c.payloads[:0]
-	c.note = c.note[:0].add(stamped).addStamp(shot.Stamp).add(bit(shot.Key)).addChecksum()
+	c.note = c.note[:0].add(tagged).addTag(shot.FrameTag).add(bit(shot.Key)).addChecksum()
 	if fragments := c.fragments(); fragments == 0 {
 		c.aggregate(size, shot.Key, c.slice)
 	} else {
@@ -87,7 +87,7 @@ func (c *Camera) fragments() int {
 }
 
 // aggregate adds size bytes in STAP-A payloads of even size. The first has the
-// stamp, after a keyframe's parameters. The last ends with slice, if there is one.
+// frame tag, after a keyframe's parameters. The last ends with slice, if there is one.
 func (c *Camera) aggregate(size int, key bool, slice []byte) {
 	for left := divideUp(size, maxPayload); left > 0; left-- {
 		start := len(c.buf)
@@ -153,8 +153,8 @@ func readOpening(payload []byte) (shot Shot, checksumAt int) {
 		if end > len(payload) {
 			break
 		}
-		if r := openNote(payload[start+2 : end]); r.number() == stamped {
-			if shot = (Shot{r.stamp(), r.upTo(1) == 1}); r.bad || shot.Source == 0 {
+		if r := openNote(payload[start+2 : end]); r.number() == tagged {
+			if shot = (Shot{r.frameTag(), r.upTo(1) == 1}); r.bad || shot.Source == 0 {
 				break
 			}
 			if r.number() != checksumTag || len(r.rest) < checksumSize {

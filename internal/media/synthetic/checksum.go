@@ -8,7 +8,7 @@ import (
 // Most of a camera's frame is padding, which no pixel depends on. So that a frame with a damaged or missing byte still
 // fails to decode, as a real one would, its first RTP payload carries a checksum of all its payloads.
 const (
-	// checksumTag follows the stamp in a note that has a checksum.
+	// checksumTag follows the frame tag in a note that has a checksum.
 	checksumTag = 0x5EA1ED
 	// checksumSize is the bytes that hold its 32 bits, seven to a byte. Each has its top bit set, as a note has no zeros.
 	checksumSize = 5

@@ -13,7 +13,7 @@ func TestEveryByteOfACamerasFrameCounts(t *testing.T) {
 		shot, payloads := NewCamera(p, 1).Capture(1)
 		decodes := func(payloads [][]byte) bool {
 			decoded, err := NewEngine(p).NewVideoDecoder().Decode(media.H264, payloads)
-			return err == nil && decoded.(*picture).Stamp == shot.Stamp
+			return err == nil && decoded.(*picture).FrameTag == shot.FrameTag
 		}
 		if !decodes(payloads) {
 			t.Fatalf("%s: an intact frame does not decode", p)

@@ -32,7 +32,7 @@ type encoder struct {
 }
 
 func newEncoder(p feed.Profile) *encoder {
-	return &encoder{profile: p, painter: painter{stage: &ratesOf(p).feed, frameRate: p.FrameRate()}}
+	return &encoder{profile: p, painter: painter{canvas: &ratesOf(p).feed, frameRate: p.FrameRate()}}
 }
 
 func (e *encoder) Encode(dst []byte, c *media.Composition) []byte {
@@ -78,9 +78,9 @@ func (e *encoder) appendFrame(dst []byte, c *media.Composition, i, padTo int) []
 	f.Inputs = f.Inputs[:0]
 	for _, tile := range c.Frames[i] {
 		p := tile.Picture.(*picture)
-		f.Inputs = append(f.Inputs, Input{Seat: tile.Seat, Stamp: p.Stamp, Held: tile.Held, depth: p.depth, work: p.work})
+		f.Inputs = append(f.Inputs, Input{Seat: tile.Seat, FrameTag: p.FrameTag, Held: tile.Held, depth: p.depth, work: p.work})
 	}
-	moved := e.painter.compose(f.stamps(make([]Stamp, 0, room.MaxSeats)))
+	moved := e.painter.compose(f.frameTags(make([]FrameTag, 0, room.MaxSeats)))
 	f.Key = !e.started || !moved || i == 0 && c.Part.Index() == 0
 	f.work = encodeWork(f)
 	e.started = true
@@ -147,7 +147,7 @@ var profiles = []feed.Profile{feed.Standard, feed.Thin}
 func (n note) addFrame(f *Frame) note {
 	n = n.add(f.Number, uint64(f.At), f.work, uint64(len(f.Inputs)))
 	for _, in := range f.Inputs {
-		n = n.add(uint64(in.Seat)).addStamp(in.Stamp).add(bit(in.Held), uint64(in.depth), in.work)
+		n = n.add(uint64(in.Seat)).addTag(in.FrameTag).add(bit(in.Held), uint64(in.depth), in.work)
 	}
 	return n
 }
@@ -156,7 +156,7 @@ func (n note) addFrame(f *Frame) note {
 func (n note) addPart(p feed.Profile, c *media.Composition) note {
 	n = n.add(uint64(slices.Index(profiles, p)), uint64(c.Part), uint64(len(c.Spans)))
 	for _, s := range c.Spans {
-		n = n.add(uint64(s.Seat)).addStamp(s.Sound.Origin.(Stamp)).add(uint64(s.Offset), uint64(s.From), uint64(s.Len))
+		n = n.add(uint64(s.Seat)).addTag(s.Sound.Origin.(FrameTag)).add(uint64(s.Offset), uint64(s.From), uint64(s.Len))
 	}
 	return n
 }

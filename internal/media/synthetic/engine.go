@@ -41,9 +41,9 @@ func (e *engine) NewVideoDecoder() media.VideoDecoder { return &videoDecoder{} }
 func (e *engine) NewAudioDecoder() media.AudioDecoder { return audioDecoder{} }
 func (e *engine) NewEncoder() media.Encoder           { return newEncoder(e.profile) }
 
-// A picture is a decoded frame. Its pixels follow from the stamp.
+// A picture is a decoded frame. Its pixels follow from the frame tag.
 type picture struct {
-	Stamp
+	FrameTag
 	depth int // frames since the keyframe
 	work  uint64
 }
@@ -62,12 +62,12 @@ func (d *videoDecoder) Decode(_ media.Codec, payloads [][]byte) (media.Picture, 
 	}
 	if shot.Source == 0 {
 		// A stranger's frames are counted, so that the silhouette moves while they come.
-		shot = Shot{Stamp{Index: d.last.Index + 1}, true}
+		shot = Shot{FrameTag{Index: d.last.Index + 1}, true}
 	}
-	if !shot.Follows(Shot{Stamp: d.last.Stamp}) {
+	if !shot.Follows(Shot{FrameTag: d.last.FrameTag}) {
 		return nil, errBrokenChain
 	}
-	p := picture{Stamp: shot.Stamp}
+	p := picture{FrameTag: shot.FrameTag}
 	if !shot.Key {
 		p.depth, p.work = d.last.depth+1, d.last.work
 	}
@@ -82,6 +82,6 @@ func (audioDecoder) Decode(payload []byte, opus bool) (media.Sound, error) {
 	if opus || len(payload) == 0 || len(payload) > longestPacket {
 		return media.Sound{}, fmt.Errorf("%d bytes are no G.711 packet", len(payload))
 	}
-	stamp, _ := ReadSound(payload)
-	return media.Sound{PCM: expand(make([]int16, len(payload)), payload), Origin: stamp}, nil
+	frameTag, _ := ReadSound(payload)
+	return media.Sound{PCM: expand(make([]int16, len(payload)), payload), Origin: frameTag}, nil
 }

@@ -112,7 +112,7 @@ func TestTheReaderCatchesALyingFeed(t *testing.T) {
 		want string
 	}{
 		{name: "a sound that is not the one named", want: "not the mix", lie: func(c *media.Composition) {
-			loud(c).Sound.Origin = Stamp{Source: 7}
+			loud(c).Sound.Origin = FrameTag{Source: 7}
 		}},
 		{name: "one sample off", want: "not the mix", lie: func(c *media.Composition) { loud(c).Sound.PCM[100] += 4 }},
 		{name: "one pixel off", want: "not the picture", edit: func(b []byte) []byte {
@@ -120,7 +120,7 @@ func TestTheReaderCatchesALyingFeed(t *testing.T) {
 			return b
 		}},
 		{name: "a held picture that was never shown", want: "did not show", lie: func(c *media.Composition) {
-			c.Frames[1][0] = media.Tile{Picture: &picture{Stamp: Stamp{Source: 1, Index: 999}}, Held: true}
+			c.Frames[1][0] = media.Tile{Picture: &picture{FrameTag: FrameTag{Source: 1, Index: 999}}, Held: true}
 		}},
 		{name: "decoding skipped", want: "work of decoding", lie: func(c *media.Composition) {
 			c.Frames[0][0].Picture.(*picture).work++
@@ -188,8 +188,8 @@ func TestACameraKeepsToItsProfile(t *testing.T) {
 				t.Fatalf("%s: frame %d is %+v, and reads %+v", p, i, shot, read)
 			}
 			for j, payload := range payloads {
-				if _, stamped := ReadShot(payload); len(payload) > 1200 || stamped != (j == 0) {
-					t.Fatalf("%s: frame %d: payload %d has %d bytes; stamped: %v", p, i, j, len(payload), stamped)
+				if _, tagged := ReadShot(payload); len(payload) > 1200 || tagged != (j == 0) {
+					t.Fatalf("%s: frame %d: payload %d has %d bytes; tagged: %v", p, i, j, len(payload), tagged)
 				}
 				size += len(payload)
 			}
@@ -201,16 +201,16 @@ func TestACameraKeepsToItsProfile(t *testing.T) {
 	}
 }
 
-func TestAMicrophoneStampsItsPackets(t *testing.T) {
+func TestAMicrophoneTagsItsPackets(t *testing.T) {
 	for _, p := range profiles {
-		want := Stamp{Source: 1<<32 - 1, Index: 1<<32 - 1, Captured: -5}
+		want := FrameTag{Source: 1<<32 - 1, Index: 1<<32 - 1, Captured: -5}
 		payload := NewMicrophone(p, want.Source).Capture(nil, want.Index, want.Captured)
 		if got, ok := ReadSound(payload); !ok || got != want {
 			t.Errorf("%s: read %+v", p, got)
 		}
 	}
 	if _, ok := ReadSound(bytes.Repeat([]byte{0xFF}, 160)); ok {
-		t.Error("silence has a stamp")
+		t.Error("silence has a frame tag")
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 )
 
 // These tests are what lets a Reader verify a feed by encoding it again: a decoder
-// that is not ours finds exactly the pixels and samples that the stamps stand for.
+// that is not ours finds exactly the pixels and samples that the frame tags stand for.
 
 func ffmpeg(t *testing.T, input []byte, output ...string) []byte {
 	t.Helper()
@@ -38,7 +38,7 @@ func ffmpeg(t *testing.T, input []byte, output ...string) []byte {
 var rawVideo = []string{"-an", "-fps_mode", "passthrough", "-f", "rawvideo"}
 
 // render returns a frame's planes, drawn without the painter.
-func render(s *stage, stamps []Stamp, frameRate int) []byte {
+func render(s *canvas, frameTags []FrameTag, frameRate int) []byte {
 	img := image.NewYCbCr(image.Rect(0, 0, s.width*mbSize, s.height*mbSize), image.YCbCrSubsampleRatio420)
 	fill := func(r image.Rectangle, at func(x, y int) colour) {
 		for y := r.Min.Y; y < r.Max.Y; y++ {
@@ -49,7 +49,7 @@ func render(s *stage, stamps []Stamp, frameRate int) []byte {
 		}
 	}
 	fill(img.Rect, func(int, int) colour { return backdrop })
-	for _, f := range s.arrange(nil, stamps, frameRate) {
+	for _, f := range s.arrange(nil, frameTags, frameRate) {
 		fill(image.Rectangle{f.tile.Min.Mul(mbSize), f.tile.Max.Mul(mbSize)}, func(int, int) colour { return walls[f.look] })
 		portrait := f.portrait()
 		fill(f.face, func(x, y int) colour {
@@ -75,7 +75,7 @@ func TestFFmpegDecodesTheFeedExactly(t *testing.T) {
 				}
 				// A wrong pixel stays until the next keyframe, so a part's last frame speaks for it.
 				last := part.Frames[len(part.Frames)-1]
-				want := render(&ratesOf(p).feed, last.stamps(nil), p.FrameRate())
+				want := render(&ratesOf(p).feed, last.frameTags(nil), p.FrameRate())
 				if !bytes.HasPrefix(pixels[int(last.Number)*len(want):], want) {
 					t.Fatalf("frame %d has other pixels than its inputs", last.Number)
 				}
@@ -99,10 +99,10 @@ func TestFFmpegDecodesACameraExactly(t *testing.T) {
 			}
 			shot, payloads := camera.Capture(int64(i))
 			stream = append(stream, annexB(t, payloads)...)
-			want = append(want, render(&ratesOf(p).camera, []Stamp{shot.Stamp}, p.FrameRate())...)
+			want = append(want, render(&ratesOf(p).camera, []FrameTag{shot.FrameTag}, p.FrameRate())...)
 		}
 		if !bytes.Equal(ffmpeg(t, stream, rawVideo...), want) {
-			t.Errorf("%s: ffmpeg finds other pixels than the stamps stand for", p)
+			t.Errorf("%s: ffmpeg finds other pixels than the frame tags stand for", p)
 		}
 	}
 }

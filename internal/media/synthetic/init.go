@@ -44,7 +44,7 @@ func verifyInit(section []byte, p feed.Profile) error {
 	return nil
 }
 
-func verifyVideoTrack(t *fmp4.InitTrack, s *stage) error {
+func verifyVideoTrack(t *fmp4.InitTrack, s *canvas) error {
 	codec, ok := t.Codec.(*codecs.H264)
 	if !ok || t.ID != media.VideoTrack || t.TimeScale != media.VideoClockRate {
 		return fmt.Errorf("track %d is %T at %d ticks a second, where the feed has its H.264", t.ID, t.Codec, t.TimeScale)

@@ -25,22 +25,22 @@ func NewMicrophone(p feed.Profile, source uint32) Microphone {
 func (m Microphone) Capture(dst []byte, index uint32, captured int64) []byte {
 	start := int(uint64(index) * uint64(m.samples) % tuneSamples)
 	dst = append(dst, tunes[m.source%looks]()[start:start+m.samples]...)
-	hide(dst[len(dst)-m.samples:], Stamp{m.source, index, captured})
+	hide(dst[len(dst)-m.samples:], FrameTag{m.source, index, captured})
 	return dst
 }
 
-// A stamp rides in the lowest bits of a packet's first samples, where it sounds
-// like a faint hiss: first a check, then the stamp, whitened by the check.
+// A frame tag rides in the lowest bits of a packet's first samples, where it sounds
+// like a faint hiss: first a check, then the frame tag, whitened by the check.
 const (
 	hiddenBytes = 20
 	lowBits     = 0x0101010101010101
 )
 
-func check(s Stamp) uint64 {
+func check(s FrameTag) uint64 {
 	return stir(uint64(s.Source)<<32|uint64(s.Index), uint64(s.Captured)) >> 32
 }
 
-func hide(payload []byte, s Stamp) {
+func hide(payload []byte, s FrameTag) {
 	var b [hiddenBytes]byte
 	sum := check(s)
 	binary.LittleEndian.PutUint32(b[:], uint32(sum))
@@ -54,11 +54,11 @@ func hide(payload []byte, s Stamp) {
 	}
 }
 
-// ReadSound reads the stamp in a synthetic microphone's payload. It reports false
+// ReadSound reads the frame tag in a synthetic microphone's payload. It reports false
 // for any other.
-func ReadSound(payload []byte) (Stamp, bool) {
+func ReadSound(payload []byte) (FrameTag, bool) {
 	if len(payload) < 8*hiddenBytes {
-		return Stamp{}, false
+		return FrameTag{}, false
 	}
 	var b [hiddenBytes]byte
 	for i := range b {
@@ -66,15 +66,15 @@ func ReadSound(payload []byte) (Stamp, bool) {
 	}
 	sum := uint64(binary.LittleEndian.Uint32(b[:]))
 	who := binary.LittleEndian.Uint64(b[4:]) ^ stir(sum, 1)
-	s := Stamp{uint32(who >> 32), uint32(who), int64(binary.LittleEndian.Uint64(b[12:]) ^ stir(sum, 2))}
+	s := FrameTag{uint32(who >> 32), uint32(who), int64(binary.LittleEndian.Uint64(b[12:]) ^ stir(sum, 2))}
 	if s.Source == 0 || check(s) != sum {
-		return Stamp{}, false
+		return FrameTag{}, false
 	}
 	return s, true
 }
 
-// IntactSound reports whether a payload has every sample of the packet that its stamp names.
-func IntactSound(p feed.Profile, s Stamp, payload []byte) bool {
+// IntactSound reports whether a payload has every sample of the packet that its frame tag names.
+func IntactSound(p feed.Profile, s FrameTag, payload []byte) bool {
 	var packet [longestSynthetic]byte
 	return bytes.Equal(payload, NewMicrophone(p, s.Source).Capture(packet[:0], s.Index, s.Captured))
 }

@@ -22,7 +22,7 @@ func (n note) add(numbers ...uint64) note {
 	return n
 }
 
-func (n note) addStamp(s Stamp) note {
+func (n note) addTag(s FrameTag) note {
 	return n.add(uint64(s.Source), uint64(s.Index), uint64(s.Captured))
 }
 
@@ -98,6 +98,6 @@ func (r *noteReader) upTo(limit int) int {
 	return int(v)
 }
 
-func (r *noteReader) stamp() Stamp {
-	return Stamp{Source: uint32(r.number()), Index: uint32(r.number()), Captured: int64(r.number())}
+func (r *noteReader) frameTag() FrameTag {
+	return FrameTag{Source: uint32(r.number()), Index: uint32(r.number()), Captured: int64(r.number())}
 }

@@ -7,24 +7,24 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// A painter encodes a stage, frame after frame. A keyframe draws the faces in raw
+// A painter encodes a canvas, frame after frame. A keyframe draws the faces in raw
 // macroblocks on flat ones. A delta frame only moves them from where they were,
 // so it is of no use without every frame since the keyframe.
 type painter struct {
-	*stage
+	*canvas
 	frameRate int
 	shown     []figure // in the last frame
 	next      []figure
 	depth     int // frames since the keyframe
 }
 
-// widestStage is in macroblocks.
-const widestStage = 43
+// widestCanvas is in macroblocks.
+const widestCanvas = 43
 
 // compose sets the next frame's figures, and reports whether they are those of
 // the last, merely moved. Only then can a delta frame show them.
-func (p *painter) compose(stamps []Stamp) (moved bool) {
-	p.next = p.arrange(p.next[:0], stamps, p.frameRate)
+func (p *painter) compose(frameTags []FrameTag) (moved bool) {
+	p.next = p.arrange(p.next[:0], frameTags, p.frameRate)
 	return slices.EqualFunc(p.shown, p.next, func(a, b figure) bool { return a.look == b.look && a.tile == b.tile })
 }
 
@@ -53,7 +53,7 @@ type cell struct {
 }
 
 func (p *painter) draw(w *nalWriter) {
-	var rows [2][widestStage]cell
+	var rows [2][widestCanvas]cell
 	for y := range p.height {
 		row, above := rows[y&1][:p.width], rows[y&1^1][:p.width]
 		p.plan(row, y)
@@ -134,7 +134,7 @@ func (p *painter) move(w *nalWriter) {
 			motions = append(motions, motion{is.blocks.Union(was.blocks), is.blocks, is.tile.Min, vector{int16(d.X), int16(d.Y)}})
 		}
 	}
-	var rows [2][widestStage]vector
+	var rows [2][widestCanvas]vector
 	written := 0
 	for y := range p.height {
 		row, above := &rows[y&1], &rows[y&1^1]

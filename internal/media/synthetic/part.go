@@ -36,7 +36,7 @@ type Frame struct {
 // An Input is one speaker's picture in a frame.
 type Input struct {
 	Seat int
-	Stamp
+	FrameTag
 	// Held says that the frame before showed the same picture.
 	Held  bool
 	depth int // frames since the camera's keyframe
@@ -47,7 +47,7 @@ type Input struct {
 // straddles two parts has a span in each.
 type Span struct {
 	Seat int
-	Stamp
+	FrameTag
 	// At is the moment on the room clock at which the packet's first sample is
 	// heard, or would be if From were 0.
 	At clock.Time
@@ -55,9 +55,9 @@ type Span struct {
 	From, Len, Offset int
 }
 
-func (f *Frame) stamps(dst []Stamp) []Stamp {
+func (f *Frame) frameTags(dst []FrameTag) []FrameTag {
 	for _, in := range f.Inputs {
-		dst = append(dst, in.Stamp)
+		dst = append(dst, in.FrameTag)
 	}
 	return dst
 }

@@ -101,7 +101,7 @@ func (r *noteReader) frame() Frame {
 	f.Inputs = make([]Input, r.upTo(room.MaxSeats))
 	for i := range f.Inputs {
 		f.Inputs[i] = Input{
-			Seat: r.upTo(room.MaxSeats - 1), Stamp: r.stamp(), Held: r.upTo(1) == 1,
+			Seat: r.upTo(room.MaxSeats - 1), FrameTag: r.frameTag(), Held: r.upTo(1) == 1,
 			depth: r.upTo(math.MaxUint16), work: r.number(),
 		}
 	}
@@ -113,7 +113,7 @@ func (r *noteReader) part(p *Part) {
 	samples := samplesIn(p.Profile, p.Number)
 	p.Spans = make([]Span, r.upTo(len(r.rest)))
 	for i := range p.Spans {
-		s := Span{Seat: r.upTo(room.MaxSeats - 1), Stamp: r.stamp(), Offset: r.upTo(samples)}
+		s := Span{Seat: r.upTo(room.MaxSeats - 1), FrameTag: r.frameTag(), Offset: r.upTo(samples)}
 		packet := PacketSamples(p.Profile)
 		if s.Source == 0 {
 			packet = longestPacket
@@ -153,7 +153,7 @@ func (r *Reader) verifyPictures(p *Part, pictures [][]byte, scratch *[]byte) (er
 	if p.Number.Index() == 0 && !p.Frames[0].Key {
 		err = errors.New("it opens a segment without a keyframe")
 	}
-	r.painter.stage, r.painter.frameRate = &ratesOf(p.Profile).feed, p.Profile.FrameRate()
+	r.painter.canvas, r.painter.frameRate = &ratesOf(p.Profile).feed, p.Profile.FrameRate()
 	for i := 0; i < len(p.Frames) && err == nil; i++ {
 		err = r.verifyPicture(&p.Frames[i], first+uint64(i), pictures[i], scratch)
 		r.last = &p.Frames[i]
@@ -166,7 +166,7 @@ func (r *Reader) verifyPictures(p *Part, pictures [][]byte, scratch *[]byte) (er
 
 func (r *Reader) verifyPicture(f *Frame, number uint64, slice []byte, scratch *[]byte) error {
 	follows := r.last != nil && r.last.Number+1 == f.Number
-	moved := r.painter.compose(f.stamps(make([]Stamp, 0, room.MaxSeats)))
+	moved := r.painter.compose(f.frameTags(make([]FrameTag, 0, room.MaxSeats)))
 	switch {
 	case f.Number != number:
 		return fmt.Errorf("frame %d stands where frame %d belongs", f.Number, number)
@@ -180,7 +180,7 @@ func (r *Reader) verifyPicture(f *Frame, number uint64, slice []byte, scratch *[
 		return fmt.Errorf("frame %d is not the picture of the inputs that it names", f.Number)
 	}
 	for _, in := range f.Inputs {
-		if follows && in.Held && !slices.ContainsFunc(r.last.Inputs, func(was Input) bool { return was.Stamp == in.Stamp }) {
+		if follows && in.Held && !slices.ContainsFunc(r.last.Inputs, func(was Input) bool { return was.FrameTag == in.FrameTag }) {
 			return fmt.Errorf("frame %d holds a picture of source %d that the frame before did not show", f.Number, in.Source)
 		}
 	}

@@ -8,7 +8,7 @@ func ReadSavedShot(frame []byte) (Shot, bool) {
 	if units.Unmarshal(frame) != nil {
 		return Shot{}, false
 	}
-	const opening = 3 // units: a keyframe's two parameter sets, and the stamp
+	const opening = 3 // units: a keyframe's two parameter sets, and the frame tag
 	payload := []byte{nalSTAP}
 	for _, unit := range units[:min(len(units), opening)] {
 		payload = appendUnit(payload, unit)

@@ -3,7 +3,7 @@
 // that any player shows.
 //
 // A Camera and a Microphone stand in for a speaker's. Each frame of theirs
-// carries a Stamp, from which its picture or its samples follow. The Engine pays
+// carries a FrameTag, from which its picture or its samples follow. The Engine pays
 // a fixed work for every frame in place of a codec's, and writes a feed that
 // names its inputs. A Reader proves that a feed holds what it names, and nothing
 // else. docs/mixer.md has the format.
@@ -15,9 +15,9 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 )
 
-// A Stamp says which frame of which camera or microphone this is. The zero
+// A FrameTag says which frame of which camera or microphone this is. The zero
 // Source marks media that is not synthetic.
-type Stamp struct {
+type FrameTag struct {
 	// Source also chooses the face and the voice. Twelve consecutive ones all differ.
 	Source uint32
 	Index  uint32
@@ -40,8 +40,8 @@ type rates struct {
 	cameraBits int // per second
 	feedBits   int // per second, at least
 	packetTime time.Duration
-	camera     stage
-	feed       stage
+	camera     canvas
+	feed       canvas
 }
 
 var (
@@ -49,15 +49,15 @@ var (
 		cameraBits: 250_000,
 		feedBits:   800_000,
 		packetTime: 20 * time.Millisecond,
-		camera:     stage{width: 20, height: 11, step: 2, faces: [...]int{3, 3, 3, 3}},
-		feed:       stage{width: 43, height: 25, gutter: 1, step: 2, faces: [...]int{7, 5, 4, 3}},
+		camera:     canvas{width: 20, height: 11, step: 2, faces: [...]int{3, 3, 3, 3}},
+		feed:       canvas{width: 43, height: 25, gutter: 1, step: 2, faces: [...]int{7, 5, 4, 3}},
 	}
 	thin = rates{
 		cameraBits: 32_000,
 		feedBits:   96_000,
 		packetTime: 60 * time.Millisecond,
-		camera:     stage{width: 7, height: 4, step: mbSize, faces: [...]int{1, 1, 1, 1}},
-		feed:       stage{width: 25, height: 13, gutter: 1, step: mbSize, faces: [...]int{2, 1, 1, 1}},
+		camera:     canvas{width: 7, height: 4, step: mbSize, faces: [...]int{1, 1, 1, 1}},
+		feed:       canvas{width: 25, height: 13, gutter: 1, step: mbSize, faces: [...]int{2, 1, 1, 1}},
 	}
 )
 

@@ -42,15 +42,15 @@ type Aligner struct {
 	frameRate, lookahead int
 	preRoll              time.Duration
 
-	featured room.Speaker
-	layout   room.Layout
-	names    map[room.Speaker]string
-	video    [room.MaxSeats]videoState
-	unmutes  [room.MaxSeats]uint16 // see room.Staging
-	speakers []*speaker
-	spells   [room.MaxSeats]spell
-	// ended are the spells that are over, oldest first, and that a feed which is behind may still owe some parts.
-	ended   []endedSpell
+	featured  room.Speaker
+	layout    room.Layout
+	names     map[room.Speaker]string
+	video     [room.MaxSeats]videoState
+	unmutes   [room.MaxSeats]uint16 // see room.Staging
+	speakers  []*speaker
+	intervals [room.MaxSeats]onAirInterval
+	// ended are the on-air intervals that are over, oldest first, and that a feed which is behind may still owe some parts.
+	ended   []endedInterval
 	pauses  []room.VideoPause
 	version uint64 // of the seats
 	cursors [room.MaxSeats]cursor
@@ -60,19 +60,21 @@ type Aligner struct {
 	report      Report
 }
 
-// A spell is one unbroken time on air, from a join or an unmute.
-type spell struct {
+// An onAirInterval is one unbroken time on air, from a join or an unmute.
+type onAirInterval struct {
 	speaker room.Speaker
 	since   uint64     // room.Seat.Since; 0 if the seat is not on air
 	from    clock.Time // nothing captured earlier is mixed
 	began   clock.Time // by the clock of whoever wrote the change, or 0
 }
 
-func (s *spell) backdate(to clock.Time) { s.from = min(s.from, max(to, s.began.Add(entryMargin))) }
+func (s *onAirInterval) backdate(to clock.Time) {
+	s.from = min(s.from, max(to, s.began.Add(entryMargin)))
+}
 
-// An endedSpell is in the parts that end by a time, and in no later one.
-type endedSpell struct {
-	spell
+// An endedInterval is in the parts that end by a time, and in no later one.
+type endedInterval struct {
+	onAirInterval
 	seat  int
 	video videoState
 	until clock.Time
@@ -122,15 +124,15 @@ func New(profile feed.Profile, engine media.Engine) *Aligner {
 }
 
 // Seat takes the room's seats, which were learned just now. Whoever is off air is in no
-// part composed from here on, but for those that precede the position of their exit.
+// part composed from here on, but for those that precede the position of their revocation.
 func (a *Aligner) Seat(now clock.Time, seats *room.Seats) {
-	for _, exit := range seats.Exits.Latest {
-		if exit.Version <= a.version || exit.VideoOnly {
+	for _, revocation := range seats.Revocations.Latest {
+		if revocation.Version <= a.version || revocation.VideoOnly {
 			continue
 		}
-		ended := endedSpell{a.spells[exit.Seat], exit.Seat, newVideoState(now, exit.Video, exit.VideoOffAt, exit.VideoStopped), min(now, exit.Relayed).Add(-maxShift)}
-		if ended.since != exit.Since {
-			ended.spell = spell{exit.Speaker, exit.Since, now.Add(entryMargin), exit.OnAirAt} // Only a cursor can say that it began earlier.
+		ended := endedInterval{a.intervals[revocation.Seat], revocation.Seat, newVideoState(now, revocation.Video, revocation.VideoOffAt, revocation.VideoStopped), min(now, revocation.Relayed).Add(-maxShift)}
+		if ended.since != revocation.Since {
+			ended.onAirInterval = onAirInterval{revocation.Speaker, revocation.Since, now.Add(entryMargin), revocation.OnAirAt} // Only a cursor can say that it began earlier.
 		}
 		a.ended = append(a.ended, ended)
 	}
@@ -148,18 +150,18 @@ func (a *Aligner) Seat(now clock.Time, seats *room.Seats) {
 	for i, seat := range seats.Seat {
 		a.video[i] = newVideoState(now, seat.Shows(), seats.VideoOffAt[i], seats.VideoStopped[i])
 		if !seat.Live() {
-			a.spells[i] = spell{}
-		} else if seat.Since != a.spells[i].since {
-			a.spells[i] = spell{seat.Speaker, seat.Since, now.Add(entryMargin), seats.OnAirAt[i]}
+			a.intervals[i] = onAirInterval{}
+		} else if seat.Since != a.intervals[i].since {
+			a.intervals[i] = onAirInterval{seat.Speaker, seat.Since, now.Add(entryMargin), seats.OnAirAt[i]}
 		}
 	}
 }
 
-// Backdate is for time that no mixer followed, so that we learned of its spells late. Each then
+// Backdate is for time that no mixer followed, so that we learned of its on-air intervals late. Each then
 // takes its own streams from a time on, or from when a mixer that had followed would have put it on air.
 func (a *Aligner) Backdate(to clock.Time) {
-	for i := range a.spells {
-		a.spells[i].backdate(to)
+	for i := range a.intervals {
+		a.intervals[i].backdate(to)
 	}
 	for i := range a.ended {
 		a.ended[i].backdate(to)
@@ -168,7 +170,7 @@ func (a *Aligner) Backdate(to clock.Time) {
 
 // Lingers reports whether the part that ends at a time holds anyone who has since gone off the air.
 func (a *Aligner) Lingers(end clock.Time) bool {
-	return slices.ContainsFunc(a.ended, func(e endedSpell) bool { return end <= e.until })
+	return slices.ContainsFunc(a.ended, func(e endedInterval) bool { return end <= e.until })
 }
 
 // Unseated reports whether a stream has come that began with a join or an unmute of which we have not been told.
@@ -176,7 +178,7 @@ func (a *Aligner) Unseated() bool {
 	a.sortArena()
 	for _, s := range a.speakers {
 		for _, st := range s.streams {
-			if st.id.After(a.version) && !slices.ContainsFunc(a.spells[:], func(sp spell) bool { return st.id.Within(sp.since) }) {
+			if st.id.After(a.version) && !slices.ContainsFunc(a.intervals[:], func(sp onAirInterval) bool { return st.id.Within(sp.since) }) {
 				return true
 			}
 		}
@@ -184,14 +186,14 @@ func (a *Aligner) Unseated() bool {
 	return false
 }
 
-// spellAt returns a seat's spell and the state of its video, for the part that ends at a time.
-func (a *Aligner) spellAt(seat int, end clock.Time) (spell, videoState) {
+// intervalAt returns a seat's on-air interval and the state of its video, for the part that ends at a time.
+func (a *Aligner) intervalAt(seat int, end clock.Time) (onAirInterval, videoState) {
 	for _, e := range a.ended {
 		if e.seat == seat && end <= e.until && e.since >= a.cursors[seat].since {
-			return e.spell, e.video
+			return e.onAirInterval, e.video
 		}
 	}
-	return a.spells[seat], a.video[seat]
+	return a.intervals[seat], a.video[seat]
 }
 
 // videoFrom returns the capture time from which a speaker's video may be shown in the part that ends at a time.
@@ -236,7 +238,7 @@ func (a *Aligner) Reach() time.Duration {
 // Blank returns a part with nobody in it, and leaves the cursors where they are. The result is valid until the next part's.
 func (a *Aligner) Blank(part feed.Part, at clock.Time) *media.Composition {
 	c, frames := &a.composition, a.framesIn(part)
-	c.Part, c.At, c.Spans, c.Stage, c.Messages = part, at, c.Spans[:0], nil, nil
+	c.Part, c.At, c.Spans, c.Scene, c.Messages = part, at, c.Spans[:0], nil, nil
 	c.Frames = slices.Grow(c.Frames[:0], frames)[:frames]
 	for i := range c.Frames {
 		c.Frames[i] = c.Frames[i][:0]
@@ -269,25 +271,25 @@ func (a *Aligner) Compose(now clock.Time, part feed.Part, at clock.Time) *media.
 	defer a.rotateArena()
 	g := a.newGrid(part, at)
 	c := a.Blank(part, at)
-	for seat := range a.spells {
+	for seat := range a.intervals {
 		cur := &a.cursors[seat]
-		spell, state := a.spellAt(seat, at.Add(g.length()))
-		if cur.since != spell.since {
-			*cur = cursor{since: spell.since, from: spell.from}
+		onAirInterval, state := a.intervalAt(seat, at.Add(g.length()))
+		if cur.since != onAirInterval.since {
+			*cur = cursor{since: onAirInterval.since, from: onAirInterval.from}
 		}
-		if spell.since == 0 {
+		if onAirInterval.since == 0 {
 			continue
 		}
-		s := a.speaker(spell.speaker)
-		// A spell that begins later than now, or than its own first packet, was timed by a clock that was wrong.
-		cur.from = min(cur.from, min(now, s.firstOf(spell.since)).Add(entryMargin))
+		s := a.speaker(onAirInterval.speaker)
+		// An on-air interval that begins later than now, or than its own first packet, was timed by a clock that was wrong.
+		cur.from = min(cur.from, min(now, s.firstOf(onAirInterval.since)).Add(entryMargin))
 		if a.rewound {
 			// A relay's replay may not reach back to the last time that the speaker's clock was well known.
-			s.estimator.Observe(rtc.Video, cur.video.Stamp)
-			s.estimator.Observe(rtc.Audio, cur.audio.Stamp)
+			s.estimator.Observe(rtc.Video, cur.video.Bounds)
+			s.estimator.Observe(rtc.Audio, cur.audio.Bounds)
 		}
 		s.decode(g, &a.report)
-		a.dropMuted(s, seat, spell.since)
+		a.dropMuted(s, seat, onAirInterval.since)
 		end := at.Add(g.length())
 		video, from := state.at(end), a.videoFrom(s, end)
 		if video == room.NoVideo && state.stopped {
@@ -298,8 +300,8 @@ func (a *Aligner) Compose(now clock.Time, part feed.Part, at clock.Time) *media.
 		} else {
 			s.show(c, media.Tile{Seat: seat, Spotlit: s.id == a.featured, Usage: &s.usage}, video, from, cur, g)
 		}
-		ahead, _ := a.spellAt(seat, end.Add(g.lookaheadTime()))
-		s.play(c, seat, cur, g, ahead.since == spell.since)
+		ahead, _ := a.intervalAt(seat, end.Add(g.lookaheadTime()))
+		s.play(c, seat, cur, g, ahead.since == onAirInterval.since)
 		if video == room.Screen && !cur.showing && cur.audio.Capture >= at {
 			// A still screen may send nothing more, and the relay keeps its last frames only for some seconds.
 			a.report.Stuck = append(a.report.Stuck, trunk.Source{Stream: cur.audio.stream})
@@ -312,13 +314,13 @@ func (a *Aligner) Compose(now clock.Time, part feed.Part, at clock.Time) *media.
 // Forget drops what only parts that start before a time could use. The caller
 // will not rewind to any of those.
 func (a *Aligner) Forget(before clock.Time) {
-	a.ended = slices.DeleteFunc(a.ended, func(e endedSpell) bool { return e.until < before })
+	a.ended = slices.DeleteFunc(a.ended, func(e endedInterval) bool { return e.until < before })
 	a.pauses = slices.DeleteFunc(a.pauses, func(p room.VideoPause) bool {
 		return p.To.Add(maxShift) < before && (p.Unmutes == 0 || p.To.Add(memory) < before)
 	})
 	a.speakers = slices.DeleteFunc(a.speakers, func(s *speaker) bool {
 		s.forget(before.Add(-a.Reach()))
-		onAir := slices.ContainsFunc(a.spells[:], func(sp spell) bool { return sp.speaker == s.id })
+		onAir := slices.ContainsFunc(a.intervals[:], func(sp onAirInterval) bool { return sp.speaker == s.id })
 		return !onAir && len(s.streams) == 0
 	})
 }

@@ -375,7 +375,7 @@ func TestAStillScreenStaysForAsLongAsItsSpeakerDoes(t *testing.T) {
 	}
 }
 
-func TestASuccessorDoesNotMixTheMutedGapOfASpellThatItNeverSaw(t *testing.T) {
+func TestASuccessorDoesNotMixTheMutedGapOfAnIntervalThatItNeverSaw(t *testing.T) {
 	g := new(guest)
 	r := newRig(t, feed.Standard, new(guest), g)
 	r.runTo(3 * second)
@@ -477,7 +477,7 @@ func TestAFloodCostsOnlyItsSender(t *testing.T) {
 	for seq := range int64(50_000) {
 		at := time.Duration(seq) * 100 * time.Microsecond
 		r.runTo(at - deadline)
-		p := trunk.Packet{Video: true, Key: true, Marker: true, Seq: seq, Time: seq, Stamp: capture.Stamp{Capture: origin.Add(at)}, Payload: []byte{1}}
+		p := trunk.Packet{Video: true, Key: true, Marker: true, Seq: seq, Time: seq, Bounds: capture.Bounds{Capture: origin.Add(at)}, Payload: []byte{1}}
 		r.deliver(sending{Packet: p, who: 2, stream: trunk.Stream(1 + seq/10_000*room.MaxSeats)})
 	}
 	flooder := r.aligner.speaker(2)
@@ -493,7 +493,7 @@ func TestAudioIsDecodedAtNoMoreThanTwiceRealTime(t *testing.T) {
 	for seq := range int64(seconds * 50 * speed) {
 		at := time.Duration(seq) * 20 * ms / speed
 		r.runTo(at - deadline)
-		p := trunk.Packet{Seq: seq, Time: seq, Stamp: capture.Stamp{Capture: origin.Add(at)}, Payload: truth{seq, at, false}.encode()}
+		p := trunk.Packet{Seq: seq, Time: seq, Bounds: capture.Bounds{Capture: origin.Add(at)}, Payload: truth{seq, at, false}.encode()}
 		r.deliver(sending{Packet: p, who: 2, stream: 1})
 	}
 	if audio, video := bystander.missed(); audio+video > 0 || r.overLimit < seconds*50*speed*6/10 || r.excesses != 1 {
@@ -502,7 +502,7 @@ func TestAudioIsDecodedAtNoMoreThanTwiceRealTime(t *testing.T) {
 }
 
 func FuzzReceive(f *testing.F) {
-	p := trunk.Packet{Key: true, Marker: true, Stamp: capture.Stamp{Capture: origin}, Payload: truth{Key: true}.encode()}
+	p := trunk.Packet{Key: true, Marker: true, Bounds: capture.Bounds{Capture: origin}, Payload: truth{Key: true}.encode()}
 	f.Add(p.Append(nil), []byte{cursorFormat, 2, 2, 1})
 	f.Fuzz(func(t *testing.T, records, cursors []byte) {
 		r := newRig(t, feed.Standard, new(guest))

@@ -84,7 +84,7 @@ const (
 type packet struct {
 	trunk.Packet
 	home   home
-	placed capture.Stamp // by the speaker's estimator, for the part that is being composed
+	placed capture.Bounds // by the speaker's estimator, for the part that is being composed
 }
 
 // age follows a turn of the arena.

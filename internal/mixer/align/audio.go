@@ -78,14 +78,14 @@ func (s *stream) decodePacket(p *packet, to *speaker, g *grid, report *Report) {
 		return
 	}
 	frame := audioFrame{
-		place:   place{stream: s.id, seq: p.Seq, Stamp: p.placed, relayed: p.Capture},
+		place:   place{stream: s.id, seq: p.Seq, Bounds: p.placed, relayed: p.Capture},
 		rtpTime: p.Time * int64(g.sampleRate) / int64(p.AudioRate()), Sound: decoded,
 	}
 	to.audio = insert(to.audio, frame)
 	if p.Opus && g.sampleRate == p.AudioRate() {
 		length := time.Duration(len(decoded.PCM)) * time.Second / time.Duration(g.sampleRate)
 		t.expected = audioFrame{
-			place:   place{stream: s.id, seq: p.Seq + 1, Stamp: p.placed.After(length), relayed: p.Capture.Add(length)},
+			place:   place{stream: s.id, seq: p.Seq + 1, Bounds: p.placed.After(length), relayed: p.Capture.Add(length)},
 			rtpTime: frame.rtpTime + int64(len(decoded.PCM)), concealed: true,
 		}
 	}

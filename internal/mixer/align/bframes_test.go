@@ -13,10 +13,10 @@ import (
 // The relay stamps each frame with its time of decoding, and leaves it its own timestamp.
 func TestBFramesArePlacedInTheOrderOfTheirDecoding(t *testing.T) {
 	var in inbox
-	start := capture.Stamp{Capture: clock.Time(time.Hour), Error: time.Millisecond, Sender: 1000}
+	start := capture.Bounds{Capture: clock.Time(time.Hour), Error: time.Millisecond, Sender: 1000}
 	for seq, shown := range []int64{0, 4, 2, 1, 3, 8, 6, 5, 7, 12} {
 		stamp := start.After(time.Duration(seq) * time.Second / 25)
-		in.add(&trunk.Packet{Video: true, Seq: int64(seq), Time: shown * media.VideoClockRate / 25, Stamp: stamp, Payload: []byte{1}}, start.Capture)
+		in.add(&trunk.Packet{Video: true, Seq: int64(seq), Time: shown * media.VideoClockRate / 25, Bounds: stamp, Payload: []byte{1}}, start.Capture)
 	}
 	in.place(new(capture.Estimator), fit{tolerance: maxDoubt})
 	for _, p := range in.packets {

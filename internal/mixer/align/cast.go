@@ -15,7 +15,7 @@ import (
 func (a *Aligner) noteLooks(seats *room.Seats) {
 	a.layout = seats.Layout
 	maps.DeleteFunc(a.names, func(who room.Speaker, _ string) bool {
-		return !slices.ContainsFunc(a.ended, func(e endedSpell) bool { return e.speaker == who })
+		return !slices.ContainsFunc(a.ended, func(e endedInterval) bool { return e.speaker == who })
 	})
 	for _, seat := range seats.Seat {
 		if seat.Name == "" {
@@ -31,8 +31,8 @@ func (a *Aligner) noteLooks(seats *room.Seats) {
 // Cast returns those who are on air in the part that ends at a time. They are those whose media
 // [Aligner.Compose] takes, so a name leaves the feed with its speaker's sound and picture.
 func (a *Aligner) Cast(end clock.Time) (cast []layout.Member) {
-	for seat := range a.spells {
-		if s, video := a.spellAt(seat, end); s.since != 0 {
+	for seat := range a.intervals {
+		if s, video := a.intervalAt(seat, end); s.since != 0 {
 			cast = append(cast, layout.Member{
 				Seat: seat, Speaker: s.speaker, Name: a.names[s.speaker], Featured: s.speaker == a.featured, Screen: video.at(end) == room.Screen,
 			})
@@ -41,7 +41,7 @@ func (a *Aligner) Cast(end clock.Time) (cast []layout.Member) {
 	return cast
 }
 
-// Began reports whether a seat's spell on air had begun in the part that was composed last, which ends at a time.
+// Began reports whether a seat's on-air interval had begun in the part that was composed last, which ends at a time.
 // A part is composed after its time, so the seats may already have a join or an unmute that came later.
 func (a *Aligner) Began(seat int, end clock.Time) bool {
 	frames := a.composition.Frames

@@ -18,56 +18,56 @@ const maxClockError = time.Second + maxSkew
 
 // A place says where a video frame or an audio packet stands in its speaker's track.
 type place struct {
-	stream        trunk.Stream
-	layer         trunk.Layer
-	seq           int64
-	capture.Stamp            // as the speaker's estimator placed it
-	relayed       clock.Time // its capture time by its relay alone, which owes nothing to the sender's clock
+	stream         trunk.Stream
+	layer          trunk.Layer
+	seq            int64
+	capture.Bounds            // as the speaker's estimator placed it
+	relayed        clock.Time // its capture time by its relay alone, which owes nothing to the sender's clock
 }
 
 func (p place) is(q place) bool { return p.sameLayer(q) && p.seq == q.seq }
 
 func (p place) sameLayer(q place) bool { return p.stream == q.stream && p.layer == q.layer }
 
-// A cursor is what the feed has had of one seat's spell.
+// A cursor is what the feed has had of one seat's on-air interval.
 type cursor struct {
-	since uint64     // which spell
-	from  clock.Time // see spell
+	since uint64     // which on-air interval
+	from  clock.Time // see onAirInterval
 
-	video, audio mark
+	video, audio lastMixed
 	// showing says that the last feed frame had the speaker's video, so the next may hold it.
 	showing bool
 	// The last audio packet ends at this sample of the feed, and at this RTP time.
 	audioEnd, audioEndRTP int64
 }
 
-// A mark is the last frame or packet of a track that was mixed. It is zero until one is.
-type mark struct {
+// A lastMixed is the last frame or packet of a track that was mixed. It is zero until one is.
+type lastMixed struct {
 	place
 	// runStart is when the unbroken run of frames that ends here began.
 	runStart clock.Time
 }
 
-func (m *mark) advance(to place) {
+func (m *lastMixed) advance(to place) {
 	if to.stream != m.stream || to.Capture.Sub(m.Capture).Abs() > capture.MaxFrameGap {
 		m.runStart = max(to.Capture, to.relayed)
 	}
 	m.place = to
 }
 
-// admits reports whether p is surely later than last, and within the spell.
+// admits reports whether p is surely later than last, and within the on-air interval.
 //
 // Within a track, the sequence numbers tell. Across the simulcast layers of a stream, the sender's own clock
 // tells, or until that is known the bounds must not overlap. Across streams, the sender's own clock tells, whatever the
 // relays think. That clock may step or go unreported, so there is a second condition. A speaker sends on one
 // stream at a time, so their runs cannot overlap: last's run must be over, and p's must reach well past its start.
-func (c *cursor) admits(last *mark, p place, s *speaker) bool {
+func (c *cursor) admits(last *lastMixed, p place, s *speaker) bool {
 	if p.stream == last.stream && last.Capture != 0 {
 		if p.layer == last.layer {
 			return p.seq > last.seq
 		}
 		timed := p.Sender != 0 && last.Sender != 0
-		return p.Capture > last.Capture && last.Precedes(p.Stamp) && (timed || p.Earliest() > last.Latest())
+		return p.Capture > last.Capture && last.Precedes(p.Bounds) && (timed || p.Earliest() > last.Latest())
 	}
 	if !p.stream.Within(c.since) || min(p.Capture, p.earliest().Add(entryMargin)) < c.from {
 		return false
@@ -146,7 +146,7 @@ func (a *Aligner) Cursors() []byte {
 			showing |= 1
 		}
 		put(millis(c.from), showing, c.audioEnd, c.audioEndRTP, int64(c.video.stream), int64(c.audio.stream^c.video.stream))
-		for _, m := range [...]*mark{&c.video, &c.audio} {
+		for _, m := range [...]*lastMixed{&c.video, &c.audio} {
 			put(m.seq, millis(m.Capture), (m.Error + time.Millisecond - 1).Milliseconds(), int64(m.Sender), millis(m.runStart))
 		}
 	}
@@ -183,7 +183,7 @@ func (a *Aligner) Rewind(cursors []byte) {
 		c.audioEnd, c.audioEndRTP = next(), next()
 		c.video.stream = trunk.Stream(next())
 		c.audio.stream = trunk.Stream(next()) ^ c.video.stream
-		for _, m := range [...]*mark{&c.video, &c.audio} {
+		for _, m := range [...]*lastMixed{&c.video, &c.audio} {
 			m.seq, m.Capture, m.Error = next(), moment(), time.Duration(next())*time.Millisecond
 			m.Sender, m.runStart = capture.SenderTime(next()), moment()
 		}

@@ -35,7 +35,7 @@ func (r *run) add(p *trunk.Packet) {
 }
 
 // implied returns the stamp of a packet by that of another in its track.
-func implied(p, by *trunk.Packet) capture.Stamp {
+func implied(p, by *trunk.Packet) capture.Bounds {
 	return by.After(time.Duration(by.Codec().Time(p.Time - by.Time)))
 }
 
@@ -59,7 +59,7 @@ func (s *speaker) placeByHandover(to *inbox, f fit) {
 		if start, ok := to.run.startAfter(&from.run); ok && from != to {
 			for i := range to.packets {
 				if p := &to.packets[i]; p.placed.Unbounded && p.Unbounded && p.Sender == 0 && p.Seq >= first.Seq {
-					p.placed = f.place(&s.estimator, p.Stamp, implied(&p.Packet, &start))
+					p.placed = f.place(&s.estimator, p.Bounds, implied(&p.Packet, &start))
 				}
 			}
 			return
@@ -75,6 +75,6 @@ func (r *run) startAfter(before *run) (first trunk.Packet, ok bool) {
 	width := latest.Sub(before.last.Earliest())
 	width = max(width-before.interval, min(width, 2*before.last.Error))
 	stayed := before.last.Capture.Sub(before.first.Capture) >= minStay
-	first.Stamp = capture.Stamp{Capture: latest.Add(-width / 2), Error: width / 2}
+	first.Bounds = capture.Bounds{Capture: latest.Add(-width / 2), Error: width / 2}
 	return first, !before.last.Unbounded && stayed && latest > before.last.Capture && width <= maxHandover
 }

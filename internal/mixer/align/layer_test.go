@@ -71,7 +71,7 @@ func (r *simulcastRig) send(layer trunk.Layer, height int, late time.Duration, d
 	s := sending{who: room.Host, stream: trunk.NewStream(r.seats.Seat[0].Since, 1), Packet: trunk.Packet{
 		Video: true, VP8: true, Key: key, Marker: true, Layer: layer, Payload: b,
 		Seq: int64(height)*100 + int64(r.counts[layer]), Time: int64(height)*1000 + int64(r.frame)*3000,
-		Stamp: capture.Stamp{Capture: origin.Add(at + late), Error: 40 * ms, Sender: capture.SenderTime((at + time.Hour).Milliseconds())},
+		Bounds: capture.Bounds{Capture: origin.Add(at + late), Error: 40 * ms, Sender: capture.SenderTime((at + time.Hour).Milliseconds())},
 	}}
 	if r.unreported {
 		s.Sender = 0

@@ -38,8 +38,8 @@ func (s *sender) playAloneIn(t *testing.T, profile feed.Profile, seed uint64) {
 // worstMove returns the most audio that a move costs a sender without sender reports.
 func worstMove(t *testing.T, answers bool) (lost time.Duration) {
 	for seed := range uint64(20) {
-		stays := &sender{client: echoOnly, answers: answers, delay: 20 * ms}
-		moves := &sender{client: echoOnly, answers: answers, delay: 20 * ms, moves: []time.Duration{12 * second}}
+		stays := &sender{client: receiverReportsOnly, answers: answers, delay: 20 * ms}
+		moves := &sender{client: receiverReportsOnly, answers: answers, delay: 20 * ms, moves: []time.Duration{12 * second}}
 		stays.playAlone(t, seed)
 		moves.playAlone(t, seed)
 		lost = max(lost, time.Duration(stays.mixed[media.Audio]-moves.mixed[media.Audio])*20*ms)
@@ -219,8 +219,8 @@ func TestASenderThatIgnoresChecksLosesLittleAtAMove(t *testing.T) {
 func TestASenderThatIgnoresChecksLosesLittleVideoAtAMove(t *testing.T) {
 	forFirstSeeds(t, *seeds/5, func(t *testing.T, seed uint64) {
 		profile := []feed.Profile{feed.Standard, feed.Thin}[seed%2]
-		stays := &sender{client: echoOnly, delay: 20 * ms}
-		moves := &sender{client: echoOnly, delay: 20 * ms, moves: []time.Duration{12 * second}}
+		stays := &sender{client: receiverReportsOnly, delay: 20 * ms}
+		moves := &sender{client: receiverReportsOnly, delay: 20 * ms, moves: []time.Duration{12 * second}}
 		stays.playAloneIn(t, profile, seed)
 		moves.playAloneIn(t, profile, seed)
 		pause := func(s *sender) time.Duration { return s.longestPause[media.Video] }

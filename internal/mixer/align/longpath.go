@@ -21,7 +21,7 @@ type fit struct {
 	tolerance time.Duration // see [capture.Estimator.Place]
 	slack     time.Duration // how far from its place a frame may be mixed
 	// reach is how long before its latest capture time a frame may be placed. It keeps out
-	// of a part all that was captured over maxDoubt after its end, on which exits rely.
+	// of a part all that was captured over maxDoubt after its end, on which revocations rely.
 	reach time.Duration
 }
 
@@ -33,7 +33,7 @@ func (g *grid) videoFit() fit {
 }
 
 // place is [capture.Estimator.Place], with the Capture of a frame from a long path moved to where it is mixed.
-func (f fit) place(e *capture.Estimator, own, hindsight capture.Stamp) capture.Stamp {
+func (f fit) place(e *capture.Estimator, own, hindsight capture.Bounds) capture.Bounds {
 	placed := e.Place(own, hindsight, f.tolerance)
 	if placed.Unbounded || !placed.LongPath {
 		return placed

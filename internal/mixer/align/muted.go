@@ -6,7 +6,7 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// dropMuted drops the frames of a seat's spell that a relay took because it had missed a mute of the video.
+// dropMuted drops the frames of a seat's on-air interval that a relay took because it had missed a mute of the video.
 //
 // A frame that is marked with too few unmutes is from before the last mute, or else from such a relay. The pauses
 // say which. Once they are forgotten the feed has passed the mute, or a clock was wrong, and neither is a reason to show it.
@@ -14,7 +14,7 @@ func (a *Aligner) dropMuted(s *speaker, seat int, since uint64) {
 	if a.unmutes[seat] == 0 {
 		return
 	}
-	showing := a.spells[seat].since == since && a.video[seat].source != room.NoVideo
+	showing := a.intervals[seat].since == since && a.video[seat].source != room.NoVideo
 	s.frames = slices.DeleteFunc(s.frames, func(f videoFrame) bool {
 		if !f.stream.Within(since) || int16(f.unmutes-a.unmutes[seat]) >= 0 {
 			return false

@@ -36,9 +36,9 @@ type troubles struct {
 
 // Problems returns what the last parts have left out of the media of the speakers on air.
 func (a *Aligner) Problems() (list []problem.Problem) {
-	for _, spell := range a.spells {
-		if spell.since != 0 {
-			list = a.speaker(spell.speaker).problems.Append(list, a.composition.At, spell.speaker)
+	for _, onAirInterval := range a.intervals {
+		if onAirInterval.since != 0 {
+			list = a.speaker(onAirInterval.speaker).problems.Append(list, a.composition.At, onAirInterval.speaker)
 		}
 	}
 	return list

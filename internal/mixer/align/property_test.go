@@ -29,10 +29,10 @@ const showLength = 24 * second
 type client int
 
 const (
-	app      client = iota // sender reports with echoes: at once, then up to a second apart
-	browser                // echoes and video reports every second, audio reports every five or on request, all apart
-	echoOnly               // no sender reports
-	whip                   // no RTCP at all
+	app                 client = iota // sender reports with echoes: at once, then up to a second apart
+	browser                           // echoes and video reports every second, audio reports every five or on request, all apart
+	receiverReportsOnly               // no sender reports
+	whip                              // no RTCP at all
 )
 
 // An episode delays all that is sent during it: by its depth or, if that is 0, until it is over.
@@ -124,7 +124,7 @@ func (s *sender) connect(from, to time.Duration) *connection {
 	}
 	for range 30 {
 		if c.SentReport(false); s.client == app {
-			c.RTCP(origin.Add(from-time.Minute), nil, &capture.Echo{RTT: s.leg(s.up, from) + s.leg(s.down, from)})
+			c.RTCP(origin.Add(from-time.Minute), nil, &capture.ReceiverReport{RTT: s.leg(s.up, from) + s.leg(s.down, from)})
 		}
 	}
 	if c.SentReport(s.client != whip); s.answers {
@@ -132,27 +132,27 @@ func (s *sender) connect(from, to time.Duration) *connection {
 			c.Answered(origin.Add(from-time.Minute), 2*s.delay+far)
 		}
 	}
-	send := func(at time.Duration, echoes bool, kinds ...rtc.Kind) {
+	send := func(at time.Duration, roundTrips bool, kinds ...rtc.Kind) {
 		at = s.stall.after(at)
 		var reports []capture.Report
 		for _, kind := range kinds {
 			reports = append(reports, s.report(c, kind, at))
 		}
-		var echo *capture.Echo
+		var report *capture.ReceiverReport
 		up := s.leg(s.up, at)
-		if echoes {
-			echo = &capture.Echo{RTT: up + s.leg(s.down, at), Held: upTo(random, second)}
+		if roundTrips {
+			report = &capture.ReceiverReport{RTT: up + s.leg(s.down, at), Held: upTo(random, second)}
 		}
 		if random.Float64() >= 0.05 {
 			s.rig.onTheWay = append(s.rig.onTheWay, sending{arrives: at + up, relay: func(*sending) bool {
-				c.RTCP(origin.Add(at+up+c.skew), reports, echo)
+				c.RTCP(origin.Add(at+up+c.skew), reports, report)
 				return false
 			}})
 		}
 	}
-	every := func(mean time.Duration, echoes bool, kinds ...rtc.Kind) {
+	every := func(mean time.Duration, roundTrips bool, kinds ...rtc.Kind) {
 		for at := from + upTo(random, mean); at < to; at += mean/2 + upTo(random, mean) {
-			send(at, echoes, kinds...)
+			send(at, roundTrips, kinds...)
 		}
 	}
 	switch s.client {
@@ -164,7 +164,7 @@ func (s *sender) connect(from, to time.Duration) *connection {
 		every(second, false, rtc.Video)
 		every(5*second, false, rtc.Audio)
 		every(second, true)
-	case echoOnly:
+	case receiverReportsOnly:
 		every(second, true)
 	case whip:
 	}
@@ -200,7 +200,7 @@ func (s *sender) requestReports(c *connection, now time.Duration) {
 // check plays a relay's ICE checks, which go with its sender reports, and the answers.
 func (s *sender) check(c *connection, now time.Duration) {
 	at, since := origin.Add(now+c.skew), now-c.checked
-	if !s.answers || since < 150*ms || since < second && !c.WantsEcho(at) || !c.WantsCheck(at) {
+	if !s.answers || since < 150*ms || since < second && !c.WantsReceiverReport(at) || !c.WantsCheck(at) {
 		return
 	}
 	c.checked = now
@@ -234,7 +234,7 @@ func (s *sender) carry(p *sending, conns []*connection) {
 	p.stream, p.arrives = p.stream+trunk.Stream(n*room.MaxSeats), left+s.leg(s.up, left)
 	h := rtc.Header{SSRC: uint32(kind), Seq: rtc.Seq(p.Seq), Time: c.base[kind] + uint32(codecs[kind].Ticks(s.clock(p.truth.At)))}
 	p.relay = func(p *sending) bool {
-		p.Time, p.Stamp = c.Packet(origin.Add(p.arrives+c.skew), kind, h, false)
+		p.Time, p.Bounds = c.Packet(origin.Add(p.arrives+c.skew), kind, h, false)
 		if c.packets++; s.dropEvery > 0 && p.arrives-c.counted >= 500*ms {
 			c.counted = p.arrives
 			c.Losses(origin.Add(p.arrives+c.skew), c.packets, c.packets/s.dropEvery)
@@ -294,7 +294,7 @@ func (s *sender) excuse() {
 	case app:
 	case browser: // before its first reports, it is like the next
 		s.stall = slices.DeleteFunc(s.stall, func(e episode) bool { return steady(e) && (e.from < 8*second || len(s.moves) > 0) })
-	case echoOnly: // a steady delay in the sender looks like timestamps that have slipped
+	case receiverReportsOnly: // a steady delay in the sender looks like timestamps that have slipped
 		s.stall = slices.DeleteFunc(s.stall, steady)
 	case whip: // without echoes, so does one on the path, and the first packets have to be believed
 		hidden := func(e episode) bool { return steady(e) || e.from < second }

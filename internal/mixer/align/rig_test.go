@@ -228,8 +228,8 @@ func (r *rig) send(seat int, kind media.Kind, at time.Duration) {
 		s := sending{truth: t, who: room.Speaker(seat + 1), stream: trunk.NewStream(r.seats.Seat[seat].Since, uint64(seat)), arrives: at + 40*ms, copies: 1}
 		s.Packet = trunk.Packet{
 			Video: video, Key: t.Key && i == 0, Marker: i == 1, Payload: t.encode(),
-			Stamp: capture.Stamp{Capture: origin.Add(at), Error: 40 * ms, Sender: capture.SenderTime((at - 11*second).Milliseconds()) | 1},
-			Seq:   1<<16 - 50 + g.packets[kind], Time: 1<<32 - 8000 + g.sent[kind]*ticks,
+			Bounds: capture.Bounds{Capture: origin.Add(at), Error: 40 * ms, Sender: capture.SenderTime((at - 11*second).Milliseconds()) | 1},
+			Seq:    1<<16 - 50 + g.packets[kind], Time: 1<<32 - 8000 + g.sent[kind]*ticks,
 		}
 		if g.link != nil {
 			g.link(&s, r.random)

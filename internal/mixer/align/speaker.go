@@ -121,8 +121,8 @@ func (s *speaker) stream(id trunk.Stream, engine media.Engine) *stream {
 	return s.streams[len(s.streams)-1]
 }
 
-// firstOf returns the earliest capture time that has come of a spell, or one far in the future.
-// A relay opens a spell's stream with nothing from before it had learned of the spell.
+// firstOf returns the earliest capture time that has come of an on-air interval, or one far in the future.
+// A relay opens an interval's stream with nothing from before it had learned of the interval.
 func (s *speaker) firstOf(since uint64) clock.Time {
 	first := notDue
 	for _, st := range s.streams {

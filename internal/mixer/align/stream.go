@@ -87,22 +87,22 @@ func (in *inbox) place(e *capture.Estimator, f fit) {
 	var next *packet // the first after p whose age is not in doubt
 	for i := len(in.packets) - 1; i >= 0; i-- {
 		p := &in.packets[i]
-		if p.Video && next != nil && p.Time == next.Time && p.Stamp == next.Stamp {
+		if p.Video && next != nil && p.Time == next.Time && p.Bounds == next.Bounds {
 			p.placed = next.placed // It is of the same frame.
 			continue
 		}
-		hindsight := p.Stamp
+		hindsight := p.Bounds
 		if !in.reordered {
 			hindsight = newest.After(time.Duration(float64(p.Time-newest.Time) * tick))
 		} else if p.Sender != 0 && newest.Sender != 0 {
 			hindsight = newest.After(p.Sender.Sub(newest.Sender))
 		}
-		p.placed = f.place(e, p.Stamp, hindsight)
+		p.placed = f.place(e, p.Bounds, hindsight)
 		switch {
 		case !p.MayBeFresh:
 			next = p
 		case next == nil:
-			p.placed = capture.Stamp{Capture: notDue, Unbounded: true}
+			p.placed = capture.Bounds{Capture: notDue, Unbounded: true}
 		default:
 			p.placed = capture.Refresh(p.placed, next.placed.After(time.Duration(float64(p.Time-next.Time)*tick)))
 		}
@@ -147,10 +147,10 @@ func (s *stream) receive(from *speaker, p *trunk.Packet, engine media.Engine, co
 		s.first, s.latest = min(s.first, p.Capture), p.Capture
 	}
 	if !p.Video {
-		from.estimator.Observe(rtc.Audio, p.Stamp)
+		from.estimator.Observe(rtc.Audio, p.Bounds)
 		return s.audio.add(p, composed)
 	}
-	from.estimator.Observe(rtc.Video, p.Stamp)
+	from.estimator.Observe(rtc.Video, p.Bounds)
 	l := s.layer(p.Layer)
 	if l == nil {
 		l = &layer{Source: trunk.Source{Stream: s.id, Layer: p.Layer}, inbox: inbox{next: math.MinInt64}, decoder: engine.NewVideoDecoder(), follows: noChain}

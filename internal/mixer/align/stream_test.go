@@ -13,7 +13,7 @@ func TestAudioThatMayBeFreshWaitsToBePlaced(t *testing.T) {
 		var in inbox
 		receive := func(seq int64, later time.Duration, mayBeFresh bool) {
 			sent := trunk.Packet{Seq: seq, Time: seq * 160, MayBeFresh: mayBeFresh}
-			sent.Stamp = capture.Stamp{Capture: origin.Add(time.Duration(seq)*20*ms + later), Error: 40 * ms}
+			sent.Bounds = capture.Bounds{Capture: origin.Add(time.Duration(seq)*20*ms + later), Error: 40 * ms}
 			var p trunk.Packet
 			p.Read(sent.Append(nil))
 			in.add(&p, origin)

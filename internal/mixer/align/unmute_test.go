@@ -20,7 +20,7 @@ func mutedVideo(t *testing.T, s *sender, late bool, stated time.Duration) time.D
 	s.rig = r
 	conns := []*connection{s.connect(0, showLength)}
 	var since uint64
-	var audio capture.Stamp
+	var audio capture.Bounds
 	s.link = func(p *sending, _ *rand.Rand) {
 		p.truth.Key, p.Key = true, p.Video && !p.Marker
 		p.Payload = p.truth.encode()
@@ -28,7 +28,7 @@ func mutedVideo(t *testing.T, s *sender, late bool, stated time.Duration) time.D
 		stamp := p.relay
 		p.relay = func(p *sending) bool { // A relay opens a new stream, with what it is sure is from after the unmute.
 			if stamp(p); !p.Video {
-				audio = p.Stamp
+				audio = p.Bounds
 			}
 			p.stream = trunk.NewStream(since, 0)
 			earliest := p.BeforeEncoding(audio).Earliest()

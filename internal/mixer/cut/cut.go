@@ -129,7 +129,7 @@ func (s *Source) inGrace(p Part, o others) bool {
 }
 
 // dispensable reports whether the source is a standby that must not hold the feed. Control keeps a standby for as long
-// as anyone sends to it, even one that has lost the primary's post for its faults, and viewers are owed the other speakers.
+// as anyone sends to it, even one that has lost the primary's assignment for its faults, and viewers are owed the other speakers.
 func (s *Source) dispensable(p Part, o others) bool {
 	watched := !p.CatchingUp && !p.Isolated
 	return o.primary && (s.Led || o.inUse && watched)

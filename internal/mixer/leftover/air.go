@@ -23,7 +23,7 @@ type air struct {
 // An interval is a speaker's time on air, from a join or an unmute. A relay opens a stream for each, and puts nothing
 // in it that may be from before. So only its end has to be judged here. Nothing is on air in the zero interval.
 type interval struct {
-	room.Exit
+	room.Revocation
 	unknown bool // it began with a change of which we have not heard
 }
 
@@ -32,7 +32,7 @@ func (in *interval) has(p *packet, sent clock.Time) bool {
 	return in.OnAir(sent) || in.Cutoff.Covers(p.source, p.arrived)
 }
 
-// ended returns when its exit was decided.
+// ended returns when its revocation was decided.
 func (in *interval) ended() clock.Time { return max(in.Relayed, in.Cutoff.At.Add(-room.NoticeTime)) }
 
 func (a *air) update(now clock.Time, seats *room.Seats) {
@@ -42,13 +42,13 @@ func (a *air) update(now clock.Time, seats *room.Seats) {
 	}
 	var all room.AirLog
 	all.AddPresent(*seats)
-	a.Exits = slices.DeleteFunc(a.Exits, func(x room.Exit) bool { return x.Version > a.version }) // They stood for those on air.
-	a.Exits = append(a.Exits, slices.DeleteFunc(all.Exits, func(x room.Exit) bool { return x.Version <= a.version })...)
+	a.Revocations = slices.DeleteFunc(a.Revocations, func(x room.Revocation) bool { return x.Version > a.version }) // They stood for those on air.
+	a.Revocations = append(a.Revocations, slices.DeleteFunc(all.Revocations, func(x room.Revocation) bool { return x.Version <= a.version })...)
 	a.Pauses, a.version, a.seats = append(a.Pauses, news.Pauses...), seats.Version, all
 }
 
 func (a *air) forget(before clock.Time) {
-	a.Exits = slices.DeleteFunc(a.Exits, func(x room.Exit) bool { return x.Relayed < before && !slices.Contains(a.seats.Exits, x) })
+	a.Revocations = slices.DeleteFunc(a.Revocations, func(x room.Revocation) bool { return x.Relayed < before && !slices.Contains(a.seats.Revocations, x) })
 	a.Pauses = slices.DeleteFunc(a.Pauses, func(p room.VideoPause) bool {
 		same := func(q room.VideoPause) bool { return q.Version == p.Version }
 		return p.To < before && !slices.ContainsFunc(a.seats.Pauses, same)
@@ -57,16 +57,16 @@ func (a *air) forget(before clock.Time) {
 
 // interval returns the one that a stream belongs to.
 func (a *air) interval(speaker room.Speaker, stream trunk.Stream) interval {
-	for i := range a.Exits {
-		if exit := &a.Exits[i]; exit.Speaker == speaker && stream.Within(exit.Since) {
-			return interval{Exit: *exit}
+	for i := range a.Revocations {
+		if revocation := &a.Revocations[i]; revocation.Speaker == speaker && stream.Within(revocation.Since) {
+			return interval{Revocation: *revocation}
 		}
 	}
 	return interval{unknown: stream.After(a.version)}
 }
 
 // cameraOn reports whether it was, for a frame with a place and an upper bound.
-func (a *air) cameraOn(in *interval, placed capture.Stamp, latest clock.Time) bool {
-	mayBeOlder := placed.Unbounded && !a.VideoOn(&in.Exit, placed.Capture.Add(-unboundedAge))
-	return a.VideoOn(&in.Exit, placed.Capture) && a.VideoOn(&in.Exit, latest) && !mayBeOlder
+func (a *air) cameraOn(in *interval, placed capture.Bounds, latest clock.Time) bool {
+	mayBeOlder := placed.Unbounded && !a.VideoOn(&in.Revocation, placed.Capture.Add(-unboundedAge))
+	return a.VideoOn(&in.Revocation, placed.Capture) && a.VideoOn(&in.Revocation, latest) && !mayBeOlder
 }

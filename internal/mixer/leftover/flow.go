@@ -80,7 +80,7 @@ func (f *flow) add(p packet) {
 	if f.seen = p.seen; found || slices.ContainsFunc(f.gone, func(r seqRange) bool { return r.has(p.Seq) }) {
 		return
 	}
-	f.sender.estimator.Observe(p.Codec().Kind(), p.Stamp)
+	f.sender.estimator.Observe(p.Codec().Kind(), p.Bounds)
 	if p.Key {
 		at, _ := slices.BinarySearch(f.keys, p.Seq)
 		f.keys = slices.Insert(f.keys, at, p.Seq)
@@ -135,27 +135,27 @@ func (f *flow) chain(i int) (key int, intact bool) {
 }
 
 // implied returns the stamp of packet i by that of another in the flow.
-func (f *flow) implied(i int, by *packet) capture.Stamp {
+func (f *flow) implied(i int, by *packet) capture.Bounds {
 	return by.After(time.Duration(by.Codec().Time(f.packets[i].Time - by.Time)))
 }
 
-// stamp returns the bounds that its relay put on packet i. Their upper one is never too early.
-func (f *flow) stamp(i int) capture.Stamp {
+// bounds returns the bounds that its relay put on packet i. Their upper one is never too early.
+func (f *flow) bounds(i int) capture.Bounds {
 	p := &f.packets[i]
 	if !p.MayBeFresh {
-		return p.Stamp
+		return p.Bounds
 	}
 	for j := i; j < len(f.packets); j++ {
 		if next := &f.packets[j]; !next.MayBeFresh {
-			return capture.Refresh(p.Stamp, f.implied(i, next))
+			return capture.Refresh(p.Bounds, f.implied(i, next))
 		}
 	}
-	return capture.Stamp{Capture: p.Capture, Error: max(p.Error, p.seen.Sub(p.Capture))}
+	return capture.Bounds{Capture: p.Capture, Error: max(p.Error, p.seen.Sub(p.Capture))}
 }
 
 // place returns the best bounds on packet i, by all that has come from its speaker. They are those that the mix would use.
-func (f *flow) place(i int) capture.Stamp {
-	return f.sender.estimator.Place(f.stamp(i), f.implied(i, &f.packets[len(f.packets)-1]), memory)
+func (f *flow) place(i int) capture.Bounds {
+	return f.sender.estimator.Place(f.bounds(i), f.implied(i, &f.packets[len(f.packets)-1]), memory)
 }
 
 // unsettled returns the packets from the first that is open.
@@ -176,7 +176,7 @@ func (f *flow) reopen(part int64) {
 }
 
 // reopenLastMixed has the last packet that was mixed settled anew, if that was in a part.
-// Audio that runs over a part's end has its receipt from that part, and an exit keeps the rest out of the next.
+// Audio that runs over a part's end has its receipt from that part, and a revocation keeps the rest out of the next.
 func (f *flow) reopenLastMixed(part int64) {
 	for i := len(f.packets) - 1; i >= 0; i-- {
 		if p := &f.packets[i]; p.mixed {

@@ -1,7 +1,7 @@
 // Package leftover decides what each part saves in the speakers' own tracks.
 //
 // It holds a copy of each packet that a room receives, until a part settles it in one of three ways. The mix has
-// a receipt for it. Or it must not be saved: it is from after an exit or from a camera that is off, it is padding, or
+// a receipt for it. Or it must not be saved: it is from after a revocation or from a camera that is off, it is padding, or
 // another simulcast layer has its picture. Or else it is saved, video together with the frames back to its
 // keyframe. So this package need not know why the mix passes over a frame, and a new reason loses nothing.
 //

@@ -183,11 +183,11 @@ func TestAKeeperHoldsLittleHoweverLongTheShow(t *testing.T) {
 	}
 }
 
-func TestAudioThatWasPostponedPastAnExitIsSaved(t *testing.T) {
+func TestAudioThatWasPostponedPastARevocationIsSaved(t *testing.T) {
 	r := newRig(t)
 	seats := room.Seats{Version: 2}
-	seats.Exits.Latest = []room.Exit{{Version: 2, Speaker: room.Host, Since: 1}}
-	seats.Exits.Latest[0].Relayed = frameTime(50)
+	seats.Revocations.Latest = []room.Revocation{{Version: 2, Speaker: room.Host, Since: 1}}
+	seats.Revocations.Latest[0].Relayed = frameTime(50)
 	r.Seat(frameTime(50), &seats)
 	for _, n := range []int64{45, 51} {
 		p := trunk.Packet{Seq: n, Postponed: trunk.PostponedBy(2 * time.Second), Payload: []byte{1}}
@@ -197,7 +197,7 @@ func TestAudioThatWasPostponedPastAnExitIsSaved(t *testing.T) {
 	r.want(Cut{}, "-45")
 }
 
-func TestTheLastAudioThatWasMixedBeforeAnExitIsSavedToo(t *testing.T) {
+func TestTheLastAudioThatWasMixedBeforeARevocationIsSavedToo(t *testing.T) {
 	r := newRig(t)
 	for n := range int64(3) {
 		p := trunk.Packet{Seq: n, Time: 800 * n, Payload: []byte{1}}
@@ -207,7 +207,7 @@ func TestTheLastAudioThatWasMixedBeforeAnExitIsSavedToo(t *testing.T) {
 	audio := Flow{Stream: stream}
 	r.want(Cut{Mixed: []Receipt{{audio, 0}, {audio, 1}, {audio, 2}}}, "")
 	seats := room.Seats{Version: 2}
-	seats.Exits.Latest = []room.Exit{{Version: 2, Speaker: room.Host, Since: 1, Position: room.Position{Relayed: frameTime(10)}}}
+	seats.Revocations.Latest = []room.Revocation{{Version: 2, Speaker: room.Host, Since: 1, Position: room.Position{Relayed: frameTime(10)}}}
 	r.Seat(frameTime(10), &seats)
 	r.want(Cut{}, "-2")
 	r.want(Cut{}, "")

@@ -38,7 +38,7 @@ func (s *settlement) settle(f *flow) {
 			p.settledIn = part
 			continue
 		}
-		if !p.mixed && !s.due(f.stamp(i).Latest(), interval) {
+		if !p.mixed && !s.due(f.bounds(i).Latest(), interval) {
 			continue
 		}
 		if len(p.Payload) > 0 && s.onAir(f, i, interval) && !s.inOtherLayer(f, i) {
@@ -55,7 +55,7 @@ func (s *settlement) settle(f *flow) {
 
 // due reports whether it is time to settle a packet that the mix has not used, and that was captured by some time.
 //
-// The ledger may accept a part for its time alone, though its mixer had not heard of a later exit. So a part
+// The ledger may accept a part for its time alone, though its mixer had not heard of a later revocation. So a part
 // saves nothing that is newer than itself.
 func (s *settlement) due(latest clock.Time, interval *interval) bool {
 	if interval.unknown {
@@ -89,7 +89,7 @@ func (s *settlement) save(f *flow, i int) bool {
 		return false
 	}
 	saved := p.Packet
-	saved.Stamp, p.savedIn = f.place(i), int64(s.Part)
+	saved.Bounds, p.savedIn = f.place(i), int64(s.Part)
 	if i+1 < len(f.packets) && f.Video { // A reader may lack the next packet, and some senders set no marker.
 		next := &f.packets[i+1]
 		saved.Marker = p.Marker || next.Seq == p.Seq+1 && next.Time != p.Time && min(len(p.Payload), len(next.Payload)) > 0
@@ -100,12 +100,12 @@ func (s *settlement) save(f *flow, i int) bool {
 
 func (s *settlement) onAir(f *flow, i int, interval *interval) bool {
 	p := &f.packets[i]
-	latest := p.SentBy(f.stamp(i).Latest())
+	latest := p.SentBy(f.bounds(i).Latest())
 	if has := interval.has(p, latest); !has || !f.Video {
 		return has
 	}
-	shown := s.air.cameraOn(interval, f.place(i), latest) && !s.air.MissedVideoMute(&interval.Exit, latest, p.Unmutes)
-	return shown || s.air.BeforeVideoMute(&interval.Exit, latest, p.source, p.arrived)
+	shown := s.air.cameraOn(interval, f.place(i), latest) && !s.air.MissedVideoMute(&interval.Revocation, latest, p.Unmutes)
+	return shown || s.air.BeforeVideoMute(&interval.Revocation, latest, p.source, p.arrived)
 }
 
 // inOtherLayer reports whether another simulcast layer has the picture of packet i: in the mix, or larger and decodable.

@@ -61,7 +61,7 @@ type share struct {
 	init, page feed.Ref
 	variants   []feed.Variant // with init
 	checkpoint feed.Part      // the Next of the committed head that was packed with the parts
-	// fence is the revision since which the commit allows no exit. It fails if the pack has no proposal.
+	// fence is the revision since which the commit allows no revocation. It fails if the pack has no proposal.
 	fence int64
 }
 
@@ -310,11 +310,11 @@ func (p *Publisher) land(fl *flight, verdicts []ledger.Verdict) {
 			p.committed(s, n)
 		case verdicts[i].Head.Rev != f.head.Rev:
 			f.head, f.cleared, f.headSeatsRev = verdicts[i].Head, 0, unknownSeats // None of the parts continues this head.
-			p.refuse(f, verdicts[i].Exit.Rev)
-		case f.clear(s.first+feed.Part(len(s.refs)), &verdicts[i].Exit):
+			p.refuse(f, verdicts[i].Revocation.Rev)
+		case f.clear(s.first+feed.Part(len(s.refs)), &verdicts[i].Revocation):
 			p.repack(f)
 		default:
-			p.refuse(f, verdicts[i].Exit.Rev)
+			p.refuse(f, verdicts[i].Revocation.Rev)
 		}
 	}
 }

@@ -16,9 +16,9 @@ import (
 // under a proposal on two stores, and a recovery ends each feed at the latest.
 //
 // That may be one whose commit would have been refused. So a part is proposed only if it is known to
-// start before every exit that its seats lack. That is so for the parts that are committed or cleared,
-// since those ended before such exits, and for the one that starts where they end. In a steady feed that
-// is the only part in the pack. For any other, the write first reads the room's last exit.
+// start before every revocation that its seats lack. That is so for the parts that are committed or cleared,
+// since those ended before such revocations, and for the one that starts where they end. In a steady feed that
+// is the only part in the pack. For any other, the write first reads the room's last revocation.
 //
 // A cold start of the ledger finishes the commits whose packs it finds saved. So that it can tell which of those were
 // refused, a proposal is followed by its commit's fence, and the commit asks for no more than that.
@@ -29,7 +29,7 @@ const unknownSeats = math.MaxInt64
 // A proposal is the head that a commit will ask for, and its fence.
 type proposal struct {
 	checkpoint
-	seatsRev int64 // no exit may be later
+	seatsRev int64 // no revocation may be later
 }
 
 func (p proposal) pack(b *pack.Builder) {
@@ -64,18 +64,18 @@ func (j *writeJob) propose(s share) {
 	}
 }
 
-// finishPack adds the proposals that no exit refutes, and closes the pack. It may be called again after an error.
+// finishPack adds the proposals that no revocation refutes, and closes the pack. It may be called again after an error.
 func (j *writeJob) finishPack(ctx context.Context, kv ledger.KV) error {
 	rooms := make([]room.ID, len(j.unproven))
 	for i, p := range j.unproven {
 		rooms[i] = p.room
 	}
-	exits, err := ledger.ExitRevs(ctx, kv, rooms)
+	revocations, err := ledger.RevocationRevs(ctx, kv, rooms)
 	if err != nil {
 		return err
 	}
 	for i, p := range j.unproven {
-		if exits[i] <= p.seatsRev {
+		if revocations[i] <= p.seatsRev {
 			p.pack(j.builder)
 		}
 	}

@@ -71,14 +71,14 @@ func (w *world) must(err error) {
 }
 
 func (w *world) kick(id room.ID) {
-	_, err := w.ledger.Do(w.t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.SeatsKey(id), nil), ledger.Put(ledger.ExitKey(id), nil)}})
+	_, err := w.ledger.Do(w.t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.SeatsKey(id), nil), ledger.Put(ledger.RevocationKey(id), nil)}})
 	w.must(err)
 }
 
 // kickAt is a kick whose position is after so many of a mixer's parts.
 func (w *world) kickAt(id room.ID, mixer, composed uint64) {
-	seats := room.Seats{Version: 1, Exits: room.Exits{Latest: []room.Exit{{Version: 1, Position: room.Position{Mixer: mixer, Composed: composed}}}}}
-	_, err := w.ledger.Do(w.t.Context(), ledger.Txn{Then: []ledger.Op{ledger.PutJSON(ledger.SeatsKey(id), seats), ledger.Put(ledger.ExitKey(id), nil)}})
+	seats := room.Seats{Version: 1, Revocations: room.Revocations{Latest: []room.Revocation{{Version: 1, Position: room.Position{Mixer: mixer, Composed: composed}}}}}
+	_, err := w.ledger.Do(w.t.Context(), ledger.Txn{Then: []ledger.Op{ledger.PutJSON(ledger.SeatsKey(id), seats), ledger.Put(ledger.RevocationKey(id), nil)}})
 	w.must(err)
 }
 
@@ -236,7 +236,7 @@ func TestAKickThatTheMixerHearsOfDoesNotWaitForASlowCommit(t *testing.T) {
 	m.run(m.poll()...)
 	slow := m.poll()
 	m.add("red", "bc")
-	m.Seat("red", room.Seats{Version: 1, Exits: room.Exits{Latest: []room.Exit{{Version: 1, Position: room.Position{Mixer: 1, Composed: 2}}}}}, 1)
+	m.Seat("red", room.Seats{Version: 1, Revocations: room.Revocations{Latest: []room.Revocation{{Version: 1, Position: room.Position{Mixer: 1, Composed: 2}}}}}, 1)
 	m.want("red resume 2")
 	m.run(slow...)
 	m.want("red committed 1, red committed 2")

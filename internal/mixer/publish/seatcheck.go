@@ -24,7 +24,7 @@ import (
 // by a read: the seat check. A part that has passed one is cleared, and its commit
 // compares only the head.
 //
-// An exit may still get to the ledger first. It then carries its own proof, a position
+// A revocation may still get to the ledger first. It then carries its own proof, a position
 // that preceded it (see [room.Position]), and the parts up to there are cleared all the same.
 
 // checkInterval is how often held-up rooms are checked, and how long a part must have
@@ -81,34 +81,34 @@ type checkJob struct {
 	fences []int64
 	checks []check
 
-	exits []ledger.LastExit // of as many rooms as were read
+	revocations []ledger.LastRevocation // of as many rooms as were read
 }
 
 func (j *checkJob) Run(ctx context.Context, kv ledger.KV, _ bucket.Bucket) (err error) {
-	j.exits, err = ledger.LastExits(ctx, kv, j.rooms, j.fences)
+	j.revocations, err = ledger.LastRevocations(ctx, kv, j.rooms, j.fences)
 	return err
 }
 
 func (j *checkJob) finish(p *Publisher, _ clock.Time) {
 	p.checking = false
-	for i, exit := range j.exits {
+	for i, revocation := range j.revocations {
 		switch c, f := j.checks[i], j.checks[i].feed; {
 		case c.turn != f.turn || c.before <= f.head.Next:
-		case f.clear(c.before, &exit):
-		case !f.committing: // Otherwise the commit may have applied before the exit, and its answer decides.
-			p.refuse(f, exit.Rev)
+		case f.clear(c.before, &revocation):
+		case !f.committing: // Otherwise the commit may have applied before the revocation, and its answer decides.
+			p.refuse(f, revocation.Rev)
 		}
 	}
 }
 
-// clear takes the last exit as it was read after the parts before a number had been composed. It clears those
-// of them that precede every exit, and reports whether that is all.
-func (f *feedState) clear(before feed.Part, exit *ledger.LastExit) bool {
+// clear takes the last revocation as it was read after the parts before a number had been composed. It clears those
+// of them that precede every revocation, and reports whether that is all.
+func (f *feedState) clear(before feed.Part, revocation *ledger.LastRevocation) bool {
 	for _, part := range f.parts[f.clearedParts():] {
 		if part.Number >= before {
 			break
 		}
-		if exit.Rev > part.SeatsRev && !exit.Seats.Permits(part.SeatsVersion, part.Position) {
+		if revocation.Rev > part.SeatsRev && !revocation.Seats.Permits(part.SeatsVersion, part.Position) {
 			return false
 		}
 		f.cleared = part.Number + 1

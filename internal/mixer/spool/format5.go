@@ -23,7 +23,7 @@ type record struct {
 	publish.Part
 	Epoch        uint64    // of the mixer that composed it
 	Sum, Follows uint32    // the checksums of its data, and of the part before
-	Cleared      feed.Part // the parts before this one are known to precede every exit
+	Cleared      feed.Part // the parts before this one are known to precede every revocation
 
 	path         string
 	offset, size int

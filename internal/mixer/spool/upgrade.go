@@ -107,7 +107,7 @@ func feedOn(p *publish.Publisher, o publish.Outcome, chain []record) ([]record, 
 	}
 	chain = continuing(&o.Head, chain)
 	for _, r := range chain[:min(len(chain), partsAtOnce)] {
-		// A commit is fenced by its first part alone. One that an exit refuses is from the last moment before the stop.
+		// A commit is fenced by its first part alone. One that a revocation refuses is from the last moment before the stop.
 		refused := !r.cleared() && r.SeatsRev < o.SeatsRev
 		if refused || r.cleared() != chain[0].cleared() {
 			break
@@ -124,7 +124,7 @@ func feedOn(p *publish.Publisher, o publish.Outcome, chain []record) ([]record, 
 	return chain, nil
 }
 
-// verify fails if a feed lacks its backlog. An exit may have refused the last few parts of that.
+// verify fails if a feed lacks its backlog. A revocation may have refused the last few parts of that.
 func (u Upgrade) verify(ctx context.Context, rooms map[room.ID][]record) (overtaken error) {
 	ids := slices.Sorted(maps.Keys(rooms))
 	heads, err := ledger.Heads(ctx, u.Ledger, ids)

@@ -39,14 +39,14 @@ type History struct {
 	// Unwanted says that it is a simulcast layer which no mixer takes. The log does not wait for those to be saved.
 	Unwanted bool
 
-	video     bool         // it has had some
-	overdue   bool         // its source is
-	closed    bool         // only the log still has it
-	keyframes []clock.Time // the upper bounds on their capture times, but for those that closely follow another
-	saved     mark         // the last that the source's offset has passed
-	marks     []mark       // the later ones
-	marked    Position     // the end of the last mark
-	stored    Position     // how far the records have been copied to the store
+	video       bool         // it has had some
+	overdue     bool         // its source is
+	closed      bool         // only the log still has it
+	keyframes   []clock.Time // the upper bounds on their capture times, but for those that closely follow another
+	saved       checkpoint   // the last that the source's offset has passed
+	checkpoints []checkpoint // the later ones
+	marked      Position     // the end of the last checkpoint
+	stored      Position     // how far the records have been copied to the store
 }
 
 // An Origin says whose packets a history has.
@@ -64,8 +64,8 @@ type page struct {
 	newest  clock.Time // no capture time in it is later
 }
 
-// A mark places the records before end in their source's log.
-type mark struct {
+// A checkpoint places the records before end in their source's log.
+type checkpoint struct {
 	end     Position
 	arrived clock.Time // a watermark of the source that covers them
 	made    clock.Time
@@ -113,10 +113,10 @@ func (h *History) Append(now clock.Time, p *trunk.Packet) Position {
 	return at
 }
 
-// Mark notes that a watermark of the history's source covers all of its records. The log marks those of the relay's own source.
-func (h *History) Mark(now, arrived clock.Time) {
+// Checkpoint notes that a watermark of the history's source covers all of its records. The log marks those of the relay's own source.
+func (h *History) Checkpoint(now, arrived clock.Time) {
 	if !h.Empty() && h.end > h.marked {
-		h.marks, h.marked = append(h.marks, mark{h.end, arrived, now}), h.end
+		h.checkpoints, h.marked = append(h.checkpoints, checkpoint{h.end, arrived, now}), h.end
 	}
 }
 
@@ -132,10 +132,10 @@ func (h *History) Arrived(ticked clock.Time, lead time.Duration) clock.Time {
 // pass takes the source's committed offset.
 func (h *History) pass(offset clock.Time) {
 	n := 0
-	for ; n < len(h.marks) && h.marks[n].arrived <= offset; n++ {
-		h.saved = h.marks[n]
+	for ; n < len(h.checkpoints) && h.checkpoints[n].arrived <= offset; n++ {
+		h.saved = h.checkpoints[n]
 	}
-	h.marks = slices.Delete(h.marks, 0, n)
+	h.checkpoints = slices.Delete(h.checkpoints, 0, n)
 }
 
 // SetSource is for a stream that outlasts its source, as an encoder's may. What is not saved passes to the new one.
@@ -211,8 +211,8 @@ func (h *History) Unsaved(watermark clock.Time) (Position, bool) {
 		return 0, false
 	}
 	at := h.saved.end
-	for i := 0; i < len(h.marks) && h.marks[i].arrived <= watermark; i++ {
-		at = h.marks[i].end
+	for i := 0; i < len(h.checkpoints) && h.checkpoints[i].arrived <= watermark; i++ {
+		at = h.checkpoints[i].end
 	}
 	records, _, _ := h.After(at)
 	return at, records != nil
@@ -321,6 +321,6 @@ func (h *History) drop(n int) {
 	gone := h.pages[n-1].newest
 	h.pages = slices.Delete(h.pages, 0, n)
 	h.dropped += int64(n)
-	h.marks = slices.DeleteFunc(h.marks, func(m mark) bool { return m.end <= h.position(0, 0) })
+	h.checkpoints = slices.DeleteFunc(h.checkpoints, func(m checkpoint) bool { return m.end <= h.position(0, 0) })
 	h.keyframes = slices.DeleteFunc(h.keyframes, func(key clock.Time) bool { return key.Add(RepairTime) < gone })
 }

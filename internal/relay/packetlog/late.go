@@ -19,10 +19,10 @@ type Upload struct {
 
 // A share is what an upload has of one room.
 type share struct {
-	room    *roomLog
-	offsets feed.Offsets
-	blocks  []*block
-	vouched room.AirLog
+	room     *roomLog
+	offsets  feed.Offsets
+	blocks   []*block
+	attested room.AirLog
 }
 
 // Late returns the next upload, of at most so many rooms, or nil if nothing is late. It may wait for the disk.
@@ -41,7 +41,7 @@ func (s *Store) Late(rooms int) *Upload {
 		}
 		slices.SortStableFunc(runs, func(a, b trunk.Run) int { return cmp.Compare(a.Arrived, b.Arrived) })
 		if unsaved := withContext(runs, sh.offsets); len(unsaved) > 0 {
-			u.Logs = append(u.Logs, addendum.Log{Room: sh.room.id, Runs: unsaved, Vouched: sh.vouched})
+			u.Logs = append(u.Logs, addendum.Log{Room: sh.room.id, Runs: unsaved, Vouched: sh.attested})
 		}
 	}
 	if len(u.shares) == 0 {
@@ -56,7 +56,7 @@ func (s *Store) lateShares(rooms int) (shares []share) {
 	defer s.mu.Unlock()
 	left := addendum.MaxBytes
 	for _, r := range s.rooms {
-		sh := share{room: r, offsets: slices.Clone(r.offsets), vouched: r.vouched}
+		sh := share{room: r, offsets: slices.Clone(r.offsets), attested: r.attested}
 		for _, b := range r.late() {
 			if left -= max(len(b.data), int(b.Size)); left < 0 {
 				break

@@ -37,8 +37,8 @@ const (
 
 	// grain is how finely places in a log are noted, and the least time between two syncs.
 	grain = 50 * time.Millisecond
-	// An overdue source gets a new block in the store after every marksPerBlock grains.
-	marksPerBlock = 4
+	// An overdue source gets a new block in the store after every checkpointsPerBlock grains.
+	checkpointsPerBlock = 4
 
 	never = clock.Time(math.MaxInt64)
 )
@@ -99,7 +99,7 @@ func (l *Log) Copy(now clock.Time, run trunk.Run) {
 		h.Append(now, &p)
 	}
 	h.SetSource(run.Source)
-	h.Mark(now, run.Arrived)
+	h.Checkpoint(now, run.Arrived)
 }
 
 // Restore keeps a run that the other relay has read from its store. Its capture times are on the room clock.
@@ -184,14 +184,14 @@ func (l *Log) Tick(at Moment) (fellDue bool) {
 		return false
 	}
 	// The new records may be as old as the last tick, which after a pause of the loop is long ago.
-	made, paused := max(l.marked, l.began), now.Sub(l.marked) > marksPerBlock*grain
+	made, paused := max(l.marked, l.began), now.Sub(l.marked) > checkpointsPerBlock*grain
 	l.marked, l.ticks = now, l.ticks+1
-	was, periodic := l.overdue, paused || l.ticks%marksPerBlock == 0
+	was, periodic := l.overdue, paused || l.ticks%checkpointsPerBlock == 0
 	l.overdue = nil
 	l.warm()
 	for _, h := range l.histories {
 		if h.Source == own {
-			h.Mark(made, h.Arrived(at.Ticked, lead))
+			h.Checkpoint(made, h.Arrived(at.Ticked, lead))
 		}
 		h.pass(l.offsets.Of(h.Source))
 		if h.overdue = l.isOverdue(now, h); h.overdue && !slices.Contains(l.overdue, h.Source) {
@@ -215,7 +215,7 @@ func (l *Log) isOverdue(now clock.Time, h *History) bool {
 	if l.store == nil || h.Unwanted || h.Empty() {
 		return false
 	}
-	return len(h.marks) > 0 && now.Sub(h.marks[0].made) >= Overdue || now.Sub(l.safe) >= 2*Overdue
+	return len(h.checkpoints) > 0 && now.Sub(h.checkpoints[0].made) >= Overdue || now.Sub(l.safe) >= 2*Overdue
 }
 
 // spill copies to the store all that it has not had of a source, and that is not saved or is needed as context.
@@ -227,7 +227,7 @@ func (l *Log) spill(lead time.Duration, source uint64) {
 			continue
 		}
 		h.stored = max(h.stored, h.needed(l.safe))
-		copyUpTo := func(m mark) {
+		copyUpTo := func(m checkpoint) {
 			run := trunk.Run{Speaker: h.Speaker, Stream: h.Stream, Source: source, Arrived: m.arrived}
 			for run.Records, h.stored = h.between(h.stored, m.end); run.Records != nil; run.Records, h.stored = h.between(h.stored, m.end) {
 				if d.add(run, lead); m != h.saved {
@@ -239,7 +239,7 @@ func (l *Log) spill(lead time.Duration, source uint64) {
 			}
 		}
 		copyUpTo(h.saved)
-		for _, m := range h.marks {
+		for _, m := range h.checkpoints {
 			copyUpTo(m)
 		}
 	}
@@ -278,12 +278,12 @@ func (l *Log) release(now clock.Time) {
 func (l *Log) Flush(at Moment) {
 	for _, h := range l.histories {
 		if h.Source == at.Own {
-			h.Mark(at.Now, h.Arrived(at.Ticked, at.Lead))
+			h.Checkpoint(at.Now, h.Arrived(at.Ticked, at.Lead))
 		}
 		h.pass(l.offsets.Of(h.Source))
 	}
 	for _, h := range l.histories {
-		if len(h.marks) > 0 && !h.Unwanted {
+		if len(h.checkpoints) > 0 && !h.Unwanted {
 			l.spill(at.Lead, h.Source)
 		}
 	}

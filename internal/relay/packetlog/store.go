@@ -35,7 +35,7 @@ type Store struct {
 	wakeWriter, wakeSyncer, wakeReader chan struct{}
 	warn                               rate.Sometimes
 	tail                               tailFiles
-	wakeVoucher                        chan struct{}
+	wakeAirSaver                       chan struct{}
 
 	// These belong to the goroutine that writes.
 	segments []*segment // oldest first
@@ -52,7 +52,7 @@ type Store struct {
 	wipes                  []*roomLog
 	counts                 Counts
 	lost                   clock.Time // see LostUpTo
-	vouchedAnew            bool       // the file of air logs is out of date
+	attestedAnew           bool       // the file of air logs is out of date
 }
 
 // Counts are a store's figures, in bytes.
@@ -63,13 +63,13 @@ type Counts struct {
 
 // A roomLog is one room's blocks, and what is known of its head.
 type roomLog struct {
-	id      room.ID
-	blocks  []*block // those that are not released, by serial
-	remains int      // how many are in files, released or not
-	safe    clock.Time
-	offsets feed.Offsets
-	heard   bool        // the room's log has told of its head since the last call of Unheard
-	vouched room.AirLog // see Vouch; never written to
+	id       room.ID
+	blocks   []*block // those that are not released, by serial
+	remains  int      // how many are in files, released or not
+	safe     clock.Time
+	offsets  feed.Offsets
+	heard    bool        // the room's log has told of its head since the last call of Unheard
+	attested room.AirLog // see Attest; never written to
 }
 
 // Open returns the store in a folder, with whatever an earlier process left there. It may take so many bytes of memory.
@@ -77,7 +77,7 @@ func Open(dir string, memory int64) *Store {
 	s := &Store{
 		Space: space.Of, dir: dir, memory: memory, rooms: map[room.ID]*roomLog{},
 		wakeWriter: make(chan struct{}, 1), wakeSyncer: make(chan struct{}, 1), wakeReader: make(chan struct{}, 1),
-		wakeVoucher: make(chan struct{}, 1), warn: rate.Sometimes{Interval: time.Minute},
+		wakeAirSaver: make(chan struct{}, 1), warn: rate.Sometimes{Interval: time.Minute},
 	}
 	s.tail.dir, s.tail.wake = filepath.Join(filepath.Dir(dir), TailFolder), make(chan struct{}, 1)
 	s.tail.warn.Interval = time.Minute
@@ -262,6 +262,6 @@ func (s *Store) release(r *roomLog, done func(*block) bool) {
 func (s *Store) forgetIfDone(r *roomLog) {
 	if len(r.blocks) == 0 && r.remains <= 0 && s.rooms[r.id] == r {
 		delete(s.rooms, r.id)
-		s.setVouched(r, room.AirLog{})
+		s.setAttested(r, room.AirLog{})
 	}
 }

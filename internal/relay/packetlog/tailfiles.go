@@ -31,7 +31,7 @@ const (
 	generationTime  = 2 * time.Second
 	keptGenerations = 3
 	// syncEvery is how often the tail is synced. The loss of the machine can lose that much.
-	syncEvery = marksPerBlock * grain
+	syncEvery = checkpointsPerBlock * grain
 
 	// maxTailBacklog bounds the bytes that wait for a disk that hangs. Further rounds are left out.
 	maxTailBacklog = 32 << 20

@@ -34,9 +34,9 @@ func (l *Log) warm() {
 		prefetch.Of(h)
 	}
 	for _, h := range l.histories {
-		if n := len(h.marks); n > 0 {
-			prefetch.Of(&h.marks[0])
-			prefetch.Of(&h.marks[n-1])
+		if n := len(h.checkpoints); n > 0 {
+			prefetch.Of(&h.checkpoints[0])
+			prefetch.Of(&h.checkpoints[n-1])
 		}
 	}
 }

@@ -44,7 +44,7 @@ func (s *Store) Run(ctx context.Context) {
 		}
 	}
 	var syncer, tail sync.WaitGroup
-	syncer.Go(func() { whenWoken(s.wakeVoucher, s.saveAirLogs) })
+	syncer.Go(func() { whenWoken(s.wakeAirSaver, s.saveAirLogs) })
 	syncer.Go(func() { whenWoken(s.wakeSyncer, func() { s.report(s.sync()) }) })
 	tail.Go(func() { whenWoken(s.tail.wake, s.writeTail) })
 	go whenWoken(s.wakeReader, s.read)

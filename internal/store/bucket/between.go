@@ -18,12 +18,12 @@ func (d *Disks) Pass(ctx context.Context, name string, pk pack.Pack) error {
 	if !ok {
 		return fmt.Errorf("pass pack %s on: there is no store %s", pk.ID, name)
 	}
-	return d.peer(store).write(ctx, pk, d.lineage, nil, 1, func(string) {})
+	return d.peer(store).write(ctx, pk, d.generation, nil, 1, func(string) {})
 }
 
-// List returns the sequence numbers of the packs that a store has on a shelf.
-func (d *Disks) List(ctx context.Context, store ledger.Node, shelf pack.Shelf) ([]uint64, error) {
-	body, err := d.peer(store).ask(ctx, request{Verb: verbList, Ref: feed.Ref{Pack: shelf.Pack(shelf.First)}})
+// List returns the sequence numbers of the packs that a store has in a pack range.
+func (d *Disks) List(ctx context.Context, store ledger.Node, packRange pack.Range) ([]uint64, error) {
+	body, err := d.peer(store).ask(ctx, request{Verb: verbList, Ref: feed.Ref{Pack: packRange.Pack(packRange.First)}})
 	var seqs []uint64
 	for ; len(body) >= 8; body = body[8:] {
 		seqs = append(seqs, order.Uint64(body))

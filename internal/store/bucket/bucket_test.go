@@ -52,7 +52,7 @@ type agreeable struct{}
 
 func (agreeable) Read(_ feed.Ref, use func([]byte)) error     { use(nil); return nil }
 func (agreeable) Fetch(_ feed.PackID, use func([]byte)) error { use(nil); return nil }
-func (agreeable) List(pack.Shelf) ([]uint64, error)           { return []uint64{1}, nil }
+func (agreeable) List(pack.Range) ([]uint64, error)           { return []uint64{1}, nil }
 
 func (agreeable) Write(_ feed.PackID, _ uint64, r io.Reader, size int, onward []string) (<-chan Copy, error) {
 	copies := make(chan Copy, 1+len(onward))

@@ -21,7 +21,7 @@ type Disks struct {
 	mesh          *mesh.Mesh
 	mirror        *ledger.Mirror
 	writes, reads *patience
-	lineage       uint64 // of the ledger that this run of the node is bound to
+	generation    uint64 // of the ledger that this run of the node is bound to
 
 	mu    sync.Mutex
 	peers map[string]*peer
@@ -32,13 +32,13 @@ func OpenDisks(n *node.Node) *Disks {
 	d := &Disks{mesh: n.Mesh, mirror: n.Mirror, peers: map[string]*peer{}}
 	d.writes, d.reads = newPatience(n.Metrics)
 	if n.Ledger != nil {
-		d.lineage = n.Ledger.Stamp().Lineage
+		d.generation = n.Ledger.Superblock().RecoveryGeneration
 	}
 	return d
 }
 
-// Lineage returns that which d's writes name.
-func (d *Disks) Lineage() uint64 { return d.lineage }
+// RecoveryGeneration returns that which d's writes name.
+func (d *Disks) RecoveryGeneration() uint64 { return d.generation }
 
 func (d *Disks) peer(store ledger.Node) *peer {
 	d.mu.Lock()
@@ -105,7 +105,7 @@ func (d *Disks) Write(ctx context.Context, pk pack.Pack) error {
 		}
 		// A quorum may be put together from the answers of several tries.
 		told := 0
-		err := line[i].write(ctx, pk, d.lineage, onward, need, func(store string) {
+		err := line[i].write(ctx, pk, d.generation, onward, need, func(store string) {
 			if told++; saved.add(store) >= need && told < need {
 				cancel()
 			}

@@ -26,7 +26,7 @@ type patience struct {
 }
 
 // newPatience returns waits that fit with ease in the 1.4 s that a viewer's buffer
-// hides. A write has two syncs in it, and is dear to repeat.
+// hides. A write has two syncs in it, and is costly to repeat.
 func newPatience(metrics prometheus.Registerer) (writes, reads *patience) {
 	return &patience{least: 150 * time.Millisecond, most: time.Second, budget: newBudget(metrics, "write")},
 		&patience{least: 50 * time.Millisecond, most: 400 * time.Millisecond, budget: newBudget(metrics, "read")}

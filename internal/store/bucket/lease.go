@@ -17,9 +17,9 @@ import (
 const WriteLease = 3 * time.Second
 
 // A writeLease keeps a node that has slept through a recovery from saving a pack, which the next recovery would
-// append to a recording that has ended. A store refuses such a pack by its lineage. S3 takes any, so the writer must check.
+// append to a recording that has ended. A store refuses such a pack by its recovery generation. S3 takes any, so the writer must check.
 type writeLease struct {
-	kv       ledger.KV // bound to the node's lineage, so that no other ledger answers
+	kv       ledger.KV // bound to the node's recovery generation, so that no other ledger answers
 	began    atomic.Pointer[time.Time]
 	renewals singleflight.Group
 }

@@ -217,11 +217,11 @@ func roundTrip(conn net.Conn, req request) ([]byte, error) {
 
 // write sends a pack to be saved and passed on. It calls saved with the name of
 // each store that has synced it, and returns nil if need of them have.
-func (p *peer) write(ctx context.Context, pk pack.Pack, lineage uint64, onward []string, need int, saved func(store string)) error {
+func (p *peer) write(ctx context.Context, pk pack.Pack, generation uint64, onward []string, need int, saved func(store string)) error {
 	names := strings.Join(onward, nameSeparator)
 	req := request{Verb: verbWrite, Need: uint8(need), Names: uint16(len(names))}
 	req.Ref.Pack, req.Ref.Size = pk.ID, uint32(pk.Size())
-	header := append(order.AppendUint64(req.append(nil), lineage), names...)
+	header := append(order.AppendUint64(req.append(nil), generation), names...)
 	return p.call(ctx, func(conn net.Conn) error {
 		if err := mesh.Send(conn, append([][]byte{header}, pk.Chunks...)...); err != nil {
 			return err

@@ -54,7 +54,7 @@ func OpenS3(n *node.Node) (*S3, error) {
 		return nil, err
 	}
 	s.writes, s.reads = newPatience(n.Metrics)
-	if n.Ledger != nil { // A recovery is of no lineage.
+	if n.Ledger != nil { // A recovery is of no recovery generation.
 		s.WriteUnder(n.Ledger)
 	}
 	return s, nil
@@ -222,19 +222,19 @@ func (s *S3) list(ctx context.Context, writer, from, to uint64) (seqs, fences []
 	return seqs, fences, ctx.Err()
 }
 
-// Shelves returns the shelves that hold any pack, at the cost of one request for each.
-func (s *S3) Shelves(ctx context.Context) (shelves []pack.Shelf, _ error) {
+// Ranges returns the pack ranges that hold any pack, at the cost of one request for each.
+func (s *S3) Ranges(ctx context.Context) (packRanges []pack.Range, _ error) {
 	root := s.root()
 	for after := ""; ; {
 		key, err := s.keyAfter(ctx, root, after)
 		if key == "" {
-			return shelves, err
+			return packRanges, err
 		}
 		var id feed.PackID
 		_, err = fmt.Sscanf(strings.TrimPrefix(key, root), "%x/%d", &id.Writer, &id.Seq)
 		if after = key; err == nil && key == s.key(id) {
-			shelf := pack.ShelfOf(id)
-			shelves, after = append(shelves, shelf), s.key(shelf.Pack(shelf.First+pack.ShelfSize-1))
+			packRange := pack.RangeOf(id)
+			packRanges, after = append(packRanges, packRange), s.key(packRange.Pack(packRange.First+pack.RangeSize-1))
 		} else if folder, _, nested := strings.Cut(strings.TrimPrefix(key, root), "/"); nested && len(folder) != len("0123456789abcdef") {
 			after = root + folder + "0" // It is no writer's, and '0' follows '/'.
 		}

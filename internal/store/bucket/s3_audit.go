@@ -19,33 +19,33 @@ import (
 )
 
 // A pack that the ledger keeps is deleted once all of its rooms are. It is first recorded as absent, so that an audit can
-// tell it from one that is lost. A record lists some packs of one shelf, and never changes, so writers need not take turns.
+// tell it from one that is lost. A record lists some packs of one pack range, and never changes, so writers need not take turns.
 
-// absences is the prefix of a shelf's records.
-func (s *S3) absences(shelf pack.Shelf) string {
-	return path.Join(s.prefix, "absent", fmt.Sprintf("%016x/%020d-", shelf.Writer, shelf.First))
+// absences is the prefix of a pack range's records.
+func (s *S3) absences(packRange pack.Range) string {
+	return path.Join(s.prefix, "absent", fmt.Sprintf("%016x/%020d-", packRange.Writer, packRange.First))
 }
 
 // voidInfix marks the records of packs that are absent because they are void. A recovery takes those for gone even if they are still there.
 const voidInfix = "void-"
 
-// SpansOf sorts some packs, and returns their runs on each shelf.
-func SpansOf(ids []feed.PackID) map[pack.Shelf][]ledger.Span {
+// SpansOf sorts some packs, and returns their runs in each pack range.
+func SpansOf(ids []feed.PackID) map[pack.Range][]ledger.Span {
 	slices.SortFunc(ids, func(a, b feed.PackID) int { return cmp.Compare(a.Seq, b.Seq) })
-	shelves := map[pack.Shelf][]ledger.Span{}
+	packRanges := map[pack.Range][]ledger.Span{}
 	for _, id := range ids {
-		if spans := shelves[pack.ShelfOf(id)]; len(spans) > 0 && spans[len(spans)-1].To == id.Seq {
+		if spans := packRanges[pack.RangeOf(id)]; len(spans) > 0 && spans[len(spans)-1].To == id.Seq {
 			spans[len(spans)-1].To++
 		} else {
-			shelves[pack.ShelfOf(id)] = append(spans, ledger.Span{From: id.Seq, To: id.Seq + 1})
+			packRanges[pack.RangeOf(id)] = append(spans, ledger.Span{From: id.Seq, To: id.Seq + 1})
 		}
 	}
-	return shelves
+	return packRanges
 }
 
-// NoteAbsent records that the bucket need not hold some packs of a shelf.
-func (s *S3) NoteAbsent(ctx context.Context, shelf pack.Shelf, spans []ledger.Span) error {
-	return s.note(ctx, shelf, "", spans)
+// NoteAbsent records that the bucket need not hold some packs of a pack range.
+func (s *S3) NoteAbsent(ctx context.Context, packRange pack.Range, spans []ledger.Span) error {
+	return s.note(ctx, packRange, "", spans)
 }
 
 // NoteVoid records that some of a writer's packs are void, and about to be deleted.
@@ -54,46 +54,46 @@ func (s *S3) NoteVoid(ctx context.Context, writer uint64, seqs []uint64) error {
 	for _, seq := range seqs {
 		ids = append(ids, feed.PackID{Writer: writer, Seq: seq})
 	}
-	for shelf, spans := range SpansOf(ids) {
-		if err := s.note(ctx, shelf, voidInfix, spans); err != nil {
+	for packRange, spans := range SpansOf(ids) {
+		if err := s.note(ctx, packRange, voidInfix, spans); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *S3) note(ctx context.Context, shelf pack.Shelf, infix string, spans []ledger.Span) error {
+func (s *S3) note(ctx context.Context, packRange pack.Range, infix string, spans []ledger.Span) error {
 	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
 	defer cancel()
 	data, _ := json.Marshal(spans) // Numbers always encode.
-	key := fmt.Sprintf("%s%s%.16x", s.absences(shelf), infix, sha256.Sum256(data))
-	return s.explain("record the absence of", shelf.Pack(spans[0].From), s.put(ctx, key, data))
+	key := fmt.Sprintf("%s%s%.16x", s.absences(packRange), infix, sha256.Sum256(data))
+	return s.explain("record the absence of", packRange.Pack(spans[0].From), s.put(ctx, key, data))
 }
 
-// Voids returns the packs of a shelf that are recorded as void.
-func (s *S3) Voids(ctx context.Context, shelf pack.Shelf) ([]ledger.Span, error) {
-	return s.noted(ctx, shelf, voidInfix)
+// Voids returns the packs of a pack range that are recorded as void.
+func (s *S3) Voids(ctx context.Context, packRange pack.Range) ([]ledger.Span, error) {
+	return s.noted(ctx, packRange, voidInfix)
 }
 
-// Lacks returns the packs on a shelf that the ledger keeps, and that the bucket neither holds nor has recorded as absent.
-// The shelf's writer must be one of [ledger.AuditedWriters].
-func (s *S3) Lacks(ctx context.Context, kv ledger.KV, shelf pack.Shelf) ([]feed.PackID, error) {
-	end := shelf.First + pack.ShelfSize
-	wanted, err := ledger.Kept(ctx, kv, shelf.Writer, shelf.First, end)
+// Lacks returns the packs in a pack range that the ledger keeps, and that the bucket neither holds nor has recorded as absent.
+// The pack range's writer must be one of [ledger.AuditedWriters].
+func (s *S3) Lacks(ctx context.Context, kv ledger.KV, packRange pack.Range) ([]feed.PackID, error) {
+	end := packRange.First + pack.RangeSize
+	wanted, err := ledger.Kept(ctx, kv, packRange.Writer, packRange.First, end)
 	if err != nil {
 		return nil, err
 	}
-	held, err := s.List(ctx, shelf.Writer, shelf.First, end)
+	held, err := s.List(ctx, packRange.Writer, packRange.First, end)
 	if wanted = slices.DeleteFunc(wanted, among(held)); err != nil || len(wanted) == 0 {
 		return nil, err
 	}
-	if wanted, err = s.withoutAbsent(ctx, shelf, wanted); err != nil {
+	if wanted, err = s.withoutAbsent(ctx, packRange, wanted); err != nil {
 		return nil, err
 	}
 	// A listing may be stale, so the first pack is also asked for. Why it may be gone is read after that.
 	for ; len(wanted) > 0; wanted = wanted[1:] {
-		if _, err := s.Tail(ctx, shelf.Pack(wanted[0]), 1); errors.Is(err, fs.ErrNotExist) {
-			return s.stillWanted(ctx, kv, shelf, wanted)
+		if _, err := s.Tail(ctx, packRange.Pack(wanted[0]), 1); errors.Is(err, fs.ErrNotExist) {
+			return s.stillWanted(ctx, kv, packRange, wanted)
 		} else if err != nil {
 			return nil, err
 		}
@@ -102,17 +102,17 @@ func (s *S3) Lacks(ctx context.Context, kv ledger.KV, shelf pack.Shelf) ([]feed.
 }
 
 // stillWanted leaves out the packs that have been disowned or erased since the ledger was read.
-func (s *S3) stillWanted(ctx context.Context, kv ledger.KV, shelf pack.Shelf, seqs []uint64) (ids []feed.PackID, _ error) {
-	kept, err := ledger.Kept(ctx, kv, shelf.Writer, shelf.First, shelf.First+pack.ShelfSize)
+func (s *S3) stillWanted(ctx context.Context, kv ledger.KV, packRange pack.Range, seqs []uint64) (ids []feed.PackID, _ error) {
+	kept, err := ledger.Kept(ctx, kv, packRange.Writer, packRange.First, packRange.First+pack.RangeSize)
 	if err == nil {
-		kept, err = s.withoutAbsent(ctx, shelf, kept)
+		kept, err = s.withoutAbsent(ctx, packRange, kept)
 	}
 	if err != nil {
 		return nil, err
 	}
 	for _, seq := range seqs {
 		if among(kept)(seq) {
-			ids = append(ids, shelf.Pack(seq))
+			ids = append(ids, packRange.Pack(seq))
 		}
 	}
 	return ids, nil
@@ -125,25 +125,25 @@ func among(sorted []uint64) func(uint64) bool {
 	}
 }
 
-func (s *S3) withoutAbsent(ctx context.Context, shelf pack.Shelf, seqs []uint64) ([]uint64, error) {
-	absent, err := s.noted(ctx, shelf, "")
+func (s *S3) withoutAbsent(ctx context.Context, packRange pack.Range, seqs []uint64) ([]uint64, error) {
+	absent, err := s.noted(ctx, packRange, "")
 	if err != nil {
 		return nil, err
 	}
 	return slices.DeleteFunc(seqs, ledger.Writer{Missing: absent}.Misses), nil
 }
 
-func (s *S3) noted(ctx context.Context, shelf pack.Shelf, infix string) (all []ledger.Span, _ error) {
+func (s *S3) noted(ctx context.Context, packRange pack.Range, infix string) (all []ledger.Span, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
 	defer cancel()
-	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.absences(shelf) + infix, Recursive: true}) {
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.absences(packRange) + infix, Recursive: true}) {
 		var spans []ledger.Span
 		err := object.Err
 		if err == nil {
 			err = s.getJSON(ctx, object.Key, &spans)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("read which packs from %s on are absent from the S3 bucket %s: %w", shelf.Pack(shelf.First), s.bucket, err)
+			return nil, fmt.Errorf("read which packs from %s on are absent from the S3 bucket %s: %w", packRange.Pack(packRange.First), s.bucket, err)
 		}
 		all = append(all, spans...)
 	}

@@ -28,17 +28,17 @@ func (s *S3) FirstPack(ctx context.Context, writer uint64) (uint64, error) {
 	return seq, nil
 }
 
-func (s *S3) summaryKey(shelf pack.Shelf) string {
-	return path.Join(s.prefix, "summaries", fmt.Sprintf("%016x/%020d", shelf.Writer, shelf.First))
+func (s *S3) summaryKey(packRange pack.Range) string {
+	return path.Join(s.prefix, "summaries", fmt.Sprintf("%016x/%020d", packRange.Writer, packRange.First))
 }
 
-// Summary returns what [S3.SaveSummary] last saved for a shelf, unverified.
-func (s *S3) Summary(ctx context.Context, shelf pack.Shelf) ([]byte, error) {
-	data, err := s.getInsisting(ctx, s.summaryKey(shelf), "bytes=0-")
-	return data, s.explain("read the summary from", shelf.Pack(shelf.First), err)
+// Summary returns what [S3.SaveSummary] last saved for a pack range, unverified.
+func (s *S3) Summary(ctx context.Context, packRange pack.Range) ([]byte, error) {
+	data, err := s.getInsisting(ctx, s.summaryKey(packRange), "bytes=0-")
+	return data, s.explain("read the summary from", packRange.Pack(packRange.First), err)
 }
 
-// SaveSummary keeps some bytes about a shelf.
-func (s *S3) SaveSummary(ctx context.Context, shelf pack.Shelf, data []byte) error {
-	return s.explain("save the summary from", shelf.Pack(shelf.First), s.putInsisting(ctx, s.summaryKey(shelf), data))
+// SaveSummary keeps some bytes about a pack range.
+func (s *S3) SaveSummary(ctx context.Context, packRange pack.Range, data []byte) error {
+	return s.explain("save the summary from", packRange.Pack(packRange.First), s.putInsisting(ctx, s.summaryKey(packRange), data))
 }

@@ -22,7 +22,7 @@ const Protocol = "kiteline-store/1"
 type verb uint8
 
 const (
-	// verbWrite is followed by the sender's lineage, the names of the stores to pass the pack on to,
+	// verbWrite is followed by the sender's recovery generation, the names of the stores to pass the pack on to,
 	// and then the pack. Each copy is answered for as it succeeds or fails, with its
 	// store's name, until Need have succeeded or none is left.
 	verbWrite verb = iota + 1
@@ -30,7 +30,7 @@ const (
 	verbRead
 	// verbFetch asks for a whole pack, even a damaged one.
 	verbFetch
-	// verbList asks which packs the store has on the shelf of a pack.
+	// verbList asks which packs the store has in the pack range of a pack.
 	verbList
 	// verbPing asks for an empty answer.
 	verbPing
@@ -44,9 +44,9 @@ type request struct {
 }
 
 const (
-	requestSize = 4 + 16 + 12
-	answerSize  = 5
-	lineageSize = 8
+	requestSize    = 4 + 16 + 12
+	answerSize     = 5
+	generationSize = 8
 	// nameSeparator cannot be in a node's name, which comes from a command line.
 	nameSeparator = "\x00"
 )
@@ -123,14 +123,14 @@ type Copy struct {
 type Server interface {
 	// Write takes size bytes of a pack from r, starts to save it and to pass it on,
 	// and returns a channel with room for the outcome of every copy, its own too.
-	// lineage is that of the ledger which the sender obeys.
-	Write(id feed.PackID, lineage uint64, r io.Reader, size int, onward []string) (<-chan Copy, error)
+	// generation is that of the ledger which the sender obeys.
+	Write(id feed.PackID, generation uint64, r io.Reader, size int, onward []string) (<-chan Copy, error)
 	// Read calls use with the bytes that ref proves, which are valid until it returns.
 	Read(ref feed.Ref, use func([]byte)) error
 	// Fetch is like Read for a whole pack, as it is on the disk.
 	Fetch(id feed.PackID, use func([]byte)) error
-	// List returns the sequence numbers of the packs on a shelf.
-	List(shelf pack.Shelf) ([]uint64, error)
+	// List returns the sequence numbers of the packs in a pack range.
+	List(packRange pack.Range) ([]uint64, error)
 }
 
 // Serve answers the requests on one stream until it breaks.
@@ -158,7 +158,7 @@ func answer(ctx context.Context, conn net.Conn, s Server, req request) error {
 	case verbFetch:
 		return lend(conn, func(use func([]byte)) error { return s.Fetch(req.Ref.Pack, use) })
 	case verbList:
-		seqs, err := s.List(pack.ShelfOf(req.Ref.Pack))
+		seqs, err := s.List(pack.RangeOf(req.Ref.Pack))
 		var body []byte
 		for _, seq := range seqs {
 			body = order.AppendUint64(body, seq)
@@ -180,11 +180,11 @@ func lend(conn net.Conn, call func(use func([]byte)) error) (broken error) {
 }
 
 func answerWrite(ctx context.Context, conn net.Conn, s Server, req request) error {
-	header := make([]byte, lineageSize+int(req.Names))
+	header := make([]byte, generationSize+int(req.Names))
 	if _, err := io.ReadFull(conn, header); err != nil {
 		return err
 	}
-	lineage, names := order.Uint64(header), header[lineageSize:]
+	generation, names := order.Uint64(header), header[generationSize:]
 	var onward []string
 	if len(names) > 0 {
 		onward = strings.Split(string(names), nameSeparator)
@@ -192,7 +192,7 @@ func answerWrite(ctx context.Context, conn net.Conn, s Server, req request) erro
 	if len(onward) >= Copies {
 		return fmt.Errorf("asked to pass pack %s on to %d stores", req.Ref.Pack, len(onward))
 	}
-	copies, err := s.Write(req.Ref.Pack, lineage, conn, int(req.Ref.Size), onward)
+	copies, err := s.Write(req.Ref.Pack, generation, conn, int(req.Ref.Size), onward)
 	if err != nil {
 		return err
 	}

@@ -21,8 +21,8 @@ type Record struct {
 	Head feed.Head
 	// Ended is the time from which the retention counts.
 	Ended clock.Time
-	// Lineage is that of the recovery which has made the head, or 0 if a mixer has committed it.
-	Lineage uint64
+	// RecoveryGeneration is that of the recovery which has made the head, or 0 if a mixer has committed it.
+	RecoveryGeneration uint64
 }
 
 // Amend adds to b all that is new in a catalog with these feeds, and returns its root.
@@ -68,14 +68,14 @@ func addEntries(records []Record, b *pack.Builder) []slot {
 	for i, r := range records {
 		if changes[i] = (slot{Key: r.Key, Ended: math.MaxInt64}); r.Room != "" {
 			// The entry bears the room's name, so it is erased with the recording.
-			changes[i].Ref = b.Add(pack.Label{Room: r.Room, Kind: pack.Head, Part: feed.Part(r.Lineage)}, encodeEntry(r.Room, &r.Head))
+			changes[i].Ref = b.Add(pack.Label{Room: r.Room, Kind: pack.Head, Part: feed.Part(r.RecoveryGeneration)}, encodeEntry(r.Room, &r.Head))
 			changes[i].Ended = r.Ended
 		}
 	}
 	return changes
 }
 
-// removalOf is the change that leaves nothing of a key, not even the mark of a deletion.
+// removalOf is the change that leaves nothing of a key, not even the tombstone of a deletion.
 func removalOf(k Key) slot { return slot{Key: k} }
 
 // amend returns what takes the place of s.

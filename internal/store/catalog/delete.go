@@ -52,7 +52,7 @@ func (d *Deleter) DeleteEnded(ctx context.Context, ids []room.ID) (deleted []roo
 	if len(deleted) == 0 {
 		return nil, err
 	}
-	untold, err := d.untold(ctx, files)
+	unsentEnds, err := d.unsentEnds(ctx, files)
 	if err != nil {
 		return nil, err
 	}
@@ -61,8 +61,8 @@ func (d *Deleter) DeleteEnded(ctx context.Context, ids []room.ID) (deleted []roo
 	}
 	b := pack.NewBuilder(feed.PackID{Writer: d.writer, Seq: d.packs.Add(1) - 1})
 	b.Add(pack.Label{Kind: pack.Tombstone}, keys)
-	for _, f := range untold {
-		b.Add(pack.Label{Kind: pack.Untold, Part: feed.Part(f.Seats.EndedAt)}, []byte(f.ID))
+	for _, f := range unsentEnds {
+		b.Add(pack.Label{Kind: pack.UnsentEnd, Part: feed.Part(f.Seats.EndedAt)}, []byte(f.ID))
 	}
 	tombstones := b.Finish()
 	if err := d.write(ctx, tombstones); err != nil {
@@ -74,8 +74,8 @@ func (d *Deleter) DeleteEnded(ctx context.Context, ids []room.ID) (deleted []roo
 	return deleted, nil
 }
 
-// untold returns the ended rooms whose end the webhook has yet to accept. A recovery must tell it, and a tombstone names no room.
-func (d *Deleter) untold(ctx context.Context, files []ledger.File) (untold []ledger.File, _ error) {
+// unsentEnds returns the ended rooms whose end the webhook has yet to accept. A recovery must tell it, and a tombstone names no room.
+func (d *Deleter) unsentEnds(ctx context.Context, files []ledger.File) (unsentEnds []ledger.File, _ error) {
 	ended := slices.DeleteFunc(slices.Clone(files), func(f ledger.File) bool { return !f.Seats.Ended })
 	if len(ended) == 0 {
 		return nil, nil
@@ -91,10 +91,10 @@ func (d *Deleter) untold(ctx context.Context, files []ledger.File) (untold []led
 			return nil, err
 		}
 		if (webhook || told[0].Rev != 0) && told[0].Version < f.Seats.Version {
-			untold = append(untold, f)
+			unsentEnds = append(unsentEnds, f)
 		}
 	}
-	return untold, nil
+	return unsentEnds, nil
 }
 
 // DeletedKeys returns the keys that a pack's entry records as deleted. Tombstones and

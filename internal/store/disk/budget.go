@@ -50,7 +50,7 @@ func priorityOf(id feed.PackID, data []byte) priority {
 
 func isMedia(e pack.Entry) bool {
 	switch e.Kind {
-	case pack.IndexPage, pack.Head, pack.CatalogPage, pack.Checkpoint, pack.Proposal, pack.Tombstone, pack.Untold, pack.Namings,
+	case pack.IndexPage, pack.Head, pack.CatalogPage, pack.Checkpoint, pack.Proposal, pack.Tombstone, pack.UnsentEnd, pack.Namings,
 		pack.AirLog, pack.AirNews:
 		return false
 	default:
@@ -143,7 +143,7 @@ func (b *budget) useReserve(bytes int, p priority, write func() error) error {
 		available = available.Minus(b.reserveSize.Times(0.5))
 	default:
 	}
-	// The slack is for the shelf's folder, blocks that are partly used, and the file system's own records.
+	// The slack is for the pack range's folder, blocks that are partly used, and the file system's own records.
 	need := space.Amount{Bytes: int64(bytes+bytes/4) + 256<<10, Inodes: 2}
 	free, _, _ := space.Of(b.dir)
 	b.reserve.Spend(need.Minus(free).AtMost(available))

@@ -1,7 +1,7 @@
 // Package disk keeps packs in a folder, a file for each:
 //
 //	packs/WRITER-FIRST/SEQ
-//	packs/WRITER-FIRST/emptied   the shelf's packs that hold nothing any more, and have no file
+//	packs/WRITER-FIRST/emptied   the pack range's packs that hold nothing any more, and have no file
 //	packs/WRITER-FIRST/summary   a cache of which rooms are in them
 //	reserve/                     space that is set aside for deleting recordings on a full disk
 //
@@ -35,7 +35,7 @@ type Disk struct {
 	packs, incoming string
 	space           *budget
 	puts            singleflight.Group
-	built           sync.Map // the shelves whose folders are known to be durable
+	built           sync.Map // the pack ranges whose folders are known to be durable
 }
 
 // ReadOnly returns a disk that may only be listed and read. It changes nothing in dir.
@@ -59,15 +59,15 @@ func Open(dir string, keepFree float64) (*Disk, error) {
 	return d, nil
 }
 
-const shelfName = "%016x-%d"
+const rangeName = "%016x-%d"
 
-func (d *Disk) folder(s pack.Shelf) string {
-	return filepath.Join(d.packs, fmt.Sprintf(shelfName, s.Writer, s.First))
+func (d *Disk) folder(s pack.Range) string {
+	return filepath.Join(d.packs, fmt.Sprintf(rangeName, s.Writer, s.First))
 }
 
 // Path returns the name of a pack's file.
 func (d *Disk) Path(id feed.PackID) string {
-	return filepath.Join(d.folder(pack.ShelfOf(id)), strconv.FormatUint(id.Seq, 10))
+	return filepath.Join(d.folder(pack.RangeOf(id)), strconv.FormatUint(id.Seq, 10))
 }
 
 // Put returns nil once the pack would survive a loss of power. A copy that is
@@ -81,7 +81,7 @@ func (d *Disk) put(id feed.PackID, data []byte, least priority) error {
 	_, err, _ := d.puts.Do(id.String(), func() (any, error) {
 		if _, err := os.Stat(d.Path(id)); err == nil || d.isEmptied(id) {
 			// Whoever named it may have died before the name was synced.
-			return nil, d.syncShelf(pack.ShelfOf(id))
+			return nil, d.syncRange(pack.RangeOf(id))
 		}
 		return nil, d.write(id, data, max(least, priorityOf(id, data)))
 	})
@@ -94,7 +94,7 @@ func (d *Disk) Replace(id feed.PackID, data []byte) error { return d.write(id, d
 
 func (d *Disk) write(id feed.PackID, data []byte, p priority) error {
 	if bytes.Equal(data, emptyPack(id)) {
-		return d.Empty(pack.ShelfOf(id), id.Seq)
+		return d.Empty(pack.RangeOf(id), id.Seq)
 	}
 	holes, size := pack.Holes(id, data), len(data)
 	for _, hole := range holes {
@@ -106,7 +106,7 @@ func (d *Disk) write(id feed.PackID, data []byte, p priority) error {
 			return err
 		}
 		defer os.Remove(temp) //nolint:errcheck // it is gone unless the rename failed
-		return d.shelve(temp, id)
+		return d.addToRange(temp, id)
 	})
 }
 
@@ -135,19 +135,19 @@ func (d *Disk) writeTemp(data []byte, holes []feed.Ref) (path string, err error)
 	return f.Name(), nil
 }
 
-func (d *Disk) shelve(temp string, id feed.PackID) error {
-	shelf := pack.ShelfOf(id)
-	if err := os.MkdirAll(d.folder(shelf), 0o700); err != nil {
+func (d *Disk) addToRange(temp string, id feed.PackID) error {
+	packRange := pack.RangeOf(id)
+	if err := os.MkdirAll(d.folder(packRange), 0o700); err != nil {
 		return err
 	}
 	if err := os.Rename(temp, d.Path(id)); err != nil {
 		return err
 	}
-	return d.syncShelf(shelf)
+	return d.syncRange(packRange)
 }
 
-// syncShelf makes the names on a shelf durable, and the shelf's own.
-func (d *Disk) syncShelf(s pack.Shelf) error {
+// syncRange makes the names in a pack range durable, and the range's own.
+func (d *Disk) syncRange(s pack.Range) error {
 	if _, ok := d.built.Load(s); !ok {
 		if err := space.Sync(d.packs); err != nil {
 			return err
@@ -223,26 +223,26 @@ func (d *Disk) open(id feed.PackID) (f *os.File, length int, err error) {
 func (d *Disk) Delete(id feed.PackID) error {
 	err := os.Remove(d.Path(id))
 	if d.isEmptied(id) {
-		return d.writeMarks(pack.ShelfOf(id), []uint64{id.Seq}, func(feed.PackID) uint32 { return 0 })
+		return d.writeTombstones(pack.RangeOf(id), []uint64{id.Seq}, func(feed.PackID) uint32 { return 0 })
 	}
 	return err
 }
 
-// Shelves returns the shelves that have ever held a pack.
-func (d *Disk) Shelves() ([]pack.Shelf, error) {
+// Ranges returns the pack ranges that have ever held a pack.
+func (d *Disk) Ranges() ([]pack.Range, error) {
 	entries, err := os.ReadDir(d.packs)
-	var shelves []pack.Shelf
+	var packRanges []pack.Range
 	for _, e := range entries {
-		var s pack.Shelf
-		if _, err := fmt.Sscanf(e.Name(), shelfName, &s.Writer, &s.First); err == nil {
-			shelves = append(shelves, s)
+		var s pack.Range
+		if _, err := fmt.Sscanf(e.Name(), rangeName, &s.Writer, &s.First); err == nil {
+			packRanges = append(packRanges, s)
 		}
 	}
-	return shelves, err
+	return packRanges, err
 }
 
-// ShelvesWhere returns, in no order, those of [Disk.Shelves] that are wanted. It is quick even with millions, and holds only those in memory.
-func (d *Disk) ShelvesWhere(wanted func(pack.Shelf) bool) (shelves []pack.Shelf, _ error) {
+// RangesWhere returns, in no order, those of [Disk.Ranges] that are wanted. It is quick even with millions, and holds only those in memory.
+func (d *Disk) RangesWhere(wanted func(pack.Range) bool) (packRanges []pack.Range, _ error) {
 	dir, err := os.Open(d.packs)
 	if err != nil {
 		return nil, err
@@ -254,29 +254,29 @@ func (d *Disk) ShelvesWhere(wanted func(pack.Shelf) bool) (shelves []pack.Shelf,
 			writer, first, _ := strings.Cut(name, "-")
 			w, err1 := strconv.ParseUint(writer, 16, 64)
 			f, err2 := strconv.ParseUint(first, 10, 64)
-			if s := (pack.Shelf{Writer: w, First: f}); err1 == nil && err2 == nil && wanted(s) {
-				shelves = append(shelves, s)
+			if s := (pack.Range{Writer: w, First: f}); err1 == nil && err2 == nil && wanted(s) {
+				packRanges = append(packRanges, s)
 			}
 		}
 		if errors.Is(err, io.EOF) {
-			return shelves, nil
+			return packRanges, nil
 		} else if err != nil {
 			return nil, err
 		}
 	}
 }
 
-// List returns, in order, the sequence numbers of the packs on a shelf.
-func (d *Disk) List(s pack.Shelf) ([]uint64, error) {
+// List returns, in order, the sequence numbers of the packs in a pack range.
+func (d *Disk) List(s pack.Range) ([]uint64, error) {
 	seqs, err := d.Files(s)
-	// The marks are read second, so that a pack that is emptied meanwhile is not missed.
+	// The tombstones are read second, so that a pack that is emptied meanwhile is not missed.
 	seqs = append(seqs, d.emptied(s)...)
 	slices.Sort(seqs)
 	return slices.Compact(seqs), err
 }
 
-// Files is List without the packs that are only marks.
-func (d *Disk) Files(s pack.Shelf) (seqs []uint64, _ error) {
+// Files is List without the packs that are only tombstones.
+func (d *Disk) Files(s pack.Range) (seqs []uint64, _ error) {
 	entries, err := os.ReadDir(d.folder(s))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil

@@ -44,9 +44,9 @@ const (
 	Checkpoint  // a copy of a head that the ledger has committed
 	Tombstone   // the catalog's keys of deleted recordings; it is no room's, so it outlasts their erasure
 	Proposal    // the head that the commit of a pack asks for
-	Fence       // empty; it follows a Proposal, and names the revision since which that commit allows no exit
-	Untold      // the id of a deleted room whose end the webhook had not accepted; it is beside the Tombstone, and no room's either
-	Namings     // how the cells named their rooms whose marks the pack's CatalogPages have, as JSON
+	Fence       // empty; it follows a Proposal, and names the revision since which that commit allows no revocation
+	UnsentEnd   // the id of a deleted room whose end the webhook had not accepted; it is beside the Tombstone, and no room's either
+	Namings     // how the cells named their rooms whose tombstones the pack's CatalogPages have, as JSON
 	Bundle      // the table of a part's tracks, if it has more than its Part
 	Track       // a speaker's own media, in a Bundle
 	AirLog      // of a room in the catalog, as JSON
@@ -62,7 +62,7 @@ type Label struct {
 	Room room.ID
 	Kind Kind
 	// Part is the number of a Part, Bundle or Track, the Next of a Checkpoint or a Proposal, a Fence's revision,
-	// the time of an Untold end, the seats' version of AirNews, or the lineage of a recovery's Head or AirLog.
+	// the time of an UnsentEnd end, the seats' version of AirNews, or the recovery generation of a recovery's Head or AirLog.
 	Part feed.Part
 }
 

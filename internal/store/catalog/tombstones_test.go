@@ -13,16 +13,16 @@ import (
 	"kiteline.dev/kiteline/internal/store/pack"
 )
 
-func newTestMarks() *Marks {
+func newTestTombstones() *Tombstones {
 	packs := map[feed.PackID][]byte{}
 	read := func(_ context.Context, ref feed.Ref) ([]byte, error) {
 		return packs[ref.Pack][ref.Offset:][:ref.Size], nil
 	}
 	write := func(_ context.Context, p pack.Pack) error { packs[p.ID] = slices.Concat(p.Chunks...); return nil }
-	return NewMarks(memory.New(), New(read), write)
+	return NewTombstones(memory.New(), New(read), write)
 }
 
-func handOver(t *testing.T, from, to *Marks) {
+func handOver(t *testing.T, from, to *Tombstones) {
 	for after := (Key{}); ; {
 		keys, next, err := from.List(t.Context(), after)
 		if err == nil {
@@ -37,8 +37,8 @@ func handOver(t *testing.T, from, to *Marks) {
 	}
 }
 
-func TestMarksAreHandedOnAndBackAndDeleteNoRecording(t *testing.T) {
-	ctx, first, second, third := t.Context(), newTestMarks(), newTestMarks(), newTestMarks()
+func TestTombstonesAreHandedOnAndBackAndDeleteNoRecording(t *testing.T) {
+	ctx, first, second, third := t.Context(), newTestTombstones(), newTestTombstones(), newTestTombstones()
 	var ids []room.ID
 	var records []Record
 	for i := range keysPerList + 100 {

@@ -12,11 +12,11 @@ import (
 )
 
 // staleRelayed is the age from which a room's position shows that heartbeats from one of its relays
-// are missing. It is also how long an exit then waits for the next.
+// are missing. It is also how long a revocation then waits for the next.
 var staleRelayed = 3 * heartbeat.Interval(ledger.Relay)
 
 const (
-	// longestErasure is how old an exit's position may be for want of a relay's heartbeats. A failover takes less.
+	// longestErasure is how old a revocation's position may be for want of a relay's heartbeats. A failover takes less.
 	longestErasure = 2 * time.Second
 	// endPatience is how long an end waits for its room's nodes to be heard.
 	endPatience = 40 * time.Second
@@ -26,7 +26,7 @@ const (
 // and not by who is overdue: a control node that hears nobody finds nobody overdue.
 func outdated(at room.Position, now clock.Time) bool { return now.Sub(at.Relayed) > longestErasure }
 
-// unplaceable refuses an exit whose position would erase all that the speaker has said since the room's relays were last
+// unplaceable refuses a revocation whose position would erase all that the speaker has said since the room's relays were last
 // heard. For the room, this is an outage of control. But they may be dead for good, so an end is
 // refused only for a while, and only if the mixer is missing too.
 func (u *update) unplaceable(op room.Op) *api.Error {
@@ -37,11 +37,11 @@ func (u *update) unplaceable(op room.Op) *api.Error {
 	return refuse(api.Unavailable, "control has not heard how far the relays of room %s have got; ask again shortly, with the same key", u.ID)
 }
 
-// untellable refuses an exit that the room's mixer could not learn of, from the ledger or by way of the primary relay.
-// It would go on composing parts that the exit refuses, and with those would go the speech of everybody else.
+// untellable refuses a revocation that the room's mixer could not learn of, from the ledger or by way of the primary relay.
+// It would go on composing parts that the revocation refuses, and with those would go the speech of everybody else.
 func (u *update) untellable(op room.Op) *api.Error {
-	cutOff := func(post room.Post) bool {
-		n := u.cell.Assignee(post)
+	cutOff := func(assignment room.Assignment) bool {
+		n := u.cell.Assignee(assignment)
 		return n != nil && (n.Health.Overdue || n.Report.LedgerLost > ledger.MaxElection)
 	}
 	if p := &u.Placement; op == room.End || !cutOff(p.Mixer) || !cutOff(p.Relay) || u.reaches(p.Relay.Node) {
@@ -60,14 +60,14 @@ func (u *update) awaitsPosition(first *Request) bool {
 	return u.now.Sub(first.heldSince).Abs() < staleRelayed
 }
 
-// placeExits gives the exits after a version the room's position, up to which the feed keeps their speakers,
+// placeRevocations gives the revocations after a version the room's position, up to which the feed keeps their speakers,
 // and a cutoff for their tracks.
-func placeExits(seats *room.Seats, after uint64, p *room.Placement, at room.Position, now clock.Time) {
+func placeRevocations(seats *room.Seats, after uint64, p *room.Placement, at room.Position, now clock.Time) {
 	if seats.Ended && outdated(at, now) {
 		// Only our own clock can say how far they have got. No kick or mute rests on that: each has its own position.
 		at.Relayed = now.Add(-heartbeat.Interval(ledger.Relay))
 	}
-	seats.PlaceExits(after, at)
+	seats.PlaceRevocations(after, at)
 	sources := [2]uint64{p.SourceOf(p.Relay.Node, p.Relay.Run), p.SourceOf(p.Standby.Node, p.Standby.Run)}
 	seats.SetCutoff(after, room.Cutoff{At: now.Add(room.NoticeTime), Sources: sources})
 }

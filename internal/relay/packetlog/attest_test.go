@@ -10,9 +10,9 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-func TestWhatARelayVouchesForOutlivesItAndGoesWithThePackets(t *testing.T) {
+func TestWhatARelayAttestsOutlivesItAndGoesWithThePackets(t *testing.T) {
 	onAirUntil := func(n int) room.AirLog {
-		return room.AirLog{Exits: []room.Exit{{Speaker: room.Host, Position: room.Position{Relayed: second(n)}}}}
+		return room.AirLog{Revocations: []room.Revocation{{Speaker: room.Host, Position: room.Position{Relayed: second(n)}}}}
 	}
 	for _, damaged := range []bool{false, true} {
 		dir := filepath.Join(t.TempDir(), Folder)
@@ -23,9 +23,9 @@ func TestWhatARelayVouchesForOutlivesItAndGoesWithThePackets(t *testing.T) {
 		if owing := s.Owing(); !slices.Equal(owing, []room.ID{"late"}) {
 			t.Errorf("the rooms with unsaved packets are %v", owing)
 		}
-		s.Vouch(map[room.ID]room.AirLog{"late": onAirUntil(2), "gone": onAirUntil(2)})
-		s.Vouch(map[room.ID]room.AirLog{"late": onAirUntil(3)})
-		s.Vouch(nil) // The ledger is lost.
+		s.Attest(map[room.ID]room.AirLog{"late": onAirUntil(2), "gone": onAirUntil(2)})
+		s.Attest(map[room.ID]room.AirLog{"late": onAirUntil(3)})
+		s.Attest(nil) // The ledger is lost.
 		s.Work()
 
 		want := onAirUntil(3)
@@ -44,7 +44,7 @@ func TestWhatARelayVouchesForOutlivesItAndGoesWithThePackets(t *testing.T) {
 		s.End("late", nil)
 		u := s.Late(2)
 		if len(u.Logs) != 1 || !reflect.DeepEqual(u.Logs[0].Vouched, want) {
-			t.Fatalf("the next process hands in %+v, want it to vouch for %+v", u.Logs, want)
+			t.Fatalf("the next process hands in %+v, want it to attest %+v", u.Logs, want)
 		}
 		s.HandedIn(u)
 		s.Work()

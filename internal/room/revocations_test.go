@@ -24,34 +24,34 @@ func (w *writer) change(op Op, who, by Speaker) bool {
 	if !w.CanRemember(event, &next) {
 		return false
 	}
-	next.PlaceExits(w.Version, Position{Relayed: w.now()})
+	next.PlaceRevocations(w.Version, Position{Relayed: w.now()})
 	next.Date(&w.Seats, w.now())
 	w.Seats = next
 	return true
 }
 
-func TestARoomForgetsOnlyTheExitsThatAreSaved(t *testing.T) {
+func TestARoomForgetsOnlyTheRevocationsThatAreSaved(t *testing.T) {
 	w := writer{t: t}
 	w.change(Join, Host, Host)
-	exits := 0
+	revocations := 0
 	for guest := Host + 1; w.change(Invite, Nobody, Host) && w.change(Join, guest, guest); guest++ {
 		own := 1
 		for ; w.change(Mute, guest, guest) && w.change(Unmute, guest, guest); own++ {
 			w.MakeRoom(0)
 		}
-		if exits += own; own != maxOwn && exits <= maxUnsaved-MaxSeats {
-			t.Fatalf("guest %d stays off the air after %d exits, of %d in all", guest, own, exits)
+		if revocations += own; own != maxOwn && revocations <= maxUnsaved-MaxSeats {
+			t.Fatalf("guest %d stays off the air after %d revocations, of %d in all", guest, own, revocations)
 		}
 	}
-	if !w.change(End, Nobody, Host) || len(w.Exits.Latest) != exits+1 || w.Exits.Forgotten != 0 {
-		t.Fatalf("of %d exits, the seats have %d", exits+1, len(w.Exits.Latest))
+	if !w.change(End, Nobody, Host) || len(w.Revocations.Latest) != revocations+1 || w.Revocations.Forgotten != 0 {
+		t.Fatalf("of %d revocations, the seats have %d", revocations+1, len(w.Revocations.Latest))
 	}
-	first := w.Exits.Latest[0]
-	if w.MakeRoom(first.Relayed); len(w.Exits.Latest) != exits || w.Permits(first.Version-1, Position{Relayed: 1}) {
-		t.Error("an exit that is saved is kept, or a part from before it is permitted")
+	first := w.Revocations.Latest[0]
+	if w.MakeRoom(first.Relayed); len(w.Revocations.Latest) != revocations || w.Permits(first.Version-1, Position{Relayed: 1}) {
+		t.Error("a revocation that is saved is kept, or a part from before it is permitted")
 	}
-	if w.MakeRoom(w.now()); len(w.Exits.Latest) != recentExits {
-		t.Errorf("when all is saved, the seats have %d exits", len(w.Exits.Latest))
+	if w.MakeRoom(w.now()); len(w.Revocations.Latest) != recentRevocations {
+		t.Errorf("when all is saved, the seats have %d revocations", len(w.Revocations.Latest))
 	}
 }
 

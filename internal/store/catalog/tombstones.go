@@ -16,7 +16,7 @@ import (
 const (
 	// keysPerList bounds the pages that one call reads from the stores, at about 1,500.
 	keysPerList = 4096
-	// copyPrefix begins the key of a mark that was copied from another cell. A mark looks like
+	// copyPrefix begins the key of a tombstone that was copied from another cell. A tombstone looks like
 	// a deleted recording, so it must not have the key of a room, which may come back to its own cell.
 	copyPrefix = "copied"
 )
@@ -32,22 +32,22 @@ func (k Key) copied() (c Key) {
 // Compare orders keys.
 func (k Key) Compare(other Key) int { return bytes.Compare(k[:], other[:]) }
 
-// Marks hands the ids that one cell has used over to the catalog of another.
-type Marks struct {
+// Tombstones hands the ids that one cell has used over to the catalog of another.
+type Tombstones struct {
 	kv      ledger.KV
 	catalog *Catalog
 	write   func(context.Context, pack.Pack) error
 	next    feed.PackID
 }
 
-// NewMarks returns the marks of a cell that makes packs durable with write.
-func NewMarks(kv ledger.KV, c *Catalog, write func(context.Context, pack.Pack) error) *Marks {
-	return &Marks{kv, c, write, feed.PackID{Writer: rand.Uint64()}}
+// NewTombstones returns the tombstones of a cell that makes packs durable with write.
+func NewTombstones(kv ledger.KV, c *Catalog, write func(context.Context, pack.Pack) error) *Tombstones {
+	return &Tombstones{kv, c, write, feed.PackID{Writer: rand.Uint64()}}
 }
 
-// List returns some keys of the cell's rooms and marks, and where to go on. Both after and next are zero at the ends.
+// List returns some keys of the cell's rooms and tombstones, and where to go on. Both after and next are zero at the ends.
 // A head moves to the catalog, so they are read in that order and none is missed.
-func (m *Marks) List(ctx context.Context, after Key) (keys []Key, next Key, _ error) {
+func (m *Tombstones) List(ctx context.Context, after Key) (keys []Key, next Key, _ error) {
 	if after == (Key{}) {
 		ids, err := ledger.UsedIDs(ctx, m.kv)
 		if err != nil {
@@ -84,15 +84,15 @@ func (c *Catalog) appendKeys(ctx context.Context, keys []Key, s slot, depth int,
 	return keys, err
 }
 
-// Copy enters a mark for each of the keys that another cell has listed. The namings, without which a room's mark
+// Copy enters a tombstone for each of the keys that another cell has listed. The namings, without which a room's tombstone
 // cannot be found, are saved beside them for a recovery. It is not safe for concurrent use.
-func (m *Marks) Copy(ctx context.Context, keys []Key, namings ...ledger.Naming) error {
-	marks := make([]Key, len(keys))
+func (m *Tombstones) Copy(ctx context.Context, keys []Key, namings ...ledger.Naming) error {
+	tombstones := make([]Key, len(keys))
 	for i, k := range keys {
-		marks[i] = k.copied()
+		tombstones[i] = k.copied()
 	}
-	slices.SortFunc(marks, Key.Compare)
-	for batch := range slices.Chunk(slices.Compact(marks), recordsPerPack) {
+	slices.SortFunc(tombstones, Key.Compare)
+	for batch := range slices.Chunk(slices.Compact(tombstones), recordsPerPack) {
 		for done := false; !done; {
 			var err error
 			if done, err = m.enter(ctx, batch, namings); err != nil {
@@ -103,14 +103,14 @@ func (m *Marks) Copy(ctx context.Context, keys []Key, namings ...ledger.Naming) 
 	return nil
 }
 
-// enter reports whether the catalog has all the marks, and otherwise tries once to amend it.
-func (m *Marks) enter(ctx context.Context, marks []Key, namings []ledger.Naming) (done bool, _ error) {
+// enter reports whether the catalog has all the tombstones, and otherwise tries once to amend it.
+func (m *Tombstones) enter(ctx context.Context, tombstones []Key, namings []ledger.Naming) (done bool, _ error) {
 	current, err := ledger.ReadCatalog(ctx, m.kv)
 	if err != nil {
 		return false, err
 	}
 	var missing []Record
-	for _, k := range marks {
+	for _, k := range tombstones {
 		if s, err := m.catalog.findKey(ctx, current.Root, k); err != nil {
 			return false, err
 		} else if s.empty() {
@@ -138,8 +138,8 @@ func (m *Marks) enter(ctx context.Context, marks []Key, namings []ledger.Naming)
 	return false, ledger.MoveToCatalog(ctx, m.kv, nil, current, root, p.ID)
 }
 
-// Copied reports whether a mark was copied for any of the ids.
-func (m *Marks) Copied(ctx context.Context, ids []room.ID) (found bool, _ error) {
+// Copied reports whether a tombstone was copied for any of the ids.
+func (m *Tombstones) Copied(ctx context.Context, ids []room.ID) (found bool, _ error) {
 	current, err := ledger.ReadCatalog(ctx, m.kv)
 	for i := 0; i < len(ids) && err == nil && !found; i++ {
 		found, err = m.catalog.Deleted(ctx, current.Root, KeyOf(ids[i]).copied())

@@ -20,14 +20,14 @@ type Identity struct {
 	Format int `json:"format"`
 	// Cell is drawn at random when the cell first starts. It outlives every secret.
 	Cell string `json:"cell"`
-	// Lineage starts at 1, and rises each time that the ledger is rebuilt from the stores.
-	Lineage uint64 `json:"lineage"`
+	// RecoveryGeneration starts at 1, and rises each time that the ledger is rebuilt from the stores.
+	RecoveryGeneration uint64 `json:"lineage"`
 }
 
 // NewIdentity returns the identity of a new cell.
 func NewIdentity() Identity {
 	const cellLength = 12 // 60 bits, in base32
-	return Identity{Format: format.Version, Cell: rand.Text()[:cellLength], Lineage: 1}
+	return Identity{Format: format.Version, Cell: rand.Text()[:cellLength], RecoveryGeneration: 1}
 }
 
 // ReadIdentity returns the ledger's identity.
@@ -42,17 +42,17 @@ func ReadIdentity(ctx context.Context, kv KV) (Identity, error) {
 // PutIdentity is the step that replaces the ledger's identity. Every running node then restarts.
 func PutIdentity(id Identity) Op { return PutJSON(IdentityKey, id) }
 
-// A Stamp is what a node remembers of the ledger that it has obeyed. A node that
-// has never joined a cell has no Identity and no Mark, and matches any ledger that it can read.
-type Stamp struct {
+// A Superblock is what a node remembers of the ledger that it has obeyed. A node that
+// has never joined a cell has no Identity and no HighWaterMark, and matches any ledger that it can read.
+type Superblock struct {
 	Identity
 	Role Role `json:"role"`
 	// HoldsLog says that the disk may hold a copy of the ledger: it is a control node's,
 	// in a cell that embeds etcd.
-	HoldsLog bool `json:"holds_log,omitempty"`
-	Mark     Mark `json:"mark"`
-	// Witnessed is another node's mark, of the same timeline, for which a store answers until it next writes its own.
-	Witnessed Mark `json:"witnessed,omitzero"`
+	HoldsLog      bool          `json:"holds_log,omitempty"`
+	HighWaterMark HighWaterMark `json:"mark"`
+	// Witnessed is another node's high-water mark, of the same timeline, for which a store answers until it next writes its own.
+	Witnessed HighWaterMark `json:"witnessed,omitzero"`
 	// Name and Storage are from the node's flags. Storage says where the packs are: [OnDisks], or in a bucket. A relay has none.
 	Name    string `json:"name,omitempty"`
 	Storage string `json:"storage,omitempty"`
@@ -61,14 +61,14 @@ type Stamp struct {
 	Salts   Salts   `json:"salts,omitempty"`
 	Stores  int     `json:"stores,omitempty"`
 	Roster  Roster  `json:"roster,omitempty"`
-	// Peer is, in a store's stamp, another store of the cell.
+	// Peer is, in a store's superblock, another store of the cell.
 	Peer StorePeer `json:"peer,omitzero"`
 }
 
-// Rev returns the latest revision that a ledger must have to match the stamp.
-func (s Stamp) Rev() int64 { return max(s.Mark.Rev, s.Witnessed.Rev) }
+// Rev returns the latest revision that a ledger must have to match the superblock.
+func (s Superblock) Rev() int64 { return max(s.HighWaterMark.Rev, s.Witnessed.Rev) }
 
-// A Roster has a short hash of each store's name. It is empty in an older stamp, and in one that has no space for it.
+// A Roster has a short hash of each store's name. It is empty in an older superblock, and in one that has no space for it.
 type Roster string
 
 func rosterEntry(name string) string {
@@ -95,28 +95,28 @@ type StorePeer struct {
 }
 
 // Check returns the ledger's identity. The error is a [*Mismatch] if the node that
-// has this stamp must not obey the ledger.
-func (s Stamp) Check(ctx context.Context, kv KV) (Identity, error) {
+// has this superblock must not obey the ledger.
+func (s Superblock) Check(ctx context.Context, kv KV) (Identity, error) {
 	found, err := s.inspect(ctx, kv)
 	return found.identity, err
 }
 
-// An inspection is what [Stamp.Check] found in a ledger.
+// An inspection is what [Superblock.Check] found in a ledger.
 type inspection struct {
-	rev      int64
-	identity Identity
-	doubt    *Doubt
-	storage  string
-	salts    Salts
-	timeline Entry
+	rev        int64
+	identity   Identity
+	unverified *Unverified
+	storage    string
+	salts      Salts
+	timeline   Entry
 	// unchanged holds for as long as the verdict does.
 	unchanged []Compare
 }
 
-func (s Stamp) inspect(ctx context.Context, kv KV) (found inspection, err error) {
-	gets := []Op{Get(IdentityKey), Get(doubtKey), Get(storageKey), Get(roomIDSaltKey), Get(timelineKey)}
-	if s.Mark.Key != "" {
-		gets = append(gets, Get(s.Mark.Key), Get(s.Mark.EndKey()), Get(cmp.Or(s.Witnessed.Key, s.Mark.Key)))
+func (s Superblock) inspect(ctx context.Context, kv KV) (found inspection, err error) {
+	gets := []Op{Get(IdentityKey), Get(unverifiedKey), Get(storageKey), Get(roomIDSaltKey), Get(timelineKey)}
+	if s.HighWaterMark.Key != "" {
+		gets = append(gets, Get(s.HighWaterMark.Key), Get(s.HighWaterMark.EndKey()), Get(cmp.Or(s.Witnessed.Key, s.HighWaterMark.Key)))
 	}
 	res, err := kv.Do(ctx, Txn{Then: gets})
 	if err != nil {
@@ -127,7 +127,7 @@ func (s Stamp) inspect(ctx context.Context, kv KV) (found inspection, err error)
 	if found.identity, err = Decode[Identity](entry); err != nil {
 		return inspection{}, err
 	}
-	if found.doubt, err = Decode[*Doubt](res.Ops[1].Entry()); err != nil {
+	if found.unverified, err = Decode[*Unverified](res.Ops[1].Entry()); err != nil {
 		return inspection{}, err
 	}
 	found.storage, found.salts = string(res.Ops[2].Entry().Value), SaltsOf(res.Ops[3].Entry().Value)
@@ -137,40 +137,40 @@ func (s Stamp) inspect(ctx context.Context, kv KV) (found inspection, err error)
 	}
 	switch {
 	case found.identity.Format > format.Version:
-	case s.Mark.Key == "", s.recoveredInto(found.identity):
+	case s.HighWaterMark.Key == "", s.recoveredInto(found.identity):
 		return found, nil
-	case s.Mark.HeldBy(res.Ops[5].Entry(), res.Ops[6].Entry()) && s.Witnessed.HeldBy(res.Ops[7].Entry(), res.Ops[6].Entry()):
-		held := s.Mark.held()
+	case s.HighWaterMark.HeldBy(res.Ops[5].Entry(), res.Ops[6].Entry()) && s.Witnessed.HeldBy(res.Ops[7].Entry(), res.Ops[6].Entry()):
+		held := s.HighWaterMark.held()
 		if end := res.Ops[6].Entry(); end.Rev != 0 {
 			held = ValueIs(end.Key, Equal, end.Value)
 		}
 		found.unchanged = append(found.unchanged, held)
 		return found, nil
 	}
-	return found, &Mismatch{Stamp: s, Ledger: found.identity}
+	return found, &Mismatch{Superblock: s, Ledger: found.identity}
 }
 
 // recoveredInto reports whether a ledger was rebuilt by the operator after the node
-// last saw it. That excuses a missing mark, except on a disk that holds a log: the log
+// last saw it. That excuses a missing high-water mark, except on a disk that holds a log: the log
 // may have what the rebuilt ledger lacks, so only the operator may discard it.
-func (s Stamp) recoveredInto(ledger Identity) bool {
-	return !s.HoldsLog && s.Cell == ledger.Cell && s.Lineage < ledger.Lineage
+func (s Superblock) recoveredInto(ledger Identity) bool {
+	return !s.HoldsLog && s.Cell == ledger.Cell && s.RecoveryGeneration < ledger.RecoveryGeneration
 }
 
 // A Mismatch is the reason why a node does not obey a ledger.
 type Mismatch struct {
-	Stamp  Stamp
-	Ledger Identity
+	Superblock Superblock
+	Ledger     Identity
 }
 
 // Error says what is wrong, and what the operator can do about it.
 func (m *Mismatch) Error() string {
 	const (
 		lost = "if they are lost, run `kiteline recover`"
-		// A node cannot tell by its own stamp whether the ledger or its disk is the wrong one.
+		// A node cannot tell by its own superblock whether the ledger or its disk is the wrong one.
 		alone = "; but if the ledger is the right one, the disk is the wrong one, so set it aside, and restart its node on its own disk or on an empty folder"
 	)
-	switch own, ledger := m.Stamp, m.Ledger; {
+	switch own, ledger := m.Superblock, m.Ledger; {
 	case ledger.Format > format.Version:
 		return format.Check("the ledger", ledger.Format).Error()
 	case ledger.Cell == "":
@@ -178,7 +178,7 @@ func (m *Mismatch) Error() string {
 	case ledger.Cell != own.Cell:
 		return fmt.Sprintf("the ledger is of cell %s, but the disk belongs to cell %s; check --dir and --join, and that the control nodes have their real disks, or, %s",
 			ledger.Cell, own.Cell, lost+alone)
-	case ledger.Lineage > own.Lineage:
+	case ledger.RecoveryGeneration > own.RecoveryGeneration:
 		return fmt.Sprintf("the ledger of cell %s was rebuilt by `kiteline recover` after this disk last saw it; restart this node on an empty folder", own.Cell)
 	default:
 		return fmt.Sprintf("the ledger of cell %s has gone backward: it lacks revision %d, which the disk has seen; restart the control nodes on their newest disks, or, %s",

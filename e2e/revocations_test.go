@@ -24,14 +24,14 @@ func suspendFor(d time.Duration, nodes ...*manualNode) {
 	}
 }
 
-// expectKeptUntil fails unless a recording has a seat until shortly before its exit was asked for, and not after that was answered.
+// expectKeptUntil fails unless a recording has a seat until shortly before its revocation was asked for, and not after that was answered.
 func expectKeptUntil(t *testing.T, last, asked, answered time.Time) {
 	t.Helper()
 	if missing := asked.Sub(last); missing > 2*time.Second {
 		t.Errorf("the recording lacks the speaker's last %v", missing.Round(100*time.Millisecond))
 	}
 	if last.After(answered) {
-		t.Errorf("the recording has the speaker %v after their exit", last.Sub(answered))
+		t.Errorf("the recording has the speaker %v after their revocation", last.Sub(answered))
 	}
 }
 

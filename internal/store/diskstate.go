@@ -12,34 +12,34 @@ import (
 	"kiteline.dev/kiteline/internal/store/pack"
 )
 
-// stock is what the chores remember of the disk. None of it outlives the
+// diskState is what the chores remember of the disk. None of it outlives the
 // process, so a store trusts nothing about a disk that it starts on.
-type stock struct {
+type diskState struct {
 	mu sync.Mutex
 	// reach is, for each writer, one past the highest pack that has been here.
 	reach map[uint64]uint64
-	// audited is, for each writer, how many of its packs have been audited. again holds its shelves among those that need another audit.
+	// audited is, for each writer, how many of its packs have been audited. again holds its pack ranges among those that need another audit.
 	audited map[uint64]uint64
-	again   map[uint64]map[pack.Shelf]bool
+	again   map[uint64]map[pack.Range]bool
 	damaged map[feed.PackID]bool
 	// finds counts the damaged packs ever found.
 	finds int
 }
 
 // take starts the stock from what is on d.
-func (s *stock) take(d *disk.Disk) error {
+func (s *diskState) take(d *disk.Disk) error {
 	s.reach, s.audited, s.damaged = map[uint64]uint64{}, map[uint64]uint64{}, map[feed.PackID]bool{}
-	s.again = map[uint64]map[pack.Shelf]bool{}
-	shelves, err := d.Shelves()
+	s.again = map[uint64]map[pack.Range]bool{}
+	packRanges, err := d.Ranges()
 	if err != nil {
 		return fmt.Errorf("list the packs on the disk: %w", err)
 	}
 	last := map[uint64]uint64{}
-	for _, shelf := range shelves {
-		last[shelf.Writer] = max(last[shelf.Writer], shelf.First)
+	for _, packRange := range packRanges {
+		last[packRange.Writer] = max(last[packRange.Writer], packRange.First)
 	}
 	for writer, first := range last {
-		seqs, err := d.List(pack.Shelf{Writer: writer, First: first})
+		seqs, err := d.List(pack.Range{Writer: writer, First: first})
 		if err != nil {
 			return fmt.Errorf("list the packs on the disk: %w", err)
 		}
@@ -51,63 +51,63 @@ func (s *stock) take(d *disk.Disk) error {
 }
 
 // added notes a new pack. It may be a void one that comes after the audit.
-func (s *stock) added(id feed.PackID) {
+func (s *diskState) added(id feed.PackID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.reach[id.Writer] = max(s.reach[id.Writer], id.Seq+1)
-	s.doubt(pack.ShelfOf(id))
+	s.doubt(pack.RangeOf(id))
 }
 
-func (s *stock) reachOf(writer uint64) uint64 {
+func (s *diskState) reachOf(writer uint64) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.reach[writer]
 }
 
-// startAudit returns those of a writer's shelves with settled packs that need an audit, and counts
+// startAudit returns those of a writer's pack ranges with settled packs that need an audit, and counts
 // them as done: whatever happens to one meanwhile then calls for another.
-func (s *stock) startAudit(writer, settled uint64) []pack.Shelf {
+func (s *diskState) startAudit(writer, settled uint64) []pack.Range {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	due := slices.AppendSeq(shelvesOf(writer, s.audited[writer], settled), maps.Keys(s.again[writer]))
+	due := slices.AppendSeq(rangesOf(writer, s.audited[writer], settled), maps.Keys(s.again[writer]))
 	s.audited[writer] = settled
 	delete(s.again, writer)
-	slices.SortFunc(due, func(a, b pack.Shelf) int { return cmp.Compare(a.First, b.First) })
-	return slices.DeleteFunc(slices.Compact(due), func(shelf pack.Shelf) bool { return shelf.First >= settled })
+	slices.SortFunc(due, func(a, b pack.Range) int { return cmp.Compare(a.First, b.First) })
+	return slices.DeleteFunc(slices.Compact(due), func(packRange pack.Range) bool { return packRange.First >= settled })
 }
 
-func (s *stock) auditAgain(shelf pack.Shelf) {
+func (s *diskState) auditAgain(packRange pack.Range) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.doubt(shelf)
+	s.doubt(packRange)
 }
 
 // doubt is auditAgain for a caller who holds the lock.
-func (s *stock) doubt(shelf pack.Shelf) {
-	if s.again[shelf.Writer] == nil {
-		s.again[shelf.Writer] = map[pack.Shelf]bool{}
+func (s *diskState) doubt(packRange pack.Range) {
+	if s.again[packRange.Writer] == nil {
+		s.again[packRange.Writer] = map[pack.Range]bool{}
 	}
-	s.again[shelf.Writer][shelf] = true
+	s.again[packRange.Writer][packRange] = true
 }
 
-func (s *stock) auditAllBut(shelves []pack.Shelf) {
-	spared := map[pack.Shelf]bool{}
-	for _, shelf := range shelves {
-		spared[shelf] = true
+func (s *diskState) auditAllBut(packRanges []pack.Range) {
+	spared := map[pack.Range]bool{}
+	for _, packRange := range packRanges {
+		spared[packRange] = true
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for writer, end := range s.audited {
-		for _, shelf := range shelvesOf(writer, 0, end) {
-			if !spared[shelf] {
-				s.doubt(shelf)
+		for _, packRange := range rangesOf(writer, 0, end) {
+			if !spared[packRange] {
+				s.doubt(packRange)
 			}
 		}
 	}
 }
 
 // spoiled notes a damaged pack, and reports whether that is news.
-func (s *stock) spoiled(id feed.PackID) bool {
+func (s *diskState) spoiled(id feed.PackID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.damaged[id] {
@@ -115,24 +115,24 @@ func (s *stock) spoiled(id feed.PackID) bool {
 	}
 	s.damaged[id] = true
 	s.finds++
-	s.doubt(pack.ShelfOf(id))
+	s.doubt(pack.RangeOf(id))
 	return true
 }
 
 // cleared notes that a pack has been replaced or deleted.
-func (s *stock) cleared(id feed.PackID) {
+func (s *diskState) cleared(id feed.PackID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.damaged, id)
 }
 
-func (s *stock) isDamaged(id feed.PackID) bool {
+func (s *diskState) isDamaged(id feed.PackID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.damaged[id]
 }
 
-func (s *stock) damageFound() int {
+func (s *diskState) damageFound() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.finds

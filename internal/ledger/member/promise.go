@@ -17,21 +17,21 @@ import (
 )
 
 // Each cold start begins an era, whose terms are above those of the eras before it. Before its log
-// counts, every member that takes part pledges to take part in no other start of that era or an earlier one.
+// counts, every member that takes part promises to take part in no other start of that era or an earlier one.
 //
-// A start that lacks a member is also refused by whoever has pledged to an era later than its log's, since that
+// A start that lacks a member is also refused by whoever has promised to an era later than its log's, since that
 // may have served. The exception is a new try by the same members: one of them would have that era's log. Two
-// majorities of the members may have only an old disk in common, so for such a start a majority of the stores pledge too.
+// majorities of the members may have only an old disk in common, so for such a start a majority of the stores promise too.
 
 const (
-	// PledgePath is where a member serves its pledges on its peer port, and a store on its mesh port.
-	PledgePath = "/kiteline/pledge"
-	pledgeFile = "pledge"
-	// pledgeSize keeps the file within one sector, so that it is overwritten whole and needs no free space.
-	pledgeSize = 256
+	// PromisePath is where a member serves its promises on its peer port, and a store on its mesh port.
+	PromisePath = "/kiteline/pledge"
+	promiseFile = "pledge"
+	// promiseSize keeps the file within one sector, so that it is overwritten whole and needs no free space.
+	promiseSize = 256
 )
 
-type pledge struct {
+type promise struct {
 	// Scope names the ledger, for a store. Eras start again in one that was rebuilt.
 	Scope string
 	Era   uint64
@@ -40,15 +40,17 @@ type pledge struct {
 	Among uint32 // The CRC of its participants' addresses.
 }
 
-// follows reports whether one who has made the pledge last may make p.
-func (p pledge) follows(last pledge) bool {
+// follows reports whether one who has made the promise last may make p.
+func (p promise) follows(last promise) bool {
 	again := p.Among == last.Among && p.From >= last.From
 	return p == last || p.Scope != last.Scope || p.Era > last.Era && (p.From >= last.Era || again)
 }
 
-func scopeOf(ledger ledger.Identity) string { return fmt.Sprint(ledger.Cell, "/", ledger.Lineage) }
+func scopeOf(ledger ledger.Identity) string {
+	return fmt.Sprint(ledger.Cell, "/", ledger.RecoveryGeneration)
+}
 
-// A mode says how firm a pledge must be.
+// A mode says how firm a promise must be.
 type mode string
 
 const (
@@ -57,35 +59,35 @@ const (
 	ifItSaves mode = "if-it-saves" // A start with all members goes on beside a disk that is full or slow.
 )
 
-var errPledged = errors.New("it has pledged itself to another start")
+var errPromised = errors.New("it has promised itself to another start")
 
-// pledges is the last pledge of a member or a store.
-type pledges struct {
+// promises is the last promise of a member or a store.
+type promises struct {
 	path   string
 	saving sync.Mutex
 
 	mu     sync.Mutex
-	last   pledge
+	last   promise
 	sealed bool // The member is starting the ledger itself.
 }
 
-// loadPledges takes a file that cannot be read for none: that disk is then one of the minority that may be old.
-func loadPledges(dir string) *pledges {
-	p := &pledges{path: filepath.Join(dir, pledgeFile)}
+// loadPromises takes a file that cannot be read for none: that disk is then one of the minority that may be old.
+func loadPromises(dir string) *promises {
+	p := &promises{path: filepath.Join(dir, promiseFile)}
 	if data, err := os.ReadFile(p.path); err == nil && decodeChecked(data, &p.last) != nil {
-		p.last = pledge{}
+		p.last = promise{}
 	}
 	return p
 }
 
-func (p *pledges) era() uint64 {
+func (p *promises) era() uint64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.last.Era
 }
 
-// give makes a pledge. With seal, it is the last until unseal is called.
-func (p *pledges) give(next pledge, how mode, seal bool) error {
+// give makes a promise. With seal, it is the last until unseal is called.
+func (p *promises) give(next promise, how mode, seal bool) error {
 	p.mu.Lock()
 	refused := p.sealed || !next.follows(p.last)
 	if !refused && how != dryRun {
@@ -94,7 +96,7 @@ func (p *pledges) give(next pledge, how mode, seal bool) error {
 	p.mu.Unlock()
 	switch {
 	case refused:
-		return errPledged
+		return errPromised
 	case how == dryRun:
 		return nil
 	case how == durable:
@@ -109,13 +111,13 @@ func (p *pledges) give(next pledge, how mode, seal bool) error {
 	return nil
 }
 
-func (p *pledges) unseal() {
+func (p *promises) unseal() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.sealed = false
 }
 
-func (p *pledges) save() error {
+func (p *promises) save() error {
 	p.saving.Lock()
 	defer p.saving.Unlock()
 	p.mu.Lock()
@@ -128,27 +130,27 @@ func (p *pledges) save() error {
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(withChecksum(fmt.Appendf(nil, "%-*s", pledgeSize, text)))
+	_, err = f.Write(withChecksum(fmt.Appendf(nil, "%-*s", promiseSize, text)))
 	return errors.Join(err, f.Sync(), f.Close(), space.Sync(filepath.Dir(p.path)))
 }
 
-// serve answers a request for a pledge of one scope.
-func (p *pledges) serve(w http.ResponseWriter, r *http.Request, scope string) {
-	var next pledge
+// serve answers a request for a promise of one scope.
+func (p *promises) serve(w http.ResponseWriter, r *http.Request, scope string) {
+	var next promise
 	if json.Unmarshal([]byte(r.FormValue("pledge")), &next) != nil || next.Scope != scope || p.give(next, mode(r.FormValue("mode")), false) != nil {
 		w.WriteHeader(http.StatusConflict)
 	}
 }
 
-// Witness returns a store's handler of [PledgePath]. It keeps one small file in dir, and
+// Witness returns a store's handler of [PromisePath]. It keeps one small file in dir, and
 // speaks only for the ledger that the store has obeyed.
-func Witness(dir string, stamp func() ledger.Stamp) http.Handler {
-	p := loadPledges(dir)
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { p.serve(w, r, scopeOf(stamp().Identity)) })
+func Witness(dir string, superblock func() ledger.Superblock) http.Handler {
+	p := loadPromises(dir)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { p.serve(w, r, scopeOf(superblock().Identity)) })
 }
 
-// askPledge reports whether the node at a HOST:PORT gives the pledge. to is a member's ID.
-func (m *Member) askPledge(ctx context.Context, hostPort string, to uint64, p pledge, how mode) bool {
+// askPromise reports whether the node at a HOST:PORT gives the promise. to is a member's ID.
+func (m *Member) askPromise(ctx context.Context, hostPort string, to uint64, p promise, how mode) bool {
 	timeout := answerTTL
 	if how != dryRun {
 		timeout = 2 * connTimeout // It waits for a disk.
@@ -157,7 +159,7 @@ func (m *Member) askPledge(ctx context.Context, hostPort string, to uint64, p pl
 	defer cancel()
 	text, _ := json.Marshal(p) // It fails only for types that JSON cannot express.
 	query := url.Values{"pledge": {string(text)}, "to": {fmt.Sprint(to)}, "mode": {string(how)}}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+hostPort+PledgePath+"?"+query.Encode(), nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+hostPort+PromisePath+"?"+query.Encode(), nil)
 	if err != nil {
 		return false
 	}
@@ -179,26 +181,26 @@ func enough(needed int, addrs []string, agrees func(addr string) bool) bool {
 	return needed <= 0
 }
 
-// membersPledge reports whether every member of the poll that has a log gives the pledge, this one last.
-func (m *Member) membersPledge(ctx context.Context, p poll, next pledge, how mode) bool {
+// membersPromise reports whether every member of the poll that has a log gives the promise, this one last.
+func (m *Member) membersPromise(ctx context.Context, p poll, next promise, how mode) bool {
 	others := p.where(func(s status) bool { return p.competes(s) && s.ID != next.By })
 	return enough(len(others), others, func(addr string) bool {
-		return m.askPledge(ctx, shiftPort(addr, peerPortOffset), p.of[addr].ID, next, how)
+		return m.askPromise(ctx, shiftPort(addr, peerPortOffset), p.of[addr].ID, next, how)
 	}) &&
-		m.pledges.give(next, how, true) == nil
+		m.promises.give(next, how, true) == nil
 }
 
-// storesPledge reports whether a majority of the stores give the pledge.
-func (m *Member) storesPledge(ctx context.Context, found *evidence, next pledge, how mode) bool {
+// storesPromise reports whether a majority of the stores give the promise.
+func (m *Member) storesPromise(ctx context.Context, found *evidence, next promise, how mode) bool {
 	next.Scope = found.scope
-	return enough(quorumOf(len(found.stores)), found.stores, func(addr string) bool { return m.askPledge(ctx, addr, 0, next, how) })
+	return enough(quorumOf(len(found.stores)), found.stores, func(addr string) bool { return m.askPromise(ctx, addr, 0, next, how) })
 }
 
-// nextPledge returns what a cold start from a log asks of those who take part.
-func (p poll) nextPledge(log position, by uint64) pledge {
-	next := pledge{Era: log.Term/era + 1, By: by, From: log.Term / era, Among: crcOf(nil, fmt.Append(nil, p.participants()))}
+// nextPromise returns what a cold start from a log asks of those who take part.
+func (p poll) nextPromise(log position, by uint64) promise {
+	next := promise{Era: log.Term/era + 1, By: by, From: log.Term / era, Among: crcOf(nil, fmt.Append(nil, p.participants()))}
 	for _, addr := range p.where(func(s status) bool { return !p.foreign(s) }) {
-		next.Era = max(next.Era, p.of[addr].Pledged+1)
+		next.Era = max(next.Era, p.of[addr].Promised+1)
 	}
 	if len(p.where(status.silent)) == 0 {
 		next.From = next.Era - 1

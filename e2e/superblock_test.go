@@ -192,10 +192,10 @@ func TestANodeRefusesWhatIsNotItsOwnOrIsTooNew(t *testing.T) {
 	refusesToStart(intruder, "belongs to a store node")
 
 	t.Log("a disk of a newer format")
-	stampFile, current, next := filepath.Join(store.dir, node.StampFile), fmt.Sprint(`"format":`, format.Version), fmt.Sprint(`"format":`, format.Version+1)
-	check(os.WriteFile(stampFile, []byte(strings.ReplaceAll(files[stampFile], current, next)), 0o600))
+	superblockFile, current, next := filepath.Join(store.dir, node.SuperblockFile), fmt.Sprint(`"format":`, format.Version), fmt.Sprint(`"format":`, format.Version+1)
+	check(os.WriteFile(superblockFile, []byte(strings.ReplaceAll(files[superblockFile], current, next)), 0o600))
 	refusesToStart(store, "run a newer kiteline")
-	check(os.WriteFile(stampFile, []byte(files[stampFile]), 0o600))
+	check(os.WriteFile(superblockFile, []byte(files[superblockFile]), 0o600))
 
 	t.Log("a disk of another cell, which has the same secret")
 	foreign := planCell(t)
@@ -220,7 +220,7 @@ func TestANodeRefusesWhatIsNotItsOwnOrIsTooNew(t *testing.T) {
 		{Version: own.Version + 1, Oldest: own.Version + 1}: false,
 	} {
 		config := must(mesh.NewIdentityAt(version, secret, "peer")).TLS()
-		if _, err := node.FetchStamp(t.Context(), clientWith(config), store.addr()); (err == nil) != accepted {
+		if _, err := node.FetchSuperblock(t.Context(), clientWith(config), store.addr()); (err == nil) != accepted {
 			t.Errorf("a peer of wire %+v gets %v from a store", version, err)
 		}
 		etcdPeerPort := fmt.Sprint("https://127.0.0.1:", c.node("control-0").port+3, "/version")

@@ -18,14 +18,14 @@ import (
 )
 
 const (
-	// stampRoute is where a node gives its stamp to its peers, even while it refuses the ledger.
-	stampRoute = "/stamp"
-	// stampInterval is how often a node renews its mark and saves it.
-	stampInterval = time.Second
+	// superblockRoute is where a node gives its superblock to its peers, even while it refuses the ledger.
+	superblockRoute = "/stamp"
+	// superblockInterval is how often a node renews its high-water mark and saves it.
+	superblockInterval = time.Second
 )
 
-// Stamp returns what the node's folder remembers of the ledger.
-func (n *Node) Stamp() ledger.Stamp { return n.folder.stamp() }
+// Superblock returns what the node's folder remembers of the ledger.
+func (n *Node) Superblock() ledger.Superblock { return n.folder.superblock() }
 
 // Refusal returns why the node takes the ledger that it reaches for the wrong one, or nil.
 func (n *Node) Refusal() error {
@@ -35,7 +35,7 @@ func (n *Node) Refusal() error {
 	return nil
 }
 
-// keptOut is Refusal, but also returns why the node waits for the stores to vouch for the ledger.
+// keptOut is Refusal, but also returns why the node waits for the stores to verify the ledger.
 func (n *Node) keptOut() error {
 	if err := n.refusal.Load(); err != nil {
 		return *err
@@ -43,9 +43,9 @@ func (n *Node) keptOut() error {
 	return nil
 }
 
-func (n *Node) serveStamp() {
-	n.Mesh.Mux.HandleFunc("GET "+stampRoute, func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(n.Stamp()) // The peer will ask again.
+func (n *Node) serveSuperblock() {
+	n.Mesh.Mux.HandleFunc("GET "+superblockRoute, func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(n.Superblock()) // The peer will ask again.
 	})
 	n.Metrics.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "kiteline_ledger_refused", Help: "1 while the ledger is another cell's, has gone backward or is too new for this node."},
@@ -57,33 +57,33 @@ func (n *Node) serveStamp() {
 		}))
 }
 
-// FetchStamp returns the stamp of the node at a mesh address.
-func FetchStamp(ctx context.Context, mesh *http.Client, addr string) (stamp ledger.Stamp, err error) {
-	body, err := fetch.Get(ctx, mesh, "https://"+addr+stampRoute)
+// FetchSuperblock returns the superblock of the node at a mesh address.
+func FetchSuperblock(ctx context.Context, mesh *http.Client, addr string) (superblock ledger.Superblock, err error) {
+	body, err := fetch.Get(ctx, mesh, "https://"+addr+superblockRoute)
 	if err == nil {
-		err = json.Unmarshal(body, &stamp)
+		err = json.Unmarshal(body, &superblock)
 	}
-	return stamp, err
+	return superblock, err
 }
 
-// bind waits for a ledger that the node may obey, and stamps the folder with it.
+// bind waits for a ledger that the node may obey, and records it in the folder's superblock.
 func (n *Node) bind(ctx context.Context) error {
-	log, considered := newStampLog(n), false
+	log, considered := newSuperblockLog(n), false
 	for {
 		var err error
 		if !considered {
-			considered, err = n.considerDoubt(ctx)
+			considered, err = n.markUnverifiedIfNeeded(ctx)
 		}
 		if considered {
 			err = n.Ledger.Bind(ctx)
 		}
 		if log.verdict(err); err == nil {
-			log.saved(n.folder.save(n.Ledger.Stamp()))
+			log.saved(n.folder.save(n.Ledger.Superblock()))
 			return nil
 		}
-		pause := stampInterval / 20
+		pause := superblockInterval / 20
 		if n.Refusal() != nil {
-			pause = stampInterval / 4
+			pause = superblockInterval / 4
 		}
 		if !clock.Sleep(ctx, pause) {
 			return ctx.Err()
@@ -91,24 +91,24 @@ func (n *Node) bind(ctx context.Context) error {
 	}
 }
 
-// considerDoubt puts the ledger in doubt if the node must, and reports whether that is settled.
-func (n *Node) considerDoubt(ctx context.Context) (settled bool, _ error) {
-	doubt, err := n.mustDoubt(ctx)
+// markUnverifiedIfNeeded marks the ledger as unverified if the node must, and reports whether that is settled.
+func (n *Node) markUnverifiedIfNeeded(ctx context.Context) (settled bool, _ error) {
+	unverified, err := n.needsVerification(ctx)
 	if ledger.Refused(err) {
 		return false, n.Ledger.Object(ctx)
 	}
-	if doubt && err == nil {
-		_, err = n.Ledger.Do(ctx, ledger.RaiseDoubt())
+	if unverified && err == nil {
+		_, err = n.Ledger.Do(ctx, ledger.MarkUnverified())
 	}
 	return err == nil, err
 }
 
-// keepStamp renews the node's mark and saves it, until ctx ends. The ledger is written
+// keepSuperblock renews the node's high-water mark and saves it, until ctx ends. The ledger is written
 // first, so a folder is never ahead of the ledger that it belongs to.
-func (n *Node) keepStamp(ctx context.Context) {
-	log := newStampLog(n)
+func (n *Node) keepSuperblock(ctx context.Context) {
+	log := newSuperblockLog(n)
 	save := func() error {
-		err := n.folder.update(n.currentStamp)
+		err := n.folder.update(n.currentSuperblock)
 		log.saved(err)
 		return err
 	}
@@ -120,8 +120,8 @@ func (n *Node) keepStamp(ctx context.Context) {
 		}
 	})
 	// All nodes renew at the same moment, so that their writes share a round of Raft and its syncs.
-	n.renewals.serve(ctx, clock.Grid(ctx, stampInterval), func(ctx context.Context) error {
-		_, err := n.Ledger.RenewStamp(ctx)
+	n.renewals.serve(ctx, clock.Grid(ctx, superblockInterval), func(ctx context.Context) error {
+		_, err := n.Ledger.RenewSuperblock(ctx)
 		if log.verdict(err); err == nil {
 			n.ledgerSeen.Store(new(time.Now()))
 		}
@@ -129,14 +129,14 @@ func (n *Node) keepStamp(ctx context.Context) {
 	})
 }
 
-// currentStamp returns what the node's folder should remember.
-func (n *Node) currentStamp() ledger.Stamp {
-	stamp, saved := n.Ledger.Stamp(), n.Stamp()
-	stamp.Stores, stamp.Roster, stamp.Peer = saved.Stores, saved.Roster, saved.Peer
+// currentSuperblock returns what the node's folder should remember.
+func (n *Node) currentSuperblock() ledger.Superblock {
+	superblock, saved := n.Ledger.Superblock(), n.Superblock()
+	superblock.Stores, superblock.Roster, superblock.Peer = saved.Stores, saved.Roster, saved.Peer
 	if stores := n.Mirror.Nodes(ledger.Store); len(stores) > 0 { // The mirror starts empty.
-		stamp.Stores, stamp.Roster, stamp.Peer = len(stores), ledger.RosterOf(stores), n.peerAmong(stores)
+		superblock.Stores, superblock.Roster, superblock.Peer = len(stores), ledger.RosterOf(stores), n.peerAmong(stores)
 	}
-	return stamp
+	return superblock
 }
 
 // peerAmong returns the first of some stores that is not this one, if this is a store.
@@ -149,26 +149,26 @@ func (n *Node) peerAmong(stores []ledger.Node) ledger.StorePeer {
 	return ledger.StorePeer{}
 }
 
-// A stampLog tells the operator about the node's stamp, and repeats what lasts.
-type stampLog struct {
+// A superblockLog tells the operator about the node's superblock, and repeats what lasts.
+type superblockLog struct {
 	*Node
 	refusals, failedSaves *rate.Sometimes
 }
 
-func newStampLog(n *Node) stampLog {
-	return stampLog{n, &rate.Sometimes{Interval: retry.LogInterval}, &rate.Sometimes{Interval: retry.LogInterval}}
+func newSuperblockLog(n *Node) superblockLog {
+	return superblockLog{n, &rate.Sometimes{Interval: retry.LogInterval}, &rate.Sometimes{Interval: retry.LogInterval}}
 }
 
 // verdict records the outcome of a call to the ledger. A ledger that is out of reach changes nothing.
-func (l stampLog) verdict(err error) {
-	_, doubted := errors.AsType[*ledger.Doubt](err)
+func (l superblockLog) verdict(err error) {
+	_, isUnverified := errors.AsType[*ledger.Unverified](err)
 	switch {
 	case ledger.Refused(err):
 		l.refusal.Store(&err)
 		l.refusals.Do(func() {
 			l.Log.Error("refusing the ledger, and changing nothing until it matches", "dir", l.Dir, "why", err)
 		})
-	case doubted:
+	case isUnverified:
 		if was := l.refusal.Swap(&err); was == nil || (*was).Error() != err.Error() {
 			l.Log.Info("waiting for the ledger", "why", err)
 		}
@@ -179,10 +179,10 @@ func (l stampLog) verdict(err error) {
 	}
 }
 
-func (l stampLog) saved(err error) {
+func (l superblockLog) saved(err error) {
 	if err != nil {
 		l.failedSaves.Do(func() {
-			l.Log.Warn("cannot save the stamp, so after a restart this node may not notice a ledger that has gone backward", "err", err)
+			l.Log.Warn("cannot save the superblock, so after a restart this node may not notice a ledger that has gone backward", "err", err)
 		})
 	}
 }

@@ -31,8 +31,8 @@ func (c *cell) overwriteEpoch(id room.ID) {
 	head, _, err := tree.Head(ctx, must(ledger.ReadCatalog(ctx, c.kv)).Root, id)
 	check(err)
 	head.Epoch = overwrittenEpoch
-	c.stamp.Lineage++
-	record := catalog.Record{Key: catalog.KeyOf(id), Room: id, Head: head, Ended: 1, Lineage: c.stamp.Lineage}
+	c.superblock.RecoveryGeneration++
+	record := catalog.Record{Key: catalog.KeyOf(id), Room: id, Head: head, Ended: 1, RecoveryGeneration: c.superblock.RecoveryGeneration}
 	must(tree.Enter(ctx, feed.Ref{}, []catalog.Record{record}, b))
 	check(c.Write(ctx, b.Finish()))
 }
@@ -78,7 +78,7 @@ func TestAPackThatIsSavedAfterARecoveryLengthensNoRecordingOnS3(t *testing.T) {
 		if got := c.recovered("live"); got != step.want {
 			t.Fatalf("after a write under %T, a recovery gives %q", step.under, got)
 		}
-		c.stamp.Identity = must(ledger.ReadIdentity(t.Context(), c.kv))
+		c.superblock.Identity = must(ledger.ReadIdentity(t.Context(), c.kv))
 	}
 }
 
@@ -114,13 +114,13 @@ func TestAPutThatS3CarriesOutLateLengthensNoRecording(t *testing.T) {
 	if err := release(); !errors.Is(err, bucket.ErrFenced) {
 		t.Errorf("the late write ends with %v", err)
 	}
-	c.stamp.Identity = must(ledger.ReadIdentity(t.Context(), c.kv))
+	c.superblock.Identity = must(ledger.ReadIdentity(t.Context(), c.kv))
 	if second := c.recovered("live"); first != "ab" || second != first {
 		t.Errorf("one recovery gives %q, and the next %q", first, second)
 	}
 	// The bucket may have been a copy, and the pack announced from the real one. It can still be brought over.
 	check(jobs[0].Run(t.Context(), c.kv, must(bucket.OpenS3(server.Node()))))
-	c.stamp.Identity = must(ledger.ReadIdentity(t.Context(), c.kv))
+	c.superblock.Identity = must(ledger.ReadIdentity(t.Context(), c.kv))
 	if got := c.recovered("live"); got != "abc" {
 		t.Errorf("with the pack copied in, a recovery gives %q", got)
 	}
@@ -208,7 +208,7 @@ func TestAStoreThatWasAwayLengthensNoRecording(t *testing.T) {
 	partial.sources, partial.absent = partial.sources[1:], []string{"one"}
 	check(partial.run(t.Context()))
 	first := c.feeds("live")
-	c.stamp.Identity = must(ledger.ReadIdentity(t.Context(), c.kv))
+	c.superblock.Identity = must(ledger.ReadIdentity(t.Context(), c.kv))
 	if second := "live=" + c.recovered("live"); second != first {
 		bug.Errorf("one recovery gives %q, and the next %q", first, second)
 	}

@@ -54,10 +54,10 @@ func (c *cutRoom) ask(r control.Request) (room.Position, api.Code) {
 		return room.Position{}, r.Refusal.Code
 	}
 	state, _ := c.Mirror.Room(c.id)
-	return state.Seats.Exits.Latest[0].Position, ""
+	return state.Seats.Revocations.Latest[0].Position, ""
 }
 
-func TestAnExitWaitsUntilOneOfTheRoomsNodesIsHeard(t *testing.T) {
+func TestARevocationWaitsUntilOneOfTheRoomsNodesIsHeard(t *testing.T) {
 	for _, heard := range [][]string{{"relay-0", "relay-1"}, {"mixer-0"}} {
 		c := newCutRoom(t)
 		c.Pass(20 * time.Second)
@@ -72,7 +72,7 @@ func TestAnExitWaitsUntilOneOfTheRoomsNodesIsHeard(t *testing.T) {
 	}
 }
 
-func TestAnExitInALongCutKeepsWhatWasSaid(t *testing.T) {
+func TestARevocationInALongCutKeepsWhatWasSaid(t *testing.T) {
 	c := newCutRoom(t)
 	cut := c.Now
 	c.Pass(feed.MaxBacklog + time.Second)
@@ -115,7 +115,7 @@ func TestAControlNodeThatStartedInACutErasesNothing(t *testing.T) {
 	}
 }
 
-func TestAnExitGetsNoOldPositionThoughNobodyOrOnlyTheRelaysAreOverdue(t *testing.T) {
+func TestARevocationGetsNoOldPositionThoughNobodyOrOnlyTheRelaysAreOverdue(t *testing.T) {
 	for _, deaf := range []bool{true, false} {
 		c := newCutRoom(t)
 		c.hear("mixer-0")
@@ -132,7 +132,7 @@ func TestAnExitGetsNoOldPositionThoughNobodyOrOnlyTheRelaysAreOverdue(t *testing
 	}
 }
 
-func TestAnExitWaitsForARelayThatWasNeverHeard(t *testing.T) {
+func TestARevocationWaitsForARelayThatWasNeverHeard(t *testing.T) {
 	w := NewWorld(t, Config{}, 2, 1)
 	id := w.Open(1, Pairs)[0]
 	r, _ := w.Mirror.Room(id)

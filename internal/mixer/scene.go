@@ -33,17 +33,17 @@ func (m *mixer) renderer(id room.ID) layout.Renderer {
 // compose lays out the next part, which starts at a time, with all that it shows and says besides media.
 func (r *Room) compose(now, start clock.Time) *media.Composition {
 	end := r.start(r.turn.next + 1)
-	var stage *media.Stage
+	var scene *media.Scene
 	if _, draws := r.engine.(media.Layout); draws {
-		stage = &media.Stage{Layout: r.seats.Layout, Cast: r.aligner.Cast(end), Renderer: r.renderer}
-		// Only the end's own exits may be in the room's last thumbnail.
-		stage.Closing = r.seats.Ended && !slices.ContainsFunc(r.seats.Exits.Latest, func(x room.Exit) bool {
+		scene = &media.Scene{Layout: r.seats.Layout, Cast: r.aligner.Cast(end), Renderer: r.renderer}
+		// Only the end's own revocations may be in the room's last thumbnail.
+		scene.Closing = r.seats.Ended && !slices.ContainsFunc(r.seats.Revocations.Latest, func(x room.Revocation) bool {
 			return x.Version < r.seats.Version && x.Relayed > start.Add(-2*end.Sub(start))
 		})
 	}
 	c := r.aligner.Compose(now, r.turn.next, start)
-	if c.Stage = stage; stage != nil {
-		stage.Cast = slices.DeleteFunc(stage.Cast, func(m layout.Member) bool { return !r.aligner.Began(m.Seat, end) })
+	if c.Scene = scene; scene != nil {
+		scene.Cast = slices.DeleteFunc(scene.Cast, func(m layout.Member) bool { return !r.aligner.Began(m.Seat, end) })
 	}
 	frame := 0
 	for _, m := range r.unsent() {

@@ -8,7 +8,7 @@ import (
 func TestNoStoreTakesAPackFromBeforeTheLastRecovery(t *testing.T) {
 	c := newCell(t, 3)
 	for _, m := range c.stores {
-		m.lineage = c.client.Lineage() + 1
+		m.generation = c.client.RecoveryGeneration() + 1
 	}
 	p := c.nextPack()
 	err := c.client.Write(t.Context(), p)
@@ -20,7 +20,7 @@ func TestNoStoreTakesAPackFromBeforeTheLastRecovery(t *testing.T) {
 func TestAStoreThatMissedARecoveryPassesNoPackToThoseThatDidNot(t *testing.T) {
 	c := newCell(t, 3)
 	for _, m := range c.stores[1:] {
-		m.lineage = c.client.Lineage() + 1
+		m.generation = c.client.RecoveryGeneration() + 1
 	}
 	for range 6 { // so that each store is the first to get some
 		if p := c.nextPack(); c.client.Write(t.Context(), p) == nil || c.holders(p.ID) > 1 {

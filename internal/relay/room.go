@@ -25,22 +25,22 @@ const (
 	peerLinger = 3 * time.Second
 	// maxClockError is more than two nodes' room clocks can be apart, as one that is 1 s off steps.
 	maxClockError = 2 * time.Second
-	// firstEpoch is that of the posts with which a room opens.
+	// firstEpoch is that of the assignments with which a room opens.
 	firstEpoch = 1
 )
 
-// A charge is what the ledger says of a room, as far as it concerns this relay.
-type assignment struct {
+// A roomSpec is what the ledger says of a room, as far as it concerns this relay.
+type roomSpec struct {
 	room    room.ID
 	opened  clock.Time
 	seats   [room.MaxSeats]room.Seat
 	onAirAt [room.MaxSeats]clock.Time // on the room clock; see room.Seats
 	primary bool
-	epoch   uint64 // of our post, if we hold one
+	epoch   uint64 // of our assignment, if we hold one
 	real    bool   // its engine is
 	thin    bool   // its profile is
 	ended   bool   // the room has
-	shelved bool   // the room has ended or moved, and we keep only its log
+	logOnly bool   // the room has ended or moved, and we keep only its log
 	unknown bool   // the ledger no longer tells us of the room
 	peer    string // the mesh address of the room's other relay, if it has one
 	// source is the ID of the [room.Source] that we are, or were last. peerSource is that of the other relay.
@@ -64,8 +64,8 @@ type link interface {
 	Close()
 }
 
-// A stage is one room on this relay.
-type stage struct {
+// A roomState is one room on this relay.
+type roomState struct {
 	due      clock.Time // of the next tick
 	withheld clock.Time // since when its listeners have been sent no video because the loop is late; otherwise 0
 	nextNACK clock.Time // none of nackAt is sooner
@@ -74,7 +74,7 @@ type stage struct {
 	tidied   clock.Time
 	// The connections were last ticked at served. They are at every tick up to alert, and otherwise once in dormantTick.
 	served, alert clock.Time
-	dear          bool // it takes much more CPU than its price, so it is served after the rooms that do not
+	costly        bool // it takes much more CPU than its price, so it is served after the rooms that do not
 	cutback       cutback
 	stock         bool // at the last tick, one of its speakers was a client that sends no FEC
 
@@ -82,7 +82,7 @@ type stage struct {
 	inherited clock.Time
 
 	core          *core
-	assignment    assignment
+	spec          roomSpec
 	gone          bool // the relay has let the room go
 	seats         [room.MaxSeats]seat
 	admissions    admissions
@@ -108,18 +108,18 @@ type stage struct {
 	copiedTo clock.Time
 }
 
-// update applies the ledger's word. A speaker's streams end with their spell on air, whatever they go on sending.
-func (s *stage) update(now clock.Time, to assignment) {
-	if to.peer != s.assignment.peer || to.peerSource != s.assignment.peerSource {
+// update applies the ledger's word. A speaker's streams end with their on-air interval, whatever they go on sending.
+func (s *roomState) update(now clock.Time, to roomSpec) {
+	if to.peer != s.spec.peer || to.peerSource != s.spec.peerSource {
 		unlink(&s.link)
 		unlink(&s.backupLink)
 		unlink(&s.fetch)
 	}
-	if to.epoch > max(s.assignment.epoch, firstEpoch) {
+	if to.epoch > max(s.spec.epoch, firstEpoch) {
 		s.inherited = now
 	}
 	s.rouse(now)
-	from := s.assignment
+	from := s.spec
 	if to.ended && !from.ended {
 		s.flushAged(now)
 	}
@@ -130,7 +130,7 @@ func (s *stage) update(now clock.Time, to assignment) {
 	if to.unknown {
 		s.keepEncoders(&to)
 	}
-	s.assignment = to
+	s.spec = to
 	s.reassign(now, &from)
 	for i := range s.seats {
 		seat, next := &s.seats[i], to.seats[i]
@@ -178,7 +178,7 @@ func (s *stage) update(now clock.Time, to assignment) {
 	s.notePresence(now)
 }
 
-func (s *stage) seatOf(speaker room.Speaker) (int, bool) {
+func (s *roomState) seatOf(speaker room.Speaker) (int, bool) {
 	for i := range s.seats {
 		if s.seats[i].Speaker == speaker {
 			return i, speaker != room.Nobody
@@ -188,13 +188,13 @@ func (s *stage) seatOf(speaker room.Speaker) (int, bool) {
 }
 
 // open starts a stream in a seat, and has the room's subscribers follow it.
-func (s *stage) open(i int, id trunk.Stream, local bool) *stream {
+func (s *roomState) open(i int, id trunk.Stream, local bool) *stream {
 	seat := &s.seats[i]
 	if len(seat.streams) == maxStreams {
 		oldest := seat.streams[0]
 		seat.endStreams(func(st *stream) bool { return st == oldest })
 	}
-	origin := packetlog.Origin{Source: s.assignment.source, Speaker: seat.Speaker, Stream: id, Local: local, OffAir: !seat.Live()}
+	origin := packetlog.Origin{Source: s.spec.source, Speaker: seat.Speaker, Stream: id, Local: local, OffAir: !seat.Live()}
 	st := newStream(origin, s.log)
 	st.seat, st.local = uint8(i), local
 	seat.streams = append(seat.streams, st)
@@ -206,19 +206,19 @@ func (s *stage) open(i int, id trunk.Stream, local bool) *stream {
 
 // hurry sets the room to the loop's tick, as there is something to send. A thin room
 // keeps the idle tick, since a short one would send each of its few packets alone.
-func (s *stage) hurry() {
+func (s *roomState) hurry() {
 	if s.served = 0; !s.thin() {
 		s.due = s.ticked.Add(tickFor(s.core.tick, s.stock))
 	}
 }
 
 // rouse has the connections ticked for as long as they may have to probe. It is for a new connection, a change of seats, or a room in use.
-func (s *stage) rouse(now clock.Time) { s.alert = now.Add(firstRTTTimeout) }
+func (s *roomState) rouse(now clock.Time) { s.alert = now.Add(firstRTTTimeout) }
 
-func (s *stage) thin() bool { return s.assignment.thin }
+func (s *roomState) thin() bool { return s.spec.thin }
 
 // listeners counts the speakers who listen here.
-func (s *stage) listeners() (n int) {
+func (s *roomState) listeners() (n int) {
 	for i := range s.seats {
 		if c := s.seats[i].conn; c != nil && c.listening {
 			n++
@@ -227,15 +227,15 @@ func (s *stage) listeners() (n int) {
 	return n
 }
 
-// shelters reports whether the room has a speaker who may have no other relay: an encoder, or anyone whose media comes
+// isSoleRelay reports whether the room has a speaker who may have no other relay: an encoder, or anyone whose media comes
 // to us although we are only the standby. Sender reports do not count, as they go on in a connection that has been left.
 // A standby that hears neither its encoder nor the primary may hear nothing at all, and the feed must not wait for it.
-func (s *stage) shelters(now clock.Time) bool {
+func (s *roomState) isSoleRelay(now clock.Time) bool {
 	peer := s.peerCoverage()
-	cutOff := !s.assignment.primary && (peer == nil || now.Sub(peer.linkedTo) > standbyLife)
+	cutOff := !s.spec.primary && (peer == nil || now.Sub(peer.linkedTo) > standbyLife)
 	for i := range s.seats {
 		for c := range s.seats[i].conns {
-			if c.pinned() && (!cutOff || now.Sub(c.heard) < standbyLife) || !s.assignment.primary && c.listening && now.Sub(c.rtpAt) < standbyLife {
+			if c.pinned() && (!cutOff || now.Sub(c.heard) < standbyLife) || !s.spec.primary && c.listening && now.Sub(c.rtpAt) < standbyLife {
 				return true
 			}
 		}
@@ -245,8 +245,8 @@ func (s *stage) shelters(now clock.Time) bool {
 
 // keepEncoders leaves their seats to the encoders of a room of which the ledger tells us no more.
 // They are off the air until it does again, since we would miss a kick.
-func (s *stage) keepEncoders(to *assignment) {
-	to.takeovers = s.assignment.takeovers
+func (s *roomState) keepEncoders(to *roomSpec) {
+	to.takeovers = s.spec.takeovers
 	for i := range s.seats {
 		if seat := &s.seats[i]; seat.conn != nil && seat.conn.pinned() {
 			to.seats[i] = room.Seat{Speaker: seat.Speaker, MutedBy: room.Host}
@@ -255,7 +255,7 @@ func (s *stage) keepEncoders(to *assignment) {
 }
 
 // hearsEncoder reports whether an encoder is connected and alive.
-func (s *stage) hearsEncoder(now clock.Time) bool {
+func (s *roomState) hearsEncoder(now clock.Time) bool {
 	for i := range s.seats {
 		if c := s.seats[i].conn; c.alive(now) && c.pinned() {
 			return true
@@ -265,7 +265,7 @@ func (s *stage) hearsEncoder(now clock.Time) bool {
 }
 
 // receiveRun takes packets from the other relay.
-func (s *stage) receiveRun(now clock.Time, run trunk.Run) {
+func (s *roomState) receiveRun(now clock.Time, run trunk.Run) {
 	i, ok := s.seatOf(run.Speaker)
 	seat := &s.seats[i]
 	if !ok || !seat.takes(&run) {
@@ -298,12 +298,12 @@ func (s *stage) receiveRun(now clock.Time, run trunk.Run) {
 		}
 	}
 	for h := range from.histories {
-		h.Mark(now, run.Arrived)
+		h.Checkpoint(now, run.Arrived)
 	}
 }
 
 // remote returns a seat's stream from the other relay, which it opens if it is new.
-func (s *stage) remote(seat int, run trunk.Run) *stream {
+func (s *roomState) remote(seat int, run trunk.Run) *stream {
 	st := s.seats[seat].find(run.Stream)
 	if st == nil {
 		st = s.open(seat, run.Stream, false)
@@ -313,9 +313,9 @@ func (s *stage) remote(seat int, run trunk.Run) *stream {
 }
 
 // tick gives each speaker all that has gathered for them.
-func (s *stage) tick(now clock.Time) {
+func (s *roomState) tick(now clock.Time) {
 	s.ticked, s.due = now, now.Add(idleTick)
-	dormant := !s.assignment.primary && now > s.alert && now.Sub(s.served) < dormantTick
+	dormant := !s.spec.primary && now > s.alert && now.Sub(s.served) < dormantTick
 	if !dormant {
 		s.warm()
 	}
@@ -329,7 +329,7 @@ func (s *stage) tick(now clock.Time) {
 	}
 }
 
-func (s *stage) tickSeats(now clock.Time) {
+func (s *roomState) tickSeats(now clock.Time) {
 	s.served, s.stock = now, false
 	for i := range s.seats {
 		if c := s.seats[i].conn; c != nil {
@@ -358,13 +358,13 @@ func (s *stage) tickSeats(now clock.Time) {
 }
 
 // scheduleNACKs notes when one of a seat's receivers next has packets to ask for.
-func (s *stage) scheduleNACKs(seat int, kind rtc.Kind, at clock.Time) {
+func (s *roomState) scheduleNACKs(seat int, kind rtc.Kind, at clock.Time) {
 	s.nackAt[seat][kind], s.nextNACK = at, min(s.nextNACK, at)
 }
 
 // sendNACKs has the connections whose time has come ask for what they miss.
 // Mostly the packet has arrived meanwhile, and no connection need be looked at.
-func (s *stage) sendNACKs(now clock.Time) {
+func (s *roomState) sendNACKs(now clock.Time) {
 	s.nextNACK = never
 	for i := range s.nackAt {
 		at := &s.nackAt[i]
@@ -378,7 +378,7 @@ func (s *stage) sendNACKs(now clock.Time) {
 	}
 }
 
-func (s *stage) tidy(now clock.Time) {
+func (s *roomState) tidy(now clock.Time) {
 	elapsed := now.Sub(s.tidied)
 	s.tidied = now
 	s.readUsage(elapsed)
@@ -414,16 +414,16 @@ func (s *stage) tidy(now clock.Time) {
 
 // needLink makes sure that we follow the other relay's speakers, from since if we
 // did not before.
-func (s *stage) needLink(now, since clock.Time) {
+func (s *roomState) needLink(now, since clock.Time) {
 	s.linkNeeded = now
 	s.rouse(now)
 	unlink(&s.backupLink)
 	s.follow(&s.link, trunk.Peer, since)
 }
 
-func (s *stage) follow(l *link, scope trunk.Scope, since clock.Time) {
-	if *l == nil && s.assignment.peer != "" {
-		*l = s.core.driver.follow(s.assignment.peer, s.assignment.room, scope, since.Add(s.core.lead))
+func (s *roomState) follow(l *link, scope trunk.Scope, since clock.Time) {
+	if *l == nil && s.spec.peer != "" {
+		*l = s.core.driver.follow(s.spec.peer, s.spec.room, scope, since.Add(s.core.lead))
 		s.linkWants = trunk.Wants{}
 		if c := s.peerCoverage(); c != nil {
 			c.linkedTo, s.linkShown = since, 0

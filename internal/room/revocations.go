@@ -8,19 +8,19 @@ import (
 )
 
 const (
-	// maxUnsaved bounds the exits, and the video pauses, that a room remembers for a feed that is behind.
+	// maxUnsaved bounds the revocations, and the video pauses, that a room remembers for a feed that is behind.
 	// No speaker may have more than maxOwn of either, so that one cannot use them up.
 	maxUnsaved, maxOwn = 200, 50
-	// recentExits are remembered although the feed has passed them, for a mixer that has not heard of them.
-	recentExits = 11
+	// recentRevocations are remembered although the feed has passed them, for a mixer that has not heard of them.
+	recentRevocations = 11
 	// pauseMemory is how far the feed must have passed a video pause before that is forgotten.
 	pauseMemory = time.Second
 )
 
 // A Position says how far a room's media has got, in two ways. Either may be zero, for unknown.
 //
-// An exit's position is made of what the room's nodes had reported to the control node that then wrote the exit.
-// So it precedes the exit as a cause does its effect, whatever any clock says.
+// A revocation's position is made of what the room's nodes had reported to the control node that then wrote the revocation.
+// So it precedes the revocation as a cause does its effect, whatever any clock says.
 type Position struct {
 	// Relayed is a time on the relays' own clocks, which are the ones that date the packets.
 	Relayed clock.Time `json:"relayed,omitempty"`
@@ -34,9 +34,9 @@ func (p Position) Precedes(q Position) bool {
 	return p.Relayed != 0 && p.Relayed <= q.Relayed || p.Mixer != 0 && p.Mixer == q.Mixer && p.Composed <= q.Composed
 }
 
-// An Exit is the end of a spell on air: by a kick, a mute, a leave, a move to backstage or the room's end.
+// A Revocation is the end of an on-air interval: by a kick, a mute, a leave, a move to backstage or the room's end.
 // The feed keeps the speaker in the parts that precede its position, however late those are composed or committed.
-type Exit struct {
+type Revocation struct {
 	Version uint64 `json:"version"` // of the change
 	Seat    int    `json:"seat"`
 	// These are as the seat had them.
@@ -48,28 +48,28 @@ type Exit struct {
 	VideoOffAt   clock.Time  `json:"video_off_at,omitempty"`
 	VideoStopped bool        `json:"video_stopped,omitempty"`
 
-	// VideoOnly says that a MuteVideo has ended the picture, and the spell goes on. Since is then Version, with which no stream began.
+	// VideoOnly says that a MuteVideo has ended the picture, and the on-air interval goes on. Since is then Version, with which no stream began.
 	VideoOnly bool `json:"video_only,omitempty"`
 
 	Position
 	Cutoff Cutoff `json:"cutoff,omitzero"`
 }
 
-// Exits are a room's latest exits.
-type Exits struct {
-	// Latest holds every exit after the version Forgotten, and maybe some before, oldest first.
-	Latest    []Exit `json:"latest,omitempty"`
-	Forgotten uint64 `json:"forgotten,omitempty"`
+// Revocations are a room's latest revocations.
+type Revocations struct {
+	// Latest holds every revocation after the version Forgotten, and maybe some before, oldest first.
+	Latest    []Revocation `json:"latest,omitempty"`
+	Forgotten uint64       `json:"forgotten,omitempty"`
 }
 
-// forget drops one exit.
-func (x *Exits) forget(i int) {
+// forget drops one revocation.
+func (x *Revocations) forget(i int) {
 	x.Latest, x.Forgotten = without(x.Latest, i), max(x.Forgotten, x.Latest[i].Version)
 }
 
-// MakeRoom forgets the exits and video pauses that the feed has passed, which is saved up to a time.
+// MakeRoom forgets the revocations and video pauses that the feed has passed, which is saved up to a time.
 func (s *Seats) MakeRoom(saved clock.Time) {
-	for x, i := &s.Exits, 0; i < len(x.Latest) && len(x.Latest) > recentExits; {
+	for x, i := &s.Revocations, 0; i < len(x.Latest) && len(x.Latest) > recentRevocations; {
 		if x.Latest[i].Relayed <= saved {
 			x.forget(i)
 		} else {
@@ -79,14 +79,14 @@ func (s *Seats) MakeRoom(saved clock.Time) {
 	s.VideoPauses = slices.DeleteFunc(slices.Clone(s.VideoPauses), func(p VideoPause) bool { return p.To.Add(pauseMemory) <= saved })
 }
 
-// CanRemember reports whether s has room for all that an event, which leads to next, may oblige it to remember. A spell
-// whose exit is forgotten can no longer be mixed, and no exit may be refused. So it is going on air that must wait.
+// CanRemember reports whether s has room for all that an event, which leads to next, may oblige it to remember. An on-air interval
+// whose revocation is forgotten can no longer be mixed, and no revocation may be refused. So it is going on air that must wait.
 func (s *Seats) CanRemember(e Event, next *Seats) bool {
 	switch {
 	case e.Op == SendMessage:
 		return len(s.Messages) < MaxUnsavedMessages
 	case e.Seat < 0:
-	case s.Seat[e.Seat].entersIn(next.Seat[e.Seat]) && !s.Exits.fit(e.Speaker):
+	case s.Seat[e.Seat].entersIn(next.Seat[e.Seat]) && !s.Revocations.fit(e.Speaker):
 		return false
 	case s.Seat[e.Seat].resumesVideoIn(next.Seat[e.Seat]):
 		own := count(s.VideoPauses, func(p VideoPause) bool { return p.Speaker == e.Speaker })
@@ -104,8 +104,8 @@ func (s Seat) entersIn(later Seat) bool {
 func (s Seat) mutesVideoIn(later Seat) bool { return s.Live() && !s.VideoMuted && later.VideoMuted }
 
 // fit reports whether there is space for one more of who's, and for one of each seat.
-func (x *Exits) fit(who Speaker) bool {
-	return count(x.Latest, func(x Exit) bool { return x.Speaker == who }) < maxOwn && len(x.Latest)+MaxSeats <= maxUnsaved
+func (x *Revocations) fit(who Speaker) bool {
+	return count(x.Latest, func(x Revocation) bool { return x.Speaker == who }) < maxOwn && len(x.Latest)+MaxSeats <= maxUnsaved
 }
 
 func count[T any](list []T, is func(T) bool) (n int) {
@@ -117,46 +117,48 @@ func count[T any](list []T, is func(T) bool) (n int) {
 	return n
 }
 
-// noteExits records the spells of earlier that the last change has ended. They have no position yet.
-func (s *Seats) noteExits(earlier *Seats) {
+// noteRevocations records the on-air intervals of earlier that the last change has ended. They have no position yet.
+func (s *Seats) noteRevocations(earlier *Seats) {
 	for i, was := range earlier.Seat {
 		if was.endsIn(s.Seat[i]) {
-			exit := Exit{Version: s.Version, Seat: i, Speaker: was.Speaker, User: was.User.ID, Since: was.Since, OnAirAt: earlier.OnAirAt[i],
+			revocation := Revocation{Version: s.Version, Seat: i, Speaker: was.Speaker, User: was.User.ID, Since: was.Since, OnAirAt: earlier.OnAirAt[i],
 				Video: was.Shows(), VideoOffAt: earlier.VideoOffAt[i], VideoStopped: earlier.VideoStopped[i]}
-			s.Exits.Latest = append(slices.Clip(s.Exits.Latest), exit)
+			s.Revocations.Latest = append(slices.Clip(s.Revocations.Latest), revocation)
 		} else if was.mutesVideoIn(s.Seat[i]) {
-			exit := Exit{Version: s.Version, Seat: i, Speaker: was.Speaker, User: was.User.ID, Since: s.Version, Video: was.Shows(), VideoOnly: true}
-			s.Exits.Latest = append(slices.Clip(s.Exits.Latest), exit)
+			revocation := Revocation{Version: s.Version, Seat: i, Speaker: was.Speaker, User: was.User.ID, Since: s.Version, Video: was.Shows(), VideoOnly: true}
+			s.Revocations.Latest = append(slices.Clip(s.Revocations.Latest), revocation)
 		}
 	}
-	// Each seat's video may have an exit of its own. More come only in a copy that follows the events, and knows of no feed.
-	for len(s.Exits.Latest) > maxUnsaved+MaxSeats {
-		s.Exits.forget(0)
+	// Each seat's video may have a revocation of its own. More come only in a copy that follows the events, and knows of no feed.
+	for len(s.Revocations.Latest) > maxUnsaved+MaxSeats {
+		s.Revocations.forget(0)
 	}
 }
 
-// PlaceExits gives a position to the exits after a version.
+// PlaceRevocations gives a position to the revocations after a version.
 // The position must have been reported before s is written.
-func (s *Seats) PlaceExits(after uint64, at Position) {
-	s.amendExits(after, func(x *Exit) {
+func (s *Seats) PlaceRevocations(after uint64, at Position) {
+	s.amendRevocations(after, func(x *Revocation) {
 		if x.Position = at; x.VideoOnly {
 			s.placeVideoMute(x)
 		}
 	})
 }
 
-func (s *Seats) amendExits(after uint64, amend func(*Exit)) {
-	s.Exits.Latest = slices.Clone(s.Exits.Latest)
-	for i := range s.Exits.Latest {
-		if exit := &s.Exits.Latest[i]; exit.Version > after {
-			amend(exit)
+func (s *Seats) amendRevocations(after uint64, amend func(*Revocation)) {
+	s.Revocations.Latest = slices.Clone(s.Revocations.Latest)
+	for i := range s.Revocations.Latest {
+		if revocation := &s.Revocations.Latest[i]; revocation.Version > after {
+			amend(revocation)
 		}
 	}
 }
 
 // Permits reports whether a part that was composed under an earlier version of the seats, at a position,
-// precedes every exit since.
+// precedes every revocation since.
 func (s *Seats) Permits(version uint64, at Position) bool {
-	return s.Exits.Forgotten <= version && version < s.Version &&
-		!slices.ContainsFunc(s.Exits.Latest, func(exit Exit) bool { return exit.Version > version && !at.Precedes(exit.Position) })
+	return s.Revocations.Forgotten <= version && version < s.Version &&
+		!slices.ContainsFunc(s.Revocations.Latest, func(revocation Revocation) bool {
+			return revocation.Version > version && !at.Precedes(revocation.Position)
+		})
 }

@@ -38,7 +38,7 @@ func TestAStoreThatWasDownAtTheBackupDeletesNothingFromS3(t *testing.T) {
 	restoreOnS3(t, func(store *manualNode) { killNodes(store) }, func(_ *memoryBucket, store *manualNode) { store.start() })
 }
 
-// The store was paused from before the backup, and wakes with a ledger that holds its mark.
+// The store was paused from before the backup, and wakes with a ledger that holds its high-water mark.
 //
 //e2e:cores 2
 func TestAStoreThatWasPausedAtTheBackupDeletesNothingFromS3(t *testing.T) {
@@ -173,7 +173,7 @@ func TestEmptyStoresDoNotVouchForAnEmptyLedgerAgainstABackup(t *testing.T) {
 	t.Log("Its objection outlasts it, and a restart of all the others.")
 	killNodes(c.nodes...)
 	startNodes(slices.DeleteFunc(slices.Clone(c.nodes), func(n *manualNode) bool { return n.name == "store-0" })...)
-	c.node("edge-0").awaitUnready("by the stamp of store-0")
+	c.node("edge-0").awaitUnready("by the superblock of store-0")
 	c.wantNoAnswers(id)
 
 	c.node("store-0").start()
@@ -407,7 +407,7 @@ func (c *manualCell) rollBackAPart() {
 	t, id := c.t, c.openShow(1)
 	c.letRun(id, 2)
 	stores := c.ofRole(ledger.Store)
-	killNodes(stores...) // They then renew their stamps at the same time.
+	killNodes(stores...) // They then renew their superblocks at the same time.
 	startNodes(stores...)
 	awaitReady(c.nodes...)
 	c.letRun(id, 3)
@@ -426,7 +426,7 @@ func (c *manualCell) rollBackAPart() {
 	}
 }
 
-// snapshot copies the control disks just after a witness has renewed its stamp.
+// snapshot copies the control disks just after a witness has renewed its superblock.
 func (c *manualCell) snapshot(witness *manualNode) (copies []string) {
 	controls := c.ofRole(ledger.Control)
 	for _, n := range controls { // The reserves would only make the copies slow.
@@ -435,8 +435,8 @@ func (c *manualCell) snapshot(witness *manualNode) (copies []string) {
 			return os.RemoveAll(reserve) == nil && os.WriteFile(reserve, nil, 0o600) == nil
 		})
 	}
-	stamp := func() []byte { return must(os.ReadFile(filepath.Join(witness.dir, node.StampFile))) }
-	for before := stamp(); bytes.Equal(stamp(), before); {
+	superblock := func() []byte { return must(os.ReadFile(filepath.Join(witness.dir, node.SuperblockFile))) }
+	for before := superblock(); bytes.Equal(superblock(), before); {
 		time.Sleep(5 * time.Millisecond)
 	}
 	time.Sleep(150 * time.Millisecond)

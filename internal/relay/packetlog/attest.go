@@ -32,21 +32,21 @@ func (s *Store) Owing() (ids []room.ID) {
 	return ids
 }
 
-// Vouch replaces the air logs of some rooms. Each is kept, on disk too, for as long as the room's packets are.
-func (s *Store) Vouch(logs map[room.ID]room.AirLog) {
+// Attest replaces the air logs of some rooms. Each is kept, on disk too, for as long as the room's packets are.
+func (s *Store) Attest(logs map[room.ID]room.AirLog) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for id, air := range logs {
 		if r := s.rooms[id]; r != nil {
-			s.setVouched(r, air)
+			s.setAttested(r, air)
 		}
 	}
 }
 
-func (s *Store) setVouched(r *roomLog, air room.AirLog) {
-	if !r.vouched.Empty() || !air.Empty() {
-		r.vouched, s.vouchedAnew = air, true
-		wake(s.wakeVoucher)
+func (s *Store) setAttested(r *roomLog, air room.AirLog) {
+	if !r.attested.Empty() || !air.Empty() {
+		r.attested, s.attestedAnew = air, true
+		wake(s.wakeAirSaver)
 	}
 }
 
@@ -55,24 +55,24 @@ func (s *Store) airPath() string { return filepath.Join(filepath.Dir(s.dir), Air
 // saveAirLogs brings the file up to date. One that is out of date is still true, and only ends sooner.
 func (s *Store) saveAirLogs() {
 	s.mu.Lock()
-	if !s.vouchedAnew {
+	if !s.attestedAnew {
 		s.mu.Unlock()
 		return
 	}
 	logs := map[room.ID]room.AirLog{}
 	for id, r := range s.rooms {
-		if !r.vouched.Empty() {
-			logs[id] = r.vouched
+		if !r.attested.Empty() {
+			logs[id] = r.attested
 		}
 	}
-	s.vouchedAnew = false
+	s.attestedAnew = false
 	s.mu.Unlock()
 
 	if err := writeAirLogs(s.airPath(), logs); err != nil {
 		s.report(err)
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.vouchedAnew = true
+		s.attestedAnew = true
 	}
 }
 
@@ -94,8 +94,8 @@ func writeAirLogs(path string, logs map[room.ID]room.AirLog) error {
 
 // restoreAirLogs takes up an earlier process's air logs, for the rooms of which it has left packets.
 func (s *Store) restoreAirLogs() {
-	s.vouchedAnew = true // The file, or its draft, may have rooms that are gone.
-	wake(s.wakeVoucher)
+	s.attestedAnew = true // The file, or its draft, may have rooms that are gone.
+	wake(s.wakeAirSaver)
 	const checksumSize = 4
 	var logs map[room.ID]room.AirLog
 	data, err := os.ReadFile(s.airPath())
@@ -112,5 +112,5 @@ func (s *Store) restoreAirLogs() {
 		slog.Warn("if the ledger is lost, the recordings may lack what only this relay has", "file", s.airPath(), "err", err)
 		return
 	}
-	s.Vouch(logs)
+	s.Attest(logs)
 }

@@ -75,7 +75,7 @@ func TestAMessageIsInTheFeedOnceAtItsFrameWhoeverMixesIt(t *testing.T) {
 	}
 }
 
-// A drawingEngine is one that is given a stage.
+// A drawingEngine is one that is given a scene.
 type drawingEngine struct{ media.Engine }
 
 func (drawingEngine) Canvas() image.Point { return image.Pt(640, 360) }
@@ -93,7 +93,7 @@ func TestASpeakerHasNoTileInPartsFromBeforeTheirUnmute(t *testing.T) {
 		d := s.room.Cut(s.now)
 		s.pending = append(s.pending, d.Encode(nil))
 		s.commit()
-		if tiles = len(d.composition.Stage.Cast); tiles == 2 && due.Add(-Deadline) <= unmuted {
+		if tiles = len(d.composition.Scene.Cast); tiles == 2 && due.Add(-Deadline) <= unmuted {
 			t.Errorf("the part that ends %v before the unmute has the speaker's tile", unmuted.Sub(due.Add(-Deadline)))
 		}
 	}

@@ -2,9 +2,9 @@ package synthetic
 
 import "image"
 
-// A stage is a picture on which speakers' faces sway, each in a tile of its own
+// A canvas is a picture on which speakers' faces sway, each in a tile of its own
 // colour. Its measures are in macroblocks, but for step.
-type stage struct {
+type canvas struct {
 	width, height int
 	gutter        int
 	// step is the least that a face moves, in pixels. It is even, to keep chroma
@@ -14,10 +14,10 @@ type stage struct {
 	faces [len(grids)]int
 }
 
-// grids are the layouts, of which a stage uses the first with enough tiles.
+// grids are the layouts, of which a canvas uses the first with enough tiles.
 var grids = [...]struct{ columns, rows int }{{2, 1}, {2, 2}, {3, 2}, {3, 3}}
 
-// A figure is one speaker's place on a stage, in one frame.
+// A figure is one speaker's place on a canvas, in one frame.
 type figure struct {
 	look   look
 	tile   image.Rectangle // in macroblocks
@@ -25,31 +25,31 @@ type figure struct {
 	blocks image.Rectangle // the macroblocks that the face touches
 }
 
-// arrange appends a figure for each stamp, in rows from the top, each row centred.
-func (s *stage) arrange(dst []figure, stamps []Stamp, frameRate int) []figure {
+// arrange appends a figure for each frame tag, in rows from the top, each row centred.
+func (s *canvas) arrange(dst []figure, frameTags []FrameTag, frameRate int) []figure {
 	g := 0
-	for grids[g].columns*grids[g].rows < len(stamps) {
+	for grids[g].columns*grids[g].rows < len(frameTags) {
 		g++
 	}
-	columns := min(grids[g].columns, max(1, len(stamps)))
+	columns := min(grids[g].columns, max(1, len(frameTags)))
 	pitch := image.Pt((s.width-s.gutter)/columns, (s.height-s.gutter)/grids[g].rows)
-	for i, stamp := range stamps {
+	for i, frameTag := range frameTags {
 		row, column := i/columns, i%columns
-		inRow := min(columns, len(stamps)-row*columns)
+		inRow := min(columns, len(frameTags)-row*columns)
 		corner := image.Pt((s.width+s.gutter-inRow*pitch.X)/2+column*pitch.X, s.gutter+row*pitch.Y)
 		tile := image.Rectangle{corner, corner.Add(pitch).Sub(image.Pt(s.gutter, s.gutter))}
-		face := s.pose(tile, s.faces[g], stamp, frameRate)
+		face := s.pose(tile, s.faces[g], frameTag, frameRate)
 		blocks := image.Rectangle{face.Min.Div(mbSize), face.Max.Add(image.Pt(mbSize-1, mbSize-1)).Div(mbSize)}
-		dst = append(dst, figure{lookOf(stamp.Source), tile, face, blocks})
+		dst = append(dst, figure{lookOf(frameTag.Source), tile, face, blocks})
 	}
 	return dst
 }
 
 // pose returns where a face is in its tile. It keeps a macroblock from the edges,
 // so that whatever moves with it is only ever its own wall.
-func (s *stage) pose(tile image.Rectangle, size int, stamp Stamp, frameRate int) image.Rectangle {
+func (s *canvas) pose(tile image.Rectangle, size int, frameTag FrameTag, frameRate int) image.Rectangle {
 	const swayMillis, bobMillis = 5300, 1700
-	millis := int64(stamp.Index)*1000/int64(frameRate) + int64(stamp.Source)*1999
+	millis := int64(frameTag.Index)*1000/int64(frameRate) + int64(frameTag.Source)*1999
 	place := func(start, length, reach int, period int64) int {
 		slack := (length - size - 2) * mbSize
 		reach = min(slack, reach*mbSize)

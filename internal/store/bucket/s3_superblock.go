@@ -1,0 +1,77 @@
+package bucket
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"path"
+	"slices"
+
+	"github.com/minio/minio-go/v7"
+	"golang.org/x/sync/errgroup"
+
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/node"
+)
+
+// superblockKey names an object that ties a bucket to its ledger, as a superblock file ties a disk.
+func (s *S3) superblockKey(owner string) string {
+	if owner == "" {
+		return path.Join(s.prefix, "stamp")
+	}
+	return path.Join(s.prefix, "stamp-"+url.PathEscape(owner))
+}
+
+// SaveSuperblock implements [node.SuperblockBucket].
+func (s *S3) SaveSuperblock(ctx context.Context, owner string, superblock ledger.Superblock) error {
+	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
+	defer cancel()
+	superblock.HoldsLog = false // A bucket holds none, whichever node writes it.
+	data, err := json.Marshal(superblock)
+	if err == nil {
+		_, err = s.client.PutObject(ctx, s.bucket, s.superblockKey(owner), bytes.NewReader(data), int64(len(data)), "", "", minio.PutObjectOptions{})
+	}
+	if err != nil {
+		return fmt.Errorf("save the superblock of the S3 bucket %s: %w", s.bucket, err)
+	}
+	return nil
+}
+
+// Superblocks implements [node.SuperblockBucket].
+func (s *S3) Superblocks(ctx context.Context, owners []string) ([]ledger.Superblock, error) {
+	superblocks := make([]ledger.Superblock, 1+len(owners))
+	var reads errgroup.Group
+	for i, owner := range append([]string{""}, owners...) {
+		reads.Go(func() (err error) {
+			superblocks[i], err = s.superblock(ctx, owner)
+			return err
+		})
+	}
+	err := reads.Wait()
+	return slices.DeleteFunc(superblocks, func(superblock ledger.Superblock) bool { return superblock.Cell == "" }), err
+}
+
+// Superblock returns the bucket's shared superblock, which is zero if no node has saved one yet.
+func (s *S3) Superblock(ctx context.Context) (ledger.Superblock, error) { return s.superblock(ctx, "") }
+
+func (s *S3) superblock(ctx context.Context, owner string) (superblock ledger.Superblock, err error) {
+	err = s.getJSON(ctx, s.superblockKey(owner), &superblock)
+	if err != nil && minio.ToErrorResponse(err).Code != minio.NoSuchKey {
+		return ledger.Superblock{}, fmt.Errorf("read the superblock of the S3 bucket %s: %w", s.bucket, err)
+	}
+	return superblock, nil
+}
+
+func (s *S3) getJSON(ctx context.Context, key string, v any) error {
+	body, _, _, err := s.client.GetObject(ctx, s.bucket, key, minio.GetObjectOptions{})
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	return json.NewDecoder(body).Decode(v)
+}
+
+// OpenSuperblocks returns the way to the superblocks of the bucket that a node's flags name.
+func OpenSuperblocks(n *node.Node) (node.SuperblockBucket, error) { return dialS3(n) }
