@@ -81,10 +81,12 @@ func (c *manualCell) retire(n *manualNode) {
 func (n *manualNode) awaitUnready(why string) {
 	t := n.cell.t
 	t.Helper()
-	eventually(t, n.name+" to listen", func() bool { _, ok := tryDownload("http://" + n.debugAddr() + "/healthz"); return ok })
-	eventually(t, n.name+" to be unready because "+why, func() bool {
-		status, body := request(t, http.MethodGet, "http://"+n.debugAddr()+"/readyz", "", "")
-		return status == http.StatusServiceUnavailable && strings.Contains(string(body), why)
+	await(t, n.name+" to be unready because "+why, func() (reply singleReply, err error) {
+		reply = getOnce("http://" + n.debugAddr() + "/readyz")
+		if reply.status != http.StatusServiceUnavailable || !strings.Contains(reply.text, why) {
+			err = fmt.Errorf("it answers %v", reply)
+		}
+		return reply, err
 	})
 }
 

@@ -228,9 +228,17 @@ func (n *manualNode) running() bool {
 }
 
 // killNodes sends SIGKILL to all the nodes, and waits until they are gone.
-func killNodes(nodes ...*manualNode) { signalAndWait(syscall.SIGKILL, nodes) }
+// It pauses them all first, so that none acts on another's death, as a leader does at once on a member's.
+func killNodes(nodes ...*manualNode) {
+	for _, n := range nodes {
+		if n.running() {
+			_ = n.cmd.Process.Signal(syscall.SIGSTOP) // It may have just exited.
+		}
+	}
+	signalAndWait(syscall.SIGKILL, nodes)
+}
 
-// stopNodes is killNodes with SIGTERM.
+// stopNodes sends SIGTERM to all the nodes, and waits until they are gone.
 func stopNodes(nodes ...*manualNode) { signalAndWait(syscall.SIGTERM, nodes) }
 
 // wipeNodes empties the folders of some nodes, and first kills those that are running.

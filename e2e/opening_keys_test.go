@@ -20,9 +20,12 @@ func (c *manualCell) tryKey(key string) singleReply {
 	return singleTry{method: http.MethodPost, url: c.API[0] + "/v1/rooms", token: c.AdminToken, key: key, body: smallRoom}.send()
 }
 
+// expectKeyRefused asks again only after `unavailable`, which a key gets for a moment whenever the service's cells change.
 func (c *manualCell) expectKeyRefused(key string, want api.Code) {
 	c.t.Helper()
-	if again := c.tryKey(key); again.Code != want {
+	var again singleReply
+	within(time.Minute, func() bool { again = c.tryKey(key); return again.Code == want || again.Code != api.Unavailable })
+	if again.Code != want {
 		c.t.Errorf("a key that has opened a room gets %v, want %s", again, want)
 	}
 }

@@ -41,7 +41,7 @@ func TestTheOperatorRunsARoomAndTheWebhookHearsOfItThroughADeath(t *testing.T) {
 		}
 	}))
 	t.Cleanup(receiver.Close)
-	c := startCell(t, "control=--webhook="+receiver.URL)
+	c := startOpenCell(t, "control=--webhook="+receiver.URL)
 
 	var r api.CreatedRoom
 	if out := must(c.verb("room create --engine synthetic --speakers 2 --json")); json.Unmarshal([]byte(out), &r) != nil {
@@ -84,7 +84,7 @@ func TestTheOperatorRunsARoomAndTheWebhookHearsOfItThroughADeath(t *testing.T) {
 
 //e2e:cores 4
 func TestDrainedNodesComeBackUnderTheNextSecret(t *testing.T) {
-	c := startCell(t)
+	c := startOpenCell(t)
 	rotate := func(step string) {
 		if err := mesh.RotateSecret(filepath.Join(c.dir, "secret"), step); err != nil {
 			t.Fatal(err)
@@ -111,7 +111,6 @@ func TestDrainedNodesComeBackUnderTheNextSecret(t *testing.T) {
 	r := must(c.operator.Via(1).CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic, Relay: "relay-1", Mixer: "mixer-0"}))
 	must(c.operator.As(r.HostToken).Via(0).JoinAs(t.Context(), r.ID, "Ada"))
 	eventually(t, "the new room's first segment", func() bool {
-		status, _ := request(t, http.MethodGet, c.file(r.ID, "0.m4s"), "", "")
-		return status == http.StatusOK
+		return getOnce(c.file(r.ID, "0.m4s")).status == http.StatusOK
 	})
 }

@@ -93,12 +93,19 @@ func TestAnOutageLosesNothingFromBeforeAKickOrAnEnding(t *testing.T) {
 	control := c.ofRole(ledger.Control)[:2]
 	killNodes(control...)
 	time.AfterFunc(8*time.Second, func() { startNodes(control...) })
+	// A try that is answered `unavailable` may end the room, seconds before the client's next. So the first news of the end counts.
+	news := make(chan time.Time, 2)
+	go func() {
+		show := singleTry{method: http.MethodGet, url: c.API[2] + "/v1/rooms/" + string(second), token: c.AdminToken}
+		within(time.Minute, func() bool { return show.send().Code == api.Ended })
+		news <- time.Now()
+	}()
 	eventually(t, "the second room's end", func() bool {
 		_, err := c.operator.EndRoom(t.Context(), second)
 		return err == nil
 	})
-	ended = time.Now()
-	expectUntil("the second room", c.lastMoves(second)[0], ended)
+	news <- time.Now()
+	expectUntil("the second room", c.lastMoves(second)[0], <-news)
 }
 
 func TestTheWatchPageJumpsToLiveAfterAnOutage(t *testing.T) {

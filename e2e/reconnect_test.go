@@ -19,7 +19,7 @@ import (
 )
 
 // startRoamingRoom gives the test's network an interface, and opens a room whose relays are reached through it.
-// A guest talks in it, and heard reports whether that guest hears anyone.
+// A guest talks in it, and heard reports whether that guest has heard anyone since its last call.
 func startRoamingRoom(t *testing.T) (c *cell, id room.ID, heard func() bool) {
 	addInterface(t, 1)
 	// On loopback a browser could fall back to a TCP connection that uses no interface.
@@ -29,11 +29,7 @@ func startRoamingRoom(t *testing.T) (c *cell, id room.ID, heard func() bool) {
 	guest := c.seatNewGuest(id)
 	other := c.connectBare(id, guest.Token, false)
 	go other.talk(t.Context(), id, guest.Speaker)
-	return c, id, func() bool {
-		before := other.audio.Load()
-		time.Sleep(200 * time.Millisecond)
-		return other.audio.Load() > before
-	}
+	return c, id, func() bool { return other.audio.Swap(0) > 0 }
 }
 
 // changeNetwork takes a browser's network interface away, and gives it another after a while.
@@ -57,6 +53,7 @@ func changeNetwork(t *testing.T, firefox bool, offline time.Duration) {
 	addInterface(t, 2)
 	changed := time.Now()
 	time.Sleep(500 * time.Millisecond)
+	heard() // That came by the old network.
 	eventually(t, "the browser to be heard again", heard)
 	gap := time.Since(changed)
 	if t.Logf("heard again after %.1f s", gap.Seconds()); gap > 3*time.Second {

@@ -48,8 +48,7 @@ func (c *cell) awaitUnserved(id room.ID) {
 	c.t.Helper()
 	for _, name := range []string{"0.m4s", "init.mp4", "replay.m3u8", "recording.mp4"} {
 		eventually(c.t, "the edge to stop serving "+name, func() bool {
-			status, _ := request(c.t, http.MethodGet, c.file(id, name), "", "")
-			return status == http.StatusNotFound
+			return getOnce(c.file(id, name)).status == http.StatusNotFound
 		})
 	}
 }

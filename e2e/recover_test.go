@@ -200,7 +200,7 @@ func (c *cell) openWithKey(key string) (answer struct {
 //
 //e2e:cores 4
 func TestRecoverRebuildsTheLedgerFromTheStores(t *testing.T) {
-	c := startManualCell(t)
+	c := startOpenManualCell(t)
 	controls, stores := c.ofRole(ledger.Control), c.ofRole(ledger.Store)
 	wipe := func(nodes ...*manualNode) {
 		for _, n := range nodes {

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -114,12 +115,16 @@ func TestAStreamEndsWithItsToken(t *testing.T) {
 //e2e:cores 3
 func TestAProxysErrorDoesNotEndASpeaker(t *testing.T) {
 	c := startOpenCell(t)
-	b := c.join(must(c.operator.Invite(t.Context(), c.demo)).Token)
-	b.until("speaker.relay")
+	b := c.openChromiumOr(false)
 	eval[any](b, `
 		const real = fetch;
-		window.fetch = (...request) => (window.fetch = real, window.asked = true, Promise.resolve(Response.json({message: "bad gateway"}, {status: 502})));`)
-	c.kill("control-0")
+		window.fetch = (url, options) => (url.includes("/signals") && (window.followed = new URL(url).origin), real(url, options));`)
+	c.joinWith(b, must(c.operator.Invite(t.Context(), c.demo)).Token).until("speaker.relay")
+	followed := eval[string](b, `
+		const real = fetch;
+		window.fetch = async () => (window.fetch = real, window.asked = true, Response.json({message: "bad gateway"}, {status: 502}));
+		return followed;`)
+	c.kill(fmt.Sprint("control-", slices.Index(c.API, followed))) // After a slow join, that is not the first.
 	b.until("window.asked")
 	guest := c.seatNewGuest(c.demo)
 	b.until(`speaker.state !== "seated" || speaker.seats.some((seat) => seat.speaker === %d)`, guest.Speaker)

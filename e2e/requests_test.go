@@ -56,7 +56,9 @@ func (q singleTry) via(ctx context.Context, client *http.Client) (reply singleRe
 	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
 	defer cancel()
 	r := must(http.NewRequestWithContext(ctx, q.method, q.url, strings.NewReader(q.body)))
-	r.Header.Set("Authorization", "Bearer "+q.token)
+	if q.token != "" {
+		r.Header.Set("Authorization", "Bearer "+q.token)
+	}
 	if q.key != "" {
 		r.Header.Set(api.KeyHeader, q.key)
 	}
@@ -70,6 +72,9 @@ func (q singleTry) via(ctx context.Context, client *http.Client) (reply singleRe
 	reply.status, reply.text = res.StatusCode, string(text)
 	return reply
 }
+
+// getOnce asks a node that need not be listening, as one that is starting or restarts itself.
+func getOnce(url string) singleReply { return singleTry{method: http.MethodGet, url: url}.send() }
 
 // untilAnswered repeats a try while it is shed, as it may be on a busy machine.
 func untilAnswered(try func() singleReply) (reply singleReply, tries int) {

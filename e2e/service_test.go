@@ -137,7 +137,7 @@ func (c *cell) expectVerb(line, want string, fails bool) {
 
 func TestAnyCellAnswersForAnyRoomAndOutlivesAnother(t *testing.T) {
 	t.Parallel()
-	main, b := startService(t)
+	main, b := startUnlimitedService(t)
 	ctx := t.Context()
 
 	// Each key is tried at all six control nodes at once.

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,7 +31,12 @@ func TestARoomGetsARelayAtItsSiteAndReturnsThere(t *testing.T) {
 
 	c.expectVerb("capacity", "oslo", false)
 	id := c.openShowAt("oslo", 2)
-	c.expectVerb("room create --engine synthetic --profile thin --speakers 1 --site oslo", "oslo", false)
+	create := func() (string, error) {
+		return c.verb("room create --engine synthetic --profile thin --speakers 1 --site oslo")
+	}
+	if out := await(t, "a room to be admitted", create); !strings.Contains(out, "oslo") {
+		t.Errorf("a room that asked for oslo is printed as %s", out)
+	}
 	if r := c.createRoom(api.NewRoom{Engine: room.Synthetic, Speakers: 1, Site: "atlantis"}); r.Site != "lima" {
 		t.Errorf("a room that asked for an unknown site is at %q, want the emptier lima", r.Site)
 	}

@@ -99,10 +99,10 @@ func changeToSlowNetwork(t *testing.T, link *slowLink) {
 	link.slow.Store(true)
 	addInterface(t, 2)
 	changed := time.Now()
-	for time.Sleep(500 * time.Millisecond); !heard() && time.Since(changed) < 70*time.Second; {
-		continue
-	}
-	if t.Logf("after %.1f s, %d bytes were sent", time.Since(changed).Seconds(), link.sent.Load()); !heard() {
+	time.Sleep(500 * time.Millisecond)
+	heard() // That came by the old network.
+	back := within(70*time.Second, heard)
+	if t.Logf("after %.1f s, %d bytes were sent", time.Since(changed).Seconds(), link.sent.Load()); !back {
 		t.Error("the speaker never came back")
 	}
 }

@@ -121,10 +121,11 @@ func TestStockPlayersPlayALadderThroughTheDeathOfItsMixerAndOfTheirEdge(t *testi
 	}
 	playOn("its start", 4, "hls.js", "Shaka", "video.js")
 
+	eventually(t, "FFmpeg to begin", func() bool { return decoded() > 0 })
 	before := decoded()
 	killNodes(c.node(must(c.operator.Room(t.Context(), id)).Mixer))
 	playOn("the mixer's death", 8, "hls.js", "Shaka", "video.js")
-	eventually(t, fmt.Sprint("FFmpeg to decode on from ", before, " s"), func() bool { return before > 0 && decoded() > before+6 })
+	eventually(t, fmt.Sprint("FFmpeg to decode on from ", before, " s"), func() bool { return decoded() > before+6 })
 
 	b.until(`showings["hls.js"].Height === 720`)
 	killNodes(c.node("edge-0"))

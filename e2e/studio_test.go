@@ -54,8 +54,8 @@ func (b *browser) enter(name string) {
 func (b *browser) press(within, text string) {
 	b.t.Helper()
 	button := fmt.Sprintf(`[...(document.querySelector('[aria-label="%s"]') ?? document).querySelectorAll("button")].find((b) => b.innerText === %q && b.checkVisibility())`, within, text)
-	b.until("%s", button)
-	eval[any](b, "window.confirm = () => true; %s.click()", button)
+	// One script finds it and clicks it, since the page may be redrawn between two.
+	b.until("((button) => button && (window.confirm = () => true, button.click(), true))(%s)", button)
 }
 
 func (b *browser) link(button string) string {
@@ -178,7 +178,7 @@ func (c *cell) firstSegmentAfter(id room.ID, at time.Time) int {
 
 func TestThreeBrowsersHostAShowAndAFourthWatches(t *testing.T) {
 	t.Parallel()
-	c := startCell(t)
+	c := startOpenCell(t)
 	host := ann.open(t, c.API[0]+"/studio#token="+c.AdminToken)
 	host.enter(ann.name)
 	id := room.ID(eval[string](host, `return watch.href.split("/").pop()`))

@@ -89,7 +89,7 @@ func (r *hostileRoom) expect(what string, got apiReply, want api.Code) {
 //e2e:quick
 func TestNoTokenHolderCanTakeWhatIsAnothers(t *testing.T) {
 	t.Parallel()
-	c := startManualCell(t)
+	c := startOpenManualCell(t)
 	for name, test := range map[string]func(*hostileRoom){
 		"askers and the guests' budget": askersCannotUseUpTheGuestsBudget,
 		"a host and the operator":       aHostCannotUseUpTheOperatorsBudget,

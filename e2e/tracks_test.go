@@ -259,7 +259,11 @@ func TestSpeechThatANarrowedUplinkDelaysIsInTheFeedOrTheSpeakersTrack(t *testing
 	to, _ := c.segments(r.ID)
 	c.letRun(r.ID, 2)
 
-	inFeed, inTrack := loudSteps(t, download(t, c.file(r.ID, "recording.mp4"))), loudSteps(t, c.trackFiles(r.ID, room.Host)[0])
+	inFeed := loudSteps(t, download(t, c.file(r.ID, "recording.mp4")))
+	var inTrack []bool
+	if files := c.trackFiles(r.ID, room.Host); len(files) > 0 { // There is none if nothing came too late for the feed.
+		inTrack = loudSteps(t, files[0])
+	}
 	const step = 20 * time.Millisecond
 	var unmixed, lost, dropped time.Duration
 	for i := from * 50; i < to*50; i++ {

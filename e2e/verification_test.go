@@ -142,6 +142,9 @@ func TestAnEmptyLedgerAnswersNothingBeforeARecovery(t *testing.T) {
 // wantNoAnswers checks, for some seconds, that all requests about a recording and all openings get 503.
 func (c *cell) wantNoAnswers(id room.ID) {
 	c.t.Helper()
+	for _, url := range []string{c.API[0], c.Edges[0]} {
+		eventually(c.t, url+" to listen", func() bool { return getOnce(url+"/healthz").status != 0 })
+	}
 	within(6*time.Second, func() bool {
 		for _, r := range []struct{ method, url, body string }{
 			{http.MethodDelete, c.API[0] + "/v1/rooms/" + string(id) + "/recording", ""},

@@ -23,6 +23,8 @@ const (
 	demoTalking  = 0.25
 	// endTimeout is how long Ctrl-C waits for the demo rooms' last segments.
 	endTimeout = 4 * time.Second
+	// admitTimeout outlasts the refusals that pass: those of rooms that open too fast, or of nodes that are late for a moment.
+	admitTimeout = 5 * time.Second
 )
 
 // A demo is some rooms of synthetic speakers, who use the cell like anyone else.
@@ -66,7 +68,7 @@ func (d *demo) open(ctx context.Context, count int) (err error) {
 }
 
 func (d *demo) openRoom(ctx context.Context) error {
-	r, err := d.operator.CreateRoom(ctx, api.NewRoom{Engine: room.Synthetic, Profile: feed.Standard, Speakers: demoSpeakers})
+	r, err := d.createRoom(ctx)
 	if err != nil {
 		return err
 	}
@@ -87,6 +89,16 @@ func (d *demo) openRoom(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (d *demo) createRoom(ctx context.Context) (r api.CreatedRoom, err error) {
+	asking, stop := context.WithTimeout(ctx, admitTimeout)
+	defer stop()
+	_ = poll(asking, func() bool { // The last refusal says more than the timeout.
+		r, err = d.operator.CreateRoom(ctx, api.NewRoom{Engine: room.Synthetic, Profile: feed.Standard, Speakers: demoSpeakers})
+		return api.CodeOf(err) != api.AtCapacity
+	})
+	return r, err
 }
 
 func (d *demo) seat(ctx context.Context, id room.ID, who room.Speaker, token string) error {
