@@ -136,7 +136,9 @@ func checkPresent(rec *record, room *roomRecord, v *result) {
 	for _, s := range stretches(room) {
 		eachFrame(room, func(_, at moment, tones uint32) {
 			_, excused := rec.excuse(at-3*time.Second, at+500*time.Millisecond, "relay", "mixer")
-			if !s.onAir || s.unmixed() || at < s.from+2*time.Second || at > s.to-1500*time.Millisecond || excused || rec.inOutage(at, at+4*time.Second) {
+			nearAnEnd := at < s.from+2*time.Second || at > s.to-1500*time.Millisecond
+			outOfFeed := !s.onAir || s.unmixed()
+			if outOfFeed || nearAnEnd || excused || rec.inOutage(at, at+4*time.Second) {
 				return
 			}
 			if due[s.voice]++; tones>>s.Tone&1 != 0 || s.Tone == hostTone && tones>>hostTone != 0 {

@@ -36,11 +36,12 @@ func inTracks(tracks []savedTrack, speaker int) (sound, pictures map[moment]bool
 func (room *roomRecord) videoOff(speaker int) (surely, maybe []span) {
 	for _, c := range room.Changes {
 		last := len(surely) - 1
+		turnsOn := c.Op == "camera_on" || c.Op == "screen_on" || c.Op == "join" || c.Op == "unmute_video"
 		switch off := last >= 0 && surely[last].To == never; {
 		case !c.done() || c.Speaker != speaker:
 		case (c.Op == "video_off" || c.Op == "mute_video") && !off:
 			surely, maybe = append(surely, span{c.Return, never}), append(maybe, span{c.Call - lastWords, never})
-		case (c.Op == "camera_on" || c.Op == "screen_on" || c.Op == "join" || c.Op == "unmute_video") && off:
+		case turnsOn && off:
 			surely[last].To, maybe[last].To = c.Call-onItsWay, c.Return
 		}
 	}
@@ -142,7 +143,8 @@ func checkTrackAbsent(_ *record, room *roomRecord, v *result) {
 				continue
 			}
 			leaked := slices.DeleteFunc(slices.Concat(t.Sound, t.Pictures), func(p packet) bool {
-				offAir := !s.onAir && p.Sent >= s.from && p.Sent < s.to-onItsWay || end != nil && p.Sent >= end.Return
+				afterEnd := end != nil && p.Sent >= end.Return
+				offAir := !s.onAir && p.Sent >= s.from && p.Sent < s.to-onItsWay || afterEnd
 				return p.Tone == s.Tone && !offAir
 			})
 			hidden, _ := room.videoOff(s.Speaker)

@@ -56,7 +56,8 @@ func (r *room) compare(ctx context.Context) {
 			r.expect("dates", !ok || date.Sub(known).Abs() <= time.Millisecond, "%s of %s dates segment %d of room %s %v later than before", file, name, n, r.log.ID, date.Sub(known))
 			dates[n], first, end = date, min(first, n), max(end, n+1)
 		}
-		r.expect("replay", end >= whole && (end == 0 || len(listed) == end-first && (first == 0 || file == "index.m3u8")),
+		startsRight := first == 0 || file == "index.m3u8"
+		r.expect("replay", end >= whole && (end == 0 || len(listed) == end-first && startsRight),
 			"%s of %s lists %d segments up to %d of room %s, which had %d", file, name, len(listed), end, r.log.ID, whole)
 		whole = max(whole, end)
 	}

@@ -86,7 +86,9 @@ func (r *room) readRenditions(best [][]byte) error {
 				return err
 			}
 			got, want := timestamps(resp.body), r.log.Segments[n]
-			r.expect("renditions", (folder == "2/" || got.Keyframe && got.Video == want.Video) && (folder == "keyframes/" || got.Audio == want.Audio),
+			sameVideo := folder == "2/" || got.Keyframe && got.Video == want.Video
+			sameAudio := folder == "keyframes/" || got.Audio == want.Audio
+			r.expect("renditions", sameVideo && sameAudio,
 				"%s%d.m4s of room %s has video %v and audio %v, and the best has %v and %v", folder, n, r.log.ID, got.Video, got.Audio, want.Video, want.Audio)
 			bodies = append(bodies, resp.body)
 		}

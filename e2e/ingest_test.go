@@ -102,7 +102,9 @@ func awaitBroadcast(c *manualCell, id room.ID, when string) {
 			if grey > 190 {
 				bright++
 			}
-			if grey > 190 && levels[i] > 0.18 || grey > 115 && grey < 150 && levels[i] < 0.02 {
+			brightAndLoud := grey > 190 && levels[i] > 0.18
+			greyAndQuiet := grey > 115 && grey < 150 && levels[i] < 0.02
+			if brightAndLoud || greyAndQuiet {
 				inStep++
 			}
 		}

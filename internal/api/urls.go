@@ -3,8 +3,9 @@ package api
 import (
 	"errors"
 	"fmt"
-	"net/url"
 	"strings"
+
+	"kiteline.dev/kiteline/internal/fetch"
 )
 
 // ControlURLs returns a user's URLs as [NewClient] takes them, or says what is wrong with them.
@@ -14,7 +15,7 @@ func ControlURLs(given []string) ([]string, error) {
 	}
 	urls := make([]string, len(given))
 	for i, text := range given {
-		if u, err := url.Parse(text); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		if _, ok := fetch.ParseURL(text, "http"); !ok {
 			return nil, fmt.Errorf("%q is not a control node's URL, such as http://127.0.0.1:7001", text)
 		}
 		urls[i] = strings.TrimSuffix(text, "/")

@@ -155,7 +155,8 @@ func (in *Ingress) readSlice(unit []byte, f *frame) (opens, b bool) {
 	slice, _ := ReadSlice(unit) // A broken header is neither intra nor B.
 	idr := Type(unit) == h264.NALUTypeIDR
 	// Sets that seem to be missing may only be in a packet that was lost.
-	lacksSets := idr && (!f.sps || !f.pps) && (f.whole || !in.inBand)
+	seemMissing := !f.sps || !f.pps
+	lacksSets := idr && seemMissing && (f.whole || !in.inBand)
 	if strays := !idr && (f.sps || f.recovery); lacksSets || strays {
 		in.irregular = in.irregular || in.sets.complete()
 	}

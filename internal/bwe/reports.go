@@ -59,7 +59,8 @@ func (e *Estimator) Report(now clock.Time, queue time.Duration) (cut bool) {
 		return false
 	}
 	onTrial, lossy := e.probeStart != 0, r.lossy()
-	sign := r.at != 0 && (queue > deepQueues*fullQueue || queue > fullQueue && (lossy || onTrial))
+	queueIsOurs := queue > fullQueue && (lossy || onTrial)
+	sign := r.at != 0 && (queue > deepQueues*fullQueue || queueIsOurs)
 	r.at, e.congested = now, false
 	if sign && r.firstSign == 0 {
 		r.firstSign = now

@@ -191,7 +191,11 @@ func (c *Connection) Answered(now clock.Time, rtt time.Duration) {
 // no time on the sender's clock, so the mixer cannot place them by what it learned before a move.
 func (c *Connection) WantsReport(now clock.Time, ssrc uint32) bool {
 	t := c.trackOf(ssrc)
-	return t != nil && !c.sendOnly && !t.reported && !t.converged && now.Sub(t.heard) < MaxFrameGap && !c.believed(now)
+	if t == nil || c.sendOnly {
+		return false
+	}
+	running := now.Sub(t.heard) < MaxFrameGap
+	return !t.reported && !t.converged && running && !c.believed(now)
 }
 
 func (c *Connection) believed(now clock.Time) bool {

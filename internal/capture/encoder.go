@@ -60,7 +60,9 @@ func (c *Connection) LipSync(kind rtc.Kind) time.Duration {
 // measureLag finds how far an encoder's video is behind its audio. Each change makes a gap or a cut, so a small one is ignored.
 func (c *Connection) measureLag() {
 	audio, video := &c.tracks[rtc.Audio], &c.tracks[rtc.Video]
-	if !c.sendOnly || !audio.converged || !video.converged || !audio.reported || !video.reported {
+	unconverged := !audio.converged || !video.converged
+	unreported := !audio.reported || !video.reported
+	if !c.sendOnly || unconverged || unreported {
 		return
 	}
 	inAudio, audioKnown := audio.encoding()

@@ -116,14 +116,15 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 			// A ledger in memory, like an operator's own etcd, has no members to list or change.
 			passed = passed || strings.HasSuffix(route, "/members") && res.StatusCode == api.BadRequest.Status()
 			// There is no other cell to add, and the only one cannot be removed.
-			passed = passed || route == "POST /v1/cells" && res.StatusCode == api.BadRequest.Status() || route == "DELETE /v1/cells/{name}" && res.StatusCode == api.Unsafe.Status()
+			onlyCell := route == "DELETE /v1/cells/{name}" && res.StatusCode == api.Unsafe.Status()
+			passed = passed || route == "POST /v1/cells" && res.StatusCode == api.BadRequest.Status() || onlyCell
 			allowed := slices.ContainsFunc(strings.Fields(row.allowed), func(kind string) bool { return kind == name || kind == actsAs[name] })
 			if allowed != passed || !passed && !refused {
 				t.Errorf("%s with the credential %q: %s", route, name, res.Status)
 			}
 			// A refusal is remembered only if its caller may yet be accepted, unbanned or made the host.
-			remembered := name == "asker" || slices.Contains(hostsChanges, route) && (name == "guest" || actsAs[name] == "guest") ||
-				strings.HasSuffix(route, "/asks") && name == "banned-viewer"
+			mayBecomeHost := slices.Contains(hostsChanges, route) && (name == "guest" || actsAs[name] == "guest")
+			remembered := name == "asker" || mayBecomeHost || strings.HasSuffix(route, "/asks") && name == "banned-viewer"
 			if !passed && must(ledger.ReadRoom(t.Context(), f.kv, id)).SeatsRev > before {
 				t.Errorf("%s with the credential %q is refused, and changes the seats", route, name)
 			}

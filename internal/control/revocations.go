@@ -31,7 +31,8 @@ func outdated(at room.Position, now clock.Time) bool { return now.Sub(at.Relayed
 // refused only for a while, and only if the mixer is missing too.
 func (u *update) unplaceable(op room.Op) *api.Error {
 	at, mixer := u.cell.Position(&u.Placement), u.cell.Assignee(u.Placement.Mixer)
-	if !outdated(at, u.now) || op == room.End && (mixer != nil && !mixer.Health.Overdue || u.now.Sub(at.Relayed) > endPatience) {
+	mixerHeard := mixer != nil && !mixer.Health.Overdue
+	if !outdated(at, u.now) || op == room.End && (mixerHeard || u.now.Sub(at.Relayed) > endPatience) {
 		return nil
 	}
 	return refuse(api.Unavailable, "control has not heard how far the relays of room %s have got; ask again shortly, with the same key", u.ID)

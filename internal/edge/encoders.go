@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/url"
 	"slices"
 
+	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ingest"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -32,14 +32,15 @@ func listenForEncoders(ctx context.Context, n *node.Node, config ingest.Config) 
 		Config: config, Secret: n.Secret, Now: n.Clock.Now, Metrics: n.Metrics,
 		Control: controlSlots, HTTP: &http.Client{Transport: toControl{n.Mirror, n.Mesh.HTTP.Transport}},
 	}}
-	u, err := url.Parse(config.RTMPURL)
+	u, ok := fetch.ParseURL(config.RTMPURL, "rtmp")
 	switch {
-	case config.RTMPURL != "" && (err != nil || u.Host == "" || len(u.Path) < 2 || u.Scheme != "rtmp" && u.Scheme != "rtmps"):
+	case config.RTMPURL != "" && (!ok || len(u.Path) < 2):
 		return nil, fmt.Errorf("--rtmp-url must be like rtmps://in.example.com/live, not %q", config.RTMPURL)
 	case config.MaxEncoders <= 0:
 		return p, nil
 	}
 	var address string
+	var err error
 	if p.Codec, err = real.Program(); err == nil {
 		p.listener, address, err = n.ListenRTMP(ctx, int(config.RTMPPort))
 	}

@@ -395,7 +395,8 @@ func (w *watched) due(now clock.Time) bool {
 // where the first look finds the part two times in three.
 func (w *watched) advance(head feed.Head, now clock.Time) {
 	goesLive := w.view.rehearses() && !head.Rehearsal
-	if w.view != nil && head.Next <= w.view.Next && (w.view.Ended || !head.Ended) && !goesLive {
+	unchanged := w.view != nil && head.Next <= w.view.Next && (w.view.Ended || !head.Ended)
+	if unchanged && !goesLive {
 		w.missed = w.missed || w.due(now)
 		if now.Sub(w.advanced).Abs() >= blockLimit {
 			w.wake()

@@ -188,9 +188,9 @@ func (h *Head) decodeFields(d decoder) error {
 // wellFormed checks what Locate and CapturedAt rely on.
 func (h *Head) wellFormed() bool {
 	recent := Part(len(h.Recent))
-	return recent <= h.Next && (h.Next-recent)%pageParts == 0 &&
-		len(h.Index) == bits.OnesCount64(h.pages()) &&
-		(h.Next == 0 || len(h.Anchors) > 0)
+	wholePages := recent <= h.Next && (h.Next-recent)%pageParts == 0
+	anchored := h.Next == 0 || len(h.Anchors) > 0
+	return wholePages && len(h.Index) == bits.OnesCount64(h.pages()) && anchored
 }
 
 type encoder struct {

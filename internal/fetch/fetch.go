@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"time"
 )
 
@@ -16,6 +17,12 @@ const maxSize = 64 << 20
 // PeerTimeout is how long a node waits for a small answer from another that may be dead. It allows
 // for a new TLS connection between distant sites.
 const PeerTimeout = 500 * time.Millisecond
+
+// ParseURL reports whether text is a URL with a host, and with the scheme or its TLS twin: "http" also admits "https".
+func ParseURL(text, scheme string) (*url.URL, bool) {
+	u, err := url.Parse(text)
+	return u, err == nil && u.Host != "" && (u.Scheme == scheme || u.Scheme == scheme+"s")
+}
 
 // Get returns the body at url. Any status but 200 is an error.
 func Get(ctx context.Context, client *http.Client, url string) ([]byte, error) {

@@ -46,7 +46,11 @@ func requestOf(f *http2.MetaHeadersFrame) (r http.Request, ok bool) {
 
 // isHopByHop reports whether HTTP/2 forbids a header, whose name is in lower case.
 func isHopByHop(name string) bool {
-	return name == "connection" || name == "keep-alive" || name == "proxy-connection" || name == "transfer-encoding" || name == "upgrade"
+	switch name {
+	case "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade":
+		return true
+	}
+	return false
 }
 
 // A stream is one request's http.ResponseWriter. It has no buffer: each Write returns when the socket has its bytes.

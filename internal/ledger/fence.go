@@ -247,7 +247,8 @@ func (f *fence) vet(ctx context.Context, kv KV) error {
 		f.replacedOnce.Do(func() { close(f.replaced) })
 		return errFenced
 	}
-	if bound != nil && (err == nil || found.unverified != nil && !Refused(err)) && f.wasAbsent(kv) {
+	notRefused := err == nil || found.unverified != nil && !Refused(err)
+	if bound != nil && notRefused && f.wasAbsent(kv) {
 		err = cmp.Or(f.rejoin(ctx, kv, found), err)
 	}
 	if bound == nil || err != nil {

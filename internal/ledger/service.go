@@ -95,7 +95,8 @@ func (d Directory) Meet(records ...Cell) Directory {
 	met.Recalled = false
 	own := met.Own()
 	// Changes before format 4 have no time.
-	older := own.Stated == latest.Stated && own.Version < d.RecalledVersion && own.Term == latest.Term && own.State != latest.State && own.State != CellRemoved
+	otherState := own.State != latest.State && own.State != CellRemoved
+	older := own.Stated == latest.Stated && own.Version < d.RecalledVersion && own.Term == latest.Term && otherState
 	if older || own.lacksStateOf(latest) {
 		own.State, own.Stated, own.Version = latest.State, latest.Stated, max(own.Version, d.RecalledVersion)+1
 		return met.With(own)

@@ -94,7 +94,8 @@ func (w *witness) finishCommits(ctx context.Context, kv KV, h review, storage st
 			}
 		}
 		err := w.finisher(ctx, kv, stores)
-		if err == nil || errors.Is(err, ErrChanged) || Refused(err) || all && errors.Is(err, ErrUncopied) {
+		noStoreHasSpace := all && errors.Is(err, ErrUncopied)
+		if err == nil || errors.Is(err, ErrChanged) || Refused(err) || noStoreHasSpace {
 			return err
 		}
 		slog.Warn("cannot read the packs that were saved as the ledger stopped", "err", err)

@@ -279,7 +279,8 @@ func (r *Room) Cut(now clock.Time) Draft {
 	p := Draft{Part: publish.Part{Room: r.id, Turn: t.number, Number: t.next, SeatsRev: r.seatsRev, SeatsVersion: r.seats.Version}, encoder: t.encoder}
 	opens := t.next.Index() == 0
 	p.Messaged = t.messaged
-	if r.seats.Ended && opens && t.next > 0 && (r.adrift(now) && !r.Replaying() || !r.lingers()) {
+	mayEnd := r.seats.Ended && opens && t.next > 0
+	if mayEnd && (r.adrift(now) && !r.Replaying() || !r.lingers()) {
 		t.number, p.Last, p.EndedAt = 0, true, r.seats.EndedAt
 		p.Offsets = r.tracks.End(now, r.passed())
 		return p

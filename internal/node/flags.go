@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
@@ -67,10 +68,10 @@ func (f *Flags) Validate() error {
 	if ip := net.ParseIP(f.Listen); f.Advertise == "" && ip != nil && ip.IsUnspecified() {
 		return errors.New("--listen names every address, so --advertise must say at which one others reach this node")
 	}
-	if u, err := url.Parse(f.PublicURL); f.PublicURL != "" && (err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https") {
+	if _, ok := fetch.ParseURL(f.PublicURL, "http"); f.PublicURL != "" && !ok {
 		return fmt.Errorf("--public-url must be like https://live.example.com, not %q", f.PublicURL)
 	}
-	if u, err := url.Parse(f.S3); f.S3 != "" && (err != nil || u.Host == "" || len(u.Path) < 2 || u.Scheme != "http" && u.Scheme != "https") {
+	if u, ok := fetch.ParseURL(f.S3, "http"); f.S3 != "" && (!ok || len(u.Path) < 2) {
 		return fmt.Errorf("--s3 must be like https://s3.example.com/bucket, not %q", f.S3)
 	}
 	for _, addr := range f.Join {

@@ -94,7 +94,8 @@ func (t *Tracker) Hear(asked clock.Time, relay string, r Report) {
 		return
 	}
 	// When speakers reach a relay again that none could reach, the fault was probably ours.
-	if w == nil || w.Run != r.Run || asked.Sub(w.until) > MaxReportAge || w.unreachable() && r.Receiving {
+	gapInReports := w == nil || w.Run != r.Run || asked.Sub(w.until) > MaxReportAge
+	if gapInReports || w.unreachable() && r.Receiving {
 		w = &witness{since: asked}
 		t.relays[relay] = w
 	}

@@ -49,11 +49,13 @@ func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
 		}
 	}
 	// One store on a wrong disk is no reason to end the rooms of a cell that works.
-	if len(refusing) > 0 && obeying > len(refusing) && r.remains.HasRooms() && (!r.force || !slices.Contains(refusing, current.Cell)) {
+	outvoted := len(refusing) > 0 && obeying > len(refusing)
+	if outvoted && r.remains.HasRooms() && (!r.force || !slices.Contains(refusing, current.Cell)) {
 		return ledger.Identity{}, errOutvoted
 	}
 	refusing = slices.Compact(slices.Sorted(slices.Values(refusing)))
 	next := ledger.Identity{Format: format.Version}
+	ledgerFlawed := r.remains.Disputed || r.remains.Lacking || len(r.remains.Unrecovered) > 0
 	switch {
 	case r.readsReplica() && !r.force && !r.dryRun:
 		return next, fmt.Errorf("the ledger has its packs on %s at %v, and --s3 may be a replica, so nothing was changed. If it is the very same bucket, say so with --same-bucket. "+
@@ -62,7 +64,7 @@ func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
 		return next, fmt.Errorf("the stores belong to different cells (%s); name only those of one. %s", strings.Join(refusing, ", "), lateBackup)
 	case len(refusing) == 1:
 		next.Cell = refusing[0]
-	case (r.remains.Disputed || r.remains.Lacking || len(r.remains.Unrecovered) > 0 || r.readsReplica()) && r.remains.HasRooms():
+	case (ledgerFlawed || r.readsReplica()) && r.remains.HasRooms():
 		next.Cell = current.Cell
 	case r.remains.HasRooms() && !r.catalogIsLost(ctx):
 		return next, errHealthy

@@ -206,7 +206,9 @@ func (u *unfinished) finish(ctx context.Context, kv ledger.KV, ids []room.ID) er
 func (u *unfinished) latest(ctx context.Context, id room.ID, head ledger.Head, revocationRev int64) (feed.Head, []feed.PackID, error) {
 	var proposals []proposal
 	for _, o := range u.offers[id] {
-		if head.Rev == 0 || head.Ended || head.Damaged || o.seatsRev < revocationRev || o.Part < head.Next || o.Part == head.Next && !o.ends {
+		closed := head.Rev == 0 || head.Ended || head.Damaged
+		addsNothing := o.Part < head.Next || o.Part == head.Next && !o.ends
+		if closed || o.seatsRev < revocationRev || addsNothing {
 			continue
 		}
 		data, err := u.read(ctx, o.Ref)

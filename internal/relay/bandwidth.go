@@ -197,7 +197,8 @@ func (s *videoSlot) limitLag(source *stream, congested bool) {
 	oldest := source.captured().Add(-skipAfter)
 	s.notBefore = max(s.notBefore, oldest)
 	var next trunk.Packet
-	if s.from != nil && (congested || s.aboveTarget()) && s.from.get(s.next, &next) && next.Capture < oldest {
+	mustShed := s.from != nil && (congested || s.aboveTarget())
+	if mustShed && s.from.get(s.next, &next) && next.Capture < oldest {
 		s.from = nil
 	}
 }

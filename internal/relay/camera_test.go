@@ -223,7 +223,8 @@ func (g *guest) shown() (frames []mark) {
 		continues := m.Height == last.Height && m.Frame == last.Frame && m.Part == last.Part+1
 		// A slot that is muted or suspended stops at once, even within a frame.
 		ended := last.Part == last.Parts-1 || m.Captured.Sub(last.Captured) > videoPause
-		opens := m.Part == 0 && ended && (m.Key || last.Captured > cutShort && m.Height == last.Height && m.Frame == last.Frame+1)
+		follows := last.Captured > cutShort && m.Height == last.Height && m.Frame == last.Frame+1
+		opens := m.Part == 0 && ended && (m.Key || follows)
 		forward := m.Captured >= last.Captured && int32(p.Time-packets[i-1].Time) > 0
 		if p.Seq != packets[i-1].Seq+1 || !continues && (!opens || !forward) {
 			c.Fatalf("packet %d is %+v, after packet %d, which is %+v", p.Seq, m, packets[i-1].Seq, last)
@@ -290,7 +291,8 @@ func (t *tile) decodable(e encoding) (frames []mark) {
 			continue
 		}
 		continues := last.Height != 0 && m.Frame == last.Frame && m.Part == last.Part+1
-		if continues || m.Part == 0 && (m.Key || last.Height != 0 && m.Frame == last.Frame+1 && last.Part == last.Parts-1) {
+		follows := last.Height != 0 && m.Frame == last.Frame+1 && last.Part == last.Parts-1
+		if continues || m.Part == 0 && (m.Key || follows) {
 			if last = m; m.Part == m.Parts-1 {
 				frames = append(frames, m)
 			}

@@ -83,7 +83,8 @@ func (s *subscription) exportLayers(now clock.Time, to *subscriber, run trunk.Ru
 			l.neededAt = now
 		}
 		// A replay also needs the layers that were running at its start.
-		if !c.following.Has(l.id) && (needed.Has(l.id) || run.Replay && l.stopped && l.chain.capture >= since) {
+		ranAtStart := run.Replay && l.stopped && l.chain.capture >= since
+		if !c.following.Has(l.id) && (needed.Has(l.id) || ranAtStart) {
 			if len(l.keyframes) == 0 {
 				l.demand.wanted, ready = l.demand.wanted || l.chain.open, false
 				continue

@@ -51,7 +51,8 @@ func (d *keyframeDemand) observe(now clock.Time, p *trunk.Packet, showing, grew 
 	}
 	d.heard = now
 	stuck := now.Sub(d.useful)
-	d.wanted = d.wanted && !p.Key || stuck > stuckShowing || stuck > stuckOpening && !showing
+	stuckTooLong := stuck > stuckShowing || stuck > stuckOpening && !showing
+	d.wanted = d.wanted && !p.Key || stuckTooLong
 }
 
 // pending reports whether a request is called for. Only a layer that is running is asked
@@ -62,7 +63,9 @@ func (d *keyframeDemand) pending(now clock.Time) bool {
 
 // refreshScreen wants a keyframe of a stream that shows a screen, even if that has sent no video for long, or none since an unmute.
 func (s *seat) refreshScreen(now clock.Time, st *stream) {
-	if c := s.conn; len(st.layers) == 0 && c != nil && c.stream == st && len(c.receivers) == rtc.Kinds && c.videoReceiver(trunk.OnlyLayer).SSRC() != 0 {
+	c := s.conn
+	sendsBothKinds := c != nil && c.stream == st && len(c.receivers) == rtc.Kinds
+	if len(st.layers) == 0 && sendsBothKinds && c.videoReceiver(trunk.OnlyLayer).SSRC() != 0 {
 		st.layer(trunk.OnlyLayer)
 	}
 	for _, l := range st.layers {

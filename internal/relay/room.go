@@ -235,7 +235,9 @@ func (s *roomState) isSoleRelay(now clock.Time) bool {
 	cutOff := !s.spec.primary && (peer == nil || now.Sub(peer.linkedTo) > standbyLife)
 	for i := range s.seats {
 		for c := range s.seats[i].conns {
-			if c.pinned() && (!cutOff || now.Sub(c.heard) < standbyLife) || !s.spec.primary && c.listening && now.Sub(c.rtpAt) < standbyLife {
+			cannotMove := c.pinned() && (!cutOff || now.Sub(c.heard) < standbyLife)
+			usesStandby := !s.spec.primary && c.listening && now.Sub(c.rtpAt) < standbyLife
+			if cannotMove || usesStandby {
 				return true
 			}
 		}

@@ -179,7 +179,8 @@ func (s *subscriber) subscribe(now clock.Time, state *roomState, r trunk.Request
 func (s *subscription) replayOf(seat *seat, st *stream, since clock.Time) cursor {
 	// This suffices if its own history has only audio, or another stream had taken over by then.
 	c := cursor{stream: st, at: st.history.Seek(since)}
-	if len(st.layers) > 0 && !st.simulcast() && (st == seat.video || st.keyed == 0 || st.captured() >= since) {
+	singleLayer := len(st.layers) > 0 && !st.simulcast()
+	if singleLayer && (st == seat.video || st.keyed == 0 || st.captured() >= since) {
 		c.at = st.layers[0].replayFrom(since)
 	}
 	var had clock.Time

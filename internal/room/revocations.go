@@ -31,7 +31,9 @@ type Position struct {
 
 // Precedes reports whether p is surely no later than q.
 func (p Position) Precedes(q Position) bool {
-	return p.Relayed != 0 && p.Relayed <= q.Relayed || p.Mixer != 0 && p.Mixer == q.Mixer && p.Composed <= q.Composed
+	byRelay := p.Relayed != 0 && p.Relayed <= q.Relayed
+	byMixer := p.Mixer != 0 && p.Mixer == q.Mixer && p.Composed <= q.Composed
+	return byRelay || byMixer
 }
 
 // A Revocation is the end of an on-air interval: by a kick, a mute, a leave, a move to backstage or the room's end.

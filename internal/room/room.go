@@ -23,7 +23,10 @@ func IDFrom(hash []byte) ID {
 
 // Valid reports whether id could name a room.
 func (id ID) Valid() bool {
-	foreign := func(r rune) bool { return (r < 'a' || r > 'z') && (r < '0' || r > '9') && r != '-' }
+	foreign := func(r rune) bool {
+		letter, digit := 'a' <= r && r <= 'z', '0' <= r && r <= '9'
+		return !letter && !digit && r != '-'
+	}
 	return len(id) > 0 && len(id) <= 2*idLength && !strings.ContainsFunc(string(id), foreign)
 }
 

@@ -123,7 +123,8 @@ func (r *recovery) addFEC(payload []byte, draft bool, near Seq) {
 	if draft {
 		rest += draftExtra
 	}
-	if len(payload) < rest+4 || payload[0]>>6 != 0 || (payload[rest+2]&lastMaskBit != 0) != draft || draft && payload[foldedBytes] != 1 {
+	unusable := len(payload) < rest+4 || payload[0]>>6 != 0
+	if unusable || (payload[rest+2]&lastMaskBit != 0) != draft || draft && payload[foldedBytes] != 1 {
 		return
 	}
 	r.turn = (r.turn + 1) % len(r.fecPackets)

@@ -44,7 +44,8 @@ func (s *show) witnessHead(h feed.Head) {
 	case h.Epoch > old.Epoch && old.Epoch > 0:
 		c.result.Takeovers++
 	}
-	if h.Next < old.Next || old.Ended && (!h.Ended || h.Next > old.Next) || h.Ended && h.Next.Index() != 0 {
+	passedItsEnd := old.Ended && (!h.Ended || h.Next > old.Next)
+	if h.Next < old.Next || passedItsEnd || h.Ended && h.Next.Index() != 0 {
 		c.breach(Numbers, "room %s: its head went from part %d (ended: %v) to %d (%v)", s.id, old.Next, old.Ended, h.Next, h.Ended)
 	}
 	for _, ref := range append([]feed.Ref{h.Init}, h.Index...) {

@@ -57,7 +57,8 @@ func (c *cell) bootMixer(p *process) {
 
 func (m *mixerNode) report() (report heartbeat.Report) {
 	for _, h := range m.cell.hosts {
-		if (h.role == ledger.Relay || h.role == ledger.Store) && (h.process.dead || !h.reaches(m.host) || !m.host.reaches(h)) {
+		needed := h.role == ledger.Relay || h.role == ledger.Store
+		if needed && (h.process.dead || !h.reaches(m.host) || !m.host.reaches(h)) {
 			report.Unreachable = append(report.Unreachable, h.name)
 		}
 	}

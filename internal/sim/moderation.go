@@ -95,5 +95,6 @@ func (s *show) checkModeration() {
 // leadsTo reports whether an event is part of the same change as the next, whose answer then stands for both.
 func leadsTo(e, next room.Event) bool {
 	inBan := e.Reason == room.Banned && (next.Reason == room.Banned || next.Op == room.BanUser)
-	return e.User.ID == next.User.ID && e.By == next.By && (inBan || e.Op == room.Demote && next.Op == room.Demote)
+	inDemotion := e.Op == room.Demote && next.Op == room.Demote
+	return e.User.ID == next.User.ID && e.By == next.By && (inBan || inDemotion)
 }

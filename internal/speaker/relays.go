@@ -46,7 +46,8 @@ func (s *speaker) place(now clock.Time, relays api.Relays) {
 func (s *speaker) rank() (ahead int) {
 	own := s.seats.Find(s.Speaker)
 	for i, seat := range s.seats.Seat {
-		if own >= 0 && seat.Speaker != room.Nobody && (seat.Speaks() && !s.live() || seat.Speaks() == s.live() && i < own) {
+		goesFirst := seat.Speaks() && !s.live() || seat.Speaks() == s.live() && i < own
+		if own >= 0 && seat.Speaker != room.Nobody && goesFirst {
 			ahead++
 		}
 	}
@@ -131,7 +132,8 @@ func (s *speaker) silentAt() clock.Time {
 // mayTake reports whether c is worth moving to. One that we left must have been
 // heard since: when it is our own link that is out, moving to and fro is no use.
 func (s *speaker) mayTake(c *connection, now clock.Time) bool {
-	return c != nil && c != s.active && c.cipher != nil && c.heard > c.leftAt && now.Sub(c.heard) < 2*consentInterval
+	readySpare := c != nil && c != s.active && c.cipher != nil
+	return readySpare && c.heard > c.leftAt && now.Sub(c.heard) < 2*consentInterval
 }
 
 // move sends all later frames to c, opening with a keyframe. The old connection

@@ -76,7 +76,9 @@ func (c *Cell) Open() {
 	gauged := false
 	c.health.Each(func(name string, status health.Status, report *heartbeat.Report) {
 		n := c.nodes[name]
-		if status.Silent != n.Health.Silent || n.Health.Overdue && !status.Overdue || !n.Health.Impaired && status.Impaired {
+		heardAgain := n.Health.Overdue && !status.Overdue
+		newlyImpaired := !n.Health.Impaired && status.Impaired
+		if status.Silent != n.Health.Silent || heardAgain || newlyImpaired {
 			c.events++
 		}
 		gauged = gauged || report.Speed != n.Report.Speed

@@ -83,5 +83,6 @@ func (n *Node) IsUp() bool { return n.State == ledger.Up }
 // TakesWork reports whether the node may be given work, given whether any node of its role is up.
 // Until one is, a relay or a mixer that has rooms cannot finish draining, so it need turn nobody away.
 func (n *Node) TakesWork(anyUp bool) bool {
-	return n.IsUp() || !anyUp && (n.State == ledger.Degraded || n.State == ledger.Draining && n.Rooms > 0)
+	lastResort := n.State == ledger.Degraded || n.State == ledger.Draining && n.Rooms > 0
+	return n.IsUp() || !anyUp && lastResort
 }

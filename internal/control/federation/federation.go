@@ -209,7 +209,8 @@ func (f *Federation) keepRecord(ctx context.Context) {
 func (f *Federation) withAddresses(d ledger.Directory) (_ ledger.Directory, changed bool) {
 	own, shared := d.Own(), isShared(d)
 	control, edges := f.endpoints(ledger.Control), f.endpoints(ledger.Edge)
-	if own.ID == "" || !f.registered() || slices.Equal(control, own.Control) && slices.Equal(edges, own.Edges) && (own.Version > 0 || !shared) {
+	sameEndpoints := slices.Equal(control, own.Control) && slices.Equal(edges, own.Edges)
+	if own.ID == "" || !f.registered() || sameEndpoints && (own.Version > 0 || !shared) {
 		return d, false
 	}
 	if own.Control, own.Edges = control, edges; shared {

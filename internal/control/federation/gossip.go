@@ -64,8 +64,10 @@ func accept(d, theirs ledger.Directory) (ledger.Directory, error) {
 func mayBeOfACopy(d ledger.Directory, c ledger.Cell) bool {
 	known, _ := d.ByID(c.ID)
 	stays := slices.ContainsFunc(c.Control, func(e ledger.Endpoint) bool { return hasControl(known, e.Addr) })
-	return c.ID != d.Self && !d.Recalled && d.IsMember(c.ID) && len(known.Control) > 0 && !stays &&
-		c.State != ledger.CellRemoved && c.Term == known.Term && c.Moves <= known.Moves
+	otherMember := c.ID != d.Self && !d.Recalled && d.IsMember(c.ID)
+	movedAway := len(known.Control) > 0 && !stays
+	unconfirmed := c.Term == known.Term && c.Moves <= known.Moves
+	return otherMember && movedAway && c.State != ledger.CellRemoved && unconfirmed
 }
 
 // checkAccepted refuses a member of a service that has a control node of which no other member has heard. It may be a copy.
@@ -124,7 +126,9 @@ func (f *Federation) serveExchange(ctx context.Context, in exchangeRequest) (exc
 // so only the operator can tell it from a cell that has moved. A cell that was removed may call from anywhere, and is told so.
 func checkAddress(d ledger.Directory, in exchangeRequest) error {
 	known, listed := d.ByID(in.Directory.Self)
-	if !listed || known.ID == d.Self || in.Confirmed || hasControl(known, in.From) || !d.IsMember(known.ID) && in.Directory.Own().Term <= known.Term {
+	removed := !d.IsMember(known.ID) && in.Directory.Own().Term <= known.Term
+	trustedAddress := in.Confirmed || hasControl(known, in.From)
+	if !listed || known.ID == d.Self || trustedAddress || removed {
 		return nil
 	}
 	return api.Refusal(api.Unavailable, "cell %s is known at other addresses than %s; if it has moved, run `kiteline cell add %[2]s` at another cell; "+

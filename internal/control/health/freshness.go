@@ -27,7 +27,8 @@ type news struct {
 // hasSpareCPU reports whether t is another control node that could take this one's speakers.
 // Sending them to one that is starved would only add to its load.
 func (m *Monitor) hasSpareCPU(t *track) bool {
-	return t.Name != m.self && t.fresh(m.now) && t.report.View != nil && t.report.LedgerLost == 0 && !ShortOfCPU(t.report)
+	hasLedger := t.report.View != nil && t.report.LedgerLost == 0
+	return t.Name != m.self && t.fresh(m.now) && hasLedger && !ShortOfCPU(t.report)
 }
 
 // ShortOfCPU reports whether the control node that made a report is late with its work.

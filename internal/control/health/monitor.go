@@ -173,7 +173,11 @@ func (m *Monitor) Hears(now clock.Time, n ledger.Node) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	t := m.tracks[incarnation{n.Name, n.Run}]
-	return t != nil && (t.heard && now.Sub(t.arrived) <= timeout(n.Role)/2 || t.overdue(m.now) && !t.observed.overdue)
+	if t == nil {
+		return false
+	}
+	heardLately := t.heard && now.Sub(t.arrived) <= timeout(n.Role)/2
+	return heardLately || t.overdue(m.now) && !t.observed.overdue
 }
 
 // Reached returns a time that a relay's room clock has reached by now, going by its last heartbeat. It is 0 if there was none.

@@ -198,7 +198,8 @@ func (s *survey) observeSignal(i int, sig signal) {
 	for _, t := range s.roles[sig.role] {
 		level, ok := sig.level(s, t)
 		fresh := t.fresh(s.now)
-		if sig.wavers && (fresh && level >= 0.5 || t.observed.overdue && t.State != ledger.Down) {
+		wavering := fresh && level >= 0.5 || t.observed.overdue && t.State != ledger.Down
+		if sig.wavers && wavering {
 			t.troubledUntil[i] = s.now + Recovery
 		}
 		if !ok || !fresh {

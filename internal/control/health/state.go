@@ -120,8 +120,8 @@ func decide(last Status, recorded ledger.State, o observation, now time.Duration
 		s.State = looks
 	}
 	// A mixer that was degraded before or during an outage must not lose its backlog any sooner for that.
-	s.Impaired = recorded == ledger.Degraded && looks == ledger.Degraded && o.symptom != "" &&
-		(!o.afterOutage || now-s.symptomSince >= patience)
+	stillDegraded := recorded == ledger.Degraded && looks == ledger.Degraded && o.symptom != ""
+	s.Impaired = stillDegraded && (!o.afterOutage || now-s.symptomSince >= patience)
 	return s
 }
 

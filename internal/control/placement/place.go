@@ -127,7 +127,8 @@ func Assign(c *cell.Cell, t *cell.Room) (lacking ledger.Role) {
 // otherwise the best.
 func requested(c *cell.Cell, t *cell.Room, name string, best func(*cell.Cell, *cell.Room) *cell.Node) *cell.Node {
 	m := c.Node(name)
-	if m != nil && m.State == ledger.Up && (m.Role == ledger.Relay || mixes(m, t)) && (m.Fill(c.Capacity.Weight(t, m.Role)) <= 1 || !c.Capacity.Enforced()) {
+	suits := m != nil && m.State == ledger.Up && (m.Role == ledger.Relay || mixes(m, t))
+	if suits && (m.Fill(c.Capacity.Weight(t, m.Role)) <= 1 || !c.Capacity.Enforced()) {
 		return m
 	}
 	return best(c, t)

@@ -41,7 +41,8 @@ func (s *sweep) rebalance(window func() []*cell.Room) {
 func (s *sweep) atRest(r *cell.Room) (primary, standby *cell.Node) {
 	c, p := s.cell, &r.Placement
 	primary, standby = c.Holder(p.Relay), c.Holder(p.Standby)
-	if r.Ended || primary == nil || standby == nil || c.Suspect(primary) || !s.settled(r, formerPrimaryTime) {
+	lacksRelay := primary == nil || standby == nil
+	if r.Ended || lacksRelay || c.Suspect(primary) || !s.settled(r, formerPrimaryTime) {
 		return nil, nil
 	}
 	return primary, standby
@@ -72,8 +73,10 @@ func (s *sweep) rebalanceRoom(r *cell.Room) bool {
 func (s *sweep) rebalanceMixer(r *cell.Room) bool {
 	c, p := s.cell, &r.Placement
 	primary, mixer := c.Holder(p.Relay), c.Holder(p.Mixer)
+	nothingToMove := mixer == nil || mixer.Name == p.Booking.Mixer
 	// If the primary is in trouble, the old mixer may hold media that a new one could not get from it.
-	if r.Ended || !s.settled(r, room.MoveTime) || primary == nil || c.Suspect(primary) || mixer == nil || mixer.Name == p.Booking.Mixer {
+	primaryInTrouble := primary == nil || c.Suspect(primary)
+	if r.Ended || !s.settled(r, room.MoveTime) || primaryInTrouble || nothingToMove {
 		return false
 	}
 	to := bestMixer(c, r)

@@ -39,7 +39,8 @@ func (c Camera) String() string { return fmt.Sprintf("%dx%d@%d", c.Width, c.Heig
 // UnmarshalText reads the form 1280x720@30.
 func (c *Camera) UnmarshalText(text []byte) error {
 	_, err := fmt.Sscanf(string(text), "%dx%d@%d", &c.Width, &c.Height, &c.FPS)
-	if err != nil || c.Width < 160 || c.Height < 90 || c.Width%2 != 0 || c.Height%2 != 0 || c.FPS < 1 || c.FPS > 30 {
+	badSize := c.Width < 160 || c.Height < 90 || c.Width%2 != 0 || c.Height%2 != 0
+	if err != nil || badSize || c.FPS < 1 || c.FPS > 30 {
 		return fmt.Errorf("%q is not a camera such as 1280x720@30, with even sides and at most 30 frames/s", text)
 	}
 	return nil

@@ -37,8 +37,8 @@ func asFaults(applied []record.Fault) (faults []fault) {
 
 // excuses reports whether the fault is of a kind that excuses anything.
 func (f fault) excuses() bool {
-	return f.Do.Kills() || f.Do == scenario.Pause || f.Do == scenario.Cut || f.Do == scenario.Degrade ||
-		slices.ContainsFunc(f.Nodes, f.starves)
+	hitsNetwork := f.Do == scenario.Cut || f.Do == scenario.Degrade
+	return f.Do.Kills() || f.Do == scenario.Pause || hitsNetwork || slices.ContainsFunc(f.Nodes, f.starves)
 }
 
 // tolerated reports whether the fault is a starve that this node must bear with every promise kept.

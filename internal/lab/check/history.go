@@ -56,8 +56,10 @@ func (h *history) settle(told record.Signal) {
 	}
 	for i, c := range h.requests {
 		sameText := (c.User.ID == "" || c.User == event.User) && c.Metadata == event.Metadata
-		aboutSame := sameText && event.Reason != room.Banned && (c.Speaker == event.Speaker || c.Op == room.Invite || c.Op == room.End)
-		if c.Outcome == record.Unknown && c.Op == event.Op && c.By == event.By && aboutSame && c.Asked <= told.At {
+		sameSpeaker := c.Speaker == event.Speaker || c.Op == room.Invite || c.Op == room.End
+		aboutSame := sameText && event.Reason != room.Banned && sameSpeaker
+		sameChange := c.Op == event.Op && c.By == event.By && aboutSame
+		if c.Outcome == record.Unknown && sameChange && c.Asked <= told.At {
 			h.requests[i].Outcome, h.requests[i].Event, h.requests[i].Answered = record.Done, event, told.At
 			return
 		}

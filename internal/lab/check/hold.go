@@ -202,7 +202,8 @@ func (j *judgment) failoverOf(r *roomTally, v *record.Viewer, hold record.Span, 
 	best := -1
 	for i, f := range j.faults {
 		onItsEdge := f.strikes(v.Visits, record.Span{From: f.At, To: min(f.Undone, hold.To)})
-		if f.failover().Covers(hold) && (f.stalls(r) || onItsEdge) && (best < 0 || charged[i].held < charged[best].held) {
+		explains := f.failover().Covers(hold) && (f.stalls(r) || onItsEdge)
+		if explains && (best < 0 || charged[i].held < charged[best].held) {
 			best = i
 		}
 	}

@@ -151,10 +151,11 @@ func (m moment) down(node string) bool {
 func (m moment) stopped(node string) bool {
 	var slow []string
 	for _, f := range m.faults {
+		stops := f.Do.Kills() || f.Do == scenario.Pause || f.Do == scenario.Drain
 		switch {
 		case f.Do == scenario.SlowDisk:
 			slow = append(slow, f.Nodes...)
-		case slices.Contains(f.Nodes, node) && (f.Do.Kills() || f.Do == scenario.Pause || f.Do == scenario.Drain || f.starves(node)):
+		case slices.Contains(f.Nodes, node) && (stops || f.starves(node)):
 			return true
 		}
 	}

@@ -172,7 +172,8 @@ func (s *study) noteReach(f *flow) {
 		// One that was asked for in the ramp is judged only if it is still missing, past its 5 s, once the ramp is over.
 		judged := s.judged.Has(r.Asked) || r.Asked < 0 && r.Took > max(longestJoin, -r.Asked)
 		dark := s.room.Speakers[f.From].Dark.Touches(record.Span{From: r.Asked, To: r.Asked + longestJoin})
-		if dark || !begunBySender || !judged || f.Shown[i] == record.Never && r.Took <= reachWithin {
+		tooShortToShow := f.Shown[i] == record.Never && r.Took <= reachWithin
+		if dark || !begunBySender || !judged || tooShortToShow {
 			continue
 		}
 		same := func(other reach) bool { return other.Speaker == r.Speaker && other.Asked == r.Asked }

@@ -60,7 +60,8 @@ func (s seats) guest(who room.Speaker) int { return int(who) - int(room.Host) - 
 
 func (s seats) admits(who room.Speaker) bool {
 	i := s.guest(who)
-	return who == room.Host && !s.firstKicked || i >= 0 && i < len(s.guests) && s.guests[i:i+1] == invited
+	isInvited := i >= 0 && i < len(s.guests) && s.guests[i:i+1] == invited
+	return who == room.Host && !s.firstKicked || isInvited
 }
 
 func (s seats) seatOf(who room.Speaker) int {

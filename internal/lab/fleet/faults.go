@@ -35,7 +35,8 @@ func (p *part) apply(ctx context.Context, f Fault) {
 		}
 		leads := n.Role == scenario.Control && n.leads(ctx)
 		picked := slices.ContainsFunc(f.Picks, func(s scenario.Selector) bool {
-			return s.Role == n.Role && (s.Pick == scenario.Leader && leads || s.Pick == scenario.Busiest && p.isBusiest(ctx, n.Node))
+			asLeader := s.Pick == scenario.Leader && leads
+			return s.Role == n.Role && (asLeader || s.Pick == scenario.Busiest && p.isBusiest(ctx, n.Node))
 		})
 		if picked || f.names(n.Node) {
 			victims, applied.Nodes = append(victims, n), append(applied.Nodes, n.Name)

@@ -104,11 +104,12 @@ func (s *Scenario) weaknesses(skip int) []weakness {
 		cutOff := f.Do == Cut && (len(f.From) == 0 || slices.ContainsFunc(f.From, namesNodes))
 		for _, nodes := range f.Node {
 			w := weakness{nodes, f.At, f.until(), f.String()}
+			disables := f.Do.Kills() || f.Do == Corrupt || f.Do == Pause || f.Do == Drain
 			switch {
 			case i == skip:
 			case f.Do == SlowDisk:
 				slow = append(slow, w)
-			case f.Do.Kills() || f.Do == Corrupt || f.Do == Pause || f.Do == Drain || cutOff,
+			case disables || cutOff,
 				f.Do == Starve && !Tolerated(nodes.Role, f.Share):
 				weak = append(weak, w)
 			}
@@ -117,7 +118,8 @@ func (s *Scenario) weaknesses(skip int) []weakness {
 	for i, a := range slow {
 		for j, b := range slow {
 			both := weakness{a.nodes, max(a.from, b.from), min(a.until, b.until), "two slow disks"}
-			if both.from < both.until && (i != j && s.mayDiffer(a.nodes, b.nodes) || i == j && s.several(a.nodes)) {
+			twoNodes := i != j && s.mayDiffer(a.nodes, b.nodes) || i == j && s.several(a.nodes)
+			if both.from < both.until && twoNodes {
 				weak = append(weak, both)
 			}
 		}
@@ -129,7 +131,8 @@ func namesNodes(s Selector) bool { return !s.Clients() }
 
 // mayDiffer reports whether two selectors can resolve to different nodes of one role in one cell.
 func (s *Scenario) mayDiffer(a, b Selector) bool {
-	return a.Role == b.Role && s.Cluster[a.Role] > 1 && (a != b || a.Pick != Numbered) && s.mayShareCell(a, b)
+	severalOfOneRole := a.Role == b.Role && s.Cluster[a.Role] > 1
+	return severalOfOneRole && (a != b || a.Pick != Numbered) && s.mayShareCell(a, b)
 }
 
 // several reports whether a selector can resolve to more than one node.

@@ -119,7 +119,8 @@ func parseSelector(text string) (Selector, error) {
 	if index, err := strconv.Atoi(which); err == nil && index >= 0 {
 		return Selector{Role: s.Role, Index: index}, nil
 	}
-	if s.Role != wholeCell && (s.Pick == Any || s.Pick == Busiest || s.Pick == Zone || s.Pick == Leader && s.Role == Control) {
+	forAnyRole := s.Pick == Any || s.Pick == Busiest || s.Pick == Zone
+	if s.Role != wholeCell && (forAnyRole || s.Pick == Leader && s.Role == Control) {
 		return s, nil
 	}
 	return s, fmt.Errorf("%q names no node: use ROLE:N, ROLE:any, ROLE:busiest, ROLE:zone, control:leader, cell:N or region:NAME", text)

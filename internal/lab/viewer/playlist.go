@@ -110,7 +110,10 @@ func resolve(base *url.URL, reference string) string {
 
 // isFileName reports whether a reference is a name that needs no parsing or escaping, as nearly all are.
 func isFileName(reference string) bool {
-	special := func(c rune) bool { return c != '.' && (c < '0' || c > '9') && (c < 'a' || c > 'z') }
+	special := func(c rune) bool {
+		letter, digit := 'a' <= c && c <= 'z', '0' <= c && c <= '9'
+		return !letter && !digit && c != '.'
+	}
 	return reference != "" && reference[0] != '.' && !strings.ContainsFunc(reference, special)
 }
 

@@ -95,7 +95,8 @@ func (e *etcd) narrowed(list ledger.Members) (now, next electorate, due bool) {
 	now, err := e.electorate()
 	next = electorate{IDs: maps.Clone(now.IDs), Majority: now.Majority || e.roster().hasMajority(list)}
 	maps.DeleteFunc(next.IDs, func(_ string, id uint64) bool { return id == 0 || e.IsIDRemoved(id) })
-	return now, next, err == nil && now.rev != 0 && next.Majority && (len(next.IDs) < len(now.IDs) || !now.Majority)
+	differs := len(next.IDs) < len(now.IDs) || !now.Majority
+	return now, next, err == nil && now.rev != 0 && next.Majority && differs
 }
 
 // narrow brings the electorate up to date with the roster.
@@ -123,7 +124,8 @@ func (p poll) canElect(r roster) bool { return p.answering(r) >= quorumOf(r.vote
 // lost reports whether no member reaches the one at addr, and the ledger can do without it.
 func (p poll) lost(addr string, r roster) bool {
 	reaches := func(s status) bool { return s.Voting && !slices.Contains(s.Unreached, addr) }
-	return r[addr].ID != 0 && p.list.Has(addr) && p.of[addr].silent() && len(p.where(reaches)) == 0 && p.answering(r) >= p.list.Majority()
+	isMember := r[addr].ID != 0 && p.list.Has(addr)
+	return isMember && p.of[addr].silent() && len(p.where(reaches)) == 0 && p.answering(r) >= p.list.Majority()
 }
 
 // accountsFor reports whether every quorum of v includes a member that has answered, and whose disk is not old.

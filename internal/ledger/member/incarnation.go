@@ -289,11 +289,12 @@ func (m *Member) run(ctx context.Context, in incarnation) error {
 			// A member that answers again, and still runs, was paused or cut off. The others may be about to return too.
 			returning := time.Since(alone) < e.maxElection() && len(p.where(func(s status) bool { return s.Waiting })) == 0
 			overdue := time.Since(led) > m.electionWait(p, e) && !electing
+			hopeless := func() bool { return p.stranded(m.cfg.Self) || !returning && p.blocksColdStart(m.cfg.Self, e) }
 			if leader, invited := p.invitation(m.cfg.Self); invited && leader.EtcdCluster != uint64(e.Cluster().ID()) {
 				return errors.New("the ledger has started anew while this member was joining it")
 			} else if invited && m.forced.Load() == nil {
 				led = time.Now()
-			} else if overdue && (p.stranded(m.cfg.Self) || !returning && p.blocksColdStart(m.cfg.Self, e) || m.forced.Load() != nil) {
+			} else if overdue && (hopeless() || m.forced.Load() != nil) {
 				return fmt.Errorf("it has had no leader for %v, and will get none", time.Since(led).Round(time.Millisecond))
 			}
 		}
@@ -323,7 +324,8 @@ func (m *Member) run(ctx context.Context, in incarnation) error {
 			in.refused = refused
 		}
 		m.publish(in)
-		if r := e.roster(); !e.serving.Load() && caughtUp && r.votes(m.cfg.Self, in.id) && r.hasMajority(in.list) && e.commitsOnMajority() {
+		r, mayBegin := e.roster(), !e.serving.Load() && caughtUp
+		if mayBegin && r.votes(m.cfg.Self, in.id) && r.hasMajority(in.list) && e.commitsOnMajority() {
 			if err := m.serve(e); err != nil {
 				return err
 			}

@@ -63,7 +63,8 @@ func (p poll) successor(self string) string {
 	for _, addr := range p.list.Addrs {
 		peer := p.of[addr]
 		follows := peer.Leader == own.ID // The last answer of the leader before may still be fresh.
-		if follows && addr != p.list.Leaving && peer.Latency.farBelow(own.Latency) && own.Roster.votes(addr, peer.ID) && own.Roster.hasMajority(p.list) {
+		canLead := own.Roster.votes(addr, peer.ID) && own.Roster.hasMajority(p.list)
+		if follows && addr != p.list.Leaving && peer.Latency.farBelow(own.Latency) && canLead {
 			return addr
 		}
 	}

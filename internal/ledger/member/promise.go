@@ -43,7 +43,8 @@ type promise struct {
 // follows reports whether one who has made the promise last may make p.
 func (p promise) follows(last promise) bool {
 	again := p.Among == last.Among && p.From >= last.From
-	return p == last || p.Scope != last.Scope || p.Era > last.Era && (p.From >= last.Era || again)
+	laterStart := p.Era > last.Era && (p.From >= last.Era || again)
+	return p == last || p.Scope != last.Scope || laterStart
 }
 
 func scopeOf(ledger ledger.Identity) string {

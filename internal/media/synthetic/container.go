@@ -32,7 +32,9 @@ func readTracks(data []byte) (video, audio fragmentTrack, err error) {
 		if err != nil {
 			return nil, nil, fmt.Errorf("not an fMP4 fragment: %w", err)
 		}
-		if kind := box.Type(); fragment.Mdat != nil || kind == "moof" && fragment.Moof != nil || kind == "mdat" && fragment.Moof == nil {
+		kind := box.Type()
+		outOfOrder := kind == "moof" && fragment.Moof != nil || kind == "mdat" && fragment.Moof == nil
+		if fragment.Mdat != nil || outOfOrder {
 			return nil, nil, errTracks
 		}
 		fragment.AddChild(box)
@@ -56,7 +58,8 @@ func readTracks(data []byte) (video, audio fragmentTrack, err error) {
 func playable(moof *mp4.MoofBox) bool {
 	flawedRun := func(run *mp4.TrunBox) bool { return run.Version > 1 || run.DataOffset <= 0 }
 	flawed := func(t *mp4.TrafBox) bool {
-		return t.Tfhd == nil || t.Tfhd.Version != 0 || t.Tfdt == nil || t.Tfdt.Version > 1 || slices.ContainsFunc(t.Truns, flawedRun)
+		badHeaders := t.Tfhd == nil || t.Tfhd.Version != 0 || t.Tfdt == nil || t.Tfdt.Version > 1
+		return badHeaders || slices.ContainsFunc(t.Truns, flawedRun)
 	}
 	return moof.Mfhd != nil && moof.Mfhd.Version == 0 && len(moof.Trafs) == 2 && !slices.ContainsFunc(moof.Trafs, flawed)
 }

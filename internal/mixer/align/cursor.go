@@ -75,7 +75,8 @@ func (c *cursor) admits(last *lastMixed, p place, s *speaker) bool {
 	// A clock has been set back, or is another device's, if it says that p is older than anything that we hold, or
 	// that it is earlier although the relays are sure that it is later.
 	after, setBack := p.Sender.Sub(last.Sender), p.Earliest().Sub(last.Latest()) > maxClockError
-	if p.Sender != 0 && last.Sender != 0 && -memory < after && after <= 0 && !setBack {
+	notLaterBySender := p.Sender != 0 && last.Sender != 0 && -memory < after && after <= 0
+	if notLaterBySender && !setBack {
 		return false
 	}
 	if p.Capture <= last.Capture {

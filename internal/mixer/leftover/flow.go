@@ -214,7 +214,8 @@ func (f *flow) beforeGap(i int) int {
 // forget drops the first packets, if they were settled before a part. Unless the flow
 // is idle, it keeps those that a later frame may need, which are those from a keyframe on.
 func (f *flow) forget(part int64, idle bool, from *blocks) {
-	if f.Video && !idle && len(f.keys) == 1 && f.packets[0].Key && f.seen.Sub(f.packets[0].seen).Abs() <= maxContext {
+	fromLastKeyframe := f.Video && !idle && len(f.keys) == 1 && f.packets[0].Key
+	if fromLastKeyframe && f.seen.Sub(f.packets[0].seen).Abs() <= maxContext {
 		return
 	}
 	n := 0

@@ -203,7 +203,8 @@ func (k *Keeper) Cut(c Cut) Result {
 	k.sort(c.Now)
 	part := int64(c.Part)
 	for _, f := range k.flows {
-		if f.Video && f.sender != nil && slices.Contains(c.Unshown, f.sender.id) || !f.Video && c.Unheard {
+		unshown := f.Video && f.sender != nil && slices.Contains(c.Unshown, f.sender.id)
+		if unshown || !f.Video && c.Unheard {
 			f.reopen(part - 1)
 		}
 	}

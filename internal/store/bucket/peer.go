@@ -98,7 +98,8 @@ func (p *peer) exchange(ctx context.Context, exchange func(net.Conn) error) erro
 	}
 	stop := context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Unix(1, 0)) })
 	err = exchange(conn)
-	if !stop() || err != nil && !refused(err) || len(p.idle) >= keptStreams && p.trims.Allow() {
+	broken := !stop() || err != nil && !refused(err)
+	if broken || len(p.idle) >= keptStreams && p.trims.Allow() {
 		go conn.Close() // TLS says goodbye, which a silent peer can hold up
 		return err
 	}

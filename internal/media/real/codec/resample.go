@@ -40,7 +40,9 @@ type columnGroup struct {
 
 // canResample reports whether a resampler can scale a plane.
 func canResample(from, to image.Point) bool {
-	return hasSIMD && from.X >= leastWidth && from.Y >= taps && from.X < maxShrink*to.X && from.Y < maxShrink*to.Y
+	largeEnough := from.X >= leastWidth && from.Y >= taps
+	shrinksLittle := from.X < maxShrink*to.X && from.Y < maxShrink*to.Y
+	return hasSIMD && largeEnough && shrinksLittle
 }
 
 func newResampler(from, to image.Point) *resampler {
