@@ -42,9 +42,6 @@ type Config struct {
 const (
 	// queued is how many frames may wait in each direction: about two seconds of a full room.
 	queued = 1024
-	// encodingTime is the longest that a frame is taken to need from its capture to its Write. After an
-	// unmute the relay leaves out that much, so that nothing from under the mute goes on air.
-	encodingTime = time.Second
 )
 
 // ErrLeft is the [Speaker.Err] after [Speaker.Leave].
@@ -92,7 +89,7 @@ func Join(ctx context.Context, config Config) (*Speaker, error) {
 	news := &observer{speaker: s, joined: joined, connected: make(chan struct{})}
 	inner := core.Config{
 		Control: urls, Token: config.Token, HTTP: config.HTTP, Room: holder.Room, Speaker: holder.Speaker, Profile: feed.Thin,
-		Encoder: &core.Encoder{Client: s.client, Seated: time.Now(), Delay: encodingTime, Samples: s.samples},
+		Encoder: &core.Encoder{Client: s.client, Seated: time.Now(), Delay: api.DefaultEncoding, Samples: s.samples},
 		Seed:    mathrand.Uint64(), Observer: news,
 	}
 	if config.Listen {

@@ -58,6 +58,10 @@ func (p Presence) Equal(q Presence) bool {
 		slices.EqualFunc(p.Codecs, q.Codecs, room.CodecChoice.Equal)
 }
 
+// DefaultEncoding is the longest that a frame is taken to need from its capture until it is sent, unless an [Offer] says
+// otherwise. After an unmute the relay leaves out that much, so that nothing captured under the mute goes on air.
+const DefaultEncoding = time.Second
+
 // Relays names the two relays to which a speaker holds connections. A connection
 // stays good for as long as its Assignment is one of them, in either place.
 type Relays struct {

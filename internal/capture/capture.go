@@ -83,17 +83,17 @@ func (s Bounds) BeforeEncoding(audio Bounds) Bounds {
 	return s
 }
 
-// sameInstant is how far apart the stamps of one camera frame may be in two simulcast layers, each of which
+// SameInstant is how far apart the stamps of one camera frame may be in two simulcast layers, each of which
 // has its own sender reports. It is half a frame at 60 frames/s.
-const sameInstant = 8 * time.Millisecond
+const SameInstant = 8 * time.Millisecond
 
 // Precedes reports whether s is of an earlier camera frame than t, which may be in another simulcast layer.
 // The sender's clock tells that exactly. Until sender reports have told that clock, the estimates must do.
 func (s Bounds) Precedes(t Bounds) bool {
 	if s.Sender != 0 && t.Sender != 0 {
-		return t.Sender.Sub(s.Sender) > sameInstant
+		return t.Sender.Sub(s.Sender) > SameInstant
 	}
-	return t.Capture.Sub(s.Capture) > sameInstant
+	return t.Capture.Sub(s.Capture) > SameInstant
 }
 
 // A SenderTime is a time on the NTP clock of a sender's reports, in milliseconds that wrap. 0 means unknown.

@@ -18,12 +18,13 @@ import (
 // Route is where a Keeper tells the time to its peers.
 const Route = "/clock"
 
+// MaxOffset is the furthest that a node's room clock can stay from the cell's. A clock that is further off steps, since slewing
+// would take minutes. No drift explains so much: two halves of the cell must have started from different wall clocks.
+const MaxOffset = time.Second
+
 const (
 	// period leaves a 500 ppm crystal half a millisecond to stray.
 	period = time.Second
-	// stepBeyond is an error that no drift explains: two halves of the cell
-	// started from different wall clocks. Slewing would take minutes.
-	stepBeyond = time.Second
 	// agreeWithin is how far apart two wall clocks may be and still confirm each other.
 	agreeWithin = time.Minute
 	// utcPull is how far each period the cell leans towards its wall clocks. It
@@ -131,7 +132,7 @@ func (k *Keeper) follow(sources []offset, isSource bool) {
 	k.noteLag(sources, by)
 	switch {
 	case !ok:
-	case by.Abs() > stepBeyond:
+	case by.Abs() > MaxOffset:
 		slog.Warn("the room clock disagrees with the cell's, and steps", "by", by)
 		k.Clock.steer(by, 0)
 	case isSource:

@@ -18,9 +18,6 @@ import (
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
-// defaultEncoding is the encoding time of an offer that states none.
-const defaultEncoding = time.Second
-
 // offersInFlight bounds the offers that one control node has at one relay. It is below the number of
 // connections that the mesh keeps open, so a storm of offers causes no storm of TLS handshakes, and a
 // relay that answers slowly is sent fewer.
@@ -92,7 +89,7 @@ func (s *server) connect(ctx context.Context, id room.ID, k Keyed, o api.Offer) 
 	offer := trunk.Offer{Room: id, Speaker: who, Key: k.key(), Client: o.Client, Revision: max(r.SeatsRev, r.PlacementRev), SDP: o.SDP}
 	seat := r.Seats.Find(who)
 	offer.Age, offer.Since, offer.Takeovers = time.Duration(o.AgeMS)*time.Millisecond, r.Seats.Seat[seat].Since, r.Seats.Takeovers[seat].Count
-	if offer.Encoding, offer.Muxed = defaultEncoding, o.Muxed; o.EncodingMS != nil {
+	if offer.Encoding, offer.Muxed = api.DefaultEncoding, o.Muxed; o.EncodingMS != nil {
 		offer.Encoding = time.Duration(*o.EncodingMS) * time.Millisecond
 	}
 	sdp, err := offer.Send(ctx, s.peers, relay.Addr)

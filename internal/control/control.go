@@ -245,7 +245,7 @@ func (s *server) work(ctx context.Context) {
 	var wg sync.WaitGroup
 	batcher := NewBatcher(s.cell, s.admission)
 	batcher.reaches, batcher.Salts = s.reaches, s.roomIDSalts
-	wg.Go(func() { s.queue.serve(ctx, batcher, s.ledger, s.clock, roundInterval) })
+	wg.Go(func() { s.queue.serve(ctx, batcher, s.ledger, s.clock, ledger.BatchInterval) })
 	wg.Go(func() { s.signals.follow(ctx) })
 	wg.Go(func() { s.pauses.Watch(ctx) })
 	wg.Go(func() { s.plan(ctx) })

@@ -17,10 +17,6 @@ const (
 	// queueLength is about a second of the batcher's work. A request that finds the
 	// queue full is refused at once, and its client turns to another node.
 	queueLength = 4096
-	// roundInterval is the least time between the starts of two rounds. A round costs
-	// the cell about as much for one change as for twenty: a sync on each member, and
-	// a message to every mirror.
-	roundInterval = 25 * time.Millisecond
 )
 
 // A queue brings requests to a batcher. All that arrive during one round make the

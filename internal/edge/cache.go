@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	// keepUnread covers a new viewer, who starts up to a segment before the hold-back.
+	// keepUnread is how long an edge keeps a part or a head that nobody asks for. It covers a new viewer,
+	// who starts up to a segment before the hold-back.
 	keepUnread = 5 * time.Second
 	// fetchTimeout is for a cold read from a busy disk. Once a fetch has waited so
 	// long with no other succeeding, the stores are lost, and a viewer should hear

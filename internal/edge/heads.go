@@ -35,10 +35,6 @@ const (
 	// blockLimit is three target durations, after which LL-HLS has a server give up a blocked request.
 	// Once a feed has stood still for as long, each read wakes its waiters to check, which spares each a timer.
 	blockLimit = 3 * feed.SegmentDuration
-	// trustFor is how long a head is used without being read again. A deletion waits that out.
-	trustFor = ledger.HeadLease
-	// forgetAfter is how long a head is kept that nobody asks for.
-	forgetAfter = 5 * time.Second
 )
 
 var (
@@ -93,7 +89,7 @@ func (w *watched) lease() time.Duration {
 	if w == nil || w.view == nil {
 		return 0
 	}
-	return max(0, trustFor-time.Since(w.read))
+	return max(0, ledger.HeadLease-time.Since(w.read))
 }
 
 func newHeads(kv ledger.KV, c *catalog.Catalog, now func() clock.Time) *heads {
@@ -368,7 +364,7 @@ func (h *heads) choose(alsoDue bool) (ids []room.ID, done chan struct{}) {
 			go h.borrowNext(id, w, w.view.Next)
 		case due, w.wanted:
 			ids, w.wanted = append(ids, id), false
-		case w.waiters == 0 && now.Sub(w.used) > forgetAfter:
+		case w.waiters == 0 && now.Sub(w.used) > keepUnread:
 			delete(h.rooms, id)
 		}
 	}

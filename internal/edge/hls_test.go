@@ -391,7 +391,7 @@ func TestARecordingIsOneFileUntilItIsDeleted(t *testing.T) {
 		if err := ledger.DeleteRecordings(t.Context(), o.ledger, feed.PackID{}, "r"); err != nil {
 			t.Fatal(err)
 		}
-		for range trustFor / time.Second {
+		for range ledger.HeadLease / time.Second {
 			get("r/0.m4s") // asking does not keep it alive
 			time.Sleep(time.Second)
 		}
@@ -433,7 +433,7 @@ func TestARecordingIsServedFromTheCatalog(t *testing.T) {
 		o.expect(get("other/"+replayName), http.StatusNotFound, "no such room")
 
 		_ = ledger.DeleteRecordings(t.Context(), o.ledger, feed.PackID{}, "r")
-		time.Sleep(trustFor)
+		time.Sleep(ledger.HeadLease)
 		o.expect(get("r/1.m4s"), http.StatusNotFound, "no such room")
 	})
 }
@@ -512,7 +512,7 @@ func TestARecordingIsNotServedOnceItsDeletionIsAcknowledged(t *testing.T) {
 		o.expect(get(far, "r/1.m4s"), http.StatusOK, "<2><3>")
 		_ = ledger.DeleteRecordings(t.Context(), o.ledger, feed.PackID{}, "r")
 		deleted := time.Now()
-		time.Sleep(trustFor - 100*time.Millisecond)
+		time.Sleep(ledger.HeadLease - 100*time.Millisecond)
 		o.expect(get(far, "r/0.m4s"), http.StatusOK, "<0><1>")
 		_ = ledger.AwaitLeases(o.t.Context(), deleted)
 		for _, edge := range []*hls{near, far} {
@@ -532,7 +532,7 @@ func TestAClockThatIsSetBackLengthensNoLease(t *testing.T) {
 			o.t.Fatal(err)
 		}
 		back.Store(int64(time.Hour))
-		if time.Sleep(trustFor); h.known("r") != nil {
+		if time.Sleep(ledger.HeadLease); h.known("r") != nil {
 			t.Error("the head is still used")
 		}
 	})

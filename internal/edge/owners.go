@@ -175,7 +175,7 @@ func (o *owners) head(id room.ID, part *feed.Part) (head feed.Head, read time.Ti
 	if err == nil {
 		head, err = feed.DecodeHead(data)
 	}
-	return head, asked.Add(lease - trustFor), err
+	return head, asked.Add(lease - ledger.HeadLease), err
 }
 
 // serveOwned adds the routes by which the cell's other edges ask for the rooms that this one owns.
@@ -214,7 +214,7 @@ func (s *hls) lendHead(r *http.Request, id room.ID) (_ []byte, err error) {
 		defer cancel()
 		v, _ = s.heads.await(waiting, id, feed.Part(part))
 		// That the feed has not grown must be news. If our own reads are stuck, the other edge has to notice.
-		if v == nil && s.heads.lease(id) > trustFor-ownerPatience/2 {
+		if v == nil && s.heads.lease(id) > ledger.HeadLease-ownerPatience/2 {
 			v = s.heads.known(id)
 		}
 	}

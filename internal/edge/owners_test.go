@@ -143,11 +143,11 @@ func TestAnEdgeThatDoesNotOwnARoomKeepsEveryPromise(t *testing.T) {
 		o.expect(get(other, "r/index.m3u8?_HLS_msn=5&_HLS_part=0"), http.StatusOK, endTag)
 
 		// The edge asks just before its owner's lease runs out.
-		time.Sleep(trustFor)
+		time.Sleep(ledger.HeadLease)
 		get(edges[0].hls, "r/0.m4s")
 		_ = ledger.DeleteRecordings(t.Context(), o.ledger, feed.PackID{}, "r")
 		deleted := time.Now()
-		time.Sleep(trustFor - 100*time.Millisecond)
+		time.Sleep(ledger.HeadLease - 100*time.Millisecond)
 		o.expect(get(other, "r/0.m4s"), http.StatusOK, "<0><1>")
 		_ = ledger.AwaitLeases(o.t.Context(), deleted)
 		o.expect(get(other, "r/0.m4s"), http.StatusNotFound, "no such room")

@@ -15,8 +15,6 @@ import (
 const (
 	leaderService = "kiteline.Leader"
 	leaderMethod  = "AwaitChange"
-	// leaderHold is the longest that a request is held. A probe follows, which finds a connection that has been lost.
-	leaderHold = redialAfter
 )
 
 // ServeLeaderChanges answers those requests on a member's server. current returns
@@ -43,7 +41,7 @@ func ServeLeaderChanges(server *grpc.Server, current func() (term, leader uint64
 func (e *endpoint) pause(least time.Duration, v view, follows bool) {
 	due := time.After(least)
 	if follows && !e.foreign {
-		ctx, cancel := context.WithTimeout(e.ctx, leaderHold)
+		ctx, cancel := context.WithTimeout(e.ctx, RedialAfter) // A probe follows, which finds a connection that has been lost.
 		defer cancel()
 		answer := make(chan error, 1)
 		go func() {

@@ -7,8 +7,9 @@ import (
 	"time"
 )
 
-// gatherInterval is the least time between two transactions of a [Gatherer]. Each costs every member a sync.
-const gatherInterval = 25 * time.Millisecond
+// BatchInterval is the least time between two batches of one node's small writes: of a [Gatherer], of control's changes, or of the
+// heads of new rooms. A batch costs about as much for one write as for twenty, since each member or store syncs once for it.
+const BatchInterval = 25 * time.Millisecond
 
 // A Gatherer is a [KV] that sends the small writes of many callers as one transaction, in which each succeeds or fails alone.
 // An idle one adds no wait.
@@ -59,7 +60,7 @@ func (g *Gatherer) add(ctx context.Context, t Txn) (*gathering, int) {
 	if batch == nil || len(batch.txns) == RoomsPerTxn {
 		batch = &gathering{keys: map[string]bool{}, done: make(chan struct{})}
 		g.filling = batch
-		time.AfterFunc(gatherInterval-time.Since(g.sent), func() { g.send(context.WithoutCancel(ctx), batch) })
+		time.AfterFunc(BatchInterval-time.Since(g.sent), func() { g.send(context.WithoutCancel(ctx), batch) })
 	}
 	if slices.ContainsFunc(t.Then, func(op Op) bool { return batch.keys[op.Key] }) {
 		return batch, -1

@@ -23,9 +23,9 @@ func (q *queueing) answered(rtt time.Duration) {
 }
 
 // timeout returns the silence after which the member is passed over.
-func (q *queueing) timeout() time.Duration { return min(probeTimeout+4*q.peak, redialAfter) }
+func (q *queueing) timeout() time.Duration { return min(probeTimeout+4*q.peak, RedialAfter) }
 
 // stretch returns the pause before the next probe, given what it would be for an idle member.
 func (q *queueing) stretch(pause time.Duration) time.Duration {
-	return max(pause, min(4*q.last, redialAfter))
+	return max(pause, min(4*q.last, RedialAfter))
 }

@@ -35,9 +35,9 @@ const (
 	// portProbeAfter is how many probes in a row must fail before we ask whether the member's
 	// machine answers at all. Until then TCP tries again soon enough by itself.
 	portProbeAfter = 2
-	// redialAfter is the silence after which a connection is replaced although the
-	// machine answers. It may have restarted, or only this connection may be lost.
-	redialAfter = time.Second
+	// RedialAfter is the silence after which a connection to a member is replaced, although its machine answers. The member may have
+	// restarted, or only this connection may be lost. By then TCP's own retransmissions would take longer than a new connection.
+	RedialAfter = time.Second
 )
 
 // endpoint is the client's connection to one member.
@@ -106,7 +106,7 @@ func (e *endpoint) redial() error {
 		grpc.WithStaticStreamWindowSize(4<<20), grpc.WithStaticConnWindowSize(16<<20),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: ProbeInterval, MaxDelay: ProbeInterval, Multiplier: 1, Jitter: 0.2},
-			MinConnectTimeout: redialAfter,
+			MinConnectTimeout: RedialAfter,
 		}))
 	if err != nil {
 		return fmt.Errorf("dial the ledger at %s: %w", e.addr, err)
@@ -121,7 +121,7 @@ func (e *endpoint) redial() error {
 // a connection meanwhile: the kernel does that at once, so the member is then in reach and only slow.
 // If it is too slow to lead, the other members will say so.
 func (e *endpoint) probe(timeout time.Duration) (view, error) {
-	ctx, cancel := context.WithTimeout(e.ctx, redialAfter)
+	ctx, cancel := context.WithTimeout(e.ctx, RedialAfter)
 	defer cancel()
 	giveUp := time.AfterFunc(timeout, cancel)
 	defer giveUp.Stop()
@@ -315,7 +315,7 @@ func (r *router) keepProbing(e *endpoint) {
 			queue.answered(rtt)
 		} else if failures >= portProbeAfter {
 			r.trouble.Store(&err)
-			if failures == portProbeAfter && e.awaitMachine(e.ctx) || time.Since(heard) > redialAfter {
+			if failures == portProbeAfter && e.awaitMachine(e.ctx) || time.Since(heard) > RedialAfter {
 				heard, failures = time.Now(), 0
 				_ = e.redial() // The same address was dialled before.
 				continue

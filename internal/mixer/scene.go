@@ -14,9 +14,6 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// maxMessageLead is how far ahead of our clock a message may be dated. A later one is from a clock that is wrong, and is due at once.
-const maxMessageLead = time.Second
-
 // renderer returns what draws a room's names and images.
 func (m *mixer) renderer(id room.ID) layout.Renderer {
 	return art.NewRenderer(m.fonts, func(ctx context.Context, image room.ImageID) ([]byte, error) {
@@ -47,7 +44,7 @@ func (r *Room) compose(now, start clock.Time) *media.Composition {
 	}
 	frame := 0
 	for _, m := range r.unsent() {
-		if m.At >= end && m.At <= now.Add(maxMessageLead) {
+		if m.At >= end && m.At <= now.Add(clock.MaxOffset) { // A later date is from a wrong clock, so it is due at once.
 			break
 		}
 		// One that we have learned of too late for its own frame goes with the first that is left. So does

@@ -46,7 +46,7 @@ func superblockOwner(node string, turn int) string {
 
 // saveBucketSuperblock reports whether the node has saved its high-water mark in the bucket.
 func (n *Node) saveBucketSuperblock(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
+	ctx, cancel := context.WithTimeout(ctx, StoreTimeout)
 	defer cancel()
 	return n.ownSuperblocks.save(ctx, n.bucket, n.Ledger.Superblock()) == nil
 }

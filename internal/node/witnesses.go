@@ -17,8 +17,8 @@ import (
 const (
 	// renewRoute is where a node witnesses the high-water mark in the query, or with none renews its own. It answers once it has saved its superblock.
 	renewRoute = "/stamp/renewed"
-	// witnessTimeout is how long any one store, or S3, is waited for.
-	witnessTimeout = 3 * time.Second
+	// StoreTimeout is how long a node waits for any one store. It also bounds the write of a superblock to S3.
+	StoreTimeout = 3 * time.Second
 	// witnessPause is the time before witnesses that have failed, or stores that are slow, are asked again.
 	witnessPause = 100 * time.Millisecond
 	// maxWitnesses is how many stores are asked, since each syncs its superblock.
@@ -81,7 +81,7 @@ func (n *Node) showMark(ctx context.Context) bool {
 	if n.bucket == nil {
 		stores := n.Mirror.Nodes(ledger.Store)
 		up, need := reachable(stores), min(ledger.WitnessQuorum, len(stores))
-		return len(up) >= need && n.renewAt(ctx, up[:min(len(up), maxWitnesses)], n.Ledger.Superblock(), need, witnessTimeout)
+		return len(up) >= need && n.renewAt(ctx, up[:min(len(up), maxWitnesses)], n.Ledger.Superblock(), need, StoreTimeout)
 	}
 	return n.saveBucketSuperblock(ctx)
 }

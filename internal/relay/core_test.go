@@ -13,6 +13,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/relay/packetlog"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -510,7 +511,7 @@ func TestAReplayOpensOnTheKeyframeBefore(t *testing.T) {
 	guests[1].move(standby)
 	for range 8 {
 		c.run(1300 * ms)
-		since, until := c.now.Add(-replayTime), c.now.Add(-50*ms)
+		since, until := c.now.Add(-packetlog.Window), c.now.Add(-50*ms)
 		mixer := c.relays[primary].testSubscriber(bothScopes, since)
 		for mixer.upTo == 0 {
 			c.run(ms)
@@ -752,7 +753,7 @@ func TestForwardingAllocatesNothing(t *testing.T) {
 
 func allocationsOfForwarding(t *testing.T) float64 {
 	c, guests := start(t, clean, clean, clean)
-	c.run(2 * replayTime)
+	c.run(2 * packetlog.Window)
 	core, from := c.relays[primary].core, guests[0].active
 	core.outbox.write, core.subscribers = func([]rtc.Datagram) {}, nil
 	h := rtc.Header{SSRC: rtc.VideoSSRC, Type: rtc.SpeakerFormats.Media[rtc.Video], Seq: from.seq[rtc.Video], Marker: true}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/relay/packetlog"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -134,7 +135,7 @@ func (c *coverage) follow(upTo clock.Time) {
 	if upTo <= c.linkedTo {
 		return
 	}
-	if from := max(c.linkedTo, c.copied.reach(c.linkedTo)); upTo.Sub(from) < replayTime {
+	if from := max(c.linkedTo, c.copied.reach(c.linkedTo)); upTo.Sub(from) < packetlog.Window {
 		c.copied.add(c.linkedTo, upTo)
 		c.covered.add(c.linkedTo.Add(-regroupTime), upTo) // A change of link leaves a short gap.
 	}

@@ -6,6 +6,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/relay/packetlog"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -48,7 +49,7 @@ func TestAPrimaryVouchesOnlyForWhatItHasOfTheStandby(t *testing.T) {
 	c.run(300 * ms)
 	mixer.expectHeldAt(cutAt)
 	guests[1].move(primary)
-	c.run(2 * replayTime)
+	c.run(2 * packetlog.Window)
 	mixer.expectHeldAt(cutAt)
 }
 
@@ -57,7 +58,7 @@ func TestAPrimaryNeedsNoLinkWhileAllSendToIt(t *testing.T) {
 	c.run(room.MoveTime)
 	c.relays[primary].cutLink()
 	mixer := c.relays[primary].detour(c.now)
-	c.run(2 * replayTime)
+	c.run(2 * packetlog.Window)
 	guests[1].active = nil
 	c.run(time.Second)
 	guests[1].move(primary)
@@ -78,7 +79,7 @@ func TestAReplayFromLongAgoStopsWhereOnlyTheOtherRelayHasTheSpeech(t *testing.T)
 	r.detour(c.now)
 	mend := r.cutLink()
 	cutAt := c.now
-	c.run(3 * replayTime)
+	c.run(3 * packetlog.Window)
 	mend()
 	c.run(time.Second)
 	mixer := r.detour(cutAt.Add(-time.Second))
@@ -207,7 +208,7 @@ func TestARestartedRelayGivesTheWatermarkOfItsOwnOldLog(t *testing.T) {
 func TestAStandbyThatHearsOfANewRoomLateDoesNotCallItsCopyWhole(t *testing.T) {
 	c, _ := start(t, clean, clean)
 	r := c.relays[standby]
-	c.run(2 * replayTime)
+	c.run(2 * packetlog.Window)
 	r.core.drop(c.now, testRoom)
 	r.epoch = firstEpoch
 	c.announce()

@@ -13,10 +13,9 @@ import (
 )
 
 const (
-	replayTime = packetlog.Window
 	// encoderReach is how long an encoder's last keyframe is kept for a new mixer, since it may send none on request.
 	// It is x264's default of 250 frames at 25 a second, and a replay.
-	encoderReach = 10*time.Second + replayTime
+	encoderReach = 10*time.Second + packetlog.Window
 	// maxKeyframes bounds the list of a layer's keyframes. The oldest is forgotten.
 	maxKeyframes = 32
 	// A keyframe is known by its SPS. Up to maxLeadIn packets of the frame may precede that, and the first
@@ -184,7 +183,7 @@ func (l *layer) replayFrom(t clock.Time) packetlog.Position {
 
 // forget drops what no replay can need.
 func (l *layer) forget(now clock.Time) {
-	keep := now.Add(-replayTime)
+	keep := now.Add(-packetlog.Window)
 	for len(l.keyframes) > 0 {
 		superseded := len(l.keyframes) > 1 && l.keyframes[1].arrived <= keep
 		if !superseded && now.Sub(l.keyframes[0].arrived) < max(packetlog.Reach, l.stream.reach) {

@@ -6,6 +6,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/relay/packetlog"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -185,7 +186,7 @@ func TestAFullStoreGivesUpVideoBeforeAudioAndTheOldestFirst(t *testing.T) {
 		until := c.now.Add(-500 * ms)
 		mixer := r.mixer(1, since)
 		mixer.catchUp()
-		mixer.expectAll(until.Add(-replayTime), until, guests...)
+		mixer.expectAll(until.Add(-packetlog.Window), until, guests...)
 		if missed := mixer.missed(guests[0], false, until.Add(500*ms-audioKept), until); missed > 0 {
 			t.Errorf("after %v the replay lacks %d audio frames of the last %v", length, missed, audioKept)
 		}
@@ -305,7 +306,7 @@ func TestTheLogGetsAKeyframeFromASenderThatMakesNoneUnasked(t *testing.T) {
 	c.keepUp(20*time.Second, time.Second, mixer)
 	g.keyRequests = nil
 	died := c.now
-	if c.run(20 * time.Second); len(g.keyRequests) != 1 || g.keyRequests[0].Sub(died) > replayTime {
+	if c.run(20 * time.Second); len(g.keyRequests) != 1 || g.keyRequests[0].Sub(died) > packetlog.Window {
 		t.Errorf("after the mixer's death at %v, keyframes were requested at %v", died, g.keyRequests)
 	}
 }
@@ -340,7 +341,7 @@ func TestASuccessorIsReplayedWhatIsPastTheOffsetWhateverItsCapture(t *testing.T)
 }
 
 func TestAMixerWhoseTrunkStallsMissesNothing(t *testing.T) {
-	for _, stall := range []time.Duration{2 * time.Second, 3 * replayTime} {
+	for _, stall := range []time.Duration{2 * time.Second, 3 * packetlog.Window} {
 		c, guests := withStores(t, 1<<30)
 		mixer, since := c.relays[primary].mixer(1, c.now), c.now
 		c.run(500 * ms)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/relay/packetlog"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -45,7 +46,7 @@ func TestWhatWaitedThroughAPauseGoesOnlyToTheFeed(t *testing.T) {
 }
 
 func TestAStandbyVouchesOnlyForWhatItHasOfThePrimary(t *testing.T) {
-	for _, cut := range []time.Duration{time.Second, 2 * replayTime} {
+	for _, cut := range []time.Duration{time.Second, 2 * packetlog.Window} {
 		c, guests := start(t, clean, clean)
 		mixer := c.relays[standby].subscribe(trunk.Request{Epoch: 1, Scope: trunk.Copies}, c.now)
 		c.run(time.Second)
@@ -55,7 +56,7 @@ func TestAStandbyVouchesOnlyForWhatItHasOfThePrimary(t *testing.T) {
 			t.Errorf("it vouches up to %v before its link was cut", cutAt.Sub(mixer.covered))
 		}
 		link.stalled = false
-		if c.run(time.Second); mixer.covered > cutAt != (cut < replayTime) {
+		if c.run(time.Second); mixer.covered > cutAt != (cut < packetlog.Window) {
 			t.Errorf("after a cut of %v, it vouches for %v more", cut, mixer.covered.Sub(cutAt))
 		}
 		guests[0].move(standby)
@@ -64,7 +65,7 @@ func TestAStandbyVouchesOnlyForWhatItHasOfThePrimary(t *testing.T) {
 			t.Error("it vouches for a speaker who is still on the primary")
 		}
 		guests[1].move(standby)
-		if c.run(200 * ms); mixer.mayGoOn() != (cut < replayTime) {
+		if c.run(200 * ms); mixer.mayGoOn() != (cut < packetlog.Window) {
 			t.Errorf("after a cut of %v, and with all speakers at it, it lets the feed go on: %v", cut, mixer.mayGoOn())
 		}
 	}

@@ -38,6 +38,7 @@ import (
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/presence"
 	"kiteline.dev/kiteline/internal/relay/packetlog"
+	"kiteline.dev/kiteline/internal/retry"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/tariff"
@@ -248,9 +249,6 @@ func resolve(ctx context.Context, host string) (netip.Addr, error) {
 // longestStranding bounds the wait for an assignment in a room whose encoder still sends to us. It may have ended without our hearing.
 const longestStranding = time.Minute
 
-// drainNotice is how often a drain that cannot finish says why.
-const drainNotice = 10 * time.Second
-
 func (r *relay) followLedger() error {
 	changes := r.node.Mirror.Subscribe()
 	defer changes.Close()
@@ -276,11 +274,11 @@ func (r *relay) followLedger() error {
 				draining = time.Now()
 			case left == 0 && r.store.Empty():
 				return nil
-			case time.Since(draining) > drainNotice && r.report().SoleRelayOf != nil:
+			case time.Since(draining) > retry.LogInterval && r.report().SoleRelayOf != nil:
 				draining = time.Now()
 				r.node.Log.Warn("the drain waits for encoders and other speakers who send only to this relay; "+
 					"have them connect again, or stop the relay and take them off the air", "rooms", left)
-			case time.Since(draining) > drainNotice && len(r.roomsThat((*heldRoom).isLogOnly)) == left:
+			case time.Since(draining) > retry.LogInterval && len(r.roomsThat((*heldRoom).isLogOnly)) == left:
 				draining = time.Now()
 				r.node.Log.Warn("the drain waits until what was said on this relay is in the recordings; "+
 					"bring back the mixers and the stores, or stop the relay and risk losing it", "rooms", left)

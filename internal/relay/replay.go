@@ -90,7 +90,7 @@ func (s *subscription) lapsed(now clock.Time) bool {
 	if s.epoch == 0 || stalled < packetlog.Overdue/2 {
 		return false
 	}
-	return stalled >= replayTime || slices.ContainsFunc(s.cursors, func(c cursor) bool { return c.stream.ended })
+	return stalled >= packetlog.Window || slices.ContainsFunc(s.cursors, func(c cursor) bool { return c.stream.ended })
 }
 
 // renew starts a subscription afresh, with a replay. No tick covers it meanwhile.

@@ -16,15 +16,13 @@ const (
 	// idleTick is how often a room is looked at when nothing arrives. It sets the
 	// pace of the keepalive by which speakers know that we are alive.
 	idleTick = 50 * time.Millisecond
-	// dormantTick is how often a standby looks at the connections of a room in which nobody uses it.
-	dormantTick = 250 * time.Millisecond
-	// tidyEvery spaces the work that has no hurry.
+	// tidyEvery spaces the work that has no hurry, such as a standby's look at the connections of a room that nobody uses.
 	tidyEvery = 250 * time.Millisecond
 	// peerLinger keeps the other relay's streams coming for a while after the last
 	// one here needed them, since a speaker on a bad link soon comes back.
 	peerLinger = 3 * time.Second
-	// maxClockError is more than two nodes' room clocks can be apart, as one that is 1 s off steps.
-	maxClockError = 2 * time.Second
+	// maxClockError is more than two nodes' room clocks can be apart.
+	maxClockError = 2 * clock.MaxOffset
 	// firstEpoch is that of the assignments with which a room opens.
 	firstEpoch = 1
 )
@@ -72,7 +70,7 @@ type roomState struct {
 	nackAt   [room.MaxSeats][rtc.Kinds]clock.Time
 	ticked   clock.Time
 	tidied   clock.Time
-	// The connections were last ticked at served. They are at every tick up to alert, and otherwise once in dormantTick.
+	// The connections were last ticked at served. They are at every tick up to alert, and otherwise once in tidyEvery.
 	served, alert clock.Time
 	costly        bool // it takes much more CPU than its price, so it is served after the rooms that do not
 	cutback       cutback
@@ -317,7 +315,7 @@ func (s *roomState) remote(seat int, run trunk.Run) *stream {
 // tick gives each speaker all that has gathered for them.
 func (s *roomState) tick(now clock.Time) {
 	s.ticked, s.due = now, now.Add(idleTick)
-	dormant := !s.spec.primary && now > s.alert && now.Sub(s.served) < dormantTick
+	dormant := !s.spec.primary && now > s.alert && now.Sub(s.served) < tidyEvery
 	if !dormant {
 		s.warm()
 	}

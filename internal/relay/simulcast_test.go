@@ -292,7 +292,7 @@ func TestAnEncoderAtSixMegabitsReachesListenersAndAMixer(t *testing.T) {
 					t.Errorf("speaker %d lacks %v of video", g.id, freeze)
 				}
 			}
-			since := c.now.Add(-replayTime)
+			since := c.now.Add(-packetlog.Window)
 			mixer := c.relays[primary].tile(trunk.Local, since, whip)
 			if c.run(100 * ms); link == clean && c.longestFreeze(mixer.decodable(whip), since) > 100*ms {
 				t.Errorf("a replay lacks %v", c.longestFreeze(mixer.decodable(whip), since))

@@ -165,7 +165,7 @@ func (s *stream) tidy(now clock.Time, want trunk.Want) (holds bool) {
 		holds = holds || !l.history.Empty()
 	}
 	if len(s.layers) == 0 || s.simulcast() {
-		s.history.Forget(now.Add(-replayTime))
+		s.history.Forget(now.Add(-packetlog.Window))
 	}
 	s.revision++
 	return holds || !s.history.Empty()

@@ -154,7 +154,7 @@ func (s *subscriber) subscribe(now clock.Time, state *roomState, r trunk.Request
 	if sub.began, sub.offsets = now, r.Offsets; sub.epoch != 0 || r.Scope == trunk.Log {
 		sub.stored = state.core.store.Replay(state.spec.room, sub.coversSource)
 	}
-	if sub.want(r.Wants); sub.epoch != 0 && now.Sub(r.Since) > replayTime {
+	if sub.want(r.Wants); sub.epoch != 0 && now.Sub(r.Since) > packetlog.Window {
 		sub.until = 0
 		sub.advance(now, r.Since, s)
 	}

@@ -11,11 +11,10 @@ import (
 // A room's work is counted, and not timed. Time would also show a starved machine, and the short tick of an idle loop.
 // These are the CPU times on a typical core, fitted to the tariffs and to BenchmarkAbuse.
 const (
-	receiveTime     = 3 * time.Microsecond // a datagram, with its copies for the mixer and the standby
-	receiveByteTime = time.Nanosecond
-	messagesTime    = 7 * time.Microsecond  // messagesPerCost items of feedback
-	sendTime        = 800 * time.Nanosecond // a packet
-	sendByteTime    = time.Nanosecond
+	receiveTime  = 3 * time.Microsecond  // a datagram, with its copies for the mixer and the standby
+	byteTime     = time.Nanosecond       // a byte, received or sent
+	messagesTime = 7 * time.Microsecond  // messagesPerCost items of feedback
+	sendTime     = 800 * time.Nanosecond // a packet
 	// batchTime is for each GSO batch of a listener's tick beyond usualBatches, which are one of video and one of audio.
 	batchTime    = 5 * time.Microsecond
 	usualBatches = 2
@@ -44,11 +43,11 @@ type usage struct {
 }
 
 func (u *usage) received(bytes int) {
-	u.cpu += receiveTime + time.Duration(bytes)*receiveByteTime
+	u.cpu += receiveTime + time.Duration(bytes)*byteTime
 }
 
 func (u *usage) sent(packets, batches, bytes int) {
-	u.cpu += time.Duration(packets)*sendTime + time.Duration(max(0, batches-usualBatches))*batchTime + time.Duration(bytes)*sendByteTime
+	u.cpu += time.Duration(packets)*sendTime + time.Duration(max(0, batches-usualBatches))*batchTime + time.Duration(bytes)*byteTime
 	u.bytes += bytes + packets*udpOverhead
 	u.packets += packets
 }

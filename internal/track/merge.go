@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/rtc"
@@ -24,8 +25,6 @@ const (
 	maxQueued = 32 << 20
 	// Up to chunkReads chunks are read at once, and no more once they come to chunkReadBytes.
 	chunkReads, chunkReadBytes = 16, 4 << 20
-	// SamePicture is how close two simulcast layers' times of capture are, if they show one picture.
-	SamePicture = 8 * time.Millisecond
 
 	never = clock.Time(math.MaxInt64)
 )
@@ -164,7 +163,7 @@ func (m *merger) next() (earliest *queue) {
 
 // precedes prefers the larger of two simulcast layers whose keyframes show one picture.
 func (q *queue) precedes(other *queue) bool {
-	if a, b := &q.packets[0], &other.packets[0]; a.Key && b.Key && a.Capture.Sub(b.Capture).Abs() <= SamePicture {
+	if a, b := &q.packets[0], &other.packets[0]; a.Key && b.Key && a.Capture.Sub(b.Capture).Abs() <= capture.SameInstant {
 		return area(a) > area(b)
 	}
 	return q.at() < other.at()
@@ -182,7 +181,7 @@ func (m *merger) take(q *queue) []Packet {
 	if first.Key {
 		q.area = area(first)
 		sibling := m.video != nil && m.video != q && m.video.Stream == q.Stream
-		q.passed = sibling && q.area <= m.video.area && q.groupEnd() <= m.shownTo.Add(SamePicture)
+		q.passed = sibling && q.area <= m.video.area && q.groupEnd() <= m.shownTo.Add(capture.SameInstant)
 	}
 	for video && n < len(q.packets) && !q.packets[n-1].Marker {
 		if p := &q.packets[n]; p.Time != first.Time && len(p.Payload) > 0 {
@@ -197,7 +196,7 @@ func (m *merger) take(q *queue) []Packet {
 	for _, p := range frame {
 		m.bytes -= len(p.Payload)
 	}
-	if q.passed = q.passed && frame[0].Capture <= m.shownTo.Add(SamePicture); q.passed || len(frame[0].Payload) == 0 {
+	if q.passed = q.passed && frame[0].Capture <= m.shownTo.Add(capture.SameInstant); q.passed || len(frame[0].Payload) == 0 {
 		return nil
 	}
 	if video {

@@ -132,7 +132,7 @@ func askAll(addrs []string, ask func(addr string) status) map[string]status {
 // long been silent, whose answer will count from the next poll on.
 func (m *Member) poll(ctx context.Context, list ledger.Members) poll {
 	return m.pollBy(list, func(addr string) status {
-		if silence, closed := m.streams.silence(addr); !closed && silence >= stuckAfter/2 && list.Has(addr) {
+		if silence, closed := m.streams.silence(addr); !closed && silence >= ledger.RedialAfter/2 && list.Has(addr) {
 			go m.ask(ctx, addr)
 			return status{}
 		}

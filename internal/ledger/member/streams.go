@@ -14,10 +14,8 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
 	"kiteline.dev/kiteline/internal/connlimit"
+	"kiteline.dev/kiteline/internal/ledger"
 )
-
-// stuckAfter is the silence after which TCP would keep a peer waiting longer than a new connection does.
-const stuckAfter = time.Second
 
 // streams are the connections on which peers fetch Raft's messages from us.
 //
@@ -72,7 +70,7 @@ func (s *streams) hear(now time.Time, addr string, id uint64) {
 		return
 	}
 	delete(s.silent, addr)
-	if !silent || now.Sub(since) < stuckAfter {
+	if !silent || now.Sub(since) < ledger.RedialAfter {
 		return
 	}
 	for conn, st := range s.open {
@@ -99,11 +97,11 @@ func (s *streams) silence(addr string) (_ time.Duration, closed bool) {
 	return 0, false
 }
 
-// unreached returns those of addrs that are closed, or have not answered for stuckAfter.
+// unreached returns those of addrs that are closed, or have not answered for ledger.RedialAfter.
 func (s *streams) unreached(addrs []string) []string {
 	return slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool {
 		silence, closed := s.silence(addr)
-		return !closed && silence < stuckAfter
+		return !closed && silence < ledger.RedialAfter
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
 	"kiteline.dev/kiteline/internal/connlimit"
+	"kiteline.dev/kiteline/internal/ledger"
 )
 
 func TestOnlyTheStreamsOfAPeerThatWasLongSilentOrHasOpenedOthersAreReset(t *testing.T) {
@@ -40,10 +41,10 @@ func TestOnlyTheStreamsOfAPeerThatWasLongSilentOrHasOpenedOthersAreReset(t *test
 	s.hear(silent, "two", 0)
 	s.hear(silent, "three", 0)
 	fresh, superseded, successor := open("2", "/msgapp/1"), open("4", "/message/1"), open("4", "/message/1")
-	s.hear(silent.Add(stuckAfter/2), "two", 0)
-	s.hear(silent.Add(stuckAfter/2), "three", 3)
-	s.hear(silent.Add(stuckAfter), "two", 2)
-	s.hear(silent.Add(stuckAfter), "three", 3)
+	s.hear(silent.Add(ledger.RedialAfter/2), "two", 0)
+	s.hear(silent.Add(ledger.RedialAfter/2), "three", 3)
+	s.hear(silent.Add(ledger.RedialAfter), "two", 2)
+	s.hear(silent.Add(ledger.RedialAfter), "three", 3)
 	close(done)
 
 	for stream, want := range map[io.Reader]error{stuck: syscall.ECONNRESET, brief: nil, fresh: nil, superseded: syscall.ECONNRESET, successor: nil} {

@@ -13,8 +13,8 @@ import (
 // beyond what their bounds admit: by a relay whose room clock is off, or a sender's clock that steps at a move.
 const maxSkew = 250 * time.Millisecond
 
-// maxClockError is how far apart two relays' room clocks can be for long. A clock that is further off than 1 s steps.
-const maxClockError = time.Second + maxSkew
+// maxClockError is how far apart two relays' room clocks can be for long.
+const maxClockError = clock.MaxOffset + maxSkew
 
 // A place says where a video frame or an audio packet stands in its speaker's track.
 type place struct {

@@ -4,6 +4,7 @@ import (
 	"sort"
 	"time"
 
+	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/track"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -115,8 +116,8 @@ func (s *settlement) inOtherLayer(f *flow, i int) bool {
 			continue
 		}
 		captured := f.packets[i].Capture
-		j := sort.Search(len(other.packets), func(j int) bool { return other.packets[j].Capture >= captured.Add(-track.SamePicture) })
-		if j == len(other.packets) || other.packets[j].Capture.Sub(captured).Abs() > track.SamePicture {
+		j := sort.Search(len(other.packets), func(j int) bool { return other.packets[j].Capture >= captured.Add(-capture.SameInstant) })
+		if j == len(other.packets) || other.packets[j].Capture.Sub(captured).Abs() > capture.SameInstant {
 			continue
 		}
 		last := j + len(other.frameAt(other.packets[j].Seq)) - 1

@@ -17,12 +17,11 @@ import (
 	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/store/pack"
 )
 
 const (
-	// callTimeout ends a call to a silent store. Hedging has gone round it long before.
-	callTimeout = 3 * time.Second
 	// maxCalls bounds the streams to one store. Further calls wait for a place,
 	// within their timeout.
 	maxCalls = 128
@@ -69,7 +68,7 @@ func newPeer(m *mesh.Mesh, store ledger.Node) *peer {
 
 // call runs one exchange, and does not return while that is still using the stream.
 func (p *peer) call(ctx context.Context, exchange func(net.Conn) error) error {
-	bounded, cancel := context.WithTimeout(ctx, callTimeout)
+	bounded, cancel := context.WithTimeout(ctx, node.StoreTimeout)
 	defer cancel()
 	defer context.AfterFunc(p.retired, cancel)()
 

@@ -12,6 +12,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/store/pack"
 )
 
@@ -140,8 +141,8 @@ func Serve(ctx context.Context, conn net.Conn, s Server) error {
 		if err != nil {
 			return err
 		}
-		// After callTimeout the client has given up, or has gone silent.
-		_ = conn.SetDeadline(time.Now().Add(callTimeout)) // it fails only if the next call will too
+		// After node.StoreTimeout the client has given up, or has gone silent.
+		_ = conn.SetDeadline(time.Now().Add(node.StoreTimeout)) // it fails only if the next call will too
 		if err := answer(ctx, conn, s, req); err != nil {
 			return err
 		}

@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// registerInterval is the least time between two packs of a registrar. Each costs three stores two syncs, and the ledger a commit.
-	registerInterval = 25 * time.Millisecond
 	// registerTimeout ends a write for which nobody waits any more.
 	registerTimeout = 10 * time.Second
 )
@@ -53,7 +51,7 @@ func (r *Registrar) Register(ctx context.Context, id room.ID, first *feed.Head) 
 	if r.filling == nil || r.filling.rooms == recordsPerPack {
 		g := &registration{builder: pack.NewBuilder(r.next), done: make(chan struct{})}
 		r.filling, r.next.Seq = g, r.next.Seq+1
-		time.AfterFunc(registerInterval-time.Since(r.sealed), func() {
+		time.AfterFunc(ledger.BatchInterval-time.Since(r.sealed), func() {
 			g.err = r.save(r.seal(g))
 			close(g.done)
 		})

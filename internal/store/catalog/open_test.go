@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/pack"
@@ -34,12 +35,12 @@ func TestRoomsThatOpenTogetherShareAPack(t *testing.T) {
 			opening.Go(func() {
 				id, began := room.ID(fmt.Sprint(i)), time.Now()
 				err := r.Register(t.Context(), id, &feed.Head{Profile: feed.Standard})
-				if _, ok := saved.Load(id); err != nil || !ok || time.Since(began) > registerInterval {
+				if _, ok := saved.Load(id); err != nil || !ok || time.Since(began) > ledger.BatchInterval {
 					t.Errorf("room %s is saved: %v, after %v: %v", id, ok, time.Since(began), err)
 				}
 			})
 		}
-		if opening.Wait(); packs.Load() > int64(time.Second/registerInterval)+1 {
+		if opening.Wait(); packs.Load() > int64(time.Second/ledger.BatchInterval)+1 {
 			t.Errorf("a second's rooms took %d packs", packs.Load())
 		}
 	})
