@@ -1,12 +1,12 @@
 // Package capture works out when a speaker's frames were captured, on the room clock.
 //
-// The sender's clocks run at an unknown offset from ours, and only two kinds of fact bound it.
-// A packet was captured before it arrived, which bounds the offset from above. An RTCP packet that
-// echoes our sender report left the sender after our report left us, which bounds it from below. So does the answer to an ICE check.
+// The sender's clocks run at an unknown offset from ours, and only two kinds of fact bound that offset. A packet was captured
+// before it arrived, which gives an upper bound. An answer to a probe of ours left the sender after the probe left us, which gives a
+// lower bound. The probe is an RTCP sender report, which a [ReceiverReport] answers, or an ICE check. Either makes a "round trip".
 // A queue, wherever it is, can only loosen a bound. It can never make one wrong.
 //
 // On a relay, a [Connection] collects those bounds and writes them on each packet, as its [Bounds].
-// On a mixer, one [Estimator] for each speaker combines the stamps of all their tracks and connections,
+// On a mixer, one [Estimator] for each speaker combines the bounds of all their tracks and connections,
 // by way of the sender's own clock, and decides where each frame belongs or that it is too uncertain to mix.
 //
 // Both sides have one rule for a discontinuity. Bounds that are more than maxJump apart
@@ -49,13 +49,13 @@ type Bounds struct {
 	LongPath bool
 }
 
-// Earliest returns the lower bound on the capture time, unless the stamp is Unbounded.
+// Earliest returns the lower bound on the capture time, unless s is Unbounded.
 func (s Bounds) Earliest() clock.Time { return s.Capture.Add(-s.Error) }
 
 // Latest returns the upper bound on the capture time.
 func (s Bounds) Latest() clock.Time { return s.Capture.Add(s.Error) }
 
-// After returns the stamp of what was captured d later, by the sender's clocks.
+// After returns the bounds of what was captured d later, by the sender's clocks.
 func (s Bounds) After(d time.Duration) Bounds {
 	s.Capture, s.Error = s.Capture.Add(d), s.Error+d.Abs()/driftDivisor
 	if s.Sender != 0 {
@@ -64,13 +64,13 @@ func (s Bounds) After(d time.Duration) Bounds {
 	return s
 }
 
-// at returns the stamp of what was captured at a time on the sender's clock.
+// at returns the bounds of what was captured at a time on the sender's clock.
 func (s Bounds) at(t SenderTime) Bounds { return s.After(t.Sub(s.Sender)) }
 
 // Video that seems to lag its audio by less than minEncoding may only be jittery. By more than maxEncoding, a report is wrong.
 const minEncoding, maxEncoding = 40 * time.Millisecond, 2 * time.Second
 
-// BeforeEncoding returns the stamp of a video frame by that of a recent audio packet of the same sender, if that shows it
+// BeforeEncoding returns the bounds of a video frame by those of a recent audio packet of the same sender, if that shows it
 // to be older. Without exact reports, a frame's own bounds count its time in the encoder as time before its capture.
 func (s Bounds) BeforeEncoding(audio Bounds) Bounds {
 	apart := s.Sender.Sub(audio.Sender)
@@ -83,7 +83,7 @@ func (s Bounds) BeforeEncoding(audio Bounds) Bounds {
 	return s
 }
 
-// SameInstant is how far apart the stamps of one camera frame may be in two simulcast layers, each of which
+// SameInstant is how far apart the capture times of one camera frame may be in two simulcast layers, each of which
 // has its own sender reports. It is half a frame at 60 frames/s.
 const SameInstant = 8 * time.Millisecond
 

@@ -8,17 +8,17 @@ import (
 
 // An Estimator places one speaker's packets on the room clock. The zero value knows nothing yet.
 //
-// It keeps, for each track, the tightest stamp that ties the sender's clock to the room's. That
+// It keeps, for each track, the tightest bounds that tie the sender's clock to the room's. That
 // clock does not change when the speaker moves to another relay, so a new connection's packets
 // are placed at once and as precisely as before, even if its own bounds have met only queues.
 type Estimator struct {
 	best [rtc.Kinds]Bounds
-	// quickest has the earliest upper bound among the Unbounded stamps. A speaker who overruns their uplink from the start
+	// quickest has the earliest upper bound among the Unbounded packets. A speaker who overruns their uplink from the start
 	// gets no other kind, and only their first packets show that a later connection has taken a queue for its path.
 	quickest [rtc.Kinds]Bounds
 }
 
-// Observe takes in the stamp of a packet, from any of the speaker's connections.
+// Observe takes in the bounds of a packet, from any of the speaker's connections.
 func (e *Estimator) Observe(kind rtc.Kind, s Bounds) {
 	if s.Sender == 0 {
 		return
@@ -41,7 +41,7 @@ func (e *Estimator) Observe(kind rtc.Kind, s Bounds) {
 	e.best[kind] = s
 }
 
-// predict returns what a track's best stamp implies for the packet stamped s, unless the two contradict each other.
+// predict returns what a track's best bounds imply for a packet with the bounds s, unless the two contradict each other.
 func (e *Estimator) predict(kind rtc.Kind, s Bounds) (Bounds, bool) {
 	best := e.best[kind]
 	if best.Sender == 0 || s.Sender == 0 {
@@ -51,7 +51,7 @@ func (e *Estimator) predict(kind rtc.Kind, s Bounds) (Bounds, bool) {
 	return known, !contradict(s, known)
 }
 
-// Place returns the tightest bounds on a packet that its relay stamped own. They are Unbounded, and the
+// Place returns the tightest bounds on a packet to which its relay gave the bounds own. They are Unbounded, and the
 // packet is to be left out, unless its Capture is within tolerance of the truth or it has come over a long path.
 //
 // Hindsight is what the newest packet of the same track implies for this one (see [Bounds.After]).
@@ -95,13 +95,13 @@ func Refresh(placed, implied Bounds) Bounds {
 	return placed
 }
 
-// contradict reports whether two stamps of one packet show a discontinuity.
+// contradict reports whether two sets of bounds of one packet show a discontinuity.
 func contradict(a, b Bounds) bool {
 	return !a.Unbounded && a.Earliest().Sub(b.Latest()) > maxJump || !b.Unbounded && b.Earliest().Sub(a.Latest()) > maxJump
 }
 
-// intersect combines two stamps of one packet. Upper bounds come from arrivals and are never wrong, so the earlier
-// one wins. The result keeps the width of the narrower stamp, since no bounds can be closer than the path's RTT.
+// intersect combines two sets of bounds of one packet. Upper bounds come from arrivals and are never wrong, so the earlier
+// one wins. The result keeps the width of the narrower set, since no bounds can be closer than the path's RTT.
 func intersect(a, b Bounds) Bounds {
 	latest := min(a.Latest(), b.Latest())
 	if !b.Unbounded && (a.Unbounded || b.Error < a.Error) {

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// maxPath is the longest round trip whose speaker is mixed: 1 s, and 20 ms for the drift between two echoes.
+	// maxPath is the longest round trip whose speaker is mixed: 1 s, and 20 ms for the drift between two round trips.
 	maxPath = 1020 * time.Millisecond
 	// A queue grows and drains, and a path does not. So a path's length is known once pathSamples
 	// round trips in a row have been within pathJitter of each other, and of the quickest ever.

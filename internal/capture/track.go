@@ -39,9 +39,9 @@ type track struct {
 
 	reported       bool
 	reading        reading
-	exact          bool       // the last sender report came with an echo
+	exact          bool       // the last sender report came with a receiver report
 	toSender       clock.Time // from media time to the sender's clock
-	pairedToSender clock.Time // that, when the frames last agreed with an echo
+	pairedToSender clock.Time // that, when the frames last agreed with a round trip
 	toDate         clock.Time // from media time to the date of the last packet that had one, or 0
 	senderBefore   interval   // senderOffset, as it was known before the last discontinuity
 
@@ -50,19 +50,19 @@ type track struct {
 	window window
 }
 
-// A window is the frames of a steady run that have not yet been paired with an echo.
+// A window is the frames of a steady run that have not yet been paired with a round trip.
 type window struct {
 	floor    clock.Time // their least transit
 	frames   int
 	answered bool
-	rtt      time.Duration // the least among the echoes that came between them
+	rtt      time.Duration // the least among the round trips that came between them
 
-	// These are of the answer to an ICE check that does not count as an echo yet.
+	// These are of the answer to an ICE check that does not count as a round trip yet.
 	answeredAt clock.Time
 	answer     time.Duration
 }
 
-func (w *window) report(rtt time.Duration) {
+func (w *window) addRoundTrip(rtt time.Duration) {
 	if !w.answered || rtt < w.rtt {
 		w.answered, w.rtt = true, rtt
 	}

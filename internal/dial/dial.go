@@ -1,8 +1,8 @@
 // Package dial opens connections that follow a DNS name to a new address.
 //
-// A peer that comes back at another address, as a pod does, leaves the old one silent or to another node, and DNS may give
-// the old one for a while. Nothing would end a connection that was made meanwhile, least of all one over UDP. So a
-// connection is closed as soon as its name no longer has its address, and its owner dials again as after any error.
+// A peer may come back at another address, as a pod does, while DNS still gives the old one. The old address is then silent, or belongs
+// to another node, and a connection to it might never fail by itself, least of all over UDP. So this package closes a connection as
+// soon as its name no longer resolves to its address. The connection's owner then dials again, as after any error.
 package dial
 
 import (

@@ -12,14 +12,16 @@ import (
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
-// failoverTime is by when control has taken a dead relay out of a placement. One that is silent
-// and still there is alive, and only cut off from us. A trunk takes as long to notice that a cut has ended.
+// failoverTime is the longest that control takes to replace a dead relay. If a relay has been silent for longer and is still assigned
+// to the room, it is alive, and only cut off from this mixer. A trunk takes up to the same time to reconnect after a cut has ended.
 const failoverTime = 1500 * time.Millisecond
 
-// isolation is for how much longer the silence of all relays may be our own fault, since we have lacked the ledger too.
+// An isolation is a countdown, during which the mixer assumes that it may itself be cut off from the network. A mixer that has lost
+// the ledger cannot tell silent relays from its own isolation, and its trunks need a while to reconnect after the ledger is back.
 type isolation time.Duration
 
-// observe must be called in each round, and reports whether any of that time is left.
+// observe counts down by one round of the mixer's loop, or starts the countdown again if the ledger is lost.
+// It reports whether any time is left. The mixer must call it once in every round.
 func (i *isolation) observe(ledgerLost bool) bool {
 	if *i = max(0, *i-isolation(round)); ledgerLost {
 		*i = isolation(failoverTime + 2*cut.Silence)
@@ -27,18 +29,20 @@ func (i *isolation) observe(ledgerLost bool) bool {
 	return *i > 0
 }
 
-// A relay is our trunk to one run of a relay.
+// A relay is the mixer's view of one relay process: the trunk to it, and how long that has been silent.
+// A relay that restarts has a new run, and gets a new one of these.
 type relay struct {
 	name  string
 	run   uint64
 	trunk *trunk.Client
-	alive bool // control hears it
-	// irreplaceable says that it is down, and so are all the others. Its rooms cannot fail over.
+	alive bool // control has not marked it as down
+	// irreplaceable says that control has marked every relay as down, so this one's rooms have nowhere to fail over to.
 	irreplaceable bool
 
 	busy  atomic.Bool // packets have come since the last round; a long replay has no ticks
-	heard clock.Time
-	// quiet is counted in rounds, so that a pause of our own accuses nobody.
+	heard clock.Time  // what the trunk's Heard returned in the last round
+	// quiet is how long the trunk has brought nothing. It is counted in rounds of the mixer's loop, and not by the clock,
+	// so that a pause of the mixer's own process does not make the relay look silent.
 	quiet time.Duration
 }
 
@@ -54,11 +58,13 @@ func (r *relay) listen() {
 
 func (r *relay) silent() bool { return r.quiet > cut.Silence }
 
-// relays are the cell's, by name.
+// relays holds all the relays of the cell, by name.
 type relays map[string]*relay
 
-// follow keeps a trunk to every relay that is listed, with or without rooms there, and to no other. So a takeover waits for
-// no handshake, and control knows whom we cannot reach before it gives us a room. It reports whether any trunk has changed.
+// follow opens a trunk to each relay that the ledger lists, and closes all other trunks. It reports whether it did either.
+//
+// The mixer connects even to relays that have none of its rooms. So it needs no handshake when it takes over a room,
+// and control learns which relays it cannot reach before assigning it one.
 func (rs relays) follow(ctx context.Context, dialer trunk.Dialer, listed []ledger.Node) (changed bool) {
 	for name, r := range rs {
 		if !slices.ContainsFunc(listed, func(n ledger.Node) bool { return n.Name == name && n.Run == r.run }) {

@@ -1,10 +1,9 @@
 // Package presence decides which seated speakers are disconnected, when their
 // seats are freed, and when a room that nobody is in ends.
 //
-// It has one rule: absence counts only while every relay of the room keeps
-// reporting it, the ledger is available, and nothing suggests that speakers cannot
-// reach us. After any break the count starts again from zero. An outage of the
-// cell is such a break, so it frees no seat and ends no room.
+// It has one rule. A speaker's time of absence counts only while every relay of the room keeps reporting them absent, the ledger
+// is available, and nothing suggests that the relays are unreachable. If any of those stops being true, the count starts
+// again from zero. So an outage of the cell frees no seat and ends no room.
 //
 // Relays and mixers serve a [Report] on the mesh, and each control node feeds those to a
 // [Tracker]. Nothing is written to the ledger until a timeout expires.

@@ -1,9 +1,9 @@
 // Package problem says which speakers' media a relay or a mixer does not carry, and why.
 //
-// Whoever drops media calls [Set.Note] each time. That is all: the problem lasts until the calls have ceased for [Hold].
+// Code that drops media calls [Set.Note] each time, and need never clear anything: a problem ends [Hold] after the last call.
 // The node logs its start and its end, and lists it in the presence report that every control node fetches twice a
 // second. Control shows it in the room's state, signals it, and calls the webhook. Nothing is stored, so a
-// problem ends with the node that saw it.
+// problem also ends when the node that saw it dies.
 package problem
 
 import (

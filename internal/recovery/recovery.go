@@ -1,11 +1,10 @@
 // Package recovery is `kiteline recover`: it rebuilds the ledger from the packs, after
 // every control disk was lost or rolled back.
 //
-// It believes only positive records. A recording is what its furthest committed head
-// says, or the head that its mixer last proposed to commit. A recording is deleted only
-// if a tombstone says so. Recovery adds packs and never changes or removes one, and its
-// last step alone makes the ledger usable, so it can be interrupted and run again. A later
-// recovery may append to what an earlier one has served, and never changes it.
+// It concludes nothing from a record's absence. A recording is what its furthest committed head in any pack says, or the head that
+// its mixer last proposed to commit. A recording counts as deleted only if a tombstone says so. Recovery adds packs and never
+// changes or removes one, and only its last step makes the ledger usable, so it can be interrupted and run again.
+// A later recovery may append to a recording that was served after an earlier one, but never changes what was served.
 //
 // A ledger that lacks only its last moment needs no command: a [Finisher] brings it up to the packs at every cold start.
 package recovery

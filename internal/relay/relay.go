@@ -1,14 +1,15 @@
-// Package relay forwards each speaker of a room to the others, and to the mixer,
-// without decoding.
+// Package relay is the SFU. It forwards each speaker of a room to the others, and to the mixer, without decoding.
 //
-// It guarantees that only seated, unmuted speakers are passed on, and to a mixer only those who are on air; that each of a
-// listener's slots is numbered without a break, and names whoever is behind it; that every
-// packet bears its capture time on the room clock; and that no packet is let go
-// before it is saved (see package packetlog). It waits for no other node: with the
-// ledger gone it carries on with the seats that it last saw there, or was sent by control.
+// It guarantees that:
+//   - only seated, unmuted speakers are forwarded, and to a mixer only those who are on air;
+//   - the RTP stream of each of a listener's slots has no gap in its numbers, and names the speaker whom it carries;
+//   - every packet bears its capture time on the room clock;
+//   - no packet is let go before it is saved (see package packetlog).
 //
-// A loop for each core owns a UDP port and some rooms, and drives a core, which
-// holds all the logic and is handed the time. A packet goes
+// It waits for no other node. If the ledger is gone, it carries on with the last seats that it saw there or that control sent it.
+//
+// There is one loop for each CPU core. A loop owns a UDP port and some rooms. It drives a state machine, the type core,
+// which holds all the logic and is handed the time. A packet goes
 //
 //	core → conn → capture  → seat → stream ─┬→ slot → outbox → a listener
 //	                                        └→ subscriber → a mixer or the other relay

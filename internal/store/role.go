@@ -1,14 +1,15 @@
 // Package store is the role that keeps packs on a disk.
 //
-// A store says yes to a pack only once it is synced, and serves only bytes that
-// their checksum proves. It is never asked what exists, only for bytes that the
-// ledger has promised, so a disk that comes back old, empty or rotten can delay
-// an answer but not change it. In the background it settles the fate of packs
-// in the ledger, deletes the void, copies from its peers the kept ones that it
-// lacks, reads its disk for rot, moves the heads of ended rooms to the catalog, and
-// erases deleted recordings.
+// A store acknowledges a pack only once it is synced, and serves only bytes that match their checksum. Readers learn from the ledger
+// what exists, and ask a store only for those bytes. So a disk that comes back old, empty or corrupt can delay an answer, but not change it.
 //
-// In a cell on S3 a store has no disk, and does only the chores.
+// In the background a store:
+//   - has the ledger decide whether each pack is kept, or void because it was never committed, and deletes the void ones;
+//   - copies from its peers the kept packs that it lacks, and scrubs its disk for corruption;
+//   - moves the heads of ended rooms from the ledger to the catalog;
+//   - erases deleted recordings from their packs.
+//
+// In a cell on S3 a store has no disk, and does only background work.
 package store
 
 import (

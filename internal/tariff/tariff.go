@@ -1,8 +1,9 @@
 // Package tariff says what rooms are expected to cost, and holds each to its allowance.
 //
-// Admission books each room at its price. Speakers choose what they send, so relays and mixers also meter
-// their rooms ([Meter]). A room that needs more than its price borrows what its node has not booked ([Pool]),
-// and admission adds that. CPU is in microseconds a second on a core of typical speed, and traffic in bytes a second.
+// A room's price is the CPU time and the traffic that it is expected to take, and admission books that much for it. Speakers choose
+// what they send, so relays and mixers also meter their rooms ([Meter]). A room that needs more than its price borrows from its
+// node's unbooked capacity ([Pool]), and admission counts what is borrowed as booked.
+// CPU is in microseconds a second on a core of typical speed, and traffic in bytes a second.
 package tariff
 
 import (

@@ -55,11 +55,11 @@ type Packet struct {
 	Opus   bool // of audio, which is otherwise PCMU
 	Marker bool // RTP's marker bit: in video, the last packet of a frame
 	Key    bool // the first packet of a keyframe
-	// MayBeFresh says of audio that only a later packet will show whether it is as old as its stamp. See [capture.Refresh].
+	// MayBeFresh says of audio that only a later packet will show whether it is as old as its bounds say. See [capture.Refresh].
 	MayBeFresh bool
 	// Held says of audio that its relay has kept it back until it could date it, so it is too old for listeners.
 	Held bool
-	// Postponed is how much later than its own bounds some audio is stamped, at least. See [capture.Connection.LipSync].
+	// Postponed is how much later than its own bounds some audio is dated, at least. See [capture.Connection.LipSync].
 	Postponed Postponement
 	Level     uint8           // of audio, in dB below full scale (RFC 6464); 0 if the sender gave none
 	Layer     Layer           // of video
@@ -82,7 +82,7 @@ func PostponedBy(d time.Duration) Postponement {
 	return Postponement(min(d/postponementUnit, heldAudio-1))
 }
 
-// SentBy returns a time by which the packet had left its speaker, given the upper bound of its stamp. A revocation after that does not concern it.
+// SentBy returns a time by which the packet had left its speaker, given the upper bound on its capture time. A revocation after that does not concern it.
 func (p *Packet) SentBy(latest clock.Time) clock.Time {
 	return latest.Add(-time.Duration(p.Postponed) * postponementUnit)
 }
@@ -116,7 +116,7 @@ const captureAt, senderAt, errorAt, levelAt = 19, 27, 31, 33
 // A Seq fits in seqBits, with its sign. The Unmutes are XORed into the bits above.
 const seqBits = 48
 
-// errorUnit is the precision of a stamp's Error on the wire, which holds up to 6.5 s.
+// errorUnit is the precision of the bounds' Error on the wire, which holds up to 6.5 s.
 const errorUnit = 100 * time.Microsecond
 
 const (

@@ -1,9 +1,10 @@
 // Package federation makes one service of the cells that share a secret.
 //
-// Cells share no state. Each ledger holds its own copy of the directory of cells, and each control node
-// polls the cells in turn (link.go, polls.go), merging directories when they differ (gossip.go). On that
-// rest the forwarding of requests (forward.go), the choice of a cell for a new room (choose.go, roomids.go), and the
-// home cell, through which one idempotency key opens one room (opening.go, home.go, imports.go).
+// Cells share no state. Each cell's ledger holds its own copy of the directory of cells. Each control node polls the cells
+// in turn (link.go, polls.go), and merges directories that differ (gossip.go). Three things are built on that:
+//   - a request is forwarded to the cell that has its room (forward.go);
+//   - a cell is chosen for each new room (choose.go, roomids.go);
+//   - one cell, the home, sees to it that an idempotency key opens only one room (opening.go, home.go, imports.go).
 //
 // A node reaches its own cell as it does any other, so all of this works while its own ledger is down.
 // A cell that is alone polls nobody.

@@ -11,27 +11,27 @@ import (
 )
 
 const (
-	// A node is handed up to handovers rooms a second for each of its cores, or of its share of
-	// them, up to pacedCores. One costs a relay about 6 ms of handshakes, so a node that is over
-	// half busy is handed fewer, down to fewestHandovers when it is full.
+	// Moving a room costs the relay that gets it about 6 ms of handshakes, so moves are paced. A node that is at most half busy
+	// gets up to handovers rooms a second for each of its cores, of which at most pacedCores count. For a busier node the rate
+	// falls towards zero at the CPU share busiest, but never below fewestHandovers.
 	handovers       = 15
 	fewestHandovers = 2
 	pacedCores      = 4
 	busiest         = 0.85
 )
 
-// A sweep is one walk over the rooms, with the rules for moving them. A rule is
-// handed a copy of a room with its next version. It changes the assignments and reports
-// true, or reports false.
+// A sweep is one pass of the planner over all rooms, which collects the moves to make. Its methods of the form func(*cell.Room) bool
+// are the rules for moving. A rule gets a copy of a room, whose placement already has the next version. It either changes which
+// nodes are assigned to the room and reports true, or changes nothing and reports false.
 type sweep struct {
 	cell    *cell.Cell
 	now     clock.Time
 	actions []Action
-	tokens  map[string]float64
+	tokens  map[string]float64 // How many more rooms each node may be given now.
 
 	sharers  map[string]float64 // How many nodes run on each set of cores.
-	filled   map[string]int     // How many vacant standby assignments each relay has been given.
-	unfilled int                // How many more wait for a later sweep.
+	filled   map[string]int     // How many rooms that lacked a standby each relay has been given.
+	unfilled int                // How many such rooms wait for a later sweep.
 }
 
 func (s *sweep) pass(kind ActionKind, rooms []*cell.Room, rule func(*cell.Room) bool) {
@@ -55,49 +55,56 @@ func (s *sweep) pass(kind ActionKind, rooms []*cell.Room, rule func(*cell.Room) 
 	}
 }
 
-// reconcile gives a room the standby that it lacks, replaces one that is impaired, and takes the room from draining nodes.
-// A relay is left in two steps, so that every speaker is connected to the next
-// before leaving the last: it changes places with the standby, and is then replaced.
+// reconcile is the rule that gives a room a missing standby, replaces an impaired one, and moves the room off draining nodes.
+// It makes at most one change of relays, that of the first case that applies, and may move the mixer as well.
+//
+// A speaker must be connected to the next relay before leaving the last. So a draining primary leaves in two steps: it first
+// changes places with the standby, and a later sweep replaces it as a draining standby.
 func (s *sweep) reconcile(r *cell.Room) bool {
 	c, p := s.cell, &r.Placement
 	primary, standby, mixer := c.Holder(p.Relay), c.Holder(p.Standby), c.Holder(p.Mixer)
-	mixed := mixer != nil && mixer.State == ledger.Draining && s.moveMixer(r, bestMixer(c, r))
+	mixerMoved := mixer != nil && mixer.State == ledger.Draining && s.moveMixer(r, bestMixer(c, r))
 	switch {
 	case r.Ended || primary == nil:
 	case s.returnToEncoder(r):
 		return true
 	case standby == nil:
-		return s.settled(r, 0) && s.fillStandby(r) || mixed
+		return s.settled(r, 0) && s.fillStandby(r) || mixerMoved
 	case !s.settled(r, room.MoveTime):
+	// The speakers are still following the last move.
 	case standby.State == ledger.Draining && isSoleRelay(standby, r):
+		// Replacing the standby would take a speaker off the air.
 	case standby.State == ledger.Draining:
 		if target := bestStandby(c, r); target != nil {
-			return s.moveStandby(r, target) || mixed
+			return s.moveStandby(r, target) || mixerMoved
 		}
-		if standby.Rooms > 0 { // It cannot stop yet anyway, and its last room may take a minute to leave.
+		// No relay can replace it, as in a cell of two, so the room will have to do without a standby. That can wait while the
+		// relay is still the primary of other rooms, since it cannot stop before they have left, which may take a minute.
+		if standby.Rooms > 0 {
 			break
 		}
-		p.Standby = room.Assignment{} // Of two relays, one can be drained only by doing without.
+		p.Standby = room.Assignment{}
 		return true
 	case standby.Health.Impaired && !isSoleRelay(standby, r):
 		if mixer != nil && slices.Contains(mixer.Report.Awaited, standby.Name) {
-			p.Standby = room.Assignment{} // Feeds hold for it, so this waits for no successor.
+			p.Standby = room.Assignment{} // The mixer's feeds are stalled on it, so drop it without waiting for a replacement.
 			return true
 		}
-		return s.moveStandby(r, bestStandby(c, r)) || mixed
+		return s.moveStandby(r, bestStandby(c, r)) || mixerMoved
 	case primary.State == ledger.Draining:
-		return s.swapRelays(r, standby) || mixed
+		return s.swapRelays(r, standby) || mixerMoved
 	case p.HandingOver() || p.Standby.Epoch < p.Relay.Epoch && !s.settled(r, formerPrimaryTime):
-		// The standby is the next primary or the last one, and is needed in whatever zone it is.
+		// The standby is about to become the primary, or was the primary until lately. Speakers need it, whatever its zone.
 	case standby.Zone == primary.Zone:
 		better := bestStandby(c, r)
-		return better != nil && better.Zone != primary.Zone && s.moveStandby(r, better) || mixed
+		return better != nil && better.Zone != primary.Zone && s.moveStandby(r, better) || mixerMoved
 	}
-	return mixed
+	return mixerMoved
 }
 
-// returnToEncoder gives an assignment to a relay that lost the room while it was thought dead, and still gets its encoder's media.
-// It takes one on which nobody depends, and goes by no pace or zone: the encoder is off the air until then.
+// returnToEncoder gives a room back to a relay that still receives its encoder's media. An encoder cannot follow a move. So if its
+// relay was taken for dead and lost the room, the encoder is off the air until that relay is assigned again. The relay replaces
+// one that is no speaker's only relay, the standby if possible. This is urgent, so it ignores the pace of moves, and zones.
 func (s *sweep) returnToEncoder(r *cell.Room) bool {
 	c, p := s.cell, &r.Placement
 	for _, n := range c.Nodes(ledger.Relay) {
@@ -115,7 +122,8 @@ func (s *sweep) returnToEncoder(r *cell.Room) bool {
 	return false
 }
 
-// moveMixer makes a move that can wait. It does wait while the room's mixer has a backlog, which would be lost.
+// moveMixer moves a room to another mixer, if that has capacity and the pace of moves allows. It does nothing while the present
+// mixer has a backlog of uncommitted parts, which the new one would have to compose again.
 func (s *sweep) moveMixer(r *cell.Room, to *cell.Node) bool {
 	if from := s.cell.Node(r.Placement.Mixer.Node); from != nil && from.Report.Backlog {
 		return false
@@ -127,12 +135,12 @@ func (s *sweep) moveMixer(r *cell.Room, to *cell.Node) bool {
 	return true
 }
 
-// isSoleRelay reports whether a speaker of the room may have no other relay than this one, which may be nil.
+// isSoleRelay reports whether a relay may be the only one that some speaker of the room can use. It is false for a nil relay.
 func isSoleRelay(relay *cell.Node, r *cell.Room) bool {
 	return relay != nil && relay.Report.SoleRelayOf.Has(r.ID)
 }
 
-// moveStandby makes a move that can wait. It does wait while it would take a speaker off the air.
+// moveStandby replaces a room's standby, if the pace of moves allows. It does nothing while some speaker has only the present standby.
 func (s *sweep) moveStandby(r *cell.Room, to *cell.Node) bool {
 	if isSoleRelay(s.cell.Holder(r.Placement.Standby), r) || !s.spend(to) {
 		return false
@@ -150,8 +158,9 @@ func (s *sweep) swapRelays(r *cell.Room, standby *cell.Node) bool {
 	return true
 }
 
-// settled reports whether the room has stayed where it is for d, after its speakers' time to connect.
+// settled reports whether the room's speakers have had their time to connect since its last move, and d more.
+// A move that is dated in the future counts by its distance too, since the node that made it may have had a wrong clock.
 func (s *sweep) settled(r *cell.Room, d time.Duration) bool {
 	p := &r.Placement
-	return s.now.Sub(p.Since).Abs() >= d+max(0, p.ConnectBy.Sub(p.Since)) // Whoever moved it may have had the time wrong.
+	return s.now.Sub(p.Since).Abs() >= d+max(0, p.ConnectBy.Sub(p.Since))
 }

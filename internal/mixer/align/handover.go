@@ -34,7 +34,7 @@ func (r *run) add(p *trunk.Packet) {
 	}
 }
 
-// implied returns the stamp of a packet by that of another in its track.
+// implied returns the bounds of a packet by those of another in its track.
 func implied(p, by *trunk.Packet) capture.Bounds {
 	return by.After(time.Duration(by.Codec().Time(p.Time - by.Time)))
 }

@@ -32,7 +32,7 @@ type inbox struct {
 	packets []packet
 	next    int64 // packets before this are done with
 	run     run
-	// reordered says that the track has B-frames. Their stamps follow the order of decoding, and their timestamps do not.
+	// reordered says that the track has B-frames. Their capture bounds follow the order of decoding, and their timestamps do not.
 	reordered bool
 }
 

@@ -1,14 +1,13 @@
 // Package publish takes a mixer's parts from composed to announced: it packs
 // them, makes the pack durable, and only then commits the rooms' heads.
 //
-// A room is claimed, and is then told where to resume. From there it adds parts
-// in order, without waiting for each. The publisher keeps every part until it is
-// committed, so an outage of the ledger or the stores only delays them. All but the first
-// parts of a long backlog wait in a spool on disk.
+// The publisher first claims a room's head in the ledger, and tells the room at which part to resume. The room then adds parts
+// in order, without waiting for each commit. The publisher keeps every part until it is committed, so an outage of
+// the ledger or the stores only delays them. All but the first parts of a long backlog wait in a spool on disk.
 //
-// If a part was composed under seats from which a speaker has since gone off the
-// air, and cannot be shown to precede that, it and those behind it are dropped, and the
-// room is told again where to resume. So taking over and being refused are one and the same to a room.
+// A speaker may be kicked or muted after a part was composed with them in it. Unless the part can be shown to precede that
+// revocation, it is dropped with all later ones, and the room is told again where to resume. So a room handles a refused commit
+// exactly as it does a takeover from another mixer.
 //
 // [Publisher] is the state machine, which is handed the time and does no I/O.
 // [Service] drives it.

@@ -1,14 +1,17 @@
-// Package packetlog keeps the packets that no committed part has yet. It is the only replicated copy of unsaved media.
+// Package packetlog keeps speakers' packets on a relay until they are saved in a recording. Until then, the logs of a
+// room's two relays are the only copies of that media. A source is one relay's share of a room: the packets that it received itself.
 //
-// It guarantees that a packet is let go only when its source's committed offset has passed it, or a store has taken it as an
-// addendum, and no mixer needs it for decoding; that a packet outlives the process once it is in the [Tail]; and that
-// one which is not saved within [Overdue] is synced to disk. All hold as far as memory and the disk allow: see [Store].
+// As far as memory and the disk allow (see [Store]), it guarantees that:
+//   - a packet is let go only when no mixer needs it for decoding, and it is saved: the feed's committed offset
+//     for its source has passed it, or a store has taken it as an addendum;
+//   - a packet outlives the process once it is in the [Tail];
+//   - a packet that is not saved within [Overdue] is synced to disk.
 //
-// A [Log] is one room's, and is a state machine that is handed the time. While commits keep up, it only notes places in the
-// histories that forwarding keeps anyway, and holds the copies of the other relay's streams. Once a source is overdue it
-// copies that source's packets to the relay's [Store], which serves long replays, a new standby, and the hand-in.
+// A [Log] belongs to one room, and is a state machine that is handed the time. While commits keep up it does little: it notes positions
+// in the packet histories that forwarding keeps anyway, and holds copies of the other relay's streams. Once a source's commits are
+// overdue, it copies that source's packets to the relay's [Store]. The Store serves long replays, a new standby, and uploads of addenda.
 //
-// A Log's times are those of its loop, which never step. Watermarks, offsets and all of a Store's times are on the room clock.
+// A Log's times are on its loop's clock, which never steps. Watermarks, offsets and all of a Store's times are on the room clock.
 package packetlog
 
 import (
