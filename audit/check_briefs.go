@@ -36,7 +36,8 @@ func checkCap(rec *record, l *life, v *result) {
 func checkRecording(rec *record, l *life, v *result) {
 	for _, k := range l.Looks {
 		for edge, got := range k.Part {
-			v.require(got == l.Part || got.Status == 0 || got.Status >= 500, "edge %d gave %v for the part %v at %s", edge, got, l.Part, clock(k.From))
+			v.require(got == l.Part || got.Status == 0 || got.Status >= 500, "edge %d gave %v for the part %v at %s",
+				edge, got, l.Part, clock(k.From))
 		}
 		v.require(!slices.Contains(k.Replay[:], 404), "its replay was denied at %s: %v", clock(k.From), k.Replay)
 		_, electing := rec.excuse(k.From-faultLength, k.To, "control")
@@ -48,7 +49,8 @@ func checkRecording(rec *record, l *life, v *result) {
 // checkEnded wants an ended room to stay so, and known, although the key that opened it is tried again and again.
 func checkEnded(_ *record, l *life, v *result) {
 	for _, k := range l.Looks {
-		v.require(k.Open == "" || k.Open == "201 "+l.ID || strings.HasSuffix(k.Open, " key_reused"), "its key got %q at %s", k.Open, clock(k.From))
+		v.require(k.Open == "" || k.Open == "201 "+l.ID || strings.HasSuffix(k.Open, " key_reused"),
+			"its key got %q at %s", k.Open, clock(k.From))
 		v.require(k.Room == "" || strings.HasSuffix(k.Room, " ended"), "a read got %q at %s", k.Room, clock(k.From))
 	}
 }

@@ -40,7 +40,8 @@ func checkTiles(_ *record, room *roomRecord, v *result) {
 					continue
 				}
 				v.require(colors&off == 0, "the frame dated %s has colors %b, with video off for %b", clock(at), colors, off)
-				v.require(s.Large[f] == large&colors || colors == large, "after a %s, the frame dated %s has the large tile %b, not %b", c.Op, clock(at), s.Large[f], large)
+				v.require(s.Large[f] == large&colors || colors == large, "after a %s, the frame dated %s has the large tile %b, not %b",
+					c.Op, clock(at), s.Large[f], large)
 				for _, speaker := range room.Voices {
 					if slices.ContainsFunc(speaker.Dark, func(d span) bool { return at > d.From+held+astray && at < d.To-astray }) {
 						v.require(colors>>speaker.Tone&1 == 0, "speaker %d's camera has stopped, and is still shown at %s", speaker.Speaker, clock(at))
@@ -74,7 +75,8 @@ func checkSlots(_ *record, room *roomRecord, v *result) {
 			}
 			for i, next := range s.Stints {
 				speaker := speakerOf[next.Tone]
-				v.require(next.CSRC == speaker && seatOf[speaker] == seat, "speaker %d's slot for seat %d has speaker %d of seat %d, named as %d, at %s",
+				v.require(next.CSRC == speaker && seatOf[speaker] == seat,
+					"speaker %d's slot for seat %d has speaker %d of seat %d, named as %d, at %s",
 					listener.Speaker, seat, speaker, seatOf[speaker], next.CSRC, clock(next.First.Sent))
 				if i == 0 || listener.poor() { // A connection's first packets may come before pion is ready for them.
 					continue
@@ -82,7 +84,8 @@ func checkSlots(_ *record, room *roomRecord, v *result) {
 				last := s.Stints[i-1].Last
 				ticks, passed := time.Duration(int32(next.First.Timestamp-last.Timestamp))*time.Second/rate, next.First.Sent-last.Sent
 				v.require(next.First.Sequence == last.Sequence+1 && ticks > 0 && ticks < passed+time.Second && next.Key == s.Video,
-					"speaker %d's slot for seat %d (video: %v) goes from %+v to %+v (keyframe: %v)", listener.Speaker, seat, s.Video, last, next.First, next.Key)
+					"speaker %d's slot for seat %d (video: %v) goes from %+v to %+v (keyframe: %v)",
+					listener.Speaker, seat, s.Video, last, next.First, next.Key)
 			}
 		}
 	}

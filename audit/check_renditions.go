@@ -55,7 +55,8 @@ func checkRenditions(_ *record, room *roomRecord, v *result) {
 			}
 		}
 		// The old build's segments have no events and no thumbnails.
-		v.require(2*shown >= len(form.Segments) || room.OldBuild && shown > 0, "the host is in %d of %d segments of %s", shown, len(form.Segments), form.Name)
+		v.require(2*shown >= len(form.Segments) || room.OldBuild && shown > 0, "the host is in %d of %d segments of %s",
+			shown, len(form.Segments), form.Name)
 	}
 }
 

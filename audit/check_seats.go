@@ -173,7 +173,8 @@ func checkUnforwarded(rec *record, room *roomRecord, v *result) {
 				return p.Tone == s.Tone && p.Sent > s.from+time.Second && (p.Got < s.to || p.Sent < s.to-onItsWay)
 			}
 			seen := slices.ContainsFunc(listener.Seen, func(p picture) bool { return leaks(p.packet) })
-			v.require(!seen && !slices.ContainsFunc(listener.Heard, leaks), "speaker %d, off the air from %s, reached speaker %d", s.Speaker, clock(s.from), listener.Speaker)
+			v.require(!seen && !slices.ContainsFunc(listener.Heard, leaks), "speaker %d, off the air from %s, reached speaker %d",
+				s.Speaker, clock(s.from), listener.Speaker)
 		}
 	}
 }

@@ -237,7 +237,8 @@ func showStretches(room *roomRecord) (all []stretch) {
 // upset reports whether a node of one of the roles had a fault at some moment of a span.
 func (r *record) upset(during span, roles ...string) bool {
 	return slices.ContainsFunc(r.Faults, func(f fault) bool {
-		return f.From <= during.To && f.To >= during.From && slices.ContainsFunc(f.Blows, func(b blow) bool { return slices.Contains(roles, b.Role) })
+		return f.From <= during.To && f.To >= during.From &&
+			slices.ContainsFunc(f.Blows, func(b blow) bool { return slices.Contains(roles, b.Role) })
 	})
 }
 
@@ -255,7 +256,9 @@ func checkOverheard(rec *record, room *roomRecord, v *result) {
 					if speaker == listener || rec.upset(span{s.From - time.Second, s.From}, "relay") {
 						continue
 					}
-					leaked := slices.DeleteFunc(slices.Clone(got), func(p packet) bool { return p.Tone != speaker.Tone || p.Sent < s.From || p.Sent >= s.To-onItsWay })
+					leaked := slices.DeleteFunc(slices.Clone(got), func(p packet) bool {
+						return p.Tone != speaker.Tone || p.Sent < s.From || p.Sent >= s.To-onItsWay
+					})
 					v.require(len(leaked) == 0, "speaker %d got %d packets of speaker %d, who was %s from %s: first %v",
 						listener.Speaker, len(leaked), speaker.Speaker, what, clock(s.From), leaked[:min(1, len(leaked))])
 				}
@@ -272,7 +275,8 @@ func checkOverheard(rec *record, room *roomRecord, v *result) {
 func checkFirstSegment(_ *record, room *roomRecord, v *result) {
 	if i := slices.IndexFunc(room.Changes, func(c change) bool { return c.Op == "go_live" && c.done() }); i >= 0 && room.Segments != nil {
 		c, at := room.Changes[i], room.Segments[0].Captured
-		v.require(at > c.Call-500*time.Millisecond && at <= c.Return, "it went live between %s and %s, and segment 0 is dated %s", clock(c.Call), clock(c.Return), clock(at))
+		v.require(at > c.Call-500*time.Millisecond && at <= c.Return, "it went live between %s and %s, and segment 0 is dated %s",
+			clock(c.Call), clock(c.Return), clock(at))
 	}
 }
 

@@ -10,7 +10,9 @@ const second = time.Second
 
 // faultless is the record of half a minute in which a host and a guest join, and the guest is muted after 10 s.
 func faultless() *record {
-	room := &roomRecord{ID: "a", Real: true, Whole: true, Voices: []*voice{{Speaker: host, Tone: hostTone, To: 30 * second}, {Speaker: 2, To: 30 * second}}}
+	room := &roomRecord{
+		ID: "a", Real: true, Whole: true, Voices: []*voice{{Speaker: host, Tone: hostTone, To: 30 * second}, {Speaker: 2, To: 30 * second}},
+	}
 	for i, e := range []event{
 		{Version: 1, Speaker: 1, By: 1, Op: "join"}, {Version: 2, Speaker: 2, By: 1, Seat: -1, Op: "invite"},
 		{Version: 3, Speaker: 2, By: 2, Seat: 1, Op: "join"}, {Version: 4, Speaker: 2, By: 1, Seat: 1, Op: "mute", Mutes: mutes{Host: true}},
@@ -62,8 +64,11 @@ func faultless() *record {
 	room.EarlyTracks = slices.Clone(room.Tracks)
 	saved := download{200, 7}
 	brief := &life{Answers: []string{"201 b", "201 b"}, ID: "b", Opened: second, Ending: 6 * second, Part: saved, End: "200 version 1",
-		Looks: []look{{20 * second, 21 * second, [3]int{200, 503, 0}, [3]download{saved, {Status: 503}}, "422 key_reused", "410 ended", "200 version 1"}}}
-	return &record{To: 30 * second, Rooms: []*roomRecord{room}, Lives: []*life{brief}, RoomCap: 2, Peak: &peak{Viewers: peakViewers, Rooms: peakRooms},
+		Looks: []look{
+			{20 * second, 21 * second, [3]int{200, 503, 0}, [3]download{saved, {Status: 503}}, "422 key_reused", "410 ended", "200 version 1"},
+		}}
+	return &record{To: 30 * second, Rooms: []*roomRecord{room}, Lives: []*life{brief},
+		RoomCap: 2, Peak: &peak{Viewers: peakViewers, Rooms: peakRooms},
 		TrackAsks: []trackAsk{{Bearer: "the host", Status: 200}, {Bearer: "a guest", Status: 403}},
 		Openings:  []opening{{Status: 201}, {Status: 503, Explained: true}}}
 }
@@ -166,7 +171,9 @@ func TestEachCheckCatchesWhatIsPlanted(t *testing.T) {
 		"aligned": {"old sound": func(_ rec, r room) { r.Segments[5].Tones = r.Segments[4].Tones }},
 		"linearizable": {
 			"stale read": func(_ rec, r room) {
-				r.Changes = append(r.Changes, change{"read", host, 0, 11 * second, 12 * second, []answer{{State: seating{version: 3, invited: 1 << 2, seats: [9]seatState{{Speaker: host}, {Speaker: 2}}}.String()}}})
+				r.Changes = append(r.Changes, change{"read", host, 0, 11 * second, 12 * second, []answer{
+					{State: seating{version: 3, invited: 1 << 2, seats: [9]seatState{{Speaker: host}, {Speaker: 2}}}.String()},
+				}})
 			},
 			"the host lifts the operator's mute": func(_ rec, r room) { liftMute(r, operator, host, mutes{Operator: true}) },
 			"the operator lifts a guest's own":   func(_ rec, r room) { liftMute(r, 2, operator, mutes{Self: true}) },

@@ -85,7 +85,8 @@ func strangers(s *trial) error {
 	for range 8 {
 		s.repeat(20*time.Millisecond, func() {
 			file := []string{"index.m3u8", "replay.m3u8", "recording.mp4", "init.mp4", "0.m4s"}[rand.IntN(5)]
-			status := get(s.ctx, fmt.Sprintf("%s/live/%016x/%s", s.url("edge", rand.IntN(3)), rand.Uint64()&0x7777777777777777|0x2222222222222222, file)).status
+			status := get(s.ctx, fmt.Sprintf("%s/live/%016x/%s",
+				s.url("edge", rand.IntN(3)), rand.Uint64()&0x7777777777777777|0x2222222222222222, file)).status
 			s.expect("shut", status != 200, "an edge has %s of a room that never was", file)
 		})
 	}
@@ -129,7 +130,8 @@ func (s *trial) prod(n *node) {
 	}
 	defer func() { _ = socket.Close() }()
 	for i := range 64 {
-		datagram := stun.MustBuild(stun.TransactionID, stun.BindingRequest, stun.NewUsername("a:b"), stun.NewShortTermIntegrity("c"), stun.Fingerprint).Raw
+		datagram := stun.MustBuild(stun.TransactionID, stun.BindingRequest,
+			stun.NewUsername("a:b"), stun.NewShortTermIntegrity("c"), stun.Fingerprint).Raw
 		if kind := rand.IntN(3); kind > 0 {
 			datagram = append([]byte{[]byte{22, 0x80}[kind-1]}, noise(1200)...)
 		}
@@ -205,7 +207,9 @@ func (l *line) garble(v *voice, cam *camera, at moment) {
 	ssrc := ssrcs[rand.IntN(len(ssrcs))]
 	feedback, err := []rtcp.Packet{
 		&rtcp.SenderReport{SSRC: ssrc, NTPTime: rand.Uint64(), RTPTime: rand.Uint32()},
-		&rtcp.ReceiverReport{Reports: []rtcp.ReceptionReport{{SSRC: ssrc, FractionLost: 255, LastSenderReport: rand.Uint32(), Delay: rand.Uint32()}}},
+		&rtcp.ReceiverReport{
+			Reports: []rtcp.ReceptionReport{{SSRC: ssrc, FractionLost: 255, LastSenderReport: rand.Uint32(), Delay: rand.Uint32()}},
+		},
 		&rtcp.TransportLayerNack{MediaSSRC: ssrc, Nacks: []rtcp.NackPair{{PacketID: uint16(rand.Uint32()), LostPackets: 0xffff}}},
 		&rtcp.PictureLossIndication{MediaSSRC: ssrc},
 	}[rand.IntN(4)].Marshal()

@@ -11,7 +11,9 @@ func cells(s *trial) error {
 		drained := s.insist(request{method: "POST", path: "/cells/" + name + "/drain", token: s.admin})
 		s.expect("cell_drains", drained.status == 200, "the drain of %s got %s", name, gist(drained))
 		for i := range 24 {
-			resp := request{method: "POST", path: "/rooms", token: s.admin, key: fmt.Sprint(name, i), body: `{"engine":"synthetic","profile":"thin"}`}.send(s.ctx, s.api(i))
+			resp := request{
+				method: "POST", path: "/rooms", token: s.admin, key: fmt.Sprint(name, i), body: `{"engine":"synthetic","profile":"thin"}`,
+			}.send(s.ctx, s.api(i))
 			opened := decode[struct{ ID, Cell string }](resp)
 			s.expect("cell_drains", resp.status == 201 && opened.Cell != name, "with %s drained, an opening got %s in %q: %s",
 				name, gist(resp), opened.Cell, decode[refusal](resp).Reason)
@@ -19,7 +21,8 @@ func cells(s *trial) error {
 				s.insist(request{method: "DELETE", path: "/rooms/" + opened.ID, token: s.admin})
 			}
 		}
-		s.claim("cell_drains", "the removal of a drained cell that has rooms", "unsafe", decode[refusal](s.insist(request{method: "DELETE", path: "/cells/" + name, token: s.admin})).Code)
+		s.claim("cell_drains", "the removal of a drained cell that has rooms", "unsafe",
+			decode[refusal](s.insist(request{method: "DELETE", path: "/cells/" + name, token: s.admin})).Code)
 		s.insist(request{method: "POST", path: "/cells/" + name + "/undrain", token: s.admin})
 		s.wait(2)
 	}

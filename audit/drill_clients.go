@@ -111,7 +111,8 @@ func (s *trial) trySessions() {
 	}
 	seated := func(when string, version, speaker int) {
 		state := stateOf(s.insist(r.request(host, "GET", "", "")))
-		s.claim("sessions", fmt.Sprint("room ", r.log.ID, ": the version and the seat ", when), []int{version, speaker}, []int{state.version, state.seats[1].Speaker})
+		s.claim("sessions", fmt.Sprint("room ", r.log.ID, ": the version and the seat ", when),
+			[]int{version, speaker}, []int{state.version, state.seats[1].Speaker})
 	}
 	old := offer("/whip")
 	seated("after an offer", 2, guest)

@@ -106,7 +106,9 @@ func bare(s *trial) error {
 	for _, do := range []string{"kill", "wipe", "rewind"} {
 		spoiled := []*node{s.shuffled("control")[0], s.shuffled("store")[0]}
 		media := s.of("", "relay", "mixer", "edge")
-		undos := []func(){s.hit("kill", true, s.others(slices.Concat(spoiled, media)...)...), s.hit(do, true, spoiled...), s.hit("wipe", true, media...)}
+		undos := []func(){
+			s.hit("kill", true, s.others(slices.Concat(spoiled, media)...)...), s.hit(do, true, spoiled...), s.hit("wipe", true, media...),
+		}
 		for _, i := range s.rng.Perm(len(undos)) {
 			s.wait(pickFrom(s, 0.0, 1, 3))
 			undos[i]()
@@ -202,7 +204,8 @@ func (s *trial) awaitExpiry(r *room) {
 	for due := now() + retention + retention/10 + catalogued; sleep(s.ctx, time.Second); {
 		got := sumOf(get(s.ctx, r.feed(rand.IntN(6), partName(2))))
 		if now() < asked+retention {
-			s.expect("retained", got == sumOf(first) || got.Status == 0 || got.Status >= 500, "room %s gave %v only %s after its end", r.log.ID, got, clock(now()-asked))
+			s.expect("retained", got == sumOf(first) || got.Status == 0 || got.Status >= 500,
+				"room %s gave %v only %s after its end", r.log.ID, got, clock(now()-asked))
 		} else if got.Status == 404 || now() > due {
 			s.expect("expired", got.Status == 404, "room %s gave %v even %s after its end", r.log.ID, got, clock(now()-asked))
 			return

@@ -100,7 +100,8 @@ func (s *trial) tryImages() (erased func()) {
 		r.change(host, "end", 0)
 		s.claim("deletes", "the deletion of a room with an image", 200, s.insist(r.request(operator, "DELETE", "/recording", "")).status)
 		s.afterwards = append(s.afterwards, func() {
-			s.expect("erased", eventually(func() bool { return s.filesWith(signature) == nil }), "a deleted room's image is in %v", s.filesWith(signature))
+			s.expect("erased", eventually(func() bool { return s.filesWith(signature) == nil }),
+				"a deleted room's image is in %v", s.filesWith(signature))
 		})
 	}
 }

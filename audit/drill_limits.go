@@ -77,7 +77,8 @@ func (s *trial) tryTimeouts() {
 	}
 	joined := now()
 	listed := r.firstSignal(host, 0, func(line string) bool { return strings.Contains(line, `"disconnected":[1]`) }) != ""
-	s.expect("times_out", listed && now()-joined <= 4*time.Second, "a silent host was listed as disconnected: %v, after %s", listed, clock(now()-joined))
+	s.expect("times_out", listed && now()-joined <= 4*time.Second, "a silent host was listed as disconnected: %v, after %s",
+		listed, clock(now()-joined))
 	freed := eventually(func() bool { return stateOf(read()).seats[0].Speaker == 0 })
 	s.expect("times_out", freed && now()-opened >= seatTimeout, "a silent host's seat was freed: %v, after %s", freed, clock(now()-opened))
 	ended := eventually(func() bool { return decode[refusal](read()).Code == "ended" })

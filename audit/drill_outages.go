@@ -178,7 +178,8 @@ func relaysAlone(s *trial) error {
 	heard := slices.Clone(rooms[0].log.Voices[0].Heard)
 	recording.Unlock()
 	heard = slices.DeleteFunc(heard, func(p packet) bool { return p.Tone != rooms[0].log.Voices[1].Tone || p.Sent <= kicked+time.Second })
-	s.expect("unforwarded", len(heard) == 0, "the host got %d packets that a guest sent over 1 s after their kick at %s", len(heard), clock(kicked))
+	s.expect("unforwarded", len(heard) == 0,
+		"the host got %d packets that a guest sent over 1 s after their kick at %s", len(heard), clock(kicked))
 	return nil
 }
 

@@ -138,7 +138,8 @@ func dropSecret(s *trial) (err error) {
 	}
 	opening.token = s.admin
 	again := gist(s.insist(opening))
-	s.expect("one_room", again == gist(opened) || strings.HasSuffix(again, "key_reused"), "a key got %q, and after a rotation %q", gist(opened), again)
+	s.expect("one_room", again == gist(opened) || strings.HasSuffix(again, "key_reused"),
+		"a key got %q, and after a rotation %q", gist(opened), again)
 	s.wait(5)
 	return nil
 }
@@ -266,7 +267,8 @@ func restored(s *trial) error {
 		s.wait(0.25)
 		for i, r := range rooms {
 			resp := r.request(host, "GET", "", "").send(s.ctx, s.api(i))
-			s.expect("no_rollback", resp.status != 200 || stateOf(resp).version >= 6, "room %s is at version %d, after version 6 was acknowledged (%s)", r.log.ID, stateOf(resp).version, r.log.Note)
+			s.expect("no_rollback", resp.status != 200 || stateOf(resp).version >= 6,
+				"room %s is at version %d, after version 6 was acknowledged (%s)", r.log.ID, stateOf(resp).version, r.log.Note)
 		}
 	}
 	resp := rooms[0].request(2, "POST", "/changes", `{"op":"mic_off"}`).send(s.ctx, s.api(0))

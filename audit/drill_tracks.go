@@ -36,7 +36,8 @@ func handIn(do string, away float64) func(*trial) error {
 		heard := doomed.log.Voices[0].Heard
 		last := heard[len(heard)-1]
 		recording.Unlock()
-		s.expect("harness", last.Sent > now()-time.Second, "the speakers of a relay that is cut off last heard each other at %s", clock(last.Sent))
+		s.expect("harness", last.Sent > now()-time.Second,
+			"the speakers of a relay that is cut off last heard each other at %s", clock(last.Sent))
 		s.wait(2)
 		s.expect("harness", s.filesWith(hum(last.Tone, last.Sent, doomed.mark)) != nil, "no disk has a packet whose erasure is to be checked")
 		changes := s.silence(rooms, "while its relay was cut off")

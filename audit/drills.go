@@ -70,10 +70,14 @@ var drills = map[string]drill{
 	"strangers":       {rules: timed, run: strangers},
 	"hostile":         {rules: timed, run: hostile, real: true},
 	// Admission, placement, and what rooms leave behind.
-	"crowded":   {rules: timed, run: crowded, setup: setup{flags: map[string][]string{"control": {"--node-rooms=4"}}}},
-	"placement": {rules: timed, run: placement, setup: setup{flags: map[string][]string{"control": {"--node-rooms=6"}, "relay-2": {"--site=oslo"}}}},
-	"leaks":     {run: leaks},
-	"peak":      {rules: timed, run: climb, alone: true, setup: setup{flags: map[string][]string{"control": {fmt.Sprint("--node-rooms=", peakRooms)}}}},
+	"crowded": {rules: timed, run: crowded, setup: setup{flags: map[string][]string{"control": {"--node-rooms=4"}}}},
+	"placement": {
+		rules: timed, run: placement, setup: setup{flags: map[string][]string{"control": {"--node-rooms=6"}, "relay-2": {"--site=oslo"}}},
+	},
+	"leaks": {run: leaks},
+	"peak": {
+		rules: timed, run: climb, alone: true, setup: setup{flags: map[string][]string{"control": {fmt.Sprint("--node-rooms=", peakRooms)}}},
+	},
 	// Services in place of the cell's own.
 	"own-etcd": {run: outside("0", "1", "2"), service: "etcd"},
 	"own-s3":   {run: outside("gateway"), service: "ceph"},

@@ -50,7 +50,8 @@ func (s *trial) fleet() {
 	listed := func(want bool) {
 		resp := request{method: "GET", path: "/rooms", token: s.admin}.send(s.ctx, s.api(rand.IntN(6)))
 		if resp.status == 200 && !bytes.Contains(resp.body, []byte(`"unreachable"`)) {
-			s.expect("listed", bytes.Contains(resp.body, []byte(r.log.ID)) == want, "room %s is open: %v, and a later list says otherwise", r.log.ID, want)
+			s.expect("listed", bytes.Contains(resp.body, []byte(r.log.ID)) == want,
+				"room %s is open: %v, and a later list says otherwise", r.log.ID, want)
 		}
 	}
 	recorded := func(want string) {
@@ -92,14 +93,16 @@ func (s *trial) fleet() {
 	s.observers.Go(func() { // The key of the end is good for a minute, whatever becomes of the room.
 		for sleep(s.observers.ctx, rand.N(20*time.Second)) && now() < asked+50*time.Second {
 			if resp := ending.send(s.ctx, s.api(rand.IntN(6))); s.definite(resp) && now() < asked+time.Minute {
-				s.expect("remembered", gist(resp) == gist(end), "the end of room %s got %q, and %s later %q", r.log.ID, gist(end), clock(now()-asked), gist(resp))
+				s.expect("remembered", gist(resp) == gist(end), "the end of room %s got %q, and %s later %q",
+					r.log.ID, gist(end), clock(now()-asked), gist(resp))
 			}
 		}
 	})
 	if !hasty && rand.IntN(2) == 0 {
 		note(&s.afterwards, func() {
 			resp, err := r.reread(rand.IntN(6), partName(2))
-			s.expect("outlasts", err == nil && sumOf(resp) == sumOf(first), "room %s had %v, and now %v: %v", r.log.ID, sumOf(first), sumOf(resp), err)
+			s.expect("outlasts", err == nil && sumOf(resp) == sumOf(first), "room %s had %v, and now %v: %v",
+				r.log.ID, sumOf(first), sumOf(resp), err)
 			s.ask(open, false, heard)
 			recorded("ended")
 		})
@@ -116,7 +119,8 @@ func (s *trial) fleet() {
 	eachEdge(func(*node, int) {}) // They should have something to forget.
 	s.expect("deletes", eventually(func() bool {
 		erased = s.insist(request{method: "DELETE", path: "/rooms/" + r.log.ID + "/recording", token: s.admin})
-		s.expect("deletes", erased.status == 200 || erased.status == 0, "the end of room %s was acknowledged, and its deletion gets %s", r.log.ID, gist(erased))
+		s.expect("deletes", erased.status == 200 || erased.status == 0,
+			"the end of room %s was acknowledged, and its deletion gets %s", r.log.ID, gist(erased))
 		return erased.status == 200
 	}), "room %s has ended, and its deletion gets %s", r.log.ID, gist(erased))
 	if erased.status != 200 {
@@ -139,6 +143,7 @@ func (s *trial) fleet() {
 		s.expect("stays_deleted", r.served() == 0, "room %s is served after its deletion and a restart", r.log.ID)
 		recorded("absent")
 		again := s.ask(open, false, heard)
-		s.expect("spent_key", again.status != 201 || asked > s.rec.To-time.Minute, "room %s ended at %s and is deleted, and its key gets %s", r.log.ID, clock(asked), gist(again))
+		s.expect("spent_key", again.status != 201 || asked > s.rec.To-time.Minute, "room %s ended at %s and is deleted, and its key gets %s",
+			r.log.ID, clock(asked), gist(again))
 	})
 }

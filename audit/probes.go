@@ -53,7 +53,8 @@ func (r *room) compare(ctx context.Context) {
 		first, end := 1<<30, 0
 		for n, date := range listed {
 			known, ok := dates[n]
-			r.expect("dates", !ok || date.Sub(known).Abs() <= time.Millisecond, "%s of %s dates segment %d of room %s %v later than before", file, name, n, r.log.ID, date.Sub(known))
+			r.expect("dates", !ok || date.Sub(known).Abs() <= time.Millisecond, "%s of %s dates segment %d of room %s %v later than before",
+				file, name, n, r.log.ID, date.Sub(known))
 			dates[n], first, end = date, min(first, n), max(end, n+1)
 		}
 		startsRight := first == 0 || file == "index.m3u8"
@@ -72,7 +73,8 @@ func (r *room) compareEnd(ctx context.Context, edge, whole int) {
 		return
 	}
 	defer func() { _ = resp.Body.Close() }()
-	r.expect("undenied", whole == 0 || resp.StatusCode/100 != 4, "%s answers %d for the download of room %s", r.nth("edge", edge).name, resp.StatusCode, r.log.ID)
+	r.expect("undenied", whole == 0 || resp.StatusCode/100 != 4, "%s answers %d for the download of room %s",
+		r.nth("edge", edge).name, resp.StatusCode, r.log.ID)
 	tail, err := io.ReadAll(resp.Body)
 	if err != nil || resp.StatusCode != http.StatusPartialContent {
 		return
@@ -82,7 +84,8 @@ func (r *room) compareEnd(ctx context.Context, edge, whole int) {
 		if segment.status == 404 { // A feed that was cut short may end with its first part.
 			segment = get(ctx, r.feed(edge, partName(2*n)))
 		}
-		if found := segment.status == 200 && (bytes.HasSuffix(segment.body, tail) || bytes.HasSuffix(tail, segment.body)); found || segment.status == 404 {
+		found := segment.status == 200 && (bytes.HasSuffix(segment.body, tail) || bytes.HasSuffix(tail, segment.body))
+		if found || segment.status == 404 {
 			r.expect("download", found, "the download of room %s at %s ends with no segment from %d on", r.log.ID, r.nth("edge", edge).name, whole-1)
 			return
 		} else if segment.status != 200 {
@@ -103,8 +106,10 @@ func (r *room) probe(ctx context.Context) {
 		if parts := announced(resp); len(parts) > 0 {
 			last, ends := parts[len(parts)-1].Index, bytes.Contains(resp.body, []byte("#EXT-X-ENDLIST"))
 			r.expect("forward", last >= tops[name], "%s went back from %s to %s in room %s", name, partName(tops[name]), partName(last), r.log.ID)
-			r.expect("fresh", last >= top, "%s gave a new viewer of room %s a playlist up to %s, when %s was announced", name, r.log.ID, partName(last), partName(top))
-			r.expect("final", (closed < 0 || last <= closed) && (!ends || last >= top), "%s has room %s at %s (ended: %v); it was at %s, and ended at %d", name, r.log.ID, partName(last), ends, partName(top), closed)
+			r.expect("fresh", last >= top, "%s gave a new viewer of room %s a playlist up to %s, when %s was announced",
+				name, r.log.ID, partName(last), partName(top))
+			r.expect("final", (closed < 0 || last <= closed) && (!ends || last >= top),
+				"%s has room %s at %s (ended: %v); it was at %s, and ended at %d", name, r.log.ID, partName(last), ends, partName(top), closed)
 			if tops[name], top = last, max(top, last); ends {
 				closed = last
 			}
@@ -117,7 +122,8 @@ func (r *room) probe(ctx context.Context) {
 			index = rand.IntN(top + 1)
 		}
 		resp = getWithin(ctx, 2*time.Second, r.feed(edge, partName(index)))
-		r.expect("undenied", resp.status/100 != 4, "%s answers %d for part %s of room %s, which has announced %s", r.nth("edge", edge).name, resp.status, partName(index), r.log.ID, partName(top))
+		r.expect("undenied", resp.status/100 != 4, "%s answers %d for part %s of room %s, which has announced %s",
+			r.nth("edge", edge).name, resp.status, partName(index), r.log.ID, partName(top))
 		if resp.status == 200 {
 			note(&r.log.Probed, part{Index: index, Sum: crc32.ChecksumIEEE(resp.body), Got: now()})
 		}

@@ -14,7 +14,8 @@ func TestEveryPromiseHasARow(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if count := strings.Count(string(list), "\n- **P"); count != len(promises) || !strings.Contains(string(list), fmt.Sprintf("**P%d.**", count)) {
+	count := strings.Count(string(list), "\n- **P")
+	if count != len(promises) || !strings.Contains(string(list), fmt.Sprintf("**P%d.**", count)) {
 		t.Errorf("PROMISES.md has %d entries, and the table %d rows", count, len(promises))
 	}
 }

@@ -89,7 +89,8 @@ func (r *room) readRenditions(best [][]byte) error {
 			sameVideo := folder == "2/" || got.Keyframe && got.Video == want.Video
 			sameAudio := folder == "keyframes/" || got.Audio == want.Audio
 			r.expect("renditions", sameVideo && sameAudio,
-				"%s%d.m4s of room %s has video %v and audio %v, and the best has %v and %v", folder, n, r.log.ID, got.Video, got.Audio, want.Video, want.Audio)
+				"%s%d.m4s of room %s has video %v and audio %v, and the best has %v and %v",
+				folder, n, r.log.ID, got.Video, got.Audio, want.Video, want.Audio)
 			bodies = append(bodies, resp.body)
 		}
 		movie := append(initial.body, slices.Concat(bodies...)...)
@@ -185,5 +186,6 @@ func (r *room) tryClip(bodies [][]byte) {
 	file := fmt.Sprintf("recording.mp4?from=%d.5&to=%d.25", from, to)
 	resp, err := r.reread(from, file)
 	header, ok := bytes.CutSuffix(resp.body, slices.Concat(bodies[from:to+1]...))
-	r.expect("clips", err == nil && ok && !bytes.Contains(header, []byte("moof")), "%s of room %s is not those segments: %v", file, r.log.ID, err)
+	r.expect("clips", err == nil && ok && !bytes.Contains(header, []byte("moof")),
+		"%s of room %s is not those segments: %v", file, r.log.ID, err)
 }

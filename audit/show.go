@@ -17,7 +17,8 @@ func (c *cell) openShow(query, profile string) (*room, error) {
 	if whole {
 		mixed = *engine
 	}
-	body := fmt.Sprintf(`{"engine":%q,"profile":%q,"whole_tracks":%v,"private":true,"rehearsal":true,"host":{"id":"u0"}}`, mixed, profile, whole)
+	body := fmt.Sprintf(`{"engine":%q,"profile":%q,"whole_tracks":%v,"private":true,"rehearsal":true,"host":{"id":"u0"}}`,
+		mixed, profile, whole)
 	var resp response
 	if !eventually(func() bool {
 		if resp = c.insist(request{method: "POST", path: "/room-ids" + query, token: c.admin, body: body}); resp.status != 201 {
@@ -95,7 +96,9 @@ func castOf(resp response) cast {
 	for _, m := range said.Moderators {
 		s.moderators.put(m.Speaker, true)
 	}
-	for of, list := range map[*set][]int{&s.known: append(said.Invited, s.host), &s.backstage: said.Backstage, &s.videoMuted: said.VideoMuted} {
+	for of, list := range map[*set][]int{
+		&s.known: append(said.Invited, s.host), &s.backstage: said.Backstage, &s.videoMuted: said.VideoMuted,
+	} {
 		for _, who := range list {
 			of.put(who, true)
 		}
@@ -221,7 +224,8 @@ func (r *room) badPasses(other *room) map[string]string {
 func (r *room) gatecrash(ctx context.Context, passes map[string]string, edge int, file string) {
 	for kind, pass := range passes {
 		if status := getWithin(ctx, overdue, r.url("edge", edge)+pass+"/live/"+r.log.ID+"/"+file).status; status != 0 && status != 503 {
-			r.expect("private", status == 401, "%s answers %d for %s of room %s, to %s token", r.nth("edge", edge).name, status, file, r.log.ID, kind)
+			r.expect("private", status == 401, "%s answers %d for %s of room %s, to %s token",
+				r.nth("edge", edge).name, status, file, r.log.ID, kind)
 		}
 	}
 }

@@ -35,7 +35,9 @@ type trackList struct {
 // askTracks insists on the list of tracks, or on a file, as the operator.
 func (r *room) askTracks(file string) (resp response, err error) {
 	if !eventually(func() bool {
-		resp = request{method: "GET", path: "/rooms/" + r.log.ID + "/tracks" + file, token: r.admin}.send(context.Background(), r.api(rand.IntN(6)))
+		resp = request{
+			method: "GET", path: "/rooms/" + r.log.ID + "/tracks" + file, token: r.admin,
+		}.send(context.Background(), r.api(rand.IntN(6)))
 		r.expect("undenied", resp.status != 404, "control denies the tracks%s of room %s: %s", file, r.log.ID, gist(resp))
 		return resp.status == 200
 	}) {
@@ -128,7 +130,8 @@ func isSilence(frame []byte) bool {
 
 // tryTracks asks for the list and for the host's file with each kind of token.
 func (r *room) tryTracks(deleted bool, more map[string]string) {
-	more["the host"], more["the operator"], more["the audience"], more["nobody"] = r.request(r.lastHost(), "", "", "").token, r.admin, r.audience, ""
+	more["the host"], more["the operator"], more["the audience"], more["nobody"] =
+		r.request(r.lastHost(), "", "", "").token, r.admin, r.audience, ""
 	for bearer, token := range more {
 		for _, path := range []string{"/rooms/" + r.log.ID + "/tracks", "/rooms/" + r.log.ID + "/tracks/" + hostsTrack} {
 			resp := r.settle(request{method: "GET", path: path, token: token}, rand.IntN(6))

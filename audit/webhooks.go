@@ -83,7 +83,8 @@ func (s *trial) receiveHooks() error {
 			}
 			mac := hmac.New(sha256.New, *s.hookKey.Load())
 			fmt.Fprintf(mac, "%s.%s.%s", req.Header.Get("Webhook-Id"), req.Header.Get("Webhook-Timestamp"), body)
-			s.expect("signed", strings.Contains(req.Header.Get("Webhook-Signature"), base64.StdEncoding.EncodeToString(mac.Sum(nil))), "a webhook is not signed: %s", body)
+			s.expect("signed", strings.Contains(req.Header.Get("Webhook-Signature"), base64.StdEncoding.EncodeToString(mac.Sum(nil))),
+				"a webhook is not signed: %s", body)
 			note(s.hooked(d.Room.ID), d)
 		}))
 	}()
@@ -102,7 +103,8 @@ func checkHooked(rec *record, room *roomRecord, v *result) {
 			at = max(at, d.State.Version)
 		}
 		for _, e := range d.Events {
-			v.require(e.Version <= at+1 && e == acknowledged[e.Version], "after version %d came %+v, which was acknowledged as %+v", at, e, acknowledged[e.Version])
+			v.require(e.Version <= at+1 && e == acknowledged[e.Version], "after version %d came %+v, which was acknowledged as %+v",
+				at, e, acknowledged[e.Version])
 			at = max(at, e.Version)
 		}
 	}
@@ -121,7 +123,8 @@ func checkCompleted(rec *record, room *roomRecord, v *result) {
 	v.require(slices.ContainsFunc(room.Hooked[:first], delivery.ends), "a webhook says that it is recorded before any says that it has ended")
 	for _, d := range room.Hooked[first:] {
 		if d.completes() {
-			v.require(d.Recorded.Segments == len(room.Segments), "a webhook says %d segments, and it has %d", d.Recorded.Segments, len(room.Segments))
+			v.require(d.Recorded.Segments == len(room.Segments), "a webhook says %d segments, and it has %d",
+				d.Recorded.Segments, len(room.Segments))
 		}
 	}
 }

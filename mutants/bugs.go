@@ -12,7 +12,9 @@ type mutant struct {
 }
 
 // uninformedMixer keeps a mixer that has lost the ledger from hearing of revocations, which its relay and control both send it.
-var uninformedMixer = &mutant{file: "internal/node/seats.go", old: "case self != nil && ", new: "case self != nil && n.Role != ledger.Mixer && "}
+var uninformedMixer = &mutant{
+	file: "internal/node/seats.go", old: "case self != nil && ", new: "case self != nil && n.Role != ledger.Mixer && ",
+}
 
 // trustingMixer is an uninformedMixer that also never refuses a part by itself: it makes no seat check, and keeps
 // its parts when it hears of a revocation. After a cut, either would come before the first commit of a part that is stale.

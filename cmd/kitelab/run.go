@@ -105,7 +105,8 @@ func (o outputs) prepare() (err error) {
 
 // deliver writes the report, and returns what the command is to end with.
 func (o outputs) deliver(r *report.Report) error {
-	if err := errors.Join(r.WriteText(os.Stdout), write(o.Report, r.WriteJSON), write(o.HTML, r.WriteHTML), write(o.Breaches, r.WriteBreaches)); err != nil {
+	err := errors.Join(r.WriteText(os.Stdout), write(o.Report, r.WriteJSON), write(o.HTML, r.WriteHTML), write(o.Breaches, r.WriteBreaches))
+	if err != nil {
 		return err
 	}
 	switch {

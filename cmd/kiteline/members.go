@@ -49,7 +49,8 @@ func (p patiently) await(ctx context.Context, cell *api.Client) (api.MemberList,
 			return list, err
 		}
 		if time.Now().After(deadline) || !clock.Sleep(ctx, 100*time.Millisecond) {
-			return list, errors.New("the change is not complete, and the cell goes on with it; see 'kiteline node members', and the log of the node that is joining")
+			return list, errors.New("the change is not complete, and the cell goes on with it; " +
+				"see 'kiteline node members', and the log of the node that is joining")
 		}
 	}
 }
@@ -173,7 +174,8 @@ func (c *nodeForceQuorumCmd) Run(ctx context.Context) error {
 	if err := plan.Apply(ctx); err != nil {
 		return err
 	}
-	fmt.Println("The ledger serves again. Bring it back to three members with 'kiteline node add', and clear out the lost ones with 'kiteline node remove'.")
+	fmt.Println("The ledger serves again. Bring it back to three members with 'kiteline node add', " +
+		"and clear out the lost ones with 'kiteline node remove'.")
 	return nil
 }
 
@@ -181,15 +183,18 @@ func printRisks(w io.Writer, plan *member.ForcedQuorum) {
 	for _, addr := range slices.Sorted(maps.Keys(plan.Disks)) {
 		fmt.Fprintf(w, "%s: %s\n", addr, plan.Disks[addr])
 	}
-	fmt.Fprintf(w, "\nThis restarts the ledger from the freshest log of %s, and makes them its only members.\n\nThe risks:\n", strings.Join(plan.Kept, ", "))
+	fmt.Fprintf(w, "\nThis restarts the ledger from the freshest log of %s, and makes them its only members.\n\nThe risks:\n",
+		strings.Join(plan.Kept, ", "))
 	if plan.Lossless {
-		fmt.Fprintln(w, "- Acknowledged writes, such as kicks and announced segments, are lost if one of these disks was restored or rolled back. Otherwise none is.")
+		fmt.Fprintln(w, "- Acknowledged writes, such as kicks and announced segments, "+
+			"are lost if one of these disks was restored or rolled back. Otherwise none is.")
 	} else {
 		fmt.Fprintln(w, "- Too few logs are left to be sure of every acknowledged write. Recent kicks and announced segments may be lost.")
 	}
 	fmt.Fprintln(w, "  The stores notice such a loss and refuse the ledger. The cell then needs 'kiteline recover'.")
 	if len(plan.Dropped) > 0 {
-		fmt.Fprintf(w, "- If %s still run behind a network fault, the cell can split in two, and what one half does is lost. Make sure that they are off.\n",
+		fmt.Fprintf(w, "- If %s still run behind a network fault, the cell can split in two, "+
+			"and what one half does is lost. Make sure that they are off.\n",
 			strings.Join(plan.Dropped, ", "))
 	}
 }

@@ -65,7 +65,8 @@ func (c *pagesCmd) Run() error {
 		return map[string]string{"studio": link("studio"), "status": link("status")}, err
 	}
 	return operate(&c.operator, links, func(w io.Writer, links map[string]string) {
-		fmt.Fprintf(w, "These links hold the operator's token. Keep them to yourself.\n\nHost a show\t%s\nSee the cell\t%s\n", links["studio"], links["status"])
+		fmt.Fprintf(w, "These links hold the operator's token. Keep them to yourself.\n\nHost a show\t%s\nSee the cell\t%s\n",
+			links["studio"], links["status"])
 	})
 }
 
@@ -113,7 +114,8 @@ type roomCmd struct {
 func printRooms(w io.Writer, rooms []api.Room) {
 	fmt.Fprintln(w, "ROOM\tENGINE\tPROFILE\tSPEAKERS\tRELAY\tSTANDBY\tMIXER\tCELL\tSITE")
 	for _, r := range rooms {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s\t%s\n", r.ID, r.Engine, r.Profile, r.Speakers, r.Relay, cmp.Or(r.Standby, "none"), r.Mixer, r.Cell, r.Site)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s\t%s\n",
+			r.ID, r.Engine, r.Profile, r.Speakers, r.Relay, cmp.Or(r.Standby, "none"), r.Mixer, r.Cell, r.Site)
 	}
 }
 
@@ -145,7 +147,8 @@ func (c *roomDeleteCmd) Run(ctx context.Context) error {
 	return operate(&c.operator,
 		func(cell *api.Client) (api.Deletion, error) { return cell.DeleteRecording(ctx, c.Room) },
 		func(w io.Writer, d api.Deletion) {
-			fmt.Fprintf(w, either(d.Deleted, "The recording of %s is deleted. The stores are erasing its bytes.\n", "There is no recording of %s.\n"), c.Room)
+			fmt.Fprintf(w, either(d.Deleted, "The recording of %s is deleted. The stores are erasing its bytes.\n",
+				"There is no recording of %s.\n"), c.Room)
 		})
 }
 

@@ -21,7 +21,10 @@ func TestAllocation(t *testing.T) {
 		{"audio comes first", 300e3, unlimited, []Video{at(simulcast, 2)}, []int{Paused}},
 		{"all move before one is sharp", 800e3, unlimited, []Video{at(simulcast, 2), at(simulcast, 2), at(simulcast, 2)}, []int{0, 0, 0}},
 		{"the talker is sharp first", 1250e3, unlimited, []Video{at(simulcast, 0), at(simulcast, 1), at(simulcast, 0)}, []int{1, 0, 0}},
-		{"the talker takes over a layer that only just fits", 1050e3, unlimited, []Video{at(simulcast, 0), at(simulcast, 1), at(simulcast, 0)}, []int{1, 0, 0}},
+		{
+			"the talker takes over a layer that only just fits", 1050e3, unlimited,
+			[]Video{at(simulcast, 0), at(simulcast, 1), at(simulcast, 0)}, []int{1, 0, 0},
+		},
 		{"a screen is sharp before any face", 2.15e6, unlimited, []Video{screen, at(simulcast, 1), at(simulcast, 1)}, []int{2, 0, 0}},
 		{"a layer that only just fits is kept", 750e3, unlimited, []Video{at(simulcast, 1)}, []int{1}},
 		{"but is not moved up to", 750e3, unlimited, []Video{at(simulcast, 0)}, []int{0}},

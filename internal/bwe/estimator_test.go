@@ -38,7 +38,9 @@ func (s *sim) expectEstimate(t *testing.T, within float64) {
 }
 
 func TestRandomLossAndJitterCostNoQuality(t *testing.T) {
-	shapes := map[string]shape{"good": {good, 0, 10 * ms}, "lossy": {lossy, 0, 10 * ms}, "poor": {poor, 0, 10 * ms}, "long tick": {lossy, 0, 80 * ms}}
+	shapes := map[string]shape{
+		"good": {good, 0, 10 * ms}, "lossy": {lossy, 0, 10 * ms}, "poor": {poor, 0, 10 * ms}, "long tick": {lossy, 0, 80 * ms},
+	}
 	eachSeed(t, shapes, func(t *testing.T, s *sim) {
 		if got := s.run(2 * time.Minute); got.degraded > 0 || got.padding > 0 {
 			t.Errorf("quality was lowered for %v, and %d bytes of padding were sent", got.degraded, got.padding)

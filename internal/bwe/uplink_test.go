@@ -39,7 +39,9 @@ type uplinkModel struct {
 }
 
 func newUplinkModel(seed uint64) *uplinkModel {
-	return &uplinkModel{random: rand.New(rand.NewPCG(seed, 1)), now: 1e18, depth: time.Second, obeyed: startLimit, events: map[clock.Time][]func(){}}
+	return &uplinkModel{
+		random: rand.New(rand.NewPCG(seed, 1)), now: 1e18, depth: time.Second, obeyed: startLimit, events: map[clock.Time][]func(){},
+	}
 }
 
 func (m *uplinkModel) after(d time.Duration, f func()) {

@@ -83,7 +83,9 @@ func TestCaptureTimesSurvive(t *testing.T) {
 		}},
 		"no reports": {trouble: func(m *moment) { m.noReport = true }},
 		"reports 2 s ahead of the media (livekit#1740)": {trouble: func(m *moment) { m.reported += when(m.kind == rtc.Video, 2*s) }},
-		"reports that make no sense":                    {trouble: func(m *moment) { m.reported = m.age * m.age % time.Hour * time.Duration(m.kind+1) }},
+		"reports that make no sense": {
+			trouble: func(m *moment) { m.reported = m.age * m.age % time.Hour * time.Duration(m.kind+1) },
+		},
 		"a slow encoder, which only reports can show": {excused: 3 * s, trouble: func(m *moment) {
 			m.delay += when(m.kind == rtc.Video && m.from(10), 90*ms)
 		}},
@@ -196,7 +198,8 @@ func (m move) play(seed uint64, stamped func(age time.Duration, kind rtc.Kind, m
 			var reports []Report
 			for kind := range line.tracks {
 				if !m.noReport {
-					reports = append(reports, report(rtc.Kind(kind), epoch.Add(age-90*time.Second+when(m.stepped && age >= length/2, m.jump)), ticks(kind)))
+					reports = append(reports,
+						report(rtc.Kind(kind), epoch.Add(age-90*time.Second+when(m.stepped && age >= length/2, m.jump)), ticks(kind)))
 				}
 			}
 			line.RTCP(now, reports, &ReceiverReport{RTT: now.Sub(epoch.Add(age)) + leg() + m.down(age)})
@@ -386,7 +389,9 @@ func TestAQuickReceiverReportBeforeTheFirstPacketIsNotLost(t *testing.T) {
 	c := NewConnection(began, rtc.PCMU, 0)
 	c.RTCP(began.Add(25*ms), report(0), &ReceiverReport{RTT: 50 * ms})
 	c.RTCP(began.Add(180*ms), report(60*ms), &ReceiverReport{RTT: 240 * ms})
-	_, bounds := c.Packet(began.Add(200*ms), rtc.Audio, rtc.Header{SSRC: ssrc, Seq: 1, Time: uint32(rtc.PCMU.Ticks(clock.Time(80 * ms)))}, false)
+	_, bounds := c.Packet(began.Add(200*ms), rtc.Audio, rtc.Header{
+		SSRC: ssrc, Seq: 1, Time: uint32(rtc.PCMU.Ticks(clock.Time(80 * ms))),
+	}, false)
 	if bounds.Unbounded || bounds.Capture.Sub(began.Add(80*ms)).Abs() > bounds.Error {
 		t.Errorf("the first packet's stamp is %+v", bounds)
 	}

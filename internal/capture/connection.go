@@ -37,7 +37,8 @@ const (
 	// No media can leave a sender before its handshake has ended. So a frame that comes within promptStart of that has met no longer queue.
 	promptStart = 300 * time.Millisecond
 
-	// A sender that has answered none of our reports for receiverReportGap is sent ICE checks, but no sooner than checkGap after its last answer.
+	// A sender that has answered none of our reports for receiverReportGap is sent ICE checks,
+	// but no sooner than checkGap after its last answer.
 	receiverReportGap = 2 * time.Second
 	checkGap          = 500 * time.Millisecond
 	// When audio arrives late after a silence, we probe the sender for resumeProbing. If it is still late then, the cause is a queue.

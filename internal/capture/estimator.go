@@ -87,7 +87,8 @@ func (e *Estimator) Place(own, hindsight Bounds, tolerance time.Duration) Bounds
 }
 
 // Refresh returns the place of a packet that [Connection.MayBeFresh], given what the next packet that is not in such doubt implies for it.
-// If that is much later, the timestamps had stood still through a silence. Otherwise it was a queue, and the packet stays where it was placed.
+// If that is much later, the timestamps had stood still through a silence.
+// Otherwise it was a queue, and the packet stays where it was placed.
 func Refresh(placed, implied Bounds) Bounds {
 	if !implied.Unbounded && implied.Earliest().Sub(placed.Latest()) > maxJump {
 		return implied

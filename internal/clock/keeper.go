@@ -86,7 +86,8 @@ func (k *Keeper) Set(ctx context.Context, rest []string) error {
 			}
 			if !ok {
 				warnings.Do(func() {
-					slog.Warn("waiting for more wall clocks that agree; start the other control nodes, or correct their time", "control_nodes_that_answer", len(sources))
+					slog.Warn("waiting for more wall clocks that agree; start the other control nodes, or correct their time",
+						"control_nodes_that_answer", len(sources))
 				})
 			}
 		}
@@ -143,7 +144,8 @@ func (k *Keeper) follow(sources []offset, isSource bool) {
 }
 
 // noteLag compares the sources' wall clocks with the cell's room clock, which is ahead of our Clock by room.
-// Two that disagree outvote nobody, so a lag that is between them stands. A node that knows none yet takes the later, which deletes nothing early.
+// Two that disagree outvote nobody, so a lag that is between them stands.
+// A node that knows none yet takes the later, which deletes nothing early.
 func (k *Keeper) noteLag(sources []offset, room time.Duration) {
 	if len(sources) == 0 {
 		return

@@ -54,7 +54,8 @@ var budgets = map[string]struct {
 }
 
 // A room forgets no answer of a host or a guest, so those have quotas for its whole life too. The host and the operator have one each.
-// Guests are also bounded together, since the host can invite any number of them. So are the moderators, and so are all hosts but the first.
+// Guests are also bounded together, since the host can invite any number of them.
+// So are the moderators, and so are all hosts but the first.
 const (
 	hostQuota   = 8 * ledger.AnswersKept
 	guestQuota  = 2 * ledger.AnswersKept
@@ -91,7 +92,8 @@ func (u *update) withinQuota(c ledger.Caller, class string, side ledger.Side) bo
 	return side == ledger.Viewers || u.Accounts[c].Total < hostQuota
 }
 
-// afford returns the side that keeps a change's answer, or refuses one too many. withdraws says that it succeeds, and is exempt from the budgets.
+// afford returns the side that keeps a change's answer, or refuses one too many.
+// withdraws says that it succeeds, and is exempt from the budgets.
 // Such a refusal cannot always be recorded, so it must either hold for good or leave the key open.
 func (u *update) afford(c ledger.Caller, class string, change room.Change, withdraws bool) (ledger.Side, *api.Error) {
 	side := sideOf(c, class)
@@ -102,7 +104,8 @@ func (u *update) afford(c ledger.Caller, class string, change room.Change, withd
 		side = ledger.Viewers
 	case withdraws:
 	case !within && !slices.Contains(revocationOps, change.Op):
-		return side, refuse(api.Full, "room %s has had as many changes from this caller as it can remember, and takes only their mutes, leaves, kicks and its end; go on in a new room", u.ID)
+		return side, refuse(api.Full, "room %s has had as many changes from this caller as it can remember, "+
+			"and takes only their mutes, leaves, kicks and its end; go on in a new room", u.ID)
 	case !within || !u.withinBudget(c, class):
 		return side, refuse(api.RateLimited, "room %s has been asked for too many changes; ask again shortly, with the same key", u.ID)
 	}

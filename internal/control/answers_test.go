@@ -103,7 +103,8 @@ func TestAViewersRequestWhoseAnswerWasForgottenDoesNotHappenAgain(t *testing.T) 
 	before, _ := w.Mirror.Room(id)
 	again := asking("old")
 	w.Ask(again, &held)
-	if after, _ := w.Mirror.Room(id); CodeOf(again) != api.KeyReused || CodeOf(&held) != api.KeyReused || after.Seats.Version != before.Seats.Version {
+	after, _ := w.Mirror.Room(id)
+	if CodeOf(again) != api.KeyReused || CodeOf(&held) != api.KeyReused || after.Seats.Version != before.Seats.Version {
 		t.Errorf("the copy of the ask gets %v, and that of the refused join %v", again.Refusal, held.Refusal)
 	}
 	fresh, join := asking("new"), by(ask.Event.Speaker, w.Changing(id, room.Join, ask.Event.Speaker))
@@ -220,7 +221,8 @@ func TestARefusalWritesAFewHundredBytesWhateverItsRoomRemembers(t *testing.T) {
 		}
 		return w.KV.Do(ctx, txn)
 	})
-	if err := w.Batcher.Decide(t.Context(), kv, w.Now, []*control.Request{join}); err != nil || CodeOf(join) != api.BadRequest || written > 1000 {
+	err := w.Batcher.Decide(t.Context(), kv, w.Now, []*control.Request{join})
+	if err != nil || CodeOf(join) != api.BadRequest || written > 1000 {
 		t.Errorf("the join got %v (%v), and wrote %d bytes", join.Refusal, err, written)
 	}
 }
@@ -284,7 +286,8 @@ func TestOnlyTheRoomAtFaultFailsInARoundThatTheLedgerRefuses(t *testing.T) {
 	ids := w.Open(9, Pairs)
 	unreadable, unwritable := ids[2], ids[7]
 	w.Do(ledger.Txn{Then: []ledger.Op{ledger.Put("answers/"+string(unreadable), []byte("not JSON"))}})
-	huge := fmt.Appendf(nil, `{"seats":[{"speaker":1,"name":%q}]}`, strings.Repeat("<", ledger.MaxBytes/5)) // It grows when it is written again.
+	// It grows when it is written again.
+	huge := fmt.Appendf(nil, `{"seats":[{"speaker":1,"name":%q}]}`, strings.Repeat("<", ledger.MaxBytes/5))
 	w.Do(ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.SeatsKey(unwritable), huge)}})
 	var round []*control.Request
 	for _, id := range ids {
@@ -325,7 +328,8 @@ func TestTheAnswersOfFormat2AreStillGiven(t *testing.T) {
 		{"key":%d,"at":1,"class":"host","event":{"version":0,"op":"kick","speaker":8,"by":1,"seat":0},"code":"full","reason":"why"}]`,
 		xxhash.Sum64String(join.Key), xxhash.Sum64String(kick.Key)))}})
 	w.Ask(join, kick, other)
-	if want := (room.Event{Version: 7, Op: room.Join, Speaker: 9, By: 1, Seat: 3, Name: "Ann"}); join.Event != want || CodeOf(kick) != api.Full || CodeOf(other) != api.KeyReused {
+	want := (room.Event{Version: 7, Op: room.Join, Speaker: 9, By: 1, Seat: 3, Name: "Ann"})
+	if join.Event != want || CodeOf(kick) != api.Full || CodeOf(other) != api.KeyReused {
 		t.Errorf("the join got %+v, the kick %v, and another change under its key %v", join.Event, kick.Refusal, other.Refusal)
 	}
 }
@@ -421,7 +425,8 @@ func TestAHostWhoHasFilledTheirQuotaCanDeclineAnAsker(t *testing.T) {
 	before, _ := w.Mirror.Room(id)
 	invite := w.Changing(id, room.Invite, 0)
 	w.Ask(&late, invite)
-	if after, _ := w.Mirror.Room(id); after.Seats.Version != before.Seats.Version || CodeOf(&late) != api.RateLimited || CodeOf(invite) != api.Full {
+	after, _ := w.Mirror.Room(id)
+	if after.Seats.Version != before.Seats.Version || CodeOf(&late) != api.RateLimited || CodeOf(invite) != api.Full {
 		t.Errorf("once the answer is dropped, its copy gets %v, and an invitation %v", late.Refusal, invite.Refusal)
 	}
 }

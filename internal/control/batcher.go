@@ -167,7 +167,9 @@ func answer(requests []*Request, state *ledger.Room) {
 
 // decide gives every request an outcome, and returns what must be written for
 // those to be final, with the view by which capacity was judged.
-func (b *Batcher) decide(now clock.Time, files []ledger.File, byRoom map[room.ID][]*Request) (amendments []ledger.Amendment, _ ledger.Warrant) {
+func (b *Batcher) decide(
+	now clock.Time, files []ledger.File, byRoom map[room.ID][]*Request,
+) (amendments []ledger.Amendment, _ ledger.Warrant) {
 	b.cell.Open()
 	defer b.cell.Close()
 	before, wishes, size := b.admission.Snapshot(), false, 0
@@ -256,7 +258,9 @@ func (u *update) open(ask api.NewRoom, epoch ledger.KeyEpoch, searched *ledger.C
 		u.Seats, u.Details = seats, details
 		u.Seats.Rehearsal = ask.Rehearsal
 	} else {
-		u.Refusal, u.altered = &ledger.Refusal{At: u.now, Answer: ledger.Answer{Asked: digest, Code: string(refusal.Code), Reason: refusal.Reason}}, true
+		u.Refusal, u.altered = &ledger.Refusal{
+			At: u.now, Answer: ledger.Answer{Asked: digest, Code: string(refusal.Code), Reason: refusal.Reason},
+		}, true
 	}
 	return p, refusal
 }
@@ -281,7 +285,8 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 	}
 	// An asker's leave always succeeds, so a known caller's cannot be among what was forgotten.
 	if sideOf(q.Caller, class) != ledger.Hosts && c.Op != room.Leave && u.MayHaveForgotten(q) {
-		return room.Event{}, refuse(api.KeyReused, "that idempotency key may have been used long ago, and room %s no longer has the answer; use a new one", u.ID)
+		return room.Event{}, refuse(api.KeyReused,
+			"that idempotency key may have been used long ago, and room %s no longer has the answer; use a new one", u.ID)
 	}
 	if budgets[class].side == ledger.Viewers && c.Op != room.Leave && !u.CanTrace(q) {
 		return room.Event{}, refuse(api.Full, "room %s has had as many requests from this asker, or from its audience, as it can remember", u.ID)
@@ -295,7 +300,8 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 		return room.Event{}, tooSoon(u.ID, wait)
 	}
 	if err == nil && !u.Seats.CanRemember(event, &next) {
-		return room.Event{}, refuse(api.Unavailable, "the recording of room %s is too many changes behind; ask again when it has caught up, with the same key", u.ID)
+		return room.Event{}, refuse(api.Unavailable,
+			"the recording of room %s is too many changes behind; ask again when it has caught up, with the same key", u.ID)
 	}
 	if err == nil && next.Silences(&u.Seats) {
 		if notYet := cmp.Or(u.unplaceable(c.Op), u.untellable(c.Op)); notYet != nil {

@@ -89,7 +89,8 @@ func unreadInput(ctx huma.Context) *api.Error {
 	body, err := io.ReadAll(io.LimitReader(ctx.BodyReader(), longestEmpty+1))
 	empty := slices.Contains([]string{"", "{}", "null"}, string(bytes.Join(bytes.Fields(body), nil)))
 	if err != nil || !empty || len(body) > longestEmpty {
-		return refuse(api.BadRequest, "%s %s takes no body, and has done nothing; GET /openapi.json says what each route takes", op.Method, op.Path)
+		return refuse(api.BadRequest,
+			"%s %s takes no body, and has done nothing; GET /openapi.json says what each route takes", op.Method, op.Path)
 	}
 	return nil
 }

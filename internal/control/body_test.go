@@ -47,8 +47,11 @@ func TestAKickedGuestCannotWriteToTheRoom(t *testing.T) {
 	f := newFront(t, Config{})
 	id, credentials := f.cast()
 	before := must(f.operator.Room(t.Context(), id))
-	for _, body := range []string{`{"op":"ask","name":"x"}`, `{"op":"join","OP":"ask","name":"x"}`, `{"op":"ask","op":null,"name":"x"}`, `{"op":null}`} {
-		if _, text := f.raw("POST /v1/rooms/"+string(id)+"/changes", credentials["kicked"], "", body); !strings.Contains(text, string(api.BadRequest)) {
+	for _, body := range []string{
+		`{"op":"ask","name":"x"}`, `{"op":"join","OP":"ask","name":"x"}`, `{"op":"ask","op":null,"name":"x"}`, `{"op":null}`,
+	} {
+		_, text := f.raw("POST /v1/rooms/"+string(id)+"/changes", credentials["kicked"], "", body)
+		if !strings.Contains(text, string(api.BadRequest)) {
 			t.Errorf("%s: got %s", body, text)
 		}
 	}
@@ -78,7 +81,8 @@ func TestNoRouteDropsInputInSilence(t *testing.T) {
 			if op.RequestBody != nil {
 				continue
 			}
-			if res, said := f.raw(route, credentials["operator"], "", `{"name":"Ben"}`); res.StatusCode != bad || !strings.Contains(said, "no body") {
+			if res, said := f.raw(route, credentials["operator"], "", `{"name":"Ben"}`); res.StatusCode != bad ||
+				!strings.Contains(said, "no body") {
 				t.Errorf("%s with a body: %s", route, said)
 			}
 		}

@@ -123,7 +123,9 @@ func (s *server) removeCell(ctx context.Context, in *cellRemoval) (*output[api.R
 	case refusal != nil || c.State == ledger.CellRemoved:
 		// A slow removal is asked of two nodes, and both must say that the cell has left.
 		name := cmp.Or(c.Name, in.Name) // The request may say only api.OwnCell.
-		left := slices.ContainsFunc(s.cells.Directory().Cells, func(c ledger.Cell) bool { return c.Name == name && c.State == ledger.CellRemoved })
+		left := slices.ContainsFunc(s.cells.Directory().Cells, func(c ledger.Cell) bool {
+			return c.Name == name && c.State == ledger.CellRemoved
+		})
 		return respond(api.Removal{Removed: left}, cmp.Or(s.confirm(ctx, d), api.AsRefusal(s.queue.awaitWitnesses(ctx))))
 	case !s.cells.Several():
 		refusal = refuse(api.Unsafe, "this node knows of no service that cell %s could leave", c.Name)
@@ -176,7 +178,8 @@ func (s *server) mayStop(ctx context.Context, abandonRecordings bool) *api.Error
 	case refusal != nil:
 		return refusal
 	case len(live.Rooms) > 0:
-		return refuse(api.Unsafe, "cell %s has %d live rooms; wait for them, or end them; `kiteline room list --cell %[1]s` shows them", own.Name, len(live.Rooms))
+		return refuse(api.Unsafe, "cell %s has %d live rooms; wait for them, or end them; `kiteline room list --cell %[1]s` shows them",
+			own.Name, len(live.Rooms))
 	case abandonRecordings:
 		return s.checkTold(ctx)
 	}
@@ -184,8 +187,9 @@ func (s *server) mayStop(ctx context.Context, abandonRecordings bool) *api.Error
 	case refusal != nil:
 		return refusal
 	case len(recorded.Recordings) > 0:
-		return refuse(api.Unsafe, "cell %s has recordings, which the service could no longer play; `kiteline room recordings --cell %[1]s` shows them; "+
-			"delete them, leave the cell draining, or give them up with --abandon-recordings", own.Name)
+		return refuse(api.Unsafe,
+			"cell %s has recordings, which the service could no longer play; `kiteline room recordings --cell %[1]s` shows them; "+
+				"delete them, leave the cell draining, or give them up with --abandon-recordings", own.Name)
 	}
 	return s.checkTold(ctx)
 }

@@ -108,14 +108,16 @@ func (s *server) cellOfNode(name string) (found ledger.Cell, _ *api.Error) {
 	var candidates []string
 	for _, m := range s.cells.Members() {
 		if m.Err != nil {
-			return found, refuse(api.BadRequest, "cell %s cannot be asked whether it has a node %q; say which cell is meant, with ?cell=NAME or --cell", m.Name, name)
+			return found, refuse(api.BadRequest,
+				"cell %s cannot be asked whether it has a node %q; say which cell is meant, with ?cell=NAME or --cell", m.Name, name)
 		}
 		if slices.Contains(m.Nodes, name) {
 			found, candidates = m.Cell, append(candidates, m.Name)
 		}
 	}
 	if len(candidates) > 1 {
-		return found, refuse(api.BadRequest, "cells %s each have a node %q; say which is meant, with ?cell=NAME or --cell", strings.Join(candidates, " and "), name)
+		return found, refuse(api.BadRequest, "cells %s each have a node %q; say which is meant, with ?cell=NAME or --cell",
+			strings.Join(candidates, " and "), name)
 	}
 	return found, nil
 }
@@ -187,7 +189,8 @@ const maxUnsent = api.MaxSignal
 // relayStream passes on a signaling stream until either end closes it. It adds no pings of its own, so
 // the client hears the silence of the room's cell.
 //
-// All that comes from that cell's node shares one HTTP/2 window, in which unread bytes stay. So the stream is read whether or not the client reads.
+// All that comes from that cell's node shares one HTTP/2 window, in which unread bytes stay.
+// So the stream is read whether or not the client reads.
 func relayStream(w http.ResponseWriter, stream io.ReadCloser, slot *connlimit.Slot, trust connlimit.Trust) {
 	unsent := make(chan []byte, 1)
 	go func() {

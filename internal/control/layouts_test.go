@@ -54,7 +54,8 @@ func TestALayoutIsChangedFieldByFieldInTheRoomsOrder(t *testing.T) {
 		t.Error(diff)
 	}
 	whole := must(ledger.ReadRoom(t.Context(), f.kv, id)).Seats
-	if signals := newStream(id, 2, int64(kick.Version)).appendSeats(nil, &whole, nil); !bytes.Contains(signals, []byte(`"kind":"side_by_side"`)) {
+	signals := newStream(id, 2, int64(kick.Version)).appendSeats(nil, &whole, nil)
+	if !bytes.Contains(signals, []byte(`"kind":"side_by_side"`)) {
 		t.Errorf("a speaker is told %s", signals)
 	}
 }

@@ -26,7 +26,9 @@ const allOthers = "*"
 
 // gather returns the answers of all cells to GET path, in order of their names. own gives this cell's.
 // It fails only if no cell answers.
-func gather[T any](ctx context.Context, s *server, in InCell, path string, own func() (T, *api.Error)) (answers []T, _ api.Partial, _ *api.Error) {
+func gather[T any](
+	ctx context.Context, s *server, in InCell, path string, own func() (T, *api.Error),
+) (answers []T, _ api.Partial, _ *api.Error) {
 	if in.Cell != "" || forwarded(ctx) {
 		answer, refusal := own()
 		return []T{answer}, api.Partial{}, refusal

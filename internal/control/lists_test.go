@@ -41,7 +41,9 @@ func TestANodeWhoseMirrorIsBehindAnswersNoReadFromIt(t *testing.T) {
 		routes.ServeHTTP(w, r)
 		return w.Code, w.Body.String()
 	}
-	lists := map[string]string{"GET /v1/rooms": `"rooms":[]`, "GET /v1/recordings": `"live":false`, "GET /v1/capacity": `"rooms":0`, "GET /v1/nodes": `"draining"`}
+	lists := map[string]string{
+		"GET /v1/rooms": `"rooms":[]`, "GET /v1/recordings": `"live":false`, "GET /v1/capacity": `"rooms":0`, "GET /v1/nodes": `"draining"`,
+	}
 	for request := range lists {
 		if status, body := ask(request, operator, 200*time.Millisecond); status != api.Unavailable.Status() {
 			t.Errorf("%s: got %d %s", request, status, body)

@@ -27,12 +27,18 @@ func newMetrics(registry prometheus.Registerer, admission *admission.Controller)
 		heartbeats: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "heartbeat_wait_seconds", Help: "How long each heartbeat waited in this node's socket.", Buckets: []float64{.001, .01, .1, 1},
 		}),
-		answers:   with.NewCounterVec(counter("answers_total", "Requests that the batcher answered or a guard turned away, by their outcome."), []string{"code"}),
-		actions:   with.NewCounterVec(counter("actions_total", "Changes of node states and moves of rooms that this node made."), []string{"kind"}),
-		hooks:     with.NewCounterVec(counter("webhook_deliveries_total", "Deliveries to the webhook, by whether it accepted them."), []string{"accepted"}),
-		timeouts:  with.NewCounterVec(counter("timeouts_total", "Seats that this node freed (disconnected) and rooms that it ended (empty)."), []string{"reason"}),
-		shed:      with.NewCounterVec(counter("shed_total", "Requests that were not started, because the node was overloaded or their client had gone."), []string{"class"}),
-		forwarded: with.NewCounterVec(counter("forwarded_total", "Requests that this node forwarded to another cell, by whether that cell answered."), []string{"cell", "result"}),
+		answers: with.NewCounterVec(counter("answers_total",
+			"Requests that the batcher answered or a guard turned away, by their outcome."), []string{"code"}),
+		actions: with.NewCounterVec(counter("actions_total",
+			"Changes of node states and moves of rooms that this node made."), []string{"kind"}),
+		hooks: with.NewCounterVec(counter("webhook_deliveries_total",
+			"Deliveries to the webhook, by whether it accepted them."), []string{"accepted"}),
+		timeouts: with.NewCounterVec(counter("timeouts_total",
+			"Seats that this node freed (disconnected) and rooms that it ended (empty)."), []string{"reason"}),
+		shed: with.NewCounterVec(counter("shed_total",
+			"Requests that were not started, because the node was overloaded or their client had gone."), []string{"class"}),
+		forwarded: with.NewCounterVec(counter("forwarded_total",
+			"Requests that this node forwarded to another cell, by whether that cell answered."), []string{"cell", "result"}),
 		repeats:   with.NewCounter(counter("repeats_total", "Requests that needed another round, after a race or a failure of the ledger.")),
 		overflows: with.NewCounter(counter("queue_overflows_total", "Requests that were turned away because the batcher's queue was too long.")),
 		stuck:     with.NewCounter(counter("streams_stuck_total", "Signaling streams that were closed because their client did not read.")),
@@ -53,12 +59,16 @@ type census struct{ admission *admission.Controller }
 
 var (
 	roomsDesc = prometheus.NewDesc("kiteline_control_rooms", "The cell's live rooms.", nil, nil)
-	leftDesc  = prometheus.NewDesc("kiteline_control_rooms_left", "How many more default rooms would be admitted, or -1 for any number.", nil, nil)
+	leftDesc  = prometheus.NewDesc("kiteline_control_rooms_left",
+		"How many more default rooms would be admitted, or -1 for any number.", nil, nil)
 	kindDesc  = prometheus.NewDesc("kiteline_control_kind_rooms_left", "The same for each kind of room.", []string{"engine", "profile"}, nil)
 	nodesDesc = prometheus.NewDesc("kiteline_control_nodes", "The cell's nodes.", []string{"role", "state"}, nil)
-	diskDesc  = prometheus.NewDesc("kiteline_control_disk_fill", "How full a store's or a control node's disk is, in bytes or in inodes. At 1 it no longer counts for admission.", []string{"node", "role"}, nil)
-	fullDesc  = prometheus.NewDesc("kiteline_control_disk_full", "1 if a store refuses media, or a member of the ledger cannot start, for lack of space.", []string{"node", "role"}, nil)
-	fillDesc  = prometheus.NewDesc("kiteline_control_fill", "The share of a resource that is spoken for, after the reserve. Rooms are refused at 1.", []string{"resource"}, nil)
+	diskDesc  = prometheus.NewDesc("kiteline_control_disk_fill", "How full a store's or a control node's disk is, "+
+		"in bytes or in inodes. At 1 it no longer counts for admission.", []string{"node", "role"}, nil)
+	fullDesc = prometheus.NewDesc("kiteline_control_disk_full",
+		"1 if a store refuses media, or a member of the ledger cannot start, for lack of space.", []string{"node", "role"}, nil)
+	fillDesc = prometheus.NewDesc("kiteline_control_fill",
+		"The share of a resource that is spoken for, after the reserve. Rooms are refused at 1.", []string{"resource"}, nil)
 )
 
 func (census) Describe(descs chan<- *prometheus.Desc) {

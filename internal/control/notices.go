@@ -96,7 +96,8 @@ func (s *server) notify(ctx context.Context, r *Request) *api.Error {
 		case <-ctx.Done():
 			if node, _ := n.awaited(); node != "" || n.beforeCutoff(began) {
 				node = cmp.Or(node, "a former relay")
-				return refuse(api.Unavailable, "the change to room %s is made, but %s has not heard of it; ask again with the same %s", r.Room, node, api.KeyHeader)
+				return refuse(api.Unavailable, "the change to room %s is made, but %s has not heard of it; ask again with the same %s",
+					r.Room, node, api.KeyHeader)
 			}
 			return nil
 		}

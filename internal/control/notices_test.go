@@ -45,7 +45,8 @@ func TestAChangeIsAcknowledgedOnlyOnceTheNodesThatNeedItHaveIt(t *testing.T) {
 			return s.notify(ctx, r)
 		}
 		for i := 0; c.waits && i < 2; i++ {
-			if refusal := try(3 * noticeInterval); refusal == nil || refusal.Code != api.Unavailable || !strings.Contains(refusal.Reason, "has not heard") {
+			refusal := try(3 * noticeInterval)
+			if refusal == nil || refusal.Code != api.Unavailable || !strings.Contains(refusal.Reason, "has not heard") {
 				t.Errorf("try %d of a %s that the %s has not heard of gets %v", i+1, c.op, c.deaf, refusal)
 			}
 		}
@@ -80,7 +81,10 @@ func TestEveryNodeOfARoomIsSentWhatChangesItsFeed(t *testing.T) {
 		expectSends(c)
 	}
 	timeout := room.Change{Op: room.Leave, Speaker: 3, Timeout: room.Disconnected}
-	if err := s.applyTimeouts(t.Context(), []presence.Expiry{{Room: must(ledger.ReadRoom(t.Context(), f.kv, id)).Room, Changes: []room.Change{timeout}}}); err != nil {
+	err := s.applyTimeouts(t.Context(), []presence.Expiry{
+		{Room: must(ledger.ReadRoom(t.Context(), f.kv, id)).Room, Changes: []room.Change{timeout}},
+	})
+	if err != nil {
 		t.Fatal(err)
 	}
 	expectSends(timeout)

@@ -173,7 +173,8 @@ func (s *signals) presenceIn(r *ledger.Room) api.Presence {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p := presenceOf(s.presence, r.ID)
-	p.Disconnected = slices.DeleteFunc(append([]room.Speaker{}, p.Disconnected...), func(who room.Speaker) bool { return r.Seats.Find(who) < 0 })
+	p.Disconnected = slices.DeleteFunc(append([]room.Speaker{}, p.Disconnected...),
+		func(who room.Speaker) bool { return r.Seats.Find(who) < 0 })
 	p.Codecs = slices.DeleteFunc(slices.Clone(p.Codecs), func(c room.CodecChoice) bool { return r.Seats.Find(c.Speaker) < 0 })
 	p.Problems = onAir(p.Problems, &r.Seats)
 	return p

@@ -21,7 +21,8 @@ const requestTimeout = 4 * time.Second
 
 // errOverloaded is the answer to a request that was shed. overloadedBody is the same, encoded once.
 var (
-	errOverloaded     = refuse(api.Unavailable, "this node is overloaded or was paused, and did not start on the request; try another, or this one after Retry-After")
+	errOverloaded = refuse(api.Unavailable,
+		"this node is overloaded or was paused, and did not start on the request; try another, or this one after Retry-After")
 	overloadedBody, _ = json.Marshal(errOverloaded)
 )
 

@@ -71,7 +71,8 @@ func (q *queue) submit(ctx context.Context, r *Request) *api.Error {
 		q.metrics.answered(r.Refusal)
 		return r.Refusal
 	case <-ctx.Done():
-		refusal := refuse(api.Unavailable, "the ledger has not answered, so the change may or may not happen; ask again with the same %s", api.KeyHeader)
+		refusal := refuse(api.Unavailable,
+			"the ledger has not answered, so the change may or may not happen; ask again with the same %s", api.KeyHeader)
 		q.metrics.answered(refusal)
 		return refusal
 	}

@@ -70,7 +70,8 @@ func (s *server) forgotten(ctx context.Context, id room.ID, refusal *api.Error) 
 	case err != nil:
 		return refusalOf(id, err)
 	case at != 0 && s.clock.Now().Sub(at).Abs() < time.Minute:
-		return refuse(api.Unavailable, "a recovery has just ended every room, and has not kept the answers, so this change may or may not have happened before it")
+		return refuse(api.Unavailable,
+			"a recovery has just ended every room, and has not kept the answers, so this change may or may not have happened before it")
 	}
 	return nil
 }

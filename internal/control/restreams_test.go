@@ -37,7 +37,8 @@ func TestRestreamsChangeOnceForAKeyAndNeverShowTheirSecrets(t *testing.T) {
 	f.makeReal(id)
 	first := expect("POST"+path, "one", good, http.StatusCreated, `"server":"rtmps://a.example"`)
 	expect("POST"+path, "one", good, http.StatusCreated, first)
-	expect("POST"+path, "one", `{"url":"rtmps://a.example/SECRET","key":"SECRET2","name":"Tube"}`, http.StatusUnprocessableEntity, "key_reused")
+	expect("POST"+path, "one", `{"url":"rtmps://a.example/SECRET","key":"SECRET2","name":"Tube"}`,
+		http.StatusUnprocessableEntity, "key_reused")
 	expect("POST"+path, "", `{"url":"https://a.example/app/SECRET"}`, http.StatusBadRequest, "rtmp://")
 	expect("POST"+path, "", `{"url":"rtmp://a.example/app/SECRET","rendition":2}`, http.StatusBadRequest, "renditions 0 to 1")
 	expect("POST"+path, "", `{"url":"rtmp://a.example/app","key":"`+strings.Repeat("SECRET", 200)+`"}`, http.StatusBadRequest, "1024")

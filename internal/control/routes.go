@@ -78,7 +78,8 @@ func (s *server) routes() http.Handler {
 	huma.Register(a, anyCell(s.route("POST /v1/cells/{name}/drain", token.Operator, "Drain a cell")), s.drainCell)
 	huma.Register(a, anyCell(s.route("POST /v1/cells/{name}/undrain", token.Operator, "Undrain a cell")), s.undrainCell)
 	huma.Register(a, anyCell(s.route("DELETE /v1/cells/{name}", token.Operator, "Remove a cell")), s.removeCell)
-	huma.Register(a, anyCell(s.route("POST /v1/cells/{name}/forget", token.Operator, "Give up the idempotency keys of a removed cell")), s.forgetCell)
+	huma.Register(a,
+		anyCell(s.route("POST /v1/cells/{name}/forget", token.Operator, "Give up the idempotency keys of a removed cell")), s.forgetCell)
 	return s.underPressure(welcome(mux))
 }
 
@@ -124,8 +125,9 @@ func created(op huma.Operation) huma.Operation {
 func streamed(a huma.API, op huma.Operation) huma.Operation {
 	signal := a.OpenAPI().Components.Schemas.Schema(reflect.TypeFor[api.Signal](), true, "")
 	op.Responses = map[string]*huma.Response{"200": {
-		Description: "Server-sent events, each holding one Signal, and a comment at least every second, or within N after the comment ':busy N'. An event called farewell is the last.",
-		Content:     map[string]*huma.MediaType{"text/event-stream": {Schema: signal}},
+		Description: "Server-sent events, each holding one Signal, and a comment at least every second, " +
+			"or within N after the comment ':busy N'. An event called farewell is the last.",
+		Content: map[string]*huma.MediaType{"text/event-stream": {Schema: signal}},
 	}}
 	return op
 }
@@ -134,7 +136,8 @@ func streamed(a huma.API, op huma.Operation) huma.Operation {
 func withStorage(hasStorage func() bool, next http.Handler) http.Handler {
 	refusal := refuse(api.Unavailable, "no store has joined this cell yet; start the stores")
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if path := r.URL.Path; !strings.HasPrefix(path, "/v1/rooms") && path != "/v1/recordings" || r.Method == http.MethodOptions || hasStorage() {
+		path := r.URL.Path
+		if !strings.HasPrefix(path, "/v1/rooms") && path != "/v1/recordings" || r.Method == http.MethodOptions || hasStorage() {
 			next.ServeHTTP(w, r)
 			return
 		}
@@ -150,7 +153,8 @@ func welcome(next http.Handler) http.Handler {
 		allowAnyOrigin(w.Header())
 		if r.Method == http.MethodOptions {
 			w.Header().Set("Access-Control-Allow-Methods", "GET, POST, PUT, PATCH, DELETE")
-			w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match, Last-Event-ID, "+api.KeyHeader+", "+api.TimeoutHeader)
+			w.Header().Set("Access-Control-Allow-Headers",
+				"Authorization, Content-Type, If-Match, Last-Event-ID, "+api.KeyHeader+", "+api.TimeoutHeader)
 			if strings.HasSuffix(r.URL.Path, "/whip") {
 				w.Header().Set("Accept-Post", sdpType)
 			}

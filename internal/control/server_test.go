@@ -79,7 +79,9 @@ func newFront(t testing.TB, config Config) *front {
 	must(f.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.PutIdentity(ledger.NewIdentity())}}))
 	var rev int64
 	for _, role := range []ledger.Role{ledger.Relay, ledger.Mixer} {
-		rev = must(ledger.Register(t.Context(), f.kv, ledger.Node{Name: string(role) + "-0", Role: role, Addr: relay.Listener.Addr().String()})).Rev
+		rev = must(ledger.Register(t.Context(), f.kv, ledger.Node{
+			Name: string(role) + "-0", Role: role, Addr: relay.Listener.Addr().String(),
+		})).Rev
 	}
 	for range 2 {
 		s := newServer(config, "control", secret, f.kv, ledger.NewMirror(), clock.New(), relay.Client(), prometheus.NewRegistry())
@@ -112,7 +114,9 @@ func newFront(t testing.TB, config Config) *front {
 // beat gives s a heartbeat of the relay, since a revocation needs a position. The monitor's clock stands still, so it misses nobody.
 func beat(s *server) {
 	for _, n := range s.mirror.Nodes(ledger.Relay) {
-		s.health.Hear(0, 0, heartbeat.Heartbeat{Node: n.Name, Run: n.Run, Sent: time.Duration(s.monotonic.Now()), Report: heartbeat.Report{Relayed: s.clock.Now()}})
+		s.health.Hear(0, 0, heartbeat.Heartbeat{
+			Node: n.Name, Run: n.Run, Sent: time.Duration(s.monotonic.Now()), Report: heartbeat.Report{Relayed: s.clock.Now()},
+		})
 	}
 }
 
@@ -246,7 +250,8 @@ func TestOneKeyOpensOneRoomAndTheNextIsToldWhenToRetry(t *testing.T) {
 		t.Errorf("the rooms are %+v", rooms)
 	}
 	res, body := f.raw("POST /v1/rooms", operator, "", synthetic)
-	if res.StatusCode != http.StatusServiceUnavailable || res.Header.Get("Retry-After") != "5" || !strings.Contains(body, "at capacity (relay)") {
+	if res.StatusCode != http.StatusServiceUnavailable ||
+		res.Header.Get("Retry-After") != "5" || !strings.Contains(body, "at capacity (relay)") {
 		t.Errorf("got %d %v %s", res.StatusCode, res.Header, body)
 	}
 }
@@ -338,7 +343,8 @@ func TestSignalingResumesAtAnotherNodeAndEndsWithAKick(t *testing.T) {
 	for r, _ := f.servers[0].mirror.Room(id); r.Seats.Version < 5; r, _ = f.servers[0].mirror.Room(id) {
 		time.Sleep(time.Millisecond)
 	}
-	host, guest, other := f.follow(f.operator.As(tokens[1]).Via(0), id), f.follow(f.operator.As(tokens[2]).Via(0), id), f.follow(f.operator.As(tokens[3]).Via(0), id)
+	host, guest, other := f.follow(f.operator.As(tokens[1]).Via(0), id),
+		f.follow(f.operator.As(tokens[2]).Via(0), id), f.follow(f.operator.As(tokens[3]).Via(0), id)
 	for _, hears := range []func(...string){host, guest, other} {
 		hears("seats 5", "on relay-0")
 	}
@@ -408,10 +414,12 @@ func TestWHIPTakesASeatOnlyWithASession(t *testing.T) {
 		{"PATCH " + whip, "a=end-of-candidates", 409, room.Nobody},
 	} {
 		res, body := f.raw(step.request, guest, "", step.body)
-		if seat := must(f.operator.Room(t.Context(), id)).State.Seat[1]; res.StatusCode != step.status || seat.Speaker != step.seat || step.status == 201 && seat.Devices != (room.Devices{}) {
+		seat := must(f.operator.Room(t.Context(), id)).State.Seat[1]
+		if res.StatusCode != step.status || seat.Speaker != step.seat || step.status == 201 && seat.Devices != (room.Devices{}) {
 			t.Fatalf("%s: got %s %s, and the seat is %+v", step.request, res.Status, body, seat)
 		}
-		if step.status == 201 && (!strings.HasPrefix(res.Header.Get("Location"), whip+"?session=") || res.Header.Get("Content-Type") != "application/sdp" || body != "an answer for speaker 2") {
+		if step.status == 201 && (!strings.HasPrefix(res.Header.Get("Location"), whip+"?session=") ||
+			res.Header.Get("Content-Type") != "application/sdp" || body != "an answer for speaker 2") {
 			t.Errorf("the session is %v %s", res.Header, body)
 		}
 	}

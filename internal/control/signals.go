@@ -273,7 +273,9 @@ func (st *stream) news(now clock.Time, r *ledger.Room, present api.Presence) (te
 		}
 		text = api.AppendSignal(text, api.Signal{Relays: &st.relays})
 	}
-	present.Problems = slices.DeleteFunc(present.Problems, func(p problem.Problem) bool { return who != p.Speaker && who != r.Seats.HostNow() })
+	present.Problems = slices.DeleteFunc(present.Problems, func(p problem.Problem) bool {
+		return who != p.Speaker && who != r.Seats.HostNow()
+	})
 	var late []room.Speaker
 	for _, p := range present.Problems {
 		if p.Reason == problem.Late && !slices.Contains(late, p.Speaker) {

@@ -25,7 +25,9 @@ func TestAStreamKeyNeedsARealRoomAnEdgeAndAnInvitation(t *testing.T) {
 	expect(api.StreamKeyRequest{}, api.BadRequest)
 	f.makeReal(id)
 	expect(api.StreamKeyRequest{}, api.AtCapacity)
-	for _, edge := range []ledger.Node{{Name: "far", Site: "far", RTMP: "rtmp://far/live"}, {Name: "near", RTMP: "rtmp://near/live"}, {Name: "shut"}} {
+	for _, edge := range []ledger.Node{
+		{Name: "far", Site: "far", RTMP: "rtmp://far/live"}, {Name: "near", RTMP: "rtmp://near/live"}, {Name: "shut"},
+	} {
 		edge.Role = ledger.Edge
 		rev := must(ledger.Register(t.Context(), f.kv, edge)).Rev
 		for _, s := range f.servers {

@@ -40,7 +40,8 @@ func (u *update) offAirFor(caller ledger.Caller, next *room.Seats) time.Duration
 }
 
 func tooSoon(id room.ID, wait time.Duration) *api.Error {
-	refusal := refuse(api.RateLimited, "the guests of room %s are going off the air and on again too often; ask again shortly, with the same key", id)
+	refusal := refuse(api.RateLimited,
+		"the guests of room %s are going off the air and on again too often; ask again shortly, with the same key", id)
 	refusal.RetryAfter = max(time.Second, wait.Round(time.Second))
 	return refusal
 }

@@ -16,7 +16,8 @@ import (
 const (
 	// maxMetadataBody holds a room's metadata and a user's, with every byte escaped.
 	maxMetadataBody = maxJSON + 8*(room.MaxRoomMetadata+room.MaxUserMetadata)
-	// maxParticipantBytes is the size, in bytes, at which a room's list of participants takes no more metadata. At twice that it takes no more users.
+	// maxParticipantBytes is the size, in bytes, at which a room's list of participants takes no more metadata.
+	// At twice that it takes no more users.
 	maxParticipantBytes = 1 << 20
 )
 

@@ -191,7 +191,8 @@ func TestABanTakesAllThatAUserHasWithTheFenceOfAKick(t *testing.T) {
 	file := must(ledger.ReadRoom(ctx, p.kv, p.id))
 	fence := must(p.kv.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.Get(ledger.RevocationKey(p.id))}})).Ops[0].Entry().Rev
 	revocations := file.Seats.Revocations.Latest
-	if ban.Version != asked.Version+5 || fence != file.SeatsRev || len(revocations) != 2 || revocations[0].Relayed == 0 || revocations[1].Relayed == 0 {
+	if ban.Version != asked.Version+5 || fence != file.SeatsRev ||
+		len(revocations) != 2 || revocations[0].Relayed == 0 || revocations[1].Relayed == 0 {
 		t.Errorf("the ban is %+v, at revision %d, with the fence at %d and the revocations %+v", ban, file.SeatsRev, fence, revocations)
 	}
 	if !awaited.Load() {

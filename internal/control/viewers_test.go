@@ -96,7 +96,9 @@ func TestTheCountOfViewersIsInTheRoomAndInStreamsThatAsk(t *testing.T) {
 		}
 	}
 	expect(`{"viewers":0}`)
-	s.census.Round(t.Context(), []string{"a", "b"}, func(context.Context, string) (audience.Counts, error) { return audience.Counts{id: 21}, nil })
+	s.census.Round(t.Context(), []string{"a", "b"}, func(context.Context, string) (audience.Counts, error) {
+		return audience.Counts{id: 21}, nil
+	})
 	s.wakeForViewers(nil, s.census.Totals())
 	expect(`{"viewers":42}`)
 	for _, path := range []string{"/v1/rooms", "/v1/rooms/" + string(id)} {

@@ -170,7 +170,8 @@ func (s *server) checkTold(ctx context.Context) *api.Error {
 		}
 	}
 	if behind > 0 {
-		return refuse(api.Unavailable, "cell %s has yet to tell the webhook of %d rooms; see that its receiver is up, and ask again, or give their events up with --force", s.cells.Name(), behind)
+		return refuse(api.Unavailable, "cell %s has yet to tell the webhook of %d rooms; "+
+			"see that its receiver is up, and ask again, or give their events up with --force", s.cells.Name(), behind)
 	}
 	return nil
 }

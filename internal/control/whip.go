@@ -101,11 +101,14 @@ func (s *server) whip(ctx context.Context, in *whipOffer) (*whipSession, error) 
 		slog.Warn("refused a WHIP offer", "room", in.Room, "speaker", holder(ctx).Speaker, "reason", refusal.Reason)
 		return nil, reply(refusal)
 	}
-	session := &whipSession{Location: fmt.Sprintf("/v1/rooms/%s/whip?session=%d", in.Room, e.session()), ContentType: sdpType, Body: []byte(answer)}
+	session := &whipSession{
+		Location: fmt.Sprintf("/v1/rooms/%s/whip?session=%d", in.Room, e.session()), ContentType: sdpType, Body: []byte(answer),
+	}
 	r, _ := s.mirror.Room(in.Room)
 	for _, server := range s.iceServers(holder(ctx), &r.Seats) {
 		for _, url := range server.URLs {
-			session.Link = append(session.Link, fmt.Sprintf(`<%s>; rel="ice-server"; username=%q; credential=%q`, url, server.Username, server.Credential))
+			session.Link = append(session.Link,
+				fmt.Sprintf(`<%s>; rel="ice-server"; username=%q; credential=%q`, url, server.Username, server.Credential))
 		}
 	}
 	return session, nil

@@ -76,14 +76,16 @@ func TestAClipIsAMovieOfWholeSegments(t *testing.T) {
 		o.recordBundles(30)
 		routes := o.routes()
 		for query, want := range map[string]string{
-			"from=10&to=12": "2 s from 1:150", "from=10.5&to=11.1": "2 s from 1:150", "from=28": "2 s from 1:420", "from=29&to=1e99": "1 s from 1:435",
+			"from=10&to=12": "2 s from 1:150", "from=10.5&to=11.1": "2 s from 1:150",
+			"from=28": "2 s from 1:420", "from=29&to=1e99": "1 s from 1:435",
 			"from=30": "404", "from=5&to=5": "400", "from=-1": "400", "to=NaN": "400", "from=1:30": "400", "from=1e99": "404",
 		} {
 			w := ask(routes, http.MethodGet, recordingPath+"?"+query, nil)
 			got := fmt.Sprint(w.Code)
 			if movie, err := mp4.Probe(bytes.NewReader(w.Body.Bytes())); w.Code == http.StatusOK && err == nil {
 				video := movie.Tracks[0]
-				got = fmt.Sprintf("%d s from %s", movie.Duration/uint64(movie.Timescale), w.Body.Bytes()[video.Chunks[0].DataOffset:][:video.Samples[0].Size])
+				got = fmt.Sprintf("%d s from %s",
+					movie.Duration/uint64(movie.Timescale), w.Body.Bytes()[video.Chunks[0].DataOffset:][:video.Samples[0].Size])
 			}
 			if got != want {
 				o.t.Errorf("%s gives %s, want %s", query, got, want)
@@ -105,7 +107,9 @@ func TestAThumbnailIsTheLatestByItsTime(t *testing.T) {
 			o.t.Errorf("a feed with no thumbnail gives %s", got)
 		}
 		o.recordBundles(28)
-		for query, want := range map[string]string{"": "200 picture 50", "?t=9.9": "200 picture 10", "?t=10": "200 picture 20", "?t=x": "400 from, to a"} {
+		for query, want := range map[string]string{
+			"": "200 picture 50", "?t=9.9": "200 picture 10", "?t=10": "200 picture 20", "?t=x": "400 from, to a",
+		} {
 			if got := get(query); got != want {
 				o.t.Errorf("%q gives %s, want %s", query, got, want)
 			}

@@ -264,7 +264,8 @@ func (h *heads) poll(ctx context.Context, alsoDue bool) {
 		return
 	}
 	// This edge has lost the ledger if a read outlasts an election, and neither the leader nor a majority answers its probes.
-	// A slow leader or a long election is the same for every edge, so viewers would gain nothing by moving. The read then runs to its own timeout.
+	// A slow leader or a long election is the same for every edge, so viewers would gain nothing by moving.
+	// The read then runs to its own timeout.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer time.AfterFunc(ledger.MaxElection, func() {

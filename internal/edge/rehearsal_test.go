@@ -11,7 +11,9 @@ func TestAnEarlyViewerIsToldToWaitUntilTheRoomGoesLive(t *testing.T) {
 		o.head.Rehearsal = true
 		o.commit()
 		get := o.edge()
-		for _, file := range []string{"main.m3u8", "index.m3u8", "index.m3u8?_HLS_msn=0", "replay.m3u8", "init.mp4", "0.0.m4s", "recording.mp4", "thumbnail.jpg"} {
+		for _, file := range []string{
+			"main.m3u8", "index.m3u8", "index.m3u8?_HLS_msn=0", "replay.m3u8", "init.mp4", "0.0.m4s", "recording.mp4", "thumbnail.jpg",
+		} {
 			r := get("r/" + file)
 			o.expect(r, http.StatusConflict, `"code":"not_live"`)
 			if h := r.Header(); r.took > 100*time.Millisecond || h.Get("Retry-After") != "1" || h.Get("Access-Control-Allow-Origin") != "*" {

@@ -160,7 +160,8 @@ func TestOnlyAFirstPlaylistInAPauseSaysWhereToStart(t *testing.T) {
 			if offset, _, _ := strings.Cut(rest, ","); offset != tt.offset {
 				t.Errorf("%d ms behind, the offset is %q; want %q", tt.behind, offset, tt.offset)
 			}
-			if reload := get("r/index.m3u8?_HLS_msn=3&_HLS_part=0"); reload.Code != http.StatusOK || strings.Contains(reload.Body.String(), "START") {
+			reload := get("r/index.m3u8?_HLS_msn=3&_HLS_part=0")
+			if reload.Code != http.StatusOK || strings.Contains(reload.Body.String(), "START") {
 				t.Errorf("a reload, which caches keep, got %d: %s", reload.Code, reload.Body)
 			}
 		}

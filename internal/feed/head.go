@@ -48,7 +48,8 @@ type Head struct {
 	Epoch   uint64 // of the only mixer that may commit
 	Next    Part   // the first part that is not saved yet
 	Ended   bool   // no part will follow; Next opens a segment, unless format 2 cut the feed short
-	// EndedAt is when the mixer heard of the room's end, by the wall clocks if those were ahead. That may be long after its last part. It is 0 until Ended, and before format 4.
+	// EndedAt is when the mixer heard of the room's end, by the wall clocks if those were ahead. That may be long after its last part.
+	// It is 0 until Ended, and before format 4.
 	EndedAt clock.Time
 
 	// Rehearsal says that the room has not gone live, so no part is due.

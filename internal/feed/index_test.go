@@ -9,7 +9,9 @@ import (
 )
 
 func refOf(part Part) Ref {
-	return Ref{Pack: PackID{Writer: 0xfeed<<40 + uint64(part/500), Seq: uint64(part%500) * 5}, Offset: 2_000_000, Size: 50_000, CRC: uint32(part)}
+	return Ref{
+		Pack: PackID{Writer: 0xfeed<<40 + uint64(part/500), Seq: uint64(part%500) * 5}, Offset: 2_000_000, Size: 50_000, CRC: uint32(part),
+	}
 }
 
 // grow returns the head of a feed of that many parts, and its pages.

@@ -31,7 +31,8 @@ var (
 	tagged    = regexp.MustCompile("`json:\"")
 	numbering = regexp.MustCompile(`\biota\b|= "[^" ]+"`)
 	encoding  = regexp.MustCompile(`\.(Append|Put)(Uint\d+|Uvarint|Varint)\(|binary\.Append\(`)
-	// others is what the patterns miss: types that go into JSON with no tags, tables whose order is stored, and encoders that only call others.
+	// others is what the patterns miss: types that go into JSON with no tags, tables whose order is stored,
+	// and encoders that only call others.
 	others = []string{
 		"ledger/member.status", "ledger/member.promise", "ledger/member.checksum",
 		"relay/packetlog.entry", "relay/packetlog.summary", "relay/packetlog.extent",
@@ -114,7 +115,8 @@ func TestNoFormatChangesWithoutItsVersion(t *testing.T) {
 		}
 	}
 	if slices.Sort(changed); len(changed) > 0 {
-		t.Errorf("these differ from format %d: %s\nIf an older build would misread the change, raise Version for what is stored, or OwnWire for what is sent.\n"+
+		t.Errorf("these differ from format %d: %s\nIf an older build would misread the change, "+
+			"raise Version for what is stored, or OwnWire for what is sent.\n"+
 			"Either way, then run `go test ./internal/format -update`.", Version, strings.Join(slices.Compact(changed), ", "))
 	}
 }

@@ -41,7 +41,8 @@ func BreakIn(size int) {
 	if unix.Sysinfo(&info) != nil {
 		return
 	}
-	memory, err := unix.Mmap(-1, 0, min(size, int(info.Freeram/2)*int(info.Unit)), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	memory, err := unix.Mmap(-1, 0, min(size, int(info.Freeram/2)*int(info.Unit)),
+		unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
 		return
 	}

@@ -66,7 +66,8 @@ type Report struct {
 	Unreachable []string `json:"unreachable,omitempty"`
 	// Delayed names the relays whose trunks bring a mixer packets, but old ones. Unlike Unreachable, it counts the delay of a replay.
 	Delayed []string `json:"delayed,omitempty"`
-	// Awaited names the relays that a mixer cannot hear, and for which one of its feeds holds, as the room's other relay does not cover for them.
+	// Awaited names the relays that a mixer cannot hear, and for which one of its feeds holds,
+	// as the room's other relay does not cover for them.
 	Awaited []string `json:"awaited,omitempty"`
 	// SaveLatency is how long a mixer's last pack took to become durable, or how long its oldest has
 	// been waiting for that if this is more. It is zero on a mixer that has nothing to save.

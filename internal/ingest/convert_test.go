@@ -14,8 +14,10 @@ import (
 var (
 	aacAt44100 = rtmp.Packet{Config: true, Data: []byte{0x12, 0x10}}
 	sps, pps   = []byte{0x67, 0x64, 0, 0x1f}, []byte{0x68, 0xee}
-	avcConfig  = rtmp.Packet{Video: true, Config: true, Data: slices.Concat([]byte{1, 0x64, 0, 0x1f, 0xff, 0xe1, 0, 4}, sps, []byte{1, 0, 2}, pps)}
-	epoch      = time.Unix(2e9, 0)
+	avcConfig  = rtmp.Packet{
+		Video: true, Config: true, Data: slices.Concat([]byte{1, 0x64, 0, 0x1f, 0xff, 0xe1, 0, 4}, sps, []byte{1, 0, 2}, pps),
+	}
+	epoch = time.Unix(2e9, 0)
 )
 
 const aacTime = 1024 * time.Second / 44100

@@ -15,7 +15,9 @@ func TestAnEncoderHearsOnceOfItsOwnProblemsAndOfItsOwnLeave(t *testing.T) {
 	s := newSession(t.Context(), nil, nil, token.StreamKey{Speaker: 2})
 	s.joined = 5
 	l := newListener(s)
-	presence := api.Signal{Presence: &api.Presence{Problems: []problem.Problem{{Speaker: 1, Message: "late"}, {Speaker: 2, Message: "B-frames"}}}}
+	presence := api.Signal{
+		Presence: &api.Presence{Problems: []problem.Problem{{Speaker: 1, Message: "late"}, {Speaker: 2, Message: "B-frames"}}},
+	}
 	for _, signal := range []api.Signal{
 		{Seats: &room.Seats{Version: 3}}, // from a node that is behind
 		{Event: &room.Event{Version: 4, Op: room.Leave, Speaker: 2}},

@@ -132,7 +132,9 @@ func plannedFaults(s *scenario.Scenario) (faults []record.Fault) {
 		return nodes
 	}
 	for _, f := range s.Faults {
-		planned := record.Fault{At: f.At, Undone: record.Never, Do: f.Do, Delay: f.Delay(), Share: f.Share, Nodes: names(f.Node), From: names(f.From)}
+		planned := record.Fault{
+			At: f.At, Undone: record.Never, Do: f.Do, Delay: f.Delay(), Share: f.Share, Nodes: names(f.Node), From: names(f.From),
+		}
 		if f.For != nil {
 			planned.Undone = f.At + *f.For
 		}

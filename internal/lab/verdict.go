@@ -113,7 +113,9 @@ func (o *Outside) judgeCells(tallies check.Tallies, runs []record.Run) *report.R
 }
 
 func (f OutsideFault) since(zero time.Time) record.Fault {
-	applied := record.Fault{At: f.At.Sub(zero), Undone: record.Never, Do: f.Do, Delay: f.Delay, Share: f.Share, Nodes: f.Nodes, Leader: f.Leader, From: f.From}
+	applied := record.Fault{
+		At: f.At.Sub(zero), Undone: record.Never, Do: f.Do, Delay: f.Delay, Share: f.Share, Nodes: f.Nodes, Leader: f.Leader, From: f.From,
+	}
 	if !f.Undone.IsZero() {
 		applied.Undone = f.Undone.Sub(zero)
 	}

@@ -111,7 +111,9 @@ func TestPaintingOnlyWhatChangedGivesTheWholePicture(t *testing.T) {
 		return r
 	})
 	rapid.Check(t, func(t *rapid.T) {
-		l := room.Layout{Kind: room.Custom, Logo: room.Logo{Image: "logo", Place: rect.Draw(t, "logo")}, Background: room.Background{Image: "back"}}
+		l := room.Layout{
+			Kind: room.Custom, Logo: room.Logo{Image: "logo", Place: rect.Draw(t, "logo")}, Background: room.Background{Image: "back"},
+		}
 		for _, r := range rapid.SliceOfN(rect, 1, 4).Draw(t, "tiles") {
 			l.Tiles = append(l.Tiles, room.CustomTile{Rect: r})
 		}

@@ -60,7 +60,8 @@ type Annex struct {
 // ReadAnnex returns a room's annex, with every change that was acknowledged before the call.
 func ReadAnnex(ctx context.Context, kv KV, id room.ID) (Annex, error) {
 	res, err := kv.Do(ctx, Txn{Then: []Op{
-		Get(SeatsKey(id)), Get(HeadKey(id)), Get(catalogKey), Get(deletionsKey), GetPrefix(annexKey(id, "air/")), GetPrefix(annexKey(id, "late/")),
+		Get(SeatsKey(id)), Get(HeadKey(id)), Get(catalogKey), Get(deletionsKey),
+		GetPrefix(annexKey(id, "air/")), GetPrefix(annexKey(id, "late/")),
 	}})
 	if err != nil {
 		return Annex{}, fmt.Errorf("read the annex of room %s: %w", id, err)

@@ -226,7 +226,9 @@ func (a *Amendment) remember() []Op {
 		steps = append(steps, deletePrefix(generationOf(a.ID, Viewers, viewers.Number)), deletePrefix(accountsOf(a.ID, Viewers)))
 	}
 	for i, d := range a.Decisions {
-		written := slices.ContainsFunc(a.Decisions[:i], func(earlier Decision) bool { return earlier.Caller == d.Caller && earlier.Side == d.Side })
+		written := slices.ContainsFunc(a.Decisions[:i], func(earlier Decision) bool {
+			return earlier.Caller == d.Caller && earlier.Side == d.Side
+		})
 		if !written && (!full || d.Side != Viewers) {
 			steps = append(steps, PutJSON(d.accountKey(d.Side), a.Accounts[d.Caller]))
 		}

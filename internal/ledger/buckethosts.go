@@ -18,7 +18,8 @@ func (h BucketHosts) Excludes(host string) bool { return len(h) > 0 && !slices.C
 
 // Advice says what an operator can do about a host that is not known.
 func (h BucketHosts) Advice() string {
-	return fmt.Sprintf("the cell has its bucket at %v; correct its --s3, or say that this is the very same bucket with `kiteline recover --same-bucket`, "+
+	return fmt.Sprintf("the cell has its bucket at %v; correct its --s3, "+
+		"or say that this is the very same bucket with `kiteline recover --same-bucket`, "+
 		"or, if the bucket is lost, run `kiteline recover` on its replica", []string(h))
 }
 

@@ -69,7 +69,9 @@ type Config struct {
 func Dial(cfg Config) (*Client, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	c := &Client{keys: keyspace(cfg.Prefix), stop: stop, tls: cfg.TLS}
-	c.fence = &fence{witness: witness{name: cfg.Node, bucketSuperblocks: cfg.BucketSuperblocks, bucketHost: cfg.BucketHost}, superblock: cfg.Superblock, replaced: make(chan struct{})}
+	c.fence = &fence{witness: witness{
+		name: cfg.Node, bucketSuperblocks: cfg.BucketSuperblocks, bucketHost: cfg.BucketHost,
+	}, superblock: cfg.Superblock, replaced: make(chan struct{})}
 	c.fence.othersStayed, c.fence.addr, c.fence.finisher = cfg.OthersStayed, cfg.Addr, cfg.Finisher
 	c.router = newRouter(ctx, func(ctx context.Context, e *endpoint) error { return c.fence.vet(ctx, connection{c.keys, e}) })
 	if err := c.SetEndpoints(cfg.Endpoints); err != nil {

@@ -162,7 +162,9 @@ func LastRevocations(ctx context.Context, kv KV, ids []room.ID, known []int64) (
 	for batch := range slices.Chunk(ids, HeadsPerTxn) {
 		gets := make([]Op, len(batch))
 		for i, id := range batch {
-			gets[i] = Nest(Txn{If: []Compare{NotSince(RevocationKey(id), known[len(revocations)+i])}, Else: []Op{Get(RevocationKey(id)), Get(SeatsKey(id))}})
+			gets[i] = Nest(Txn{
+				If: []Compare{NotSince(RevocationKey(id), known[len(revocations)+i])}, Else: []Op{Get(RevocationKey(id)), Get(SeatsKey(id))},
+			})
 		}
 		res, err := kv.Do(ctx, Txn{Then: gets})
 		if err != nil {

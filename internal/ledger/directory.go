@@ -43,7 +43,8 @@ type Cell struct {
 	ID    string    `json:"id"`
 	Name  string    `json:"name"`
 	State CellState `json:"state"`
-	// Stated is when the cell last changed its own state, in Unix milliseconds. It orders the changes where a recovery has used versions again.
+	// Stated is when the cell last changed its own state, in Unix milliseconds.
+	// It orders the changes where a recovery has used versions again.
 	Stated int64 `json:"stated,omitempty"`
 	// Control and Edges list the cell's registered nodes, up or not.
 	Control []Endpoint `json:"control"`

@@ -68,7 +68,8 @@ func (d Directory) upgraded(stored Entry) (Directory, error) {
 	return d, nil
 }
 
-// membersKnow reports whether the members have all of a registry's keys: in one copy, or in a quorum, which was two of three or else the first.
+// membersKnow reports whether the members have all of a registry's keys: in one copy, or in a quorum,
+// which was two of three or else the first.
 func (d Directory) membersKnow(r oldRegistry, cells []oldCell) bool {
 	voters, needed := r.Cells[:min(1, len(r.Cells))], 1
 	if len(r.Cells) == 3 {

@@ -13,9 +13,11 @@ func TestAnUpgradeWaitsForARemovedCellOnlyIfTheMembersLackedItsKeys(t *testing.T
 		"format 2":                       {`"version":1`, `"version":1`, true},
 		"the first of two, in format 3":  {`"registrars":[["A"],["A","B"]]`, `"registrars":[["A","B"]]`, false},
 		"the second of two, in format 3": {`"registrars":[["A"],["B","A"]]`, `"registrars":[["B","A"]]`, true},
-		"the second, with a copy":        {`"registrars":[["A"]],"holds":[{"cells":["B","A"],"era":2}]`, `"registrars":[{"cells":["B","A"],"era":2}]`, false},
-		"a copy of another era":          {`"registrars":[["A"]],"holds":[{"cells":["B","A"]}]`, `"registrars":[{"cells":["B","A"],"era":2}]`, true},
-		"the first, after a recovery":    {`"registrars":[["A"],["A","B"]],"intact_from":9`, `"registrars":[["A","B"]]`, true},
+		"the second, with a copy": {
+			`"registrars":[["A"]],"holds":[{"cells":["B","A"],"era":2}]`, `"registrars":[{"cells":["B","A"],"era":2}]`, false,
+		},
+		"a copy of another era":       {`"registrars":[["A"]],"holds":[{"cells":["B","A"]}]`, `"registrars":[{"cells":["B","A"],"era":2}]`, true},
+		"the first, after a recovery": {`"registrars":[["A"],["A","B"]],"intact_from":9`, `"registrars":[["A","B"]]`, true},
 	} {
 		stored := Entry{Rev: 1, Value: fmt.Appendf(nil, `{"self":"A","cells":[
 			{"id":"A","name":"a","state":"active","namings":[{"cell":"b"}],%s}, {"id":"B","name":"b","state":"removed",%s}]}`, c.member, c.removed)}

@@ -20,7 +20,9 @@ func putSeats(id room.ID, version uint64) ledger.Op {
 }
 
 func putAssignments(id room.ID, relay, standby, mixer string) ledger.Op {
-	return ledger.PutJSON(ledger.PlaceKey(id), room.Placement{Relay: room.Assignment{Node: relay}, Standby: room.Assignment{Node: standby}, Mixer: room.Assignment{Node: mixer}})
+	return ledger.PutJSON(ledger.PlaceKey(id), room.Placement{
+		Relay: room.Assignment{Node: relay}, Standby: room.Assignment{Node: standby}, Mixer: room.Assignment{Node: mixer},
+	})
 }
 
 func TestAShareHoldsOnlyItsNodesRooms(t *testing.T) {
@@ -50,12 +52,14 @@ func TestAShareHoldsOnlyItsNodesRooms(t *testing.T) {
 			t.Errorf("%s: the node was sent %v, want %v", what, got, want)
 		}
 	}
-	step("two rooms open", []string{"place/a", "seats/a"}, putSeats("a", 1), putAssignments("a", "relay-0", "", ""), putSeats("b", 1), putAssignments("b", "relay-1", "", ""))
+	step("two rooms open", []string{"place/a", "seats/a"}, putSeats("a", 1),
+		putAssignments("a", "relay-0", "", ""), putSeats("b", 1), putAssignments("b", "relay-1", "", ""))
 	step("another's room changes", nil, putSeats("b", 2))
 	step("its own room changes", []string{"seats/a"}, putSeats("a", 2))
 	step("a node starts", []string{"nodes/edge-0"}, ledger.PutJSON(ledger.NodeKey("edge-0"), ledger.Node{}))
 	step("a new assignment brings the seats", []string{"place/b", "seats/b"}, putAssignments("b", "relay-1", "relay-0", ""))
-	step("it loses both assignments", []string{"place/a", "place/b"}, putAssignments("a", "relay-1", "", ""), putAssignments("b", "relay-1", "", ""))
+	step("it loses both assignments", []string{"place/a", "place/b"},
+		putAssignments("a", "relay-1", "", ""), putAssignments("b", "relay-1", "", ""))
 	now = now.Add(room.MoveTime + time.Second)
 	step("a kick while it may still be forwarding", []string{"seats/a"}, putSeats("a", 3))
 	step("it regains one assignment", []string{"place/b"}, putAssignments("b", "relay-0", "", ""))
@@ -77,7 +81,8 @@ func TestAShareIsTheLedgerAtOneRevision(t *testing.T) {
 		for i := range 400 {
 			id := room.ID(fmt.Sprint("room-", random.IntN(6)))
 			write(t, l, [][]ledger.Op{
-				{putSeats(id, uint64(i))}, {putSeats(id, uint64(i)), putAssignments(id, node(), node(), node())}, {putAssignments(id, node(), "", node())}, ledger.Retire(id).Then,
+				{putSeats(id, uint64(i))}, {putSeats(id, uint64(i)), putAssignments(id, node(), node(), node())},
+				{putAssignments(id, node(), "", node())}, ledger.Retire(id).Then,
 			}[random.IntN(4)]...)
 			whole.Apply(l.Since(ledger.StatePrefix, whole.Rev()))
 			history[whole.Rev()] = whole.Rooms()

@@ -20,7 +20,8 @@ const (
 // ServeLeaderChanges answers those requests on a member's server. current returns
 // the member's term and leader, and a channel that is closed at the next election.
 func ServeLeaderChanges(server *grpc.Server, current func() (term, leader uint64, changed <-chan struct{})) {
-	handle := func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) { //nolint:revive // The order is gRPC's.
+	//nolint:revive // The order of the parameters is gRPC's.
+	handle := func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 		var known pb.StatusResponse
 		if err := decode(&known); err != nil {
 			return nil, err
@@ -33,7 +34,9 @@ func ServeLeaderChanges(server *grpc.Server, current func() (term, leader uint64
 		}
 		return &pb.StatusRequest{}, nil
 	}
-	server.RegisterService(&grpc.ServiceDesc{ServiceName: leaderService, Methods: []grpc.MethodDesc{{MethodName: leaderMethod, Handler: handle}}}, nil)
+	server.RegisterService(&grpc.ServiceDesc{
+		ServiceName: leaderService, Methods: []grpc.MethodDesc{{MethodName: leaderMethod, Handler: handle}},
+	}, nil)
 }
 
 // pause waits until the member's next probe is due, which is after least, or when it is woken.

@@ -31,7 +31,8 @@ func (d Directory) Removals() (n uint64) {
 	return n
 }
 
-// PlanTombstoneName returns the name of an opening's tombstone, which says that the service's first so many removals took no cell of its plan.
+// PlanTombstoneName returns the name of an opening's tombstone, which says that the service's first so many removals
+// took no cell of its plan.
 func PlanTombstoneName(opening room.ID, removals uint64) room.ID {
 	if removals == 0 {
 		return opening
@@ -44,7 +45,8 @@ func (d Directory) LacksAny(p Plan) bool {
 	return slices.ContainsFunc(p.Cells, func(id string) bool { _, listed := d.ByID(id); return listed && !d.IsMember(id) })
 }
 
-// putTombstone writes the tombstone of a plan. A cell that has left may know of removals that its service does not, so its tombstones count none.
+// putTombstone writes the tombstone of a plan. A cell that has left may know of removals that its service does not,
+// so its tombstones count none.
 func (d Directory) putTombstone(opening room.ID, p Plan) Op {
 	if d.LacksAny(p) || !d.IsMember(d.Self) {
 		return Put(HeadKey(opening), nil)
@@ -61,8 +63,8 @@ func ReadPlan(ctx context.Context, kv KV, opening room.ID) (Plan, error) {
 	return Decode[Plan](e)
 }
 
-// RecordPlan returns the plan of an opening, and whether that is the proposal. It records the proposal if there is none, or only one that is
-// due to be forgotten. The plan is zero if the ledger has left the proposal's epoch. It may be called again after an error.
+// RecordPlan returns the plan of an opening, and whether that is the proposal. It records the proposal if there is none, or only one that
+// is due to be forgotten. The plan is zero if the ledger has left the proposal's epoch. It may be called again after an error.
 func RecordPlan(ctx context.Context, kv KV, d Directory, opening room.ID, proposal Plan) (_ Plan, recorded bool, _ error) {
 	key := plansPrefix + string(opening)
 	t := Txn{If: []Compare{Absent(key), proposal.Epoch.holds()}, Then: []Op{PutJSON(key, proposal)}, Else: []Op{Get(key), Get(keyEpochKey)}}

@@ -134,7 +134,12 @@ func (r *Remains) unchanged() []Compare {
 
 // ReadRemains reads a ledger that is about to be rebuilt.
 func ReadRemains(ctx context.Context, kv KV) (r Remains, err error) {
-	res, err := kv.Do(ctx, Txn{Then: []Op{Get(IdentityKey), Get(unverifiedKey), Get(roomIDSaltKey), GetPrefix(unrecoveredPrefix), Get(haltKey), Get(directoryKey), Get(storageKey), Get(bucketHostsKey), GetPrefix(lackingPrefix)}})
+	res, err := kv.Do(ctx, Txn{
+		Then: []Op{
+			Get(IdentityKey), Get(unverifiedKey), Get(roomIDSaltKey), GetPrefix(unrecoveredPrefix),
+			Get(haltKey), Get(directoryKey), Get(storageKey), Get(bucketHostsKey), GetPrefix(lackingPrefix),
+		},
+	})
 	if err != nil {
 		return Remains{}, fmt.Errorf("read the ledger's identity: %w", err)
 	}
@@ -220,7 +225,8 @@ func (h *Halt) Rebuild(ctx context.Context, from Remains, to Rebuilt) error {
 	t := Txn{
 		If: append(from.unchanged(), h.holds()),
 		Then: []Op{
-			PutIdentity(to.Identity), PutJSON(catalogKey, to.Catalog), Put(deletionsKey, nil), Put(storageKey, []byte(to.Storage)), putSalts(to.Salts...),
+			PutIdentity(to.Identity), PutJSON(catalogKey, to.Catalog), Put(deletionsKey, nil),
+			Put(storageKey, []byte(to.Storage)), putSalts(to.Salts...),
 			PutJSON(recoveredKey, to.At), Delete(bucketSuperblockKey), startTimeline(), PutJSON(unauditedKey, []uint64{}), deleteAll(lackingPrefix),
 			Delete(unverifiedKey), deleteAll(approvalsPrefix), deleteAll(objectionsPrefix), deleteAll(unrecoveredPrefix),
 			PutJSON(uptimeKey, Uptime{}), // It may not cover the recordings that were found.

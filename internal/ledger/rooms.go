@@ -132,7 +132,8 @@ func ReadAnswers(ctx context.Context, kv KV, salts Salts, ids []room.ID, questio
 }
 
 // readAtOnce makes up to 4,096 reads at one revision. etcd sends a nested transaction through its log, and has
-// every member sync and apply it, even if it only reads. So the reads are nested only if one list cannot hold them, in the way that our own members undo.
+// every member sync and apply it, even if it only reads.
+// So the reads are nested only if one list cannot hold them, in the way that our own members undo.
 func readAtOnce(ctx context.Context, kv KV, gets []Op) (got []Result, _ error) {
 	if len(gets) <= MaxOps-fenceOps {
 		res, err := kv.Do(ctx, Txn{Then: gets})

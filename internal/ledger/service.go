@@ -53,7 +53,8 @@ func (d Directory) brief(c Cell, addressed bool) Cell {
 }
 
 // Recall returns the directory for a recovered cell, given the one that its ledger holds. It is zero if that one is to stay, as a lone
-// cell's does unless it lacks a drain or an undrain. Any other may be an old copy, whose next version of the cell's own record would undo those that came after it.
+// cell's does unless it lacks a drain or an undrain.
+// Any other may be an old copy, whose next version of the cell's own record would undo those that came after it.
 func (s Service) Recall(cell string, found Directory) Directory {
 	var cells []Cell
 	_ = json.Unmarshal([]byte(s), &cells) // An older superblock has none.

@@ -27,7 +27,8 @@ func TestASuperblockRemembersItsCellAndSomeOthersOfAnyService(t *testing.T) {
 func TestARecoveredCellEndsInItsLatestState(t *testing.T) {
 	at := func(version uint64) Directory {
 		state := []CellState{CellActive, CellDraining}[version%2]
-		return Directory{Self: "b"}.Merge(Cell{ID: "a", Name: "a", State: CellActive, Version: 1}, Cell{ID: "b", Name: "b", State: state, Version: version})
+		return Directory{Self: "b"}.Merge(Cell{ID: "a", Name: "a", State: CellActive, Version: 1},
+			Cell{ID: "b", Name: "b", State: state, Version: version})
 	}
 	for _, tc := range []struct{ ledger, superblock, service uint64 }{{1, 2, 2}, {2, 3, 3}, {1, 1, 2}, {3, 3, 2}, {1, 4, 3}, {4, 3, 3}} {
 		d := serviceOf(at(tc.superblock)).Recall("b", at(tc.ledger))

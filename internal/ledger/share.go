@@ -53,7 +53,8 @@ func (d *Dispatcher) serve(stream grpc.ServerStream) error {
 		case <-share.C:
 		}
 		if u, ok := share.Take(); ok {
-			if err := stream.SendMsg(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: u.Rev}, Events: each(u.Events, encodeEvent)}); err != nil {
+			err := stream.SendMsg(&pb.WatchResponse{Header: &pb.ResponseHeader{Revision: u.Rev}, Events: each(u.Events, encodeEvent)})
+			if err != nil {
 				return err
 			}
 		}

@@ -168,20 +168,25 @@ func (m *Mismatch) Error() string {
 	const (
 		lost = "if they are lost, run `kiteline recover`"
 		// A node cannot tell by its own superblock whether the ledger or its disk is the wrong one.
-		alone = "; but if the ledger is the right one, the disk is the wrong one, so set it aside, and restart its node on its own disk or on an empty folder"
+		alone = "; but if the ledger is the right one, the disk is the wrong one, " +
+			"so set it aside, and restart its node on its own disk or on an empty folder"
 	)
 	switch own, ledger := m.Superblock, m.Ledger; {
 	case ledger.Format > format.Version:
 		return format.Check("the ledger", ledger.Format).Error()
 	case ledger.Cell == "":
-		return fmt.Sprintf("the ledger is empty, but the disk belongs to cell %s; restart the control nodes on their real disks, or, %s", own.Cell, lost)
+		return fmt.Sprintf("the ledger is empty, but the disk belongs to cell %s; restart the control nodes on their real disks, or, %s",
+			own.Cell, lost)
 	case ledger.Cell != own.Cell:
-		return fmt.Sprintf("the ledger is of cell %s, but the disk belongs to cell %s; check --dir and --join, and that the control nodes have their real disks, or, %s",
+		return fmt.Sprintf("the ledger is of cell %s, but the disk belongs to cell %s; "+
+			"check --dir and --join, and that the control nodes have their real disks, or, %s",
 			ledger.Cell, own.Cell, lost+alone)
 	case ledger.RecoveryGeneration > own.RecoveryGeneration:
-		return fmt.Sprintf("the ledger of cell %s was rebuilt by `kiteline recover` after this disk last saw it; restart this node on an empty folder", own.Cell)
+		return fmt.Sprintf("the ledger of cell %s was rebuilt by `kiteline recover` after this disk last saw it; "+
+			"restart this node on an empty folder", own.Cell)
 	default:
-		return fmt.Sprintf("the ledger of cell %s has gone backward: it lacks revision %d, which the disk has seen; restart the control nodes on their newest disks, or, %s",
+		return fmt.Sprintf("the ledger of cell %s has gone backward: it lacks revision %d, "+
+			"which the disk has seen; restart the control nodes on their newest disks, or, %s",
 			own.Cell, own.Rev(), lost+alone)
 	}
 }

@@ -107,7 +107,9 @@ func TestAControlNodeMarksAnOlderLedgerWithItsFormat(t *testing.T) {
 	cfg := startMember(t)
 	operator, old := dial(t, cfg), ledger.Identity{Format: format.Version - 1, Cell: "ours", RecoveryGeneration: 2}
 	cfg.Superblock = ledger.Superblock{Identity: old, Role: ledger.Store}
-	cfg.Superblock.HighWaterMark = ledger.HighWaterMark{Key: "marks/a", Rev: write(t, operator, ledger.Put("marks/a", nil), ledger.PutIdentity(old))}
+	cfg.Superblock.HighWaterMark = ledger.HighWaterMark{
+		Key: "marks/a", Rev: write(t, operator, ledger.Put("marks/a", nil), ledger.PutIdentity(old)),
+	}
 	store := dial(t, cfg)
 	if store.Bind(t.Context()) == nil {
 		t.Error("a store obeys a ledger that older control nodes may be writing")
@@ -146,7 +148,9 @@ func TestASuperblockKeepsASaltThatARecoveredLedgerLacks(t *testing.T) {
 	write(t, operator, ledger.PutIdentity(ledger.Identity{Format: format.Version, Cell: "ours", RecoveryGeneration: 3}))
 	_, err := ledger.RoomIDSalts(t.Context(), operator, ours)
 	must(t, err)
-	cfg.Superblock = ledger.Superblock{Identity: ledger.Identity{Format: format.Version, Cell: "ours", RecoveryGeneration: 2}, Role: ledger.Store, Salts: ledger.SaltsOf(lost)}
+	cfg.Superblock = ledger.Superblock{
+		Identity: ledger.Identity{Format: format.Version, Cell: "ours", RecoveryGeneration: 2}, Role: ledger.Store, Salts: ledger.SaltsOf(lost),
+	}
 	store := dial(t, cfg)
 	bind(t, store)
 	if got := store.Superblock().Salts; got != ledger.SaltsOf(slices.Concat(ours, lost)) {
@@ -205,7 +209,8 @@ func TestEachEndedTimelineIsOneKeyThatHoldsItsMarksExactly(t *testing.T) {
 			eventually(t, "a running node follows", func() bool { _, err := node.RenewSuperblock(t.Context()); return err == nil })
 		}
 	}
-	if marks, ends := countKeys(t, operator, ledger.HighWaterMarksPrefix), countKeys(t, operator, "timeline-ends/"); marks != 3 || ends != verifications {
+	marks, ends := countKeys(t, operator, ledger.HighWaterMarksPrefix), countKeys(t, operator, "timeline-ends/")
+	if marks != 3 || ends != verifications {
 		t.Errorf("three nodes and %d verifications have left %d high-water marks and %d ends", verifications, marks, ends)
 	}
 	for _, superblock := range saved {
@@ -256,10 +261,12 @@ func TestAStoreRefusesALedgerThatLacksTheMarkItHasWitnessed(t *testing.T) {
 		return store.Witness(control.Superblock().Identity, control.Superblock().HighWaterMark)
 	}
 	eventually(t, "the store witnesses", func() bool { _, err := store.RenewSuperblock(t.Context()); return err == nil && witness() })
-	if store.Witness(ledger.NewIdentity(), control.Superblock().HighWaterMark) || store.Witness(control.Superblock().Identity, ledger.HighWaterMark{Key: "marks/other/a", Rev: 1}) {
+	if store.Witness(ledger.NewIdentity(), control.Superblock().HighWaterMark) ||
+		store.Witness(control.Superblock().Identity, ledger.HighWaterMark{Key: "marks/other/a", Rev: 1}) {
 		t.Error("the store witnesses a high-water mark of another cell or timeline")
 	}
-	if superblock, err := store.RenewSuperblock(t.Context()); err != nil || superblock.Witnessed != (ledger.HighWaterMark{}) || superblock.HighWaterMark.Rev < control.Superblock().HighWaterMark.Rev {
+	if superblock, err := store.RenewSuperblock(t.Context()); err != nil || superblock.Witnessed != (ledger.HighWaterMark{}) ||
+		superblock.HighWaterMark.Rev < control.Superblock().HighWaterMark.Rev {
 		t.Errorf("after its own write the store has the superblock %+v, %v", superblock, err)
 	}
 

@@ -24,7 +24,8 @@ var finishedMark = []byte("finished")
 type Finisher func(ctx context.Context, kv KV, stores []string) error
 
 // ErrUncopied is a [Finisher]'s error for a pack that can get no second copy.
-var ErrUncopied = &Unverified{Why: "the ledger has started from its disks, and waits for space: parts that may have been announced are on one store, " +
+var ErrUncopied = &Unverified{Why: "the ledger has started from its disks, " +
+	"and waits for space: parts that may have been announced are on one store, " +
 	"and no other takes a copy; free some space on the full stores, start those that are down, or add one"}
 
 // A StoreFailure says that the store at an address did not answer.

@@ -224,7 +224,8 @@ func (w *witness) testify(ctx context.Context, kv KV, superblock Superblock) (in
 	case err != nil || found.identity.Format < format.Version:
 		return found, err
 	case found.storage != "" && superblock.Storage != "" && found.storage != superblock.Storage:
-		why := fmt.Sprintf("cell %s keeps its recordings on %s, and this node's flags say %s; correct its --s3, or, if the bucket is lost, run `kiteline recover` on its replica", found.identity.Cell, found.storage, superblock.Storage)
+		why := fmt.Sprintf("cell %s keeps its recordings on %s, and this node's flags say %s; correct its --s3, or, "+
+			"if the bucket is lost, run `kiteline recover` on its replica", found.identity.Cell, found.storage, superblock.Storage)
 		return found, &Unverified{Why: why, Disputed: true}
 	case found.unverified == nil:
 		return found, nil
@@ -245,12 +246,16 @@ func (w *witness) testify(ctx context.Context, kv KV, superblock Superblock) (in
 
 func (w *witness) approve(ctx context.Context, kv KV, found inspection, superblock Superblock) error {
 	key := approvalsPrefix + w.name
-	v := approval{superblock.Storage, w.addr, superblock.HighWaterMark.Key != "" && superblock.RecoveryGeneration == found.identity.RecoveryGeneration}
+	v := approval{
+		superblock.Storage, w.addr, superblock.HighWaterMark.Key != "" && superblock.RecoveryGeneration == found.identity.RecoveryGeneration,
+	}
 	e, err := read(ctx, kv, key)
 	if earlier, _ := Decode[approval](e); err != nil || e.Rev != 0 && (earlier.Witness || !v.Witness) { // It may be back on its own disk.
 		return err
 	}
-	_, err = kv.Do(ctx, Txn{If: append(slices.Clip(found.unchanged), Present(unverifiedKey)), Then: []Op{PutJSON(key, v), DropObjection(w.name)}})
+	_, err = kv.Do(ctx, Txn{
+		If: append(slices.Clip(found.unchanged), Present(unverifiedKey)), Then: []Op{PutJSON(key, v), DropObjection(w.name)},
+	})
 	return err
 }
 
@@ -381,7 +386,8 @@ func (w *witness) askBucket(ctx context.Context, kv KV, h review) (hasSuperblock
 	}
 	hosts, err := ReadBucketHosts(ctx, kv)
 	if hosts.Excludes(w.bucketHost) { // A replica's superblocks may be as old as a copy of the ledger.
-		return false, &Unverified{Why: fmt.Sprintf("the ledger waits for S3 to verify it, and %s, at which %s asks, may have a replica; %s", w.bucketHost, w.name, hosts.Advice())}
+		return false, &Unverified{Why: fmt.Sprintf("the ledger waits for S3 to verify it, and %s, at which %s asks, may have a replica; %s",
+			w.bucketHost, w.name, hosts.Advice())}
 	}
 	var superblocks []Superblock
 	if err == nil {
@@ -399,7 +405,9 @@ func (w *witness) askBucket(ctx context.Context, kv KV, h review) (hasSuperblock
 	case Refused(err):
 		return true, &Unverified{Why: fmt.Sprint("by the superblocks in S3, ", err), Disputed: true}
 	case err != nil:
-		return false, &Unverified{Why: "the ledger has started from its disks, which may be old copies, and waits for S3 to verify it: " + err.Error()}
+		return false, &Unverified{
+			Why: "the ledger has started from its disks, which may be old copies, and waits for S3 to verify it: " + err.Error(),
+		}
 	}
 	return len(superblocks) > 0, nil
 }

@@ -28,7 +28,8 @@ func AddToWebhookOutbox(ctx context.Context, kv KV, generation uint64, ids []roo
 	return nil
 }
 
-// WebhookOutbox returns the rooms that were listed for any recovery generation that the ledger has had, with the steps that strike them off.
+// WebhookOutbox returns the rooms that were listed for any recovery generation that the ledger has had,
+// with the steps that strike them off.
 func WebhookOutbox(ctx context.Context, kv KV) (map[room.ID][]Op, error) {
 	e, err := read(ctx, kv, IdentityKey)
 	if err != nil {

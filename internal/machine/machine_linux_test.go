@@ -25,7 +25,8 @@ func tree(t *testing.T, files map[string]string) string {
 
 func TestTheTightestQuotaCounts(t *testing.T) {
 	mount := tree(t, map[string]string{
-		"cell/cpu.max": "150000 100000", "cell/relay/cpu.max": "max 100000", "cell/mixer/cpu.max": "400000 100000", "cell/edge/cpu.max": "50000 100000",
+		"cell/cpu.max": "150000 100000", "cell/relay/cpu.max": "max 100000",
+		"cell/mixer/cpu.max": "400000 100000", "cell/edge/cpu.max": "50000 100000",
 		"cpu,cpuacct/cpu.cfs_quota_us": "-1", "cpu,cpuacct/cpu.cfs_period_us": "100000",
 		"cpu,cpuacct/old/cpu.cfs_quota_us": "250000", "cpu,cpuacct/old/cpu.cfs_period_us": "100000",
 	})

@@ -66,7 +66,8 @@ func (s Secret) check() error {
 	case len(lines) == 0:
 		return errors.New("the file is empty, or has only comments, which begin with #; remove it, and `kiteline secret FILE` makes a secret")
 	case len(lines) > 1 && !rotating:
-		return fmt.Errorf("%d lines could be the secret; begin each comment with #, and in a rotation the new secret with %q", len(lines), newMark)
+		return fmt.Errorf("%d lines could be the secret; begin each comment with #, and in a rotation the new secret with %q",
+			len(lines), newMark)
 	case !s.strong():
 		return fmt.Errorf("it has under %d characters; `kiteline secret FILE` makes a good one", minSecret)
 	}

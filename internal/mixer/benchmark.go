@@ -124,7 +124,9 @@ func (s *benchmarkSpeaker) upTo(now clock.Time) trunk.Run {
 	}
 	for ; benchmarkStart.Add(time.Duration(s.slots)*20*time.Millisecond) < now; s.slots++ {
 		if (s.slots+8*int64(s.who))%50 < 12 {
-			p := trunk.Packet{Seq: s.sounded, Time: s.slots * 160, Bounds: capture.Bounds{Capture: benchmarkStart.Add(time.Duration(s.slots) * 20 * time.Millisecond)}}
+			p := trunk.Packet{Seq: s.sounded, Time: s.slots * 160, Bounds: capture.Bounds{
+				Capture: benchmarkStart.Add(time.Duration(s.slots) * 20 * time.Millisecond),
+			}}
 			p.Payload = synthetic.NewMicrophone(feed.Standard, uint32(s.who)).Capture(nil, uint32(s.slots), int64(p.Capture))
 			run.Records, s.sounded = p.Append(run.Records), s.sounded+1
 		}

@@ -124,7 +124,8 @@ func grid(scaling string) (filters string) {
 		corner := p.Min.Sub(picture(0).Min)
 		names, corners = names+fmt.Sprintf("[t%d]", seat), append(corners, fmt.Sprintf("%d_%d", corner.X, corner.Y))
 	}
-	return fmt.Sprintf("%s%sxstack=6:%s:fill=black,pad=1280:720:%d:%d", filters, names, strings.Join(corners, "|"), picture(0).Min.X, picture(0).Min.Y)
+	return fmt.Sprintf("%s%sxstack=6:%s:fill=black,pad=1280:720:%d:%d",
+		filters, names, strings.Join(corners, "|"), picture(0).Min.X, picture(0).Min.Y)
 }
 
 // ffmpeg makes the ladder as cheaply as a stock one will: on one thread, with the audio encoded once. It returns its CPU time.
@@ -135,7 +136,8 @@ func (c *contest) ffmpeg(preset string, rates [2]int, seconds int) time.Duration
 	}
 	args += " -filter_complex " + grid("") + ",split[r0][low];[low]scale=640:360[r1];[6][7][8][9][10][11]amix=6:normalize=0,alimiter[sound]"
 	for id, rate := range rates {
-		args += fmt.Sprintf(" -map [r%d] -c:v libx264 -threads 1 -preset %s -tune zerolatency -g 30 -sc_threshold 0 -b:v %d -maxrate %d -bufsize %[4]d out%[1]d.mp4",
+		args += fmt.Sprintf(" -map [r%d] -c:v libx264 -threads 1 -preset %s -tune "+
+			"zerolatency -g 30 -sc_threshold 0 -b:v %d -maxrate %d -bufsize %[4]d out%[1]d.mp4",
 			id, preset, rate, usualRoom.Ladder[id].BitRate)
 	}
 	_, took := c.run("ffmpeg", strings.Fields(args+" -map [sound] -ac 2 -c:a aac -b:a 64k out2.mp4")...)
@@ -159,7 +161,8 @@ func (c *contest) judge(b *testing.B, colour string, side func() time.Duration) 
 		sources+" -filter_complex "+grid(":flags=lanczos")+","+colour+" -c:v libx264 -preset ultrafast -qp 0")
 	for id, rung := range usualRoom.Ladder {
 		insides := func(name string) (filters string) {
-			filters = fmt.Sprintf("scale=%d:%d:flags=lanczos,settb=1/30,setpts=N,split=6[%[3]s0][%[3]s1][%[3]s2][%[3]s3][%[3]s4][%[3]s5];", rung.Width, rung.Height, name)
+			filters = fmt.Sprintf("scale=%d:%d:flags=lanczos,settb=1/30,setpts=N,split=6[%[3]s0][%[3]s1][%[3]s2][%[3]s3][%[3]s4][%[3]s5];",
+				rung.Width, rung.Height, name)
 			for seat := range 6 {
 				p := picture(seat).Inset(10)
 				p.Min, p.Max = p.Min.Div(id+1), p.Max.Div(id+1)
@@ -168,7 +171,8 @@ func (c *contest) judge(b *testing.B, colour string, side func() time.Duration) 
 			return filters + fmt.Sprintf("[in%[1]s0][in%[1]s1][in%[1]s2][in%[1]s3][in%[1]s4][in%[1]s5]vstack=6", name)
 		}
 		log, _ := c.run("ffmpeg", "-i", fmt.Sprintf("out%d.mp4", id), "-i", ideal, "-filter_complex",
-			"[0]"+insides("a")+"[got];[1]"+insides("b")+",split[want][again];[got][want]psnr=shortest=1[scored];[scored][again]ssim=shortest=1", "-an", "-f", "null", "-")
+			"[0]"+insides("a")+"[got];[1]"+insides("b")+
+				",split[want][again];[got][want]psnr=shortest=1[scored];[scored][again]ssim=shortest=1", "-an", "-f", "null", "-")
 		number := func(pattern string) float64 {
 			n, err := strconv.ParseFloat(cmp.Or(append(regexp.MustCompile(pattern).FindStringSubmatch(log), "", "")[1], log), 64)
 			if err != nil {

@@ -32,7 +32,8 @@ func TestEachLadderGetsItsEngineInTheBackgroundAndAnOldRoomKeepsItsOne(t *testin
 	if err := errors.Join(trials[0](), trials[1]()); err != nil || !e.gained() || !e.takesReal.Load() {
 		t.Fatalf("no engine was gained: %v", err)
 	}
-	if rate := e.of(old).(media.Laddered).FrameRate(); rate != 15 || len(media.Openings(e.of(old))) != 0 || len(media.Openings(e.of(usualRoom))) != 3 {
+	rate := e.of(old).(media.Laddered).FrameRate()
+	if rate != 15 || len(media.Openings(e.of(old))) != 0 || len(media.Openings(e.of(usualRoom))) != 3 {
 		t.Errorf("the old room has %d frames a second, or a room has the wrong renditions", rate)
 	}
 }

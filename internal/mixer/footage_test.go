@@ -95,24 +95,29 @@ func (f footage) read(name string) []byte {
 // source returns what one camera's sensor sees, at 720p.
 func (f footage) source(cast string, seat int) string {
 	s := casts[cast][seat]
-	return f.make(fmt.Sprintf("%s%d.mkv", cast, seat), fmt.Sprintf("-i %s -an -filter_complex %s,scale=1280:720,format=yuv420p,settb=1/30,setpts=N "+
-		"-r 30 -frames %d -c:v libx264 -preset ultrafast -crf 6", s.file, s.filters, footageFrames))
+	return f.make(fmt.Sprintf("%s%d.mkv", cast, seat),
+		fmt.Sprintf("-i %s -an -filter_complex %s,scale=1280:720,format=yuv420p,settb=1/30,setpts=N "+
+			"-r 30 -frames %d -c:v libx264 -preset ultrafast -crf 6", s.file, s.filters, footageFrames))
 }
 
 // camera returns that as a browser sends it, in VP8 with a keyframe every 2 s.
 func (f footage) camera(cast string, seat, height, kbps int) string {
-	return f.make(fmt.Sprintf("%s%d-%d.ivf", cast, seat, height), fmt.Sprintf("-i %s -vf scale=-2:%d -c:v libvpx -deadline realtime -cpu-used -6 "+
-		"-lag-in-frames 0 -b:v %[3]dk -minrate %[3]dk -maxrate %[3]dk -bufsize %[3]dk -g 60 -keyint_min 60", f.source(cast, seat), height, kbps))
+	return f.make(fmt.Sprintf("%s%d-%d.ivf", cast, seat, height),
+		fmt.Sprintf("-i %s -vf scale=-2:%d -c:v libvpx -deadline realtime -cpu-used -6 "+
+			"-lag-in-frames 0 -b:v %[3]dk -minrate %[3]dk -maxrate %[3]dk -bufsize %[3]dk -g 60 -keyint_min 60", f.source(cast, seat), height, kbps))
 }
 
 // microphone returns speech over a room's noise, in Opus. Each seat talks for two seconds in six, so two always do.
 func (f footage) microphone(seat int) string {
 	if _, err := os.Stat(filepath.Join(f.dir, "speech.wav")); err != nil {
-		f.run("espeak-ng", "-w", "speech.wav", strings.Repeat("We were asked what a room of six would cost, and so we went and measured one. ", 5))
+		f.run("espeak-ng", "-w", "speech.wav",
+			strings.Repeat("We were asked what a room of six would cost, and so we went and measured one. ", 5))
 	}
-	return f.make(fmt.Sprintf("voice%d.ogg", seat), fmt.Sprintf("-ss %d -i speech.wav -f lavfi -i anoisesrc=c=pink:a=0.002:seed=%[1]d -filter_complex "+
-		"[0]aresample=48000,volume='lt(mod(t+%[1]d,6),2)':eval=frame[v];[v][1]amix -t %d -c:a libopus -application voip -b:a 32k -fec 1 -packet_loss 5 -page_duration 1",
-		seat, footageSeconds))
+	return f.make(fmt.Sprintf("voice%d.ogg", seat),
+		fmt.Sprintf("-ss %d -i speech.wav -f lavfi -i anoisesrc=c=pink:a=0.002:seed=%[1]d -filter_complex "+
+			"[0]aresample=48000,volume='lt(mod(t+%[1]d,6),2)':eval=frame[v];[v][1]amix -t %d "+
+			"-c:a libopus -application voip -b:a 32k -fec 1 -packet_loss 5 -page_duration 1",
+			seat, footageSeconds))
 }
 
 // A sent is a packet, and how long after the opening it was captured.

@@ -85,7 +85,9 @@ func TestOnlyAReplayThatMayComeIsWaitedForLonger(t *testing.T) {
 		want             time.Duration
 	}{
 		{"a standby's, for a silent primary", func(f *farEnd) { f.cut = true }, func(f *farEnd) { f.queued = true }, cut.ReplayGrace},
-		{"a standby's, beside a sound primary", func(f *farEnd) { f.linked = 1 }, func(f *farEnd) { f.queued, f.talking = true, true }, cut.LiveGrace},
+		{"a standby's, beside a sound primary", func(f *farEnd) { f.linked = 1 }, func(f *farEnd) {
+			f.queued, f.talking = true, true
+		}, cut.LiveGrace},
 		{"one from a relay that does not know the room", func(f *farEnd) { f.unknown = true }, func(*farEnd) {}, 0},
 	}
 	for _, tt := range tests {
@@ -254,7 +256,8 @@ func TestAFeedThatIsFarBehindAndHasItsPacketsPassesAStandbyThatIsCutOff(t *testi
 	}
 }
 
-// waitForTheOnlyArchive returns for how long a feed waits for a primary that is silent for a minute. The standby is new, and has no archive.
+// waitForTheOnlyArchive returns for how long a feed waits for a primary that is silent for a minute.
+// The standby is new, and has no archive.
 func waitForTheOnlyArchive(t *testing.T, controlHears bool) (waited time.Duration) {
 	withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
 		r.catchingUp, r.primary.alive = true, controlHears
@@ -352,7 +355,8 @@ func TestAnEndedRoomWaitsForItsPrimaryOnlyWhileThatIsAlive(t *testing.T) {
 	}
 }
 
-// waitForAStandby returns for how long a feed waits for a standby that has all the speakers, and that neither the mixer nor the primary hears for 4 s.
+// waitForAStandby returns for how long a feed waits for a standby that has all the speakers,
+// and that neither the mixer nor the primary hears for 4 s.
 func waitForAStandby(t *testing.T, used bool, after func(*rig)) (waited time.Duration) {
 	withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
 		r.primary.alive, r.standby.alive = true, true

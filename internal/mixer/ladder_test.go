@@ -93,7 +93,8 @@ func (s *solo) listen(rendition int) []int16 {
 
 // opusOf has libopus encode a signal as a browser does.
 func opusOf(t *testing.T, signal string) (packets []sent) {
-	ogg := runFFmpeg(t, nil, "-f", "lavfi", "-i", "aevalsrc='"+signal+"':s=48000:d=10", "-c:a", "libopus", "-b:a", "32k", "-page_duration", "1", "-f", "ogg")
+	ogg := runFFmpeg(t, nil, "-f", "lavfi", "-i", "aevalsrc='"+signal+"':s=48000:d=10",
+		"-c:a", "libopus", "-b:a", "32k", "-page_duration", "1", "-f", "ogg")
 	r, _, _ := oggreader.NewWith(bytes.NewReader(ogg))
 	_, _, _ = r.ParseNextPage() // the tags
 	for page, _, err := r.ParseNextPage(); err == nil; page, _, err = r.ParseNextPage() {
@@ -128,8 +129,10 @@ func TestASuccessorsSoundGoesOnWithNoGapOrClick(t *testing.T) {
 
 // flashes returns 10 s of a camera that turns white with every 29th frame from the 30th, each a little early or late.
 func flashes(t *testing.T, interval, phase time.Duration) (packets []sent, at []time.Duration) {
-	stream := runFFmpeg(t, nil, "-f", "lavfi", "-i", "color=gray:160x90:r=30,noise=alls=20:allf=t,drawbox=c=white:t=fill:enable='gt(n,29)*lt(mod(n-1,29),4)'",
-		"-frames", "300", "-pix_fmt", "yuv420p", "-c:v", "libx264", "-preset", "ultrafast", "-x264-params", "aud=1:keyint=60:scenecut=0", "-f", "h264")
+	stream := runFFmpeg(t, nil, "-f", "lavfi", "-i",
+		"color=gray:160x90:r=30,noise=alls=20:allf=t,drawbox=c=white:t=fill:enable='gt(n,29)*lt(mod(n-1,29),4)'",
+		"-frames", "300", "-pix_fmt", "yuv420p", "-c:v", "libx264", "-preset",
+		"ultrafast", "-x264-params", "aud=1:keyint=60:scenecut=0", "-f", "h264")
 	random := rand.New(rand.NewPCG(1, 2))
 	for n, frame := range bytes.Split(stream, []byte{0, 0, 0, 1, 9})[1:] {
 		captured := phase + time.Duration(n)*interval + time.Duration(random.IntN(8))*time.Millisecond
@@ -149,7 +152,8 @@ func flashes(t *testing.T, interval, phase time.Duration) (packets []sent, at []
 func TestAnOrdinaryCameraIsInStepWithItsSoundAndIsNotSavedTwice(t *testing.T) {
 	const parts = 18
 	for _, camera := range []struct{ interval, phase time.Duration }{
-		{time.Second / 30, 0}, {time.Second / 30, 13 * time.Millisecond}, {time.Second * 1001 / 30_000, 20 * time.Millisecond}, {33_200 * time.Microsecond, 0},
+		{time.Second / 30, 0}, {time.Second / 30, 13 * time.Millisecond},
+		{time.Second * 1001 / 30_000, 20 * time.Millisecond}, {33_200 * time.Microsecond, 0},
 	} {
 		video, flashed := flashes(t, camera.interval, camera.phase)
 		beeps, videoBytes := "0", 0
@@ -161,7 +165,8 @@ func TestAnOrdinaryCameraIsInStepWithItsSoundAndIsNotSavedTwice(t *testing.T) {
 		}
 		s := newSolo(t, inOrder(slices.Concat(video, opusOf(t, "0.3*sin(2*PI*800*t)*("+beeps+")"))))
 		s.run(parts)
-		greys := runFFmpeg(t, s.renditions[0], "-i", "-", "-fps_mode", "passthrough", "-vf", "crop=16:16,scale=1:1", "-pix_fmt", "gray", "-f", "rawvideo")
+		greys := runFFmpeg(t, s.renditions[0], "-i", "-", "-fps_mode", "passthrough",
+			"-vf", "crop=16:16,scale=1:1", "-pix_fmt", "gray", "-f", "rawvideo")
 		sound, worst := s.listen(0), time.Duration(0)
 		for _, at := range flashed[:8] {
 			frame, sample := int(at*30/time.Second)-6, int(at*48_000/time.Second)-9600

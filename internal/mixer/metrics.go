@@ -36,11 +36,12 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		undecodable: counter("frames_undecodable", "Frames and audio packets that a decoder refused."),
 		concealed:   counter("audio_gaps_concealed", "Gaps that lost Opus packets left, and that in-band FEC or concealment filled."),
 		overflowed:  counter("packets_overflowed", "Packets dropped because their speaker sent more than a share."),
-		overLimit:   counter("frames_over_limit", "Video frames and audio packets refused because decoding them would cost more than a speaker's share."),
-		keyframes:   counter("keyframe_requests", "Keyframes asked for, because a hole in a stream was never filled."),
-		mixBytes:    counter("mix_bytes", "Bytes of the feeds that were encoded."),
-		trackBytes:  counter("track_bytes", "Bytes that were put in the speakers' own tracks."),
-		jumps:       counter("jumps", "Outages too long to fill, after which a feed went on from the present."),
+		overLimit: counter("frames_over_limit",
+			"Video frames and audio packets refused because decoding them would cost more than a speaker's share."),
+		keyframes:  counter("keyframe_requests", "Keyframes asked for, because a hole in a stream was never filled."),
+		mixBytes:   counter("mix_bytes", "Bytes of the feeds that were encoded."),
+		trackBytes: counter("track_bytes", "Bytes that were put in the speakers' own tracks."),
+		jumps:      counter("jumps", "Outages too long to fill, after which a feed went on from the present."),
 	}
 }
 

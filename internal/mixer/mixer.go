@@ -220,7 +220,8 @@ func (m *mixer) followRoom(id room.ID, state ledger.Room) {
 		p = m.take(id, placement, engine)
 	}
 	p.placement, p.speakers = placement, state.Seats.Taken()
-	if c := m.node.Clock; state.Seats.Ended { // The retention counts from it. The room clock may have been set afresh since the end, or may yet be.
+	// The retention counts from it. The room clock may have been set afresh since the end, or may yet be.
+	if c := m.node.Clock; state.Seats.Ended {
 		state.Seats.EndedAt = max(state.Seats.EndedAt, c.Now().Add(c.Lag()))
 	}
 	m.change(p, func(now clock.Time) { p.room.Seat(now, state.Seats, state.SeatsRev) })

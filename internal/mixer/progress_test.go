@@ -121,7 +121,8 @@ func TestOnlyACommitMakesPacketsSafe(t *testing.T) {
 		t.Errorf("a jump that is not committed has made %v safe", early)
 	}
 	if s.commit(); s.head.End().Sub(s.room.Uncommitted()).Abs() > time.Second || len(s.head.Anchors) != 2 {
-		t.Errorf("after the commit, safe is %v behind the head, which has %d anchors", s.head.End().Sub(s.room.Uncommitted()), len(s.head.Anchors))
+		t.Errorf("after the commit, safe is %v behind the head, which has %d anchors",
+			s.head.End().Sub(s.room.Uncommitted()), len(s.head.Anchors))
 	}
 }
 

@@ -118,7 +118,9 @@ func onFullLink() ([]*assignment, float64) {
 
 // relayed plays some time, in which the relays drop most of a room's media while it is rationed. It hears of that a part late.
 // It returns the rooms' mean cost in prices, and which of them were ever rationed.
-func relayed(assignments []*assignment, d time.Duration, times func(room int) float64, part func(times float64) receipt) (mean float64, ever []bool) {
+func relayed(
+	assignments []*assignment, d time.Duration, times func(room int) float64, part func(times float64) receipt,
+) (mean float64, ever []bool) {
 	ever, told := make([]bool, len(assignments)), make([]bool, len(assignments))
 	for range d / partLength {
 		for i, p := range assignments {

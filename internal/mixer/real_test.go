@@ -65,9 +65,12 @@ func realEngine(t testing.TB, ladder feed.Ladder) media.Engine {
 
 func newRealShow(t *testing.T, size string) *realShow {
 	engine := realEngine(t, usualRoom.Ladder)
-	s := &realShow{t: t, now: opening, room: NewRoom("show", feed.Standard, engine), head: feed.Head{Profile: feed.Standard}, feed: slices.Clone(engine.Init())}
-	stream := runFFmpeg(t, nil, "-f", "lavfi", "-i", "color=gray:16x16:r=30,geq=lum='100+mod(N*11,120)':cb=128:cr=128,scale="+size, "-frames", "60",
-		"-pix_fmt", "yuv420p", "-c:v", "libx264", "-preset", "ultrafast", "-profile:v", "baseline", "-x264-params", "aud=1:keyint=60:scenecut=0", "-f", "h264")
+	s := &realShow{t: t, now: opening, room: NewRoom("show", feed.Standard,
+		engine), head: feed.Head{Profile: feed.Standard}, feed: slices.Clone(engine.Init())}
+	stream := runFFmpeg(t, nil, "-f", "lavfi", "-i",
+		"color=gray:16x16:r=30,geq=lum='100+mod(N*11,120)':cb=128:cr=128,scale="+size, "-frames", "60",
+		"-pix_fmt", "yuv420p", "-c:v", "libx264", "-preset", "ultrafast", "-profile:v",
+		"baseline", "-x264-params", "aud=1:keyint=60:scenecut=0", "-f", "h264")
 	for _, frame := range bytes.Split(stream, []byte{0, 0, 0, 1, 9})[1:] {
 		s.film = append(s.film, new(codecs.H264Payloader).Payload(1200, frame[1:]))
 	}
@@ -96,7 +99,8 @@ func (s *realShow) refuse() {
 func (s *realShow) run(d time.Duration, commit bool) {
 	for end := s.now.Add(d); s.now < end; {
 		s.now = s.now.Add(100 * time.Millisecond)
-		for at := opening.Add(time.Duration(s.frames) * time.Second / 30); at < s.now; at = opening.Add(time.Duration(s.frames) * time.Second / 30) {
+		for at := opening.Add(time.Duration(s.frames) * time.Second / 30); at < s.now; at = opening.Add(
+			time.Duration(s.frames) * time.Second / 30) {
 			run, payloads := trunk.Run{Speaker: room.Host, Stream: trunk.NewStream(s.seats.Seat[0].Since, 1)}, s.film[s.frames%60]
 			for i, payload := range payloads {
 				s.seq++
@@ -153,7 +157,8 @@ func (s *realShow) expectMotion() {
 		}
 		longest = max(longest, still)
 	}
-	summary := fmt.Sprintf("in a feed of %.1f s the host's picture is frozen or missing for %.1f s at a stretch, and missing for %.1f s in all; the mixer says %v",
+	summary := fmt.Sprintf("in a feed of %.1f s the host's picture is frozen or missing for %.1f s at a stretch, "+
+		"and missing for %.1f s in all; the mixer says %v",
 		float64(len(greys))/30, float64(longest)/30, float64(missing)/30, s.excess)
 	if longest >= 15 {
 		s.t.Error(summary)

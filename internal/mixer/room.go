@@ -232,7 +232,8 @@ func (r *Room) Due(now clock.Time) (clock.Time, bool) {
 	// The end comes when the next part would have. If it came with the last part,
 	// hls.js would never load that part.
 	if r.adrift(now) {
-		return min(now, cmp.Or(r.replayedFrom, now).Add(3*feed.SegmentDuration)).Add(-feed.SegmentDuration), true // There is nothing more to wait for.
+		// There is nothing more to wait for.
+		return min(now, cmp.Or(r.replayedFrom, now).Add(3*feed.SegmentDuration)).Add(-feed.SegmentDuration), true
 	}
 	return r.start(t.next + 1).Add(Deadline), true
 }
@@ -276,7 +277,9 @@ func (d Draft) Encode(buf []byte) publish.Part {
 // encodes the draft, and gives that to the publisher.
 func (r *Room) Cut(now clock.Time) Draft {
 	t := &r.turn
-	p := Draft{Part: publish.Part{Room: r.id, Turn: t.number, Number: t.next, SeatsRev: r.seatsRev, SeatsVersion: r.seats.Version}, encoder: t.encoder}
+	p := Draft{
+		Part: publish.Part{Room: r.id, Turn: t.number, Number: t.next, SeatsRev: r.seatsRev, SeatsVersion: r.seats.Version}, encoder: t.encoder,
+	}
 	opens := t.next.Index() == 0
 	p.Messaged = t.messaged
 	mayEnd := r.seats.Ended && opens && t.next > 0

@@ -79,7 +79,9 @@ func (s *show) wait(d time.Duration) {
 			// Padding fills each frame up to four packets, so that numbers follow from the frame's.
 			run := trunk.Run{Speaker: room.Speaker(i + 1), Stream: trunk.NewStream(s.seats.Seat[i].Since, 1)}
 			for j := range 4 {
-				p := trunk.Packet{Video: true, Seq: int64(shot.Index)*4 + int64(j), Time: int64(shot.Index), Bounds: capture.Bounds{Capture: s.filmedTo}}
+				p := trunk.Packet{
+					Video: true, Seq: int64(shot.Index)*4 + int64(j), Time: int64(shot.Index), Bounds: capture.Bounds{Capture: s.filmedTo},
+				}
 				if j < len(payloads) {
 					p.Key, p.Marker, p.Payload = shot.Key && j == 0, j == len(payloads)-1, payloads[j]
 				}
@@ -552,7 +554,9 @@ func filmHost(s *show, d time.Duration, packets int) {
 		shot, payloads := s.cameras[0].Capture(int64(s.filmedTo))
 		run := trunk.Run{Speaker: room.Host, Stream: trunk.NewStream(s.seats.Seat[0].Since, 1)}
 		for j := range packets {
-			p := trunk.Packet{Video: true, Seq: int64(int(shot.Index)*packets + j), Time: int64(shot.Index), Bounds: capture.Bounds{Capture: s.filmedTo}}
+			p := trunk.Packet{
+				Video: true, Seq: int64(int(shot.Index)*packets + j), Time: int64(shot.Index), Bounds: capture.Bounds{Capture: s.filmedTo},
+			}
 			if j < len(payloads) {
 				p.Key, p.Marker, p.Payload = shot.Key && j == 0, j == len(payloads)-1, payloads[j]
 			}

@@ -52,7 +52,9 @@ func assignmentsOn(size tariff.Cost, engine room.Engine, rooms, speakers int) (a
 	pools := tariff.NewPools()
 	resize(pools, size, 0)
 	for range rooms {
-		assignments = append(assignments, &assignment{placement: room.Placement{Engine: engine}, speakers: speakers, usage: tariff.Meter{Pools: pools}})
+		assignments = append(assignments, &assignment{
+			placement: room.Placement{Engine: engine}, speakers: speakers, usage: tariff.Meter{Pools: pools},
+		})
 	}
 	return assignments
 }

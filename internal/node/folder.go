@@ -117,7 +117,8 @@ func readSlots(path string) (newest slot, err error) {
 		return slot{}, err
 	}
 	if newest.Serial == 0 {
-		return slot{}, fmt.Errorf("%s is damaged; if you are sure that the folder belongs to this cell and that the ledger is current, delete that file", path)
+		return slot{}, fmt.Errorf("%s is damaged; "+
+			"if you are sure that the folder belongs to this cell and that the ledger is current, delete that file", path)
 	}
 	return newest, nil
 }

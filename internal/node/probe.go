@@ -27,7 +27,8 @@ type newProbe struct {
 }
 
 func (n *Node) serveNewProbe(w http.ResponseWriter, r *http.Request) {
-	probe := newProbe{n.BucketHost(), probeOwner(n.Name + "-for-" + r.PathValue("reader")), ledger.Superblock{Identity: ledger.NewIdentity()}} // It is random.
+	// It is random.
+	probe := newProbe{n.BucketHost(), probeOwner(n.Name + "-for-" + r.PathValue("reader")), ledger.Superblock{Identity: ledger.NewIdentity()}}
 	if err := n.bucket.SaveSuperblock(r.Context(), probe.Owner, probe.Superblock); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
@@ -38,7 +39,8 @@ func (n *Node) serveNewProbe(w http.ResponseWriter, r *http.Request) {
 // ErrProbeMissed says that a host leads to a replica. It must not be probed again, since a replica may win a race to copy a probe back.
 var ErrProbeMissed = errors.New("what is written there is not in the cell's bucket")
 
-// ProbeHost returns the host at which the control node at addr has its bucket, and an error unless what it writes there is in bucket at once.
+// ProbeHost returns the host at which the control node at addr has its bucket,
+// and an error unless what it writes there is in bucket at once.
 func ProbeHost(ctx context.Context, mesh *http.Client, addr string, bucket SuperblockBucket, reader string) (host string, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*superblockInterval)
 	defer cancel()

@@ -44,7 +44,8 @@ func (n *Node) Benchmark(measure func() (roomsPerCore float64, _ error)) {
 	}
 	path, subject := filepath.Join(n.Dir, benchmarkFile), n.resources().Machine+" "+binaryVersion()
 	var result benchmarkResult
-	if data, err := os.ReadFile(path); err != nil || json.Unmarshal(data, &result) != nil || result.For != subject || result.RoomsPerCore <= 0 {
+	data, err := os.ReadFile(path)
+	if err != nil || json.Unmarshal(data, &result) != nil || result.For != subject || result.RoomsPerCore <= 0 {
 		rooms, err := measure()
 		if err != nil {
 			n.Log.Warn("the benchmark failed, so admission assumes cores of typical speed; --rooms-per-core gives it a figure", "err", err)
@@ -65,7 +66,8 @@ func (n *Node) saveBenchmark() {
 }
 
 // Gauge returns the gauge to which a relay or a mixer credits its work, and whose speed goes into its heartbeats. It is nil if the
-// operator has set RoomsPerCore. The node shows its speed only while its lateness is at most punctual. Call it between Benchmark and Announce.
+// operator has set RoomsPerCore. The node shows its speed only while its lateness is at most punctual.
+// Call it between Benchmark and Announce.
 func (n *Node) Gauge(benchmarked tariff.Cost, trust float64, punctual time.Duration) *tariff.Gauge {
 	if result := n.result.Load(); result != nil {
 		n.gauge = &tariff.Gauge{Benchmark: result.RoomsPerCore, Price: benchmarked.CPU, Trust: trust, Speed: tariff.Speed{Best: result.Best}}

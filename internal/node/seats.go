@@ -28,7 +28,8 @@ type sentSeats struct {
 }
 
 // SendSeats sends a room's seats to the holder of an assignment, by way of the node called via, which may be that one.
-// It returns nil once the holder has them or later ones, or has restarted. It outlives ctx, since a request that is abandoned costs its connection.
+// It returns nil once the holder has them or later ones, or has restarted.
+// It outlives ctx, since a request that is abandoned costs its connection.
 func (n *Node) SendSeats(ctx context.Context, via string, to room.Assignment, r *ledger.Room) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), seatsTimeout)
 	defer cancel()

@@ -139,11 +139,17 @@ func (l serverLog) Write(line []byte) (int, error) {
 func (n *Node) exportConnections() {
 	pool := connlimit.Process()
 	n.Metrics.MustRegister(
-		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "kiteline_connections", Help: "Open connections, other than those of authenticated nodes."},
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "kiteline_connections", Help: "Open connections, other than those of authenticated nodes.",
+		},
 			func() float64 { return float64(pool.Len()) }),
-		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "kiteline_connections_limit", Help: "The most such connections, which follows from the limit on open files."},
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "kiteline_connections_limit", Help: "The most such connections, which follows from the limit on open files.",
+		},
 			func() float64 { return float64(pool.Size()) }),
-		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "kiteline_connections_evicted_total", Help: "Connections that were closed to make room for a new one."},
+		prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: "kiteline_connections_evicted_total", Help: "Connections that were closed to make room for a new one.",
+		},
 			func() float64 { return float64(pool.Evicted()) }),
 	)
 }

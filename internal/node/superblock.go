@@ -48,7 +48,9 @@ func (n *Node) serveSuperblock() {
 		_ = json.NewEncoder(w).Encode(n.Superblock()) // The peer will ask again.
 	})
 	n.Metrics.MustRegister(prometheus.NewGaugeFunc(
-		prometheus.GaugeOpts{Name: "kiteline_ledger_refused", Help: "1 while the ledger is another cell's, has gone backward or is too new for this node."},
+		prometheus.GaugeOpts{
+			Name: "kiteline_ledger_refused", Help: "1 while the ledger is another cell's, has gone backward or is too new for this node.",
+		},
 		func() float64 {
 			if n.Refusal() != nil {
 				return 1

@@ -72,7 +72,8 @@ func (n *Node) bucketSuperblocks(ctx context.Context, nodes []string) ([]ledger.
 	superblocks, err := n.bucket.Superblocks(ctx, owners)
 	writer := func(s ledger.Superblock) string { return s.Cell + "/" + s.Name }
 	slices.SortFunc(superblocks, func(a, b ledger.Superblock) int {
-		return cmp.Or(cmp.Compare(writer(a), writer(b)), cmp.Compare(b.RecoveryGeneration, a.RecoveryGeneration), cmp.Compare(b.HighWaterMark.Rev, a.HighWaterMark.Rev))
+		return cmp.Or(cmp.Compare(writer(a), writer(b)), cmp.Compare(b.RecoveryGeneration, a.RecoveryGeneration),
+			cmp.Compare(b.HighWaterMark.Rev, a.HighWaterMark.Rev))
 	})
 	return slices.CompactFunc(superblocks, func(a, b ledger.Superblock) bool { return writer(a) == writer(b) }), err
 }

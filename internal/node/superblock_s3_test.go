@@ -81,7 +81,8 @@ func TestANodesOwnSuperblocksTakeTurnsAndAreAllRead(t *testing.T) {
 		bucket := newLimitedBucket()
 		n := &Node{bucket: bucket}
 		for rev := range int64(3 * superblockNames) {
-			if err := n.ownSuperblocks.save(t.Context(), bucket, ledger.Superblock{Name: "a", HighWaterMark: ledger.HighWaterMark{Rev: rev}}); err != nil {
+			err := n.ownSuperblocks.save(t.Context(), bucket, ledger.Superblock{Name: "a", HighWaterMark: ledger.HighWaterMark{Rev: rev}})
+			if err != nil {
 				t.Fatal(err)
 			}
 			superblocks, _ := n.bucketSuperblocks(t.Context(), []string{"a"})

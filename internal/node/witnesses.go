@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	// renewRoute is where a node witnesses the high-water mark in the query, or with none renews its own. It answers once it has saved its superblock.
+	// renewRoute is where a node witnesses the high-water mark in the query, or with none renews its own.
+	// It answers once it has saved its superblock.
 	renewRoute = "/stamp/renewed"
 	// StoreTimeout is how long a node waits for any one store. It also bounds the write of a superblock to S3.
 	StoreTimeout = 3 * time.Second

@@ -81,7 +81,9 @@ func TestAChangeDoesNotQueueBehindASlowStoresRound(t *testing.T) {
 }
 
 func TestAStoreReadsTheMarkThatItIsShown(t *testing.T) {
-	for _, shown := range []ledger.Superblock{{}, {Identity: ledger.NewIdentity(), HighWaterMark: ledger.HighWaterMark{Key: "marks/T/control:a b&c", Rev: 7}}} {
+	for _, shown := range []ledger.Superblock{
+		{}, {Identity: ledger.NewIdentity(), HighWaterMark: ledger.HighWaterMark{Key: "marks/T/control:a b&c", Rev: 7}},
+	} {
 		if got := parseWitnessed(httptest.NewRequest(http.MethodGet, "/?"+witnessQuery("a", shown), nil)); got != shown {
 			t.Errorf("shown %+v, it reads %+v", shown, got)
 		}

@@ -16,7 +16,9 @@ func TestAProblemLastsWhileItIsNotedAndThenClearsItself(t *testing.T) {
 	s.Note(at(10), Video, Policed, "first")
 	s.Note(at(10), Audio, Late, "other")
 	s.Note(at(11.5), Video, Policed, "second")
-	for seconds, want := range map[float64]string{11.9: "[{3 video policed first} {3 audio late other}]", 13: "[{3 video policed first}]", 13.5: "[]"} {
+	for seconds, want := range map[float64]string{
+		11.9: "[{3 video policed first} {3 audio late other}]", 13: "[{3 video policed first}]", 13.5: "[]",
+	} {
 		if got := fmt.Sprint(s.Append(nil, at(seconds), 3)); got != want {
 			t.Errorf("at %v s the problems are %s, want %s", seconds, got, want)
 		}

@@ -21,7 +21,8 @@ import (
 var errHealthy = errors.New("the ledger matches the stores, so there is nothing to recover, and nothing was changed")
 
 var errOutvoted = errors.New("most of the stores obey this ledger, so nothing was changed. Keep the disks of those that refuse it. " +
-	"If those are the wrong ones, restart their stores on their own. If instead the ledger and most of the stores were all restored from copies, pass --force. " + lateBackup)
+	"If those are the wrong ones, restart their stores on their own. " +
+	"If instead the ledger and most of the stores were all restored from copies, pass --force. " + lateBackup)
 
 // lateBackup is the way out if a cell on empty folders has opened rooms before its backup was there.
 const lateBackup = "If this cell started empty and the backup came late, see \"A backup that came late\" in docs/operating.md"
@@ -58,8 +59,10 @@ func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
 	ledgerFlawed := r.remains.Disputed || r.remains.Lacking || len(r.remains.Unrecovered) > 0
 	switch {
 	case r.readsReplica() && !r.force && !r.dryRun:
-		return next, fmt.Errorf("the ledger has its packs on %s at %v, and --s3 may be a replica, so nothing was changed. If it is the very same bucket, say so with --same-bucket. "+
-			"If the bucket is lost, pass --force to go on from the replica: all rooms end, and what it lacks is lost", r.remains.Storage, r.remains.BucketHosts)
+		return next, fmt.Errorf("the ledger has its packs on %s at %v, and --s3 may be a replica, "+
+			"so nothing was changed. If it is the very same bucket, say so with --same-bucket. "+
+			"If the bucket is lost, pass --force to go on from the replica: all rooms end, and what it lacks is lost",
+			r.remains.Storage, r.remains.BucketHosts)
 	case len(refusing) > 1:
 		return next, fmt.Errorf("the stores belong to different cells (%s); name only those of one. %s", strings.Join(refusing, ", "), lateBackup)
 	case len(refusing) == 1:
@@ -149,12 +152,14 @@ func (r *recovery) checkSecondStore() error {
 	if r.storage != ledger.OnDisks || len(r.sources) > 1 {
 		return nil
 	}
-	const risk = "only one of the cell's stores answers, so the new catalog would be on one disk. If no other can be started, name one on an empty folder in its place"
+	const risk = "only one of the cell's stores answers, so the new catalog would be on one disk. " +
+		"If no other can be started, name one on an empty folder in its place"
 	superblock := r.superblocks[0]
 	switch {
 	case cmp.Or(superblock.Stores, 1+len(r.absent)) == 1:
 		return nil
-	case superblock.Peer.Name == "" && len(r.remains.Stores) < bucket.Quorum && !r.dryRun: // No second store could be listed, so one copy would do from now on.
+	case superblock.Peer.Name == "" && len(r.remains.Stores) < bucket.Quorum && !r.dryRun:
+		// No second store could be listed, so one copy would do from now on.
 		return fmt.Errorf("%s. Nothing was changed, and --force does not help, since the superblock of an older build names no other store", risk)
 	}
 	return r.accept(risk)

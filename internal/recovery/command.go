@@ -34,8 +34,9 @@ type Command struct {
 	// Force brings a cell back without stores that are lost for good. There is no gain to measure. It is off because recordings may
 	// come back short, and deleted ones may return. Turn it on only when those stores cannot be started. See journal/recovery.md.
 	Force bool `help:"Go on although two or more stores are absent or empty, or saved data cannot be read."`
-	// SameBucket lets nodes use a host of S3 that none of them can check. There is no gain to measure. It is off because what is saved to a replica
-	// is announced and cannot be served. Turn it on only for another way to the bucket itself. See journal/bugs/a-replica-passed-for-the-bucket.md.
+	// SameBucket lets nodes use a host of S3 that none of them can check. There is no gain to measure.
+	// It is off because what is saved to a replica is announced and cannot be served. Turn it on only for another way to the bucket itself.
+	// See journal/bugs/a-replica-passed-for-the-bucket.md.
 	SameBucket bool          `env:"-" help:"Rebuild nothing, but say that the host of --s3 leads to the cell's own bucket, and to no replica."`
 	Wait       time.Duration `default:"20s" help:"How long to wait for the ledger or a node to answer (${default})."`
 
@@ -63,7 +64,9 @@ func (c *Command) Run(ctx context.Context) error {
 	defer kv.Close()
 
 	peers := mesh.New(identity)
-	r := &recovery{kv: kv, storage: flags.Storage(), bucketHost: flags.BucketHost(), wait: c.Wait, force: c.Force, dryRun: c.DryRun, out: os.Stdout}
+	r := &recovery{
+		kv: kv, storage: flags.Storage(), bucketHost: flags.BucketHost(), wait: c.Wait, force: c.Force, dryRun: c.DryRun, out: os.Stdout,
+	}
 	r.quiesce = bucket.WriteLease // Stores with disks hear of the halt sooner.
 	r.firstSalt = ledger.SaltsOf(secret.Key(ledger.FirstSaltPurpose))
 	if _, err = await(ctx, c.Wait, func(ctx context.Context) (ledger.Identity, error) { return ledger.ReadIdentity(ctx, kv) }); err != nil {

@@ -76,7 +76,8 @@ func (r *recovery) save(ctx context.Context, p pack.Pack) error {
 func (r *recovery) listStores(ctx context.Context) error {
 	for i, superblock := range r.superblocks {
 		if store, ok := r.sources[i].(storeSource); ok && superblock.Name != "" {
-			if err := r.write(ctx, func(ctx context.Context) error { return ledger.ListStore(ctx, r.halt, superblock.Name, store.addr) }); err != nil {
+			err := r.write(ctx, func(ctx context.Context) error { return ledger.ListStore(ctx, r.halt, superblock.Name, store.addr) })
+			if err != nil {
 				return err
 			}
 		}
@@ -86,7 +87,8 @@ func (r *recovery) listStores(ctx context.Context) error {
 	}
 	// A cell that listed only one would announce what is on one disk.
 	if peer := r.superblocks[0].Peer; r.storage == ledger.OnDisks && len(r.superblocks) == 1 && peer.Name != "" {
-		fmt.Fprintf(r.out, "The cell waits for a second store before it saves anything. Start %s, or, if it is gone for good, start another and remove it with `kiteline node remove`.\n", peer.Name)
+		fmt.Fprintf(r.out, "The cell waits for a second store before it saves anything. Start %s, or, "+
+			"if it is gone for good, start another and remove it with `kiteline node remove`.\n", peer.Name)
 		return r.write(ctx, func(ctx context.Context) error { return ledger.ListStore(ctx, r.halt, peer.Name, peer.Addr) })
 	}
 	return nil
@@ -98,9 +100,11 @@ func (r *recovery) unlistStores(ctx context.Context) error {
 	latest := r.latestSuperblock()
 	for _, store := range r.remains.Stores {
 		switch {
-		case r.storage != ledger.OnDisks || slices.ContainsFunc(r.superblocks, func(s ledger.Superblock) bool { return s.Name == store.Name || s.Name == "" }):
+		case r.storage != ledger.OnDisks ||
+			slices.ContainsFunc(r.superblocks, func(s ledger.Superblock) bool { return s.Name == store.Name || s.Name == "" }):
 		case !latest.Roster.Excludes(store.Name) && (latest.Stores == 0 || len(r.sources) < latest.Stores):
-			fmt.Fprintf(r.out, "The ledger lists %s, which has not answered. If it is gone for good, remove it with `kiteline node remove`, or a restart of the cell may wait for it.\n", store.Name)
+			fmt.Fprintf(r.out, "The ledger lists %s, which has not answered. If it is gone for good, "+
+				"remove it with `kiteline node remove`, or a restart of the cell may wait for it.\n", store.Name)
 		default:
 			fmt.Fprintf(r.out, "The store %s is no longer listed, since the cell had replaced it.\n", store.Name)
 			if err := r.write(ctx, func(ctx context.Context) error { return ledger.UnlistStore(ctx, r.halt, store.Name) }); err != nil {
@@ -123,7 +127,8 @@ func (r *recovery) closeWriters(ctx context.Context, inv *inventory) error {
 			}
 			w.Missing = nil // In S3 they may be absent by the million, and only stores with disks look for them.
 		} else if n := len(w.Missing); n > maxSpans {
-			w.Missing = []ledger.Span{{From: w.Missing[0].From, To: w.Missing[n-1].To}} // A pack that is listed in vain is kept and copied all the same.
+			// A pack that is listed in vain is kept and copied all the same.
+			w.Missing = []ledger.Span{{From: w.Missing[0].From, To: w.Missing[n-1].To}}
 		}
 		if err := r.write(ctx, func(ctx context.Context) error { return ledger.CloseWriter(ctx, r.halt, *w) }); err != nil {
 			return err

@@ -108,7 +108,9 @@ func (r *recovery) run(ctx context.Context) error {
 		})
 	}
 	if err == nil {
-		to := ledger.Rebuilt{Identity: identity, Catalog: root, Storage: r.storage, At: clock.At(time.Now()), Salts: r.salts(), Directory: r.directory(identity.Cell)}
+		to := ledger.Rebuilt{
+			Identity: identity, Catalog: root, Storage: r.storage, At: clock.At(time.Now()), Salts: r.salts(), Directory: r.directory(identity.Cell),
+		}
 		to.BucketHosts = r.bucketHosts()
 		err = r.write(ctx, func(ctx context.Context) error { return r.halt.Rebuild(ctx, r.remains, to) })
 	}
@@ -116,7 +118,8 @@ func (r *recovery) run(ctx context.Context) error {
 		return fmt.Errorf("%w; it is safe to run the command again", err)
 	}
 	r.rebuilt = identity
-	fmt.Fprintf(r.out, "The ledger of cell %s is rebuilt, as recovery generation %d. All its rooms have ended. The nodes rejoin by themselves.\n", identity.Cell, identity.RecoveryGeneration)
+	fmt.Fprintf(r.out, "The ledger of cell %s is rebuilt, as recovery generation %d. "+
+		"All its rooms have ended. The nodes rejoin by themselves.\n", identity.Cell, identity.RecoveryGeneration)
 	return nil
 }
 
@@ -147,7 +150,8 @@ func (r *recovery) survey(ctx context.Context, generation uint64) (inv *inventor
 		err = r.accept("some of what was saved cannot be read on the stores that were named")
 	}
 	if n := inv.uncopied.Load(); err == nil && n > 0 {
-		err = r.accept(fmt.Sprintf("%d packs with the last parts of live rooms are on one store, and no other takes a copy, so make space on those. The parts would be lost with that one disk", n))
+		err = r.accept(fmt.Sprintf("%d packs with the last parts of live rooms are on one store, "+
+			"and no other takes a copy, so make space on those. The parts would be lost with that one disk", n))
 	}
 	switch {
 	case err != nil:
@@ -173,7 +177,8 @@ func (r *recovery) survey(ctx context.Context, generation uint64) (inv *inventor
 	return inv, root, err
 }
 
-// unsentEnds returns the rooms that were live when the ledger was lost, and those whose end control may still have been retrying, deleted or not.
+// unsentEnds returns the rooms that were live when the ledger was lost, and those whose end control may still have
+// been retrying, deleted or not.
 func unsentEnds(ctx context.Context, inv *inventory, recordings []*recording) (ids []room.ID, _ error) {
 	var lost clock.Time
 	for _, e := range inv.unsentEnds {
@@ -200,7 +205,8 @@ func unsentEnds(ctx context.Context, inv *inventory, recordings []*recording) (i
 	return slices.Compact(slices.Sorted(slices.Values(ids))), nil
 }
 
-// latestSuperblock returns the superblock of the source that saw the ledger last. It knows how many stores there were, also if the ledger does not.
+// latestSuperblock returns the superblock of the source that saw the ledger last.
+// It knows how many stores there were, also if the ledger does not.
 func (r *recovery) latestSuperblock() (latest ledger.Superblock) {
 	for _, superblock := range r.superblocks {
 		if cmp.Or(cmp.Compare(superblock.RecoveryGeneration, latest.RecoveryGeneration), cmp.Compare(superblock.Rev(), latest.Rev())) > 0 {
@@ -230,7 +236,8 @@ func (r *recovery) salts() (salts []ledger.Salts) {
 func (r *recovery) directory(cell string) ledger.Directory {
 	var latest ledger.Superblock
 	for _, superblock := range r.superblocks {
-		if superblock.Cell == cell && superblock.Service != "" && cmp.Or(cmp.Compare(superblock.RecoveryGeneration, latest.RecoveryGeneration), cmp.Compare(superblock.Rev(), latest.Rev())) > 0 {
+		if superblock.Cell == cell && superblock.Service != "" &&
+			cmp.Or(cmp.Compare(superblock.RecoveryGeneration, latest.RecoveryGeneration), cmp.Compare(superblock.Rev(), latest.Rev())) > 0 {
 			latest = superblock
 		}
 	}
@@ -293,7 +300,8 @@ func (r *recovery) report(inv *inventory, recordings []*recording) (losses bool)
 	for _, id := range inv.damaged {
 		damaged = append(damaged, id.String())
 	}
-	fmt.Fprintf(r.out, "Found %d recordings with %d segments, and %d that were deleted and stay so.\n", len(recordings)-len(headless), segments, len(inv.deleted))
+	fmt.Fprintf(r.out, "Found %d recordings with %d segments, and %d that were deleted and stay so.\n",
+		len(recordings)-len(headless), segments, len(inv.deleted))
 	list := func(what string, items []string) {
 		if len(items) > 0 {
 			fmt.Fprintf(r.out, "%s (%d):\n  %s\n", what, len(items), strings.Join(items[:min(len(items), maxListed)], "\n  "))

@@ -159,7 +159,9 @@ func (c *cell) backUp() *memory.Ledger {
 
 // replaceLedger has the stores note the ledger in their superblock, and then loses it.
 func (c *cell) replaceLedger(by *memory.Ledger) {
-	c.superblock.HighWaterMark = ledger.HighWaterMark{Key: ledger.HighWaterMarksPrefix + "store", Rev: c.do(ledger.Put(ledger.HighWaterMarksPrefix+"store", nil))}
+	c.superblock.HighWaterMark = ledger.HighWaterMark{
+		Key: ledger.HighWaterMarksPrefix + "store", Rev: c.do(ledger.Put(ledger.HighWaterMarksPrefix+"store", nil)),
+	}
 	c.kv = by
 }
 
@@ -363,7 +365,8 @@ func TestRecordingsOfFormat1AreRecoveredWhereAHeadIsKnownAndNeverDeleted(t *test
 		t.Errorf("recovered %s\nwant      %s", got, want)
 	}
 	ctx := t.Context()
-	if due := must(catalog.New(c.Read).EndedBefore(ctx, must(ledger.ReadCatalog(ctx, c.kv)).Root, c.now, nil)); slices.Contains(due, "headless") {
+	due := must(catalog.New(c.Read).EndedBefore(ctx, must(ledger.ReadCatalog(ctx, c.kv)).Root, c.now, nil))
+	if slices.Contains(due, "headless") {
 		t.Error("a retention would delete the room without a head at once")
 	}
 }
@@ -677,7 +680,8 @@ func TestTheWebhookIsToldOfARoomThatWasDeletedBeforeItHadHeard(t *testing.T) {
 	}
 	c.replaceLedger(memory.New())
 	check(c.recovery().run(t.Context()))
-	if unsentEnds := must(ledger.WebhookOutbox(t.Context(), c.kv)); len(unsentEnds) != 2 || unsentEnds["untold"] == nil || unsentEnds["live"] == nil {
+	unsentEnds := must(ledger.WebhookOutbox(t.Context(), c.kv))
+	if len(unsentEnds) != 2 || unsentEnds["untold"] == nil || unsentEnds["live"] == nil {
 		t.Errorf("the webhook is to be told of %v", unsentEnds)
 	}
 }
@@ -909,7 +913,8 @@ func TestTheCatalogOfARecoveryThatTookNoEffectIsIgnored(t *testing.T) {
 	}
 }
 
-// recoverAsAPackTurnsUp recovers a room without its last pack, from the stores but for some, and again when all have that pack. It returns what is then served.
+// recoverAsAPackTurnsUp recovers a room without its last pack, from the stores but for some, and again when all have that pack.
+// It returns what is then served.
 func recoverAsAPackTurnsUp(t *testing.T, olderFormat bool, absent ...string) string {
 	c := newCell(t)
 	c.publish("live", "ab")

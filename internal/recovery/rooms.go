@@ -199,7 +199,8 @@ func (inv *inventory) followProposals(ctx context.Context, r *recording, entries
 	return nil
 }
 
-// checkContinues returns errUnreadable if a proposal would change the last part of a feed that has ended. An earlier recovery may have served another mixer's.
+// checkContinues returns errUnreadable if a proposal would change the last part of a feed that has ended.
+// An earlier recovery may have served another mixer's.
 func (inv *inventory) checkContinues(ctx context.Context, proposal, head feed.Head) error {
 	if !head.Ended || head.Next == 0 {
 		return nil
@@ -280,7 +281,9 @@ func (r *recording) record(now clock.Time, generation uint64) catalog.Record {
 		head.EndedAt = now
 	}
 	head.Ended, head.Cursors, head.Profile = true, nil, cmp.Or(head.Profile, feed.Standard)
-	return catalog.Record{Key: catalog.KeyOf(r.room), Room: r.room, Head: head, Ended: cmp.Or(head.RetainedFrom(), now), RecoveryGeneration: generation}
+	return catalog.Record{
+		Key: catalog.KeyOf(r.room), Room: r.room, Head: head, Ended: cmp.Or(head.RetainedFrom(), now), RecoveryGeneration: generation,
+	}
 }
 
 // records returns all that the new catalog holds. They are ordered by key, so that

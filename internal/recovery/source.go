@@ -41,7 +41,8 @@ type source interface {
 	Write(ctx context.Context, p pack.Pack) error
 }
 
-// spans say which packs of each writer are wanted. A writer that is not listed may have enrolled in a ledger's last moment, and then has only a few.
+// spans say which packs of each writer are wanted.
+// A writer that is not listed may have enrolled in a ledger's last moment, and then has only a few.
 type spans map[uint64]ledger.Span
 
 func (s spans) of(writer uint64) ledger.Span {

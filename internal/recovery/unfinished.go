@@ -253,7 +253,8 @@ func (u *unfinished) extension(ctx context.Context, head *ledger.Head, p proposa
 }
 
 // secure verifies a pack, and gives it a second copy if its write was cut short. If no store takes one, the ledger must wait.
-// The pack may have been announced, with its second copy on a disk that has come back old, and no superblock is recent enough to rule that out.
+// The pack may have been announced, with its second copy on a disk that has come back old,
+// and no superblock is recent enough to rule that out.
 func (u *unfinished) secure(ctx context.Context, id feed.PackID) error {
 	holders := u.holders[id]
 	if len(holders) == 0 {

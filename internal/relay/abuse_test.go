@@ -28,7 +28,9 @@ type abuser struct {
 
 func (a *abuser) rtp(kind rtc.Kind, seq int, marker bool, payload []byte) []byte {
 	f := rtc.SpeakerFormats
-	h := rtc.Header{Seq: rtc.Seq(seq), Time: uint32(f.Codec(kind).Ticks(a.now)), SSRC: rtc.AudioSSRC + uint32(kind), Type: f.Media[kind], Marker: marker}
+	h := rtc.Header{
+		Seq: rtc.Seq(seq), Time: uint32(f.Codec(kind).Ticks(a.now)), SSRC: rtc.AudioSSRC + uint32(kind), Type: f.Media[kind], Marker: marker,
+	}
 	return a.cipher.SealRTP(nil, h, payload, 0)
 }
 
@@ -79,7 +81,8 @@ var abuses = []struct {
 	}},
 	{"RED", func(a *abuser) []byte {
 		h := rtc.Header{Seq: rtc.Seq(a.n * 2), Time: uint32(rtc.PCMU.Ticks(a.now)), SSRC: rtc.AudioSSRC, Type: 97}
-		return a.cipher.SealRTP(nil, h, rtc.AppendRED(nil, 0, make([]byte, 2+a.n%150*2), rtc.REDBlock{Payload: make([]byte, 1+a.n%150*2), Age: 8}), 0)
+		return a.cipher.SealRTP(nil, h,
+			rtc.AppendRED(nil, 0, make([]byte, 2+a.n%150*2), rtc.REDBlock{Payload: make([]byte, 1+a.n%150*2), Age: 8}), 0)
 	}},
 	{"audio of growing sizes", func(a *abuser) []byte {
 		return a.rtp(rtc.Audio, a.n, false, make([]byte, a.n%125*2+int(a.addr.Port())*11))
@@ -233,7 +236,8 @@ func TestAFloodOfAudioIsNotPassedOn(t *testing.T) {
 	}
 }
 
-// forwardedInASecond returns how many packets a room of three takes after some time, and its excess, if each speaker also sends something every 3 ms.
+// forwardedInASecond returns how many packets a room of three takes after some time, and its excess,
+// if each speaker also sends something every 3 ms.
 func forwardedInASecond(t *testing.T, after time.Duration, also func(*guest)) (uint64, tariff.Cost) {
 	c, guests := start(t, clean, clean, clean)
 	core := c.relays[primary].core

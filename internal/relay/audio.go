@@ -15,7 +15,8 @@ const (
 	// audioLeadIn is how many packets a slot's first may have overtaken.
 	audioLeadIn = 3
 	// maxTail is the most packets that a stream's end may lack at a move, for them to be repaired. The first of more would
-	// be heard over 400 ms late, and a longer gap is more likely a pause in speech. usualPacket is a packet's length where the stream does not show it.
+	// be heard over 400 ms late, and a longer gap is more likely a pause in speech.
+	// usualPacket is a packet's length where the stream does not show it.
 	maxTail     = 10
 	usualPacket = 20 * time.Millisecond
 	// sentAudioSize is how many of a slot's audio packets have a record: over a second of 20 ms packets.

@@ -200,7 +200,8 @@ func TestAShortStallIsNotCongestion(t *testing.T) {
 			}
 			freeze = max(freeze, c.now.Sub(last))
 		}
-		t.Logf("stalls of %v with %d packets between: lowest estimate %.0f kbit/s, longest freeze %v", test.spans, test.between, least/1e3, freeze)
+		t.Logf("stalls of %v with %d packets between: lowest estimate %.0f kbit/s, longest freeze %v",
+			test.spans, test.between, least/1e3, freeze)
 		if freeze > 700*ms {
 			t.Error("the listener lost video for much longer than they had stalled")
 		}

@@ -193,7 +193,9 @@ func (s *benchmarkSpeaker) sendFrame(now clock.Time, kind rtc.Kind, nal byte, si
 	packets := 1 + size/rtc.MaxPayload
 	payload := make([]byte, size/packets)
 	payload[0] = nal
-	h := rtc.Header{SSRC: rtc.AudioSSRC + uint32(kind), Type: rtc.SpeakerFormats.Media[kind], Time: uint32(rtc.SpeakerFormats.Codec(kind).Ticks(now))}
+	h := rtc.Header{
+		SSRC: rtc.AudioSSRC + uint32(kind), Type: rtc.SpeakerFormats.Media[kind], Time: uint32(rtc.SpeakerFormats.Codec(kind).Ticks(now)),
+	}
 	for i := range packets {
 		h.Seq, h.Marker = s.seq[kind], kind == rtc.Video && i == packets-1
 		s.socket.Write([]rtc.Datagram{{Addr: relay, Data: s.cipher.SealRTP(nil, h, payload, 0)}})

@@ -93,7 +93,9 @@ func (c *cell) joinWithCamera(link wire, encodings ...encoding) *camera {
 	cam := &camera{keyEvery: 60, kbps: 4000, keys: map[*end]*srtp.Context{}}
 	var rids []string
 	for i, e := range encodings {
-		cam.layers = append(cam.layers, &cameraLayer{encoding: e, ssrc: firstCameraSSRC + uint32(i), seq: 65000, timeOffset: c.random.Uint32(), sent: map[uint16][]byte{}})
+		cam.layers = append(cam.layers, &cameraLayer{
+			encoding: e, ssrc: firstCameraSSRC + uint32(i), seq: 65000, timeOffset: c.random.Uint32(), sent: map[uint16][]byte{},
+		})
 		rids = append(rids, e.rid)
 	}
 	plain := c.offer

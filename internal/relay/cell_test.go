@@ -489,7 +489,8 @@ func (g *guest) sendFrame(kind rtc.Kind, nal uint8, size int) {
 		_, _ = binary.Encode(payload, binary.BigEndian, s)
 		key := rtc.Header{SSRC: rtc.AudioSSRC + uint32(kind), Seq: e.seq[kind]}
 		h := key
-		h.Time, h.Type, h.Marker = uint32(rtc.SpeakerFormats.Codec(kind).Ticks(now)), rtc.SpeakerFormats.Media[kind], s.Video && s.Part == s.Parts-1
+		h.Time, h.Type, h.Marker = uint32(rtc.SpeakerFormats.Codec(kind).Ticks(now)),
+			rtc.SpeakerFormats.Media[kind], s.Video && s.Part == s.Parts-1
 		if !s.Video {
 			h.Time = g.audioTime()
 		}

@@ -123,7 +123,10 @@ type conn struct {
 }
 
 func newConn(now clock.Time, s *roomState, seat int, offer *rtc.Offer, ours rtc.Credentials) *conn {
-	c := &conn{room: s, seat: seat, credentials: ours, theirs: offer.Credentials, fingerprint: offer.Fingerprint, formats: offer.Formats, passive: offer.Passive, heard: now}
+	c := &conn{
+		room: s, seat: seat, credentials: ours, theirs: offer.Credentials,
+		fingerprint: offer.Fingerprint, formats: offer.Formats, passive: offer.Passive, heard: now,
+	}
 	c.checker, c.downlink = rtc.NewChecker(ours, c.theirs), &downlink{slots: offer.Slots}
 	c.downlink.targetTopLayers()
 	if c.formats.SendTime != 0 {

@@ -246,7 +246,9 @@ func (c *cell) insist(d time.Duration, relays ...int) {
 }
 
 func (c *cell) appoint(relay int, primary bool, peer string) {
-	c.relays[relay].core.carry(c.now, roomSpec{room: testRoom, seats: c.seats.Seat, primary: primary, epoch: c.relays[relay].epoch, peer: peer})
+	c.relays[relay].core.carry(c.now, roomSpec{
+		room: testRoom, seats: c.seats.Seat, primary: primary, epoch: c.relays[relay].epoch, peer: peer,
+	})
 }
 
 func (c *cell) expectCalm(asked []clock.Time) {
@@ -404,7 +406,9 @@ func TestKeyframeRequestsAreMergedAndPaced(t *testing.T) {
 func TestMovingBetweenRelaysLosesNothing(t *testing.T) {
 	c, guests := start(t, clean, clean, clean)
 	since := c.now
-	testSubscribers := []*testSubscriber{c.relays[primary].testSubscriber(trunk.Local, since), c.relays[standby].testSubscriber(trunk.Local, since)}
+	testSubscribers := []*testSubscriber{
+		c.relays[primary].testSubscriber(trunk.Local, since), c.relays[standby].testSubscriber(trunk.Local, since),
+	}
 	for _, to := range []int{standby, primary} {
 		for _, g := range guests {
 			g.move(to)
@@ -541,7 +545,8 @@ func TestAStepOfTheRoomClockReachesOnlySubscribers(t *testing.T) {
 	mixer := c.relays[primary].testSubscriber(bothScopes, since)
 	c.run(time.Second)
 	c.expectAll(since, 125*ms, guests...)
-	expectReceived(c, slices.DeleteFunc(mixer.got, func(p receivedPacket) bool { return p.Captured < since }), since, since.Add(time.Second), 10*ms, guests...)
+	expectReceived(c, slices.DeleteFunc(mixer.got, func(p receivedPacket) bool { return p.Captured < since }),
+		since, since.Add(time.Second), 10*ms, guests...)
 }
 
 func TestAStalledSubscriberCatchesUp(t *testing.T) {
@@ -569,27 +574,32 @@ func TestACaptureTimeIsRightOrMarkedUnsure(t *testing.T) {
 		tolerance time.Duration
 		unsure    time.Duration // no frame after this may be
 	}{
-		"a good link":            {link: lossy, tolerance: 25 * ms, unsure: 400 * ms},
-		"a poor link":            {link: wire{delay: 90 * ms, jitter: 80 * ms, loss: 0.15}, tolerance: 100 * ms, unsure: s},
-		"a link of 900 ms":       {link: wire{delay: 900 * ms, jitter: 200 * ms}, unsure: time.Hour},
-		"a start in a queue up":  {wire{delay: 700 * ms}, []func(*guest){queue(1400*ms, 0), queue(0, 0)}, 10 * ms, 5 * s},
-		"a start in one down":    {wire{delay: 700 * ms}, []func(*guest){queue(0, 1400*ms), queue(0, 0)}, 10 * ms, 5 * s},
-		"or in a shallow one":    {clean, []func(*guest){queue(0, 260*ms), queue(0, 0)}, 65 * ms, 4500 * ms},
-		"a long path":            {link: wire{delay: 160 * ms}, acts: []func(*guest){func(*guest) {}}, tolerance: 10 * ms, unsure: 6 * s},
-		"a move into a queue":    {clean, []func(*guest){queue(0, 0), moving(queue(s, 0)), queue(0, 0)}, 10 * ms, 9 * s},
-		"and one much later":     {clean, append(slices.Repeat([]func(*guest){queue(0, 0)}, 7), moving(queue(s, 0)), queue(0, 0)), 10 * ms, 33 * s},
+		"a good link":           {link: lossy, tolerance: 25 * ms, unsure: 400 * ms},
+		"a poor link":           {link: wire{delay: 90 * ms, jitter: 80 * ms, loss: 0.15}, tolerance: 100 * ms, unsure: s},
+		"a link of 900 ms":      {link: wire{delay: 900 * ms, jitter: 200 * ms}, unsure: time.Hour},
+		"a start in a queue up": {wire{delay: 700 * ms}, []func(*guest){queue(1400*ms, 0), queue(0, 0)}, 10 * ms, 5 * s},
+		"a start in one down":   {wire{delay: 700 * ms}, []func(*guest){queue(0, 1400*ms), queue(0, 0)}, 10 * ms, 5 * s},
+		"or in a shallow one":   {clean, []func(*guest){queue(0, 260*ms), queue(0, 0)}, 65 * ms, 4500 * ms},
+		"a long path":           {link: wire{delay: 160 * ms}, acts: []func(*guest){func(*guest) {}}, tolerance: 10 * ms, unsure: 6 * s},
+		"a move into a queue":   {clean, []func(*guest){queue(0, 0), moving(queue(s, 0)), queue(0, 0)}, 10 * ms, 9 * s},
+		"and one much later": {
+			clean, append(slices.Repeat([]func(*guest){queue(0, 0)}, 7), moving(queue(s, 0)), queue(0, 0)), 10 * ms, 33 * s,
+		},
 		"a queue that gets deep": {clean, []func(*guest){queue(0, 0), queue(s, 0), queue(3*s, s)}, 10 * ms, 400 * ms},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, _ := start(t, clean)
-			testSubscribers := []*testSubscriber{c.relays[primary].testSubscriber(trunk.Local, c.now), c.relays[standby].testSubscriber(trunk.Local, c.now)}
+			testSubscribers := []*testSubscriber{
+				c.relays[primary].testSubscriber(trunk.Local, c.now), c.relays[standby].testSubscriber(trunk.Local, c.now),
+			}
 			g, since := c.join(test.link), c.now
 			for _, act := range test.acts {
 				act(g)
 				c.run(4 * s)
 			}
 			c.run(4 * s)
-			got := slices.DeleteFunc(slices.Concat(testSubscribers[0].got, testSubscribers[1].got), func(p receivedPacket) bool { return p.Speaker != g.id })
+			got := slices.DeleteFunc(slices.Concat(testSubscribers[0].got, testSubscribers[1].got),
+				func(p receivedPacket) bool { return p.Speaker != g.id })
 			arrived := c.now.Add(-max(3*s, g.up.delay+s))
 			expectReceived(c, got, since.Add(2*test.link.delay+test.link.jitter), arrived, test.tolerance, g)
 			if len(got) < 100 || slices.ContainsFunc(got, func(p receivedPacket) bool { return p.unsure && p.Captured.Sub(since) > test.unsure }) {
@@ -790,7 +800,9 @@ func FuzzSpeaker(f *testing.F) {
 			e.sendRTCP(b)
 		}
 		for kind := range rtc.Kind(rtc.Kinds) {
-			h := rtc.Header{SSRC: rtc.AudioSSRC + uint32(kind), Seq: e.seq[kind] + rtc.Seq(skip), Time: time, Type: format & 0x7f, Marker: format > 0x7f}
+			h := rtc.Header{
+				SSRC: rtc.AudioSSRC + uint32(kind), Seq: e.seq[kind] + rtc.Seq(skip), Time: time, Type: format & 0x7f, Marker: format > 0x7f,
+			}
 			e.send(e.cipher.SealRTP(nil, h, b, 0))
 		}
 		since := c.now
@@ -873,7 +885,8 @@ func TestAQueueThatBeginsJustAfterTheHandshakeMisplacesNothing(t *testing.T) {
 func TestAnotherOfferUnderTheSameKeyIsRefused(t *testing.T) {
 	c, _ := start(t, clean)
 	admit := func(sdp string) (rtc.Credentials, error) {
-		return c.relays[primary].core.admit(c.now, trunk.Offer{Room: testRoom, Speaker: room.Host, Key: "key", SDP: sdp}, testOffer, rtc.NewCredentials())
+		return c.relays[primary].core.admit(c.now,
+			trunk.Offer{Room: testRoom, Speaker: room.Host, Key: "key", SDP: sdp}, testOffer, rtc.NewCredentials())
 	}
 	first, _ := admit("one")
 	if _, err := admit("another"); !errors.Is(err, trunk.ErrKeyReused) {

@@ -25,7 +25,9 @@ type dater struct {
 
 func (d *dater) seal(e *end, h rtc.Header, payload []byte) []byte {
 	g, now := e.guest, e.guest.cell.now
-	p := rtp.Packet{Header: rtp.Header{Version: 2, PayloadType: h.Type, SequenceNumber: uint16(h.Seq), Timestamp: h.Time, SSRC: h.SSRC}, Payload: payload}
+	p := rtp.Packet{
+		Header: rtp.Header{Version: 2, PayloadType: h.Type, SequenceNumber: uint16(h.Seq), Timestamp: h.Time, SSRC: h.SSRC}, Payload: payload,
+	}
 	if now.Sub(d.at[e]) > time.Second || g.slept != d.slept {
 		date, _ := rtp.NewAbsCaptureTimeExtension(now.UTC()).Marshal()
 		_ = p.SetExtension(captureTimeExtension, date)

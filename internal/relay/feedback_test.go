@@ -55,7 +55,8 @@ func TestAStandingQueueMisplacesNothingOfAnEncodersAndLetsNoMutedSpeechOut(t *te
 			for _, p := range testSubscriber.got {
 				misplaced := !p.unsure && p.capture.Sub(p.Captured).Abs() > 280*ms
 				if p.Speaker == g.id && (misplaced || p.Captured > muted && p.Captured < unmuted) {
-					t.Errorf("behind %v from %v, a packet of %v is passed on, stamped %v late", queue, from, p.Captured.Sub(epoch), p.capture.Sub(p.Captured))
+					t.Errorf("behind %v from %v, a packet of %v is passed on, stamped %v late",
+						queue, from, p.Captured.Sub(epoch), p.capture.Sub(p.Captured))
 					break
 				}
 			}
@@ -81,7 +82,8 @@ func lostOnWaking(t *testing.T, sleep time.Duration) (lost time.Duration) {
 			lost = p.Captured.Sub(woke)
 		}
 	}
-	if last := testSubscriber.got[len(testSubscriber.got)-10:]; !slices.ContainsFunc(last, func(p receivedPacket) bool { return p.Speaker == g.id && !p.Video }) {
+	last := testSubscriber.got[len(testSubscriber.got)-10:]
+	if !slices.ContainsFunc(last, func(p receivedPacket) bool { return p.Speaker == g.id && !p.Video }) {
 		t.Errorf("after a sleep of %v, the audio is not passed on", sleep)
 	}
 	return lost

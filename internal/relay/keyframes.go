@@ -146,7 +146,8 @@ func (c *conn) requestKeyframe(now clock.Time) {
 	}
 	core, limit := c.core(), &c.room.seats[c.seat].requests
 	// A queue on the path may let one request catch up with the last, so it lengthens the spacing.
-	if l != nil && !c.awaitRequest(now) && limit.allows(now, requestSpacing+c.path.queue()) && core.requestPace.take(now, requestPace, requestBurst) {
+	if l != nil && !c.awaitRequest(now) && limit.allows(now, requestSpacing+c.path.queue()) &&
+		core.requestPace.take(now, requestPace, requestBurst) {
 		core.counts[countKeyframeAsked]++
 		limit.asked, l.demand.asked, c.requested = now, now, now
 		if ssrc := c.videoReceiver(l.id).SSRC(); c.formats.FIR {
@@ -176,7 +177,8 @@ func (c *conn) awaitRequest(now clock.Time) bool {
 	return true
 }
 
-// confirmRequest takes a round trip that began at sent. If it followed our last request through a queue, the spacing counts from when that came out.
+// confirmRequest takes a round trip that began at sent.
+// If it followed our last request through a queue, the spacing counts from when that came out.
 func (c *conn) confirmRequest(sent clock.Time, rtt time.Duration) {
 	if c.answers = true; c.requested == 0 || sent < c.requested {
 		return

@@ -168,7 +168,8 @@ func TestAfterASwapALostRequestIsMadeGoodWithinASecond(t *testing.T) {
 		}
 		g.down.loss, g.keyRequests = 0, nil
 		if c.insist(time.Second-c.now.Sub(swapped), standby); len(g.keyRequests) == 0 || g.active.firCopies == firCopies {
-			t.Errorf("after %v of requests by the old primary, %d of the new one's reached the speaker, in %d datagrams", before, len(g.keyRequests), g.active.firCopies)
+			t.Errorf("after %v of requests by the old primary, %d of the new one's reached the speaker, in %d datagrams",
+				before, len(g.keyRequests), g.active.firCopies)
 		}
 	}
 }

@@ -35,11 +35,13 @@ const (
 )
 
 var countNames = [counts]struct{ name, help string }{
-	countReceived:          {"received_datagrams", "Datagrams taken from speakers."},
-	countGarbage:           {"garbage_datagrams", "Datagrams dropped as malformed, forged or from a stranger."},
-	countFlood:             {"flood_datagrams", "Datagrams dropped because their sender was over its limit, or its room over its allowance."},
-	countMuted:             {"muted_packets", "Packets dropped because their seat was muted."},
-	countUndated:           {"undated_packets", "Packets dropped after an unmute, because too many were waiting for a round trip to date them."},
+	countReceived: {"received_datagrams", "Datagrams taken from speakers."},
+	countGarbage:  {"garbage_datagrams", "Datagrams dropped as malformed, forged or from a stranger."},
+	countFlood:    {"flood_datagrams", "Datagrams dropped because their sender was over its limit, or its room over its allowance."},
+	countMuted:    {"muted_packets", "Packets dropped because their seat was muted."},
+	countUndated: {
+		"undated_packets", "Packets dropped after an unmute, because too many were waiting for a round trip to date them.",
+	},
 	countStale:             {"stale_datagrams", "Datagrams that waited through a pause of the process. Only the feed gets their media."},
 	countForwarded:         {"forwarded_packets", "Media packets sent to listeners for the first time."},
 	countRetransmitted:     {"resent_packets", "Media packets sent to listeners again."},
@@ -52,13 +54,15 @@ var countNames = [counts]struct{ name, help string }{
 	countProbeBytes:        {"probe_bytes", "Bytes of padding sent to probe listeners' bandwidth."},
 	countOverAllowance:     {"allowance_overruns", "Times that a room went over its allowance, and lost video for that."},
 	countShed:              {"shed_rooms", "Times that a room's listeners were sent no video for over 1 s, because their loop was late."},
-	countVideoDropped:      {"video_drops", "Times that a loop that could not keep up stopped reading the video of another eighth of its speakers."},
-	countReplayed:          {"replays", "Subscriptions started with a replay."},
-	countTrunkStalled:      {"trunk_stalls", "Steps in which a subscriber was too far behind to be sent anything."},
-	countPeerDropped:       {"dropped_peer_runs", "Runs from another relay dropped because a loop was too far behind."},
-	countOfferRefused:      {"refused_offers", "Offers refused because their speaker made too many, or too many connections were being set up."},
-	countHandshakeFailed:   {"failed_handshakes", "DTLS handshakes that failed or timed out."},
-	countBridgeRefused:     {"refused_tcp_connections", "ICE-TCP connections closed because there were too many."},
+	countVideoDropped: {
+		"video_drops", "Times that a loop that could not keep up stopped reading the video of another eighth of its speakers.",
+	},
+	countReplayed:        {"replays", "Subscriptions started with a replay."},
+	countTrunkStalled:    {"trunk_stalls", "Steps in which a subscriber was too far behind to be sent anything."},
+	countPeerDropped:     {"dropped_peer_runs", "Runs from another relay dropped because a loop was too far behind."},
+	countOfferRefused:    {"refused_offers", "Offers refused because their speaker made too many, or too many connections were being set up."},
+	countHandshakeFailed: {"failed_handshakes", "DTLS handshakes that failed or timed out."},
+	countBridgeRefused:   {"refused_tcp_connections", "ICE-TCP connections closed because there were too many."},
 }
 
 type counters [counts]prometheus.Counter

@@ -35,7 +35,8 @@ func TestThePlayoutDelayLeavesTimeForARetransmissionOnTheSlowerLossyHop(t *testi
 		if _, err := header.Unmarshal(listener.active.seen[rtc.Header{SSRC: last.SSRC, Seq: last.Seq}]); err != nil {
 			t.Fatal(err)
 		}
-		if err := delay.Unmarshal(header.GetExtension(extension)); err != nil || delay.MinDelay < c.from || delay.MinDelay > c.to || delay.MaxDelay != 18 {
+		if err := delay.Unmarshal(header.GetExtension(extension)); err != nil ||
+			delay.MinDelay < c.from || delay.MinDelay > c.to || delay.MaxDelay != 18 {
 			t.Errorf("an uplink that is %s: got %+v and %v, want a least delay of %d to %d, and at most 18", name, delay, err, c.from, c.to)
 		}
 	}

@@ -84,7 +84,8 @@ func TestATakeoverKeepsOnlyOlderClientsFromTheStandby(t *testing.T) {
 	core := c.relays[standby].core
 	seats, ch := &core.rooms[0].seats, core.rooms[0].spec
 	admits := func(after, age time.Duration) bool {
-		_, err := core.admit(c.now.Add(after), trunk.Offer{Room: testRoom, Speaker: guests[1].id, Client: "browser", Age: age}, &rtc.Offer{}, rtc.NewCredentials())
+		_, err := core.admit(c.now.Add(after),
+			trunk.Offer{Room: testRoom, Speaker: guests[1].id, Client: "browser", Age: age}, &rtc.Offer{}, rtc.NewCredentials())
 		return err == nil
 	}
 	ch.takeovers[1] = 1
@@ -108,7 +109,8 @@ func TestATakeoverKeepsOnlyOlderClientsFromTheStandby(t *testing.T) {
 func TestAnOfferThatWasOvertakenLeavesTheLaterOneAlone(t *testing.T) {
 	c, guests := start(t, clean)
 	for _, age := range []time.Duration{0, time.Second} {
-		_, err := c.relays[primary].core.admit(c.now, trunk.Offer{Room: testRoom, Speaker: guests[0].id, Age: age}, &rtc.Offer{}, rtc.NewCredentials())
+		_, err := c.relays[primary].core.admit(c.now,
+			trunk.Offer{Room: testRoom, Speaker: guests[0].id, Age: age}, &rtc.Offer{}, rtc.NewCredentials())
 		if (err == nil) != (age == 0) {
 			t.Errorf("an offer that has waited for %v gets %v", age, err)
 		}

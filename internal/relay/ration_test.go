@@ -47,7 +47,8 @@ func TestAFullLinkBearsRoomsAtJustUnderTwiceTheirPrice(t *testing.T) {
 	shareOfLink := func(d time.Duration) float64 {
 		rates := runOnLink(cells, rooms/2, d)
 		share := tariff.LinkShare * (rates[0] + rates[1] + rates[2] + rates[3]) / float64(rooms*price)
-		t.Logf("%.2f of the link; a costly room has %.2f times its price, and another %.2f", share, rates[0]/float64(price), rates[3]/float64(price))
+		t.Logf("%.2f of the link; a costly room has %.2f times its price, and another %.2f",
+			share, rates[0]/float64(price), rates[3]/float64(price))
 		return share
 	}
 	runOnLink(cells, 0, 2*time.Second)

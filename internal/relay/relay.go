@@ -152,7 +152,9 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	collectSooner()
 	var loops sync.WaitGroup
 	ctx, stop := context.WithCancel(ctx)
-	r := &relay{ctx: ctx, node: n, identity: identity, counters: newCounters(n.Metrics), steps: newSteps(n.Metrics), rooms: map[room.ID]*heldRoom{}}
+	r := &relay{
+		ctx: ctx, node: n, identity: identity, counters: newCounters(n.Metrics), steps: newSteps(n.Metrics), rooms: map[room.ID]*heldRoom{},
+	}
 	store, stopStore := openStore(n, config.SyncMbps)
 	defer stopStore()
 	r.offers, r.store, r.gauge = map[seated]tokenBucket{}, store, n.Gauge(benchmarkPrice, gaugeTrust, maxLateness)
@@ -318,7 +320,10 @@ func (r *relay) update(id room.ID) *loop {
 
 func (r *relay) assignmentOf(id room.ID, state ledger.Room) (ch roomSpec, ours bool) {
 	n, placement := r.node, state.Placement
-	ch = roomSpec{room: id, opened: placement.Booking.At, seats: state.Seats.Seat, onAirAt: state.Seats.OnAirAt, primary: placement.Relay.HeldBy(n.Name, n.Run)}
+	ch = roomSpec{
+		room: id, opened: placement.Booking.At, seats: state.Seats.Seat,
+		onAirAt: state.Seats.OnAirAt, primary: placement.Relay.HeldBy(n.Name, n.Run),
+	}
 	ch.unknown, ch.ended = placement.Relay.Vacant(), state.Seats.Ended
 	ch.setStaging(&state.Seats)
 	ch.real = placement.Engine == room.Real
@@ -403,7 +408,8 @@ func (r *relay) allowOffer(who seated) bool {
 func (r *relay) awaitSeat(ctx context.Context, o trunk.Offer) error {
 	state, _ := r.node.Mirror.Room(o.Room)
 	_, ours := r.assignmentOf(o.Room, state)
-	if i := state.Seats.Find(o.Speaker); ours && i >= 0 && state.Seats.Seat[i].Since >= o.Since && state.Seats.Takeovers[i].Count >= o.Takeovers {
+	i := state.Seats.Find(o.Speaker)
+	if ours && i >= 0 && state.Seats.Seat[i].Since >= o.Since && state.Seats.Takeovers[i].Count >= o.Takeovers {
 		return nil
 	}
 	return r.node.Mirror.WaitFor(ctx, o.Revision)

@@ -232,7 +232,8 @@ func TestAPacketThatIsLostJustBeforeAMoveIsRepaired(t *testing.T) {
 	}
 }
 
-// loseBeforeAMove has a speaker lose some of their last audio packets before a move. It returns the listener, and the share of the audio that they heard in time.
+// loseBeforeAMove has a speaker lose some of their last audio packets before a move.
+// It returns the listener, and the share of the audio that they heard in time.
 func loseBeforeAMove(t *testing.T, lost ...bool) (*guest, float64) {
 	c, guests := start(t, clean, clean)
 	g, since := guests[1], c.now

@@ -40,7 +40,8 @@ func TestAReplayHoldsAllOfANewStreamsKeyframe(t *testing.T) {
 				}
 			}
 			for _, p := range all.got {
-				if p.Video && p.Frame >= opening.Frame && !slices.ContainsFunc(mixer.got, func(q receivedPacket) bool { return q.frameTag == p.frameTag }) {
+				if p.Video && p.Frame >= opening.Frame &&
+					!slices.ContainsFunc(mixer.got, func(q receivedPacket) bool { return q.frameTag == p.frameTag }) {
 					t.Fatalf("seed %d: a replay from %v after the keyframe lacks %+v", seed, mixer.since.Sub(opening.Captured), p.frameTag)
 				}
 			}

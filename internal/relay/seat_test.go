@@ -166,7 +166,8 @@ func TestARelayDatesVideoByItsAudioAtAnUnmute(t *testing.T) {
 	c.change(room.Unmute, talker.id)
 	unmuted := c.now
 	report(3 * time.Second)
-	leaked, shown := listener.share(talker, true, muted, unmuted, time.Minute), listener.share(talker, true, unmuted.Add(100*ms), c.now.Add(-time.Second), time.Second)
+	leaked, shown := listener.share(talker, true, muted, unmuted, time.Minute),
+		listener.share(talker, true, unmuted.Add(100*ms), c.now.Add(-time.Second), time.Second)
 	if leaked > 0 || shown < 1 {
 		t.Errorf("a listener got %.0f%% of the muted video, and %.0f%% of what followed", 100*leaked, 100*shown)
 	}
@@ -196,7 +197,8 @@ func stallThroughAnUnmute(t *testing.T, answersChecks, visited bool) (leaked, he
 	}
 	talker.up, talker.down = clean, clean
 	c.run(5 * time.Second)
-	return listener.share(talker, false, muted, unmuted, time.Minute), listener.share(talker, false, unmuted.Add(500*ms), c.now.Add(-time.Second), time.Second)
+	return listener.share(talker, false, muted, unmuted, time.Minute), listener.share(talker,
+		false, unmuted.Add(500*ms), c.now.Add(-time.Second), time.Second)
 }
 
 func TestNothingSaidWhileMutedIsForwardedAfterAStall(t *testing.T) {

@@ -171,7 +171,8 @@ func TestAStillScreenHasNoStoppedLayers(t *testing.T) {
 		l.every, l.kbps, cam.keyEvery = 30, l.kbps/10, 0
 	}
 	c.run(10 * time.Second)
-	if frames := listener.shown(); len(cam.guest.keyRequests) > asked || slices.ContainsFunc(frames[len(frames)-9:], func(m mark) bool { return m.Height != 720 }) {
+	frames := listener.shown()
+	if len(cam.guest.keyRequests) > asked || slices.ContainsFunc(frames[len(frames)-9:], func(m mark) bool { return m.Height != 720 }) {
 		t.Errorf("%d keyframe requests, and the frames %v", len(cam.guest.keyRequests)-asked, frames[len(frames)-9:])
 	}
 }
@@ -215,7 +216,8 @@ func TestAMixerKeepsItsLayerUntilTheNextHasAKeyframe(t *testing.T) {
 	since := c.now
 	mixer.Want(tileFor(high))
 	c.run(time.Second)
-	if freeze := c.longestFreeze(append(mixer.decodable(middle), mixer.decodable(high)...), since); freeze > 70*ms || len(mixer.decodable(high)) == 0 {
+	freeze := c.longestFreeze(append(mixer.decodable(middle), mixer.decodable(high)...), since)
+	if freeze > 70*ms || len(mixer.decodable(high)) == 0 {
 		t.Errorf("the mixer lacks %v, and has %d frames of the new layer", freeze, len(mixer.decodable(high)))
 	}
 }
@@ -263,7 +265,8 @@ func TestAMuteOrAKickEndsEveryLayer(t *testing.T) {
 		c.run(2 * time.Second)
 		successor := c.relays[primary].tile(trunk.Local, epoch, high)
 		c.run(100 * ms)
-		if slices.ContainsFunc(append(listener.shown(), mixer.packets...), func(m mark) bool { return m.Captured >= off }) || len(successor.packets) > 0 {
+		if slices.ContainsFunc(append(listener.shown(), mixer.packets...), func(m mark) bool { return m.Captured >= off }) ||
+			len(successor.packets) > 0 {
 			t.Errorf("video was passed on after a %v", op)
 		}
 		if op == room.Mute {
@@ -300,7 +303,8 @@ func TestAnEncoderAtSixMegabitsReachesListenersAndAMixer(t *testing.T) {
 			if n := c.relays[primary].core.counts[countFlood]; n > 0 || len(cam.guest.keyRequests) > 0 {
 				t.Errorf("%d packets were policed, and %d keyframes requested", n, len(cam.guest.keyRequests))
 			}
-			if st := c.relays[primary].core.rooms[0].seats[1].video; len(st.first.index) != firstVideoIndex || len(st.audio.index) != firstAudioIndex {
+			st := c.relays[primary].core.rooms[0].seats[1].video
+			if len(st.first.index) != firstVideoIndex || len(st.audio.index) != firstAudioIndex {
 				t.Errorf("a small stream's indexes have grown to %d and %d", len(st.first.index), len(st.audio.index))
 			}
 		})

@@ -267,7 +267,8 @@ func (s *subscriber) exportLive(now clock.Time, sub *subscription) {
 	}
 }
 
-// sendWatermark says how far the subscriber has had all packets, if that has changed: as far as its replay has got, or else as our ticks say.
+// sendWatermark says how far the subscriber has had all packets, if that has changed: as far as its replay has got,
+// or else as our ticks say.
 func (s *subscription) sendWatermark(to *subscriber) {
 	switch core, source := s.room.core, s.room.spec.source; {
 	case s.reached == s.sentWatermark && source == s.sentAsSource:

@@ -80,7 +80,8 @@ func (w *waking) mixed(after time.Duration) map[clock.Time]time.Duration {
 	return off
 }
 
-// unmixedOnWaking returns for how long after a sleep the audio is left out or misplaced. A part is cut from 340 to 840 ms after a packet's capture.
+// unmixedOnWaking returns for how long after a sleep the audio is left out or misplaced.
+// A part is cut from 340 to 840 ms after a packet's capture.
 func unmixedOnWaking(t *testing.T, sleep time.Duration) (lost time.Duration) {
 	w := newWaking(t)
 	w.sleep(sleep)

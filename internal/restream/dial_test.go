@@ -56,7 +56,10 @@ func TestEachWayToFailHasItsCodeAndNoneShowsTheKey(t *testing.T) {
 		{"rtmps://127.0.0.1:" + secure, "127.0.0.1/32", "tls", x509.NewCertPool()},
 		{"rtmps://127.0.0.1:" + listen(t, func(net.Conn) {}), "127.0.0.1/32", "tls", roots},
 		{"rtmp://127.0.0.1:" + listen(t, func(c net.Conn) { _, _ = io.WriteString(c, "220 mail\r\n") }), "127.0.0.1/32", "unreachable", nil},
-		{"rtmp://127.0.0.1:" + listen(t, answer(func(c *rtmp.Conn, key string) { c.Refuse("no such key: " + key) })), "127.0.0.1/32", "refused", nil},
+		{
+			"rtmp://127.0.0.1:" + listen(t, answer(func(c *rtmp.Conn, key string) { c.Refuse("no such key: " + key) })),
+			"127.0.0.1/32", "refused", nil,
+		},
 		{"rtmp://127.0.0.1:" + listen(t, answer(func(*rtmp.Conn, string) {})), "127.0.0.1/32", "refused", nil},
 	} {
 		s := &Service{Config: Config{RestreamAllow: prefixes(c.allow)}, roots: c.roots, Hosts: func() []string { return nil }}

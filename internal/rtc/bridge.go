@@ -34,7 +34,9 @@ const (
 // The loop sends only to an address that has passed an ICE check, so each of its datagrams
 // is reported to authenticated, with that fragment, on a single goroutine.
 // Bridge returns, with conn closed and its goroutines ended, when either side fails or ctx ends.
-func Bridge(ctx context.Context, conn *net.TCPConn, route func(ufrag string) (netip.AddrPort, bool), authenticated func(ufrag string)) error {
+func Bridge(
+	ctx context.Context, conn *net.TCPConn, route func(ufrag string) (netip.AddrPort, bool), authenticated func(ufrag string),
+) error {
 	defer conn.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -16,11 +16,13 @@ func TestPionReadsOurHeaderExtensionsInEitherForm(t *testing.T) {
 			t.Fatalf("ids %v: pion read %d of %d bytes, the overhead is %d, and the error %v", ids, n, len(wire), h.Overhead(), err)
 		}
 		var transport rtp.TransportCCExtension
-		if err := transport.Unmarshal(read.GetExtension(h.TransportID)); h.TransportID != 0 && (err != nil || transport.TransportSequence != 0x1234) {
+		if err := transport.Unmarshal(read.GetExtension(h.TransportID)); h.TransportID != 0 &&
+			(err != nil || transport.TransportSequence != 0x1234) {
 			t.Errorf("ids %v: read %+v, %v", ids, transport, err)
 		}
 		var playout rtp.PlayoutDelayExtension
-		if err := playout.Unmarshal(read.GetExtension(h.PlayoutID)); h.PlayoutID != 0 && (err != nil || playout.MinDelay != 17 || playout.MaxDelay != 200) {
+		if err := playout.Unmarshal(read.GetExtension(h.PlayoutID)); h.PlayoutID != 0 &&
+			(err != nil || playout.MinDelay != 17 || playout.MaxDelay != 200) {
 			t.Errorf("ids %v: read %+v, %v", ids, playout, err)
 		}
 	}

@@ -43,7 +43,8 @@ func TestOnlyASenderThatTakesALimitGoesWithoutTransportCC(t *testing.T) {
 		}
 		uplink, slots, _ := strings.Cut(o.Answer(NewCredentials(), id, netip.AddrPort{}, netip.AddrPort{}), "a=mid:2\r\n")
 		limited := offered == remb+sendTime
-		if strings.Contains(uplink, remb) != limited || strings.Contains(uplink, sendTime) != limited || strings.Contains(uplink, transportCCURI) == limited {
+		if strings.Contains(uplink, remb) != limited || strings.Contains(uplink, sendTime) != limited ||
+			strings.Contains(uplink, transportCCURI) == limited {
 			t.Errorf("an offer with %q is answered\n%s", offered, uplink)
 		}
 		if !strings.Contains(slots, transportCCURI) {

@@ -110,7 +110,8 @@ func TestRepairIsAgreedAsOffered(t *testing.T) {
 		t.Errorf("a stock offer was read as %+v, %v", offer, err)
 	}
 
-	browser := strings.ReplaceAll(stock, "a=rtpmap:97 red/8000\r\na=fmtp:97 0/0", "a=rtpmap:111 opus/48000/2\r\na=rtpmap:63 red/48000/2\r\na=fmtp:63 111/111")
+	browser := strings.ReplaceAll(stock, "a=rtpmap:97 red/8000\r\na=fmtp:97 0/0",
+		"a=rtpmap:111 opus/48000/2\r\na=rtpmap:63 red/48000/2\r\na=fmtp:63 111/111")
 	offer, err := ParseOffer(browser, Opus)
 	if err != nil {
 		t.Fatal(err)
@@ -126,7 +127,8 @@ func TestRepairIsAgreedAsOffered(t *testing.T) {
 	}
 
 	last := strings.LastIndex(stock, "m=video")
-	offer, _ = ParseOffer(stock[:last]+strings.NewReplacer("rtx/", "x/", "flexfec-03/", "y/", "a=extmap:3", "a=extmap:4").Replace(stock[last:]), PCMU)
+	offer, _ = ParseOffer(stock[:last]+
+		strings.NewReplacer("rtx/", "x/", "flexfec-03/", "y/", "a=extmap:3", "a=extmap:4").Replace(stock[last:]), PCMU)
 	if f := offer.Formats; f.SlotVideo[H264].RTX != 0 || f.SlotFEC != 0 || f.SlotTransportCC[Video] != 0 {
 		t.Errorf("one slot differs from the others, and yet they agreed on %+v", f)
 	}

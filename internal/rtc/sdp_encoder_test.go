@@ -30,10 +30,12 @@ func TestEncodersOffers(t *testing.T) {
 		"inactive audio first":  {old: "a=mid:0\na=sendonly", new: "a=mid:0\na=inactive", answer: "BUNDLE 0 1\r"},
 		"inactive video last":   {old: "a=mid:1\na=sendonly", new: "a=mid:1\na=inactive", answer: "m=video 0 "},
 		"stopped audio first":   {old: "m=audio 9", new: "m=audio 0", answer: "BUNDLE 1\r"},
-		"bundle-only video":     {old: "m=video 9 UDP/TLS/RTP/SAVPF 96", new: "m=video 0 UDP/TLS/RTP/SAVPF 96\na=bundle-only", answer: "m=video 9"},
-		"a data channel first":  {old: audio, new: "m=application 9 UDP/DTLS/SCTP webrtc-datachannel\na=mid:0\n", answer: "BUNDLE 0 1\r"},
-		"two fingerprints":      {old: "a=fingerprint", new: "a=fingerprint:sha-1 AB\na=fingerprint", answer: "BUNDLE 0 1\r"},
-		"PLI but no NACK":       {old: "96 nack", new: "96 nack pli", answer: "96 nack pli", noNACK: true},
+		"bundle-only video": {
+			old: "m=video 9 UDP/TLS/RTP/SAVPF 96", new: "m=video 0 UDP/TLS/RTP/SAVPF 96\na=bundle-only", answer: "m=video 9",
+		},
+		"a data channel first": {old: audio, new: "m=application 9 UDP/DTLS/SCTP webrtc-datachannel\na=mid:0\n", answer: "BUNDLE 0 1\r"},
+		"two fingerprints":     {old: "a=fingerprint", new: "a=fingerprint:sha-1 AB\na=fingerprint", answer: "BUNDLE 0 1\r"},
+		"PLI but no NACK":      {old: "96 nack", new: "96 nack pli", answer: "96 nack pli", noNACK: true},
 	} {
 		o, err := ParseOffer(strings.ReplaceAll(offer, c.old, c.new), Opus)
 		if err != nil {

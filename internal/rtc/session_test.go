@@ -22,7 +22,8 @@ func TestOurOfferAndAnswerAgree(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if offer.Credentials != speakers || offer.Fingerprint != speaker.Fingerprint || offer.Formats != SpeakerFormats || offer.Slots != [Kinds]int{8, 8} {
+	if offer.Credentials != speakers || offer.Fingerprint != speaker.Fingerprint ||
+		offer.Formats != SpeakerFormats || offer.Slots != [Kinds]int{8, 8} {
 		t.Errorf("the offer was read as %+v", offer)
 	}
 	want := Answer{relays, relay.Fingerprint, netip.MustParseAddrPort("[2001:db8::1]:7000")}

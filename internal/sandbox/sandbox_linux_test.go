@@ -39,7 +39,8 @@ var attacks = map[string]func(secretFile string) error{
 	"trace another":       func(string) error { return reached(unix.PtraceDetach(parent), unix.ESRCH) },
 	"read others' memory": func(string) error {
 		b := make([]byte, 1)
-		_, err := unix.ProcessVMReadv(self, []unix.Iovec{{Base: &b[0], Len: 1}}, []unix.RemoteIovec{{Base: uintptr(unsafe.Pointer(&self)), Len: 1}}, 0)
+		_, err := unix.ProcessVMReadv(self, []unix.Iovec{{Base: &b[0], Len: 1}},
+			[]unix.RemoteIovec{{Base: uintptr(unsafe.Pointer(&self)), Len: 1}}, 0)
 		return err
 	},
 	"fork": func(string) error { // These flags are invalid, so no process is made.

@@ -168,7 +168,8 @@ func (s *show) witnessFrame(k *cut, f *frame, seat int, at clock.Time, continues
 	if now.Speaker != who || !now.Live() {
 		c.breach(Absent, "room %s: speaker %d is off air at version %d, and in part %d", s.id, who, k.seats, len(s.parts)-1)
 	} else if onAir := s.versions[now.Since].at; f.captured < onAir {
-		c.breach(Absent, "room %s: speaker %d's %s %d was captured %v before they went on air", s.id, who, f.kind, f.number, onAir.Sub(f.captured))
+		c.breach(Absent, "room %s: speaker %d's %s %d was captured %v before they went on air",
+			s.id, who, f.kind, f.number, onAir.Sub(f.captured))
 	}
 }
 

@@ -90,11 +90,12 @@ func (c *cell) probeControl() {
 }
 
 func (c *cell) probeAdmission() {
-	c.newShow("probe").probe(Admission, control.Request{Open: &api.NewRoom{Engine: room.Synthetic, Profile: c.profile, Speakers: 3}}, func(r *control.Request) {
-		if r.Refusal != nil {
-			c.breach(Admission, "a room that fits is refused: %v", r.Refusal)
-		}
-	})
+	c.newShow("probe").probe(Admission,
+		control.Request{Open: &api.NewRoom{Engine: room.Synthetic, Profile: c.profile, Speakers: 3}}, func(r *control.Request) {
+			if r.Refusal != nil {
+				c.breach(Admission, "a room that fits is refused: %v", r.Refusal)
+			}
+		})
 }
 
 func (s *show) probe(promise Promise, request control.Request, then func(*control.Request)) {

@@ -47,7 +47,8 @@ func (s *show) witnessSeats(seats room.Seats) {
 			s.addSpeaker(event.Speaker)
 		}
 	}
-	s.seats().Revocations, s.seats().EndedAt = seats.Revocations, seats.EndedAt // These times follow from no event. The check of absence catches a revocation that is placed too late.
+	// These times follow from no event. The check of absence catches a revocation that is placed too late.
+	s.seats().Revocations, s.seats().EndedAt = seats.Revocations, seats.EndedAt
 	s.seats().OnAirAt, s.seats().VideoOffAt, s.seats().VideoPauses = seats.OnAirAt, seats.VideoOffAt, seats.VideoPauses
 	s.seats().LiveAt, s.seats().VideoOnAt = seats.LiveAt, seats.VideoOnAt
 	if !reflect.DeepEqual(s.seats().Seats, seats) {
@@ -98,7 +99,8 @@ func (s *show) checkAnswers() {
 		first := a.answers[0]
 		for _, r := range a.answers {
 			if r.Event != first.Event || (r.Refusal == nil) != (first.Refusal == nil) {
-				c.breach(SeatOrder, "room %s: %+v was answered with %+v (%v), and with %+v (%v)", s.id, change, first.Event, first.Refusal, r.Event, r.Refusal)
+				c.breach(SeatOrder, "room %s: %+v was answered with %+v (%v), and with %+v (%v)",
+					s.id, change, first.Event, first.Refusal, r.Event, r.Refusal)
 			}
 		}
 		during := s.during(a)

@@ -88,7 +88,9 @@ type encoder struct {
 }
 
 func (e *encoder) Encode(dst []byte, composition *media.Composition) []byte {
-	k := &cut{Composition: media.Composition{Part: composition.Part, At: composition.At, Spans: slices.Clone(composition.Spans)}, encoder: e, seats: len(e.show.versions) - 1}
+	k := &cut{Composition: media.Composition{
+		Part: composition.Part, At: composition.At, Spans: slices.Clone(composition.Spans),
+	}, encoder: e, seats: len(e.show.versions) - 1}
 	for _, tiles := range composition.Frames {
 		k.Frames = append(k.Frames, slices.Clone(tiles))
 	}

@@ -33,7 +33,8 @@ func each(n uint64, do func(seed uint64) bool) {
 
 func TestSeeds(t *testing.T) {
 	t.Run("faults", func(t *testing.T) {
-		if total := runSeeds(t, Faults); *seeds >= 100 && min(total.Takeovers, total.Refused, total.Unanswered, total.Jumps, total.Collected) == 0 {
+		total := runSeeds(t, Faults)
+		if *seeds >= 100 && min(total.Takeovers, total.Refused, total.Unanswered, total.Jumps, total.Collected) == 0 {
 			t.Error("some kind of trouble never came about")
 		}
 	})

@@ -14,7 +14,9 @@ import (
 
 func TestASpeakerAnswersItsRelaysChecks(t *testing.T) {
 	l := &loop{wakes: []clock.Time{never}, now: epoch, wall: epoch.UTC()}
-	s := newSpeaker(context.Background(), nil, l, Config{Control: []string{"unused"}, Profile: feed.Standard, Link: perfect{}, Observer: new(moves)})
+	s := newSpeaker(context.Background(), nil, l, Config{
+		Control: []string{"unused"}, Profile: feed.Standard, Link: perfect{}, Observer: new(moves),
+	})
 	s.place(l.now, api.Relays{Primary: room.Assignment{Node: "a"}})
 	c, id := s.conns[0], rtc.Transaction{7}
 	c.ours, c.relay = rtc.NewCredentials(), rtc.Answer{Credentials: rtc.NewCredentials(), Addr: netip.MustParseAddrPort("192.0.2.1:1")}

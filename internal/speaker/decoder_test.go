@@ -75,7 +75,9 @@ func TestAWindowLetsEachFrameThroughOnce(t *testing.T) {
 	for _, step := range []struct {
 		source, index uint32
 		want          bool
-	}{{1, 10, true}, {1, 10, false}, {1, 8, true}, {1, 264, true}, {1, 10, false}, {1, 8, false}, {1, 11, true}, {1, 9000, true}, {2, 10, true}} {
+	}{
+		{1, 10, true}, {1, 10, false}, {1, 8, true}, {1, 264, true}, {1, 10, false}, {1, 8, false}, {1, 11, true}, {1, 9000, true}, {2, 10, true},
+	} {
 		if got := w.add(synthetic.FrameTag{Source: step.source, Index: step.index}); got != step.want {
 			t.Errorf("frame %d of %d: new = %v, want %v", step.index, step.source, got, step.want)
 		}

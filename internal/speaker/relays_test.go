@@ -35,7 +35,9 @@ func choices(world func(t time.Duration) (reachable, primary string)) string {
 func choicesOf(stock bool, world func(t time.Duration) (reachable, primary string)) string {
 	var m moves
 	l := &loop{wakes: []clock.Time{never}}
-	s := newSpeaker(context.Background(), nil, l, Config{Control: []string{"unused"}, Profile: feed.Standard, Link: perfect{}, Observer: &m, Stock: stock})
+	s := newSpeaker(context.Background(), nil, l, Config{
+		Control: []string{"unused"}, Profile: feed.Standard, Link: perfect{}, Observer: &m, Stock: stock,
+	})
 	for t := time.Duration(0); t < 8*time.Second; t += 10 * ms {
 		l.now, l.wall = epoch.Add(t), epoch.Add(t).UTC()
 		reachable, primary := world(t)
@@ -100,7 +102,9 @@ type route struct{ offer, check, handshake time.Duration }
 // it starts and when. The speaker chooses only when it has asked to, or something has come.
 func joins(seed uint64, trip time.Duration, a, b route) (relay string, at time.Duration) {
 	l := &loop{wakes: []clock.Time{never}}
-	s := newSpeaker(context.Background(), nil, l, Config{Control: []string{"unused"}, Profile: feed.Standard, Link: perfect{}, Observer: Unobserved{}, Seed: seed})
+	s := newSpeaker(context.Background(), nil, l, Config{
+		Control: []string{"unused"}, Profile: feed.Standard, Link: perfect{}, Observer: Unobserved{}, Seed: seed,
+	})
 	s.place(epoch, api.Relays{Primary: room.Assignment{Node: "a"}, Standby: room.Assignment{Node: "b"}})
 	var offered [2]clock.Time
 	for next := epoch; s.active == nil; at += ms {
@@ -154,7 +158,9 @@ func TestSpeakersOfferInTurnsWithTheMutedLast(t *testing.T) {
 	a, b := room.Assignment{Node: "a"}, room.Assignment{Node: "b"}
 	for who, turn := range map[room.Speaker]time.Duration{2: 0, 3: 1, 1: 2} {
 		l := &loop{wakes: []clock.Time{never}, now: epoch}
-		s := newSpeaker(context.Background(), nil, l, Config{Control: []string{"unused"}, Profile: feed.Standard, Link: perfect{}, Observer: Unobserved{}, Speaker: who})
+		s := newSpeaker(context.Background(), nil, l, Config{
+			Control: []string{"unused"}, Profile: feed.Standard, Link: perfect{}, Observer: Unobserved{}, Speaker: who,
+		})
 		s.hear(api.Signal{Seats: &room.Seats{Seat: [room.MaxSeats]room.Seat{{Speaker: 1, MutedBy: 1}, {Speaker: 2}, {}, {Speaker: 3}}}})
 		s.place(epoch, api.Relays{Primary: a})
 		s.active = s.conns[0]

@@ -17,7 +17,9 @@ func TestAnUnmutesKeyframeIsTakenOnceTheRelayWillKeepIt(t *testing.T) {
 	const told, frame = 995 * ms, time.Second / 15
 	for trip, want := range map[time.Duration]time.Duration{10 * ms: 16 * frame, 100 * ms: 16 * frame} {
 		l := &loop{wakes: []clock.Time{never}}
-		cfg := Config{Control: []string{"unused"}, Speaker: room.Host, Profile: feed.Standard, Stubborn: true, Link: perfect{}, Observer: Unobserved{}}
+		cfg := Config{
+			Control: []string{"unused"}, Speaker: room.Host, Profile: feed.Standard, Stubborn: true, Link: perfect{}, Observer: Unobserved{},
+		}
 		s := newSpeaker(context.Background(), nil, l, cfg)
 		c := newConnection(s, room.Assignment{}, never)
 		c.cipher, _ = rtc.NewCiphers(rtc.Secret{})

@@ -40,7 +40,9 @@ func newShow(t *testing.T) *show {
 	s.intake = newIntake(s.kv, duties{bucket: s.client, catalog: catalog.New(s.client.Read)}, slog.New(slog.DiscardHandler), nil)
 	s.server = httptest.NewTLSServer(addendum.Handler(s.intake.save))
 	t.Cleanup(s.server.Close)
-	_, err := s.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.PutJSON(ledger.SeatsKey(showID), room.Seats{}), ledger.NewFeed(showID, &feed.Head{Profile: feed.Thin})}})
+	_, err := s.kv.Do(t.Context(), ledger.Txn{
+		Then: []ledger.Op{ledger.PutJSON(ledger.SeatsKey(showID), room.Seats{}), ledger.NewFeed(showID, &feed.Head{Profile: feed.Thin})},
+	})
 	s.must(err)
 	s.change(room.Invite, room.Host, 0)
 	return s
@@ -225,7 +227,8 @@ func TestSpeechThatARelayCouldAttestOutlastsARecovery(t *testing.T) {
 	s.recoverWith(saved)
 	log := []addendum.Run{
 		sent('a', joined, 29), sent('B', joined, 35), sent('x', joined, 39), sent('x', joined, 41),
-		sent('X', unmuted, 43), sent('c', unmuted, 43), sent('D', unmuted, 45), sent('X', unmuted, 48), sent('e', unmuted, 49), sent('x', unmuted, 50),
+		sent('X', unmuted, 43), sent('c', unmuted, 43), sent('D', unmuted, 45),
+		sent('X', unmuted, 48), sent('e', unmuted, 49), sent('x', unmuted, 50),
 	}
 	s.must(s.handInWith(attested, log...))
 	s.wantSaved("aBcDe")
@@ -273,7 +276,8 @@ func TestSpeechThatAnotherRelayAttestsOutlastsARecovery(t *testing.T) {
 		s.change(room.Kick, room.Host, 45)
 		attested = append(attested, s.read(50))
 		runs := [][]addendum.Run{
-			{sent('a', joined, 33), sent('b', joined, 34), sent('B', joined, 36), sent('C', joined, 42), sent('X', joined, 44), sent('x', joined, 46)},
+			{sent('a', joined, 33), sent('b', joined, 34), sent('B', joined,
+				36), sent('C', joined, 42), sent('X', joined, 44), sent('x', joined, 46)},
 			{sent('m', joined, 39)},
 			{sent('n', joined, 44)},
 		}

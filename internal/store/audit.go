@@ -45,7 +45,9 @@ type auditor struct {
 }
 
 func newAuditor(s *store, w witness) *auditor {
-	return &auditor{store: s, witness: w, pace: rate.NewLimiter(restoreRate, pack.MaxSize), downSince: map[string]time.Time{}, gapped: map[pack.Range]bool{}}
+	return &auditor{
+		store: s, witness: w, pace: rate.NewLimiter(restoreRate, pack.MaxSize), downSince: map[string]time.Time{}, gapped: map[pack.Range]bool{},
+	}
 }
 
 // A rangePlan is what an audit found to do in one pack range.

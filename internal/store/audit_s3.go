@@ -106,7 +106,8 @@ func (a *bucketAuditor) audit(ctx context.Context) error {
 				continue
 			}
 		}
-		for packRange := pack.RangeOf(feed.PackID{Writer: w.ID, Seq: max(from, 1) - 1}); packRange.First < w.Reach(); packRange.First += pack.RangeSize {
+		for packRange := pack.RangeOf(
+			feed.PackID{Writer: w.ID, Seq: max(from, 1) - 1}); packRange.First < w.Reach(); packRange.First += pack.RangeSize {
 			due[packRange] = true
 		}
 	}

@@ -87,7 +87,8 @@ func (c *s3Cell) wantLacking(a *bucketAuditor, audits, want int) {
 	}
 	other := c.auditor()
 	_ = other.report(c.t.Context())
-	if why := other.unready(); (why != nil) != (want > 0) || want > 0 && !strings.Contains(why.Error(), fmt.Sprintf("lacks at least %d packs", want)) {
+	why := other.unready()
+	if (why != nil) != (want > 0) || want > 0 && !strings.Contains(why.Error(), fmt.Sprintf("lacks at least %d packs", want)) {
 		c.t.Fatalf("the bucket lacks %d packs, and a store says: %v", want, why)
 	}
 }

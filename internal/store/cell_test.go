@@ -49,7 +49,9 @@ func newCell(t testing.TB, stores int) *cell {
 	for i := range stores {
 		c.start(i, t.TempDir(), Config{})
 	}
-	_, err := c.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.NewFeed("first", &feed.Head{Profile: feed.Standard}), ledger.NewFeed("last", &feed.Head{Profile: feed.Standard})}})
+	_, err := c.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{
+		ledger.NewFeed("first", &feed.Head{Profile: feed.Standard}), ledger.NewFeed("last", &feed.Head{Profile: feed.Standard}),
+	}})
 	c.must(err)
 	_, err = ledger.Claim(t.Context(), c.kv, writer, []ledger.Bid{{Room: "last", Epoch: 1}})
 	c.must(err)

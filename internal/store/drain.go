@@ -58,7 +58,8 @@ func (s *store) heldElsewhere(ctx context.Context, w ledger.Writer, packRange pa
 			}
 		}
 		if id, copies := packRange.Pack(seq), len(holdings)-len(lacking); copies < need && (seq < w.Settled || !w.Closed) {
-			err = errors.Join(fmt.Errorf("pack %s is on %d other stores that are up, and must be on %d", id, copies, need), s.passOn(ctx, id, lacking))
+			err = errors.Join(fmt.Errorf("pack %s is on %d other stores that are up, and must be on %d", id, copies, need),
+				s.passOn(ctx, id, lacking))
 		}
 	}
 	return err

@@ -59,8 +59,10 @@ type eraseLimits struct {
 // An eraser takes the bytes of deleted recordings out of the packs. It goes by the packs' own tables, not by a
 // feed's index, so it also finds parts that were refused, what was saved late, and what is on a disk that has come back old.
 //
-// It reads each table once, soon after the pack is saved, into the pack range's [summary]. Its index leads from a room to those pack ranges.
-// A deletion takes the room out of the index and has its pack ranges visited, so it costs what the recording is long, whatever else is kept.
+// It reads each table once, soon after the pack is saved, into the pack range's [summary].
+// Its index leads from a room to those pack ranges.
+// A deletion takes the room out of the index and has its pack ranges visited,
+// so it costs what the recording is long, whatever else is kept.
 type eraser struct {
 	eraseLimits
 	catalog    *catalog.Catalog

@@ -99,7 +99,8 @@ func (j *janitor) collect(ctx context.Context) error {
 	return err
 }
 
-// deleteVoids first records the packs as void in the bucket. S3 may carry out a DELETE late, and a recovery must not build on them meanwhile.
+// deleteVoids first records the packs as void in the bucket.
+// S3 may carry out a DELETE late, and a recovery must not build on them meanwhile.
 // They are confirmed before that, since the record is final, and again after it, which shows that no recovery has begun without it.
 func (j *janitor) deleteVoids(ctx context.Context, w ledger.Writer, v *visit) error {
 	voids, err := ledger.Voids(ctx, j.kv, w.ID, v.collected, w.Settled)

@@ -148,7 +148,8 @@ func newMetrics(r prometheus.Registerer) metrics {
 func newWantingGauge(r prometheus.Registerer) prometheus.Gauge {
 	g := promauto.With(r).NewGauge(prometheus.GaugeOpts{
 		Name: "kiteline_store_wanting_packs",
-		Help: "Committed packs that belong here, or in S3, and were missing or damaged when the last audit began. NaN if it could not count them.",
+		Help: "Committed packs that belong here, or in S3, " +
+			"and were missing or damaged when the last audit began. NaN if it could not count them.",
 	})
 	g.Set(math.NaN())
 	return g

@@ -1,7 +1,8 @@
 // Package store is the role that keeps packs on a disk.
 //
 // A store acknowledges a pack only once it is synced, and serves only bytes that match their checksum. Readers learn from the ledger
-// what exists, and ask a store only for those bytes. So a disk that comes back old, empty or corrupt can delay an answer, but not change it.
+// what exists, and ask a store only for those bytes.
+// So a disk that comes back old, empty or corrupt can delay an answer, but not change it.
 //
 // In the background a store:
 //   - has the ledger decide whether each pack is kept, or void because it was never committed, and deletes the void ones;

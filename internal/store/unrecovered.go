@@ -39,13 +39,15 @@ func (s *store) checkRecovery(ctx context.Context) error {
 	}
 	switch s.recoveryChecked = err == nil; {
 	case err != nil && len(found.segments)+len(found.deleted) > 0:
-		why := fmt.Errorf("this disk holds packs that the last recovery did not find, and cannot compare them with its catalog; start the stores that it ran with: %w", err)
+		why := fmt.Errorf("this disk holds packs that the last recovery did not find, "+
+			"and cannot compare them with its catalog; start the stores that it ran with: %w", err)
 		s.unrecovered.Store(&why)
 	case err != nil:
 	case lacks == "":
 		s.unrecovered.Store(nil)
 	default:
-		why := fmt.Errorf("this disk holds %s, which the last recovery did not find; keep it, and run `kiteline recover` again with every store, which ends all live rooms", lacks)
+		why := fmt.Errorf("this disk holds %s, which the last recovery did not find; keep it, "+
+			"and run `kiteline recover` again with every store, which ends all live rooms", lacks)
 		s.log.Error("the cell needs another recovery", "why", why)
 		s.unrecovered.Store(&why)
 	}

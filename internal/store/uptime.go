@@ -43,7 +43,8 @@ func (k *timekeeper) watched(rev int64) time.Duration {
 	return time.Since(k.since)
 }
 
-// advance brings the uptime up to the present, and returns the ended feeds in the ledger, which it then covers. No other may move to the catalog.
+// advance brings the uptime up to the present, and returns the ended feeds in the ledger, which it then covers.
+// No other may move to the catalog.
 func (k *timekeeper) advance(ctx context.Context) ([]ledger.Feed, error) {
 	for {
 		u, rev, ledgerRev, err := ledger.ReadUptime(ctx, k.kv)

@@ -52,7 +52,8 @@ type Gauge struct {
 type gaugeReading struct{ work, cpu, available float64 }
 
 // Credit notes that a room with a CPU price has been served for some time, in which its counted cost was cpu. A room that is in
-// full use counts at least the usual share of its price. One that counts less, because it is muted or still connecting, earns that much less.
+// full use counts at least the usual share of its price.
+// One that counts less, because it is muted or still connecting, earns that much less.
 func (g *Gauge) Credit(price int64, over, cpu time.Duration, usual float64) {
 	if g != nil {
 		g.work.Add(int64(min(float64(price)*float64(over)/1e6, float64(cpu)/usual)))

@@ -26,8 +26,12 @@ type Tariff struct {
 }
 
 var (
-	standardTariff = Tariff{Receive: 350, Forward: 90, Encode: 2000, Decode: 250, Store: 900, Stream: 43_000, Feed: 102_000, largeTiles: room.MaxSeats}
-	thinTariff     = Tariff{Receive: 150, Forward: 30, Encode: 800, Decode: 100, Store: 350, Stream: 8_000, Feed: 13_000, largeTiles: room.MaxSeats}
+	standardTariff = Tariff{
+		Receive: 350, Forward: 90, Encode: 2000, Decode: 250, Store: 900, Stream: 43_000, Feed: 102_000, largeTiles: room.MaxSeats,
+	}
+	thinTariff = Tariff{
+		Receive: 150, Forward: 30, Encode: 800, Decode: 100, Store: 350, Stream: 8_000, Feed: 13_000, largeTiles: room.MaxSeats,
+	}
 )
 
 // StockSurcharge is how much more a synthetic room costs a relay if it has stock clients, who need a short tick,

@@ -20,7 +20,9 @@ var (
 func TestCheck(t *testing.T) {
 	good := key.Sign(guest, now.Add(time.Hour))
 	operator := strings.Split(key.Sign(Holder{Role: Operator}, now.Add(time.Hour)), ".")
-	unsigned := jwt.NewWithClaims(jwt.SigningMethodNone, claims{Holder: guest, RegisteredClaims: jwt.RegisteredClaims{ExpiresAt: jwt.NewNumericDate(now.Add(time.Hour))}})
+	unsigned := jwt.NewWithClaims(jwt.SigningMethodNone, claims{
+		Holder: guest, RegisteredClaims: jwt.RegisteredClaims{ExpiresAt: jwt.NewNumericDate(now.Add(time.Hour))},
+	})
 	unsigned.Header["kid"] = key.id
 	none, _ := unsigned.SignedString(jwt.UnsafeAllowNoneSignatureType)
 

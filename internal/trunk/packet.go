@@ -82,7 +82,8 @@ func PostponedBy(d time.Duration) Postponement {
 	return Postponement(min(d/postponementUnit, heldAudio-1))
 }
 
-// SentBy returns a time by which the packet had left its speaker, given the upper bound on its capture time. A revocation after that does not concern it.
+// SentBy returns a time by which the packet had left its speaker, given the upper bound on its capture time.
+// A revocation after that does not concern it.
 func (p *Packet) SentBy(latest clock.Time) clock.Time {
 	return latest.Add(-time.Duration(p.Postponed) * postponementUnit)
 }

@@ -84,14 +84,17 @@ func TestASubscriptionOutlivesItsConnection(t *testing.T) {
 		far.say(t, Message{Kind: Unknown, ID: 1})
 		far.expect(t, request)
 
-		want := []Packet{{Video: true, Key: true, Seq: 1 << 20, Time: 1 << 33, Bounds: capture.Bounds{Capture: 4 * second, Error: 40 * time.Millisecond, Sender: 7, Unbounded: true}, Payload: []byte("a")}, {Marker: true, Payload: []byte{}}}
+		want := []Packet{{Video: true, Key: true, Seq: 1 << 20, Time: 1 << 33, Bounds: capture.Bounds{
+			Capture: 4 * second, Error: 40 * time.Millisecond, Sender: 7, Unbounded: true,
+		}, Payload: []byte("a")}, {Marker: true, Payload: []byte{}}}
 		run := Run{Speaker: 2, Stream: 9, Records: want[1].Append(want[0].Append(nil))}
 		far.say(t, Message{Kind: Packets, ID: 1, Run: run}, Message{Kind: Tick, Loop: 3, UpTo: 6 * second})
 		if diff := cmp.Diff(want, got); diff != "" {
 			t.Error(diff)
 		}
 		upTo("during the replay", 0)
-		far.say(t, Message{Kind: Current, ID: 1, Loop: 3}, Message{Kind: Tick, Loop: 3, UpTo: 7 * second}, Message{Kind: Tick, Loop: 4, UpTo: 8 * second})
+		far.say(t, Message{Kind: Current, ID: 1, Loop: 3},
+			Message{Kind: Tick, Loop: 3, UpTo: 7 * second}, Message{Kind: Tick, Loop: 4, UpTo: 8 * second})
 		upTo("with its own loop's tick", 7*second)
 
 		far = <-relay // the first has gone silent

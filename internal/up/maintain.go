@@ -40,7 +40,9 @@ func (c *Command) Maintain(ctx context.Context, name string, work func(context.C
 	defer claim.Close()
 
 	cell := c.plan("")
-	cell.processes = slices.DeleteFunc(cell.processes, func(p *process) bool { return p.cell != name || p.role != ledger.Control && p.role != ledger.Store })
+	cell.processes = slices.DeleteFunc(cell.processes, func(p *process) bool {
+		return p.cell != name || p.role != ledger.Control && p.role != ledger.Store
+	})
 	running, failed := context.WithCancelCause(ctx)
 	defer failed(nil)
 	defer cell.start(failed)()

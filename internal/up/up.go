@@ -121,14 +121,16 @@ func (c *Command) Run(ctx context.Context) error {
 	if len(demo.rooms) > 0 {
 		fmt.Printf("\nWatch the demo room at %s/watch/%s\n\n", cell.Edges[0], demo.rooms[0])
 	}
-	fmt.Fprintf(os.Stderr, "To host a show yourself, or to see the nodes: %s pages --cluster %s\nCtrl-C stops the cell.\n", os.Args[0], cell.file)
+	fmt.Fprintf(os.Stderr, "To host a show yourself, or to see the nodes: %s pages --cluster %s\nCtrl-C stops the cell.\n",
+		os.Args[0], cell.file)
 	<-ctx.Done()
 	return nil
 }
 
 // open waits for every node, and starts the demo rooms.
 func (c *Command) open(ctx context.Context, cell *cell) (*demo, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, startTimeout, fmt.Errorf("the cell did not come up in %v; see the logs in %s", startTimeout, c.Dir))
+	ctx, cancel := context.WithTimeoutCause(ctx, startTimeout,
+		fmt.Errorf("the cell did not come up in %v; see the logs in %s", startTimeout, c.Dir))
 	defer cancel()
 	d := newDemo(cell.Cluster, c.Dir)
 	err := poll(ctx, func() bool { return cell.ready(ctx, d.operator) })
@@ -214,10 +216,11 @@ func (c *Command) planCell(cl *cell, cellName string, peers []string) (join []st
 			}
 			cl.Nodes = append(cl.Nodes, Node{Name: name, Role: s.role, Cell: cellName})
 			debug := fmt.Sprintf("%s:%d", host, port+portsPerNode-1)
-			cl.processes = append(cl.processes, &process{name: name, cell: cellName, role: s.role, addr: fmt.Sprintf("%s:%d", host, port), debug: debug, log: filepath.Join(c.Dir, name+".log"), args: append([]string{
-				string(s.role), "--name", name, "--dir", filepath.Join(c.Dir, name), "--secret-file", c.secretFile(),
-				"--listen", host, "--port", strconv.Itoa(port), "--debug-addr", debug,
-			}, flagsFor(s.role, c.Flag...)...)})
+			cl.processes = append(cl.processes, &process{name: name, cell: cellName, role: s.role,
+				addr: fmt.Sprintf("%s:%d", host, port), debug: debug, log: filepath.Join(c.Dir, name+".log"), args: append([]string{
+					string(s.role), "--name", name, "--dir", filepath.Join(c.Dir, name), "--secret-file", c.secretFile(),
+					"--listen", host, "--port", strconv.Itoa(port), "--debug-addr", debug,
+				}, flagsFor(s.role, c.Flag...)...)})
 		}
 	}
 	for _, p := range cl.processes[first:] {

@@ -64,7 +64,9 @@ func TestWhatLimitsAdmission(t *testing.T) {
 		{"a single relay has no reserve", Config{}, 1, func(*World) {}, sixesPerCore},
 		{"of two relays, one is the reserve", Config{}, 2, func(*World) {}, sixesPerCore},
 		{"the largest zone is the reserve", Config{}, 2, func(w *World) { w.Start(ledger.Relay, 2, "z0") }, sixesPerCore},
-		{"a dead relay leaves a smaller cell, with a reserve of its own", Config{}, 3, func(w *World) { w.Node("relay-0").Dead = true }, sixesPerCore},
+		{"a dead relay leaves a smaller cell, with a reserve of its own", Config{}, 3, func(w *World) {
+			w.Node("relay-0").Dead = true
+		}, sixesPerCore},
 		{"the operator's cap", Config{NodeRooms: 50}, 3, func(*World) {}, 100},
 		{"the stores' speed", Config{}, 2, stores(func(b *heartbeat.Report) { b.Throughput = 5.1e6 }), 50},
 		{"the disks' space", Config{}, 2, stores(func(b *heartbeat.Report) { b.DiskSize, b.DiskFree = 1e9, 50e6+30*60*102e3 }), 30},
@@ -109,7 +111,9 @@ func TestWhatLimitsAdmission(t *testing.T) {
 				w.Equip(machine.Resources{Machine: "m", RoomsPerCore: rooms}, fmt.Sprint("relay-", i))
 			}
 		}, 55},
-		{"the mixers' benchmark", Config{}, 2, func(w *World) { w.Equip(machine.Resources{RoomsPerCore: 30.2}, "mixer-0", "mixer-1", "mixer-2") }, 54},
+		{"the mixers' benchmark", Config{}, 2, func(w *World) {
+			w.Equip(machine.Resources{RoomsPerCore: 30.2}, "mixer-0", "mixer-1", "mixer-2")
+		}, 54},
 		{"a machine with two relays is the reserve", Config{}, 3, func(w *World) {
 			w.Equip(on("m", 0), "relay-0")
 			w.Equip(on("m", 1), "relay-1")
@@ -138,8 +142,12 @@ func TestWhatLimitsAdmission(t *testing.T) {
 			w.Equip(limited, "relay-0", "relay-1", "mixer-0", "mixer-1", "mixer-2")
 		}, 1.5 / (admission.SixOnRelay + admission.SixOnMixer)},
 		// A link of 1 Gbit/s can be booked for 100 MB/s. A room of six sends 42 streams of 43 kB/s, and its feed has 102 kB/s.
-		{"the relays' links", Config{}, 2, func(w *World) { w.Equip(machine.Resources{LinkMbps: 1000}, "relay-0", "relay-1") }, 100e6 / (42 * 43e3)},
-		{"the mixers' links", Config{}, 2, func(w *World) { w.Equip(machine.Resources{LinkMbps: 100}, "mixer-0", "mixer-1", "mixer-2") }, 2 * 10e6 / (3 * 102e3)},
+		{"the relays' links", Config{}, 2, func(w *World) {
+			w.Equip(machine.Resources{LinkMbps: 1000}, "relay-0", "relay-1")
+		}, 100e6 / (42 * 43e3)},
+		{"the mixers' links", Config{}, 2, func(w *World) {
+			w.Equip(machine.Resources{LinkMbps: 100}, "mixer-0", "mixer-1", "mixer-2")
+		}, 2 * 10e6 / (3 * 102e3)},
 		{"a link that a relay and a store share", Config{}, 2, func(w *World) {
 			w.Equip(machine.Resources{Machine: "m", LinkMbps: 1000}, "relay-0", "store-0")
 		}, 100e6 / (42*43e3 + 1.5*102e3)},
@@ -196,7 +204,8 @@ func TestNoRoomOpensWhileMostNodesOfARoleAreLate(t *testing.T) {
 		}
 		setLateness(1, time.Second)
 		setLateness(2, time.Second)
-		if r := w.Rush(1, sixes)[0]; r.Refusal == nil || !strings.Contains(r.Refusal.Reason, "running late") || w.Admission.Capacity().AdmitsAny() {
+		r := w.Rush(1, sixes)[0]
+		if r.Refusal == nil || !strings.Contains(r.Refusal.Reason, "running late") || w.Admission.Capacity().AdmitsAny() {
 			t.Errorf("with all %ss late, a new room got %v", role, r.Refusal)
 		}
 		if code := w.Seat(live[0]); code != "" {
@@ -220,7 +229,8 @@ func TestAControlNodeThatHasHeardNoHeartbeatKnowsTheCapacity(t *testing.T) {
 	mirror := ledger.NewMirror()
 	fresh, opening := w.OtherBatcher(mirror), w.Opening(sixes)
 	mirror.Apply(w.KV.Since(ledger.StatePrefix, 0))
-	if err := fresh.Decide(t.Context(), w.KV, w.Now.Add(time.Second), []*control.Request{opening}); err != nil || !opening.Answered || opening.Refusal != nil {
+	err := fresh.Decide(t.Context(), w.KV, w.Now.Add(time.Second), []*control.Request{opening})
+	if err != nil || !opening.Answered || opening.Refusal != nil {
 		t.Errorf("it answered %v (%v)", opening.Refusal, err)
 	}
 }
@@ -262,7 +272,8 @@ func TestBatchersThatRaceCannotOvershoot(t *testing.T) {
 		t.Fatalf("a batcher that has not seen ten admissions answered (%v, %v)", late.Refusal, err)
 	}
 	stale.Apply(w.KV.Since(ledger.StatePrefix, stale.Rev()))
-	if err := other.Decide(t.Context(), w.KV, w.Now, []*control.Request{late}); err != nil || !late.Answered || CodeOf(late) != api.AtCapacity {
+	if err := other.Decide(t.Context(), w.KV, w.Now, []*control.Request{late}); err != nil ||
+		!late.Answered || CodeOf(late) != api.AtCapacity {
 		t.Fatalf("having caught up, it answered %q (%v)", CodeOf(late), err)
 	}
 }

@@ -33,6 +33,7 @@ func (c *Controller) refuseLadder(r *cell.Room) *api.Error {
 	default:
 		return nil
 	}
-	return atCapacity("the mixers cannot afford this ladder: with %d speakers the room takes %.2f cores, against %.2f with the default, and %s; "+
+	return atCapacity("the mixers cannot afford this ladder: "+
+		"with %d speakers the room takes %.2f cores, against %.2f with the default, and %s; "+
 		"ask for fewer or smaller rungs, or add mixers with more cores", r.Booked, float64(asked)/1e6, float64(plain)/1e6, lack)
 }

@@ -187,7 +187,8 @@ func (c *Controller) surcharged(u usage) usage {
 	return u
 }
 
-// measured returns the usage that no room books, from the latest heartbeats: the viewers', control's, and that of rooms which cost more than their price.
+// measured returns the usage that no room books, from the latest heartbeats: the viewers', control's,
+// and that of rooms which cost more than their price.
 func (c *Controller) measured() (u usage) {
 	for _, role := range []ledger.Role{ledger.Relay, ledger.Mixer} {
 		for _, n := range c.present(role) {

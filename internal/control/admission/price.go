@@ -37,7 +37,9 @@ const (
 )
 
 var (
-	cpuOf   = map[ledger.Role]term{ledger.Relay: relayCPU, ledger.Mixer: mixerCPU, ledger.Store: storeCPU, ledger.Edge: edgeCPU, ledger.Control: controlCPU}
+	cpuOf = map[ledger.Role]term{
+		ledger.Relay: relayCPU, ledger.Mixer: mixerCPU, ledger.Store: storeCPU, ledger.Edge: edgeCPU, ledger.Control: controlCPU,
+	}
 	bytesOf = map[ledger.Role]term{ledger.Relay: relayBytes, ledger.Mixer: mixerBytes, ledger.Store: storeBytes, ledger.Edge: edgeBytes}
 )
 

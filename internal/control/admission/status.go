@@ -131,7 +131,9 @@ func (c *Controller) Nodes() []api.Node {
 	nodes := []api.Node{}
 	for _, role := range cell.Roles {
 		for _, m := range c.cell.Nodes(role) {
-			n := api.Node{Name: m.Name, Role: string(role), Zone: m.Zone, Site: m.Site, State: string(m.State), URL: m.URL, Rooms: m.Rooms, Standbys: m.Standbys}
+			n := api.Node{
+				Name: m.Name, Role: string(role), Zone: m.Zone, Site: m.Site, State: string(m.State), URL: m.URL, Rooms: m.Rooms, Standbys: m.Standbys,
+			}
 			if n.Fill = m.Report.Busy / (cpuBand[role].rooms * m.Cores()); m.CarriesRooms() {
 				n.Fill = m.Fill(0)
 			}

@@ -61,7 +61,9 @@ type Node struct {
 
 // NewWorld starts a control node, three stores, and relays and mixers of one core.
 func NewWorld(t testing.TB, config Config, relays, mixers int) *World {
-	w := &World{TB: t, Config: config, Now: clock.Time(time.Hour), KV: memory.New(), Mirror: ledger.NewMirror(), Actions: map[placement.ActionKind]int{}}
+	w := &World{
+		TB: t, Config: config, Now: clock.Time(time.Hour), KV: memory.New(), Mirror: ledger.NewMirror(), Actions: map[placement.ActionKind]int{},
+	}
 	w.Health = health.NewMonitor("control-0")
 	w.Cell, w.Admission = w.model(w.Mirror, w.Health)
 	w.Batcher, w.Planner = control.NewBatcher(w.Cell, w.Admission), placement.NewPlanner(w.Cell, "control-0", config.Webhook)

@@ -28,7 +28,8 @@ func byFill(a, b Member) int {
 // choose returns the IDs of the cells to ask for a new room, best first. It is empty if none may be asked.
 //
 // The first is the less full of two that are drawn by size.
-// Every node chooses from a status that is up to pollInterval old, so if each took the least full, all would send their rooms to the same cell.
+// Every node chooses from a status that is up to pollInterval old, so if each took the least full,
+// all would send their rooms to the same cell.
 func choose(members []Member, ask api.NewRoom, random *rand.Rand) (ids []string) {
 	for _, wish := range []string{ask.Relay, ask.Mixer} {
 		members = preferring(members, func(m Member) bool { return slices.Contains(m.Nodes, wish) })

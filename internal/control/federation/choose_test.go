@@ -14,11 +14,14 @@ import (
 )
 
 func member(name string, rooms, left int) Member {
-	return Member{Cell: ledger.Cell{ID: name, Name: name, State: ledger.CellActive}, Status: Status{Capacity: api.Capacity{Rooms: rooms, RoomsLeft: left}}}
+	return Member{
+		Cell: ledger.Cell{ID: name, Name: name, State: ledger.CellActive}, Status: Status{Capacity: api.Capacity{Rooms: rooms, RoomsLeft: left}},
+	}
 }
 
 func TestChoose(t *testing.T) {
-	half, light, full, draining, silent := member("half", 50, 50), member("light", 10, 90), member("full", 100, 0), member("draining", 0, 100), member("silent", 0, 0)
+	half, light, full, draining, silent := member("half", 50, 50), member("light", 10, 90),
+		member("full", 100, 0), member("draining", 0, 100), member("silent", 0, 0)
 	draining.State, silent.Err = ledger.CellDraining, errors.New("silent")
 	half.Nodes, draining.Nodes = []string{"relay-h"}, []string{"relay-d"}
 	half.Capacity.Sites = []api.Site{{Name: "paris", RoomsLeft: 3}, {Name: "oslo"}}

@@ -220,7 +220,8 @@ func (f *Federation) withAddresses(d ledger.Directory) (_ ledger.Directory, chan
 	return d.With(own), true
 }
 
-// withGeneration returns d with the ledger's recovery generation in the cell's own record. A recovery loses plans and refusals, so it must begin an epoch.
+// withGeneration returns d with the ledger's recovery generation in the cell's own record.
+// A recovery loses plans and refusals, so it must begin an epoch.
 // Until a recalled directory has met another, it has no generations at all, and so an epoch of its own.
 func (f *Federation) withGeneration(d ledger.Directory) ledger.Directory {
 	own := d.Own()

@@ -43,8 +43,9 @@ func accept(d, theirs ledger.Directory) (ledger.Directory, error) {
 		return d, err
 	}
 	if i := slices.IndexFunc(theirs.Cells, suspect); i >= 0 {
-		return d, api.Refusal(api.Unavailable, "cell %s knows cell %s at other addresses than the service does, so its --peer may be a copy of that cell; "+
-			"start it afresh with another, or, if that cell has moved, run `kiteline cell add` for it", sender.Name, theirs.Cells[i].Name)
+		return d, api.Refusal(api.Unavailable,
+			"cell %s knows cell %s at other addresses than the service does, so its --peer may be a copy of that cell; "+
+				"start it afresh with another, or, if that cell has moved, run `kiteline cell add` for it", sender.Name, theirs.Cells[i].Name)
 	}
 	if introduced {
 		return merged, nil
@@ -52,8 +53,9 @@ func accept(d, theirs ledger.Directory) (ledger.Directory, error) {
 	// Two services are about to become one, so no cell of either may lose its name.
 	for _, c := range merged.Cells {
 		if c.State != ledger.CellRemoved && !merged.IsMember(c.ID) && (d.IsMember(c.ID) || theirs.IsMember(c.ID)) {
-			return d, api.Refusal(api.Forbidden, "the service already has another cell called %s; restart the new cell's control nodes with a --cell of their own, "+
-				"or, if it is that cell on new disks, run `kiteline recover` on it or `kiteline cell remove %[1]s --force` first", c.Name)
+			return d, api.Refusal(api.Forbidden,
+				"the service already has another cell called %s; restart the new cell's control nodes with a --cell of their own, "+
+					"or, if it is that cell on new disks, run `kiteline recover` on it or `kiteline cell remove %[1]s --force` first", c.Name)
 		}
 	}
 	return merged, nil
@@ -131,8 +133,9 @@ func checkAddress(d ledger.Directory, in exchangeRequest) error {
 	if !listed || known.ID == d.Self || trustedAddress || removed {
 		return nil
 	}
-	return api.Refusal(api.Unavailable, "cell %s is known at other addresses than %s; if it has moved, run `kiteline cell add %[2]s` at another cell; "+
-		"a copy of a cell needs a secret of its own", known.Name, in.From)
+	return api.Refusal(api.Unavailable,
+		"cell %s is known at other addresses than %s; if it has moved, run `kiteline cell add %[2]s` at another cell; "+
+			"a copy of a cell needs a secret of its own", known.Name, in.From)
 }
 
 // addressed returns d with the cell's addresses, or refuses an exchange while it has none, as just after a recovery.
@@ -149,7 +152,8 @@ func hasControl(c ledger.Cell, addr string) bool {
 	return slices.ContainsFunc(c.Control, func(e ledger.Endpoint) bool { return e.Addr == addr })
 }
 
-// update changes the ledger's directory, with the cell's current addresses and recovery generation, and gives the node's view a moment to show it.
+// update changes the ledger's directory, with the cell's current addresses and recovery generation,
+// and gives the node's view a moment to show it.
 func (f *Federation) update(ctx context.Context, change func(ledger.Directory) (ledger.Directory, error)) (ledger.Directory, error) {
 	before := f.view.Load()
 	d, err := ledger.UpdateDirectory(ctx, f.config.Ledger, func(d ledger.Directory) (ledger.Directory, error) {

@@ -108,7 +108,9 @@ func copyIsBelieved(t *testing.T, originalDown bool) bool {
 	s.connect()
 	here := s.cells["c0"]
 	here.config.Mirror = ledger.NewMirror()
-	if _, err := ledger.UpdateDirectory(t.Context(), here.config.Ledger, func(ledger.Directory) (ledger.Directory, error) { return here.Directory(), nil }); err != nil {
+	_, err := ledger.UpdateDirectory(t.Context(), here.config.Ledger,
+		func(ledger.Directory) (ledger.Directory, error) { return here.Directory(), nil })
+	if err != nil {
 		t.Fatal(err)
 	}
 	copied := s.cells["c1"].Directory()
@@ -200,7 +202,8 @@ func TestACopyMeetsNoNewCellUntilTheOperatorHasVouchedForIt(t *testing.T) {
 
 // install makes d a cell's directory. None of the cell's nodes has registered.
 func install(t *testing.T, c *testCell, d ledger.Directory) {
-	if _, err := ledger.UpdateDirectory(t.Context(), c.config.Ledger, func(ledger.Directory) (ledger.Directory, error) { return d, nil }); err != nil {
+	_, err := ledger.UpdateDirectory(t.Context(), c.config.Ledger, func(ledger.Directory) (ledger.Directory, error) { return d, nil })
+	if err != nil {
 		t.Fatal(err)
 	}
 	v := newView(d)

@@ -207,10 +207,12 @@ func (f *Federation) find(ctx context.Context, d ledger.Directory, key []byte, p
 	leftSince := func(c ledger.Cell) bool { // A cell that has lost its name leaves with no removal.
 		return !d.IsMember(c.ID) && (outlasted < d.Removals() || c.State != ledger.CellRemoved)
 	}
-	return finding{Orphaned: d.LacksAny(plan) || hasTombstone && slices.ContainsFunc(d.Cells, leftSince), Covers: d.FinalImports(), hasTombstone: hasTombstone}, err
+	return finding{Orphaned: d.LacksAny(plan) ||
+		hasTombstone && slices.ContainsFunc(d.Cells, leftSince), Covers: d.FinalImports(), hasTombstone: hasTombstone}, err
 }
 
-// oldestTombstone returns the fewest removals that a tombstone of the key counts, be it this cell's or a copy. The copied id of its room counts none.
+// oldestTombstone returns the fewest removals that a tombstone of the key counts, be it this cell's or a copy.
+// The copied id of its room counts none.
 func (f *Federation) oldestTombstone(ctx context.Context, d ledger.Directory, key []byte) (removals uint64, hasTombstone bool, _ error) {
 	var rooms []room.ID
 	for _, naming := range d.Namings {

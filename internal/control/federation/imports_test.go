@@ -111,7 +111,9 @@ func TestNoKeyOpensTwoRoomsHoweverManyCellsAreLost(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		s := newTestService(t, 1+int(seed%3))
 		pick := func(removed bool) (c *testCell, of int) {
-			ids := slices.DeleteFunc(slices.Sorted(maps.Keys(s.cells)), func(id string) bool { return (s.cells[id].record.State == ledger.CellRemoved) != removed })
+			ids := slices.DeleteFunc(slices.Sorted(maps.Keys(s.cells)), func(id string) bool {
+				return (s.cells[id].record.State == ledger.CellRemoved) != removed
+			})
 			if len(ids) == 0 {
 				return nil, 0
 			}
@@ -325,7 +327,8 @@ func TestAFirstCellFromABackupOlderThanItsServiceOpensNoSecondRoom(t *testing.T)
 	}
 }
 
-// The first cell of the plan has refused the key, and is recovered. At first nobody knows of that, and then the home has imported nothing yet.
+// The first cell of the plan has refused the key, and is recovered.
+// At first nobody knows of that, and then the home has imported nothing yet.
 func TestAPlanFromBeforeARecoveryOpensNoSecondRoomBeforeTheHandover(t *testing.T) {
 	for _, first := range []string{"c0", "c3"} {
 		s := newTestService(t, 5)

@@ -87,7 +87,8 @@ func (f *Federation) connect(ctx context.Context, c ledger.Cell, old *peer) *pee
 	}
 	// The nth control node of a cell prefers the nth of every other. That spreads the load, keeps a
 	// client's rate limit on one node, and takes a client that hedges to a different node there too.
-	if rank := slices.IndexFunc(f.endpoints(ledger.Control), func(e ledger.Endpoint) bool { return e.Addr == f.config.Addr }); rank > 0 && len(p.links) > 0 {
+	rank := slices.IndexFunc(f.endpoints(ledger.Control), func(e ledger.Endpoint) bool { return e.Addr == f.config.Addr })
+	if rank > 0 && len(p.links) > 0 {
 		p.links = slices.Concat(p.links[rank%len(p.links):], p.links[:rank%len(p.links)])
 	}
 	return p

@@ -113,9 +113,13 @@ func (s *testService) grow(by int) {
 	}
 	for range by {
 		id, kv := fmt.Sprint("c", len(s.cells)), memory.New()
-		c := &testCell{record: ledger.Cell{ID: id, Name: id, State: ledger.CellActive, Named: int64(len(s.cells)), Control: []ledger.Endpoint{{Addr: id}}}}
+		c := &testCell{
+			record: ledger.Cell{ID: id, Name: id, State: ledger.CellActive, Named: int64(len(s.cells)), Control: []ledger.Endpoint{{Addr: id}}},
+		}
 		c.Federation = New(Config{Ledger: kv, Clock: clock.New(), HTTP: &http.Client{Transport: s},
-			Salts: c.salts, Mirror: ledger.NewMirror(), AwaitWitnessesOfWrites: func(ctx context.Context) error { return c.config.AwaitWitnesses(ctx) },
+			Salts: c.salts, Mirror: ledger.NewMirror(), AwaitWitnessesOfWrites: func(ctx context.Context) error {
+				return c.config.AwaitWitnesses(ctx)
+			},
 			Turn: func(context.Context) error { return nil },
 			Opened: func(_ context.Context, key string) (bool, error) {
 				if c.noCatalog {

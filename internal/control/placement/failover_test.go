@@ -213,10 +213,12 @@ func TestASymptomThatProvesNothingMovesARoomRarely(t *testing.T) {
 		deaf   []string
 		most   int
 	}{
-		"one narrow link":    {func(r string, carries bool, _ time.Duration) bool { return r == "relay-0" && carries }, 6 * ms, nil, 3},
-		"two full links":     {func(_ string, carries bool, _ time.Duration) bool { return carries }, 40 * ms, nil, 12},
-		"two narrow links":   {func(_ string, carries bool, _ time.Duration) bool { return carries }, 6 * ms, nil, 3},
-		"a late heartbeat":   {func(r string, _ bool, at time.Duration) bool { return r == "relay-0" && at%(10*time.Second) == 0 }, 40 * ms, nil, 0},
+		"one narrow link":  {func(r string, carries bool, _ time.Duration) bool { return r == "relay-0" && carries }, 6 * ms, nil, 3},
+		"two full links":   {func(_ string, carries bool, _ time.Duration) bool { return carries }, 40 * ms, nil, 12},
+		"two narrow links": {func(_ string, carries bool, _ time.Duration) bool { return carries }, 6 * ms, nil, 3},
+		"a late heartbeat": {
+			func(r string, _ bool, at time.Duration) bool { return r == "relay-0" && at%(10*time.Second) == 0 }, 40 * ms, nil, 0,
+		},
 		"an unheard standby": {func(r string, _ bool, _ time.Duration) bool { return r == "relay-0" }, 40 * ms, []string{"relay-1"}, 0},
 	} {
 		w := NewWorld(t, Config{}, 2, 1)
@@ -281,7 +283,9 @@ func TestEachMoveHasItsReason(t *testing.T) {
 		fault func()
 		want  string
 	}{
-		{func() { w.Node("mixer-0").Report.LedgerLost = time.Second }, "mixer mixer-0 -> mixer-1 (mixer-0 is degraded: it cannot reach the ledger)"},
+		{func() {
+			w.Node("mixer-0").Report.LedgerLost = time.Second
+		}, "mixer mixer-0 -> mixer-1 (mixer-0 is degraded: it cannot reach the ledger)"},
 		{func() { w.Node("relay-0").Dead = true }, "relay relay-0 -> relay-1 (relay-0 is down: its heartbeats stopped), standby relay-1 -> none"},
 	} {
 		step.fault()

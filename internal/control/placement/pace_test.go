@@ -171,7 +171,8 @@ func TestDisplacedSpeakersAreConnectedOnTheIdlePartOfSharedCores(t *testing.T) {
 		return connectRate(w, ids, "relay-0") / placement.MostConnects
 	}
 	if idle, busy := rate(0), rate(3); !(idle > 2.7 && idle < 3.01 && busy > 1.8 && busy < 2.01) {
-		t.Errorf("a relay that shares 12 cores with five nodes was sent connections for %.1f of them, and for %.1f if those were busy", idle, busy)
+		t.Errorf("a relay that shares 12 cores with five nodes was sent connections for %.1f of them, and for %.1f if those were busy",
+			idle, busy)
 	}
 }
 

@@ -41,7 +41,8 @@ func TestMouthToEarFollowsAChangingDelayAndCountsWhatWasNotHeard(t *testing.T) {
 	said := babble(9000)
 	part := func(from, to int) []int16 { return said[from*samplesPerMs : to*samplesPerMs] }
 	silence := func(ms int) []int16 { return make([]int16, ms*samplesPerMs) }
-	heard := slices.Concat(silence(250), part(0, 1500), silence(20), part(1520, 3000), silence(130), part(3000, 6000), silence(600), part(6600, 9000), silence(100))
+	heard := slices.Concat(silence(250), part(0, 1500), silence(20), part(1520, 3000),
+		silence(130), part(3000, 6000), silence(600), part(6600, 9000), silence(100))
 	delays := mouthToEar(recorded(said, 10), recorded(heard, 0), window{0, 8800})
 
 	for _, c := range []struct {

@@ -103,8 +103,10 @@ async function sampleStats() {
   for (const stats of await speaker.stats()) {
     const { type, kind, id } = stats;
     const from = sources.get(stats.trackIdentifier);
-    if (!(type === "inbound-rtp" ? from !== undefined : type === "outbound-rtp" || (type === "candidate-pair" && stats.nominated))) continue;
-    const fields = Object.entries({ ...stats, cpuLimited: stats.qualityLimitationDurations?.cpu }).filter(([, value]) => typeof value === "number");
+    const ownStats = type === "outbound-rtp" || (type === "candidate-pair" && stats.nominated);
+    if (!(type === "inbound-rtp" ? from !== undefined : ownStats)) continue;
+    const fields = Object.entries({ ...stats, cpuLimited: stats.qualityLimitationDurations?.cpu })
+      .filter(([, value]) => typeof value === "number");
     const key = `${speaker.relay} ${id}`;
     const before = lastStats.get(key);
     lastStats.set(key, Object.fromEntries(fields));

@@ -178,7 +178,9 @@ func concealedPercent(s stats) Figure {
 
 func jitterBuffer(s stats) JitterBuffer {
 	const count = "jitterBufferEmittedCount"
-	return JitterBuffer{s.meanMs("jitterBufferDelay", count), s.meanMs("jitterBufferTargetDelay", count), s.meanMs("jitterBufferMinimumDelay", count)}
+	return JitterBuffer{
+		s.meanMs("jitterBufferDelay", count), s.meanMs("jitterBufferTargetDelay", count), s.meanMs("jitterBufferMinimumDelay", count),
+	}
 }
 
 func (p pair) audioReport(s stats, w window) Audio {

@@ -58,7 +58,8 @@ func (r *Report) writeStages(w io.Writer) {
 	for _, p := range r.Phases {
 		for _, l := range p.Listeners {
 			for _, a := range l.Audio {
-				row(w, p.Name, fmt.Sprint(a.From, ">", l.Speaker), a.MouthToEar, a.Buffer, a.ConcealedPercent.text(2), a.StretchedPercent.text(1), a.Kbps, a.Lost, a.NACKs)
+				row(w, p.Name, fmt.Sprint(a.From, ">", l.Speaker), a.MouthToEar, a.Buffer,
+					a.ConcealedPercent.text(2), a.StretchedPercent.text(1), a.Kbps, a.Lost, a.NACKs)
 			}
 		}
 	}

@@ -166,7 +166,9 @@ func TestOnlyAPictureThatBelongsInAPartThatNobodySawIsForgiven(t *testing.T) {
 		}
 		group := slices.IndexFunc(s.Scenario.Rooms, func(g scenario.Group) bool { return g.Name == s.quiet.Group })
 		delivery := s.judge(t).Groups[group].Delivery
-		return delivery[slices.IndexFunc(delivery, func(d report.Delivery) bool { return d.Path == goodToFeed.String() && d.Kind == "video" })].Missed
+		return delivery[slices.IndexFunc(delivery, func(d report.Delivery) bool {
+			return d.Path == goodToFeed.String() && d.Kind == "video"
+		})].Missed
 	}
 	each := missed(1, true, true)
 	if each == 0 || missed(1, true, false) != 0 || missed(2, true, false) != each || missed(1, false, false) <= each {
@@ -195,7 +197,9 @@ func TestOfAPacketThatTheLastAnnouncedPartCutsOnlyTheStartIsDue(t *testing.T) {
 		}
 		group := slices.IndexFunc(s.Scenario.Rooms, func(g scenario.Group) bool { return g.Name == s.busy.Group })
 		delivery := s.judge(t).Groups[group].Delivery
-		return delivery[slices.IndexFunc(delivery, func(d report.Delivery) bool { return d.Path == goodToFeed.String() && d.Kind == "audio" })].Missed
+		return delivery[slices.IndexFunc(delivery, func(d report.Delivery) bool {
+			return d.Path == goodToFeed.String() && d.Kind == "audio"
+		})].Missed
 	}
 	others := missed(true, 0, 160, 0) // of the sample's other speakers
 	for name, c := range map[string]struct{ got, want int }{
@@ -219,7 +223,9 @@ func TestWhatAFaultExcusesOfViewers(t *testing.T) {
 	beside := func(from, to float64) func(*sample) {
 		return func(s *sample) {
 			behind(12, 13, 5)(s)
-			s.audience.AddVisits(&record.Viewer{Stay: during(from, 36), Visits: []record.Visit{{At: sec(from), Node: "edge-1"}, {At: sec(to), Node: "edge-0"}}})
+			s.audience.AddVisits(&record.Viewer{
+				Stay: during(from, 36), Visits: []record.Visit{{At: sec(from), Node: "edge-1"}, {At: sec(to), Node: "edge-0"}},
+			})
 		}
 	}
 	expect(t, []planting{
@@ -408,19 +414,23 @@ func TestOutages(t *testing.T) {
 		faults []fault
 		want   record.Spans
 	}{
-		"a relay loses a quarter":    {faults: starve(0.25, "relay-0", "mixer-0")},
-		"or more":                    {starve(0.26, "relay-0"), record.Spans{during(1, 15)}},
-		"all mixers lose a tenth":    {starve(0.1, "mixer-0", "mixer-1"), record.Spans{during(1, 15)}},
-		"one store":                  {faults: []fault{do(1, 5, scenario.Kill, one("store-0"))}},
-		"two stores in turn":         {faults: []fault{do(1, 5, scenario.Kill, one("store-0")), do(5, 9, scenario.Kill, one("store-1"))}},
-		"two stores that overlap":    {[]fault{do(1, 5, scenario.Kill, one("store-0")), do(4, 9, scenario.Pause, one("store-1"))}, record.Spans{during(4, 15)}},
-		"two slow disks":             {[]fault{do(1, 5, scenario.SlowDisk, []string{"control-0", "control-2"})}, record.Spans{during(1, 15)}},
-		"slow disks of two roles":    {faults: []fault{do(1, 5, scenario.SlowDisk, []string{"control-0", "store-0", "relay-0"})}},
-		"the only relay is drained":  {[]fault{do(1, 5, scenario.Drain, one("relay-0"))}, record.Spans{during(1, 15)}},
-		"or cut from speakers":       {[]fault{do(1, 5, scenario.Cut, one("relay-0"), "speakers")}, record.Spans{during(1, 15)}},
-		"or from one mixer":          {faults: []fault{do(1, 5, scenario.Cut, one("relay-0"), "mixer-0")}},
-		"a control node is cut off":  {faults: []fault{do(1, 5, scenario.Cut, one("control-0"))}},
-		"and then the two are split": {[]fault{do(1, 5, scenario.Cut, one("control-0")), do(2, 3, scenario.Cut, one("control-1"), "control-2")}, record.Spans{during(2, 13)}},
+		"a relay loses a quarter": {faults: starve(0.25, "relay-0", "mixer-0")},
+		"or more":                 {starve(0.26, "relay-0"), record.Spans{during(1, 15)}},
+		"all mixers lose a tenth": {starve(0.1, "mixer-0", "mixer-1"), record.Spans{during(1, 15)}},
+		"one store":               {faults: []fault{do(1, 5, scenario.Kill, one("store-0"))}},
+		"two stores in turn":      {faults: []fault{do(1, 5, scenario.Kill, one("store-0")), do(5, 9, scenario.Kill, one("store-1"))}},
+		"two stores that overlap": {
+			[]fault{do(1, 5, scenario.Kill, one("store-0")), do(4, 9, scenario.Pause, one("store-1"))}, record.Spans{during(4, 15)},
+		},
+		"two slow disks":            {[]fault{do(1, 5, scenario.SlowDisk, []string{"control-0", "control-2"})}, record.Spans{during(1, 15)}},
+		"slow disks of two roles":   {faults: []fault{do(1, 5, scenario.SlowDisk, []string{"control-0", "store-0", "relay-0"})}},
+		"the only relay is drained": {[]fault{do(1, 5, scenario.Drain, one("relay-0"))}, record.Spans{during(1, 15)}},
+		"or cut from speakers":      {[]fault{do(1, 5, scenario.Cut, one("relay-0"), "speakers")}, record.Spans{during(1, 15)}},
+		"or from one mixer":         {faults: []fault{do(1, 5, scenario.Cut, one("relay-0"), "mixer-0")}},
+		"a control node is cut off": {faults: []fault{do(1, 5, scenario.Cut, one("control-0"))}},
+		"and then the two are split": {
+			[]fault{do(1, 5, scenario.Cut, one("control-0")), do(2, 3, scenario.Cut, one("control-1"), "control-2")}, record.Spans{during(2, 13)},
+		},
 	} {
 		if got, _ := downTimes(cluster, c.faults); !cmp.Equal(got, c.want) {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)

@@ -46,7 +46,9 @@ func (r *roomTally) intervals(f *flow) []onAirInterval {
 	var both []onAirInterval
 	for _, a := range r.Speakers[f.From].talks() {
 		for _, b := range r.Speakers[f.To].talks() {
-			s := onAirInterval{Span: a.Within(b.Span), ShowsFrom: max(a.ShowsFrom, b.ShowsFrom), Announced: a.Announced, Granted: max(a.Granted, b.Granted)}
+			s := onAirInterval{
+				Span: a.Within(b.Span), ShowsFrom: max(a.ShowsFrom, b.ShowsFrom), Announced: a.Announced, Granted: max(a.Granted, b.Granted),
+			}
 			if b.To < a.To {
 				s.Announced = b.Announced
 			}

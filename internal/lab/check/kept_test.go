@@ -100,8 +100,11 @@ func TestKept(t *testing.T) {
 		{"saved without their keyframe", lost(19, 20, func(s *sample) { s.saves.held = true }), keptFrames},
 		{"saved behind a frame that nobody got", lost(19, 20, afterAHole, holeUnheard), nothing},
 		{"saved behind a damaged frame that somebody got", lost(19, 20, afterAHole), keptFrames},
-		{"not saved, behind a frame that nobody got", lost(19, 20, afterAHole, holeUnheard, func(s *sample) { s.saves.held = false }), keptFrames},
-		{"damaged, behind a frame that nobody got", lost(19, 20, afterAHole, holeUnheard, func(s *sample) { s.damaged.To += sec(0.2) }), keptFrames},
+		{
+			"not saved, behind a frame that nobody got", lost(19, 20, afterAHole, holeUnheard, func(s *sample) { s.saves.held = false }), keptFrames,
+		},
+		{"damaged, behind a frame that nobody got", lost(19, 20, afterAHole,
+			holeUnheard, func(s *sample) { s.damaged.To += sec(0.2) }), keptFrames},
 		{"frames that nobody got", lost(19, 20, unheard), nothing},
 		{"frames that were received and not played", lost(19, 20, unheard, unplayed), keptFrames},
 		{"1.5 s before a kick", beforeKick(1.5), nothing},

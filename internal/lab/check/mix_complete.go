@@ -134,7 +134,9 @@ func (s *study) noteUnseen(f *flow, onAirInterval onAirInterval) {
 	last := record.Span{From: onAirInterval.Announced - s.frameTime(), To: onAirInterval.Announced}
 	for _, at := range s.record.Speakers[f.From].Captured[rtc.Video].All() {
 		if last.Has(at) {
-			f.Cuts[rtc.Video] = append(f.Cuts[rtc.Video], cut{record.Span{From: at - s.frameTime()/2, To: onAirInterval.Announced}, onAirInterval.To})
+			f.Cuts[rtc.Video] = append(f.Cuts[rtc.Video], cut{
+				record.Span{From: at - s.frameTime()/2, To: onAirInterval.Announced}, onAirInterval.To,
+			})
 		}
 	}
 }

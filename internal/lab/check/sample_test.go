@@ -193,7 +193,8 @@ func (s *sample) shift(who *record.Speaker, kind rtc.Kind, by time.Duration) {
 // fault adds one that is undone after 4 s. The nodes "relay" and "mixer" are those of the quiet room, and control-0 leads.
 func (s *sample) fault(at float64, do scenario.Action, nodes ...string) *record.Fault {
 	for i, node := range nodes {
-		if assignment := map[string][]record.Visit{"relay": s.quiet.Relays, "standby": s.quiet.Standbys, "mixer": s.quiet.Mixers}[node]; assignment != nil {
+		assignment := map[string][]record.Visit{"relay": s.quiet.Relays, "standby": s.quiet.Standbys, "mixer": s.quiet.Mixers}[node]
+		if assignment != nil {
 			nodes[i] = assignment[0].Node
 		}
 	}

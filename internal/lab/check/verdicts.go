@@ -50,7 +50,8 @@ func (v verdicts) add(promise string, b *report.Breach) {
 	p.Broken += b.Count
 	i := slices.IndexFunc(p.Breaches, func(known *report.Breach) bool { return known.Clause == b.Clause })
 	if i < 0 {
-		i, p.Breaches = len(p.Breaches), append(p.Breaches, &report.Breach{Clause: b.Clause, NeverExcused: clause{promise, b.Clause}.neverExcused()})
+		i, p.Breaches = len(p.Breaches),
+			append(p.Breaches, &report.Breach{Clause: b.Clause, NeverExcused: clause{promise, b.Clause}.neverExcused()})
 	}
 	known := p.Breaches[i]
 	known.Count += b.Count

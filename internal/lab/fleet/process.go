@@ -67,7 +67,8 @@ func (n *process) start() (err error) {
 	cmd := exec.Command(p.Binary, p.plan.arguments(n.Node, n.disk.Dir(), filepath.Join(p.PlanDir, secretFile))...)
 	cmd.Env, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = append(os.Environ(), n.environment()...), log, log, proc.Mortal()
 	var prepare []func() error
-	if n.Role == scenario.Store && slices.ContainsFunc(p.plan.Faults, func(f Fault) bool { return f.Do == scenario.PowerLoss && f.names(n.Node) }) {
+	if n.Role == scenario.Store &&
+		slices.ContainsFunc(p.plan.Faults, func(f Fault) bool { return f.Do == scenario.PowerLoss && f.names(n.Node) }) {
 		prepare = append(prepare, n.disk.Watch)
 	}
 	started, err := proc.Start(cmd, prepare...)

@@ -73,7 +73,8 @@ func Start(cores []int, share float64) (*proc.Process, error) {
 
 	cmd := exec.Command(self, "hog") // the argument is for whoever lists processes
 	// Go must never deschedule a spinning thread, because the node would run in its place.
-	cmd.Env = append(os.Environ(), variable+"="+string(order), "GODEBUG=asyncpreemptoff=1", "GOGC=off", fmt.Sprint("GOMAXPROCS=", len(cores)+1))
+	cmd.Env = append(os.Environ(), variable+"="+string(order),
+		"GODEBUG=asyncpreemptoff=1", "GOGC=off", fmt.Sprint("GOMAXPROCS=", len(cores)+1))
 	cmd.Stdout, cmd.SysProcAttr = out, proc.Mortal()
 	hog, err := proc.Start(cmd)
 	out.Close()

@@ -38,7 +38,9 @@ type audience struct {
 
 // attract starts the room's audience, and returns where its probe will report.
 func (s *show) attract(ctx context.Context) <-chan []record.Part {
-	a := s.announce(ctx, News{Venue: s.index, Name: s.record.Name, ID: s.record.ID, Token: s.viewerToken(ctx), Cell: s.cell, At: s.clock.Now()})
+	a := s.announce(ctx, News{
+		Venue: s.index, Name: s.record.Name, ID: s.record.ID, Token: s.viewerToken(ctx), Cell: s.cell, At: s.clock.Now(),
+	})
 	probed := make(chan []record.Part, 1)
 	go func() {
 		// Other viewers give up on an ended room whose end an outage hides. The probe must see all that was saved.
@@ -106,8 +108,10 @@ func (w *Worker) hear(ctx context.Context, news News) *audience {
 func (w *Worker) newAudience(ctx context.Context, news News) *audience {
 	v := w.venues[news.Venue]
 	cfg := viewer.Config{
-		Clock: w.clock, Name: news.Name, ID: news.ID, Link: v.group.Viewers.Link, Shared: w.shares(v), Outages: &w.Outages[news.Cell], Near: w.job.Edge,
-		Seed: seeded(w.job.Scenario.Seed, fmt.Sprint(news.Name, " audience ", w.job.Worker.Index*max(1, w.job.Shard.Of)+w.job.Shard.Index)).Uint64(),
+		Clock: w.clock, Name: news.Name, ID: news.ID, Link: v.group.Viewers.Link,
+		Shared: w.shares(v), Outages: &w.Outages[news.Cell], Near: w.job.Edge,
+		Seed: seeded(w.job.Scenario.Seed,
+			fmt.Sprint(news.Name, " audience ", w.job.Worker.Index*max(1, w.job.Shard.Of)+w.job.Shard.Index)).Uint64(),
 	}
 	cfg.Token = news.Token
 	for i, url := range w.job.access(news.Cell).Edges {

@@ -176,7 +176,8 @@ func (w *Worker) Progress() Progress {
 // readers is how many feeds are read back at once: enough to keep the edges and the disks busy.
 const readers = 16
 
-// ReadBack fetches again all that was announced of the worker's rooms, and their speakers' saved tracks. What it lacks when ctx ends is lost.
+// ReadBack fetches again all that was announced of the worker's rooms, and their speakers' saved tracks.
+// What it lacks when ctx ends is lost.
 func (w *Worker) ReadBack(ctx context.Context) {
 	var reading errgroup.Group
 	reading.SetLimit(readers)

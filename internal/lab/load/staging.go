@@ -10,7 +10,8 @@ import (
 // viaBackstage draws whether a new guest is invited straight to backstage.
 func (s *show) viaBackstage() bool { return s.venue.group.SeatOps.Stage > 0 && s.draw.IntN(3) == 0 }
 
-// restage moves a seated speaker to or from backstage, or mutes or unmutes their video. Its rival is the opposite change, by the host or by that speaker.
+// restage moves a seated speaker to or from backstage, or mutes or unmutes their video.
+// Its rival is the opposite change, by the host or by that speaker.
 func (s *show) restage(ctx context.Context, racing bool) {
 	var choices []room.Change
 	for _, seat := range s.seats.Seat {

@@ -119,11 +119,13 @@ func listMillicores(each map[string]float64) string {
 func (r *Report) writeMachines(table io.Writer) {
 	if len(r.Machines) == 0 {
 		for _, c := range r.ByCell {
-			fmt.Fprintf(table, "Cell %d %s with %g rooms and %g viewers, and a longest hold of %g ms.\n", c.Index, c.Verdict, c.Rooms, c.Viewers, c.HoldMax)
+			fmt.Fprintf(table, "Cell %d %s with %g rooms and %g viewers, and a longest hold of %g ms.\n",
+				c.Index, c.Verdict, c.Rooms, c.Viewers, c.HoldMax)
 		}
 		return
 	}
-	fmt.Fprintf(table, "\nmachine\truns\tsteal %%, mean / max\tbusy %%\tkpackets/s in, out, max\tMbit/s in, out, max\tlab lag\tlocal relay\tbroken\n")
+	fmt.Fprintf(table,
+		"\nmachine\truns\tsteal %%, mean / max\tbusy %%\tkpackets/s in, out, max\tMbit/s in, out, max\tlab lag\tlocal relay\tbroken\n")
 	for _, m := range r.Machines {
 		var runs []string
 		for _, n := range m.Nodes {

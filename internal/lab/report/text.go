@@ -54,7 +54,8 @@ func (r *Report) Figures() []Figure {
 				r.BehindLiveMax, r.HoldMax, r.PlayerStallMax, r.AnnounceGapMax, r.FirstPicture)},
 		{"seats", fmt.Sprintf("an opening %v, a change %v, a join or unmute reaches the others %v", r.Opening, r.SeatChange, r.JoinReach)},
 		{"calm",
-			fmt.Sprintf("repair overhead %.3f (%.3f up, %.3f down, %.3f on good links), at most %d keyframe requests in 3 s and %d signaling requests in 1 s",
+			fmt.Sprintf("repair overhead %.3f (%.3f up, %.3f down, %.3f on good links), "+
+				"at most %d keyframe requests in 3 s and %d signaling requests in 1 s",
 				r.RepairOverhead, r.RepairOverheadUp, r.RepairOverheadDown, r.RepairOverheadGood, r.KeyframeRequestsMax, r.SignalingRequestsMax)},
 		{"bytes", fmt.Sprintf("a speaker sent %g kbit/s of payload and got %g", r.SpeakerKbpsUp, r.SpeakerKbpsDown)},
 		{"cores", strings.Join(cores, ", ")},
@@ -145,7 +146,8 @@ func (r *Report) writeBreaches(w io.Writer) {
 		fmt.Fprintf(w, "\nThe run is invalid: %s.\n", reason)
 	}
 	if u := r.Undisturbed; u != nil {
-		fmt.Fprintf(w, "\n%d rooms touched none of the machines that lagged or were stolen from, %v. Broken in those rooms: %s. That is no pass.\n",
+		fmt.Fprintf(w,
+			"\n%d rooms touched none of the machines that lagged or were stolen from, %v. Broken in those rooms: %s. That is no pass.\n",
 			u.Rooms, u.Disturbed, listBroken(u.Broken))
 	}
 }

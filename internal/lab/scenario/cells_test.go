@@ -6,7 +6,8 @@ import (
 	"testing"
 )
 
-const twoCells = "duration: 60s\ncluster: {cells: 2, control: 1, relay: 2, mixer: 1, store: 3, edge: 1}\nrooms: [{count: 1, speakers: {2: 1}}]\n"
+const twoCells = "duration: 60s\ncluster: {cells: 2, control: 1, relay: " +
+	"2, mixer: 1, store: 3, edge: 1}\nrooms: [{count: 1, speakers: {2: 1}}]\n"
 
 func TestSelectorsNameTheNodesOfCells(t *testing.T) {
 	for node, want := range map[string]string{

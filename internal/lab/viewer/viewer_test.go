@@ -277,7 +277,8 @@ func TestTheProbeHasItsHoldBackAgainAfterAHoleInTheFeed(t *testing.T) {
 		defer cancel()
 		a := s.audience(t, "edge")
 		a.Probe(ctx)
-		if behind := a.Record().Behind.Max(record.Span{From: 38 * time.Second, To: 42 * time.Second}); behind < 2*time.Second || behind > record.MaxBehind {
+		behind := a.Record().Behind.Max(record.Span{From: 38 * time.Second, To: 42 * time.Second})
+		if behind < 2*time.Second || behind > record.MaxBehind {
 			t.Errorf("the probe ends %v behind capture, and the hold-back is 2 s", behind)
 		}
 	})

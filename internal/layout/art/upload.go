@@ -83,7 +83,8 @@ func expandRange(decoded image.Image) {
 }
 
 func damaged(format string, err error) error {
-	return fmt.Errorf("%w: the %s file is damaged, or of a kind that is not supported, such as an animated WebP (%w)", ErrBadImage, format, err)
+	return fmt.Errorf("%w: the %s file is damaged, or of a kind that is not supported, such as an animated WebP (%w)",
+		ErrBadImage, format, err)
 }
 
 // An impatientReader stops a decoder when its time is up. It gives little at a time, since

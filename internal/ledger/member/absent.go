@@ -66,7 +66,9 @@ func (e *etcd) commitsOnMajority() bool {
 func (e *etcd) setElectorate(ctx context.Context, v *electorate) error {
 	ctx, cancel := e.whileLeading(ctx)
 	defer cancel()
-	res, err := e.Txn(ctx, ledger.Txn{If: []ledger.Compare{ledger.Unchanged(votersKey, v.rev)}, Then: []ledger.Op{ledger.PutJSON(votersKey, v)}}.Request())
+	res, err := e.Txn(ctx, ledger.Txn{
+		If: []ledger.Compare{ledger.Unchanged(votersKey, v.rev)}, Then: []ledger.Op{ledger.PutJSON(votersKey, v)},
+	}.Request())
 	if err == nil && !res.Succeeded {
 		err = errors.New("another leader has changed it")
 	}
@@ -187,7 +189,8 @@ func (p poll) candidateOfMajority(before poll) string {
 	hindering := p.where(func(s status) bool {
 		return !s.silent() && !p.foreign(s) && (!s.Waiting || s.Withdrawn == p.fingerprint())
 	})
-	if len(p.where(status.silent)) == 0 || len(p.participants()) < p.list.Majority() || len(hindering) > 0 || p.fingerprint() != before.fingerprint() {
+	if len(p.where(status.silent)) == 0 || len(p.participants()) < p.list.Majority() ||
+		len(hindering) > 0 || p.fingerprint() != before.fingerprint() {
 		return ""
 	}
 	return p.freshest(p.where(p.competes))
@@ -206,7 +209,8 @@ func (e *etcd) evidence() (*evidence, error) {
 	voters, votersErr := e.electorate()
 	entry, entryErr := e.get(ledger.IdentityKey)
 	identity, identityErr := ledger.Decode[ledger.Identity](entry)
-	nodes, err := e.KV().Range(context.Background(), []byte(ledger.NodesPrefix), []byte(ledger.PrefixEnd(ledger.NodesPrefix)), mvcc.RangeOptions{})
+	nodes, err := e.KV().Range(context.Background(), []byte(ledger.NodesPrefix),
+		[]byte(ledger.PrefixEnd(ledger.NodesPrefix)), mvcc.RangeOptions{})
 	if err = errors.Join(listErr, votersErr, entryErr, identityErr, err); err != nil {
 		return nil, err
 	}

@@ -21,7 +21,8 @@ func (c *cell) awaitElectorate(members ...int) {
 			return false
 		}
 		v, _ := ledger.Decode[electorate](res.Ops[0].Entry())
-		return v.Majority && len(v.IDs) == len(members) && !slices.ContainsFunc(members, func(i int) bool { return v.IDs[c.configs[i].Self] == 0 })
+		return v.Majority && len(v.IDs) == len(members) &&
+			!slices.ContainsFunc(members, func(i int) bool { return v.IDs[c.configs[i].Self] == 0 })
 	})
 }
 
@@ -124,7 +125,10 @@ func TestAStartWithoutTheThirdThatIsInterruptedIsRepeated(t *testing.T) {
 	restartUntil(confirmed)
 	var starter int
 	c.eventually("one leads", func() bool {
-		starter = slices.IndexFunc(c.configs[:2], func(cfg Config) bool { s, _ := askStatus(c.Context(), c.peers, cfg.Self, ""); return s.Roster != nil })
+		starter = slices.IndexFunc(c.configs[:2], func(cfg Config) bool {
+			s, _ := askStatus(c.Context(), c.peers, cfg.Self, "")
+			return s.Roster != nil
+		})
 		return starter >= 0
 	})
 	c.kill(1 - starter)
@@ -267,7 +271,8 @@ func TestNoAcknowledgedWriteIsLostWhileMembersStayAway(t *testing.T) {
 				c.write(1)
 				c.verify(all...)
 			}
-			t.Logf("%d writes were acknowledged, and %d cold starts lacked a member", len(c.acked), c.log.count(`absent=[1`)+c.log.count(`absent="[1`))
+			t.Logf("%d writes were acknowledged, and %d cold starts lacked a member",
+				len(c.acked), c.log.count(`absent=[1`)+c.log.count(`absent="[1`))
 		})
 	}
 }

@@ -146,7 +146,9 @@ func (c *cell) addStores() (down *[3]atomic.Bool) {
 		store.StartTLS()
 		c.Cleanup(store.Close)
 		name := fmt.Sprint("store-", i)
-		steps = append(steps, ledger.PutJSON(ledger.NodeKey(name), ledger.Node{Name: name, Role: ledger.Store, Addr: store.Listener.Addr().String()}))
+		steps = append(steps, ledger.PutJSON(ledger.NodeKey(name), ledger.Node{
+			Name: name, Role: ledger.Store, Addr: store.Listener.Addr().String(),
+		}))
 	}
 	c.eventually("the stores are listed", func() bool { _, err := c.client.Do(c.Context(), ledger.Txn{Then: steps}); return err == nil })
 	return down

@@ -58,7 +58,8 @@ func (p poll) candidate(before poll, forced bool) (string, error) {
 	case len(silent) > 0 && p.list.Cluster == "":
 		return "", fmt.Errorf("no answer from %v; this disk is empty, and a new cell starts once all the control nodes of --join are up", silent)
 	case len(silent) > 0:
-		return "", fmt.Errorf("no answer from %v; start them, on an empty disk if theirs is lost; if they are gone for good, run `%s`", silent, force)
+		return "", fmt.Errorf("no answer from %v; start them, on an empty disk if theirs is lost; if they are gone for good, run `%s`",
+			silent, force)
 	}
 	if running := p.where(func(s status) bool { return !s.Waiting && !p.foreign(s) }); len(running) > 0 {
 		return "", fmt.Errorf("%v still run, and have not admitted this member", running)
@@ -80,7 +81,9 @@ func (p poll) candidate(before poll, forced bool) (string, error) {
 		able = p.where(func(s status) bool { return p.competes(s) && s.Withdrawn != p.fingerprint() })
 	}
 	if len(p.where(status.empty)) == len(p.list.Addrs) && len(able) == 0 {
-		holders := slices.DeleteFunc(slices.Sorted(maps.Keys(p.of)), func(addr string) bool { return p.of[addr].Members.Cluster != p.list.Cluster })
+		holders := slices.DeleteFunc(slices.Sorted(maps.Keys(p.of)), func(addr string) bool {
+			return p.of[addr].Members.Cluster != p.list.Cluster
+		})
 		return "", fmt.Errorf("the members' disks are all empty, but %v have the log of a cell that they belong to; restart the members "+
 			"on their right disks; to start afresh, stop those nodes too", holders)
 	}
@@ -134,7 +137,9 @@ func (p poll) describe(s status) string {
 // What a log holds is known only once etcd has applied its tail. So the copy is provisional
 // until it has been checked against the poll: it talks to nobody, no later cold start counts
 // it, and it is deleted if the check fails.
-func (m *Member) bootstrap(ctx context.Context, in *incarnation, p poll, source string, forced bool) (e *etcd, list ledger.Members, err error) {
+func (m *Member) bootstrap(
+	ctx context.Context, in *incarnation, p poll, source string, forced bool,
+) (e *etcd, list ledger.Members, err error) {
 	cfg, from, log := m.serverConfig(in.id), in.disk.freshest, p.of[source].Log
 	if source != m.cfg.Self {
 		from = filepath.Join(m.cfg.Dir, borrowedFolder)
@@ -163,9 +168,11 @@ func (m *Member) bootstrap(ctx context.Context, in *incarnation, p poll, source 
 		return nil, list, err
 	}
 	if from == "" {
-		m.cfg.Log.Warn("every member's disk is empty, so this is a new cell; if it should not be, stop the control nodes and mount their disks", "members", list.Addrs)
+		m.cfg.Log.Warn("every member's disk is empty, so this is a new cell; if it should not be, stop the control nodes and mount their disks",
+			"members", list.Addrs)
 	} else {
-		m.cfg.Log.Info("bootstrapped the ledger from the freshest log", "of", source, "term", log.Term, "index", log.Index, "forced", forced, "absent", p.where(status.silent))
+		m.cfg.Log.Info("bootstrapped the ledger from the freshest log", "of", source, "term",
+			log.Term, "index", log.Index, "forced", forced, "absent", p.where(status.silent))
 	}
 	return e, list, nil
 }

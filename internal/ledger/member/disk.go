@@ -104,7 +104,8 @@ func (d *disk) examine() contents {
 	case errors.Is(err, os.ErrNotExist):
 		found.list = ledger.Members{Cluster: inherited, Addrs: enrolledIn(found.freshest)}
 	case err != nil:
-		d.log.Error("the member list cannot be read, so the log beside it cannot be used; the other members will make up for it if they can", "err", err)
+		d.log.Error("the member list cannot be read, so the log beside it cannot be used; "+
+			"the other members will make up for it if they can", "err", err)
 		return contents{damaged: true}
 	}
 	return found
@@ -261,7 +262,8 @@ func reissue(from, to string, self membership.Member, term uint64) (err error) {
 	if err := reissueLog(draft, log, applied, self, term); err != nil {
 		return err
 	}
-	if err := errors.Join(os.WriteFile(filepath.Join(draft, provisionalFile), nil, 0o600), space.Sync(datadir.ToSnapDir(draft), draft)); err != nil {
+	if err := errors.Join(os.WriteFile(filepath.Join(draft, provisionalFile), nil, 0o600),
+		space.Sync(datadir.ToSnapDir(draft), draft)); err != nil {
 		return err
 	}
 	return errors.Join(os.Rename(draft, to), space.Sync(filepath.Dir(to)))

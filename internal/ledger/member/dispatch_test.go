@@ -24,7 +24,9 @@ func TestARelayFollowsItsShareThroughTheLedgersFaults(t *testing.T) {
 		var res ledger.Result
 		c.eventually("the ledger takes a write", func() bool {
 			var err error
-			res, err = c.client.Do(t.Context(), ledger.Txn{Then: append(more, ledger.PutJSON(ledger.SeatsKey("ours"), seats), ledger.PutJSON(ledger.SeatsKey("theirs"), seats))})
+			res, err = c.client.Do(t.Context(), ledger.Txn{
+				Then: append(more, ledger.PutJSON(ledger.SeatsKey("ours"), seats), ledger.PutJSON(ledger.SeatsKey("theirs"), seats)),
+			})
 			return err == nil
 		})
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)

@@ -60,14 +60,16 @@ func PlanForcedQuorum(ctx context.Context, seeds []string, config *tls.Config) (
 	}
 	for _, addr := range p.where(status.silent) {
 		if servesClients(ctx, addr, config) {
-			return nil, fmt.Errorf("%s tells nothing on its port P+3, but its etcd still runs; let it be reached, give it this binary, or stop it", addr)
+			return nil, fmt.Errorf("%s tells nothing on its port P+3, "+
+				"but its etcd still runs; let it be reached, give it this binary, or stop it", addr)
 		}
 	}
 	logs := p.where(func(s status) bool { return !s.silent() && !p.foreign(s) && (s.hasLog() || !s.Waiting) })
 	if len(logs) == 0 {
 		moved := slices.DeleteFunc(slices.Sorted(maps.Keys(p.of)), func(addr string) bool { return !p.competes(p.of[addr]) })
 		if len(moved) > 0 {
-			return nil, fmt.Errorf("%v have this cell's log, but it lists its members as %v; if those are their old addresses, start them there again, "+
+			return nil, fmt.Errorf("%v have this cell's log, but it lists its members as %v; "+
+				"if those are their old addresses, start them there again, "+
 				"and nothing is lost; then move them one by one with `kiteline node replace`", moved, p.list.Addrs)
 		}
 		return nil, fmt.Errorf("no member that answers has a usable log (%s); start those that may have one; if none has, "+
@@ -105,10 +107,12 @@ func prevailingList(of map[string]status) (ledger.Members, error) {
 	ranked := slices.SortedFunc(maps.Values(cells), func(a, b []string) int { return len(b) - len(a) })
 	switch {
 	case len(ranked) == 0:
-		return ledger.Members{}, fmt.Errorf("none of %v answers with a log of the ledger; start the control nodes that are left, and check --join and --secret-file",
+		return ledger.Members{}, fmt.Errorf("none of %v answers with a log of the ledger; "+
+			"start the control nodes that are left, and check --join and --secret-file",
 			slices.Sorted(maps.Keys(of)))
 	case len(ranked) > 1 && len(ranked[0]) == len(ranked[1]):
-		return ledger.Members{}, fmt.Errorf("%v and %v have the disks of different cells; restart those of the wrong one on empty disks", ranked[0], ranked[1])
+		return ledger.Members{}, fmt.Errorf("%v and %v have the disks of different cells; restart those of the wrong one on empty disks",
+			ranked[0], ranked[1])
 	}
 	newest := slices.MaxFunc(ranked[0], func(a, b string) int { return cmp.Compare(of[a].Members.Version, of[b].Members.Version) })
 	return of[newest].Members, nil

@@ -153,7 +153,8 @@ func (m *Member) wait(ctx context.Context, in incarnation) (*etcd, ledger.Member
 			return nil, list, errors.New(idRemoved)
 		case p.refusal(m.cfg.Self) != "":
 			obstacle = fmt.Errorf("the leader refuses this member: %s; nothing in %s has been changed; if that is the wrong disk, restart "+
-				"this node on its own or on an empty one; if it is the right one, restart the other control nodes on theirs", p.refusal(m.cfg.Self), m.cfg.Dir)
+				"this node on its own or on an empty one; if it is the right one, restart the other control nodes on theirs",
+				p.refusal(m.cfg.Self), m.cfg.Dir)
 		case p.claimed(m.cfg.Self, m.cfg.Seeds) != nil:
 			obstacle = p.claimed(m.cfg.Self, m.cfg.Seeds)
 		case p.starter(candidate) == m.cfg.Self && list.Version == p.list.Version && list.Cluster == p.list.Cluster && m.hasListened(list):

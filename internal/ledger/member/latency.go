@@ -151,7 +151,8 @@ func (m *Member) stepAside(ctx context.Context, in *incarnation) bool {
 	if to == "" {
 		return false
 	}
-	m.cfg.Log.Warn("the ledger's leader hands over because its disk, its network or its CPU is slow", "commit", p.of[m.cfg.Self].Latency.Fastest, "to", to)
+	m.cfg.Log.Warn("the ledger's leader hands over because its disk, its network or its CPU is slow",
+		"commit", p.of[m.cfg.Self].Latency.Fastest, "to", to)
 	if in.etcd.passLead(p.of[to].ID); in.leads() && p.dispensable(m.cfg.Self, to) {
 		// The handover is stuck behind all that the link has not yet carried. We drop
 		// that, and fall silent until the others have held an election.

@@ -400,7 +400,10 @@ func TestAPortInUseIsReportedAtOnce(t *testing.T) {
 		t.Fatal(err)
 	}
 	self := testaddr.Reserve(t)
-	cfg := Config{Self: self, Seeds: []string{self}, Listen: "127.0.0.1", Dir: t.TempDir(), CertFile: files.Cert, KeyFile: files.Key, CAFile: files.Authority}
+	cfg := Config{
+		Self: self, Seeds: []string{self}, Listen: "127.0.0.1", Dir: t.TempDir(),
+		CertFile: files.Cert, KeyFile: files.Key, CAFile: files.Authority,
+	}
 	endpoints, _ := Endpoints(cfg.Seeds)
 	squatter, err := net.Listen("tcp", endpoints[0])
 	if err != nil {

@@ -42,7 +42,9 @@ func (m *Member) openPeerPort() (err error) {
 	}
 	serverTLS := m.tls.Clone()
 	serverTLS.NextProtos = nil // Peers speak HTTP/1.1, a stream to a connection.
-	m.peerServer = &http.Server{Handler: http.HandlerFunc(m.servePeer), ConnContext: withConn, ConnState: releasePeer, ErrorLog: log.New(io.Discard, "", 0)}
+	m.peerServer = &http.Server{
+		Handler: http.HandlerFunc(m.servePeer), ConnContext: withConn, ConnState: releasePeer, ErrorLog: log.New(io.Discard, "", 0),
+	}
 	go func() { _ = m.peerServer.Serve(tls.NewListener(peerListener{l}, serverTLS)) }() // It returns when the server is closed.
 	return nil
 }

@@ -156,7 +156,8 @@ func (p poll) newestList(self string) ledger.Members {
 			if own.Members.Has(addr) || peer.Members.Has(self) {
 				newest = peer
 			}
-		case !peer.foreignTo(newest.Members) && cmp.Or(cmp.Compare(peer.Members.Version, newest.Members.Version), peer.Log.compare(newest.Log)) > 0:
+		case !peer.foreignTo(newest.Members) &&
+			cmp.Or(cmp.Compare(peer.Members.Version, newest.Members.Version), peer.Log.compare(newest.Log)) > 0:
 			newest = peer
 		}
 	}
@@ -181,7 +182,8 @@ func (p poll) claimed(self string, seeds []string) error {
 	if p.list.Cluster == "" || 2*count(seeds, claims) <= len(seeds) {
 		return nil
 	}
-	return errors.New("this disk belongs to another cell than the control nodes of --join; restart this node on its own disk or on an empty one")
+	return errors.New("this disk belongs to another cell than the control nodes of --join; " +
+		"restart this node on its own disk or on an empty one")
 }
 
 // led reports whether a member of this cell has a leader.

@@ -77,7 +77,9 @@ func TestCandidate(t *testing.T) {
 		{name: "one is silent", before: []status{waiting(1, 5, 9), waiting(2, 5, 9), {}}, why: "force-quorum"},
 		{name: "one still runs", before: []status{waiting(1, 5, 9), waiting(2, 5, 9), {ID: 3, Members: three}}, why: "still run"},
 		{name: "one is damaged", before: []status{damaged(waiting(1, 0, 0)), waiting(2, 5, 9), waiting(3, 5, 9)}, want: "b"},
-		{name: "most are damaged", before: []status{damaged(waiting(1, 0, 0)), damaged(waiting(2, 0, 0)), waiting(3, 5, 9)}, why: "a damaged log"},
+		{
+			name: "most are damaged", before: []status{damaged(waiting(1, 0, 0)), damaged(waiting(2, 0, 0)), waiting(3, 5, 9)}, why: "a damaged log",
+		},
 		{name: "most are empty", before: []status{waiting(1, 5, 9), wiped(2), wiped(3)}, why: "an empty disk"},
 		{name: "most are empty, and the operator insists", before: []status{wiped(1), waiting(2, 5, 9), wiped(3)}, forced: true, want: "b"},
 		{name: "a foreign disk is the freshest", before: []status{waiting(1, 5, 8), waiting(2, 5, 9), foreign(waiting(3, 9, 9))}, want: "b"},
@@ -184,7 +186,9 @@ func TestAChangeOfTheListKeepsAQuorumAndNoVoterOutsideIt(t *testing.T) {
 		{"abc", "b", "", "c", "abc"},
 		{"abc", "d", "d", "c", "abc"},
 	} {
-		p, r := poll{ledger.Members{Addrs: strings.Split(tc.members, ""), Joining: tc.joining, Leaving: tc.leaving}, map[string]status{}}, roster{}
+		p, r := poll{
+			ledger.Members{Addrs: strings.Split(tc.members, ""), Joining: tc.joining, Leaving: tc.leaving}, map[string]status{},
+		}, roster{}
 		for _, addr := range p.list.WithJoining() {
 			if id := uint64(addr[0]); p.list.Has(addr) {
 				r[addr], p.of[addr] = enrolment{ID: id}, status{ID: id, CaughtUp: true}
@@ -230,7 +234,8 @@ func TestSuccessor(t *testing.T) {
 		{"one sync was slow", voters, latency{ms, 900 * ms}, latency{ms, ms}, ""},
 		{"every disk is slow", voters, latency{100 * ms, 110 * ms}, latency{ms, 90 * ms}, ""},
 		{"it is slower, but fast enough", voters, latency{10 * ms, 10 * ms}, latency{ms, ms}, ""},
-		{"the fast one has no vote", rosterOf(enrolment{ID: 1}, enrolment{ID: 2}, enrolment{ID: 3, Learner: true}), latency{100 * ms, 110 * ms}, latency{ms, ms}, ""},
+		{"the fast one has no vote", rosterOf(enrolment{ID: 1}, enrolment{ID: 2},
+			enrolment{ID: 3, Learner: true}), latency{100 * ms, 110 * ms}, latency{ms, ms}, ""},
 	} {
 		p := pollOf(three, status{ID: 1, Latency: tc.own, Roster: tc.roster}, status{}, status{ID: 3, Leader: 1, Latency: tc.peer})
 		if got := p.successor("a"); got != tc.want {

@@ -138,7 +138,8 @@ func (p *promises) save() error {
 // serve answers a request for a promise of one scope.
 func (p *promises) serve(w http.ResponseWriter, r *http.Request, scope string) {
 	var next promise
-	if json.Unmarshal([]byte(r.FormValue("pledge")), &next) != nil || next.Scope != scope || p.give(next, mode(r.FormValue("mode")), false) != nil {
+	if json.Unmarshal([]byte(r.FormValue("pledge")), &next) != nil ||
+		next.Scope != scope || p.give(next, mode(r.FormValue("mode")), false) != nil {
 		w.WriteHeader(http.StatusConflict)
 	}
 }

@@ -47,7 +47,9 @@ func TestOnlyTheStreamsOfAPeerThatWasLongSilentOrHasOpenedOthersAreReset(t *test
 	s.hear(silent.Add(ledger.RedialAfter), "three", 3)
 	close(done)
 
-	for stream, want := range map[io.Reader]error{stuck: syscall.ECONNRESET, brief: nil, fresh: nil, superseded: syscall.ECONNRESET, successor: nil} {
+	for stream, want := range map[io.Reader]error{
+		stuck: syscall.ECONNRESET, brief: nil, fresh: nil, superseded: syscall.ECONNRESET, successor: nil,
+	} {
 		if _, err := io.ReadAll(stream); !errors.Is(err, want) {
 			t.Errorf("a stream ended with %v, want %v", err, want)
 		}

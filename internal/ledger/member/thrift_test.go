@@ -23,7 +23,8 @@ func TestWhichOfRaftsMessagesAreLeftOut(t *testing.T) {
 		for _, letter := range due {
 			m := map[rune]*raftpb.Message{
 				'A': {Type: raftpb.MsgApp.Enum(), Entries: []*raftpb.Entry{{}}}, 'E': {Type: raftpb.MsgApp.Enum()},
-				'H': {Type: raftpb.MsgHeartbeat.Enum()}, 'R': {Type: raftpb.MsgHeartbeat.Enum(), Context: []byte{1}}, 'V': {Type: raftpb.MsgVote.Enum()},
+				'H': {Type: raftpb.MsgHeartbeat.Enum()},
+				'R': {Type: raftpb.MsgHeartbeat.Enum(), Context: []byte{1}}, 'V': {Type: raftpb.MsgVote.Enum()},
 			}[letter]
 			if m == nil {
 				now = now.Add(tick)

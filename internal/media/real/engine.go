@@ -31,7 +31,9 @@ const (
 	overshoot = 10
 )
 
-var aac = &codecs.MPEG4Audio{Config: mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: sampleRate, ChannelConfig: 2}}
+var aac = &codecs.MPEG4Audio{
+	Config: mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: sampleRate, ChannelConfig: 2},
+}
 
 // aacName is how RFC 6381 spells AAC-LC.
 const aacName = "mp4a.40.2"

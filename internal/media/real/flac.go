@@ -56,7 +56,9 @@ func (t *flacEncoder) encode(samples []int32) (data []byte, blocks []media.Sampl
 	for block := range slices.Chunk(samples, blockSize) {
 		before := t.out.Len()
 		mustEncode(t.flac.WriteFrame(&frame.Frame{
-			Header:    frame.Header{HasFixedBlockSize: true, BlockSize: blockSize, SampleRate: sampleRate, Channels: frame.ChannelsMono, BitsPerSample: 16},
+			Header: frame.Header{
+				HasFixedBlockSize: true, BlockSize: blockSize, SampleRate: sampleRate, Channels: frame.ChannelsMono, BitsPerSample: 16,
+			},
 			Subframes: []*frame.Subframe{{SubHeader: frame.SubHeader{Pred: frame.PredVerbatim}, Samples: block, NSamples: blockSize}},
 		}))
 		blocks = append(blocks, media.Sample{Ticks: blockSize, Size: uint32(t.out.Len() - before), Key: true})

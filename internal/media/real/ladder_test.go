@@ -156,7 +156,8 @@ func TestEachRenditionIsAsItsOpeningSays(t *testing.T) {
 				var sps h264.SPS
 				_ = init.Unmarshal(bytes.NewReader(openings[id].Section))
 				_ = sps.Unmarshal(init.Tracks[0].Codec.(*codecs.H264).SPS)
-				if o := openings[id]; sps.Width() != rung.Width || sps.Height() != rung.Height || o.Width != rung.Width || o.FrameRate != rung.FrameRate {
+				o := openings[id]
+				if sps.Width() != rung.Width || sps.Height() != rung.Height || o.Width != rung.Width || o.FrameRate != rung.FrameRate {
 					t.Errorf("rung %+v is %dx%d, and is described as %+v", rung, sps.Width(), sps.Height(), o.Variant)
 				}
 				expectRuns(t, s.coloursIn(t, id), "RR")

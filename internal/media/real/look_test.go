@@ -12,7 +12,8 @@ import (
 // lastFrame shows a clip for a second, and returns the feed's last frame in RGB of 16 by 9, as its own tags have ffmpeg read it.
 func lastFrame(t *testing.T, s *show) []byte {
 	s.run(2)
-	pixels := ffmpeg(t, s.feed, "-i", "-", "-vf", "scale=flags=accurate_rnd+full_chroma_int,format=rgb24,scale=16:9:flags=neighbor+full_chroma_inp",
+	pixels := ffmpeg(t, s.feed, "-i", "-", "-vf",
+		"scale=flags=accurate_rnd+full_chroma_int,format=rgb24,scale=16:9:flags=neighbor+full_chroma_inp",
 		"-f", "rawvideo")
 	return pixels[len(pixels)-16*9*3:]
 }

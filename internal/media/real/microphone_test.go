@@ -42,7 +42,9 @@ func speak(t *testing.T, ms, channels int, args ...string) (packets [][]byte) {
 // samples no span covers. A nil packet is lost, and an empty one was never sent, as under DTX.
 func hear(t *testing.T, ms int, packets [][]byte) (pcm []int32, missing int, report align.Report) {
 	const start = clock.Time(1_800_000_000e9)
-	a, seats := align.New(profile, &engine{format: flacFormat(profile), flac: true}), room.Seats{Seat: [room.MaxSeats]room.Seat{{Speaker: room.Host, Since: 1}}}
+	a, seats := align.New(profile, &engine{format: flacFormat(profile), flac: true}), room.Seats{
+		Seat: [room.MaxSeats]room.Seat{{Speaker: room.Host, Since: 1}},
+	}
 	a.Seat(start.Add(-time.Second), &seats)
 	run, seq := trunk.Run{Speaker: room.Host, Stream: trunk.NewStream(1, 1)}, int64(0)
 	for i, payload := range packets {
@@ -102,7 +104,8 @@ func TestLostOpusIsConcealedInEveryModeAndPacketLength(t *testing.T) {
 			const voiceLevel = 4300 // RMS
 			level := math.Sqrt(energy(clean, nil) / float64(len(clean)))
 			if math.Abs(level/voiceLevel-1) > 0.1 || energy(lossy, nil) < energy(clean, nil)/2 || missing > 0 || report.Concealed == 0 {
-				t.Errorf("%s, %d ms: the level is %.0f, and %d samples are missing after %d gaps were concealed", mode, ms, level, missing, report.Concealed)
+				t.Errorf("%s, %d ms: the level is %.0f, and %d samples are missing after %d gaps were concealed",
+					mode, ms, level, missing, report.Concealed)
 			}
 		}
 	}

@@ -95,7 +95,9 @@ type show struct {
 func newShow(films ...[][][]byte) *show { return newShowWith(usualLadder, films...) }
 
 func newShowWith(ladder feed.Ladder, films ...[][][]byte) *show {
-	s := &show{Engine: must(NewEngine(profile, ladder, must(buildCodec()))), films: films, speed: 1, cast: map[uint64]media.Tile{}, spotlight: -1}
+	s := &show{
+		Engine: must(NewEngine(profile, ladder, must(buildCodec()))), films: films, speed: 1, cast: map[uint64]media.Tile{}, spotlight: -1,
+	}
 	for i, opening := range media.Openings(s.Engine) {
 		if i > 0 {
 			s.lower = append(s.lower, slices.Clone(opening.Section))
@@ -170,7 +172,8 @@ func (s *show) receive(seat int, frame [][]byte) {
 func (s *show) colours(t *testing.T) []string { return s.coloursIn(t, 0) }
 
 func (s *show) coloursIn(t *testing.T, rung int) (frames []string) {
-	pixels := ffmpeg(t, *s.rendition(rung), "-i", "-", "-fps_mode", "passthrough", "-vf", "crop=iw:8,scale=16:2", "-pix_fmt", "rgb24", "-f", "rawvideo")
+	pixels := ffmpeg(t, *s.rendition(rung), "-i", "-", "-fps_mode", "passthrough",
+		"-vf", "crop=iw:8,scale=16:2", "-pix_fmt", "rgb24", "-f", "rawvideo")
 	for frame := range slices.Chunk(pixels, 16*2*3) {
 		frames = append(frames, colourName(frame[3*4:][:3])+colourName(frame[3*12:][:3]))
 	}

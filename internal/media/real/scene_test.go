@@ -29,9 +29,13 @@ func (s *show) onStage(t *testing.T, speakers int, l room.Layout) {
 		pictures[id] = ffmpeg(t, nil, "-f", "lavfi", "-i", string(id), "-frames", "1", "-c:v", "png", "-f", "image2pipe")
 	}
 	load := func(_ context.Context, id room.ImageID) ([]byte, error) { return pictures[id], nil }
-	s.sceneState, s.thumbnails = &media.Scene{Layout: l, Renderer: patient{art.NewRenderer(art.NewFonts(t.TempDir()), load)}}, map[feed.Part][]byte{}
+	s.sceneState, s.thumbnails = &media.Scene{
+		Layout: l, Renderer: patient{art.NewRenderer(art.NewFonts(t.TempDir()), load)},
+	}, map[feed.Part][]byte{}
 	for seat := range speakers {
-		s.sceneState.Cast = append(s.sceneState.Cast, layout.Member{Seat: seat, Speaker: room.Speaker(seat + 1), Name: fmt.Sprint("Speaker ", seat)})
+		s.sceneState.Cast = append(s.sceneState.Cast, layout.Member{
+			Seat: seat, Speaker: room.Speaker(seat + 1), Name: fmt.Sprint("Speaker ", seat),
+		})
 	}
 }
 
@@ -102,7 +106,8 @@ func tileEvents(t *testing.T, rendition []byte) (lines []string) {
 		}
 		line := fmt.Sprint(e.Time)
 		for _, tile := range e.Tiles {
-			line += fmt.Sprintf(" %s@%.1f", tile.Name, tile.X) + map[bool]string{true: "+video"}[tile.Video] + map[bool]string{true: "+talking"}[tile.Talking]
+			line += fmt.Sprintf(" %s@%.1f",
+				tile.Name, tile.X) + map[bool]string{true: "+video"}[tile.Video] + map[bool]string{true: "+talking"}[tile.Talking]
 		}
 		lines = append(lines, line)
 	}

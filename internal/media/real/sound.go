@@ -17,7 +17,8 @@ const (
 	lookahead = (1+job.BlocksAhead)*job.BlockSize + cell
 )
 
-// blockAt returns the number of the first block of AAC that begins at or after a sample of the feed. A part has the blocks that begin in it.
+// blockAt returns the number of the first block of AAC that begins at or after a sample of the feed.
+// A part has the blocks that begin in it.
 func blockAt(sample uint64) uint64 { return (sample + job.BlockSize - 1) / job.BlockSize }
 
 // sum adds up the spans of a part.

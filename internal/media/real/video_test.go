@@ -39,7 +39,8 @@ func record(t testing.TB, source, format string, more ...string) (c clip) {
 		}
 		return clip{media.VP8, c.frames}
 	}
-	args = append(args, "-c:v", "libx264", "-preset", "veryfast", "-profile:v", format, "-bf", "0", "-x264-params", "aud=1:scenecut=0", "-f", "h264")
+	args = append(args, "-c:v", "libx264", "-preset", "veryfast", "-profile:v",
+		format, "-bf", "0", "-x264-params", "aud=1:scenecut=0", "-f", "h264")
 	for _, frame := range bytes.Split(ffmpeg(t, nil, append(args, more...)...), []byte{0, 0, 0, 1, 9})[1:] {
 		c.frames = append(c.frames, new(codecs.H264Payloader).Payload(1200, frame[1:]))
 	}
@@ -73,7 +74,9 @@ func TestEachCodecAndProfileShowsTheVeryFrameThatWasAskedFor(t *testing.T) {
 
 func TestACameraMayChangeItsCodecAndSizeAtAnyKeyframe(t *testing.T) {
 	s := newShowOf(record(t, "color=red:640x360", "vp8"))
-	for _, next := range []clip{record(t, "color=blue:640x360", "high"), record(t, "color=lime:321x181", "vp8"), record(t, "color=red:1280x720", "vp8"), {}} {
+	for _, next := range []clip{
+		record(t, "color=blue:640x360", "high"), record(t, "color=lime:321x181", "vp8"), record(t, "color=red:1280x720", "vp8"), {},
+	} {
 		s.run(2)
 		s.cut(0, next)
 	}
@@ -173,7 +176,8 @@ func BenchmarkRoom(b *testing.B) {
 	for _, camera := range []struct{ size, rate string }{{"640x360", "600k"}, {"1280x720", "2500k"}, {"1280x720", "6M"}} {
 		for _, format := range []string{"vp8", "high"} {
 			// The noise stands in for a sensor's, without which an encoder does not use its bitrate.
-			c := record(b, "testsrc2="+camera.size+":r=30,noise=alls=6:allf=t", format, "-b:v", camera.rate, "-maxrate", camera.rate, "-bufsize", camera.rate)
+			c := record(b, "testsrc2="+camera.size+":r=30,noise=alls=6:allf=t", format,
+				"-b:v", camera.rate, "-maxrate", camera.rate, "-bufsize", camera.rate)
 			for _, cameras := range []int{1, 6, room.MaxSeats} {
 				b.Run(fmt.Sprintf("%s/%s/%s/%d", camera.size, camera.rate, format, cameras), func(b *testing.B) {
 					s, before := newShowOf(slices.Repeat([]clip{c}, cameras)...), CPUTime()

@@ -24,7 +24,9 @@ func ffmpeg(t *testing.T, input []byte, output ...string) []byte {
 	if _, err := exec.LookPath("ffmpeg"); err != nil {
 		t.Skip("ffmpeg is not installed; install it to check the synthetic media against a real decoder")
 	}
-	args := []string{"-v", "warning", "-xerror", "-err_detect", "crccheck+bitstream+buffer+explode", "-guess_layout_max", "0", "-threads", "1", "-i", "-"}
+	args := []string{
+		"-v", "warning", "-xerror", "-err_detect", "crccheck+bitstream+buffer+explode", "-guess_layout_max", "0", "-threads", "1", "-i", "-",
+	}
 	cmd := exec.CommandContext(t.Context(), "ffmpeg", slices.Concat(args, output, []string{"-"})...)
 	var complaints bytes.Buffer
 	cmd.Stdin, cmd.Stderr = bytes.NewReader(input), &complaints

@@ -68,7 +68,8 @@ func verifyAudioTrack(t *fmp4.InitTrack) error {
 		return fmt.Errorf("track %d is %T at %d ticks a second, where the feed has its FLAC", t.ID, t.Codec, t.TimeScale)
 	}
 	if s := codec.StreamInfo; s.SampleRate != SampleRate || s.ChannelCount != 1 || s.BitDepth != 16 || s.MaxBlockSize < longestFrame {
-		return fmt.Errorf("its FLAC has %d channels of %d bits at %d Hz, in blocks of up to %d", s.ChannelCount, s.BitDepth, s.SampleRate, s.MaxBlockSize)
+		return fmt.Errorf("its FLAC has %d channels of %d bits at %d Hz, in blocks of up to %d",
+			s.ChannelCount, s.BitDepth, s.SampleRate, s.MaxBlockSize)
 	}
 	return nil
 }

@@ -67,7 +67,8 @@ func (r *Reader) Read(data []byte) (*Part, error) {
 	p.Video, p.Audio = video.interval(), audio.interval()
 	scratch := scratches.Get().(*[]byte)
 	defer scratches.Put(scratch)
-	err = errors.Join(r.initErrors[p.Profile], verifySound(p, audio, scratch), r.verifyPictures(p, pictures, scratch), verifyRate(p, video, audio))
+	err = errors.Join(r.initErrors[p.Profile], verifySound(p, audio, scratch),
+		r.verifyPictures(p, pictures, scratch), verifyRate(p, video, audio))
 	if err != nil {
 		return p, fmt.Errorf("part %d.%d: %w", p.Number.Segment(), p.Number.Index(), err)
 	}

@@ -16,7 +16,8 @@ func ReadSavedShot(frame []byte) (Shot, bool) {
 	return ReadShot(payload)
 }
 
-// IntactSavedShot reports whether such a frame has every byte that its camera made. The checksum is of the RTP payloads, so it makes those again.
+// IntactSavedShot reports whether such a frame has every byte that its camera made.
+// The checksum is of the RTP payloads, so it makes those again.
 func IntactSavedShot(frame []byte) bool {
 	var units h264.AVCC
 	if units.Unmarshal(frame) != nil || len(units) < 2 {

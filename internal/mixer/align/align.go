@@ -130,9 +130,11 @@ func (a *Aligner) Seat(now clock.Time, seats *room.Seats) {
 		if revocation.Version <= a.version || revocation.VideoOnly {
 			continue
 		}
-		ended := endedInterval{a.intervals[revocation.Seat], revocation.Seat, newVideoState(now, revocation.Video, revocation.VideoOffAt, revocation.VideoStopped), min(now, revocation.Relayed).Add(-maxShift)}
+		ended := endedInterval{a.intervals[revocation.Seat], revocation.Seat, newVideoState(now, revocation.Video,
+			revocation.VideoOffAt, revocation.VideoStopped), min(now, revocation.Relayed).Add(-maxShift)}
 		if ended.since != revocation.Since {
-			ended.onAirInterval = onAirInterval{revocation.Speaker, revocation.Since, now.Add(entryMargin), revocation.OnAirAt} // Only a cursor can say that it began earlier.
+			// Only a cursor can say that it began earlier.
+			ended.onAirInterval = onAirInterval{revocation.Speaker, revocation.Since, now.Add(entryMargin), revocation.OnAirAt}
 		}
 		a.ended = append(a.ended, ended)
 	}

@@ -477,7 +477,9 @@ func TestAFloodCostsOnlyItsSender(t *testing.T) {
 	for seq := range int64(50_000) {
 		at := time.Duration(seq) * 100 * time.Microsecond
 		r.runTo(at - deadline)
-		p := trunk.Packet{Video: true, Key: true, Marker: true, Seq: seq, Time: seq, Bounds: capture.Bounds{Capture: origin.Add(at)}, Payload: []byte{1}}
+		p := trunk.Packet{
+			Video: true, Key: true, Marker: true, Seq: seq, Time: seq, Bounds: capture.Bounds{Capture: origin.Add(at)}, Payload: []byte{1},
+		}
 		r.deliver(sending{Packet: p, who: 2, stream: trunk.Stream(1 + seq/10_000*room.MaxSeats)})
 	}
 	flooder := r.aligner.speaker(2)

@@ -16,7 +16,9 @@ func TestBFramesArePlacedInTheOrderOfTheirDecoding(t *testing.T) {
 	start := capture.Bounds{Capture: clock.Time(time.Hour), Error: time.Millisecond, Sender: 1000}
 	for seq, shown := range []int64{0, 4, 2, 1, 3, 8, 6, 5, 7, 12} {
 		stamp := start.After(time.Duration(seq) * time.Second / 25)
-		in.add(&trunk.Packet{Video: true, Seq: int64(seq), Time: shown * media.VideoClockRate / 25, Bounds: stamp, Payload: []byte{1}}, start.Capture)
+		in.add(&trunk.Packet{
+			Video: true, Seq: int64(seq), Time: shown * media.VideoClockRate / 25, Bounds: stamp, Payload: []byte{1},
+		}, start.Capture)
 	}
 	in.place(new(capture.Estimator), fit{tolerance: maxDoubt})
 	for _, p := range in.packets {

@@ -155,7 +155,8 @@ func (l *layer) decodeFrame(packets []packet, to *speaker, g *grid, report *Repo
 
 // askForKeyframe asks once a gap has outlasted a whole part, which is longer
 // than any retransmission takes, while the speaker still sends and no keyframe is on its way.
-// It also asks when the decoder's chain has grown long or old, and again with each part. The relay merges the requests, and limits their rate.
+// It also asks when the decoder's chain has grown long or old, and again with each part.
+// The relay merges the requests, and limits their rate.
 func (l *layer) askForKeyframe(stood, waiting bool, at clock.Time, report *Report) {
 	stuck := l.blocked && stood && waiting
 	l.blocked = waiting

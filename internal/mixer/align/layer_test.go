@@ -118,7 +118,8 @@ func (r *simulcastRig) expect(held int, heights ...int) {
 	}
 	repeats := len(r.shown) - len(slices.Compact(slices.Clone(r.shown)))
 	if got = slices.Compact(got); !slices.Equal(got, heights) || repeats > held || r.keyframes > 0 {
-		r.t.Errorf("the feed showed the layers %v, held %d frames and asked for %d keyframes; want %v and at most %d held", got, repeats, r.keyframes, heights, held)
+		r.t.Errorf("the feed showed the layers %v, held %d frames and asked for %d keyframes; want %v and at most %d held",
+			got, repeats, r.keyframes, heights, held)
 	}
 }
 
@@ -154,7 +155,8 @@ func TestASuccessorGoesOnInTheSameLayer(t *testing.T) {
 		r := newSimulcastRig(t)
 		r.runTo(3 * second)
 		if !large { // It has only the lowest layer, whose numbers mean nothing beside the cursor's.
-			r.history, r.delivers = slices.DeleteFunc(r.history, func(s sending) bool { return s.Layer == 1 }), func(time.Duration) bool { return false }
+			r.history, r.delivers = slices.DeleteFunc(r.history, func(s sending) bool { return s.Layer == 1 }),
+				func(time.Duration) bool { return false }
 		}
 		last := r.aligner.cursors[0].video.place
 		if r.takeOver(); !r.aligner.cursors[0].video.is(last) {

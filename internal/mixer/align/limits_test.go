@@ -60,7 +60,8 @@ func TestASpeakerOnALongPathIsInTheFeed(t *testing.T) {
 	}
 }
 
-// The path has become longer since the handshake. The RTT is split between the directions in any way, and is too long for some of the seeds.
+// The path has become longer since the handshake.
+// The RTT is split between the directions in any way, and is too long for some of the seeds.
 func TestALongPathIsSeenAndHeardAndNeverMisplaced(t *testing.T) {
 	forFirstSeeds(t, *seeds/2, func(t *testing.T, seed uint64) {
 		random := rand.New(rand.NewPCG(seed, 10))
@@ -232,7 +233,9 @@ func TestASenderThatIgnoresChecksLosesLittleVideoAtAMove(t *testing.T) {
 
 // overrunning draws a far sender whose uplink has a standing queue, and who moves to a connection that was made behind it.
 func overrunning(random *rand.Rand) *sender {
-	s := &sender{client: client(random.IntN(int(whip))), answers: true, offset: time.Hour, moves: []time.Duration{6*second + upTo(random, 8*second)}}
+	s := &sender{
+		client: client(random.IntN(int(whip))), answers: true, offset: time.Hour, moves: []time.Duration{6*second + upTo(random, 8*second)},
+	}
 	s.farDown = 50*ms + upTo(random, 400*ms)
 	s.farUp, s.overrun = s.farDown, 100*ms+upTo(random, second-2*s.farDown-100*ms)
 	return s
@@ -265,7 +268,9 @@ func TestAQueueThatDropsNothingOnALongPathMisplacesNothing(t *testing.T) {
 
 func TestALongPathThatLosesLittleIsMixedThroughAMove(t *testing.T) {
 	forFirstSeeds(t, *seeds/5, func(t *testing.T, seed uint64) {
-		s := &sender{client: client(seed % 2), answers: true, farUp: 450 * ms, farDown: 450 * ms, dropEvery: 50, moves: []time.Duration{12 * second}}
+		s := &sender{
+			client: client(seed % 2), answers: true, farUp: 450 * ms, farDown: 450 * ms, dropEvery: 50, moves: []time.Duration{12 * second},
+		}
 		if s.playAlone(t, seed); s.worst > maxShift || s.longestPause[media.Audio] > 1500*ms || s.lastMixed < showLength-second {
 			t.Errorf("client %d was mixed up to %v off, with a pause of %v, until %v", s.client, s.worst, s.longestPause[media.Audio], s.lastMixed)
 		}

@@ -225,7 +225,9 @@ func (r *rig) send(seat int, kind media.Kind, at time.Duration) {
 		t.Key, g.wantsKey = g.wantsKey || g.sent[kind]%int64(2*r.profile.FrameRate()) == 0, false
 	}
 	for i := range int(kind) + 1 {
-		s := sending{truth: t, who: room.Speaker(seat + 1), stream: trunk.NewStream(r.seats.Seat[seat].Since, uint64(seat)), arrives: at + 40*ms, copies: 1}
+		s := sending{
+			truth: t, who: room.Speaker(seat + 1), stream: trunk.NewStream(r.seats.Seat[seat].Since, uint64(seat)), arrives: at + 40*ms, copies: 1,
+		}
 		s.Packet = trunk.Packet{
 			Video: video, Key: t.Key && i == 0, Marker: i == 1, Payload: t.encode(),
 			Bounds: capture.Bounds{Capture: origin.Add(at), Error: 40 * ms, Sender: capture.SenderTime((at - 11*second).Milliseconds()) | 1},

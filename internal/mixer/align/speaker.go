@@ -180,7 +180,8 @@ func (s *speaker) decode(g *grid, report *Report) {
 // it queue up after it rather than push it out. None that was captured before from is shown.
 func (s *speaker) show(c *media.Composition, tile media.Tile, source room.VideoSource, from clock.Time, cur *cursor, g *grid) {
 	var image media.Picture
-	if i := slices.IndexFunc(s.frames, func(p videoFrame) bool { return p.is(cur.video.place) }); cur.showing && i >= 0 && cur.video.Capture >= from {
+	if i := slices.IndexFunc(s.frames, func(p videoFrame) bool { return p.is(cur.video.place) }); cur.showing &&
+		i >= 0 && cur.video.Capture >= from {
 		image, s.frames[i].shown = s.frames[i].image, true
 	}
 	rest := s.frames

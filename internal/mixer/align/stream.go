@@ -153,7 +153,10 @@ func (s *stream) receive(from *speaker, p *trunk.Packet, engine media.Engine, co
 	from.estimator.Observe(rtc.Video, p.Bounds)
 	l := s.layer(p.Layer)
 	if l == nil {
-		l = &layer{Source: trunk.Source{Stream: s.id, Layer: p.Layer}, inbox: inbox{next: math.MinInt64}, decoder: engine.NewVideoDecoder(), follows: noChain}
+		l = &layer{
+			Source: trunk.Source{Stream: s.id, Layer: p.Layer}, inbox: inbox{next: math.MinInt64},
+			decoder: engine.NewVideoDecoder(), follows: noChain,
+		}
 		s.layers = append(s.layers, l)
 	}
 	if len(p.Payload) > 0 {

@@ -64,7 +64,8 @@ func TestASlowEncoderShowsNothingFromBeforeAnUnmute(t *testing.T) {
 	for client, slowest := range map[client]time.Duration{app: 300 * ms, browser: 300 * ms, whip: 100 * ms} {
 		for encoding := time.Duration(0); encoding <= slowest; encoding += 50 * ms {
 			for _, late := range []bool{false, true} {
-				if early := mutedVideo(t, &sender{client: client, answers: true, delay: 10 * ms, encoding: encoding}, late, 0); early > 0 || early < -200*ms {
+				early := mutedVideo(t, &sender{client: client, answers: true, delay: 10 * ms, encoding: encoding}, late, 0)
+				if early > 0 || early < -200*ms {
 					t.Errorf("client %d takes %v to encode, and is shown from %v before the unmute (by a late mixer: %v)", client, encoding, early, late)
 				}
 			}

@@ -42,13 +42,17 @@ func (a *air) update(now clock.Time, seats *room.Seats) {
 	}
 	var all room.AirLog
 	all.AddPresent(*seats)
-	a.Revocations = slices.DeleteFunc(a.Revocations, func(x room.Revocation) bool { return x.Version > a.version }) // They stood for those on air.
-	a.Revocations = append(a.Revocations, slices.DeleteFunc(all.Revocations, func(x room.Revocation) bool { return x.Version <= a.version })...)
+	// They stood for those on air.
+	a.Revocations = slices.DeleteFunc(a.Revocations, func(x room.Revocation) bool { return x.Version > a.version })
+	a.Revocations = append(a.Revocations,
+		slices.DeleteFunc(all.Revocations, func(x room.Revocation) bool { return x.Version <= a.version })...)
 	a.Pauses, a.version, a.seats = append(a.Pauses, news.Pauses...), seats.Version, all
 }
 
 func (a *air) forget(before clock.Time) {
-	a.Revocations = slices.DeleteFunc(a.Revocations, func(x room.Revocation) bool { return x.Relayed < before && !slices.Contains(a.seats.Revocations, x) })
+	a.Revocations = slices.DeleteFunc(a.Revocations, func(x room.Revocation) bool {
+		return x.Relayed < before && !slices.Contains(a.seats.Revocations, x)
+	})
 	a.Pauses = slices.DeleteFunc(a.Pauses, func(p room.VideoPause) bool {
 		same := func(q room.VideoPause) bool { return q.Version == p.Version }
 		return p.To < before && !slices.ContainsFunc(a.seats.Pauses, same)

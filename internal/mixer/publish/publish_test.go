@@ -71,14 +71,20 @@ func (w *world) must(err error) {
 }
 
 func (w *world) kick(id room.ID) {
-	_, err := w.ledger.Do(w.t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.SeatsKey(id), nil), ledger.Put(ledger.RevocationKey(id), nil)}})
+	_, err := w.ledger.Do(w.t.Context(), ledger.Txn{
+		Then: []ledger.Op{ledger.Put(ledger.SeatsKey(id), nil), ledger.Put(ledger.RevocationKey(id), nil)},
+	})
 	w.must(err)
 }
 
 // kickAt is a kick whose position is after so many of a mixer's parts.
 func (w *world) kickAt(id room.ID, mixer, composed uint64) {
-	seats := room.Seats{Version: 1, Revocations: room.Revocations{Latest: []room.Revocation{{Version: 1, Position: room.Position{Mixer: mixer, Composed: composed}}}}}
-	_, err := w.ledger.Do(w.t.Context(), ledger.Txn{Then: []ledger.Op{ledger.PutJSON(ledger.SeatsKey(id), seats), ledger.Put(ledger.RevocationKey(id), nil)}})
+	seats := room.Seats{Version: 1, Revocations: room.Revocations{
+		Latest: []room.Revocation{{Version: 1, Position: room.Position{Mixer: mixer, Composed: composed}}},
+	}}
+	_, err := w.ledger.Do(w.t.Context(), ledger.Txn{
+		Then: []ledger.Op{ledger.PutJSON(ledger.SeatsKey(id), seats), ledger.Put(ledger.RevocationKey(id), nil)},
+	})
 	w.must(err)
 }
 
@@ -165,7 +171,8 @@ func (m *mixer) settle() string {
 		if o.Kind == Resume {
 			m.next[o.Room] = Part{Room: o.Room, Turn: o.Turn, SeatsRev: o.SeatsRev, Number: o.Head.Next}
 		}
-		lines = append(lines, fmt.Sprint(o.Room, [...]string{Resume: " resume ", Committed: " committed ", Deposed: " deposed "}[o.Kind], o.Head.Next))
+		lines = append(lines,
+			fmt.Sprint(o.Room, [...]string{Resume: " resume ", Committed: " committed ", Deposed: " deposed "}[o.Kind], o.Head.Next))
 	}
 	return strings.Join(lines, ", ")
 }
@@ -236,7 +243,9 @@ func TestAKickThatTheMixerHearsOfDoesNotWaitForASlowCommit(t *testing.T) {
 	m.run(m.poll()...)
 	slow := m.poll()
 	m.add("red", "bc")
-	m.Seat("red", room.Seats{Version: 1, Revocations: room.Revocations{Latest: []room.Revocation{{Version: 1, Position: room.Position{Mixer: 1, Composed: 2}}}}}, 1)
+	m.Seat("red", room.Seats{
+		Version: 1, Revocations: room.Revocations{Latest: []room.Revocation{{Version: 1, Position: room.Position{Mixer: 1, Composed: 2}}}},
+	}, 1)
 	m.want("red resume 2")
 	m.run(slow...)
 	m.want("red committed 1, red committed 2")
@@ -252,7 +261,8 @@ func TestBacklogsDrainInTurnAndHoldUpNoLiveRoom(t *testing.T) {
 	}
 	m.add("live", "x")
 	m.want("live committed 1, red committed 2, green committed 2, blue committed 2, red committed 8, green committed 8, blue committed 8")
-	if second := m.settle(); !strings.HasPrefix(second, "red committed 16, red committed 24, red committed 32") || strings.Contains(second, "blue") {
+	second := m.settle()
+	if !strings.HasPrefix(second, "red committed 16, red committed 24, red committed 32") || strings.Contains(second, "blue") {
 		t.Errorf("the second turns begin with: %s", second)
 	}
 	for range maxDrainTime/(10*packInterval) - 1 {

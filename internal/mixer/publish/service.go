@@ -52,7 +52,8 @@ func NewService(kv ledger.KV, b bucket.Bucket, spool Spool, c *clock.Clock, metr
 	count("parts_overflowed_total", "Parts dropped because their room had too many under way.", &counts.Overflowed)
 	count("publish_retries_total", "Claims, writes and commits that were tried again.", &counts.Retried)
 	metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "kiteline_mixer_backlog_bytes", Help: "Memory taken by parts that await their commit. It grows while the ledger or the stores are down.",
+		Name: "kiteline_mixer_backlog_bytes",
+		Help: "Memory taken by parts that await their commit. It grows while the ledger or the stores are down.",
 	}, func() float64 {
 		s.mu.Lock()
 		defer s.mu.Unlock()

@@ -52,7 +52,9 @@ func (p *patience) note(took time.Duration) { p.usual.Add((int64(took) - p.usual
 // hedge makes up to n tries, each as soon as the one before has failed, or is late and the budget
 // allows it. After a 429 or a 503 the next needs the budget too, and waits first.
 // It returns nil when one reports that the work is done. Others may then still be running.
-func (p *patience) hedge(ctx context.Context, n int, running *sync.WaitGroup, late func(i int), try func(i int) (done bool, err error)) error {
+func (p *patience) hedge(
+	ctx context.Context, n int, running *sync.WaitGroup, late func(i int), try func(i int) (done bool, err error),
+) error {
 	type result struct {
 		done bool
 		err  error

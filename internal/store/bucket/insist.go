@@ -67,7 +67,8 @@ func insist[T any](ctx context.Context, w *watchdog, request func(context.Contex
 				w.busy.Store(new(time.Now()))
 			}
 			active, moved = time.Now(), total
-		} else if time.Since(active) >= patience && time.Since(*w.busy.Load()) >= stuckAfter && (w.served.Load().After(sent) || w.probes.Allow()) {
+		} else if time.Since(active) >= patience && time.Since(*w.busy.Load()) >= stuckAfter &&
+			(w.served.Load().After(sent) || w.probes.Allow()) {
 			sent, active = time.Now(), time.Now()
 			go send(sent)
 		}

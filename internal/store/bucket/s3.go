@@ -268,7 +268,9 @@ func (s *S3) root() string {
 func (s *S3) keyAfter(ctx context.Context, prefix, after string) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
 	defer cancel()
-	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix, StartAfter: after, Recursive: true, MaxKeys: 1}) {
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{
+		Prefix: prefix, StartAfter: after, Recursive: true, MaxKeys: 1,
+	}) {
 		if object.Err != nil {
 			return "", fmt.Errorf("list the S3 bucket %s: %w", s.bucket, object.Err)
 		}

@@ -136,14 +136,16 @@ func (s *S3) withoutAbsent(ctx context.Context, packRange pack.Range, seqs []uin
 func (s *S3) noted(ctx context.Context, packRange pack.Range, infix string) (all []ledger.Span, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, s3Timeout)
 	defer cancel()
-	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.absences(packRange) + infix, Recursive: true}) {
+	for object := range s.client.ListObjectsIter(ctx, s.bucket,
+		minio.ListObjectsOptions{Prefix: s.absences(packRange) + infix, Recursive: true}) {
 		var spans []ledger.Span
 		err := object.Err
 		if err == nil {
 			err = s.getJSON(ctx, object.Key, &spans)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("read which packs from %s on are absent from the S3 bucket %s: %w", packRange.Pack(packRange.First), s.bucket, err)
+			return nil, fmt.Errorf("read which packs from %s on are absent from the S3 bucket %s: %w",
+				packRange.Pack(packRange.First), s.bucket, err)
 		}
 		all = append(all, spans...)
 	}

@@ -31,7 +31,8 @@ func (s *S3) SaveSuperblock(ctx context.Context, owner string, superblock ledger
 	superblock.HoldsLog = false // A bucket holds none, whichever node writes it.
 	data, err := json.Marshal(superblock)
 	if err == nil {
-		_, err = s.client.PutObject(ctx, s.bucket, s.superblockKey(owner), bytes.NewReader(data), int64(len(data)), "", "", minio.PutObjectOptions{})
+		_, err = s.client.PutObject(ctx, s.bucket, s.superblockKey(owner),
+			bytes.NewReader(data), int64(len(data)), "", "", minio.PutObjectOptions{})
 	}
 	if err != nil {
 		return fmt.Errorf("save the superblock of the S3 bucket %s: %w", s.bucket, err)

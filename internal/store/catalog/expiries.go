@@ -48,7 +48,9 @@ func (c *Catalog) Outlived(ctx context.Context, root feed.Ref, t clock.Time, exc
 }
 
 // Expired is EndedBefore for the rooms whose own retention ran out before t, if due agrees.
-func (c *Catalog) Expired(ctx context.Context, root feed.Ref, t clock.Time, except []room.ID, due func(*feed.Head) bool) ([]room.ID, error) {
+func (c *Catalog) Expired(
+	ctx context.Context, root feed.Ref, t clock.Time, except []room.ID, due func(*feed.Head) bool,
+) ([]room.ID, error) {
 	if !HasTimeline(root) {
 		return nil, nil
 	}
@@ -59,7 +61,9 @@ func (c *Catalog) Expired(ctx context.Context, root feed.Ref, t clock.Time, exce
 	return c.datedBefore(ctx, trees.Expiries, t, except, due)
 }
 
-func (c *Catalog) datedBefore(ctx context.Context, top feed.Ref, t clock.Time, except []room.ID, wanted func(*feed.Head) bool) ([]room.ID, error) {
+func (c *Catalog) datedBefore(
+	ctx context.Context, top feed.Ref, t clock.Time, except []room.ID, wanted func(*feed.Head) bool,
+) ([]room.ID, error) {
 	passed := map[Key]bool{}
 	for _, id := range except {
 		passed[KeyOf(id)] = true

@@ -61,7 +61,8 @@ func TestTombstonesAreHandedOnAndBackAndDeleteNoRecording(t *testing.T) {
 			t.Fatalf("%s was copied: %v (%v)", id, found, err)
 		}
 	}
-	if statuses, err := first.catalog.Statuses(ctx, first.kv, ids[len(ids)-100:]); err != nil || !slices.Equal(slices.Compact(statuses), []Status{Recorded}) {
+	if statuses, err := first.catalog.Statuses(ctx, first.kv, ids[len(ids)-100:]); err != nil ||
+		!slices.Equal(slices.Compact(statuses), []Status{Recorded}) {
 		t.Errorf("the first cell's rooms are %v (%v)", statuses, err)
 	}
 }

@@ -183,7 +183,9 @@ func Table(id feed.PackID, tail []byte) ([]Entry, error) {
 
 // ReadTable returns the table of a saved pack. tail returns the pack's last size bytes,
 // or all if it is shorter.
-func ReadTable(ctx context.Context, id feed.PackID, tail func(ctx context.Context, id feed.PackID, size int) ([]byte, error)) ([]Entry, error) {
+func ReadTable(
+	ctx context.Context, id feed.PackID, tail func(ctx context.Context, id feed.PackID, size int) ([]byte, error),
+) ([]Entry, error) {
 	data, err := tail(ctx, id, UsualTail)
 	if size := TailSize(data); err == nil && size > len(data) {
 		data, err = tail(ctx, id, size)

@@ -11,7 +11,9 @@ import { Failure } from "./errors.js";
  * @returns {Promise<MediaStreamTrack>}
  */
 export async function openDevice(source, constraints = {}) {
-  if (!isSecureContext) throw new Failure("insecure_origin", `a browser gives the ${source} only to a page that is served over HTTPS, or from localhost`);
+  if (!isSecureContext) {
+    throw new Failure("insecure_origin", `a browser gives the ${source} only to a page that is served over HTTPS, or from localhost`);
+  }
   const open = source === "screen" ? "getDisplayMedia" : "getUserMedia";
   if (!navigator.mediaDevices?.[open]) throw new Failure("unsupported", `this browser cannot send a ${source}`);
   try {
@@ -19,7 +21,8 @@ export async function openDevice(source, constraints = {}) {
   } catch (error) {
     switch (error instanceof Error && error.name) {
       case "NotAllowedError":
-        throw new Failure("permission_denied", `the browser was not allowed to use your ${source}; allow it beside the address, and try again`);
+        throw new Failure("permission_denied",
+          `the browser was not allowed to use your ${source}; allow it beside the address, and try again`);
       case "NotFoundError":
       case "OverconstrainedError":
         throw new Failure("no_device", `no ${source} was found; connect one, and try again`);

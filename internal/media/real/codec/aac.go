@@ -26,7 +26,8 @@ type audioEncoder struct {
 
 func (lib *Library) newAudioEncoder() (*audioEncoder, error) {
 	context, err := lib.openContext(lib.findEncoder("aac"), map[string]string{
-		"ar": strconv.Itoa(job.SampleRate), "ch_layout": "stereo", "time_base": fmt.Sprint("1/", job.SampleRate), "b": strconv.Itoa(job.AudioBitRate),
+		"ar": strconv.Itoa(job.SampleRate), "ch_layout": "stereo",
+		"time_base": fmt.Sprint("1/", job.SampleRate), "b": strconv.Itoa(job.AudioBitRate),
 		// The channels' difference is silence, so all the bits go to their sum. The tools that are off are for far fewer bits.
 		"aac_coder": "fast", "aac_ms": "1", "aac_is": "0", "aac_pns": "0", "aac_tns": "0", "flags": "bitexact",
 	}, lib.takePlanarFloats)
@@ -46,7 +47,8 @@ func (lib *Library) newAudioEncoder() (*audioEncoder, error) {
 func (e *audioEncoder) encode(samples []int16, emit func([]byte)) error {
 	const ahead = job.BlocksAhead * job.BlockSize
 	if start := samples[:ahead]; !slices.Equal(start, e.ahead) {
-		// After silence the first block would pass for an attack, and get a window that does not fit the frame before. After its mirror image it does not.
+		// After silence the first block would pass for an attack, and get a window that does not fit the frame before.
+		// After its mirror image it does not.
 		leadIn := slices.Concat(start, start)
 		slices.Reverse(leadIn[:ahead])
 		if err := e.feed(leadIn, func([]byte) {}); err != nil {

@@ -48,7 +48,8 @@ func (c *camera) run(terms job.Terms, tiles []job.Tile, pictures chan<- *image.Y
 	}
 }
 
-// turn decodes some tiles' frames, and scales each tile's last picture into a buffer. It returns the pictures, and what is left of the budget.
+// turn decodes some tiles' frames, and scales each tile's last picture into a buffer.
+// It returns the pictures, and what is left of the budget.
 func (c *camera) turn(terms job.Terms, tiles []job.Tile, buffers []*image.YCbCr) (shown []*image.YCbCr, left time.Duration) {
 	lock := c.isolation.RLocker()
 	if terms.Alone {

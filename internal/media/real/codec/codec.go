@@ -28,7 +28,9 @@ const progressInterval = 50 * time.Millisecond
 // Serve does the jobs that come from in until it ends. It calls busy before each
 // job, and idle after.
 func (lib *Library) Serve(in io.Reader, out io.Writer, busy, idle func()) error {
-	c := compositor{lib: lib, replies: bufio.NewWriterSize(out, 64<<10), cameras: map[uint64]*camera{}, workers: make(chan struct{}, job.Workers)}
+	c := compositor{
+		lib: lib, replies: bufio.NewWriterSize(out, 64<<10), cameras: map[uint64]*camera{}, workers: make(chan struct{}, job.Workers),
+	}
 	for jobs := gob.NewDecoder(in); ; idle() {
 		var j job.Job
 		if err := jobs.Decode(&j); errors.Is(err, io.EOF) {

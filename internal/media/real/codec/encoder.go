@@ -39,7 +39,9 @@ func (lib *Library) newEncoder(formats []job.Format) (*encoder, error) {
 		if err != nil {
 			return nil, err
 		}
-		r := &rung{videoEncoder: video, size: image.Pt(f.Width, f.Height), scaler: scaler{lib: lib}, step: formats[0].FrameRate / f.FrameRate, keyDue: true}
+		r := &rung{
+			videoEncoder: video, size: image.Pt(f.Width, f.Height), scaler: scaler{lib: lib}, step: formats[0].FrameRate / f.FrameRate, keyDue: true,
+		}
 		r.busy.SetLimit(1)
 		e.rungs = append(e.rungs, r)
 	}

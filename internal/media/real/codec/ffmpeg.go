@@ -18,7 +18,8 @@ var releases = []release{{63, 10, 4}, {62, 9, 4}, {61, 8, 4}, {60, 7, 8}, {59, 6
 
 type release struct {
 	avcodec, swscale int
-	// sampleFormatAt is how many bytes after a context's sample_rate its sample_fmt lies, which no option sets. Until FFmpeg 7, channels came between.
+	// sampleFormatAt is how many bytes after a context's sample_rate its sample_fmt lies, which no option sets.
+	// Until FFmpeg 7, channels came between.
 	sampleFormatAt uintptr
 }
 
@@ -113,21 +114,26 @@ func Load() (*Library, error) {
 	var setLogLevel func(int32)
 	for name, function := range map[string]any{
 		"avcodec_find_encoder_by_name": &lib.findEncoder, "avcodec_find_decoder_by_name": &lib.findDecoder,
-		"avcodec_alloc_context3": &lib.newContext, "av_opt_set": &lib.setOption, "avcodec_open2": &lib.open, "avcodec_free_context": &lib.freeContext,
+		"avcodec_alloc_context3": &lib.newContext, "av_opt_set": &lib.setOption,
+		"avcodec_open2": &lib.open, "avcodec_free_context": &lib.freeContext,
 		"avcodec_send_packet": &lib.sendPacket, "avcodec_receive_packet": &lib.receivePacket,
 		"avcodec_send_frame": &lib.sendFrame, "avcodec_receive_frame": &lib.receiveFrame,
 		"av_frame_alloc": &lib.newFrame, "av_frame_get_buffer": &lib.allocPlanes, "av_frame_free": &lib.freeFrame,
-		"av_packet_alloc": &lib.newPacket, "av_new_packet": &lib.allocData, "av_packet_unref": &lib.releaseData, "av_packet_free": &lib.freePacket,
+		"av_packet_alloc": &lib.newPacket, "av_new_packet": &lib.allocData,
+		"av_packet_unref": &lib.releaseData, "av_packet_free": &lib.freePacket,
 		"av_log_set_level": &setLogLevel, "av_opt_find": &lib.findOption, "memcpy": &lib.copyTo,
 	} {
 		purego.RegisterLibFunc(function, avcodec, name) // The search includes the libraries on which libavcodec depends.
 	}
-	for name, function := range map[string]any{"sws_getCachedContext": &lib.prepareScaler, "sws_scale": &lib.scale, "sws_freeContext": &lib.freeScaler} {
+	for name, function := range map[string]any{
+		"sws_getCachedContext": &lib.prepareScaler, "sws_scale": &lib.scale, "sws_freeContext": &lib.freeScaler,
+	} {
 		purego.RegisterLibFunc(function, swscale, name)
 	}
 	setLogLevel(logQuiet)
 	if lib.findEncoder("aac") == 0 || lib.findDecoder(decoderNames[media.H264]) == 0 || lib.findDecoder(decoderNames[media.VP8]) == 0 {
-		return nil, errors.New("this build of libavcodec lacks an encoder for AAC, or a decoder for H.264 or VP8; install one that has them, such as Debian's")
+		return nil, errors.New("this build of libavcodec lacks an encoder for AAC, " +
+			"or a decoder for H.264 or VP8; install one that has them, such as Debian's")
 	}
 	return lib, lib.x264.load(avcodec)
 }

@@ -61,7 +61,8 @@ func (x *x264) load(avcodec uintptr) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("this build of libavcodec is not linked to libx264 (%d to %d); install one that is, such as Debian's", oldestX264, newestX264)
+	return fmt.Errorf("this build of libavcodec is not linked to libx264 (%d to %d); install one that is, such as Debian's",
+		oldestX264, newestX264)
 }
 
 // x264Options change the preset "superfast".

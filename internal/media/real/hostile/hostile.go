@@ -44,7 +44,8 @@ func (v *Video) Overlaps(n int) []byte {
 func (v *Video) idr(first int) []byte {
 	const flatMacroblock = "00100111" // Intra 16x16 with DC prediction, and no residual
 	v.frameNum, v.keyframes = 0, v.keyframes+1
-	return unit(0x65, ue(first), ue(7), ue(0), fixed(0, 16), ue(v.keyframes%2), "0 0 1", strings.Repeat(flatMacroblock, v.Width*v.Height-first))
+	return unit(0x65, ue(first), ue(7), ue(0), fixed(0, 16), ue(v.keyframes%2),
+		"0 0 1", strings.Repeat(flatMacroblock, v.Width*v.Height-first))
 }
 
 // Skips returns n P pictures in which every macroblock is skipped. Each takes about ten bytes.

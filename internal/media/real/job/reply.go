@@ -52,7 +52,9 @@ type header struct {
 
 // Write sends the reply.
 func (r Reply) Write(w io.Writer) error {
-	b, err := binary.Append(nil, binary.LittleEndian, header{r.Decoding, r.Done, r.CPU, uint32(len(r.Frame.Data)), r.Refused, r.Frame.Key, r.Track})
+	b, err := binary.Append(nil, binary.LittleEndian, header{
+		r.Decoding, r.Done, r.CPU, uint32(len(r.Frame.Data)), r.Refused, r.Frame.Key, r.Track,
+	})
 	if err == nil {
 		_, err = w.Write(append(b, r.Frame.Data...))
 	}
