@@ -24,6 +24,7 @@ func (s *trial) shows(count int, profile string, act func(*room, context.Context
 				r.awaitShow(ctx, rand.IntN(6))
 			}
 		})
+		s.actors.Go(func() { r.impersonate(s.actors.ctx) })
 		s.afterwards = append(s.afterwards, func() {
 			passes, last := r.badPasses(other), r.cast()
 			for edge, file := range feedFiles {

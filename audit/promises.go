@@ -137,7 +137,7 @@ var promises = []promise{
 	{"A recovery keeps late media, and fences late PUTs", "preserved@recover-un* track_absent@recover-un*", "the late PUTs"}, // P120
 	{"A user is the same everywhere", "told@shows* hooked@shows* linearizable@shows*", "names and metadata; the users in a state or a list of tracks"},
 	{"A ban is a kick, and shuts the API", "linearizable@shows* absent@shows* track_absent@shows* stream_key", "asks; anonymous speakers"},
-	{"A role ends at its place in the order", "linearizable@shows*", "a moderator's mutes; a former host with another's token, which is a known issue"},
+	{"A role ends at its place in the order", "linearizable@shows* own_token", "a moderator's mutes; an invitation that a former host made"},
 	{"A hand-over keeps the media, and moves the tracks", "last_host recorded@shows* preserved@shows*", "a gap in what the speakers get"},
 	{"Backstage and muted video are never on air", "absent@shows* video_absent@shows* all_absent@shows* track_absent@shows*", "a track's last 200 ms before a return"},
 	{"Only the crew gets backstage", "overheard", "that the crew does get it"},

@@ -206,6 +206,21 @@ func (r *room) intrigue(ctx context.Context, rng *rand.Rand) {
 	}
 }
 
+// impersonate has the host keep asking for the token of another speaker, all of whom have users. A hand-over may come in between.
+func (r *room) impersonate(ctx context.Context) {
+	for sleep(ctx, 3*time.Second) {
+		s := r.cast()
+		who := host + rand.IntN(s.named)
+		if who == s.host || !s.known.has(who) {
+			continue
+		}
+		resp := r.request(s.host, "POST", "/tokens", fmt.Sprintf(`{"speaker":%d}`, who)).send(ctx, r.api(rand.IntN(6)))
+		if r.definite(resp) {
+			r.expect("own_token", resp.status == 403, "in room %s, host %d gets %s for the token of speaker %d", r.log.ID, s.host, gist(resp), who)
+		}
+	}
+}
+
 var feedFiles = strings.Fields(`main.m3u8 main-replay.m3u8 index.m3u8 index.m3u8?_HLS_msn=1&_HLS_part=0 replay.m3u8 init.mp4 0.m4s 1.0.m4s
 	1/index.m3u8 1/0.m4s keyframes/index.m3u8 recording.mp4 recording.mp4?from=0&to=1 thumbnail.jpg viewers.json`)
 
