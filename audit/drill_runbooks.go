@@ -217,6 +217,7 @@ func backup(s *trial) error {
 	}
 	s.wait(3)
 	for _, r := range rooms {
+		s.awaitClose(r, func() int { return 0 })
 		resp, err := r.reread(0, "recording.mp4")
 		s.must(err)
 		sums[r] = crc32.ChecksumIEEE(resp.body)
