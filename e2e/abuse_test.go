@@ -196,7 +196,9 @@ func floodTheDecoders(t *testing.T, c *manualCell) {
 	var running sync.WaitGroup
 	t.Cleanup(func() { running.Wait(); pool.Close() })
 	running.Go(func() {
-		_ = pool.Speak(t.Context(), speaker.Config{Control: c.API, Token: guest.Token, Room: r.ID, Speaker: guest.Speaker, Profile: feed.Standard, Talking: 1})
+		_ = pool.Speak(t.Context(), speaker.Config{
+			Control: c.API, Token: guest.Token, Room: r.ID, Speaker: guest.Speaker, Profile: feed.Standard, Talking: 1,
+		})
 	})
 	eventually(t, "the room's first segment", func() bool { _, ok := tryDownload(c.file(r.ID, "0.m4s")); return ok })
 	defer c.watchFeed(t, r.ID)()
@@ -273,7 +275,8 @@ const rawOpusType = 111
 // connectRaw connects a room's host, who offers to send Opus and H.264.
 func (c *manualCell) connectRaw(t *testing.T, r api.CreatedRoom) *rawSpeaker {
 	identity, a := must(rtc.NewIdentity()), &rawSpeaker{ours: rtc.NewCredentials()}
-	offer := strings.Replace(rtc.SpeakerOffer(a.ours, identity), "a=rtpmap:0 ", fmt.Sprintf("a=rtpmap:%d opus/48000/2\r\na=rtpmap:0 ", rawOpusType), 1)
+	offer := strings.Replace(rtc.SpeakerOffer(a.ours, identity),
+		"a=rtpmap:0 ", fmt.Sprintf("a=rtpmap:%d opus/48000/2\r\na=rtpmap:0 ", rawOpusType), 1)
 	answer := must(rtc.ParseAnswer(must(c.operator.As(r.HostToken).Offer(t.Context(), r.ID, "", offer)).SDP))
 	a.conn, a.theirs = must(net.Dial("udp", answer.Addr.String())), answer.Credentials
 	t.Cleanup(func() { a.conn.Close() })
@@ -326,7 +329,9 @@ func (a *rawSpeaker) sendFrame(now time.Time, kind rtc.Kind, payloads ...[]byte)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	formats := rtc.Formats{Media: [rtc.Kinds]uint8{rawOpusType, rtc.SpeakerFormats.Media[rtc.Video]}, AudioCodec: rtc.Opus}
-	h := rtc.Header{SSRC: rtc.AudioSSRC + uint32(kind), Type: formats.Media[kind], Time: uint32(formats.Codec(kind).Ticks(clock.Time(now.UnixNano())))}
+	h := rtc.Header{
+		SSRC: rtc.AudioSSRC + uint32(kind), Type: formats.Media[kind], Time: uint32(formats.Codec(kind).Ticks(clock.Time(now.UnixNano()))),
+	}
 	for i, payload := range payloads {
 		a.seq[kind]++
 		h.Seq, h.Marker = a.seq[kind], kind == rtc.Video && i == len(payloads)-1

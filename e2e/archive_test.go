@@ -89,7 +89,8 @@ func (c *manualCell) returnBehindACut(mixer *manualNode) {
 	t := c.t
 	killNodes(mixer)
 	time.Sleep(9 * time.Second)
-	shell(t, "nft add table ip cut; nft add chain ip cut in '{ type filter hook input priority 0; }'; nft add rule ip cut in tcp sport %d drop", c.node("relay-0").port)
+	shell(t, "nft add table ip cut; nft add chain ip cut in '{ type filter hook input priority 0; "+
+		"}'; nft add rule ip cut in tcp sport %d drop", c.node("relay-0").port)
 	mixer.start()
 	eventually(t, "the mixer to be up", func() bool { return len(linesOfLog(mixer, "msg=up")) == 2 })
 	time.Sleep(13 * time.Second)
@@ -297,7 +298,8 @@ func TestAnArchiveOnDiskIsWaitedForRecordedUpToAKickAndErased(t *testing.T) {
 	eventually(t, "the archive to be erased", func() bool { return archivesOf(relay) == 0 })
 }
 
-// The room gets a new standby, which holds nothing of the pause's first half. Which relay the mixer reads first is a race, so there are several rooms.
+// The room gets a new standby, which holds nothing of the pause's first half.
+// Which relay the mixer reads first is a race, so there are several rooms.
 //
 //e2e:cores 2
 func TestAMixerThatWakesToANewStandbySkipsNothing(t *testing.T) {

@@ -268,7 +268,8 @@ func TestAMixerThatIsCutOffInAnOutageOfControlLeavesNoGap(t *testing.T) {
 	c, id, _ := showOnMixers(t, 1)
 	suspendFor(16*time.Second, c.ofRole(ledger.Control)[:2]...)
 	time.Sleep(3 * time.Second)
-	shell(t, "nft add table ip cut; nft add chain ip cut in '{ type filter hook input priority 0; }'; nft add rule ip cut in tcp sport %d drop", c.node("relay-0").port)
+	shell(t, "nft add table ip cut; nft add chain ip cut in '{ type filter hook input priority 0; "+
+		"}'; nft add rule ip cut in tcp sport %d drop", c.node("relay-0").port)
 	time.Sleep(10 * time.Second)
 	shell(t, "nft delete table ip cut")
 	time.Sleep(7 * time.Second)
@@ -388,7 +389,9 @@ func TestABacklogOutlivesTheRestartOfTwoMixers(t *testing.T) {
 	stopNodes(holders...)
 	time.Sleep(2 * time.Second)
 	startNodes(holders...)
-	eventually(t, "the mixers to be up", func() bool { return len(linesOfLog(holders[0], "msg=up"))+len(linesOfLog(holders[1], "msg=up")) == 4 })
+	eventually(t, "the mixers to be up", func() bool {
+		return len(linesOfLog(holders[0], "msg=up"))+len(linesOfLog(holders[1], "msg=up")) == 4
+	})
 	time.Sleep(4 * time.Second)
 	startNodes(stores...)
 	time.Sleep(5 * time.Second)

@@ -29,7 +29,8 @@ const noisyCamera = `
 
 func TestBrowsersGetTheLayerThatTheirDownlinkCarries(t *testing.T) {
 	t.Parallel()
-	capDownlinks(t, `window.media = await navigator.mediaDevices.getUserMedia({audio: true, video: {width: 640, height: 360}});`, 330, t.Fatalf)
+	capDownlinks(t, `window.media = await navigator.mediaDevices.getUserMedia({audio: `+
+		`true, video: {width: 640, height: 360}});`, 330, t.Fatalf)
 }
 
 // The camera fills its layers.
@@ -83,7 +84,8 @@ func capDownlinks(t *testing.T, camera string, kbps float64, late func(string, .
 			n.mu.Unlock()
 		}
 		for b := range listeners {
-			for since := time.Now(); !eval[bool](b, `return shown.height === %d && shown.frames > 30`, step.height); time.Sleep(100 * time.Millisecond) {
+			for since := time.Now(); !eval[bool](b, `return shown.height === %d && shown.frames > 30`,
+				step.height); time.Sleep(100 * time.Millisecond) {
 				if time.Since(since) > time.Minute {
 					late("with a cap of %v kbit/s, a listener had no 30 frames of %d lines in a minute", step.kbps, step.height)
 					return

@@ -109,7 +109,8 @@ func TestAStillScreenStaysInTheFeedWhenItsRoomChangesMixer(t *testing.T) {
 	asked := screen.requests.Load()
 	must(c.operator.Drain(t.Context(), must(c.operator.Room(t.Context(), r.ID)).Mixer))
 	if c.letRun(r.ID, 15); !shown() {
-		t.Errorf("15 s after its mixer was drained, the feed is an empty stage. The screen has had %d requests for a keyframe since.", screen.requests.Load()-asked)
+		t.Errorf("15 s after its mixer was drained, the feed is an empty stage. The screen has had %d requests for a keyframe since.",
+			screen.requests.Load()-asked)
 	}
 }
 
@@ -133,7 +134,8 @@ func TestASpeakerWhoChangesToADeviceWithASlowerClockIsMixed(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), length)
 		defer cancel()
 		_ = pool.Speak(ctx, speaker.Config{
-			Control: c.API, Token: r.HostToken, Room: r.ID, Speaker: room.Host, Profile: feed.Standard, Talking: 1, Link: &offsetDevice{offset: offset},
+			Control: c.API, Token: r.HostToken, Room: r.ID, Speaker: room.Host,
+			Profile: feed.Standard, Talking: 1, Link: &offsetDevice{offset: offset},
 		})
 	}
 	speak(r, 0, 4*time.Second)
@@ -236,7 +238,8 @@ func TestARealRoomLeavesAMixerThatIsShortOfCPU(t *testing.T) {
 		for _, n := range must(c.operator.Nodes(t.Context())) {
 			states[n.Name] = n.State
 		}
-		t.Errorf("20 to 35 s into the fault the playlist is up to %v behind, and the recording has skipped %v. The room is on %s. %s is %v, and %s is %v.",
+		t.Errorf("20 to 35 s into the fault the playlist is up to %v behind, "+
+			"and the recording has skipped %v. The room is on %s. %s is %v, and %s is %v.",
 			behind, skipped, must(c.operator.Room(t.Context(), r.ID)).Mixer, starved.name, states[starved.name], idle.name, states[idle.name])
 	}
 }

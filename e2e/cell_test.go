@@ -83,7 +83,8 @@ func freePorts(t *testing.T) int {
 
 func (c *cell) start() {
 	c.t.Helper()
-	c.cmd = exec.Command(kiteline, "up", "--dir", c.dir, "--port", strconv.Itoa(c.port), "--demo-rooms", "1", "--cells", strconv.Itoa(max(c.cells, 1)))
+	c.cmd = exec.Command(kiteline, "up", "--dir", c.dir, "--port", strconv.Itoa(c.port),
+		"--demo-rooms", "1", "--cells", strconv.Itoa(max(c.cells, 1)))
 	for _, flag := range c.flags {
 		c.cmd.Args = append(c.cmd.Args, "--flag="+flag)
 	}

@@ -23,7 +23,9 @@ import (
 
 var (
 	onlyVP8  = webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeVP8, ClockRate: 90000}
-	onlyHigh = webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeH264, ClockRate: 90000, SDPFmtpLine: "packetization-mode=1;profile-level-id=64001f"}
+	onlyHigh = webrtc.RTPCodecCapability{
+		MimeType: webrtc.MimeTypeH264, ClockRate: 90000, SDPFmtpLine: "packetization-mode=1;profile-level-id=64001f",
+	}
 )
 
 // encodeColour has libvpx or x264 encode a second of one colour, in 720p at 30 frames/s.

@@ -17,7 +17,9 @@ func TestABrowsersColourReachesTheFeed(t *testing.T) {
 	c := startCell(t, "control=--admission=off")
 	id := c.createRoom(api.NewRoom{}).ID
 	b := openBrowser(t, c.API[0]+"/openapi.json")
-	for _, camera := range []string{`[149, 74, 64], {matrix: "bt709", fullRange: false}`, `[134, 75, 61], {matrix: "smpte170m", fullRange: true}`} {
+	for _, camera := range []string{
+		`[149, 74, 64], {matrix: "bt709", fullRange: false}`, `[134, 75, 61], {matrix: "smpte170m", fullRange: true}`,
+	} {
 		eval[any](b, `
 			const {Control, Speaker} = await import(%q), [[y, u, v], space] = [%s], area = 320 * 180;
 			const track = new MediaStreamTrackGenerator({kind: "video"}), writer = track.writable.getWriter();

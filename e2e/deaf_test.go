@@ -53,7 +53,8 @@ func TestChromiumIsRecordedWhileItsDownlinkIsDead(t *testing.T) {
 //e2e:cores 2
 func TestChromiumSendsItsVideoWhileItsDownlinkIsDead(t *testing.T) {
 	camera := filepath.Join(t.TempDir(), "camera.y4m")
-	ffmpegFrom(t, nil, "-f", "lavfi", "-i", "testsrc2=320x180:r=15,noise=alls=25:allf=t", "-t", "2", "-pix_fmt", "yuv420p", camera, "-t", "0", "-f", "null")
+	ffmpegFrom(t, nil, "-f", "lavfi", "-i", "testsrc2=320x180:r=15,noise=alls=25:allf=t",
+		"-t", "2", "-pix_fmt", "yuv420p", camera, "-t", "0", "-f", "null")
 	c := startOpenManualCell(t).cell
 	id := c.openRoomOfThree(room.Synthetic).ID
 	var out atomic.Bool

@@ -87,7 +87,8 @@ func planCellOnEtcd(t *testing.T) (c *manualCell, etcd *manualNode) {
 	etcd.start()
 	awaitReady(etcd)
 	tls := func(name string) string { return filepath.Join(etcd.dir, "tls", name) }
-	return planCell(t, "--etcd", fmt.Sprint("127.0.0.1:", etcd.port+2), "--etcd-ca", tls("cell.crt"), "--etcd-cert", tls("node.crt"), "--etcd-key", tls("node.key")), etcd
+	return planCell(t, "--etcd", fmt.Sprint("127.0.0.1:", etcd.port+2), "--etcd-ca",
+		tls("cell.crt"), "--etcd-cert", tls("node.crt"), "--etcd-key", tls("node.key")), etcd
 }
 
 // Nothing tells a quick restart from a restore to the last moment, which would lack the last parts.
@@ -107,7 +108,8 @@ func TestAnEtcdOfTheOperatorsIsInDoubtAfterEvenAQuickRestart(t *testing.T) {
 	c.letRun(id, 2)
 }
 
-// The etcd is restored to a copy that lacks a kick. One control node has been paused since before the copy, and the others start on new folders.
+// The etcd is restored to a copy that lacks a kick.
+// One control node has been paused since before the copy, and the others start on new folders.
 //
 //e2e:cores 2
 func TestARestoredEtcdOfTheOperatorsIsNotServedWhileTheStoresAreDown(t *testing.T) {

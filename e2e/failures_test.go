@@ -43,7 +43,8 @@ func TestAClientThatCannotConnectSaysWhyAndHoldsNoSeat(t *testing.T) {
 	}
 
 	// This Chromium is refused every permission. It also takes a name that is not localhost for the cell's.
-	b := openBrowser(t, "about:blank", chromedp.Flag("use-fake-ui-for-media-stream", "deny"), chromedp.Flag("host-resolver-rules", "MAP studio.test 127.0.0.1"))
+	b := openBrowser(t, "about:blank", chromedp.Flag("use-fake-ui-for-media-stream", "deny"),
+		chromedp.Flag("host-resolver-rules", "MAP studio.test 127.0.0.1"))
 	visit := func(origin, token string) {
 		check(chromedp.Do(b.ctx, chromedp.Navigate("about:blank"), chromedp.Navigate(origin+"/studio#token="+token)))
 	}
@@ -54,7 +55,8 @@ func TestAClientThatCannotConnectSaysWhyAndHoldsNoSeat(t *testing.T) {
 	b.says("served over HTTPS")
 	visit(c.API[0], token.ForOperator(must(mesh.ReadSecret(c.dir+"/secret")), -time.Minute))
 	b.says("not allowed")
-	eval[any](b, paint+`navigator.mediaDevices.getUserMedia = async ({video}) => video ? paint("red") : Promise.reject(new DOMException("", "NotFoundError"))`)
+	eval[any](b, paint+`navigator.mediaDevices.getUserMedia = async ({video}) => video ? paint("red") : `+
+		`Promise.reject(new DOMException("", "NotFoundError"))`)
 	b.press("", "Turn microphone on")
 	b.says("No microphone was found")
 	b.press("", "Start the show")
@@ -67,7 +69,8 @@ func TestAClientThatCannotConnectSaysWhyAndHoldsNoSeat(t *testing.T) {
 	}
 	visit(c.API[0], invite(c.demo))
 	b.says("not allowed")
-	eval[any](b, paint+`navigator.mediaDevices.getUserMedia = async ({video}) => video ? paint("red") : Promise.reject(new DOMException("", "NotFoundError"))`)
+	eval[any](b, paint+`navigator.mediaDevices.getUserMedia = async ({video}) => video ? paint("red") : `+
+		`Promise.reject(new DOMException("", "NotFoundError"))`)
 	b.press("", "Take a seat")
 	b.says("All eight guest seats are taken")
 	must(c.operator.Change(t.Context(), c.demo, room.Kick, 5))
@@ -78,7 +81,8 @@ func TestAClientThatCannotConnectSaysWhyAndHoldsNoSeat(t *testing.T) {
 
 	for _, s := range spoiled {
 		scripts.until(`%s.state !== "seated"`, s.code)
-		if got := eval[string](scripts, "const {state, error} = %s; return `${state} ${error.code}: ${error.message}`", s.code); !strings.HasPrefix(got, "failed "+s.code) || !strings.Contains(got, s.words) {
+		got := eval[string](scripts, "const {state, error} = %s; return `${state} ${error.code}: ${error.message}`", s.code)
+		if !strings.HasPrefix(got, "failed "+s.code) || !strings.Contains(got, s.words) {
 			t.Errorf("got %q, want %s and %q", got, s.code, s.words)
 		}
 	}

@@ -30,7 +30,8 @@ func greyFilm(t *testing.T, size string, gop int) (frames [][]byte) {
 	scene := "color=gray:16x16:r=30,geq=lum='110+mod(N*11,120)':cb=128:cr=128,scale=160x160[middle];" +
 		"testsrc2=" + size + ":r=30[pattern];[pattern][middle]overlay=(W-w)/2:(H-h)/2"
 	stream := ffmpegFrom(t, nil, "-f", "lavfi", "-i", scene, "-frames", strconv.Itoa(gop), "-pix_fmt", "yuv420p",
-		"-c:v", "libx264", "-preset", "superfast", "-tune", "zerolatency", "-profile:v", "baseline", "-b:v", "2M", "-maxrate", "2M", "-bufsize", "1M",
+		"-c:v", "libx264", "-preset", "superfast", "-tune", "zerolatency",
+		"-profile:v", "baseline", "-b:v", "2M", "-maxrate", "2M", "-bufsize", "1M",
 		"-threads", "1", "-x264-params", "aud=1:keyint=infinite:scenecut=0", "-f", "h264")
 	for _, frame := range bytes.Split(stream, delimiter)[1:] {
 		frames = append(frames, slices.Concat(delimiter, frame))
@@ -135,10 +136,12 @@ func middleGreys(c *manualCell, id room.ID, from, to int) []byte {
 	for n := from; n < to; n++ {
 		data = append(data, download(c.t, c.file(id, fmt.Sprint(n, ".m4s")))...)
 	}
-	return ffmpegFrom(c.t, data, "-i", "-", "-an", "-fps_mode", "passthrough", "-vf", "crop=16:16,scale=1:1", "-pix_fmt", "gray", "-f", "rawvideo")
+	return ffmpegFrom(c.t, data, "-i", "-", "-an", "-fps_mode", "passthrough",
+		"-vf", "crop=16:16,scale=1:1", "-pix_fmt", "gray", "-f", "rawvideo")
 }
 
-// stillness returns the longest time for which the one camera of a standard room is frozen or missing, and for how long in all it is missing.
+// stillness returns the longest time for which the one camera of a standard room is frozen or missing,
+// and for how long in all it is missing.
 func stillness(greys []byte) (longest, missing time.Duration) {
 	const frame = time.Second / 30
 	var still time.Duration

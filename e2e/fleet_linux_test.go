@@ -80,7 +80,8 @@ faults:
 	}
 	playing.Wait()
 
-	if code, output := runLab(t, "check", "--plan", plan, filepath.Join(records, "m0")); code != 2 || !strings.Contains(output, "[m1 m2 m3 m4]") {
+	if code, output := runLab(t, "check", "--plan", plan, filepath.Join(records, "m0")); code != 2 ||
+		!strings.Contains(output, "[m1 m2 m3 m4]") {
 		t.Errorf("one machine's record got exit code %d:\n%s", code, output)
 	}
 	code, output := runLab(t, "check", "--plan", plan, records, "--report", path)

@@ -169,7 +169,8 @@ func (c *manualCell) expectService(when string, id room.ID, nodes []*manualNode)
 // api.Client it never reconnects: the channel is closed when the stream ends.
 func (c *cell) openSignals(client *http.Client, base string, id room.ID, token string) <-chan string {
 	c.t.Helper()
-	r := must(http.NewRequestWithContext(c.t.Context(), http.MethodGet, fmt.Sprintf("%s/v1/rooms/%s/signals?access_token=%s", base, id, token), nil))
+	r := must(http.NewRequestWithContext(c.t.Context(), http.MethodGet,
+		fmt.Sprintf("%s/v1/rooms/%s/signals?access_token=%s", base, id, token), nil))
 	res, err := client.Do(r)
 	if err != nil || res.StatusCode != http.StatusOK {
 		c.t.Fatalf("open a signaling stream: %v %v", res, err)

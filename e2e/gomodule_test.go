@@ -80,7 +80,8 @@ func TestTheGoExampleIsBuiltFromAGitURLAndRunsAShow(t *testing.T) {
 	awaitReady(c.nodes...)
 	// The example starts once the cell takes real rooms.
 	c.createRoom(public.NewRoom{Speakers: 1, Ladder: smallLadder})
-	printed := runScript(t, project, fmt.Sprintf("exec ./show -api %s -secret-file %s -listen %s", strings.Join(c.API, ","), c.secretFile(), listen))
+	printed := runScript(t, project,
+		fmt.Sprintf("exec ./show -api %s -secret-file %s -listen %s", strings.Join(c.API, ","), c.secretFile(), listen))
 	t.Log(printed)
 	for _, want := range []string{"webhook: join Ann", `got \d\d+ pictures and \d\d+ packets`, "saved show.mp4"} {
 		if !regexp.MustCompile(want).MatchString(printed) {
@@ -112,7 +113,8 @@ func sendLoop(s *speaker.Speaker, frames [][]byte) {
 
 //e2e:cores 3
 func TestTheGoSpeakerAndPlayerOutliveARelayAnEdgeAndAToken(t *testing.T) {
-	film := ffmpegFrom(t, nil, strings.Fields("-f lavfi -i testsrc2=d=90:s=160x90 -preset ultrafast -tune zerolatency -g 9999 -aud 1 -f h264")...)
+	film := ffmpegFrom(t, nil,
+		strings.Fields("-f lavfi -i testsrc2=d=90:s=160x90 -preset ultrafast -tune zerolatency -g 9999 -aud 1 -f h264")...)
 	c, ctx := startOpenManualCell(t, ledger.Relay, ledger.Edge), t.Context()
 	backend := must(public.NewClient(c.API, c.AdminToken, nil))
 	r := c.createRoom(public.NewRoom{Speakers: 2, Private: true, Ladder: smallLadder})

@@ -69,7 +69,8 @@ func TestAResumedNodeDoesNotRepeatAnUnmute(t *testing.T) {
 // pauseAmidRequests has each room's host make a request of node first, and pauses the node while those wait for its next round.
 func pauseAmidRequests(t *testing.T, c *manualCell, node *manualNode, rooms []singleReply, ask func(host *api.Client, r singleReply)) {
 	client := api.NewClient([]string{node.url(), c.API[0]}, c.AdminToken, nil)
-	must(client.Via(0).CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic, Profile: "thin"})) // The next round is 25 ms after this one.
+	// The next round is 25 ms after this one.
+	must(client.Via(0).CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic, Profile: "thin"}))
 	var hosts sync.WaitGroup
 	for _, r := range rooms {
 		hosts.Go(func() { ask(client.Via(0).As(r.HostToken), r) })
@@ -121,7 +122,8 @@ func TestAForwardedEndOfASessionDoesNotEndTheNext(t *testing.T) {
 			}
 		}
 		if len(freed) > 0 {
-			t.Fatalf("after pause %d, the hosts of %d rooms have lost the seats that they took after their sessions had ended; %s is one", try+1, len(freed), freed[0])
+			t.Fatalf("after pause %d, the hosts of %d rooms have lost the seats that they took after their sessions had ended; %s is one",
+				try+1, len(freed), freed[0])
 		}
 	}
 }
@@ -140,7 +142,8 @@ func TestAForwardedUnmuteDoesNotUndoALaterMute(t *testing.T) {
 	}
 	change := func(r singleReply, op room.Op) {
 		url, body := fmt.Sprintf("%s/v1/rooms/%s/changes", main.API[0], r.ID), fmt.Sprintf(`{"op": %q, "speaker": 2}`, op)
-		if reply, _ := untilAnswered(singleTry{method: http.MethodPost, url: url, token: r.HostToken, key: string(op), body: body}.send); reply.status != http.StatusOK {
+		reply, _ := untilAnswered(singleTry{method: http.MethodPost, url: url, token: r.HostToken, key: string(op), body: body}.send)
+		if reply.status != http.StatusOK {
 			t.Errorf("the %s got %v", op, reply)
 		}
 	}
@@ -191,7 +194,9 @@ func TestAFailedWHIPRequestLeavesALaterSessionAlone(t *testing.T) {
 		return must(c.operator.Room(t.Context(), r.ID)).Standby != ""
 	})
 	post := func(node int, offer string) singleReply {
-		return singleTry{method: http.MethodPost, url: fmt.Sprintf("%s/v1/rooms/%s/whip", c.API[node], r.ID), token: r.HostToken, body: offer}.send()
+		return singleTry{
+			method: http.MethodPost, url: fmt.Sprintf("%s/v1/rooms/%s/whip", c.API[node], r.ID), token: r.HostToken, body: offer,
+		}.send()
 	}
 	told := c.followSignals(r.ID)
 	hung := must(c.operator.Room(t.Context(), r.ID)).Relay
@@ -217,6 +222,7 @@ func TestAFailedWHIPRequestLeavesALaterSessionAlone(t *testing.T) {
 	if now := must(c.operator.Room(t.Context(), r.ID)); now.State.Find(room.Host) < 0 {
 		told.mu.Lock()
 		defer told.mu.Unlock()
-		t.Errorf("the encoder has lost its seat, though nobody asked for that; its connection is %v, and signaling said %q", encoder.ConnectionState(), told.lines)
+		t.Errorf("the encoder has lost its seat, though nobody asked for that; its connection is %v, and signaling said %q",
+			encoder.ConnectionState(), told.lines)
 	}
 }

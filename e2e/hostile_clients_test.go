@@ -157,12 +157,15 @@ func TestAViewerCannotStopKicksInOtherRooms(t *testing.T) {
 	time.Sleep(time.Second)
 
 	// The host of the first room kicks the guest, and turns to the next node after each failure.
-	kick := singleTry{method: http.MethodPost, token: victim.HostToken, key: "kick", body: fmt.Sprintf(`{"op": "kick", "speaker": %d}`, guest.Speaker)}
+	kick := singleTry{
+		method: http.MethodPost, token: victim.HostToken, key: "kick", body: fmt.Sprintf(`{"op": "kick", "speaker": %d}`, guest.Speaker),
+	}
 	asked := time.Now()
 	for node := range c.API {
 		kick.url = fmt.Sprintf("%s/v1/rooms/%s/changes", c.API[node], victim.ID)
 		reply := kick.send()
-		if t.Logf("after %v, control-%d answers the kick: %v", time.Since(asked).Round(time.Millisecond), node, reply); reply.status == http.StatusOK {
+		t.Logf("after %v, control-%d answers the kick: %v", time.Since(asked).Round(time.Millisecond), node, reply)
+		if reply.status == http.StatusOK {
 			break
 		}
 		if node == len(c.API)-1 {
@@ -267,7 +270,8 @@ func TestOneRoomCannotFillTheControlNodes(t *testing.T) {
 		statuses[tryPooled(t.Context(), http.MethodPost, r.url(n, "/changes"), tokens[n%len(tokens)], body).status]++
 	}
 	memory, disk := use()
-	t.Logf("after the answers %v, every control node has gone from %d to %d MB of memory, and from %d to %d MB of disk", statuses, memory0, memory, disk0, disk)
+	t.Logf("after the answers %v, every control node has gone from %d to %d MB of memory, and from %d to %d MB of disk",
+		statuses, memory0, memory, disk0, disk)
 	if memory-memory0 > 300 || disk-disk0 > 200 {
 		t.Error("one room's refused changes fill the control nodes")
 	}

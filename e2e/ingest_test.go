@@ -90,7 +90,8 @@ func secondsOf(c *manualCell, id room.ID, from, to int) (greys []byte, levels []
 	return greys, append(levels, 0)[:len(greys)]
 }
 
-// awaitBroadcast waits for two new seconds of the feed that have the whole film: its tone at its pitch and level, and in step with its picture.
+// awaitBroadcast waits for two new seconds of the feed that have the whole film: its tone at its pitch and level,
+// and in step with its picture.
 func awaitBroadcast(c *manualCell, id room.ID, when string) {
 	c.t.Helper()
 	next := int(time.Since(feedBegan(c, id))/time.Second) + 1

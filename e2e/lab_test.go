@@ -27,7 +27,9 @@ func runLab(t *testing.T, args ...string) (code int, output string) {
 // runLabInMemory is runLab with the nodes' folders in a tmpfs, for a scenario in which other tests' use of the disk must play no part.
 func runLabInMemory(t *testing.T, args ...string) (code int, output string) {
 	t.Helper()
-	mount := []string{"--map-root-user", "--mount", "sh", "-c", `mount -t tmpfs -o size=16g tmpfs "$0" && exec "$@" --dir "$0"`, t.TempDir(), kitelab}
+	mount := []string{
+		"--map-root-user", "--mount", "sh", "-c", `mount -t tmpfs -o size=16g tmpfs "$0" && exec "$@" --dir "$0"`, t.TempDir(), kitelab,
+	}
 	return runToEnd(t, exec.CommandContext(t.Context(), "unshare", append(mount, args...)...))
 }
 
@@ -79,7 +81,8 @@ func skipIfUnsupported(t *testing.T, output string) {
 	}
 }
 
-// demandNoWrongAnswer returns the report of a run that may miss time limits. No node may have crashed, and nothing be broken that no fault excuses.
+// demandNoWrongAnswer returns the report of a run that may miss time limits.
+// No node may have crashed, and nothing be broken that no fault excuses.
 func demandNoWrongAnswer(t *testing.T, path, output string) report.Report {
 	t.Helper()
 	if _, err := os.Stat(path); err != nil {

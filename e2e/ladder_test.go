@@ -71,7 +71,9 @@ func TestEveryRenditionOfAnOperatorsLadderOutlastsItsMixerAndLacksWhoWasKicked(t
 		}
 	}
 
-	ladder := feed.Ladder{{Width: 360, Height: 640, FrameRate: 30, BitRate: 500_000}, {Width: 180, Height: 320, FrameRate: 15, BitRate: 150_000}}
+	ladder := feed.Ladder{
+		{Width: 360, Height: 640, FrameRate: 30, BitRate: 500_000}, {Width: 180, Height: 320, FrameRate: 15, BitRate: 150_000},
+	}
 	r := openRealRoom(c, api.NewRoom{Speakers: 1, Ladder: ladder})
 	guest := seatListener(c, r.ID)
 	pool := must(speaker.NewPool(feed.Standard, 1))
@@ -130,16 +132,20 @@ func TestTheCodecEncodesALadderWithEachFFmpegThatIsInstalled(t *testing.T) {
 		tone[i] = int16(8000 * math.Sin(2*math.Pi*440*float64(i)/48_000))
 	}
 	for _, folder := range folders {
-		engine, err := real.NewEngine(feed.Standard, feed.DefaultLadder(feed.Standard, false), "env", "LD_LIBRARY_PATH="+folder, "../bin/kitecodec")
+		engine, err := real.NewEngine(feed.Standard, feed.DefaultLadder(feed.Standard, false),
+			"env", "LD_LIBRARY_PATH="+folder, "../bin/kitecodec")
 		if err != nil {
 			t.Fatalf("with the libraries in %q: %v", folder, err)
 		}
 		encoder := engine.NewEncoder()
-		part := encoder.Encode(nil, &media.Composition{Frames: make([][]media.Tile, 16), Spans: []media.Span{{Sound: media.Sound{PCM: tone}, Len: 25_600}}})
+		part := encoder.Encode(nil, &media.Composition{
+			Frames: make([][]media.Tile, 16), Spans: []media.Span{{Sound: media.Sound{PCM: tone}, Len: 25_600}},
+		})
 		best := slices.Concat(engine.Init(), part[:encoder.(media.Bundler).Tracks()[0].Ref.Size])
 		heard := loudness(ffmpegFrom(t, best, "-i", "-", "-ac", "1", "-ar", "8000", "-f", "s16le"), 440)
 		frames := len(ffmpegFrom(t, best, "-i", "-", "-an", "-s", "2x2", "-pix_fmt", "gray", "-f", "rawvideo")) / 4
-		if t.Logf("with the libraries in %q: %d frames, and a tone of %.0f", folder, frames, heard); frames != 16 || math.Abs(heard/8000-1) > 0.1 {
+		t.Logf("with the libraries in %q: %d frames, and a tone of %.0f", folder, frames, heard)
+		if frames != 16 || math.Abs(heard/8000-1) > 0.1 {
 			t.Error("want 16 and 8000")
 		}
 	}

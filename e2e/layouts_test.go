@@ -37,7 +37,8 @@ func (c *cell) expectSketch(id room.ID, want string) {
 	c.t.Helper()
 	eventually(c.t, want+" in the feed", func() bool {
 		n, _ := c.segments(id)
-		return n > 0 && sketch(c.t, slices.Concat(download(c.t, c.file(id, "init.mp4")), download(c.t, c.file(id, fmt.Sprint(n-1, ".m4s"))))) == want
+		return n > 0 &&
+			sketch(c.t, slices.Concat(download(c.t, c.file(id, "init.mp4")), download(c.t, c.file(id, fmt.Sprint(n-1, ".m4s"))))) == want
 	})
 }
 

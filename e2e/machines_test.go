@@ -26,7 +26,9 @@ type machines struct {
 }
 
 func hasOnlyLoopback() bool {
-	return !slices.ContainsFunc(must(net.Interfaces()), func(i net.Interface) bool { return i.Flags&(net.FlagUp|net.FlagLoopback) == net.FlagUp })
+	return !slices.ContainsFunc(must(net.Interfaces()), func(i net.Interface) bool {
+		return i.Flags&(net.FlagUp|net.FlagLoopback) == net.FlagUp
+	})
 }
 
 // needDefaultRoute gives a network of the test's own a default route, by a link that leads nowhere.
@@ -112,7 +114,8 @@ func (c *machines) powerOff(n *manualNode) {
 
 // drop has a machine's firewall discard the incoming packets that match.
 func (c *machines) drop(n *manualNode, match string, args ...any) {
-	c.shell(n, `nft 'add table ip f; add chain ip f in { type filter hook input priority 0; }; add rule ip f in %s drop'`, fmt.Sprintf(match, args...))
+	c.shell(n, `nft 'add table ip f; add chain ip f in { type filter hook input priority 0; }; add rule ip f in %s drop'`,
+		fmt.Sprintf(match, args...))
 }
 
 // stuck reports whether a send buffer of one member's towards another is full.

@@ -46,7 +46,8 @@ func TestTwoChromiumsTalkThroughLossyLinks(t *testing.T) {
 	for seed := range uint64(2) {
 		browsers = append(browsers, c.joinWith(c.behind(settings, seed, false), must(c.operator.Invite(t.Context(), id)).Token))
 	}
-	const playing = `(await inbound("video")).some((s) => s.framesDecoded > %d) && (await inbound("audio")).some((s) => s.totalAudioEnergy > 0)`
+	const playing = `(await inbound("video")).some((s) => s.framesDecoded ` +
+		`> %d) && (await inbound("audio")).some((s) => s.totalAudioEnergy > 0)`
 	for _, b := range browsers {
 		b.until(playing, 0)
 	}

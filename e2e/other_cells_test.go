@@ -28,7 +28,9 @@ func TestACellThatHasNotJoinedDeniesNoRoom(t *testing.T) {
 	b.node("control-0").awaitLog("cannot join the service")
 	ask := func(method, path, token string) (reply singleReply) {
 		eventually(t, "the new cell to serve its API", func() bool {
-			reply = singleTry{method: method, url: b.API[0] + path, token: token, body: map[string]string{http.MethodPost: `{"name": "Cy"}`}[method]}.send()
+			reply = singleTry{
+				method: method, url: b.API[0] + path, token: token, body: map[string]string{http.MethodPost: `{"name": "Cy"}`}[method],
+			}.send()
 			return reply.status != 0 && !strings.Contains(reply.text, "still joining") && !strings.Contains(reply.text, "no store has joined")
 		})
 		return reply
@@ -40,11 +42,14 @@ func TestACellThatHasNotJoinedDeniesNoRoom(t *testing.T) {
 	if reply := ask(http.MethodPost, "/v1/rooms/"+string(live.ID)+"/asks", live.AudienceToken); reply.status == http.StatusNotFound {
 		t.Errorf("a viewer asks for a seat in a live room, and gets %v", reply)
 	}
-	if reply := ask(http.MethodGet, "/v1/rooms", main.AdminToken); reply.status == http.StatusOK && !strings.Contains(reply.text, string(live.ID)) && !strings.Contains(reply.text, "unreachable") {
+	if reply := ask(http.MethodGet, "/v1/rooms", main.AdminToken); reply.status == http.StatusOK &&
+		!strings.Contains(reply.text, string(live.ID)) && !strings.Contains(reply.text, "unreachable") {
 		t.Errorf("the list of the service's live rooms claims to be whole: %v", reply)
 	}
-	if reply := ask(http.MethodDelete, "/v1/rooms/"+string(ended.ID)+"/recording", main.AdminToken); reply.status == http.StatusOK && strings.Contains(reply.text, "false") {
-		t.Errorf("the deletion of a recording gets %v, which says that there is none; its cell lists %+v", reply, must(main.operator.Recordings(t.Context(), 10)))
+	if reply := ask(http.MethodDelete, "/v1/rooms/"+string(ended.ID)+"/recording", main.AdminToken); reply.status == http.StatusOK &&
+		strings.Contains(reply.text, "false") {
+		t.Errorf("the deletion of a recording gets %v, which says that there is none; its cell lists %+v",
+			reply, must(main.operator.Recordings(t.Context(), 10)))
 	}
 	awaitReady(b.node("edge-0"))
 	for _, file := range []string{"replay.m3u8", "recording.mp4"} {
@@ -70,7 +75,8 @@ func TestADeletionInARemovedCellIsNotAcknowledged(t *testing.T) {
 	main.run("cell drain b")
 	main.run("cell remove b --abandon-recordings")
 	main.awaitCells("main active")
-	if status, answer := request(t, http.MethodDelete, main.API[0]+"/v1/rooms/"+string(r.ID)+"/recording", main.AdminToken, ""); status == http.StatusOK {
+	status, answer := request(t, http.MethodDelete, main.API[0]+"/v1/rooms/"+string(r.ID)+"/recording", main.AdminToken, "")
+	if status == http.StatusOK {
 		t.Errorf("the deletion gets %s, and cell b still has the recording", answer)
 	}
 }
@@ -134,7 +140,8 @@ func TestARecoveredFirstCellDoesNotDenyItsService(t *testing.T) {
 	main.recoverOnEmptyDisks()
 	main.awaitCells("b unreachable, main active")
 	main.expectKeyRefused(liveKey, api.Unavailable)
-	if status, body := request(t, http.MethodGet, main.API[0]+"/v1/rooms/"+string(live.ID), main.AdminToken, ""); status != http.StatusServiceUnavailable {
+	status, body := request(t, http.MethodGet, main.API[0]+"/v1/rooms/"+string(live.ID), main.AdminToken, "")
+	if status != http.StatusServiceUnavailable {
 		t.Errorf("the room of a cell that main has not heard from: %d %s", status, body)
 	}
 	signalNodes(syscall.SIGCONT, b.ofRole(ledger.Control)...)

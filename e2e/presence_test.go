@@ -303,7 +303,8 @@ func (c *cell) whipOverTCP(r api.CreatedRoom) *webrtc.PeerConnection {
 		must(peer.AddTransceiverFromTrack(track, webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionSendonly}))
 	}
 	check(peer.SetLocalDescription(must(peer.CreateOffer(nil))))
-	status, answer := request(c.t, http.MethodPost, fmt.Sprintf("%s/v1/rooms/%s/whip", c.API[0], r.ID), r.HostToken, peer.LocalDescription().SDP)
+	status, answer := request(c.t, http.MethodPost,
+		fmt.Sprintf("%s/v1/rooms/%s/whip", c.API[0], r.ID), r.HostToken, peer.LocalDescription().SDP)
 	if status != http.StatusCreated {
 		c.t.Fatalf("the offer got %d %s", status, answer)
 	}

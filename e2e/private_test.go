@@ -137,7 +137,9 @@ func TestViewersWithTokensOfTheirOwnShareVarnishsCopy(t *testing.T) {
 	audience.Wait()
 
 	// All these files are in the cache by now.
-	files, brief := []string{"init.mp4", "1.m4s", "1.0.m4s", "index.m3u8?_HLS_msn=1&_HLS_part=0", "main.m3u8", "recording.mp4"}, c.admitViewer(id, 8)
+	files, brief := []string{
+		"init.mp4", "1.m4s", "1.0.m4s", "index.m3u8?_HLS_msn=1&_HLS_part=0", "main.m3u8", "recording.mp4",
+	}, c.admitViewer(id, 8)
 	for _, file := range files {
 		download(t, api.FeedURL(cdn, brief.Token, id)+file)
 	}

@@ -84,7 +84,9 @@ func moveToAndFro(t *testing.T, firefox bool, engine room.Engine) {
 	c := startOpenManualCell(t, ledger.Relay).cell
 	id := c.openRoomOfThree(engine).ID
 	other := c.connectBare(id, c.seatNewGuest(id).Token, false)
-	go keepCalling(t.Context(), 20*time.Millisecond, func() { other.sendAudio(uint32(time.Now().UnixMilli()*8), []byte(strings.Repeat("\xff", 160))) })
+	go keepCalling(t.Context(), 20*time.Millisecond, func() {
+		other.sendAudio(uint32(time.Now().UnixMilli()*8), []byte(strings.Repeat("\xff", 160)))
+	})
 
 	var out atomic.Bool
 	link := c.newNetwork(scenario.Link{Delay: 20 * time.Millisecond}, 1)
@@ -108,7 +110,8 @@ func moveToAndFro(t *testing.T, firefox bool, engine room.Engine) {
 		out.Store(true)
 		time.AfterFunc(outage, func() { out.Store(false) })
 		var gaps, silent []string
-		for ; time.Since(began) < 16*time.Second || time.Since(last) > 100*time.Millisecond && time.Since(began) < time.Minute; time.Sleep(5 * time.Millisecond) {
+		for ; time.Since(began) < 16*time.Second ||
+			time.Since(last) > 100*time.Millisecond && time.Since(began) < time.Minute; time.Sleep(5 * time.Millisecond) {
 			if n := other.audio.Load(); n > count {
 				if gap := time.Since(last); gap > 400*time.Millisecond {
 					gaps = append(gaps, fmt.Sprintf("%d ms from %d ms", gap.Milliseconds(), last.Sub(began).Milliseconds()))
@@ -283,7 +286,8 @@ func TestAnOlderClientThatWakesDoesNotTakeTheSeat(t *testing.T) {
 		}
 	}))
 	t.Cleanup(alarm.Close)
-	eval[any](older, `setTimeout(() => { const x = new XMLHttpRequest(); x.open("GET", %q, false); x.send() }, 50)`, alarm.URL) // freezes the page
+	// freezes the page
+	eval[any](older, `setTimeout(() => { const x = new XMLHttpRequest(); x.open("GET", %q, false); x.send() }, 50)`, alarm.URL)
 	newer := c.joinWith(c.openChromiumOr(false), token)
 	newer.until("speaker.relay")
 	time.Sleep(3 * time.Second)

@@ -254,7 +254,9 @@ func TestRecoverRebuildsTheLedgerFromTheStores(t *testing.T) {
 	c.awaitAttested(kicked, spoken.Add(2*time.Second))
 	killNodes(controls...)
 	signalNodes(syscall.SIGCONT, stores[:2]...)
-	eventually(t, "a whole uncommitted segment to be saved", func() bool { return savedParts(stores[0], kicked).Segment() > uint64(announced) })
+	eventually(t, "a whole uncommitted segment to be saved", func() bool {
+		return savedParts(stores[0], kicked).Segment() > uint64(announced)
+	})
 	wipe(controls...)
 	startNodes(append(controls, stores[2])...)
 	stores[2].awaitLog("refusing the ledger")

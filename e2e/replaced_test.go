@@ -56,7 +56,8 @@ func TestAClientThatReachesOnlyTheStandbyTakesOverAtOnce(t *testing.T) {
 	b := c.openChromiumOr(false)
 	eval[any](b, `
 		const send = fetch;
-		window.fetch = (url, request) => (request?.body?.includes('"relay":%q') ? Promise.reject(new TypeError("blocked")) : send(url, request));`, r.Relay)
+		window.fetch = (url, request) => (request?.body?.includes('"relay":%q') ? Promise.reject(new TypeError("blocked")) : send(url, request));`,
+		r.Relay)
 	c.joinWith(b, s.token).until("speaker.relay")
 	if !within(10*time.Second, func() bool { return !recorded() }) {
 		t.Error("the earlier client is still on air")

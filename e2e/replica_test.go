@@ -137,7 +137,8 @@ func TestACellStartsAfterARecoveryThroughAHostThatNoNodeUses(t *testing.T) {
 
 	t.Log("Nodes on the old bucket are not let in after a recovery on its replica.")
 	replica := s3.replicate(t, "")
-	if out := must(c.recoverOnBucket(replica.URL, "--force", "--wait=5s")); !strings.Contains(out, "what is written there is not in the cell's bucket") {
+	out := must(c.recoverOnBucket(replica.URL, "--force", "--wait=5s"))
+	if !strings.Contains(out, "what is written there is not in the cell's bucket") {
 		t.Errorf("the recovery says: %s", out)
 	}
 	c.node("control-0").awaitUnready("--same-bucket")

@@ -78,7 +78,8 @@ func getOnce(url string) singleReply { return singleTry{method: http.MethodGet, 
 
 // untilAnswered repeats a try while it is shed, as it may be on a busy machine.
 func untilAnswered(try func() singleReply) (reply singleReply, tries int) {
-	for deadline := time.Now().Add(time.Minute); tries == 0 || strings.Contains(reply.text, "overloaded") && time.Now().Before(deadline); tries++ {
+	for deadline := time.Now().Add(time.Minute); tries == 0 ||
+		strings.Contains(reply.text, "overloaded") && time.Now().Before(deadline); tries++ {
 		time.Sleep(min(time.Duration(tries), 10) * 100 * time.Millisecond)
 		reply = try()
 	}

@@ -42,7 +42,9 @@ func TestAKickedGuestCannotSilenceTheNextInTheirSeat(t *testing.T) {
 	// A sender report, in one datagram with a receiver report that shows an RTT of 8 hours.
 	asked := rtc.NTPAt(clock.Time(time.Now().Add(-8 * time.Hour).UnixNano()))
 	report := rtc.AppendSenderReport(nil, rtc.AudioSSRC, rtc.Reading{NTP: asked, Time: uint32(target - 5*hour)})
-	a.sendRTCP(rtc.AppendReceiverReport(report, rtc.AudioSSRC, rtc.Reception{SSRC: rtc.SlotSSRC(0, rtc.Audio), LastReport: uint32(asked >> 16)}))
+	a.sendRTCP(rtc.AppendReceiverReport(report, rtc.AudioSSRC, rtc.Reception{
+		SSRC: rtc.SlotSSRC(0, rtc.Audio), LastReport: uint32(asked >> 16),
+	}))
 	a.sendAudio(uint32(target), []byte{0xff})
 	time.Sleep(200 * time.Millisecond)
 	must(c.operator.Change(t.Context(), id, room.Kick, hostile.Speaker))
@@ -199,7 +201,9 @@ func TestAKickAfterAnUnheardLeaveWaitsForTheRelay(t *testing.T) {
 	eventually(t, "the guest's audio", func() bool { return listener.audio.Load() > 50 })
 	c.cutFromLedger("relay-0")
 	c.cutFromControl("relay-0")
-	singleTry{method: http.MethodPost, url: c.API[0] + "/v1/rooms/" + string(id) + "/changes", token: guest.Token, body: `{"op":"leave"}`}.send()
+	singleTry{
+		method: http.MethodPost, url: c.API[0] + "/v1/rooms/" + string(id) + "/changes", token: guest.Token, body: `{"op":"leave"}`,
+	}.send()
 	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second)
 	defer cancel()
 	if _, err := c.operator.Change(ctx, id, room.Kick, guest.Speaker); err == nil {
@@ -350,7 +354,8 @@ func kickAndReseat(t *testing.T, firefox, deaf bool, cut ...string) played {
 	b.until(`speaker.seats.find((seat) => seat.speaker === %d)?.talking`, kicked.Speaker)
 	eventually(t, "the first guest to be played", func() bool {
 		got := eval[played](b, watchSeat, kicked.Speaker)
-		return got.Talking && got.Enabled && (got.Sound && got.Picture && got.ShowsVideo || firefox) // Firefox has no H.264, and may have no sound card.
+		// Firefox has no H.264, and may have no sound card.
+		return got.Talking && got.Enabled && (got.Sound && got.Picture && got.ShowsVideo || firefox)
 	})
 
 	change := func(op room.Op, who room.Speaker) { must(c.operator.Change(t.Context(), id, op, who)) }

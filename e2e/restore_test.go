@@ -404,7 +404,8 @@ func TestARecoveryKeepsTheLastSegmentAndTheNewestRoom(t *testing.T) {
 	if len(c.announced(id)) < whole+2 {
 		t.Errorf("segment %d was announced, and is lost", whole+1)
 	}
-	if status, body := request(t, http.MethodDelete, c.API[0]+"/v1/rooms/"+string(id), c.AdminToken, ""); status != http.StatusServiceUnavailable {
+	status, body := request(t, http.MethodDelete, c.API[0]+"/v1/rooms/"+string(id), c.AdminToken, "")
+	if status != http.StatusServiceUnavailable {
 		t.Errorf("a repeat of the room's end, whose answer is lost, gets %d: %s", status, body)
 	}
 	if again := c.openWithKey("newest"); opened && again.Code != api.KeyReused {

@@ -42,7 +42,8 @@ func startPlatform(c *manualCell) *platform {
 	c.t.Cleanup(func() { stop(); running.Wait() })
 	running.Go(func() {
 		for n := 0; ctx.Err() == nil; n++ {
-			server := exec.CommandContext(ctx, "ffmpeg", "-v", "quiet", "-listen", "1", "-probesize", "32", "-f", "data", "-i", p.url+"/"+platformKey,
+			server := exec.CommandContext(ctx, "ffmpeg", "-v", "quiet", "-listen",
+				"1", "-probesize", "32", "-f", "data", "-i", p.url+"/"+platformKey,
 				"-map", "0", "-c", "copy", "-flush_packets", "1", "-f", "data", filepath.Join(p.dir, fmt.Sprintf("%04d.flv", n)))
 			server.SysProcAttr = up.ChildAttributes()
 			_ = server.Run() // A connection that is cut is an error to it.
@@ -163,7 +164,9 @@ func TestARestreamOutlivesANodeOfEachRoleAndObeysAKick(t *testing.T) {
 	began, guest := feedBegan(c, id), startFilmCamera(c, id, film)
 	awaitMotion(c, id)
 
-	inside := must(c.operator.AddRestream(ctx, id, api.NewRestream{URL: strings.Replace(server.url, "127.0.0.1", "127.0.0.2", 1), Key: platformKey}))
+	inside := must(c.operator.AddRestream(ctx, id, api.NewRestream{
+		URL: strings.Replace(server.url, "127.0.0.1", "127.0.0.2", 1), Key: platformKey,
+	}))
 	awaitRestream(c, id, inside.ID, "forbidden", func(r api.Restream) bool { return r.Error != nil && r.Error.Code == "forbidden_address" })
 	awaitRestream(c, id, restream, "live", restreamIsLive)
 	server.awaitMedia(began, "its start")

@@ -125,7 +125,9 @@ func TestAControlNodeThatHearsNobodyErasesNothing(t *testing.T) {
 	var hosts sync.WaitGroup
 	ask := func(method, path, body string) {
 		for _, base := range []string{c.API[2], c.API[0], c.API[1]} {
-			if (singleTry{method: method, url: base + "/v1/rooms/" + path, token: c.AdminToken, key: "key", body: body}).send().status == http.StatusOK {
+			if (singleTry{
+				method: method, url: base + "/v1/rooms/" + path, token: c.AdminToken, key: "key", body: body,
+			}).send().status == http.StatusOK {
 				return
 			}
 		}

@@ -170,7 +170,8 @@ func TestABacklogDrainsOverANarrowLinkToS3(t *testing.T) {
 	port := must(url.Parse(s3)).Port()
 	needOwnNetwork(t)
 	shell(t, `ip link set lo mtu 1500; tc qdisc add dev lo root handle 1: htb; tc class add dev lo parent 1: classid 1:1 htb rate 10mbit
-		tc qdisc add dev lo parent 1:1 bfifo limit 150000; tc filter add dev lo parent 1: protocol ip u32 match ip dport %s 0xffff flowid 1:1`, port)
+		tc qdisc add dev lo parent 1:1 bfifo limit 150000; tc filter add dev lo parent 1: protocol ip u32 match ip dport %s 0xffff flowid 1:1`,
+		port)
 	c := planCell(t, "--s3", s3)
 	for _, n := range c.ofRole(ledger.Control) {
 		n.flags = []string{"--admission=off"}

@@ -101,7 +101,8 @@ type opening struct {
 // open asks one node for a small room, as curl would. A cell that is busy is asked again.
 func (c *cell) open(url, key string) (answer opening) {
 	eventually(c.t, "an answer to an opening", func() bool {
-		r := must(http.NewRequest(http.MethodPost, url+"/v1/rooms", strings.NewReader(`{"engine": "synthetic", "profile": "thin", "speakers": 1}`)))
+		r := must(http.NewRequest(http.MethodPost, url+"/v1/rooms",
+			strings.NewReader(`{"engine": "synthetic", "profile": "thin", "speakers": 1}`)))
 		r.Header = http.Header{"Authorization": {"Bearer " + c.AdminToken}, api.KeyHeader: {key}}
 		res := must(http.DefaultClient.Do(r))
 		defer res.Body.Close()
@@ -163,7 +164,8 @@ func TestAnyCellAnswersForAnyRoomAndOutlivesAnother(t *testing.T) {
 	// The clients of a room in b know only main's nodes: an EventSource, a host, an encoder and a viewer.
 	far, farKey := main.openIn("b")
 	route := main.API[0] + "/v1/rooms/" + string(far.ID)
-	stream := must(http.DefaultClient.Do(must(http.NewRequestWithContext(ctx, http.MethodGet, route+"/signals?access_token="+far.HostToken, nil))))
+	stream := must(http.DefaultClient.Do(
+		must(http.NewRequestWithContext(ctx, http.MethodGet, route+"/signals?access_token="+far.HostToken, nil))))
 	defer stream.Body.Close()
 	signals := bufio.NewScanner(stream.Body)
 	hear := func(text string) {
@@ -179,8 +181,10 @@ func TestAnyCellAnswersForAnyRoomAndOutlivesAnother(t *testing.T) {
 	hear(`"Ada"`)
 	encoder := must(webrtc.NewPeerConnection(webrtc.Configuration{}))
 	defer encoder.Close()
-	must(encoder.AddTransceiverFromKind(webrtc.RTPCodecTypeAudio, webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionSendonly}))
-	if status, body := request(t, http.MethodPost, route+"/whip", far.HostToken, must(encoder.CreateOffer(nil)).SDP); status != http.StatusCreated {
+	must(encoder.AddTransceiverFromKind(webrtc.RTPCodecTypeAudio,
+		webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionSendonly}))
+	if status, body := request(t, http.MethodPost, route+"/whip", far.HostToken,
+		must(encoder.CreateOffer(nil)).SDP); status != http.StatusCreated {
 		t.Fatalf("WHIP through the other cell: %d %s", status, body)
 	}
 	logo := must(main.operator.UploadImage(ctx, far.ID, must(os.ReadFile("../docs/images/phone.png"))))
@@ -221,11 +225,13 @@ func TestAnyCellAnswersForAnyRoomAndOutlivesAnother(t *testing.T) {
 	if again := main.open(main.API[1], nearKey); again.ID != near.ID {
 		t.Errorf("the key of room %s now gives %+v", near.ID, again)
 	}
-	if status, body := request(t, http.MethodGet, route, far.HostToken, ""); status != http.StatusServiceUnavailable || !strings.Contains(string(body), "cell b cannot be reached") {
+	if status, body := request(t, http.MethodGet, route, far.HostToken, ""); status != http.StatusServiceUnavailable ||
+		!strings.Contains(string(body), "cell b cannot be reached") {
 		t.Errorf("a room of the silent cell: %d %s", status, body)
 	}
 	rooms, err := main.operator.Rooms(ctx)
-	if partial, _ := errors.AsType[*api.PartialError](err); partial == nil || partial.Unreachable[0].Cell != "b" || len(rooms) <= inCell["main"] {
+	partial, _ := errors.AsType[*api.PartialError](err)
+	if partial == nil || partial.Unreachable[0].Cell != "b" || len(rooms) <= inCell["main"] {
 		t.Errorf("the list has %d rooms, and says %v", len(rooms), err)
 	}
 	main.expectVerb("capacity", "the answer lacks cell b", true)

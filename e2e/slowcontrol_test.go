@@ -36,7 +36,8 @@ func TestASlowControlDiskAndADeathHoldNoFeedForOver3s(t *testing.T) {
   - {at: 2s, do: slow_disk, node: "control:leader", by: 200ms, for: 30s}
   - {at: 10s, do: kill, node: "control:leader", for: 15s}
 `)
-	if t.Logf("announcements were up to %.0f ms apart, and a picture held for %.0f ms", r.AnnounceGapMax, r.HoldMax); r.Valid && r.HoldMax > 3000 {
+	t.Logf("announcements were up to %.0f ms apart, and a picture held for %.0f ms", r.AnnounceGapMax, r.HoldMax)
+	if r.Valid && r.HoldMax > 3000 {
 		t.Error("a picture held for over 3 s")
 	}
 	for _, promise := range r.Promises {

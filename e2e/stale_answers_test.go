@@ -68,7 +68,8 @@ func TestAStreamAtANodeThatWasAwayDoesNotGoBackToVersionZero(t *testing.T) {
 		}
 	}
 	if len(wrong) > 0 {
-		t.Errorf("%d of %d streams went back to version 0, a room that has not ended, and said farewell. One said:\n%s", len(wrong), rooms, wrong[0])
+		t.Errorf("%d of %d streams went back to version 0, a room that has not ended, and said farewell. One said:\n%s",
+			len(wrong), rooms, wrong[0])
 	}
 }
 
@@ -102,7 +103,8 @@ func TestAListShowsNoRoomWhoseEndWasAcknowledged(t *testing.T) {
 			})
 		}
 		if asking.Wait(); stale.Load() != nil {
-			t.Fatalf("in try %d, the end of room %s was acknowledged, and a list that was asked for 500 ms later is %s", try+1, r.ID, stale.Load().text)
+			t.Fatalf("in try %d, the end of room %s was acknowledged, and a list that was asked for 500 ms later is %s",
+				try+1, r.ID, stale.Load().text)
 		}
 		time.Sleep(time.Second)
 	}
@@ -158,7 +160,8 @@ func TestANodeThatIsReadyServesItsPublicPort(t *testing.T) {
 			break
 		}
 	}
-	if reply := (singleTry{method: http.MethodGet, url: node.url() + "/openapi.json"}).send(); reply.status != http.StatusOK && !strings.Contains(reply.text, "overloaded") {
+	reply := (singleTry{method: http.MethodGet, url: node.url() + "/openapi.json"}).send()
+	if reply.status != http.StatusOK && !strings.Contains(reply.text, "overloaded") {
 		t.Errorf("the node is ready, and answers %v", reply)
 	}
 }

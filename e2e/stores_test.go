@@ -111,7 +111,8 @@ func TestAFailedDeletionIsFinishedAndHoldsUpNoDrain(t *testing.T) {
 	store, others := c.node("store-0"), c.ofRole(ledger.Store)[1:]
 
 	killNodes(others...)
-	if status, body := request(t, http.MethodDelete, c.API[0]+"/v1/rooms/"+string(id)+"/recording", c.AdminToken, ""); status != http.StatusServiceUnavailable {
+	status, body := request(t, http.MethodDelete, c.API[0]+"/v1/rooms/"+string(id)+"/recording", c.AdminToken, "")
+	if status != http.StatusServiceUnavailable {
 		t.Fatalf("with two stores down, a deletion gives %d %s", status, body)
 	}
 	startNodes(others...)

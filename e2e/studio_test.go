@@ -36,7 +36,8 @@ func (p person) open(t *testing.T, url string) *browser {
 	sound := fmt.Sprintf("aevalsrc=0.5*sin(2*PI*%d*t)*max(0\\,sin(4*PI*t)):s=48000", p.hertz)
 	_ = os.WriteFile(camera, ffmpegFrom(t, nil, "-f", "lavfi", "-i", picture, "-t", "2", "-pix_fmt", "yuv420p", "-f", "yuv4mpegpipe"), 0o600)
 	ffmpegFrom(t, nil, "-f", "lavfi", "-i", sound, "-t", "2", microphone, "-t", "0", "-f", "null")
-	return openBrowser(t, url, chromedp.Flag("use-file-for-fake-video-capture", camera), chromedp.Flag("use-file-for-fake-audio-capture", microphone))
+	return openBrowser(t, url, chromedp.Flag("use-file-for-fake-video-capture", camera),
+		chromedp.Flag("use-file-for-fake-audio-capture", microphone))
 }
 
 // enter goes through the studio's lobby, by keyboard alone.
@@ -53,7 +54,8 @@ func (b *browser) enter(name string) {
 // press clicks the button with some text, within whatever has that label if one is given.
 func (b *browser) press(within, text string) {
 	b.t.Helper()
-	button := fmt.Sprintf(`[...(document.querySelector('[aria-label="%s"]') ?? document).querySelectorAll("button")].find((b) => b.innerText === %q && b.checkVisibility())`, within, text)
+	button := fmt.Sprintf(`[...(document.querySelector('[aria-label="%s"]') ?? `+
+		`document).querySelectorAll("button")].find((b) => b.innerText === %q && b.checkVisibility())`, within, text)
 	// One script finds it and clicks it, since the page may be redrawn between two.
 	b.until("((button) => button && (window.confirm = () => true, button.click(), true))(%s)", button)
 }

@@ -93,7 +93,8 @@ func TestARestoredCopyOfTheControlDisksIsNeverObeyed(t *testing.T) {
 	startNodes(slices.Concat(stateless, newcomers)...)
 	awaitRefusal(slices.Concat(stateless, newcomers)...)
 	for _, edge := range c.Edges {
-		if status, _ := request(t, http.MethodGet, fmt.Sprintf("%s/live/%s/replay.m3u8", edge, id), "", ""); status != http.StatusServiceUnavailable {
+		status, _ := request(t, http.MethodGet, fmt.Sprintf("%s/live/%s/replay.m3u8", edge, id), "", "")
+		if status != http.StatusServiceUnavailable {
 			t.Errorf("an edge answers %d from the restored ledger", status)
 		}
 	}
@@ -192,7 +193,8 @@ func TestANodeRefusesWhatIsNotItsOwnOrIsTooNew(t *testing.T) {
 	refusesToStart(intruder, "belongs to a store node")
 
 	t.Log("a disk of a newer format")
-	superblockFile, current, next := filepath.Join(store.dir, node.SuperblockFile), fmt.Sprint(`"format":`, format.Version), fmt.Sprint(`"format":`, format.Version+1)
+	superblockFile, current, next := filepath.Join(store.dir, node.SuperblockFile),
+		fmt.Sprint(`"format":`, format.Version), fmt.Sprint(`"format":`, format.Version+1)
 	check(os.WriteFile(superblockFile, []byte(strings.ReplaceAll(files[superblockFile], current, next)), 0o600))
 	refusesToStart(store, "run a newer kiteline")
 	check(os.WriteFile(superblockFile, []byte(files[superblockFile]), 0o600))

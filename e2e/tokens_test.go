@@ -41,7 +41,9 @@ func (a *apiCaller) post(path, key, body string) (reply apiReply) {
 	r.Header.Set(api.KeyHeader, key)
 	r.Header.Set("X-Forwarded-For", fmt.Sprint("192.0.2.", a.sent%256)) // No proxy is trusted, so this must not count.
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, a.host)}}
-	res := must((&http.Client{Timeout: time.Minute, Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}}).Do(r))
+	res := must((&http.Client{
+		Timeout: time.Minute, Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true},
+	}).Do(r))
 	defer res.Body.Close()
 	check(json.Unmarshal(must(io.ReadAll(res.Body)), &reply))
 	return reply

@@ -34,7 +34,8 @@ func TestUnreadStreamsCannotCutOneCellOffFromAnother(t *testing.T) {
 	openInB := func() *targetRoom {
 		r := &targetRoom{nodes: b.API}
 		eventually(t, "a room in b", func() bool {
-			_, answer := request(t, http.MethodPost, b.API[0]+"/v1/rooms?cell=b", b.AdminToken, `{"engine":"synthetic","profile":"thin","speakers":2}`)
+			_, answer := request(t, http.MethodPost, b.API[0]+"/v1/rooms?cell=b",
+				b.AdminToken, `{"engine":"synthetic","profile":"thin","speakers":2}`)
 			return json.Unmarshal(answer, &r.CreatedRoom) == nil && r.ID != ""
 		})
 		return r

@@ -156,7 +156,10 @@ func TestUpStartsWithFullStoresAndWithoutANodeThatWasAddedByHand(t *testing.T) {
 	})), 0o600))
 	extra := exec.CommandContext(t.Context(), kiteline, "edge", "--config", config)
 	check(extra.Start())
-	eventually(t, "the edge to be ready at the address in its file", func() bool { _, ok := tryDownload("http://" + debugAddr + "/readyz"); return ok })
+	eventually(t, "the edge to be ready at the address in its file", func() bool {
+		_, ok := tryDownload("http://" + debugAddr + "/readyz")
+		return ok
+	})
 	_, _ = extra.Process.Kill(), extra.Wait()
 	eventually(t, "the edge to be down", func() bool {
 		return slices.ContainsFunc(must(c.operator.Nodes(t.Context())), func(n api.Node) bool { return n.Name == "edge-x" && n.State == "down" })
@@ -172,7 +175,8 @@ func TestAKeyOfTheConfigFileThatIsNoFlagIsRefused(t *testing.T) {
 	t.Parallel()
 	config := filepath.Join(t.TempDir(), "edge.json")
 	check(os.WriteFile(config, []byte(`{"name": "e", "join": ["a:1"], "secret-file": "none", "keep-free": 5, "tls-certs": "x"}`), 0o600))
-	if out, _ := exec.Command(kiteline, "edge", "--config", config).CombinedOutput(); !strings.HasSuffix(string(out), "name no flag: tls-certs\n") {
+	out, _ := exec.Command(kiteline, "edge", "--config", config).CombinedOutput()
+	if !strings.HasSuffix(string(out), "name no flag: tls-certs\n") {
 		t.Errorf("it says %s", out)
 	}
 }

@@ -71,7 +71,8 @@ func TestKeysOfFormat5OpenNoSecondRoomInAService(t *testing.T) {
 	runTar(t, "-xzf", oldService, "-C", main.dir)
 	var old oldKeys
 	check(json.Unmarshal(must(os.ReadFile(filepath.Join(main.dir, "keys"))), &old))
-	check(os.WriteFile(filepath.Join(main.dir, "seams"), must(json.Marshal(node.Seams{WallSkewMS: time.Until(old.Stopped).Milliseconds()})), 0o600))
+	check(os.WriteFile(filepath.Join(main.dir, "seams"),
+		must(json.Marshal(node.Seams{WallSkewMS: time.Until(old.Stopped).Milliseconds()})), 0o600))
 	useToken(old.Operator, main, b)
 	main.flagControl("--admission=off", "--empty-room-timeout=0", "--peer", b.join[0])
 	startNodes(slices.Concat(main.nodes, b.nodes)...)

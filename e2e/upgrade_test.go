@@ -76,7 +76,8 @@ func TestWhatFormat4StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 4) }
 func TestWhatFormat5StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 5) }
 
 // upgradeFrom takes the steps of "Upgrading across a format" in docs/operating.md. Its archive holds the folders of a cell
-// that the last build of a format ran and stopped, and what that cell answered. If KITELINE_OLD names such a build, the archive is made anew.
+// that the last build of a format ran and stopped, and what that cell answered.
+// If KITELINE_OLD names such a build, the archive is made anew.
 func upgradeFrom(t *testing.T, version int) {
 	oldCell := fmt.Sprintf("testdata/format-%d.tar.gz", version)
 	if binary := os.Getenv("KITELINE_OLD"); binary != "" {
@@ -87,14 +88,16 @@ func upgradeFrom(t *testing.T, version int) {
 	var old testimony
 	check(json.Unmarshal(must(os.ReadFile(filepath.Join(c.dir, "testimony"))), &old))
 	// The upgrade takes no time, so no token has run out.
-	check(os.WriteFile(filepath.Join(c.dir, "seams"), must(json.Marshal(node.Seams{WallSkewMS: time.Until(old.Stopped).Milliseconds()})), 0o600))
+	check(os.WriteFile(filepath.Join(c.dir, "seams"),
+		must(json.Marshal(node.Seams{WallSkewMS: time.Until(old.Stopped).Milliseconds()})), 0o600))
 	c.AdminToken, c.operator = old.Operator, api.NewClient(c.API, old.Operator, nil)
 
 	startNodes(c.nodes...)
 	awaitReady(c.nodes...)
 	for _, was := range old.Exchanges {
 		if now := was.repeat(c); now.Status != was.Status || !includes(now.Answer, was.Answer) {
-			t.Errorf("%s %s with key %q got %d %v, and now gets %d %v", was.Method, was.Path, was.Key, was.Status, was.Answer, now.Status, now.Answer)
+			t.Errorf("%s %s with key %q got %d %v, and now gets %d %v",
+				was.Method, was.Path, was.Key, was.Status, was.Answer, now.Status, now.Answer)
 		}
 	}
 	expectFiles := func() {
@@ -232,7 +235,9 @@ func recordOldCell(t *testing.T, binary, oldCell string) {
 	post("/changes", old.Host, "mute-9", `{"op": "mute", "speaker": 9}`)
 	post("/asks", live.AudienceToken, "ask", `{"name": "Grace", "secret": "a secret of the viewer's"}`)
 	c.letRun(live.ID, 2)
-	for _, e := range []exchange{{Path: path, Token: guest}, {Path: path, Token: old.Host}, {Path: "/v1/rooms"}, {Path: "/v1/rooms/" + string(ended)}} {
+	for _, e := range []exchange{
+		{Path: path, Token: guest}, {Path: path, Token: old.Host}, {Path: "/v1/rooms"}, {Path: "/v1/rooms/" + string(ended)},
+	} {
 		if e.Method = http.MethodGet; e.Token == "" {
 			e.Token = old.Operator
 		}
@@ -256,5 +261,6 @@ func recordOldCell(t *testing.T, binary, oldCell string) {
 	stopNodes(c.ofRole(ledger.Control)...)
 	old.Stopped = time.Now()
 	check(os.WriteFile(filepath.Join(c.dir, "testimony"), must(json.MarshalIndent(old, "", "\t")), 0o600))
-	runTar(t, "-czf", oldCell, "--owner=0", "--group=0", "--exclude=reserve", "--exclude=tls", "--exclude=*.tmp", "--exclude=*.log", "--exclude=cluster.json", "-C", c.dir, ".")
+	runTar(t, "-czf", oldCell, "--owner=0", "--group=0", "--exclude=reserve", "--exclude=tls",
+		"--exclude=*.tmp", "--exclude=*.log", "--exclude=cluster.json", "-C", c.dir, ".")
 }

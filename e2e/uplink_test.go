@@ -37,7 +37,9 @@ func loseUplink(t *testing.T, rooms int) {
 		})
 		must(c.operator.As(r.HostToken).Change(t.Context(), r.ID, room.Join, room.Host))
 		speaking.Go(func() {
-			_ = pool.Speak(t.Context(), speaker.Config{Control: c.API, Token: r.HostToken, Room: r.ID, Speaker: room.Host, Profile: feed.Thin, Link: link})
+			_ = pool.Speak(t.Context(), speaker.Config{
+				Control: c.API, Token: r.HostToken, Room: r.ID, Speaker: room.Host, Profile: feed.Thin, Link: link,
+			})
 		})
 		opened = append(opened, r.ID)
 	}

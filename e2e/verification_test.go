@@ -42,7 +42,9 @@ func TestAStoreThatWasDownAtTheBackupDeletesNothingFromS3(t *testing.T) {
 //
 //e2e:cores 2
 func TestAStoreThatWasPausedAtTheBackupDeletesNothingFromS3(t *testing.T) {
-	restoreOnS3(t, func(store *manualNode) { signalNodes(syscall.SIGSTOP, store) }, func(_ *memoryBucket, store *manualNode) { signalNodes(syscall.SIGCONT, store) })
+	restoreOnS3(t, func(store *manualNode) {
+		signalNodes(syscall.SIGSTOP, store)
+	}, func(_ *memoryBucket, store *manualNode) { signalNodes(syscall.SIGCONT, store) })
 }
 
 // The store is on a new folder, and for the first five seconds S3 takes 700 ms to answer.

@@ -17,7 +17,8 @@ func TestChromiumsVideoIsRecordedThoughItCannotTellControl(t *testing.T) { turnV
 //e2e:cores 3
 func TestFirefoxsVideoIsRecordedThoughItCannotTellControl(t *testing.T) { turnVideoOnUntold(t, true) }
 
-// turnVideoOnUntold has a guest turn their video off, though the camera runs on, and change relays. They turn it on when no change of theirs gets through.
+// turnVideoOnUntold has a guest turn their video off, though the camera runs on, and change relays.
+// They turn it on when no change of theirs gets through.
 func turnVideoOnUntold(t *testing.T, firefox bool) {
 	c := startOpenManualCell(t, ledger.Relay)
 	id := c.openShow(1)

@@ -155,7 +155,8 @@ func TestAReplayLeavesNothingOutAfterItsSegmentsFailed(t *testing.T) {
 	time.Sleep(8 * time.Second)
 	startNodes(c.ofRole(ledger.Store)...)
 	went := within(25*time.Second, func() bool { return eval[bool](b, "return feed.currentTime > 22") })
-	held := eval[[][2]float64](b, "return Array.from({length: feed.buffered.length}, (_, i) => [feed.buffered.start(i), feed.buffered.end(i)])")
+	held := eval[[][2]float64](b,
+		"return Array.from({length: feed.buffered.length}, (_, i) => [feed.buffered.start(i), feed.buffered.end(i)])")
 	if !went || len(held) > 1 {
 		t.Errorf("the replay is at %.1f s, and has loaded %v", eval[float64](b, "return feed.currentTime"), held)
 	}

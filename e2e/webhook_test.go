@@ -68,7 +68,8 @@ func TestTheWebhookGoesOnWhenTheFirstNodeCannotReachIt(t *testing.T) {
 	id := c.openRoomOfThree(room.Synthetic).ID
 	must(c.operator.Invite(t.Context(), id))
 	eventually(t, "the first event", func() bool { return version.Load() == 1 })
-	c.shell(nil, `nft 'add table ip w; add chain ip w in { type filter hook input priority 0; }; add rule ip w in ip saddr %s tcp dport 9099 drop'`, c.node("control-0").host)
+	c.shell(nil, `nft 'add table ip w; add chain ip w in { type filter hook input priority 0; `+
+		`}; add rule ip w in ip saddr %s tcp dport 9099 drop'`, c.node("control-0").host)
 	end := must(c.operator.EndRoom(t.Context(), id))
 	if !within(90*time.Second, func() bool { return version.Load() == end.Version }) {
 		t.Error("two control nodes reach the receiver, and it has not heard of the end")

@@ -179,7 +179,8 @@ func newStage(b *testing.B, at site) *stage {
 	}
 	s.secret, s.addrs, s.urls = secret, join, urls
 	s.ledger = ledger.Config{Endpoints: must(member.Endpoints(join)), TLS: must(mesh.NewIdentity(secret, "rehearsal")).TLS()}
-	s.operator = api.NewClient(urls, token.ForOperator(secret, time.Hour), &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 2000}}).In(api.OwnCell)
+	s.operator = api.NewClient(urls, token.ForOperator(secret, time.Hour),
+		&http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 2000}}).In(api.OwnCell)
 	for _, addr := range s.debug {
 		s.await("the control nodes are ready", func() bool {
 			response, err := http.Get("http://" + addr + "/readyz")

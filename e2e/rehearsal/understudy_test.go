@@ -49,7 +49,9 @@ func (s *stage) newUnderstudy(role ledger.Role, index, peers int) *understudy {
 	u.mesh.Mux.HandleFunc("PUT /seats", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
 	listener := must(net.Listen("tcp", net.JoinHostPort(*host, "0")))
 	go u.mesh.Serve(ctx, listener) //nolint:errcheck // It ends with ctx.
-	record := ledger.Node{Name: name, Role: role, Zone: fmt.Sprint(index % 10), Addr: listener.Addr().String(), Resources: machine.Resources{Cores: 8}}
+	record := ledger.Node{
+		Name: name, Role: role, Zone: fmt.Sprint(index % 10), Addr: listener.Addr().String(), Resources: machine.Resources{Cores: 8},
+	}
 	for err := context.Canceled; err != nil; {
 		u.Node, err = ledger.Register(ctx, u.client, record)
 	}
