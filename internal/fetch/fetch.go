@@ -1,4 +1,4 @@
-// Package fetch reads one small document over HTTP.
+// Package fetch checks URLs, and reads small documents over HTTP.
 package fetch
 
 import (

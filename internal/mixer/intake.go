@@ -20,7 +20,7 @@ import (
 type intake struct {
 	room  room.ID
 	epoch uint64
-	// deliver takes a run, and the watermark that its source had before it. It is called with lock held.
+	// deliver takes a run of packets, and the watermark that their source had before them. It is called with lock held.
 	deliver func(trunk.Run, clock.Time)
 	lock    sync.Locker
 
@@ -36,22 +36,22 @@ type intake struct {
 	rewound bool
 }
 
-// A source is one of the placement's, with our state for it.
+// A source is one of the room's [room.Source]s, with the mixer's state for it.
 type source struct {
 	room.Source
 	primary bool
 	reader  *reader // nil if its relay has been removed
-	// waited is for how long parts have been due without it since it was last up to date.
-	// It is counted in rounds, so that a pause of our own is not.
+	// waited is how long due parts have lacked this source's packets, since it was last up to date.
+	// It is counted in rounds of the mixer's loop, so that a pause of the mixer's own process does not add to it.
 	waited time.Duration
 	// hedged says that other relays are asked for their copies of it.
 	hedged bool
-	// missing says that the last part that was due lacked it, and silent that its relay then was.
+	// missing says that the last part that was due lacked this source's packets. silent says that its relay was silent at that time.
 	missing, silent bool
 }
 
-// over reports whether the run that the source was has ended. Its packets are then only in copies, such as on its relay's disk.
-// A trunk may reach the next run before the ledger has told us of that.
+// over reports whether the relay process that was this source has ended. Its packets then exist only as copies, on the other
+// relay or on its own disk. A trunk may reconnect to the relay's next process before the ledger shows the restart.
 func (s *source) over() bool {
 	if s.reader == nil || s.reader.relay.run != s.Run {
 		return true
@@ -60,8 +60,8 @@ func (s *source) over() bool {
 	return !own.Queued() && !own.Refused() && own.Source() != s.ID
 }
 
-// follow reads from the relay of each of a placement's sources. New subscriptions start at since.
-// A relay that is no longer listed is read until it lets the room go, since it may not have heard of its dismissal.
+// follow subscribes to the relay of each of a placement's sources. New subscriptions start at since. A relay that the
+// placement no longer lists may not know that yet, so its subscription stays until it refuses the room or falls silent.
 func (in *intake) follow(p *room.Placement, cell relays, since clock.Time) {
 	in.readers = slices.DeleteFunc(in.readers, func(r *reader) bool {
 		listed := slices.ContainsFunc(p.Sources, func(s room.Source) bool { return s.Node == r.relay.name })
@@ -134,8 +134,8 @@ func (in *intake) subscriptions(yield func(*subscription) bool) {
 	}
 }
 
-// rewind has the relays replay from a time, unless they have been asked to. If one's replay is under way,
-// only those are asked that have not answered.
+// rewind asks the relays to replay from a time, unless they have been asked already. If underWay says that one relay's
+// replay has begun, only those that have not answered are asked.
 func (in *intake) rewind(since clock.Time, underWay bool) {
 	again := func(s *subscription) bool { return s != nil && s.since != since && (!underWay || s.Resumes() == 0) }
 	for _, r := range in.readers {
@@ -175,8 +175,8 @@ func (in *intake) delivered(now clock.Time, part cut.Part) bool {
 
 var explainWait = rate.Sometimes{Interval: time.Minute}
 
-// observe counts a round against a source that is behind, and notes whether copies of it would help. They would not for
-// a primary that is heard: its replay may only be waiting its turn, and the copies would add to the load that delays it.
+// observe adds a round to the wait for a source that is behind, and decides whether to ask other relays for copies of it. It never asks
+// for copies of a primary that is heard: that one's replay may only be queued, and the copies would add to the load that delays it.
 func (s *source) observe(now clock.Time, part cut.Part) {
 	if s.reader == nil {
 		return
@@ -212,7 +212,8 @@ func (in *intake) hedge(part cut.Part) {
 	}
 }
 
-// overlaps reports whether a relay may have a copy of a source. One that came later has only what it has fetched of a backlog.
+// overlaps reports whether a relay may have a copy of a source. A relay that got the room after the source lost it has
+// only the backlog that it fetched, which only a replay from long ago needs.
 func (in *intake) overlaps(r *reader, s *source) bool {
 	return slices.ContainsFunc(in.sources, func(holder source) bool {
 		return holder.reader == r && (s.To == 0 || holder.From < s.To || in.rewound)

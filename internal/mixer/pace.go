@@ -10,13 +10,14 @@ import (
 
 const (
 	partLength = feed.SegmentDuration / feed.PartsPerSegment
-	// warmUp is how long a turn's first part may take. It starts a codec, and decodes each camera from its keyframe.
+	// warmUp is how long a room's first part may take after it starts or resumes. That part starts a codec, and decodes
+	// each camera from its last keyframe.
 	warmUp = 2 * time.Second
 )
 
-// A pace tells how far a room has fallen behind for want of CPU alone. Each part that takes longer than it lasts, from
-// when the relays have delivered it until it is encoded, adds to a deficit, and each quicker one pays some off. So a room that
-// is behind because of a takeover, a relay or an outage has none, as long as the mixer works faster than its speakers talk.
+// A pace measures how far a room has fallen behind for lack of CPU alone. A part is timed from when the relays have delivered it
+// until it is encoded. Time beyond the part's own length adds to a deficit, and a quicker part pays some of that off. So a room that is
+// behind because of a takeover, a relay or an outage has no deficit, as long as the mixer works faster than real time.
 type pace struct {
 	deficit time.Duration
 	began   clock.Time // the part that is under way, or 0
@@ -30,7 +31,7 @@ func (p *pace) begin(now clock.Time) {
 	}
 }
 
-// overrun returns by how much the part that is under way has outlasted its allowance. It is negative until it has.
+// overrun returns the time that the present part has taken, less its length. For a first part that is within warmUp, it returns 0.
 func (p *pace) overrun(now clock.Time) time.Duration {
 	if took := now.Sub(p.began); p.warm || took > warmUp {
 		return took - partLength
@@ -53,7 +54,7 @@ func (p *pace) behind(now clock.Time) time.Duration {
 	return p.deficit + max(0, p.overrun(now))
 }
 
-// A majority finds by how much most rooms of a kind are behind, so that one costly room does not speak for its mixer.
+// A majority finds the median lateness of the rooms of one kind, so that one costly room does not make its mixer look overloaded.
 type majority struct {
 	rooms  int
 	behind []time.Duration // of those that are

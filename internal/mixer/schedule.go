@@ -12,8 +12,8 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// courtesy is how late a room that was on time may become for the sake of rooms
-// that are catching up. Viewers' buffers hide four times as much.
+// courtesy is how long a room that is on time may be kept waiting by rooms that are catching up.
+// Viewers' buffers hide four times as much.
 const courtesy = 300 * time.Millisecond
 
 // Urgency decides which room's part is cut first. Its zero value is for a room that is on time.
@@ -25,7 +25,8 @@ type Urgency struct {
 // Resume notes that the room goes back to an earlier part, after a takeover or a refused commit.
 func (u *Urgency) Resume() { u.catchingUp, u.resumed = true, true }
 
-// Cut notes how long after it was due a part was cut. The first after a Resume may have been begun before it, and so proves nothing.
+// Cut notes that a part was cut, lag after it was due. The room has caught up once that is within courtesy.
+// The first part after a Resume does not count, since it may have been begun before the Resume.
 func (u *Urgency) Cut(lag time.Duration) {
 	u.catchingUp, u.resumed = u.resumed || u.catchingUp && lag > courtesy, false
 }
@@ -33,9 +34,8 @@ func (u *Urgency) Cut(lag time.Duration) {
 // CatchingUp reports whether the room has not been on time since it resumed. Its lag then says nothing about the mixer's health.
 func (u *Urgency) CatchingUp() bool { return u.catchingUp }
 
-// Rank is lowest for the room to cut first. Rooms go by how long their part has been due, which keeps
-// the longest delay as short as it can be. But however far behind a room is that catches up, it gives
-// way to any other that has waited out its courtesy.
+// Rank is lowest for the room to cut first. The room whose part has been due longest goes first, which keeps the longest
+// delay as short as it can be. A room that is catching up counts as overdue by at most courtesy, however far behind it is.
 func (u *Urgency) Rank(now, due clock.Time) clock.Time {
 	if u.catchingUp {
 		return max(due, now.Add(-courtesy))
@@ -49,8 +49,8 @@ func byUrgency(now clock.Time) func(a, b *assignment) int {
 	}
 }
 
-// cutDue orders a part of each room that is due, the most urgent first. What has not
-// been begun by the next round takes its place in that one's order.
+// cutDue gives the cutters, the mixer's worker goroutines, one part of each room that is due, the most urgent first.
+// A part that they have not begun by the next round is ranked again with that round's.
 func (m *mixer) cutDue() {
 	now, lost := m.node.Clock.Now(), m.node.Ledger.Lost() > 0
 	isolated := m.isolation.observe(lost)

@@ -14,9 +14,9 @@ import (
 const (
 	// longestMediaGap is how long a speaker may send no RTP and still count as sending here. Under DTX, audio comes every 400 ms.
 	longestMediaGap = 500 * time.Millisecond
-	// regroupTime is how long speakers take to leave a relay that has died. One who goes to the standby stays there for longer.
+	// regroupTime is how long speakers take to leave a relay that has died. A speaker who moves to the standby stays there longer than this.
 	regroupTime = time.Second
-	// maxSpans bounds a list of spans. To forget the oldest only makes a feed wait where it need not.
+	// maxSpans bounds a list of spans. Forgetting the oldest is safe: at worst, a feed then waits when it need not.
 	maxSpans = 16
 )
 
@@ -47,20 +47,22 @@ func (s spans) reach(t clock.Time) clock.Time {
 	return 0
 }
 
-// A coverage says how far this relay can stand in for another of the room's sources.
+// A coverage says for which times this relay can stand in for another source of the room. When that source is silent,
+// the mixer uses this to cut parts without waiting for it.
 type coverage struct {
 	source uint64
-	// copied are the times for which a link has brought all of its packets.
+	// copied are the times for which this relay has received a copy of all the source's packets.
 	copied spans
-	// covered adds those in which all who were on air sent here, so that no part need wait for it.
+	// covered are the times for which no part need wait for the source: those that are copied, and those in which
+	// every on-air speaker was sending to this relay, so that the source had nothing of its own.
 	covered spans
-	// linkedTo is where the present link's copy has got to.
+	// linkedTo is the time up to which the present link to the source's relay has delivered.
 	linkedTo clock.Time
-	// storedTo is set for an earlier run of this relay. It is where its log in our folder ends, on the room clock.
+	// storedTo is set only if the source is an earlier run of this relay. It is where that run's log on disk ends, on the room clock.
 	storedTo clock.Time
 }
 
-// peerCoverage returns that of the room's other relay, or nil if it has none.
+// peerCoverage returns the coverage of the room's other relay, or nil if there is none.
 func (s *roomState) peerCoverage() *coverage {
 	if i := slices.IndexFunc(s.coverage, func(c coverage) bool { return c.source == s.spec.peerSource }); i >= 0 {
 		return &s.coverage[i]
@@ -68,7 +70,8 @@ func (s *roomState) peerCoverage() *coverage {
 	return nil
 }
 
-// reassign starts the coverage of a relay that is new to us, and ends all at the room's end.
+// reassign follows a change of the room's spec, which was from. It starts a coverage for a new peer relay.
+// When an ended room is closed, it covers every source from then on, since no more media can come.
 func (s *roomState) reassign(now clock.Time, from *roomSpec) {
 	if to := &s.spec; to.peerSource != 0 && s.peerCoverage() == nil {
 		c := coverage{source: to.peerSource}
@@ -85,8 +88,8 @@ func (s *roomState) reassign(now clock.Time, from *roomSpec) {
 	}
 }
 
-// coverEarlierRuns lets the relay speak for the sources that it was before a restart, as far as its folder has their logs.
-// Their offsets would otherwise stand still, and what a mixer takes from those logs would be handed in as well.
+// coverEarlierRuns adds a coverage for each source that was this relay before a restart, as far as its log is on disk. Without that,
+// the mixer would never advance those sources' offsets, and packets that it had mixed would be saved again as addenda.
 func (s *roomState) coverEarlierRuns(name string, sources []room.Source) {
 	for _, source := range sources {
 		if source.Node != name {
@@ -107,14 +110,16 @@ func (s *roomState) cover(now clock.Time) {
 	s.gather(now)
 }
 
-// A gathering is the latest stretch of time in which all who were on air sent here.
+// A gathering is the latest stretch of time in which every on-air speaker was sending to this relay.
 type gathering struct {
 	from, to clock.Time
 	lasts    bool
 }
 
-// gather covers every other source for as long as all who are on air send here. One who is back within regroupTime was
-// not elsewhere meanwhile. At a standby that time is covered in any case: its feed must go on if the primary dies while control is down.
+// gather extends the coverage of all other sources for as long as every on-air speaker sends to this relay.
+//
+// A break of up to regroupTime is covered too, since a speaker who had really moved could not be back so soon. A standby also covers
+// the regroupTime before the speakers came, so that the feed goes on if the primary dies while control is down.
 func (s *roomState) gather(now clock.Time) {
 	g, all := &s.gathering, s.hasAllSpeakers(now)
 	if all && !g.lasts && now.Sub(g.to) > regroupTime {
@@ -130,7 +135,8 @@ func (s *roomState) gather(now clock.Time) {
 	}
 }
 
-// follow takes the time up to which the link has delivered. After a long break it has missed what had left the other relay's histories.
+// follow records that the link to the source's relay has delivered up to a time. That relay keeps packets for only packetlog.Window,
+// so after a longer break the link has missed some, and the break does not count as copied.
 func (c *coverage) follow(upTo clock.Time) {
 	if upTo <= c.linkedTo {
 		return
@@ -142,7 +148,7 @@ func (c *coverage) follow(upTo clock.Time) {
 	c.linkedTo = upTo
 }
 
-// hasAllSpeakers reports whether everybody who is on air sends here. At a standby, somebody must.
+// hasAllSpeakers reports whether every on-air speaker sends to this relay. A standby must also be in use by at least one listener.
 func (s *roomState) hasAllSpeakers(now clock.Time) bool {
 	for i := range s.seats {
 		if seat := &s.seats[i]; seat.Live() && (seat.conn == nil || now.Sub(seat.conn.rtpAt) > longestMediaGap) {
@@ -152,7 +158,7 @@ func (s *roomState) hasAllSpeakers(now clock.Time) bool {
 	return s.spec.primary || s.listeners() > 0
 }
 
-// reportCopies gives a mixer that has asked for our copies the watermarks of their sources.
+// reportCopies tells a mixer that subscribes to our copies how far each other source is copied, and how far covered.
 func (s *subscription) reportCopies(now clock.Time, to *subscriber) {
 	if s.scope != trunk.Copies {
 		return

@@ -74,7 +74,7 @@ var signals = []signal{
 
 func share(d, limit time.Duration) float64 { return float64(d) / float64(limit) }
 
-// over is the level of a signal that is either present or absent.
+// over returns the level of a yes-or-no signal: 2, which is over the limit, or 0.
 func over(present bool) float64 {
 	if present {
 		return 2
@@ -186,12 +186,12 @@ func timeout(role ledger.Role) time.Duration {
 	return time.Duration(missedHeartbeats * float64(heartbeat.Interval(role)))
 }
 
-// observeSignal holds a signal against a node only if it is under half its limit on at least half
-// of the others. What most nodes of a role share is the fault of something that they all depend on,
-// or of too much work, and no move would cure it. So at most about half of a role is degraded.
+// observeSignal compares one signal across the nodes of a role. A node that is over the limit is blamed only if at least half of
+// the others are under half the limit. A symptom that most nodes share comes from something that they all depend on,
+// or from too much work, and moving rooms would not cure it. So at most about half of a role is degraded.
 //
-// A signal that wavers is in doubt while another node of the role has lately had it raised too, or has
-// fallen silent. That covers a cause that goes round the nodes, and the work of taking over another's rooms.
+// For a signal that wavers, the blame is marked doubtful while another node of the role has lately had the signal raised too, or
+// has fallen silent. The cause may then be moving from node to node, or be the work of taking over the other's rooms.
 func (s *survey) observeSignal(i int, sig signal) {
 	var high, low []*track
 	others := -1
@@ -275,8 +275,8 @@ func (s *survey) storesLost(mixer *track) (float64, bool) {
 	return over(reached < need && alive >= need), true
 }
 
-// trunksLost finds a mixer that misses two live relays, or the only one. For any one, a room's other relay
-// mostly covers. Where it does not, one is enough, if another mixer hears that.
+// trunksLost finds a mixer that cannot reach two live relays, or the only one. One lost relay is usually covered by each room's other
+// relay. It counts only if a feed is waiting for that relay, and another mixer does reach it.
 func (s *survey) trunksLost(mixer *track) (float64, bool) {
 	relays, lost := s.current[ledger.Relay], 0
 	for _, relay := range relays {
@@ -291,8 +291,8 @@ func (s *survey) trunksLost(mixer *track) (float64, bool) {
 	return over(lost > 0 && lost >= min(2, len(relays))), true
 }
 
-// trunkQueued finds a mixer that gets a relay's packets late, while every other gets them on time. The room's other
-// relay is no help then, as the packets would come over the same link. A delay that others share is only raised.
+// trunkQueued finds a mixer that gets a relay's packets late, while every other mixer gets them on time. The room's other relay is no
+// help then, as its packets would come over the same link. If other mixers share the delay, the level is 1, which blames nobody.
 func (s *survey) trunkQueued(mixer *track) (level float64, _ bool) {
 	for _, relay := range mixer.report.Delayed {
 		if !slices.ContainsFunc(s.current[ledger.Mixer], func(other *track) bool {

@@ -8,15 +8,15 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// Naming a new relay is one write, but each of the room's speakers must then connect to it, which
-// costs control, the relay and the speaker far more. So what is paced is the connections. A placement
-// gives the length of a turn, and in each turn one speaker of every room connects.
+// Giving a room a new relay is one write. But each of its speakers must then connect to that relay, which costs control, the
+// relay and the speaker far more. So it is the connections that are paced. A placement gives the length of a turn,
+// and in each turn one speaker of every moved room connects.
 
 const (
 	// connectCost is a relay's CPU time for one connection, from the offer to the keys.
 	connectCost = time.Millisecond
-	// sharedCost is how many times that a connection may take of cores that the relay shares: for control's part, for
-	// the media that comes back, and for programs that we do not see.
+	// On cores that a relay shares, a connection is taken to cost sharedCost times connectCost. That allows for control's
+	// work on it, for the media that then flows, and for other programs.
 	sharedCost = 4
 	// emptyDuty is the share of its cores that a relay with no rooms of its own spends on standbys' connections.
 	emptyDuty = 2.0 / 3
@@ -41,11 +41,11 @@ func (s *sweep) coreShare(n *cell.Node) float64 {
 	return n.Cores() / max(1, s.sharers[n.CoreSet()])
 }
 
-// pacedShare returns the cores by which a node is given work that can wait.
+// pacedShare returns how many cores count for a node, in the pace of moves that can wait.
 func (s *sweep) pacedShare(n *cell.Node) float64 { return min(s.coreShare(n), pacedCores) }
 
-// urgentShare returns the cores by which a relay is sent speakers who have no other. Their offers pass through control, at
-// about half the cost. So beyond pacedCores the relays together count for no more cores than control has.
+// urgentShare returns how many cores count for a relay, in the pace of speakers who have no other relay. Their offers also cost
+// control about half as much. So beyond pacedCores each, the relays together count for no more cores than control has.
 func (s *sweep) urgentShare(relay *cell.Node) float64 {
 	var control float64
 	for _, n := range s.cell.Available(ledger.Control) {
@@ -83,7 +83,7 @@ func (s *sweep) idleRate(relay *cell.Node) float64 {
 	return s.emptiness(relay, relay.Load) * emptyDuty * s.pacedShare(relay) / connectCost.Seconds()
 }
 
-// emptiness is 1 for a node with no load, and 0 for one that the load makes as full as its role's average.
+// emptiness falls from 1 for a node with no load, to 0 for one that is at least as full as the average of its role.
 func (s *sweep) emptiness(n *cell.Node, load int64) float64 {
 	total, size := 1.0, 0.0
 	for _, other := range s.cell.Available(n.Role) {
@@ -128,9 +128,9 @@ func (s *sweep) connectRate(relay *cell.Node, primary bool) float64 {
 	return max(roomSpeakers*s.handoverRate(relay), s.idleRate(relay))
 }
 
-// fillStandby gives a room the standby that it lacks. On a relay that carries its share of the rooms, that is a
-// handover like any other, so a survivor is left in peace. An idle relay is given in one sweep as many rooms as
-// it can connect one speaker of. It is warm within seconds, and a relay that comes up next still gets its share.
+// fillStandby gives a room the standby that it lacks. If the chosen relay already carries its share of the rooms, this is paced like
+// any other move, so that the survivor of a failover is not flooded. An idle relay gets more: in each sweep, one room for each
+// connection that it has time for. So it fills within seconds, and a relay that starts a little later still gets its share.
 func (s *sweep) fillStandby(r *cell.Room) bool {
 	to := bestStandby(s.cell, r)
 	if to == nil || to.State != ledger.Up || s.cell.Suspect(to) {

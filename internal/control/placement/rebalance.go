@@ -13,8 +13,8 @@ const (
 	// 4 s to leave the old primary, and a mixer that dies may need what only that holds. A speaker on a lossy
 	// link may take as long to connect to a new standby, and would not hear the others if they moved there first.
 	formerPrimaryTime = 8 * time.Second
-	// uneven is the share of the fuller node's fill by which two nodes must differ
-	// to be evened out. Seats that come and go make less of a difference than that.
+	// Two nodes are evened out only if the emptier one's fill is lower than the fuller one's by at least the fraction uneven.
+	// Speakers who join and leave make a smaller difference than that.
 	uneven = 0.25
 )
 
@@ -101,8 +101,8 @@ func (s *sweep) worthMoving(r *cell.Room, from, to *cell.Node) bool {
 	return from.Fill(from.Pending) > from.MaxFill && to.Fill(to.Pending+weight) <= 1 || evens(from, 0, to, 0, weight)
 }
 
-// evens reports whether two nodes, each with some extra load, will be uneven once the handovers that are under way
-// have finished, and would be no less even the other way after one more room of this weight had moved.
+// evens reports whether moving a room of some weight would even out two nodes: they must be uneven now, and the move must not
+// overshoot. Each node's load includes its extra, and the handovers that are under way.
 func evens(from *cell.Node, fromExtra int64, to *cell.Node, toExtra, weight int64) bool {
 	fromExtra, toExtra = fromExtra+from.Pending, toExtra+to.Pending
 	return to.Fill(toExtra) < (1-uneven)*from.Fill(fromExtra) && to.Fill(toExtra+weight) <= from.Fill(fromExtra-2*weight)

@@ -27,11 +27,11 @@ const evictAfter = 5 * time.Second
 // votersKey holds the [electorate].
 const votersKey = "voters"
 
-// An electorate holds, by address, every incarnation that may have a vote. One is entered before it
-// is promoted, and is struck off only after its removal is in force.
+// An electorate holds, by address, the etcd ID of every member that may have a vote. It errs on the side of too many:
+// an ID is added before its promotion to a voter, and is dropped only after its removal has taken effect.
 //
-// It begins as those who took part in the cold start, with an ID of 0. Until a majority of them
-// vote nobody else may, so that they can always tell between them whether the start came to anything.
+// After a cold start it holds the members that took part in that start, each with the ID 0. No other member is promoted until
+// a majority vote, so that those who took part can always tell among themselves whether that start committed anything.
 type electorate struct {
 	IDs map[string]uint64 `json:"ids"`
 	// Majority says that every commit from here on reaches a majority of the members.
@@ -92,7 +92,7 @@ func (e *etcd) enfranchise(ctx context.Context, addr string, id uint64) error {
 	return e.setElectorate(ctx, &v)
 }
 
-// narrowed returns the electorate and what it should now be, or false if that is the same.
+// narrowed returns the electorate as it is, and as it should be without the members that have been removed. due says whether to write that.
 func (e *etcd) narrowed(list ledger.Members) (now, next electorate, due bool) {
 	now, err := e.electorate()
 	next = electorate{IDs: maps.Clone(now.IDs), Majority: now.Majority || e.roster().hasMajority(list)}
@@ -130,10 +130,10 @@ func (p poll) lost(addr string, r roster) bool {
 	return isMember && p.of[addr].silent() && len(p.where(reaches)) == 0 && p.answering(r) >= p.list.Majority()
 }
 
-// accountsFor reports whether every quorum of v includes a member that has answered, and whose disk is not old.
+// accountsFor reports whether every possible quorum of v includes a member that has answered the poll, and whose disk is not an old copy.
 //
-// A process that has written its log itself is such a member. Of those that have restarted, all but a minority
-// of the list are. While the list changes, a quorum may be only half of it.
+// A member whose process has not restarted since it wrote its log cannot have an old disk. Among the members that have restarted,
+// as many as a minority of the member list may. While that list is changing, a quorum may be only half of it.
 func (p poll) accountsFor(v electorate) bool {
 	unbroken, restarted, members := 0, 0, len(p.list.Addrs)
 	for addr := range v.IDs {
@@ -154,8 +154,8 @@ func (p poll) present() []string {
 	return p.where(func(s status) bool { return !s.silent() && !p.foreign(s) })
 }
 
-// blocksColdStart reports whether self, which runs but has long had no leader, is all that keeps the
-// members that answer from starting without the others.
+// blocksColdStart reports whether the members that answer could make a cold start without the absent ones, if only self stopped
+// its etcd. The caller has seen that self has long had no leader.
 func (p poll) blocksColdStart(self string, e *etcd) bool {
 	r, majority := e.roster(), p.list.Majority()
 	present, leaders := p.present(), p.where(func(s status) bool { return s.Roster != nil })
@@ -183,8 +183,8 @@ func (p poll) deserted(v electorate) bool {
 	return count(present, v.admits) < p.list.Majority() && len(present) >= p.list.Majority()
 }
 
-// candidateOfMajority is candidate for a poll that some members have not answered. It returns "" unless a
-// majority have logs and have all been waiting. Whether the freshest will do is known only once it has been read.
+// candidateOfMajority returns the member whose log a cold start should use, when some members have not answered the poll. It returns ""
+// unless a majority have logs and have all been waiting. Whether that log is enough is known only once it has been read.
 func (p poll) candidateOfMajority(before poll) string {
 	hindering := p.where(func(s status) bool {
 		return !s.silent() && !p.foreign(s) && (!s.Waiting || s.Withdrawn == p.fingerprint())
@@ -196,7 +196,7 @@ func (p poll) candidateOfMajority(before poll) string {
 	return p.freshest(p.where(p.competes))
 }
 
-// evidence is what a log says of who must be heard before it is used without some member.
+// evidence is what a log says about who must answer, before it may start the ledger without some member.
 type evidence struct {
 	list   ledger.Members
 	voters electorate
@@ -225,8 +225,8 @@ func (e *etcd) evidence() (*evidence, error) {
 	return found, nil
 }
 
-// hasStores reports whether the ledger lists any. Without them no start can do without a member, so none
-// should lose its vote.
+// hasStores reports whether the ledger lists any store. A cold start that lacks a member needs the stores' promises,
+// so in a cell without stores no member should lose its vote.
 func (e *etcd) hasStores() bool {
 	found, err := e.evidence()
 	return err == nil && len(found.stores) > 0

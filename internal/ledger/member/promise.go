@@ -16,12 +16,13 @@ import (
 	"kiteline.dev/kiteline/internal/space"
 )
 
-// Each cold start begins an era, whose terms are above those of the eras before it. Before its log
-// counts, every member that takes part promises to take part in no other start of that era or an earlier one.
+// Each cold start begins an era, whose Raft terms are above those of all earlier eras. As in the first phase of Paxos, every member
+// that takes part must first promise to take part in no other start of that era or of an earlier one.
 //
-// A start that lacks a member is also refused by whoever has promised to an era later than its log's, since that
-// may have served. The exception is a new try by the same members: one of them would have that era's log. Two
-// majorities of the members may have only an old disk in common, so for such a start a majority of the stores promise too.
+// A start that lacks a member has two further conditions:
+//   - A node refuses it if it has made a promise for an era later than that of the start's log, since that era may have committed
+//     writes. The exception is a new try by the same members: had that era served, one of them would have its log.
+//   - A majority of the stores must promise too, since two majorities of the members may have only an old disk in common.
 
 const (
 	// PromisePath is where a member serves its promises on its peer port, and a store on its mesh port.
@@ -72,7 +73,8 @@ type promises struct {
 	sealed bool // The member is starting the ledger itself.
 }
 
-// loadPromises takes a file that cannot be read for none: that disk is then one of the minority that may be old.
+// loadPromises reads the last promise from dir. An unreadable file counts as no promise: that disk is then one of the minority
+// that may be old.
 func loadPromises(dir string) *promises {
 	p := &promises{path: filepath.Join(dir, promiseFile)}
 	if data, err := os.ReadFile(p.path); err == nil && decodeChecked(data, &p.last) != nil {
@@ -87,7 +89,7 @@ func (p *promises) era() uint64 {
 	return p.last.Era
 }
 
-// give makes a promise. With seal, it is the last until unseal is called.
+// give makes a promise, or returns errPromised. If seal is set, it refuses all further ones until unseal is called.
 func (p *promises) give(next promise, how mode, seal bool) error {
 	p.mu.Lock()
 	refused := p.sealed || !next.follows(p.last)

@@ -1,8 +1,9 @@
-// Package cut decides when a part that is due may be cut. The mixer and the simulation both run [Awaited].
+// Package cut decides when a part that is due may be cut, which is to say composed from the packets that have come.
+// The mixer and the simulation both run [Awaited].
 //
-// A saved part never changes, so a part waits until each source that may have some of its media has delivered
-// that. Control ends a wait for a live relay by moving the room. Any other source gets a grace, and what it
-// delivers after that is saved in its speakers' tracks.
+// A saved part never changes. So a part waits for each source (a relay's run) that may have some of its media. The wait for a
+// live relay that the room relies on has no limit here: control ends it by moving the room. Any other source is waited for
+// only for a grace period. What it delivers after that misses the mix, and is saved in its speakers' own tracks.
 package cut
 
 import (
@@ -17,20 +18,20 @@ const (
 	// Silence is how long a trunk may bring nothing before its relay counts as silent.
 	// A trunk ticks every 50 ms, and speakers give a relay up after as long as this.
 	Silence = 300 * time.Millisecond
-	// LiveGrace is how late a live feed may become for a source that it can do without. A viewer's buffer is a little longer.
+	// LiveGrace is how long a live feed may be delayed by a source that it can do without. A viewer's buffer is a little longer.
 	LiveGrace = 1100 * time.Millisecond
-	// EncoderGrace replaces it for an encoder's source, since an encoder has no other. With the part's
-	// own length it is within the 3 s for which a failover may hold the feed.
+	// EncoderGrace replaces LiveGrace for a source to which an encoder sends, since an encoder has no second relay.
+	// Together with the part's own length, it is within the 3 s for which a failover may hold the feed.
 	EncoderGrace = 2200 * time.Millisecond
 	// ReplayGrace is how long a replay may take to come when many others are asked for at once.
 	ReplayGrace = 4 * time.Second
-	// RestartGrace is how long a feed that is far behind in any case waits for the only relay that has a part's media.
+	// RestartGrace is how long a feed waits for the only relay that has a part's media, if the feed is far behind already.
 	RestartGrace = time.Minute
 
 	forever = time.Duration(math.MaxInt64)
 )
 
-// A Part is a room's next.
+// A Part is the next part that a room has to cut.
 type Part struct {
 	// It needs the packets that reached the room's sources between Since and Due.
 	Since, Due clock.Time
@@ -48,22 +49,22 @@ type Source struct {
 	room.Source
 	Primary bool
 
-	// Watermark is up to when its relay has sent all that the mixer has asked for.
+	// Watermark is the time up to which the source's relay has sent every packet that the mixer has asked for.
 	Watermark clock.Time
-	// Covered is up to when another relay has sent a copy of its packets, or knows that it got none.
+	// Covered is the time up to which another relay has sent copies of the source's packets, or knows that the source got none.
 	Covered clock.Time
 	// Offers says that its relay is replaying a log which has the part's time.
 	Offers bool
-	// InUse says that somebody was sending to it as far as it has delivered, and Encoder that an encoder was.
+	// InUse says that a speaker was sending to the source at the end of what it has delivered. Encoder says that an encoder was.
 	InUse, Encoder bool
 
-	// Alive says that it may be taking in media, and that control sees no cause to fail it over, or no way.
+	// Alive says that the source may still be receiving media: control has not marked its relay as down, or has no relay to replace it with.
 	Alive bool
 	// Removed says that the operator has given its relay up.
 	Removed bool
 	// Quiet is for how long its relay's trunk has brought nothing.
 	Quiet time.Duration
-	// Late is by how much the feed has been delayed for its sake.
+	// Late is how long the feed has been delayed by waiting for this source.
 	Late time.Duration
 }
 
@@ -86,19 +87,20 @@ func Awaited(p Part, sources []Source) (awaited Set) {
 	return awaited
 }
 
-// Delivered reports whether the part has all of the source's packets. A relay that is heard gets a moment to say so itself.
+// Delivered reports whether the mixer has all of the source's packets for the part. Another relay's word for that
+// counts only if the source's own relay is silent, or has delayed a live feed for longer than Silence.
 func (s *Source) Delivered(p Part) bool {
 	byProxy := s.Silent() || s.Late > Silence && !p.CatchingUp
 	return s.Watermark >= p.Due || byProxy && s.Covered >= p.Due
 }
 
-// others is what a part's other sources make up for.
+// others sums up the other sources that a part needs, leaving out the silent ones.
 type others struct {
-	heard   bool // one of them is
-	primary bool // the primary is heard
-	inUse   bool // one that is heard has speakers
-	offer   bool // one offers the part
-	witness bool // one that had the room as early has sent all that it holds
+	heard   bool // there is at least one
+	primary bool // one is the primary
+	inUse   bool // one has speakers
+	offer   bool // one is replaying the part's time
+	witness bool // one has had the room for as long as the part needs, and has delivered
 }
 
 func othersOf(s *Source, p Part, sources []Source) (o others) {
@@ -128,14 +130,14 @@ func (s *Source) inGrace(p Part, o others) bool {
 	return s.Late <= s.lagGrace(p, o)
 }
 
-// dispensable reports whether the source is a standby that must not hold the feed. Control keeps a standby for as long
-// as anyone sends to it, even one that has lost the primary's assignment for its faults, and viewers are owed the other speakers.
+// dispensable reports whether the source is a standby for which the feed must not wait without limit. Control keeps a standby for as long
+// as anyone sends to it, even a faulty former primary. So control would never end the wait, and viewers would lose the other speakers.
 func (s *Source) dispensable(p Part, o others) bool {
 	watched := !p.CatchingUp && !p.Isolated
 	return o.primary && (s.Led || o.inUse && watched)
 }
 
-// lagGrace returns how late the feed may become for a source that is heard.
+// lagGrace returns how long the feed may be delayed by a source that is behind, but not silent.
 func (s *Source) lagGrace(p Part, o others) time.Duration {
 	leads := s.To == 0 && !o.primary
 	switch {
@@ -149,7 +151,7 @@ func (s *Source) lagGrace(p Part, o others) time.Duration {
 	return LiveGrace
 }
 
-// silenceGrace returns for how long a source may have been silent.
+// silenceGrace returns how long a source may have been silent, and still be waited for.
 func (s *Source) silenceGrace(p Part, o others) time.Duration {
 	lacking := p.CatchingUp && !o.offer
 	switch {

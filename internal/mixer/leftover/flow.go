@@ -134,7 +134,7 @@ func (f *flow) chain(i int) (key int, intact bool) {
 	return key, f.packets[i].Seq-f.packets[key].Seq == int64(i-key)
 }
 
-// implied returns the stamp of packet i by that of another in the flow.
+// implied returns the bounds of packet i by those of another in the flow.
 func (f *flow) implied(i int, by *packet) capture.Bounds {
 	return by.After(time.Duration(by.Codec().Time(f.packets[i].Time - by.Time)))
 }

@@ -11,17 +11,17 @@ import (
 	"kiteline.dev/kiteline/internal/store/pack"
 )
 
-// A checkpoint follows its commit, so the ledger may be lost in between. Each pack therefore also
-// holds a proposal for each room: the head that its commit will ask for. Every announced part is then
-// under a proposal on two stores, and a recovery ends each feed at the latest.
+// A committed head is copied into a later pack, as a checkpoint, and the ledger may be lost before that happens. So each pack also holds
+// a proposal for each of its rooms: the head that the pack's own commit will ask for. Every announced part is then
+// covered by a proposal on two stores, and a recovery ends each feed at its latest proposal.
 //
-// That may be one whose commit would have been refused. So a part is proposed only if it is known to
-// start before every revocation that its seats lack. That is so for the parts that are committed or cleared,
-// since those ended before such revocations, and for the one that starts where they end. In a steady feed that
-// is the only part in the pack. For any other, the write first reads the room's last revocation.
+// The ledger might have refused that proposal's commit, because of a kick or a mute. So a part is proposed only if it is known
+// to start before every revocation that the mixer had not heard of. That holds for parts that are committed or cleared (seatcheck.go),
+// since those ended before any such revocation, and for the next part, which starts where they end. In a steady feed that next
+// part is the only one in the pack. For any other, the write first reads the room's last revocation from the ledger.
 //
-// A cold start of the ledger finishes the commits whose packs it finds saved. So that it can tell which of those were
-// refused, a proposal is followed by its commit's fence, and the commit asks for no more than that.
+// A cold start of the ledger finishes the commits whose packs it finds saved, and must skip those that were refused. So each proposal is
+// followed by its commit's fence: the revision of the seats after which there must be no revocation.
 
 // unknownSeats is later than any revision.
 const unknownSeats = math.MaxInt64
@@ -93,7 +93,7 @@ func (p *Publisher) discountReads(now clock.Time) {
 	}
 }
 
-// retract has the next pack take back the proposal of parts that were refused, unless it has a later one.
+// retract withdraws the proposal of parts that were refused. The next pack records that, unless it has a later proposal for the room.
 func (p *Publisher) retract(f *feedState) {
 	c := f.checkpoint()
 	c.retracts = f

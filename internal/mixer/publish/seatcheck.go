@@ -34,8 +34,8 @@ const checkInterval = 500 * time.Millisecond
 // clearedParts returns how many of the room's uncommitted parts are cleared.
 func (f *feedState) clearedParts() int { return int(max(f.cleared, f.head.Next) - f.head.Next) }
 
-// keepingUp reports whether the room's commits are slow but flowing. The one that is at the ledger will then
-// say as much as a check would, and checks of all such rooms would be a third of a slow ledger's reads.
+// keepingUp reports whether the room's commits are slow, but still going through. The commit in flight then proves as much as a
+// seat check would, so none is made. Checks of all such rooms would be a third of a slow ledger's reads.
 func (f *feedState) keepingUp() bool { return f.committing && len(f.parts) <= maxShare/2 }
 
 // fence returns the revision of the seats that must still stand for the room's first n
@@ -101,8 +101,8 @@ func (j *checkJob) finish(p *Publisher, _ clock.Time) {
 	}
 }
 
-// clear takes the last revocation as it was read after the parts before a number had been composed. It clears those
-// of them that precede every revocation, and reports whether that is all.
+// clear clears the parts numbered under before, up to the first that does not precede every revocation. It reports whether
+// it cleared them all. The revocation must have been read after those parts were composed.
 func (f *feedState) clear(before feed.Part, revocation *ledger.LastRevocation) bool {
 	for _, part := range f.parts[f.clearedParts():] {
 		if part.Number >= before {
@@ -140,7 +140,7 @@ func (f *feedState) firstRefused() int {
 	return len(f.parts)
 }
 
-// dropRefused goes back to that part.
+// dropRefused drops the first refused part and all later ones, and has the room compose them again.
 func (p *Publisher) dropRefused(f *feedState) {
 	i := f.firstRefused()
 	if i == len(f.parts) {
