@@ -68,6 +68,8 @@ type (
 	ProblemMedia  = problem.Media
 	CodecChoice   = room.CodecChoice
 	Relays        = api.Relays
+	Sites         = api.Sites
+	RelaySite     = api.RelaySite
 	Post          = room.Assignment
 	Offer         = api.Offer
 	Answer        = api.Answer

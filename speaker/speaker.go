@@ -33,6 +33,8 @@ type Config struct {
 	Token string
 	// Name is what to call the speaker, unless the token's user has one.
 	Name string
+	// Site is where to connect, in a cell that has relays in several regions. By default it is the nearest.
+	Site string
 	// Listen has the others' media come on [Speaker.Frames].
 	Listen bool
 	// HTTP, if set, reaches the control nodes. It must have no timeout.
@@ -90,7 +92,7 @@ func Join(ctx context.Context, config Config) (*Speaker, error) {
 	inner := core.Config{
 		Control: urls, Token: config.Token, HTTP: config.HTTP, Room: holder.Room, Speaker: holder.Speaker, Profile: feed.Thin,
 		Encoder: &core.Encoder{Client: s.client, Seated: time.Now(), Delay: api.DefaultEncoding, Samples: s.samples},
-		Seed:    mathrand.Uint64(), Observer: news,
+		Seed:    mathrand.Uint64(), Observer: news, Site: config.Site,
 	}
 	if config.Listen {
 		inner.Listener = s.hear

@@ -38,6 +38,7 @@ type Signal struct {
 	Seats    *room.Seats `json:"seats,omitempty" doc:"The whole state. It opens a new stream, and one that is too far behind to resume."`
 	Event    *room.Event `json:"event,omitempty" doc:"The next change in the room's order."`
 	Relays   *Relays     `json:"relays,omitempty" doc:"Sent at the start, and whenever the relays change."`
+	Sites    *Sites      `json:"sites,omitempty" doc:"Only in a cell with far relays. Sent before the first relays, and whenever it changes."`
 	Notice   *Notice     `json:"notice,omitempty" doc:"Sent to the speaker whom it is about, and to the host."`
 	Presence *Presence   `json:"presence,omitempty" doc:"Sent at the start, and whenever it changes."`
 	Viewers  *int        `json:"viewers,omitempty" doc:"How many are watching. A stream that asks for it gets it at the start, and whenever it changes."`
@@ -136,6 +137,7 @@ type follower struct {
 	hear   func(Signal)
 	resume http.Header // nil until the seats are known
 	relays uint64      // the version last heard, since another node may be behind
+	sites  uint64      // likewise
 	late   []room.Speaker
 }
 
@@ -208,6 +210,10 @@ func (f *follower) receive(data []byte) error {
 		return nil
 	case s.Relays != nil:
 		f.relays = s.Relays.Version
+	case s.Sites != nil && s.Sites.Version < f.sites:
+		return nil
+	case s.Sites != nil:
+		f.sites = s.Sites.Version
 	case s.Token != "":
 		f.client.token.Store(&s.Token)
 	case s.Notice != nil:

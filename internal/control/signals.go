@@ -55,6 +55,7 @@ type signals struct {
 	cutOff, behind atomic.Bool
 	shortOfCPU     atomic.Bool // See busyPing.
 	census         audience.Census
+	sites          atomic.Pointer[[]api.RelaySite] // See sitesOf.
 
 	mu      sync.Mutex
 	streams map[room.ID][]*stream
@@ -63,10 +64,12 @@ type signals struct {
 }
 
 func newSignals(mirror *ledger.Mirror, clock *clock.Clock, m *metrics) *signals {
-	return &signals{
+	s := &signals{
 		mirror: mirror, clock: clock, metrics: m, closed: make(chan struct{}),
 		streams: map[room.ID][]*stream{},
 	}
+	s.updateSites()
+	return s
 }
 
 // outOfTouch returns an error while the node would not keep a stream's client up to date.
@@ -99,9 +102,12 @@ func (s *signals) follow(ctx context.Context) {
 			return
 		case <-changes.C:
 		}
-		rooms := changes.Take().Rooms
+		changed := changes.Take()
+		if changed.Nodes {
+			s.updateSites()
+		}
 		s.mu.Lock()
-		for _, id := range rooms {
+		for _, id := range changed.Rooms {
 			s.wake(id)
 		}
 		s.mu.Unlock()
@@ -178,6 +184,7 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 				trust = connlimit.Authenticated
 			}
 			st.lease.renewable = !st.operator && r.Seats.Find(st.who) >= 0
+			st.sites.cell = *s.sites.Load()
 			text, last = st.news(s.clock.Now(), &r, s.presenceIn(&r))
 			if !last {
 				text = st.viewers.append(text, s.census.Totals()[st.room])
@@ -243,6 +250,7 @@ type stream struct {
 	late     []room.Speaker
 	presence *api.Presence // nil until the first is told
 	viewers  viewerNews
+	sites    siteNews
 }
 
 func newStream(id room.ID, who room.Speaker, seats int64) *stream {
@@ -266,6 +274,7 @@ func (st *stream) news(now clock.Time, r *ledger.Room, present api.Presence) (te
 	if r.Seats.Ended || !r.Seats.Knows(who) {
 		return append(text, api.Farewell+"\ndata:\n\n"...), true
 	}
+	text = st.sites.append(text, &r.Placement)
 	if p := &r.Placement; p.Relay != st.relays.Primary || p.Standby != st.relays.Standby {
 		st.relays = api.Relays{Version: p.Version, Primary: p.Relay, Standby: p.Standby}
 		if p.ConnectBy > now {

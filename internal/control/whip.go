@@ -81,6 +81,7 @@ type whipOffer struct {
 	InRoom
 	Keyed
 	Name       string `query:"name" maxLength:"40" doc:"What to call the speaker."`
+	Site       string `query:"site" maxLength:"64" doc:"The site nearest to the encoder. If that has no space, it gets a relay in the cell's own region."`
 	EncodingMS int64  `query:"encoding_ms" minimum:"0" maximum:"10000" default:"1000" doc:"The longest that a frame of video takes from its capture until it is sent. Video goes on air that long after an unmute."`
 	RawBody    []byte `contentType:"application/sdp"`
 }
@@ -95,7 +96,7 @@ type whipSession struct {
 // whip opens a session. An encoder has no standby; when its relay dies it posts again, and still has its seat.
 func (s *server) whip(ctx context.Context, in *whipOffer) (*whipSession, error) {
 	e := encoder{s, in.Room, holder(ctx).Speaker, in.key()}
-	answer, refusal := e.seat(ctx, in.Name, api.Offer{SDP: string(in.RawBody), EncodingMS: &in.EncodingMS})
+	answer, refusal := e.seat(ctx, in.Name, api.Offer{SDP: string(in.RawBody), Site: in.Site, EncodingMS: &in.EncodingMS})
 	if refusal != nil {
 		// Most encoders show their user only the status.
 		slog.Warn("refused a WHIP offer", "room", in.Room, "speaker", holder(ctx).Speaker, "reason", refusal.Reason)
@@ -149,6 +150,10 @@ func (e encoder) seat(ctx context.Context, name string, offer api.Offer) (string
 	}
 	offer.AgeMS = time.Since(began).Milliseconds()
 	answer, refusal := e.connect(ctx, e.room, Keyed{e.key}, offer)
+	if refusal != nil && refusal.Code == api.AtCapacity && offer.Site != "" {
+		offer.Site = ""
+		answer, refusal = e.connect(ctx, e.room, Keyed{e.key}, offer)
+	}
 	switch {
 	case refusal == nil && joined:
 	case refusal == nil:

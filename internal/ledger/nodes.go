@@ -40,6 +40,10 @@ type Node struct {
 	Zone string `json:"zone"`
 	// Site is where the node is. Unlike Zone, it says nothing of which nodes fail together.
 	Site string `json:"site,omitempty"`
+	// Far says that a relay's site is in another region than the cell.
+	Far bool `json:"far,omitempty"`
+	// Probe is the UDP address at which a relay answers the probes of clients who look for their nearest site.
+	Probe string `json:"probe,omitempty"`
 	// Addr is the host and port of the node's mesh listener.
 	Addr string `json:"addr"`
 	// URL is where a control node serves the API, or an edge the feeds.
@@ -64,6 +68,14 @@ type Node struct {
 	DrainConfirmed bool `json:"drain_confirmed,omitempty"`
 	// Rev is the revision of the record, to compare when changing it.
 	Rev int64 `json:"-"`
+}
+
+// FarSite returns the node's site if that is far from the cell, and otherwise "".
+func (n *Node) FarSite() string {
+	if n.Far {
+		return n.Site
+	}
+	return ""
 }
 
 // DecodeNode returns the node that an entry under [NodesPrefix] holds.

@@ -20,6 +20,7 @@ type Flags struct {
 	Name       string   `required:"" help:"This node's name, unique in the cell, such as relay-0."`
 	Zone       string   `help:"The failure domain that the node is in. By default, one of its own."`
 	Site       string   `placeholder:"NAME" help:"Where the node is, such as a city. A room that names a site gets a relay there."`
+	Far        bool     `help:"This relay's site is in another region than the cell. It then serves only the speakers who are nearest to it."`
 	Dir        string   `type:"path" help:"The node's own folder. By default, data/NAME."`
 	Listen     string   `default:"127.0.0.1" placeholder:"HOST" help:"The address to listen on (${default})."`
 	Advertise  string   `placeholder:"HOST" help:"The address at which others reach this node. By default, the one it listens on."`
@@ -59,6 +60,9 @@ const maxPort = 65535 - 256
 
 // Validate refuses settings that cannot work.
 func (f *Flags) Validate() error {
+	if f.Far && f.Site == "" {
+		return errors.New("--far needs --site")
+	}
 	if f.Port < 1 || f.Port > maxPort {
 		return fmt.Errorf("--port must be from 1 to %d, not %d", maxPort, f.Port)
 	}

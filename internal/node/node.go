@@ -52,10 +52,11 @@ type Node struct {
 	ChildCPU func() time.Duration
 	// Unready may be set before Announce. It returns why the role cannot do its job now, or nil.
 	Unready func() error
-	// Webhook, Peers and RTMP may be set before Announce, for the node's record.
+	// Webhook, Peers, RTMP and Probe may be set before Announce, for the node's record.
 	Webhook bool
 	Peers   []string
 	RTMP    string
+	Probe   string
 
 	folder         *folder
 	restart        context.CancelCauseFunc // stops the role
@@ -287,6 +288,7 @@ func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) err
 	record := ledger.Node{Name: n.Name, Role: n.Role, Zone: n.Zone, Site: n.Site, Addr: n.Addr(), Resources: n.resources()}
 	record.Webhook, record.Peers, record.RTMP = n.Webhook, n.Peers, n.RTMP
 	record.Version = version.String()
+	record.Far, record.Probe = n.Far && n.Role == ledger.Relay, n.Probe
 	if n.public != nil {
 		record.URL = n.url()
 	}

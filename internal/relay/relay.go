@@ -184,7 +184,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	n.Mesh.Mux.Handle("POST "+trunk.ClaimPath, trunk.ClaimHandler(r.weighClaim))
 	n.Mesh.Mux.Handle("GET "+trunk.OccupantPath, trunk.OccupantHandler(r.occupant))
 	n.Mesh.Mux.Handle("GET "+presence.Path, presence.Handler(r.reportPresence))
-	n.EnforceSeats = r.enforceSeats
+	n.EnforceSeats, n.Probe = r.enforceSeats, r.loops[0].public.String()
 	err = n.Announce(ctx, r.report)
 	r.mu.Unlock()
 	if err != nil {
@@ -353,11 +353,14 @@ func (r *relay) assignmentOf(id room.ID, state ledger.Room) (ch roomSpec, ours b
 }
 
 func (r *relay) updatePeers() {
-	addrs := map[string]bool{}
+	addrs, anyFar := map[string]bool{}, false
 	for _, peer := range r.node.Mirror.Nodes(ledger.Relay) {
-		addrs[peer.Addr] = true
+		addrs[peer.Addr], anyFar = true, anyFar || peer.Far
 	}
 	r.peers.keep(addrs)
+	for _, l := range r.loops {
+		l.post(func(clock.Time) { l.core.probed = anyFar })
+	}
 }
 
 // sweep shelves the rooms that have lingered long enough, and returns how many are left, shelved or not.

@@ -47,6 +47,8 @@ type Placement struct {
 	Relay   Assignment  `json:"relay,omitzero"`
 	Standby Assignment  `json:"standby,omitzero"`
 	Mixer   Assignment  `json:"mixer,omitzero"`
+	// Leaves are its parts in other regions. Copies of a placement share the list.
+	Leaves []Leaf `json:"leaves,omitempty"`
 	// Sources are the relays that may have media which the feed has not passed yet, oldest first.
 	Sources []Source `json:"sources,omitempty"`
 	// Since is when this version was made. A room is left to settle between moves.

@@ -28,6 +28,8 @@ type Config struct {
 	Speaker room.Speaker
 	Profile feed.Profile
 
+	// Site is where to connect. By default it is the one that answers first.
+	Site string
 	// Talking is the share of the time in which the speaker sends audio.
 	Talking float64
 	// Seed fixes the talk spurts, and every wait that is drawn.

@@ -42,6 +42,7 @@ type connection struct {
 	backoff   time.Duration
 	ours      rtc.Credentials
 	relay     rtc.Answer
+	answered  room.Assignment // the relay that has answered the offer
 	handshake *rtc.Handshake
 }
 
@@ -163,20 +164,28 @@ func (c *connection) offer() {
 	if s.seats.Find(s.Speaker) < 0 && s.dismissed(s.Speaker) {
 		return
 	}
+	assignment, site := c.assignment, s.site
 	go func() {
 		ours := rtc.NewCredentials()
-		answer, err := s.control.SendOffer(s.ctx, s.Room, s.offerTo(c.assignment.Node, s.client.formats.Offer(ours, s.loop.identity)))
+		offer := s.offerTo(assignment.Node, s.client.formats.Offer(ours, s.loop.identity))
+		if offer.Site = site; assignment == anyRelay {
+			offer.Relay = ""
+		}
+		answer, err := s.control.SendOffer(s.ctx, s.Room, offer)
 		if s.Encoder != nil && api.CodeOf(err) == api.Seated {
 			s.end(err)
 		}
 		var relay rtc.Answer
-		if err == nil && answer.Relay != c.assignment {
-			err = &api.Error{Code: api.Moved, Reason: "the relay answered for another assignment than signaling names"}
-		}
 		if err == nil {
 			relay, err = rtc.ParseAnswer(answer.SDP)
 		}
 		c.later(func(now clock.Time) {
+			if c.answered = answer.Relay; err == nil && c.answered != c.assignment && c.assignment != anyRelay {
+				err = &api.Error{Code: api.Moved, Reason: "the relay answered for another assignment than signaling names"}
+			}
+			if site != "" && api.CodeOf(err) == api.AtCapacity {
+				s.full = append(s.full, site)
+			}
 			if err != nil {
 				c.fail(now, err)
 				return
@@ -268,6 +277,8 @@ func (c *connection) sendRTCP(messages []byte) {
 
 func (c *connection) receive(now clock.Time, datagram []byte) {
 	switch protocol := rtc.Classify(datagram); {
+	case protocol == rtc.STUN && c.assignment.Vacant():
+		c.speaker.probed(now, c)
 	case protocol == rtc.STUN:
 		if id, ok := rtc.Checked(datagram, c.relay.Credentials); ok {
 			c.checked(now, clock.Time(binary.BigEndian.Uint64(id[:])))

@@ -1,6 +1,7 @@
 package speaker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -153,5 +154,5 @@ func (s *speaker) move(now clock.Time, c *connection) {
 	s.active, s.movedAt = c, now
 	c.uplink.reportAt, c.uplink.reportGap = now.Add(s.client.firstReport), s.client.reportGap
 	s.studio.camera.RequestKeyframe()
-	s.Observer.Moved(c.assignment.Node, s.loop.wall)
+	s.Observer.Moved(cmp.Or(c.answered, c.assignment).Node, s.loop.wall)
 }

@@ -25,6 +25,7 @@ type speaker struct {
 	Config
 	listener
 	sender
+	locator
 	played [room.Slots][rtc.Kinds]window
 
 	ctx     context.Context
@@ -99,6 +100,7 @@ func (s *speaker) start(now clock.Time) {
 func (s *speaker) close() {
 	s.end(errStopped)
 	s.count()
+	s.endProbes()
 	for _, c := range s.conns {
 		c.close()
 	}
@@ -114,7 +116,7 @@ func (s *speaker) step(now clock.Time) (next clock.Time) {
 		s.countAt = now.Add(time.Second)
 		s.count()
 	}
-	next = min(s.rebindAt, s.countAt, s.chooseRelay(now))
+	next = min(s.rebindAt, s.countAt, s.probe(now), s.chooseRelay(now))
 	if s.active != nil {
 		next = min(next, s.capture(now))
 	}
@@ -157,7 +159,11 @@ func (s *speaker) hear(signal api.Signal) {
 	case signal.Event != nil:
 		s.apply(*signal.Event)
 	case signal.Relays != nil:
-		s.place(s.loop.now, *signal.Relays)
+		s.home = *signal.Relays
+		s.locate(s.loop.now)
+	case signal.Sites != nil:
+		s.sites = signal.Sites.List
+		s.locate(s.loop.now)
 	}
 	for i, seat := range s.seats.Seat {
 		if s.onAir[i] = room.Nobody; seat.Speaks() && (!seat.Backstage || s.seats.HearsBackstage(s.Speaker)) {

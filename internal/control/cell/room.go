@@ -1,6 +1,8 @@
 package cell
 
 import (
+	"slices"
+
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
@@ -17,6 +19,7 @@ type Room struct {
 	// Seated is how many speakers it has now. Booked is how many it holds capacity for,
 	// which includes those who were announced and are still expected.
 	Seated, Booked int
+	Speakers       [room.MaxSeats]room.Speaker // by seat
 }
 
 // NewRoom returns nil for a room that does not exist.
@@ -29,6 +32,9 @@ func NewRoom(from ledger.Room) *Room {
 		SeatsVersion: from.Seats.Version, Ended: from.Seats.Ended, EndedAt: from.Seats.EndedAt,
 	}
 	if !r.Ended {
+		for i := range r.Speakers {
+			r.Speakers[i] = from.Seats.Seat[i].Speaker
+		}
 		r.Seated, r.Booked = from.Seats.Taken(), from.Seats.Taken()
 		if expected := from.Placement.Booking.Speakers; from.Seats.Peak < expected {
 			r.Booked = expected
@@ -40,4 +46,17 @@ func NewRoom(from ledger.Room) *Room {
 // On reports whether a node is the room's primary relay or its mixer.
 func (r *Room) On(name string) bool {
 	return r.Placement.Relay.Node == name || r.Placement.Mixer.Node == name
+}
+
+// Seats reports whether a speaker has a seat.
+func (r *Room) Seats(who room.Speaker) bool { return slices.Contains(r.Speakers[:], who) }
+
+// SeatedAt counts the speakers of a leaf who have a seat.
+func (r *Room) SeatedAt(leaf *room.Leaf) (n int) {
+	for _, who := range leaf.Speakers {
+		if r.Seats(who) {
+			n++
+		}
+	}
+	return n
 }

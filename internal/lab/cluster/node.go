@@ -91,6 +91,9 @@ func (c *Cluster) arguments(n *node) []string {
 	if len(s.Regions.Names) > 0 {
 		args = append(args, "--site", s.Regions.Names[n.region])
 	}
+	if n.region != 0 {
+		args = append(args, "--far")
+	}
 	if s.NodeRooms > 0 && n.role == scenario.Control {
 		args = append(args, "--node-rooms", strconv.Itoa(s.NodeRooms))
 	}
