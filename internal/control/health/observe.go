@@ -246,7 +246,7 @@ func (s *survey) delay(t *track) (float64, bool) {
 	if t.delay > maxDelay/2 && !s.agreed(t) {
 		return 0, true // The delay is on this observer's side.
 	}
-	if t.report.Steal > maxSteal {
+	if t.report.Steal > maxSteal || t.Far { // A path between regions has queues of its own, which the relay's speakers do not meet.
 		return share(t.delay, maxRelayLateness), true
 	}
 	return share(t.delay, maxDelay), true
