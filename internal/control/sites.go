@@ -51,9 +51,6 @@ type siteNews struct{ cell, told []api.RelaySite }
 // append appends the sites if the client has yet to hear of them.
 func (n *siteNews) append(text []byte, p *room.Placement) []byte {
 	sites := slices.Clone(n.cell)
-	for i := 1; i < len(sites); i++ {
-		sites[i].Primary, sites[i].Standby, sites[i].TurnMS = p.Relay, p.Standby, p.Turn.Milliseconds()
-	}
 	if slices.EqualFunc(sites, n.told, api.RelaySite.Equal) {
 		return text
 	}
@@ -74,7 +71,7 @@ func (s *server) recordSite(ctx context.Context, id room.ID, site string) *api.E
 	for enough := seated; ; enough = nothing {
 		r, refusal := s.lookUp(ctx, id, enough)
 		who := holder(ctx).in(&r.Seats)
-		if refusal != nil || !seated(&r) || r.Placement.Locates(who, site) {
+		if refusal != nil || !seated(&r) || r.Placement.SiteOf(who) == site {
 			return refusal
 		}
 		next := cell.NewRoom(r)

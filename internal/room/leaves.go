@@ -26,9 +26,3 @@ func (p *Placement) SiteOf(who Speaker) string {
 func (p *Placement) LeafAt(site string) int {
 	return slices.IndexFunc(p.Leaves, func(leaf Leaf) bool { return leaf.Site == site })
 }
-
-// Locates reports whether a speaker is known to be at a site. The cell's own region has a leaf too, without a name.
-func (p *Placement) Locates(who Speaker, site string) bool {
-	i := p.LeafAt(site)
-	return i >= 0 && slices.Contains(p.Leaves[i].Speakers, who)
-}

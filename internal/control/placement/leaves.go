@@ -13,8 +13,7 @@ import (
 func Locate(c *cell.Cell, r *cell.Room, who room.Speaker, site string, now clock.Time) bool {
 	p := &r.Placement
 	p.Version, p.Leaves = p.Version+1, slices.Clone(p.Leaves)
-	first := len(p.Leaves) == 0
-	if p.LeafAt(site) < 0 {
+	if site != "" && p.LeafAt(site) < 0 {
 		p.Leaves = append(p.Leaves, room.Leaf{Site: site})
 	}
 	for i := range p.Leaves {
@@ -24,13 +23,5 @@ func Locate(c *cell.Cell, r *cell.Room, who room.Speaker, site string, now clock
 			leaf.Speakers = append(leaf.Speakers, who)
 		}
 	}
-	// Nobody has connected before the first offer, so the room can go to that speaker at once.
-	if to, from := bestRelay(c, r), c.Node(p.Relay.Node); first && to != nil && from != nil && to.FarSite() != from.FarSite() {
-		p.Relay, p.Standby, p.Since = assignment(to, p.Version), room.Assignment{}, now
-		if standby := bestStandby(c, r); standby != nil {
-			p.Standby = assignment(standby, p.Version)
-		}
-		p.ListSources(now)
-	}
-	return len(p.Leaves) <= 1+room.MaxLeaves
+	return len(p.Leaves) <= room.MaxLeaves
 }

@@ -57,8 +57,8 @@ func canTake(c *cell.Cell, m *cell.Node) bool {
 
 // bestRelay returns the relay that the room would leave least full.
 func bestRelay(c *cell.Cell, t *cell.Room) *cell.Node {
-	weight, region := c.Capacity.Weight(t, ledger.Relay), bestRegion(c, t)
-	return best(c, ledger.Relay, func(m *cell.Node) float64 { return distance(m, region) + m.Fill(m.Pending+weight) })
+	weight := c.Capacity.Weight(t, ledger.Relay)
+	return best(c, ledger.Relay, func(m *cell.Node) float64 { return m.Fill(m.Pending + weight) })
 }
 
 // bestMixer returns the mixer that the room would leave least full, of those that have its engine.
@@ -82,7 +82,7 @@ func bestStandby(c *cell.Cell, t *cell.Room) *cell.Node {
 		if m == primary {
 			return math.Inf(1)
 		}
-		score := distance(m, primary.FarSite()) + sameZonePenalty*m.SharedDomains(primary) + m.Fill(m.Pending+m.Inherits[primary.Name]+weight)
+		score := sameZonePenalty*m.SharedDomains(primary) + m.Fill(m.Pending+m.Inherits[primary.Name]+weight)
 		if crowded(m) {
 			score += sameZonePenalty / 2
 		}

@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"time"
 
 	"kiteline.dev/kiteline/internal/control/cell"
@@ -58,13 +57,13 @@ func (s *sweep) rebalanceRoom(r *cell.Room) bool {
 	if primary == nil || r.Placement.HandingOver() || isSoleRelay(primary, r) { // An encoder would not follow.
 		return false
 	}
-	if to := cmp.Or(s.betterRegion(r, primary), s.betterAtSite(r, primary)); to != nil {
+	if to := s.betterAtSite(r, primary); to != nil {
 		return s.handOver(r, to)
 	}
 	if !mayLeave(r, primary) {
 		return false
 	}
-	if standby.FarSite() == primary.FarSite() && s.worthMoving(r, primary, standby) { // That needs no new connections.
+	if s.worthMoving(r, primary, standby) { // That needs no new connections.
 		return s.handOver(r, standby)
 	}
 	to := bestRelay(s.cell, r)

@@ -95,9 +95,6 @@ func (s *sweep) reconcile(r *cell.Room) bool {
 		return s.swapRelays(r, standby) || mixerMoved
 	case p.HandingOver() || p.Standby.Epoch < p.Relay.Epoch && !s.settled(r, formerPrimaryTime):
 		// The standby is about to become the primary, or was the primary until lately. Speakers need it, whatever its zone.
-	case standby.FarSite() != primary.FarSite():
-		better := bestStandby(c, r)
-		return better != nil && better.FarSite() == primary.FarSite() && s.moveStandby(r, better) || mixerMoved
 	case standby.Zone == primary.Zone:
 		better := bestStandby(c, r)
 		return better != nil && better.Zone != primary.Zone && s.moveStandby(r, better) || mixerMoved
