@@ -174,7 +174,7 @@ func (j *judgment) busiestSecond() (most int) {
 // displaced counts the speakers that had a connection to a node of the fault, or were mixed by one.
 func (j *judgment) displaced(f fault) (count int) {
 	for _, r := range j.Rooms {
-		all := f.on(r.Relays) || f.on(r.Standbys) || f.on(r.Mixers)
+		all := r.AnyRelay(f.on) || f.on(r.Mixers)
 		for _, s := range r.Speakers {
 			if s.Seated.Has(f.At) && s.Class != scenario.Worse && (all || f.on(s.Controls)) {
 				count++

@@ -78,7 +78,7 @@ func (f fault) on(assignment []record.Visit) bool {
 }
 
 // stalls reports whether the fault starts a failover for the room: it is on its relay, its mixer or the leader.
-func (f fault) stalls(r *roomTally) bool { return f.on(r.Relays) || f.on(r.Mixers) || f.onLeader() }
+func (f fault) stalls(r *roomTally) bool { return r.AnyPrimary(f.on) || f.on(r.Mixers) || f.onLeader() }
 
 func (f fault) String() string { return f.name }
 
@@ -155,12 +155,12 @@ func (e excuses) relayDied(visits []record.Visit, span record.Span) bool {
 // nothing here unless the room's relay dies in it.
 func (e excuses) betweenSpeakers(r *roomTally) (spans []record.Span) {
 	for _, f := range e.faults {
-		if f.on(r.Relays) {
+		if r.AnyPrimary(f.on) {
 			spans = append(spans, f.frames())
 		}
 	}
 	for _, outage := range e.outages {
-		if e.relayDied(r.Relays, outage) {
+		if r.AnyPrimary(func(relays []record.Visit) bool { return e.relayDied(relays, outage) }) {
 			spans = append(spans, outage)
 		}
 	}
@@ -174,7 +174,7 @@ func (e excuses) betweenSpeakers(r *roomTally) (spans []record.Span) {
 // mixer's hands were due in the outage and nobody is left to save them, so it reaches back as far as the end of a room does.
 func (e excuses) inFeed(r *roomTally) (spans []record.Span) {
 	for _, f := range e.faults {
-		if f.on(r.Relays) || f.on(r.Mixers) {
+		if r.AnyPrimary(f.on) || f.on(r.Mixers) {
 			spans = append(spans, f.frames())
 		}
 	}
@@ -184,7 +184,7 @@ func (e excuses) inFeed(r *roomTally) (spans []record.Span) {
 	for _, outage := range e.outages {
 		if e.failed(r.Mixers, outage) {
 			spans = append(spans, record.Span{From: outage.From - beforeLeaving, To: outage.To})
-		} else if e.failed(r.Relays, outage) {
+		} else if r.AnyPrimary(func(relays []record.Visit) bool { return e.failed(relays, outage) }) {
 			spans = append(spans, record.Span{From: outage.From - framesBefore, To: outage.To})
 		}
 	}

@@ -26,6 +26,7 @@ type Room struct {
 
 	mu            sync.Mutex
 	relaysVersion uint64
+	sitesVersion  uint64
 }
 
 // A Request is a call to the API, with all its retries under one idempotency key.
@@ -69,6 +70,31 @@ type Change struct {
 // A Placement says which nodes carried a room, and when.
 type Placement struct {
 	Relays, Standbys, Mixers []Visit
+	// Leaves has the room's primaries and standbys at each far site.
+	Leaves map[string]Leaf
+}
+
+// A Leaf says which relays carried a room at one far site, and when.
+type Leaf struct{ Relays, Standbys []Visit }
+
+// AnyPrimary reports whether a test holds for the room's primaries in some region.
+func (p *Placement) AnyPrimary(test func([]Visit) bool) bool {
+	for _, leaf := range p.Leaves {
+		if test(leaf.Relays) {
+			return true
+		}
+	}
+	return test(p.Relays)
+}
+
+// AnyRelay is like AnyPrimary, and also tries the standbys.
+func (p *Placement) AnyRelay(test func([]Visit) bool) bool {
+	for _, leaf := range p.Leaves {
+		if test(leaf.Standbys) {
+			return true
+		}
+	}
+	return test(p.Standbys) || p.AnyPrimary(test)
 }
 
 // Changed records a change whose request is over.
@@ -95,5 +121,20 @@ func (r *Room) told(at Time, relays *api.Relays) {
 	if relays.Version > r.relaysVersion {
 		r.relaysVersion = relays.Version
 		r.Relays, r.Standbys = visit(r.Relays, at, relays.Primary.Node), visit(r.Standbys, at, relays.Standby.Node)
+	}
+}
+
+func (r *Room) toldSites(at Time, sites *api.Sites) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if sites.Version <= r.sitesVersion {
+		return
+	}
+	if r.sitesVersion = sites.Version; r.Leaves == nil {
+		r.Leaves = map[string]Leaf{}
+	}
+	for _, site := range sites.List {
+		leaf := r.Leaves[site.Name]
+		r.Leaves[site.Name] = Leaf{visit(leaf.Relays, at, site.Primary.Node), visit(leaf.Standbys, at, site.Standby.Node)}
 	}
 }

@@ -164,6 +164,8 @@ func (s *Speaker) Told(signal api.Signal, at time.Time) {
 		s.Signals = append(s.Signals, Signal{t, signal.Event, signal.Seats})
 	case signal.Relays != nil:
 		s.room.told(t, signal.Relays)
+	case signal.Sites != nil:
+		s.room.toldSites(t, signal.Sites)
 	}
 }
 
