@@ -65,7 +65,7 @@ func (s *server) connect(ctx context.Context, id room.ID, k Keyed, o api.Offer) 
 	}
 	c := holder(ctx)
 	assignmentIn := func(r *ledger.Room) room.Assignment {
-		switch p := &r.Placement; o.Relay {
+		switch p := r.Placement.At(r.Placement.SiteOf(c.in(&r.Seats))); o.Relay {
 		case "", p.Relay.Node:
 			return p.Relay
 		case p.Standby.Node:

@@ -49,6 +49,7 @@ type receipt struct {
 type notice struct {
 	*server
 	op       room.Op
+	subject  room.Speaker
 	state    ledger.Room
 	progress map[recipient]*progress
 	receipts chan receipt
@@ -75,7 +76,7 @@ func (s *server) notify(ctx context.Context, r *Request) *api.Error {
 	if r.Open != nil || !concernsNodes(r.Event) || r.State.SeatsRev == 0 {
 		return nil
 	}
-	n := &notice{s, r.Event.Op, r.State, map[recipient]*progress{}, make(chan receipt)}
+	n := &notice{s, r.Event.Op, r.Event.Speaker, r.State, map[recipient]*progress{}, make(chan receipt)}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	began, tick := time.Now(), time.NewTicker(noticeInterval)
@@ -108,10 +109,21 @@ func (s *server) notify(ctx context.Context, r *Request) *api.Error {
 // assignments returns those whose holders must have the change. A revocation fences the mixer's commits, so that is only sent it.
 func (n *notice) assignments() []room.Assignment {
 	p := &n.state.Placement
-	if slices.Contains(revocationOps, n.op) {
-		return []room.Assignment{p.Relay, p.Standby}
+	switch {
+	case slices.Contains(revocationOps, n.op):
+		return p.Relays()
+	case n.op == room.Join: // It forbids nothing, so it waits for no other region.
+		return []room.Assignment{p.Relay, p.Standby, p.Mixer}
 	}
-	return []room.Assignment{p.Relay, p.Standby, p.Mixer}
+	return append(p.Relays(), p.Mixer)
+}
+
+// bypasses reports whether the change is in force without a relay, because that is in a leaf
+// and gets the change's one speaker only from other relays.
+func (n *notice) bypasses(assignment room.Assignment) bool {
+	p := &n.state.Placement
+	site, aboutOne := p.SiteOfRelay(assignment.Node), n.subject != room.Nobody && n.op != room.HandOver && n.op != room.BanUser
+	return site != "" && aboutOne && p.SiteOf(n.subject) != site
 }
 
 func (n *notice) progressOf(assignment room.Assignment) *progress {
@@ -132,7 +144,7 @@ func (n *notice) send(ctx context.Context) {
 		n.state.Placement, n.state.PlacementRev = now.Placement, now.PlacementRev
 	}
 	state, p := n.state, &n.state.Placement
-	for _, assignment := range []room.Assignment{p.Relay, p.Standby, p.Mixer} {
+	for _, assignment := range append(p.Relays(), p.Mixer) {
 		to := n.progressOf(assignment)
 		if to.sending || !n.unconfirmed(assignment) {
 			continue
@@ -167,7 +179,7 @@ func (n *notice) awaited() (name string, dispensable bool) {
 		case node == nil:
 		case !n.unconfirmed(assignment) || node.Report.Rev >= n.state.SeatsRev:
 			primaryHasIt = primaryHasIt || assignment == p.Relay
-		case node.Missing() && (n.op == room.End || n.progressOf(assignment).refused):
+		case node.Missing() && (n.op == room.End || n.progressOf(assignment).refused || n.bypasses(assignment)):
 		default:
 			cutOff := node.Missing() || node.State == ledger.Degraded || node.Report.LedgerLost > standbyPatience
 			return assignment.Node, assignment == p.Standby && primaryHasIt && cutOff && !node.Report.SoleRelayOf.Has(n.state.ID)
@@ -190,7 +202,7 @@ func (n *notice) beforeCutoff(began time.Time) bool {
 		if waited || present.Sub(x.Cutoff.At) > longestErasure {
 			return false
 		}
-		return slices.ContainsFunc(x.Cutoff.Sources[:], func(id uint64) bool {
+		return slices.ContainsFunc(x.Cutoff.AllSources(), func(id uint64) bool {
 			i := slices.IndexFunc(p.Sources, func(s room.Source) bool { return s.ID == id })
 			if i < 0 {
 				return id != 0

@@ -69,6 +69,11 @@ func placeRevocations(seats *room.Seats, after uint64, p *room.Placement, at roo
 		at.Relayed = now.Add(-heartbeat.Interval(ledger.Relay))
 	}
 	seats.PlaceRevocations(after, at)
-	sources := [2]uint64{p.SourceOf(p.Relay.Node, p.Relay.Run), p.SourceOf(p.Standby.Node, p.Standby.Run)}
-	seats.SetCutoff(after, room.Cutoff{At: now.Add(room.NoticeTime), Sources: sources})
+	var sources []uint64
+	for _, assignment := range p.Relays() {
+		sources = append(sources, p.SourceOf(assignment.Node, assignment.Run))
+	}
+	cutoff := room.Cutoff{At: now.Add(room.NoticeTime), Sources: [2]uint64(sources)}
+	copy(cutoff.Leaves[:], sources[2:])
+	seats.SetCutoff(after, cutoff)
 }

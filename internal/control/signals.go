@@ -274,7 +274,7 @@ func (st *stream) news(now clock.Time, r *ledger.Room, present api.Presence) (te
 	if r.Seats.Ended || !r.Seats.Knows(who) {
 		return append(text, api.Farewell+"\ndata:\n\n"...), true
 	}
-	text = st.sites.append(text, &r.Placement)
+	text = st.sites.append(text, now, &r.Placement)
 	if p := &r.Placement; p.Relay != st.relays.Primary || p.Standby != st.relays.Standby {
 		st.relays = api.Relays{Version: p.Version, Primary: p.Relay, Standby: p.Standby}
 		if p.ConnectBy > now {

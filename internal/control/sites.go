@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/control/cell"
 	"kiteline.dev/kiteline/internal/control/placement"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -49,8 +50,14 @@ func (s *signals) updateSites() {
 type siteNews struct{ cell, told []api.RelaySite }
 
 // append appends the sites if the client has yet to hear of them.
-func (n *siteNews) append(text []byte, p *room.Placement) []byte {
+func (n *siteNews) append(text []byte, now clock.Time, p *room.Placement) []byte {
 	sites := slices.Clone(n.cell)
+	for i := 1; i < len(sites); i++ {
+		at := p.At(sites[i].Name)
+		if sites[i].Primary, sites[i].Standby = at.Relay, at.Standby; at.ConnectBy > now {
+			sites[i].TurnMS = at.Turn.Milliseconds()
+		}
+	}
 	if slices.EqualFunc(sites, n.told, api.RelaySite.Equal) {
 		return text
 	}
@@ -76,7 +83,8 @@ func (s *server) recordSite(ctx context.Context, id room.ID, site string) *api.E
 		}
 		next := cell.NewRoom(r)
 		s.cell.Open()
-		fits := placement.Locate(s.cell, next, who, site, s.clock.Now())
+		fits := placement.Locate(s.cell, next, who, site, s.clock.Now()) &&
+			s.admission.AdmitAtSite(next, site, r.Placement.LeafAt(site) < 0)
 		s.cell.Close()
 		if !fits {
 			return refuse(api.AtCapacity, "no relay at %s has space for room %s; use another site", site, id)

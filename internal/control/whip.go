@@ -242,7 +242,7 @@ func (s *server) yieldIfUnused(ctx context.Context, id room.ID, who room.Speaker
 		return nil
 	}
 	var heard []uint64 // sessions
-	for _, assignment := range [...]room.Assignment{f.Placement.Relay, f.Placement.Standby} {
+	for _, assignment := range f.Placement.Relays() {
 		if assignment.Vacant() {
 			continue
 		}

@@ -40,7 +40,10 @@ type intake struct {
 type source struct {
 	room.Source
 	primary bool
-	reader  *reader // nil if its relay has been removed
+	relay   *relay  // nil if that has been removed
+	reader  *reader // likewise, and for a far source that is read through copies
+	// copiedTo is how far those copies have been whole.
+	copiedTo clock.Time
 	// waited is how long due parts have lacked this source's packets, since it was last up to date.
 	// It is counted in rounds of the mixer's loop, so that a pause of the mixer's own process does not add to it.
 	waited time.Duration
@@ -53,8 +56,8 @@ type source struct {
 // over reports whether the relay process that was this source has ended. Its packets then exist only as copies, on the other
 // relay or on its own disk. A trunk may reconnect to the relay's next process before the ledger shows the restart.
 func (s *source) over() bool {
-	if s.reader == nil || s.reader.relay.run != s.Run {
-		return true
+	if ended := s.relay == nil || s.relay.run != s.Run; ended || s.reader == nil {
+		return ended
 	}
 	own := s.reader.own
 	return !own.Queued() && !own.Refused() && own.Source() != s.ID
@@ -73,11 +76,13 @@ func (in *intake) follow(p *room.Placement, cell relays, since clock.Time) {
 	})
 	sources := make([]source, len(p.Sources))
 	for i, listed := range p.Sources {
-		s, r := &sources[i], in.readerAt(cell[listed.Node], since)
-		if j := slices.IndexFunc(in.sources, func(old source) bool { return old.ID == listed.ID && old.reader == r }); j >= 0 {
+		s, at := &sources[i], cell[listed.Node]
+		if j := slices.IndexFunc(in.sources, func(old source) bool { return old.ID == listed.ID && old.relay == at }); j >= 0 {
 			*s = in.sources[j]
 		}
-		s.Source, s.primary, s.reader = listed, listed.Holds(p.Relay), r
+		if s.Source, s.primary, s.relay = listed, listed.Holds(p.Relay), at; !s.far() || in.rewound {
+			s.reader = in.readerAt(at, since)
+		}
 	}
 	in.sources = sources
 }
@@ -155,10 +160,15 @@ func (in *intake) delivered(now clock.Time, part cut.Part) bool {
 	for i := range in.sources {
 		in.sources[i].observe(now, part)
 	}
+	in.route(now, part)
 	in.hedge(part)
 	in.facts = in.facts[:0]
 	for i := range in.sources {
-		in.facts = append(in.facts, in.describe(now, part, &in.sources[i]))
+		if s := &in.sources[i]; s.far() {
+			in.facts = append(in.facts, in.describeFar(now, part, s))
+		} else {
+			in.facts = append(in.facts, in.describe(now, part, s))
+		}
 		in.sources[i].missing = !in.facts[i].Delivered(part)
 	}
 	awaited := cut.Awaited(part, in.facts)
@@ -178,7 +188,7 @@ var explainWait = rate.Sometimes{Interval: time.Minute}
 // observe adds a round to the wait for a source that is behind, and decides whether to ask other relays for copies of it. It never asks
 // for copies of a primary that is heard: that one's replay may only be queued, and the copies would add to the load that delays it.
 func (s *source) observe(now clock.Time, part cut.Part) {
-	if s.reader == nil {
+	if s.reader == nil || s.far() {
 		return
 	}
 	back := s.silent && !s.reader.relay.silent()
@@ -199,7 +209,7 @@ func (s *source) observe(now clock.Time, part cut.Part) {
 // In a replay from long ago any may be needed, since a relay drops what it has neither memory nor disk for.
 func (in *intake) hedge(part cut.Part) {
 	for _, r := range in.readers {
-		needed := slices.ContainsFunc(in.sources, func(s source) bool {
+		needed := in.proxies(r, part) || slices.ContainsFunc(in.sources, func(s source) bool {
 			wanted := s.over() || s.reader != r && (s.hedged || in.rewound)
 			return wanted && part.Needs(s.Source) && in.overlaps(r, &s)
 		})
@@ -216,7 +226,7 @@ func (in *intake) hedge(part cut.Part) {
 // only the backlog that it fetched, which only a replay from long ago needs.
 func (in *intake) overlaps(r *reader, s *source) bool {
 	return slices.ContainsFunc(in.sources, func(holder source) bool {
-		return holder.reader == r && (s.To == 0 || holder.From < s.To || in.rewound)
+		return holder.reader == r && holder.Site == s.Site && (s.To == 0 || holder.From < s.To || in.rewound)
 	})
 }
 
@@ -238,12 +248,18 @@ func (in *intake) describe(now clock.Time, part cut.Part, s *source) cut.Source 
 		facts.Primary, facts.Alive = s.primary, r.relay.alive || expected
 		facts.InUse, facts.Encoder = r.stillSends(&r.speakerAt), r.stillSends(&r.encoderAt)
 	}
+	facts.Covered = in.covered(s)
+	return facts
+}
+
+// covered returns up to when other relays stand in for a source.
+func (in *intake) covered(s *source) (upTo clock.Time) {
 	for _, holder := range in.readers {
 		if holder.copies != nil {
-			facts.Covered = max(facts.Covered, holder.copies.Covered(s.ID))
+			upTo = max(upTo, holder.copies.Covered(s.ID))
 		}
 	}
-	return facts
+	return upTo
 }
 
 // stalledBy reports whether the feed lacks the source at an index, whose relay is alive and cut off from us.

@@ -36,6 +36,7 @@ type relay struct {
 	run   uint64
 	trunk *trunk.Client
 	alive bool // control has not marked it as down
+	far   bool // it is in another region
 	// irreplaceable says that control has marked every relay as down, so this one's rooms have nowhere to fail over to.
 	irreplaceable bool
 
@@ -73,10 +74,10 @@ func (rs relays) follow(ctx context.Context, dialer trunk.Dialer, listed []ledge
 			changed = true
 		}
 	}
-	allDown := !slices.ContainsFunc(listed, func(n ledger.Node) bool { return n.State != ledger.Down })
+	allDown := !slices.ContainsFunc(listed, func(n ledger.Node) bool { return n.State != ledger.Down && !n.Far })
 	for _, n := range listed {
 		if rs[n.Name] == nil {
-			rs[n.Name], changed = &relay{name: n.Name, run: n.Run, trunk: trunk.Connect(ctx, dialer, n.Addr)}, true
+			rs[n.Name], changed = &relay{name: n.Name, run: n.Run, far: n.Far, trunk: trunk.Connect(ctx, dialer, n.Addr)}, true
 		}
 		rs[n.Name].alive, rs[n.Name].irreplaceable = n.State != ledger.Down, allDown
 	}

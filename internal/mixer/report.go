@@ -88,6 +88,9 @@ func (m *mixer) report() {
 	}
 	r.Lateness = max(r.Lateness, syntheticRooms.lateness(), realRooms.lateness())
 	for name, relay := range m.relays {
+		if relay.far { // Any loss on the way stalls its trunk, and no move of a room would shorten that way.
+			continue
+		}
 		// Ticks wait behind a replay, so their delay then says nothing against the relay.
 		late := relay.heard != 0 && now.Sub(relay.heard) > 2*cut.Silence
 		if relay.silent() || late && !replaying[relay] {

@@ -150,7 +150,8 @@ func (t *Tracker) problems(lookUp func(room.ID) (ledger.Room, bool)) map[room.ID
 		for _, group := range w.Problems {
 			for _, id := range group.Rooms {
 				r, _ := lookUp(id)
-				if p := &r.Placement; w.OfEncoders || name == p.Relay.Node || name == p.Standby.Node || name == p.Mixer.Node {
+				assignments := append(r.Placement.Relays(), r.Placement.Mixer)
+				if w.OfEncoders || slices.ContainsFunc(assignments, func(p room.Assignment) bool { return p.Node == name }) {
 					rooms[id] = append(rooms[id], group.Problem)
 				}
 			}
@@ -167,7 +168,7 @@ func (t *Tracker) problems(lookUp func(room.ID) (ledger.Room, bool)) map[room.ID
 
 // witnesses returns the relays of a room, or nil unless all of them report on it.
 func (t *Tracker) witnesses(r *ledger.Room) (all []*witness) {
-	for _, assignment := range [...]room.Assignment{r.Placement.Relay, r.Placement.Standby} {
+	for _, assignment := range r.Placement.Relays() {
 		if assignment.Vacant() {
 			continue
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -214,6 +215,9 @@ func (t *testSubscriber) UpTo() clock.Time {
 }
 
 func (t *testSubscriber) Want(w trunk.Wants) { t.ask(trunk.Request{Verb: trunk.Choose, Wants: w}) }
+func (t *testSubscriber) Progress(since, safe clock.Time, offsets feed.Offsets) {
+	t.ask(trunk.Request{Verb: trunk.Progress, Since: since, Safe: safe, Offsets: offsets})
+}
 func (t *testSubscriber) RequestKeyframe(s trunk.Source) {
 	t.ask(trunk.Request{Verb: trunk.Keyframe, Source: s})
 }

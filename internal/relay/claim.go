@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -22,8 +23,9 @@ const (
 func (s *roomState) contests(now clock.Time) (claims []trunk.Claim) {
 	for i := range s.seats {
 		seat := &s.seats[i]
+		compares := !s.spec.primary || s.inLeaf() && s.farLink(seat.remoteFrom) != nil
 		switch c := seat.conn; {
-		case c == nil || s.spec.primary || now.Sub(min(c.rtpAt, seat.remoteAt)) > 2*tidyEvery:
+		case c == nil || !compares || now.Sub(min(c.rtpAt, seat.remoteAt)) > 2*tidyEvery:
 			seat.contestedAt = 0
 		case seat.contestedAt == 0:
 			seat.contestedAt = now
@@ -33,6 +35,15 @@ func (s *roomState) contests(now clock.Time) (claims []trunk.Claim) {
 		}
 	}
 	return claims
+}
+
+// rivalOf returns the address of the other relay to which a speaker has last sent.
+func (s *roomState) rivalOf(who room.Speaker) string {
+	i, _ := s.seatOf(who)
+	if f := s.farLink(s.seats[i].remoteFrom); f != nil {
+		return f.addr
+	}
+	return s.spec.peer
 }
 
 // weighClaim closes a seat's connection if the other relay has a younger client. Otherwise it returns the claim of ours, if there is one.

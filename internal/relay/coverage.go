@@ -107,6 +107,7 @@ func (s *roomState) cover(now clock.Time) {
 		c.follow(s.linkShown)
 		s.linkShown = l.UpTo().Add(-s.core.lead) // Its packets reach us a step after it shows them as delivered.
 	}
+	s.coverFar()
 	s.gather(now)
 }
 
@@ -148,10 +149,12 @@ func (c *coverage) follow(upTo clock.Time) {
 	c.linkedTo = upTo
 }
 
-// hasAllSpeakers reports whether every on-air speaker sends to this relay. A standby must also be in use by at least one listener.
+// hasAllSpeakers reports whether every on-air speaker of our region sends to this relay. A standby must also have a listener.
 func (s *roomState) hasAllSpeakers(now clock.Time) bool {
 	for i := range s.seats {
-		if seat := &s.seats[i]; seat.Live() && (seat.conn == nil || now.Sub(seat.conn.rtpAt) > longestMediaGap) {
+		seat := &s.seats[i]
+		inRegion := now.Sub(seat.farAt) > longestMediaGap
+		if inRegion && seat.Live() && (seat.conn == nil || now.Sub(seat.conn.rtpAt) > longestMediaGap) {
 			return false
 		}
 	}
@@ -180,5 +183,13 @@ func (s *subscription) reportCopies(now clock.Time, to *subscriber) {
 		}
 		say(trunk.Copied, c.source, c.copied, max(0, s.offsets.Of(c.source).Add(-lead)))
 		say(trunk.Covered, c.source, c.covered, s.next)
+	}
+	// After a gap in our copy the mixer reads the source itself, until its offset is past that gap.
+	s.room.coverFar()
+	for _, f := range s.room.far {
+		if !s.room.inLeaf() {
+			say(trunk.Copied, f.id, f.copied, max(0, s.committed.Of(f.id).Add(-lead)))
+			say(trunk.Covered, f.id, f.covered, s.next)
+		}
 	}
 }

@@ -27,7 +27,7 @@ func (s *subscription) export(now clock.Time, to *subscriber, replay bool) {
 	for i := range s.cursors {
 		c := &s.cursors[i]
 		run := trunk.Run{Speaker: c.stream.speaker, Stream: c.stream.id, Replay: replay, Spare: s.scope == trunk.Backup || !c.stream.local}
-		run.Encoder, run.OffAir = s.epoch != 0 && c.stream.encoder, c.stream.history.OffAir
+		run.Encoder, run.OffAir = (s.epoch != 0 || s.scope == trunk.Far) && c.stream.encoder, c.stream.history.OffAir
 		s.send(to, run, &c.stream.history, &c.at)
 		if c.stream.simulcast() {
 			s.exportLayers(now, to, run, c)
@@ -67,7 +67,7 @@ func (s *subscription) exportLayers(now clock.Time, to *subscriber, run trunk.Ru
 	if st != s.room.seats[st.seat].video && st.captured() < s.since.Add(-skipAfter) && !owed {
 		return // Another stream has taken over, or this one has yet to show a frame.
 	}
-	if s.scope == trunk.Peer && c.revision != st.revision {
+	if s.scope.Forwarded() && c.revision != st.revision {
 		c.revision, core.records = st.revision, st.appendStates(core.records[:0])
 		states := trunk.Run{Speaker: st.speaker, Stream: st.id, States: true, OffAir: run.OffAir, Records: core.records}
 		to.say(trunk.Message{Kind: trunk.Packets, ID: s.id, Run: states})
@@ -123,8 +123,19 @@ func (s *roomState) forwardWants(now clock.Time) {
 			}
 		}
 	}
-	if wants != s.linkWants {
+	if wants != s.linkWants && s.link != nil {
 		s.linkWants = wants
 		s.link.Want(wants)
+	}
+	if len(s.far) > 0 && !s.inLeaf() {
+		for i, want := range s.mixerWants {
+			want.Layers = wants[i].Layers
+			wants[i] = want
+		}
+	}
+	for _, f := range s.far {
+		if f.link != nil {
+			f.link.Want(wants)
+		}
 	}
 }

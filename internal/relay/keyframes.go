@@ -210,9 +210,9 @@ func (s *roomState) forwardKeyframeRequests(now clock.Time) {
 	for i := range s.seats {
 		for _, st := range s.seats[i].streams {
 			for _, l := range st.layers {
-				if d := &l.demand; !st.local && d.pending(now) && now.Sub(d.asked) >= requestSpacing {
+				if d := &l.demand; !st.local && d.pending(now) && now.Sub(d.asked) >= requestSpacing && s.linkTo(st) != nil {
 					d.asked = now
-					s.link.RequestKeyframe(l.source())
+					s.linkTo(st).RequestKeyframe(l.source())
 				}
 			}
 		}

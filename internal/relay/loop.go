@@ -82,6 +82,9 @@ type inbox struct {
 type roomRun struct {
 	room room.ID
 	run  trunk.Run
+	// If far is set, there is no run, and upTo is that link's watermark.
+	far  *farSubscription
+	upTo clock.Time
 }
 
 func newLoop(r *relay, index int, socket *rtc.Socket, public netip.AddrPort) *loop {
@@ -182,7 +185,7 @@ func (l *loop) report(now clock.Time) {
 			soleRelayOf.Add(s.spec.room)
 		}
 		for _, ours := range s.contests(now) {
-			go l.relay.claim(s.spec.peer, ours)
+			go l.relay.claim(s.rivalOf(ours.Speaker), ours)
 		}
 		if s.hearsEncoder(now) {
 			encoders[s.spec.room] = true
@@ -292,7 +295,11 @@ func (l *loop) takeInbox(now clock.Time) {
 	l.inbox, l.spare = inbox{l.spare.runs[:0], l.spare.records[:0]}, l.inbox
 	l.mu.Unlock()
 	for _, r := range l.spare.runs {
-		l.core.receiveRun(now, r.room, r.run)
+		if r.far != nil {
+			r.far.taken = r.upTo
+		} else {
+			l.core.receiveRun(now, r.room, r.run)
+		}
 	}
 }
 
@@ -328,16 +335,24 @@ func (l *loop) accept(c *conn) handshake {
 }
 
 func (l *loop) follow(peer string, id room.ID, scope trunk.Scope, since clock.Time) link {
-	return l.relay.peers.client(peer).Subscribe(id, scope, since, trunk.Wants{}, func(run trunk.Run) {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		start := len(l.inbox.records)
-		if start > maxInbox {
-			l.relay.counters[countPeerDropped].Inc()
-			return
-		}
-		l.inbox.records = append(l.inbox.records, run.Records...)
-		run.Records = l.inbox.records[start:]
-		l.inbox.runs = append(l.inbox.runs, roomRun{id, run})
-	})
+	if scope == trunk.Far {
+		return l.followFar(peer, id, since)
+	}
+	deliver := func(run trunk.Run) { l.enqueue(roomRun{room: id, run: run}) }
+	return l.relay.peers.client(peer).Subscribe(id, scope, since, trunk.Wants{}, deliver)
+}
+
+// enqueue puts a copy of a run in the inbox, and reports false if that is full.
+func (l *loop) enqueue(r roomRun) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	start := len(l.inbox.records)
+	if start > maxInbox {
+		l.relay.counters[countPeerDropped].Inc()
+		return false
+	}
+	l.inbox.records = append(l.inbox.records, r.run.Records...)
+	r.run.Records = l.inbox.records[start:]
+	l.inbox.runs = append(l.inbox.runs, r)
+	return true
 }

@@ -44,6 +44,7 @@ import (
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/tariff"
 	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/trunk/wan"
 )
 
 // Config is a relay's own settings.
@@ -65,9 +66,13 @@ type relay struct {
 	counters *counters
 	loops    []*loop
 	peers    peers
-	store    *packetlog.Store
-	link     tariff.Pool
-	gauge    *tariff.Gauge
+	// farPeers are our trunks to the relays of other regions, and its lock also guards farServer.
+	farPeers  peers
+	farServer *wan.Server
+	local     netip.Addr
+	store     *packetlog.Store
+	link      tariff.Pool
+	gauge     *tariff.Gauge
 	// publicTCP is where speakers who have no UDP reach any of the loops.
 	publicTCP  netip.AddrPort
 	advertised atomic.Pointer[netip.Addr] // see followOwnName
@@ -160,6 +165,8 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	r.offers, r.store, r.gauge = map[seated]tokenBucket{}, store, n.Gauge(benchmarkPrice, gaugeTrust, maxLateness)
 	r.peers.clients = map[string]*trunk.Client{}
 	r.peers.connect = func(addr string) *trunk.Client { return trunk.Connect(ctx, n.Mesh, addr) }
+	r.farPeers.clients = map[string]*trunk.Client{}
+	r.farPeers.connect = func(addr string) *trunk.Client { return trunk.Connect(ctx, wan.Dialer{Mesh: n.Mesh}, addr) }
 	defer func() {
 		stop()
 		loops.Wait()
@@ -179,6 +186,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		return err
 	}
 	n.Mesh.Handle(trunk.Protocol, r.serveTrunk)
+	n.Mesh.Handle(wan.Protocol, r.serveFarTrunk)
 	r.mu.Lock() // an offer must wait until we know which run we are
 	n.Mesh.Mux.Handle("POST "+trunk.OfferPath, trunk.OfferHandler(r.answer))
 	n.Mesh.Mux.Handle("POST "+trunk.ClaimPath, trunk.ClaimHandler(r.weighClaim))
@@ -227,6 +235,7 @@ func (r *relay) listen(loops int) error {
 	if err != nil {
 		return err
 	}
+	r.local = local
 	r.advertised.Store(&public)
 	go r.followOwnName()
 	for index := range loops {
@@ -298,7 +307,7 @@ func (r *relay) update(id room.ID) *loop {
 	defer r.mu.Unlock()
 	state, _ := r.node.Mirror.Room(id)
 	ch, ours := r.assignmentOf(id, state)
-	p, primary := r.rooms[id], state.Placement.Relay.Node
+	p, primary := r.rooms[id], state.Placement.At(r.site()).Relay.Node
 	switch {
 	case !ours && (p == nil || p.logOnly):
 		return nil
@@ -319,12 +328,13 @@ func (r *relay) update(id room.ID) *loop {
 }
 
 func (r *relay) assignmentOf(id room.ID, state ledger.Room) (ch roomSpec, ours bool) {
-	n, placement := r.node, state.Placement
+	n, placement := r.node, state.Placement.At(r.site())
 	ch = roomSpec{
 		room: id, opened: placement.Booking.At, seats: state.Seats.Seat,
 		onAirAt: state.Seats.OnAirAt, primary: placement.Relay.HeldBy(n.Name, n.Run),
 	}
-	ch.unknown, ch.ended = placement.Relay.Vacant(), state.Seats.Ended
+	ch.unknown, ch.ended = state.Placement.Relay.Vacant(), state.Seats.Ended
+	ch.site, ch.far = r.site(), r.farSourcesOf(&placement, r.site())
 	ch.setStaging(&state.Seats)
 	ch.real = placement.Engine == room.Real
 	ch.thin = placement.Profile == feed.Thin
@@ -352,11 +362,23 @@ func (r *relay) assignmentOf(id room.ID, state ledger.Room) (ch roomSpec, ours b
 	return ch, ours && !state.Seats.Ended
 }
 
+// site returns ours if that is far from the cell, and otherwise "".
+func (r *relay) site() string {
+	if r.node.Far {
+		return r.node.Site
+	}
+	return ""
+}
+
 func (r *relay) updatePeers() {
 	addrs, anyFar := map[string]bool{}, false
 	for _, peer := range r.node.Mirror.Nodes(ledger.Relay) {
 		addrs[peer.Addr], anyFar = true, anyFar || peer.Far
+		if peer.FarSite() != r.site() {
+			r.farPeers.client(peer.Addr) // Its handshakes take half a second, which no join or failover has.
+		}
 	}
+	r.farPeers.keep(addrs)
 	r.peers.keep(addrs)
 	for _, l := range r.loops {
 		l.post(func(clock.Time) { l.core.probed = anyFar })

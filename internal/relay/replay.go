@@ -57,9 +57,9 @@ func (s *subscription) exportStored(now clock.Time, to *subscriber) bool {
 }
 
 // exportClosed sends a mixer what it has not had of the histories that are no stream's.
-// Only mixers are sent those, since they know up to when each speaker was on air.
+// Only mixers know up to when each speaker was on air, so a relay in another region gets them as a spare copy, to pass on.
 func (s *subscription) exportClosed(to *subscriber) {
-	sent := map[*packetlog.History]packetlog.Position{}
+	sent, spare := map[*packetlog.History]packetlog.Position{}, s.scope == trunk.Copies || s.scope == trunk.Far
 	for h := range s.room.log.Closed() {
 		if !s.coversSource(h.Source) {
 			continue
@@ -68,7 +68,7 @@ func (s *subscription) exportClosed(to *subscriber) {
 		if !begun {
 			at = h.ReplayFrom(s.since)
 		}
-		s.send(to, trunk.Run{Speaker: h.Speaker, Stream: h.Stream, Replay: true, Spare: s.scope == trunk.Copies}, h, &at)
+		s.send(to, trunk.Run{Speaker: h.Speaker, Stream: h.Stream, Replay: true, Spare: spare}, h, &at)
 		sent[h] = at
 	}
 	s.closed = sent

@@ -6,6 +6,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/bwe"
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/relay/packetlog"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
@@ -45,6 +46,9 @@ type roomSpec struct {
 	source, peerSource uint64
 	peerFrom           clock.Time // on the room clock, when the other relay was appointed
 
+	site string      // ours, if we are in one of the room's leaves
+	far  []farSource // its relays in other regions
+
 	hearsBackstage [room.MaxSeats]bool       // see room.Seats.HearsBackstage
 	videoOnAt      [room.MaxSeats]clock.Time // on the room clock; see room.Staging
 	videoUnmutes   [room.MaxSeats]uint16
@@ -59,6 +63,7 @@ type link interface {
 	UpTo() clock.Time
 	RequestKeyframe(trunk.Source)
 	Want(trunk.Wants)
+	Progress(since, safe clock.Time, offsets feed.Offsets)
 	Close()
 }
 
@@ -104,6 +109,7 @@ type roomState struct {
 	// fetch brings what those links have missed before copiedTo, which is on the room clock. See fetchLog.
 	fetch    link
 	copiedTo clock.Time
+	far      []*farLink
 }
 
 // update applies the ledger's word. A speaker's streams end with their on-air interval, whatever they go on sending.
@@ -130,6 +136,7 @@ func (s *roomState) update(now clock.Time, to roomSpec) {
 	}
 	s.spec = to
 	s.reassign(now, &from)
+	s.reassignFar(now)
 	for i := range s.seats {
 		seat, next := &s.seats[i], to.seats[i]
 		if next.Speaker != seat.Speaker {
@@ -187,12 +194,17 @@ func (s *roomState) seatOf(speaker room.Speaker) (int, bool) {
 
 // open starts a stream in a seat, and has the room's subscribers follow it.
 func (s *roomState) open(i int, id trunk.Stream, local bool) *stream {
+	return s.openAs(i, id, local, true)
+}
+
+// openAs is open for a stream that the log may have no need of.
+func (s *roomState) openAs(i int, id trunk.Stream, local, logged bool) *stream {
 	seat := &s.seats[i]
 	if len(seat.streams) == maxStreams {
 		oldest := seat.streams[0]
 		seat.endStreams(func(st *stream) bool { return st == oldest })
 	}
-	origin := packetlog.Origin{Source: s.spec.source, Speaker: seat.Speaker, Stream: id, Local: local, OffAir: !seat.Live()}
+	origin := packetlog.Origin{Source: s.spec.source, Speaker: seat.Speaker, Stream: id, Local: local, OffAir: !seat.Live() || !logged}
 	st := newStream(origin, s.log)
 	st.seat, st.local = uint8(i), local
 	seat.streams = append(seat.streams, st)
@@ -269,19 +281,25 @@ func (s *roomState) receiveRun(now clock.Time, run trunk.Run) {
 	i, ok := s.seatOf(run.Speaker)
 	seat := &s.seats[i]
 	if !ok || !seat.takes(&run) {
-		if !run.States && !run.OffAir { // Either relay may be the later to hear of a change, and a mixer decides what was on air.
+		// Either relay may be the later to hear of a change, and a mixer decides what was on air.
+		if !run.States && !run.OffAir && s.logs(run.Source) {
 			s.log.Copy(now, run)
 		}
 		return
 	}
 	if !run.Replay && !run.States {
+		if seat.remoteFrom = run.Source; s.farLink(run.Source) != nil {
+			seat.farAt = now
+		}
 		if seat.remoteAt = now; seat.conn != nil {
 			seat.conn.capture.Away(now)
 			seat.conn.releaseBy(now, run)
 		}
 	}
 	if run.Spare {
-		s.log.Copy(now, run)
+		if s.logs(run.Source) {
+			s.log.Copy(now, run)
+		}
 		return
 	}
 	from := s.remote(i, run)
@@ -289,6 +307,7 @@ func (s *roomState) receiveRun(now clock.Time, run trunk.Run) {
 		from.setStates(run)
 		return
 	}
+	from.encoder = run.Encoder
 	for p := range run.Packets() {
 		if seat.accept(now, from, &p, run.Replay) {
 			s.hurry()
@@ -306,7 +325,7 @@ func (s *roomState) receiveRun(now clock.Time, run trunk.Run) {
 func (s *roomState) remote(seat int, run trunk.Run) *stream {
 	st := s.seats[seat].find(run.Stream)
 	if st == nil {
-		st = s.open(seat, run.Stream, false)
+		st = s.openAs(seat, run.Stream, false, s.logs(run.Source))
 	}
 	st.setSource(run.Source)
 	return st
@@ -351,7 +370,7 @@ func (s *roomState) tickSeats(now clock.Time) {
 			remote = remote || !st.local
 		}
 	}
-	if remote && s.link != nil {
+	if remote && (s.link != nil || len(s.far) > 0) {
 		s.forwardKeyframeRequests(now)
 		s.forwardWants(now)
 	}
@@ -404,6 +423,7 @@ func (s *roomState) tidy(now clock.Time) {
 	}
 	if now.Sub(s.linkNeeded) > peerLinger {
 		unlink(&s.link)
+		s.unlinkFar()
 	}
 	if s.link != nil {
 		unlink(&s.backupLink)
@@ -419,6 +439,7 @@ func (s *roomState) needLink(now, since clock.Time) {
 	s.rouse(now)
 	unlink(&s.backupLink)
 	s.follow(&s.link, trunk.Peer, since)
+	s.followFar(now, since)
 }
 
 func (s *roomState) follow(l *link, scope trunk.Scope, since clock.Time) {

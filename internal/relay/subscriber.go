@@ -73,6 +73,7 @@ type subscription struct {
 	next, sentWatermark clock.Time   // from when its next part needs packets, and up to when it was last told that it has all
 	sentAsSource        uint64       // the source that we then were
 	offsets             feed.Offsets // from which its replay began
+	committed           feed.Offsets // the latest that it has reported
 	stored              *packetlog.Replay
 }
 
@@ -94,7 +95,7 @@ func (s *subscription) covers(local bool) bool {
 
 // takes reports whether the subscription gets a stream. One that is off air is only for the other relay's listeners.
 func (s *subscription) takes(st *stream) bool {
-	return s.covers(st.local) && (!st.history.OffAir || s.scope == trunk.Peer)
+	return s.covers(st.local) && (!st.history.OffAir || s.scope.Forwarded())
 }
 
 func (s *subscription) follow(st *stream) {
@@ -116,8 +117,13 @@ func (c *core) request(now clock.Time, from *subscriber, r trunk.Request) {
 	case sub == nil:
 	case r.Verb == trunk.Choose:
 		sub.want(r.Wants)
+	case r.Verb == trunk.Progress && sub.scope == trunk.Far:
+		sub.takeProgress(r)
 	case r.Verb == trunk.Progress:
-		sub.room.log.Commit(sub.epoch, r.Safe, r.Offsets, c.lead)
+		if sub.room.log.Commit(sub.epoch, r.Safe, r.Offsets, c.lead); sub.scope == trunk.Local {
+			sub.room.forwardProgress()
+		}
+		sub.committed = r.Offsets
 		sub.next = max(sub.next, r.Since.Add(-c.lead))
 		sub.advance(now, r.Since.Add(-c.lead), from)
 	default:
@@ -151,6 +157,7 @@ func (s *subscriber) subscribe(now clock.Time, state *roomState, r trunk.Request
 		return
 	}
 	sub := &subscription{id: r.ID, scope: r.Scope, room: state, since: r.Since, next: r.Since, epoch: r.Epoch, until: never}
+	sub.committed = r.Offsets
 	if sub.began, sub.offsets = now, r.Offsets; sub.epoch != 0 || r.Scope == trunk.Log {
 		sub.stored = state.core.store.Replay(state.spec.room, sub.coversSource)
 	}
@@ -171,7 +178,8 @@ func (s *subscriber) subscribe(now clock.Time, state *roomState, r trunk.Request
 	}
 	state.subscriptions = append(state.subscriptions, sub)
 	place, _ := slices.BinarySearchFunc(s.waiting, r.Since+1, func(w *subscription, t clock.Time) int { return cmp.Compare(w.since, t) })
-	s.byID[r.ID], s.waiting, s.relay = sub, slices.Insert(s.waiting, place, sub), r.Scope >= trunk.Peer
+	s.byID[r.ID], s.waiting = sub, slices.Insert(s.waiting, place, sub)
+	s.relay = r.Scope >= trunk.Peer && r.Scope != trunk.Far // A mixer waits for the watermarks of a far trunk.
 }
 
 // replayOf returns the cursor with which the replay of one of a seat's streams begins. It has all that was captured since a
@@ -226,6 +234,11 @@ func (c *core) export(now clock.Time, s *subscriber) {
 	if due {
 		s.ticked = c.watermarkAt(now)
 		s.say(trunk.Message{Kind: trunk.Tick, Loop: c.index, UpTo: s.ticked})
+		for _, sub := range s.prompt {
+			if sub.scope == trunk.Far {
+				s.say(trunk.Message{Kind: trunk.Reached, ID: sub.id, Source: sub.room.spec.source, UpTo: s.ticked})
+			}
+		}
 		if s.due = now.Add(exportEvery); s.relay {
 			s.due = now.Add(spareEvery)
 		}
@@ -271,7 +284,7 @@ func (s *subscriber) exportLive(now clock.Time, sub *subscription) {
 // or else as our ticks say.
 func (s *subscription) sendWatermark(to *subscriber) {
 	switch core, source := s.room.core, s.room.spec.source; {
-	case s.reached == s.sentWatermark && source == s.sentAsSource:
+	case s.reached == s.sentWatermark && source == s.sentAsSource, s.scope == trunk.Far:
 	case s.reached == never:
 		to.say(trunk.Message{Kind: trunk.Current, ID: s.id, Source: source, Loop: core.index})
 	default:
@@ -313,6 +326,8 @@ func (c *core) replay(now clock.Time, s *subscriber) {
 				return false
 			}
 			sub.exportClosed(s)
+		case sub.scope == trunk.Far:
+			sub.exportClosed(s)
 		}
 		sub.export(now, s, true)
 		sub.reportCopies(now, s)
@@ -323,7 +338,7 @@ func (c *core) replay(now clock.Time, s *subscriber) {
 		if sub.stored = nil; sub.scope != trunk.Copies {
 			sub.closed = nil
 		}
-		if sub.scope == trunk.Peer {
+		if sub.scope.Forwarded() {
 			s.prompt = append(s.prompt, sub)
 		} else {
 			s.batched = append(s.batched, sub)

@@ -105,9 +105,13 @@ const NoticeTime = 400 * time.Millisecond
 // Control acknowledges the revocation only once each of Sources has stopped taking the speaker's packets, or its clock has passed At.
 // So all that they took by At was captured before the acknowledgement, whatever the sender's timestamps say.
 type Cutoff struct {
-	At      clock.Time `json:"at"`
-	Sources [2]uint64  `json:"sources"` // of the primary and the standby, or 0
+	At      clock.Time            `json:"at"`
+	Sources [2]uint64             `json:"sources"`         // of the primary and the standby, or 0
+	Leaves  [2 * MaxLeaves]uint64 `json:"leaves,omitzero"` // likewise, for each leaf
 }
+
+// AllSources returns the sources of all the room's relays, and zeros.
+func (c *Cutoff) AllSources() []uint64 { return slices.Concat(c.Sources[:], c.Leaves[:]) }
 
 // SetCutoff gives a cutoff to the revocations after a version.
 func (s *Seats) SetCutoff(after uint64, c Cutoff) {
@@ -119,7 +123,7 @@ func (x *Revocation) OnAir(sent clock.Time) bool { return sent.Add(airMargin) <=
 
 // Covers reports whether a packet that reached a source by a time, which is 0 if unknown, came before the cutoff.
 func (c *Cutoff) Covers(source uint64, arrived clock.Time) bool {
-	return source != 0 && slices.Contains(c.Sources[:], source) && arrived != 0 && arrived <= c.At
+	return source != 0 && slices.Contains(c.AllSources(), source) && arrived != 0 && arrived <= c.At
 }
 
 func (p VideoPause) hides(who Speaker, captured clock.Time) bool {

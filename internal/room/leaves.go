@@ -1,13 +1,25 @@
 package room
 
-import "slices"
+import (
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+)
 
 // MaxLeaves bounds the far sites of one room.
 const MaxLeaves = 3
 
-// A Leaf is a room's part at one site that is far from its cell.
+// A Leaf is a room's pair of relays at one site that is far from its cell. The speakers there use
+// it as the others use the room's own pair, and the fields that it shares with [Placement] mean the same.
 type Leaf struct {
-	Site string `json:"site"`
+	Site      string        `json:"site"`
+	Relay     Assignment    `json:"relay"`
+	Standby   Assignment    `json:"standby,omitzero"`
+	Since     clock.Time    `json:"since,omitempty"`
+	Turn      time.Duration `json:"turn,omitempty"`
+	ConnectBy clock.Time    `json:"connect_by,omitempty"`
+	Successor uint64        `json:"successor,omitempty"`
 	// Speakers are those whose last offer named the site. Some may have left their seats since.
 	Speakers []Speaker `json:"speakers,omitempty"`
 }
@@ -25,4 +37,48 @@ func (p *Placement) SiteOf(who Speaker) string {
 // LeafAt returns the index of the leaf at a site, or -1.
 func (p *Placement) LeafAt(site string) int {
 	return slices.IndexFunc(p.Leaves, func(leaf Leaf) bool { return leaf.Site == site })
+}
+
+// At returns the placement as a site has it: with that site's pair of relays, and at a far site with no mixer.
+func (p *Placement) At(site string) Placement {
+	at := *p
+	if site == "" {
+		return at
+	}
+	var l Leaf
+	if i := p.LeafAt(site); i >= 0 {
+		l = p.Leaves[i]
+	}
+	at.Relay, at.Standby, at.Mixer, at.Leaves = l.Relay, l.Standby, Assignment{}, nil
+	at.Since, at.Turn, at.ConnectBy, at.Successor = l.Since, l.Turn, l.ConnectBy, l.Successor
+	return at
+}
+
+// SetAt is the inverse of At, for a far site that has a leaf. Without a primary, the leaf is removed.
+func (p *Placement) SetAt(site string, at *Placement) {
+	i := p.LeafAt(site)
+	if p.Leaves = slices.Clone(p.Leaves); at.Relay.Vacant() {
+		p.Leaves = slices.Delete(p.Leaves, i, i+1)
+		return
+	}
+	p.Leaves[i] = Leaf{site, at.Relay, at.Standby, at.Since, at.Turn, at.ConnectBy, at.Successor, p.Leaves[i].Speakers}
+}
+
+// Relays returns the primary and the standby, and then those of each leaf. Any may be vacant.
+func (p *Placement) Relays() []Assignment {
+	assignments := []Assignment{p.Relay, p.Standby}
+	for _, leaf := range p.Leaves {
+		assignments = append(assignments, leaf.Relay, leaf.Standby)
+	}
+	return assignments
+}
+
+// SiteOfRelay returns the far site at which a relay serves the room, or "".
+func (p *Placement) SiteOfRelay(node string) string {
+	for _, leaf := range p.Leaves {
+		if leaf.Relay.Node == node || leaf.Standby.Node == node {
+			return leaf.Site
+		}
+	}
+	return ""
 }

@@ -20,6 +20,8 @@ type Source struct {
 	To   clock.Time `json:"to,omitempty"` // 0 until it is dismissed
 	// Led says that it is the room's primary, or has been.
 	Led bool `json:"led,omitempty"`
+	// Site is that of its [Leaf], if it is in one.
+	Site string `json:"site,omitempty"`
 }
 
 // Holds reports whether the source has this assignment.
@@ -41,11 +43,12 @@ func (p *Placement) SourceOf(node string, run uint64) uint64 {
 // ListSources brings the sources into line with the assignments. Whoever changes a relay's assignment must call it.
 // A relay that is appointed again while it is listed stays the same source.
 func (p *Placement) ListSources(now clock.Time) {
-	assignments := []Assignment{p.Relay, p.Standby}
+	assignments := p.Relays()
 	sources := slices.Clone(p.Sources) // Copies of a placement share the list.
 	for i, assignment := range assignments {
 		if !assignment.Vacant() && p.SourceOf(assignment.Node, assignment.Run) == 0 {
-			sources = append(sources, Source{ID: assignment.Epoch*MaxSources + uint64(i), Node: assignment.Node, Run: assignment.Run, From: now})
+			id := assignment.Epoch*MaxSources + uint64(i)
+			sources = append(sources, Source{ID: id, Node: assignment.Node, Run: assignment.Run, From: now, Site: p.SiteOfRelay(assignment.Node)})
 		}
 	}
 	for i := range sources {

@@ -101,7 +101,7 @@ func (c *Client) Subscribe(id room.ID, scope Scope, since clock.Time, wants Want
 
 // Mix is Subscribe for the mixer of an epoch, which must report its progress. The replay includes what
 // speakers sent before they went off the air, so the mixer must go by the positions of their revocations.
-// With each run comes the watermark that its source had just before.
+// With each run comes the watermark that its source had just before. In the scope Far, each new watermark comes with an empty run.
 func (c *Client) Mix(r Request, deliver func(Run, clock.Time)) *Subscription {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -318,14 +318,16 @@ func (c *Client) dispatch(m *Message, loops *[MaxLoops]atomic.Int64) {
 		s.standAt(s.UpTo())
 	case m.Kind == Reached:
 		s.source.Store(m.Source)
-		s.standAt(m.UpTo)
+		if s.standAt(m.UpTo); s.request.Scope == Far {
+			s.deliver(Run{}, m.UpTo)
+		}
 	case m.Kind == Copied || m.Kind == Covered:
 		s.copies.set(m.Kind, m.Source, m.UpTo)
 	case m.Kind == Resumes:
 		s.resumes.Store(int64(m.UpTo))
 		s.refused.Store(false)
 	default:
-		s.deliver(m.Run, s.watermark(m.Run.Source))
+		s.deliver(m.Run, s.Watermark(m.Run.Source))
 	}
 }
 

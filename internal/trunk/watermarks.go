@@ -36,8 +36,8 @@ func (s *Subscription) Covered(source uint64) clock.Time {
 	return min(s.copies.covered[source], s.UpTo())
 }
 
-// watermark returns the time before which all that reached a source has been delivered by this subscription, or 0.
-func (s *Subscription) watermark(source uint64) clock.Time {
+// Watermark returns the time before which all that reached a source has been delivered by this subscription, or 0.
+func (s *Subscription) Watermark(source uint64) clock.Time {
 	if s.request.Scope != Copies {
 		if source == s.Source() {
 			return s.UpTo()

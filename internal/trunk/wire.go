@@ -29,7 +29,13 @@ const (
 	Backup
 	// Log is what the relay's store holds of all the room's sources, for the other relay to keep. It has no live packets.
 	Log
+	// Far is Peer for a relay in another region. No tick covers it, as it may be overtaken: it gets a Reached with each instead.
+	// A relay of the cell's own region reports the mixer's progress on it, and its Wants then include the mixer's.
+	Far
 )
+
+// Forwarded reports whether the subscriber passes the packets on to speakers.
+func (s Scope) Forwarded() bool { return s == Peer || s == Far }
 
 // A Verb is what a subscriber asks for.
 type Verb uint8
@@ -98,7 +104,7 @@ func ReadRequest(r io.Reader) (Request, error) {
 	for o := range slices.Chunk(rest[:nameAt], offsetSize) {
 		req.Offsets = append(req.Offsets, feed.Offset{Source: le.Uint64(o), Before: clock.Time(le.Uint64(o[8:]))})
 	}
-	if req.Verb < Subscribe || req.Verb > Progress || req.Scope > Log {
+	if req.Verb < Subscribe || req.Verb > Progress || req.Scope > Far {
 		return Request{}, fmt.Errorf("unknown trunk request %d with scope %d", req.Verb, req.Scope)
 	}
 	return req, nil

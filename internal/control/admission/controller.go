@@ -55,7 +55,12 @@ func (c *Controller) forecasts() bool { return c.config == Config{} }
 
 // Weight implements [cell.Capacity]. Under the operator's cap, all rooms count alike.
 func (c *Controller) Weight(r *cell.Room, role ledger.Role) int64 {
-	return booked(r)[c.weightTerm(role)]
+	weight := booked(r)[c.weightTerm(role)]
+	if r.Site != "" { // A leaf has its speakers' share of the room, and one more share for the streams that cross.
+		shares := int64(r.Booked + 1)
+		return (weight*int64(r.Here+1) + shares - 1) / shares
+	}
+	return weight
 }
 
 func (c *Controller) weightTerm(role ledger.Role) term {

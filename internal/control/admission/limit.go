@@ -67,6 +67,7 @@ func (c *Controller) NodesChanged() {
 	for _, role := range cell.Roles {
 		registered, present = append(registered, c.cell.Nodes(role)...), append(present, c.present(role)...)
 	}
+	present = append(present, where(registered, func(n *cell.Node) bool { return n.Far && n.State != ledger.Down })...)
 	pools, speed := poolsOf(present), speedsOf(registered, bestSpeed)
 	current := speedsOf(present, speedNow)
 	size, plannedSize := sizesIn(pools, speed), sizesIn(poolsOf(registered), speed)
@@ -79,7 +80,7 @@ func (c *Controller) NodesChanged() {
 	for _, role := range cell.Roles {
 		available := size.total(c.cell.Available(role))
 		left, loss := size.survivors(role, c.present(role))
-		planned, _ := plannedSize.survivors(role, c.cell.Nodes(role))
+		planned, _ := plannedSize.survivors(role, c.cell.NodesAt("", role))
 		if role == ledger.Control { // Every member of the ledger does all of its work, so a loss adds none.
 			left = available
 		}
@@ -88,6 +89,9 @@ func (c *Controller) NodesChanged() {
 
 	c.roomLimits, c.guestLimits = c.capLimits(), nil
 	for _, p := range pools {
+		if p.nodes = where(p.nodes, func(n *cell.Node) bool { return !n.Far }); len(p.nodes) == 0 {
+			continue // See AdmitAtSite.
+		}
 		if c.config.NodeRooms > 0 && !p.link && slices.ContainsFunc(p.nodes, (*cell.Node).CarriesRooms) {
 			continue
 		}
@@ -110,7 +114,7 @@ func (c *Controller) NodesChanged() {
 // present returns the nodes of a role that have capacity: those that may be given work, and those that are degraded.
 func (c *Controller) present(role ledger.Role) []*cell.Node {
 	available := c.cell.Available(role)
-	return where(c.cell.Nodes(role), func(n *cell.Node) bool { return n.State == ledger.Degraded || slices.Contains(available, n) })
+	return where(c.cell.NodesAt("", role), func(n *cell.Node) bool { return n.State == ledger.Degraded || slices.Contains(available, n) })
 }
 
 // capLimits returns the limits of the relays and of the mixers under the operator's cap, if there is one.

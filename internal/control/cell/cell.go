@@ -44,14 +44,15 @@ type Cell struct {
 	changes *ledger.Subscription
 	health  *health.Monitor
 
-	mu      sync.Mutex
-	rev     int64
-	nodes   map[string]*Node
-	byRole  map[ledger.Role][]*Node // sorted by name
-	rooms   []*Room                 // sorted by id
-	assumed []room.ID
-	newest  clock.Time
-	events  uint64
+	mu       sync.Mutex
+	rev      int64
+	nodes    map[string]*Node
+	byRole   map[ledger.Role][]*Node // sorted by name
+	relaysAt map[string][]*Node      // by their FarSite
+	rooms    []*Room                 // sorted by id
+	assumed  []room.ID
+	newest   clock.Time
+	events   uint64
 }
 
 // New returns a model of what mirror shows, and of what monitor hears.
@@ -110,8 +111,16 @@ func (c *Cell) Nodes(role ledger.Role) []*Node { return c.byRole[role] }
 // Node returns the node of that name, or nil.
 func (c *Cell) Node(name string) *Node { return c.nodes[name] }
 
-// Available returns the nodes of a role that may be given work.
-func (c *Cell) Available(role ledger.Role) []*Node { return Available(c.byRole[role]) }
+// NodesAt is Nodes for one far site, or with "" for the cell's own region.
+func (c *Cell) NodesAt(site string, role ledger.Role) []*Node {
+	if role != ledger.Relay {
+		return c.byRole[role]
+	}
+	return c.relaysAt[site]
+}
+
+// Available returns the nodes of a role, in the cell's own region, that may be given work.
+func (c *Cell) Available(role ledger.Role) []*Node { return Available(c.NodesAt("", role)) }
 
 // Assignee returns the node that an assignment names, unless it has restarted since.
 func (c *Cell) Assignee(assignment room.Assignment) *Node {
@@ -143,6 +152,12 @@ func (c *Cell) Position(p *room.Placement) room.Position {
 	if !p.Standby.Vacant() {
 		at.Relayed = min(at.Relayed, report(p.Standby).Relayed)
 	}
+	// A leaf keeps its relays while they are down. They then count no more than a relay that has been failed over.
+	for _, assignment := range p.Relays()[2:] {
+		if n := c.Holder(assignment); n != nil {
+			at.Relayed = min(at.Relayed, n.Report.Relayed)
+		}
+	}
 	return at
 }
 
@@ -169,7 +184,7 @@ func (c *Cell) Assume(r *Room) {
 }
 
 func (c *Cell) setNodes(records []ledger.Node) {
-	c.byRole = map[ledger.Role][]*Node{}
+	c.byRole, c.relaysAt = map[ledger.Role][]*Node{}, map[string][]*Node{}
 	maps.DeleteFunc(c.nodes, func(name string, _ *Node) bool { // The operator has removed these.
 		_, listed := slices.BinarySearchFunc(records, name, func(r ledger.Node, name string) int { return cmp.Compare(r.Name, name) })
 		return !listed
@@ -184,6 +199,9 @@ func (c *Cell) setNodes(records []ledger.Node) {
 		n.Rooms, n.Standbys, n.Load, n.Pending = 0, 0, 0, 0
 		n.Inherits, n.InheritsZone = map[string]int64{}, map[string]int64{}
 		c.byRole[n.Role] = append(c.byRole[n.Role], n)
+		if n.Role == ledger.Relay {
+			c.relaysAt[n.FarSite()] = append(c.relaysAt[n.FarSite()], n)
+		}
 	}
 	// A node that has restarted holds none of its last incarnation's assignments.
 	for _, r := range c.rooms {
@@ -224,6 +242,9 @@ func (c *Cell) count(r *Room, sign int) {
 }
 
 func (c *Cell) countOnNodes(r *Room, sign int) {
+	for leaf := range r.Leaves {
+		c.countOnNodes(leaf, sign)
+	}
 	p, times := &r.Placement, int64(sign)
 	if relay := c.Assignee(p.Relay); relay != nil {
 		relay.Rooms += sign

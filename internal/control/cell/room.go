@@ -20,6 +20,9 @@ type Room struct {
 	// which includes those who were announced and are still expected.
 	Seated, Booked int
 	Speakers       [room.MaxSeats]room.Speaker // by seat
+	// Site is set in the view of a room that [Room.At] returns, and Here is then how many of its speakers are there.
+	Site string
+	Here int
 }
 
 // NewRoom returns nil for a room that does not exist.
@@ -59,4 +62,20 @@ func (r *Room) SeatedAt(leaf *room.Leaf) (n int) {
 		}
 	}
 	return n
+}
+
+// At returns the room as one of its leaves has it. Any rule for a pair of relays can be applied to that.
+func (r *Room) At(leaf *room.Leaf) *Room {
+	view := *r
+	view.Placement, view.Site, view.Here = r.Placement.At(leaf.Site), leaf.Site, r.SeatedAt(leaf)
+	return &view
+}
+
+// Leaves yields the room's view at each of its far sites.
+func (r *Room) Leaves(yield func(*Room) bool) {
+	for _, leaf := range r.Placement.Leaves {
+		if !yield(r.At(&leaf)) {
+			return
+		}
+	}
 }

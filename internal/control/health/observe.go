@@ -278,7 +278,7 @@ func (s *survey) storesLost(mixer *track) (float64, bool) {
 // trunksLost finds a mixer that cannot reach two live relays, or the only one. One lost relay is usually covered by each room's other
 // relay. It counts only if a feed is waiting for that relay, and another mixer does reach it.
 func (s *survey) trunksLost(mixer *track) (float64, bool) {
-	relays, lost := s.current[ledger.Relay], 0
+	relays, lost := slices.DeleteFunc(slices.Clone(s.current[ledger.Relay]), func(t *track) bool { return t.Far }), 0
 	for _, relay := range relays {
 		if slices.Contains(mixer.report.Unreachable, relay.Name) {
 			lost++

@@ -19,7 +19,7 @@ const evacuationsPerSweep = 40
 // it stays, since they may only be cut off from control, or come back.
 func (s *sweep) failOver(r *cell.Room) bool {
 	relays := !r.Ended && s.failOverRelays(r)
-	return s.failOverMixer(r) || relays
+	return r.Site == "" && s.failOverMixer(r) || relays
 }
 
 func (s *sweep) failOverRelays(r *cell.Room) bool {
@@ -100,6 +100,11 @@ func (s *sweep) recentMoves() map[string]int {
 			moves[p.Relay.Node]++
 			moves[p.Mixer.Node]++
 		}
+		for _, leaf := range r.Placement.Leaves {
+			if s.now.Sub(leaf.Since).Abs() < sweepInterval {
+				moves[leaf.Relay.Node]++
+			}
+		}
 	}
 	return moves
 }
@@ -126,6 +131,10 @@ func (s *sweep) explain(before, after *room.Placement) string {
 	note("relay", before.Relay, after.Relay)
 	note("standby", before.Standby, after.Standby)
 	note("mixer", before.Mixer, after.Mixer)
+	for _, leaf := range before.Leaves {
+		note("relay at "+leaf.Site, leaf.Relay, after.At(leaf.Site).Relay)
+		note("standby at "+leaf.Site, leaf.Standby, after.At(leaf.Site).Standby)
+	}
 	return strings.Join(changes, ", ")
 }
 

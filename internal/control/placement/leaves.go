@@ -2,26 +2,71 @@ package placement
 
 import (
 	"slices"
+	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/control/cell"
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
 
+// A room's own relays and its mixer stay in the cell's region. It has a leaf at each far site from which somebody speaks,
+// and the rules for a pair of relays apply to each leaf within its site. So a site that falls silent as a whole keeps its
+// leaves: it may only be cut off, with its speakers still talking. If it has died they go elsewhere, and empty the leaves.
+
+// longestCut is how long a silent site keeps a leaf whose speakers have not turned up elsewhere. Their seats cannot time out until then.
+const longestCut = time.Minute
+
 // Locate gives a room its next placement, in which a speaker is at a far site, or with "" in the cell's own region.
-// It reports false if the site cannot take them.
+// It reports false if the site has no relay for them.
 func Locate(c *cell.Cell, r *cell.Room, who room.Speaker, site string, now clock.Time) bool {
 	p := &r.Placement
 	p.Version, p.Leaves = p.Version+1, slices.Clone(p.Leaves)
 	if site != "" && p.LeafAt(site) < 0 {
-		p.Leaves = append(p.Leaves, room.Leaf{Site: site})
+		p.Leaves = append(p.Leaves, room.Leaf{Site: site, Since: now})
 	}
 	for i := range p.Leaves {
 		leaf := &p.Leaves[i]
-		leaf.Speakers = slices.DeleteFunc(slices.Clone(leaf.Speakers), func(s room.Speaker) bool { return s == who || !r.Seats(s) })
-		if leaf.Site == site {
+		// Only a site that takes offers is rid of its former speakers. One that is cut off may still be forwarding them.
+		gone := func(s room.Speaker) bool { return s == who || leaf.Site == site && !r.Seats(s) }
+		if leaf.Speakers = slices.DeleteFunc(slices.Clone(leaf.Speakers), gone); leaf.Site == site {
 			leaf.Speakers = append(leaf.Speakers, who)
 		}
 	}
-	return len(p.Leaves) <= room.MaxLeaves
+	if site == "" {
+		return true
+	}
+	view := r.At(&p.Leaves[p.LeafAt(site)])
+	at := &view.Placement
+	if !at.Relay.Vacant() {
+		return c.Holder(at.Relay) != nil || c.Holder(at.Standby) != nil
+	}
+	primary := bestRelay(c, view)
+	if len(p.Leaves) > room.MaxLeaves || !canTake(c, primary) {
+		return false
+	}
+	at.Relay = assignment(primary, p.Version)
+	if standby := bestStandby(c, view); standby != nil {
+		at.Standby = assignment(standby, p.Version)
+	}
+	p.SetAt(site, at)
+	p.ListSources(now)
+	return true
+}
+
+// applyToLeaves applies a rule to each of a room's leaves, and reports whether it has changed any.
+func (s *sweep) applyToLeaves(r *cell.Room, rule func(*cell.Room) bool) (moved bool) {
+	for leaf := range r.Leaves {
+		if rule(leaf) {
+			leaf.Placement.Since, moved = s.now, true
+			r.Placement.SetAt(leaf.Site, &leaf.Placement)
+		}
+	}
+	return moved
+}
+
+// isAbandoned reports whether r is the view of a leaf that has no speakers, or whose site has long been silent.
+func (s *sweep) isAbandoned(r *cell.Room) bool {
+	heard := func(n *cell.Node) bool { return n.State != ledger.Down || s.now.Sub(n.Report.Relayed) < longestCut }
+	return r.Site != "" && (r.Here == 0 || !slices.ContainsFunc(s.cell.NodesAt(r.Site, ledger.Relay), heard))
 }

@@ -86,7 +86,7 @@ func (s *sweep) idleRate(relay *cell.Node) float64 {
 // emptiness falls from 1 for a node with no load, to 0 for one that is at least as full as the average of its role.
 func (s *sweep) emptiness(n *cell.Node, load int64) float64 {
 	total, size := 1.0, 0.0
-	for _, other := range s.cell.Available(n.Role) {
+	for _, other := range cell.Available(s.cell.NodesAt(n.FarSite(), n.Role)) {
 		total, size = total+float64(other.Load), size+other.Size
 	}
 	return max(0, 1-float64(load)/n.Size*size/total)
@@ -162,25 +162,40 @@ func (s *sweep) schedule(moved []*cell.Room) {
 	for name := range s.filled {
 		rooms[name] = s.unfilled / len(s.filled)
 	}
-	for _, r := range s.cell.Rooms() {
-		if p := &r.Placement; p.ConnectBy > s.now || p.Since == s.now && newestRelay(p).Epoch == p.Version {
+	count := func(p *room.Placement) {
+		if p.ConnectBy > s.now || p.Since == s.now && newestRelay(p).Epoch == p.Version {
 			rooms[newestRelay(p).Node]++
 		}
 	}
+	for _, r := range s.cell.Rooms() {
+		count(&r.Placement)
+		for leaf := range r.Leaves {
+			count(&leaf.Placement)
+		}
+	}
 	for _, r := range moved {
-		p := &r.Placement
-		assignment := newestRelay(p)
-		relay := s.cell.Node(assignment.Node)
-		if relay == nil {
-			continue
+		s.setTurns(r, rooms)
+		for leaf := range r.Leaves {
+			s.setTurns(leaf, rooms)
+			r.Placement.SetAt(leaf.Site, &leaf.Placement)
 		}
-		turn := time.Duration(float64(rooms[assignment.Node]) / s.connectRate(relay, assignment == p.Relay) * float64(time.Second))
-		switch left := p.ConnectBy.Sub(s.now); {
-		case assignment.Epoch == p.Version:
-			p.Turn, p.ConnectBy = turn, s.now.Add(turn*time.Duration(r.Seated))
-		case turn < p.Turn && left > 0: // A standby has been promoted while its speakers still connect.
-			p.Turn, p.ConnectBy = turn, s.now.Add(time.Duration(float64(left)*float64(turn)/float64(p.Turn)))
-		}
+	}
+}
+
+// setTurns sets the turns of one pair of relays, given how many rooms are connecting to each relay.
+func (s *sweep) setTurns(r *cell.Room, rooms map[string]int) {
+	p := &r.Placement
+	assignment := newestRelay(p)
+	relay := s.cell.Node(assignment.Node)
+	if relay == nil {
+		return
+	}
+	turn := time.Duration(float64(rooms[assignment.Node]) / s.connectRate(relay, assignment == p.Relay) * float64(time.Second))
+	switch left := p.ConnectBy.Sub(s.now); {
+	case assignment.Epoch == p.Version:
+		p.Turn, p.ConnectBy = turn, s.now.Add(turn*time.Duration(r.Seated))
+	case turn < p.Turn && left > 0: // A standby has been promoted while its speakers still connect.
+		p.Turn, p.ConnectBy = turn, s.now.Add(time.Duration(float64(left)*float64(turn)/float64(p.Turn)))
 	}
 }
 

@@ -29,10 +29,10 @@ func assignment(m *cell.Node, version uint64) room.Assignment {
 // mixes reports whether a mixer has the room's engine.
 func mixes(m *cell.Node, t *cell.Room) bool { return t.Placement.Engine != room.Real || m.Report.Real }
 
-// best returns the node of a role that may be given work and has the least finite cost, or nil.
-func best(c *cell.Cell, role ledger.Role, cost func(*cell.Node) float64) (best *cell.Node) {
-	least, anyUp := math.Inf(1), slices.ContainsFunc(c.Nodes(role), (*cell.Node).IsUp)
-	for _, m := range c.Nodes(role) {
+// best returns the one of some nodes that may be given work and has the least finite cost, or nil.
+func best(c *cell.Cell, nodes []*cell.Node, cost func(*cell.Node) float64) (best *cell.Node) {
+	least, anyUp := math.Inf(1), slices.ContainsFunc(nodes, (*cell.Node).IsUp)
+	for _, m := range nodes {
 		if !m.TakesWork(anyUp) && m.State != ledger.Degraded {
 			continue
 		}
@@ -58,13 +58,13 @@ func canTake(c *cell.Cell, m *cell.Node) bool {
 // bestRelay returns the relay that the room would leave least full.
 func bestRelay(c *cell.Cell, t *cell.Room) *cell.Node {
 	weight := c.Capacity.Weight(t, ledger.Relay)
-	return best(c, ledger.Relay, func(m *cell.Node) float64 { return m.Fill(m.Pending + weight) })
+	return best(c, c.NodesAt(t.Site, ledger.Relay), func(m *cell.Node) float64 { return m.Fill(m.Pending + weight) })
 }
 
 // bestMixer returns the mixer that the room would leave least full, of those that have its engine.
 func bestMixer(c *cell.Cell, t *cell.Room) *cell.Node {
 	weight := c.Capacity.Weight(t, ledger.Mixer)
-	return best(c, ledger.Mixer, func(m *cell.Node) float64 {
+	return best(c, c.Nodes(ledger.Mixer), func(m *cell.Node) float64 {
 		if !mixes(m, t) {
 			return math.Inf(1)
 		}
@@ -78,7 +78,7 @@ func bestMixer(c *cell.Cell, t *cell.Room) *cell.Node {
 func bestStandby(c *cell.Cell, t *cell.Room) *cell.Node {
 	primary, weight := c.Node(t.Placement.Relay.Node), c.Capacity.Weight(t, ledger.Relay)
 	crowded := crowdedBy(c, primary)
-	return best(c, ledger.Relay, func(m *cell.Node) float64 {
+	return best(c, c.NodesAt(t.Site, ledger.Relay), func(m *cell.Node) float64 {
 		if m == primary {
 			return math.Inf(1)
 		}
@@ -95,7 +95,7 @@ func bestStandby(c *cell.Cell, t *cell.Room) *cell.Node {
 func crowdedBy(c *cell.Cell, primary *cell.Node) func(*cell.Node) bool {
 	others := func(m *cell.Node) float64 { return float64(m.InheritsZone[primary.Zone] - m.Inherits[primary.Name]) }
 	var load, size float64
-	for _, m := range c.Available(ledger.Relay) {
+	for _, m := range cell.Available(c.NodesAt(primary.FarSite(), ledger.Relay)) {
 		if m.Zone != primary.Zone {
 			load, size = load+others(m), size+m.Size
 		}
@@ -127,7 +127,7 @@ func Assign(c *cell.Cell, t *cell.Room) (lacking ledger.Role) {
 // otherwise the best.
 func requested(c *cell.Cell, t *cell.Room, name string, best func(*cell.Cell, *cell.Room) *cell.Node) *cell.Node {
 	m := c.Node(name)
-	suits := m != nil && m.State == ledger.Up && (m.Role == ledger.Relay || mixes(m, t))
+	suits := m != nil && !m.Far && m.State == ledger.Up && (m.Role == ledger.Relay || mixes(m, t))
 	if suits && (m.Fill(c.Capacity.Weight(t, m.Role)) <= 1 || !c.Capacity.Enforced()) {
 		return m
 	}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	"kiteline.dev/kiteline/internal/control/cell"
@@ -23,7 +24,8 @@ const (
 func (s *sweep) rebalance(window func() []*cell.Room) {
 	var handingOver []*cell.Room
 	for _, r := range s.cell.Rooms() {
-		if r.Placement.HandingOver() && !r.Ended {
+		atLeaf := slices.ContainsFunc(r.Placement.Leaves, func(leaf room.Leaf) bool { return leaf.Successor != 0 })
+		if (atLeaf || r.Placement.HandingOver()) && !r.Ended {
 			handingOver = append(handingOver, r)
 		}
 	}

@@ -41,8 +41,12 @@ func (s *sweep) pass(kind ActionKind, rooms []*cell.Room, rule func(*cell.Room) 
 	for _, r := range rooms {
 		*next = *r
 		next.Placement.Version++
-		if rule(next) {
-			next.Placement.Since, next.Placement.Sources = s.now, s.sourcesOf(r.Placement)
+		home := rule(next)
+		if home {
+			next.Placement.Since = s.now
+		}
+		if s.applyToLeaves(next, rule) || home {
+			next.Placement.Sources = s.sourcesOf(r.Placement)
 			next.Placement.ListSources(s.now)
 			reasons = append(reasons, s.explain(&r.Placement, &next.Placement))
 			s.cell.Assume(next)
@@ -65,6 +69,9 @@ func (s *sweep) reconcile(r *cell.Room) bool {
 	primary, standby, mixer := c.Holder(p.Relay), c.Holder(p.Standby), c.Holder(p.Mixer)
 	mixerMoved := mixer != nil && mixer.State == ledger.Draining && s.moveMixer(r, bestMixer(c, r))
 	switch {
+	case !r.Ended && s.isAbandoned(r):
+		p.Relay, p.Standby = room.Assignment{}, room.Assignment{}
+		return true
 	case r.Ended || primary == nil:
 	case s.returnToEncoder(r):
 		return true
@@ -107,7 +114,7 @@ func (s *sweep) reconcile(r *cell.Room) bool {
 // one that is no speaker's only relay, the standby if possible. This is urgent, so it ignores the pace of moves, and zones.
 func (s *sweep) returnToEncoder(r *cell.Room) bool {
 	c, p := s.cell, &r.Placement
-	for _, n := range c.Nodes(ledger.Relay) {
+	for _, n := range c.NodesAt(r.Site, ledger.Relay) {
 		switch {
 		case !slices.Contains(n.Report.Stranded, r.ID) || n.Health.Silent || n.Health.Overdue:
 		case p.Relay.Node == n.Name || p.Standby.HeldBy(n.Name, n.Run) || p.HandingOver():

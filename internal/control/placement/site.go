@@ -15,7 +15,7 @@ func bestAtSite(c *cell.Cell, r *cell.Room) (best *cell.Node) {
 		return nil
 	}
 	weight := c.Capacity.Weight(r, ledger.Relay)
-	for _, n := range c.Nodes(ledger.Relay) {
+	for _, n := range c.NodesAt(r.Site, ledger.Relay) {
 		if n.Site == site && c.IsWell(n) && (best == nil || n.Fill(n.Pending+weight) < best.Fill(best.Pending+weight)) {
 			best = n
 		}

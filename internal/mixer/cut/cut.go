@@ -105,7 +105,8 @@ type others struct {
 
 func othersOf(s *Source, p Part, sources []Source) (o others) {
 	for i := range sources {
-		if other := &sources[i]; other != s && p.Needs(other.Source) && !other.Silent() {
+		other := &sources[i]
+		if mayHold := other.Site == "" || other.Site == s.Site; mayHold && other != s && p.Needs(other.Source) && !other.Silent() {
 			o.heard = true
 			o.primary = o.primary || other.Primary
 			o.inUse = o.inUse || other.InUse
@@ -120,6 +121,8 @@ func othersOf(s *Source, p Part, sources []Source) (o others) {
 func (s *Source) inGrace(p Part, o others) bool {
 	countedOn := s.To == 0 && s.Alive
 	switch {
+	case s.Site != "" && !p.CatchingUp: // Control cannot end this wait: it leaves a region that is cut off its relays.
+		return countedOn && s.Late <= LiveGrace || s.To != 0 && !s.Silent() && s.Late <= 2*Silence
 	case countedOn && !s.dispensable(p, o):
 		return true
 	case s.Encoder && s.Late <= EncoderGrace, countedOn && s.Late <= LiveGrace:
@@ -134,7 +137,7 @@ func (s *Source) inGrace(p Part, o others) bool {
 // as anyone sends to it, even a faulty former primary. So control would never end the wait, and viewers would lose the other speakers.
 func (s *Source) dispensable(p Part, o others) bool {
 	watched := !p.CatchingUp && !p.Isolated
-	return o.primary && (s.Led || o.inUse && watched)
+	return s.Site != "" || o.primary && (s.Led || o.inUse && watched)
 }
 
 // lagGrace returns how long the feed may be delayed by a source that is behind, but not silent.

@@ -131,6 +131,14 @@ func (l *Log) Commit(epoch uint64, safe clock.Time, offsets feed.Offsets, lead t
 	}
 }
 
+// CommitAsTold is Commit for a word that another relay has passed on. That relay has checked the mixer's epoch.
+func (l *Log) CommitAsTold(safe clock.Time, offsets feed.Offsets, lead time.Duration) {
+	l.Commit(l.epoch, safe, offsets, lead)
+}
+
+// Offsets returns the committed offsets. They change with the next commit.
+func (l *Log) Offsets() feed.Offsets { return l.offsets }
+
 // raise moves offsets on to any later ones. A head forgets its oldest sources, and so do they.
 func raise(offsets, to feed.Offsets) feed.Offsets {
 	for _, o := range to {

@@ -1,0 +1,54 @@
+package relay
+
+import (
+	"net"
+	"net/netip"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/trunk/wan"
+)
+
+// listenFar opens the UDP port of the trunks to other regions, which follows those of the loops.
+func (r *relay) listenFar() (*wan.Server, error) {
+	r.farPeers.mu.Lock()
+	defer r.farPeers.mu.Unlock()
+	if r.farServer != nil {
+		return r.farServer, nil
+	}
+	var err error
+	r.farServer, err = wan.Listen(r.ctx, netip.AddrPortFrom(r.local, uint16(r.node.Port+len(r.loops))))
+	return r.farServer, err
+}
+
+func (r *relay) serveFarTrunk(stream net.Conn) {
+	server, err := r.listenFar()
+	if err == nil {
+		err = server.Serve(stream, r.serveTrunk)
+	}
+	if err != nil {
+		r.node.Log.Warn("cannot serve a relay in another region", "from", stream.RemoteAddr(), "err", err)
+	}
+}
+
+// A farSubscription is a link whose watermarks wait in the inbox with its packets. So UpTo is exact, and no part waits a tick more.
+type farSubscription struct {
+	*trunk.Subscription
+	taken clock.Time
+}
+
+func (s *farSubscription) UpTo() clock.Time { return s.taken }
+
+func (l *loop) followFar(peer string, id room.ID, since clock.Time) link {
+	s, request := new(farSubscription), trunk.Request{Room: id, Scope: trunk.Far, Since: since}
+	whole := true
+	s.Subscription = l.relay.farPeers.client(peer).Mix(request, func(run trunk.Run, upTo clock.Time) {
+		if run.Records != nil {
+			whole = l.enqueue(roomRun{room: id, run: run}) && whole
+		} else if whole { // Otherwise the mixer turns to the source itself.
+			l.enqueue(roomRun{far: s, upTo: upTo})
+		}
+	})
+	return s
+}
