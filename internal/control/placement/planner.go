@@ -132,7 +132,7 @@ func (p *Planner) plan(now clock.Time) (plan, retirements []Action) {
 		return plan, nil
 	}
 	p.events = c.Events()
-	s := sweep{cell: c, now: now, tokens: p.tokens}
+	s := sweep{cell: c, now: now, tokens: p.tokens, moved: map[room.ID]bool{}}
 	s.pass(FailedOver, c.Rooms(), s.failOver)
 	s.actions = p.fromOwnShare(s.actions)
 	if len(s.actions) == 0 {

@@ -27,6 +27,7 @@ type sweep struct {
 	cell    *cell.Cell
 	now     clock.Time
 	actions []Action
+	moved   map[room.ID]bool   // The rooms of those actions.
 	tokens  map[string]float64 // How many more rooms each node may be given now.
 
 	sharers  map[string]float64 // How many nodes run on each set of cores.
@@ -39,6 +40,9 @@ func (s *sweep) pass(kind ActionKind, rooms []*cell.Room, rule func(*cell.Room) 
 	var reasons []string
 	next := new(cell.Room)
 	for _, r := range rooms {
+		if s.moved[r.ID] { // A transaction may write a room once, and each of its pairs of relays may have cause to move.
+			continue
+		}
 		*next = *r
 		next.Placement.Version++
 		home := rule(next)
@@ -50,6 +54,7 @@ func (s *sweep) pass(kind ActionKind, rooms []*cell.Room, rule func(*cell.Room) 
 			next.Placement.ListSources(s.now)
 			reasons = append(reasons, s.explain(&r.Placement, &next.Placement))
 			s.cell.Assume(next)
+			s.moved[r.ID] = true
 			moved, next = append(moved, next), new(cell.Room)
 		}
 	}
