@@ -147,6 +147,7 @@ export const HOST = 1;
  * @property {Seats} [seats]
  * @property {SeatEvent} [event]
  * @property {Relays} [relays]
+ * @property {Sites} [sites]
  * @property {{speaker: number, late: boolean}} [notice]
  * @property {Presence} [presence]
  * @property {number} [viewers]
@@ -154,6 +155,8 @@ export const HOST = 1;
  *
  * @typedef {{node: string, run: number, epoch: number}} Post
  * @typedef {{version: number, primary?: Post, standby?: Post, turn_ms?: number}} Relays
+ * @typedef {{name?: string, probes?: string[], primary?: Post, standby?: Post, turn_ms?: number}} RelaySite
+ * @typedef {{version: number, list: RelaySite[]}} Sites
  * @typedef {{disconnected: number[], codecs?: CodecChoice[], problems?: Problem[]}} Presence
  * @typedef {{speaker: number, codec: "VP8" | "H264", unseen_by?: number[]}} CodecChoice
  * @typedef {{speaker: number, media?: "audio" | "video", reason: string, message: string}} Problem Media that is not carried.

@@ -1,6 +1,7 @@
 // A speaker's connections to the room's two relays, and the move from one to the other.
 
 import { Connection } from "./connection.js";
+import { ANY_RELAY } from "./sites.js";
 
 /** @import { Post, Relays } from "./api.js" */
 /** @import { Failure } from "./errors.js" */
@@ -10,6 +11,7 @@ import { Connection } from "./connection.js";
  * @typedef {object} Owner What a Failover needs of its speaker.
  * @property {(relay: string, sdp: string) => Promise<{sdp: string}>} offer
  * @property {() => number} rank Returns how many of the room's speakers have their turn to offer before ours.
+ * @property {() => void} stranded Is called again and again while no relay serves us.
  * @property {() => void} moved Is called when `active` has changed. Nothing is sent on the new one until the owner does so.
  * @property {(failure: Failure | undefined) => void} failed Is called when an attempt to connect has ended, and none is in use.
  * @property {(refusal: Failure) => void} replaced Is called when a relay says that a later client has our seat.
@@ -45,6 +47,7 @@ export class Failover {
   /** @type {Connection[]} */
   #connections = [];
   #movedAt = 0;
+  #site = "";
   /** The connection to the relay that was primary when we came. @type {Connection | undefined} */
   #firstChoice;
 
@@ -90,12 +93,15 @@ export class Failover {
   /**
    * Starts a connection to each relay that we have none to. When a relay fails, thousands of speakers
    * hear of the next at once, so each offers in its turn, whose length control sets.
-   * @param {Relays} relays
+   * @param {Relays} relays @param {string} [site] Where they are.
    */
-  place(relays) {
+  place(relays, site = "") {
     if (relays.version <= this.#relays.version) return;
     const joining = this.#connections.length === 0;
     this.#relays = relays;
+    const unnamed = this.#connectionTo(ANY_RELAY);
+    if (unnamed && relays.primary && site === this.#site) unnamed.post = relays.primary;
+    this.#site = site;
     for (const post of [relays.primary, relays.standby]) {
       if (!post) continue;
       const primary = post === relays.primary;
@@ -142,6 +148,7 @@ export class Failover {
 
     // A relay cannot know of a move before the encoder has started and its first packet has arrived.
     const silent = !active || now - Math.max(active.fedAt, this.#movedAt + SILENCE_MS + active.roundTripMs) > SILENCE_MS;
+    if (silent) this.#owner.stranded();
     const stranded = silent || (active !== primary && active !== standby);
     // One that we left must have been heard since: when our own link is out, moving to and fro is no use.
     const usable = (/** @type {Connection} */ c) => c !== active && c.ready && c.heardAt > c.leftAt && now - c.heardAt < ALIVE_MS;
