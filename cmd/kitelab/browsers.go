@@ -25,6 +25,7 @@ type browsersCmd struct {
 	Burst     float64          `placeholder:"N" help:"The mean length of a run of losses. By default they are independent."`
 	Delay     time.Duration    `default:"40ms" help:"Each link's one-way delay."`
 	Jitter    time.Duration    `default:"20ms" help:"The most that a link adds to its delay."`
+	Ocean     time.Duration    `placeholder:"TIME" help:"Put every second speaker in another region, this far away each way. It needs a new network namespace."`
 	Seed      uint64           `default:"1" help:"Fixes the links' draws and the words that are spoken."`
 
 	Stages   bool     `help:"Also print each stream's account from getStats."`
@@ -64,7 +65,7 @@ func (c *browsersCmd) Run(ctx context.Context) (err error) {
 func (c *browsersCmd) chosen() browsers.Case {
 	chosen := browsers.Cases()[c.Case]
 	chosen.Up = scenario.Link{Loss: c.Loss, Burst: c.Burst, Delay: c.Delay, Jitter: c.Jitter}
-	chosen.Down = chosen.Up
+	chosen.Down, chosen.Ocean = chosen.Up, c.Ocean
 	switch c.LossOn {
 	case "uplink":
 		chosen.Down.Loss = 0

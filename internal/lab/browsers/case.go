@@ -19,6 +19,9 @@ type Case struct {
 	// Up and Down are the directions of every speaker's link, with one exception: if a phase caps the first speaker's
 	// downlink, that speaker's link has no loss and no jitter.
 	Up, Down scenario.Link
+	// Ocean, if set, is the one-way delay between two regions, and every second speaker is in the one that is far from the cell.
+	// The process must then be alone in a new network namespace.
+	Ocean time.Duration
 	// Warmup is not measured. It lets the senders' bandwidth estimates reach their full bitrate.
 	Warmup time.Duration
 	Phases []Phase

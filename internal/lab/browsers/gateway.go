@@ -28,10 +28,11 @@ var pageScript string
 type gateway struct {
 	url      string
 	up, down *delayLine
+	ocean    ocean
 }
 
 // newGateway returns a gateway that serves until ctx ends.
-func newGateway(ctx context.Context, api string, up, down *link.Path, listens bool, prelude string) (*gateway, error) {
+func newGateway(ctx context.Context, api string, up, down *link.Path, o ocean, listens bool, prelude string) (*gateway, error) {
 	target, err := url.Parse(api)
 	if err != nil {
 		return nil, err
@@ -40,10 +41,13 @@ func newGateway(ctx context.Context, api string, up, down *link.Path, listens bo
 	if err != nil {
 		return nil, err
 	}
-	g := &gateway{url: "http://" + listener.Addr().String(), up: newDelayLine(ctx, up), down: newDelayLine(ctx, down)}
+	g := &gateway{url: "http://" + listener.Addr().String(), up: newDelayLine(ctx, up), down: newDelayLine(ctx, down), ocean: o}
 	proxy := httputil.NewSingleHostReverseProxy(target)
 	proxy.ErrorLog = log.New(io.Discard, "", 0) // The signaling stream always ends by being cut.
-	proxy.ModifyResponse = func(r *http.Response) error { return g.rerouteAnswer(ctx, r) }
+	proxy.ModifyResponse = func(r *http.Response) error {
+		g.rerouteProbes(ctx, r)
+		return g.rerouteAnswer(ctx, r)
+	}
 	mux := http.NewServeMux()
 	mux.Handle("/", proxy)
 	if !listens {
@@ -90,11 +94,11 @@ func (g *gateway) rerouteAnswer(ctx context.Context, r *http.Response) error {
 		case !strings.HasPrefix(line, "a=candidate:"):
 			sdp.WriteString(line)
 		case fields[2] == "udp":
-			port, err := g.forward(ctx, net.JoinHostPort(fields[4], fields[5]))
+			front, err := g.forward(ctx, net.JoinHostPort(fields[4], fields[5]))
 			if err != nil {
 				return err
 			}
-			fields[5] = strconv.Itoa(port)
+			fields[4], fields[5] = front.IP.String(), strconv.Itoa(front.Port)
 			sdp.WriteString(strings.Join(fields, " ") + "\r\n")
 		}
 	}
@@ -107,29 +111,37 @@ func (g *gateway) rerouteAnswer(ctx context.Context, r *http.Response) error {
 
 // forward opens a port that leads to a relay's, as a NAT would: each of the browser's sockets gets one of its own
 // toward the relay.
-func (g *gateway) forward(ctx context.Context, address string) (port int, err error) {
+func (g *gateway) forward(ctx context.Context, address string) (*net.UDPAddr, error) {
 	relay, err := net.ResolveUDPAddr("udp", address)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	front, err := listenUDP(ctx, relay.IP)
+	route, err := net.DialUDP("udp", nil, relay) // It sends nothing, and shows which of our addresses leads there.
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	backs := map[string]*net.UDPConn{}
+	defer route.Close()
+	own := route.LocalAddr().(*net.UDPAddr).IP
+	front, err := listenUDP(ctx, own)
+	if err != nil {
+		return nil, err
+	}
+	at, backs := relay.AddrPort().Addr().Unmap(), map[string]*net.UDPConn{}
 	go readAll(front, func(data []byte, browser net.Addr) {
 		back := backs[browser.String()]
 		if back == nil {
 			var err error
-			if back, err = listenUDP(ctx, relay.IP); err != nil {
+			if back, err = listenUDP(ctx, own); err != nil {
 				return
 			}
 			backs[browser.String()] = back
-			go readAll(back, func(data []byte, _ net.Addr) { g.down.send(datagram{data: data, from: front, to: browser}) })
+			go readAll(back, func(data []byte, _ net.Addr) {
+				g.ocean.cross(at, func() { g.down.send(datagram{data: data, from: front, to: browser}) })
+			})
 		}
-		g.up.send(datagram{data: data, from: back, to: relay})
+		g.ocean.cross(at, func() { g.up.send(datagram{data: data, from: back, to: relay}) })
 	})
-	return front.LocalAddr().(*net.UDPAddr).Port, nil
+	return front.LocalAddr().(*net.UDPAddr), nil
 }
 
 func listenUDP(ctx context.Context, ip net.IP) (*net.UDPConn, error) {

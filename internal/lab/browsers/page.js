@@ -29,7 +29,7 @@ export async function collect() {
   for (const [from, { chunks, samples }] of Object.entries(record.audio)) {
     audio[from] = { chunks: [...chunks], pcm: new Uint8Array(Int16Array.from(samples).buffer).toBase64() };
   }
-  return { ...record, audio, moves: speaker.moves };
+  return { ...record, audio, moves: speaker.moves, relay: speaker.relay };
 }
 
 /** Shows a seat in a tile of its own. A speaker's name is their index. */

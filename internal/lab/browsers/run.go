@@ -58,7 +58,7 @@ func Run(ctx context.Context, c Case, opts Options) (*Report, error) {
 	defer stop()
 	t := &talk{Case: c, people: make([]*person, c.Speakers)}
 	defer t.close()
-	if err := t.open(ctx, cell.Access, opts, dir); err != nil {
+	if err := t.open(ctx, cell, opts, dir); err != nil {
 		return nil, err
 	}
 	if err := t.each(func(i int, p *person) error { return p.join(tokens[i], i, c) }); err != nil {
@@ -79,13 +79,20 @@ func Run(ctx context.Context, c Case, opts Options) (*Report, error) {
 }
 
 func startCell(ctx context.Context, c Case, opts Options, dir string) (*cluster.Cluster, error) {
-	return cluster.Start(ctx, cluster.Config{
-		Scenario: &scenario.Scenario{
-			Name: c.Name, Duration: c.Warmup + c.measured(), Flags: opts.Flags,
-			Cluster: map[scenario.Role]int{scenario.Control: 1, scenario.Relay: 2, scenario.Mixer: 1, scenario.Store: 3, scenario.Edge: 1},
-		},
-		Binary: opts.Binary, Network: network.Loopback(), DataDir: filepath.Join(dir, "data"), LogDir: opts.Logs,
-	})
+	s := &scenario.Scenario{
+		Name: c.Name, Duration: c.Warmup + c.measured(), Flags: opts.Flags, Seed: opts.Seed,
+		Cluster: map[scenario.Role]int{scenario.Control: 1, scenario.Relay: 2, scenario.Mixer: 1, scenario.Store: 3, scenario.Edge: 1},
+	}
+	config := cluster.Config{Scenario: s, Binary: opts.Binary, Network: network.Loopback(), DataDir: filepath.Join(dir, "data"), LogDir: opts.Logs}
+	if c.Ocean > 0 {
+		s.Cluster[scenario.Relay], s.Regions.Names = 4, []string{"near", "far"}
+		s.Regions.Between = scenario.Link{Delay: c.Ocean, Jitter: 2 * time.Millisecond, Loss: 0.002}
+		var err error
+		if config.Network, err = network.Breakable(); err != nil {
+			return nil, fmt.Errorf("%w; run the command under `unshare -rn`", err)
+		}
+	}
+	return cluster.Start(ctx, config)
 }
 
 // openRoom makes a real room, and returns a token for each speaker.
@@ -115,7 +122,7 @@ type talk struct {
 }
 
 // open starts each speaker's browser, with a camera, a microphone and a link of its own.
-func (t *talk) open(ctx context.Context, cell cluster.Access, opts Options, dir string) error {
+func (t *talk) open(ctx context.Context, cell *cluster.Cluster, opts Options, dir string) error {
 	video := filepath.Join(dir, "camera.y4m")
 	if err := writeVideo(video, t.Camera); err != nil {
 		return err
@@ -127,7 +134,7 @@ func (t *talk) open(ctx context.Context, cell cluster.Access, opts Options, dir 
 			return err
 		}
 		up, down := t.pathsOf(i, seed)
-		g, err := newGateway(ctx, cell.API[0], up, down, i < t.Listeners, opts.Prelude)
+		g, err := newGateway(ctx, cell.Access.API[0], up, down, ocean{t.Ocean, i % 2, cell.Regions()}, i < t.Listeners, opts.Prelude)
 		if err != nil {
 			return err
 		}
