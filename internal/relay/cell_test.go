@@ -48,6 +48,7 @@ type cell struct {
 	guests []*guest
 	lead   int  // which relay is the primary
 	alone  bool // it has no standby
+	apart  bool // the second relay is no standby, but the primary of a far site
 }
 
 func newCell(t testing.TB) *cell {
@@ -107,6 +108,9 @@ func (c *cell) announce() {
 		if ch.source = uint64(1 + i); !c.alone {
 			ch.peer, ch.peerSource, ch.peerFrom = relayNames[1-i], uint64(2-i), epoch.Add(roomLead)
 		}
+		if c.apart {
+			ch = setApart(ch, i)
+		}
 		ch.setStaging(&c.seats)
 		r.core.carry(c.now, ch)
 	}
@@ -162,7 +166,7 @@ type testSubscriber struct {
 	relay            *testRelay
 	subscriber       *subscriber
 	deliver          func(trunk.Run)
-	stalled          bool
+	stalled, far     bool
 	both             bool       // it has a second subscription, for the copies
 	copied, covered  clock.Time // of the other relay, as it was last told them
 	current          bool
@@ -182,7 +186,7 @@ func (r *testRelay) testSubscriber(scope trunk.Scope, since clock.Time) *testSub
 }
 
 func (r *testRelay) subscribe(request trunk.Request, since clock.Time) *testSubscriber {
-	t := &testSubscriber{relay: r}
+	t := &testSubscriber{relay: r, far: request.Scope == trunk.Far}
 	t.subscriber = newSubscriber(t)
 	t.deliver = func(run trunk.Run) {
 		for p := range run.Packets() {
@@ -196,7 +200,7 @@ func (r *testRelay) subscribe(request trunk.Request, since clock.Time) *testSubs
 }
 
 // bothScopes subscribes to Local and to Copies.
-const bothScopes = trunk.Log + 1
+const bothScopes = trunk.Far + 1
 
 func (t *testSubscriber) ask(r trunk.Request) {
 	if t.both = t.both || r.Scope == bothScopes; t.both {
@@ -245,6 +249,8 @@ func (t *testSubscriber) send(batch []byte) []byte {
 				t.copied = m.UpTo.Add(-t.relay.core.lead)
 			case m.Kind == trunk.Covered:
 				t.covered = m.UpTo.Add(-t.relay.core.lead)
+			case m.Kind == trunk.Reached && t.far:
+				t.upTo = m.UpTo.Add(-t.relay.core.lead)
 			case m.Kind == trunk.Reached:
 				t.reached = m.UpTo.Add(-t.relay.core.lead)
 			default:

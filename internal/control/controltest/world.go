@@ -109,6 +109,14 @@ func (w *World) Locate(site string, names ...string) {
 	}
 }
 
+// LocateFar restarts the named relays at a site in another region.
+func (w *World) LocateFar(site string, names ...string) {
+	for _, name := range names {
+		w.Node(name).Far = true
+	}
+	w.Locate(site, names...)
+}
+
 func (w *World) register(node ledger.Node) {
 	node, err := ledger.Register(w.Context(), w.KV, node)
 	if err != nil {

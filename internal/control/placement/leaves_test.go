@@ -1,0 +1,116 @@
+package placement_test
+
+import (
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/control/cell"
+	"kiteline.dev/kiteline/internal/control/controltest"
+	"kiteline.dev/kiteline/internal/control/placement"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+var inOhio = []string{"relay-2", "relay-3", "relay-4"}
+
+// ohio returns a cell with two relays of its own, and three at a far site.
+func ohio(t *testing.T, config controltest.Config) *controltest.World {
+	w := controltest.NewWorld(t, config, 5, 5)
+	w.LocateFar("ohio", inOhio...)
+	w.HearRelays()
+	w.Pass(time.Second)
+	return w
+}
+
+// offer does what control does with the host's offer from a site, and reports whether the site takes it.
+func offer(w *controltest.World, id room.ID, site string) bool {
+	r, _ := w.Mirror.Room(id)
+	next := cell.NewRoom(r)
+	w.Cell.Open()
+	fits := placement.Locate(w.Cell, next, room.Host, site, w.Now) && w.Admission.AdmitAtSite(next, site, true)
+	if w.Cell.Close(); fits {
+		w.Do(ledger.Place(id, r.PlacementRev, next.Placement))
+		w.CatchUp()
+	}
+	return fits
+}
+
+func openFromOhio(w *controltest.World, n int) []room.ID {
+	ids := w.Open(n, at("ohio"))
+	for _, id := range ids {
+		if !offer(w, id, "ohio") {
+			w.Fatal("the site refused an offer")
+		}
+	}
+	return ids
+}
+
+func byLeaf(p room.Placement) string { return p.At("ohio").Relay.Node }
+
+func TestARoomHasFarRelaysOnlyWhileSomebodySpeaksThere(t *testing.T) {
+	w := ohio(t, controltest.Config{})
+	w.Open(6, controltest.Pairs)
+	ids := openFromOhio(w, 12)
+	w.Pass(time.Minute)
+	w.Want(controltest.ByPair, controltest.Counts{"relay-0 relay-1": 9, "relay-1 relay-0": 9})
+	w.Want(byLeaf, controltest.Counts{"": 6, "relay-2": 4, "relay-3": 4, "relay-4": 4})
+	for _, id := range ids {
+		w.Ask(w.Changing(id, room.Leave, room.Host))
+	}
+	w.Pass(time.Second)
+	w.Want(byLeaf, controltest.Counts{"": 18})
+}
+
+func TestALeafFailsOverAndIsRebalancedWithinItsSite(t *testing.T) {
+	w := ohio(t, controltest.Config{})
+	openFromOhio(w, 60)
+	w.Node("relay-2").Dead, w.Node("relay-0").Dead = true, true
+	w.Pass(20 * time.Second)
+	w.Want(byLeaf, controltest.Counts{"relay-3": 30, "relay-4": 30})
+	w.Want(func(p room.Placement) string { return p.At("ohio").Standby.Node }, controltest.Counts{"relay-3": 30, "relay-4": 30})
+
+	w.LocateFar("ohio", "relay-2")
+	w.Start(ledger.Relay, 0, "z0")
+	w.Pass(time.Minute)
+	if n := w.Tally(byLeaf)["relay-2"]; n < 15 {
+		t.Errorf("the relay that came back has %d of 60 leaves", n)
+	}
+}
+
+func TestASilentSiteKeepsTheLeavesWhoseSpeakersStay(t *testing.T) {
+	w := ohio(t, controltest.Config{})
+	ids := openFromOhio(w, 6)
+	for _, name := range inOhio {
+		w.Node(name).Dead = true
+	}
+	w.Pass(15 * time.Second)
+	if offer(w, ids[5], "ohio") {
+		t.Error("a site that is down took an offer")
+	}
+	for _, id := range ids[:3] {
+		offer(w, id, "")
+	}
+	w.Pass(30 * time.Second)
+	w.Want(byLeaf, controltest.Counts{"": 3, "relay-2": 1, "relay-3": 1, "relay-4": 1})
+	w.Pass(20 * time.Second)
+	w.Want(byLeaf, controltest.Counts{"": 6})
+}
+
+func TestEachSiteKeepsAReserveOfItsOwn(t *testing.T) {
+	w := ohio(t, controltest.Config{NodeRooms: 4})
+	if n := len(w.Open(10, controltest.Pairs)); n != 4 {
+		t.Errorf("two relays of four rooms and three far ones admit %d rooms, want 4", n)
+	}
+	w = controltest.NewWorld(t, controltest.Config{NodeRooms: 4}, 6, 5)
+	w.LocateFar("ohio", "relay-4", "relay-5")
+	w.Pass(time.Second)
+	taken := 0
+	for _, id := range w.Open(10, controltest.Pairs) {
+		if offer(w, id, "ohio") {
+			taken++
+		}
+	}
+	if taken != 4 {
+		t.Errorf("a site with two relays of four rooms takes %d leaves, want 4", taken)
+	}
+}

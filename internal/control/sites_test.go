@@ -1,0 +1,78 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// addFarRelay starts relay-far at the site ohio.
+func (f *front) addFarRelay() {
+	near, _ := f.servers[0].mirror.Node("relay-0")
+	far := ledger.Node{Name: "relay-far", Role: ledger.Relay, Addr: near.Addr, Site: "ohio", Far: true, Probe: "192.0.2.7:7000"}
+	rev := must(ledger.Register(f.Context(), f.kv, far)).Rev
+	for _, s := range f.servers {
+		if err := s.mirror.WaitFor(f.Context(), rev); err != nil {
+			f.Fatal(err)
+		}
+		s.signals.updateSites()
+		beat(s)
+	}
+}
+
+func TestAnOfferGoesToTheSiteThatItNames(t *testing.T) {
+	f := newFront(t, Config{})
+	f.addFarRelay()
+	id, tokens := f.show(1)
+	guest := f.operator.As(tokens[2])
+	for _, c := range [][2]string{{"", "relay-0"}, {"ohio", "relay-far"}, {"nowhere", "relay-0"}, {"ohio", "relay-far"}} {
+		if got := must(guest.SendOffer(t.Context(), id, api.Offer{SDP: "v=0", Site: c[0]})).Relay.Node; got != c[1] {
+			t.Errorf("an offer from %q is answered by %s, want %s", c[0], got, c[1])
+		}
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var sites []api.RelaySite
+	_ = guest.Follow(ctx, id, func(s api.Signal) {
+		if s.Sites != nil {
+			sites = s.Sites.List
+		} else if s.Relays != nil {
+			stop()
+		}
+	})
+	if len(sites) != 2 || sites[1].Name != "ohio" || sites[1].Primary.Node != "relay-far" || len(sites[1].Probes) != 1 {
+		t.Errorf("signaling lists the sites %+v", sites)
+	}
+}
+
+func TestKicksAndMutesWaitForAFarRelay(t *testing.T) {
+	for _, op := range []room.Op{room.Kick, room.Mute} {
+		f := newFront(t, Config{})
+		f.addFarRelay()
+		id, tokens := f.show(1)
+		must(f.operator.As(tokens[2]).SendOffer(t.Context(), id, api.Offer{SDP: "v=0", Site: "ohio"}))
+		s, r := f.servers[0], &Request{Room: id, Key: "key", Change: room.Change{Op: op, Speaker: 2, By: room.Host}}
+		s.sendSeats = func(_ context.Context, _ string, to room.Assignment, _ *ledger.Room) error {
+			if to.Node == "relay-far" {
+				return errors.New("no route")
+			}
+			return nil
+		}
+		if refusal := s.queue.submit(t.Context(), r); refusal != nil {
+			t.Fatal(refusal)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 2*room.NoticeTime)
+		if refusal := s.notify(ctx, r); refusal == nil || refusal.Code != api.Unavailable {
+			t.Errorf("a %s that the far relay has not heard of gets %v", op, refusal)
+		}
+		cancel()
+		p, cutoff := &r.State.Placement, r.State.Seats.Revocations.Latest[0].Cutoff
+		if far := p.At("ohio").Relay; !cutoff.Covers(p.SourceOf(far.Node, far.Run), cutoff.At) {
+			t.Errorf("the cutoff %+v does not cover the far relay", cutoff)
+		}
+	}
+}

@@ -1,0 +1,95 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// leaf is the second relay of a cell that is apart.
+const leaf, leafSource = 1, 2
+
+func setApart(spec roomSpec, relay int) roomSpec {
+	spec.far = []farSource{{spec.peerSource, spec.peer, spec.peerFrom}}
+	spec.primary, spec.peer, spec.peerSource = true, "", 0
+	if relay == leaf {
+		spec.site = "far"
+	}
+	return spec
+}
+
+// startApart seats two guests in each region.
+func startApart(t *testing.T) (*cell, []*guest) {
+	c := newCell(t)
+	c.apart = true
+	for i := range 4 {
+		g, own := c.join(clean), i/2
+		core := c.relays[1-own].core
+		core.close(core.byUfrag[g.ends[1-own].credentials.Ufrag])
+		c.after(clean.delay, func() { g.move(own) })
+	}
+	c.run(2 * time.Second)
+	return c, c.guests
+}
+
+func (c *cell) cutOcean(cut bool) {
+	for _, r := range c.relays {
+		r.core.rooms[0].far[0].link.(*testSubscriber).stalled = cut
+	}
+}
+
+func TestAStreamCrossesOnceForAllListenersAndTheMixer(t *testing.T) {
+	c, guests := startApart(t)
+	since := c.now
+	mixer := c.relays[primary].subscribe(trunk.Request{Scope: bothScopes, Epoch: 1}, since)
+	c.run(5 * time.Second)
+	c.expectAll(since, 135*ms, guests...)
+	expectReceived(c, mixer.got, since.Add(100*ms), c.now.Add(-200*ms), 20*ms, guests...)
+	if n := len(c.relays[leaf].core.rooms[0].subscriptions); n != 1 {
+		t.Errorf("the far relay has %d subscribers, want the primary alone", n)
+	}
+	if lag := c.now.Sub(min(mixer.copied, mixer.covered)); lag > 2*exportEvery+10*ms {
+		t.Errorf("the far source's watermark is %v behind at the mixer", lag)
+	}
+}
+
+func TestAMuteBindsTheFarRelay(t *testing.T) {
+	c, guests := startApart(t)
+	c.change(room.Mute, guests[2].id)
+	since := c.now
+	c.run(2 * time.Second)
+	guests[3].expectNone(guests[2], since)
+	guests[0].expectNone(guests[2], since)
+	c.expectAll(since, 135*ms, guests[0], guests[1], guests[3])
+}
+
+func TestACutLeavesEachRegionTalkingAndMovesNoOffsetPastItsGap(t *testing.T) {
+	c, guests := startApart(t)
+	mixer := c.relays[primary].subscribe(trunk.Request{Scope: bothScopes, Epoch: 1}, c.now)
+	c.run(time.Second)
+	cutAt := c.now
+	c.cutOcean(true)
+	c.run(15 * time.Second)
+	c.expectAll(cutAt, 135*ms, guests[:2]...)
+	c.expectAll(cutAt, 135*ms, guests[2:]...)
+
+	c.cutOcean(false)
+	c.run(3 * time.Second)
+	if mixer.copied > cutAt {
+		t.Fatalf("the copy is called whole for %v past the cut", mixer.copied.Sub(cutAt))
+	}
+	// The mixer has read the gap from the source itself, and committed it.
+	healed, saved := c.now, c.now.Add(roomLead-time.Second)
+	mixer.Progress(saved, saved, feed.Offsets{{Source: leafSource, Before: saved}})
+	c.run(2 * time.Second)
+	c.expectAll(healed, 135*ms, guests...)
+	if mixer.copied < healed {
+		t.Errorf("the copy is still %v behind", c.now.Sub(mixer.copied))
+	}
+	if got := c.relays[leaf].core.rooms[0].log.Offsets().Of(leafSource); got != saved {
+		t.Errorf("the far relay has the offset %v, want %v", got, saved)
+	}
+}
