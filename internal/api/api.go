@@ -68,8 +68,9 @@ type Room struct {
 // CreatedRoom is a new room. Its seats are empty: the host joins like anyone else.
 type CreatedRoom struct {
 	Room
-	HostToken     string `json:"host_token" doc:"The token of the host, who is speaker 1."`
-	AudienceToken string `json:"audience_token" doc:"Lets any viewer who has it ask for a seat, and do nothing else. Its holders are told apart only by their addresses; the route tokens gives one viewer a token of their own."`
+	HostToken     string      `json:"host_token" doc:"The token of the host, who is speaker 1."`
+	AudienceToken string      `json:"audience_token" doc:"Lets any viewer who has it ask for a seat, and do nothing else. Its holders are told apart only by their addresses; the route tokens gives one viewer a token of their own."`
+	Sites         []RelaySite `json:"sites,omitempty" doc:"Only in a cell with far relays. A speaker who is given these can probe them before signaling has begun."`
 }
 
 // RoomDetail is a room with its seats and the places to watch it.
@@ -81,6 +82,7 @@ type RoomDetail struct {
 	Watch      []string    `json:"watch" doc:"The watch page's URL at the same edges."`
 	Control    []string    `json:"control" doc:"The URL of each control node, for a client to turn to when one is silent. Those of the room's cell come first."`
 	ICEServers []ICEServer `json:"ice_servers" doc:"For an RTCPeerConnection. The credentials are the caller's own, and good for a day. A viewer who has not been accepted gets none."`
+	Sites      []RelaySite `json:"sites,omitempty" doc:"As in a room that has just been created."`
 }
 
 // ICEServer is a TURN server, in the form that a browser takes.

@@ -95,7 +95,7 @@ func (s *server) connect(ctx context.Context, id room.ID, k Keyed, o api.Offer) 
 	if offer.Encoding, offer.Muxed = api.DefaultEncoding, o.Muxed; o.EncodingMS != nil {
 		offer.Encoding = time.Duration(*o.EncodingMS) * time.Millisecond
 	}
-	sdp, err := offer.Send(ctx, s.peers, relay.Addr)
+	sdp, err := offer.Send(ctx, s.clientFor(&relay), relay.Addr)
 	return api.Answer{Relay: assignment, SDP: sdp}, refusalOf(id, err)
 }
 

@@ -140,6 +140,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	hearing := newHearing()
 	n.Unready = func() error { return cmp.Or(s.cells.Standing(), *hearing.Load()) }
 	s.ledgerLost, s.queue.awaitWitnesses, s.queue.awaitWitnessesOfWrites = n.Ledger.Lost, n.AwaitWitnesses, n.AwaitWitnessesOfWrites
+	s.farPeers = n.Mesh.Multiplexed
 	s.sendSeats, s.queue.notify = n.SendSeats, s.notify
 	s.memberStates, s.onS3, s.wall = n.MemberStates, n.S3 != "", n.Wall
 	// The work outlives ctx, for the requests in flight.
@@ -180,14 +181,15 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 
 // A server is one control node.
 type server struct {
-	config Config
-	name   string
-	secret mesh.Secret
-	ledger ledger.Ledger
-	mirror *ledger.Mirror
-	clock  *clock.Clock
-	peers  *http.Client
-	cells  *federation.Federation
+	config   Config
+	name     string
+	secret   mesh.Secret
+	ledger   ledger.Ledger
+	mirror   *ledger.Mirror
+	clock    *clock.Clock
+	peers    *http.Client
+	farPeers *http.Client // see clientFor
+	cells    *federation.Federation
 
 	relaySlots relaySlots
 	tokens     token.Key

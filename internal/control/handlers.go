@@ -112,6 +112,7 @@ func (s *server) showRoom(ctx context.Context, in *InRoom) (*output[api.RoomDeta
 		Room: s.describe(r), State: r.Details.Public(&r.Seats), Feeds: []string{}, Watch: []string{}, Control: []string{},
 		ICEServers: s.iceServers(holder(ctx), &r.Seats),
 		Presence:   s.signals.presenceIn(&r),
+		Sites:      *s.signals.sites.Load(),
 	}
 	for _, n := range s.mirror.Nodes(ledger.Control) {
 		detail.Control = append(detail.Control, n.URL)

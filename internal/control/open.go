@@ -69,7 +69,7 @@ func (s *server) openHere(ctx context.Context, r *Request) (api.CreatedRoom, *ap
 	described := s.describe(ledger.Room{ID: r.Room, Placement: r.Placement})
 	described.Metadata, described.Rehearsal = r.Open.Metadata, r.Open.Rehearsal
 	host, audience := s.sign(r.Room, room.Host, r.Open.Host), s.sign(r.Room, room.Nobody, room.User{})
-	return api.CreatedRoom{Room: described, HostToken: host, AudienceToken: audience}, nil
+	return api.CreatedRoom{Room: described, HostToken: host, AudienceToken: audience, Sites: *s.signals.sites.Load()}, nil
 }
 
 // idsOf returns the id that an idempotency key gives a new room in this cell, and then those that it gave before:

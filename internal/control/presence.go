@@ -67,7 +67,7 @@ func (s *server) trackPresence(ctx context.Context) {
 func (s *server) askRelay(ctx context.Context, now clock.Time, relay ledger.Node, reports chan<- relayReport) {
 	ctx, cancel := context.WithTimeout(ctx, presence.MaxReportAge)
 	defer cancel()
-	report, err := presence.Fetch(ctx, s.peers, relay.Addr)
+	report, err := presence.Fetch(ctx, s.clientFor(&relay), relay.Addr)
 	if err != nil {
 		slog.Debug("no presence report", "peer", relay.Name, "err", err)
 		return

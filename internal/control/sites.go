@@ -1,7 +1,9 @@
 package control
 
 import (
+	"cmp"
 	"context"
+	"net/http"
 	"slices"
 
 	"kiteline.dev/kiteline/internal/api"
@@ -95,4 +97,13 @@ func (s *server) recordSite(ctx context.Context, id room.ID, site string) *api.E
 			return refusalOf(id, s.mirror.WaitFor(ctx, res.Rev))
 		}
 	}
+}
+
+// clientFor returns the way to a node. A new connection to a far relay costs two more crossings of the
+// ocean and back, so its offers share the one that the requests for its presence keep open.
+func (s *server) clientFor(n *ledger.Node) *http.Client {
+	if n.Far {
+		return cmp.Or(s.farPeers, s.peers)
+	}
+	return s.peers
 }

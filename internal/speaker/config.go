@@ -30,6 +30,8 @@ type Config struct {
 
 	// Site is where to connect. By default it is the one that answers first.
 	Site string
+	// Sites are the room's, if the application has passed them on. The probes and a far speaker's offer then wait for no signal.
+	Sites []api.RelaySite
 	// Talking is the share of the time in which the speaker sends audio.
 	Talking float64
 	// Seed fixes the talk spurts, and every wait that is drawn.

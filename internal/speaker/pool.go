@@ -125,7 +125,7 @@ type signaling struct {
 
 func newSignaling(s *speaker) *http.Client {
 	return &http.Client{Transport: &signaling{speaker: s, Transport: http.Transport{
-		DialContext: (&eagerDialer{dial: s.Link.DialSignaling}).DialContext,
+		DialContext: s.Link.DialSignaling,
 		// A connection takes a file at both ends, so it is kept only from a join's first offer to its second.
 		IdleConnTimeout: joinSpread,
 		ReadBufferSize:  1 << 10,

@@ -95,6 +95,10 @@ func (s *speaker) post(f func()) {
 func (s *speaker) start(now clock.Time) {
 	s.countAt = now.Add(time.Second)
 	s.planRebind(now)
+	if s.sites = s.Sites; len(s.sites) > 0 {
+		s.locate(now)
+		s.loop.wake(s)
+	}
 }
 
 func (s *speaker) close() {
