@@ -65,8 +65,9 @@ type show struct {
 	record *record.Room
 	draw   *rand.Rand
 
-	control *api.Client // with the operator's token, staying with one control node
-	seats   room.Seats  // as the answers have left them
+	control *api.Client     // with the operator's token, staying with one control node
+	sites   []api.RelaySite // as the opening listed them
+	seats   room.Seats      // as the answers have left them
 	people  map[room.Speaker]*person
 	talking sync.WaitGroup
 	offAir  context.Context // ends when the room's speakers are to stop
@@ -115,7 +116,7 @@ func (s *show) open(ctx context.Context) bool {
 		s.judge(s.cell, s.record)
 		return false
 	}
-	s.record.ID = created.ID
+	s.record.ID, s.sites = created.ID, created.Sites
 	s.record.Placed(s.clock.Now(), created.Room)
 	s.people[room.Host] = &person{token: created.HostToken}
 	return true
@@ -221,7 +222,7 @@ func (s *show) speak(who room.Speaker, p *person) {
 	observer.Suffers(network)
 	observer.CountIn(&s.ramp)
 	cfg := speaker.Config{
-		Control: s.job.access(s.cell).API, Token: p.token, Room: s.record.ID, Speaker: who,
+		Control: s.job.access(s.cell).API, Token: p.token, Room: s.record.ID, Speaker: who, Sites: s.sites,
 		Profile: feed.Profile(s.job.Scenario.Profile), Talking: s.venue.group.Talking, Seed: seed, Stubborn: true,
 		Stock: s.venue.group.Stock(), Link: s.locate(observer, network), Observer: observer,
 	}
