@@ -169,6 +169,7 @@ type testSubscriber struct {
 	stalled, far     bool
 	both             bool       // it has a second subscription, for the copies
 	copied, covered  clock.Time // of the other relay, as it was last told them
+	source           uint64
 	current          bool
 	upTo             clock.Time
 	resumes, reached clock.Time // as a mixer was last told them
@@ -218,6 +219,7 @@ func (t *testSubscriber) UpTo() clock.Time {
 	return t.upTo.Add(t.relay.core.lead)
 }
 
+func (t *testSubscriber) Source() uint64     { return t.source }
 func (t *testSubscriber) Want(w trunk.Wants) { t.ask(trunk.Request{Verb: trunk.Choose, Wants: w}) }
 func (t *testSubscriber) Progress(since, safe clock.Time, offsets feed.Offsets) {
 	t.ask(trunk.Request{Verb: trunk.Progress, Since: since, Safe: safe, Offsets: offsets})
@@ -250,7 +252,7 @@ func (t *testSubscriber) send(batch []byte) []byte {
 			case m.Kind == trunk.Covered:
 				t.covered = m.UpTo.Add(-t.relay.core.lead)
 			case m.Kind == trunk.Reached && t.far:
-				t.upTo = m.UpTo.Add(-t.relay.core.lead)
+				t.source, t.upTo = m.Source, m.UpTo.Add(-t.relay.core.lead)
 			case m.Kind == trunk.Reached:
 				t.reached = m.UpTo.Add(-t.relay.core.lead)
 			default:

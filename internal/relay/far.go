@@ -99,9 +99,10 @@ func (s *roomState) unlinkFar() {
 	}
 }
 
+// coverFar brings the far links' coverage up to date. A relay that has restarted answers at the same address, but not for the same source.
 func (s *roomState) coverFar() {
 	for _, f := range s.far {
-		if f.link != nil && f.link.UpTo() != 0 {
+		if f.link != nil && f.link.UpTo() != 0 && f.link.Source() == f.id {
 			f.follow(f.link.UpTo().Add(-s.core.lead))
 		}
 	}

@@ -93,3 +93,14 @@ func TestACutLeavesEachRegionTalkingAndMovesNoOffsetPastItsGap(t *testing.T) {
 		t.Errorf("the far relay has the offset %v, want %v", got, saved)
 	}
 }
+
+func TestARestartedFarRelayDoesNotSpeakForItsLastRun(t *testing.T) {
+	c, _ := startApart(t)
+	mixer := c.relays[primary].subscribe(trunk.Request{Scope: bothScopes, Epoch: 1}, c.now)
+	c.run(time.Second)
+	restarted := c.now
+	c.relays[leaf].core.rooms[0].spec.source = 0
+	if c.run(time.Second); mixer.copied > restarted {
+		t.Errorf("the copy is called whole for %v past the restart", mixer.copied.Sub(restarted))
+	}
+}

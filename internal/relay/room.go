@@ -61,6 +61,7 @@ type roomSpec struct {
 // A link is our subscription at the other relay. It is a *trunk.Subscription.
 type link interface {
 	UpTo() clock.Time
+	Source() uint64
 	RequestKeyframe(trunk.Source)
 	Want(trunk.Wants)
 	Progress(since, safe clock.Time, offsets feed.Offsets)
