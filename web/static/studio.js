@@ -107,7 +107,7 @@ async function takeSeat() {
   session.speaker = speaker;
   speaker.on("change", () => session.speaker === speaker && followSpeaker(speaker));
   await speaker.setOffAir(kept.offAir === detail.id);
-  await speaker.join(name);
+  await speaker.join(name, { sites: detail.sites });
   if (speaker.state === "seated") openStage();
 }
 

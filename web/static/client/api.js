@@ -59,8 +59,8 @@ export const HOST = 1;
  * @property {string[]} control Each control node.
  * @property {{urls: string[], username: string, credential: string}[] | null} ice_servers For a Speaker's configuration.
  *
- * @typedef {RoomSummary & Presence & RoomAccess} RoomDetail
- * @typedef {RoomSummary & {host_token: string, audience_token: string}} OpenedRoom
+ * @typedef {RoomSummary & Presence & RoomAccess & {sites?: RelaySite[]}} RoomDetail
+ * @typedef {RoomSummary & {host_token: string, audience_token: string, sites?: RelaySite[]}} OpenedRoom
  */
 
 /**
