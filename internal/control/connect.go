@@ -60,7 +60,7 @@ func (s *server) offer(ctx context.Context, in *keyedBody[api.Offer]) (*output[a
 
 // connect passes the offer of the request's holder to a relay of the room.
 func (s *server) connect(ctx context.Context, id room.ID, k Keyed, o api.Offer) (api.Answer, *api.Error) {
-	if refusal := s.recordSite(ctx, id, o.Site); refusal != nil {
+	if refusal := s.recordSite(ctx, id, o.Site, o.SDP); refusal != nil {
 		return api.Answer{}, refusal
 	}
 	c := holder(ctx)

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"maps"
 	"net/http"
 	"slices"
 
@@ -12,6 +13,7 @@ import (
 	"kiteline.dev/kiteline/internal/control/placement"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
 )
 
 // probesPerSite is how many of a site's relays a client probes. With 5% loss each way, one round in a thousand loses them all.
@@ -68,7 +70,7 @@ func (n *siteNews) append(text []byte, now clock.Time, p *room.Placement) []byte
 }
 
 // recordSite records in a room's placement that the request's holder is at a site, and returns once the mirror shows that.
-func (s *server) recordSite(ctx context.Context, id room.ID, site string) *api.Error {
+func (s *server) recordSite(ctx context.Context, id room.ID, site, sdp string) *api.Error {
 	sites := *s.signals.sites.Load()
 	if sites == nil {
 		return nil
@@ -80,10 +82,13 @@ func (s *server) recordSite(ctx context.Context, id room.ID, site string) *api.E
 	for enough := seated; ; enough = nothing {
 		r, refusal := s.lookUp(ctx, id, enough)
 		who := holder(ctx).in(&r.Seats)
-		if refusal != nil || !seated(&r) || r.Placement.SiteOf(who) == site {
+		if refusal != nil || !seated(&r) {
 			return refusal
 		}
 		next := cell.NewRoom(r)
+		if changed := recordCodec(next, who, sdp); !changed && r.Placement.SiteOf(who) == site {
+			return nil
+		}
 		s.cell.Open()
 		fits := placement.Locate(s.cell, next, who, site, s.clock.Now()) &&
 			s.admission.AdmitAtSite(next, site, r.Placement.LeafAt(site) < 0)
@@ -97,6 +102,31 @@ func (s *server) recordSite(ctx context.Context, id room.ID, site string) *api.E
 			return refusalOf(id, s.mirror.WaitFor(ctx, res.Rev))
 		}
 	}
+}
+
+// recordCodec brings a room's SoleCodecs up to date with a speaker's offer, and reports whether that has changed them.
+func recordCodec(r *cell.Room, who room.Speaker, sdp string) bool {
+	p, sole := &r.Placement, ""
+	if p.Engine != room.Real {
+		return false
+	}
+	offer, err := rtc.ParseOffer(sdp, rtc.Opus)
+	if err != nil {
+		return false // The relay will say what is wrong with it.
+	}
+	lacks := func(c rtc.Codec) bool { return !offer.Formats.SlotVideo.Has(c) }
+	if decodes := slices.DeleteFunc(slices.Clone(rtc.VideoCodecs[:]), lacks); len(decodes) == 1 {
+		sole = decodes[0].String()
+	}
+	if p.SoleCodecs[who] == sole {
+		return false
+	}
+	codecs := map[room.Speaker]string{}
+	maps.Copy(codecs, p.SoleCodecs)
+	codecs[who] = sole
+	maps.DeleteFunc(codecs, func(s room.Speaker, codec string) bool { return codec == "" || !r.Seats(s) })
+	p.SoleCodecs = codecs
+	return true
 }
 
 // clientFor returns the way to a node. A new connection to a far relay costs two more crossings of the

@@ -74,7 +74,7 @@ type Expiry struct {
 type Outcome struct {
 	// Disconnected lists, by room and in order of seat, the speakers whom no relay hears.
 	Disconnected map[room.ID][]room.Speaker
-	// Codecs has, by room, what its primary reports.
+	// Codecs has, by room, what each speaker's primary reports.
 	Codecs map[room.ID][]room.CodecChoice
 	// Problems has, by room, what its relays and its mixer report, in order and with none twice.
 	Problems map[room.ID][]problem.Problem
@@ -113,9 +113,13 @@ func (t *Tracker) Step(now clock.Time, c Conditions, lookUp func(room.ID) (ledge
 	for name, w := range t.relays {
 		receiving = receiving || w.Receiving
 		for id, choices := range w.Codecs {
-			if r, ok := lookUp(id); ok && r.Placement.Relay.Node == name {
-				out.Codecs[id] = choices
+			r, _ := lookUp(id)
+			for _, choice := range choices {
+				if p := &r.Placement; p.At(p.SiteOf(choice.Speaker)).Relay.Node == name {
+					out.Codecs[id] = append(out.Codecs[id], choice)
+				}
 			}
+			slices.SortFunc(out.Codecs[id], func(a, b room.CodecChoice) int { return r.Seats.Find(a.Speaker) - r.Seats.Find(b.Speaker) })
 		}
 		for id := range w.Silent {
 			r, ok := lookUp(id)

@@ -49,11 +49,23 @@ func (c *core) codecFor(o trunk.Offer) rtc.Codec {
 // lacking returns the other seats whose speakers take video, but not in every one of some codecs.
 func (s *roomState) lacking(sender int, codecs codecSet) (seats []int) {
 	for i := range s.seats {
-		if receives := s.seats[i].codecs.receives; i != sender && receives != 0 && codecs&^receives != 0 {
+		if receives := s.receives(i); i != sender && receives != 0 && codecs&^receives != 0 {
 			seats = append(seats, i)
 		}
 	}
 	return seats
+}
+
+// receives returns the codecs that a seat's speaker can decode. Of one in another region, only the placement tells.
+func (s *roomState) receives(seat int) codecSet {
+	if sole := s.spec.soleCodecs[s.seats[seat].Speaker]; sole != "" {
+		for _, c := range rtc.VideoCodecs {
+			if c.String() == sole {
+				return 1 << c
+			}
+		}
+	}
+	return s.seats[seat].codecs.receives
 }
 
 // bestCodec returns the one of a seat's codecs that most of the others can decode.

@@ -6,6 +6,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -102,5 +103,18 @@ func TestARestartedFarRelayDoesNotSpeakForItsLastRun(t *testing.T) {
 	c.relays[leaf].core.rooms[0].spec.source = 0
 	if c.run(time.Second); mixer.copied > restarted {
 		t.Errorf("the copy is called whole for %v past the restart", mixer.copied.Sub(restarted))
+	}
+}
+
+func TestASpeakerIsToldToSendWhatAFarListenerDecodes(t *testing.T) {
+	c, guests := startApart(t)
+	s := c.relays[primary].core.rooms[0]
+	for i := range s.seats {
+		s.seats[i].codecs = videoCodecs{}
+	}
+	s.seats[0].codecs = videoCodecs{sends: 1<<rtc.VP8 | 1<<rtc.H264, preferred: rtc.VP8}
+	s.spec.soleCodecs = map[room.Speaker]string{guests[3].id: rtc.H264.String()}
+	if got := s.chooseCodecs(); len(got) != 1 || got[0].Speaker != guests[0].id || got[0].Codec != rtc.H264.String() {
+		t.Errorf("the choices are %+v", got)
 	}
 }

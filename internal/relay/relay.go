@@ -335,6 +335,7 @@ func (r *relay) assignmentOf(id room.ID, state ledger.Room) (ch roomSpec, ours b
 	}
 	ch.unknown, ch.ended = state.Placement.Relay.Vacant(), state.Seats.Ended
 	ch.site, ch.far = r.site(), r.farSourcesOf(&placement, r.site())
+	ch.soleCodecs = placement.SoleCodecs
 	ch.setStaging(&state.Seats)
 	ch.real = placement.Engine == room.Real
 	ch.thin = placement.Profile == feed.Thin

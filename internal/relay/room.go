@@ -46,8 +46,9 @@ type roomSpec struct {
 	source, peerSource uint64
 	peerFrom           clock.Time // on the room clock, when the other relay was appointed
 
-	site string      // ours, if we are in one of the room's leaves
-	far  []farSource // its relays in other regions
+	site       string                  // ours, if we are in one of the room's leaves
+	far        []farSource             // its relays in other regions
+	soleCodecs map[room.Speaker]string // see room.Placement
 
 	hearsBackstage [room.MaxSeats]bool       // see room.Seats.HearsBackstage
 	videoOnAt      [room.MaxSeats]clock.Time // on the room clock; see room.Staging
