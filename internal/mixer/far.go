@@ -26,10 +26,12 @@ func (in *intake) route(now clock.Time, part cut.Part) {
 		if !s.far() {
 			continue
 		}
+		// A subscription that waited out a cut would begin a replay from long ago, for which the room would stop.
+		heard := s.relay != nil && !s.relay.silent()
 		switch lag := in.copyLag(now, s); {
-		case in.rewound || s.To != 0 || lag > cut.LiveGrace:
+		case in.rewound || heard && (s.To != 0 || lag > cut.LiveGrace):
 			s.reader = in.readerAt(s.relay, part.Since)
-		case s.reader != nil && lag < 2*cut.Silence:
+		case s.reader != nil && (s.To == 0 && lag < 2*cut.Silence || s.relay.quiet > failoverTime):
 			in.release(s)
 		}
 	}
@@ -81,5 +83,9 @@ func (in *intake) describeFar(now clock.Time, part cut.Part, s *source) cut.Sour
 	if facts.Late = s.waited; !part.CatchingUp {
 		facts.Late = min(s.waited, now.Sub(part.Due))
 	}
+	// A source that has had its grace gets no second one while it catches up.
+	behind := facts.Watermark < min(part.Due, now.Add(-2*cut.Silence))
+	s.lapsed = behind && (s.lapsed || !facts.Alive || facts.Late > cut.LiveGrace)
+	facts.Alive = facts.Alive && !s.lapsed
 	return facts
 }

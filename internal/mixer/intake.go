@@ -44,6 +44,7 @@ type source struct {
 	reader  *reader // likewise, and for a far source that is read through copies
 	// copiedTo is how far those copies have been whole.
 	copiedTo clock.Time
+	lapsed   bool // see describeFar
 	// waited is how long due parts have lacked this source's packets, since it was last up to date.
 	// It is counted in rounds of the mixer's loop, so that a pause of the mixer's own process does not add to it.
 	waited time.Duration
