@@ -70,10 +70,15 @@ func (s *speaker) startProbes(now clock.Time) {
 	if s.probingTo != 0 {
 		return
 	}
+	usable := slices.DeleteFunc(slices.Clone(s.sites), func(site api.RelaySite) bool { return !s.usable(site) })
+	if len(usable) == 1 {
+		s.settle(now, usable[0].Name)
+		return
+	}
 	s.probeAt, s.probingTo = now, now.Add(unsteadyGap)
-	for _, site := range s.sites {
+	for _, site := range usable {
 		for _, text := range site.Probes {
-			if addr, err := netip.ParseAddrPort(text); err == nil && s.usable(site) {
+			if addr, err := netip.ParseAddrPort(text); err == nil {
 				c := newConnection(s, room.Assignment{}, never)
 				if c.stock, c.relay.Addr = nil, addr; s.loop.open(c) == nil { // We may have no route to that kind of address.
 					s.probes = append(s.probes, probe{c, site.Name})

@@ -78,6 +78,7 @@ export class Locator {
  * @param {RelaySite[]} sites @returns {Promise<string>}
  */
 async function nearest(sites) {
+  if (sites.length === 1) return sites[0].name ?? "";
   const peers = sites.map(({ probes = [] }) => new RTCPeerConnection({ iceServers: [{ urls: probes.map((at) => `stun:${at}`) }] }));
   try {
     const answers = peers.map((peer, i) => new Promise((done) => {
