@@ -49,7 +49,8 @@ type Placement struct {
 	Mixer   Assignment  `json:"mixer,omitzero"`
 	// Leaves are its parts in other regions. Copies of a placement share the list.
 	Leaves []Leaf `json:"leaves,omitempty"`
-	// SoleCodecs has the speakers who can decode only one video codec. It is kept only in a cell with far relays, where no relay sees every offer.
+	// SoleCodecs has the speakers who can decode only one video codec.
+	// It is kept only in a cell with far relays, where no relay sees every offer.
 	SoleCodecs map[Speaker]string `json:"sole_codecs,omitempty"`
 	// Sources are the relays that may have media which the feed has not passed yet, oldest first.
 	Sources []Source `json:"sources,omitempty"`

@@ -48,7 +48,8 @@ func (p *Placement) ListSources(now clock.Time) {
 	for i, assignment := range assignments {
 		if !assignment.Vacant() && p.SourceOf(assignment.Node, assignment.Run) == 0 {
 			id := assignment.Epoch*MaxSources + uint64(i)
-			sources = append(sources, Source{ID: id, Node: assignment.Node, Run: assignment.Run, From: now, Site: p.SiteOfRelay(assignment.Node)})
+			site := p.SiteOfRelay(assignment.Node)
+			sources = append(sources, Source{ID: id, Node: assignment.Node, Run: assignment.Run, From: now, Site: site})
 		}
 	}
 	for i := range sources {

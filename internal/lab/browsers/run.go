@@ -83,7 +83,9 @@ func startCell(ctx context.Context, c Case, opts Options, dir string) (*cluster.
 		Name: c.Name, Duration: c.Warmup + c.measured(), Flags: opts.Flags, Seed: opts.Seed,
 		Cluster: map[scenario.Role]int{scenario.Control: 1, scenario.Relay: 2, scenario.Mixer: 1, scenario.Store: 3, scenario.Edge: 1},
 	}
-	config := cluster.Config{Scenario: s, Binary: opts.Binary, Network: network.Loopback(), DataDir: filepath.Join(dir, "data"), LogDir: opts.Logs}
+	config := cluster.Config{
+		Scenario: s, Binary: opts.Binary, Network: network.Loopback(), DataDir: filepath.Join(dir, "data"), LogDir: opts.Logs,
+	}
 	if c.Ocean > 0 {
 		s.Cluster[scenario.Relay], s.Regions.Names = 4, []string{"near", "far"}
 		s.Regions.Between = scenario.Link{Delay: c.Ocean, Jitter: 2 * time.Millisecond, Loss: 0.002}

@@ -206,7 +206,8 @@ export class Control extends Client {
   /**
    * Passes an offer to a relay. It is tried once: after a failure, make a fresh one.
    * @param {string} relay @param {string} sdp
-   * @param {{client: string, age_ms: number, encoding_ms?: number, site?: string}} [from] Names the client, and says for how long it has had the seat,
+   * @param {{client: string, age_ms: number, encoding_ms?: number, site?: string}} [from]
+   * Names the client and its site, and says for how long it has had the seat,
    * and for how long after an unmute its video may still be from before.
    * @returns {Promise<{relay: Post, sdp: string}>}
    */
