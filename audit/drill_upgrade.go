@@ -6,7 +6,7 @@ import (
 )
 
 // rolling upgrades a loaded cell from the binary of --rolling-from, one node at a time and in a random order.
-// Rooms also open while both builds run, and a mixer dies at the end.
+// While both builds run, more rooms open, and one node of each role goes back to the old build. A mixer dies at the end.
 func rolling(s *trial) error {
 	count := 3
 	if *engine == "real" {
@@ -19,9 +19,21 @@ func rolling(s *trial) error {
 	s.talk(count)
 	nodes := slices.Clone(s.nodes)
 	s.rng.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	for i, n := range nodes {
-		if s.replace(n); i == 2*len(nodes)/3 {
-			s.direct(count)
+	early := nodes[:2*len(nodes)/3]
+	for _, n := range early {
+		s.replace(*program, n)
+	}
+	s.direct(count)
+	wentBack := map[string]bool{}
+	for _, n := range early {
+		if !wentBack[n.role] {
+			wentBack[n.role] = true
+			s.replace(s.binary, n)
+		}
+	}
+	for _, n := range nodes {
+		if n.binary != *program {
+			s.replace(*program, n)
 		}
 	}
 	return s.afterRolling()
@@ -34,10 +46,10 @@ func rollingCells(s *trial) error {
 	s.direct(2)
 	s.talk(2)
 	for _, n := range s.others(s.role("control")...) {
-		s.replace(n)
+		s.replace(*program, n)
 	}
 	for nodes := range slices.Chunk(s.role("control"), len(s.cells)) {
-		s.replace(nodes...)
+		s.replace(*program, nodes...)
 	}
 	return s.afterRolling()
 }
@@ -49,11 +61,11 @@ func (s *trial) direct(count int) {
 	}
 }
 
-// replace drains nodes, and starts them again on the audited binary.
-func (s *trial) replace(nodes ...*node) {
+// replace drains nodes, and starts them again on another binary.
+func (s *trial) replace(binary string, nodes ...*node) {
 	var all sync.WaitGroup
 	for _, n := range nodes {
-		n.binary = *program
+		n.binary = binary
 		all.Go(func() { s.hit("drain", false, n)() })
 	}
 	all.Wait()

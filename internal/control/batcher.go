@@ -70,13 +70,17 @@ type Batcher struct {
 	cell      *cell.Cell
 	admission *admission.Controller
 	reaches   func(relay string) bool // Whether that has lately answered this node on the mesh.
+	upgrading func() bool             // Whether the cell may have nodes of the format before.
 	// Salts returns the ledger's [ledger.RoomIDSalts]. By default there are none.
 	Salts func(context.Context) (ledger.Salts, error)
 }
 
 // NewBatcher returns a batcher that admits to c as a allows.
 func NewBatcher(c *cell.Cell, a *admission.Controller) *Batcher {
-	return &Batcher{c, a, func(string) bool { return true }, func(context.Context) (ledger.Salts, error) { return "", nil }}
+	return &Batcher{
+		cell: c, admission: a, reaches: func(string) bool { return true }, upgrading: func() bool { return false },
+		Salts: func(context.Context) (ledger.Salts, error) { return "", nil },
+	}
 }
 
 // Decide tries to answer up to [ledger.RoomsPerTxn] requests. Those that it leaves
@@ -379,6 +383,9 @@ func (u *update) admit(ask api.NewRoom) (room.Placement, *api.Error) {
 		return room.Placement{}, refusal
 	}
 	p := terms(ask)
+	if u.upgrading() { // An older mixer would go on without the ladder, under the same initialization section.
+		p.Ladder = nil
+	}
 	p.Version, p.Since, p.Booking.At = 1, u.now, u.now
 	r := cell.NewRoom(ledger.Room{ID: u.ID, Placement: p})
 	switch role := placement.Assign(u.cell, r); {

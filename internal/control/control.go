@@ -40,6 +40,7 @@ import (
 	"kiteline.dev/kiteline/internal/control/health"
 	"kiteline.dev/kiteline/internal/control/placement"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	ledgermember "kiteline.dev/kiteline/internal/ledger/member"
@@ -121,6 +122,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	s := newServer(config, n.Name, n.Secret, n.Ledger, n.Mirror, n.Clock, n.Mesh.HTTP, n.Metrics)
 	s.catalog, s.deleter = catalog.New(saved.Read), catalog.NewDeleter(n.Ledger, saved.Write)
 	s.tracks, s.uploads = newTrackReaders(saved.Read), newUploads(saved.Write)
+	s.upgrading.Store(n.Ledger.Superblock().Format < format.Version)
 	n.Webhook, n.Peers = config.Webhook != "", config.Peer
 	s.register = catalog.NewRegistrar(n.Ledger, saved.Write).Register
 	capacity := func() api.Capacity {
@@ -133,7 +135,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	s.cells = federation.New(federation.Config{
 		Name: config.Cell, Peers: config.Peer, Addr: n.Addr(), Ledger: n.Ledger, Mirror: n.Mirror, Clock: n.Clock, HTTP: n.Mesh.Multiplexed,
 		Ready: func() error { return cmp.Or(n.NotReady(), s.signals.outOfTouch()) }, Capacity: capacity, Opened: s.hasOpened, Known: s.isKnown,
-		Salts: s.roomIDSalts, Tombstones: catalog.NewTombstones(n.Ledger, s.catalog, saved.Write),
+		Salts: s.roomIDSalts, Tombstones: catalog.NewTombstones(n.Ledger, s.catalog, saved.Write), Upgrading: s.upgrading.Load,
 		AwaitWitnesses: n.AwaitWitnesses, AwaitWitnessesOfWrites: n.AwaitWitnessesOfWrites,
 		Turn: func(ctx context.Context) error { return s.turns.Wait(ctx, shed.Background) },
 	})
@@ -195,13 +197,13 @@ type server struct {
 	salts      atomic.Pointer[ledger.Salts] // See roomIDSalts.
 	metrics    *metrics
 
-	catalog      *catalog.Catalog
-	deleter      *catalog.Deleter
-	tracks       *trackReaders
-	uploads      *uploads
-	register     func(context.Context, room.ID, *feed.Head) error // See [catalog.Registrar].
-	upgradedRuns atomic.Uint64                                    // see checkUpgraded
-	lastCatalog  atomic.Pointer[ledger.Catalog]                   // that the batcher has seen
+	catalog     *catalog.Catalog
+	deleter     *catalog.Deleter
+	tracks      *trackReaders
+	uploads     *uploads
+	register    func(context.Context, room.ID, *feed.Head) error // See [catalog.Registrar].
+	upgrading   atomic.Bool                                      // The ledger has the format before. See upgrade.go.
+	lastCatalog atomic.Pointer[ledger.Catalog]                   // that the batcher has seen
 
 	sendSeats    func(ctx context.Context, via string, to room.Assignment, r *ledger.Room) error
 	memberStates func(context.Context, ledger.Members) map[string]ledgermember.Health
@@ -244,7 +246,7 @@ func newServer(config Config, name string, secret mesh.Secret, l ledger.Ledger, 
 func (s *server) work(ctx context.Context) {
 	var wg sync.WaitGroup
 	batcher := NewBatcher(s.cell, s.admission)
-	batcher.reaches, batcher.Salts = s.reaches, s.roomIDSalts
+	batcher.reaches, batcher.Salts, batcher.upgrading = s.reaches, s.roomIDSalts, s.upgrading.Load
 	wg.Go(func() { s.queue.serve(ctx, batcher, s.ledger, s.clock, ledger.BatchInterval) })
 	wg.Go(func() { s.signals.follow(ctx) })
 	wg.Go(func() { s.pauses.Watch(ctx) })
@@ -256,6 +258,7 @@ func (s *server) work(ctx context.Context) {
 		wg.Go(func() { s.callWebhook(ctx) })
 	}
 	wg.Go(func() { s.tellOfRecovery(ctx) })
+	wg.Go(func() { s.awaitUpgrade(ctx) })
 	wg.Go(func() { s.passOnHealth(ctx) })
 	wg.Wait()
 }

@@ -135,6 +135,9 @@ func (s *server) uploadImage(ctx context.Context, in *struct {
 	if _, refusal := s.lookUp(ctx, in.Room, nothing); refusal != nil {
 		return nil, reply(refusal)
 	}
+	if refusal := s.finishUpgrade(ctx); refusal != nil {
+		return nil, reply(refusal)
+	}
 	image, data, err := s.uploads.decode(ctx, in.RawBody)
 	if err != nil {
 		return nil, reply(refusalOf(in.Room, err))

@@ -30,8 +30,8 @@ func (s *server) makeStreamKey(ctx context.Context, in *inRoomBody[*api.StreamKe
 		refusal = refuse(api.BadRequest, "room %s takes only synthetic media; an encoder needs a real room", in.Room)
 	case len(urls) == 0:
 		refusal = refuse(api.AtCapacity, "no edge that is up takes RTMP; an edge's log says why it does not")
-	default: // A relay of the build before would pass on what an encoder has from under a mute. It knows no restream either.
-		refusal = s.checkUpgraded(ctx, &Request{Change: room.Change{Op: room.Restream}})
+	default: // A relay of the build before would pass on what an encoder has from under a mute.
+		refusal = s.finishUpgrade(ctx)
 	}
 	if refusal != nil {
 		return nil, reply(refusal)

@@ -4,18 +4,21 @@ import (
 	"context"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// A cell is upgraded one node at a time. A node of the build before would drop what it does not know from a room's record,
-// or fail to enforce it. So a request that needs this build waits until every node that has not been removed runs it.
+// A cell is upgraded one node at a time. A node of the format before would drop what it does not know from a room's record,
+// or fail to enforce it. So a request that needs this build waits until the upgrade is finished, which shuts such nodes out.
 
-// needsThisBuild reports whether r would store something that the build before does not know.
+// needsThisBuild reports whether r would store something that a build of the format before may not know.
 func (r *Request) needsThisBuild() bool {
 	if o := r.Open; o != nil {
 		described := room.OpeningDigest(o.Host, o.Metadata) != 0
-		return described || o.Rehearsal || o.Private || o.RetentionS != 0
+		shaped := o.Ladder != nil || o.Portrait || o.Simulcast
+		guarded := o.Rehearsal || o.Private || o.RetentionS != 0
+		return described || shaped || guarded
 	}
 	c := &r.Change
 	user := c.User
@@ -27,23 +30,30 @@ func (r *Request) needsThisBuild() bool {
 
 // checkUpgraded refuses r if it needs a build that some node does not run.
 func (s *server) checkUpgraded(ctx context.Context, r *Request) *api.Error {
-	if !r.needsThisBuild() {
+	if !s.upgrading.Load() || !r.needsThisBuild() {
 		return nil
 	}
-	nodes := s.mirror.Nodes()
-	var runs uint64 // Every start of a node raises this.
-	for _, n := range nodes {
-		runs += n.Run
-	}
-	if s.upgradedRuns.Load() == runs {
+	return s.finishUpgrade(ctx)
+}
+
+// finishUpgrade returns nil once the ledger has this build's format, and otherwise the refusal for what needs that.
+func (s *server) finishUpgrade(ctx context.Context) *api.Error {
+	if !s.upgrading.Load() {
 		return nil
 	}
-	switch name, err := ledger.Outdated(ctx, s.ledger, nodes); {
+	switch name, err := ledger.FinishUpgrade(ctx, s.ledger); {
 	case err != nil:
 		return api.AsRefusal(err)
 	case name != "":
 		return refuse(api.Unavailable, "that needs a newer kiteline on %s; upgrade that node, or remove it if it is gone, and ask again", name)
 	}
-	s.upgradedRuns.Store(runs)
+	s.upgrading.Store(false)
 	return nil
+}
+
+// awaitUpgrade finishes the upgrade soon after the last older node has gone, though no request may need that.
+func (s *server) awaitUpgrade(ctx context.Context) {
+	for s.finishUpgrade(ctx) != nil && clock.Sleep(ctx, ledger.MaxElection/2) {
+		continue
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -12,23 +13,32 @@ import (
 func TestWhatTheBuildBeforeCannotHoldWaitsForTheLastNodesUpgrade(t *testing.T) {
 	f, ctx := newFront(t, Config{}), t.Context()
 	id, tokens := f.show(1)
-	promote := func() string {
-		_, body := f.raw("POST /v1/rooms/"+string(id)+"/changes", tokens[room.Host], "", `{"op":"promote","speaker":2}`)
-		return body
+	post := func(route, body string) string {
+		_, answer := f.raw("POST /v1/rooms/"+string(id)+route, tokens[room.Host], "", body)
+		return answer
 	}
-	promote()
+	const promotion = `{"op":"promote","speaker":2}`
 
+	identity := must(ledger.ReadIdentity(ctx, f.kv))
+	identity.Format = format.Rolling
 	old := ledger.Node{Name: "edge-0", Role: ledger.Edge, Run: uint64(must(f.kv.Do(ctx, ledger.Txn{})).Rev)}
-	registered := must(f.kv.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.PutJSON(ledger.NodeKey(old.Name), old)}}))
-	must(0, f.servers[1].mirror.WaitFor(ctx, registered.Rev))
-	if body := promote(); !strings.Contains(body, string(api.Unavailable)) || !strings.Contains(body, old.Name) {
-		t.Errorf("beside an old node, a promotion gets %s", body)
+	must(f.kv.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.PutJSON(ledger.NodeKey(old.Name), old), ledger.PutIdentity(identity)}}))
+	for _, s := range f.servers {
+		s.upgrading.Store(true)
+	}
+	for route, body := range map[string]string{"/changes": promotion, "/messages": `{"data":"hello"}`} {
+		if answer := post(route, body); !strings.Contains(answer, string(api.Unavailable)) || !strings.Contains(answer, old.Name) {
+			t.Errorf("beside an old node, %s gets %s", body, answer)
+		}
 	}
 	viewer := must(f.operator.UserToken(ctx, id, room.User{ID: "ann"})).Token
 	must(f.operator.Via(1).As(viewer).Ask(ctx, id, "Ann"))
 
 	must(ledger.Register(ctx, f.kv, old))
-	if body := promote(); !strings.Contains(body, `"op":"promote"`) {
-		t.Errorf("after the upgrade, a promotion gets %s", body)
+	if answer := post("/changes", promotion); !strings.Contains(answer, `"op":"promote"`) {
+		t.Errorf("after the upgrade, a promotion gets %s", answer)
+	}
+	if must(ledger.ReadIdentity(ctx, f.kv)).Format != format.Version {
+		t.Error("a promotion is stored, and an old node can still join")
 	}
 }

@@ -3,15 +3,22 @@
 // The two have separate numbers, because disks must open in every later build, while
 // the wire has to suit only the build before, for the length of an upgrade.
 //
-// Neither number rises for an additive change: a new field of a JSON record, a new
-// tagged field of a head or a bundle, or a new kind of track. An older build skips those.
+// These rules keep every build able to run beside the one before it:
+//
+//   - Add, and never change or reuse. An older build skips a new field of a JSON record, a new tagged field of a head,
+//     or a new kind of track, and drops the field when it rewrites the record. If that does no harm, neither number rises.
+//   - If it would lose data or give a wrong answer, raise Version, and make Rolling the Version before. Store the new thing only
+//     once the ledger has the new format: list its requests in control's needsThisBuild, in place of those of the last format.
+//   - A changed message needs a new route, or a higher OwnWire. Serve the old one too, until the next release.
+//
+// `make upgrade` checks that under load.
 package format
 
 import "fmt"
 
 // Version is the format of the disks and the ledger that this binary writes, and the newest that it reads. It refuses
 // a higher one, because it could misread that, and then delete or overwrite data that it does not understand.
-// Raise it with any stored change that an older binary would misread. A test asks, at each change of a format.
+// A test asks whether it must rise, at each change of a format.
 //
 //	1  Builds before disks named their cell. Their disks and ledgers are adopted as they are.
 //	2  Disks name their cell and format. Packs carry committed heads and records of deletion.
@@ -20,9 +27,14 @@ import "fmt"
 //	5  The stores' roster and their record of elapsed time. In S3, the records of void packs.
 //	6  A part is a bundle of tracks. Heads have tagged fields, with the length of a part and each source's offset.
 //	   Placements list their sources.
+//	7  The layout of format 6, with fields that every node must enforce: ladders, layouts, users, backstage and private rooms.
 //
-// The first control node to start marks an older ledger with this format, and each node then marks its own disk.
-const Version = 6
+// Each node marks its own disk with the format of the ledger.
+const Version = 7
+
+// Rolling is the oldest format of a cell that this binary joins while it runs. The ledger keeps that format until every node
+// has been upgraded. The nodes of an even older cell must all stop, and the first control node to start raises the format at once.
+const Rolling = 6
 
 // Check returns an error if version, the format of what, is too new for this binary.
 func Check(what string, version int) error {

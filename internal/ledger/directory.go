@@ -56,6 +56,7 @@ type Cell struct {
 	Named int64 `json:"named"`
 	// ServedAlone says that the cell had rooms before it met another.
 	ServedAlone bool `json:"served_alone,omitempty"`
+	registrarFields
 	// Forgotten says that the cell was removed, and that the operator has given up the keys that it alone knew.
 	Forgotten bool `json:"forgotten,omitempty"`
 	// RecoveryGeneration is the cell's [Identity.RecoveryGeneration], by which the others learn of its recovery.

@@ -52,6 +52,9 @@ func (f *fence) takeWitnessed(of Identity, m HighWaterMark) bool {
 	if !f.wrote.After(f.vetted) || of != f.superblock.Identity || m.EndKey() != f.superblock.HighWaterMark.EndKey() {
 		return false
 	}
+	if of.Format < format.Version { // The node may go back to a build that takes such a superblock for damaged.
+		return false
+	}
 	if m.Rev > f.superblock.Witnessed.Rev {
 		f.superblock.Witnessed = m
 	}
@@ -65,7 +68,7 @@ func (f *fence) state() (superblock Superblock, identity *Compare) {
 }
 
 // bind checks the superblock against a ledger, and writes this process's first high-water mark there.
-// A control node first gives a new ledger its identity, and an older one this binary's format.
+// A control node first gives a new ledger its identity, and this binary's format to one that is too old for a rolling upgrade.
 func (f *fence) bind(ctx context.Context, kv KV) error {
 	for {
 		superblock, _ := f.state()
@@ -73,10 +76,10 @@ func (f *fence) bind(ctx context.Context, kv KV) error {
 		if err != nil {
 			return err
 		}
-		if found.unverified != nil && found.identity.Format == format.Version {
+		if found.unverified != nil && found.identity.Format >= format.Rolling {
 			continue // It has been lifted since.
 		}
-		starting, older := found.identity == Identity{}, found.identity.Format < format.Version
+		starting, older := found.identity == Identity{}, found.identity.Format < format.Rolling
 		key, t := f.firstMark(found, superblock.Role)
 		if older {
 			if superblock.Role != Control {
@@ -160,7 +163,15 @@ func (f *fence) do(ctx context.Context, kv KV, t Txn) (Result, error) {
 	if writes {
 		outer.Then = append(slices.Clip(outer.Then), Put(superblock.HighWaterMark.Key, []byte(f.name)))
 	}
+	if superblock.Format < format.Version {
+		outer.Else = []Op{Get(IdentityKey)}
+	}
 	res, err := kv.Do(ctx, outer)
+	if err == nil && !res.OK && outer.Else != nil {
+		if found, _ := Decode[Identity](res.Ops[0].Entry()); f.followUpgrade(superblock, found) {
+			return f.do(ctx, kv, t)
+		}
+	}
 	switch {
 	case err != nil:
 		return Result{}, err
@@ -242,6 +253,9 @@ func (f *fence) vet(ctx context.Context, kv KV) error {
 	found, err := f.testify(ctx, kv, superblock)
 	if err == nil && found.unverified != nil { // This node has lifted it, and so started a timeline.
 		found, err = f.testify(ctx, kv, superblock)
+	}
+	if bound != nil && f.followUpgrade(superblock, found.identity) {
+		superblock.Identity = found.identity
 	}
 	if _, mismatched := errors.AsType[*Mismatch](err); !mismatched && bound != nil && found.identity.Cell != "" && found.identity != superblock.Identity {
 		f.replacedOnce.Do(func() { close(f.replaced) })

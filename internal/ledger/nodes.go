@@ -78,7 +78,7 @@ func DecodeNode(e Entry) (Node, error) {
 func Register(ctx context.Context, kv KV, n Node) (Node, error) {
 	// A revision belongs to one transaction, so a write of our own yields a
 	// number that nobody else has or will have.
-	res, err := kv.Do(ctx, Txn{Then: []Op{Put(runKey, nil), Get(NodeKey(n.Name)), Put(BuildKey(n.Name), nil)}})
+	res, err := kv.Do(ctx, Txn{Then: []Op{Put(runKey, nil), Get(NodeKey(n.Name)), putBuild(n.Name)}})
 	if err != nil {
 		return Node{}, fmt.Errorf("register %s: %w", n.Name, err)
 	}
@@ -96,26 +96,6 @@ func Register(ctx context.Context, kv KV, n Node) (Node, error) {
 	}
 	n.Rev = res.Rev
 	return n, nil
-}
-
-// buildsPrefix has a key for each node that has run this build. Its revision is that of the latest such [Node.Run].
-// It is apart from the node's record, from which a control node of the build before would drop it.
-const buildsPrefix = "builds/"
-
-// BuildKey is the node's key under buildsPrefix.
-func BuildKey(name string) string { return buildsPrefix + name }
-
-// Outdated names one of the nodes that runs the build before this one, if any does.
-func Outdated(ctx context.Context, kv KV, nodes []Node) (string, error) {
-	runs := map[string]uint64{}
-	err := scan(ctx, kv, buildsPrefix, func(e Entry) error {
-		runs[e.Key] = uint64(e.Rev)
-		return nil
-	})
-	if i := slices.IndexFunc(nodes, func(n Node) bool { return n.Run > runs[BuildKey(n.Name)] }); i >= 0 && err == nil {
-		return nodes[i].Name, nil
-	}
-	return "", err
 }
 
 // SetState is the transaction that moves n to state, unless its record has

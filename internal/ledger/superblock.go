@@ -39,7 +39,7 @@ func ReadIdentity(ctx context.Context, kv KV) (Identity, error) {
 	return Decode[Identity](e)
 }
 
-// PutIdentity is the step that replaces the ledger's identity. Every running node then restarts.
+// PutIdentity is the step that replaces the ledger's identity. Every running node then restarts, but see [FinishUpgrade].
 func PutIdentity(id Identity) Op { return PutJSON(IdentityKey, id) }
 
 // A Superblock is what a node remembers of the ledger that it has obeyed. A node that

@@ -105,7 +105,7 @@ func TestABoundClientNeitherReadsNorWritesALedgerThatLacksItsMark(t *testing.T) 
 func TestAControlNodeMarksAnOlderLedgerWithItsFormat(t *testing.T) {
 	t.Parallel()
 	cfg := startMember(t)
-	operator, old := dial(t, cfg), ledger.Identity{Format: format.Version - 1, Cell: "ours", RecoveryGeneration: 2}
+	operator, old := dial(t, cfg), ledger.Identity{Format: format.Rolling - 1, Cell: "ours", RecoveryGeneration: 2}
 	cfg.Superblock = ledger.Superblock{Identity: old, Role: ledger.Store}
 	cfg.Superblock.HighWaterMark = ledger.HighWaterMark{
 		Key: "marks/a", Rev: write(t, operator, ledger.Put("marks/a", nil), ledger.PutIdentity(old)),
@@ -129,7 +129,7 @@ func TestAnUpgradeKeepsTheSaltsOfALedgerThatNoNodeHasJoined(t *testing.T) {
 	t.Parallel()
 	cfg := startMember(t)
 	operator, salt := dial(t, cfg), bytes.Repeat([]byte{7}, 32)
-	write(t, operator, ledger.PutIdentity(ledger.Identity{Format: format.Version - 1, Cell: "ours", RecoveryGeneration: 2}))
+	write(t, operator, ledger.PutIdentity(ledger.Identity{Format: format.Rolling - 1, Cell: "ours", RecoveryGeneration: 2}))
 	if _, err := ledger.RoomIDSalts(t.Context(), operator, salt); err != nil {
 		t.Fatal(err)
 	}

@@ -221,7 +221,7 @@ func (w *witness) testify(ctx context.Context, kv KV, superblock Superblock) (in
 		_ = w.object(ctx, kv, found, mismatch) // The node asks again for as long as it refuses.
 	}
 	switch {
-	case err != nil || found.identity.Format < format.Version:
+	case err != nil || found.identity.Format < format.Rolling:
 		return found, err
 	case found.storage != "" && superblock.Storage != "" && found.storage != superblock.Storage:
 		why := fmt.Sprintf("cell %s keeps its recordings on %s, and this node's flags say %s; correct its --s3, or, "+

@@ -74,7 +74,7 @@ func NewKey(secret mesh.Secret) Key {
 
 type claims struct {
 	Holder
-	// Viewer is the user's id in a token that an earlier build has signed.
+	// Viewer is a viewer's id as builds of format 6 sign and read it.
 	Viewer string `json:"viewer,omitempty"`
 	jwt.RegisteredClaims
 }
@@ -82,6 +82,9 @@ type claims struct {
 // Sign returns a token for h.
 func (k Key) Sign(h Holder, expires time.Time) string {
 	c := claims{Holder: h}
+	if h.Role == Audience {
+		c.Viewer = h.User.ID
+	}
 	c.ExpiresAt = jwt.NewNumericDate(expires)
 	t := jwt.NewWithClaims(jwt.SigningMethodHS256, c)
 	t.Header["kid"] = k.id

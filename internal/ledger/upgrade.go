@@ -1,0 +1,86 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strconv"
+
+	"kiteline.dev/kiteline/internal/format"
+)
+
+// A cell is upgraded one node at a time, and its ledger keeps the older format until the last node runs this build.
+// The format is part of the identity that every transaction compares. So once it has risen, an older node
+// can neither read nor write, whether it was running then or starts later.
+
+// buildsPrefix has a key for each node, with the [format.Version] of its build. Its revision is the [Node.Run] that wrote it.
+// It is apart from the node's record, from which an older control node would drop it. Builds of format 6 write no value, or no key.
+const buildsPrefix = "builds/"
+
+// BuildKey is the node's key under buildsPrefix.
+func BuildKey(name string) string { return buildsPrefix + name }
+
+func putBuild(name string) Op { return Put(BuildKey(name), []byte(strconv.Itoa(format.Version))) }
+
+// FinishUpgrade gives the ledger this binary's format, unless a node runs an older build. It then returns that node's name.
+// It may be called again, by any number of nodes.
+func FinishUpgrade(ctx context.Context, kv KV) (outdated string, _ error) {
+	res, err := kv.Do(ctx, Txn{Then: []Op{Get(IdentityKey), Get(runKey), Get(directoryKey), GetPrefix(NodesPrefix), GetPrefix(buildsPrefix)}})
+	if err != nil {
+		return "", fmt.Errorf("read the nodes' builds: %w", err)
+	}
+	stored, run, directory := res.Ops[0].Entry(), res.Ops[1].Entry(), res.Ops[2].Entry()
+	identity, err := Decode[Identity](stored)
+	if err != nil || identity.Format >= format.Version {
+		return "", err
+	}
+	if outdated, err = firstOutdated(res.Ops[3].Entries, res.Ops[4].Entries); outdated != "" || err != nil {
+		return outdated, err
+	}
+	steps, err := upgradeDirectory(directory)
+	if err != nil {
+		return "", err
+	}
+	identity.Format = format.Version
+	res, err = kv.Do(ctx, Txn{
+		If:   []Compare{Unchanged(IdentityKey, stored.Rev), Unchanged(runKey, run.Rev), Unchanged(directoryKey, directory.Rev)},
+		Then: append(steps, PutIdentity(identity)),
+	})
+	switch {
+	case err != nil:
+		return "", fmt.Errorf("raise the ledger's format: %w", err)
+	case !res.OK:
+		return "", errors.New("the cell's upgrade is being finished; ask again")
+	}
+	slog.Info("the upgrade is finished: every node runs this build, and older ones are refused from now on", "format", format.Version)
+	return "", nil
+}
+
+func firstOutdated(nodes, builds []Entry) (string, error) {
+	upgradedRuns := map[string]uint64{}
+	for _, e := range builds {
+		if version, _ := strconv.Atoi(string(e.Value)); version >= format.Version {
+			upgradedRuns[e.Key] = uint64(e.Rev)
+		}
+	}
+	for _, e := range nodes {
+		if n, err := DecodeNode(e); err != nil || n.Run > upgradedRuns[BuildKey(n.Name)] {
+			return n.Name, err
+		}
+	}
+	return "", nil
+}
+
+// followUpgrade binds the fence to a ledger's identity, if that is what [FinishUpgrade] makes of the one in an earlier superblock of the node.
+// All that the node has read stays valid, so it does not restart.
+func (f *fence) followUpgrade(earlier Superblock, found Identity) bool {
+	upgraded := earlier.Identity
+	if upgraded.Format = format.Version; found != upgraded || found == earlier.Identity {
+		return false
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.superblock.Identity, f.identity = found, new(ValueIs(IdentityKey, Equal, PutIdentity(found).Value))
+	return true
+}

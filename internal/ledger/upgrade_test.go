@@ -1,0 +1,86 @@
+package ledger_test
+
+import (
+	"strings"
+	"testing"
+
+	"kiteline.dev/kiteline/internal/format"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/ledger/memory"
+)
+
+var rolling = ledger.Identity{Format: format.Rolling, Cell: "ours", RecoveryGeneration: 2}
+
+func expectUpgrade(t *testing.T, kv ledger.KV, waitsFor string, wantFormat int) {
+	t.Helper()
+	outdated, err := ledger.FinishUpgrade(t.Context(), kv)
+	must(t, err)
+	identity, err := ledger.ReadIdentity(t.Context(), kv)
+	if must(t, err); outdated != waitsFor || identity.Format != wantFormat {
+		t.Errorf("the upgrade waits for %q at format %d, want %q and %d", outdated, identity.Format, waitsFor, wantFormat)
+	}
+}
+
+func TestTheFormatRisesOnlyOnceEveryNodeRunsThisBuild(t *testing.T) {
+	kv := memory.New()
+	write(t, kv, ledger.PutIdentity(rolling))
+	startOld := func(name string, ops ...ledger.Op) {
+		run := write(t, kv, append(ops, ledger.Put("run", nil))...)
+		write(t, kv, ledger.PutJSON(ledger.NodeKey(name), ledger.Node{Name: name, Run: uint64(run)}))
+	}
+	startNew := func(name string) {
+		_, err := ledger.Register(t.Context(), kv, ledger.Node{Name: name})
+		must(t, err)
+	}
+	startOld("a")
+	startOld("b", ledger.Put(ledger.BuildKey("b"), nil))
+	expectUpgrade(t, kv, "a", format.Rolling)
+	startNew("a")
+	expectUpgrade(t, kv, "b", format.Rolling)
+	startOld("a")
+	startNew("b")
+	expectUpgrade(t, kv, "a", format.Rolling)
+	startNew("a")
+	expectUpgrade(t, kv, "", format.Version)
+	expectUpgrade(t, kv, "", format.Version)
+}
+
+func TestANodeLeavesTheFormatBeforeAsItIsAndFollowsItsRiseWithNoRestart(t *testing.T) {
+	t.Parallel()
+	cfg := startMember(t)
+	operator := dial(t, cfg)
+	write(t, operator, ledger.PutIdentity(rolling))
+	cfg.Superblock.Role = ledger.Control
+	node := dial(t, cfg)
+	if bind(t, node); node.Superblock().Identity != rolling {
+		t.Errorf("beside older nodes, the superblock has %+v", node.Superblock().Identity)
+	}
+	expectUpgrade(t, operator, "", format.Version)
+	if write(t, node, ledger.Put("k/a", nil)); node.Superblock().Format != format.Version {
+		t.Errorf("after the upgrade, the superblock has %+v", node.Superblock().Identity)
+	}
+	select {
+	case <-node.Replaced():
+		t.Error("the node restarts")
+	default:
+	}
+}
+
+func TestADirectoryKeepsItsRegistrarsThroughARollingUpgrade(t *testing.T) {
+	const keys = `"registrars":[{"cells":["A"]}],"holds":[{"cells":["B"]}],"namings":[{"cell":"b"}],"turns":2,"intact_from":3`
+	byOldNode := ledger.Put("directory", []byte(`{"self":"A","cells":[{"id":"A","name":"a","state":"active",`+keys+`},{"id":"B","name":"b"}]}`))
+	kv := memory.New()
+	write(t, kv, ledger.PutIdentity(rolling), byOldNode)
+	_, err := ledger.UpdateDirectory(t.Context(), kv, func(d ledger.Directory) (ledger.Directory, error) { return d, nil })
+	must(t, err)
+	res, err := kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Get("directory")}})
+	if must(t, err); !strings.Contains(string(res.Ops[0].Entry().Value), keys) {
+		t.Errorf("a new node leaves the old ones %s", res.Ops[0].Entry().Value)
+	}
+
+	write(t, kv, byOldNode)
+	expectUpgrade(t, kv, "", format.Version)
+	if d, err := ledger.ReadDirectory(t.Context(), kv); err != nil || !d.Own().ServedAlone || len(d.Namings) != 1 {
+		t.Errorf("after an old node's last write and the upgrade, the directory is %+v (%v)", d, err)
+	}
+}
