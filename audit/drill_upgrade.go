@@ -75,12 +75,13 @@ func (s *trial) replace(binary string, nodes ...*node) {
 
 // afterRolling uses the new features, and has a new mixer take over a room that the old build opened.
 func (s *trial) afterRolling() error {
-	s.binary = *program
+	s.binary, s.rec.Rolled = *program, now()
 	s.old.Store(false)
-	s.shows(2, "thin", (*room).intrigue)
+	shows := s.shows(2, "thin", (*room).intrigue)
 	s.wait(5)
 	s.hit("kill", false, s.carrier(s.rooms[0], "mixer"))()
 	s.well()
+	eventually(func() bool { return !slices.ContainsFunc(shows, func(r *room) bool { return r.cast().rehearsal }) })
 	s.wait(5)
 	return nil
 }

@@ -155,7 +155,7 @@ func (r *room) noteEvents(name string, bodies [][]byte) {
 func (r *room) readThumbnails() error {
 	other := r.log.blank()
 	for n, s := range other.Segments {
-		if r.log.OldBuild && s.Captured < r.rec.Upgraded {
+		if r.log.OldBuild && s.Captured < max(r.rec.Upgraded, r.rec.Rolled) {
 			continue
 		}
 		resp, err := r.reread(n, fmt.Sprint("thumbnail.jpg?t=", n))

@@ -2,10 +2,14 @@ package control
 
 import (
 	"context"
+	"log/slog"
+
+	"golang.org/x/time/rate"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/retry"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -53,7 +57,8 @@ func (s *server) finishUpgrade(ctx context.Context) *api.Error {
 
 // awaitUpgrade finishes the upgrade soon after the last older node has gone, though no request may need that.
 func (s *server) awaitUpgrade(ctx context.Context) {
-	for s.finishUpgrade(ctx) != nil && clock.Sleep(ctx, ledger.MaxElection/2) {
-		continue
+	reminders := rate.Sometimes{Interval: retry.LogInterval}
+	for waiting := s.finishUpgrade(ctx); waiting != nil && clock.Sleep(ctx, ledger.MaxElection/2); waiting = s.finishUpgrade(ctx) {
+		reminders.Do(func() { slog.Warn("new features wait until the cell's upgrade is finished", "why", waiting.Reason) })
 	}
 }
