@@ -1,6 +1,6 @@
 // Command e2e runs the end-to-end tests side by side, the longest first.
 //
-// Each test gets a process, a network namespace and some cores to itself. Directives in its comment say more:
+// Each test gets a process, a network namespace, a tmpfs and some cores to itself. Directives in its comment say more:
 //
 //	//e2e:cores N   it needs N cores, and not the usual 8
 //	//e2e:quick     it is one of the few that `make quick` runs; this goes on the line above e2e:cores
@@ -91,7 +91,12 @@ func runAll(tests []test) (done []result, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	all, isolate := len(free), isolation()
+	tmp := filepath.Join(dir, "tmp")
+	if err := os.Mkdir(tmp, 0o700); err != nil {
+		return nil, err
+	}
+	unix.Sync() // What the builds have written would otherwise reach the disk during the first tests.
+	all, isolate := len(free), isolation(tmp, len(free))
 	results, tally := make(chan result), map[string]int{}
 	for waiting, running := tests, 0; len(waiting) > 0 || running > 0; {
 		// Without a namespace each, two tests might want the same ports.
@@ -126,18 +131,6 @@ func allowedCPUs() (cpus []string, _ error) {
 		}
 	}
 	return cpus, err
-}
-
-// isolation returns the command that runs another with a loopback of its own, or nil if the kernel allows none.
-func isolation() []string {
-	command := []string{"unshare", "--net", "sh", "-c", `PATH=$PATH:/usr/sbin; ip link set lo up && exec "$@"`, "sh"}
-	if os.Geteuid() != 0 {
-		command = slices.Insert(command, 1, "--map-root-user")
-	}
-	if exec.Command(command[0], append(command[1:], "true")...).Run() != nil {
-		return nil
-	}
-	return command
 }
 
 func (t test) run(binary string, isolate, cpus []string) result {
