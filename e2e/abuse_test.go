@@ -247,7 +247,11 @@ func expectSandboxedCodecs(t *testing.T, mixer *manualNode) {
 		}
 		codecs++
 		for _, path := range must(filepath.Glob("/proc/" + strconv.Itoa(p.PID) + "/task/*/status")) {
-			if status := string(must(os.ReadFile(path))); !strings.Contains(status, "NoNewPrivs:\t1") || !strings.Contains(status, "Seccomp:\t2") {
+			status, err := os.ReadFile(path)
+			if err != nil {
+				continue // The thread has ended.
+			}
+			if !bytes.Contains(status, []byte("NoNewPrivs:\t1")) || !bytes.Contains(status, []byte("Seccomp:\t2")) {
 				t.Errorf("a thread of the codec is outside the sandbox: %s", path)
 			}
 		}

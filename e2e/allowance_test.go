@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"strings"
 	"testing"
@@ -67,11 +68,7 @@ func TestHalfOfAFullRelaysRoomsTurnHostile(t *testing.T) {
 	}
 
 	keyframe := hostile.Payloads((&hostile.Video{Width: 1, Height: 1}).Keyframe())
-	go keepCalling(t.Context(), 4*time.Millisecond, func() {
-		for _, a := range flooders {
-			a.sendFrame(time.Now(), rtc.Video, keyframe...)
-		}
-	})
+	go repeatFrame(t.Context(), flooders, 3*time.Millisecond, keyframe) // One every 5 ms is within the allowance.
 	for _, id := range costlyRooms {
 		eventually(t, "a hostile room to be told", func() bool { return c.overAllowance(id) })
 	}
@@ -112,20 +109,23 @@ func TestAFullLinkIsRationed(t *testing.T) {
 
 	filler := append([]byte{0, 0, 0, 1, 12}, bytes.Repeat([]byte{0xff}, 850)...)
 	keyframe := hostile.Payloads(append((&hostile.Video{Width: 1, Height: 1}).Keyframe(), filler...))
-	due := time.Now()
-	go keepCalling(t.Context(), every, func() {
-		for ; time.Since(due) > 0; due = due.Add(every) {
-			for _, a := range senders {
-				a.sendFrame(due, rtc.Video, keyframe...)
-			}
-		}
-	})
+	go repeatFrame(t.Context(), senders, every, keyframe)
 	for _, id := range costlyRooms {
 		eventually(t, "a costly room to be told", func() bool { return c.overAllowance(id) })
 	}
 	before := listener.count(talker.Speaker, media.Video)
 	eventually(t, "the honest room's video", func() bool { return listener.count(talker.Speaker, media.Video) > before+45 })
 	expectNeverCutBack(relay, honest)
+}
+
+// repeatFrame has each sender send a video frame at an interval, until ctx ends. It makes up for those that it is late for.
+func repeatFrame(ctx context.Context, senders []*rawSpeaker, interval time.Duration, payloads [][]byte) {
+	for due := time.Now(); ctx.Err() == nil; due = due.Add(interval) {
+		time.Sleep(time.Until(due))
+		for _, a := range senders {
+			a.sendFrame(due, rtc.Video, payloads...)
+		}
+	}
 }
 
 func (c *manualCell) connectRawGuests(t *testing.T, rooms []room.ID) (guests []*rawSpeaker) {

@@ -152,19 +152,10 @@ func (c *cell) showLogsOfFailure() {
 	}
 }
 
-// download returns the body at url, which must be there. An edge answers 503 through an election of the ledger's leader,
-// which a busy machine can cause. Like a player, download then asks again, for as long as a feed may hold still.
-// Any other 503 fails at once: a feed that has stalled, or a store that cannot be read, is what many tests look for.
+// download returns the body at url, which must be there.
 func download(t *testing.T, url string) []byte {
 	t.Helper()
 	status, body := request(t, http.MethodGet, url, "", "")
-	if status == http.StatusServiceUnavailable && bytes.Contains(body, []byte("cannot reach the ledger")) {
-		t.Logf("GET %s: %d %s", url, status, body)
-		within(3*time.Second, func() bool {
-			status, body = request(t, http.MethodGet, url, "", "")
-			return status != http.StatusServiceUnavailable
-		})
-	}
 	if status != http.StatusOK {
 		t.Fatalf("GET %s: %d %s", url, status, body)
 	}

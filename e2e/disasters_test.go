@@ -48,10 +48,11 @@ func (c *cell) finalStatus(id room.ID, file string, limit time.Duration) (status
 // wantServed checks that the edge serves a room's segments as they were announced.
 func (c *cell) wantServed(id room.ID, announced [][]byte) {
 	c.t.Helper()
-	c.finalStatus(id, "0.m4s", 20*time.Second)
-	missing := 0
+	missing, deadline := 0, time.Now().Add(20*time.Second)
 	for n, want := range announced {
-		if got, ok := tryDownload(c.file(id, fmt.Sprint(n, ".m4s"))); !ok || !bytes.Equal(got, want) {
+		name := fmt.Sprint(n, ".m4s")
+		c.finalStatus(id, name, time.Until(deadline)) // The edge may have some in its cache before it reaches the stores.
+		if got, ok := tryDownload(c.file(id, name)); !ok || !bytes.Equal(got, want) {
 			missing++
 		}
 	}

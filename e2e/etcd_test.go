@@ -53,7 +53,7 @@ func TestACellRunsOnAnEtcdOfTheOperatorsOwn(t *testing.T) {
 		process := must(os.FindProcess(must(strconv.Atoi(strings.TrimSpace(string(text))))))
 		_ = process.Signal(syscall.SIGSTOP)
 		c.letRun(c.demo, 2)
-		created := must(c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic}))
+		created := c.createRoom(api.NewRoom{Engine: room.Synthetic})
 		must(c.operator.Change(t.Context(), created.ID, room.Join, room.Host))
 		_ = process.Signal(syscall.SIGCONT)
 	}

@@ -24,7 +24,8 @@ func fetchWith(t *testing.T, method, url string, header http.Header) (*http.Resp
 //e2e:cores 4
 func TestAnotherCellsEdgeAnswersAsTheRoomsOwnDoes(t *testing.T) {
 	far, home := startService(t)
-	id := must(home.operator.In(api.OwnCell).CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic})).ID
+	home.operator = home.operator.In(api.OwnCell)
+	id := home.createRoom(api.NewRoom{Engine: room.Synthetic}).ID
 	eventually(t, "the other cell's edge to serve the feed", func() bool {
 		status, _ := request(t, http.MethodGet, far.file(id, "index.m3u8"), "", "")
 		return status == http.StatusOK

@@ -66,7 +66,7 @@ func (c *cell) expectSighting(id room.ID, want sighting) {
 // Ann has Chromium, and Bob has Firefox. The screen that they share is of Cyd's colour.
 func TestChromiumAndFirefoxTalkAndSwitchTheirDevicesThroughFailures(t *testing.T) {
 	t.Parallel()
-	c := startCell(t)
+	c := startOpenCell(t)
 	host := ann.open(t, c.API[0]+"/studio#token="+c.AdminToken)
 	host.enter(ann.name)
 	id := room.ID(eval[string](host, `return watch.href.split("/").pop()`))

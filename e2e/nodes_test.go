@@ -18,6 +18,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/fetch"
@@ -247,6 +249,26 @@ func wipeNodes(nodes ...*manualNode) {
 	for _, n := range nodes {
 		check(os.RemoveAll(n.dir))
 	}
+}
+
+// signalNodes sends a signal to each node. After SIGSTOP it waits until they have stopped: on a busy core, a process runs on for a while.
+func signalNodes(signal syscall.Signal, nodes ...*manualNode) {
+	for _, n := range nodes {
+		check(n.cmd.Process.Signal(signal))
+	}
+	for signal == syscall.SIGSTOP && slices.ContainsFunc(nodes, (*manualNode).awake) {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// awake reports whether the node's process is neither paused nor dead.
+func (n *manualNode) awake() bool {
+	process, err := procfs.NewProc(n.cmd.Process.Pid)
+	if err != nil {
+		return false
+	}
+	stat, err := process.Stat()
+	return err == nil && strings.Contains("RSD", stat.State)
 }
 
 func signalAndWait(signal os.Signal, nodes []*manualNode) {

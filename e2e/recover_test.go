@@ -172,12 +172,6 @@ func (c *manualCell) awaitAttested(id room.ID, until time.Time) {
 	})
 }
 
-func signalNodes(signal syscall.Signal, nodes ...*manualNode) {
-	for _, n := range nodes {
-		check(n.cmd.Process.Signal(signal))
-	}
-}
-
 // openWithKey asks for a room under an idempotency key, until control gives a final answer.
 func (c *cell) openWithKey(key string) (answer struct {
 	ID   room.ID
