@@ -65,11 +65,17 @@ var promises = []promise{
 	{"A relay's death is short", "speakers@rounds speakers@single* pictures@rounds pictures@single*", "the half second"},
 	{"No storm", "calm", "signaling; 2,000 rooms"},
 	{"A join shows in 2 s", "unmuted", ""}, // P50
-	{"Other addresses, transports and codecs", "reaches hiccup present@encoders kept@encoders speakers@encoders pictures@encoders", "VP8, simulcast, a narrow downlink"},
+	{
+		"Other addresses, transports and codecs",
+		"reaches hiccup present@encoders kept@encoders speakers@encoders pictures@encoders", "VP8, simulcast, a narrow downlink",
+	},
 	{"Existing rooms are not degraded", "*@crowded", "admission by measured load"},
 	{"Refusals are clear and quick", "capacity", ""},
 	{"The limit is not overshot", "capacity cap", ""},
-	{"A full cell survives a loss", "live@crowded hold@crowded speakers@crowded pictures@crowded", "machines and zones; admission by measured load"},
+	{
+		"A full cell survives a loss", "live@crowded hold@crowded speakers@crowded pictures@crowded",
+		"machines and zones; admission by measured load",
+	},
 	{"Admission closes before a disk is full", "closes reopens", ""},
 	{"20,000 rooms, 50,000 viewers", "peak", "speakers in more than two of those rooms; the rooms and the viewers at once"},
 	{"Tokens are needed, and expire", "trespass expires", ""},
@@ -79,7 +85,10 @@ var promises = []promise{
 	{"Hostile media harms nobody", "*@hostile", "the codec's sandbox; what is valid and costly"},
 	{"Rotation", "dropped *@rotate*", ""},
 	{"A drained node exits", "drains saved@stores three_copies@stores", ""},
-	{"Members can be changed", "operates@members* operates@stores linearizable@members* saved@members* returns@members*", "that no room is interrupted"},
+	{
+		"Members can be changed", "operates@members* operates@stores linearizable@members* saved@members* returns@members*",
+		"that no room is interrupted",
+	},
 	{"force-quorum loses nothing", "operates@force-quorum linearizable@force-quorum saved@force-quorum", ""},
 	{"Recovery", "all_ended operates@recover* saved@recover* readable@recover* outlasts@recover* stays_deleted@recover*", ""},
 	{"A backup restores", "restores operates@backup saved@backup readable@backup", ""},
@@ -101,7 +110,10 @@ var promises = []promise{
 	{"A mixer's fault costs the recording nothing", "recorded", ""},
 	{"A late copy of a request changes nothing", "one_answer@*sleeper told@*sleeper linearizable@*sleeper", "copies that outlast the room"},
 	{"What was said under a mute stays unheard", "unforwarded", "slow links"},
-	{"Nothing waits for what can be recomputed", "returns@chaos* returns@rounds closed@chaos* returns@bare closed@bare", "a relay that never returns"},
+	{
+		"Nothing waits for what can be recomputed",
+		"returns@chaos* returns@rounds closed@chaos* returns@bare closed@bare", "a relay that never returns",
+	},
 	{"A change is in force when it is acknowledged", "", "all of it; P22 allows 1 s"},
 	{"A later client takes the seat over", "sessions", "clients that name themselves"},
 	{"Streams end with their tokens, which are renewed", "", "all of it"}, // P90
@@ -135,15 +147,24 @@ var promises = []promise{
 	{"An edge that asks an owner is as fresh as one", "fresh forward undenied unserved", "the load on the ledger; sites"},
 	{"HTTP/2 gives the same answers", "", "all of it"},
 	{"A recovery keeps late media, and fences late PUTs", "preserved@recover-un* track_absent@recover-un*", "the late PUTs"}, // P120
-	{"A user is the same everywhere", "told@shows* hooked@shows* linearizable@shows*", "names and metadata; the users in a state or a list of tracks"},
+	{
+		"A user is the same everywhere", "told@shows* hooked@shows* linearizable@shows*",
+		"names and metadata; the users in a state or a list of tracks",
+	},
 	{"A ban is a kick, and shuts the API", "linearizable@shows* absent@shows* track_absent@shows* stream_key", "asks; anonymous speakers"},
 	{"A role ends at its place in the order", "linearizable@shows* own_token", "a moderator's mutes; an invitation that a former host made"},
 	{"A hand-over keeps the media, and moves the tracks", "last_host recorded@shows* preserved@shows*", "a gap in what the speakers get"},
-	{"Backstage and muted video are never on air", "absent@shows* video_absent@shows* all_absent@shows* track_absent@shows*", "a track's last 200 ms before a return"},
+	{
+		"Backstage and muted video are never on air",
+		"absent@shows* video_absent@shows* all_absent@shows* track_absent@shows*", "a track's last 200 ms before a return",
+	},
 	{"Only the crew gets backstage", "overheard", "that the crew does get it"},
 	{"A rehearsal has no feed until it goes live", "not_live first_segment linearizable@shows*", "a full cell; a room that never goes live"},
 	{"A restream has only committed parts", "", "all of it"},
-	{"A bad destination harms nothing, and keys stay secret", "undialed untold@shows-rtmp", "slow, dead and refusing destinations; signals and webhooks"},
+	{
+		"A bad destination harms nothing, and keys stay secret", "undialed untold@shows-rtmp",
+		"slow, dead and refusing destinations; signals and webhooks",
+	},
 	{"A stream key takes one seat", "stream_key", "mutes; a relay's death"}, // P130
 	{"An encoder is told what is wrong", "", "all of it"},
 	{"The npm package's calls happen once", "", "all of it"},

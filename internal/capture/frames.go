@@ -161,7 +161,7 @@ func (c *Connection) converge(now clock.Time, t *track) {
 	}
 }
 
-// width returns how far apart the bounds of a track's stamps are, and whether that is the length of a long path.
+// width returns how far apart the bounds of a track's packets are, and whether that is the length of a long path.
 func (c *Connection) width(now clock.Time, t *track) (width time.Duration, longPath bool) {
 	switch width = t.offset.width(); {
 	case t.converged && c.path.explains(width):

@@ -19,7 +19,6 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"net/url"
 	"os"
 	"runtime/debug"
 	"strings"
@@ -40,6 +39,7 @@ import (
 	"kiteline.dev/kiteline/internal/control/health"
 	"kiteline.dev/kiteline/internal/control/placement"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -94,7 +94,7 @@ func (c *Config) Validate() error {
 	if c.NodeRooms < 0 {
 		return errors.New("--node-rooms cannot be negative")
 	}
-	if u, err := url.Parse(c.Webhook); c.Webhook != "" && (err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https") {
+	if _, ok := fetch.ParseURL(c.Webhook, "http"); c.Webhook != "" && !ok {
 		return errors.New("--webhook must be an http or https URL")
 	}
 	if c.Webhook != "" && c.WebhookTimeout <= 0 {
@@ -226,15 +226,20 @@ type server struct {
 	reported  sync.Map    // When each relay, by its name, last answered trackPresence.
 }
 
-func newServer(config Config, name string, secret mesh.Secret, l ledger.Ledger, mirror *ledger.Mirror, roomClock *clock.Clock, peers *http.Client, registry prometheus.Registerer) *server {
+func newServer(
+	config Config, name string, secret mesh.Secret, l ledger.Ledger, mirror *ledger.Mirror,
+	roomClock *clock.Clock, peers *http.Client, registry prometheus.Registerer,
+) *server {
 	monitor := health.NewMonitor(name)
 	model := cell.New(mirror, monitor)
 	admitter := admission.New(model, admission.Config{NodeRooms: config.NodeRooms, Off: config.Admission == "off"})
 	metrics := newMetrics(registry, admitter)
 	s := &server{
 		config: config, name: name, secret: secret, ledger: l, mirror: mirror, clock: roomClock, peers: peers,
-		cells: federation.New(federation.Config{}), tokens: token.NewKey(secret), metrics: metrics, health: monitor, wall: time.Now, monotonic: clock.New(),
-		cell: model, admission: admitter, turns: shed.NewQueue(shed.RequestsPerRound), queue: newQueue(metrics), signals: newSignals(mirror, roomClock, metrics), limiters: newLimiters(),
+		cells: federation.New(federation.Config{}), tokens: token.NewKey(secret),
+		metrics: metrics, health: monitor, wall: time.Now, monotonic: clock.New(),
+		cell: model, admission: admitter, turns: shed.NewQueue(shed.RequestsPerRound),
+		queue: newQueue(metrics), signals: newSignals(mirror, roomClock, metrics), limiters: newLimiters(),
 	}
 	s.lastCatalog.Store(new(ledger.Catalog))
 	s.register = func(context.Context, room.ID, *feed.Head) error { return nil }

@@ -96,7 +96,8 @@ func (f *fence) bind(ctx context.Context, kv KV) error {
 		case err != nil:
 			return fmt.Errorf("write the first high-water mark of %s: %w", f.name, err)
 		case res.OK && starting:
-			slog.Warn("the ledger was empty, so this is a new cell; if it should not be, restart the control nodes on their real disks, and nothing is lost",
+			slog.Warn("the ledger was empty, so this is a new cell; if it should not be, "+
+				"restart the control nodes on their real disks, and nothing is lost",
 				"cell", found.identity.Cell)
 		case res.OK && older:
 			slog.Info("the ledger has this binary's format now, and older ones will refuse it", "format", format.Version)
@@ -121,7 +122,8 @@ func (f *fence) firstMark(found inspection, role Role) (key string, _ Txn) {
 	}
 }
 
-// followTimeline moves the high-water mark of a bound fence to a ledger's current timeline. found is that ledger's inspection by superblock.
+// followTimeline moves the high-water mark of a bound fence to a ledger's current timeline.
+// found is that ledger's inspection by superblock.
 func (f *fence) followTimeline(ctx context.Context, kv KV, found inspection, superblock Superblock) error {
 	key, t := f.firstMark(found, superblock.Role)
 	if key == superblock.HighWaterMark.Key {
@@ -231,7 +233,8 @@ func (f *fence) reconnected(kv KV) bool {
 	return dialled != nil && dialled.After(f.present)
 }
 
-// rejoin ends the node's absence. Unless others have stayed on the ledger, it marks that as unverified, if it has not been so since it was inspected.
+// rejoin ends the node's absence. Unless others have stayed on the ledger, it marks that as unverified,
+// if it has not been so since it was inspected.
 func (f *fence) rejoin(ctx context.Context, kv KV, found inspection) error {
 	if found.unverified == nil && !f.othersStayed(ctx) {
 		t := MarkUnverified()
@@ -257,7 +260,8 @@ func (f *fence) vet(ctx context.Context, kv KV) error {
 	if bound != nil && f.followUpgrade(superblock, found.identity) {
 		superblock.Identity = found.identity
 	}
-	if _, mismatched := errors.AsType[*Mismatch](err); !mismatched && bound != nil && found.identity.Cell != "" && found.identity != superblock.Identity {
+	_, mismatched := errors.AsType[*Mismatch](err)
+	if !mismatched && bound != nil && found.identity.Cell != "" && found.identity != superblock.Identity {
 		f.replacedOnce.Do(func() { close(f.replaced) })
 		return errFenced
 	}

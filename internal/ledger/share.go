@@ -83,7 +83,7 @@ func (c *Client) WatchShare(ctx context.Context, node string, apply func(Update)
 }
 
 // followShare returns nil when ctx or the client is done, and an error if a member will not serve the share.
-// When the route changes, the old stream is kept until the new member has been vouched for.
+// When the route changes, the old stream is kept until the new member has been verified.
 func (c *Client) followShare(ctx context.Context, node string, apply func(Update)) error {
 	var held Holdings // It belongs to the stream that is running, and to this loop between two streams.
 	stopOld := func() {}
@@ -117,7 +117,7 @@ func (c *Client) followShare(ctx context.Context, node string, apply func(Update
 	return nil
 }
 
-// openShare opens a stream, and vouches for it with a fenced read as [watch.follow] does.
+// openShare opens a stream, and verifies it with a fenced read as [watch.follow] does.
 // It calls cancel, which must end ctx, if the route is given up meanwhile.
 func (c *Client) openShare(ctx context.Context, cancel func(), via *route) (grpc.ClientStream, error) {
 	defer context.AfterFunc(via.ctx, cancel)()

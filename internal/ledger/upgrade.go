@@ -72,7 +72,8 @@ func firstOutdated(nodes, builds []Entry) (string, error) {
 	return "", nil
 }
 
-// followUpgrade binds the fence to a ledger's identity, if that is what [FinishUpgrade] makes of the one in an earlier superblock of the node.
+// followUpgrade binds the fence to a ledger's identity, if that is what [FinishUpgrade] makes of the one in an
+// earlier superblock of the node.
 // All that the node has read stays valid, so it does not restart.
 func (f *fence) followUpgrade(earlier Superblock, found Identity) bool {
 	upgraded := earlier.Identity

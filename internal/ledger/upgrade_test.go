@@ -68,7 +68,8 @@ func TestANodeLeavesTheFormatBeforeAsItIsAndFollowsItsRiseWithNoRestart(t *testi
 
 func TestADirectoryKeepsItsRegistrarsThroughARollingUpgrade(t *testing.T) {
 	const keys = `"registrars":[{"cells":["A"]}],"holds":[{"cells":["B"]}],"namings":[{"cell":"b"}],"turns":2,"intact_from":3`
-	byOldNode := ledger.Put("directory", []byte(`{"self":"A","cells":[{"id":"A","name":"a","state":"active",`+keys+`},{"id":"B","name":"b"}]}`))
+	byOldNode := ledger.Put("directory",
+		[]byte(`{"self":"A","cells":[{"id":"A","name":"a","state":"active",`+keys+`},{"id":"B","name":"b"}]}`))
 	kv := memory.New()
 	write(t, kv, ledger.PutIdentity(rolling), byOldNode)
 	_, err := ledger.UpdateDirectory(t.Context(), kv, func(d ledger.Directory) (ledger.Directory, error) { return d, nil })

@@ -69,7 +69,7 @@ func (r *relay) followHeads() {
 	}
 }
 
-// followHead tells a room's log what is committed, and drops a shelved room once its feed has passed our last packet.
+// followHead tells a room's log what is committed, and drops a logOnly room once its feed has passed our last packet.
 func (r *relay) followHead(id room.ID, head *ledger.Head) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
