@@ -172,7 +172,8 @@ func TestVP8AndHighCamerasShareARoomAndItsFeed(t *testing.T) {
 	eval[any](firefox, `document.getElementById("name").value = "Fox"`)
 	firefox.press("", "Take a seat")
 	firefox.until(`[...tiles.children].sort((a, b) => a.style.order - b.style.order).map((tile) =>
-		tile.innerText.includes("no codec in common") ? "told" : tile.classList.contains("dark") ? "dark" : "shown").join() === "shown,shown,shown,told,shown"`)
+		tile.innerText.includes("no codec in common") ? "told" :
+			tile.classList.contains("dark") ? "dark" : "shown").join() === "shown,shown,shown,told,shown"`)
 	b.until(`await sending() === "video/VP8"`)
 	c.expectColours(r.ID, red, green, blue)
 }

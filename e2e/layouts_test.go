@@ -182,7 +182,8 @@ func TestPlayersSurfaceTheFeedsEventsLiveAndInReplay(t *testing.T) {
 		player.play();
 		window.shakaPlayer = new shaka.Player();
 		shakaPlayer.configure("mediaSource.dispatchAllEmsgBoxes", true);
-		shakaPlayer.addEventListener("metadata", ({payload}) => payload.description === "kiteline" && heard.shaka.push(JSON.parse(payload.data).data));
+		shakaPlayer.addEventListener("metadata", ({payload}) =>
+			payload.description === "kiteline" && heard.shaka.push(JSON.parse(payload.data).data));
 		await shakaPlayer.attach(newVideo());
 		await shakaPlayer.load(%[3]q);`, c.API[0], r.HostToken, c.file(r.ID, "index.m3u8"))
 	b.until(`heard.hls.includes("<b>Zoë</b>") && heard.shaka.length > 0`)

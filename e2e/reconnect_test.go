@@ -100,7 +100,8 @@ func moveToAndFro(t *testing.T, firefox bool, engine room.Engine) {
 	c.joinWith(c.reroute(b, link, false), must(c.operator.Invite(t.Context(), id)).Token)
 	eventually(t, "the browser to be heard", func() bool { return other.audio.Load() > 0 })
 	eval[any](b, `let at = speaker.relay; window.moves = [];
-				speaker.addEventListener("change", () => speaker.relay !== at && moves.push("to " + (at = speaker.relay) + " at " + Math.round(performance.now() - began) + " ms"))`)
+				speaker.addEventListener("change", () => speaker.relay !== at &&
+					moves.push("to " + (at = speaker.relay) + " at " + Math.round(performance.now() - began) + " ms"))`)
 	time.Sleep(6 * time.Second)
 
 	const outage = 600 * time.Millisecond

@@ -30,7 +30,8 @@ func TestAnEncoderTakesOverFromABrowserAtOnce(t *testing.T) {
 		const media = await navigator.mediaDevices.getUserMedia({audio: true, video: true});
 		for (const track of media.getTracks()) peer.addTransceiver(track, {direction: "sendonly"});
 		await peer.setLocalDescription();
-		const response = await fetch("%s/v1/rooms/%s/whip", {method: "POST", headers: {Authorization: "Bearer " + %q}, body: peer.localDescription.sdp});
+		const response = await fetch("%s/v1/rooms/%s/whip",
+			{method: "POST", headers: {Authorization: "Bearer " + %q}, body: peer.localDescription.sdp});
 		await peer.setRemoteDescription({type: "answer", sdp: await response.text()});`, c.API[0], id, token)
 	b.until(`peer.connectionState === "connected"`)
 	// A browser that the standby still served would go on for 15 s, until its connection to the primary had failed.
@@ -56,7 +57,8 @@ func TestAClientThatReachesOnlyTheStandbyTakesOverAtOnce(t *testing.T) {
 	b := c.openChromiumOr(false)
 	eval[any](b, `
 		const send = fetch;
-		window.fetch = (url, request) => (request?.body?.includes('"relay":%q') ? Promise.reject(new TypeError("blocked")) : send(url, request));`,
+		window.fetch = (url, request) =>
+			(request?.body?.includes('"relay":%q') ? Promise.reject(new TypeError("blocked")) : send(url, request));`,
 		r.Relay)
 	c.joinWith(b, s.token).until("speaker.relay")
 	if !within(10*time.Second, func() bool { return !recorded() }) {
@@ -103,7 +105,8 @@ func TestAnEncoderThatNeverConnectsLeavesTheHostOnAir(t *testing.T) {
 		const peer = new RTCPeerConnection({bundlePolicy: "max-bundle"});
 		for (const kind of ["audio", "video"]) peer.addTransceiver(kind, {direction: "sendonly"});
 		await peer.setLocalDescription();
-		await fetch("%s/v1/rooms/%s/whip", {method: "POST", headers: {Authorization: "Bearer " + %q}, body: peer.localDescription.sdp});
+		await fetch("%s/v1/rooms/%s/whip",
+			{method: "POST", headers: {Authorization: "Bearer " + %q}, body: peer.localDescription.sdp});
 		peer.close();
 		speaker.setTrack("microphone", null);`, c.API[0], r.ID, r.HostToken)
 	told := within(30*time.Second, func() bool { return must(c.operator.Room(t.Context(), r.ID)).State.Seat[0].MicOff })

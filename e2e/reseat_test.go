@@ -439,7 +439,10 @@ func TestABrowserWithoutSignalingPlaysNobodyUnderAnothersName(t *testing.T) {
 		window.cut = new AbortController();
 		window.fetch = (url, options) => real(url, url.includes("/signals") ? {...options, signal: cut.signal} : options);
 		window.receivers = [];
-		RTCPeerConnection.prototype.addTransceiver = function (...kind) { const t = add.call(this, ...kind); return receivers.push(t.receiver), t; };`)
+		RTCPeerConnection.prototype.addTransceiver = function (...kind) {
+			const t = add.call(this, ...kind);
+			return receivers.push(t.receiver), t;
+		};`)
 	c.joinWith(b, must(c.operator.Invite(t.Context(), id)).Token)
 	first := c.seatNewGuest(id)
 	c.talkAs(id, first)
@@ -447,7 +450,8 @@ func TestABrowserWithoutSignalingPlaysNobodyUnderAnothersName(t *testing.T) {
 	eval[any](b, `
 		cut.abort();
 		window.mistaken = new Set(), window.known = new Set();
-		const look = (receiver) => receiver.getContributingSources().forEach(({source}) => (source === %d ? known : mistaken).add(receiver.track.kind));
+		const look = (receiver) => receiver.getContributingSources()
+			.forEach(({source}) => (source === %d ? known : mistaken).add(receiver.track.kind));
 		setInterval(() => receivers.forEach(look), 5);`, first.Speaker)
 	b.until(`known.has("audio")`) // Otherwise the look would prove nothing.
 	must(c.operator.Change(t.Context(), id, room.Kick, first.Speaker))

@@ -39,7 +39,8 @@ func turnVideoOnUntold(t *testing.T, firefox bool) {
 	eval[any](b, `
 		const send = fetch;
 		window.fetch = (url, request) => (String(url).endsWith("/changes") ? Promise.reject(new TypeError("cut off")) : send(url, request));
-		speaker.setTrack("camera", (await navigator.mediaDevices.getUserMedia({video: {width: 320, height: 180, frameRate: 15}})).getTracks()[0]);`)
+		speaker.setTrack("camera",
+			(await navigator.mediaDevices.getUserMedia({video: {width: 320, height: 180, frameRate: 15}})).getTracks()[0]);`)
 	c.expectSpeakers(id, 2)
 	if video() != room.NoVideo {
 		t.Error("control was told")

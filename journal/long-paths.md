@@ -57,7 +57,7 @@ Commit 3298f5c kept `content`, by mixing hardly anybody. This rule broke it in t
 
 | link | mixed late by | cause | now |
 |---|---|---|---|
-| 450 ms, with 100 ms of jitter | 335 to 368 ms, for 28 s | A much quicker round trip put the path's length in doubt, and its tracks still counted as converged until their next frame. A packet in between got bounds of 200 ms, which the mixer kept as the speaker's best. | Fixed, and not seen in two more sweeps. `TestAPathWhoseLengthComesIntoDoubtGivesNoNarrowStamp`. |
+| 450 ms, with 100 ms of jitter | 335 to 368 ms, for 28 s | A much quicker round trip put the path's length in doubt, and its tracks still counted as converged until their next frame. A packet in between got bounds of 200 ms, which the mixer kept as the speaker's best. | Fixed, and not seen in two more sweeps. `TestAPathWhoseLengthComesIntoDoubtGivesNoNarrowBounds`. |
 | 380 ms, with a cap below the sender's rate | 300 to 341 ms, and once 382 in the thin profile | The cap's queue of 200 ms stands on the way up while a connection measures its path. The middle of its bounds is then 100 ms late, and the rule allows for 50. | [Fixed](#a-full-queue-drops-packets). |
 
 For the second, the mixer was made to remember the shortest long path of any of the speaker's connections, and to take the excess for a queue. That changed nothing: 1,241 breaches against 1,042.

@@ -20,8 +20,8 @@ var errNoIdentity = errors.New("no control node of this format has started the c
 // The transaction was not run.
 var errFenced = errors.New("this member's ledger lacks the node's high-water mark, has a new identity, or is unverified")
 
-// maxAbsence is how long a node may go without renewing its high-water mark in the operator's etcd, and still trust
-// that. After longer it must ask again, since a backup from that time would hold the mark as well.
+// maxAbsence is how long a node may go without renewing its high-water mark in the operator's own etcd, and still trust that etcd.
+// After a longer absence the etcd must be checked again: it may have been restored from a backup that holds the old mark too.
 const maxAbsence = 10 * time.Second
 
 // A fence ties a client to one ledger, and to that ledger's later states. Once it is
@@ -44,8 +44,8 @@ type fence struct {
 	wrote, vetted time.Time
 }
 
-// takeWitnessed adds another node's high-water mark to the superblock, unless this node may have verified a ledger since its last write.
-// That ledger was then checked without the mark, and may lack it.
+// takeWitnessed adds another node's high-water mark to the superblock, and reports whether it could. It cannot if this node may have
+// approved a restarted ledger since its own last write: that ledger was checked without the mark, and may lack it.
 func (f *fence) takeWitnessed(of Identity, m HighWaterMark) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -200,7 +200,8 @@ func (f *fence) advance(rev int64, at time.Time) {
 	}
 }
 
-// passed notes a write that has found a witnessed high-water mark in the ledger. The node's own mark now stands for that.
+// passed notes a write that found the witnessed high-water mark in the ledger. The node's own mark is now the later one,
+// so the witnessed mark is dropped.
 func (f *fence) passed(witnessed HighWaterMark, sent time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -233,8 +234,8 @@ func (f *fence) reconnected(kv KV) bool {
 	return dialled != nil && dialled.After(f.present)
 }
 
-// rejoin ends the node's absence. Unless others have stayed on the ledger, it marks that as unverified,
-// if it has not been so since it was inspected.
+// rejoin ends the node's absence from the operator's etcd. If no other node has stayed in touch with that etcd, it may have been
+// restored meanwhile. rejoin then marks it as unverified, unless it has been verified since the inspection found.
 func (f *fence) rejoin(ctx context.Context, kv KV, found inspection) error {
 	if found.unverified == nil && !f.othersStayed(ctx) {
 		t := MarkUnverified()

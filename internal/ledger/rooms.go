@@ -23,11 +23,12 @@ const Lanes = 8
 
 func laneKey(lane int) string { return StatePrefix + "admissions/" + strconv.Itoa(lane) }
 
-// A Warrant is the view of the cell by which capacity was judged.
+// A Warrant names the view of the cell from which a control node judged that there was capacity. The write that admits
+// a room or a speaker succeeds only if the warrant still holds.
 //
-// What is admitted in one lane has seen all that went before in that lane, and may
-// have missed the others. So the newest view that anything was admitted by misses
-// at most one write in each lane, however stale the other views are.
+// Each admission writes a lane's key, and fails if that key has changed since its view. So it has seen every earlier admission in its
+// own lane, but may have missed those in other lanes. The newest view that admitted anything
+// therefore misses at most one write in each lane, however stale the other views are.
 type Warrant struct {
 	Seen int64 // the revision of the view
 	// Roomy says that the view leaves space for such a write in every lane, so that
@@ -45,7 +46,7 @@ func (w Warrant) txn() (t Txn) {
 	return t
 }
 
-// A File is all that a change to a room is decided from.
+// A File is everything that the ledger holds about one room, as far as a change to the room is decided from it.
 type File struct {
 	Room
 	Tally    Tally

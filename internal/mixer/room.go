@@ -23,12 +23,13 @@ const (
 	// It leaves a good link time for parity and a resend, and every millisecond of it puts
 	// viewers further from live.
 	Deadline = 340 * time.Millisecond
-	// longestFill is how far behind the present a room may fall and cut every part without asking what the relays have. That
-	// allows for a relay's history of about 4 s, and as much of held pictures as a failover may show.
+	// longestFill is how far behind the present a room may be, and still cut every part without asking the relays what they hold.
+	// It allows for the 4 s of packets that a relay always keeps, and for 3 s of frozen pictures, the most that a failover may show.
 	longestFill = 7 * time.Second
 	// keptInput is for how long before its next part a room keeps the input of parts that may yet be refused.
 	keptInput = feed.MaxBacklog + longestFill
-	// seatsWait is how long a room that has the ledger waits for seats that its relays have. A forced quorum may have lost them.
+	// seatsWait is how long a room waits to see a join or an unmute in the ledger, when packets show that it has happened.
+	// Time without the ledger does not count. The wait must end, because a forced quorum may have lost that change.
 	seatsWait = 4 * time.Second
 )
 
@@ -37,6 +38,9 @@ const (
 //
 // Its driver tells it the seats, the packets and the publisher's outcomes, and
 // calls Cut once the relays have delivered up to Due.
+//
+// Parts are numbered without gaps, and usually each covers the capture time just after the last. If that media is out of reach, the feed
+// "jumps": the next segment covers another time, and records that time as an anchor.
 type Room struct {
 	id      room.ID
 	profile feed.Profile
@@ -54,18 +58,18 @@ type Room struct {
 	seatsRev int64
 	// reached is when the furthest part so far was due. It does not follow a clock that is set back.
 	reached clock.Time
-	// heldTo is the time up to which we have all packets that are not mixed yet, as far as we can tell: the room
-	// has been cut, and so been subscribed, without a long break. However far behind it is, it skips none of them.
+	// heldTo is the time up to which the room holds every unmixed packet, as far as it can tell: it has been cutting parts, and so
+	// has been subscribed, without a long break. However far behind it is, it does not jump over those packets.
 	heldTo clock.Time
-	// jumpTo stands for the present in a jump, so that no input that is kept or was replayed is left out.
+	// jumpTo limits a forward jump, which would otherwise go to the present, so that it skips no input that is kept or was replayed.
 	jumpTo clock.Time
-	// opened is when the room was, or 0 if the driver does not say. A feed with no part begins then, if that is seconds ago.
+	// opened is when the room was opened, or 0 if the driver does not say. If that is seconds ago, a feed with no part yet begins then.
 	opened clock.Time
 	// droppedTo is the time before which no input is kept, not even that of uncommitted parts.
 	droppedTo clock.Time
-	// replayedFrom is where the relays' replay goes on, while the room catches up by one from long ago. Otherwise it is 0.
+	// replayedFrom is the time from which the relays are replaying their packet logs, while the room catches up. Otherwise it is 0.
 	replayedFrom clock.Time
-	// unseatedAt is since when it has had the ledger, and packets of a join or an unmute that its seats lack. Otherwise it is 0.
+	// unseatedAt is when the wait of seatsWait began, or 0 if the room is not waiting for seats.
 	unseatedAt clock.Time
 
 	turn turn
@@ -94,7 +98,7 @@ type turn struct {
 	redo feed.Part
 }
 
-// inHand returns how far the parts that are cut run on, without a jump, from the part at which a turn resumes.
+// inHand returns the end of the parts whose input the room still holds, for a turn that resumes at head. They end at any jump.
 func (t *turn) inHand(head feed.Part) feed.Part {
 	if t.jumped >= head {
 		return t.jumped
@@ -127,9 +131,9 @@ func (r *Room) Receive(run trunk.Run) {
 	}
 }
 
-// Hear takes an outcome of the room's claim. Taking over from another mixer and
-// having a part refused are the same: go on from the head that the publisher gives.
-// It reports whether the room has dropped input that it now needs. The driver must then subscribe anew.
+// Hear takes the publisher's outcome of a claim or a commit. A takeover from another mixer and a refused commit are handled
+// alike: the room goes on from the head that the publisher gives.
+// Hear reports whether the room has dropped input that it now needs. The driver must then subscribe again.
 func (r *Room) Hear(now clock.Time, o publish.Outcome) (resubscribe bool) {
 	t := &r.turn
 	switch {
@@ -183,7 +187,7 @@ func (r *Room) start(part feed.Part) clock.Time { return r.turn.origin.Add(r.pro
 func (r *Room) Since(now clock.Time) clock.Time {
 	start := r.start(r.turn.next)
 	if r.adrift(now) {
-		start = now.Add(-2 * feed.SegmentDuration) // See astray.
+		start = now.Add(-2 * feed.SegmentDuration) // See jumpBy.
 	}
 	return start.Add(-r.aligner.Reach())
 }
@@ -197,16 +201,15 @@ func (r *Room) Unmixed(now clock.Time) clock.Time {
 // Uncommitted returns the time from which a successor would need the room's packets, if it found no copies.
 func (r *Room) Uncommitted() clock.Time { return r.turn.headEnd.Add(-r.aligner.Reach()) }
 
-// Replay takes the relays' word that they will send all packets from a time on, and have none that the
-// room needs before that. However far behind it is, it then skips no further than to that time.
+// Replay notes that the relays will send all packets from a time on, and have no earlier ones that the room needs.
+// However far behind the room is, it then jumps no further than to that time.
 func (r *Room) Replay(from clock.Time) { r.replayedFrom = from }
 
 // Replaying reports whether the room is catching up by a replay from long ago.
 func (r *Room) Replaying() bool { return r.replayedFrom != 0 }
 
-// adrift reports whether the next part is too far from the present to be filled:
-// behind it after an outage that filled the spool, or ahead of it after the whole
-// cell restarted with another idea of the time.
+// adrift reports whether the feed must jump, because the next part's time is too far from the present for its media to be at hand.
+// That time may be in the past, after an outage that filled the spool, or in the future, after the cell restarted with another clock.
 func (r *Room) adrift(now clock.Time) bool {
 	t := &r.turn
 	behind := now.Sub(r.start(t.next))
@@ -215,8 +218,9 @@ func (r *Room) adrift(now clock.Time) bool {
 	return behind > longestFill && !held || -behind > longestFill || r.postdated(now)
 }
 
-// postdated reports whether the next part was dated by a clock that was ahead, and has since been put right. To wait for
-// it would leave out what is said meanwhile. If the feed has had media from the future too, it is our clock that is behind.
+// postdated reports whether the next part lies in the future because the room clock was ahead, and has since been corrected.
+// Waiting for that time would leave out all that is said meanwhile. If the feed has already mixed media from the
+// future, it is this mixer's clock that is behind, and the part is not postdated.
 func (r *Room) postdated(now clock.Time) bool {
 	return r.start(r.turn.next).Sub(now) > feed.SegmentDuration && r.aligner.Mixed() < now
 }
@@ -238,8 +242,9 @@ func (r *Room) Due(now clock.Time) (clock.Time, bool) {
 	return r.start(t.next + 1).Add(Deadline), true
 }
 
-// awaitsSeats reports whether the next part must wait for a change of which only the packets have told. A part that lacked
-// the speaker would be committed all the same. The relays keep the speech meanwhile, and in an outage nobody could watch it.
+// awaitsSeats reports whether the next part must wait, because packets show a join or an unmute that the room's seats lack.
+// The ledger would accept a part without that speaker, whose speech would then be missing from the feed.
+// Waiting loses nothing: the relays keep the packets, and while the ledger is out nobody could watch the part anyway.
 func (r *Room) awaitsSeats(now clock.Time, outage bool) bool {
 	if r.seats.Ended || !r.aligner.Unseated() {
 		r.unseatedAt = 0
@@ -296,7 +301,7 @@ func (r *Room) Cut(now clock.Time) Draft {
 	}
 	var skip time.Duration
 	if opens && r.adrift(now) {
-		skip = r.astray(now)
+		skip = r.jumpBy(now)
 	}
 	if skip < 0 {
 		r.kept, r.droppedTo = nil, 0
@@ -336,10 +341,9 @@ func (r *Room) Cut(now clock.Time) Draft {
 	return p
 }
 
-// astray returns how far the next segment must move to be in the present. That is whole
-// segments, so the room keeps its phase, and no more than it must for the first part to be due.
-// A postdated feed goes back further, to the media that has waited for it.
-func (r *Room) astray(now clock.Time) time.Duration {
+// jumpBy returns how far the feed must jump. That is a whole number of segments, so that the room keeps its phase, and leaves
+// the first part after the jump already due. A postdated feed jumps further back, to the media that has been waiting.
+func (r *Room) jumpBy(now clock.Time) time.Duration {
 	if r.jumpTo.Sub(r.start(r.turn.next)) > longestFill/2 {
 		now = min(now, max(r.jumpTo, now.Add(-feed.MaxBacklog)))
 	}

@@ -145,9 +145,9 @@ func (n *Node) witness(ctx context.Context, of ledger.Superblock, save func() er
 	return n.renewals.await(ctx)
 }
 
-// needsVerification reports whether a starting node has a reason of its own to have the ledger verified. An embedded
-// one is unverified after every cold start, but the operator's etcd may be restored without our knowing,
-// so some node must have been running on it. And the first store to join is often started with others, which may object.
+// needsVerification reports whether a starting node must have the stores verify the ledger. An embedded ledger is verified after every
+// cold start anyway. That leaves two cases. The operator's own etcd may be restored without our knowing, so it is trusted only if some
+// node has been running on it. And the first store to join is often started together with others, which must get their chance to object.
 func (n *Node) needsVerification(ctx context.Context) (bool, error) {
 	first := n.Role == ledger.Store && n.bucket == nil
 	if n.embedded() && !first {

@@ -78,9 +78,9 @@ func (s *seat) refreshScreen(now clock.Time, st *stream) {
 // A requestLimit keeps a speaker to three keyframe requests in any 3 s, from both of
 // their relays together, with no message between the relays.
 //
-// A relay may ask once in two spacings. It may ask sooner only if the speaker has stayed with
-// it for one whole spacing since its last request. Four requests would be two from each relay.
-// A speaker sends to one relay at a time, so those two stays cannot overlap, and they take 3.1 s.
+// A relay may always ask again after twice requestSpacing. It may ask sooner only if the speaker has been sending to it, without a
+// break, for a whole requestSpacing since its last request. Four requests in 3 s would thus need two from each relay, and one such
+// stay at each. A speaker sends to one relay at a time, so the two stays cannot overlap, and together they take 3.1 s.
 type requestLimit struct {
 	asked   clock.Time // our last request
 	arrived clock.Time // the start of the speaker's present stay
@@ -159,8 +159,9 @@ func (c *conn) requestKeyframe(now clock.Time) {
 	c.sendFIR(now)
 }
 
-// awaitRequest reports whether our last request may still be in a queue, where the next would catch up with it. The end of a
-// later round trip shows that it is out, so if the regular reports have not, it starts one. A sender that completes none is not waited for.
+// awaitRequest reports whether our last keyframe request may still be in a queue on the path. The next could catch up with it there, and
+// reach the speaker too soon after it. Any later round trip proves that it has left the queue, so awaitRequest starts one if the regular
+// reports have not. A sender that completes no round trips is not waited for.
 func (c *conn) awaitRequest(now clock.Time) bool {
 	if c.requested == 0 || !c.answers {
 		return false
@@ -177,8 +178,8 @@ func (c *conn) awaitRequest(now clock.Time) bool {
 	return true
 }
 
-// confirmRequest takes a round trip that began at sent.
-// If it followed our last request through a queue, the spacing counts from when that came out.
+// confirmRequest takes in a round trip that began at sent. If that was after our last keyframe request, the request has left the path.
+// If the round trip met a queue, the request may have too, so the spacing counts from when it came out.
 func (c *conn) confirmRequest(sent clock.Time, rtt time.Duration) {
 	if c.answers = true; c.requested == 0 || sent < c.requested {
 		return

@@ -3,15 +3,15 @@ package tariff
 // bearableShare is how much of its cores or its link a node's rooms may use for good. The rest is for catching up.
 const bearableShare = 0.97
 
-// release is the most of its margin that a room gets back at a reading. Rooms that have just been cut back fit
-// their node, so giving back all of it at once would forgive them what they have overspent.
+// release is the largest fraction of its margin that a room gets back at one reading. Rooms that have just been cut back do fit
+// their node, so restoring their whole margin at once would forgive what they have overspent.
 const release = 0.01
 
 // A claim is a room's mean cost, its price, and the margin beyond that which its guarantee covers.
 type claim struct{ cost, price, margin float64 }
 
-// A rationing withholds the same part of every room's margin, and the least with which the rooms' costs fit
-// their node. That is max-min fairness: only the costliest rooms notice, and none that costs its price.
+// A rationing withholds the same fraction of every room's margin: the smallest with which the rooms' costs fit their node.
+// That is max-min fairness. Only the costliest rooms notice, and never one that costs no more than its price.
 type rationing struct {
 	bookable, share float64 // see Pool.Ration
 	claims          map[*booking]claim
@@ -19,8 +19,8 @@ type rationing struct {
 	withheld        float64
 }
 
-// Ration has the guarantees shrink when the rooms use more than there is. The amount that may be booked is that share of the
-// resource. It is 0 for one with no known bound, which is never rationed.
+// Ration sets the size of the resource, beyond which the rooms' guarantees shrink. bookable is the amount that admission may book,
+// and share is the fraction of the whole resource that this is. If bookable is 0, the resource has no known bound, and is never rationed.
 func (p *Pool) Ration(bookable int64, share float64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

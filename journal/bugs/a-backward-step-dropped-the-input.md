@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAMixerLivesThroughABackwardStepOfTheClockAfterAnExit` in the mixer.
+**Test.** `TestAMixerLivesThroughABackwardStepOfTheClockAfterARevocation` in the mixer.

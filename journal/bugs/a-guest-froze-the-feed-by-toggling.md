@@ -13,4 +13,4 @@ ones do.
 
 **Cost.** If eight guests mute themselves in the same moment, the last waits 5 s to unmute. `mic_off` and `mic_on` are free.
 
-**Test.** `TestAGuestCannotFreezeTheFeedByMutingThemselves` in e2e, and `TestGuestsCannotMakeExitsFasterThanOneASecond`.
+**Test.** `TestAGuestCannotFreezeTheFeedByMutingThemselves` in e2e, and `TestGuestsCannotMakeRevocationsFasterThanOneASecond`.

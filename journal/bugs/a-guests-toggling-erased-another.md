@@ -12,4 +12,4 @@ A first fix kept 20, and dropped the oldest of the speaker who had the most. Tha
 **Cost.** In a long time with no mixer or no stores, a speaker who has gone off the air 50 times stays off until the feed has caught up, as does everyone who is off after about 190 exits. The seats may then take 30 KB more.
 The head is decoded for each round of a room's changes. Speed was not measured.
 
-**Test.** `TestAGuestsTogglingErasesNobodyElse` in e2e, `TestASuccessorMixesTheFirstOfOverTwentySpells` in the mixer, and `TestARoomForgetsOnlyTheExitsThatAreSaved` in room.
+**Test.** `TestAGuestsTogglingErasesNobodyElse` in e2e, `TestASuccessorMixesTheFirstOfOverTwentyIntervals` in the mixer, and `TestARoomForgetsOnlyTheRevocationsThatAreSaved` in room.

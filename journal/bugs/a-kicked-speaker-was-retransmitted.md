@@ -10,4 +10,4 @@
 
 **Cost.** A listener may lack a packet of a speaker's last words, if 500 ms did not repair it.
 
-**Test.** `TestNACKsFetchNothingOfASpeakerSoonAfterTheirExit` in internal/relay.
+**Test.** `TestNACKsFetchNothingOfASpeakerSoonAfterTheirRevocation` in internal/relay.

@@ -18,5 +18,5 @@ After the recovery, the first relay's upload of second 36 was answered, and noth
 Once any word has the exit, nothing more is kept from after it. With three relays, some packets are saved twice, and read once.
 An upload for a recovered room reads that room's earlier tables. Other uploads read nothing more.
 
-**The tests.** `TestSpeechThatAnotherRelayVouchesForOutlastsARecovery` with three relays in four orders, `TestUploadsThatCrossDoNotMissEachOther`, and
+**The tests.** `TestSpeechThatAnotherRelayAttestsOutlastsARecovery` with three relays in four orders, `TestUploadsThatCrossDoNotMissEachOther`, and
 `TestAnUploadIsNotAnsweredBeforeAllThatItProvesIsSaved`.

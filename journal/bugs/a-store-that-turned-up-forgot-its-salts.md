@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAStampKeepsASaltThatARecoveredLedgerLacks` in `internal/ledger`.
+**Test.** `TestASuperblockKeepsASaltThatARecoveredLedgerLacks` in `internal/ledger`.

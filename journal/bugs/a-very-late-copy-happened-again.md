@@ -27,4 +27,4 @@ of 4,096 shards has 320 bytes. The filter's 512 shards would each hold 11 KB aft
 transaction (calculated). A shard stops at 4 KiB, and its keys are then told `full`: about two million asks, or 16 MB. The costs: up to 3,584 more keys in such a room, and one more
 read for each change, of the old filter, which a room that was live at the upgrade still needs.
 
-**Test.** `TestACopyOfARequestChangesNothingAfterAnyNumberOfOthers`, `TestAViewersRequestWhoseAnswerWasForgottenDoesNotHappenAgain`, `TestAskersCannotGetAGuestsNewKeyRefused`, `TestViewersCannotGetAnothersNewKeyRefused`, `TestAViewersShardOfTheFilterDependsOnTheSalts`, `TestAHostWhoHasFilledTheirQuotaCanDeclineAnAsker` and `TestACallerWhoHasFilledTheirQuotaIsRefusedAloneAndNeverAnExit`.
+**Test.** `TestACopyOfARequestChangesNothingAfterAnyNumberOfOthers`, `TestAViewersRequestWhoseAnswerWasForgottenDoesNotHappenAgain`, `TestAskersCannotGetAGuestsNewKeyRefused`, `TestViewersCannotGetAnothersNewKeyRefused`, `TestAViewersShardOfTheFilterDependsOnTheSalts`, `TestAHostWhoHasFilledTheirQuotaCanDeclineAnAsker` and `TestACallerWhoHasFilledTheirQuotaIsRefusedAloneAndNeverARevocation`.

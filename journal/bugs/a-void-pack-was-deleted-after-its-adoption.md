@@ -18,4 +18,4 @@ At first the record came before the stamp. A ledger that went back between the t
 **Cost.** Void packs stay while fewer than two stores answer. On S3 each batch of them takes three more PUTs and leaves a small object, a recovery makes one more listing for each shelf, and a cold start one more GET for each store.
 Format: the objects `absent/WRITER/SEQ-void-HASH` and `stamp-STORE`.
 
-**Test.** `TestALateDeleteTakesNothingThatARecoveryHasFound` in `e2e`, and `TestAVoidPackIsKeptUntilTheStampsShowThat` and `TestAVoidPackIsNotDeletedIfTheLedgerGoesBackFirst` in `internal/store`.
+**Test.** `TestALateDeleteTakesNothingThatARecoveryHasFound` in `e2e`, and `TestAVoidPackIsKeptUntilTheSuperblocksShowThat` and `TestAVoidPackIsNotDeletedIfTheLedgerGoesBackFirst` in `internal/store`.

@@ -13,7 +13,7 @@ The property test spares that sender nothing again, and all 3,000 shows pass.
 
 **Cost.** A sender that echoes while idle but sends no exact reports waits for its first RTCP after its media starts, as it did before there were checks.
 
-**Test.** `TestAnAnswerThatOvertakesExactReportsMisplacesNothing` plays the three shows. `TestAnAnswerPlacesNothingOfASenderThatEchoedWhileIdle` is the bare case.
+**Test.** `TestAnAnswerThatOvertakesExactReportsMisplacesNothing` plays the three shows. `TestAnAnswerPlacesNothingOfASenderThatAnsweredWhileIdle` is the bare case.
 
 At first such an answer still counted against the reports that the sender had ignored, so one that sent no more RTCP was never believed. A review found that (`TestASenderThatStopsEchoingIsBelievedThoughItAnswers`).
 

@@ -23,8 +23,8 @@ catching up from the relays' archive, which erased 18 s. Now only the position's
 
 **Cost.** The seats hold [the exits](a-guests-toggling-erased-another.md), of about 120 bytes each. An exit waits up to 600 ms on a control node that has not heard one of the room's relays for as long, and is refused while one of them has been unheard for 2 s: an end for 40 s and only if the mixer is missing too, and any other without limit. So while a cell has no live relay, nobody who is on air can be kicked or muted, or leave. Speed was not measured.
 
-**Test.** `TestAControlNodeThatHearsNobodyErasesNothing`, `TestAnEndBesideAnUnheardRelayKeepsTheBacklog`, `TestAKickOrAnEndThatOvertakesABacklogKeepsWhatWasSaid` and `TestEndsThatWaitedInAPausedControlNodeKeepTheOutage` in e2e, `TestAnEndWhileTheFeedIsBehindKeepsWhatWasSaid` in the mixer, `TestAnExitWaitsUntilOneOfTheRoomsNodesIsHeard`, `TestAnExitInALongCutKeepsWhatWasSaid`,
-`TestAMuteWaitsOutACutOfAnyLength`, `TestAnExitGetsNoOldPositionThoughNobodyOrOnlyTheRelaysAreOverdue`, `TestAnExitWaitsForARelayThatWasNeverHeard` and `TestAControlNodeThatStartedInACutErasesNothing` in control,
+**Test.** `TestAControlNodeThatHearsNobodyErasesNothing`, `TestAnEndBesideAnUnheardRelayKeepsTheBacklog`, `TestAKickOrAnEndThatOvertakesABacklogKeepsWhatWasSaid` and `TestEndsThatWaitedInAPausedControlNodeKeepTheOutage` in e2e, `TestAnEndWhileTheFeedIsBehindKeepsWhatWasSaid` in the mixer, `TestARevocationWaitsUntilOneOfTheRoomsNodesIsHeard`, `TestARevocationInALongCutKeepsWhatWasSaid`,
+`TestAMuteWaitsOutACutOfAnyLength`, `TestARevocationGetsNoOldPositionThoughNobodyOrOnlyTheRelaysAreOverdue`, `TestARevocationWaitsForARelayThatWasNeverHeard` and `TestAControlNodeThatStartedInACutErasesNothing` in control,
 and `TestAKickThatOvertakesABacklogRefusesOnlyThePartsAfterItsPosition` in the publisher.
 
 **Tests that changed.** The relays of control's unit tests now report their clocks, without which no exit is taken. `TestARefusalAtTheEndOfAnOutageKeepsEveryoneElse` demanded the loss. Its successor, `...KeepsEveryoneUpToTheExit`, demands the same of an exit with no position,

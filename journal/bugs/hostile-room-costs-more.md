@@ -29,5 +29,5 @@ A limit that tightens while the mixer is full, or a lower priority for a dear ro
 
 **Cost.** Opus frames of under 10 ms are no longer carried. A heartbeat has one more field. Honest rooms count too: nine who all talk on links that lose 15% take 1.8 rooms' place, and are the first to lose video on a late relay.
 
-**Test.** `TestAFloodOfAudioIsNotPassedOn`, `TestAHostileRoomCostsAboutWhatAdmissionCounts` and `TestADearRoomLosesItsVideoFirst` in internal/relay, `TestOnlyADearRoomHasAnExcess` in internal/mixer, and `TestWhatLimitsAdmission`.
+**Test.** `TestAFloodOfAudioIsNotPassedOn`, `TestAHostileRoomCostsAboutWhatAdmissionCounts` and `TestACostlyRoomLosesItsVideoFirst` in internal/relay, `TestOnlyACostlyRoomHasAnExcess` in internal/mixer, and `TestWhatLimitsAdmission`.
 `TestAHostileRoomCostsAboutItsPrice` in internal/relay and `TestACameraIsHeldToAboutItsPrice` in internal/media/real were expected to fail until then.

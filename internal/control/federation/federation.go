@@ -213,7 +213,8 @@ func (f *Federation) withAddresses(d ledger.Directory) (_ ledger.Directory, chan
 	own, shared := d.Own(), isShared(d)
 	control, edges := f.endpoints(ledger.Control), f.endpoints(ledger.Edge)
 	sameEndpoints := slices.Equal(control, own.Control) && slices.Equal(edges, own.Edges)
-	if own.ID == "" || !f.registered() || sameEndpoints && (own.Version > 0 || !shared) {
+	upToDate := sameEndpoints && (own.Version > 0 || !shared)
+	if own.ID == "" || !f.registered() || upToDate {
 		return d, false
 	}
 	if own.Control, own.Edges = control, edges; shared {

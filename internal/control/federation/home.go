@@ -14,11 +14,12 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// The home keeps the first plan that it is offered for a key. Refusals are forgotten after a minute, and so is a plan, which leaves
-// a tombstone for good. A key with neither is new, unless a cell has its room whose keys the home has yet to import (imports.go).
+// A plan lists the cells that every try of one idempotency key asks. The home cell keeps the first plan that it is offered for a key.
+// After a minute it forgets the plan, as cells forget refusals, and keeps a tombstone for good. A key with neither a plan nor a tombstone
+// is new, unless its room is in a cell whose keys the home has yet to import (imports.go).
 //
-// A key with a tombstone, or with a plan of another epoch, is looked for in every cell, and opens a room only if all say that it has none.
-// A removed cell cannot be asked, so a tombstone's name tells whether its plan may have had one.
+// A key that has a tombstone, or a plan from another epoch, is looked for in every cell. It opens a room only if all say that it has none.
+// A removed cell cannot be asked, so a tombstone's name records whether its plan may have listed a cell that was removed since.
 
 // planLife is how long a plan is followed. Its last try ends well before it, or a refusal in it, is forgotten.
 const planLife = room.AnswerLife - 10*time.Second

@@ -82,8 +82,8 @@ func (s *sweep) evacuate() func(*cell.Room) bool {
 				p.Mixer, mixer, moved = assignment(target, p.Version), target, true
 			}
 		}
-		primaryImpaired := primary != nil && primary.Health.Impaired
-		if !r.Ended && primaryImpaired && standby != nil && hears(mixer, standby) && give(standby, r) {
+		mustLeavePrimary := !r.Ended && primary != nil && primary.Health.Impaired
+		if mustLeavePrimary && standby != nil && hears(mixer, standby) && give(standby, r) {
 			// It stays on as the standby, since what the speakers last sent is still on its way to the mixer.
 			p.Relay, p.Standby, moved = p.Standby, p.Relay, true
 		}
