@@ -280,7 +280,7 @@ func TestOneRoomCannotFillTheControlNodes(t *testing.T) {
 // A guest who sends no media mutes and unmutes themselves 31 times, 120 ms apart, at the control nodes in turn. That is
 // within their rate limit and their budget. Four cameras are on air, and the room's feed must go on.
 //
-//e2e:cores 3
+//e2e:cores 4
 func TestAGuestCannotFreezeTheFeedByMutingThemselves(t *testing.T) {
 	off, on := `{"op":"mute"}`, `{"op":"unmute"}`
 	c := startManualCell(t)

@@ -177,7 +177,7 @@ func watchLateness(t *testing.T) func() time.Duration {
 // A fall leaves the player about 0.3 s to spare, both in its buffer and under the 4 s. So stalls and delay are judged only if the
 // machine was on time, and the delay just after the fall depends on its speed too. `scripts/bench viewers` always judges all of them.
 //
-//e2e:cores 4
+//e2e:cores 8
 func TestTheWatchPagePlaysTwoMinutesOnOneMegabitAndThroughAFallFromFive(t *testing.T) {
 	c := startManualCell(t)
 	secure := c.addSecureEdge()

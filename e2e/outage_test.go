@@ -18,6 +18,12 @@ import (
 // time of each seat's last new picture, and fails if the recording skips time or a seat stands still.
 func (c *cell) lastMoves(id room.ID) map[int]time.Time {
 	c.t.Helper()
+	return c.lastMovesSince(id, map[int]time.Time{})
+}
+
+// lastMovesSince is lastMoves for a room in which some seats were rightly still until the times in moved.
+func (c *cell) lastMovesSince(id room.ID, moved map[int]time.Time) map[int]time.Time {
+	c.t.Helper()
 	var playlist string
 	eventually(c.t, "the feed's end", func() bool {
 		body, _ := tryDownload(c.file(id, "replay.m3u8"))
@@ -27,7 +33,6 @@ func (c *cell) lastMoves(id room.ID) map[int]time.Time {
 	if dates := strings.Count(playlist, "#EXT-X-PROGRAM-DATE-TIME"); dates != 1 {
 		c.t.Errorf("the recording skips time %d times", dates-1)
 	}
-	moved := map[int]time.Time{}
 	c.eachFrame(id, playlist, func(at clock.Time, inputs []synthetic.Input) { c.noteMoves(moved, at, inputs) })
 	return moved
 }
@@ -46,7 +51,7 @@ func (c *cell) eachFrame(id room.ID, playlist string, visit func(at clock.Time, 
 
 func (c *cell) noteMoves(moved map[int]time.Time, at clock.Time, inputs []synthetic.Input) {
 	for _, input := range inputs {
-		if input.Held {
+		if input.Held || at.UTC().Before(moved[input.Seat]) {
 			continue
 		}
 		if last, seen := moved[input.Seat]; seen && at.UTC().Sub(last) > 3*time.Second {

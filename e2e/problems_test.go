@@ -13,7 +13,7 @@ import (
 	"kiteline.dev/kiteline/internal/problem"
 )
 
-//e2e:cores 3
+//e2e:cores 4
 func TestVideoThatTheMixerWillNotTakeIsReportedEverywhereUntilItIsMended(t *testing.T) {
 	t.Parallel()
 	type list = atomic.Pointer[[]problem.Problem]

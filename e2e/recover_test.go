@@ -234,18 +234,20 @@ func TestRecoverRebuildsTheLedgerFromTheStores(t *testing.T) {
 	kept := recordings{keyed: c.announced(keyed)}
 	killNodes(stores[2])
 	// A store that cannot find a room's head, as an older binary could not, must not erase it along with a deleted one.
+	had := [...]feed.Part{savedParts(stores[0], keyed), savedParts(stores[1], keyed)} // One of the two may lack its last packs.
 	c.removeHead(keyed)
 	c.deleteRecording(deleted)
 	eventually(t, "two stores to erase it", func() bool { return savedParts(stores[0], deleted)+savedParts(stores[1], deleted) == 0 })
-	if savedParts(stores[0], keyed).Segment() < uint64(len(kept[keyed])) {
-		t.Fatal("a recording that nobody had deleted is erased")
+	has := [...]feed.Part{savedParts(stores[0], keyed), savedParts(stores[1], keyed)}
+	if has[0] < had[0] || has[1] < had[1] || max(has[0], has[1]).Segment() < uint64(len(kept[keyed])) {
+		t.Fatalf("a recording that nobody had deleted is erased: the stores had %v of its parts, and have %v", had, has)
 	}
 
 	before := c.announced(kicked)
 	kickedAt := kickBehindTheStores(2, stores[:2]...).Add(api.HedgeAfter) // An answer would be overdue by then.
 	announced, _ := c.segments(kicked)
-	spoken := time.Now() // The kick is in force, and no later part can be recovered.
-	c.awaitAttested(kicked, spoken.Add(2*time.Second))
+	spoken := time.Now()                               // The kick is in force, and no later part can be recovered.
+	c.awaitAttested(kicked, spoken.Add(3*time.Second)) // That outlasts the host's pauses.
 	killNodes(controls...)
 	signalNodes(syscall.SIGCONT, stores[:2]...)
 	eventually(t, "a whole uncommitted segment to be saved", func() bool {

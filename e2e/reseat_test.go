@@ -120,13 +120,15 @@ func TestAnAcknowledgedUnmuteIsRecordedThoughTheMixerHasLostTheLedger(t *testing
 	must(c.operator.Change(t.Context(), id, room.Mute, room.Host+1))
 	c.cutFromLedger("mixer-0")
 	must(c.operator.Change(t.Context(), id, room.Unmute, room.Host+1))
+	// The guest must be back within 2 s of this, however long it took to make the cut.
+	mutedUntil := map[int]time.Time{1: time.Now().Add(-time.Second)}
 	time.Sleep(5 * time.Second)
 	asked := time.Now()
 	must(c.operator.Change(t.Context(), id, room.Mute, room.Host+1))
 	answered := time.Now()
 	shell(t, "nft delete table ip cut")
 	must(c.operator.EndRoom(t.Context(), id))
-	expectKeptUntil(t, c.lastMoves(id)[1], asked, answered)
+	expectKeptUntil(t, c.lastMovesSince(id, mutedUntil)[1], asked, answered)
 }
 
 // The mixer restarts as the cut ends, so the feed continues from the relay's packet log.

@@ -222,7 +222,7 @@ func (c *cell) expectFaces(id room.ID, voices []voice) {
 
 // Chromium is 600 ms away. The encoders have no standby, so they are started again after their relay's death, as their operator would.
 //
-//e2e:cores 4
+//e2e:cores 6
 func TestEveryWordOfARealShowIsKeptThroughTheDeathOfARelayAndAMixer(t *testing.T) {
 	t.Parallel()
 	c := startCell(t, "control=--admission=off")

@@ -88,7 +88,7 @@ func followWithFFmpeg(t *testing.T, url string) (seconds func() int64) {
 	return func() int64 { return frames.Load() / 30 }
 }
 
-//e2e:cores 4
+//e2e:cores 6
 func TestStockPlayersPlayALadderThroughTheDeathOfItsMixerAndOfTheirEdge(t *testing.T) {
 	c := planCell(t)
 	c.add(ledger.Mixer)

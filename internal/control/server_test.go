@@ -169,6 +169,7 @@ func TestBadInputIsRefusedClearlyAndHarmsNothing(t *testing.T) {
 	at := "/v1/rooms/" + string(id)
 	f.raw("POST "+at+"/changes", host, "used", `{"op":"unmute"}`)
 	before := must(f.operator.Room(t.Context(), id))
+	f.catchUp()
 
 	const join, offer = `{"op":"join"}`, `{"sdp":"v=0"}`
 	for _, c := range []struct {

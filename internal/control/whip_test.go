@@ -75,6 +75,7 @@ func TestACopyOfAWHIPRequestHasTheSameAnswerAndChangesNothing(t *testing.T) {
 	for range 2 {
 		s.expect(http.StatusOK, "DELETE /v1/rooms/"+string(s.id)+"/whip", "delete", "")
 	}
+	s.catchUp() // A real relay has the seats before a leave is acknowledged, but this one takes any offer.
 	s.post(http.StatusConflict, "post", goodOffer)
 	s.expectSeated(false)
 	s.post(http.StatusCreated, "", goodOffer)
