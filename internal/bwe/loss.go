@@ -32,6 +32,9 @@ type lossDetector struct {
 	latest    clock.Time // when the newest packet that was delivered had been sent
 }
 
+// MeasuresLoss reports whether RandomLoss is a measurement. Without transport-cc it is an assumption.
+func (e *Estimator) MeasuresLoss() bool { return e.perPacket() }
+
 // RandomLoss returns the share of packets that the link loses whatever is sent.
 func (e *Estimator) RandomLoss() float64 {
 	if e.transport == nil {

@@ -1,6 +1,9 @@
 package relay
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
@@ -9,22 +12,74 @@ import (
 	"kiteline.dev/kiteline/internal/dial"
 )
 
-// followOwnName keeps the address in our answers at one that --advertise has. When the relay starts, DNS may
-// still give the address of its last run.
-func (r *relay) followOwnName() {
-	for clock.Sleep(r.ctx, dial.LookupInterval) {
-		addrs, err := net.DefaultResolver.LookupNetIP(r.ctx, "ip", r.node.Advertise)
-		if err == nil && !slices.ContainsFunc(addrs, func(a netip.Addr) bool { return a.Unmap() == *r.advertised.Load() }) {
-			r.advertised.Store(new(addrs[0].Unmap()))
-			r.node.Log.Info("speakers are now sent to another address", "addr", addrs[0].Unmap())
-		}
-	}
+// publicHosts are the names or addresses at which speakers reach the relay. An ICE candidate cannot be a name, so
+// each stands for one of its addresses.
+type publicHosts struct {
+	hosts  []string
+	local  netip.Addr // what the sockets listen on
+	lookup func(ctx context.Context, network, host string) ([]netip.Addr, error)
 }
 
-// candidate returns a port of ours at the address that is advertised now.
-func (r *relay) candidate(atStart netip.AddrPort) netip.AddrPort {
-	if addr := r.advertised.Load(); addr != nil {
-		return netip.AddrPortFrom(*addr, atStart.Port())
+// network returns the families of addresses that the sockets can serve.
+func (p publicHosts) network() string {
+	switch {
+	case p.local.Is4():
+		return "ip4"
+	case p.local.IsUnspecified():
+		return "ip"
 	}
-	return atStart
+	return "ip6"
+}
+
+// resolve returns an address for each host. A host keeps its address of before while DNS fails or still gives it.
+func (p publicHosts) resolve(ctx context.Context, before []netip.Addr) (addrs []netip.Addr, failures error) {
+	addrs = make([]netip.Addr, len(p.hosts))
+	copy(addrs, before)
+	for i, host := range p.hosts {
+		found, err := p.lookup(ctx, p.network(), host)
+		switch {
+		case err != nil:
+			failures = errors.Join(failures, fmt.Errorf("find an address of %s that a relay with --listen %s can serve: %w", host, p.local, err))
+		case found[0].Unmap().IsUnspecified():
+			failures = errors.Join(failures, fmt.Errorf("speakers cannot be sent to %s; give --public-addr a real address", host))
+		case !slices.ContainsFunc(found, func(a netip.Addr) bool { return a.Unmap() == addrs[i] }):
+			addrs[i] = found[0].Unmap()
+		}
+	}
+	return addrs, failures
+}
+
+// followPublicHosts sets the addresses in our answers, and keeps them current. When the relay starts, DNS may
+// still give those of its last run.
+func (r *relay) followPublicHosts(local netip.Addr, hosts []string) error {
+	if len(hosts) == 0 {
+		hosts = []string{r.node.Advertise}
+	}
+	public := publicHosts{hosts, local, net.DefaultResolver.LookupNetIP}
+	addrs, err := public.resolve(r.ctx, nil)
+	if err != nil {
+		return err
+	}
+	r.public.Store(&addrs)
+	go func() {
+		for clock.Sleep(r.ctx, dial.LookupInterval) {
+			addrs, _ := public.resolve(r.ctx, *r.public.Load()) // A host that fails keeps its address.
+			if !slices.Equal(*r.public.Swap(&addrs), addrs) {
+				r.node.Log.Info("speakers are now sent to another address", "addrs", addrs)
+			}
+		}
+	}()
+	return nil
+}
+
+// candidates returns where speakers reach a loop: by UDP and by TCP at the first public address, and on the same ports at the others.
+func (r *relay) candidates(l *loop) (udp, tcp netip.AddrPort, others []netip.Addr) {
+	addrs := *r.public.Load()
+	return netip.AddrPortFrom(addrs[0], l.socket.Addr().Port()), netip.AddrPortFrom(addrs[0], r.tcpAddr().Port()), addrs[1:]
+}
+
+// tcpAddr returns where the relay listens for speakers who have no UDP.
+func (r *relay) tcpAddr() netip.AddrPort {
+	first := r.loops[0].socket.Addr()
+	return netip.AddrPortFrom(first.Addr(), first.Port()+1)
 }

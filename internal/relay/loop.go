@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"net/netip"
 	"runtime"
 	"slices"
 	"sync"
@@ -53,7 +52,6 @@ type loop struct {
 	readUpTo clock.Time   // everything in the socket arrived after this
 	filter   filter       // the one on the socket
 	pipes    []*trunkPipe // of the core's subscribers
-	public   netip.AddrPort
 	sources  replySources
 	mailbox  chan func(now clock.Time)
 	reading  atomic.Bool // from before it opens the mailbox until it has read the socket
@@ -84,8 +82,8 @@ type roomRun struct {
 	run  trunk.Run
 }
 
-func newLoop(r *relay, index int, socket *rtc.Socket, public netip.AddrPort) *loop {
-	l := &loop{relay: r, clock: clock.New(), socket: socket, batch: rtc.NewBatch(readBatch), public: public, booked: map[string]int{}}
+func newLoop(r *relay, index int, socket *rtc.Socket) *loop {
+	l := &loop{relay: r, clock: clock.New(), socket: socket, batch: rtc.NewBatch(readBatch), booked: map[string]int{}}
 	socket.TimeArrivals()
 	l.sources = replySources{}
 	l.readUpTo = l.clock.Now()
@@ -120,7 +118,7 @@ func (l *loop) run(ctx context.Context) {
 	now := l.clock.Now
 	defer func() { l.core.flushLogs(now()) }()
 	var busy load
-	for began, reported, trimmed := now(), now(), now(); ctx.Err() == nil; {
+	for began, reported, sampled, trimmed := now(), now(), now(), now(); ctx.Err() == nil; {
 		var waited time.Duration
 		if len(l.core.rooms) > 0 {
 			waited = began.Sub(l.readUpTo)
@@ -129,6 +127,10 @@ func (l *loop) run(ctx context.Context) {
 		if began.Sub(reported) >= heartbeat.Interval(ledger.Relay) {
 			l.report(began)
 			reported = began
+		}
+		if began.Sub(sampled) >= senderReportEvery { // Each report measures the link anew.
+			l.relay.links.sample(l.core)
+			sampled = began
 		}
 		if began.Sub(trimmed) >= trimEvery {
 			l.core.spare, l.spare, trimmed = nil, inbox{}, began
@@ -236,7 +238,7 @@ func (l *loop) setFilter(now clock.Time) {
 	l.core.counts[countVideoDropped] += uint64(max(0, want.lots-l.filter.lots))
 	l.filter = want
 	if err := l.socket.DropVideo(&l.core.payloadTypes, want.lots, want.salt); err != nil {
-		slog.Warn("an overloaded loop could not change how much video it drops", "port", l.public.Port(), "err", err)
+		slog.Warn("an overloaded loop could not change how much video it drops", "port", l.socket.Addr().Port(), "err", err)
 	}
 }
 

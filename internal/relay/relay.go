@@ -51,6 +51,8 @@ type Config struct {
 	Loops int `placeholder:"N" help:"How many forwarding loops to run, each on a UDP port of its own. By default, one for each core."`
 	Nice  int `default:"-10" placeholder:"N" help:"The scheduling priority to take, where the system permits it, so that forwarding goes before other work on shared cores. 0 keeps the priority that the relay was started with."`
 
+	PublicAddr []string `placeholder:"HOST" help:"The addresses or names at which speakers reach this relay, as behind NAT. IPv4 and IPv6 together need --listen ::. By default, --advertise."`
+
 	// SyncMbps spares the disk about 0.2 MB/s for each room of six. It is off because a power cut can then lose 1.6 s of video.
 	// Set it where the disk wears out, or is shared with a store or the ledger. See journal/packet-log.md.
 	SyncMbps int `placeholder:"N" help:"Sync incoming video five times a second only while there is at most this much of it. More is synced only if it is not saved within 1.6 s. By default, as much as the disk keeps up with. Audio always is."`
@@ -68,10 +70,9 @@ type relay struct {
 	store    *packetlog.Store
 	link     tariff.Pool
 	gauge    *tariff.Gauge
-	// publicTCP is where speakers who have no UDP reach any of the loops.
-	publicTCP  netip.AddrPort
-	advertised atomic.Pointer[netip.Addr] // see followOwnName
-	stranded   atomic.Pointer[[]room.ID]  // see heartbeat.Report
+	links    *linkMetrics
+	public   atomic.Pointer[[]netip.Addr] // see followPublicHosts
+	stranded atomic.Pointer[[]room.ID]    // see heartbeat.Report
 
 	mu    sync.Mutex
 	rooms map[room.ID]*heldRoom
@@ -158,6 +159,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	store, stopStore := openStore(n, config.SyncMbps)
 	defer stopStore()
 	r.offers, r.store, r.gauge = map[seated]tokenBucket{}, store, n.Gauge(benchmarkPrice, gaugeTrust, maxLateness)
+	r.links = newLinkMetrics(n.Metrics)
 	r.peers.clients = map[string]*trunk.Client{}
 	r.peers.connect = func(addr string) *trunk.Client { return trunk.Connect(ctx, n.Mesh, addr) }
 	defer func() {
@@ -168,7 +170,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		}
 	}()
 
-	if err := r.listen(cmp.Or(config.Loops, min(runtime.GOMAXPROCS(0), trunk.MaxLoops))); err != nil {
+	if err := r.listen(cmp.Or(config.Loops, min(runtime.GOMAXPROCS(0), trunk.MaxLoops)), config.PublicAddr); err != nil {
 		return err
 	}
 	for _, l := range r.loops {
@@ -215,7 +217,7 @@ func (r *relay) report() (report heartbeat.Report) {
 	return report
 }
 
-func (r *relay) listen(loops int) error {
+func (r *relay) listen(loops int, public []string) error {
 	if loops < 1 || loops > trunk.MaxLoops {
 		return fmt.Errorf("--loops must be from 1 to %d, not %d", trunk.MaxLoops, loops)
 	}
@@ -223,24 +225,24 @@ func (r *relay) listen(loops int) error {
 	if err != nil {
 		return err
 	}
-	public, err := resolve(r.ctx, r.node.Advertise)
-	if err != nil {
+	if err := r.followPublicHosts(local, public); err != nil {
 		return err
 	}
-	r.advertised.Store(&public)
-	go r.followOwnName()
 	for index := range loops {
 		port := uint16(r.node.Port + index)
 		socket, err := rtc.Listen(netip.AddrPortFrom(local, port))
 		if err != nil {
 			return fmt.Errorf("%w; a relay needs %d UDP ports from --port on", err, loops)
 		}
-		r.loops = append(r.loops, newLoop(r, index, socket, netip.AddrPortFrom(public, port)))
+		r.loops = append(r.loops, newLoop(r, index, socket))
+	}
+	if err := r.loops[0].socket.CheckBuffers(); err != nil {
+		r.node.Log.Warn("this relay may drop packets in a burst", "err", err)
 	}
 	return nil
 }
 
-// resolve returns an address of host, since an ICE candidate cannot be a name.
+// resolve returns an address of host.
 func resolve(ctx context.Context, host string) (netip.Addr, error) {
 	addrs, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
 	if err != nil {
@@ -459,5 +461,6 @@ func (r *relay) answer(ctx context.Context, o trunk.Offer) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return offer.Answer(credentials, r.identity, r.candidate(l.public), r.candidate(r.publicTCP)), nil
+	udp, tcp, others := r.candidates(l)
+	return offer.Answer(credentials, r.identity, udp, tcp, others...), nil
 }

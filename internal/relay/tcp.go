@@ -47,12 +47,10 @@ func (r *relay) portOf(ufrag string) (netip.AddrPort, bool) {
 
 // listenTCP serves speakers whose networks block UDP, on the port after the mesh's.
 func (r *relay) listenTCP(running *sync.WaitGroup) error {
-	local, public := r.loops[0].socket.Addr(), r.loops[0].public
-	listener, err := connlimit.Listen(netip.AddrPortFrom(local.Addr(), local.Port()+1).String())
+	listener, err := connlimit.Listen(r.tcpAddr().String())
 	if err != nil {
 		return fmt.Errorf("%w; a relay needs the TCP port after --port", err)
 	}
-	r.publicTCP = netip.AddrPortFrom(public.Addr(), public.Port()+1)
 	context.AfterFunc(r.ctx, func() { _ = listener.Close() })
 	b := &bridges{relay: r, all: connlimit.NewPool(maxBridges), bySeat: map[string]*connlimit.Pool{}}
 	running.Go(func() {

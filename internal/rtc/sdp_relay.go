@@ -273,8 +273,8 @@ func (s section) has(key, value string) bool {
 }
 
 // Answer returns the relay's answer: ICE-lite, with a UDP candidate, and a passive
-// TCP one of lower priority for networks that block UDP.
-func (o *Offer) Answer(ours Credentials, id *Identity, udp, tcp netip.AddrPort) string {
+// TCP one of lower priority for networks that block UDP. Each of the other addresses gets two more, on the same ports.
+func (o *Offer) Answer(ours Credentials, id *Identity, udp, tcp netip.AddrPort, others ...netip.Addr) string {
 	mids, setup := o.mids(), "passive"
 	if o.Passive {
 		setup = "active"
@@ -301,12 +301,20 @@ func (o *Offer) Answer(ours Credentials, id *Identity, udp, tcp netip.AddrPort) 
 		}
 		w.transport(ours, setup)
 		if s.mid() == mids[0] {
-			w.line("a=candidate:1 1 udp 2130706431 %s %d typ host", udp.Addr(), udp.Port())
-			w.line("a=candidate:2 1 tcp 1671430143 %s %d typ host tcptype passive", tcp.Addr(), tcp.Port())
+			w.candidates(0, udp, tcp)
+			for i, addr := range others {
+				w.candidates(1+i, netip.AddrPortFrom(addr, udp.Port()), netip.AddrPortFrom(addr, tcp.Port()))
+			}
 			w.line("a=end-of-candidates")
 		}
 	}
 	return w.String()
+}
+
+// candidates writes those of the relay's nth address. Each address has a lower local preference (RFC 8445, 5.1.2.1) than the last.
+func (w *writer) candidates(n int, udp, tcp netip.AddrPort) {
+	w.line("a=candidate:%d 1 udp %d %s %d typ host", 2*n+1, 2130706431-n<<8, udp.Addr(), udp.Port())
+	w.line("a=candidate:%d 1 tcp %d %s %d typ host tcptype passive", 2*n+2, 1671430143-n<<8, tcp.Addr(), tcp.Port())
 }
 
 // echo opens the answer to a section with the offer's own m-line. A port of 0 rejects it.

@@ -16,7 +16,7 @@ const (
 	// MaxGSOBytes bounds its bytes.
 	MaxGSOBytes = 65000
 
-	// socketBuffer is asked for each way, and is capped by net.core.rmem_max. A
+	// socketBuffer is asked for each way, and is capped by net.core.rmem_max and wmem_max. A
 	// loop that is busy sending must not lose what arrives meanwhile.
 	socketBuffer = 16 << 20
 	// bufferStride holds the largest read, and is no power of two, so that the
@@ -85,6 +85,17 @@ func open(addr netip.AddrPort) (*Socket, error) {
 	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, socketBuffer)
 	s.tune()
 	return s, nil
+}
+
+// CheckBuffers returns an error if the system has cut either of the socket's buffers to under a quarter of what was asked for.
+func (s *Socket) CheckBuffers() error {
+	check := func(option int, limit string) error {
+		if size, _ := unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, option); size < socketBuffer/4 {
+			return fmt.Errorf("a UDP socket may hold only %d bytes; set %s to %d", size, limit, socketBuffer)
+		}
+		return nil
+	}
+	return errors.Join(check(unix.SO_RCVBUF, "net.core.rmem_max"), check(unix.SO_SNDBUF, "net.core.wmem_max"))
 }
 
 func (s *Socket) bind(addr netip.AddrPort) error {

@@ -85,8 +85,9 @@ type native struct {
 }
 
 func (s *Socket) tune() {
-	// With CAP_NET_ADMIN we get the whole buffer, whatever net.core.rmem_max says.
+	// With CAP_NET_ADMIN we get the whole buffers, whatever net.core.rmem_max and wmem_max say.
 	_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, socketBuffer)
+	_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, socketBuffer)
 }
 
 // SetGRO says whether a GSO batch reaches the socket whole. Otherwise the kernel splits it, as it does for a browser's.
