@@ -53,3 +53,19 @@ func (s *server) checkHearing(ctx context.Context) error {
 	return fmt.Errorf("no heartbeat comes from %v, which are running; check that this node's --advertise leads to it, "+
 		"and let UDP through to its --port", running)
 }
+
+// probeUnheardPeers tells the monitor which control nodes are running, of the nodes that it had not heard at its start.
+// It returns once each of those has been heard, or is down.
+func (s *server) probeUnheardPeers(ctx context.Context, unheard []string) {
+	var probing sync.WaitGroup
+	for _, peer := range s.mirror.Nodes(ledger.Control) {
+		probing.Go(func() {
+			for awaited := unheard; slices.Contains(awaited, peer.Name) && ctx.Err() == nil; awaited = s.health.Unheard() {
+				latest, _ := s.mirror.Node(peer.Name)
+				s.health.SetAnswers(latest, node.Answers(ctx, s.peers, latest))
+				clock.Sleep(ctx, heartbeat.Interval(ledger.Control))
+			}
+		})
+	}
+	probing.Wait()
+}

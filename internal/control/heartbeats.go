@@ -26,6 +26,7 @@ func (s *server) awaitHeartbeats(ctx context.Context) {
 		defer s.cell.Close()
 		return s.health.Unheard()
 	}
+	go s.probeUnheardPeers(ctx, unheard())
 	ctx, cancel := context.WithTimeout(ctx, heartbeat.Interval(ledger.Store)*3/2)
 	defer cancel()
 	for len(unheard()) > 0 {

@@ -42,6 +42,7 @@ type incarnation struct {
 type track struct {
 	ledger.Node // It is zero until the ledger lists the incarnation.
 
+	answers bool // see SetAnswers
 	heard   bool
 	arrived clock.Time    // when its last heartbeat came
 	at      time.Duration // the monitor's clock at its last heartbeat
@@ -70,6 +71,9 @@ func (t *track) silence(now time.Duration) time.Duration {
 func (t *track) overdue(now time.Duration) bool {
 	return t.silence(now) > timeout(t.Role)/2 || t.State == ledger.Down && !t.heard
 }
+
+// awaited reports whether the node is not down, and its first heartbeat is still to come.
+func (t *track) awaited() bool { return !t.heard && t.State != ledger.Down }
 
 func (t *track) fresh(now time.Duration) bool { return t.heard && now-t.at <= timeout(t.Role)/2 }
 
@@ -195,11 +199,18 @@ func (m *Monitor) Unheard() (names []string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for t := range m.all {
-		if !t.heard && t.State != ledger.Down && t.Name != m.self {
+		if t.awaited() && t.Name != m.self {
 			names = append(names, t.Name)
 		}
 	}
 	return names
+}
+
+// SetAnswers notes whether a control node of which no heartbeat has come answers a request.
+func (m *Monitor) SetAnswers(n ledger.Node, answers bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.track(incarnation{n.Name, n.Run}).answers = answers
 }
 
 // Audible counts the other nodes of which this very control node has lately had a heartbeat, and returns the rest, down or not.

@@ -92,6 +92,9 @@ type survey struct {
 	peers []*track
 	// minority says that the observer hears no other control node, and at most half of the cell.
 	minority bool
+	// undiscovered says that another control node is running, and that none of its heartbeats has ever come. The observer
+	// may be at a new address that DNS does not give yet, so it leaves the nodes that it has never heard to the others.
+	undiscovered bool
 }
 
 // observe sets every track's observation.
@@ -101,6 +104,7 @@ func observe(now time.Duration, self string, roles map[ledger.Role][]*track) {
 		s.current[role] = slices.DeleteFunc(slices.Clone(tracks), func(t *track) bool { return !t.fresh(now) })
 	}
 	s.peers = slices.DeleteFunc(slices.Clone(s.current[ledger.Control]), func(t *track) bool { return t.Name == self || t.report.View == nil })
+	s.undiscovered = slices.ContainsFunc(roles[ledger.Control], func(t *track) bool { return t.answers && t.awaited() })
 	if len(s.peers) == 0 && s.observeAlone(self) {
 		return
 	}
@@ -149,7 +153,8 @@ func (s *survey) observeSilence(self string, tracks []*track) {
 	zones, overdueZones := map[string]bool{}, map[string]bool{}
 	for _, t := range tracks {
 		missed := t.Name != self && t.overdue(s.now)
-		t.observed = observation{overdue: missed && s.agreed(t), backlog: t.report.Backlog}
+		excused := s.undiscovered && t.awaited()
+		t.observed = observation{overdue: missed && !excused && s.agreed(t), backlog: t.report.Backlog}
 		t.observed.starved = t.report.WakeDelay > maxWakeDelay && t.report.Busy < max(1, t.Resources.Cores)/3
 		t.observed.unknown = t.Name == self || !t.fresh(s.now) && !t.observed.overdue
 		if t.State == ledger.Down {
