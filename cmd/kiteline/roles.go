@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"kiteline.dev/kiteline/internal/control"
 	"kiteline.dev/kiteline/internal/edge"
@@ -18,12 +21,25 @@ import (
 )
 
 // play runs this process as one node, in a role with settings of type C.
-func play[C any](ctx context.Context, role ledger.Role, flags node.Flags, config C, run func(context.Context, *node.Node, C) error) error {
+func play[C any](
+	ctx context.Context, role ledger.Role, flags node.Flags, departure node.Departure,
+	config C, run func(context.Context, *node.Node, C) error,
+) error {
+	terminated := context.WithoutCancel(ctx)
+	if departure.DrainTimeout > 0 { // Either signal ends ctx, and now the two mean different things.
+		interrupted, forgetInterrupt := signal.NotifyContext(terminated, os.Interrupt)
+		defer forgetInterrupt()
+		term, forgetTerm := signal.NotifyContext(terminated, syscall.SIGTERM)
+		defer forgetTerm()
+		if ctx.Err() == nil {
+			ctx, terminated = interrupted, term
+		}
+	}
 	options := node.Options{OpenSuperblocks: bucket.OpenSuperblocks, Finisher: recovery.Finisher}
 	if role == ledger.Store {
 		options.Prepare = recovery.ServeDisk
 	}
-	err := node.Run(ctx, role, flags, options, func(ctx context.Context, n *node.Node) error { return run(ctx, n, config) })
+	err := departure.Run(ctx, terminated, role, flags, options, func(ctx context.Context, n *node.Node) error { return run(ctx, n, config) })
 	if errors.Is(err, node.ErrRestart) {
 		slog.Warn("restarting", "why", err)
 		return node.Restart()
@@ -39,26 +55,32 @@ type controlCmd struct {
 func (c *controlCmd) Validate() error { return errors.Join(c.Flags.Validate(), c.Config.Validate()) }
 
 func (c *controlCmd) Run(ctx context.Context) error {
-	return play(ctx, ledger.Control, c.Flags, c.Config, control.Run)
+	return play(ctx, ledger.Control, c.Flags, node.Departure{}, c.Config, control.Run)
 }
 
 type relayCmd struct {
 	node.Flags
+	node.Departure
 	relay.Config
 }
 
+func (c *relayCmd) Validate() error { return errors.Join(c.Flags.Validate(), c.Departure.Validate()) }
+
 func (c *relayCmd) Run(ctx context.Context) error {
-	return play(ctx, ledger.Relay, c.Flags, c.Config, relay.Run)
+	return play(ctx, ledger.Relay, c.Flags, c.Departure, c.Config, relay.Run)
 }
 
 type mixerCmd struct {
 	node.Flags
+	node.Departure
 	mixer.Config
 }
 
+func (c *mixerCmd) Validate() error { return errors.Join(c.Flags.Validate(), c.Departure.Validate()) }
+
 func (c *mixerCmd) Run(ctx context.Context) error {
 	mixer.TuneHeap()
-	return play(ctx, ledger.Mixer, c.Flags, c.Config, mixer.Run)
+	return play(ctx, ledger.Mixer, c.Flags, c.Departure, c.Config, mixer.Run)
 }
 
 type storeCmd struct {
@@ -69,16 +91,19 @@ type storeCmd struct {
 func (c *storeCmd) Validate() error { return errors.Join(c.Flags.Validate(), c.Config.Validate()) }
 
 func (c *storeCmd) Run(ctx context.Context) error {
-	return play(ctx, ledger.Store, c.Flags, c.Config, store.Run)
+	return play(ctx, ledger.Store, c.Flags, node.Departure{}, c.Config, store.Run)
 }
 
 type edgeCmd struct {
 	node.Flags
+	node.Departure
 	edge.Config
 }
 
+func (c *edgeCmd) Validate() error { return errors.Join(c.Flags.Validate(), c.Departure.Validate()) }
+
 func (c *edgeCmd) Run(ctx context.Context) error {
-	return play(ctx, ledger.Edge, c.Flags, c.Config, edge.Run)
+	return play(ctx, ledger.Edge, c.Flags, c.Departure, c.Config, edge.Run)
 }
 
 type secretCmd struct {

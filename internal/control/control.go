@@ -73,7 +73,7 @@ type Config struct {
 	WebhookTimeout time.Duration `default:"15s" help:"How long the webhook's receiver may take to answer (${default})."`
 	// TURN reaches speakers whose network blocks both UDP and TCP to the relays. How many that is was not measured, and no journal entry
 	// covers it. It is off because it needs servers of the operator's. Turn it on for speakers behind strict firewalls.
-	TURN       []string `name:"turn" and:"turn" placeholder:"URL" help:"TURN servers for speakers whose network blocks the relays, such as turns:turn.example.com:443."`
+	TURN       []string `name:"turn" and:"turn" placeholder:"URL" help:"TURN servers for speakers whose network blocks the relays, such as turns:turn.example.com:443. OBS takes only turn: URLs."`
 	TURNSecret string   `name:"turn-secret" and:"turn" help:"The secret from which the TURN servers check credentials (coturn's static-auth-secret). Best given in the environment."`
 
 	// TrustedProxies gives each viewer behind a proxy limits of their own. The gain was not measured. It is off because anybody can
@@ -307,6 +307,8 @@ func (s *server) report(actions []placement.Action) {
 			slog.Warn("a node is "+string(a.Kind), "peer", a.Subject, "reason", a.Reason)
 		case ledger.Up:
 			slog.Info("a node is up again", "peer", a.Subject)
+		case ledger.State(placement.Forgotten):
+			slog.Info("a node is forgotten", "peer", a.Subject, "reason", a.Reason)
 		default:
 			rooms[cause{a.Kind, a.Reason}] = append(rooms[cause{a.Kind, a.Reason}], a.Subject)
 		}

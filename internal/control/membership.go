@@ -318,8 +318,8 @@ func (s *server) removeNode(ctx context.Context, in *NamedNode) (*output[api.Rem
 		}
 	}
 	if refusal == nil {
-		steps := append(c.steps(next), ledger.Delete(ledger.NodeKey(n.Name)), ledger.Delete(ledger.BuildKey(n.Name)), ledger.DropObjection(n.Name))
-		refusal = s.commit(ctx, c, []ledger.Compare{ledger.Unchanged(ledger.NodeKey(n.Name), n.Rev)}, steps...)
+		removal := ledger.RemoveNode(n)
+		refusal = s.commit(ctx, c, removal.If, append(c.steps(next), removal.Then...)...)
 	}
 	return respond(api.Removal{Removed: true, WasMember: c.isMember(n), Cell: s.cells.Name()}, refusal)
 }

@@ -62,6 +62,8 @@ type Node struct {
 	Drain bool `json:"drain,omitempty"`
 	// DrainConfirmed says that the run has heard of that. Only the run itself sets it.
 	DrainConfirmed bool `json:"drain_confirmed,omitempty"`
+	// Disposable says that the record is to be removed once the node has left. See placement.ForgetAfter.
+	Disposable bool `json:"disposable,omitempty"`
 	// Rev is the revision of the record, to compare when changing it.
 	Rev int64 `json:"-"`
 }

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -52,6 +53,8 @@ type Node struct {
 	ChildCPU func() time.Duration
 	// Unready may be set before Announce. It returns why the role cannot do its job now, or nil.
 	Unready func() error
+	// HoldsUnsaved may be set before Announce. It reports whether the role has left media in its folder that no store has.
+	HoldsUnsaved func() bool
 	// Webhook, Peers and RTMP may be set before Announce, for the node's record.
 	Webhook bool
 	Peers   []string
@@ -72,6 +75,8 @@ type Node struct {
 	registered     atomic.Pointer[ledger.Node]
 	ledgerSeen     atomic.Pointer[time.Time] // when a write was last known to succeed
 	draining       chan struct{}
+	drainOnce      sync.Once
+	disposable     bool // see Departure
 }
 
 // Options are the steps of a node's start that other packages supply. Each may be nil.
@@ -286,7 +291,7 @@ func (n *Node) catchUp(ctx, runtime context.Context) error {
 func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) error {
 	record := ledger.Node{Name: n.Name, Role: n.Role, Zone: n.Zone, Site: n.Site, Addr: n.Addr(), Resources: n.resources()}
 	record.Webhook, record.Peers, record.RTMP = n.Webhook, n.Peers, n.RTMP
-	record.Version = version.String()
+	record.Version, record.Disposable = version.String(), n.disposable
 	if n.public != nil {
 		record.URL = n.url()
 	}

@@ -44,9 +44,10 @@ func (n *Node) NotReady() error {
 	if registered == nil {
 		return errJoining
 	}
-	if record, listed := n.Mirror.Node(n.Name); !listed && n.Mirror.Rev() >= registered.Rev {
+	if n.isRemoved() {
 		return errors.New("this node was removed from its cell; stop it, or restart it to join again")
-	} else if record.Run > registered.Run {
+	}
+	if record, _ := n.Mirror.Node(n.Name); record.Run > registered.Run {
 		return fmt.Errorf("the node at %s has taken this node's name; stop one of them", record.Addr)
 	}
 	if n.IsDraining() {

@@ -40,6 +40,13 @@ func (n *Node) IsDraining() bool {
 	}
 }
 
+func (n *Node) startDraining() {
+	n.drainOnce.Do(func() {
+		n.Log.Info("draining")
+		close(n.draining)
+	})
+}
+
 func (n *Node) watchForDrain(ctx context.Context) {
 	changes := n.Mirror.Subscribe()
 	defer changes.Close()
@@ -52,8 +59,7 @@ func (n *Node) watchForDrain(ctx context.Context) {
 				changes.Take()
 			}
 		case n.confirmDrain(ctx, self):
-			n.Log.Info("draining")
-			close(n.draining)
+			n.startDraining()
 			return
 		default:
 			clock.Sleep(ctx, ledger.ProbeInterval)

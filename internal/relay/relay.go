@@ -187,6 +187,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	n.Mesh.Mux.Handle("GET "+trunk.OccupantPath, trunk.OccupantHandler(r.occupant))
 	n.Mesh.Mux.Handle("GET "+presence.Path, presence.Handler(r.reportPresence))
 	n.EnforceSeats = r.enforceSeats
+	n.HoldsUnsaved = func() bool { return len(store.Owing()) > 0 }
 	err = n.Announce(ctx, r.report)
 	r.mu.Unlock()
 	if err != nil {

@@ -42,6 +42,8 @@ type Planner struct {
 	cursor int    // The first of the rooms that the next sweep may rebalance.
 	pruned int    // The first of the rooms whose sources the next sweep may prune.
 	ended  map[room.ID]ending
+
+	downSince map[uint64]clock.Time // When this planner first saw each disposable node down, by its run.
 }
 
 // An ending is when a room ended, and when the planner next tries to retire it.
@@ -151,7 +153,7 @@ func (p *Planner) plan(now clock.Time) (plan, retirements []Action) {
 	if self := c.Node(p.self); len(s.actions) == 0 && (self == nil || !health.ShortOfCPU(self.Report)) {
 		s.rebalance(p.window)
 	}
-	return s.actions, p.retirements(now)
+	return append(s.actions, p.departures(now)...), p.retirements(now)
 }
 
 // fromOwnShare turns a plan that every control node has made, so that each begins at a

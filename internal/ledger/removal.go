@@ -1,0 +1,9 @@
+package ledger
+
+// RemoveNode is the transaction that deletes all that the ledger has of n, unless its record has changed since n was read.
+func RemoveNode(n Node) Txn {
+	return Txn{
+		If:   []Compare{Unchanged(NodeKey(n.Name), n.Rev)},
+		Then: []Op{Delete(NodeKey(n.Name)), Delete(BuildKey(n.Name)), DropObjection(n.Name)},
+	}
+}
