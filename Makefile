@@ -11,6 +11,8 @@ GSTREAMER := python3-gi gir1.2-gst-plugins-bad-1.0 $(addprefix gstreamer1.0-,nic
 # Outside senders for the end-to-end tests, which run with those that could be installed.
 LIBDATACHANNEL := e2e/testdata/libdatachannel/node_modules
 FFMPEG_WHIP := bin/tools/_ffmpeg
+# It renders the chart for the end-to-end test of that.
+HELM := bin/tools/_helm
 # The type checker, and the stock players of the end-to-end tests.
 WEB_TOOLS := web/node_modules/.package-lock.json
 
@@ -45,7 +47,7 @@ unit: tools $(WEB_TOOLS) ## Test the packages, under the race detector
 	cd web && npm test
 
 # With the release made first, the tests of installing find its packages compiled.
-e2e: build release tools $(WEB_TOOLS) $(ETCD) $(LIBDATACHANNEL) $(FFMPEG_WHIP) ## Test real cells, with real clients and faults
+e2e: build release tools $(WEB_TOOLS) $(ETCD) $(LIBDATACHANNEL) $(FFMPEG_WHIP) $(HELM) ## Test real cells, with real clients and faults
 	go mod download # The Go example is built from the module cache.
 	go run ./scripts/e2e
 
@@ -63,7 +65,7 @@ licences: ## Rewrite THIRD-PARTY.md after a change of the dependencies
 	go run ./scripts/release -licences
 
 tools:
-	@scripts/need ffmpeg chromium espeak-ng varnish varnish-vmod-digest firefox-esr iproute2 nftables ceph-mon ceph-osd radosgw curl openssl etcd-server $(GSTREAMER) $(FONTS)
+	@scripts/need ffmpeg chromium espeak-ng varnish varnish-vmod-digest nginx firefox-esr iproute2 nftables ceph-mon ceph-osd radosgw curl openssl etcd-server $(GSTREAMER) $(FONTS)
 
 clean: ## Remove what was built. Recordings in data/ are kept
 	rm -rf bin web/node_modules web/types $(LIBDATACHANNEL)
@@ -84,3 +86,7 @@ $(LIBDATACHANNEL): e2e/testdata/libdatachannel/package-lock.json
 $(FFMPEG_WHIP):
 	command -v micromamba >/dev/null && timeout 600 micromamba create -q -y -p $(abspath $@) -c conda-forge 'ffmpeg=9.*=gpl*' || \
 		{ rm -rf $@; echo "The tests run without FFmpeg's WHIP muxer, which takes micromamba to install."; }
+
+$(HELM):
+	command -v micromamba >/dev/null && timeout 600 micromamba create -q -y -p $(abspath $@) -c conda-forge 'kubernetes-helm=4.*' || \
+		{ rm -rf $@; echo "The tests run without the Helm chart's, since Helm takes micromamba to install."; }

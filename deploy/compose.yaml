@@ -3,6 +3,7 @@
 # The nodes share the host's network, since a relay must advertise an address that
 # browsers can reach. To let other machines in, set HOST to that address before the first
 # start. The control nodes' volumes remember it, and the cell starts at no other.
+# For the relays, set the host's net.core.rmem_max and net.core.wmem_max to 16777216.
 #
 #   docker compose -f deploy/compose.yaml exec control-0 kiteline token operator
 

@@ -57,6 +57,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [One answer](one-answer.md) for each seat change, by compare-and-swap, with no leader among the control nodes.
 - [Mutes](mutes.md): the speaker, the host and the operator have one each.
 - [Backstage](backstage.md): one notion of on air for backstage, rehearsals and muted video.
+- [Kubernetes](kubernetes.md): a node drains itself on SIGTERM only if it is told to, and the cell forgets disposable nodes.
 - [Webhooks](webhook-ids.md) carry one event each, so that a retry keeps its id.
 - [One service](one-service.md) of several cells: ids name their cell, requests are forwarded, and one idempotency key follows one plan.
 - [Ids before requests](ids-before-requests.md): a signed id opens a room in one cell, and one home cell records bare keys.
@@ -155,6 +156,8 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 
 ## Knowing that it works
 
+- [Outside specifications](outside-specs.md): 26 mismatches with encoders, players, CDNs and object stores, and what became of each.
+- [Sizing](sizing.md): the runs and the arithmetic behind the manual's counts of machines.
 - [The tests of format 6](the-tests-of-format-6.md): which had become weaker, and what restoring them found.
 - [The tests since the ladder](the-tests-of-the-ladder.md): the same for the ladder, the holes and the tail.
 - [Tests that fail by chance](failures-by-chance.md): a cut that leaked, what 1,826 runs found, and the thinnest margins.

@@ -1,0 +1,51 @@
+{{- if lt (int .Values.control.replicas) 3 }}{{ fail "control.replicas must be at least 3" }}{{ end }}
+{{- if not (and .Values.control.storage .Values.store.storage) }}{{ fail "control nodes and stores need storage" }}{{ end }}
+{{- if or .Values.mixer.storage .Values.edge.storage }}{{ fail "mixers and edges take no storage" }}{{ end }}
+
+{{- range $role := list "control" "store" "relay" "mixer" "edge" }}
+{{- $own := get $.Values $role }}{{ $it := list $ $role }}{{ $named := include "kiteline.named" $it }}
+{{- $kind := ternary "StatefulSet" "Deployment" (eq $named "true") }}{{ $replicas := $own.replicas }}
+{{- if and $.Values.autoscaling.prometheus $own.maxReplicas }}{{/* An upgrade keeps the count that autoscaling has chosen. */}}
+{{- $replicas = lookup "apps/v1" $kind $.Release.Namespace (include "kiteline.name" $it) | dig "spec" "replicas" $replicas }}
+{{- end }}
+---
+apiVersion: apps/v1
+kind: {{ $kind }}
+metadata: {{- include "kiteline.metadata" $it | nindent 2 }}
+spec:
+  replicas: {{ $replicas }}
+  {{- /* A rolling update leaves rooms this long to connect to their new standby. */}}
+  minReadySeconds: {{ if eq $role "relay" }}30{{ else }}5{{ end }}
+  {{- if $named }}
+  serviceName: {{ include "kiteline.name" (list $ "nodes") }}
+  {{- /* No control node is ready before the others have started. */}}
+  podManagementPolicy: Parallel
+  {{- else }}
+  strategy: {rollingUpdate: {maxSurge: 1, maxUnavailable: 0}}
+  {{- end }}
+  selector:
+    matchLabels: {{- include "kiteline.labels" $it | nindent 6 }}
+  template:
+    metadata:
+      labels: {{- include "kiteline.labels" $it | nindent 8 }}
+      annotations: {prometheus.io/scrape: "true", prometheus.io/port: "7099"}
+    spec: {{- mergeOverwrite (include "kiteline.pod" $it | fromYaml) $own.pod | toYaml | nindent 6 }}
+  {{- if $own.storage }}
+  volumeClaimTemplates:
+    - metadata: {name: data}
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources: {requests: {storage: {{ $own.storage }}}}
+        {{- with $own.storageClass }}
+        storageClassName: {{ quote . }}
+        {{- end }}
+  {{- end }}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {{- include "kiteline.metadata" $it | nindent 2 }}
+spec:
+  maxUnavailable: 1
+  selector:
+    matchLabels: {{- include "kiteline.labels" $it | nindent 6 }}
+{{- end }}
