@@ -48,7 +48,10 @@ func (r singleReply) String() string {
 
 // send makes the request on a connection of its own.
 func (q singleTry) send() singleReply {
-	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, max(1, q.from))}}
+	var dialer net.Dialer
+	if q.from > 0 {
+		dialer.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 0, 0, q.from)}
+	}
 	return q.via(context.Background(), &http.Client{Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}})
 }
 
