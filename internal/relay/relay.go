@@ -21,25 +21,18 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"net"
 	"net/netip"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/heartbeat"
-	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/presence"
 	"kiteline.dev/kiteline/internal/relay/packetlog"
-	"kiteline.dev/kiteline/internal/retry"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/tariff"
@@ -78,64 +71,6 @@ type relay struct {
 	rooms map[room.ID]*heldRoom
 	// offers limits each speaker who has made an offer lately.
 	offers map[seated]tokenBucket
-}
-
-// seated names one speaker of one room.
-type seated struct {
-	room    room.ID
-	speaker room.Speaker
-}
-
-// A heldRoom is a room that one of our loops has.
-type heldRoom struct {
-	loop    *loop
-	expires clock.Time // never, while the room is ours and has not ended
-	primary string
-	weight  int
-	told    toldSeats
-	// logOnly says that the room has ended or is no longer ours. We keep only its log, until the feed has passed expires.
-	logOnly bool
-}
-
-// weigh books the room's work on its loop, in place of what was booked before.
-func (p *heldRoom) weigh(primary string, weight int) {
-	if p.loop.booked[p.primary] -= p.weight; p.loop.booked[p.primary] == 0 {
-		delete(p.loop.booked, p.primary)
-	}
-	p.primary, p.weight = primary, weight
-	if weight > 0 {
-		p.loop.booked[primary] += weight
-	}
-}
-
-// weightOf grows as a room's work does: a speaker costs about as much to receive as
-// to send to four others, and a real camera about five times as much as the standard profile.
-func weightOf(state ledger.Room) int {
-	n := max(1, state.Seats.Taken(), state.Placement.Booking.Speakers)
-	switch {
-	case state.Placement.Engine == room.Real:
-		return n * (n + 3) * 5
-	case state.Placement.Profile == feed.Thin:
-		return n * (n + 3) / 3
-	}
-	return n * (n + 3)
-}
-
-const (
-	// A loop with few rooms spends its time on waking up. So beyond the first few, loops
-	// are taken into use one for each loopWeight, which is about a quarter of a core.
-	firstLoops = 4
-	loopWeight = 2000
-)
-
-// loopFor returns the loop for one more of a primary's rooms.
-func (r *relay) loopFor(primary string) *loop {
-	total := 0
-	for _, l := range r.loops {
-		total += l.booked[primary]
-	}
-	inUse := r.loops[:min(len(r.loops), max(firstLoops, 1+total/loopWeight))]
-	return slices.MinFunc(inUse, func(a, b *loop) int { return a.booked[primary] - b.booked[primary] })
 }
 
 // Run serves as a relay until ctx ends, or until it has been drained.
@@ -250,218 +185,4 @@ func resolve(ctx context.Context, host string) (netip.Addr, error) {
 		return netip.Addr{}, fmt.Errorf("find the relay's own address: %w", err)
 	}
 	return addrs[0].Unmap(), nil
-}
-
-// longestStranding bounds the wait for an assignment in a room whose encoder still sends to us. It may have ended without our hearing.
-const longestStranding = time.Minute
-
-func (r *relay) followLedger() error {
-	changes := r.node.Mirror.Subscribe()
-	defer changes.Close()
-	r.resizePools()
-	sweep := time.NewTicker(tidyEvery)
-	defer sweep.Stop()
-	for draining := time.Now(); ; {
-		select {
-		case <-r.ctx.Done():
-			return nil
-		case <-changes.C:
-			changed := changes.Take()
-			for _, id := range changed.Rooms {
-				r.update(id)
-			}
-			if changed.Nodes {
-				r.updatePeers()
-			}
-		case <-sweep.C:
-			r.resizePools()
-			switch left := r.sweep(); {
-			case !r.node.IsDraining():
-				draining = time.Now()
-			case left == 0 && r.store.Empty():
-				return nil
-			case time.Since(draining) > retry.LogInterval && r.report().SoleRelayOf != nil:
-				draining = time.Now()
-				r.node.Log.Warn("the drain waits for encoders and other speakers who send only to this relay; "+
-					"have them connect again, or stop the relay and take them off the air", "rooms", left)
-			case time.Since(draining) > retry.LogInterval && len(r.roomsThat((*heldRoom).isLogOnly)) == left:
-				draining = time.Now()
-				r.node.Log.Warn("the drain waits until what was said on this relay is in the recordings; "+
-					"bring back the mixers and the stores, or stop the relay and risk losing it", "rooms", left)
-			}
-		}
-	}
-}
-
-// update tells a room's loop what the mirror says of it now, and returns that
-// loop if the room is ours. The lock keeps a loop from hearing an older state
-// after a newer one.
-func (r *relay) update(id room.ID) *loop {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	state, _ := r.node.Mirror.Room(id)
-	ch, ours := r.assignmentOf(id, state)
-	p, primary := r.rooms[id], state.Placement.Relay.Node
-	switch {
-	case !ours && (p == nil || p.logOnly):
-		return nil
-	case p == nil:
-		p = &heldRoom{loop: r.loopFor(primary), told: toldSeats{mixer: state.Placement.Mixer, layout: layoutOf(&state.Seats)}}
-		r.rooms[id] = p
-	}
-	p.weigh(primary, weightOf(state))
-	r.tellMixer(&p.told, state)
-	p.loop.post(func(now clock.Time) { p.loop.core.carry(now, ch) })
-	if !ours {
-		// The speakers may not have been told yet, and they move before they let go.
-		p.expires = min(p.expires, r.node.Clock.Now().Add(room.MoveTime))
-		return nil
-	}
-	p.expires, p.logOnly = never, false
-	return p.loop
-}
-
-func (r *relay) assignmentOf(id room.ID, state ledger.Room) (ch roomSpec, ours bool) {
-	n, placement := r.node, state.Placement
-	ch = roomSpec{
-		room: id, opened: placement.Booking.At, seats: state.Seats.Seat,
-		onAirAt: state.Seats.OnAirAt, primary: placement.Relay.HeldBy(n.Name, n.Run),
-	}
-	ch.unknown, ch.ended = placement.Relay.Vacant(), state.Seats.Ended
-	ch.setStaging(&state.Seats)
-	ch.real = placement.Engine == room.Real
-	ch.thin = placement.Profile == feed.Thin
-	for i, t := range state.Seats.Takeovers {
-		if t.Relay != n.Name {
-			ch.takeovers[i] = t.Count
-		}
-	}
-	post, other := placement.Standby, placement.Relay
-	if ch.primary {
-		post, other = other, post
-	}
-	if ours = post.HeldBy(n.Name, n.Run); ours {
-		ch.epoch = post.Epoch
-	}
-	ch.source, ch.peerSource = placement.SourceOf(n.Name, n.Run), placement.SourceOf(other.Node, other.Run)
-	for _, source := range placement.Sources {
-		if source.ID == ch.peerSource {
-			ch.peerFrom = source.From
-		}
-	}
-	if peer, ok := n.Mirror.Node(other.Node); ok && peer.Name != n.Name {
-		ch.peer = peer.Addr
-	}
-	return ch, ours && !state.Seats.Ended
-}
-
-func (r *relay) updatePeers() {
-	addrs := map[string]bool{}
-	for _, peer := range r.node.Mirror.Nodes(ledger.Relay) {
-		addrs[peer.Addr] = true
-	}
-	r.peers.keep(addrs)
-}
-
-// sweep shelves the rooms that have lingered long enough, and returns how many are left, shelved or not.
-// One whose encoder still sends to us lingers on, since an encoder follows no move.
-func (r *relay) sweep() int {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	now := r.node.Clock.Now()
-	var stranded []room.ID
-	for id, p := range r.rooms {
-		switch {
-		case p.expires == never || p.logOnly:
-		case p.loop.hearsEncoder(id) && now.Sub(p.expires) < longestStranding:
-			stranded = append(stranded, id)
-		case p.expires <= now:
-			p.weigh("", 0)
-			p.logOnly = true
-			p.loop.post(func(now clock.Time) { p.loop.core.carry(now, roomSpec{room: id, logOnly: true}) })
-		}
-	}
-	stranded = stranded[:min(len(stranded), heartbeat.MaxStranded)] // The map's order gives each its turn.
-	r.stranded.Store(&stranded)
-	maps.DeleteFunc(r.offers, func(_ seated, a tokenBucket) bool { return now.Sub(a.spent).Abs() > offerBurst })
-	return len(r.rooms)
-}
-
-// home returns the loop that has a room. Any loop can say that it has not.
-func (r *relay) home(id room.ID) *loop {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if p := r.rooms[id]; p != nil {
-		return p.loop
-	}
-	return r.loops[0]
-}
-
-// allowOffer charges a speaker for an offer, before any work is done on it.
-func (r *relay) allowOffer(who seated) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	a := r.offers[who]
-	allowed := a.take(r.node.Clock.Now(), offerCost, offerBurst)
-	r.offers[who] = a
-	return allowed
-}
-
-// awaitSeat returns once we know the room and the seat that an offer is for. Control may have sent us the seat ahead of the ledger.
-func (r *relay) awaitSeat(ctx context.Context, o trunk.Offer) error {
-	state, _ := r.node.Mirror.Room(o.Room)
-	_, ours := r.assignmentOf(o.Room, state)
-	i := state.Seats.Find(o.Speaker)
-	if ours && i >= 0 && state.Seats.Seat[i].Since >= o.Since && state.Seats.Takeovers[i].Count >= o.Takeovers {
-		return nil
-	}
-	return r.node.Mirror.WaitFor(ctx, o.Revision)
-}
-
-// answer admits a speaker's offer, and returns the SDP with which they can connect.
-func (r *relay) answer(ctx context.Context, o trunk.Offer) (string, error) {
-	who := seated{o.Room, o.Speaker}
-	if !r.allowOffer(who) {
-		r.counters[countOfferRefused].Inc()
-		return "", trunk.ErrTooManyOffers
-	}
-	if err := r.awaitSeat(ctx, o); err != nil {
-		return "", err
-	}
-	audio, video := rtc.PCMU, rtc.H264
-	state, _ := r.node.Mirror.Room(o.Room)
-	realRoom := state.Placement.Engine == room.Real
-	if realRoom {
-		audio, video = rtc.Opus, rtc.VP8
-	}
-	offer, err := rtc.ParseOffer(o.SDP, audio)
-	if err != nil {
-		return "", fmt.Errorf("%w: %w", trunk.ErrBadOffer, err)
-	}
-	offer.PreferredVideo = video
-	if !realRoom {
-		offer.MaxVideoBitrate = syntheticVideoBitrate
-	}
-	l := r.update(o.Room)
-	if l == nil {
-		return "", trunk.ErrNotHere
-	}
-	credentials, admitted := l.newCredentials(who), make(chan error, 1)
-	l.post(func(now clock.Time) {
-		var err error
-		if credentials, err = l.core.admit(now, o, offer, credentials); err == nil {
-			offer.PreferredVideo = l.core.codecFor(o)
-		}
-		admitted <- err
-	})
-	select {
-	case err = <-admitted:
-	case <-ctx.Done():
-		err = ctx.Err()
-	}
-	if err != nil {
-		return "", err
-	}
-	udp, tcp, others := r.candidates(l)
-	return offer.Answer(credentials, r.identity, udp, tcp, others...), nil
 }

@@ -1,0 +1,171 @@
+package relay
+
+import (
+	"maps"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/heartbeat"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/retry"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+// A heldRoom is a room that one of our loops has.
+type heldRoom struct {
+	loop    *loop
+	expires clock.Time // never, while the room is ours and has not ended
+	primary string
+	weight  int
+	told    toldSeats
+	// logOnly says that the room has ended or is no longer ours. We keep only its log, until the feed has passed expires.
+	logOnly bool
+}
+
+// longestStranding is how long the relay goes on with a room that it has lost, while the room's encoder still sends to it. Control
+// should assign the room back by then. The wait must end, since the room may have ended without the relay hearing of it.
+const longestStranding = time.Minute
+
+func (r *relay) followLedger() error {
+	changes := r.node.Mirror.Subscribe()
+	defer changes.Close()
+	r.resizePools()
+	sweep := time.NewTicker(tidyEvery)
+	defer sweep.Stop()
+	for draining := time.Now(); ; {
+		select {
+		case <-r.ctx.Done():
+			return nil
+		case <-changes.C:
+			changed := changes.Take()
+			for _, id := range changed.Rooms {
+				r.update(id)
+			}
+			if changed.Nodes {
+				r.updatePeers()
+			}
+		case <-sweep.C:
+			r.resizePools()
+			switch left := r.sweep(); {
+			case !r.node.IsDraining():
+				draining = time.Now()
+			case left == 0 && r.store.Empty():
+				return nil
+			case time.Since(draining) > retry.LogInterval && r.report().SoleRelayOf != nil:
+				draining = time.Now()
+				r.node.Log.Warn("the drain waits for encoders and other speakers who send only to this relay; "+
+					"have them connect again, or stop the relay and take them off the air", "rooms", left)
+			case time.Since(draining) > retry.LogInterval && len(r.roomsThat((*heldRoom).isLogOnly)) == left:
+				draining = time.Now()
+				r.node.Log.Warn("the drain waits until what was said on this relay is in the recordings; "+
+					"bring back the mixers and the stores, or stop the relay and risk losing it", "rooms", left)
+			}
+		}
+	}
+}
+
+// update tells a room's loop what the mirror says of it now, and returns that
+// loop if the room is ours. The lock keeps a loop from hearing an older state
+// after a newer one.
+func (r *relay) update(id room.ID) *loop {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	state, _ := r.node.Mirror.Room(id)
+	spec, ours := r.specOf(id, state)
+	p, primary := r.rooms[id], state.Placement.Relay.Node
+	switch {
+	case !ours && (p == nil || p.logOnly):
+		return nil
+	case p == nil:
+		p = &heldRoom{loop: r.loopFor(primary), told: toldSeats{mixer: state.Placement.Mixer, layout: layoutOf(&state.Seats)}}
+		r.rooms[id] = p
+	}
+	p.weigh(primary, weightOf(state))
+	r.tellMixer(&p.told, state)
+	p.loop.post(func(now clock.Time) { p.loop.core.carry(now, spec) })
+	if !ours {
+		// The speakers may not have been told yet, and they move before they let go.
+		p.expires = min(p.expires, r.node.Clock.Now().Add(room.MoveTime))
+		return nil
+	}
+	p.expires, p.logOnly = never, false
+	return p.loop
+}
+
+// specOf returns what a loop needs to know of a room's state. ours says that the room is assigned to this relay, and has not ended.
+func (r *relay) specOf(id room.ID, state ledger.Room) (spec roomSpec, ours bool) {
+	n, placement := r.node, state.Placement
+	spec = roomSpec{
+		room: id, opened: placement.Booking.At, seats: state.Seats.Seat,
+		onAirAt: state.Seats.OnAirAt, primary: placement.Relay.HeldBy(n.Name, n.Run),
+	}
+	spec.unknown, spec.ended = placement.Relay.Vacant(), state.Seats.Ended
+	spec.setStaging(&state.Seats)
+	spec.real = placement.Engine == room.Real
+	spec.thin = placement.Profile == feed.Thin
+	for i, t := range state.Seats.Takeovers {
+		if t.Relay != n.Name {
+			spec.takeovers[i] = t.Count
+		}
+	}
+	own, other := placement.Standby, placement.Relay
+	if spec.primary {
+		own, other = other, own
+	}
+	if ours = own.HeldBy(n.Name, n.Run); ours {
+		spec.epoch = own.Epoch
+	}
+	spec.source, spec.peerSource = placement.SourceOf(n.Name, n.Run), placement.SourceOf(other.Node, other.Run)
+	for _, source := range placement.Sources {
+		if source.ID == spec.peerSource {
+			spec.peerFrom = source.From
+		}
+	}
+	if peer, ok := n.Mirror.Node(other.Node); ok && peer.Name != n.Name {
+		spec.peer = peer.Addr
+	}
+	return spec, ours && !state.Seats.Ended
+}
+
+func (r *relay) updatePeers() {
+	addrs := map[string]bool{}
+	for _, peer := range r.node.Mirror.Nodes(ledger.Relay) {
+		addrs[peer.Addr] = true
+	}
+	r.peers.keep(addrs)
+}
+
+// sweep stops forwarding the rooms whose time has expired, and keeps only their logs. It returns how many rooms are held, those
+// included. A room whose encoder still sends to this relay is forwarded for longer, since an encoder cannot follow a move.
+func (r *relay) sweep() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := r.node.Clock.Now()
+	var stranded []room.ID
+	for id, p := range r.rooms {
+		switch {
+		case p.expires == never || p.logOnly:
+		case p.loop.hearsEncoder(id) && now.Sub(p.expires) < longestStranding:
+			stranded = append(stranded, id)
+		case p.expires <= now:
+			p.weigh("", 0)
+			p.logOnly = true
+			p.loop.post(func(now clock.Time) { p.loop.core.carry(now, roomSpec{room: id, logOnly: true}) })
+		}
+	}
+	stranded = stranded[:min(len(stranded), heartbeat.MaxStranded)] // The map's order gives each its turn.
+	r.stranded.Store(&stranded)
+	maps.DeleteFunc(r.offers, func(_ seated, a tokenBucket) bool { return now.Sub(a.spent).Abs() > offerBurst })
+	return len(r.rooms)
+}
+
+// home returns the loop that has a room. For an unknown room it returns the first loop, which will answer that it lacks it.
+func (r *relay) home(id room.ID) *loop {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if p := r.rooms[id]; p != nil {
+		return p.loop
+	}
+	return r.loops[0]
+}
