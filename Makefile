@@ -40,6 +40,7 @@ lint: $(LINT) $(WEB_TOOLS) ## Check format and style
 	go mod tidy -diff
 	$(LINT) run ./...
 	cd web && npx tsc -p jsconfig.json
+	! git --no-pager grep -nE '.{141}' -- '*.js' '*.mjs' '*.ts' # No line is over 140 characters.
 
 unit: tools $(WEB_TOOLS) ## Test the packages, under the race detector
 	go test -race $$(go list $(PACKAGES) | grep -v /sim$$)

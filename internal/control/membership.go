@@ -132,13 +132,16 @@ func (c nodeSnapshot) mayDrain(n ledger.Node) *api.Error {
 	case c.changing():
 		return errChanging()
 	case left < c.list.Majority():
-		return refuse(api.Unsafe, "draining %s would stop the ledger: %d of its %d members would be left voting and in reach of each other, and it needs %d; "+
-			"`kiteline node members` shows them; first bring back, replace or demote the others", n.Name, left, len(c.list.Addrs), c.list.Majority())
+		return refuse(api.Unsafe,
+			"draining %s would stop the ledger: %d of its %d members would be left voting and in reach of each other, and it needs %d; "+
+				"`kiteline node members` shows them; first bring back, replace or demote the others",
+			n.Name, left, len(c.list.Addrs), c.list.Majority())
 	}
 	return nil
 }
 
-// awaitDispensable returns once the ledger can do without this drained node. Another member may have been lost since the drain was accepted.
+// awaitDispensable returns once the ledger can do without this drained node.
+// Another member may have been lost since the drain was accepted.
 func (s *server) awaitDispensable(ctx context.Context) {
 	warnings := rate.Sometimes{Interval: retry.LogInterval}
 	for again := ctx.Err() == nil; again; again = clock.Sleep(ctx, time.Second) {
@@ -167,7 +170,8 @@ func (c nodeSnapshot) mayDrainStore(n ledger.Node) (unchanged []ledger.Compare, 
 		}
 	}
 	if others := len(unchanged) - 1; others-len(draining) < min(bucket.Quorum, others) {
-		return nil, refuse(api.Unsafe, "%s has been drained, and too few stores would be left without %s too; start it again first, or add a store", draining[0], n.Name)
+		return nil, refuse(api.Unsafe,
+			"%s has been drained, and too few stores would be left without %s too; start it again first, or add a store", draining[0], n.Name)
 	}
 	return unchanged, nil
 }
@@ -207,7 +211,8 @@ func (c nodeSnapshot) change(add, drop string) (ledger.Members, *api.Error) {
 	}
 	if voters < after.Majority() {
 		return next, refuse(api.Unsafe, "that would stop the ledger: %d of its %d members would be voting, and it would need %d; "+
-			"`kiteline node members` shows them; first bring back, replace or remove those that do not vote", voters, len(after.Addrs), after.Majority())
+			"`kiteline node members` shows them; first bring back, replace or remove those that do not vote",
+			voters, len(after.Addrs), after.Majority())
 	}
 	return next, nil
 }
@@ -226,7 +231,8 @@ func (c nodeSnapshot) address(who string) (string, *api.Error) {
 		return n.Addr, nil
 	}
 	if _, _, err := net.SplitHostPort(who); err != nil && who != "" {
-		return "", refuse(api.NotFound, "there is no control node %q; a new one must be running before it is added; `kiteline node list` shows them", who)
+		return "", refuse(api.NotFound,
+			"there is no control node %q; a new one must be running before it is added; `kiteline node list` shows them", who)
 	}
 	return who, nil
 }
@@ -237,7 +243,8 @@ func (s *server) mayJoin(ctx context.Context, c nodeSnapshot, addr string) *api.
 		return nil
 	}
 	only := ledger.Members{Cluster: c.list.Cluster, Joining: addr}
-	if state := s.memberStates(ctx, only)[addr].State; c.at(addr).State != ledger.Up || state == ledgermember.Silent || state == ledgermember.Refused {
+	state := s.memberStates(ctx, only)[addr].State
+	if c.at(addr).State != ledger.Up || state == ledgermember.Silent || state == ledgermember.Refused {
 		return refuse(api.Unsafe, "no control node of this cell is up and ready to join at %s (its member is %s); "+
 			"start one there on an empty folder, and let the others reach its ports P+2 and P+3", addr, state)
 	}
@@ -276,7 +283,8 @@ func (s *server) changeMembers(ctx context.Context, in *struct {
 	case unknownDrop != nil:
 		refusal = unknownDrop
 	case add == drop:
-		refusal = refuse(api.BadRequest, "name a node to add, another to remove, or both; a member whose name has moved to a new address is given as HOST:PORT")
+		refusal = refuse(api.BadRequest,
+			"name a node to add, another to remove, or both; a member whose name has moved to a new address is given as HOST:PORT")
 	case add != "" && drop != "" && !c.list.Has(drop) && !c.list.Has(add):
 		refusal = refuse(api.NotFound, "%s is not a member of the ledger; `kiteline node members` shows them", in.Body.Remove)
 	default:

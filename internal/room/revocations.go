@@ -50,7 +50,8 @@ type Revocation struct {
 	VideoOffAt   clock.Time  `json:"video_off_at,omitempty"`
 	VideoStopped bool        `json:"video_stopped,omitempty"`
 
-	// VideoOnly says that a MuteVideo has ended the picture, and the on-air interval goes on. Since is then Version, with which no stream began.
+	// VideoOnly says that a MuteVideo has ended the picture, and the on-air interval goes on.
+	// Since is then Version, with which no stream began.
 	VideoOnly bool `json:"video_only,omitempty"`
 
 	Position
@@ -123,11 +124,14 @@ func count[T any](list []T, is func(T) bool) (n int) {
 func (s *Seats) noteRevocations(earlier *Seats) {
 	for i, was := range earlier.Seat {
 		if was.endsIn(s.Seat[i]) {
-			revocation := Revocation{Version: s.Version, Seat: i, Speaker: was.Speaker, User: was.User.ID, Since: was.Since, OnAirAt: earlier.OnAirAt[i],
+			revocation := Revocation{Version: s.Version, Seat: i, Speaker: was.Speaker,
+				User: was.User.ID, Since: was.Since, OnAirAt: earlier.OnAirAt[i],
 				Video: was.Shows(), VideoOffAt: earlier.VideoOffAt[i], VideoStopped: earlier.VideoStopped[i]}
 			s.Revocations.Latest = append(slices.Clip(s.Revocations.Latest), revocation)
 		} else if was.mutesVideoIn(s.Seat[i]) {
-			revocation := Revocation{Version: s.Version, Seat: i, Speaker: was.Speaker, User: was.User.ID, Since: s.Version, Video: was.Shows(), VideoOnly: true}
+			revocation := Revocation{
+				Version: s.Version, Seat: i, Speaker: was.Speaker, User: was.User.ID, Since: s.Version, Video: was.Shows(), VideoOnly: true,
+			}
 			s.Revocations.Latest = append(slices.Clip(s.Revocations.Latest), revocation)
 		}
 	}

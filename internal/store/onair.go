@@ -120,7 +120,8 @@ func (d *draft) judge(runs []addendum.Run) (undecided []undecidedRun) {
 		}
 		for p := range run.Packets() {
 			shown := func(by proof) bool {
-				videoOn := by.VideoOn(by.revocation, p.Capture) && by.VideoOn(by.revocation, p.Latest()) && !by.MissedVideoMute(by.revocation, p.Latest(), p.Unmutes)
+				videoOn := by.VideoOn(by.revocation, p.Capture) && by.VideoOn(by.revocation, p.Latest()) &&
+					!by.MissedVideoMute(by.revocation, p.Latest(), p.Unmutes)
 				return !p.Video || videoOn || by.BeforeVideoMute(by.revocation, p.Latest(), run.Source, run.Arrived)
 			}
 			if slices.ContainsFunc(proofs, shown) {
