@@ -70,6 +70,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [A site](sites.md) is a preference and reserves nothing, so it does not serialize admission.
 - [Rebalancing](rebalancing.md) names the next primary at once, and takes 15 s where it took minutes.
 - [Fewer rules](fewer-rules.md): which of the timing rules could go, and what breaks without the rest. 252 named durations became 216, and not 190.
+- [Plain words](plain-words.md): the coined words of older entries and what replaced them, the limit on lines, and why 404 named durations are left, and not 220.
 - [Control under pressure](control-under-pressure.md) starts a few requests in each round of the scheduler, and nobody gives up on a node that is only slow.
 - [A starved ledger](a-starved-ledger.md) flushes its database seldom and gets only full packs; a window in the mixers was not needed.
 - [Twelve thousand at once](twelve-thousand-at-once.md): a draining relay stays the standby, and speakers with none are still late.
