@@ -43,7 +43,8 @@ lint: $(LINT) $(WEB_TOOLS) ## Check format and style
 	! git --no-pager grep -nE '.{141}' -- '*.js' '*.mjs' '*.ts' # No line is over 140 characters.
 
 unit: tools $(WEB_TOOLS) ## Test the packages, under the race detector
-	go test -race $$(go list $(PACKAGES) | grep -v /sim$$)
+	go test -race -timeout 30m $$(go list $(PACKAGES) | grep -Ev '/(sim|member)$$')
+	go test -race -timeout 30m ./internal/ledger/member # It times real members, so it must not share the machine.
 	go test ./internal/sim # It has one thread to a seed, and the detector would make it ten times slower.
 	cd web && npm test
 
