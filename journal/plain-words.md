@@ -47,6 +47,28 @@ its stores, each build may write its own wording over the other's. We read that 
 
 **What failed.** Replacing words in prose works only for nouns. "Stamp" and "echo" were verbs too, and "bounds" is plural, so those sentences were rewritten one by one.
 
+## A cold reading
+
+After the renames, at 5a0c5d2a, a model that had seen none of the code or documents read eight files. They were drawn at random from those of 80 lines or more
+under `internal/`, without tests, the lab and the simulation. It noted what it believed and what it could not follow, and then checked its notes against the rest of the code.
+
+| file | passages not followed, or only guessed | example |
+|---|---|---|
+| `mixer/relays.go` | 1 | "a long replay has no ticks" |
+| `media/synthetic/microphone.go` | 3 | "look" |
+| `relay/allowance.go` | 7 | "so much is taken from a speaker", which means accepted |
+| `room/seats.go` | 9 | "those that are over" |
+| `trunk/offer.go` | 4 | "must know of that too, lest" |
+| `recovery/rooms.go` | 6 | "a second copy if it has one", which means only one |
+| `rtmp/packet.go` | 2 | "NAL units after their lengths", for AVCC |
+| `rtc/formats.go` | 3 | "slot" |
+
+It got the purpose of all eight right, and stumbled on 35 passages in 1,349 lines. One belief was wrong: it took an offer's `Client`, "the program that made it",
+for a user agent, and it is a random id. The commonest cause was a pronoun in place of the subject, or a premise left out. The one file that had been rewritten, `relays.go`, read best.
+
+Those comments are rewritten, but for terms that the glossary has, and four functions are renamed. "X's word", for a report, went from ten other files too.
+Nobody has read the result cold, and the files that were not drawn probably have the same rate, about one such passage in 40 lines.
+
 ## Lines
 
 | | before | after |

@@ -82,8 +82,8 @@ func (s *server) describe(r ledger.Room) api.Room {
 	}
 }
 
-// lookUp returns a live room that welcomes the request's holder. The mirror's word
-// is taken only if it satisfies enough: it may be behind a change that another
+// lookUp returns a live room that welcomes the request's holder. The mirror's copy
+// is used only if the function enough accepts it. The mirror may be behind a change that another
 // node has just acknowledged, so a refusal comes from the ledger itself.
 func (s *server) lookUp(ctx context.Context, id room.ID, enough func(*ledger.Room) bool) (ledger.Room, *api.Error) {
 	if r, ok := s.mirror.Room(id); ok && holder(ctx).unwelcome(&r) == nil && enough(&r) {

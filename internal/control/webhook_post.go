@@ -21,7 +21,7 @@ import (
 // longestPause bounds the wait that a receiver can ask for. It leaves many tries within [ledger.TellFor].
 const longestPause = 5 * time.Minute
 
-// errGone is a receiver's word that it wants no more. The standard has the sender stop. But events that were dropped
+// errGone is a receiver's answer that it wants no more. The standard has the sender stop. But events that were dropped
 // could not be told again, and a proxy's mistake looks the same, so the room is only tried far less often.
 var errGone = errors.New("the receiver answered 410 Gone; change or remove --webhook")
 

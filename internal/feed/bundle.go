@@ -20,7 +20,7 @@ const (
 	Thumbnail
 	// Metadata is what the feed tells a page about the part's frames. Its ID is 0.
 	Metadata
-	// Attestation, in an addendum, is a relay's word of who was on air. Its ID is 0.
+	// Attestation, in an addendum, is a relay's record of who was on air. Its ID is 0.
 	Attestation
 	// Undecided, in an addendum, is packets of which nothing shows yet whether they were on air. Nobody gets those.
 	// Its Note names it, and its ID stands for the attestations by which it was judged.

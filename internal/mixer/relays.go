@@ -39,8 +39,10 @@ type relay struct {
 	// irreplaceable says that control has marked every relay as down, so this one's rooms have nowhere to fail over to.
 	irreplaceable bool
 
-	busy  atomic.Bool // packets have come since the last round; a long replay has no ticks
-	heard clock.Time  // what the trunk's Heard returned in the last round
+	// busy says that packets have come since the last round. They are the only sign of life during a long replay,
+	// when the relay sends no ticks, which are the trunk's heartbeats.
+	busy  atomic.Bool
+	heard clock.Time // what the trunk's Heard returned in the last round
 	// quiet is how long the trunk has brought nothing. It is counted in rounds of the mixer's loop, and not by the clock,
 	// so that a pause of the mixer's own process does not make the relay look silent.
 	quiet time.Duration

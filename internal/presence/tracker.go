@@ -143,7 +143,7 @@ func (t *Tracker) Step(now clock.Time, c Conditions, lookUp func(room.ID) (ledge
 	return out
 }
 
-// problems gathers the reports' problems. A relay's or a mixer's word on a room counts only while it has an assignment there.
+// problems gathers the reports' problems. A relay's or a mixer's report on a room counts only while it has an assignment there.
 func (t *Tracker) problems(lookUp func(room.ID) (ledger.Room, bool)) map[room.ID][]problem.Problem {
 	rooms := map[room.ID][]problem.Problem{}
 	for name, w := range t.relays {

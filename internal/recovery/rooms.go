@@ -39,7 +39,7 @@ type recording struct {
 	headless bool
 	// lostParts counts the parts and addenda that head covers, and that no pack holds.
 	lostParts int
-	// airLog has yet to be saved. It is empty if head has one.
+	// airLog is the air log that this recovery has rebuilt, and must save. It is empty if the room's final air log is in a pack.
 	airLog room.AirLog
 }
 
@@ -94,7 +94,7 @@ func (inv *inventory) resolve(ctx context.Context, r *recording) error {
 	}
 	for _, e := range traces.checkpoints {
 		if !r.headless && e.Part <= r.head.Next && r.head.Epoch > 0 {
-			break
+			break // The furthest checkpoint comes first, so the rest cannot advance the head. They are read only to find an epoch.
 		}
 		if err := consider(e.Ref, feed.DecodeHead); err != nil {
 			return err
@@ -122,8 +122,9 @@ func (inv *inventory) resolve(ctx context.Context, r *recording) error {
 	return nil
 }
 
-// countLost follows a recording's index to each of its parts. The packs' tables would not do, since a part
-// that was refused has the number of the one that took its place. The init section shares a pack with the first.
+// countLost counts the parts that a recording's index points to, and that no store holds. Looking for each part's number in the packs
+// would miss some: a part whose commit was refused has the same number as the part that replaced it.
+// The init section needs no check, because it is in the same pack as the first part.
 func (inv *inventory) countLost(ctx context.Context, r *recording) error {
 	type page struct {
 		data []byte
@@ -200,7 +201,7 @@ func (inv *inventory) followProposals(ctx context.Context, r *recording, entries
 }
 
 // checkContinues returns errUnreadable if a proposal would change the last part of a feed that has ended.
-// An earlier recovery may have served another mixer's.
+// An earlier recovery may have ended the feed with another mixer's version of that part, which viewers may have fetched.
 func (inv *inventory) checkContinues(ctx context.Context, proposal, head feed.Head) error {
 	if !head.Ended || head.Next == 0 {
 		return nil
@@ -221,7 +222,7 @@ func (inv *inventory) checkParts(ctx context.Context, proposal, committed feed.H
 			if _, err := inv.read(ctx, ref); err != nil {
 				return err
 			}
-			secure, _ := inv.secured.LoadOrStore(ref.Pack, sync.OnceValue(func() error { return inv.secure(ctx, ref.Pack) }))
+			secure, _ := inv.secured.LoadOrStore(ref.Pack, sync.OnceValue(func() error { return inv.ensureSecondCopy(ctx, ref.Pack) }))
 			if err := secure.(func() error)(); err != nil {
 				return err
 			}
@@ -230,9 +231,10 @@ func (inv *inventory) checkParts(ctx context.Context, proposal, committed feed.H
 	return nil
 }
 
-// secure gives a proposed pack a second copy if it has one. One that no store takes may have been announced
-// all the same, with its second copy on a disk that is away or has come back old. So it is counted, and not left out.
-func (inv *inventory) secure(ctx context.Context, id feed.PackID) error {
+// ensureSecondCopy copies a proposed pack to another store if only one store has it. If no other store accepts the pack,
+// it is counted in inv.uncopied, and stays in the recording: viewers may have seen its parts, since it may have been
+// committed with a second copy on a disk that is now missing or rolled back.
+func (inv *inventory) ensureSecondCopy(ctx context.Context, id feed.PackID) error {
 	if !inv.copying {
 		return nil
 	}

@@ -10,18 +10,20 @@ import (
 	"kiteline.dev/kiteline/internal/tariff"
 )
 
-// A cutback is what a room goes without while it is over its allowance. Each includes those before it. A room goes one
-// further with each reading at which it still uses too much, and has everything back once it has made up for that.
+// A cutback is what the relay drops while a room is over its allowance. Each level includes those before it.
+// The relay reads each room's usage meter periodically. Every reading that is still too high raises the level by one,
+// and the cutback ends once the room has repaid its excess by using less.
 type cutback uint8
 
 const (
 	noCutback      cutback = iota
-	costliestVideo         // that of the speakers who send more than the room's mean
-	allVideo               // also what comes by the other relay
+	costliestVideo         // the video of the speakers who send more than the room's mean
+	allVideo               // all video, including what the room's other relay forwards
 	allButPlain            // audio and feedback beyond what a plain client sends
 )
 
-// These are what a plain client sends, as costs in a token bucket. So much is taken from a speaker whatever their room has used.
+// A plain client is an ordinary one, such as a browser. The relay accepts this much from a speaker at any level of cutback.
+// The rates are costs in a token bucket that refills in real time: a cost of 40 ms allows 25 a second.
 const (
 	// Audio in frames of 20 ms with some retransmissions, at up to 250 kbit/s.
 	plainAudioCost, plainAudioByteCost = 16 * time.Millisecond, 32 * time.Microsecond
@@ -34,7 +36,7 @@ const (
 
 const overAllowance = "the room needs more than it has booked, and its nodes have no more to spare; lower the bitrate, or turn a camera off"
 
-// resizePools gives each loop its part of the relay's cores, of which it can use at most one.
+// resizePools divides the relay's CPU capacity among its loops. A loop is one thread, so it gets at most one core.
 func (r *relay) resizePools() {
 	speed := r.node.BestRoomsPerCore()
 	size, link := r.node.Capacity(tariff.RelayShare, speed, benchmarkPrice)
@@ -50,7 +52,8 @@ func (r *relay) resizePools() {
 // mixerDelay is how long a mixer takes to see that a room sends less, and to say so.
 const mixerDelay = 2 * time.Second
 
-// standingAtMixer returns the room's standing by its mixer's word, at a reading after some time.
+// standingAtMixer returns how the room's usage at its mixer compares with its allowance. elapsed is the time since the last reading.
+// The mixer's reports lag, so a room that it rations counts as Over, which deepens the cutback, only after mixerDelay.
 func (s *roomState) standingAtMixer(elapsed time.Duration) tariff.Standing {
 	if !s.mixerWants.Rationed() {
 		s.usage.rationed = 0
@@ -62,7 +65,7 @@ func (s *roomState) standingAtMixer(elapsed time.Duration) tariff.Standing {
 	return tariff.Over
 }
 
-// cutBack takes the room's standing at a reading.
+// cutBack starts, deepens or ends the room's cutback after a reading of its usage meter.
 func (s *roomState) cutBack(standing tariff.Standing) {
 	switch {
 	case standing == tariff.Within:
@@ -76,7 +79,7 @@ func (s *roomState) cutBack(standing tariff.Standing) {
 	}
 	for i := range s.seats {
 		if c := s.seats[i].conn; c != nil {
-			c.policer.offered -= c.policer.offered / 8 // It remembers about a GOP.
+			c.policer.offered -= c.policer.offered / 8 // With this decay, the sum covers about one GOP.
 		}
 	}
 }
@@ -95,7 +98,7 @@ func (s *roomState) markCostliest() {
 	}
 }
 
-// affordsMedia reports whether a room that is cut back still takes an RTP datagram.
+// affordsMedia reports whether a room that is cut back still accepts an RTP datagram.
 func (c *conn) affordsMedia(now clock.Time, kind rtc.Kind, size int) bool {
 	switch {
 	case kind != rtc.Video:
@@ -116,7 +119,7 @@ func (c *conn) affordsAudio(now clock.Time, plain *tokenBucket, cost time.Durati
 	return false
 }
 
-// affordsFeedback reports whether a room that is cut back still takes some RTCP.
+// affordsFeedback reports whether a room that is cut back still accepts an RTCP datagram.
 func (c *conn) affordsFeedback(now clock.Time) bool {
 	return c.policer.plainFeedback.take(now, plainFeedbackCost, connBurst) || c.room.cutback < allButPlain
 }

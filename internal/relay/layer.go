@@ -45,7 +45,7 @@ type layer struct {
 
 	keyframes []keyframe // in order of sequence number
 
-	// What a choice among layers goes by. For simulcast that comes from the other relay, these are that relay's word.
+	// What a choice among layers goes by. For simulcast that comes from the other relay, that relay reports these.
 	bitrate int         // in bits a second on the wire; a stopped layer keeps its last
 	size    image.Point // of the last keyframe; known only for simulcast
 	stopped bool

@@ -106,7 +106,7 @@ type roomState struct {
 	copiedTo clock.Time
 }
 
-// update applies the ledger's word. A speaker's streams end with their on-air interval, whatever they go on sending.
+// update applies the ledger's state. A speaker's streams end with their on-air interval, whatever they go on sending.
 func (s *roomState) update(now clock.Time, to roomSpec) {
 	if to.peer != s.spec.peer || to.peerSource != s.spec.peerSource {
 		unlink(&s.link)

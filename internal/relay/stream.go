@@ -125,7 +125,7 @@ func (s *stream) appendStates(b []byte) []byte {
 	return b
 }
 
-// setStates takes the other relay's word on the layers of one of its streams.
+// setStates applies the other relay's report on the layers of one of its streams.
 func (s *stream) setStates(run trunk.Run) {
 	for state := range run.LayerStates() {
 		l := s.layer(state.Layer)

@@ -58,7 +58,7 @@ type Change struct {
 	Origin Origin
 	// Name is what to call whoever joins, asks or is renamed. Other changes ignore it.
 	Name string
-	// Stopped, in a VideoOff, is the speaker's word that they send video only while it is on. Other changes ignore it.
+	// Stopped, in a VideoOff, declares that the speaker sends video only while it is on. Other changes ignore it.
 	Stopped bool
 	// Layout is what a SetLayout changes, and Message what a SendMessage sends. Other changes have neither.
 	Layout  *LayoutChange

@@ -17,8 +17,8 @@ type Remark struct {
 // remembers reports whether the history has the event of a version.
 func (s *Seats) remembers(version uint64) bool { return version+Remembered > s.Version }
 
-// remark adds the remark that the latest event needs, if any, and drops those that the history has outrun.
-func (s *Seats) remark(e *Event) {
+// noteRemark adds the remark that the latest event needs, if any, and drops those that the history has outrun.
+func (s *Seats) noteRemark(e *Event) {
 	r := Remark{Moderator: e.Moderator, Banned: e.Reason == Banned, Detail: e.Op.hasDetail(), Staged: e.Staged}
 	if e.By != Host && e.By != e.Speaker {
 		r.By = e.By

@@ -46,7 +46,7 @@ type Seat struct {
 	Speaker Speaker `json:"speaker,omitempty"`
 	Name    string  `json:"name,omitempty"`
 	User    User    `json:"user,omitzero" required:"false"`
-	// MutedBy sums up Mutes: the host for the host's or the operator's, else the speaker for their own, else Nobody.
+	// MutedBy sums up Mutes. It is the host if anyone else has muted the speaker, the speaker if only they have, and otherwise Nobody.
 	MutedBy Speaker `json:"muted_by,omitempty"`
 	Mutes   Mutes   `json:"mutes,omitzero"`
 	// Since is the version of the last join, unmute, move to or from backstage, or go_live.
@@ -69,21 +69,26 @@ type Seats struct {
 	LeftMuted   map[Speaker]Mutes  `json:"left_muted,omitempty"` // the mutes of those who have left, and may join again
 	Asking      []Asker            `json:"asking,omitempty"`     // oldest first
 	Spotlight   Speaker            `json:"spotlight,omitempty"`  // who fills the feed, or Nobody for the grid
-	Guests      uint32             `json:"guests,omitempty"`     // how many were ever named
+	Guests      uint32             `json:"guests,omitempty"`     // how many guest numbers have been issued
 	Peak        int                `json:"peak,omitempty"`       // the most seats that were ever taken at once
 	Ended       bool               `json:"ended,omitempty"`
 	EndedAt     clock.Time         `json:"ended_at,omitempty" hidden:"true"`  // set by whoever writes the end; format 2 has none
-	Witnesses   []Speaker          `json:"witnesses,omitempty" hidden:"true"` // the guests who were invited or asking at the end
+	Witnesses   []Speaker          `json:"witnesses,omitempty" hidden:"true"` // the guests who were invited or asking at the end, and must be told of it
 	History     History            `json:"history,omitempty" hidden:"true"`
 	Revocations Revocations        `json:"exits,omitzero" hidden:"true"`
 	Takeovers   [MaxSeats]Takeover `json:"takeovers,omitzero" hidden:"true"` // by seat; these change without an event
-	// OnAirAt is when each seat's last on-air interval began, for a feed that is behind. Whoever writes the change sets it.
+
+	// A mixer that is behind must know what was on air at an earlier time, which the next four fields record.
+	// Apply has no clock, so the control node that writes a change fills in the times.
+
+	// OnAirAt is when each seat's last on-air interval began.
 	OnAirAt [MaxSeats]clock.Time `json:"on_air_at,omitzero" hidden:"true"`
-	// VideoOffAt is when each seat's video was last turned off, for a feed that is behind. Whoever writes the change sets it.
+	// VideoOffAt is when each seat's video was last turned off.
 	VideoOffAt [MaxSeats]clock.Time `json:"video_off_at,omitzero" hidden:"true"`
-	// VideoStopped says of each seat that every VideoOff since then was Stopped. Any later video has then been turned on.
+	// VideoStopped says that every VideoOff of the seat since VideoOffAt had [Change.Stopped] set.
+	// Such a client sends no video while it is off, so video that it sends later may be shown.
 	VideoStopped [MaxSeats]bool `json:"video_stopped,omitzero" hidden:"true"`
-	// VideoPauses are those that are over, and that the saved feed has not passed. Whoever writes the change adds to them.
+	// VideoPauses are the finished pauses of speakers' video. Each is kept until the saved feed has passed it.
 	VideoPauses []VideoPause `json:"video_pauses,omitempty" hidden:"true"`
 
 	Staging
@@ -91,13 +96,13 @@ type Seats struct {
 	Layout Layout `json:"layout,omitzero" required:"false"`
 	// Messages are those that may not be in a saved part yet. Whoever writes a change drops the others.
 	Messages []Message `json:"messages,omitempty" hidden:"true"`
-	// Restreams are the versions that added the feed's RTMP destinations, oldest first.
+	// Restreams are the ids of the feed's RTMP destinations, oldest first. An id is the Version at which the destination was added.
 	Restreams []uint64 `json:"restreams,omitempty" hidden:"true"`
 
 	Host       Speaker     `json:"host,omitempty" doc:"Who is the host. Absent until the role is first handed over, and speaker 1 has it until then."`
 	HostUser   User        `json:"host_user,omitzero" required:"false"`
 	Moderators []Moderator `json:"moderators,omitempty"`
-	// Metadata is only in what clients are shown, as is that of each user. A stored record has it in its [Details].
+	// Metadata, like each user's, is filled in only for clients. The ledger stores it separately, in the room's [Details].
 	Metadata   string     `json:"metadata,omitempty"`
 	Identities Identities `json:"identities,omitzero" hidden:"true"`
 }
@@ -175,9 +180,9 @@ func (s Seats) Apply(c Change) (Seats, Event, error) {
 	}
 	e.setActor(c.Actor)
 	next.creditMutes()
-	next.restage(&e, &c)
-	next.rebind(&e)
-	next.remark(&e)
+	next.applyStaging(&e, &c)
+	next.updateBindings(&e)
+	next.noteRemark(&e)
 	next.noteRevocations(&s)
 	next.Peak, next.History = max(s.Peak, next.Taken()), s.History.with(e)
 	return next, e, nil

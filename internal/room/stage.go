@@ -98,8 +98,8 @@ func listed(list []Speaker, who Speaker, in bool) []Speaker {
 	return list
 }
 
-// restage follows every change. It brings the seats into line with the Staging, and completes the event.
-func (s *Seats) restage(e *Event, c *Change) {
+// applyStaging follows every change. It brings the seats into line with the Staging, and completes the event.
+func (s *Seats) applyStaging(e *Event, c *Change) {
 	if c.ToBackstage() {
 		e.Backstage, s.Backstage = true, listed(s.Backstage, e.Speaker, true)
 	}

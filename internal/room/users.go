@@ -134,8 +134,8 @@ func (s *Seats) bind(who Speaker, u User) error {
 	return nil
 }
 
-// rebind notes whom e has seated or removed, and forgets those whom the history no longer names.
-func (s *Seats) rebind(e *Event) {
+// updateBindings notes whom e has seated or removed, and forgets those whom the history no longer names.
+func (s *Seats) updateBindings(e *Event) {
 	bindings := &s.Identities.Bindings
 	if i := s.binding(e.Speaker); i >= 0 && (e.Op == Join || e.Removes(e.Speaker)) {
 		if *bindings = slices.Clone(*bindings); e.Op == Join {

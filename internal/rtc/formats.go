@@ -17,8 +17,8 @@ const (
 // pcmuType is fixed by RFC 3551. Every other payload type is agreed on, and is never 0.
 const pcmuType = 0
 
-// Formats are the numbers that a connection has agreed on. Those that it may do
-// without are 0 if they were not offered.
+// Formats are the payload types and header extension ids that a connection has negotiated. Optional ones are 0 if they were not offered.
+// The Slot fields describe the downlink: a slot is the fixed pair of SSRCs on which a speaker receives one other seat.
 type Formats struct {
 	// Media has the payload type of the speaker's audio, whose codec is AudioCodec, and that of the first of their video codecs.
 	Media      [Kinds]uint8
@@ -50,7 +50,7 @@ type Formats struct {
 	draftFEC bool // FEC is flexfec-03
 }
 
-// OfSlots returns the formats for a listener's Receivers of PCMU and video.
+// OfSlots returns the downlink's formats in the uplink's fields, so that a client can read its slots' PCMU and video with a [Receiver].
 func (f Formats) OfSlots() Formats {
 	return Formats{Camera: f.SlotVideo, RED: f.SlotRED[PCMU], FEC: f.SlotFEC, draftFEC: true, TransportCC: f.SlotTransportCC[Video]}
 }

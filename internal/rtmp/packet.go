@@ -16,7 +16,7 @@ type Packet struct {
 	Key    bool
 	// DTS is when it is decoded, and Offset how much later it is shown. The wire has whole milliseconds.
 	DTS, Offset time.Duration
-	Data        []byte // A frame of video has its NAL units after their lengths.
+	Data        []byte // Video is in AVCC form: length-prefixed NAL units.
 }
 
 // These errors say that a publisher has chosen another codec.
@@ -34,8 +34,10 @@ const (
 	videoHeaderSize, audioHeaderSize   = 5, 2
 )
 
-// Write sends a packet of a publication. Each kind must open with its Config, at the timestamp of its first frame: the library
-// cannot write a message of several chunks whose timestamp is over 4.6 hours after that of the one before.
+// Write sends a packet of a publication. Audio and video must each open with a Config packet.
+//
+// The library cannot write a message of several chunks whose timestamp delta needs over 24 bits, which is 4.6 hours.
+// So the Config, which fits in one chunk, must have the timestamp of the first frame, and not 0.
 func (c *Conn) Write(p Packet) error {
 	packetType := byte(framePacket)
 	if p.Config {

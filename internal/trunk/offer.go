@@ -32,17 +32,19 @@ type Offer struct {
 	Speaker room.Speaker `json:"speaker"`
 	// Key is the same if the offer comes again, through another control node.
 	Key string `json:"key"`
-	// Client names the program that made it, and Age is for how long that has had the seat.
+	// Client is a random id, the same in all the offers of one tab or device. Age is how long that client has had the seat.
+	// If two clients use one seat, the one that came later keeps it.
 	Client string        `json:"client,omitempty"`
 	Age    time.Duration `json:"age,omitempty"`
 	// Encoding is the longest that the speaker may take to encode a frame of video.
 	Encoding time.Duration `json:"encoding,omitempty"`
 	// Muxed says that their audio waits for that video.
 	Muxed bool `json:"muxed,omitempty"`
-	// Takeovers is the Count of the seat's [room.Takeover]. The relay must know of that too, lest it close this connection later.
+	// Takeovers is the Count of the seat's [room.Takeover]. A relay closes a seat's connections when it learns of a takeover,
+	// so it must have seen this many before it answers. Otherwise an earlier takeover would close the new connection.
 	Takeovers uint64 `json:"takeovers,omitempty"`
-	// Revision is one at which the ledger showed the seat and the placement. The
-	// relay waits until it has seen that far, unless it has the room and the seat's [room.Seat.Since].
+	// Revision is the ledger's revision at which control read the seat and the placement, and Since is the seat's [room.Seat.Since].
+	// A relay whose mirror lacks the room, or has an older state of the seat, first waits for the mirror to reach Revision.
 	Revision int64  `json:"revision"`
 	Since    uint64 `json:"since"`
 	SDP      string `json:"-"`
@@ -82,8 +84,8 @@ func (o Offer) Send(ctx context.Context, client *http.Client, addr string) (stri
 		return "", err
 	}
 	req.Header.Set(offerHeader, string(header))
-	// After a relay's restart, every idle connection to it is dead and does not know
-	// it. This lets the transport go on to the next, rather than fail one offer on each.
+	// After a relay's restart, every idle connection to it is dead, and each would fail one offer. net/http retries a POST
+	// on the next connection if it has this header. A nil value counts, and is not sent.
 	req.Header["Idempotency-Key"] = nil
 	resp, err := client.Do(req)
 	if err != nil {

@@ -84,7 +84,7 @@ func checkAccepted(d ledger.Directory) error {
 	return nil
 }
 
-// withMove returns d with the operator's word that the cell is at its present addresses.
+// withMove returns d with the operator's confirmation that the cell is at its present addresses.
 func withMove(d ledger.Directory) ledger.Directory {
 	own := d.Own()
 	own.Moves, own.Version = own.Moves+1, own.Version+1

@@ -47,7 +47,7 @@ func hide(payload []byte, s FrameTag) {
 	binary.LittleEndian.PutUint64(b[4:], (uint64(s.Source)<<32|uint64(s.Index))^stir(sum, 1))
 	binary.LittleEndian.PutUint64(b[12:], uint64(s.Captured)^stir(sum, 2))
 	for i, v := range b {
-		// The product has bit 7-k of v at the top of its byte k.
+		// Spread v's bits over eight samples. The multiplication puts bit 7-k of v at the top of byte k.
 		spread := uint64(v) * 0x8040201008040201 >> 7 & lowBits
 		eight := payload[8*i:]
 		binary.LittleEndian.PutUint64(eight, binary.LittleEndian.Uint64(eight)&^lowBits|spread)
@@ -90,7 +90,7 @@ const (
 // scale is pentatonic, in hertz, so that any tunes go together.
 var scale = [...]int{196, 220, 262, 294, 330, 392, 440, 523, 587, 659}
 
-// tunes holds each look's tune, composed when first needed.
+// tunes holds one tune for each look, which is a synthetic speaker's face and colour. A tune is composed when first needed.
 var tunes = func() (t [looks]func() []byte) {
 	for voice := range t {
 		t[voice] = sync.OnceValue(func() []byte { return composeTune(voice) })
@@ -99,7 +99,7 @@ var tunes = func() (t [looks]func() []byte) {
 }()
 
 // composeTune wanders over five notes of the scale, each struck softly and left
-// to fade. It uses only integers, so every processor hums the same samples.
+// to fade. It uses only integers, with swing in place of a sine, so every processor hums the same samples.
 func composeTune(voice int) []byte {
 	const attack = 160
 	tune := make([]byte, tuneSamples)

@@ -87,7 +87,7 @@ func Awaited(p Part, sources []Source) (awaited Set) {
 	return awaited
 }
 
-// Delivered reports whether the mixer has all of the source's packets for the part. Another relay's word for that
+// Delivered reports whether the mixer has all of the source's packets for the part. Another relay's report of that
 // counts only if the source's own relay is silent, or has delayed a live feed for longer than Silence.
 func (s *Source) Delivered(p Part) bool {
 	byProxy := s.Silent() || s.Late > Silence && !p.CatchingUp
