@@ -15,8 +15,11 @@ FFMPEG_WHIP := bin/tools/_ffmpeg
 HELM := bin/tools/_helm
 # The type checker, and the stock players of the end-to-end tests.
 WEB_TOOLS := web/node_modules/.package-lock.json
+# The release that cells must be able to upgrade from with no stop. This is the first whole build of format 6.
+PREVIOUS := bb0b5e49
+PREVIOUS_BUILD := bin/tools/previous-$(PREVIOUS)/kiteline
 
-.PHONY: help run build test quick lint unit e2e mutants bench release licences tools clean
+.PHONY: help run build test quick lint unit e2e mutants upgrade bench release licences tools clean
 
 help: ## Show this list
 	@awk -F ':.*## ' '/^[a-z0-9]+:.*## / {printf "make %-8s %s\n", $$1, $$2}' Makefile
@@ -49,12 +52,15 @@ unit: tools $(WEB_TOOLS) ## Test the packages, under the race detector
 	cd web && npm test
 
 # With the release made first, the tests of installing find its packages compiled.
-e2e: build release tools $(WEB_TOOLS) $(ETCD) $(LIBDATACHANNEL) $(FFMPEG_WHIP) $(HELM) ## Test real cells, with real clients and faults
+e2e: build release tools $(WEB_TOOLS) $(ETCD) $(LIBDATACHANNEL) $(FFMPEG_WHIP) $(HELM) $(PREVIOUS_BUILD) ## Test real cells, with real clients and faults
 	go mod download # The Go example is built from the module cache.
 	go run ./scripts/e2e
 
 mutants: build ## Plant bugs in the servers, and show that the lab catches each. It takes about ten minutes
 	go run ./mutants
+
+upgrade: build tools $(PREVIOUS_BUILD) ## Upgrade loaded cells from the release before, node by node, and audit them. It takes about five minutes
+	go run ./audit --runs 'rolling*' --rolling-from $(PREVIOUS_BUILD)
 
 bench: build ## Print the figures that we judge speed by. It takes 32 quiet cores
 	@scripts/bench
@@ -92,3 +98,7 @@ $(FFMPEG_WHIP):
 $(HELM):
 	command -v micromamba >/dev/null && timeout 600 micromamba create -q -y -p $(abspath $@) -c conda-forge 'kubernetes-helm=4.*' || \
 		{ rm -rf $@; echo "The tests run without the Helm chart's, since Helm takes micromamba to install."; }
+
+$(PREVIOUS_BUILD):
+	tree=$$(mktemp -d) && git archive $(PREVIOUS) | tar -x -C $$tree && CGO_ENABLED=0 go build -C $$tree -o $(abspath $(@D))/ ./cmd/... || \
+		echo "The tests run without a rolling upgrade, which needs a clone with commit $(PREVIOUS)."; rm -rf $$tree

@@ -41,6 +41,24 @@ func runScript(t *testing.T, dir, script string, env ...string) string {
 	return string(out)
 }
 
+// commitWorkingTree makes a bare repository whose branch main has the working tree.
+func commitWorkingTree(t *testing.T, repository string) {
+	t.Helper()
+	runScript(t, "..", `git init -q --bare -b main "$REPOSITORY"
+		export GIT_DIR="$REPOSITORY" GIT_WORK_TREE=.
+		git add -A && git -c user.name=test -c user.email=test@localhost commit -qm all`, "REPOSITORY="+repository, "GIT_CONFIG_GLOBAL=/dev/null")
+}
+
+// requireFromGit starts a module that takes ours from $REPOSITORY, as the manual says.
+const requireFromGit = `export GOPROXY="file://$(go env GOMODCACHE)/cache/download" GOFLAGS="$(go env GOFLAGS) -modcacherw"
+	export GOMODCACHE="$PWD/.modules" GIT_CONFIG_GLOBAL="$PWD/.gitconfig" GOSUMDB=off CGO_ENABLED=0
+	git config --global protocol.allow never && git config --global protocol.file.allow always
+
+	git config --global "url.file://$REPOSITORY.insteadOf" https://kiteline.dev/kiteline
+	export GOPRIVATE=kiteline.dev
+	go mod init example.com/show
+	go mod edit -require kiteline.dev/kiteline@v0.0.0 -replace kiteline.dev/kiteline=kiteline.dev/kiteline.git@main`
+
 // buildOutside copies an example's files to a new folder, and builds ./show there with our module from a Git URL.
 //
 // The repository is made from the working tree, whatever its history. The example has a module cache of its own,
@@ -48,18 +66,9 @@ func runScript(t *testing.T, dir, script string, env ...string) string {
 func buildOutside(t *testing.T, files string) string {
 	t.Helper()
 	project, repository := t.TempDir(), t.TempDir()
-	runScript(t, "..", `git init -q --bare -b main "$REPOSITORY"
-		export GIT_DIR="$REPOSITORY" GIT_WORK_TREE=.
-		git add -A && git -c user.name=test -c user.email=test@localhost commit -qm all
-		cp -r $FILES go.sum "$PROJECT"`, "FILES="+files, "REPOSITORY="+repository, "PROJECT="+project, "GIT_CONFIG_GLOBAL=/dev/null")
-	imports := runScript(t, project, `export GOPROXY="file://$(go env GOMODCACHE)/cache/download" GOFLAGS="$(go env GOFLAGS) -modcacherw"
-		export GOMODCACHE="$PWD/.modules" GIT_CONFIG_GLOBAL="$PWD/.gitconfig" GOSUMDB=off CGO_ENABLED=0
-		git config --global protocol.allow never && git config --global protocol.file.allow always
-
-		git config --global "url.file://$REPOSITORY.insteadOf" https://kiteline.dev/kiteline
-		export GOPRIVATE=kiteline.dev
-		go mod init example.com/show
-		go mod edit -require kiteline.dev/kiteline@v0.0.0 -replace kiteline.dev/kiteline=kiteline.dev/kiteline.git@main
+	commitWorkingTree(t, repository)
+	runScript(t, "..", `cp -r $FILES go.sum "$PROJECT"`, "FILES="+files, "PROJECT="+project)
+	imports := runScript(t, project, requireFromGit+`
 		go build -mod=mod -o show
 		go list -deps`, "REPOSITORY="+repository)
 	if strings.Contains(imports, "etcd") || strings.Contains(imports, "grpc") {

@@ -75,6 +75,9 @@ func TestWhatFormat4StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 4) }
 //e2e:cores 2
 func TestWhatFormat5StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 5) }
 
+//e2e:cores 2
+func TestWhatFormat6StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 6) }
+
 // upgradeFrom takes the steps of "Upgrading across a format" in docs/operating.md. Its archive holds the folders of a cell
 // that the last build of a format ran and stopped, and what that cell answered.
 // If KITELINE_OLD names such a build, the archive is made anew.
@@ -122,6 +125,11 @@ func upgradeFrom(t *testing.T, version int) {
 	c.end(old.Live)
 
 	t.Log("every folder is marked, so that the old binary refuses it, and a restart changes nothing")
+	for _, n := range c.nodes {
+		if version >= format.Rolling { // Its format rises only once all nodes have started.
+			eventually(t, "the new format in the folder of "+n.name, n.hasCurrentFormat)
+		}
+	}
 	stopNodes(c.nodes...)
 	for _, n := range c.nodes {
 		if !bytes.Contains(must(os.ReadFile(filepath.Join(n.dir, node.SuperblockFile))), fmt.Append(nil, `"format":`, format.Version)) {
@@ -175,7 +183,7 @@ func includes(now, was any) bool {
 func recordOldCell(t *testing.T, binary, oldCell string) {
 	c := planOldCell(t)
 	for _, n := range c.nodes {
-		n.wrapper = []string{"sh", "-c", `shift; exec "$0" "$@"`, binary}
+		n.wrapper = runBinary(binary)
 	}
 	startNodes(c.nodes...)
 	awaitReady(c.nodes...)

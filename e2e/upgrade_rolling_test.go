@@ -1,0 +1,111 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/format"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/speaker"
+)
+
+// previousBuild returns a wrapper that runs a node on the Makefile's PREVIOUS commit.
+func previousBuild(t *testing.T) []string {
+	commit := regexp.MustCompile(`(?m)^PREVIOUS := (\S+)`).FindSubmatch(must(os.ReadFile("../Makefile")))[1]
+	binary := fmt.Sprintf("../bin/tools/previous-%s/kiteline", commit)
+	if _, err := os.Stat(binary); err != nil {
+		t.Skipf("`make e2e` builds commit %s only in a clone that has it: %v", commit, err)
+	}
+	return runBinary(binary)
+}
+
+// runBinary returns a wrapper that runs a node on another binary than the checkout's.
+func runBinary(path string) []string { return []string{"sh", "-c", `shift; exec "$0" "$@"`, path} }
+
+func (n *manualNode) hasCurrentFormat() bool {
+	return bytes.Count(must(os.ReadFile(filepath.Join(n.dir, node.SuperblockFile))), fmt.Append(nil, `"format":`, format.Version)) == 2
+}
+
+// `make upgrade` does this under load, and also judges the feeds' and the speakers' delays.
+//
+//e2e:cores 2
+func TestARoomOutlastsARollingUpgradeAndNoOlderNodeJoinsAfterIt(t *testing.T) {
+	old, c, ctx := previousBuild(t), planCell(t), t.Context()
+	c.add(ledger.Relay)
+	c.add(ledger.Mixer)
+	c.flagControl("--admission=off", "--seat-timeout=0")
+	for _, n := range c.nodes {
+		n.wrapper = old
+	}
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+
+	r := await(t, "a room", c.openWithoutID)
+	await(t, "the host's seat", func() (room.Event, error) { return c.operator.As(r.HostToken).Change(ctx, r.ID, room.Join, room.Host) })
+	config := speaker.Config{Control: slices.Clone(c.API), Token: r.HostToken, Room: r.ID, Speaker: room.Host, Profile: feed.Thin, Talking: 1}
+	go must(speaker.NewPool(feed.Thin, 1)).Speak(ctx, config) //nolint:errcheck // It fails when the test ends.
+	segment := func(number int) (body []byte) {
+		eventually(t, fmt.Sprint("segment ", number), func() (ok bool) {
+			body, ok = tryDownload(c.file(r.ID, fmt.Sprint(number, ".m4s")))
+			return ok
+		})
+		return body
+	}
+	openPrivate := func() (api.CreatedRoom, error) {
+		return c.operator.CreateRoom(ctx, api.NewRoom{Engine: room.Synthetic, Profile: feed.Thin, Private: true})
+	}
+
+	seen, last := [][]byte{segment(0)}, c.node("edge-0")
+	upgrade := func(n *manualNode) {
+		stopNodes(n)
+		n.wrapper = nil
+		n.start()
+		awaitReady(c.nodes...)
+		for range 2 {
+			seen = append(seen, segment(len(seen)))
+		}
+	}
+	for _, n := range c.ofRole(ledger.Control, ledger.Store, ledger.Relay, ledger.Mixer) {
+		upgrade(n)
+	}
+	eventually(t, "a refusal that names the old edge", func() bool {
+		_, err := openPrivate()
+		if err == nil {
+			t.Fatal("a private room has opened beside an old edge")
+		}
+		return strings.Contains(err.Error(), "newer kiteline on "+last.name)
+	})
+	upgrade(last)
+	for _, n := range c.nodes {
+		eventually(t, "the new format in the folder of "+n.name, n.hasCurrentFormat)
+	}
+	await(t, "a private room", openPrivate)
+	for number, was := range seen {
+		if !bytes.Equal(segment(number), was) {
+			t.Errorf("segment %d has changed", number)
+		}
+	}
+
+	t.Log("The old build joins neither on its folder nor on an empty one.")
+	for _, n := range []*manualNode{last, c.node("relay-1"), c.node("control-2")} {
+		killNodes(n)
+		n.wrapper = old
+		for range 2 {
+			n.start()
+			if n.awaitLog("run a newer kiteline on this node"); n.ready() {
+				t.Errorf("the old %s is ready", n.name)
+			}
+			wipeNodes(n)
+		}
+	}
+}
