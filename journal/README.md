@@ -61,6 +61,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Webhooks](webhook-ids.md) carry one event each, so that a retry keeps its id.
 - [One service](one-service.md) of several cells: ids name their cell, requests are forwarded, and one idempotency key follows one plan.
 - [Ids before requests](ids-before-requests.md): a signed id opens a room in one cell, and one home cell records bare keys.
+- [Rolling upgrades](rolling-upgrades.md): the format rises when the last node is new, which shuts older builds out.
 - [Polls between cells](polls-between-cells.md) go to five cells a round, so they do not grow with the service.
 - [Callers](callers.md): limits, keys and places among the asks belong to one caller, even in an audience that shares a token.
 - [Connections](connections.md): a full node evicts whoever has gone longest without progress, and refuses nobody.
