@@ -3,6 +3,7 @@ package main
 import (
 	"slices"
 	"sync"
+	"time"
 )
 
 // rolling upgrades a loaded cell from the binary of --rolling-from, one node at a time and in a random order.
@@ -83,5 +84,44 @@ func (s *trial) afterRolling() error {
 	s.well()
 	eventually(func() bool { return !slices.ContainsFunc(shows, func(r *room) bool { return r.cast().rehearsal }) })
 	s.wait(5)
+	return nil
+}
+
+// rollingBack upgrades a cell, and then starts the old build in place of one node of each role: on its own disk, on that from before the
+// upgrade, and on an empty one. At last it does so for all control nodes. The old build must never be ready, and must harm nothing.
+func rollingBack(s *trial) error {
+	s.open(4, "thin", (*room).scramble)
+	s.talk(2)
+	s.snapshot(s.nodes...)
+	for _, n := range slices.Backward(s.nodes) {
+		s.replace(*program, n)
+	}
+	old := s.binary
+	s.binary, s.rec.Rolled = *program, now()
+	s.old.Store(false)
+	if _, err := s.openShow("", "thin"); err != nil { // It opens once the upgrade is finished.
+		return err
+	}
+	goBack := func(do string, nodes []*node) {
+		restart := s.hit(do, true, nodes...)
+		for _, n := range nodes {
+			n.binary = old
+			s.must(s.launch(n, true))
+		}
+		ready := func(n *node) bool { return get(s.ctx, "http://"+n.debug()+"/readyz").status == 200 }
+		joined := within(8*time.Second, func() bool { return slices.ContainsFunc(nodes, ready) })
+		s.expect("shut_out", !joined, "after the upgrade and a %s, a node of the old build is ready", do)
+		for _, n := range nodes {
+			n.kill()
+			n.binary = *program
+		}
+		restart()
+		s.well()
+		s.wait(3)
+	}
+	for i, do := range []string{"kill", "rewind", "wipe"} {
+		goBack(do, []*node{s.nth("control", i), s.nth("relay", i), s.nth("mixer", i), s.nth("store", i), s.nth("edge", i)})
+	}
+	goBack("kill", s.role("control"))
 	return nil
 }

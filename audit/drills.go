@@ -122,6 +122,7 @@ var drills = map[string]drill{
 	"upgrade":             {run: upgrade, previous: previous},
 	"upgrade-cameras":     {run: upgradeLive, previous: previous, real: true},
 	"rolling":             {rules: timed, run: rolling, previous: rollFrom},
+	"rolling-back":        {run: rollingBack, previous: rollFrom},
 	"rolling-cameras":     {rules: timed, run: rolling, previous: rollFrom, real: true},
 	"rolling-cells":       {rules: timed, run: rollingCells, previous: rollFrom, setup: twoCells},
 	"members":             {run: members},

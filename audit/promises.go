@@ -21,7 +21,7 @@ var promises = []promise{
 	{"Timestamps run on", "numbers", ""},
 	{"The replay and the download are whole", "replay download", ""},
 	{"What was said on air is recorded", "kept recorded preserved", ""},
-	{"Drains and upgrades lose nothing", "kept@restarts hold@restarts saved@restarts kept@*-drain", ""},
+	{"Drains and upgrades lose nothing", "kept@restarts hold@restarts saved@restarts kept@*-drain *@rolling *@rolling-c*", ""},
 	{"One bad store loses nothing", "two_copies saved@rounds saved@chaos saved@cold saved@disks saved@rot", ""},
 	{"A store refills itself", "three_copies", ""},
 	{"Acknowledged changes survive", "linearizable@rounds linearizable@chaos* linearizable@cold linearizable@disks", ""}, // P10
@@ -176,6 +176,7 @@ var promises = []promise{
 	{"A restream lasts as long as its feed", "", "all of it"},
 	{"Users, bans and destinations have limits", "", "all of it"},
 	{"Late media is judged alike in any order", "preserved@shows-recover track_absent@shows-recover", "a relay that never hands in"}, // P140
+	{"A node can go back until an upgrade is finished, and not after", "returns@rolling *@rolling-back", "S3, and an etcd of one's own"},
 }
 
 func (p promise) restsOn(check, run string) bool {

@@ -21,7 +21,7 @@ func TestEveryPromiseHasARow(t *testing.T) {
 }
 
 func TestEvidenceNamesChecksAndRunsThatExist(t *testing.T) {
-	*previous = "any"
+	*previous, *rollFrom = "any", "any"
 	var source strings.Builder
 	files, _ := filepath.Glob("*.go")
 	for _, file := range slices.DeleteFunc(files, func(file string) bool { return strings.HasPrefix(file, "promises") }) {
