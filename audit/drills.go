@@ -115,6 +115,10 @@ var drills = map[string]drill{
 	"cells-sleeper": {run: sleeper, setup: twoCells},
 	"cells-calm":    {run: calm, setup: twoCells},
 	"cells-up":      {run: chaos(true), setup: setup{cells: []string{"main", "b"}}, up: true},
+	// Nodes that an autoscaler takes away, with their folders.
+	"scale-in":        {rules: timed, run: scaleIn, setup: disposable},
+	"scale-outage":    {rules: spared, run: scaleInOutage, setup: disposable},
+	"scale-forgotten": {run: forgotten, setup: disposable},
 	// The runbooks of docs/operating.md.
 	"restarts":            {rules: timed, run: restarts},
 	"rotate":              {rules: timed, run: rotate},
