@@ -177,6 +177,9 @@ var promises = []promise{
 	{"Users, bans and destinations have limits", "", "all of it"},
 	{"Late media is judged alike in any order", "preserved@shows-recover track_absent@shows-recover", "a relay that never hands in"}, // P140
 	{"A node can go back until an upgrade is finished, and not after", "returns@rolling *@rolling-back", "S3, and an etcd of one's own"},
+	{"A node that drains on SIGTERM takes nothing with it", "*@scale-in *@scale-outage", "a drain that runs out of time; encoders"},
+	{"A disposable node is forgotten, and can return", "forgotten *@scale-forgotten", "mixers and edges that die"},
+	{"Speakers reach a relay at its public addresses", "", "all of it"},
 }
 
 func (p promise) restsOn(check, run string) bool {

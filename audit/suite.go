@@ -8,6 +8,7 @@ import (
 	"io"
 	"log"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -68,7 +69,10 @@ func runSuite() error {
 	defer cancel()
 	var group errgroup.Group
 	group.SetLimit(*jobs)
-	for i, r := range runs {
+	order := slices.Clone(runs)
+	rest := order[1:] // Drills with like names cost alike, and side by side the costly ones would starve each other.
+	rand.New(rand.NewPCG(*seed, 0)).Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+	for i, r := range order {
 		group.Go(func() error { return r.do(ctx, filepath.Join(dir, fmt.Sprint(i, "-", r.name))) })
 	}
 	err = group.Wait()
