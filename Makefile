@@ -11,10 +11,15 @@ GSTREAMER := python3-gi gir1.2-gst-plugins-bad-1.0 $(addprefix gstreamer1.0-,nic
 # Outside senders for the end-to-end tests, which run with those that could be installed.
 LIBDATACHANNEL := e2e/testdata/libdatachannel/node_modules
 FFMPEG_WHIP := bin/tools/_ffmpeg
+# It renders the chart for the end-to-end test of that.
+HELM := bin/tools/_helm
 # The type checker, and the stock players of the end-to-end tests.
 WEB_TOOLS := web/node_modules/.package-lock.json
+# The release that cells must be able to upgrade from with no stop. This is the first whole build of format 6.
+PREVIOUS := bb0b5e49
+PREVIOUS_BUILD := bin/tools/previous-$(PREVIOUS)/kiteline
 
-.PHONY: help run build test quick lint unit e2e mutants bench release licences tools clean
+.PHONY: help run build test quick lint unit e2e mutants upgrade bench release licences tools clean
 
 help: ## Show this list
 	@awk -F ':.*## ' '/^[a-z0-9]+:.*## / {printf "make %-8s %s\n", $$1, $$2}' Makefile
@@ -38,19 +43,24 @@ lint: $(LINT) $(WEB_TOOLS) ## Check format and style
 	go mod tidy -diff
 	$(LINT) run ./...
 	cd web && npx tsc -p jsconfig.json
+	! git --no-pager grep -nE '.{141}' -- '*.js' '*.mjs' '*.ts' # No line is over 140 characters.
 
 unit: tools $(WEB_TOOLS) ## Test the packages, under the race detector
-	go test -race $$(go list $(PACKAGES) | grep -v /sim$$)
+	go test -race -timeout 30m $$(go list $(PACKAGES) | grep -Ev '/(sim|member)$$')
+	go test -race -timeout 30m ./internal/ledger/member # It times real members, so it must not share the machine.
 	go test ./internal/sim # It has one thread to a seed, and the detector would make it ten times slower.
 	cd web && npm test
 
 # With the release made first, the tests of installing find its packages compiled.
-e2e: build release tools $(WEB_TOOLS) $(ETCD) $(LIBDATACHANNEL) $(FFMPEG_WHIP) ## Test real cells, with real clients and faults
+e2e: build release tools $(WEB_TOOLS) $(ETCD) $(LIBDATACHANNEL) $(FFMPEG_WHIP) $(HELM) $(PREVIOUS_BUILD) ## Test real cells, with real clients and faults
 	go mod download # The Go example is built from the module cache.
 	go run ./scripts/e2e
 
 mutants: build ## Plant bugs in the servers, and show that the lab catches each. It takes about ten minutes
 	go run ./mutants
+
+upgrade: build tools $(PREVIOUS_BUILD) ## Upgrade loaded cells from the release before, node by node, and audit them. It takes about five minutes
+	go run ./audit --runs 'rolling*' --rolling-from $(PREVIOUS_BUILD)
 
 bench: build ## Print the figures that we judge speed by. It takes 32 quiet cores
 	@scripts/bench
@@ -63,7 +73,7 @@ licences: ## Rewrite THIRD-PARTY.md after a change of the dependencies
 	go run ./scripts/release -licences
 
 tools:
-	@scripts/need ffmpeg chromium espeak-ng varnish varnish-vmod-digest firefox-esr iproute2 nftables ceph-mon ceph-osd radosgw curl openssl etcd-server $(GSTREAMER) $(FONTS)
+	@scripts/need ffmpeg chromium espeak-ng varnish varnish-vmod-digest nginx firefox-esr iproute2 nftables ceph-mon ceph-osd radosgw curl openssl etcd-server $(GSTREAMER) $(FONTS)
 
 clean: ## Remove what was built. Recordings in data/ are kept
 	rm -rf bin web/node_modules web/types $(LIBDATACHANNEL)
@@ -84,3 +94,11 @@ $(LIBDATACHANNEL): e2e/testdata/libdatachannel/package-lock.json
 $(FFMPEG_WHIP):
 	command -v micromamba >/dev/null && timeout 600 micromamba create -q -y -p $(abspath $@) -c conda-forge 'ffmpeg=9.*=gpl*' || \
 		{ rm -rf $@; echo "The tests run without FFmpeg's WHIP muxer, which takes micromamba to install."; }
+
+$(HELM):
+	command -v micromamba >/dev/null && timeout 600 micromamba create -q -y -p $(abspath $@) -c conda-forge 'kubernetes-helm=4.*' || \
+		{ rm -rf $@; echo "The tests run without the Helm chart's, since Helm takes micromamba to install."; }
+
+$(PREVIOUS_BUILD):
+	tree=$$(mktemp -d) && git archive $(PREVIOUS) | tar -x -C $$tree && CGO_ENABLED=0 go build -C $$tree -o $(abspath $(@D))/ ./cmd/... || \
+		echo "The tests run without a rolling upgrade, which needs a clone with commit $(PREVIOUS)."; rm -rf $$tree

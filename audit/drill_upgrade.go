@@ -3,10 +3,11 @@ package main
 import (
 	"slices"
 	"sync"
+	"time"
 )
 
 // rolling upgrades a loaded cell from the binary of --rolling-from, one node at a time and in a random order.
-// Rooms also open while both builds run, and a mixer dies at the end.
+// While both builds run, more rooms open, and one node of each role goes back to the old build. A mixer dies at the end.
 func rolling(s *trial) error {
 	count := 3
 	if *engine == "real" {
@@ -19,9 +20,21 @@ func rolling(s *trial) error {
 	s.talk(count)
 	nodes := slices.Clone(s.nodes)
 	s.rng.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	for i, n := range nodes {
-		if s.replace(n); i == 2*len(nodes)/3 {
-			s.direct(count)
+	early := nodes[:2*len(nodes)/3]
+	for _, n := range early {
+		s.replace(*program, n)
+	}
+	s.direct(count)
+	wentBack := map[string]bool{}
+	for _, n := range early {
+		if !wentBack[n.role] {
+			wentBack[n.role] = true
+			s.replace(s.binary, n)
+		}
+	}
+	for _, n := range nodes {
+		if n.binary != *program {
+			s.replace(*program, n)
 		}
 	}
 	return s.afterRolling()
@@ -34,10 +47,10 @@ func rollingCells(s *trial) error {
 	s.direct(2)
 	s.talk(2)
 	for _, n := range s.others(s.role("control")...) {
-		s.replace(n)
+		s.replace(*program, n)
 	}
 	for nodes := range slices.Chunk(s.role("control"), len(s.cells)) {
-		s.replace(nodes...)
+		s.replace(*program, nodes...)
 	}
 	return s.afterRolling()
 }
@@ -49,11 +62,11 @@ func (s *trial) direct(count int) {
 	}
 }
 
-// replace drains nodes, and starts them again on the audited binary.
-func (s *trial) replace(nodes ...*node) {
+// replace drains nodes, and starts them again on another binary.
+func (s *trial) replace(binary string, nodes ...*node) {
 	var all sync.WaitGroup
 	for _, n := range nodes {
-		n.binary = *program
+		n.binary = binary
 		all.Go(func() { s.hit("drain", false, n)() })
 	}
 	all.Wait()
@@ -63,12 +76,52 @@ func (s *trial) replace(nodes ...*node) {
 
 // afterRolling uses the new features, and has a new mixer take over a room that the old build opened.
 func (s *trial) afterRolling() error {
-	s.binary = *program
+	s.binary, s.rec.Rolled = *program, now()
 	s.old.Store(false)
-	s.shows(2, "thin", (*room).intrigue)
+	shows := s.shows(2, "thin", (*room).intrigue)
 	s.wait(5)
 	s.hit("kill", false, s.carrier(s.rooms[0], "mixer"))()
 	s.well()
+	eventually(func() bool { return !slices.ContainsFunc(shows, func(r *room) bool { return r.cast().rehearsal }) })
 	s.wait(5)
+	return nil
+}
+
+// rollingBack upgrades a cell, and then starts the old build in place of one node of each role: on its own disk, on that from before the
+// upgrade, and on an empty one. At last it does so for all control nodes. The old build must never be ready, and must harm nothing.
+func rollingBack(s *trial) error {
+	s.open(4, "thin", (*room).scramble)
+	s.talk(2)
+	s.snapshot(s.nodes...)
+	for _, n := range slices.Backward(s.nodes) {
+		s.replace(*program, n)
+	}
+	old := s.binary
+	s.binary, s.rec.Rolled = *program, now()
+	s.old.Store(false)
+	if _, err := s.openShow("", "thin"); err != nil { // It opens once the upgrade is finished.
+		return err
+	}
+	goBack := func(do string, nodes []*node) {
+		restart := s.hit(do, true, nodes...)
+		for _, n := range nodes {
+			n.binary = old
+			s.must(s.launch(n, true))
+		}
+		ready := func(n *node) bool { return get(s.ctx, "http://"+n.debug()+"/readyz").status == 200 }
+		joined := within(8*time.Second, func() bool { return slices.ContainsFunc(nodes, ready) })
+		s.expect("shut_out", !joined, "after the upgrade and a %s, a node of the old build is ready", do)
+		for _, n := range nodes {
+			n.kill()
+			n.binary = *program
+		}
+		restart()
+		s.well()
+		s.wait(3)
+	}
+	for i, do := range []string{"kill", "rewind", "wipe"} {
+		goBack(do, []*node{s.nth("control", i), s.nth("relay", i), s.nth("mixer", i), s.nth("store", i), s.nth("edge", i)})
+	}
+	goBack("kill", s.role("control"))
 	return nil
 }

@@ -115,6 +115,10 @@ var drills = map[string]drill{
 	"cells-sleeper": {run: sleeper, setup: twoCells},
 	"cells-calm":    {run: calm, setup: twoCells},
 	"cells-up":      {run: chaos(true), setup: setup{cells: []string{"main", "b"}}, up: true},
+	// Nodes that an autoscaler takes away, with their folders.
+	"scale-in":        {rules: timed, run: scaleIn, setup: disposable},
+	"scale-outage":    {rules: spared, run: scaleInOutage, setup: disposable},
+	"scale-forgotten": {run: forgotten, setup: disposable},
 	// The runbooks of docs/operating.md.
 	"restarts":            {rules: timed, run: restarts},
 	"rotate":              {rules: timed, run: rotate},
@@ -122,6 +126,7 @@ var drills = map[string]drill{
 	"upgrade":             {run: upgrade, previous: previous},
 	"upgrade-cameras":     {run: upgradeLive, previous: previous, real: true},
 	"rolling":             {rules: timed, run: rolling, previous: rollFrom},
+	"rolling-back":        {run: rollingBack, previous: rollFrom},
 	"rolling-cameras":     {rules: timed, run: rolling, previous: rollFrom, real: true},
 	"rolling-cells":       {rules: timed, run: rollingCells, previous: rollFrom, setup: twoCells},
 	"members":             {run: members},

@@ -120,13 +120,15 @@ func TestAnAcknowledgedUnmuteIsRecordedThoughTheMixerHasLostTheLedger(t *testing
 	must(c.operator.Change(t.Context(), id, room.Mute, room.Host+1))
 	c.cutFromLedger("mixer-0")
 	must(c.operator.Change(t.Context(), id, room.Unmute, room.Host+1))
+	// The guest must be back within 2 s of this, however long it took to make the cut.
+	mutedUntil := map[int]time.Time{1: time.Now().Add(-time.Second)}
 	time.Sleep(5 * time.Second)
 	asked := time.Now()
 	must(c.operator.Change(t.Context(), id, room.Mute, room.Host+1))
 	answered := time.Now()
 	shell(t, "nft delete table ip cut")
 	must(c.operator.EndRoom(t.Context(), id))
-	expectKeptUntil(t, c.lastMoves(id)[1], asked, answered)
+	expectKeptUntil(t, c.lastMovesSince(id, mutedUntil)[1], asked, answered)
 }
 
 // The mixer restarts as the cut ends, so the feed continues from the relay's packet log.
@@ -439,7 +441,10 @@ func TestABrowserWithoutSignalingPlaysNobodyUnderAnothersName(t *testing.T) {
 		window.cut = new AbortController();
 		window.fetch = (url, options) => real(url, url.includes("/signals") ? {...options, signal: cut.signal} : options);
 		window.receivers = [];
-		RTCPeerConnection.prototype.addTransceiver = function (...kind) { const t = add.call(this, ...kind); return receivers.push(t.receiver), t; };`)
+		RTCPeerConnection.prototype.addTransceiver = function (...kind) {
+			const t = add.call(this, ...kind);
+			return receivers.push(t.receiver), t;
+		};`)
 	c.joinWith(b, must(c.operator.Invite(t.Context(), id)).Token)
 	first := c.seatNewGuest(id)
 	c.talkAs(id, first)
@@ -447,7 +452,8 @@ func TestABrowserWithoutSignalingPlaysNobodyUnderAnothersName(t *testing.T) {
 	eval[any](b, `
 		cut.abort();
 		window.mistaken = new Set(), window.known = new Set();
-		const look = (receiver) => receiver.getContributingSources().forEach(({source}) => (source === %d ? known : mistaken).add(receiver.track.kind));
+		const look = (receiver) => receiver.getContributingSources()
+			.forEach(({source}) => (source === %d ? known : mistaken).add(receiver.track.kind));
 		setInterval(() => receivers.forEach(look), 5);`, first.Speaker)
 	b.until(`known.has("audio")`) // Otherwise the look would prove nothing.
 	must(c.operator.Change(t.Context(), id, room.Kick, first.Speaker))

@@ -57,9 +57,11 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [One answer](one-answer.md) for each seat change, by compare-and-swap, with no leader among the control nodes.
 - [Mutes](mutes.md): the speaker, the host and the operator have one each.
 - [Backstage](backstage.md): one notion of on air for backstage, rehearsals and muted video.
+- [Kubernetes](kubernetes.md): a node drains itself on SIGTERM only if it is told to, and the cell forgets disposable nodes.
 - [Webhooks](webhook-ids.md) carry one event each, so that a retry keeps its id.
 - [One service](one-service.md) of several cells: ids name their cell, requests are forwarded, and one idempotency key follows one plan.
 - [Ids before requests](ids-before-requests.md): a signed id opens a room in one cell, and one home cell records bare keys.
+- [Rolling upgrades](rolling-upgrades.md): the format rises when the last node is new, which shuts older builds out.
 - [Polls between cells](polls-between-cells.md) go to five cells a round, so they do not grow with the service.
 - [Callers](callers.md): limits, keys and places among the asks belong to one caller, even in an audience that shares a token.
 - [Connections](connections.md): a full node evicts whoever has gone longest without progress, and refuses nobody.
@@ -69,6 +71,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [A site](sites.md) is a preference and reserves nothing, so it does not serialize admission.
 - [Rebalancing](rebalancing.md) names the next primary at once, and takes 15 s where it took minutes.
 - [Fewer rules](fewer-rules.md): which of the timing rules could go, and what breaks without the rest. 252 named durations became 216, and not 190.
+- [Plain words](plain-words.md): the coined words of older entries and what replaced them, the limit on lines, and why 404 named durations are left, and not 220.
 - [Control under pressure](control-under-pressure.md) starts a few requests in each round of the scheduler, and nobody gives up on a node that is only slow.
 - [A starved ledger](a-starved-ledger.md) flushes its database seldom and gets only full packs; a window in the mixers was not needed.
 - [Twelve thousand at once](twelve-thousand-at-once.md): a draining relay stays the standby, and speakers with none are still late.
@@ -155,6 +158,8 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 
 ## Knowing that it works
 
+- [Outside specifications](outside-specs.md): 26 mismatches with encoders, players, CDNs and object stores, and what became of each.
+- [Sizing](sizing.md): the runs and the arithmetic behind the manual's counts of machines.
 - [The tests of format 6](the-tests-of-format-6.md): which had become weaker, and what restoring them found.
 - [The tests since the ladder](the-tests-of-the-ladder.md): the same for the ladder, the holes and the tail.
 - [Tests that fail by chance](failures-by-chance.md): a cut that leaked, what 1,826 runs found, and the thinnest margins.

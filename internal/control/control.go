@@ -19,7 +19,6 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"net/url"
 	"os"
 	"runtime/debug"
 	"strings"
@@ -40,6 +39,8 @@ import (
 	"kiteline.dev/kiteline/internal/control/health"
 	"kiteline.dev/kiteline/internal/control/placement"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/fetch"
+	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	ledgermember "kiteline.dev/kiteline/internal/ledger/member"
@@ -72,7 +73,7 @@ type Config struct {
 	WebhookTimeout time.Duration `default:"15s" help:"How long the webhook's receiver may take to answer (${default})."`
 	// TURN reaches speakers whose network blocks both UDP and TCP to the relays. How many that is was not measured, and no journal entry
 	// covers it. It is off because it needs servers of the operator's. Turn it on for speakers behind strict firewalls.
-	TURN       []string `name:"turn" and:"turn" placeholder:"URL" help:"TURN servers for speakers whose network blocks the relays, such as turns:turn.example.com:443."`
+	TURN       []string `name:"turn" and:"turn" placeholder:"URL" help:"TURN servers for speakers whose network blocks the relays, such as turns:turn.example.com:443. OBS takes only turn: URLs."`
 	TURNSecret string   `name:"turn-secret" and:"turn" help:"The secret from which the TURN servers check credentials (coturn's static-auth-secret). Best given in the environment."`
 
 	// TrustedProxies gives each viewer behind a proxy limits of their own. The gain was not measured. It is off because anybody can
@@ -93,7 +94,7 @@ func (c *Config) Validate() error {
 	if c.NodeRooms < 0 {
 		return errors.New("--node-rooms cannot be negative")
 	}
-	if u, err := url.Parse(c.Webhook); c.Webhook != "" && (err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https") {
+	if _, ok := fetch.ParseURL(c.Webhook, "http"); c.Webhook != "" && !ok {
 		return errors.New("--webhook must be an http or https URL")
 	}
 	if c.Webhook != "" && c.WebhookTimeout <= 0 {
@@ -121,6 +122,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	s := newServer(config, n.Name, n.Secret, n.Ledger, n.Mirror, n.Clock, n.Mesh.HTTP, n.Metrics)
 	s.catalog, s.deleter = catalog.New(saved.Read), catalog.NewDeleter(n.Ledger, saved.Write)
 	s.tracks, s.uploads = newTrackReaders(saved.Read), newUploads(saved.Write)
+	s.upgrading.Store(n.Ledger.Superblock().Format < format.Version)
 	n.Webhook, n.Peers = config.Webhook != "", config.Peer
 	s.register = catalog.NewRegistrar(n.Ledger, saved.Write).Register
 	capacity := func() api.Capacity {
@@ -133,7 +135,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	s.cells = federation.New(federation.Config{
 		Name: config.Cell, Peers: config.Peer, Addr: n.Addr(), Ledger: n.Ledger, Mirror: n.Mirror, Clock: n.Clock, HTTP: n.Mesh.Multiplexed,
 		Ready: func() error { return cmp.Or(n.NotReady(), s.signals.outOfTouch()) }, Capacity: capacity, Opened: s.hasOpened, Known: s.isKnown,
-		Salts: s.roomIDSalts, Tombstones: catalog.NewTombstones(n.Ledger, s.catalog, saved.Write),
+		Salts: s.roomIDSalts, Tombstones: catalog.NewTombstones(n.Ledger, s.catalog, saved.Write), Upgrading: s.upgrading.Load,
 		AwaitWitnesses: n.AwaitWitnesses, AwaitWitnessesOfWrites: n.AwaitWitnessesOfWrites,
 		Turn: func(ctx context.Context) error { return s.turns.Wait(ctx, shed.Background) },
 	})
@@ -197,13 +199,13 @@ type server struct {
 	salts      atomic.Pointer[ledger.Salts] // See roomIDSalts.
 	metrics    *metrics
 
-	catalog      *catalog.Catalog
-	deleter      *catalog.Deleter
-	tracks       *trackReaders
-	uploads      *uploads
-	register     func(context.Context, room.ID, *feed.Head) error // See [catalog.Registrar].
-	upgradedRuns atomic.Uint64                                    // see checkUpgraded
-	lastCatalog  atomic.Pointer[ledger.Catalog]                   // that the batcher has seen
+	catalog     *catalog.Catalog
+	deleter     *catalog.Deleter
+	tracks      *trackReaders
+	uploads     *uploads
+	register    func(context.Context, room.ID, *feed.Head) error // See [catalog.Registrar].
+	upgrading   atomic.Bool                                      // The ledger has the format before. See upgrade.go.
+	lastCatalog atomic.Pointer[ledger.Catalog]                   // that the batcher has seen
 
 	sendSeats    func(ctx context.Context, via string, to room.Assignment, r *ledger.Room) error
 	memberStates func(context.Context, ledger.Members) map[string]ledgermember.Health
@@ -226,15 +228,20 @@ type server struct {
 	reported  sync.Map    // When each relay, by its name, last answered trackPresence.
 }
 
-func newServer(config Config, name string, secret mesh.Secret, l ledger.Ledger, mirror *ledger.Mirror, roomClock *clock.Clock, peers *http.Client, registry prometheus.Registerer) *server {
+func newServer(
+	config Config, name string, secret mesh.Secret, l ledger.Ledger, mirror *ledger.Mirror,
+	roomClock *clock.Clock, peers *http.Client, registry prometheus.Registerer,
+) *server {
 	monitor := health.NewMonitor(name)
 	model := cell.New(mirror, monitor)
 	admitter := admission.New(model, admission.Config{NodeRooms: config.NodeRooms, Off: config.Admission == "off"})
 	metrics := newMetrics(registry, admitter)
 	s := &server{
 		config: config, name: name, secret: secret, ledger: l, mirror: mirror, clock: roomClock, peers: peers,
-		cells: federation.New(federation.Config{}), tokens: token.NewKey(secret), metrics: metrics, health: monitor, wall: time.Now, monotonic: clock.New(),
-		cell: model, admission: admitter, turns: shed.NewQueue(shed.RequestsPerRound), queue: newQueue(metrics), signals: newSignals(mirror, roomClock, metrics), limiters: newLimiters(),
+		cells: federation.New(federation.Config{}), tokens: token.NewKey(secret),
+		metrics: metrics, health: monitor, wall: time.Now, monotonic: clock.New(),
+		cell: model, admission: admitter, turns: shed.NewQueue(shed.RequestsPerRound),
+		queue: newQueue(metrics), signals: newSignals(mirror, roomClock, metrics), limiters: newLimiters(),
 	}
 	s.lastCatalog.Store(new(ledger.Catalog))
 	s.register = func(context.Context, room.ID, *feed.Head) error { return nil }
@@ -246,7 +253,7 @@ func newServer(config Config, name string, secret mesh.Secret, l ledger.Ledger, 
 func (s *server) work(ctx context.Context) {
 	var wg sync.WaitGroup
 	batcher := NewBatcher(s.cell, s.admission)
-	batcher.reaches, batcher.Salts = s.reaches, s.roomIDSalts
+	batcher.reaches, batcher.Salts, batcher.upgrading = s.reaches, s.roomIDSalts, s.upgrading.Load
 	wg.Go(func() { s.queue.serve(ctx, batcher, s.ledger, s.clock, ledger.BatchInterval) })
 	wg.Go(func() { s.signals.follow(ctx) })
 	wg.Go(func() { s.pauses.Watch(ctx) })
@@ -258,6 +265,7 @@ func (s *server) work(ctx context.Context) {
 		wg.Go(func() { s.callWebhook(ctx) })
 	}
 	wg.Go(func() { s.tellOfRecovery(ctx) })
+	wg.Go(func() { s.awaitUpgrade(ctx) })
 	wg.Go(func() { s.passOnHealth(ctx) })
 	wg.Wait()
 }
@@ -301,6 +309,8 @@ func (s *server) report(actions []placement.Action) {
 			slog.Warn("a node is "+string(a.Kind), "peer", a.Subject, "reason", a.Reason)
 		case ledger.Up:
 			slog.Info("a node is up again", "peer", a.Subject)
+		case ledger.State(placement.Forgotten):
+			slog.Info("a node is forgotten", "peer", a.Subject, "reason", a.Reason)
 		default:
 			rooms[cause{a.Kind, a.Reason}] = append(rooms[cause{a.Kind, a.Reason}], a.Subject)
 		}

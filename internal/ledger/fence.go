@@ -20,8 +20,8 @@ var errNoIdentity = errors.New("no control node of this format has started the c
 // The transaction was not run.
 var errFenced = errors.New("this member's ledger lacks the node's high-water mark, has a new identity, or is unverified")
 
-// maxAbsence is how long a node may go without renewing its high-water mark in the operator's etcd, and still trust
-// that. After longer it must ask again, since a backup from that time would hold the mark as well.
+// maxAbsence is how long a node may go without renewing its high-water mark in the operator's own etcd, and still trust that etcd.
+// After a longer absence the etcd must be checked again: it may have been restored from a backup that holds the old mark too.
 const maxAbsence = 10 * time.Second
 
 // A fence ties a client to one ledger, and to that ledger's later states. Once it is
@@ -44,12 +44,15 @@ type fence struct {
 	wrote, vetted time.Time
 }
 
-// takeWitnessed adds another node's high-water mark to the superblock, unless this node may have verified a ledger since its last write.
-// That ledger was then checked without the mark, and may lack it.
+// takeWitnessed adds another node's high-water mark to the superblock, and reports whether it could. It cannot if this node may have
+// approved a restarted ledger since its own last write: that ledger was checked without the mark, and may lack it.
 func (f *fence) takeWitnessed(of Identity, m HighWaterMark) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if !f.wrote.After(f.vetted) || of != f.superblock.Identity || m.EndKey() != f.superblock.HighWaterMark.EndKey() {
+		return false
+	}
+	if of.Format < format.Version { // The node may go back to a build that takes such a superblock for damaged.
 		return false
 	}
 	if m.Rev > f.superblock.Witnessed.Rev {
@@ -65,7 +68,7 @@ func (f *fence) state() (superblock Superblock, identity *Compare) {
 }
 
 // bind checks the superblock against a ledger, and writes this process's first high-water mark there.
-// A control node first gives a new ledger its identity, and an older one this binary's format.
+// A control node first gives a new ledger its identity, and this binary's format to one that is too old for a rolling upgrade.
 func (f *fence) bind(ctx context.Context, kv KV) error {
 	for {
 		superblock, _ := f.state()
@@ -73,10 +76,10 @@ func (f *fence) bind(ctx context.Context, kv KV) error {
 		if err != nil {
 			return err
 		}
-		if found.unverified != nil && found.identity.Format == format.Version {
+		if found.unverified != nil && found.identity.Format >= format.Rolling {
 			continue // It has been lifted since.
 		}
-		starting, older := found.identity == Identity{}, found.identity.Format < format.Version
+		starting, older := found.identity == Identity{}, found.identity.Format < format.Rolling
 		key, t := f.firstMark(found, superblock.Role)
 		if older {
 			if superblock.Role != Control {
@@ -93,7 +96,8 @@ func (f *fence) bind(ctx context.Context, kv KV) error {
 		case err != nil:
 			return fmt.Errorf("write the first high-water mark of %s: %w", f.name, err)
 		case res.OK && starting:
-			slog.Warn("the ledger was empty, so this is a new cell; if it should not be, restart the control nodes on their real disks, and nothing is lost",
+			slog.Warn("the ledger was empty, so this is a new cell; if it should not be, "+
+				"restart the control nodes on their real disks, and nothing is lost",
 				"cell", found.identity.Cell)
 		case res.OK && older:
 			slog.Info("the ledger has this binary's format now, and older ones will refuse it", "format", format.Version)
@@ -118,7 +122,8 @@ func (f *fence) firstMark(found inspection, role Role) (key string, _ Txn) {
 	}
 }
 
-// followTimeline moves the high-water mark of a bound fence to a ledger's current timeline. found is that ledger's inspection by superblock.
+// followTimeline moves the high-water mark of a bound fence to a ledger's current timeline.
+// found is that ledger's inspection by superblock.
 func (f *fence) followTimeline(ctx context.Context, kv KV, found inspection, superblock Superblock) error {
 	key, t := f.firstMark(found, superblock.Role)
 	if key == superblock.HighWaterMark.Key {
@@ -160,7 +165,15 @@ func (f *fence) do(ctx context.Context, kv KV, t Txn) (Result, error) {
 	if writes {
 		outer.Then = append(slices.Clip(outer.Then), Put(superblock.HighWaterMark.Key, []byte(f.name)))
 	}
+	if superblock.Format < format.Version {
+		outer.Else = []Op{Get(IdentityKey)}
+	}
 	res, err := kv.Do(ctx, outer)
+	if err == nil && !res.OK && outer.Else != nil {
+		if found, _ := Decode[Identity](res.Ops[0].Entry()); f.followUpgrade(superblock, found) {
+			return f.do(ctx, kv, t)
+		}
+	}
 	switch {
 	case err != nil:
 		return Result{}, err
@@ -187,7 +200,8 @@ func (f *fence) advance(rev int64, at time.Time) {
 	}
 }
 
-// passed notes a write that has found a witnessed high-water mark in the ledger. The node's own mark now stands for that.
+// passed notes a write that found the witnessed high-water mark in the ledger. The node's own mark is now the later one,
+// so the witnessed mark is dropped.
 func (f *fence) passed(witnessed HighWaterMark, sent time.Time) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -220,7 +234,8 @@ func (f *fence) reconnected(kv KV) bool {
 	return dialled != nil && dialled.After(f.present)
 }
 
-// rejoin ends the node's absence. Unless others have stayed on the ledger, it marks that as unverified, if it has not been so since it was inspected.
+// rejoin ends the node's absence from the operator's etcd. If no other node has stayed in touch with that etcd, it may have been
+// restored meanwhile. rejoin then marks it as unverified, unless it has been verified since the inspection found.
 func (f *fence) rejoin(ctx context.Context, kv KV, found inspection) error {
 	if found.unverified == nil && !f.othersStayed(ctx) {
 		t := MarkUnverified()
@@ -243,7 +258,11 @@ func (f *fence) vet(ctx context.Context, kv KV) error {
 	if err == nil && found.unverified != nil { // This node has lifted it, and so started a timeline.
 		found, err = f.testify(ctx, kv, superblock)
 	}
-	if _, mismatched := errors.AsType[*Mismatch](err); !mismatched && bound != nil && found.identity.Cell != "" && found.identity != superblock.Identity {
+	if bound != nil && f.followUpgrade(superblock, found.identity) {
+		superblock.Identity = found.identity
+	}
+	_, mismatched := errors.AsType[*Mismatch](err)
+	if !mismatched && bound != nil && found.identity.Cell != "" && found.identity != superblock.Identity {
 		f.replacedOnce.Do(func() { close(f.replaced) })
 		return errFenced
 	}
