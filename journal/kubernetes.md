@@ -31,7 +31,7 @@ Writing its old record back would spare that restart, but could bring back an ol
 ## The metric
 
 CPU is the wrong signal, since rooms are refused by what is booked. So the autoscaler follows `kiteline_control_fill`. The first rule was the usual one, pods times fill over the target.
-That was wrong: the fill is after the loss of one node, and a third relay took it from 0.061 to 0.032, not to 0.041. Three relays at 0.45 would have become two at 0.9, and then three again. The query now leaves that node out, and adds it back.
+That was wrong: the fill is after the loss of one node, and a third relay took it from 0.061 to 0.032, not to 0.041. Three relays at 0.45 would have become two at 0.9, and then three again. The query now leaves that node out, and adds it back. It asked for 1.08 relays while there were two, and 1.09 with three.
 
 ## A bug that the chart's test found
 
