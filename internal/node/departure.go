@@ -36,6 +36,7 @@ func (d *Departure) Validate() error {
 var (
 	errUnfinishedDrain = errors.New("stopped before the drain had finished; start a relay on the same folder to save what it holds")
 	errCellStopped     = errors.New("the whole cell has stopped")
+	errNotJoined       = fmt.Errorf("the node has not joined its cell: %w", context.Canceled)
 )
 
 // Run is [Run] for a node that drains when terminated ends. The end of ctx stops it at once.
@@ -58,10 +59,17 @@ func (d *Departure) Run(
 		}
 		return err
 	})
+	return d.outcome(terminated, role, playing.Load(), context.Cause(ctx), err)
+}
+
+// outcome returns the error with which the process exits, given why its drain ended, if it did, and what its role returned.
+func (d *Departure) outcome(terminated context.Context, role ledger.Role, n *Node, drainEnd, err error) error {
 	switch {
-	case errors.Is(context.Cause(ctx), errUnfinishedDrain):
+	case errors.Is(drainEnd, errUnfinishedDrain):
 		return fmt.Errorf("after %v: %w", d.DrainTimeout, errUnfinishedDrain)
-	case errors.Is(context.Cause(ctx), errCellStopped) && playing.Load().holdsUnsaved():
+	case errors.Is(drainEnd, errCellStopped) && n.holdsUnsaved():
+		return errUnfinishedDrain
+	case errors.Is(drainEnd, errNotJoined) && role == ledger.Relay: // Its folder may hold an earlier run's unsaved speech.
 		return errUnfinishedDrain
 	case errors.Is(err, ErrRestart) && terminated.Err() != nil: // A new process would not know of the signal.
 		return errUnfinishedDrain
@@ -70,10 +78,10 @@ func (d *Departure) Run(
 }
 
 // drain asks for the node's own drain, which the role then carries out as it does an operator's. It returns when ctx ends,
-// or when waiting is of no more use. A node that is nil or has not registered has nothing to hand over.
+// or when waiting is of no more use. A node that is nil or has not registered cannot hand anything over.
 func (d *Departure) drain(ctx context.Context, n *Node) error {
 	if n == nil || n.registered.Load() == nil {
-		return nil
+		return errNotJoined
 	}
 	n.Log.Info("asked to stop, and draining first", "timeout", d.DrainTimeout)
 	ctx, cancel := context.WithTimeoutCause(ctx, d.DrainTimeout, errUnfinishedDrain)

@@ -1,0 +1,22 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+// A relay reads its packet log only once it has reached the ledger. Until then, its folder may hold the only copy of some speech.
+func TestARelayThatIsTerminatedBeforeItJoinsReportsAnUnfinishedDrain(t *testing.T) {
+	terminated, terminate := context.WithCancel(t.Context())
+	terminate()
+	for role, want := range map[ledger.Role]error{ledger.Relay: errUnfinishedDrain, ledger.Mixer: nil, ledger.Edge: nil} {
+		d := Departure{DrainTimeout: time.Hour}
+		if err := d.outcome(terminated, role, nil, d.drain(t.Context(), nil), nil); !errors.Is(err, want) {
+			t.Errorf("the %s ends with %v, want %v", role, err, want)
+		}
+	}
+}
