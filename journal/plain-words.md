@@ -43,7 +43,8 @@ still referred to the same declaration. That rules out a new name that hides an 
 - `Post` is a schema's name in `/openapi.json`, which is derived from the Go type. Control now names that schema itself.
 
 One stored text did change: the reason why a ledger is unverified, which is there for the operator. In a cold start of mixed builds that waits for
-its stores, each build may write its own wording over the other's. We read that in the code, and did not run it.
+its stores, each build may write its own wording over the other's. That ends when the stores answer, since a reason is written only while there is one.
+We ran it twice, with one and then two new control nodes beside those of bb0b5e49, and the stores 15 s late. Each time the cell was ready 1 s after they started.
 
 **What failed.** Replacing words in prose works only for nouns. "Stamp" and "echo" were verbs too, and "bounds" is plural, so those sentences were rewritten one by one.
 
