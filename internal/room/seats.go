@@ -73,7 +73,7 @@ type Seats struct {
 	Peak        int                `json:"peak,omitempty"`       // the most seats that were ever taken at once
 	Ended       bool               `json:"ended,omitempty"`
 	EndedAt     clock.Time         `json:"ended_at,omitempty" hidden:"true"`  // set by whoever writes the end; format 2 has none
-	Witnesses   []Speaker          `json:"witnesses,omitempty" hidden:"true"` // the guests who were invited or asking at the end, and must be told of it
+	Witnesses   []Speaker          `json:"witnesses,omitempty" hidden:"true"` // the guests, invited or asking, who must be told of the end
 	History     History            `json:"history,omitempty" hidden:"true"`
 	Revocations Revocations        `json:"exits,omitzero" hidden:"true"`
 	Takeovers   [MaxSeats]Takeover `json:"takeovers,omitzero" hidden:"true"` // by seat; these change without an event
