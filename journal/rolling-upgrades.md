@@ -34,7 +34,7 @@ A new cell has format 7 from its start, and so runs none of this. The check that
 |---|---|
 | Stop all control nodes. | Feeds hold for as long as that takes. |
 | New nodes also speak the registrars' protocol. | It would bring back [all that we had deleted](ids-before-requests.md), for one upgrade. |
-| **No new key opens a room while the two are mixed.** | Chosen. Live rooms notice nothing. It is a stall of openings by key, for as long as the control nodes take: about 15 s in the drill. |
+| **No new key opens a room while the two are mixed.** | Chosen. Live rooms notice nothing. It is a stall of openings by key, for as long as the control nodes take: 11 to 15 s in the drills. |
 
 ## Figures
 
@@ -46,13 +46,15 @@ In one cell the order is random, rooms also open halfway, and one node of each r
 | `rolling` | 21 | 15 nodes, 17 rooms | 0 | 0 | 3.7 s | 231 ms | 0 | 451 ms |
 | `rolling-cameras` | 11 | 15 nodes, 3 real rooms and 2 others | 0 | 0 | 3.2 s | 211 ms | 0 | 411 ms |
 | `rolling-cells` | 12 | 30 nodes, 12 rooms | 0 | 0 | 3.5 s | 324 ms | 67 ms | 1,081 ms |
+| `rolling-cells`, on six cores | 31 | 30 nodes, 12 rooms | 0 | 0 | 3.3 s | 220 ms | 0 | 828 ms |
 
 With seed 12 the audit's own timers lagged by 31 ms, so it calls that run's times invalid.
 
 ## What failed, and wrong guesses
 
 - **The first commit that says format 6 is no place to start from.** In fa404fdb a new field moved the bytes of the catalog's pages, which the next commit, fcf089c3, put back. Today's build answers 404 for a recording that
-  fa404fdb has catalogued. The trunk and the packet log then changed under the same wire number for two hours. bb0b5e49 is where format 6 was whole and audited.
+  fa404fdb has catalogued. Disks of fcf089c3 pass the test of stored data, but its messages changed later under the same wire number.
+  In a rolling upgrade from it, the feed stopped once two stores were new, so such a cell must stop to upgrade. bb0b5e49 is where format 6 was whole and audited.
 - **A drill alone would have passed the old gaps.** `rolling` passed before any of the fixes above, with seed 11. It had no node go back then, and synthetic rooms have no ladder.
 - **The first `rolling-cameras` failed 14 checks,** with the same seed, before the fixes. It ran on a disk that others had stalled, and its viewers stalled by up to 2 s from the first drain on. The drill itself also ended a show before it was live,
   and asked for thumbnails that the old build never made. A room that had opened halfway had a ladder, and the audit read it as one without, so we do not know what harm that did.
