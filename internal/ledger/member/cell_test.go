@@ -48,6 +48,7 @@ func TestMain(m *testing.M) {
 		_, _ = os.Stdin.Read(make([]byte, 1)) // It returns if the test dies.
 		stop()
 	}()
+	starveOnSignal()
 	member, err := Start(cfg)
 	if err != nil {
 		panic(err)

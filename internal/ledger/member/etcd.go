@@ -138,6 +138,7 @@ func (m *Member) start(cfg config.ServerConfig) (_ *etcd, err error) {
 	}
 	e := &etcd{EtcdServer: server, unused: make(chan struct{}), peerHandler: etcdhttp.NewPeerHandler(cfg.Logger, server)}
 	e.checksums = keepChecksum(server)
+	dropBacklogAtStop(server)
 	e.stopping, e.beginStop = context.WithCancel(context.Background())
 	m.replaceDialers(e.stopping, server, e.verify)
 	server.PauseSending()

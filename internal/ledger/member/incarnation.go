@@ -64,7 +64,7 @@ func (m *Member) status(in *incarnation) status {
 		return s
 	}
 	s.CaughtUp, s.Voting, s.Latency = in.etcd.caughtUp(), in.voting(), *m.latency.Load()
-	s.Sync, s.Leader = time.Duration(m.synced.Load()), in.etcd.Lead()
+	s.Sync, s.Leader, s.Backlog = time.Duration(m.synced.Load()), in.etcd.Lead(), in.etcd.backlog()
 	s.CutOff, s.Unreached = in.cutOff && s.Leader == 0, m.streams.unreached(in.list.Addrs)
 	if in.leads() {
 		s.Roster, s.EtcdCluster, s.Refused = in.etcd.roster(), uint64(in.etcd.Cluster().ID()), in.refused

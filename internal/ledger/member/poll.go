@@ -44,6 +44,8 @@ type status struct {
 
 	// CaughtUp says that etcd has applied all that was committed when it was admitted.
 	CaughtUp bool
+	// Backlog is how many committed entries etcd has yet to apply.
+	Backlog uint64
 	// Voting says that the member votes and answers clients.
 	Voting  bool
 	Latency latency

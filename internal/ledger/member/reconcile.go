@@ -114,7 +114,7 @@ func (m *Member) reconcile(ctx context.Context, e *etcd, list ledger.Members) (r
 	for _, addr := range slices.Concat(list.WithJoining(), slices.Collect(maps.Keys(r))) {
 		if a := p.actionFor(addr, r); a != nothing && (a != promote || voters.admits(addr)) {
 			actions[addr] = a
-		} else if p.lost(addr, r) && m.streams.gone(addr) && e.hasStores() {
+		} else if p.lost(addr, r) && !p.backlogged() && m.streams.gone(addr) && e.hasStores() {
 			actions[addr] = remove
 		}
 	}
