@@ -1,6 +1,7 @@
 package packetlog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -20,6 +21,9 @@ const (
 	Folder = "archive"
 	// segmentName has a segment's number.
 	segmentName = "%016x.log"
+	// erasedPrefix and zeros replace the data of a block whose feed has ended and has all of it. The block stays in its
+	// batch's table. Zeros alone could be a write that the disk has lost.
+	erasedPrefix = "(erased)"
 )
 
 // A segment is a file that all rooms share, so that one sync serves them all. It is batches, end to end.
@@ -54,6 +58,7 @@ var (
 	entrySize = binary.Size(entry{})
 
 	errDamaged = errors.New("its checksum is wrong")
+	errErased  = errors.New("it has been erased")
 )
 
 func (s *Store) pathOf(g *segment) string {
@@ -173,6 +178,9 @@ func (e extent) read(file *os.File) ([]byte, error) {
 		return nil, err
 	}
 	if feed.Checksum(data) != e.Sum {
+		if bytes.HasPrefix(data, []byte(erasedPrefix)) {
+			return nil, errErased
+		}
 		return nil, errDamaged
 	}
 	return data, nil
@@ -203,7 +211,7 @@ func (s *Store) load(b *block) ([]byte, error) {
 		var file *os.File
 		if file, err = os.Open(s.pathOf(g)); err == nil {
 			data, err = at.read(file)
-			if file.Close(); err == nil {
+			if file.Close(); err == nil || errors.Is(err, errErased) {
 				return data, nil
 			}
 		}

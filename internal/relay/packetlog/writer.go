@@ -291,7 +291,7 @@ func (s *Store) erase() {
 	}
 }
 
-// wipe overwrites with zeros what a segment has of some rooms.
+// wipe overwrites what a segment has of some rooms.
 func (s *Store) wipe(g *segment, rooms map[*roomLog]bool) error {
 	if !slices.ContainsFunc(g.blocks, func(b *block) bool { return rooms[b.room] }) {
 		return nil
@@ -302,7 +302,9 @@ func (s *Store) wipe(g *segment, rooms map[*roomLog]bool) error {
 	}
 	for _, b := range g.blocks {
 		if rooms[b.room] && err == nil {
-			_, err = file.WriteAt(make([]byte, b.Size), b.Offset)
+			blank := make([]byte, b.Size)
+			copy(blank, erasedPrefix)
+			_, err = file.WriteAt(blank, b.Offset)
 		}
 	}
 	return errors.Join(err, file.Close())

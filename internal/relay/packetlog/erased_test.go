@@ -1,0 +1,32 @@
+package packetlog
+
+import (
+	"os"
+	"testing"
+)
+
+func TestARestartTellsAnErasedBlockFromOneThatTheDiskHasZeroed(t *testing.T) {
+	s := open(t.TempDir())
+	add(s, "ended", 1, 9)
+	add(s, "live", 2, 3)
+	s.Work()
+	s.End("ended", savedTo(10))
+	s.Work()
+
+	s = open(s.dir)
+	s.End("ended", nil) // Its head has left the ledger, and its offsets with it.
+	upload := s.Late(1)
+	if s.HandedIn(upload); len(upload.Logs) > 0 || s.Counts().Dropped > 0 || s.LostUpTo() != 0 {
+		t.Errorf("of the erased room, %d logs are handed in, and %d bytes count as lost", len(upload.Logs), s.Counts().Dropped)
+	}
+	expectRead(t, replay(s, "live"), Span{Until: never}, 2, 3)
+
+	data, victim := contents(t, s.dir), s.rooms["live"].blocks[0]
+	clear(data[victim.Offset:][:victim.Size])
+	if err := os.WriteFile(s.pathOf(victim.segment), data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if expectRead(t, replay(s, "live"), Span{Until: never}, 3); s.Counts().Dropped != int64(victim.Size) || s.LostUpTo() != second(2) {
+		t.Errorf("of a block of %d bytes that the disk has lost, %d count as lost", victim.Size, s.Counts().Dropped)
+	}
+}
