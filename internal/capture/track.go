@@ -75,8 +75,10 @@ func (t *track) widen(timestamp uint32) int64 {
 // drift widens the offset by as much as the sender's clock may have drifted from ours.
 func (t *track) drift(now clock.Time) {
 	if by := now.Sub(t.updated) / driftDivisor; by > 0 {
+		if t.proven >= t.offset.hi { // Otherwise a queue that stands for long would come to pass for drift.
+			t.proven = min(unknown, t.proven.Add(by))
+		}
 		t.offset, t.updated = interval{max(-unknown, t.offset.lo.Add(-by)), min(unknown, t.offset.hi.Add(by))}, now
-		t.proven = min(unknown, t.proven.Add(by))
 	}
 }
 
