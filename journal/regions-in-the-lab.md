@@ -42,8 +42,9 @@ At 200 rooms, with the range of the three runs. Delays are in ms, and those betw
 - **`seat_order`.** A join's offer and handshakes cross the ocean several times.
 - **`live`, `hold` and `mix_complete`** broke only at full size. We suspect the trunks, which carry all of a relay's rooms to a mixer on one TCP connection. We have not shown it.
   The lab's check that its wires keep up was added after the three runs, so for those we have only the wire's figure above, at 1.8 times their mean rate.
-- **`kept` is never excused, and we have not found its cause.** There were three breaches, and we read two. Each was one audio frame, sent to a far relay that had no fault,
+- **`kept` is never excused, and these runs did not show its cause.** There were three breaches, and we read two. Each was one audio frame, sent to a far relay that had no fault,
   about 8 s after the mixer's death: frame 4405 of a speaker 2 at 77.7 s to relay-5, and frame 3814 of a speaker 5 at 78.3 s to relay-3.
+  We have since fixed [a cause that fits](bugs/a-packet-across-two-parts-was-lost.md).
 
 ## Health
 

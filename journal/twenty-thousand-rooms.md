@@ -43,9 +43,9 @@ The relays' fault took 10% of the rooms in one cell and 11% in five, where it us
 |---|---|---|---|
 | `speaker_delay`, joins, and `absent` at listeners | A host that steals delays heartbeats by over 10 ms, and control took all of that relay's rooms away. Their speakers, who are on the same machine, then sent 100,000 packets a second through its tunnel, which queued for seconds. In the run of 4,000 with 334 breaches, 333 were on that machine, and they began with the move. | The trigger was ours, and the queue the machines'. | Fixed: while its host steals, a node's limit is 100 ms. The next run of 4,000 degraded no node. At 20,000 this reason fell from 119 times to 28, under more steal. A machine that loses half its cores still goes. |
 | `absent`, in six saved tracks | [The last packet of a mute, repaired late](an-unmute-fails-closed.md#a-leak-that-was-left). | ours | Two causes are reproduced and fixed, and the last run of 20,000 had none. One track is unexplained. |
-| A cell had no ledger from its leader's death to the end, 70 s | Another member had lost 60% of its cores for minutes, and was 4,400 entries behind in applying at the end. The third gave up on an election, and a cold start waits for every member that runs. We infer that the slow one was stopping: etcd applies its whole backlog first. | The machines took two members of three. The long wait is ours. | **Open.** Its 162,696 breaches of `kept` are speech that was never announced. Whether the relays' logs still had it, the lab did not look. |
+| A cell had no ledger from its leader's death to the end, 70 s | Another member had lost 60% of its cores for minutes, and was 4,400 entries behind in applying at the end. The third gave up on an election, and a cold start waits for every member that runs. We infer that the slow one was stopping: etcd applies its whole backlog first. | The machines took two members of three. The long wait is ours. | [Reproduced in small, and fixed](bugs/a-starved-member-kept-the-ledger-down.md). Its 162,696 breaches of `kept` are speech that was never announced. Whether the relays' logs still had it, the lab did not look. |
 | `hold`: announcements pause 10 s after the leader's death | Unknown. They were 1.7, 2.0 and 2.7 s apart at that moment in three of four full cells that we looked at. The last stalled players, with 5 to 10% of steal, no election and no slow sync. With 55%, at 2,000 rooms, it was 7 s. | ours, since its time is fixed | **Open.** |
-| `kept`, 4 times in video and 165 times in the other run's four cells | Unknown. Most of those that we looked at were in rooms behind those queues, or on machines that lagged. | perhaps ours: no overload may lose a frame | **Open**, and not reproduced. |
+| `kept`, 4 times in video and 165 times in the other run's four cells | Unknown. Most of those that we looked at were in rooms behind those queues, or on machines that lagged. | perhaps ours: no overload may lose a frame | **Open.** We have since fixed a loss of [audio](bugs/a-packet-across-two-parts-was-lost.md) and one of [video](bugs/a-successor-lacked-the-keyframe-of-late-video.md), and do not know how many of these they explain. |
 | `content`, about 9,000 times in each run, 80% and 98% of them on one machine | Speakers behind a standing queue were mixed up to 430 ms from their capture. We take the queue to have been one-way, which [no relay can tell](../docs/limits.md) from a long path. One picture ran backward, for no cause that we know. | The machines', but for that picture. | Not reproduced. |
 | `seat_order`: 7 histories with no order, and 548 speakers never told | All were on two machines that lost 40 and 55% on average. Control freed 145 seats in that cell after a minute's silence, and the lab's model knows no such change. | The machines' and the lab's, by inference. | |
 | Openings over 1 s, `live` and `hold` in whole cells | A control node's host took a quarter to a half, and its apply thread went from 29% to 70% and more. | the machines' | |

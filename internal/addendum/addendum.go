@@ -39,8 +39,21 @@ type Run struct {
 type Log struct {
 	Room room.ID
 	Runs []Run
+	// Sent is when the upload began, on the clock that dated the runs. It is 0 if that has been set back since.
+	Sent clock.Time
 	// Vouched is who was on air until the relay last read the room's seats. It counts if a recovery has cut the room's own log short.
 	Vouched room.AirLog // The name is on the wire: gob sends it.
+}
+
+// AllowForClock widens the slack of the runs by how far their relay's clock is ahead of the store's, which reads now.
+func (l *Log) AllowForClock(now clock.Time) {
+	for i := range l.Runs {
+		if run := &l.Runs[i]; l.Sent == 0 {
+			run.Slack = 0
+		} else {
+			run.Slack = run.Slack.Plus(l.Sent.Sub(now))
+		}
+	}
 }
 
 // Upload hands logs in to the store at addr. After nil, each packet is saved or is never to be, and the relay

@@ -31,10 +31,14 @@ func (t Time) UTC() time.Time { return time.Unix(0, int64(t)).UTC() }
 
 // A Clock is one process's reading of the room clock. It is safe for concurrent use.
 type Clock struct {
-	born   time.Time
-	course atomic.Pointer[course]
-	lag    atomic.Int64 // a time.Duration
+	born    time.Time
+	course  atomic.Pointer[course]
+	lag     atomic.Int64 // a time.Duration
+	setBack atomic.Bool
 }
+
+// WasSetBack reports whether the clock has stepped backward since it was set. What it dated before that may seem later than it was.
+func (c *Clock) WasSetBack() bool { return c.setBack.Load() }
 
 // Lag returns how far the room clock was last found to be behind the control nodes' wall clocks, or 0 if it was not.
 // It steps forward by about that much when the whole cell restarts.

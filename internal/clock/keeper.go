@@ -135,6 +135,7 @@ func (k *Keeper) follow(sources []offset, isSource bool) {
 	case !ok:
 	case by.Abs() > MaxOffset:
 		slog.Warn("the room clock disagrees with the cell's, and steps", "by", by)
+		k.Clock.setBack.CompareAndSwap(false, by < 0)
 		k.Clock.steer(by, 0)
 	case isSource:
 		k.Clock.steer(0, by+clamp(medianWall(sources), utcPull))

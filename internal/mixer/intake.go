@@ -98,6 +98,7 @@ func (in *intake) subscribe(r *reader, scope trunk.Scope, since clock.Time) *sub
 	request := trunk.Request{Room: in.room, Epoch: in.epoch, Scope: scope, Since: since, Wants: in.wants, Offsets: in.offsets}
 	sub := r.relay.trunk.Mix(request, func(run trunk.Run, watermark clock.Time) {
 		r.relay.busy.Store(true)
+		run.Slack = run.Slack.Plus(time.Duration(r.relay.ahead.Load()))
 		if scope == trunk.Local {
 			r.speakerAt.Store(int64(r.relay.trunk.Heard()))
 		}

@@ -42,7 +42,8 @@ type relay struct {
 	// busy says that packets have come since the last round. They are the only sign of life during a long replay,
 	// when the relay sends no ticks, which are the trunk's heartbeats.
 	busy  atomic.Bool
-	heard clock.Time // what the trunk's Heard returned in the last round
+	heard clock.Time   // what the trunk's Heard returned in the last round
+	ahead atomic.Int64 // a time.Duration: how far that was ahead of our clock
 	// quiet is how long the trunk has brought nothing. It is counted in rounds of the mixer's loop, and not by the clock,
 	// so that a pause of the mixer's own process does not make the relay look silent.
 	quiet time.Duration

@@ -67,7 +67,7 @@ func (r *Room) addTracks(now clock.Time, d *Draft) {
 	t.receipts = r.aligner.Receipts(t.receipts[:0])
 	result := t.Cut(leftover.Cut{
 		Part: d.Number, Now: now, Passed: min(now, r.passed()), Mixed: t.receipts, Marks: r.aligner.Marks(),
-		Unshown: r.aligner.Unshown(), Unheard: r.aligner.Unheard(),
+		Unfinished: r.aligner.Unfinished(), Unshown: r.aligner.Unshown(), Unheard: r.aligner.Unheard(),
 	})
 	d.chunks, d.Offsets, d.Settled = result.Chunks, result.Offsets, result.Settled
 

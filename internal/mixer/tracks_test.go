@@ -43,6 +43,7 @@ type taping struct {
 	reader  synthetic.Reader
 
 	mixed                map[frameName]bool
+	heard                map[frameName]int // samples
 	saved                map[packetName]int
 	mixBytes, trackBytes int
 	bundled              []feed.Part
@@ -69,6 +70,7 @@ func promptly(*trunk.Packet, time.Duration) time.Duration { return 30 * time.Mil
 func newTaping(t *testing.T, whole bool) *taping {
 	s := &taping{t: t, now: opening, whole: whole, delay: promptly, head: feed.Head{Profile: feed.Standard}}
 	s.camera, s.mixed, s.saved = synthetic.NewCamera(feed.Standard, 1), map[frameName]bool{}, map[packetName]int{}
+	s.heard = map[frameName]int{}
 	s.takeOver()
 	s.change(room.Join)
 	return s
@@ -130,8 +132,10 @@ func (s *taping) replay() {
 	}
 }
 
+const tapingSlack = 50 // ms
+
 func (s *taping) deliver(p logged) {
-	s.room.Receive(trunk.Run{Speaker: room.Host, Stream: p.stream, Source: 1, Arrived: p.arrived, Records: p.Append(nil)})
+	s.room.Receive(trunk.Run{Speaker: room.Host, Stream: p.stream, Source: 1, Arrived: p.arrived, Slack: tapingSlack, Records: p.Append(nil)})
 }
 
 func (s *taping) send(p trunk.Packet, captured clock.Time) {
@@ -209,7 +213,9 @@ func (s *taping) readMix(data []byte) {
 		}
 	}
 	for _, span := range part.Spans {
-		s.mixed[frameName{false, clock.Time(span.Captured)}] = true
+		name := frameName{false, clock.Time(span.Captured)}
+		s.heard[name] += span.Len
+		s.mixed[name] = s.heard[name] == synthetic.PacketSamples(feed.Standard)
 	}
 }
 

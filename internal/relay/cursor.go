@@ -51,7 +51,7 @@ func (s *subscription) send(to *subscriber, run trunk.Run, from *packetlog.Histo
 		if records == nil || s.until != never && packetlog.FirstCapture(records) > s.until {
 			return
 		}
-		run.Records, run.Saved, *at = records, saved, next
+		run.Records, run.Saved, run.Slack, *at = records, saved, from.SlackBefore(next), next
 		to.say(trunk.Message{Kind: trunk.Packets, ID: s.id, Run: run})
 		trunk.Shift(to.batch[len(to.batch)-len(records):], s.room.core.lead)
 	}

@@ -131,6 +131,11 @@ func (r *relay) upload(logs []addendum.Log) error {
 	case len(stores) == 0:
 		return errors.New("no store is up")
 	}
+	if now := r.node.Clock.Now(); !r.node.Clock.WasSetBack() {
+		for i := range logs {
+			logs[i].Sent = now
+		}
+	}
 	ctx, cancel := context.WithTimeout(r.ctx, uploadTimeout)
 	defer cancel()
 	return addendum.Upload(ctx, r.node.Mesh.HTTP, stores[rand.IntN(len(stores))].Addr, logs)

@@ -203,6 +203,7 @@ func (l *loop) report(now clock.Time) {
 func (l *loop) step(began clock.Time) {
 	instant := time.Now()
 	l.core.lead = l.relay.node.Clock.When(instant).Sub(l.clock.When(instant))
+	l.core.setBack = l.relay.node.Clock.WasSetBack()
 	l.reading.Store(true)
 	for range len(l.mailbox) {
 		(<-l.mailbox)(began)

@@ -82,7 +82,7 @@ func (r *relay) enforceSeats(ctx context.Context, id room.ID) (err error) {
 func (s *roomState) unmutedBy(now, onAirAt clock.Time, newcomer bool) clock.Time {
 	switch {
 	case s.inherited == now && onAirAt != 0: // The keyframe with which they move here must not pass for muted.
-		return min(now, onAirAt.Add(maxClockError-s.core.lead))
+		return min(now, onAirAt.Add(room.MaxClockError-s.core.lead))
 	case s.inherited != now && newcomer:
 		return 0
 	}
@@ -98,15 +98,17 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 	if !seat.Speaks() || c.held.since != seat.Since {
 		c.held = hold{since: seat.Since}
 	}
-	unstalled, earliest := now, now
-	// Later, nothing from before the unmute is still on its way.
-	if now.Sub(max(seat.onAirSince, seat.videoSince)) < 2*consentLife || len(c.held.packets) > 0 {
-		unstalled, earliest = c.earliest(p, ssrc)
+	unstalled, earliest := c.earliest(p, ssrc)
+	// This is for an unmute that we may miss, after which no round trip will have ruled out a queue.
+	queued := unstalled.Add(-min(c.capture.Assumed(ssrc), consentLife))
+	if now.Sub(max(seat.onAirSince, seat.videoSince)) >= 2*consentLife && len(c.held.packets) == 0 {
+		unstalled, earliest = now, now // Nothing from before the last unmute is still on its way.
 	}
 	p.MayBeFresh = !p.Video && c.capture.MayBeFresh(now, p.Time, p.Bounds) // It is on air either way.
 	if delay := c.capture.LipSync(kindOf(p)); delay > 0 {
 		p.Capture, p.Postponed = p.Capture.Add(delay), trunk.PostponedBy(delay)
 	}
+	p.Slack = trunk.SlackOf(p.Capture.Sub(queued))
 	// A round trip rules out a stall only for what was sent after it, which a repaired packet was not.
 	last := &c.offAir[kindOf(p)][p.Layer]
 	unmuted := seat.onAirSince

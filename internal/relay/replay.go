@@ -6,6 +6,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/relay/packetlog"
+	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -46,12 +47,14 @@ func (s *subscription) coversSource(source uint64) bool {
 func (s *subscription) exportStored(now clock.Time, to *subscriber) bool {
 	lead := s.room.core.lead
 	// What claims to be from the future was dated by a room clock that has since been set back.
-	span := packetlog.Span{Since: s.since.Add(lead), Until: min(s.until, now.Add(maxClockError)).Add(lead)}
+	span := packetlog.Span{Since: s.since.Add(lead), Until: min(s.until, now.Add(room.MaxClockError)).Add(lead)}
 	if held := s.room.log.HeldSince(now); s.reached == 0 && s.since >= held {
 		span.HeldSince = held.Add(lead)
 	}
 	return s.stored.Step(span, func(run trunk.Run) {
-		run.Spare = s.scope == trunk.Copies
+		if run.Spare = s.scope == trunk.Copies; s.room.core.setBack {
+			run.Slack = 0
+		}
 		to.say(trunk.Message{Kind: trunk.Packets, ID: s.id, Run: run})
 	})
 }

@@ -21,8 +21,6 @@ const (
 	// peerLinger keeps the other relay's streams coming for a while after the last
 	// one here needed them, since a speaker on a bad link soon comes back.
 	peerLinger = 3 * time.Second
-	// maxClockError is more than two nodes' room clocks can be apart.
-	maxClockError = 2 * clock.MaxOffset
 	// firstEpoch is that of the assignments with which a room opens.
 	firstEpoch = 1
 )

@@ -179,9 +179,11 @@ func (s *subscriber) subscribe(now clock.Time, state *roomState, r trunk.Request
 func (s *subscription) replayOf(seat *seat, st *stream, since clock.Time) cursor {
 	// This suffices if its own history has only audio, or another stream had taken over by then.
 	c := cursor{stream: st, at: st.history.Seek(since)}
-	singleLayer := len(st.layers) > 0 && !st.simulcast()
-	if singleLayer && (st == seat.video || st.keyed == 0 || st.captured() >= since) {
-		c.at = st.layers[0].replayFrom(since)
+	if len(st.layers) > 0 && !st.simulcast() {
+		current := st == seat.video || st.keyed == 0 || st.captured() >= since
+		if from := s.decodableFrom(st.layers[0], since); current || from < since {
+			c.at = st.layers[0].replayFrom(from)
+		}
 	}
 	var had clock.Time
 	if s.epoch == 0 {
@@ -193,11 +195,23 @@ func (s *subscription) replayOf(seat *seat, st *stream, since clock.Time) cursor
 	for _, l := range st.layers {
 		taken := s.epoch != 0 && !l.history.Unwanted || l == st.layerFor(0)
 		if at, ok := l.history.Unsaved(had); ok && l.simulcast() && taken {
-			c.following, c.layerAt[l.id] = c.following.With(l.id), min(at, l.replayFrom(since))
+			c.following, c.layerAt[l.id] = c.following.With(l.id), min(at, l.replayFrom(s.decodableFrom(l, since)))
 			l.demand.wanted = l.demand.wanted || len(l.keyframes) == 0 && l.running() && l.chain.open
 		}
 	}
 	return c
+}
+
+// decodableFrom returns the capture time from which a layer's replay since a time must decode. A mixer saves late video
+// with the frames back to its keyframe. That may be any which is not saved yet, or one that still awaits its repair.
+func (s *subscription) decodableFrom(l *layer, since clock.Time) clock.Time {
+	if s.epoch == 0 {
+		return since
+	}
+	if since.Sub(l.chain.capture) < packetlog.RepairTime {
+		since = min(since, l.chain.capture)
+	}
+	return l.history.OldestUnsaved(since)
 }
 
 func (s *subscriber) end(sub *subscription) {

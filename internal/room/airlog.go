@@ -127,9 +127,11 @@ func (p VideoPause) hides(who Speaker, captured clock.Time) bool {
 }
 
 // MissedVideoMute reports whether a frame of the interval that x ends may have been captured under a mute that its relay missed.
-func (l *AirLog) MissedVideoMute(x *Revocation, captured clock.Time, unmutes uint16) bool {
+// It was captured between two times, of which the first is 0 if unknown.
+func (l *AirLog) MissedVideoMute(x *Revocation, earliest, latest clock.Time, unmutes uint16) bool {
 	return slices.ContainsFunc(l.Pauses, func(p VideoPause) bool {
-		return p.Speaker == x.Speaker && p.Version > x.Since && p.Version < x.Version && p.Missed(captured, unmutes)
+		within := p.Speaker == x.Speaker && p.Version > x.Since && p.Version < x.Version
+		return within && p.Missed(latest, unmutes) && !surelyAfter(earliest, p.To)
 	})
 }
 

@@ -77,6 +77,7 @@ func (s Seats) Public() Seats {
 	clear(s.VideoOnAt[:])
 	clear(s.VideoUnmutes[:])
 	clear(s.OnAirAt[:])
+	clear(s.FirstSince[:])
 	clear(s.VideoOffAt[:])
 	clear(s.VideoStopped[:])
 	for i := range s.Asking {

@@ -45,6 +45,7 @@ type Revocation struct {
 	Speaker      Speaker     `json:"speaker"`
 	User         string      `json:"user,omitempty"` // the id
 	Since        uint64      `json:"since"`
+	FirstSince   uint64      `json:"first_since,omitempty"`
 	OnAirAt      clock.Time  `json:"on_air_at,omitempty"`
 	Video        VideoSource `json:"video,omitempty"`
 	VideoOffAt   clock.Time  `json:"video_off_at,omitempty"`
@@ -126,7 +127,7 @@ func (s *Seats) noteRevocations(earlier *Seats) {
 		if was.endsIn(s.Seat[i]) {
 			revocation := Revocation{Version: s.Version, Seat: i, Speaker: was.Speaker,
 				User: was.User.ID, Since: was.Since, OnAirAt: earlier.OnAirAt[i],
-				Video: was.Shows(), VideoOffAt: earlier.VideoOffAt[i], VideoStopped: earlier.VideoStopped[i]}
+				Video: was.Shows(), VideoOffAt: earlier.VideoOffAt[i], VideoStopped: earlier.VideoStopped[i], FirstSince: earlier.FirstSince[i]}
 			s.Revocations.Latest = append(slices.Clip(s.Revocations.Latest), revocation)
 		} else if was.mutesVideoIn(s.Seat[i]) {
 			revocation := Revocation{

@@ -91,6 +91,9 @@ type Seats struct {
 	// VideoPauses are the finished pauses of speakers' video. Each is kept until the saved feed has passed it.
 	VideoPauses []VideoPause `json:"video_pauses,omitempty" hidden:"true"`
 
+	// FirstSince is the earliest Since that each seat's speaker has had since they last joined, or 0 while that is the present one.
+	FirstSince [MaxSeats]uint64 `json:"first_since,omitzero" hidden:"true"`
+
 	Staging
 
 	Layout Layout `json:"layout,omitzero" required:"false"`
@@ -184,6 +187,7 @@ func (s Seats) Apply(c Change) (Seats, Event, error) {
 	next.updateBindings(&e)
 	next.noteRemark(&e)
 	next.noteRevocations(&s)
+	next.noteFirstSince(&s)
 	next.Peak, next.History = max(s.Peak, next.Taken()), s.History.with(e)
 	return next, e, nil
 }

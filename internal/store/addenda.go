@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"kiteline.dev/kiteline/internal/addendum"
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
@@ -27,6 +28,7 @@ type intake struct {
 	catalog *catalog.Catalog
 	read    func(context.Context, feed.Ref) ([]byte, error)
 	write   func(context.Context, pack.Pack) error
+	now     func() clock.Time
 	log     *slog.Logger
 	bytes   *prometheus.CounterVec
 
@@ -34,9 +36,9 @@ type intake struct {
 	next feed.PackID
 }
 
-func newIntake(kv ledger.KV, d duties, log *slog.Logger, metrics prometheus.Registerer) *intake {
+func newIntake(kv ledger.KV, d duties, now func() clock.Time, log *slog.Logger, metrics prometheus.Registerer) *intake {
 	return &intake{
-		kv: kv, catalog: d.catalog, read: d.bucket.Read, write: d.bucket.Write, log: log,
+		kv: kv, catalog: d.catalog, read: d.bucket.Read, write: d.bucket.Write, now: now, log: log,
 		turn: semaphore.NewWeighted(1), next: feed.PackID{Writer: rand.Uint64()},
 		bytes: promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "kiteline_store_addenda_bytes_total", Help: "Late media that relays handed in, by whether it was shown to be on air.",
@@ -46,6 +48,9 @@ func newIntake(kv ledger.KV, d duties, log *slog.Logger, metrics prometheus.Regi
 
 // save returns nil once all that was on air in the logs, or may have been, is durable and committed.
 func (in *intake) save(ctx context.Context, logs []addendum.Log) error {
+	for i := range logs {
+		logs[i].AllowForClock(in.now())
+	}
 	if err := in.turn.Acquire(ctx, 1); err != nil {
 		return err
 	}

@@ -37,7 +37,7 @@ func second(n float64) clock.Time { return clock.Time(0).Add(time.Duration(n * f
 
 func newShow(t *testing.T) *show {
 	s := &show{cell: newCell(t, 3)}
-	s.intake = newIntake(s.kv, duties{bucket: s.client, catalog: catalog.New(s.client.Read)}, slog.New(slog.DiscardHandler), nil)
+	s.intake = newIntake(s.kv, duties{bucket: s.client, catalog: catalog.New(s.client.Read)}, storeClock, slog.New(slog.DiscardHandler), nil)
 	s.server = httptest.NewTLSServer(addendum.Handler(s.intake.save))
 	t.Cleanup(s.server.Close)
 	_, err := s.kv.Do(t.Context(), ledger.Txn{
@@ -324,7 +324,7 @@ func TestUploadsThatCrossDoNotMissEachOther(t *testing.T) {
 			{Room: showID, Runs: []addendum.Run{sent('b', joined, 40)}, Vouched: s.read(50)},
 		}
 		s.recoverWith(saved)
-		other := newIntake(s.kv, duties{bucket: s.client, catalog: s.intake.catalog}, s.intake.log, nil)
+		other := newIntake(s.kv, duties{bucket: s.client, catalog: s.intake.catalog}, storeClock, s.intake.log, nil)
 		s.intake.write = func(ctx context.Context, p pack.Pack) error {
 			s.intake.write = s.client.Write
 			s.must(other.save(ctx, logs[1-overtaken:][:1]))

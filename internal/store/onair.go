@@ -48,6 +48,27 @@ type proof struct {
 // final reports whether control wrote the revocation. Any other only says how far its log reaches.
 func (p proof) final() bool { return p.revocation.Cutoff != room.Cutoff{} }
 
+// covers reports whether a run came before the interval's end.
+func (p proof) covers(run *addendum.Run) bool {
+	return p.revocation.OnAir(run.Arrived) || p.revocation.Cutoff.Covers(run.Source, run.Arrived)
+}
+
+// shows reports whether a packet of a run that p covers is audio, or is video from while that was on.
+func (p proof) shows(run *addendum.Run, packet *trunk.Packet) bool {
+	if !packet.Video {
+		return true
+	}
+	x, latest := p.revocation, packet.Latest()
+	on := p.VideoOn(x, packet.Capture) && p.VideoOn(x, latest) && !p.MissedVideoMute(x, run.Slack.Earliest(packet), latest, packet.Unmutes)
+	return on || p.BeforeVideoMute(x, latest, run.Source, run.Arrived)
+}
+
+// afterReturn reports whether a packet was on air in a later interval than its stream's, of which its relay had not heard.
+func (d *draft) afterReturn(run *addendum.Run, p *trunk.Packet) bool {
+	later := proof{&d.AirLog, run.Stream.MissedReturn(&d.AirLog, run.Speaker, run.Slack.Earliest(p))}
+	return later.revocation != nil && later.covers(run) && later.shows(run, p)
+}
+
 // proofsIn returns what each of some logs has of the interval of a speaker's stream.
 func proofsIn(logs []room.AirLog, who room.Speaker, stream trunk.Stream) (found []proof) {
 	for i := range logs {
@@ -112,19 +133,13 @@ func (d *draft) judge(runs []addendum.Run) (undecided []undecidedRun) {
 			proofs = append(proofs, proofsIn(d.attestations, run.Speaker, run.Stream)...)
 			whole = slices.ContainsFunc(proofs, proof.final)
 		}
-		proofs = slices.DeleteFunc(proofs, func(p proof) bool {
-			return !p.revocation.OnAir(run.Arrived) && !p.revocation.Cutoff.Covers(run.Source, run.Arrived)
-		})
+		proofs = slices.DeleteFunc(proofs, func(p proof) bool { return !p.covers(&run) })
 		if len(proofs) == 0 && !whole {
 			undecided = append(undecided, undecidedRun{run.Speaker, run.Stream, run.Source, run.Arrived, run.Records})
 		}
 		for p := range run.Packets() {
-			shown := func(by proof) bool {
-				videoOn := by.VideoOn(by.revocation, p.Capture) && by.VideoOn(by.revocation, p.Latest()) &&
-					!by.MissedVideoMute(by.revocation, p.Latest(), p.Unmutes)
-				return !p.Video || videoOn || by.BeforeVideoMute(by.revocation, p.Latest(), run.Source, run.Arrived)
-			}
-			if slices.ContainsFunc(proofs, shown) {
+			shown := func(by proof) bool { return by.shows(&run, &p) }
+			if slices.ContainsFunc(proofs, shown) || d.afterReturn(&run, &p) {
 				tracks.Add(run.Speaker, run.Stream, &p)
 				d.kept += len(p.Payload)
 			} else {

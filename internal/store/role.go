@@ -92,7 +92,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	n.Mesh.Mux.Handle("POST "+addendum.Route, addendum.Handler(newIntake(n.Ledger, d, n.Log, n.Metrics).save))
+	n.Mesh.Mux.Handle("POST "+addendum.Route, addendum.Handler(newIntake(n.Ledger, d, n.Clock.Now, n.Log, n.Metrics).save))
 	if err := n.Announce(ctx, d.report); err != nil {
 		return err
 	}

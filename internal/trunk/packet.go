@@ -68,6 +68,7 @@ type Packet struct {
 	Time      int64           // the RTP timestamp, widened likewise, in the codec's own ticks
 	// Unmutes is, for video, its seat's [room.Staging.VideoUnmutes] as the relay knew it.
 	Unmutes uint16
+	Slack   Slack // not in its record, but in its Run
 	capture.Bounds
 	Payload []byte // without padding; empty if the packet was only padding
 }
@@ -201,7 +202,7 @@ func (p *Packet) Read(b []byte) int {
 	}
 	seq := int64(le.Uint64(b[3:]))
 	p.Seq = seq << (64 - seqBits) >> (64 - seqBits)
-	p.Unmutes = uint16((seq ^ p.Seq) >> seqBits)
+	p.Unmutes, p.Slack = uint16((seq^p.Seq)>>seqBits), 0
 	p.Time = int64(le.Uint64(b[11:]))
 	p.Capture = clock.Time(le.Uint64(b[captureAt:]))
 	p.Sender = capture.SenderTime(le.Uint32(b[senderAt:]))
@@ -235,6 +236,7 @@ type Run struct {
 	OffAir  bool   // from backstage or a rehearsal: only for the other relay's listeners
 	// Arrived is a time by which all of them had reached their source. For the other relay, it is also a watermark that covers them.
 	Arrived clock.Time
+	Slack   Slack  // holds for each of them
 	Records []byte // see Packet.Append
 }
 

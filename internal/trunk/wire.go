@@ -142,6 +142,8 @@ const (
 	sourceSize = 8
 	// logSize takes its place if a run's Arrived, and a byte with its Saved and Stored, follow too.
 	logSize = sourceSize + 9
+	// slackSize takes its place if the run's Slack follows those.
+	slackSize = logSize + 2
 
 	savedBit  = 0x01
 	storedBit = 0x02
@@ -194,10 +196,13 @@ func (m Message) Append(b []byte) []byte {
 	if m.Run.OffAir {
 		logBits |= offAirBit
 	}
-	logged := logBits != 0 || m.Run.Arrived != 0
-	if logged {
+	logged := logBits != 0 || m.Run.Arrived != 0 || m.Run.Slack != 0
+	switch {
+	case m.Run.Slack != 0:
+		m.Loop = slackSize
+	case logged:
 		m.Loop = logSize
-	} else if m.Kind == Packets {
+	case m.Kind == Packets:
 		m.Loop = sourceSize
 	}
 	b = le.AppendUint16(append(b, kind, m.Loop), uint16(len(m.Run.Records)))
@@ -207,6 +212,9 @@ func (m Message) Append(b []byte) []byte {
 	}
 	if logged {
 		b = append(le.AppendUint64(b, uint64(m.Run.Arrived)), logBits)
+	}
+	if m.Run.Slack != 0 {
+		b = le.AppendUint16(b, uint16(m.Run.Slack))
 	}
 	return append(b, m.Run.Records...)
 }
@@ -239,6 +247,9 @@ func (m *Message) Read(b []byte) (int, error) {
 			logBits := b[messageHeader+logSize-1]
 			m.Run.Arrived = clock.Time(le.Uint64(b[messageHeader+sourceSize:]))
 			m.Run.Saved, m.Run.Stored, m.Run.OffAir = logBits&savedBit != 0, logBits&storedBit != 0, logBits&offAirBit != 0
+		}
+		if b[1] >= slackSize {
+			m.Run.Slack = Slack(le.Uint16(b[messageHeader+logSize:]))
 		}
 	case Current, Unknown, Tick, Resumes, Reached, Copied, Covered:
 		m.Source, m.UpTo = uint64(le.Uint32(b[8:])), clock.Time(value)

@@ -39,6 +39,8 @@ type cursor struct {
 	showing bool
 	// The last audio packet ends at this sample of the feed, and at this RTP time.
 	audioEnd, audioEndRTP int64
+	// unfinished says that the feed has all of that packet up to the last part's end, and that the rest is for the next part.
+	unfinished bool
 }
 
 // A lastMixed is the last frame or packet of a track that was mixed. It is zero until one is.
@@ -138,7 +140,11 @@ func (a *Aligner) Cursors() []byte {
 		}
 		return 2*(t.Sub(base).Milliseconds()+1) + 1
 	}
-	for _, c := range a.cursors {
+	var unfinished int64 // a bit for each seat
+	for seat, c := range a.cursors {
+		if c.unfinished {
+			unfinished |= 1 << seat
+		}
 		if put(int64(c.since)); c.since == 0 {
 			continue
 		}
@@ -151,6 +157,7 @@ func (a *Aligner) Cursors() []byte {
 			put(m.seq, millis(m.Capture), (m.Error + time.Millisecond - 1).Milliseconds(), int64(m.Sender), millis(m.runStart))
 		}
 	}
+	put(unfinished)
 	return b
 }
 
@@ -188,6 +195,10 @@ func (a *Aligner) Rewind(cursors []byte) {
 			m.seq, m.Capture, m.Error = next(), moment(), time.Duration(next())*time.Millisecond
 			m.Sender, m.runStart = capture.SenderTime(next()), moment()
 		}
+	}
+	unfinished := next()
+	for seat := range a.cursors {
+		a.cursors[seat].unfinished = unfinished>>seat&1 == 1
 	}
 }
 

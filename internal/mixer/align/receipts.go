@@ -19,11 +19,25 @@ func (a *Aligner) Receipts(receipts []leftover.Receipt) []leftover.Receipt {
 	return receipts
 }
 
-// Marks returns the last video and audio that the feed has had of each seat. Any mixer gets the same from the same cursors.
+// Unfinished returns the audio packets that run over the end of the last part, and for which the next may give a receipt.
+func (a *Aligner) Unfinished() (packets []leftover.Receipt) {
+	for i := range a.cursors {
+		if c := &a.cursors[i]; c.unfinished {
+			packets = append(packets, c.audio.receipt(false))
+		}
+	}
+	return packets
+}
+
+// Marks returns the last video and audio of each seat that the feed is done with. Any mixer gets the same from the same cursors.
 func (a *Aligner) Marks() (marks []leftover.Receipt) {
 	for i := range a.cursors {
 		if c := &a.cursors[i]; c.since != 0 {
-			marks = append(marks, c.video.receipt(true), c.audio.receipt(false))
+			audio := c.audio.receipt(false)
+			if c.unfinished {
+				audio.Seq--
+			}
+			marks = append(marks, c.video.receipt(true), audio)
 		}
 	}
 	return marks

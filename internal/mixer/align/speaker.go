@@ -254,8 +254,18 @@ func (s *speaker) play(c *media.Composition, seat int, cur *cursor, g *grid, sta
 		}
 	}
 	end := int(cur.audioEnd - g.firstSample) // within the part
+	// A packet gets its receipt from the part that has its last sample. The mixer of that part may be another, and lack the packet.
+	account := func(a *audioFrame, whole bool) {
+		whole = whole && !a.concealed && !beyond
+		if cur.unfinished = whole && end > g.samples; whole && !cur.unfinished {
+			s.receipts = append(s.receipts, a.receipt(false))
+		}
+	}
 	if i := slices.IndexFunc(s.audio, func(a audioFrame) bool { return a.is(cur.audio.place) }); end > 0 && i >= 0 {
 		lay(&s.audio[i], end-len(s.audio[i].PCM), 0)
+		account(&s.audio[i], cur.unfinished)
+	} else {
+		cur.unfinished = false
 	}
 	slack := g.samplesIn(audioSlack)
 	for i := range s.audio {
@@ -277,10 +287,9 @@ func (s *speaker) play(c *media.Composition, seat int, cur *cursor, g *grid, sta
 			// The part before has encoded the first samples of this one, so a packet there is whole only if it came in time for that.
 			whole := start >= max(0, end) && (start >= g.lookahead || a.foreseen)
 			a.foreseen = a.foreseen || beyond
-			if lay(a, start, max(0, end)); whole && !a.concealed && !beyond {
-				s.receipts = append(s.receipts, a.receipt(false))
-			}
+			lay(a, start, max(0, end))
 			end = start + len(a.PCM)
+			account(a, whole)
 			cur.audio.advance(a.place)
 			cur.audioEnd, cur.audioEndRTP = g.firstSample+int64(end), a.rtpTime+int64(len(a.PCM))
 		}

@@ -32,6 +32,17 @@ func (in *interval) has(p *packet, sent clock.Time) bool {
 	return in.OnAir(sent) || in.Cutoff.Covers(p.source, p.arrived)
 }
 
+// follows reports whether the interval began with a return to the air, and later packets show that packet i of a flow is from
+// before that. They must also contradict its own stamp, so that a relay whose clock is only behind costs nothing. Timestamps
+// that jump look the same, so only a packet is doubted that came soon after the return, and that its sender's clock does not date.
+func (in *interval) follows(f *flow, i int) bool {
+	p := &f.packets[i]
+	if in.FirstSince == 0 || p.Sender != 0 || p.Capture.Sub(in.OnAirAt) > unboundedAge {
+		return false
+	}
+	return f.implied(i, &f.packets[len(f.packets)-1]).Latest() < min(in.OnAirAt, p.Earliest())
+}
+
 // ended returns when its revocation was decided.
 func (in *interval) ended() clock.Time { return max(in.Relayed, in.Cutoff.At.Add(-room.NoticeTime)) }
 
@@ -67,6 +78,18 @@ func (a *air) interval(speaker room.Speaker, stream trunk.Stream) interval {
 		}
 	}
 	return interval{unknown: stream.After(a.version)}
+}
+
+// intervalOf returns the interval by which to judge a packet of a flow, which was sent by some time.
+// That is the stream's own, unless the packet is from after a return to the air that its relay has missed.
+func (a *air) intervalOf(f *flow, p *packet, sent clock.Time, own *interval) *interval {
+	if own.has(p, sent) {
+		return own
+	}
+	if later := f.Stream.MissedReturn(&a.AirLog, f.sender.id, p.Slack.Earliest(&p.Packet)); later != nil {
+		return &interval{Revocation: *later}
+	}
+	return own
 }
 
 // cameraOn reports whether it was, for a frame with a place and an upper bound.

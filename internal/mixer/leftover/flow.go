@@ -175,19 +175,6 @@ func (f *flow) reopen(part int64) {
 	}
 }
 
-// reopenLastMixed has the last packet that was mixed settled anew, if that was in a part.
-// Audio that runs over a part's end has its receipt from that part, and a revocation keeps the rest out of the next.
-func (f *flow) reopenLastMixed(part int64) {
-	for i := len(f.packets) - 1; i >= 0; i-- {
-		if p := &f.packets[i]; p.mixed {
-			if p.settledIn == part {
-				p.settledIn, p.mixed, f.settled = open, false, min(f.settled, i)
-			}
-			return
-		}
-	}
-}
-
 // rewind undoes what the parts from a number on did.
 func (f *flow) rewind(part int64) {
 	f.reopen(part)

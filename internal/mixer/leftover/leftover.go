@@ -62,6 +62,7 @@ type Keeper struct {
 
 	watermarks feed.Offsets
 	offsets    feed.Offsets // of the last part that was cut
+	unfinished []Receipt    // likewise
 
 	committed feed.Part
 	// forgotten is the first part that can still be cut again without a replay.
@@ -138,6 +139,7 @@ func (k *Keeper) sort(now clock.Time) {
 				k.introduce(f, run.Speaker)
 				f.sender.encoder = f.sender.encoder || run.Encoder
 			}
+			p.Slack = run.Slack
 			f.add(packet{Packet: p, origin: run.origin, seen: now, settledIn: settledIn, savedIn: open})
 		}
 		k.blocks.release(run.block)
@@ -185,6 +187,8 @@ type Cut struct {
 	Passed clock.Time
 	// Mixed is what the part has of the speakers, and Marks where the feed stands after it.
 	Mixed, Marks []Receipt
+	// Unfinished are the packets of audio of which it has only the beginning. They stay open for the next part.
+	Unfinished []Receipt
 	// Unshown are the speakers whose video the encoder of the part before could not show after all.
 	Unshown []room.Speaker
 	// Unheard says that it could not encode any audio.
@@ -210,6 +214,9 @@ func (k *Keeper) Cut(c Cut) Result {
 	}
 	var f *flow
 	for _, r := range c.Mixed {
+		if c.Unheard && slices.Contains(k.unfinished, r) {
+			continue
+		}
 		if f == nil || f.Flow != r.Flow {
 			f = k.flow(r.Flow)
 		}
@@ -218,6 +225,7 @@ func (k *Keeper) Cut(c Cut) Result {
 			frame[i].mixed = frame[i].mixed || frame[i].settledIn == open
 		}
 	}
+	k.unfinished = c.Unfinished
 	s := settlement{Keeper: k, Cut: c}
 	// Speech goes first, in case the part has no room for everything.
 	for _, video := range [...]bool{false, true} {
@@ -273,9 +281,9 @@ func (k *Keeper) End(now, passed clock.Time) feed.Offsets {
 	k.sort(now)
 	for _, f := range k.flows {
 		for i := range f.packets {
-			interval := k.air.interval(f.sender.id, f.Stream)
 			p := &f.packets[i]
 			sent := p.SentBy(p.Latest())
+			interval := k.air.intervalOf(f, p, sent, new(k.air.interval(f.sender.id, f.Stream)))
 			ageKnown := !p.Unbounded && !f.sender.encoder // An encoder may keep a frame for seconds, and no stamp shows that.
 			last := ageKnown && sent >= passed && interval.ended().Sub(p.Earliest()) <= lastInstant
 			if len(p.Payload) == 0 || last || !interval.has(p, sent) {

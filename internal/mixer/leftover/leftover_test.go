@@ -205,10 +205,20 @@ func TestTheLastAudioThatWasMixedBeforeARevocationIsSavedToo(t *testing.T) {
 		r.Receive(trunk.Run{Speaker: room.Host, Stream: stream, Source: 1, Records: p.Append(nil)})
 	}
 	audio := Flow{Stream: stream}
-	r.want(Cut{Mixed: []Receipt{{audio, 0}, {audio, 1}, {audio, 2}}}, "")
+	r.want(Cut{Mixed: []Receipt{{audio, 0}, {audio, 1}}, Unfinished: []Receipt{{audio, 2}}}, "")
 	seats := room.Seats{Version: 2}
 	seats.Revocations.Latest = []room.Revocation{{Version: 2, Speaker: room.Host, Since: 1, Position: room.Position{Relayed: frameTime(10)}}}
 	r.Seat(frameTime(10), &seats)
 	r.want(Cut{}, "-2")
 	r.want(Cut{}, "")
+}
+
+func TestAudioAcrossEitherEndOfAPartThatCouldNotBeEncodedIsSaved(t *testing.T) {
+	r, audio := newRig(t), Flow{Stream: stream}
+	for n := range int64(3) {
+		p := trunk.Packet{Seq: n, Time: 800 * n, Payload: []byte{1}}
+		p.Capture = frameTime(n)
+		r.Receive(trunk.Run{Speaker: room.Host, Stream: stream, Source: 1, Records: p.Append(nil)})
+		r.want(Cut{Mixed: []Receipt{{audio, n - 1}}, Unfinished: []Receipt{{audio, n}}, Unheard: n == 2}, []string{"", "", "-0 -1"}[n])
+	}
 }

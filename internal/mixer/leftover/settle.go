@@ -1,6 +1,7 @@
 package leftover
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -26,9 +27,6 @@ func (s *settlement) settle(f *flow) {
 		return
 	}
 	part, interval := int64(s.Part), new(s.air.interval(f.sender.id, f.Stream))
-	if !f.Video && interval.Version != 0 && interval.Version <= s.air.version {
-		f.reopenLastMixed(part - 1)
-	}
 	chained := 0 // the packets before this have been considered as context
 	for i := f.settled; i < len(f.packets); i++ {
 		p := &f.packets[i]
@@ -39,7 +37,7 @@ func (s *settlement) settle(f *flow) {
 			p.settledIn = part
 			continue
 		}
-		if !p.mixed && !s.due(f.bounds(i).Latest(), interval) {
+		if !p.mixed && (!s.due(f.bounds(i).Latest(), interval) || slices.Contains(s.Unfinished, Receipt{f.Flow, p.Seq})) {
 			continue
 		}
 		if len(p.Payload) > 0 && s.onAir(f, i, interval) && !s.inOtherLayer(f, i) {
@@ -102,10 +100,12 @@ func (s *settlement) save(f *flow, i int) bool {
 func (s *settlement) onAir(f *flow, i int, interval *interval) bool {
 	p := &f.packets[i]
 	latest := p.SentBy(f.bounds(i).Latest())
-	if has := interval.has(p, latest); !has || !f.Video {
+	interval = s.air.intervalOf(f, p, latest, interval)
+	if has := interval.has(p, latest) && !interval.follows(f, i); !has || !f.Video {
 		return has
 	}
-	shown := s.air.cameraOn(interval, f.place(i), latest) && !s.air.MissedVideoMute(&interval.Revocation, latest, p.Unmutes)
+	missed := s.air.MissedVideoMute(&interval.Revocation, p.Slack.Earliest(&p.Packet), latest, p.Unmutes)
+	shown := s.air.cameraOn(interval, f.place(i), latest) && !missed
 	return shown || s.air.BeforeVideoMute(&interval.Revocation, latest, p.source, p.arrived)
 }
 

@@ -65,7 +65,7 @@ func (d *draft) full() bool { return len(d.data) >= blockSize }
 
 // appendRun leaves out the flags that only concern one subscription.
 func appendRun(data []byte, r trunk.Run) []byte {
-	run := trunk.Run{Speaker: r.Speaker, Stream: r.Stream, Source: r.Source, Arrived: r.Arrived, Records: r.Records}
+	run := trunk.Run{Speaker: r.Speaker, Stream: r.Stream, Source: r.Source, Arrived: r.Arrived, Slack: r.Slack, Records: r.Records}
 	return trunk.Message{Kind: trunk.Packets, Run: run}.Append(data)
 }
 
@@ -78,6 +78,21 @@ func runsOf(data []byte) iter.Seq[trunk.Run] {
 				return
 			}
 			rest = rest[size:]
+		}
+	}
+}
+
+// runs yields those of the block's data. They keep their slack only if this process has dated them, since nothing
+// says how far ahead another's clock was.
+func (b *block) runs(data []byte) iter.Seq[trunk.Run] {
+	return func(yield func(trunk.Run) bool) {
+		for run := range runsOf(data) {
+			if b.born == 0 {
+				run.Slack = 0
+			}
+			if !yield(run) {
+				return
+			}
 		}
 	}
 }

@@ -60,8 +60,9 @@ type Origin struct {
 
 type page struct {
 	records []byte
-	written clock.Time // when its last record arrived
-	newest  clock.Time // no capture time in it is later
+	written clock.Time  // when its last record arrived
+	newest  clock.Time  // no capture time in it is later
+	slack   trunk.Slack // holds for each of its records
 }
 
 // A checkpoint places the records before end in their source's log.
@@ -97,11 +98,14 @@ func (h *History) Append(now clock.Time, p *trunk.Packet) Position {
 		if n == maxPages {
 			h.drop(1)
 		}
-		h.pages = append(h.pages, page{records: h.pool.take()})
+		h.pages = append(h.pages, page{records: h.pool.take(), slack: 1})
 	}
 	last := &h.pages[len(h.pages)-1]
 	at := h.position(len(h.pages)-1, len(last.records))
 	last.records = p.Append(last.records)
+	if p.Slack == 0 || last.slack != 0 && !p.Unbounded && p.Slack > last.slack {
+		last.slack = p.Slack
+	}
 	if h.tail != nil && !h.Unwanted {
 		h.tail.add(now, h, p.Video, last.records[at%pageSize:])
 	}
@@ -166,6 +170,12 @@ func (h *History) After(at Position) (records []byte, next Position, saved bool)
 	return records, next, false
 }
 
+// SlackBefore returns the slack of the records that After has returned with a position.
+func (h *History) SlackBefore(next Position) trunk.Slack {
+	i, _ := h.locate(next)
+	return h.pages[i].slack
+}
+
 // between returns the first records that are held between two positions, and the position after them.
 func (h *History) between(from, to Position) ([]byte, Position) {
 	i, offset := h.locate(from)
@@ -218,8 +228,10 @@ func (h *History) Unsaved(watermark clock.Time) (Position, bool) {
 	return at, records != nil
 }
 
-// ReplayFrom returns where a replay must begin to have all that is not saved, and for all that was captured since t to decode.
-func (h *History) ReplayFrom(t clock.Time) Position { return min(h.saved.end, h.Seek(h.contextOf(t))) }
+// ReplayFrom returns where a replay must begin for all that is not saved, and all that was captured since t, to decode.
+func (h *History) ReplayFrom(t clock.Time) Position {
+	return min(h.saved.end, h.Seek(h.contextOf(h.OldestUnsaved(t))))
+}
 
 // contextOf returns the time from which packets are needed for all that was captured since t to decode,
 // or 0 for all that there are. A keyframe's packets may overtake each other, and differ in capture time.
@@ -240,13 +252,18 @@ func (h *History) needed(safe clock.Time) Position {
 	if h.saved.end >= h.end && h.seekPage(safe) == h.end {
 		return h.end
 	}
-	return h.ReplayFrom(h.unsavedOr(safe))
+	return h.ReplayFrom(safe)
 }
 
-// unsavedOr returns the capture time of the first packet that is not saved, or t if that is earlier.
-func (h *History) unsavedOr(t clock.Time) clock.Time {
-	if unsaved, _, _ := h.After(h.saved.end); unsaved != nil {
-		return min(t, FirstCapture(unsaved))
+// OldestUnsaved returns the earliest capture time of any video that is not saved, or t if that is earlier.
+// It need not be that of the first to arrive, as a repair comes late.
+func (h *History) OldestUnsaved(t clock.Time) clock.Time {
+	for records, at, _ := h.After(h.saved.end); records != nil; records, at, _ = h.After(at) {
+		for p := range (trunk.Run{Records: records}).Packets() {
+			if p.Video && len(p.Payload) > 0 {
+				t = min(t, p.Capture)
+			}
+		}
 	}
 	return t
 }
@@ -258,7 +275,7 @@ func (h *History) trim(safe clock.Time) {
 		return pages
 	}
 	if unneeded(safe) > 0 { // Mostly there is none, and then no record is read.
-		h.drop(unneeded(h.unsavedOr(safe)))
+		h.drop(unneeded(h.OldestUnsaved(safe)))
 	}
 }
 

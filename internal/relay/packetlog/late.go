@@ -33,7 +33,7 @@ func (s *Store) Late(rooms int) *Upload {
 		var runs []trunk.Run
 		sh.blocks = slices.DeleteFunc(sh.blocks, func(b *block) (staysLate bool) {
 			data, err := s.load(b)
-			runs = slices.AppendSeq(runs, runsOf(data))
+			runs = slices.AppendSeq(runs, b.runs(data))
 			return err != nil
 		})
 		if len(sh.blocks) > 0 {

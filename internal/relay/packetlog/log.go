@@ -229,10 +229,13 @@ func (l *Log) spill(lead time.Duration, source uint64) {
 		if h.Source != source || h.Unwanted || h.Empty() {
 			continue
 		}
-		h.stored = max(h.stored, h.needed(l.safe))
+		if h.stored < h.saved.end {
+			h.stored = max(h.stored, h.needed(l.safe))
+		}
 		copyUpTo := func(m checkpoint) {
 			run := trunk.Run{Speaker: h.Speaker, Stream: h.Stream, Source: source, Arrived: m.arrived}
 			for run.Records, h.stored = h.between(h.stored, m.end); run.Records != nil; run.Records, h.stored = h.between(h.stored, m.end) {
+				run.Slack = h.SlackBefore(h.stored)
 				if d.add(run, lead); m != h.saved {
 					d.born = min(d.born, m.made.Add(lead))
 				}

@@ -26,6 +26,8 @@ type Replay struct {
 	queue   []*block  // by First
 	sent    []summary // of those that the reader may not have passed
 	pending *read
+	// unsaved has, for each source, the First of its earliest block that was not saved when it was queued.
+	unsaved map[uint64]clock.Time
 }
 
 // A read is some blocks' data, once it is done.
@@ -38,7 +40,7 @@ type read struct {
 
 // A Span says what a replay is to have next.
 type Span struct {
-	// It has all that is not saved, and all that was captured from Since on, with its context; but only as far as Until.
+	// It has all that is not saved, and all that was captured from Since on, both with their context; but only as far as Until.
 	Since, Until clock.Time
 	// What came into the histories from HeldSince on may be left out, as the caller has it from there.
 	HeldSince clock.Time
@@ -48,7 +50,7 @@ type Span struct {
 
 // Replay returns one that has read nothing yet, of the sources for which covers is true. The store may be nil.
 func (s *Store) Replay(id room.ID, covers func(source uint64) bool) *Replay {
-	return &Replay{store: s, room: id, covers: covers}
+	return &Replay{store: s, room: id, covers: covers, unsaved: map[uint64]clock.Time{}}
 }
 
 func byFirst(a, b *block) int { return cmp.Compare(a.First, b.First) }
@@ -59,18 +61,22 @@ func (r *Replay) refresh(span Span) {
 		first, queued := sort.Search(len(log.blocks), func(i int) bool { return log.blocks[i].serial > r.seen }), len(r.queue)
 		for _, b := range log.blocks[first:] {
 			r.seen, r.queue = b.serial, append(r.queue, b)
+			if log.owes(b) {
+				r.unsaved[b.Source] = min(cmp.Or(r.unsaved[b.Source], never), b.First)
+			}
 		}
 		if !slices.IsSortedFunc(r.queue[max(0, queued-1):], byFirst) {
 			slices.SortStableFunc(r.queue, byFirst)
 		}
 	}
-	for len(r.queue) > 0 && !span.needs(r.queue[0]) {
+	for len(r.queue) > 0 && !r.needs(span, r.queue[0]) {
 		shift(&r.queue)
 	}
 }
 
-func (s Span) needs(b *block) bool {
-	return !b.released && b.Arrived >= s.ArrivedSince && (b.Last.Add(Reach) >= s.Since || b.room.owes(b))
+func (r *Replay) needs(span Span, b *block) bool {
+	since := min(span.Since, cmp.Or(r.unsaved[b.Source], never))
+	return !b.released && b.Arrived >= span.ArrivedSince && (b.Last.Add(Reach) >= since || b.room.owes(b))
 }
 
 // FirstSince returns the capture time of the first packet from a time on, or of somewhat before that, and whether there is any.
@@ -103,8 +109,8 @@ func (r *Replay) Step(span Span, send func(trunk.Run)) (done bool) {
 	if r.pending == nil || !r.pending.done.Load() {
 		return done && r.pending == nil
 	}
-	for _, data := range r.pending.data {
-		for run := range runsOf(data) {
+	for i, data := range r.pending.data {
+		for run := range r.pending.blocks[i].runs(data) {
 			run.Replay, run.Saved = true, run.Arrived <= r.pending.offsets.Of(run.Source)
 			send(run)
 		}
@@ -123,7 +129,7 @@ func (r *Replay) start(span Span) (last bool) {
 	// Held blocks are passed over only if no others are left, as the caller then reads the histories at once.
 	wanted := func(b *block) bool {
 		held := span.HeldSince != 0 && b.born >= span.HeldSince
-		return !held && r.covers(b.Source) && span.needs(b)
+		return !held && r.covers(b.Source) && r.needs(span, b)
 	}
 	if span.HeldSince != 0 && !slices.ContainsFunc(r.queue, wanted) {
 		return true

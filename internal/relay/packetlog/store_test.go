@@ -89,11 +89,11 @@ func TestAReplayReadsEachRunOnceAndNoSoonerThanAsked(t *testing.T) {
 	expectRead(t, r, Span{Until: second(9)}, 0, 3, 4, 5)
 }
 
-func TestAReplayHasWhatIsUnsavedHoweverOldAndOnlyRecentContext(t *testing.T) {
+func TestAReplayHasWhatIsUnsavedHoweverOldAndOnlyContextThatIsNeeded(t *testing.T) {
 	s := open(t.TempDir())
-	add(s, "red", 1, 2, 30, 40)
-	s.Commit("red", second(5), savedTo(1))
-	expectRead(t, replay(s, "red"), Span{Since: second(35), Until: never}, 2, 30, 40)
+	add(s, "red", 1, 11, 12, 30, 40)
+	s.Commit("red", second(5), savedTo(11))
+	expectRead(t, replay(s, "red"), Span{Since: second(35), Until: never}, 11, 12, 30, 40)
 	s.Commit("red", second(5), savedTo(39))
 	expectRead(t, replay(s, "red"), Span{Since: second(35), Until: never}, 30, 40)
 }

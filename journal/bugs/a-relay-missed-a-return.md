@@ -1,0 +1,24 @@
+# A relay that missed a return to the air saved nothing from after it
+
+**How it showed.** In [the audit's](../audits/32-users-and-backstage.md) `shows-handin`, a relay is cut off through `backstage` and `on_stage`. All that followed was heard, and was in no track.
+
+**Cause.** Such a relay goes on with the old stream, and a stream was saved only up to its own interval's end. That needs no clock, which is why it was the rule.
+
+**Fix.** A packet of the old stream is judged by a later interval, in the mixer and in the store, if all of this holds:
+
+- The speaker has kept their seat since. The seats note the first interval of each seating, so a connection from before a leave adds nothing.
+- The relay states how much older than its stamp the packet can be. This *slack* allows for a standing queue and the encoder's delay, as at any unmute. It is kept for each page of a history, and sent with each run.
+- Even then it was captured 2 s after the return, which is more than two room clocks can be apart, plus whatever the relay's clock is seen to be ahead.
+
+| weighed | why not |
+|---|---|
+| The store goes by the stamps alone | They know nothing of a queue that passes for a slip, or of a slow encoder. Muted media would be saved. |
+| The relay relabels its log once it hears | A mixer that reads it meanwhile has dropped those packets, and the room may have ended. |
+| No margin | A mute's secrecy would rest on clocks that agree exactly. |
+
+**It is fixed in part.** The loss was the rest of the cut, however long. It is now 2 s and the slack: 3.06 s in the drill, where it had been 4.26, so the drill still fails. A page's slack is its worst packet's, so sound waits for the video's `encoding_ms` too.
+There is no slack, and so nothing is saved, in another relay's copy, after the relay's restart, or once its clock has been set back. A relay that heard of the mute and missed only its end has not logged the media at all.
+
+**Cost.** Two bytes for each run, and the dating of every packet, which used to stop a minute after an unmute.
+
+**Test.** `go test ./internal/store ./internal/mixer -run ItsRelayMissed`, and `go test ./internal/relay/... -run Slack`.
