@@ -54,6 +54,9 @@ func openStore(n *node.Node, syncMbps int) (store *packetlog.Store, stop func())
 		store.Run(ctx)
 	}()
 	return store, func() {
+		if !n.Clock.WasSetBack() { // Otherwise an offset may be older than packets that it seems to cover.
+			store.ReleaseSaved()
+		}
 		cancel()
 		select {
 		case <-done:

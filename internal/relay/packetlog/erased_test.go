@@ -30,3 +30,21 @@ func TestARestartTellsAnErasedBlockFromOneThatTheDiskHasZeroed(t *testing.T) {
 		t.Errorf("of a block of %d bytes that the disk has lost, %d count as lost", victim.Size, s.Counts().Dropped)
 	}
 }
+
+func TestAfterAStopOnlyRoomsWithUnsavedMediaAreHandedInToARecoveredCell(t *testing.T) {
+	s := open(t.TempDir())
+	add(s, "saved", 1, 2)
+	add(s, "unsaved", 1, 4)
+	s.Work()
+	s.Commit("saved", second(5), savedTo(3))
+	s.Commit("unsaved", second(5), savedTo(3))
+	s.ReleaseSaved()
+	s.Work()
+
+	s = open(s.dir)
+	s.End("saved", nil)
+	s.End("unsaved", nil)
+	if logs := s.Late(2).Logs; len(logs) != 1 || logs[0].Room != "unsaved" || len(logs[0].Runs) != 2 || s.Counts().Dropped > 0 {
+		t.Errorf("%d bytes count as lost, and the upload is %+v", s.Counts().Dropped, logs)
+	}
+}

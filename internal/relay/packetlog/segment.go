@@ -21,7 +21,7 @@ const (
 	Folder = "archive"
 	// segmentName has a segment's number.
 	segmentName = "%016x.log"
-	// erasedPrefix and zeros replace the data of a block whose feed has ended and has all of it. The block stays in its
+	// erasedPrefix and zeros replace the data of a block of which its recording has all. The block stays in its
 	// batch's table. Zeros alone could be a write that the disk has lost.
 	erasedPrefix = "(erased)"
 )

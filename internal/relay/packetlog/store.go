@@ -208,6 +208,19 @@ func (s *Store) Commit(id room.ID, safe clock.Time, offsets feed.Offsets) {
 // End is Commit for a feed that has ended. Once the rest is handed in, no byte of the room stays on the disk.
 func (s *Store) End(id room.ID, offsets feed.Offsets) { s.commit(id, never, offsets, false) }
 
+// ReleaseSaved lets go of each room whose feed has passed and saved all its blocks. It is for a relay that stops. The files
+// have no offsets, nor has a head that a recovery has rebuilt, so the next process might hand those blocks in again.
+func (s *Store) ReleaseSaved() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, r := range s.rooms {
+		if !slices.ContainsFunc(r.blocks, func(b *block) bool { return r.owes(b) || b.Last >= r.safe }) {
+			r.safe = never
+			s.tidy(r)
+		}
+	}
+}
+
 func (s *Store) commit(id room.ID, safe clock.Time, offsets feed.Offsets, heard bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
