@@ -73,7 +73,7 @@ type Seats struct {
 	Peak        int                `json:"peak,omitempty"`       // the most seats that were ever taken at once
 	Ended       bool               `json:"ended,omitempty"`
 	EndedAt     clock.Time         `json:"ended_at,omitempty" hidden:"true"`  // set by whoever writes the end; format 2 has none
-	Witnesses   []Speaker          `json:"witnesses,omitempty" hidden:"true"` // the guests who were invited or asking at the end, and must be told of it
+	Witnesses   []Speaker          `json:"witnesses,omitempty" hidden:"true"` // the guests, invited or asking, who must be told of the end
 	History     History            `json:"history,omitempty" hidden:"true"`
 	Revocations Revocations        `json:"exits,omitzero" hidden:"true"`
 	Takeovers   [MaxSeats]Takeover `json:"takeovers,omitzero" hidden:"true"` // by seat; these change without an event
@@ -90,6 +90,9 @@ type Seats struct {
 	VideoStopped [MaxSeats]bool `json:"video_stopped,omitzero" hidden:"true"`
 	// VideoPauses are the finished pauses of speakers' video. Each is kept until the saved feed has passed it.
 	VideoPauses []VideoPause `json:"video_pauses,omitempty" hidden:"true"`
+
+	// FirstSince is the earliest Since that each seat's speaker has had since they last joined, or 0 while that is the present one.
+	FirstSince [MaxSeats]uint64 `json:"first_since,omitzero" hidden:"true"`
 
 	Staging
 
@@ -184,6 +187,7 @@ func (s Seats) Apply(c Change) (Seats, Event, error) {
 	next.updateBindings(&e)
 	next.noteRemark(&e)
 	next.noteRevocations(&s)
+	next.noteFirstSince(&s)
 	next.Peak, next.History = max(s.Peak, next.Taken()), s.History.with(e)
 	return next, e, nil
 }
