@@ -165,7 +165,7 @@ type Recorded struct {
 type Offer struct {
 	Relay string `json:"relay,omitempty" maxLength:"64" doc:"One of the two relays that signaling names. The default is the primary."`
 	SDP   string `json:"sdp" minLength:"1"`
-	Site  string `json:"site,omitempty" maxLength:"64" doc:"The site nearest to the speaker. Any but a far one of this cell means the cell's own region. A site that is full refuses as at_capacity."`
+	Site  string `json:"site,omitempty" maxLength:"64" doc:"One of the sites that signaling names. The default is the cell's own region. One that is full, down or unknown is refused as at_capacity."`
 	// Client and AgeMS keep two clients with one token from taking the connection from each other for ever.
 	Client string `json:"client,omitempty" maxLength:"64" doc:"Random text that is the same in all the offers of one client."`
 	AgeMS  int64  `json:"age_ms,omitempty" minimum:"0" maximum:"1000000000000" doc:"For how long the client has had the seat. The offer is refused as seated while a younger client has a live connection to this relay."`

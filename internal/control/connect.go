@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha1"
@@ -60,12 +61,12 @@ func (s *server) offer(ctx context.Context, in *keyedBody[api.Offer]) (*output[a
 
 // connect passes the offer of the request's holder to a relay of the room.
 func (s *server) connect(ctx context.Context, id room.ID, k Keyed, o api.Offer) (api.Answer, *api.Error) {
-	if refusal := s.recordSite(ctx, id, o.Site, o.SDP); refusal != nil {
+	if refusal := s.prepareSite(ctx, id, o); refusal != nil {
 		return api.Answer{}, refusal
 	}
 	c := holder(ctx)
 	assignmentIn := func(r *ledger.Room) room.Assignment {
-		switch p := r.Placement.At(r.Placement.SiteOf(c.in(&r.Seats))); o.Relay {
+		switch p := r.Placement.At(o.Site); o.Relay {
 		case "", p.Relay.Node:
 			return p.Relay
 		case p.Standby.Node:
@@ -96,7 +97,10 @@ func (s *server) connect(ctx context.Context, id room.ID, k Keyed, o api.Offer) 
 		offer.Encoding = time.Duration(*o.EncodingMS) * time.Millisecond
 	}
 	sdp, err := offer.Send(ctx, s.clientFor(&relay), relay.Addr)
-	return api.Answer{Relay: assignment, SDP: sdp}, refusalOf(id, err)
+	if err == nil {
+		refusal = s.recordAnswer(ctx, id, o)
+	}
+	return api.Answer{Relay: assignment, SDP: sdp}, cmp.Or(refusal, refusalOf(id, err))
 }
 
 // iceServers returns the TURN servers, with the kind of expiring credential that

@@ -123,7 +123,7 @@ func (n *notice) assignments() []room.Assignment {
 func (n *notice) bypasses(assignment room.Assignment) bool {
 	p := &n.state.Placement
 	site, aboutOne := p.SiteOfRelay(assignment.Node), n.subject != room.Nobody && n.op != room.HandOver && n.op != room.BanUser
-	return site != "" && aboutOne && p.SiteOf(n.subject) != site
+	return site != "" && aboutOne && !slices.Contains(p.Leaves[p.LeafAt(site)].Speakers, n.subject)
 }
 
 func (n *notice) progressOf(assignment room.Assignment) *progress {

@@ -55,7 +55,7 @@ type siteNews struct{ cell, told []api.RelaySite }
 
 // append appends the sites if the client has yet to hear of them.
 func (n *siteNews) append(text []byte, now clock.Time, p *room.Placement) []byte {
-	sites := slices.Clone(n.cell)
+	sites := append([]api.RelaySite{}, n.cell...)
 	for i := 1; i < len(sites); i++ {
 		at := p.At(sites[i].Name)
 		if sites[i].Primary, sites[i].Standby = at.Relay, at.Standby; at.ConnectBy > now {
@@ -69,32 +69,50 @@ func (n *siteNews) append(text []byte, now clock.Time, p *room.Placement) []byte
 	return api.AppendSignal(text, api.Signal{Sites: &api.Sites{Version: p.Version, List: sites}})
 }
 
-// recordSite records in a room's placement that the request's holder is at a site, and returns once the mirror shows that.
-func (s *server) recordSite(ctx context.Context, id room.ID, site, sdp string) *api.Error {
-	sites := *s.signals.sites.Load()
-	if sites == nil {
+// prepareSite gives a room a leaf at the site that an offer names, if it needs one, and lists the request's holder there.
+func (s *server) prepareSite(ctx context.Context, id room.ID, o api.Offer) *api.Error {
+	if o.Site == "" {
 		return nil
 	}
-	if !slices.ContainsFunc(sites, func(far api.RelaySite) bool { return far.Name == site }) {
-		site = ""
+	full := false
+	refusal := s.amendPlacement(ctx, id, func(r *cell.Room, who room.Speaker) bool {
+		i := r.Placement.LeafAt(o.Site)
+		if i >= 0 && r.Placement.Leaves[i].Serves(who) {
+			return false
+		}
+		s.cell.Open()
+		defer s.cell.Close()
+		full = !placement.Locate(s.cell, r, who, o.Site, s.clock.Now()) || !s.admission.AdmitAtSite(r, o.Site, i < 0)
+		return !full
+	})
+	up := func(site api.RelaySite) bool { return site.Name == o.Site && len(site.Probes) > 0 }
+	if refusal == nil && (full || o.Relay == "" && !slices.ContainsFunc(*s.signals.sites.Load(), up)) {
+		return refuse(api.AtCapacity, "no far relay at %q is up and has space for room %s; use another site", o.Site, id)
 	}
+	return refusal
+}
+
+// recordAnswer notes what the other regions must know of an offer that a relay has taken.
+func (s *server) recordAnswer(ctx context.Context, id room.ID, o api.Offer) *api.Error {
+	if *s.signals.sites.Load() == nil {
+		return nil
+	}
+	return s.amendPlacement(ctx, id, func(r *cell.Room, who room.Speaker) bool {
+		changed := recordCodec(r, who, o.SDP)
+		s.cell.Open()
+		defer s.cell.Close()
+		return placement.NoteMove(s.cell, r, who) || changed
+	})
+}
+
+// amendPlacement writes a room's placement if amend changes it for the request's holder, and returns once the mirror shows that.
+func (s *server) amendPlacement(ctx context.Context, id room.ID, amend func(*cell.Room, room.Speaker) bool) *api.Error {
 	seated := func(r *ledger.Room) bool { return r.Seats.Find(holder(ctx).in(&r.Seats)) >= 0 }
 	for enough := seated; ; enough = nothing {
 		r, refusal := s.lookUp(ctx, id, enough)
-		who := holder(ctx).in(&r.Seats)
-		if refusal != nil || !seated(&r) {
-			return refusal
-		}
 		next := cell.NewRoom(r)
-		if changed := recordCodec(next, who, sdp); !changed && r.Placement.SiteOf(who) == site {
-			return nil
-		}
-		s.cell.Open()
-		fits := placement.Locate(s.cell, next, who, site, s.clock.Now()) &&
-			s.admission.AdmitAtSite(next, site, r.Placement.LeafAt(site) < 0)
-		s.cell.Close()
-		if !fits {
-			return refuse(api.AtCapacity, "no relay at %s has space for room %s; use another site", site, id)
+		if refusal != nil || !seated(&r) || !amend(next, holder(ctx).in(&r.Seats)) {
+			return refusal
 		}
 		if res, err := s.ledger.Do(ctx, ledger.Place(id, r.PlacementRev, next.Placement)); err != nil {
 			return refusalOf(id, err)

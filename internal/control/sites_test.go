@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"testing"
@@ -29,10 +30,13 @@ func TestAnOfferGoesToTheSiteThatItNames(t *testing.T) {
 	f.addFarRelay()
 	id, tokens := f.show(1)
 	guest := f.operator.As(tokens[2])
-	for _, c := range [][2]string{{"", "relay-0"}, {"ohio", "relay-far"}, {"nowhere", "relay-0"}, {"ohio", "relay-far"}} {
+	for _, c := range [][2]string{{"", "relay-0"}, {"ohio", "relay-far"}, {"", "relay-0"}, {"ohio", "relay-far"}} {
 		if got := must(guest.SendOffer(t.Context(), id, api.Offer{SDP: "v=0", Site: c[0]})).Relay.Node; got != c[1] {
 			t.Errorf("an offer from %q is answered by %s, want %s", c[0], got, c[1])
 		}
+	}
+	if _, err := guest.SendOffer(t.Context(), id, api.Offer{SDP: "v=0", Site: "nowhere"}); api.CodeOf(err) != api.AtCapacity {
+		t.Errorf("an offer from an unknown site gets %v", err)
 	}
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
@@ -74,5 +78,27 @@ func TestKicksAndMutesWaitForAFarRelay(t *testing.T) {
 		if far := p.At("ohio").Relay; !cutoff.Covers(p.SourceOf(far.Node, far.Run), cutoff.At) {
 			t.Errorf("the cutoff %+v does not cover the far relay", cutoff)
 		}
+	}
+}
+
+func TestARefusedOfferLeavesItsSpeakerAtTheirSite(t *testing.T) {
+	f := newFront(t, Config{})
+	f.addFarRelay()
+	id, tokens := f.show(1)
+	guest := f.operator.As(tokens[2])
+	must(guest.SendOffer(t.Context(), id, api.Offer{SDP: "v=0", Site: "ohio"}))
+	_, err := guest.SendOffer(t.Context(), id, api.Offer{SDP: "v=0", Relay: "none"})
+	f.catchUp()
+	r, _ := f.servers[0].mirror.Room(id)
+	kick := &notice{op: room.Kick, subject: 2, state: r}
+	if far := r.Placement.At("ohio").Relay; far.Vacant() || kick.bypasses(far) {
+		t.Errorf("after an offer that got %q, a kick need not reach the relay that has the guest", api.CodeOf(err))
+	}
+}
+
+func TestTheSitesAreAListWhenTheLastFarRelayHasGone(t *testing.T) {
+	news := siteNews{told: []api.RelaySite{{}, {Name: "ohio"}}}
+	if text := news.append(nil, 1, &room.Placement{}); bytes.Contains(text, []byte("null")) {
+		t.Errorf("signaling sends %s", text)
 	}
 }

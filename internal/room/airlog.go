@@ -123,7 +123,8 @@ func (x *Revocation) OnAir(sent clock.Time) bool { return sent.Add(airMargin) <=
 
 // Covers reports whether a packet that reached a source by a time, which is 0 if unknown, came before the cutoff.
 func (c *Cutoff) Covers(source uint64, arrived clock.Time) bool {
-	return source != 0 && slices.Contains(c.AllSources(), source) && arrived != 0 && arrived <= c.At
+	listed := slices.Contains(c.Sources[:], source) || slices.Contains(c.Leaves[:], source)
+	return source != 0 && listed && arrived != 0 && arrived <= c.At
 }
 
 func (p VideoPause) hides(who Speaker, captured clock.Time) bool {

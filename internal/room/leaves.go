@@ -20,14 +20,21 @@ type Leaf struct {
 	Turn      time.Duration `json:"turn,omitempty"`
 	ConnectBy clock.Time    `json:"connect_by,omitempty"`
 	Successor uint64        `json:"successor,omitempty"`
-	// Speakers are those whose last offer named the site. Some may have left their seats since.
+	// Speakers are all who have made an offer there, and so may be sending to it. Some may have lost their seats since.
 	Speakers []Speaker `json:"speakers,omitempty"`
+	// Moved are those of them whom a relay elsewhere has answered while the site was down. The leaf is not kept for their sake.
+	Moved []Speaker `json:"moved,omitempty"`
 }
 
-// SiteOf returns the far site at which a speaker is, or "".
+// Serves reports whether a speaker has connected at the leaf's site, and is not known to have moved.
+func (l *Leaf) Serves(who Speaker) bool {
+	return slices.Contains(l.Speakers, who) && !slices.Contains(l.Moved, who)
+}
+
+// SiteOf returns a far site that serves a speaker, or "".
 func (p *Placement) SiteOf(who Speaker) string {
 	for _, leaf := range p.Leaves {
-		if slices.Contains(leaf.Speakers, who) {
+		if leaf.Serves(who) {
 			return leaf.Site
 		}
 	}
@@ -61,7 +68,7 @@ func (p *Placement) SetAt(site string, at *Placement) {
 		p.Leaves = slices.Delete(p.Leaves, i, i+1)
 		return
 	}
-	p.Leaves[i] = Leaf{site, at.Relay, at.Standby, at.Since, at.Turn, at.ConnectBy, at.Successor, p.Leaves[i].Speakers}
+	p.Leaves[i] = Leaf{site, at.Relay, at.Standby, at.Since, at.Turn, at.ConnectBy, at.Successor, p.Leaves[i].Speakers, p.Leaves[i].Moved}
 }
 
 // Relays returns the primary and the standby, and then those of each leaf. Any may be vacant.

@@ -51,8 +51,9 @@ func (s *speaker) locate(now clock.Time) {
 		return
 	}
 	if !s.located {
-		s.located, s.site = true, s.siteNamed(s.Site).Name
+		s.located, s.site = true, s.Site
 	}
+	s.site = s.siteNamed(s.site).Name // A site that is not listed, or no longer, means the cell's own region.
 	relays := s.home
 	if site := s.siteNamed(s.site); s.site != "" {
 		relays = api.Relays{Primary: site.Primary, Standby: site.Standby, TurnMS: site.TurnMS}

@@ -57,7 +57,7 @@ func (r *Room) Seats(who room.Speaker) bool { return slices.Contains(r.Speakers[
 // SeatedAt counts the speakers of a leaf who have a seat.
 func (r *Room) SeatedAt(leaf *room.Leaf) (n int) {
 	for _, who := range leaf.Speakers {
-		if r.Seats(who) {
+		if r.Seats(who) && leaf.Serves(who) {
 			n++
 		}
 	}

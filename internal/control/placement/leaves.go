@@ -17,26 +17,19 @@ import (
 // longestCut is how long a silent site keeps a leaf whose speakers have not turned up elsewhere. Their seats cannot time out until then.
 const longestCut = time.Minute
 
-// Locate gives a room its next placement, in which a speaker is at a far site, or with "" in the cell's own region.
-// It reports false if the site has no relay for them.
+// Locate gives a room its next placement, in which a far site serves a speaker. It reports false if the site has no relay for them.
+// The speaker stays in any other leaf: their offer may yet be refused, and another client with their token may be on air there.
 func Locate(c *cell.Cell, r *cell.Room, who room.Speaker, site string, now clock.Time) bool {
 	p := &r.Placement
-	p.Version, p.Leaves = p.Version+1, slices.Clone(p.Leaves)
-	if site != "" && p.LeafAt(site) < 0 {
+	if p.Version, p.Leaves = p.Version+1, slices.Clone(p.Leaves); p.LeafAt(site) < 0 {
 		p.Leaves = append(p.Leaves, room.Leaf{Site: site, Since: now})
 	}
-	for i := range p.Leaves {
-		leaf := &p.Leaves[i]
-		// Only a site that takes offers is rid of its former speakers. One that is cut off may still be forwarding them.
-		gone := func(s room.Speaker) bool { return s == who || leaf.Site == site && !r.Seats(s) }
-		if leaf.Speakers = slices.DeleteFunc(slices.Clone(leaf.Speakers), gone); leaf.Site == site {
-			leaf.Speakers = append(leaf.Speakers, who)
-		}
-	}
-	if site == "" {
-		return true
-	}
-	view := r.At(&p.Leaves[p.LeafAt(site)])
+	leaf := &p.Leaves[p.LeafAt(site)]
+	// Only a site that takes offers is rid of its former speakers. One that is cut off may still be forwarding them.
+	gone := func(s room.Speaker) bool { return s == who || !r.Seats(s) }
+	leaf.Speakers = append(slices.DeleteFunc(slices.Clone(leaf.Speakers), gone), who)
+	leaf.Moved = slices.DeleteFunc(slices.Clone(leaf.Moved), gone)
+	view := r.At(leaf)
 	at := &view.Placement
 	if !at.Relay.Vacant() {
 		return c.Holder(at.Relay) != nil || c.Holder(at.Standby) != nil
@@ -54,6 +47,21 @@ func Locate(c *cell.Cell, r *cell.Room, who room.Speaker, site string, now clock
 	return true
 }
 
+// NoteMove gives a room its next placement if a speaker whom a relay has just answered had a leaf that is down. It reports whether it has.
+func NoteMove(c *cell.Cell, r *cell.Room, who room.Speaker) (moved bool) {
+	p := &r.Placement
+	p.Leaves = slices.Clone(p.Leaves)
+	for i, leaf := range p.Leaves {
+		if leaf.Serves(who) && c.Holder(leaf.Relay) == nil && c.Holder(leaf.Standby) == nil {
+			p.Leaves[i].Moved, moved = append(slices.Clip(leaf.Moved), who), true
+		}
+	}
+	if moved {
+		p.Version++
+	}
+	return moved
+}
+
 // applyToLeaves applies a rule to each of a room's leaves, and reports whether it has changed any.
 func (s *sweep) applyToLeaves(r *cell.Room, rule func(*cell.Room) bool) (moved bool) {
 	for leaf := range r.Leaves {
@@ -67,6 +75,8 @@ func (s *sweep) applyToLeaves(r *cell.Room, rule func(*cell.Room) bool) (moved b
 
 // isAbandoned reports whether r is the view of a leaf that has no speakers, or whose site has long been silent.
 func (s *sweep) isAbandoned(r *cell.Room) bool {
-	heard := func(n *cell.Node) bool { return n.State != ledger.Down || s.now.Sub(n.Report.Relayed) < longestCut }
+	heard := func(n *cell.Node) bool {
+		return n.State != ledger.Down || s.now.Sub(max(n.Report.Relayed, s.began)) < longestCut
+	}
 	return r.Site != "" && (r.Here == 0 || !slices.ContainsFunc(s.cell.NodesAt(r.Site, ledger.Relay), heard))
 }

@@ -88,7 +88,10 @@ func TestASilentSiteKeepsTheLeavesWhoseSpeakersStay(t *testing.T) {
 		t.Error("a site that is down took an offer")
 	}
 	for _, id := range ids[:3] {
-		offer(w, id, "")
+		r, _ := w.Mirror.Room(id)
+		next := cell.NewRoom(r)
+		placement.NoteMove(w.Cell, next, room.Host)
+		w.Do(ledger.Place(id, r.PlacementRev, next.Placement))
 	}
 	w.Pass(30 * time.Second)
 	w.Want(byLeaf, controltest.Counts{"": 3, "relay-2": 1, "relay-3": 1, "relay-4": 1})

@@ -36,6 +36,7 @@ type Planner struct {
 	webhook bool
 
 	tokens map[string]float64 // Each node's token bucket for moves that can wait.
+	began  clock.Time
 	swept  clock.Time
 	events uint64 // The cell's count at the last sweep.
 	wrote  int64  // Nothing is planned until the cell shows this revision.
@@ -134,7 +135,8 @@ func (p *Planner) plan(now clock.Time) (plan, retirements []Action) {
 		return plan, nil
 	}
 	p.events = c.Events()
-	s := sweep{cell: c, now: now, tokens: p.tokens, moved: map[room.ID]bool{}}
+	p.began = cmp.Or(p.began, now)
+	s := sweep{cell: c, now: now, began: p.began, tokens: p.tokens, moved: map[room.ID]bool{}}
 	s.pass(FailedOver, c.Rooms(), s.failOver)
 	s.actions = p.fromOwnShare(s.actions)
 	if len(s.actions) == 0 {

@@ -26,6 +26,7 @@ const (
 type sweep struct {
 	cell    *cell.Cell
 	now     clock.Time
+	began   clock.Time // When the planner first ran. It has heard no node before.
 	actions []Action
 	moved   map[room.ID]bool   // The rooms of those actions.
 	tokens  map[string]float64 // How many more rooms each node may be given now.

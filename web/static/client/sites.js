@@ -68,6 +68,7 @@ export class Locator {
   }
 
   #update() {
+    if (!this.#named(this.site)) this.site = ""; // Its last relay has been removed.
     const far = this.site ? { primary: ANY_RELAY, ...this.#named(this.site) } : undefined;
     this.#place({ ...(far ?? this.#home), version: ++this.#placed }, this.site);
   }
