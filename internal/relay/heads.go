@@ -138,5 +138,5 @@ func (r *relay) upload(logs []addendum.Log) error {
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, uploadTimeout)
 	defer cancel()
-	return addendum.Upload(ctx, r.node.Mesh.HTTP, stores[rand.IntN(len(stores))].Addr, logs)
+	return addendum.Upload(ctx, r.uploader(), stores[rand.IntN(len(stores))].Addr, logs)
 }

@@ -58,6 +58,7 @@ type loop struct {
 	// booked is the weight of the loop's rooms, by the name of their primary relay. Each primary's rooms are spread
 	// evenly over the loops, so the loops stay even whichever relay dies. relay.mu guards it.
 	booked map[string]int
+	intake int64 // its share of the relay's
 
 	// For the heartbeat.
 	lateness    latenessMeter
@@ -193,6 +194,7 @@ func (l *loop) report(now clock.Time) {
 			encoders[s.spec.room] = true
 		}
 	}
+	l.paceCatchUp(now)
 	l.encoders.Store(&encoders)
 	l.soleRelayOf.Store(&soleRelayOf)
 	excess := l.core.excess()

@@ -28,6 +28,7 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/node"
@@ -65,6 +66,8 @@ type relay struct {
 	farPeers  peers
 	farServer *wan.Server
 	local     netip.Addr
+	catchUp   *rate.Limiter // nil unless the relay is far
+	intake    atomic.Int64  // of all loops; see core.intake
 	store     *packetlog.Store
 	link      tariff.Pool
 	gauge     *tariff.Gauge
@@ -102,6 +105,9 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	r.links = newLinkMetrics(n.Metrics)
 	r.peers.clients = map[string]*trunk.Client{}
 	r.peers.connect = func(addr string) *trunk.Client { return trunk.Connect(ctx, n.Mesh, addr) }
+	if n.Far {
+		r.catchUp = rate.NewLimiter(leastCatchUp, catchUpBurst)
+	}
 	r.farPeers.clients = map[string]*trunk.Client{}
 	r.farPeers.connect = func(addr string) *trunk.Client { return trunk.Connect(ctx, wan.Dialer{Mesh: n.Mesh}, addr) }
 	defer func() {
@@ -122,7 +128,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	if err := r.listenTCP(&loops); err != nil {
 		return err
 	}
-	n.Mesh.Handle(trunk.Protocol, r.serveTrunk)
+	n.Mesh.Handle(trunk.Protocol, r.serveTrunkOverTCP)
 	n.Mesh.Handle(wan.Protocol, r.serveFarTrunk)
 	r.mu.Lock() // an offer must wait until we know which run we are
 	n.Mesh.Mux.Handle("POST "+trunk.OfferPath, trunk.OfferHandler(r.answer))
