@@ -152,6 +152,28 @@ func TestThreeOfFiveServeAfterARestart(t *testing.T) {
 	}
 }
 
+// killInAStartByAll starts all three members, kills one once it has promised itself, and has the others write if they can.
+//
+// A late kill may find it one of only two voters. It then has every write, and may rightly start with any other disk.
+// In that case all three are brought back, and the result is false.
+func (c *cell) killInAStartByAll(victim int) bool {
+	const votes = "has caught up, and votes"
+	era, voted, acked := loadPromises(c.configs[victim].Dir).era(), c.log.count(votes), len(c.acked)
+	c.start(0, 1, 2)
+	c.eventually("it has promised itself", func() bool { return loadPromises(c.configs[victim].Dir).era() > era })
+	c.kill(victim)
+	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); {
+		c.tryWrite() // They fail if it was starting the ledger itself.
+	}
+	if c.log.count(votes) == voted || len(c.acked) > acked {
+		return true
+	}
+	c.start(victim)
+	c.awaitElectorate(0, 1, 2)
+	c.verify(0, 1, 2)
+	return false
+}
+
 // In each case two members are up, one of them on an old disk, and the last writes are only on the third.
 func TestAnOldDiskIsNoQuorumWhileTheThirdIsAway(t *testing.T) {
 	t.Parallel()
@@ -189,21 +211,18 @@ func TestAnOldDiskIsNoQuorumWhileTheThirdIsAway(t *testing.T) {
 			c.signal(syscall.SIGCONT, lagging)
 		},
 		"the other died in a start by all three": func(c *cell, down *[3]atomic.Bool) {
-			c.kill(away)
-			c.awaitElectorate(old, lagging)
-			rewind := c.backUp(old)
-			c.kill(old, lagging)
-			down[0].Store(true) // So no two start by themselves.
-			down[1].Store(true)
-			defer down[0].Store(false)
-			defer down[1].Store(false)
-			before := loadPromises(c.configs[lagging].Dir).era()
-			c.start(old, lagging, away)
-			c.eventually("it has promised itself", func() bool { return loadPromises(c.configs[lagging].Dir).era() > before })
-			c.kill(lagging)
-			for end := time.Now().Add(3 * time.Second); time.Now().Before(end); {
-				c.tryWrite() // They fail if it was starting the ledger itself.
-			}
+			var rewind func()
+			c.eventually("a death comes within a start", func() bool {
+				c.kill(away)
+				c.awaitElectorate(old, lagging)
+				rewind = c.backUp(old)
+				c.kill(old, lagging)
+				down[0].Store(true) // So no two start by themselves.
+				down[1].Store(true)
+				defer down[0].Store(false)
+				defer down[1].Store(false)
+				return c.killInAStartByAll(lagging)
+			})
 			c.kill(old, away)
 			rewind()
 			c.start(lagging)
