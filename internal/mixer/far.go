@@ -34,6 +34,9 @@ func (in *intake) route(now clock.Time, part cut.Part) {
 		case s.reader != nil && (s.To == 0 && lag < 2*cut.Silence || s.relay.quiet > failoverTime):
 			in.release(s)
 		}
+		if s.reader != nil {
+			s.reader.fillsGap.Store(!in.rewound && s.To == 0 && now.Sub(in.covered(s)) < 2*cut.Silence)
+		}
 	}
 }
 

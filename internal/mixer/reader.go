@@ -16,6 +16,9 @@ type reader struct {
 	// other sources, and is nil unless one of those cannot speak for itself.
 	own, copies *subscription
 	closed      atomic.Bool
+	// fillsGap says that the relay is far, and its live packets come through copies. What it sends us itself is then
+	// only for the tracks: old packets among the live ones would make the mix take a stream for stopped.
+	fillsGap atomic.Bool
 	// These are the relay's latest tick when it last passed on packets of its own speakers, and of an encoder.
 	speakerAt, encoderAt atomic.Int64
 }

@@ -125,6 +125,9 @@ func (r *Room) Seat(now clock.Time, seats room.Seats, rev int64) {
 // Receive takes packets from a relay, and keeps none of the run's memory.
 func (r *Room) Receive(run trunk.Run) {
 	copied := r.tracks.Receive(run)
+	if run.Stored { // See reader.fillsGap.
+		return
+	}
 	r.aligner.Receive(copied)
 	if first := (trunk.Packet{}); r.kept != nil && first.Read(run.Records) > 0 && first.Capture >= r.droppedTo {
 		r.kept.Receive(copied)

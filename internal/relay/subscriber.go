@@ -156,6 +156,9 @@ func (s *subscriber) subscribe(now clock.Time, state *roomState, r trunk.Request
 		s.say(trunk.Message{Kind: trunk.Unknown, ID: r.ID})
 		return
 	}
+	if r.Scope == trunk.Far && now.Sub(r.Since) > 2*packetlog.Window {
+		r.Since = now // Its copy has a gap in any case, and its listeners need only the last keyframes.
+	}
 	sub := &subscription{id: r.ID, scope: r.Scope, room: state, since: r.Since, next: r.Since, epoch: r.Epoch, until: never}
 	sub.committed = r.Offsets
 	if sub.began, sub.offsets = now, r.Offsets; sub.epoch != 0 || r.Scope == trunk.Log {
