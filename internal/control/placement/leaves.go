@@ -34,8 +34,8 @@ func Locate(c *cell.Cell, r *cell.Room, who room.Speaker, site string, now clock
 	if !at.Relay.Vacant() {
 		return c.Holder(at.Relay) != nil || c.Holder(at.Standby) != nil
 	}
-	primary := bestRelay(c, view)
-	if len(p.Leaves) > room.MaxLeaves || !canTake(c, primary) {
+	primary := bestRelay(c, view) // One that is only overdue will do, as a client that is refused does not come back.
+	if len(p.Leaves) > room.MaxLeaves || primary == nil {
 		return false
 	}
 	at.Relay = assignment(primary, p.Version)
