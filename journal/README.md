@@ -39,6 +39,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 | 12 [Admission's slack](admission-by-measured-speed.md) | a share of the speed that each node measures with its rooms: it follows the build and the host | a fixed 62% of the benchmark: a fifth more rooms, and they were late under a starve | `aa99a31d` |
 | 13 [Viewers' delay](viewer-delay.md) | a start offset in `main.m3u8`: hls.js 2.9 s behind | a hold-back of 1.6 s: stalls in pauses that nothing excuses. Three parts: a stall in `failover.yaml`, and a fifth more CPU | `95b8d00`, `b87cb70` |
 | 14 [Lower renditions](lower-rungs.md) | always encoded: 0.035 cores | made from the saved 720p while watched: 0.10 cores at each edge, and 40 ms later | `201a13ad` |
+| 15 [A room across regions](regions.md) | a pair of relays in each: 99.7% of video in time, for 4.6 to 5.1 cores of relays | the one pair that is best for all: 94%, for 3.3 to 3.7 | `f8dffae7` |
 
 ## Order and ownership
 
@@ -166,6 +167,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Races in the tests](races-in-the-tests.md): what reading them and delaying their goroutines found, and why hls.js holds at the death of its edge.
 - [Faults come from outside](faults-from-outside.md) the nodes.
 - [Regions in the lab](regions-in-the-lab.md), and what one relay a room does across an ocean.
+- [A relay in each region](regions.md), with UDP between them (trade-off 15).
 - [A light viewer](a-light-viewer.md), so that 50,000 fit on one machine.
 - [A cheaper lab](a-cheaper-lab.md): one socket for 400 speakers, each at an address of its own.
 - [Judging in two steps](judging-in-two-steps.md) keeps a large run's record small.

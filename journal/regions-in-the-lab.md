@@ -64,7 +64,7 @@ These are one run each of `scenarios/extra/region-cut.yaml`, on three cores. Bot
 
 ## A design, from reading
 
-None of this is built. It is a star: the primary, the standby and the mixer stay at home, and each far site in use gets a pair of *leaf* relays, which are ordinary sources.
+[What was built](regions.md) differs from this. It is a star: the primary, the standby and the mixer stay at home, and each far site in use gets a pair of *leaf* relays, which are ordinary sources.
 Only the traffic between a leaf and the primary crosses the ocean. The mixer reads it through the primary's copies, as it reads a standby's now.
 
 - A placement lists its leaves, each a site with two posts. A cutoff gets a list of more sources, since its pair is stored.
