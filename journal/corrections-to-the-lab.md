@@ -457,13 +457,14 @@ These now accept something that they refused:
 | `expectKeyRefused` | Asks again after `unavailable`, for up to a minute. | **Weaker in time.** That answer is allowed, so one try was wrong. Any other answer still fails at once. |
 | `wantServed` | The 20 s in which an edge may answer 5xx cover every segment, and not only the first. | **Weaker in time.** The deadline and the comparison of bytes are the same. |
 | `TestAnAcknowledgedUnmuteIsRecorded…` | The guest must be back 2 s after the unmute's answer, and not 3 s after the mute. | **Weaker in one respect:** the unmute's own latency has no bound. The old limit counted the test's set-up, and the new one is tighter if that takes under 1 s. |
-| `TestRecoverRebuildsTheLedgerFromTheStores` | Control dies 3 s after `spoken`, and not 2 s. Either of two stores may have the last pack. | **Its timing is eased.** The host may be silent for 2 s, so the test was wrong, but it wants only one packet from that time. The stores' check is as strict: neither may lose a part. |
+| `TestRecoverRebuildsTheLedgerFromTheStores` | Control dies 3 s after `spoken`, and not 2 s. Either of two stores may have the last pack. | **Its timing is eased.** The host may be silent for those 2 s, so the test was wrong, but it wants only one packet from that time. The stores' check is as strict: neither may lose a part. |
 | `changeToSlowNetwork` | One packet shows that the speaker is back. It took two windows of 200 ms. | **Slightly weaker.** |
 | `TestTheLabSaysWhatWentWrong` | Wants status 2, and not 1, if the lab lagged. | **Stands** by `docs/scenarios.md`. Status 1 goes unchecked in such a run. |
 | Five tests with browsers or codecs, two of which kill nodes | More cores: 3 to 4, 4 to 6, or 4 to 8. | **The machine is easier.** Limits and workloads are the same. |
 | About a dozen cells | Run without admission, or wait out its refusal while they are set up. | **Less coverage** of admission, also after a recovery. No assertion changed. |
 | Every end-to-end test | Has a tmpfs of its own. | **Less coverage:** no sync is slow by chance. Real disks remain in the package tests, the scenarios and the audit. |
 | `killNodes` | Pauses all its nodes first. | **Less coverage:** none can act on another's death, which some did by chance. |
+| `TestAnOldDiskIsNoQuorum…` | Sets its fault up again if a member had begun to vote and no write succeeded. | **Stands.** The victim may then have every write, against the test's premise. That is decided before the assertion, and the abandoned try is still checked for lost writes. |
 
 These are as strict, or stricter:
 
@@ -475,6 +476,7 @@ These are as strict, or stricter:
 | A banned guest's change, in control's tests, the lab's model and the audit | They follow the product's new answer, which is a kicked guest's. It must still be refused. |
 | Control's and the ledger's upgrade tests; `upgradeFrom` | The same assertions, and two more. The state that went can no longer arise. |
 | The audit's `backup` and `retire` | The checksum covers the whole recording. A retirement, like a drain, excuses nothing. |
+| The mixer's oracle for tracks; the replay's context; a return that a relay missed | Stricter. A packet counts as mixed only if all of it is, and two tests no longer expect a bug. |
 | `knownbug`; `press`; `awaitUnready`; `expectSandboxedCodecs`; the waits for a mirror | The same assertions, without a race in the test. |
 
 ## Laxer than the text from the start
