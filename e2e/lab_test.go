@@ -57,17 +57,17 @@ func readReport(path string) (r report.Report) {
 	return r
 }
 
-// labLagged is in the report of a run in which the lab itself was late.
-const labLagged = "scheduling lag"
+// machineWasLate matches the report of a run that is invalid by docs/scenarios.md, for the lab's own lag or for the host's steal.
+var machineWasLate = regexp.MustCompile(`scheduling lag|the host stole \d+% of the cores of`)
 
-// demandPass fails unless a run passed. On a machine so busy that the lab itself lagged, a run says nothing about
+// demandPass fails unless a run passed. On a machine that was late, a run says nothing about
 // time, so it is held only to what no fault excuses. A breach of that gives exit code 1 however much the lab lagged.
 func demandPass(t *testing.T, code int, output string) {
 	t.Helper()
 	if code == 0 {
 		return
 	}
-	if code == 2 && strings.Contains(output, labLagged) {
+	if code == 2 && machineWasLate.MatchString(output) {
 		t.Skipf("this machine is too busy to judge any delay:\n%s", output)
 	}
 	t.Fatalf("exit code %d:\n%s", code, output)
@@ -152,7 +152,7 @@ func TestTheLabSaysWhatWentWrong(t *testing.T) {
 	} {
 		args := append([]string{"run", writeScenario(t, test.file), "--dir", t.TempDir()}, test.args...)
 		code, output := runLab(t, args...)
-		if strings.Contains(output, labLagged) {
+		if machineWasLate.MatchString(output) {
 			test.code = 2 // The run is invalid, and still lists what broke. One stall of the lab is enough in so short a run.
 		}
 		if code != test.code || !strings.Contains(output, test.says) {
