@@ -465,6 +465,7 @@ These now accept something that they refused:
 | Every end-to-end test | Has a tmpfs of its own. | **Less coverage:** no sync is slow by chance. Real disks remain in the package tests, the scenarios and the audit. |
 | `killNodes` | Pauses all its nodes first. | **Less coverage:** none can act on another's death, which some did by chance. |
 | `TestAnOldDiskIsNoQuorum…` | Sets its fault up again if a member had begun to vote and no write succeeded. | **Stands.** The victim may then have every write, against the test's premise. That is decided before the assertion, and the abandoned try is still checked for lost writes. |
+| The lab's excuses, with far relays | A leaf's primary counts as the room's relay. | **Stands** by the text, and is the same without leaves. It excuses the whole room, so the first 3 s of a region's cut are not judged for delay. |
 
 These are as strict, or stricter:
 

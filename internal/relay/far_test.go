@@ -27,13 +27,17 @@ func startApart(t *testing.T) (*cell, []*guest) {
 	c := newCell(t)
 	c.apart = true
 	for i := range 4 {
-		g, own := c.join(clean), i/2
-		core := c.relays[1-own].core
-		core.close(core.byUfrag[g.ends[1-own].credentials.Ufrag])
-		c.after(clean.delay, func() { g.move(own) })
+		c.join(clean).settleAt(i / 2)
 	}
 	c.run(2 * time.Second)
 	return c, c.guests
+}
+
+// settleAt leaves a guest who has just joined with a connection to one relay only.
+func (g *guest) settleAt(own int) {
+	other := g.cell.relays[1-own].core
+	other.close(other.byUfrag[g.ends[1-own].credentials.Ufrag])
+	g.cell.after(clean.delay, func() { g.move(own) })
 }
 
 func (c *cell) cutOcean(cut bool) {
@@ -116,5 +120,41 @@ func TestASpeakerIsToldToSendWhatAFarListenerDecodes(t *testing.T) {
 	s.spec.soleCodecs = map[room.Speaker]string{guests[3].id: rtc.H264.String()}
 	if got := s.chooseCodecs(); len(got) != 1 || got[0].Speaker != guests[0].id || got[0].Codec != rtc.H264.String() {
 		t.Errorf("the choices are %+v", got)
+	}
+}
+
+func TestOnlyTheLayersThatAListenerNeedsCross(t *testing.T) {
+	c := newRealCell(newCell(t))
+	c.apart = true
+	cam, listener := c.joinWithCamera(clean, high, low, middle), c.join(clean)
+	cam.guest.settleAt(primary)
+	listener.settleAt(leaf)
+	c.run(3 * time.Second)
+	for target, e := range []encoding{low, middle, high} {
+		listener.aim(target)
+		c.run(2*peerLinger + time.Second)
+		listener.expectHeight(e)
+		for i, l := range c.relays[leaf].core.rooms[0].seats[0].layers() {
+			if crosses := c.now.Sub(l.demand.heard) < time.Second; crosses != (i == 0 || i == target) {
+				t.Errorf("for a listener of layer %d, layer %d crosses: %v", target, i, crosses)
+			}
+		}
+	}
+}
+
+func TestBackstageAtAFarSiteReachesOnlyTheHost(t *testing.T) {
+	c, guests := startApart(t)
+	c.change(room.Backstage, guests[2].id)
+	c.run(time.Second)
+	since := c.now
+	mixer := c.relays[primary].subscribe(trunk.Request{Scope: bothScopes, Epoch: 1}, since)
+	c.run(3 * time.Second)
+	guests[1].expectNone(guests[2], since)
+	guests[3].expectNone(guests[2], since)
+	c.expectAll(since.Add(time.Second), 135*ms, guests[0], guests[2])
+	for _, p := range mixer.got {
+		if p.Speaker == guests[2].id && p.Captured > since {
+			t.Fatal("the mixer got a packet from backstage")
+		}
 	}
 }
