@@ -111,7 +111,7 @@ func (in *intake) subscribe(r *reader, scope trunk.Scope, since clock.Time) *sub
 		if run.Encoder {
 			r.encoderAt.Store(int64(r.relay.trunk.Heard()))
 		}
-		run.Stored = r.fillsGap.Load()
+		run.Stored, run.Far = r.fillsGap.Load(), r.relay.far
 		in.lock.Lock()
 		defer in.lock.Unlock()
 		if !r.closed.Load() { // The room may since have dropped what that watermark stands for.

@@ -233,6 +233,7 @@ type Run struct {
 	Encoder bool   // tells a mixer that the speaker is one, and so has no other relay
 	Saved   bool   // their source's committed offset has passed them, so they come only as context for decoding
 	Stored  bool   // from a subscription of the scope Log
+	Far     bool   // not on the wire: a mixer has it straight from a far relay, so copies of later packets may have overtaken it
 	OffAir  bool   // from backstage or a rehearsal: only for the other relay's listeners
 	// Arrived is a time by which all of them had reached their source. For the other relay, it is also a watermark that covers them.
 	Arrived clock.Time

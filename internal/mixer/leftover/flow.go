@@ -37,6 +37,9 @@ type packet struct {
 	seen               clock.Time // by when we had it
 	settledIn, savedIn int64
 	mixed              bool
+	// overtaken says that it is video from a far relay's replay. Later keyframes may have come first, so that the flow has
+	// forgotten what the replay's unsaved frames need to decode. It takes that in again.
+	overtaken bool
 }
 
 // A sender is what the flows of one speaker share.
@@ -57,10 +60,11 @@ type flow struct {
 	sender  *sender // nil until a packet comes
 	packets []packet
 	// settled is how many of the first packets are known to be settled. Most are, and have long left the cache.
-	settled int
-	keys    []int64    // the numbers of those that mark a keyframe, in order
-	seen    clock.Time // when the last one came
-	area    int        // of its last keyframe, in pixels, if it is a simulcast layer
+	settled     int
+	keys        []int64    // the numbers of those that mark a keyframe, in order
+	seen        clock.Time // when the last one came
+	overtakenAt clock.Time // when the last overtaken one came
+	area        int        // of its last keyframe, in pixels, if it is a simulcast layer
 
 	gone      []seqRange // settled, and forgotten
 	inherited seqRange   // settled by another mixer, as is the rest of the frame that the last one opens
@@ -77,8 +81,16 @@ func (f *flow) search(seq int64) (int, bool) {
 // add keeps p unless it is a duplicate.
 func (f *flow) add(p packet) {
 	i, found := f.search(p.Seq)
-	if f.seen = p.seen; found || slices.ContainsFunc(f.gone, func(r seqRange) bool { return r.has(p.Seq) }) {
+	if f.seen = p.seen; p.overtaken {
+		f.overtakenAt = p.seen
+	}
+	if found {
 		return
+	}
+	if slices.ContainsFunc(f.gone, func(r seqRange) bool { return r.has(p.Seq) }) {
+		if p.settledIn = inherited; !p.overtaken {
+			return
+		}
 	}
 	f.sender.estimator.Observe(p.Codec().Kind(), p.Bounds)
 	if p.Key {
@@ -204,6 +216,9 @@ func (f *flow) forget(part int64, idle bool, from *blocks) {
 	fromLastKeyframe := f.Video && !idle && len(f.keys) == 1 && f.packets[0].Key
 	if fromLastKeyframe && f.seen.Sub(f.packets[0].seen).Abs() <= maxContext {
 		return
+	}
+	if !idle && f.overtakenAt != 0 && f.seen.Sub(f.overtakenAt).Abs() <= 2*maxRepair {
+		return // The replay is paced, and may not be over.
 	}
 	n := 0
 	for n < len(f.packets) && f.packets[n].settledIn < part && (f.packets[n].savedIn < part || f.packets[n].savedIn == open) {

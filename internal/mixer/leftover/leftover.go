@@ -140,7 +140,8 @@ func (k *Keeper) sort(now clock.Time) {
 				f.sender.encoder = f.sender.encoder || run.Encoder
 			}
 			p.Slack = run.Slack
-			f.add(packet{Packet: p, origin: run.origin, seen: now, settledIn: settledIn, savedIn: open})
+			overtaken := run.Far && run.Replay && p.Video
+			f.add(packet{Packet: p, origin: run.origin, seen: now, settledIn: settledIn, savedIn: open, overtaken: overtaken})
 		}
 		k.blocks.release(run.block)
 	}

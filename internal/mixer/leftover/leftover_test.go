@@ -27,6 +27,7 @@ type rig struct {
 	t     *testing.T
 	next  feed.Part
 	last  Result
+	far   bool          // the packets are from a far relay's replay
 	later time.Duration // how far the clock has gone on
 }
 
@@ -45,7 +46,7 @@ func (r *rig) film(layer trunk.Layer, size int, frames ...int64) {
 		p.Capture = frameTime(n)
 		copy(p.Payload, []byte{0x10, 0, 0, 0, 0x9d, 0x01, 0x2a, 0, byte(layer), 0, byte(layer)})
 		r.Watermark(1, p.Capture)
-		r.Receive(trunk.Run{Speaker: room.Host, Stream: stream, Source: 1, Records: p.Append(nil)})
+		r.Receive(trunk.Run{Speaker: room.Host, Stream: stream, Source: 1, Far: r.far, Replay: r.far, Records: p.Append(nil)})
 		r.Watermark(1, p.Capture+1)
 	}
 }
@@ -123,6 +124,20 @@ func TestAPacketThatComesAgainAfterItWasForgottenIsNotSaved(t *testing.T) {
 	r.want(Cut{Mixed: shown(0, 11)}, "")
 	r.film(0, 20, 0, 1, 2, 10)
 	r.want(Cut{}, "-2")
+}
+
+func TestAFarBacklogThatLiveVideoHasOvertakenIsSavedWithItsContext(t *testing.T) {
+	r := newRig(t)
+	r.film(0, 20, 0, 1, 10)
+	r.want(Cut{Mixed: shown(0, 0, 1, 10)}, "")
+	r.later = maxRepair + time.Second
+	r.film(0, 20, 11)
+	r.want(Cut{Mixed: shown(0, 11)}, "")
+	r.far = true
+	r.film(0, 20, 0, 1)
+	r.want(Cut{}, "")
+	r.film(0, 20, 2)
+	r.want(Cut{}, "-0 -1 -2")
 }
 
 func TestAFrameThatIsRepairedAfterTheNextKeyframeIsSavedWithItsContext(t *testing.T) {
