@@ -460,6 +460,7 @@ These now accept something that they refused:
 | `TestRecoverRebuildsTheLedgerFromTheStores` | Control dies 3 s after `spoken`, and not 2 s. Either of two stores may have the last pack. | **Its timing is eased.** The host may be silent for those 2 s, so the test was wrong, but it wants only one packet from that time. The stores' check is as strict: neither may lose a part. |
 | `changeToSlowNetwork` | One packet shows that the speaker is back. It took two windows of 200 ms. | **Slightly weaker.** |
 | `TestTheLabSaysWhatWentWrong` | Wants status 2, and not 1, if the lab lagged. | **Stands** by `docs/scenarios.md`. Status 1 goes unchecked in such a run. |
+| `demandPass`, and the test above | Skips a run that is invalid for the host's steal, as it did for the lab's lag. | **Weaker, and stands** by an unchanged rule of `docs/scenarios.md`. A crash or a breach that is never excused still fails. Only the first breach need follow the steal, so a skip may hide later ones, and is no pass. |
 | Five tests with browsers or codecs, two of which kill nodes | More cores: 3 to 4, 4 to 6, or 4 to 8. | **The machine is easier.** Limits and workloads are the same. |
 | About a dozen cells | Run without admission, or wait out its refusal while they are set up. | **Less coverage** of admission, also after a recovery. No assertion changed. |
 | Every end-to-end test | Has a tmpfs of its own. | **Less coverage:** no sync is slow by chance. Real disks remain in the package tests, the scenarios and the audit. |
