@@ -15,6 +15,13 @@ import (
 // A drain is written in the record of one run, and no later run inherits it. Control cannot tell whether a silent node is that
 // run or a process that has yet to register. So a drain is answered with 200 only once the run has confirmed it, and otherwise with 202.
 
+type drainInput struct {
+	NamedNode
+	Key string `header:"Idempotency-Key" maxLength:"128" doc:"A repeat of a node's latest drain under its key drains no later run."`
+}
+
+func (in *drainInput) key() string { return Keyed{in.Key}.key() }
+
 type drainOutput struct {
 	Status int
 	Body   api.Drain
@@ -22,8 +29,8 @@ type drainOutput struct {
 
 // drain marks a node's latest run, and leaves the rest to it and to the planner. One that
 // is down is marked too, since it may only be silent for a moment.
-func (s *server) drain(ctx context.Context, in *NamedNode) (*drainOutput, error) {
-	n, refusal := s.markDrained(ctx, in.Name)
+func (s *server) drain(ctx context.Context, in *drainInput) (*drainOutput, error) {
+	n, refusal := s.markDrained(ctx, in.Name, hashOf(in.key()))
 	if refusal != nil {
 		return nil, reply(refusal)
 	}
@@ -34,22 +41,27 @@ func (s *server) drain(ctx context.Context, in *NamedNode) (*drainOutput, error)
 			out.Body.Node = known
 		}
 	}
-	if out.Body.State = string(n.State); s.awaitConfirmation(ctx, n) {
+	switch out.Body.State = string(n.State); {
+	case !n.Drain: // The request was for a run that has ended.
+		out.Body.Run = n.LastDrain.Run
+	case s.awaitConfirmation(ctx, n):
 		out.Status, out.Body.Confirmed = http.StatusOK, true
 	}
 	return out, nil
 }
 
 // markDrained returns the record of the named node, once that asks it to drain.
-func (s *server) markDrained(ctx context.Context, name string) (ledger.Node, *api.Error) {
+// It marks nothing under a key that has marked an earlier run.
+func (s *server) markDrained(ctx context.Context, name string, key uint64) (ledger.Node, *api.Error) {
 	c, refusal := s.readNodes(ctx, ifMember(name))
 	n, ok := c.named(name)
 	switch {
-	case refusal != nil || n.Drain:
+	case refusal != nil || n.Drain || n.LastDrain.Key == key:
 		return n, refusal
 	case !ok:
 		return n, refuse(api.NotFound, "there is no node %q; GET /v1/nodes lists them", name)
 	}
+	n.LastDrain = ledger.DrainRequest{Key: key, Run: n.Run}
 	if n.Drain = true; n.State != ledger.Down {
 		n.State = ledger.Draining
 	}

@@ -66,6 +66,8 @@ type Node struct {
 	Drain bool `json:"drain,omitempty"`
 	// DrainConfirmed says that the run has heard of that. Only the run itself sets it.
 	DrainConfirmed bool `json:"drain_confirmed,omitempty"`
+	// LastDrain is the latest request that marked any run of this node. Later runs keep it, so that a late copy cannot drain them.
+	LastDrain DrainRequest `json:"last_drain,omitzero"`
 	// Disposable says that the record is to be removed once the node has left. See placement.ForgetAfter.
 	Disposable bool `json:"disposable,omitempty"`
 	// Rev is the revision of the record, to compare when changing it.
@@ -78,6 +80,12 @@ func (n *Node) FarSite() string {
 		return n.Site
 	}
 	return ""
+}
+
+// A DrainRequest is the hash of a drain's idempotency key, and the run that it marked.
+type DrainRequest struct {
+	Key uint64 `json:"key"`
+	Run uint64 `json:"run"`
 }
 
 // DecodeNode returns the node that an entry under [NodesPrefix] holds.
@@ -96,7 +104,8 @@ func Register(ctx context.Context, kv KV, n Node) (Node, error) {
 	if err != nil {
 		return Node{}, fmt.Errorf("register %s: %w", n.Name, err)
 	}
-	n.Run, n.State = uint64(res.Rev), Up
+	earlier, _ := DecodeNode(res.Ops[1].Entry()) // A record that is missing or damaged has nothing to keep.
+	n.Run, n.State, n.LastDrain = uint64(res.Rev), Up, earlier.LastDrain
 	// The compare keeps a try that timed out from landing after a later one.
 	res, err = kv.Do(ctx, Txn{
 		If:   []Compare{Unchanged(NodeKey(n.Name), res.Ops[1].Entry().Rev)},
