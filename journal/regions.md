@@ -65,6 +65,7 @@ The trunks were compared on `regions.yaml` with 20 rooms, no faults and 40 s, on
 | paced | `mix_complete` broke, invalid | Old packets among the live ones made the mix take a stream for stopped. |
 | 34bcf221 | 4 passed, 1 refused a room, 1 broke `kept` | The refusal came before the cut, for slow saves on a machine that had just got busy. In the other, 15 frames were saved without their keyframe: live video had overtaken them. |
 | 393f5f64 | 3 of 3 passed | |
+| the same, with seeds 301 and 311 to 316 | 3 passed, 2 were invalid, 2 broke `calm` | The speakers who were cut off retried their signaling: 448 requests for 82 speakers, and 421 for 80, where five each are allowed. That is not mended. `kept` held in all. |
 
 Cuts of 6 and 2 s broke nothing in one run, which was invalid: after those the far trunks still replay 4 s at once.
 The lab excuses a whole room for 3 s after a fault on any of its primaries, so a cut's first seconds are not judged for delay.

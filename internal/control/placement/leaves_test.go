@@ -7,6 +7,7 @@ import (
 	"kiteline.dev/kiteline/internal/control/cell"
 	"kiteline.dev/kiteline/internal/control/controltest"
 	"kiteline.dev/kiteline/internal/control/placement"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -115,5 +116,18 @@ func TestEachSiteKeepsAReserveOfItsOwn(t *testing.T) {
 	}
 	if taken != 4 {
 		t.Errorf("a site with two relays of four rooms takes %d leaves, want 4", taken)
+	}
+}
+
+func TestTheOnlyRelayOfAFarSiteCanBeDrained(t *testing.T) {
+	bug := knownbug.Expect(t, "The only relay of a far site drains only as its speakers leave")
+	w := controltest.NewWorld(t, controltest.Config{}, 3, 2)
+	w.LocateFar("ohio", "relay-2")
+	w.Pass(time.Second)
+	openFromOhio(w, 2)
+	w.Drain("relay-2")
+	w.Pass(time.Minute)
+	if n := w.Tally(byLeaf)["relay-2"]; n > 0 {
+		bug.Errorf("after a minute it still has %d rooms", n)
 	}
 }
