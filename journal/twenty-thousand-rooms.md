@@ -60,3 +60,11 @@ The relays' fault took 10% of the rooms in one cell and 11% in five, where it us
 - **Half as many speakers on each of the lab's loops** may have helped a little. In the first run, two shards with it lagged 16 and 17 ms, and four without it 18 to 26, for about the same CPU.
 
 A pass at this size needs hosts that do not steal. Whether it needs anything else is not known.
+
+## After the fixes: is speech still lost?
+
+**The questions**, written before the runs. Two causes of `kept` and the long wait for the ledger are fixed, each shown only in small. Does speech still go unsaved in a service of several full cells under
+`peak.yaml`'s faults? And what is the largest size that passes validly at ef268ddf? One machine cannot carry even one full cell.
+
+The least that answers them is two cells, 8,000 rooms, each laid out like the one that passed: 82 machines, and four spare. We measure steal first, and stop if a valid run is hopeless.
+Only an invalid run is repeated, and at most twice. Every run is played out, since a lagging one is where `kept` broke. We go to 20,000 only after a valid pass.
