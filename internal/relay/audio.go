@@ -242,7 +242,7 @@ func (c *conn) audioAgain(slot int, q request) (outgoing, bool) {
 	var p trunk.Packet
 	s := &c.downlink.audios[slot]
 	h, first, ok := s.again(q.seq, &p)
-	if !ok || q.tooLateFor(s.sourceOf(h.Seq).from, &p) {
+	if !ok || c.tooLate(q, s.sourceOf(h.Seq).from, &p) {
 		return outgoing{}, false
 	}
 	h.TransportSeq = first.transportSeq

@@ -11,9 +11,13 @@ import (
 func TestNACKsFetchNothingOfASpeakerSoonAfterTheirRevocation(t *testing.T) {
 	formats := rtc.StockFormats
 	formats.SlotTransportCC = [rtc.Kinds]uint8{} // or its feedback would show that the video has arrived
-	for _, op := range []room.Op{room.Mute, room.Leave} {
-		for kind := range rtc.Kind(rtc.Kinds) {
+	both := []rtc.Kind{rtc.Audio, rtc.Video}
+	for op, kinds := range map[room.Op][]rtc.Kind{room.Mute: both, room.Leave: both, room.Backstage: both, room.MuteVideo: {rtc.Video}} {
+		for _, kind := range kinds {
 			c, guests := startStock(t, formats, clean, clean)
+			if op == room.Backstage { // The host would go on hearing a guest there.
+				guests[0], guests[1] = guests[1], guests[0]
+			}
 			c.run(time.Second)
 			e, ssrc, counts := guests[0].active, rtc.SlotSSRC(0, kind), &c.relays[primary].core.counts
 			answersNACK := func() bool {
