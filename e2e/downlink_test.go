@@ -19,7 +19,14 @@ func TestASlotsFirstGOPSurvivesReordering(t *testing.T) {
 	close(before)
 	sent := make(chan map[uint32]int, 1) // whole frames, by SSRC
 	sent <- map[uint32]int{}
-	link.downlink = func(datagram []byte) func() bool {
+	// On a busy machine the link's timers are late, and must not let more than those 15 ms overtake a first packet.
+	type firstPacket struct {
+		sentAt  time.Time
+		arrived chan struct{}
+	}
+	const late = 15 * time.Millisecond
+	firsts := map[uint32]firstPacket{}
+	link.timedDownlink = func(datagram []byte, sentAt time.Time) func() bool {
 		if rtc.Classify(datagram) != rtc.RTP {
 			return func() bool { return true }
 		}
@@ -30,13 +37,22 @@ func TestASlotsFirstGOPSurvivesReordering(t *testing.T) {
 			frames[ssrc]++
 		}
 		if ok && kind == rtc.Video && binary.BigEndian.Uint16(datagram[2:]) == 1 {
-			return func() bool { time.Sleep(15 * time.Millisecond); return true }
+			arrived := make(chan struct{})
+			firsts[ssrc] = firstPacket{sentAt, arrived}
+			return func() bool {
+				time.Sleep(late)
+				time.AfterFunc(time.Millisecond, func() { close(arrived) })
+				return true
+			}
 		}
+		first, opened := firsts[ssrc]
 		// The link has a timer for each datagram, which alone would not keep their order.
 		wait, done := before, make(chan struct{})
 		before = done
 		return func() bool {
-			<-wait
+			if <-wait; opened && sentAt.Sub(first.sentAt) > late {
+				<-first.arrived
+			}
 			time.AfterFunc(200*time.Microsecond, func() { close(done) })
 			return true
 		}

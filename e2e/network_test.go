@@ -108,6 +108,8 @@ type network struct {
 	link *link.Link
 	// downlink, if not nil, sees each datagram from a relay, and returns what decides at the link's end whether it arrives.
 	downlink func(datagram []byte) (arrives func() bool)
+	// timedDownlink is downlink for a test that needs to know when the relay sent each datagram.
+	timedDownlink func(datagram []byte, sentAt time.Time) (arrives func() bool)
 	// uplink, if not nil, is a queue that each datagram to a relay passes. It is called with mu held.
 	uplink func(datagram []byte) (queued time.Duration, passes bool)
 }
@@ -159,6 +161,8 @@ func (n *network) carry(socket *net.UDPConn, path *link.Path, route func(from ne
 		arrives := func() bool { return true }
 		if path == n.link.Down && n.downlink != nil {
 			arrives = n.downlink(datagram)
+		} else if path == n.link.Down && n.timedDownlink != nil {
+			arrives = n.timedDownlink(datagram, lastArrival(socket))
 		}
 		for _, delay := range delays[:copies] {
 			time.AfterFunc(delay, func() {

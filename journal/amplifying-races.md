@@ -45,3 +45,9 @@ The four tests that failed on full cores each passed once on cores that were not
 | a mixer on a narrow link | The lab was 1.1 s late, and video was mixed 200 ms out of step. Its three other runs were invalid too, and so judged no time. |
 | a cell that dies whole | A healthy cell's only mixer missed its heartbeats. |
 | a real room on a starved mixer | The other mixer was degraded as well. |
+
+## A link that was later than it meant to be
+
+`TestASlotsFirstGOPSurvivesReordering` holds a packet for 15 ms, and the relay allows for 30. On full cores it failed 2 runs of 15, once with the sign of a packet that was overtaken.
+The link now orders packets by the kernel's time of their arrival, so its own lateness adds no reordering. With the relay's 30 ms taken out, the test fails 3 runs of 3.
+With them it passed 9 of 10, on cores that were booked over four times. The tenth took four times as long as usual, and lost packets in every slot.
