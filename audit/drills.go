@@ -107,6 +107,10 @@ var drills = map[string]drill{
 	"full-chaos": {run: chaos(true), setup: setup{mounts: "tmpfs"}},
 	"power":      {run: power, setup: setup{mounts: "ext4"}},
 	"retention":  {run: expire, setup: setup{flags: map[string][]string{"store": {fmt.Sprint("--retention=", retention)}}}},
+	// Relays in a second region, which is here no further away.
+	"regions":       {rules: timed, run: regions(false), setup: twoRegions},
+	"regions-shows": {run: regions(false), setup: twoRegions},
+	"regions-chaos": {run: regions(true), setup: twoRegions},
 	// Two cells.
 	"cells":         {run: cells, setup: twoCells},
 	"cells-chaos":   {run: chaos(true), setup: twoCells},

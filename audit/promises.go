@@ -180,6 +180,7 @@ var promises = []promise{
 	{"A node that drains on SIGTERM takes nothing with it", "*@scale-in *@scale-outage", "a drain that runs out of time; encoders"},
 	{"A disposable node is forgotten, and can return", "forgotten *@scale-forgotten", "mixers and edges that die"},
 	{"Speakers reach a relay at its public addresses", "", "all of it"},
+	{"The promises hold on far relays", "*@regions*", "the delay between regions; a cut of a whole region; probes; encoders"},
 }
 
 func (p promise) restsOn(check, run string) bool {
