@@ -8,7 +8,6 @@ import (
 	"io"
 	"log"
 	"maps"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -61,6 +60,10 @@ func runSuite() error {
 	if !canIsolate() {
 		return errors.New("--runs needs Linux, root and nft")
 	}
+	pool, err := allowedCores()
+	if err != nil {
+		return err
+	}
 	dir, err := os.MkdirTemp("", "kiteline-audits-")
 	if err != nil {
 		return err
@@ -68,12 +71,14 @@ func runSuite() error {
 	ctx, cancel := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer cancel()
 	var group errgroup.Group
-	group.SetLimit(*jobs)
 	order := slices.Clone(runs)
-	rest := order[1:] // Drills with like names cost alike, and side by side the costly ones would starve each other.
-	rand.New(rand.NewPCG(*seed, 0)).Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+	slices.SortStableFunc(order, func(a, b *run) int { return b.halfShares() - a.halfShares() }) // The costly ones also last longest.
 	for i, r := range order {
-		group.Go(func() error { return r.do(ctx, filepath.Join(dir, fmt.Sprint(i, "-", r.name))) })
+		cores := pool.take(cap(pool) * r.halfShares() / (2 * *jobs))
+		group.Go(func() error {
+			defer pool.give(cores)
+			return r.do(ctx, cores, filepath.Join(dir, fmt.Sprint(i, "-", r.name)))
+		})
 	}
 	err = group.Wait()
 	if printTables(os.Stdout, runs); err != nil {
@@ -83,8 +88,8 @@ func runSuite() error {
 }
 
 // do leaves the run's output and its outcome in two files with one stem.
-func (r *run) do(ctx context.Context, stem string) error {
-	args := []string{"--outcome", stem + ".json"}
+func (r *run) do(ctx context.Context, cores []string, stem string) error {
+	args := []string{"-c", strings.Join(cores, ","), os.Args[0], "--outcome", stem + ".json"}
 	if r.name != "rounds" {
 		args = append(args, "--drill", r.name)
 	}
@@ -100,7 +105,7 @@ func (r *run) do(ctx context.Context, stem string) error {
 	defer func() { _ = output.Close() }()
 	ctx, cancel := context.WithTimeout(ctx, *duration+15*time.Minute)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, os.Args[0], args...)
+	cmd := exec.CommandContext(ctx, "taskset", args...)
 	cmd.Stderr, cmd.SysProcAttr = output, &syscall.SysProcAttr{Setpgid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) } // with its nodes
 	err = cmd.Run()
