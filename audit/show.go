@@ -215,7 +215,7 @@ func (r *room) impersonate(ctx context.Context) {
 			continue
 		}
 		resp := r.request(s.host, "POST", "/tokens", fmt.Sprintf(`{"speaker":%d}`, who)).send(ctx, r.api(rand.IntN(6)))
-		if r.definite(resp) {
+		if endedByRecovery := resp.status == 410 && r.log.Orphaned != 0; r.definite(resp) && !endedByRecovery {
 			r.expect("own_token", resp.status == 403, "in room %s, host %d gets %s for the token of speaker %d", r.log.ID, s.host, gist(resp), who)
 		}
 	}
