@@ -34,6 +34,7 @@ Failed runs are kept too. Each is a subset of the drills. Runs 20 to 24 together
 | [27](27-3a8797c-the-starved-drills.md) | 3a8797c | 39 | none | 55 |
 | [28](28-2ad9955-all.md) | 2ad9955 | 80 | P26, P41, P60, P67, P70 | 9 |
 | [29](29-b765269-all.md) | b765269 | 54 | P1, P2, P6, P8, P9, P10, P11, P13, P15, P18, P19, P20, P27, P28, P30, P36, P37, P38, P41, P44, P53, P54, P60, P63, P64, P70, P78, P84, P87, P100, P101, P103 | 24 |
+| [33](33-34bcf221-all.md) | 34bcf221 | 103 | P6, P16, P21, P44, P64, P84, P100, P123, P124, P145 | 32 |
 
 Three runs on d6335ee came before the command, and so have no table. `chaos` (seed 4102) failed `recordings` twice: a list showed an ended room as live.
 The rounds (4101) and `cells-chaos` (4103) were starved, and we stopped them before they were judged.
@@ -47,3 +48,5 @@ each passed once, and failed at seed 5101 with a lag of over 300 ms (`aligned`, 
 [Run 31](31-50b33b3-the-ladder-and-the-tail.md) follows the ladder, the layouts and the relays' tails. It found three defects, which are fixed. By the last run of each drill, 81 promises held, none broke, and 39 were not checked.
 
 [Run 32](32-users-and-backstage.md) adds users, backstage and private rooms. It found five defects: two are fixed, and three are known issues.
+
+[Run 33](33-34bcf221-all.md) is the whole audit, with rolling upgrades, disposable nodes and far relays. It lists what is still open.
