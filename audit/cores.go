@@ -47,11 +47,12 @@ func (p corePool) give(cores []string) {
 
 // halfShares is the size of a run's share of the cores, where the usual one is 2.
 func (r *run) halfShares() int {
-	crowded := func(prefix string) bool { return strings.HasPrefix(r.name, prefix) }
+	crowded := []string{"handin", "regions", "rolling", "scale-forgotten", "shows", "single"}
+	begins := func(prefix string) bool { return strings.HasPrefix(r.name, prefix) }
 	switch d := drills[r.name]; {
 	case r.name == "rounds":
 		return 4
-	case d.real || d.cells != nil || slices.ContainsFunc([]string{"handin", "regions", "rolling", "scale-forgotten", "shows", "single"}, crowded):
+	case d.real || d.cells != nil || slices.ContainsFunc(crowded, begins):
 		return 3
 	}
 	return 2

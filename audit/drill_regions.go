@@ -24,7 +24,8 @@ type site struct {
 	Primary, Standby assignment
 }
 
-// assigned returns the relays to which a speaker should be connected. Those with even numbers are at the far site, if there is one that is up.
+// assigned returns the relays to which a speaker should be connected.
+// Those with even numbers are at the far site, if there is one that is up.
 func (r *room) assigned(v *voice) *[2]assignment {
 	far := r.site.Load()
 	switch pinned := r.pinned.Load(); {
@@ -42,7 +43,8 @@ func (c *cell) isFar(p assignment) bool {
 	return p == anyRelay || slices.Contains(c.flags[p.Node], "--far")
 }
 
-// regions has speakers of both regions kicked, muted, banned and sent backstage. The far relays have one fault at a time, or any nodes have many.
+// regions has speakers of both regions kicked, muted, banned and sent backstage.
+// The far relays have one fault at a time, or any nodes have many.
 func regions(chaotic bool) func(*trial) error {
 	return func(s *trial) error {
 		s.open(2, "standard", (*room).direct)
