@@ -5,7 +5,8 @@ the host took of a server's cores in one second. A long hold in a run that passe
 
 ## Format 6
 
-[capacity.md](capacity.md) has the latest runs of `main` and `stock`, and their CPU against 3298f5c.
+[release-throughput.md](release-throughput.md) has `main`, `stock`, `forward` and `crowd` at 34bcf221, in turn with 3298f5c.
+[capacity.md](capacity.md) has earlier runs of `main` and `stock`, and their CPU against 3298f5c.
 [format-6.md](format-6.md) has its runs, in turn with format 5, and what it costs.
 
 ## Format 5
