@@ -42,7 +42,7 @@ func (b *browser) pressUntil(selector, label, done string) {
 
 func pageHas(words string) string { return fmt.Sprintf("document.body.innerText.includes(%q)", words) }
 
-//e2e:cores 4
+//e2e:cores 6
 func TestTheTutorialsAppRunsAPrivateShowWhileAMixerAndTheLeaderDie(t *testing.T) {
 	project := buildOutside(t, "example/app/*.go example/app/public example/app/jsconfig.json")
 	runIn(t, project, "npm", "init", "--yes")

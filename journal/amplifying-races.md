@@ -37,7 +37,7 @@ No test left a process behind.
 Most tests ran two to eight times, which cannot show a failure in a hundred unless the amplifier reaches it.
 It did not reach [one that failed 2 runs of 19](bugs/a-recovery-had-saved-media-handed-in-again.md) elsewhere.
 
-The four tests that failed on full cores each passed once on cores that were not overbooked. That starvation was the cause is likely, and not proven:
+The four tests that failed on full cores each ran once more without overbooking, and did not fail. That starvation was the cause is likely, and not proven:
 
 | test | what failed |
 |---|---|
@@ -51,3 +51,8 @@ The four tests that failed on full cores each passed once on cores that were not
 `TestASlotsFirstGOPSurvivesReordering` holds a packet for 15 ms, and the relay allows for 30. On full cores it failed 2 runs of 15, once with the sign of a packet that was overtaken.
 The link now orders packets by the kernel's time of their arrival, so its own lateness adds no reordering. With the relay's 30 ms taken out, the test fails 3 runs of 3.
 With them it passed 9 of 10, on cores that were booked over four times. The tenth took four times as long as usual, and lost packets in every slot.
+
+## A last, partial pass
+
+With relays at far sites, 262 of 264 tests passed, of the suite's 392. One failure was that link's. In the other, the tutorial's viewer never showed the host's current picture.
+Its cause is unknown. The cores were full, and it did not recur in two runs with less load. That test has five browsers, and now gets six cores and not four.
