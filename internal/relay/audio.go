@@ -193,6 +193,9 @@ func (c *conn) deliverAudio(now clock.Time, slot int, source *seat) (sent int) {
 		if _, ok := c.formats.SlotType(p.Codec()); !ok {
 			continue
 		}
+		if source.Backstage && p.Capture < c.room.seats[c.seat].letIn { // It was said before this listener might hear it, and came late.
+			continue
+		}
 		forward := (*audioSlot).forward
 		if audio.late {
 			forward = (*audioSlot).forwardLate

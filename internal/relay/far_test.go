@@ -158,3 +158,22 @@ func TestBackstageAtAFarSiteReachesOnlyTheHost(t *testing.T) {
 		}
 	}
 }
+
+func TestANewModeratorGetsNothingOfBackstageThatACutHasDelayed(t *testing.T) {
+	c, guests := startApart(t)
+	c.change(room.Backstage, guests[2].id)
+	moved := c.now
+	c.run(time.Second)
+	c.cutOcean(true)
+	c.run(300 * ms)
+	c.change(room.Promote, guests[1].id)
+	promoted := c.now
+	c.cutOcean(false)
+	c.run(3 * time.Second)
+	c.expectAll(promoted.Add(2*time.Second), 135*ms, guests[1], guests[2])
+	for id := range guests[1].parts {
+		if at := guests[2].captured[id]; id.speaker == guests[2].id && at > moved && at < promoted.Add(-clean.delay) {
+			t.Fatalf("the moderator got %+v, from %v before their promotion", id, promoted.Sub(at))
+		}
+	}
+}
