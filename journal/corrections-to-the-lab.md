@@ -467,6 +467,7 @@ These now accept something that they refused:
 | `killNodes` | Pauses all its nodes first. | **Less coverage:** none can act on another's death, which some did by chance. |
 | `TestAnOldDiskIsNoQuorum…` | Sets its fault up again if a member had begun to vote and no write succeeded. | **Stands.** The victim may then have every write, against the test's premise. That is decided before the assertion, and the abandoned try is still checked for lost writes. |
 | The lab's excuses, with far relays | A leaf's primary counts as the room's relay. | **Stands** by the text, and is the same without leaves. It excuses the whole room, so the first 3 s of a region's cut are not judged for delay. |
+| The audit's `restores` and `own_token` | The first takes its checksum once the feed has closed. The second accepts 410 in a room that a recovery has ended. | **Both stand,** by another reader. The checksum covers more, and any 2xx still fails. |
 | `TestASlotsFirstGOPSurvivesReordering` | Its link no longer reorders by more than its 15 ms when the machine is late. | **Stands,** by another reader. Its assertions are the same, and it still fails without the relay's allowance. |
 
 These are as strict, or stricter:

@@ -31,8 +31,8 @@ These ran on c6a61eb4, which has the fix of late drains and later fixes to far r
 | `cells-chaos` | 49ms | no check failed; the machine was starved |
 | `scale-in` | 43ms | **pictures** 2 of 7899: room 24dov6jxzr2mlpln: 25 of 1620 packets were lost or over 400 ms late; the machine was starved |
 
-**`overheard` is Kiteline's, and is not fixed.** A far relay was cut off for 0.57 s, and meanwhile a guest on stage was promoted. The guest then got the backstage sound that the cut had held up,
-from as much as 0.32 s before the promotion was asked for. So a listener's right seems to be judged when a packet is forwarded, and not at its capture. It has no test.
+**`overheard` is Kiteline's.** A far relay was cut off for 0.57 s, and meanwhile a guest on stage was promoted. The guest then got the backstage sound that the cut had held up,
+from as much as 0.32 s before the promotion was asked for. So a listener's right seems to be judged when a packet is forwarded, and not at its capture. [That was so, and is fixed](../bugs/late-backstage-sound-reached-a-new-moderator.md).
 
 `scale-in` was starved in all three of its runs, so no run shows that a drain on SIGTERM keeps the time limits. None lost anything.
 
