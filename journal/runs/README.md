@@ -3,6 +3,8 @@
 The command is `bin/kitelab run scenarios/NAME.yaml`, with the file's own seed. Times are in ms. All machines are virtual, and "steal" is the most that
 the host took of a server's cores in one second. A long hold in a run that passed falls in an outage.
 
+[release.md](release.md) has every one-machine scenario on the release.
+
 ## Format 6
 
 [release-throughput.md](release-throughput.md) has `main`, `stock`, `forward` and `crowd` at 34bcf221, in turn with 3298f5c.
