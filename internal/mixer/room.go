@@ -290,8 +290,7 @@ func (r *Room) Cut(now clock.Time) Draft {
 	}
 	opens := t.next.Index() == 0
 	p.Messaged = t.messaged
-	mayEnd := r.seats.Ended && opens && t.next > 0
-	if mayEnd && (r.adrift(now) && !r.Replaying() || !r.lingers()) {
+	if r.seats.Ended && opens && t.next > 0 && !r.owesFeed(now) {
 		t.number, p.Last, p.EndedAt = 0, true, r.seats.EndedAt
 		p.Offsets = r.tracks.End(now, r.passed())
 		return p

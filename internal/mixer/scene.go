@@ -59,7 +59,9 @@ func (r *Room) compose(now, start clock.Time) *media.Composition {
 // version of the last that was sent, so the feed has each once, whichever mixer composes it.
 func (r *Room) unsent() []room.Message { return r.seats.MessagesAfter(r.turn.messaged) }
 
-// lingers reports whether a room that has ended has anything for its next part.
-func (r *Room) lingers() bool {
-	return r.aligner.Lingers(r.start(r.turn.next+1)) || len(r.unsent()) > 0
+// owesFeed reports whether a room that has ended has anything for its next part. The feed closes only once it has not.
+// Media is given up if the feed would have to jump past it. A message never is, since it has no other copy.
+func (r *Room) owesFeed(now clock.Time) bool {
+	mediaInReach := !r.adrift(now) || r.Replaying()
+	return len(r.unsent()) > 0 || mediaInReach && r.aligner.Lingers(r.start(r.turn.next+1))
 }

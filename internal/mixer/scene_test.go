@@ -101,3 +101,23 @@ func TestASpeakerHasNoTileInPartsFromBeforeTheirUnmute(t *testing.T) {
 		t.Errorf("after the unmute there are %d tiles", tiles)
 	}
 }
+
+func TestALastMessageIsInTheFeedThoughNoMixerRanForLong(t *testing.T) {
+	s := started(t)
+	for s.head.Next.Index() != 0 {
+		s.wait(100 * time.Millisecond)
+		s.commitMessages()
+	}
+	s.send("last", 0)
+	s.change(room.End, 0)
+	s.now = s.now.Add(time.Minute)
+	s.takeOver()
+	var got []string
+	for range 5 {
+		s.wait(time.Second)
+		got = append(got, s.commitMessages()...)
+	}
+	if len(got) != 1 || !s.head.Ended {
+		t.Errorf("the feed has the messages %q, and has ended: %v", got, s.head.Ended)
+	}
+}
