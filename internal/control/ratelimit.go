@@ -60,15 +60,20 @@ func newLimiters() *otter.Cache[any, *rate.Limiter] {
 	})
 }
 
-// allow charges the client's own bucket first, so that one client cannot empty its crowd's.
+// allow reports whether a request is within its client's limits, and charges it to them.
 func (s *server) allow(c client) bool {
+	_, elsewhere := s.cells.Directory().Elsewhere(c.Room)
+	return s.charge(c, elsewhere)
+}
+
+// charge takes from the client's own bucket first, so that one client cannot empty its crowd's.
+func (s *server) charge(c client, elsewhere bool) bool {
 	r, live := s.mirror.Room(c.Room)
 	c.User = room.User{ID: c.User.ID}
-	_, elsewhere := s.cells.Directory().Elsewhere(c.Room)
 	switch {
 	case c.Role == token.Audience:
-	case elsewhere: // Only the room's cell knows its speakers' roles, and its former guests.
-		return s.take(c, rateLimits[c.Role])
+	case elsewhere: // Any speaker may be the host by now. The room's cell knows, and applies the limit of their role.
+		return s.take(c, rateLimits[token.Host])
 	case !live:
 	case r.Seats.Moderates(c.Speaker):
 		c.Role = token.Host
@@ -92,7 +97,7 @@ func crowdOf(c client, r *ledger.Room, live bool) string {
 	switch {
 	case c.Role == token.Host:
 		return ""
-	case c.User.ID != "":
+	case c.Role == token.Audience && c.User.ID != "":
 		return "identified viewers"
 	case c.Role == token.Audience:
 		return "anonymous viewers"

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"net/http"
 	"net/netip"
 	"testing"
@@ -73,5 +74,32 @@ func TestANewInvitationBringsNoNewBurst(t *testing.T) {
 	}
 	if seated := s.allow(client{Holder: token.Speaker(id, 2)}); allowed > 2*crowdLimit.burst || !seated {
 		t.Errorf("%d of their requests were allowed, and that of a seated guest: %v", allowed, seated)
+	}
+}
+
+func TestViewersAsksLeaveASeatedUserTheirLimit(t *testing.T) {
+	p := newFront(t, Config{}).panel()
+	p.catchUp()
+	s, guest := p.servers[0], client{Holder: token.HolderOf(p.tokens[ben])}
+	for i := range 20 {
+		for j := range crowdLimit.burst {
+			s.allow(client{Holder: token.Holder{Role: token.Audience, Room: p.id, User: person(fmt.Sprint(i, j))}})
+		}
+		if !s.allow(guest) {
+			t.Fatalf("the guest's request %d is refused", i)
+		}
+	}
+}
+
+func TestAnotherCellForwardsAModeratorsWholeBurst(t *testing.T) {
+	s, promoted := newFront(t, Config{}).servers[0], client{Holder: token.Speaker("far", 2)}
+	allowed, want := 0, rateLimits[token.Host].burst
+	for range 10 * want {
+		if s.charge(promoted, true) {
+			allowed++
+		}
+	}
+	if allowed < want || allowed > 2*want {
+		t.Errorf("%d requests are forwarded, want %d", allowed, want)
 	}
 }
