@@ -142,18 +142,27 @@ func (s *server) uploadImage(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, reply(refusalOf(in.Room, err))
 	}
-	saved, err := ledger.Images(ctx, s.ledger, in.Room)
-	if _, known := saved[image.ID]; known || err != nil {
-		return respond(image, refusalOf(in.Room, err))
+	if refusal := s.keepImage(ctx, in.Room, image.ID, data); refusal != nil {
+		return nil, reply(refusal)
+	}
+	// An image that was there already may be from a try that no store has witnessed.
+	return respond(image, refusalOf(in.Room, s.queue.awaitWitnesses(ctx)))
+}
+
+// keepImage adds an image to a room, unless that has it already.
+func (s *server) keepImage(ctx context.Context, id room.ID, image room.ImageID, data []byte) *api.Error {
+	saved, err := ledger.Images(ctx, s.ledger, id)
+	if _, known := saved[image]; known || err != nil {
+		return refusalOf(id, err)
 	}
 	size := len(data)
 	for _, ref := range saved {
 		size += int(ref.Size)
 	}
 	if len(saved) >= maxImages || size > maxImagesBytes {
-		return nil, reply(refuse(api.Full, "room %s has as many images as it may: %d, or 64 MB as they are saved", in.Room, maxImages))
+		return refuse(api.Full, "room %s has as many images as it may: %d, or 64 MB as they are saved", id, maxImages)
 	}
-	return respond(image, refusalOf(in.Room, s.uploads.save(ctx, s.ledger, in.Room, image.ID, data)))
+	return refusalOf(id, s.uploads.save(ctx, s.ledger, id, image, data))
 }
 
 func (u *uploads) decode(ctx context.Context, upload []byte) (api.Image, []byte, error) {

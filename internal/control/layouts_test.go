@@ -5,7 +5,9 @@ import (
 	"context"
 	"image"
 	"image/png"
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
@@ -154,5 +156,23 @@ func TestAMessageIsKeptUntilTheFeedHasIt(t *testing.T) {
 	kept := must(ledger.ReadRoom(t.Context(), f.kv, id)).Seats.Messages
 	if len(kept) != 2 || string(kept[0].Data) != longest || string(kept[1].Data) != "one more" || kept[1].At < kept[0].At || kept[0].At == 0 {
 		t.Errorf("the room keeps %.200v", kept)
+	}
+}
+
+func TestNeitherAnImageNorItsRepeatIsAcknowledgedWithoutWitnesses(t *testing.T) {
+	f := newFront(t, Config{})
+	id, tokens := f.show(0)
+	var witnessed atomic.Bool
+	f.servers[1].queue.awaitWitnesses = func(context.Context) error {
+		if !witnessed.Load() {
+			return context.DeadlineExceeded
+		}
+		return nil
+	}
+	for _, want := range []int{http.StatusServiceUnavailable, http.StatusServiceUnavailable, http.StatusCreated} {
+		witnessed.Store(want == http.StatusCreated)
+		if res, body := f.raw("POST /v1/rooms/"+string(id)+"/images", tokens[room.Host], "", string(greyPNG(8))); res.StatusCode != want {
+			t.Errorf("got %d %s, want %d", res.StatusCode, body, want)
+		}
 	}
 }

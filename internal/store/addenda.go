@@ -31,6 +31,8 @@ type intake struct {
 	now     func() clock.Time
 	log     *slog.Logger
 	bytes   *prometheus.CounterVec
+	// awaitWitnesses returns once no copy of the ledger can pass without the changes so far.
+	awaitWitnesses func(context.Context) error
 
 	turn *semaphore.Weighted
 	next feed.PackID
@@ -39,6 +41,8 @@ type intake struct {
 func newIntake(kv ledger.KV, d duties, now func() clock.Time, log *slog.Logger, metrics prometheus.Registerer) *intake {
 	return &intake{
 		kv: kv, catalog: d.catalog, read: d.bucket.Read, write: d.bucket.Write, now: now, log: log,
+		awaitWitnesses: func(context.Context) error { return nil },
+
 		turn: semaphore.NewWeighted(1), next: feed.PackID{Writer: rand.Uint64()},
 		bytes: promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "kiteline_store_addenda_bytes_total", Help: "Late media that relays handed in, by whether it was shown to be on air.",
@@ -46,8 +50,17 @@ func newIntake(kv ledger.KV, d duties, now func() clock.Time, log *slog.Logger, 
 	}
 }
 
-// save returns nil once all that was on air in the logs, or may have been, is durable and committed.
+// save returns nil once all that was on air in the logs, or may have been, is durable, committed and witnessed.
+// The relay then drops the only other copy.
 func (in *intake) save(ctx context.Context, logs []addendum.Log) error {
+	if err := in.add(ctx, logs); err != nil {
+		return err
+	}
+	return in.awaitWitnesses(ctx)
+}
+
+// add is save, but for the witnesses. No other upload has to wait for those.
+func (in *intake) add(ctx context.Context, logs []addendum.Log) error {
 	for i := range logs {
 		logs[i].AllowForClock(in.now())
 	}

@@ -399,3 +399,17 @@ func TestAnUploadThatADeletionOvertakesIsNotCommitted(t *testing.T) {
 		}
 	}
 }
+
+func TestLateMediaIsAcknowledgedOnlyOnceItsCommitIsWitnessed(t *testing.T) {
+	s := newShow(t)
+	logs := []addendum.Log{{Room: showID, Runs: []addendum.Run{sent('a', s.change(room.Join, guest, 1), 5)}}}
+	silent, committed := errors.New("no store answers"), 0
+	s.intake.awaitWitnesses = func(ctx context.Context) error {
+		annex, err := ledger.ReadAnnex(ctx, s.kv, showID)
+		committed = len(annex.Addenda)
+		return cmp.Or(err, silent)
+	}
+	if err := s.intake.save(t.Context(), logs); !errors.Is(err, silent) || committed != 1 {
+		t.Errorf("the relay is told %v, and the witnesses were asked after %d commits", err, committed)
+	}
+}

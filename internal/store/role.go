@@ -92,7 +92,9 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	n.Mesh.Mux.Handle("POST "+addendum.Route, addendum.Handler(newIntake(n.Ledger, d, n.Clock.Now, n.Log, n.Metrics).save))
+	intake := newIntake(n.Ledger, d, n.Clock.Now, n.Log, n.Metrics)
+	intake.awaitWitnesses = n.AwaitWitnesses
+	n.Mesh.Mux.Handle("POST "+addendum.Route, addendum.Handler(intake.save))
 	if err := n.Announce(ctx, d.report); err != nil {
 		return err
 	}
