@@ -90,9 +90,14 @@ func (c client) in(seats *room.Seats) room.Speaker {
 	return c.Speaker
 }
 
-// speaksFor reports whether the client may have the token of a speaker whom the application has identified.
-// A host may not have another's: it would give them any role that the speaker gets later, their own included.
-func (c client) speaksFor(who room.Speaker) bool { return c.Role == token.Operator || c.Speaker == who }
+// checkSpeaksFor refuses the client a token or a stream key of a speaker whom the application has identified.
+// A host may not have another's: they would be seated and recorded as that user, and have any role that the speaker gets later.
+func (c client) checkSpeaksFor(who room.Speaker, seats *room.Seats) *api.Error {
+	if c.Role == token.Operator || c.Speaker == who || !seats.HasUser(who) {
+		return nil
+	}
+	return refuse(api.Forbidden, "speaker %d has a user, so only the operator can make their token or stream key", who)
+}
 
 // unwelcome returns why a room does not serve the client, or nil.
 func (c client) unwelcome(r *ledger.Room) *api.Error {

@@ -2,10 +2,12 @@ package control
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -52,5 +54,44 @@ func TestAKickedGuestsKeyHasOneAnswerThroughABan(t *testing.T) {
 	p.raw("POST "+p.path("/changes"), p.tokens[ada], "", `{"op":"ban","user":"id-of-Ben"}`)
 	if second := join(); second != first {
 		t.Errorf("it got %s, and then %s", first, second)
+	}
+}
+
+func TestAHostCannotMakeTheStreamKeyOfAnotherUsersSpeaker(t *testing.T) {
+	p, ctx := newFront(t, Config{Admission: "off"}).panel(), t.Context()
+	p.makeReal(p.id)
+	must(ledger.Register(ctx, p.kv, ledger.Node{Name: "edge", Role: ledger.Edge, RTMP: "rtmp://edge/live"}))
+	for _, who := range []room.Speaker{ben, mo} {
+		refused(t, api.Forbidden)(p.as(ada).StreamKey(ctx, p.id, api.StreamKeyRequest{Speaker: who}))
+		must(p.operator.StreamKey(ctx, p.id, api.StreamKeyRequest{Speaker: who}))
+	}
+	for _, who := range []room.Speaker{ada, p.invite(api.InvitationRequest{})} {
+		must(p.as(ada).StreamKey(ctx, p.id, api.StreamKeyRequest{Speaker: who}))
+	}
+}
+
+func TestNobodyTakesTheNameUnderWhichTheHostOrAUserIsSeated(t *testing.T) {
+	f := newFront(t, Config{})
+	id, tokens := f.show(2)
+	name := func(bearer string, op room.Op, name string) (room.Event, error) {
+		return f.operator.As(bearer).ChangeSeat(t.Context(), id, api.SeatChange{Op: op, Name: name})
+	}
+	must(name(tokens[room.Host], room.Rename, "Zo\u00eb"))
+	for range 2 { // One user has one name on two devices.
+		must(name(must(f.operator.InviteAs(t.Context(), id, api.InvitationRequest{User: room.User{ID: "u"}})).Token, room.Join, "Ben"))
+	}
+	for _, taken := range []string{"Zo\u00eb", "ZOE\u0308", "Ben", "b e n", "\uff22en", "Ben\ufe0f", "Ben\u3164"} {
+		refused(t, api.Forbidden)(name(tokens[2], room.Rename, taken))
+	}
+	must(name(tokens[room.Host], room.Rename, "zo\u00eb"))
+	must(name(tokens[2], room.Rename, "Cy"))
+	must(name(tokens[3], room.Rename, "Cy"))
+}
+
+func TestAViewersTokenIsGivenToTheLargestUser(t *testing.T) {
+	p := newFront(t, Config{}).panel()
+	ask := `{"user":{"id":"u","metadata":"` + strings.Repeat(`\u003c`, room.MaxUserMetadata) + `"}}`
+	if res, body := p.raw("POST "+p.path("/viewer-tokens"), p.tokens[ada], "", ask); res.StatusCode != http.StatusCreated {
+		t.Errorf("got %d %s", res.StatusCode, body)
 	}
 }

@@ -49,7 +49,7 @@ func (s *server) routes() http.Handler {
 	huma.Register(a, s.route("GET /v1/rooms/{room}/bans", moderator, "List the banned users"), s.listBans)
 	huma.Register(a, ordered(s.route("DELETE /v1/rooms/{room}", token.Host, "End a room")), s.endRoom)
 	huma.Register(a, s.route("DELETE /v1/rooms/{room}/recording", token.Operator, "Delete a recording"), s.deleteRecording)
-	huma.Register(a, created(s.route("POST /v1/rooms/{room}/viewer-tokens", token.Host, "Admit a viewer")), s.admitViewer)
+	huma.Register(a, created(withMetadata(s.route("POST /v1/rooms/{room}/viewer-tokens", token.Host, "Admit a viewer"))), s.admitViewer)
 	huma.Register(a, s.route("GET /v1/recordings", token.Operator, "List the recordings, oldest first"), s.listRecordings)
 	huma.Register(a, s.route("GET /v1/rooms/{room}/tracks", token.Host, "List the saved tracks"), s.listTracks)
 	huma.Register(a, downloaded(s.route("GET /v1/rooms/{room}/tracks/{name}", token.Host, "Download a track")), s.downloadTrack)

@@ -20,12 +20,15 @@ func (s *server) makeStreamKey(ctx context.Context, in *inRoomBody[*api.StreamKe
 	ask := cmp.Or(in.Body, new(api.StreamKeyRequest))
 	r, refusal := s.lookUp(ctx, in.Room, nothing)
 	who, urls := cmp.Or(ask.Speaker, r.Seats.HostNow()), s.ingestURLs(&r)
+	notTheirs := holder(ctx).checkSpeaksFor(who, &r.Seats)
 	switch badName := (room.User{ID: "any", Name: ask.Name}).Validate(); {
 	case refusal != nil:
 	case badName != nil:
 		refusal = refusalOf(in.Room, room.ErrBadName)
 	case !r.Seats.Admits(who):
 		refusal = refusalOf(in.Room, room.ErrNotInvited)
+	case notTheirs != nil:
+		refusal = notTheirs
 	case r.Placement.Engine != room.Real:
 		refusal = refuse(api.BadRequest, "room %s takes only synthetic media; an encoder needs a real room", in.Room)
 	case len(urls) == 0:

@@ -80,10 +80,8 @@ func (s *server) renew(ctx context.Context, in *inRoomBody[api.TokenRequest]) (*
 		refusal = refusalOf(in.Room, room.ErrBanned)
 	case who != room.Nobody && !r.Seats.Knows(who):
 		refusal = refusalOf(in.Room, room.ErrNotInvited)
-	case r.Seats.HasUser(who) && !holder(ctx).speaksFor(who):
-		refusal = refuse(api.Forbidden, "speaker %d has a user, so only the operator can make their token", who)
 	case who != room.Nobody:
-		user = r.Details.User(who)
+		user, refusal = r.Details.User(who), holder(ctx).checkSpeaksFor(who, &r.Seats)
 	}
 	return respond(api.Token{Token: s.sign(in.Room, who, user)}, refusal)
 }

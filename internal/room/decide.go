@@ -31,6 +31,9 @@ func (s Seats) Decide(c Change, d Details) (Decision, error) {
 	for i := 0; i < len(steps) && err == nil; i++ {
 		next.Seats, next.Event, err = next.Seats.Apply(withUser(steps[i]))
 	}
+	if err == nil { // Apply leaves this out, since a copy that follows the events must take whatever any build has allowed.
+		err = s.checkName(&next.Event)
+	}
 	if err != nil {
 		return Decision{Seats: s, Details: d}, err
 	}

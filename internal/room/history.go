@@ -125,7 +125,8 @@ func (s *Seats) Owes(who Speaker, version uint64) bool {
 	if s.Ended && (who == s.HostNow() || slices.Contains(s.Witnesses, who)) {
 		return version < s.Version
 	}
-	events, _ := s.EventsAfter(version)
+	oldest := s.Version - uint64(len(s.History.split()))
+	events, _ := s.EventsAfter(max(version, oldest))
 	return slices.ContainsFunc(events, func(e Event) bool { return e.Removes(who) })
 }
 

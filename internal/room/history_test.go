@@ -28,3 +28,14 @@ func TestHistoryGivesBackTheLatestEvents(t *testing.T) {
 		}
 	})
 }
+
+func TestARecentKickIsOwedToAClientHoweverFarBehind(t *testing.T) {
+	var s Seats
+	for range 2 * Remembered {
+		s, _, _ = s.Apply(Change{Op: Invite, By: Host})
+	}
+	s, _, _ = s.Apply(Change{Op: Kick, Speaker: 2, By: Host})
+	if before, after := s.Owes(2, 1), s.Owes(2, s.Version); !before || after {
+		t.Errorf("the kick is owed to a client from long before it: %v, and to one that has heard it: %v", before, after)
+	}
+}

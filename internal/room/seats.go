@@ -196,7 +196,7 @@ func (s Seats) Apply(c Change) (Seats, Event, error) {
 func (s *Seats) change(e *Event, c *Change) (err error) {
 	asker := s.asker(e.Speaker)
 	if e.Op.Names() {
-		if e.Name, err = s.nameFor(c); err != nil {
+		if e.Name, err = nameFor(c); err != nil {
 			return err
 		}
 	}

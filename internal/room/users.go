@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -9,6 +10,9 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/unicode/norm"
 )
 
 // The limits on what an application says of its users and rooms.
@@ -148,22 +152,34 @@ func (s *Seats) updateBindings(e *Event) {
 }
 
 // nameFor returns the name that a join, an ask or a rename gives its speaker.
-func (s *Seats) nameFor(c *Change) (string, error) {
-	owns := func(u User) bool {
-		return u.Name != "" && u.ID != c.User.ID && strings.EqualFold(visible(u.Name), visible(c.Name))
-	}
-	switch {
-	case c.User.Name != "" && c.Op == Rename && c.Name != c.User.Name:
+func nameFor(c *Change) (string, error) {
+	if c.User.Name != "" && c.Op == Rename && c.Name != c.User.Name {
 		return "", ErrFixedName
-	case c.User.Name != "":
-		return c.User.Name, nil
-	case owns(s.HostUser) || slices.ContainsFunc(s.Seat[:], func(seat Seat) bool { return owns(seat.User) }):
-		return "", ErrNameTaken
 	}
-	return c.Name, nil
+	return cmp.Or(c.User.Name, c.Name), nil
 }
 
-// visible returns a name without spaces, or characters that have no shape.
-func visible(name string) string {
-	return strings.Join(strings.FieldsFunc(name, func(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) }), "")
+// checkName refuses an event whose speaker has chosen the name of the host, or of another user who has a seat.
+func (s *Seats) checkName(e *Event) error {
+	name := canonical(e.Name)
+	if name == "" || e.User.Name != "" {
+		return nil
+	}
+	owns := func(seat Seat) bool {
+		protected := seat.Speaker == s.HostNow() || seat.User.ID != ""
+		samePerson := seat.Speaker == e.Speaker || e.User.ID != "" && seat.User.ID == e.User.ID
+		return protected && !samePerson && canonical(seat.Name) == name
+	}
+	if owns(Seat{Speaker: s.HostNow(), Name: s.HostUser.Name, User: s.HostUser}) || slices.ContainsFunc(s.Seat[:], owns) {
+		return ErrNameTaken
+	}
+	return nil
+}
+
+// canonical returns what is left of a name without its case, its choice of encoding, its spaces, and characters that have no shape.
+func canonical(name string) string {
+	shapeless := func(r rune) bool {
+		return unicode.In(r, unicode.White_Space, unicode.Cf, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point)
+	}
+	return norm.NFKD.String(cases.Fold().String(strings.Join(strings.FieldsFunc(norm.NFKD.String(name), shapeless), "")))
 }
