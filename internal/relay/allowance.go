@@ -112,7 +112,7 @@ func (c *conn) affordsMedia(now clock.Time, kind rtc.Kind, size int) bool {
 
 // affordsAudio is asked for each datagram, and again for each frame, since RED can bring several.
 func (c *conn) affordsAudio(now clock.Time, plain *tokenBucket, cost time.Duration) bool {
-	if plain.take(now, cost, connBurst) || c.room.cutback < allButPlain {
+	if plain.take(now, cost, backlogBurst) || c.room.cutback < allButPlain {
 		return true
 	}
 	c.report(now, problem.Audio, problem.OverAllowance, overAllowance)

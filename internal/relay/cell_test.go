@@ -271,6 +271,7 @@ type wire struct {
 	free          clock.Time
 	run           float64 // the mean length of a run of losses, if that is over 1
 	losing        bool
+	stalledTo     clock.Time // it holds all until then
 }
 
 var (
@@ -293,7 +294,7 @@ func (w *wire) carry(c *cell, data []byte, arrive func([]byte)) {
 		w.free = c.now.Add(queue + time.Duration(len(data))*8*ms/time.Duration(w.kbps))
 	}
 	data = slices.Clone(data)
-	c.after(queue+w.delay+time.Duration(c.random.Float64()*float64(w.jitter)), func() { arrive(data) })
+	c.after(max(0, w.stalledTo.Sub(c.now))+queue+w.delay+time.Duration(c.random.Float64()*float64(w.jitter)), func() { arrive(data) })
 }
 
 // A frameTag opens every payload of a test guest.

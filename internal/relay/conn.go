@@ -86,6 +86,7 @@ type conn struct {
 	listening bool
 
 	policer policer
+	backlog backlog
 
 	// receivers has one for the audio, and then one for each layer of the video.
 	receivers []*rtc.Receiver
@@ -125,7 +126,7 @@ type conn struct {
 func newConn(now clock.Time, s *roomState, seat int, offer *rtc.Offer, ours rtc.Credentials) *conn {
 	c := &conn{
 		room: s, seat: seat, credentials: ours, theirs: offer.Credentials,
-		fingerprint: offer.Fingerprint, formats: offer.Formats, passive: offer.Passive, heard: now,
+		fingerprint: offer.Fingerprint, formats: offer.Formats, passive: offer.Passive, heard: now, policer: newPolicer(now),
 	}
 	c.checker, c.downlink = rtc.NewChecker(ours, c.theirs), &downlink{slots: offer.Slots}
 	c.downlink.targetTopLayers()
@@ -139,6 +140,7 @@ func newConn(now clock.Time, s *roomState, seat int, offer *rtc.Offer, ours rtc.
 	c.ingresses = newIngresses(offer, len(c.receivers)-1)
 	for i := range c.receivers {
 		c.receivers[i] = rtc.NewReceiver(kindOfReceiver(i), offer.Formats)
+		c.receivers[i].AcceptLate(consentLife)
 	}
 	return c
 }
@@ -240,6 +242,7 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 	}
 	c.room.usage.received(len(d.Data))
 	c.room.usage.bytes += trunkCopies * len(d.Data)
+	c.backlog.received += len(d.Data)
 	c.timeArrival(now, p, kind, len(d.Data))
 	if !ok {
 		c.report(now, problem.Unknown, problem.Unsupported, "the RTP has a payload type that was not negotiated; use a codec from the answer")

@@ -14,9 +14,10 @@ type cursor struct {
 	at     packetlog.Position // in the stream's own history
 
 	// Each simulcast layer has a history of its own, and the subscriber gets only those that it follows.
-	following trunk.LayerSet
-	revision  uint32 // of the layers' state, when a relay was last told it
-	layerAt   [trunk.Layers]packetlog.Position
+	following    trunk.LayerSet
+	revision     uint32 // of the layers' state, when a relay was last told it
+	layerAt      [trunk.Layers]packetlog.Position
+	videoPackets uint32 // the stream's, at the last export
 }
 
 // export sends what is new in each of the room's streams.
@@ -63,9 +64,10 @@ func (s *subscription) send(to *subscriber, run trunk.Run, from *packetlog.Histo
 // leaves no gap. If no keyframe is held, one is requested, and the subscriber keeps its present layers until then.
 func (s *subscription) exportLayers(now clock.Time, to *subscriber, run trunk.Run, c *cursor) {
 	st, core := c.stream, s.room.core
-	owed := run.Replay && c.following != 0
+	owed := run.Replay && c.following != 0 || c.videoPackets != st.videoPackets
+	c.videoPackets = st.videoPackets
 	if st != s.room.seats[st.seat].video && st.captured() < s.since.Add(-skipAfter) && !owed {
-		return // Another stream has taken over, or this one has yet to show a frame.
+		return // Another stream has taken over, and this one has nothing new.
 	}
 	if s.scope.Forwarded() && c.revision != st.revision {
 		c.revision, core.records = st.revision, st.appendStates(core.records[:0])
@@ -73,6 +75,7 @@ func (s *subscription) exportLayers(now clock.Time, to *subscriber, run trunk.Ru
 		to.say(trunk.Message{Kind: trunk.Packets, ID: s.id, Run: states})
 	}
 	needed, since, ready := st.layersFor(s.wants[st.seat]), s.since, true
+	opening := c.following == 0 && !run.Replay
 	for _, l := range st.layers {
 		if l.stopped && c.following.Has(l.id) {
 			since = min(since, max(l.chain.capture, since.Add(-skipAfter))) // Its successor takes over where it ended.
@@ -87,10 +90,10 @@ func (s *subscription) exportLayers(now clock.Time, to *subscriber, run trunk.Ru
 		if !c.following.Has(l.id) && (needed.Has(l.id) || ranAtStart) {
 			if len(l.keyframes) == 0 {
 				l.demand.wanted, ready = l.demand.wanted || l.chain.open, false
-				continue
 			}
-			c.following = c.following.With(l.id)
-			c.layerAt[l.id] = max(c.layerAt[l.id], l.replayFrom(max(since, l.keyframes[0].Capture)))
+			if from, ok := l.exportFrom(since, opening); ok {
+				c.following, c.layerAt[l.id] = c.following.With(l.id), max(c.layerAt[l.id], from)
+			}
 		}
 		if c.following.Has(l.id) {
 			s.send(to, run, l.history, &c.layerAt[l.id])
@@ -99,6 +102,20 @@ func (s *subscription) exportLayers(now clock.Time, to *subscriber, run trunk.Ru
 	if ready {
 		c.following &= needed
 	}
+}
+
+// exportFrom returns where a subscriber begins to follow the layer, if it can: at the keyframe that a time needs. One that
+// is opening the stream has its pictures in no other layer, and so gets all that is not saved, with or without a keyframe.
+func (l *layer) exportFrom(since clock.Time, opening bool) (packetlog.Position, bool) {
+	unsaved, owed := l.history.Unsaved(0)
+	if owed = owed && opening; len(l.keyframes) == 0 {
+		return unsaved, owed
+	}
+	from := l.replayFrom(max(since, l.keyframes[0].Capture))
+	if owed {
+		from = min(from, unsaved)
+	}
+	return from, true
 }
 
 // layersFor returns the simulcast layers that serve a subscriber: the lowest that is running, the

@@ -42,11 +42,10 @@ func (s *farSubscription) UpTo() clock.Time { return s.taken }
 
 func (l *loop) followFar(peer string, id room.ID, since clock.Time) link {
 	s, request := new(farSubscription), trunk.Request{Room: id, Scope: trunk.Far, Since: since}
-	whole := true
 	s.Subscription = l.relay.farPeers.client(peer).Mix(request, func(run trunk.Run, upTo clock.Time) {
 		if run.Records != nil {
-			whole = l.enqueue(roomRun{room: id, run: run}) && whole
-		} else if whole { // Otherwise the mixer turns to the source itself.
+			l.enqueue(roomRun{room: id, run: run})
+		} else {
 			l.enqueue(roomRun{far: s, upTo: upTo})
 		}
 	})

@@ -25,6 +25,9 @@ const (
 
 	// connBurst is the depth of each of those buckets.
 	connBurst = 1500 * time.Millisecond
+	// The buckets of incoming media fill further, to backlogBurst. A link may stall for as long as its connection lasts,
+	// and then deliver all at once what was sent within the limits.
+	backlogBurst = connBurst + consentLife
 )
 
 // syntheticVideoBitrate is the limit in bits a second that a synthetic room's answer sets for a

@@ -33,8 +33,8 @@ const (
 	// mailboxSize has room for a DTLS flight of each handshake under way. Senders block when the mailbox is full,
 	// so the loop must never send to it.
 	mailboxSize = 2 * maxPending
-	// maxInbox bounds the bytes from other relays that wait for a loop. Further packets are dropped, and their
-	// streams resume at the next keyframe.
+	// maxInbox bounds the bytes from other relays that wait for a loop. Beyond it their trunks are not read,
+	// so no watermark passes a packet that the loop has not had.
 	maxInbox = 32 << 20
 
 	// trimEvery is how often pooled memory is released. It would otherwise stay as large as the worst burst made it.
@@ -70,6 +70,7 @@ type loop struct {
 
 	mu           sync.Mutex
 	inbox, spare inbox
+	emptied      chan struct{} // closed when the loop next takes the inbox; nil unless a trunk waits for that
 }
 
 // An inbox holds copies of the packets that other relays have sent.
@@ -298,6 +299,10 @@ func (l *loop) salvage(datagrams []rtc.Datagram) {
 func (l *loop) takeInbox(now clock.Time) {
 	l.mu.Lock()
 	l.inbox, l.spare = inbox{l.spare.runs[:0], l.spare.records[:0]}, l.inbox
+	if l.emptied != nil {
+		close(l.emptied)
+		l.emptied = nil
+	}
 	l.mu.Unlock()
 	for _, r := range l.spare.runs {
 		if r.far != nil {
@@ -347,17 +352,25 @@ func (l *loop) follow(peer string, id room.ID, scope trunk.Scope, since clock.Ti
 	return l.relay.peers.client(peer).Subscribe(id, scope, since, trunk.Wants{}, deliver)
 }
 
-// enqueue puts a copy of a run in the inbox, and reports false if that is full.
-func (l *loop) enqueue(r roomRun) bool {
+// enqueue puts a copy of a run in the inbox, once that has room.
+func (l *loop) enqueue(r roomRun) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	start := len(l.inbox.records)
-	if start > maxInbox {
-		l.relay.counters[countPeerDropped].Inc()
-		return false
+	for len(l.inbox.records) > maxInbox && l.relay.ctx.Err() == nil {
+		if l.emptied == nil {
+			l.emptied = make(chan struct{})
+		}
+		emptied := l.emptied
+		l.mu.Unlock()
+		l.relay.counters[countPeerDelayed].Inc()
+		select {
+		case <-emptied:
+		case <-l.relay.ctx.Done():
+		}
+		l.mu.Lock()
 	}
+	start := len(l.inbox.records)
 	l.inbox.records = append(l.inbox.records, r.run.Records...)
 	r.run.Records = l.inbox.records[start:]
 	l.inbox.runs = append(l.inbox.runs, r)
-	return true
 }

@@ -27,7 +27,7 @@ const (
 	countVideoDropped
 	countReplayed
 	countTrunkStalled
-	countPeerDropped
+	countPeerDelayed
 	countOfferRefused
 	countHandshakeFailed
 	countBridgeRefused
@@ -59,7 +59,7 @@ var countNames = [counts]struct{ name, help string }{
 	},
 	countReplayed:        {"replays", "Subscriptions started with a replay."},
 	countTrunkStalled:    {"trunk_stalls", "Steps in which a subscriber was too far behind to be sent anything."},
-	countPeerDropped:     {"dropped_peer_runs", "Runs from another relay dropped because a loop was too far behind."},
+	countPeerDelayed:     {"dropped_peer_runs", "Runs from another relay that had to wait, because a loop was too far behind."},
 	countOfferRefused:    {"refused_offers", "Offers refused because their speaker made too many, or too many connections were being set up."},
 	countHandshakeFailed: {"failed_handshakes", "DTLS handshakes that failed or timed out."},
 	countBridgeRefused:   {"refused_tcp_connections", "ICE-TCP connections closed because there were too many."},

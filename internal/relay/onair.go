@@ -25,6 +25,8 @@ type hold struct {
 	packets []trunk.Packet
 	bytes   int
 	since   uint64 // see room.Seat
+	// judged has, for each track, when the round trip began by which its packets were last dated.
+	judged [rtc.Kinds][trunk.Layers]clock.Time
 }
 
 // offAir has the last packet of each track that was dropped as muted, the last that was held, and the first that went on air.
@@ -211,6 +213,11 @@ func (c *conn) release(now clock.Time, by dating, ours bool) {
 	}
 	var tracks [rtc.Kinds][trunk.Layers]dating
 	if ours {
+		judged, asked := &c.held.judged[kindOf(by.Packet)][by.Layer], max(c.greeted, c.checkedAt, c.answeredAt)
+		if by.Unbounded && *judged == asked {
+			return
+		}
+		*judged = asked
 		tracks[kindOf(by.Packet)][by.Layer] = by
 	}
 	for _, p := range slices.Backward(c.held.packets) {
@@ -229,9 +236,12 @@ func (c *conn) release(now clock.Time, by dating, ours bool) {
 		}
 		// A date that is after the packet's own arrival shows that a clock has jumped since.
 		earliest := capture.Bounds{Capture: track.earliest}.After(p.Codec().Time(p.Time).Sub(p.Codec().Time(track.Time))).Earliest()
-		if c.held.since == seat.Since && seat.admits(&p, earliest) && earliest <= p.Latest() {
+		switch datable := c.held.since == seat.Since && earliest <= p.Latest(); {
+		case datable && seat.admits(&p, earliest):
 			c.accept(now, &p)
-		} else {
+		case datable && by.Unbounded:
+			return false // The round trip may have waited in a stalled link, and the next may be quicker.
+		default:
 			c.core().counts[countMuted]++
 		}
 		c.held.bytes -= trunk.RecordHeader + len(p.Payload)

@@ -263,3 +263,26 @@ func TestAnEndWritesTheLogAtOnceOnlyIfOldPacketsHaveJustCome(t *testing.T) {
 		}
 	}
 }
+
+func TestSpeechAfterAnUnmuteInAStallReachesTheMixer(t *testing.T) {
+	c, talker := withoutRTCP(t, false, clean)
+	mixer := c.bothSources()
+	c.run(5 * time.Second)
+	c.change(room.Mute, talker.id)
+	muted := c.now
+	c.run(2 * time.Second)
+	talker.stall(3400 * ms)
+	talker.down.stalledTo, talker.down.delay = 0, 3300*ms // The oldest checks are answered first.
+	c.run(200 * ms)
+	c.change(room.Unmute, talker.id)
+	unmuted := c.now
+	c.run(100 * ms)
+	talker.move(standby)
+	c.run(3500 * ms)
+	talker.down = clean
+	c.run(5 * time.Second)
+	leaked, _ := mixer.share(talker, false, muted, unmuted)
+	if got, _ := mixer.share(talker, false, unmuted.Add(200*ms), c.now.Add(-time.Second)); leaked > 0 || got < 1 {
+		t.Errorf("the mixer has %.0f%% of the muted speech, and %.0f%% of what followed", 100*leaked, 100*got)
+	}
+}

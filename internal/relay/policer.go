@@ -21,6 +21,12 @@ type policer struct {
 	plainAudio, plainFrames, plainFeedback tokenBucket
 }
 
+// newPolicer returns that of a new connection, whose link can hold no backlog yet.
+func newPolicer(now clock.Time) policer {
+	fresh := tokenBucket{spent: now.Add(-connBurst)}
+	return policer{media: fresh, audio: fresh, plainAudio: fresh, plainFrames: fresh}
+}
+
 // admitMedia charges the speaker for an RTP datagram, and reports whether it is within their limit and their room's allowance.
 // Video cannot use the last tenth of a burst, so that a camera over the limit does not take the microphone with it.
 func (c *conn) admitMedia(now clock.Time, kind rtc.Kind, h rtc.Header, size int) bool {
@@ -31,7 +37,7 @@ func (c *conn) admitMedia(now clock.Time, kind rtc.Kind, h rtc.Header, size int)
 	}
 	cost := max(packetCost, time.Duration(size)*byteCost)
 	c.policer.offered += cost
-	if !c.policer.media.take(now.Add(-reserve), cost, connBurst-reserve) {
+	if !c.policer.media.take(now.Add(-reserve), cost, backlogBurst-reserve) {
 		c.report(now, problem.Of(kind), problem.Policed, tooMuchMedia[c.room.spec.real])
 	} else if c.room.cutback == noCutback || c.affordsMedia(now, kind, size) {
 		return true
@@ -44,7 +50,7 @@ func (c *conn) admitMedia(now clock.Time, kind rtc.Kind, h rtc.Header, size int)
 
 // admitAudio charges the speaker for a new frame of audio, and reports whether it is within their limit.
 func (c *conn) admitAudio(now clock.Time) bool {
-	if c.policer.audio.take(now, audioFrameCost, connBurst) {
+	if c.policer.audio.take(now, audioFrameCost, backlogBurst) {
 		return c.room.cutback == noCutback || c.affordsAudio(now, &c.policer.plainFrames, plainAudioCost)
 	}
 	c.report(now, problem.Audio, problem.Policed, "the audio's frames are too short; they must be at least 10 ms long")

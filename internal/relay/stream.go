@@ -25,6 +25,8 @@ type stream struct {
 	reach   time.Duration // for which its last keyframe is kept, if that is longer than usual
 	// revision changes with the state of any simulcast layer, of which the other relay must then be told.
 	revision uint32
+	// videoPackets counts those that have come, in all layers.
+	videoPackets uint32
 
 	// history holds what every subscriber gets: the audio, and the video too unless that is simulcast.
 	history packetlog.History

@@ -189,7 +189,7 @@ func (s *subscriber) subscribe(now clock.Time, state *roomState, r trunk.Request
 // time, and whatever its capture all that is not saved: for a mixer all of that, and for a relay what has arrived since that time.
 func (s *subscription) replayOf(seat *seat, st *stream, since clock.Time) cursor {
 	// This suffices if its own history has only audio, or another stream had taken over by then.
-	c := cursor{stream: st, at: st.history.Seek(since)}
+	c := cursor{stream: st, at: st.history.Seek(since), videoPackets: st.videoPackets}
 	if len(st.layers) > 0 && !st.simulcast() {
 		current := st == seat.video || st.keyed == 0 || st.captured() >= since
 		if from := s.decodableFrom(st.layers[0], since); current || from < since {

@@ -37,8 +37,8 @@ func (t *track) entry(seq int64) *packetlog.Position {
 	return nil
 }
 
-// add stores p, unless a packet of that number has been seen or it is too old to tell. So a sequence
-// number never changes its payload, which the encryption of a retransmission relies on.
+// add stores p, unless it is a duplicate, and reports whether listeners may get it. One that is too old to tell is stored for
+// the log, and not indexed. So a sequence number never changes its payload, which the encryption of a retransmission relies on.
 func (t *track) add(now clock.Time, p *trunk.Packet) bool {
 	size := int64(len(t.index))
 	for seq := max(t.newest, p.Seq-size) + 1; seq <= p.Seq; seq++ {
@@ -46,7 +46,11 @@ func (t *track) add(now clock.Time, p *trunk.Packet) bool {
 	}
 	t.newest = max(t.newest, p.Seq)
 	entry := t.entry(p.Seq)
-	if entry == nil || *entry != 0 {
+	if entry == nil || *entry == forgotten {
+		t.history.Append(now, p)
+		return false
+	}
+	if *entry != 0 {
 		return false
 	}
 	*entry = t.history.Append(now, p)

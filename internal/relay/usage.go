@@ -42,6 +42,41 @@ type usage struct {
 	excess   tariff.Cost // at the last reading
 }
 
+// A backlog is the media that a connection's link may be holding. Its room has paid for that while none came.
+type backlog struct {
+	received int // bytes of RTP, since the last reading
+	unused   int // bytes of a stream's price, of at most the last consentLife
+}
+
+// read returns how many of the bytes since the last reading make up for earlier ones, at a price in bytes a second.
+// A stream that only runs below its price saves nothing up.
+func (b *backlog) read(price int64, elapsed time.Duration) (late int) {
+	due := int(float64(price) * elapsed.Seconds())
+	if b.received == 0 {
+		b.unused = min(b.unused+due, int(price*int64(consentLife/time.Second)))
+	} else {
+		late = min(b.unused, max(0, b.received-due))
+		b.unused = max(0, b.unused-max(late, due))
+	}
+	b.received = 0
+	return late
+}
+
+// excuseBacklogs takes out of a reading the share of it that is for media which stalled links have delivered late.
+func (s *roomState) excuseBacklogs(elapsed time.Duration) {
+	price, all, late := s.spec.tariff().Stream, 0, 0
+	for i := range s.seats {
+		if c := s.seats[i].conn; c != nil {
+			all += c.backlog.received
+			late += c.backlog.read(price, min(elapsed, s.tidied.Sub(c.secured)))
+		}
+	}
+	if u := &s.usage; late > 0 {
+		prompt := 1 - float64(late)/float64(all)
+		u.cpu, u.bytes = time.Duration(prompt*float64(u.cpu)), int(prompt*float64(u.bytes))
+	}
+}
+
 func (u *usage) received(bytes int) {
 	u.cpu += receiveTime + time.Duration(bytes)*byteTime
 }
@@ -70,6 +105,7 @@ func (s *roomState) readUsage(elapsed time.Duration) {
 	if s.spec.primary {
 		s.core.pools.Gauge.Credit(booked+u.excess.CPU, elapsed, u.cpu, usualUse)
 	}
+	s.excuseBacklogs(elapsed)
 	repair := min(float64(u.repairs), excusedLoss*float64(u.packets)) * float64(retransmitTime)
 	u.meter.Excuse(time.Duration(min(repair, excusedShare*float64(price.CPU)*float64(elapsed)/1e6)))
 	if u.meter.Speech = 0; s.thin() && !s.spec.real {

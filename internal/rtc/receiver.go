@@ -31,6 +31,9 @@ func NewReceiver(kind Kind, formats Formats) *Receiver {
 	return r
 }
 
+// AcceptLate has the Receiver hand up a packet that has been missing for up to d. Otherwise it gives up after [Patience], as suits a player.
+func (r *Receiver) AcceptLate(d time.Duration) { r.losses.unseen.memory = d }
+
 // SSRC returns the stream's SSRC, or 0 before its first packet.
 func (r *Receiver) SSRC() uint32 { return r.ssrc }
 
@@ -57,6 +60,7 @@ func (r *Receiver) Receive(now clock.Time, p Packet, deliver func(Packet)) (repa
 	if p.SSRC != r.ssrc {
 		return true
 	}
+	p.Seq = r.losses.place(now, p.Header)
 	if r.formats.RED != 0 && p.Type == r.formats.RED {
 		earlier := make([]Packet, 0, maxREDBlocks)
 		p, earlier = splitRED(p, earlier)
@@ -145,7 +149,7 @@ func (r *Receiver) SuspectTail(now clock.Time, n int, dst []Seq) []Seq {
 // A NACK for it, or for an earlier one, would only have them send more. Another stream's packet is ignored.
 func (r *Receiver) Discard(h Header) {
 	if h.SSRC == r.ssrc {
-		r.unwanted = max(r.unwanted, h.Seq+1)
+		r.unwanted = max(r.unwanted, h.Seq+1, r.losses.newest.Widen(uint16(h.Seq))+1)
 	}
 }
 

@@ -6,6 +6,9 @@ type Seq int64
 // Widen returns the Seq nearest to s that is written as wire.
 func (s Seq) Widen(wire uint16) Seq { return s + Seq(int16(wire-uint16(s))) }
 
+// seqRange is how many sequence numbers the wire has.
+const seqRange = 1 << 16
+
 const (
 	// MaxPayload keeps a packet within the smallest MTU that is met in practice.
 	MaxPayload = 1200

@@ -145,6 +145,9 @@ func (c *Cipher) OpenRTP(b []byte) (Packet, bool) {
 	if s != nil && s.newest >= 0 {
 		seq = s.newest.Widen(uint16(seq))
 	}
+	if seq < 0 { // No rollover counter is negative, so the numbers have jumped ahead.
+		seq += seqRange
+	}
 	b, ok := c.decryptRTP(b, ssrc, seq)
 	if !ok {
 		return Packet{}, false

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -28,6 +29,9 @@ type block struct {
 	extent
 
 	handedIn, released bool
+	// skipped says that a replay has gone on without it, when its source's offset was skippedAt. No later offset speaks for it.
+	skipped   bool
+	skippedAt clock.Time
 }
 
 // A summary is what is known of a block without reading it.
@@ -95,6 +99,14 @@ func (b *block) runs(data []byte) iter.Seq[trunk.Run] {
 			}
 		}
 	}
+}
+
+// savedUpTo returns the arrival up to which some offsets show the block's packets to be saved.
+func (b *block) savedUpTo(offsets feed.Offsets) clock.Time {
+	if b.skipped {
+		return b.skippedAt
+	}
+	return offsets.Of(b.Source)
 }
 
 // filter returns a run with only some of its packets.

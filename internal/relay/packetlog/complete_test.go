@@ -7,7 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/space"
+	"kiteline.dev/kiteline/internal/trunk"
 )
 
 func TestALateBlockThatCannotBeReadForAWhileIsHandedInAfterwards(t *testing.T) {
@@ -64,5 +66,27 @@ func TestADiskThatWasFullFromTheStartIsReportedOnceItIsNeeded(t *testing.T) {
 			t.Errorf("the disk is needed: %v; the log has %q", needed, log.String())
 		}
 		add(s, "red", 1)
+	}
+}
+
+func TestWhatAReplayCouldNotReadIsHandedInThoughTheOffsetPassesIt(t *testing.T) {
+	s := open(t.TempDir())
+	add(s, "red", 1)
+	add(s, "red", 2)
+	s.Work()
+	s = open(s.dir)
+	path := s.pathOf(s.segments[0])
+	if err := errors.Join(os.Rename(path, path+".away"), os.Mkdir(path, 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	for replay := s.Replay("red", func(uint64) bool { return true }); !replay.Step(Span{Until: never}, func(trunk.Run) {}); {
+		s.Work()
+	}
+	if err := errors.Join(os.Remove(path), os.Rename(path+".away", path)); err != nil {
+		t.Fatal(err)
+	}
+	s.End("red", feed.Offsets{{Source: 1, Before: never}})
+	if u := s.Late(1); u == nil || len(u.Logs) != 1 || len(u.Logs[0].Runs) != 2 {
+		t.Errorf("once the file can be read, the upload is %+v", u)
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"kiteline.dev/kiteline/internal/addendum"
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -20,7 +20,7 @@ type Upload struct {
 // A share is what an upload has of one room.
 type share struct {
 	room     *roomLog
-	offsets  feed.Offsets
+	saved    map[*block]clock.Time // see block.savedUpTo
 	blocks   []*block
 	attested room.AirLog
 }
@@ -33,14 +33,17 @@ func (s *Store) Late(rooms int) *Upload {
 		var runs []trunk.Run
 		sh.blocks = slices.DeleteFunc(sh.blocks, func(b *block) (staysLate bool) {
 			data, err := s.load(b)
-			runs = slices.AppendSeq(runs, b.runs(data))
+			for run := range b.runs(data) {
+				run.Saved = run.Arrived <= sh.saved[b]
+				runs = append(runs, run)
+			}
 			return err != nil
 		})
 		if len(sh.blocks) > 0 {
 			u.shares = append(u.shares, sh)
 		}
 		slices.SortStableFunc(runs, func(a, b trunk.Run) int { return cmp.Compare(a.Arrived, b.Arrived) })
-		if unsaved := withContext(runs, sh.offsets); len(unsaved) > 0 {
+		if unsaved := withContext(runs); len(unsaved) > 0 {
 			u.Logs = append(u.Logs, addendum.Log{Room: sh.room.id, Runs: unsaved, Vouched: sh.attested})
 		}
 	}
@@ -56,12 +59,12 @@ func (s *Store) lateShares(rooms int) (shares []share) {
 	defer s.mu.Unlock()
 	left := addendum.MaxBytes
 	for _, r := range s.rooms {
-		sh := share{room: r, offsets: slices.Clone(r.offsets), attested: r.attested}
+		sh := share{room: r, saved: map[*block]clock.Time{}, attested: r.attested}
 		for _, b := range r.late() {
 			if left -= max(len(b.data), int(b.Size)); left < 0 {
 				break
 			}
-			sh.blocks = append(sh.blocks, b)
+			sh.blocks, sh.saved[b] = append(sh.blocks, b), b.savedUpTo(r.offsets)
 		}
 		if len(sh.blocks) > 0 {
 			shares = append(shares, sh)
@@ -94,8 +97,7 @@ func (r *roomLog) late() (blocks []*block) {
 }
 
 // withContext returns the runs that are not saved, and the saved video that is needed to decode them.
-func withContext(runs []trunk.Run, offsets feed.Offsets) (kept []addendum.Run) {
-	saved := func(run trunk.Run) bool { return run.Arrived <= offsets.Of(run.Source) }
+func withContext(runs []trunk.Run) (kept []addendum.Run) {
 	// For each layer, these are the number of its first packet that is not saved, and the last keyframe up to there.
 	first, keyframes := map[trunk.Source]int64{}, map[trunk.Source]trunk.Packet{}
 	layerOf := func(run trunk.Run, p *trunk.Packet) trunk.Source {
@@ -103,7 +105,7 @@ func withContext(runs []trunk.Run, offsets feed.Offsets) (kept []addendum.Run) {
 	}
 	for _, run := range runs {
 		for p := range run.Packets() {
-			if seq, ok := first[layerOf(run, &p)]; p.Video && !saved(run) && (!ok || p.Seq < seq) {
+			if seq, ok := first[layerOf(run, &p)]; p.Video && !run.Saved && (!ok || p.Seq < seq) {
 				first[layerOf(run, &p)] = p.Seq
 			}
 		}
@@ -119,13 +121,13 @@ func withContext(runs []trunk.Run, offsets feed.Offsets) (kept []addendum.Run) {
 		}
 	}
 	for _, run := range runs {
-		if saved(run) {
+		if run.Saved {
 			run = filter(run, func(p *trunk.Packet) bool {
 				key, ok := keyframes[layerOf(run, p)]
 				return ok && p.Video && (p.Seq >= key.Seq || p.Time == key.Time)
 			})
 		}
-		if run.Records != nil {
+		if run.Saved = false; run.Records != nil {
 			kept = append(kept, addendum.Run{Run: run, Arrived: run.Arrived})
 		}
 	}

@@ -163,9 +163,20 @@ func (s *Store) read() {
 	for _, r := range reads {
 		for i, b := range r.blocks {
 			if r.data[i] == nil {
-				r.data[i], _ = s.load(b) // A feed does not wait for a disk that fails.
+				r.data[i] = s.loadOrSkip(b)
 			}
 		}
 		r.done.Store(true)
 	}
+}
+
+// loadOrSkip is load for a replay. A feed does not wait for a disk that fails, so the block stays owed until it can be handed in.
+func (s *Store) loadOrSkip(b *block) []byte {
+	data, err := s.load(b)
+	if err != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		b.skipped, b.skippedAt = true, b.savedUpTo(b.room.offsets)
+	}
+	return data
 }

@@ -235,7 +235,7 @@ func (s *Store) commit(id room.ID, safe clock.Time, offsets feed.Offsets, heard 
 }
 
 // owes reports whether some of a block is neither saved nor handed in.
-func (r *roomLog) owes(b *block) bool { return !b.handedIn && b.Arrived > r.offsets.Of(b.Source) }
+func (r *roomLog) owes(b *block) bool { return !b.handedIn && b.Arrived > b.savedUpTo(r.offsets) }
 
 // passed reports whether no mixer needs a block, not even as context.
 func (r *roomLog) passed(b *block) bool { return max(b.Last, b.Arrived).Add(Reach) < r.safe }

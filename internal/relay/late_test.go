@@ -1,0 +1,112 @@
+package relay
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// stall has the guest's link hold all packets for some time, and then deliver them in order.
+func (g *guest) stall(d time.Duration) {
+	g.up.stalledTo, g.down.stalledTo = g.cell.now.Add(d), g.cell.now.Add(d)
+}
+
+// bothSources returns a subscriber that gets what speakers send to either relay.
+func (c *cell) bothSources() *testSubscriber {
+	first := c.relays[primary].testSubscriber(trunk.Local, c.now)
+	c.relays[standby].testSubscriber(trunk.Local, c.now).deliver = first.deliver
+	return first
+}
+
+func TestAllThatAStalledLinkDeliversReachesTheMixer(t *testing.T) {
+	for _, stall := range []time.Duration{8 * time.Second, 25 * time.Second} {
+		for to, name := range relayNames {
+			t.Run(fmt.Sprint(stall, " to the ", name), func(t *testing.T) {
+				c, guests := start(t, clean, clean)
+				c.run(2 * time.Second)
+				g, mixer, since := guests[1], c.bothSources(), c.now
+				g.stall(stall)
+				c.run(300 * ms)
+				g.move(to)
+				c.run(stall + 5*time.Second)
+				mixer.expectAll(since, c.now.Add(-time.Second), guests...)
+				if heard := guests[0].share(g, false, c.now.Add(-4*time.Second), c.now.Add(-time.Second), 400*ms); heard < 1 {
+					t.Errorf("afterwards a listener gets %.0f%%", 100*heard)
+				}
+			})
+		}
+	}
+}
+
+func TestARepairReachesTheMixerAndTheStandbyOnceHoweverLate(t *testing.T) {
+	for _, late := range []time.Duration{1500 * ms, 25 * time.Second} {
+		c, guests := start(t, clean, clean)
+		g, since := guests[1], c.now
+		mixers := []*testSubscriber{c.bothSources(), c.relays[standby].testSubscriber(trunk.Copies, since)}
+		var lost []rtc.Header
+		withheld := map[rtc.Header]bool{}
+		g.active.withheld = func(key rtc.Header) bool {
+			if c.now.Sub(since) < 4*time.Second && key.Seq%4 != 0 && !withheld[key] {
+				lost, withheld[key] = append(lost, key), true
+			}
+			return withheld[key]
+		}
+		c.run(4*time.Second + late)
+		for _, key := range append(lost, lost...) {
+			g.active.send(g.active.sent[key])
+			c.run(2 * ms)
+		}
+		c.run(time.Second)
+		for _, mixer := range mixers {
+			mixer.expectAll(since, since.Add(4*time.Second), g)
+		}
+		seen := map[frameTag]bool{}
+		for _, p := range mixers[0].got {
+			if seen[p.frameTag] {
+				t.Fatalf("%+v came twice", p.frameTag)
+			}
+			seen[p.frameTag] = true
+		}
+	}
+}
+
+// A sender's SRTP guesses its rollover counter as the relay's does, so to both a jump of 40,000 is one of -25,536.
+func TestARelayTakesAStreamWhoseNumbersRanOnAtTheOther(t *testing.T) {
+	for _, jump := range []rtc.Seq{20_000, 40_000, 65_530} {
+		c, guests := start(t, clean, clean)
+		g := guests[1]
+		g.move(standby)
+		c.run(2 * time.Second)
+		g.move(primary)
+		c.run(25 * time.Second)
+		for kind, seq := range g.ends[standby].seq {
+			if g.ends[standby].seq[kind] = seq.Widen(uint16(seq + jump)); g.ends[standby].seq[kind] < 0 {
+				g.ends[standby].seq[kind] = seq + jump
+			}
+		}
+		mixer, since := c.bothSources(), c.now.Add(ms)
+		g.move(standby)
+		c.run(3 * time.Second)
+		mixer.expectAll(since, c.now.Add(-time.Second), g)
+		c.expectAll(since.Add(time.Second), 200*ms, guests...)
+	}
+}
+
+func TestSimulcastThatReachesTheOldRelayLateReachesTheMixer(t *testing.T) {
+	for phase := time.Duration(0); phase < exportEvery; phase += 20 * ms {
+		c, cam, _ := startSimulcast(t, clean, 1)
+		mixer, since := c.relays[primary].tile(trunk.Local, c.now, high), c.now
+		c.run(time.Second + phase)
+		cam.guest.stall(2 * time.Second)
+		c.run(300 * ms)
+		moved := c.now
+		cam.guest.move(standby)
+		c.run(3 * time.Second)
+		if frames := mixer.decodable(high); moved.Sub(frames[len(frames)-1].Captured) > 40*ms {
+			t.Errorf("of %v, the mixer has %v", moved.Sub(since), frames[len(frames)-1].Captured.Sub(since))
+		}
+	}
+}
