@@ -11,7 +11,7 @@ import (
 
 func TestAFullInboxHoldsItsTrunkUpAndDropsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := &loop{relay: &relay{ctx: t.Context()}, core: newCell(t).relays[primary].core}
+		l := &loop{relay: &relay{ctx: t.Context(), counters: new(counters)}, core: newCell(t).relays[primary].core}
 		l.relay.counters[countPeerDelayed] = prometheus.NewCounter(prometheus.CounterOpts{Name: "waits"})
 		l.inbox.records = make([]byte, maxInbox+1)
 		go l.enqueue(roomRun{room: testRoom, run: trunk.Run{Records: []byte{1}}})
