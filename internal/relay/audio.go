@@ -19,6 +19,8 @@ const (
 	// usualPacket is a packet's length where the stream does not show it.
 	maxTail     = 10
 	usualPacket = 20 * time.Millisecond
+	// maxLead is how far a slot's timestamps may run ahead of the clock. They do if a stream's first packet was older than it seemed.
+	maxLead = 400 * time.Millisecond
 	// sentAudioSize is how many of a slot's audio packets have a record: over a second of 20 ms packets.
 	sentAudioSize = 64
 
@@ -34,6 +36,8 @@ type audioSlot struct {
 	numbering
 	audioSource
 	codec rtc.Codec
+	// until is where the newest packet's timestamp lies on the clock.
+	until clock.Time
 	// former is the source before the speaker's move, or nil. It has the numbers below first, as its last packets may yet be repaired.
 	former *audioSource
 	sent   *[sentAudioSize]sentAudio // nil before the first packet
@@ -57,7 +61,15 @@ type sentAudio struct {
 // forward returns the header with which to send p, unless p is from before the slot took up its stream.
 func (s *audioSlot) forward(now clock.Time, from *stream, p *trunk.Packet) (rtc.Header, bool) {
 	onRoomClock := uint32(p.Codec().Ticks(min(p.Capture, now))) // A listener is not to wait for a slow encoder's video.
-	if s.from != from || rtc.Seq(p.Seq+s.seqOffset)-s.newest > maxAudioGap {
+	onClock := func(ticks uint32) clock.Time {
+		return now + p.Codec().Time(int64(int32(ticks-uint32(p.Codec().Ticks(now)))))
+	}
+	step := rtc.Seq(p.Seq+s.seqOffset) - s.newest
+	ahead := s.from == from && step > 0 && onClock(s.header(p).Time).Sub(now) > maxLead
+	if ahead && s.until.Sub(now) > maxLead/2 {
+		return rtc.Header{}, false // The rest of a backlog is left out, and the slot then takes the stream up anew.
+	}
+	if s.from != from || step > maxAudioGap || ahead {
 		var tail rtc.Seq
 		if s.former = nil; s.from != nil && s.from != from && !s.from.ended && s.from.speaker == from.speaker {
 			former := s.audioSource
@@ -65,7 +77,8 @@ func (s *audioSlot) forward(now clock.Time, from *stream, p *trunk.Packet) (rtc.
 			s.former, tail = &former, rtc.Seq(s.from.missingTail(int64(s.newest)-s.seqOffset, p))
 		}
 		s.from, s.codec, s.first = from, p.Codec(), s.newest+1+tail
-		s.seqOffset, s.timeOffset = int64(s.first)-p.Seq, onRoomClock-uint32(p.Time)
+		start := max(min(p.Capture, now), s.until.Add(audioFrameCost))
+		s.seqOffset, s.timeOffset = int64(s.first)-p.Seq, uint32(p.Codec().Ticks(start)-p.Time)
 		// Before a slot's first packet, sequence numbers can be kept free without making a gap.
 		if s.newest == 0 && !from.audio.get(p.Seq-1, &trunk.Packet{}) {
 			s.seqOffset += audioLeadIn
@@ -73,7 +86,7 @@ func (s *audioSlot) forward(now clock.Time, from *stream, p *trunk.Packet) (rtc.
 	}
 	h := s.header(p)
 	if h.Seq > s.newest {
-		s.newest, s.skew = h.Seq, h.Time-onRoomClock
+		s.newest, s.skew, s.until = h.Seq, h.Time-onRoomClock, onClock(h.Time)
 	}
 	s.note(now, h.Seq, len(p.Payload))
 	return h, h.Seq >= s.first
@@ -193,7 +206,7 @@ func (c *conn) deliverAudio(now clock.Time, slot int, source *seat) (sent int) {
 		if _, ok := c.formats.SlotType(p.Codec()); !ok {
 			continue
 		}
-		if source.Backstage && p.Capture < c.room.seats[c.seat].letIn { // It was said before this listener might hear it, and came late.
+		if !c.mayGet(now, audio.from, &p) {
 			continue
 		}
 		forward := (*audioSlot).forward
@@ -207,7 +220,7 @@ func (c *conn) deliverAudio(now clock.Time, slot int, source *seat) (sent int) {
 		next := outgoing{header: c.address(h, slot, &p), payload: p.Payload, record: d.audios[slot].record(h.Seq)}
 		d.audios[slot].plain = c.formats.SlotRED == [rtc.Codecs]uint8{} && next.header.TransportID == 0
 		if c.formats.SlotRED[p.Codec()] != 0 {
-			next.record.redDepth = c.addRED(&next, slot, &p, d.bandwidth.redDepth())
+			next.record.redDepth = c.addRED(now, &next, slot, &p, d.bandwidth.redDepth())
 		}
 		// The loss of a slot's first packets leaves no gap, so the listener would not NACK them. They go twice, alike.
 		twice := h.Seq <= audioLeadIn
@@ -226,11 +239,14 @@ func (c *conn) deliverAudio(now clock.Time, slot int, source *seat) (sent int) {
 
 // addRED makes next, which holds p, carry up to depth of the packets before it too. It returns how many of those the
 // slot holds. Called again with that depth, it gives the same bytes or returns less.
-func (c *conn) addRED(next *outgoing, slot int, p *trunk.Packet, depth uint8) uint8 {
+func (c *conn) addRED(now clock.Time, next *outgoing, slot int, p *trunk.Packet, depth uint8) uint8 {
 	s, out := &c.downlink.audios[slot], &c.core().outbox
 	blocks := make([]rtc.REDBlock, 0, maxREDDepth)
 	var earlier trunk.Packet
 	for seq := next.header.Seq - 1; len(blocks) < int(depth) && s.sourceOf(seq) == s.sourceOf(next.header.Seq) && s.get(seq, &earlier); seq-- {
+		if !c.mayGet(now, s.sourceOf(seq).from, &earlier) {
+			break
+		}
 		blocks = append(blocks, rtc.REDBlock{Payload: earlier.Payload, Age: uint32(p.Time - earlier.Time)})
 	}
 	if len(blocks) > 0 {
@@ -245,11 +261,11 @@ func (c *conn) audioAgain(slot int, q request) (outgoing, bool) {
 	var p trunk.Packet
 	s := &c.downlink.audios[slot]
 	h, first, ok := s.again(q.seq, &p)
-	if !ok || c.tooLate(q, s.sourceOf(h.Seq).from, &p) {
+	if !ok || !c.mayGet(q.at, s.sourceOf(h.Seq).from, &p) {
 		return outgoing{}, false
 	}
 	h.TransportSeq = first.transportSeq
 	again := outgoing{header: c.address(h, slot, &p), payload: p.Payload, padding: first.padding, repeat: true}
-	ok = c.addRED(&again, slot, &p, first.redDepth) == first.redDepth
+	ok = c.addRED(q.at, &again, slot, &p, first.redDepth) == first.redDepth
 	return again, ok
 }

@@ -35,6 +35,21 @@ func (c *conn) sourceOf(slot int) *seat {
 	return source
 }
 
+// mayGet reports whether the listener may be sent a packet now: at first, again, in a hole or in RED.
+func (c *conn) mayGet(now clock.Time, from *stream, p *trunk.Packet) bool {
+	s := c.room
+	source := &s.seats[from.seat]
+	backstage := source.Backstage
+	if from.ended {
+		backstage = from.endedBackstage
+	}
+	if backstage && (!s.spec.hearsBackstage[c.seat] || p.Capture < s.seats[c.seat].letIn) {
+		return false
+	}
+	offAir := from.ended || p.Video && (source.VideoMuted || p.Capture < source.videoUnmuted)
+	return !offAir || now.Sub(p.Capture) <= lastRepair
+}
+
 // letBackstage has the listener's view of backstage begin at a time, and not at an older keyframe that we hold.
 func (c *conn) letBackstage(since clock.Time) {
 	for i, source := range c.room.spec.seats {
@@ -50,11 +65,25 @@ func (s *seat) admits(p *trunk.Packet, earliest clock.Time) bool {
 }
 
 // takes reports whether a run of the other relay's is for the seat's listeners. Either relay may be the later to hear of a change.
+// If the other has missed a mute and its unmute, only what is sure to have been captured since then is.
 func (s *seat) takes(run *trunk.Run) bool {
 	if run.OffAir {
 		return s.Speaks() && run.Stream.Within(s.Since)
 	}
-	return s.Live()
+	if !s.Live() || run.States {
+		return s.Live()
+	}
+	missedMute := !run.Stream.Within(s.Since) && !run.Stream.After(s.Since)
+	if !missedMute && s.videoUnmuted == 0 {
+		return true
+	}
+	for p := range run.Packets() {
+		earliest, missedVideoMute := run.Slack.Earliest(&p), p.Video && int16(p.Unmutes-s.videoUnmutes) < 0
+		if missedMute && earliest < s.onAirSince || missedVideoMute && earliest < s.videoUnmuted {
+			return false
+		}
+	}
+	return true
 }
 
 // updateVideo applies to a seat what its next state means for its video.
@@ -65,7 +94,7 @@ func (s *roomState) updateVideo(now clock.Time, i int, next room.Seat) {
 	restarts := next.Since != seat.Since && (seat.Speaks() || seat.Backstage || seat.Rehearsal)
 	switch {
 	case next.Speaker != seat.Speaker:
-		seat.videoSince, seat.needsKeyframe = 0, false
+		seat.videoSince, seat.videoUnmuted, seat.needsKeyframe = 0, 0, false
 		if at := s.spec.videoOnAt[i]; at != 0 && s.inherited == now {
 			seat.videoSince = s.unmutedBy(now, at, true)
 		}
@@ -78,6 +107,9 @@ func (s *roomState) updateVideo(now clock.Time, i int, next room.Seat) {
 	}
 	if !unmuted {
 		return
+	}
+	if next.Speaker == seat.Speaker {
+		seat.videoUnmuted = now
 	}
 	for listener := range s.seats {
 		if slot, ok := room.SlotOfSeat(listener, i); ok && s.seats[listener].conn != nil {

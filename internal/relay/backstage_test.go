@@ -219,3 +219,41 @@ func TestAGuestWhoJoinsBackstageSeesNothingOfItFromBefore(t *testing.T) {
 		t.Errorf("they got %.0f%% of the pictures from before they joined", 100*share)
 	}
 }
+
+func TestADemotedListenerGetsNoRepairsOfBackstage(t *testing.T) {
+	c, guests := start(t, clean, clean, clean)
+	listener, talker := guests[1], guests[2]
+	c.change(room.Promote, listener.id)
+	c.change(room.Backstage, talker.id)
+	c.run(2 * time.Second)
+	since := c.now
+	listener.down.loss = 1
+	c.run(100 * ms)
+	c.change(room.Demote, listener.id)
+	listener.down.loss = 0
+	c.run(time.Second)
+	listener.expectNone(talker, since)
+}
+
+func TestListenersGetNothingFromUnderAMuteThatTheirRelaysPeerHasMissed(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	listener, talker, informed := guests[0], guests[1], c.relays[primary].core
+	talker.move(standby)
+	c.run(3 * time.Second)
+	link, muted := informed.roomsByID[testRoom].link.(*testSubscriber), c.now
+	change := func(op room.Op) {
+		c.seats, _, _ = c.seats.Apply(room.Change{Op: op, Speaker: talker.id, By: room.Host})
+		next := informed.roomsByID[testRoom].spec
+		next.seats, link.stalled = c.seats.Seat, op == room.Mute
+		informed.carry(c.now, next)
+	}
+	change(room.Mute)
+	c.run(time.Second)
+	change(room.Unmute)
+	unmuted := c.now
+	c.run(3 * time.Second)
+	leaked := listener.share(talker, false, muted, unmuted, time.Minute)
+	if heard := listener.share(talker, false, unmuted.Add(300*ms), c.now.Add(-time.Second), 400*ms); leaked > 0 || heard < 1 {
+		t.Errorf("a listener got %.0f%% of the muted speech, and %.0f%% of what followed", 100*leaked, 100*heard)
+	}
+}

@@ -114,6 +114,7 @@ func (c *conn) fillHoles(now clock.Time, slot int) (filled int) {
 			if s.firstHole == 0 && shortTime(sent.time).age(now) < holeLife {
 				s.firstHole = seq
 			}
+		case !c.mayGet(now, from.stream, &p):
 		case wrapped(&p):
 			if s.from == from {
 				s.from, s.notBefore = nil, max(s.notBefore, p.Capture) // The slot starts again from that keyframe.

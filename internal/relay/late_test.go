@@ -110,3 +110,22 @@ func TestSimulcastThatReachesTheOldRelayLateReachesTheMixer(t *testing.T) {
 		}
 	}
 }
+
+func TestASlotsTimestampsRunOnAfterAStall(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	guests[1].stall(3 * time.Second)
+	c.run(300 * ms)
+	guests[1].move(standby)
+	c.run(5 * time.Second)
+	guests[1].move(primary)
+	c.run(time.Second)
+	packets := guests[0].ends[primary].got[rtc.Audio]
+	for i, p := range packets[1:] {
+		if back := int32(packets[i].Time - p.Time); p.Seq > packets[i].Seq && back >= 0 {
+			t.Errorf("they step back by %d ticks", back)
+		}
+	}
+	if heard := guests[0].share(guests[1], false, c.now.Add(-2500*ms), c.now.Add(-400*ms), 400*ms); heard < 1 {
+		t.Errorf("afterwards a listener gets %.0f%%", 100*heard)
+	}
+}

@@ -37,7 +37,11 @@ func (c *conn) admitMedia(now clock.Time, kind rtc.Kind, h rtc.Header, size int)
 	}
 	cost := max(packetCost, time.Duration(size)*byteCost)
 	c.policer.offered += cost
-	if !c.policer.media.take(now.Add(-reserve), cost, backlogBurst-reserve) {
+	burst := connBurst
+	if c.backlog.unused > 0 { // A camera that only exceeds its limit must not use up its room's allowance.
+		burst = backlogBurst
+	}
+	if !c.policer.media.take(now.Add(-reserve), cost, burst-reserve) {
 		c.report(now, problem.Of(kind), problem.Policed, tooMuchMedia[c.room.spec.real])
 	} else if c.room.cutback == noCutback || c.affordsMedia(now, kind, size) {
 		return true

@@ -4,7 +4,7 @@
 
 **Cause.** The limits on a connection, and its room's allowance, count by arrival and saved up only 1.5 s.
 
-**Fix.** The buckets of incoming media keep what is unused for 30 s, which is as long as a connection outlasts a stall. A new connection has no such credit.
+**Fix.** The buckets of incoming media keep what is unused for 30 s, which is as long as a connection outlasts a stall. A new connection has no such credit, and the limit on packets and bytes has it only after a silence.
 The allowance excuses as many bytes as a connection's price came to while it was silent. Listeners still get at most 1.5 s of credit in audio frames.
 
 | weighed | why not |
@@ -13,6 +13,6 @@ The allowance excuses as many bytes as a connection's price came to while it was
 | Credit from a room's first reading | We did so by mistake. That reading counts as 10 s, and hostile rooms cost 2.6 times their price. |
 
 **Cost.** The rates are unchanged, but a speaker who has sent nothing for 30 s may send that much at once.
-A backlog from a link that trickles, and is never silent, still counts against the allowance, and so costs video on a relay that has nothing to lend.
+A backlog from a link that trickles, and is never silent, still counts against that limit and the allowance.
 
 **Test.** `go test ./internal/relay -run StalledLinkDelivers`.
