@@ -11,10 +11,10 @@ import (
 	"kiteline.dev/kiteline/internal/layout"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/mixer/align"
+	"kiteline.dev/kiteline/internal/mixer/leftover"
 	"kiteline.dev/kiteline/internal/mixer/publish"
 	"kiteline.dev/kiteline/internal/problem"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/track"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -267,7 +267,7 @@ type Draft struct {
 	publish.Part
 	encoder     media.Encoder
 	composition *media.Composition
-	chunks      []track.Chunk
+	leftovers   leftover.Result
 	summary     []byte // see track.Summary
 }
 
@@ -276,6 +276,7 @@ type Draft struct {
 func (d Draft) Encode(buf []byte) publish.Part {
 	if !d.Last {
 		d.Data = d.encoder.Encode(buf, d.composition)
+		d.setOffsets()
 		d.bundle()
 	}
 	return d.Part

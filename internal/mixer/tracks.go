@@ -65,14 +65,13 @@ func (r *Room) passed() clock.Time { return r.start(r.turn.next).Add(-r.aligner.
 func (r *Room) addTracks(now clock.Time, d *Draft) {
 	t := &r.tracks
 	t.receipts = r.aligner.Receipts(t.receipts[:0])
-	result := t.Cut(leftover.Cut{
+	d.leftovers = t.Cut(leftover.Cut{
 		Part: d.Number, Now: now, Passed: min(now, r.passed()), Mixed: t.receipts, Marks: r.aligner.Marks(),
 		Unfinished: r.aligner.Unfinished(), Unshown: r.aligner.Unshown(), Unheard: r.aligner.Unheard(),
 	})
-	d.chunks, d.Offsets, d.Settled = result.Chunks, result.Offsets, result.Settled
 
 	var spans track.Spans
-	for _, c := range d.chunks {
+	for _, c := range d.leftovers.Chunks {
 		spans = append(spans, c.Spans...)
 	}
 	t.pending = append(t.pending, track.Summary{First: d.Number, End: d.Number + 1, Spans: spans})
@@ -83,15 +82,24 @@ func (r *Room) addTracks(now clock.Time, d *Draft) {
 	}
 }
 
+// setOffsets says how far the part has saved its sources' packets. That is known only once it has been encoded.
+func (d *Draft) setOffsets() {
+	unshown := slices.ContainsFunc(d.composition.Frames, func(tiles []media.Tile) bool {
+		return slices.ContainsFunc(tiles, func(t media.Tile) bool { return t.Usage.Unshown })
+	})
+	d.leftovers.Retract(unshown, d.composition.Unheard)
+	d.Offsets, d.Settled = d.leftovers.Offsets, d.leftovers.Settled
+}
+
 // bundle adds the draft's other tracks to its encoded mix, if it has any.
 func (d *Draft) bundle() {
 	if bundler, ok := d.encoder.(media.Bundler); ok && len(bundler.Tracks()) > 1 {
 		d.Table = bundler.Tracks()
-	} else if len(d.chunks) > 0 || d.summary != nil {
-		d.Table = slices.Grow(feed.Bundle(nil), len(d.chunks)+2)
+	} else if len(d.leftovers.Chunks) > 0 || d.summary != nil {
+		d.Table = slices.Grow(feed.Bundle(nil), len(d.leftovers.Chunks)+2)
 		d.Table.Add(feed.Rendition, 0, "", d.Data)
 	}
-	for _, c := range d.chunks {
+	for _, c := range d.leftovers.Chunks {
 		d.Data = c.AddTo(&d.Table, d.Data)
 	}
 	if d.summary != nil {

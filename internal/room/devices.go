@@ -67,6 +67,13 @@ type VideoPause struct {
 	Unmutes uint16     `json:"unmutes,omitempty"` // the seat's [Staging.VideoUnmutes] at its end
 }
 
+// ForgottenPauses bounds the video pauses that the seats have dropped: none has a later Version or To.
+// A reader that has not followed the seats up to that version cannot tell whether video from before To was on.
+type ForgottenPauses struct {
+	Version uint64     `json:"version"`
+	To      clock.Time `json:"to"`
+}
+
 // Missed reports whether video was captured since the pause began, and taken by a relay that had not heard how it ended.
 func (p VideoPause) Missed(captured clock.Time, unmutes uint16) bool {
 	return p.Unmutes != 0 && int16(unmutes-p.Unmutes) < 0 && captured > p.From

@@ -73,7 +73,7 @@ func (s Seats) Public() Seats {
 	s.History, s.Revocations, s.Witnesses, s.EndedAt, s.Asking = nil, Revocations{}, nil, 0, slices.Clone(s.Asking)
 	s.Takeovers, s.VideoPauses, s.Messages = [MaxSeats]Takeover{}, nil, nil
 	s.Identities, s.Restreams = Identities{}, nil
-	s.LiveAt = 0
+	s.LiveAt, s.ForgottenPauses = 0, ForgottenPauses{}
 	clear(s.VideoOnAt[:])
 	clear(s.VideoUnmutes[:])
 	clear(s.OnAirAt[:])

@@ -13,8 +13,10 @@ const (
 	maxUnsaved, maxOwn = 200, 50
 	// recentRevocations are remembered although the feed has passed them, for a mixer that has not heard of them.
 	recentRevocations = 11
-	// pauseMemory is how far the feed must have passed a video pause before that is forgotten.
+	// pauseMemory is how far the feed must have passed a video pause before that may be forgotten.
 	pauseMemory = time.Second
+	// A room with at most fewPauses keeps each for replayMemory instead, which is longer than a replay reaches back for a keyframe.
+	fewPauses, replayMemory = maxOwn / 2, time.Minute
 )
 
 // A Position says how far a room's media has got, in two ways. Either may be zero, for unknown.
@@ -80,7 +82,17 @@ func (s *Seats) MakeRoom(saved clock.Time) {
 			i++
 		}
 	}
-	s.VideoPauses = slices.DeleteFunc(slices.Clone(s.VideoPauses), func(p VideoPause) bool { return p.To.Add(pauseMemory) <= saved })
+	memory := replayMemory
+	if len(s.VideoPauses) > fewPauses {
+		memory = pauseMemory
+	}
+	passed := func(p VideoPause) bool { return p.To.Add(memory) <= saved }
+	for _, p := range s.VideoPauses {
+		if passed(p) {
+			s.ForgottenPauses = ForgottenPauses{max(s.ForgottenPauses.Version, p.Version), max(s.ForgottenPauses.To, p.To)}
+		}
+	}
+	s.VideoPauses = slices.DeleteFunc(slices.Clone(s.VideoPauses), passed)
 }
 
 // CanRemember reports whether s has room for all that an event, which leads to next, may oblige it to remember. An on-air interval

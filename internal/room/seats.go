@@ -91,6 +91,8 @@ type Seats struct {
 	// VideoPauses are the finished pauses of speakers' video. Each is kept until the saved feed has passed it.
 	VideoPauses []VideoPause `json:"video_pauses,omitempty" hidden:"true"`
 
+	ForgottenPauses ForgottenPauses `json:"forgotten_pauses,omitzero" hidden:"true"`
+
 	// FirstSince is the earliest Since that each seat's speaker has had since they last joined, or 0 while that is the present one.
 	FirstSince [MaxSeats]uint64 `json:"first_since,omitzero" hidden:"true"`
 

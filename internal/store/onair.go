@@ -50,23 +50,21 @@ func (p proof) final() bool { return p.revocation.Cutoff != room.Cutoff{} }
 
 // covers reports whether a run came before the interval's end.
 func (p proof) covers(run *addendum.Run) bool {
-	return p.revocation.OnAir(run.Arrived) || p.revocation.Cutoff.Covers(run.Source, run.Arrived)
+	return p.revocation.Follows(run.Arrived, run.Source, run.Arrived)
 }
 
-// shows reports whether a packet of a run that p covers is audio, or is video from while that was on.
-func (p proof) shows(run *addendum.Run, packet *trunk.Packet) bool {
-	if !packet.Video {
-		return true
-	}
-	x, latest := p.revocation, packet.Latest()
-	on := p.VideoOn(x, packet.Capture) && p.VideoOn(x, latest) && !p.MissedVideoMute(x, run.Slack.Earliest(packet), latest, packet.Unmutes)
-	return on || p.BeforeVideoMute(x, latest, run.Source, run.Arrived)
+// keeps reports whether p shows that a packet of a run was on air.
+func (p proof) keeps(run *addendum.Run, packet *trunk.Packet) bool {
+	return p.Keeps(p.revocation, room.Evidence{
+		Source: run.Source, Arrived: run.Arrived, Sent: run.Arrived, Video: packet.Video, Unmutes: packet.Unmutes,
+		Earliest: run.Slack.Earliest(packet), Capture: packet.Capture, Latest: packet.Latest(), Unbounded: packet.Unbounded,
+	})
 }
 
 // afterReturn reports whether a packet was on air in a later interval than its stream's, of which its relay had not heard.
 func (d *draft) afterReturn(run *addendum.Run, p *trunk.Packet) bool {
 	later := proof{&d.AirLog, run.Stream.MissedReturn(&d.AirLog, run.Speaker, run.Slack.Earliest(p))}
-	return later.revocation != nil && later.covers(run) && later.shows(run, p)
+	return later.revocation != nil && later.keeps(run, p)
 }
 
 // proofsIn returns what each of some logs has of the interval of a speaker's stream.
@@ -138,7 +136,7 @@ func (d *draft) judge(runs []addendum.Run) (undecided []undecidedRun) {
 			undecided = append(undecided, undecidedRun{run.Speaker, run.Stream, run.Source, run.Arrived, run.Records})
 		}
 		for p := range run.Packets() {
-			shown := func(by proof) bool { return by.shows(&run, &p) }
+			shown := func(by proof) bool { return by.keeps(&run, &p) }
 			if slices.ContainsFunc(proofs, shown) || d.afterReturn(&run, &p) {
 				tracks.Add(run.Speaker, run.Stream, &p)
 				d.kept += len(p.Payload)

@@ -43,6 +43,9 @@ func NewStream(since, serial uint64) Stream {
 // a mute goes on with the old stream, and this keeps that out of the feed after the unmute, whatever any clock says.
 func (s Stream) Within(since uint64) bool { return s == NewStream(since, uint64(s)) }
 
+// BeganWith reports whether two streams began with the same join or unmute.
+func (s Stream) BeganWith(t Stream) bool { return s>>serialBits == t>>serialBits }
+
 // After reports whether the stream began with a join or an unmute shortly after a version of the seats.
 func (s Stream) After(version uint64) bool {
 	return (s-NewStream(version+1, 0))>>serialBits < 1<<12

@@ -1,23 +1,21 @@
 package leftover
 
 import (
+	"cmp"
 	"slices"
-	"time"
 
-	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
 )
-
-// unboundedAge is how much older than its place a frame is taken to be, at most, if nothing bounds its age.
-const unboundedAge = 3 * time.Second
 
 // air knows when each speaker was on air, and their camera on.
 type air struct {
 	room.AirLog // It outlasts that of the seats, which may forget an entry as soon as the feed has passed it.
 	seats       room.AirLog
 	version     uint64 // of the seats
+	// videoFrom is the time from which the log has every pause. The seats forgot an earlier one before we had heard of it.
+	videoFrom clock.Time
 }
 
 // An interval is a speaker's time on air, from a join or an unmute. A relay opens a stream for each, and puts nothing
@@ -29,15 +27,15 @@ type interval struct {
 
 // has reports whether a packet of the interval's stream, which was sent by some time, came before its end.
 func (in *interval) has(p *packet, sent clock.Time) bool {
-	return in.OnAir(sent) || in.Cutoff.Covers(p.source, p.arrived)
+	return in.Follows(sent, p.source, p.arrived)
 }
 
-// follows reports whether the interval began with a return to the air, and later packets show that packet i of a flow is from
+// beganAfter reports whether the interval began with a return to the air, and later packets show that packet i of a flow is from
 // before that. They must also contradict its own stamp, so that a relay whose clock is only behind costs nothing. Timestamps
 // that jump look the same, so only a packet is doubted that came soon after the return, and that its sender's clock does not date.
-func (in *interval) follows(f *flow, i int) bool {
+func (in *interval) beganAfter(f *flow, i int) bool {
 	p := &f.packets[i]
-	if in.FirstSince == 0 || p.Sender != 0 || p.Capture.Sub(in.OnAirAt) > unboundedAge {
+	if in.FirstSince == 0 || p.Sender != 0 || p.Capture.Sub(in.OnAirAt) > room.UnboundedAge {
 		return false
 	}
 	return f.implied(i, &f.packets[len(f.packets)-1]).Latest() < min(in.OnAirAt, p.Earliest())
@@ -47,6 +45,9 @@ func (in *interval) follows(f *flow, i int) bool {
 func (in *interval) ended() clock.Time { return max(in.Relayed, in.Cutoff.At.Add(-room.NoticeTime)) }
 
 func (a *air) update(now clock.Time, seats *room.Seats) {
+	if missed := seats.ForgottenPauses; missed.Version > a.version {
+		a.videoFrom = min(now, missed.To)
+	}
 	news := seats.AirLogAfter(a.version)
 	for i, pause := range news.Pauses {
 		news.Pauses[i].From, news.Pauses[i].To = min(now, pause.From), min(now, pause.To)
@@ -92,8 +93,11 @@ func (a *air) intervalOf(f *flow, p *packet, sent clock.Time, own *interval) *in
 	return own
 }
 
-// cameraOn reports whether it was, for a frame with a place and an upper bound.
-func (a *air) cameraOn(in *interval, placed capture.Bounds, latest clock.Time) bool {
-	mayBeOlder := placed.Unbounded && !a.VideoOn(&in.Revocation, placed.Capture.Add(-unboundedAge))
-	return a.VideoOn(&in.Revocation, placed.Capture) && a.VideoOn(&in.Revocation, latest) && !mayBeOlder
+// sameJoin reports whether two streams of a speaker are known to follow the same join.
+func (a *air) sameJoin(speaker room.Speaker, s, t trunk.Stream) bool {
+	join := func(stream trunk.Stream) uint64 {
+		in := a.interval(speaker, stream)
+		return cmp.Or(in.FirstSince, in.Since)
+	}
+	return s.BeganWith(t) || join(s) != 0 && join(s) == join(t)
 }

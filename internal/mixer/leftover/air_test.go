@@ -6,6 +6,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/track"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -35,4 +36,46 @@ func TestARelayWhoseClockIsBehindLosesNoSpeechAfterAnUnmute(t *testing.T) {
 		send(n, capture.Bounds{Capture: frameTime(n), Error: 10 * time.Millisecond})
 	}
 	r.want(Cut{}, "-47 -48 -49 -50")
+}
+
+func TestASuccessorSavesNoContextFromUnderAVideoPause(t *testing.T) {
+	for _, passed := range []time.Duration{2 * time.Second, time.Hour} {
+		seats := room.Seats{Version: 3, Seat: [room.MaxSeats]room.Seat{{Speaker: room.Host, Since: 1}}}
+		seats.VideoPauses = []room.VideoPause{{Version: 3, Speaker: room.Host, From: frameTime(0), To: frameTime(2)}}
+		seats.MakeRoom(frameTime(2).Add(passed))
+		r := &rig{t: t}
+		r.Seat(frameTime(2).Add(passed), &seats)
+		r.film(0, 20, 0, 1, 2, 3)
+		r.want(Cut{Mixed: shown(0, 2)}, "-3")
+	}
+}
+
+func TestARecentPauseCostsOtherSpeakersNoContextAtATakeover(t *testing.T) {
+	seats := room.Seats{Version: 3, Seat: [room.MaxSeats]room.Seat{{Speaker: room.Host, Since: 1}}}
+	seats.VideoPauses = []room.VideoPause{{Version: 3, Speaker: 2, From: frameTime(0), To: frameTime(2)}}
+	seats.MakeRoom(frameTime(150))
+	r := &rig{t: t}
+	r.Seat(frameTime(150), &seats)
+	r.film(0, 20, 0, 1, 2, 3)
+	r.want(Cut{Mixed: shown(0, 0, 1, 2)}, "-0 -1 -2 -3")
+}
+
+func TestSpeechAfterARejoinIsNotDatedByTheLastDevicesClock(t *testing.T) {
+	r := newRig(t)
+	send := func(since uint64, bounds capture.Bounds) {
+		p := trunk.Packet{Bounds: bounds, Payload: []byte{1}}
+		r.Receive(trunk.Run{Speaker: room.Host, Stream: trunk.NewStream(since, 1), Source: 1, Records: p.Append(nil)})
+	}
+	send(1, capture.Bounds{Capture: frameTime(0), Error: 10 * time.Millisecond, Sender: 100_000})
+	r.want(Cut{}, "-0")
+	r.Seat(frameTime(99), &room.Seats{Version: 3, Seat: [room.MaxSeats]room.Seat{{Speaker: room.Host, Since: 3}}})
+	send(3, capture.Bounds{Capture: frameTime(100), Unbounded: true, Sender: 104_000}) // Its clock is 6 s behind.
+	r.want(Cut{}, "-0")
+	saved, err := track.Decode(r.last.Chunks[0].Data)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if off := saved[0].Capture.Sub(frameTime(100)); off.Abs() > 50*time.Millisecond {
+		t.Errorf("the packet lies %v from its time", off)
+	}
 }

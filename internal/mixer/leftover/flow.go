@@ -42,7 +42,7 @@ type packet struct {
 	overtaken bool
 }
 
-// A sender is what the flows of one speaker share.
+// A sender is what the flows of one speaker share, from one join to the next.
 type sender struct {
 	id        room.Speaker
 	estimator capture.Estimator

@@ -167,14 +167,15 @@ func (k *Keeper) flow(id Flow) *flow {
 	return f
 }
 
-// introduce gives a flow its speaker, and the estimator that it shares with their other flows.
+// introduce gives a flow its speaker, and the estimator that it shares with their other flows since they joined.
+// Another join may be from another device, whose clock says nothing of this one's.
 func (k *Keeper) introduce(f *flow, speaker room.Speaker) {
 	if f.sender != nil {
 		return
 	}
 	f.sender = &sender{id: speaker}
 	for _, other := range k.flows {
-		if other.sender != nil && other.sender.id == speaker {
+		if other.sender != nil && other.sender.id == speaker && k.air.sameJoin(speaker, f.Stream, other.Stream) {
 			f.sender = other.sender
 		}
 	}
@@ -201,6 +202,9 @@ type Result struct {
 	Chunks  []track.Chunk
 	Offsets feed.Offsets
 	Settled []byte // see feed.Head
+
+	marks     []Receipt
+	beforeMix feed.Offsets // see settlement
 }
 
 // Cut settles all the packets that the part has mixed, and those that no later one can.
@@ -237,7 +241,7 @@ func (k *Keeper) Cut(c Cut) Result {
 		}
 	}
 	k.advanceOffsets()
-	result := Result{s.out.Finish(), k.offsets, k.describe(c.Marks)}
+	result := Result{s.out.Finish(), k.offsets, k.describe(c.Marks), c.Marks, s.beforeMix}
 
 	if k.forgotten = max(k.forgotten, k.committed); k.blocks.bytes() > spareBytes {
 		k.forgotten = max(k.forgotten, feed.Part(max(0, part+1-recentParts)))

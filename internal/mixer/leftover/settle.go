@@ -7,6 +7,8 @@ import (
 
 	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/track"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -19,6 +21,8 @@ type settlement struct {
 	*Keeper
 	Cut
 	out track.Builder
+	// beforeMix has, for each source, an offset that passes none of the packets that only a receipt has settled.
+	beforeMix feed.Offsets
 }
 
 // settle settles those of a flow's packets whose turn has come.
@@ -35,6 +39,7 @@ func (s *settlement) settle(f *flow) {
 		}
 		if p.mixed && !s.Whole {
 			p.settledIn = part
+			s.noteMixed(p)
 			continue
 		}
 		if !p.mixed && (!s.due(f.bounds(i).Latest(), interval) || slices.Contains(s.Unfinished, Receipt{f.Flow, p.Seq})) {
@@ -101,12 +106,15 @@ func (s *settlement) onAir(f *flow, i int, interval *interval) bool {
 	p := &f.packets[i]
 	latest := p.SentBy(f.bounds(i).Latest())
 	interval = s.air.intervalOf(f, p, latest, interval)
-	if has := interval.has(p, latest) && !interval.follows(f, i); !has || !f.Video {
-		return has
+	e := room.Evidence{Source: p.source, Arrived: p.arrived, Sent: latest, Video: f.Video, Unmutes: p.Unmutes}
+	if f.Video {
+		placed := f.place(i)
+		if placed.Capture < s.air.videoFrom || placed.Unbounded && placed.Capture.Add(-room.UnboundedAge) < s.air.videoFrom {
+			return false
+		}
+		e.Earliest, e.Capture, e.Latest, e.Unbounded = p.Slack.Earliest(&p.Packet), placed.Capture, latest, placed.Unbounded
 	}
-	missed := s.air.MissedVideoMute(&interval.Revocation, p.Slack.Earliest(&p.Packet), latest, p.Unmutes)
-	shown := s.air.cameraOn(interval, f.place(i), latest) && !missed
-	return shown || s.air.BeforeVideoMute(&interval.Revocation, latest, p.source, p.arrived)
+	return s.air.Keeps(&interval.Revocation, e) && !interval.beganAfter(f, i)
 }
 
 // inOtherLayer reports whether another simulcast layer has the picture of packet i: in the mix, or larger and decodable.

@@ -1,0 +1,40 @@
+package room
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+)
+
+// UnboundedAge is how much older than its estimate a frame is taken to be, at most, if nothing bounds its age.
+const UnboundedAge = 3 * time.Second
+
+// Evidence is what is known of when a packet was captured, sent and received.
+type Evidence struct {
+	Source  uint64
+	Arrived clock.Time // by when it reached that source, or 0 if unknown
+	Sent    clock.Time // by when it was sent
+
+	// The rest matters only for video.
+	Video bool
+	// Capture is the best estimate, between Earliest, which is 0 if unknown, and Latest.
+	Earliest, Capture, Latest clock.Time
+	Unbounded                 bool   // it may have been captured long before Capture
+	Unmutes                   uint16 // the seat's [Staging.VideoUnmutes], as its relay knew them
+}
+
+// Keeps reports whether a speaker's track may have a packet of the interval that x ends. Mixers and stores both go by it.
+func (l *AirLog) Keeps(x *Revocation, e Evidence) bool {
+	if within := x.Follows(e.Sent, e.Source, e.Arrived); !within || !e.Video {
+		return within
+	}
+	on := l.VideoOn(x, e.Capture) && l.VideoOn(x, e.Latest)
+	mayBeOlder := e.Unbounded && !l.VideoOn(x, e.Capture.Add(-UnboundedAge))
+	shown := on && !mayBeOlder && !l.MissedVideoMute(x, e.Earliest, e.Latest, e.Unmutes)
+	return shown || l.BeforeVideoMute(x, e.Latest, e.Source, e.Arrived)
+}
+
+// Follows reports whether x, or its cutoff, came after a packet that was sent by one time, and reached a source by another.
+func (x *Revocation) Follows(sent clock.Time, source uint64, arrived clock.Time) bool {
+	return x.OnAir(sent) || x.Cutoff.Covers(source, arrived)
+}
