@@ -31,7 +31,7 @@ func NewReceiver(kind Kind, formats Formats) *Receiver {
 	return r
 }
 
-// AcceptLate has the Receiver hand up a packet that has been missing for up to d. Otherwise it gives up after [Patience], as suits a player.
+// AcceptLate has the Receiver hand up a packet that has been missing for up to d. Otherwise it gives up after [Patience].
 func (r *Receiver) AcceptLate(d time.Duration) { r.losses.unseen.memory = d }
 
 // SSRC returns the stream's SSRC, or 0 before its first packet.
