@@ -79,13 +79,17 @@ func parseConfig(text []byte) (configFile, error) {
 	return file, nil
 }
 
+// isSetting reports whether a flag may come from the file: it may if it has a variable. The others mean something else in
+// another command, such as a room's own --retention, or give a consent that must be typed each time.
+func isSetting(flag *kong.Flag) bool { return len(flag.Envs) > 0 }
+
 // Resolve implements [kong.Resolver]. It gives each value as the text of a command line, so that a flag has one parser.
 // Given a JSON number, kong would take a duration as nanoseconds, and cut the fraction off an integer.
 func (f configFile) Resolve(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
 	value := f[bareName(flag.Name)].value
 	list, isList := value.([]any)
 	switch {
-	case value == nil:
+	case value == nil || !isSetting(flag):
 		return nil, nil
 	case !isList || !flag.IsSlice():
 		return flagText(value)
@@ -115,19 +119,29 @@ func flagText(value any) (string, error) {
 // Validate refuses a key that no command has a flag for. A node that passed over a misspelt
 // tls-cert or etcd-prefix would do harm. One file may still serve several roles.
 func (f configFile) Validate(app *kong.Application) error {
-	unknown := maps.Clone(f)
+	unknown, unread := maps.Clone(f), maps.Clone(f)
 	_ = kong.Visit(app, func(v kong.Visitable, next kong.Next) error { // The visitor returns no error.
 		if flag, ok := v.(*kong.Flag); ok {
-			delete(unknown, bareName(flag.Name))
+			if delete(unknown, bareName(flag.Name)); isSetting(flag) {
+				delete(unread, bareName(flag.Name))
+			}
 		}
 		return next(nil)
 	})
-	var keys []string
-	for _, s := range unknown {
-		keys = append(keys, s.key)
-	}
-	if slices.Sort(keys); len(keys) > 0 {
-		return fmt.Errorf("the file has keys that name no flag: %s", strings.Join(keys, ", "))
+	switch {
+	case len(unknown) > 0:
+		return fmt.Errorf("the file has keys that name no flag: %s", unknown.keys())
+	case len(unread) > 0:
+		return fmt.Errorf("the file has flags that are for the command line only: %s", unread.keys())
 	}
 	return nil
+}
+
+func (f configFile) keys() string {
+	var keys []string
+	for _, s := range f {
+		keys = append(keys, s.key)
+	}
+	slices.Sort(keys)
+	return strings.Join(keys, ", ")
 }

@@ -74,6 +74,7 @@ func TestAConfigsErrorNamesTheFileAndTheCause(t *testing.T) {
 		`{"keep-free": 1, "keep_free": 2}`:   "same flag",
 		`{"retention": 2592000}`:             "--retention",
 		`{"retention": ["1h"]}`:              "--retention",
+		`{"yes": true}`:                      "command line only",
 		`{"port": 0}`:                        "--port",
 		`{"retension": "1h"}`:                "retension",
 		`{"store": {"retention": "720h"}}`:   "top level",
@@ -83,5 +84,28 @@ func TestAConfigsErrorNamesTheFileAndTheCause(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), "node.json") || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%q gives %v, which should name the file and say %q", text, err, cause)
 		}
+	}
+}
+
+func TestAConfigsKeyMeansWhatItsVariableMeans(t *testing.T) {
+	config := writeConfig(t, `{"retention": "5s", "cell": "east", "name": "store-0", "force": true, "token": "t"}`)
+	parse := func(args ...string) *cli {
+		root := new(cli)
+		if _, err := root.parse(root.parser(t.Context()), append(args, "--config", config)); err != nil {
+			t.Fatal(err)
+		}
+		return root
+	}
+	if got := parse("room", "create").Room.Create; got.Retention != 0 || got.Cell != "" || got.Token != "t" {
+		t.Errorf("the nodes' settings make a room with %+v", got)
+	}
+	if parse("cell", "remove", "west").Cell.Remove.Force {
+		t.Error("the file forces a cell's removal")
+	}
+	if got := parse("room", "create", "--retention=1h").Room.Create.Retention; got != time.Hour {
+		t.Errorf("--retention=1h gives %v", got)
+	}
+	if got, err := parseNode(t, "store", "--config", config); err != nil || got.Store.Retention != 5*time.Second {
+		t.Errorf("a store has the retention %v (%v)", got.Store.Retention, err)
 	}
 }
