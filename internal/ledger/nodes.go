@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -46,6 +47,8 @@ type Node struct {
 	Probe string `json:"probe,omitempty"`
 	// Addr is the host and port of the node's mesh listener.
 	Addr string `json:"addr"`
+	// Disk is drawn at random for a store's folder. It is empty if that is not known.
+	Disk string `json:"disk,omitempty"`
 	// URL is where a control node serves the API, or an edge the feeds.
 	URL string `json:"url,omitempty"`
 	// RTMP is where an edge takes encoders, if it does.
@@ -95,20 +98,40 @@ func DecodeNode(e Entry) (Node, error) {
 	return n, err
 }
 
-// Register records n as up under a new Run, and returns the record. It may be
-// called again after an error.
-func Register(ctx context.Context, kv KV, n Node) (Node, error) {
-	// A revision belongs to one transaction, so a write of our own yields a
-	// number that nobody else has or will have.
-	res, err := kv.Do(ctx, Txn{Then: []Op{Put(runKey, nil), Get(NodeKey(n.Name)), putBuild(n.Name)}})
+// ErrNameTaken says that a node may not register, because it would displace another.
+var ErrNameTaken = errors.New("the name belongs to another node")
+
+// Register records n as up under a new Run, and returns the record. It may be called again after an error.
+//
+// A name keeps its role until it is removed: writes count the stores that are listed. Each of guards is given
+// the record that n would replace, if there is one, and may forbid that with an error.
+func Register(ctx context.Context, kv KV, n Node, guards ...func(earlier Node) error) (Node, error) {
+	entry, err := read(ctx, kv, NodeKey(n.Name))
 	if err != nil {
 		return Node{}, fmt.Errorf("register %s: %w", n.Name, err)
 	}
-	earlier, _ := DecodeNode(res.Ops[1].Entry()) // A record that is missing or damaged has nothing to keep.
+	earlier, _ := DecodeNode(entry) // A record that is missing or damaged has nothing to keep.
+	if earlier.Role != "" {
+		if earlier.Role != n.Role {
+			return Node{}, fmt.Errorf("%w: %s is the %s node at %s; choose another --name, or first retire that node with `kiteline node remove`",
+				ErrNameTaken, n.Name, earlier.Role, earlier.Addr)
+		}
+		for _, guard := range guards {
+			if err := guard(earlier); err != nil {
+				return Node{}, err
+			}
+		}
+	}
+	// A revision belongs to one transaction, so a write of our own yields a
+	// number that nobody else has or will have.
+	res, err := kv.Do(ctx, Txn{Then: []Op{Put(runKey, nil), putBuild(n.Name)}})
+	if err != nil {
+		return Node{}, fmt.Errorf("register %s: %w", n.Name, err)
+	}
 	n.Run, n.State, n.LastDrain = uint64(res.Rev), Up, earlier.LastDrain
 	// The compare keeps a try that timed out from landing after a later one.
 	res, err = kv.Do(ctx, Txn{
-		If:   []Compare{Unchanged(NodeKey(n.Name), res.Ops[1].Entry().Rev)},
+		If:   []Compare{Unchanged(NodeKey(n.Name), entry.Rev)},
 		Then: []Op{PutJSON(NodeKey(n.Name), n)},
 	})
 	if err != nil {

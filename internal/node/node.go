@@ -8,6 +8,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -60,7 +61,10 @@ type Node struct {
 	Peers   []string
 	RTMP    string
 	Probe   string
+	// Disk is set before Announce by a store that keeps packs in its folder.
+	Disk Disk
 
+	process        string // random, so that the node can tell itself from a namesake
 	folder         *folder
 	restart        context.CancelCauseFunc // stops the role
 	refusal        atomic.Pointer[error]   // why the node does not obey the ledger that it reaches
@@ -195,7 +199,7 @@ func prepare(role ledger.Role, flags Flags) (*Node, *mesh.Identity, error) {
 	n := &Node{
 		Flags: flags, Role: role, Secret: secret, Mesh: mesh.New(identity), Clock: clock.New(),
 		Mirror: ledger.NewMirror(), Log: log, Metrics: metrics, folder: folder, draining: make(chan struct{}),
-		renewals: newRounds(), witnessed: newRounds(),
+		renewals: newRounds(), witnessed: newRounds(), process: rand.Text(),
 	}
 	n.serveSuperblock()
 	n.Mesh.Mux.HandleFunc("GET "+runRoute, n.serveRun)
@@ -288,17 +292,20 @@ func (n *Node) catchUp(ctx, runtime context.Context) error {
 }
 
 // Announce enters the node in the ledger, sets Run, and sends heartbeats with what report
-// returns until ctx ends. report is called from another goroutine.
+// returns until ctx ends. report is called from another goroutine. It fails if the node's name is another's.
 func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) error {
 	record := ledger.Node{Name: n.Name, Role: n.Role, Zone: n.Zone, Site: n.Site, Addr: n.Addr(), Resources: n.resources()}
 	record.Webhook, record.Peers, record.RTMP = n.Webhook, n.Peers, n.RTMP
-	record.Version, record.Disposable = version.String(), n.disposable
+	record.Version, record.Disposable, record.Disk = version.String(), n.disposable, n.Disk.ID
 	record.Far, record.Probe = n.Far && n.Role == ledger.Relay, n.Probe
 	if n.public != nil {
 		record.URL = n.url()
 	}
 	for {
-		registered, err := ledger.Register(ctx, n.Ledger, record)
+		registered, err := ledger.Register(ctx, n.Ledger, record, func(earlier ledger.Node) error { return n.mayReplace(ctx, earlier) })
+		if errors.Is(err, ledger.ErrNameTaken) {
+			return err
+		}
 		if err == nil {
 			n.Run = registered.Run
 			n.ledgerSeen.Store(new(time.Now()))

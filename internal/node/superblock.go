@@ -43,9 +43,15 @@ func (n *Node) keptOut() error {
 	return nil
 }
 
+// A servedSuperblock is the answer at superblockRoute.
+type servedSuperblock struct {
+	ledger.Superblock
+	Process string `json:"process"`
+}
+
 func (n *Node) serveSuperblock() {
 	n.Mesh.Mux.HandleFunc("GET "+superblockRoute, func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(n.Superblock()) // The peer will ask again.
+		_ = json.NewEncoder(w).Encode(servedSuperblock{n.Superblock(), n.process}) // The peer will ask again.
 	})
 	n.Metrics.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{

@@ -179,8 +179,9 @@ func (c *Command) reachStores(ctx context.Context, r *recovery, m *mesh.Mesh) er
 		asking.Go(func() { superblocks[i], errs[i] = await(ctx, c.Wait, storeSource{m.HTTP, addr}.Superblock) })
 	}
 	asking.Wait()
+	named := map[string]string{} // each store's address, by its name
 	for i, addr := range addrs {
-		switch {
+		switch name := superblocks[i].Name; {
 		case errs[i] != nil:
 			fmt.Fprintf(r.out, "The store at %s does not answer: %v\n", addr, errs[i])
 			r.absent = append(r.absent, addr)
@@ -188,7 +189,11 @@ func (c *Command) reachStores(ctx context.Context, r *recovery, m *mesh.Mesh) er
 			return fmt.Errorf("--store: the node at %s is a %s node", addr, superblocks[i].Role)
 		case superblocks[i].Storage != ledger.OnDisks:
 			return fmt.Errorf("--store: the store at %s has its packs on %s; give --s3 as the nodes have it", addr, superblocks[i].Storage)
+		case named[name] != "":
+			return fmt.Errorf("--store: the stores at %s and %s are both called %s, so nothing was changed; "+
+				"name each store once, and restart a second one with a --name of its own", named[name], addr, name)
 		default:
+			named[name] = addr
 			r.sources, r.superblocks = append(r.sources, storeSource{m.HTTP, addr}), append(r.superblocks, superblocks[i])
 		}
 	}

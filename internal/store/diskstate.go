@@ -58,6 +58,12 @@ func (s *diskState) added(id feed.PackID) {
 	s.doubt(pack.RangeOf(id))
 }
 
+func (s *diskState) hasHeldPacks() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.reach) > 0
+}
+
 func (s *diskState) reachOf(writer uint64) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -133,7 +133,7 @@ func diskDuties(ctx context.Context, n *node.Node, cfg Config) (duties, error) {
 	if err := s.tendDisk(ctx); err != nil {
 		s.log.Warn("cannot write to the disk, and will only serve what it holds", "err", err)
 	}
-	n.Unready = s.unready
+	n.Unready, n.Disk = s.unready, node.Disk{ID: s.disk.ID(), HoldsPacks: s.diskState.hasHeldPacks()}
 	auditor := newAuditor(s, n.CallStores)
 	chores := []chore{newSettler(s.kv, s.diskState.reachOf).settle, auditor.audit, newScrubber(s).scrub, s.eraser.erase, s.tendDisk}
 	chores = append(chores, chore(auditor.forgetVoids).every(forgetEvery))

@@ -3,6 +3,7 @@
 //	packs/WRITER-FIRST/SEQ
 //	packs/WRITER-FIRST/emptied   the pack range's packs that hold nothing any more, and have no file
 //	packs/WRITER-FIRST/summary   a cache of which rooms are in them
+//	disk-id                      tells this folder from another store's
 //	reserve/                     space that is set aside for deleting recordings on a full disk
 //
 // A file gets its name only after its bytes are synced, so a pack that is listed
@@ -22,6 +23,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/singleflight"
 
@@ -33,6 +35,8 @@ import (
 // A Disk is safe for concurrent use.
 type Disk struct {
 	packs, incoming string
+	id              string
+	opened          atomic.Pointer[os.File] // packs, which is held open so that no later folder gets its inode
 	space           *budget
 	puts            singleflight.Group
 	built           sync.Map // the pack ranges whose folders are known to be durable
@@ -47,7 +51,7 @@ func ReadOnly(dir string) *Disk {
 // once less than keepFree, a share of the file system's bytes or of its inodes, is left.
 func Open(dir string, keepFree float64) (*Disk, error) {
 	d := ReadOnly(dir)
-	err := errors.Join(os.MkdirAll(d.incoming, 0o700), os.MkdirAll(d.packs, 0o700), space.Sync(dir), space.Sync(filepath.Dir(dir)))
+	err := d.makeFolders()
 	unfinished, _ := os.ReadDir(d.incoming) // If this fails, so will every write.
 	for _, e := range unfinished {
 		err = errors.Join(err, os.RemoveAll(filepath.Join(d.incoming, e.Name())))
@@ -55,7 +59,7 @@ func Open(dir string, keepFree float64) (*Disk, error) {
 	if err != nil {
 		return nil, fmt.Errorf("prepare %s for packs: %w", dir, err)
 	}
-	d.space = newBudget(dir, keepFree)
+	d.id, d.space = d.loadID(), newBudget(dir, keepFree)
 	return d, nil
 }
 

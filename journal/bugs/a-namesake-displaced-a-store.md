@@ -1,0 +1,20 @@
+# A node with a store's name displaced it, and the cell announced with one copy
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** Two edges were started with the names of two stores. The cell listed one store and went on announcing, and the loss of that disk lost segments. The restore runbook led to the same between stores: real stores that turned up took the names of the restored ones, whose recordings stopped playing.
+
+**Cause.** `Register` replaced any record of the name, and a write needs only as many copies as there are stores listed. `recover` counted two stores of one name, or one store under two spellings, as two.
+
+**Fix.** A node that would displace another exits, and says what to do.
+
+- A name keeps its role until `node remove`. That is checked against the revision which the write compares, so the number of stores rests on no failure detector.
+- A store's folder has a random id, which is in its record. At another address, a store with packs and another id is refused.
+- A store, relay or control node is refused while another process of its name answers at the listed address. A backup has its original's id, so the id alone is not enough.
+- `recover` refuses two stores of one name.
+
+**Options.** Refusing every other disk would end the replacement of a dead store by an empty one, which the runbooks use. So an empty store can still replace one that is paused or cut off; it refills, and writes need two copies throughout. Asking for the earlier *run* misses a store that is restarting after a recovery, so the check asks for its superblock. Mixers and edges keep nothing that others read, and their newest run still wins.
+
+**Cost.** One more read of the ledger at each start, and one request to the old address after a move. A name needs `node remove` before it changes its role. The record's new field is optional.
+
+**Tests.** `TestANodeThatWouldDisplaceAStoreIsRefused` in internal/node.
