@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"math"
 	"slices"
@@ -59,8 +60,15 @@ type rangePlan struct {
 // audit counts all that the disk lacks before it copies any of it, and only a pass that finds
 // nothing lacking says so. A pass may take hours, and packs are saved meanwhile.
 func (a *auditor) audit(ctx context.Context) error {
-	if _, listed := a.mirror.Node(a.name); !listed {
+	if self, _ := a.mirror.Node(a.name); self.Role != ledger.Store {
+		a.distrustDisk()
 		return nil // It would be the home of no pack, and so seem whole.
+	}
+	if replaced, err := a.disk.Reopen(); replaced {
+		if a.distrustDisk(); err != nil {
+			return fmt.Errorf("the store's folder is gone or cannot be read: %w", err)
+		}
+		a.log.Error("the store's folder was emptied or replaced while it ran, and will be refilled from the other stores")
 	}
 	a.updateHomes(time.Now())
 	plans, wanting, uncounted := a.survey(ctx)
@@ -77,7 +85,10 @@ func (a *auditor) audit(ctx context.Context) error {
 		}
 		err, left = cmp.Or(err, failure), left+missing
 	}
-	if uncounted == nil && left == 0 {
+	// A ledger that is out of reach for a moment says nothing against the disk.
+	if _, unreadable := errors.AsType[*fs.PathError](uncounted); unreadable || left > 0 {
+		a.caughtUp.Store(false)
+	} else if uncounted == nil {
 		a.caughtUp.Store(true)
 	}
 	var covered []string
@@ -89,6 +100,14 @@ func (a *auditor) audit(ctx context.Context) error {
 	}
 	a.covers.Store(&covered)
 	return err
+}
+
+// distrustDisk forgets what the audits so far have found.
+func (a *auditor) distrustDisk() {
+	a.caughtUp.Store(false)
+	a.covers.Store(nil)
+	a.metrics.wanting.Set(math.NaN())
+	a.diskState.auditAllBut(nil)
 }
 
 // finish is the last audit of a store that was drained, perhaps for a backup. That was sent no new packs, and went on erasing.

@@ -28,6 +28,10 @@ const (
 	newestAudited = 2
 	// oldAudited is how many of all the pack ranges are listed in their turn, and shortAudited how many of those that were short.
 	oldAudited, shortAudited = 2, 16
+	// firstAudited is how many more are listed in a store's first audit, for which its readiness waits.
+	firstAudited = 256
+	// offDutyAuditEvery is how often a store audits although another is on duty, whose audits may be failing.
+	offDutyAuditEvery = 30 * time.Second
 	// maxShort bounds the pack ranges that the ledger lists as short.
 	maxShort = 1000
 )
@@ -45,17 +49,21 @@ type bucketAuditor struct {
 	// inTurn is called with each old pack range whose turn has come.
 	inTurn func(pack.Range)
 	why    atomic.Pointer[error]
+	// unaudited is why this store's last audit did not finish, or nil if it did.
+	unaudited atomic.Pointer[error]
 
+	audited time.Time         // when the last audit ended
 	reached map[uint64]uint64 // each writer's Reach at the last audit that was finished; nil before the first
 	turn    pack.Range        // the next of the old pack ranges
 }
 
-var errUnaudited = errors.New("this store has yet to read whether the bucket lacks any packs")
+var errUnaudited = errors.New("this store has yet to check whether the bucket lacks any packs")
 
 func newBucketAuditor(kv ledger.KV, s3 *bucket.S3, log *slog.Logger, wanting prometheus.Gauge, changed func()) *bucketAuditor {
 	a := &bucketAuditor{kv: kv, s3: s3, log: log, wanting: wanting, changed: changed, turn: pack.Range{Writer: rand.Uint64()}}
 	a.inTurn = func(pack.Range) {}
 	a.why.Store(&errUnaudited)
+	a.unaudited.Store(&errUnaudited)
 	return a
 }
 
@@ -63,6 +71,7 @@ func newBucketAuditor(kv ledger.KV, s3 *bucket.S3, log *slog.Logger, wanting pro
 func (a *bucketAuditor) unready() error { return *a.why.Load() }
 
 // report is the chore that takes up what any store's audit has found.
+// The ledger also lists nothing if nobody has looked, so only a store whose own audit has finished says that nothing lacks.
 func (a *bucketAuditor) report(ctx context.Context) (why error) {
 	short, err := ledger.Lacking(ctx, a.kv)
 	if err != nil {
@@ -75,13 +84,37 @@ func (a *bucketAuditor) report(ctx context.Context) (why error) {
 	}
 	if total > 0 {
 		why = fmt.Errorf("the bucket lacks at least %d packs that were saved in it; %s", total, ledger.LackingAdvice)
+	} else if unaudited := a.unaudited.Load(); *unaudited != nil {
+		a.wanting.Set(math.NaN())
+		a.why.Store(unaudited)
+		return nil // The audit logs its own failures.
 	}
 	a.wanting.Set(float64(total))
 	a.why.Store(&why)
 	return why
 }
 
+// auditing returns the chore that audits: as often as onDuty does, and whenever this store has no recent audit of its own.
+func (a *bucketAuditor) auditing(onDuty chore) chore {
+	return func(ctx context.Context) error {
+		if *a.unaudited.Load() != nil || time.Since(a.audited) > offDutyAuditEvery {
+			return a.audit(ctx)
+		}
+		return onDuty(ctx)
+	}
+}
+
 func (a *bucketAuditor) audit(ctx context.Context) error {
+	err := a.auditDue(ctx)
+	if err != nil {
+		err = fmt.Errorf("this store cannot check whether the bucket lacks any packs: %w", err)
+	}
+	a.audited = time.Now()
+	a.unaudited.Store(&err)
+	return err
+}
+
+func (a *bucketAuditor) auditDue(ctx context.Context) error {
 	writers, err := ledger.AuditedWriters(ctx, a.kv)
 	if err != nil || len(writers) == 0 {
 		return err
@@ -115,6 +148,12 @@ func (a *bucketAuditor) audit(ctx context.Context) error {
 		packRange := a.takeTurn(writers)
 		due[packRange] = true
 		a.inTurn(packRange)
+	}
+	if resume := a.turn; a.reached == nil {
+		for range firstAudited {
+			due[a.takeTurn(writers)] = true
+		}
+		a.turn = resume
 	}
 	if err := a.check(ctx, slices.Collect(maps.Keys(due)), short); err != nil {
 		return err

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"net/http"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
@@ -79,13 +81,14 @@ func (c *s3Cell) auditor() *bucketAuditor {
 	return newBucketAuditor(c.kv, c.s3, slog.New(slog.DiscardHandler), newWantingGauge(prometheus.NewRegistry()), func() {})
 }
 
-// wantLacking runs some audits, and asks a store that has just started what they found.
+// wantLacking runs some audits, and asks another store what they found.
 func (c *s3Cell) wantLacking(a *bucketAuditor, audits, want int) {
 	c.t.Helper()
 	for range audits {
 		c.check(a.audit(c.t.Context()))
 	}
 	other := c.auditor()
+	other.unaudited.Store(a.unaudited.Load())
 	_ = other.report(c.t.Context())
 	why := other.unready()
 	if (why != nil) != (want > 0) || want > 0 && !strings.Contains(why.Error(), fmt.Sprintf("lacks at least %d packs", want)) {
@@ -254,4 +257,38 @@ func TestAPackThatReturnsToTheBucketIsErasedIfItsRecordingWasDeletedMeanwhile(t 
 	if held, err := c.s3.List(t.Context(), 1, 0, 2); err != nil || len(held) != 1 {
 		t.Errorf("the bucket holds %v (%v)", held, err)
 	}
+}
+
+func TestAStoreOnS3IsWholeOnlyAfterAnAuditOfItsOwn(t *testing.T) {
+	c := newS3Cell(t)
+	for writer := range uint64(20) {
+		c.commit(writer, 0, 2, "room")
+		c.settle()
+	}
+	a := c.auditor()
+	offDuty := func(context.Context) error { return nil }
+	expect := func(wanting string) {
+		t.Helper()
+		_ = a.report(t.Context())
+		if got := fmt.Sprint(testutil.ToFloat64(a.wanting)); got != wanting || (a.unready() == nil) != (wanting == "0") {
+			t.Fatalf("the store wants %s packs, and should want %s; it is unready: %v", got, wanting, a.unready())
+		}
+	}
+	expect("NaN")
+	c.check(a.auditing(offDuty)(t.Context()))
+	expect("0")
+
+	c.Locked(func() { c.Before = func(string, string) int { return http.StatusForbidden } })
+	_ = a.audit(t.Context())
+	expect("NaN")
+
+	c.Locked(func() {
+		c.Before = func(string, string) int { return 0 }
+		for writer := range uint64(10) {
+			delete(c.Objects, objectOf(writer, 0))
+		}
+	})
+	a = c.auditor()
+	c.check(a.auditing(offDuty)(t.Context()))
+	expect("10")
 }

@@ -63,7 +63,7 @@ func janitorDuties(n *node.Node, cfg Config) (duties, error) {
 	return duties{
 		chores: []chore{
 			tidy, j.eraser.erase,
-			auditor.report, chore(auditor.audit).onDuty(n.Name, n.Mirror, bucketAuditEvery),
+			auditor.report, auditor.auditing(chore(auditor.audit).onDuty(n.Name, n.Mirror, bucketAuditEvery)),
 			chore(auditor.baseline).onDuty(n.Name, n.Mirror, baselineEvery),
 		},
 		bucket: s3, catalog: j.eraser.catalog,

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -43,15 +44,11 @@ func (s *scrubber) scrub(ctx context.Context) error {
 	if s.pace.SetLimit(strollRate); running {
 		s.pace.SetLimit(runRate)
 	}
-	packRanges, err := s.disk.Ranges()
-	if err != nil {
-		return err
-	}
+	packRanges, unlisted := s.disk.Ranges()
+	s.diskState.auditAllBut(packRanges) // This is how a pack range that has vanished, or cannot be listed, is noticed.
 	for _, packRange := range packRanges {
 		seqs, err := s.disk.Files(packRange)
-		if err != nil {
-			return err
-		}
+		unlisted = cmp.Or(unlisted, err)
 		for _, seq := range seqs {
 			if err := s.pace.WaitN(ctx, max(s.check(packRange.Pack(seq)), leastCharge)); err != nil {
 				return err
@@ -66,8 +63,7 @@ func (s *scrubber) scrub(ctx context.Context) error {
 			return err
 		}
 	}
-	s.diskState.auditAllBut(packRanges) // And a whole pack range.
-	return nil
+	return unlisted
 }
 
 // check verifies a pack on the disk, leaves it to the auditor if it is damaged,

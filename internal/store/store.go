@@ -36,7 +36,7 @@ var errBehind = errors.New("the disk is too far behind")
 type store struct {
 	covers       atomic.Pointer[[]string] // See heartbeat.Report.
 	writeFailure atomic.Pointer[error]    // Why the disk failed the latest pack, unless it was only full.
-	caughtUp     atomic.Bool              // An audit has found or copied every pack that belongs here and that any store has.
+	caughtUp     atomic.Bool              // The last audit found or copied every pack that belongs here and that any store has.
 	unrecovered  atomic.Pointer[error]    // What the disk holds, and a rebuilt ledger lacks.
 
 	name   string

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -524,4 +525,28 @@ func TestAPackThatARecoveryDidNotFindIsRestoredOnlyIfItTurnsUp(t *testing.T) {
 	c.start(0, returning, Config{})
 	c.converge(three)
 	c.readAll()
+}
+
+func TestAStoreThatIsWipedWhileItRunsSaysSoAndRefills(t *testing.T) {
+	for _, gone := range []string{".", "packs"} {
+		c := newCell(t, 3)
+		c.save(4)
+		c.converge(three)
+		m := c.stores[0]
+		c.must(os.RemoveAll(filepath.Join(m.dir, gone)))
+		c.must(m.auditor.audit(t.Context()))
+		if wanting := testutil.ToFloat64(m.metrics.wanting); wanting != 4 {
+			t.Fatalf("without %q, the store wants %v of its 4 packs", gone, wanting)
+		}
+		c.converge(three)
+
+		c.must(os.RemoveAll(filepath.Join(m.dir, gone)))
+		for _, other := range c.stores[1:] {
+			other.stop()
+			c.listenAs(other.name).Close()
+		}
+		if _ = m.auditor.audit(t.Context()); m.unready() == nil {
+			t.Errorf("without %q, and with no store to copy from, the store is ready", gone)
+		}
+	}
 }
