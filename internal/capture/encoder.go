@@ -49,6 +49,12 @@ func (c *Connection) Encoding(kind rtc.Kind) time.Duration {
 	return 0
 }
 
+// Due returns when a packet would have come had it been as quick as its track's sender reports, once there has been one.
+func (c *Connection) Due(ssrc uint32, ticks int64) (_ clock.Time, known bool) {
+	t := c.trackOf(ssrc)
+	return t.codec.Time(ticks) + t.reading.transit, t.reading.transit != 0
+}
+
 // LipSync returns what to add to the Capture of an encoder's quicker track, for it to be mixed with what the slower one captured then.
 func (c *Connection) LipSync(kind rtc.Kind) time.Duration {
 	if kind == rtc.Audio {

@@ -27,10 +27,14 @@ const (
 	opusTime   = job.OpusSamples * time.Second / job.SampleRate
 	// maxSlip is how far the count of samples may be from the encoder's timestamps before a gap is left, or a frame dropped.
 	maxSlip = 3 * opusTime
+	// If the count is over maxLead ahead, the timestamps have stepped back.
+	maxLead = 200 * time.Millisecond
 	// maxDamaged is how many frames of one kind may fail in a row. That is one or two seconds.
 	maxDamaged = 50
 	// A live stream is at most rtmp.Timeout ahead of the time for which it has run, and one part in fastClock of that.
 	fastClock = 20
+	// A step of the timestamps that is longer than maxFrameTime is a jump, and no media.
+	maxFrameTime = 2 * time.Second
 )
 
 // A badSetting is why a stream is refused, in words that name what to change. The room's host is told too.
@@ -71,7 +75,8 @@ type converter struct {
 	transcode func(adts []byte) ([][]byte, error)
 	damaged   [rtc.Kinds]int // frames in a row
 	began     time.Time
-	firstDTS  time.Duration
+	// lastDTS is each kind's last timestamp, and played how much of it has come.
+	lastDTS, played [rtc.Kinds]time.Duration
 
 	sets      [][]byte // the SPS and the PPS
 	payloader codecs.H264Payloader
@@ -90,14 +95,18 @@ func (c *converter) convert(now time.Time, p rtmp.Packet) (samples []speaker.Sam
 	case p.Config:
 		return nil, c.configure(p)
 	case c.began.IsZero():
-		c.began, c.firstDTS = now, p.DTS
-	}
-	if age := now.Sub(c.began); p.DTS-c.firstDTS > age+age/fastClock+rtmp.Timeout {
-		return nil, errTooFast
+		c.began, c.lastDTS = now, [rtc.Kinds]time.Duration{p.DTS, p.DTS}
 	}
 	kind, convert := rtc.Audio, c.audio
 	if p.Video {
 		kind, convert = rtc.Video, c.video
+	}
+	if step := p.DTS - c.lastDTS[kind]; step.Abs() <= maxFrameTime {
+		c.played[kind] += step
+	}
+	c.lastDTS[kind] = p.DTS
+	if age := now.Sub(c.began); c.played[kind] > age+age/fastClock+rtmp.Timeout {
+		return nil, errTooFast
 	}
 	samples, err = convert(p)
 	if _, damaged := errors.AsType[*badSetting](err); !damaged {
@@ -135,7 +144,7 @@ func (c *converter) video(p rtmp.Packet) ([]speaker.Sample, error) {
 	}
 	frame, _ := h264.AnnexB(units).Marshal() // It cannot fail.
 	payloads := c.payloader.Payload(maxPayload, frame)
-	return []speaker.Sample{{Kind: rtc.Video, DTS: p.DTS, PTS: p.DTS + p.Offset, Payloads: payloads}}, nil
+	return []speaker.Sample{{Kind: rtc.Video, DTS: p.DTS, PTS: p.DTS + p.Offset, Payloads: payloads, Key: p.Key}}, nil
 }
 
 // audio times the frames of Opus by counting them, since RTMP's timestamps are whole milliseconds, and often rougher.
@@ -159,7 +168,7 @@ func (c *converter) audio(p rtmp.Packet) (samples []speaker.Sample, _ error) {
 		return nil, errNoCodec
 	}
 	switch ahead := c.opusAt - p.DTS; {
-	case !c.sounded || ahead < -maxSlip || ahead > time.Second:
+	case !c.sounded || ahead < -maxSlip || ahead > maxLead:
 		c.opusAt, c.sounded = p.DTS, true
 	case ahead > maxSlip && len(frames) > 0:
 		frames = frames[1:]

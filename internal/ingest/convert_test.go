@@ -118,3 +118,12 @@ func FuzzConvert(f *testing.F) {
 		}
 	})
 }
+
+func TestAJumpOfTheTimestampsIsNotHaste(t *testing.T) {
+	c := newTestConverter(aacAt44100)
+	for n := range time.Duration(300) {
+		if _, err := c.convert(epoch.Add(n*aacTime), rtmp.Packet{DTS: n*aacTime + n/100*time.Minute, Data: []byte{1}}); err != nil {
+			t.Fatalf("frame %d: %v", n, err)
+		}
+	}
+}

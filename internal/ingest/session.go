@@ -153,7 +153,8 @@ func (s *session) speak() error {
 	speaking.Go(func() {
 		err := pool.Speak(s.seated, speaker.Config{
 			Control: s.server.Control, HTTP: s.server.HTTP, Token: s.token, Room: s.key.Room, Speaker: s.key.Speaker, Profile: feed.Thin,
-			Encoder: &speaker.Encoder{Client: s.client, Seated: time.Now(), Delay: s.key.Encoding, Samples: samples}, Observer: signals,
+			Encoder:  &speaker.Encoder{Client: s.client, Seated: time.Now(), Delay: s.key.Encoding, Samples: samples, Counted: true},
+			Observer: signals,
 		})
 		s.unseat(s.refusal(err))
 	})

@@ -5,21 +5,62 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
+const muxedEncoding = 2 * time.Second
+
+// behindAnEdge returns a guest that sends as an RTMP encoder's edge does: its reports run on, however late its media is.
+func behindAnEdge(t *testing.T) (*cell, *guest) {
+	c, talker := withoutRTCP(t, true, wire{delay: 10 * ms})
+	for _, e := range talker.ends {
+		conn := e.relay.core.byAddr[e.addr]
+		conn.encoding, conn.muxed = muxedEncoding, true
+	}
+	var report func()
+	report = func() {
+		if e := talker.active; e != nil {
+			reading := rtc.Reading{NTP: rtc.NTPAt(c.now), Time: uint32(rtc.SpeakerFormats.Codec(rtc.Audio).Ticks(c.now))}
+			e.send(e.cipher.SealRTCP(nil, rtc.AppendSenderReport(nil, rtc.AudioSSRC, reading)))
+		}
+		c.after(time.Second, report)
+	}
+	report()
+	return c, talker
+}
+
+func TestAnEncodersMutedBacklogStaysOffAirAtANewRelay(t *testing.T) {
+	c, talker := behindAnEdge(t)
+	mixer := c.relays[standby].testSubscriber(trunk.Local, c.now)
+	c.run(3 * time.Second)
+	c.change(room.Mute, talker.id)
+	c.run(4 * time.Second)
+	talker.silent = true
+	c.run(3 * time.Second)
+	c.change(room.Unmute, talker.id)
+	c.run(4 * time.Second)
+	talker.move(standby)
+	talker.silent, talker.slept = false, 7*time.Second
+	resumed, due := c.now, c.now.Add(3*time.Second+muxedEncoding)
+	c.run(10 * time.Second)
+	leaked, _ := mixer.share(talker, false, resumed, due)
+	heard, _ := mixer.share(talker, false, due.Add(200*ms), c.now.Add(-time.Second))
+	if leaked > 0 || heard < 1 {
+		t.Errorf("the mixer has %.2f of the audio that may be muted, and %.2f of the rest", leaked, heard)
+	}
+}
+
 // What an RTMP encoder's edge sends just after an unmute was said before it.
 func TestMuxedAudioGoesOnAirAnEncodingTimeAfterAnUnmute(t *testing.T) {
-	c, talker := withoutRTCP(t, true, wire{delay: 10 * ms})
-	conn := c.relays[primary].core.byAddr[talker.ends[primary].addr]
-	conn.encoding, conn.muxed = 2*time.Second, true
+	c, talker := behindAnEdge(t)
 	mixer := c.relays[primary].testSubscriber(trunk.Local, c.now)
 	c.run(5 * time.Second)
 	c.change(room.Mute, talker.id)
 	muted := c.now
 	c.run(3 * time.Second)
 	c.change(room.Unmute, talker.id)
-	due := c.now.Add(conn.encoding)
+	due := c.now.Add(muxedEncoding)
 	c.run(6 * time.Second)
 	leaked, _ := mixer.share(talker, false, muted, due)
 	heard, _ := mixer.share(talker, false, due.Add(200*ms), c.now.Add(-time.Second))

@@ -166,8 +166,15 @@ func (c *conn) earliest(p *trunk.Packet, ssrc uint32) (unstalled, earliest clock
 		stalled = p.Capture.Add(-consentLife) // No connection outlasts a longer stall.
 	}
 	unstalled, earliest = left, min(left, max(stalled, c.greeted, c.checkedAt, c.answeredAt))
-	if !p.Video && c.muxed {
-		return unstalled.Add(-c.encoding), earliest.Add(-c.encoding)
+	if c.muxed {
+		// Our round trips end at the edge, and rule out no stall between it and the encoder. Only its sender reports show one.
+		due, known := c.capture.Due(ssrc, p.Time)
+		if known {
+			unstalled = min(unstalled, c.left(capture.Bounds{Capture: due}))
+		} else {
+			earliest = p.Capture.Add(-2 * consentLife)
+		}
+		return unstalled.Add(-c.encoding), min(earliest, unstalled).Add(-c.encoding)
 	}
 	if !p.Video {
 		return unstalled, earliest

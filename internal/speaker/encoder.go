@@ -19,10 +19,11 @@ type Encoder struct {
 	// Delay is the longest that a sample of either kind takes from its capture to Samples, unless its link stalls.
 	Delay   time.Duration
 	Samples <-chan Sample
+	// Counted says that the timestamps may only count frames, and so stand still while the source does.
+	Counted bool
 
-	// epoch is when timestamp 0 would have come, going by the quickest sample, and latest the last sample's DTS.
-	epoch  clock.Time
-	latest time.Duration
+	timeline timeline
+	keyDueBy clock.Time // when a planned move stops waiting for the next keyframe
 }
 
 // A Sample is one frame of Opus or H.264, as the payloads of its RTP packets.
@@ -30,13 +31,17 @@ type Sample struct {
 	Kind     rtc.Kind
 	DTS, PTS time.Duration
 	Payloads [][]byte
+	// Key marks a keyframe of an encoder that cannot be asked for one.
+	Key bool
 }
 
 const (
 	// encoderHistory is a second of packets at the relay's limit.
 	encoderHistory = 1500
-	// An encoder's clock may run slow by one part in maxDrift. Its timestamps have begun anew if they step back by over maxReordering.
-	maxDrift, maxReordering = 1000, 2 * time.Second
+	// packetsPerTurn spreads a backlog out, so that it overruns neither the relay's socket nor that history.
+	packetsPerTurn = 40
+	// maxKeyInterval is the longest between two keyframes for which a planned move waits.
+	maxKeyInterval = 4500 * time.Millisecond
 )
 
 var encoderClient = func() client {
@@ -53,10 +58,22 @@ func encoderTicks(kind rtc.Kind, t time.Duration) uint32 {
 // forward sends the samples that have come. It is due again at the loop's next turn.
 func (s *speaker) forward(now clock.Time) clock.Time {
 	e := s.Encoder
-	for range len(e.Samples) {
+	for sent := 0; sent < packetsPerTurn && len(e.Samples) > 0; {
 		sample := <-e.Samples
-		e.observe(now, sample.DTS)
-		if ticks := encoderTicks(sample.Kind, sample.PTS); sample.Kind == rtc.Video {
+		sent += len(sample.Payloads)
+		if sample.Key {
+			e.keyDueBy = 0
+			s.chooseRelay(now)
+			e.keyDueBy = now.Add(maxKeyInterval)
+		}
+		at := e.timeline.place(now, sample.Kind, sample.DTS)
+		first := s.active.uplink.streams[sample.Kind].packets == 0
+		if caughtUp := e.Counted && e.timeline.catchUp(now, at); caughtUp || first {
+			// The relay dates samples by our reports, so one goes ahead of them, and is soon repeated.
+			s.active.uplink.reportAt, s.active.uplink.reportGap = now, s.client.reportGap
+			s.active.report(now)
+		}
+		if ticks := encoderTicks(sample.Kind, at+sample.PTS-sample.DTS); sample.Kind == rtc.Video {
 			s.active.sendVideo(ticks, sample.Payloads)
 		} else {
 			s.active.sendMedia(rtc.Audio, rtc.Header{Type: s.client.formats.Media[rtc.Audio], Time: ticks}, sample.Payloads[0])
@@ -66,11 +83,9 @@ func (s *speaker) forward(now clock.Time) clock.Time {
 	return now
 }
 
-func (e *Encoder) observe(now clock.Time, dts time.Duration) {
-	if e.epoch == 0 || dts < e.latest-maxReordering {
-		e.epoch, e.latest = now.Add(-dts), dts
-	}
-	e.epoch, e.latest = min(now.Add(-dts), e.epoch.Add(max(0, dts-e.latest)/maxDrift)), max(e.latest, dts)
+// awaitsKeyframe reports whether to stay with a relay that still serves, since another could show nothing until the next keyframe.
+func (s *speaker) awaitsKeyframe(now clock.Time) bool {
+	return s.Encoder != nil && now < s.Encoder.keyDueBy && now < s.silentAt()
 }
 
 // reading returns what the speaker's clocks show now. An encoder's are its timestamps, so they are unknown until its first sample.
@@ -79,8 +94,8 @@ func (s *speaker) reading(kind rtc.Kind, now clock.Time) (_ rtc.Reading, known b
 	if e == nil {
 		return s.studio.reading(kind, now), true
 	}
-	age := now.Sub(e.epoch)
-	return rtc.Reading{NTP: rtc.NTPAt(clock.At(e.Seated).Add(age)), Time: encoderTicks(kind, age)}, e.epoch != 0
+	age := e.timeline.reading(now)
+	return rtc.Reading{NTP: rtc.NTPAt(clock.At(e.Seated).Add(age)), Time: encoderTicks(kind, age)}, e.timeline.epoch != 0
 }
 
 // history returns how many packets of each kind can be retransmitted.

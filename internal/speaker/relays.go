@@ -84,6 +84,7 @@ func (s *speaker) chooseRelay(now clock.Time) (next clock.Time) {
 	primary, standby := s.connection(s.relays.Primary), s.connection(s.relays.Standby)
 	giveUpAt := outOfReachAt(primary, standby)
 	switch {
+	case s.awaitsKeyframe(now):
 	case s.mayTake(primary, now) && (stranded || primary.trusted()):
 		s.move(now, primary)
 	case s.mayTake(standby, now) && stranded && (giveUpAt <= now || !s.premature(standby, now)):

@@ -33,10 +33,30 @@ func choices(world func(t time.Duration) (reachable, primary string)) string {
 }
 
 func choicesOf(stock bool, world func(t time.Duration) (reachable, primary string)) string {
+	return choicesWith(stock, nil, world)
+}
+
+func TestAnEncodersPlannedMoveWaitsForItsKeyframe(t *testing.T) {
+	for reachable, want := range map[string]string{"ab": "a at 0s, b at 2.5s", "b": "a at 0s, b at 1.3s"} {
+		e := new(Encoder)
+		got := choicesWith(false, e, func(t time.Duration) (string, string) {
+			if t <= time.Second {
+				return "ab", "a"
+			}
+			e.keyDueBy = epoch.Add(2500 * ms)
+			return reachable, "b"
+		})
+		if got != want {
+			t.Errorf("with %q in reach it moves to %s, want %s", reachable, got, want)
+		}
+	}
+}
+
+func choicesWith(stock bool, encoder *Encoder, world func(t time.Duration) (reachable, primary string)) string {
 	var m moves
 	l := &loop{wakes: []clock.Time{never}}
 	s := newSpeaker(context.Background(), nil, l, Config{
-		Control: []string{"unused"}, Profile: feed.Standard, Link: perfect{}, Observer: &m, Stock: stock,
+		Control: []string{"unused"}, Profile: feed.Standard, Link: perfect{}, Observer: &m, Stock: stock, Encoder: encoder,
 	})
 	for t := time.Duration(0); t < 8*time.Second; t += 10 * ms {
 		l.now, l.wall = epoch.Add(t), epoch.Add(t).UTC()

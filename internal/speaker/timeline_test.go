@@ -1,0 +1,50 @@
+package speaker
+
+import (
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+func TestAnEncoderIsOnTimeAgainAndNeverSeemsYoungerThanItIs(t *testing.T) {
+	const event, s = 6 * time.Second, time.Second
+	// At the event the timestamps step, the link stalls, and a queue begins to stand.
+	for name, c := range map[string]struct{ step, stall, queue, wantQueue time.Duration }{
+		"steady":             {},
+		"restart":            {step: -event},
+		"step back":          {step: -s / 2},
+		"jump":               {step: 60 * s},
+		"stall":              {stall: 8 * s},
+		"restart in a stall": {step: -event, stall: 8 * s},
+		"jump in a stall":    {step: 60 * s, stall: 8 * s},
+		"pause or queue":     {queue: 3 * s / 2, wantQueue: 3 * s / 2},
+		"pause and restart":  {step: -event, queue: 4 * s, wantQueue: 4 * s},
+	} {
+		var line timeline
+		start, last := clock.At(time.Unix(2e9, 0)), -splice
+		for captured := time.Duration(0); captured < 30*s; captured += splice {
+			dts, came := captured, captured
+			if captured >= event {
+				dts, came = dts+c.step, max(captured+c.queue, event+c.stall)
+			}
+			now := start.Add(came)
+			at := line.place(now, rtc.Audio, dts)
+			if video := line.place(now, rtc.Video, dts); video != at || at <= last {
+				t.Fatalf("%s: after %v come sound at %v and its picture at %v", name, last, at, video)
+			}
+			if age := line.reading(now) - at; age < came-captured-2*splice {
+				t.Fatalf("%s: a sample that is %v old is reported as %v old", name, came-captured, age)
+			}
+			if lag := now.Sub(line.epoch) - at; came > event+c.stall+c.queue+3*s && lag > splice {
+				t.Fatalf("%s: at %v it is still %v late", name, came, lag)
+			}
+			line.catchUp(now, at)
+			last = at
+		}
+		if (line.queue - c.wantQueue).Abs() > splice {
+			t.Errorf("%s: it allows for a queue of %v, want %v", name, line.queue, c.wantQueue)
+		}
+	}
+}
