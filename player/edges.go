@@ -63,6 +63,9 @@ func (e *edges) get(ctx context.Context, file string) ([]byte, error) {
 			if err == nil {
 				err = e.use(feeds)
 			}
+			if errors.Is(err, io.EOF) { // A dropped connection gives that, and callers would take it for the feed's end.
+				err = fmt.Errorf("%s: %w", err.Error(), io.ErrUnexpectedEOF)
+			}
 			if renewed = true; err != nil {
 				return nil, fmt.Errorf("player: renew the token: %w", err)
 			}

@@ -85,3 +85,22 @@ func TestAnErrorHasItsCodeAndNoToken(t *testing.T) {
 		})
 	}
 }
+
+func TestAFailedRenewalIsNotTheFeedsEnd(t *testing.T) {
+	serve := func(r *http.Request) (int, string) {
+		if path.Ext(r.URL.Path) == ".m4s" {
+			return http.StatusUnauthorized, ""
+		}
+		return http.StatusOK, "#EXT-X-ENDLIST"
+	}
+	p, err := Open(t.Context(), Config{
+		Feeds: feeds("0"), HTTP: &http.Client{Transport: edge(serve)},
+		Renew: func(context.Context) ([]string, error) { return nil, fmt.Errorf("ask the backend: %w", io.EOF) },
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := p.Copy(t.Context(), io.Discard); err == nil || errors.Is(err, io.EOF) {
+		t.Errorf("a copy that was cut short returns %v", err)
+	}
+}
