@@ -145,8 +145,8 @@ type Delivery struct {
 	Room Room `json:"room"`
 	// Opened is set in a room's first delivery, which has nothing else.
 	Opened bool `json:"opened,omitempty"`
-	// Events has the one that follows the last delivery's. If the receiver has been away for
-	// more than room.Remembered of them, State stands in their place.
+	// Events has the one that follows the last delivery's. State stands in the place of events that the cell does not
+	// have: those that a recovery has lost, and old ones from a time when it had no webhook.
 	Events []room.Event `json:"events,omitempty"`
 	State  *room.Seats  `json:"state,omitempty"`
 	// Recorded is in a room's last delivery, once its feed has ended and all of that is saved.

@@ -71,6 +71,7 @@ type Batcher struct {
 	admission *admission.Controller
 	reaches   func(relay string) bool // Whether that has lately answered this node on the mesh.
 	upgrading func() bool             // Whether the cell may have nodes of the format before.
+	webhook   bool                    // Whether events go into the webhook's outbox.
 	// Salts returns the ledger's [ledger.RoomIDSalts]. By default there are none.
 	Salts func(context.Context) (ledger.Salts, error)
 }
@@ -328,6 +329,10 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 		u.paceRevocation(q.Caller, &next)
 		u.noteDepartures(&next)
 		u.enrol(&event, &next)
+		if u.webhook {
+			events, _ := decision.Details.EventsAfter(&next, u.Seats.Version)
+			u.Events = append(u.Events, events...)
+		}
 		u.Revocations = u.Revocations || next.Ended || next.Silences(&u.Seats)
 		u.Seats, u.Details, u.Reseated, a.Event = next, decision.Details, true, event
 	} else {

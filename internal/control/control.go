@@ -254,6 +254,7 @@ func (s *server) work(ctx context.Context) {
 	var wg sync.WaitGroup
 	batcher := NewBatcher(s.cell, s.admission)
 	batcher.reaches, batcher.Salts, batcher.upgrading = s.reaches, s.roomIDSalts, s.upgrading.Load
+	batcher.webhook = s.config.Webhook != ""
 	wg.Go(func() { s.queue.serve(ctx, batcher, s.ledger, s.clock, ledger.BatchInterval) })
 	wg.Go(func() { s.signals.follow(ctx) })
 	wg.Go(func() { s.pauses.Watch(ctx) })

@@ -114,6 +114,10 @@ func (s *server) applyTimeouts(ctx context.Context, expired []presence.Expiry) e
 		}
 		placeRevocations(&seats, e.Room.Seats.Version, &e.Room.Placement, positions[e.Room.ID], now)
 		txns[i], next[i] = ledger.Vacate(e.Room, seats), seats
+		if s.config.Webhook != "" {
+			owed, _ := e.Room.Details.EventsAfter(&seats, e.Room.Seats.Version)
+			txns[i].Then = append(txns[i].Then, ledger.QueueEvents(e.Room.ID, owed)...)
+		}
 	}
 	written, rev, err := ledger.DoEach(ctx, s.ledger, txns)
 	for i, ok := range written {

@@ -16,9 +16,6 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// maxProblemDeliveries bounds those in flight, apart from the deliveries of events. Further rooms wait their turn.
-const maxProblemDeliveries = 64
-
 // A problemDelivery is the latest list of one room's problems, on its way to the webhook. There is no queue:
 // a list that has not been accepted is replaced by the next.
 type problemDelivery struct {
@@ -39,13 +36,12 @@ type problemOutcome struct {
 // tellOfProblems tells the webhook whenever a room's problems change, until ctx ends. The first control node does that.
 // The others keep each change for a while, so that one which becomes first repeats what may not have been told.
 func (w *webhook) tellOfProblems(ctx context.Context) {
-	rooms, done, inFlight := map[room.ID]*problemDelivery{}, make(chan problemOutcome, maxProblemDeliveries), 0
+	rooms, done := map[room.ID]*problemDelivery{}, make(chan problemOutcome)
 	for tick := time.Tick(deliveryInterval); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case o := <-done:
-			inFlight--
 			o.finish()
 			continue
 		case <-tick:
@@ -55,7 +51,7 @@ func (w *webhook) tellOfProblems(ctx context.Context) {
 				rooms[id] = &problemDelivery{sent: true}
 			}
 		}
-		first := len(rooms) > 0 && w.isFirst()
+		first, started := len(rooms) > 0 && w.isFirst(), 0
 		for id, d := range rooms {
 			r, live := w.mirror.Room(id)
 			d.update(id, w.signals.presenceIn(&r).Problems)
@@ -64,10 +60,10 @@ func (w *webhook) tellOfProblems(ctx context.Context) {
 			case d.inFlight:
 			case !live || r.Seats.Ended || settled && len(d.problems) == 0:
 				delete(rooms, id)
-			case first && d.due() && inFlight < maxProblemDeliveries:
-				inFlight, d.inFlight = inFlight+1, true
+			case first && d.due() && !w.paused() && started < deliveriesPerTick:
+				started, d.inFlight = started+1, true
 				body, _ := json.Marshal(api.Delivery{Room: w.describe(r), Problems: append([]problem.Problem{}, d.problems...)}) // It always encodes.
-				go func(id string) { done <- problemOutcome{d, id, w.post(ctx, id, body)} }(d.id)
+				go func(id string) { handBack(ctx, done, problemOutcome{d, id, w.post(ctx, id, body)}) }(d.id)
 			}
 		}
 	}

@@ -88,7 +88,9 @@ func newFront(t testing.TB, config Config) *front {
 		s.tracks, s.uploads = newTrackReaders(f.read), newUploads(func(context.Context, pack.Pack) error { return nil })
 		s.catalog, s.deleter = catalog.New(f.read), catalog.NewDeleter(f.kv, func(context.Context, pack.Pack) error { return nil })
 		go s.mirror.Follow(t.Context(), f.kv)
-		go s.queue.serve(t.Context(), NewBatcher(s.cell, s.admission), f.kv, s.clock, 0)
+		batcher := NewBatcher(s.cell, s.admission)
+		batcher.webhook = config.Webhook != ""
+		go s.queue.serve(t.Context(), batcher, f.kv, s.clock, 0)
 		go s.signals.follow(t.Context())
 		if err := s.mirror.WaitFor(t.Context(), rev); err != nil {
 			t.Fatal(err)

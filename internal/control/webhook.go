@@ -30,16 +30,18 @@ const (
 	maxDeliveryBackoff = 30 * time.Second
 	// recordedInterval is how often an ended room's head is read, until its feed has ended too.
 	recordedInterval = 500 * time.Millisecond
-	// maxDeliveries bounds those in flight. Each room has at most one, which keeps its events in order.
-	maxDeliveries = 3 * ledger.RoomsPerTxn
+	// deliveriesPerTick paces the starts of deliveries. Those in flight are bounded by the rooms: each has at most one, which
+	// keeps its events in order. Under any lower bound, rooms whose posts hang would take the places of the others.
+	deliveriesPerTick = 3 * ledger.RoomsPerTxn
 )
 
 // A webhook tells the operator's server of each room's events, in order and at
 // least once.
 //
-// It has no queue. The events are in the room's history, and the ledger holds how
-// far the receiver has accepted them, so whichever control node is first carries
-// on where the last one stopped. The others deliver what it leaves undelivered.
+// The ledger holds each event until the receiver has accepted it, so whichever control
+// node is first carries on where the last one stopped. The others deliver what it leaves
+// undelivered. Every node posts an event only once the one before has been accepted, so a
+// post that comes late has an id that the receiver knows.
 type webhook struct {
 	*server
 	client *http.Client
@@ -48,14 +50,16 @@ type webhook struct {
 	behind      map[room.ID]backoff // The rooms that may have something to tell.
 
 	inFlight map[room.ID]bool
-	done     chan delivery // It has space for all that are in flight.
+	done     chan delivery
+	finished []delivery // Those that have come from done since the last tick.
 }
 
 // A delivery is the outcome of one room's POSTs to the receiver.
 type delivery struct {
-	room   room.ID
-	record *ledger.Txn // Records those that the receiver accepted, if it accepted any.
-	err    error
+	room    room.ID
+	record  *ledger.Txn // Records those that the receiver accepted, if it accepted any.
+	version uint64      // How far the receiver has then been told.
+	err     error
 }
 
 // A backoff is when a room's next delivery may start, and how many in a row have failed.
@@ -69,12 +73,12 @@ type backoff struct {
 
 func (s *server) newWebhook() *webhook {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxDeliveries, maxDeliveries
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = deliveriesPerTick, deliveriesPerTick
 	// A redirect would turn the POST into a GET, whose success would mean nothing.
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	return &webhook{
 		server: s, client: &http.Client{Transport: transport, Timeout: s.config.WebhookTimeout, CheckRedirect: stay},
-		behind: map[room.ID]backoff{}, inFlight: map[room.ID]bool{}, done: make(chan delivery, maxDeliveries),
+		behind: map[room.ID]backoff{}, inFlight: map[room.ID]bool{}, done: make(chan delivery),
 	}
 }
 
@@ -96,6 +100,9 @@ func (s *server) callWebhook(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
+		case d := <-w.done:
+			w.finished = append(w.finished, d)
+			continue
 		case <-tick:
 		}
 		for _, id := range changes.Take().Rooms {
@@ -139,7 +146,7 @@ func (w *webhook) tellEnds(ctx context.Context, ids []room.ID, strikeOff map[roo
 	for i, id := range ids {
 		posts.Go(func() {
 			ended := ledger.Room{ID: id, Seats: room.Seats{Version: api.RecoveredVersion, Ended: true}}
-			if w.config.Webhook == "" || w.deliver(ctx, ended.ID, ledger.Told{Rev: 1}, w.unsentEnds(ended, ledger.Told{Rev: 1})).err == nil {
+			if w.config.Webhook == "" || w.deliver(ctx, id, ledger.Told{}, []message{w.stateMessage(ended)}).err == nil {
 				accepted[i].Then = strikeOff[id]
 			}
 		})
@@ -179,14 +186,19 @@ func (s *server) checkTold(ctx context.Context) *api.Error {
 // start begins a delivery for each room that is due, and forgets those that are up to date.
 // It waits for none of them, so a receiver that hangs on one room delays no other.
 func (w *webhook) start(ctx context.Context, first bool) error {
+	if w.paused() {
+		return nil
+	}
 	var due []room.ID
 	for id, r := range w.behind {
 		if !w.inFlight[id] && time.Now().After(r.at) && (first || time.Since(r.stalledAt) > w.standInAfter()) {
 			due = append(due, id)
 		}
 	}
+	slices.SortFunc(due, func(a, b room.ID) int { return w.behind[a].failures - w.behind[b].failures })
+	most := len(w.inFlight) + deliveriesPerTick
 	for ids := range slices.Chunk(due, ledger.RoomsPerTxn) {
-		if len(w.inFlight)+len(ids) > maxDeliveries {
+		if len(w.inFlight)+len(ids) > most {
 			break
 		}
 		told, err := ledger.ReadTold(ctx, w.ledger, ids)
@@ -211,13 +223,21 @@ func (w *webhook) start(ctx context.Context, first bool) error {
 			}
 			w.inFlight[id] = true
 			if eventsTold {
-				go func() { w.done <- w.deliverRecorded(ctx, r, told[i], heads[id]) }()
+				go func() { handBack(ctx, w.done, w.deliverRecorded(ctx, r, told[i], heads[id])) }()
 			} else {
-				go func() { w.done <- w.deliver(ctx, id, told[i], w.unsentEnds(r, told[i])) }()
+				go func() { handBack(ctx, w.done, w.deliverEvents(ctx, r, told[i])) }()
 			}
 		}
 	}
 	return nil
+}
+
+// handBack gives an outcome to the loop that reads done, unless ctx has ended that.
+func handBack[T any](ctx context.Context, done chan<- T, outcome T) {
+	select {
+	case done <- outcome:
+	case <-ctx.Done():
+	}
 }
 
 // endedHeads returns the heads of those among some rooms that have ended.
@@ -238,7 +258,7 @@ func (s *server) endedHeads(ctx context.Context, ids []room.ID) (map[room.ID]led
 func (w *webhook) deliverRecorded(ctx context.Context, r ledger.Room, told ledger.Told, head ledger.Head) delivery {
 	version, recorded := ledger.RecordedVersion(r.Seats.Version), &api.Recorded{Segments: head.Next.Segment()}
 	if head.Deleted {
-		return delivery{room: r.ID, record: new(ledger.Tell(r.ID, told, version))}
+		return delivery{room: r.ID, record: new(ledger.Tell(r.ID, told, version)), version: version}
 	}
 	if head.Next > 0 {
 		recorded.Until = head.End().UTC()
@@ -248,13 +268,12 @@ func (w *webhook) deliverRecorded(ctx context.Context, r ledger.Room, told ledge
 
 // finish records the deliveries that were accepted, and backs off the rooms of those that failed.
 func (w *webhook) finish(ctx context.Context) (err error) {
-	var accepted []ledger.Txn
-	for range len(w.done) {
-		d := <-w.done
+	var accepted []delivery
+	for _, d := range w.finished {
 		delete(w.inFlight, d.room)
 		if d.record != nil {
 			// The room stays behind until the next read shows that this was recorded.
-			accepted, w.behind[d.room] = append(accepted, *d.record), backoff{}
+			accepted, w.behind[d.room] = append(accepted, d), backoff{stalledAt: w.behind[d.room].stalledAt}
 		}
 		if d.err != nil {
 			b := w.behind[d.room]
@@ -266,10 +285,28 @@ func (w *webhook) finish(ctx context.Context) (err error) {
 			w.behind[d.room], err = b, d.err
 		}
 	}
+	w.finished = nil
 	for batch := range slices.Chunk(accepted, ledger.RoomsPerTxn) {
-		if _, _, err := ledger.DoEach(ctx, w.ledger, batch); err != nil {
+		if err := w.record(ctx, batch); err != nil {
 			clock.Sleep(ctx, time.Second) // A ledger that refuses writes must not cause a repeat on every tick.
 			return err
+		}
+	}
+	return err
+}
+
+// record writes how far some deliveries got. A node that stands in keeps a room for as long as no other has recorded anything of it.
+func (w *webhook) record(ctx context.Context, accepted []delivery) error {
+	txns := make([]ledger.Txn, len(accepted))
+	for i, d := range accepted {
+		txns[i] = *d.record
+	}
+	written, rev, err := ledger.DoEach(ctx, w.ledger, txns)
+	for i, ok := range written {
+		if d := accepted[i]; ok {
+			b := w.behind[d.room]
+			b.stalled = ledger.Told{Version: d.version, Rev: rev}
+			w.behind[d.room] = b
 		}
 	}
 	return err
@@ -282,24 +319,37 @@ type message struct {
 	api.Delivery
 }
 
-// unsentEnds returns what the receiver has yet to accept of a room. Each event is a message of its own: how
+func (w *webhook) message(r ledger.Room, kind string, version uint64, d api.Delivery) message {
+	d.Room = w.describe(r)
+	return message{fmt.Sprintf("%s-%s%d", r.ID, kind, version), version, d}
+}
+
+// stateMessage stands for events that the ledger does not have.
+func (w *webhook) stateMessage(r ledger.Room) message {
+	return w.message(r, "state-", r.Seats.Version, api.Delivery{State: new(r.Details.Public(&r.Seats))})
+}
+
+// deliverEvents posts the next of what the receiver has yet to accept of a room. Each event is a message of its own: how
 // events were grouped would depend on when they were sent, and a retry could not repeat that.
-func (w *webhook) unsentEnds(r ledger.Room, told ledger.Told) (messages []message) {
-	add := func(id string, version uint64, d api.Delivery) {
-		d.Room = w.describe(r)
-		messages = append(messages, message{fmt.Sprintf("%s-%s%d", r.ID, id, version), version, d})
-	}
+func (w *webhook) deliverEvents(ctx context.Context, r ledger.Room, told ledger.Told) delivery {
+	var messages []message
 	if told.Rev == 0 {
-		add("", 0, api.Delivery{Opened: true})
+		messages = append(messages, w.message(r, "", 0, api.Delivery{Opened: true}))
 	}
 	events, remembered := r.Details.EventsAfter(&r.Seats, told.Version)
 	if !remembered {
-		add("state-", r.Seats.Version, api.Delivery{State: new(r.Details.Public(&r.Seats))})
+		var err error
+		if events, err = ledger.QueuedEvents(ctx, w.ledger, r.ID, told); err != nil {
+			return delivery{room: r.ID, err: err}
+		}
+		if len(events) == 0 {
+			messages = append(messages, w.stateMessage(r))
+		}
 	}
 	for _, e := range events {
-		add("", e.Version, api.Delivery{Events: []room.Event{e}})
+		messages = append(messages, w.message(r, "", e.Version, api.Delivery{Events: []room.Event{e}}))
 	}
-	return messages
+	return w.deliver(ctx, r.ID, told, messages)
 }
 
 // deliver posts a room's messages in order, until one fails or it is time to record those that were accepted.
@@ -311,7 +361,7 @@ func (w *webhook) deliver(ctx context.Context, id room.ID, told ledger.Told, mes
 			d.err = fmt.Errorf("tell the webhook of room %s: %w", id, err)
 			break
 		}
-		if d.record = new(ledger.Tell(id, told, m.version)); time.Since(began) > recordWithin {
+		if d.record, d.version = new(ledger.Tell(id, told, m.version)), m.version; time.Since(began) > recordWithin {
 			break
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/shed"
 	signing "kiteline.dev/kiteline/internal/webhook"
@@ -29,10 +28,18 @@ var errGone = errors.New("the receiver answered 410 Gone; change or remove --web
 // the form that libraries for Standard Webhooks take.
 func WebhookSecret(secret mesh.Secret) string { return signing.Secret(secret) }
 
-// post sends one message, once any wait that the receiver has asked for is over. It returns nil if that accepted it.
+var errPaused = errors.New("the receiver has asked for a pause")
+
+// paused reports whether a wait that the receiver has asked for is still running.
+func (w *webhook) paused() bool {
+	until := w.pausedUntil.Load()
+	return until != nil && time.Now().Before(*until)
+}
+
+// post sends one message, and returns nil if the receiver accepted it. It fails in a pause, after which the message might be stale.
 func (w *webhook) post(ctx context.Context, id string, body []byte) error {
-	if until := w.pausedUntil.Load(); until != nil {
-		clock.Sleep(ctx, time.Until(*until))
+	if w.paused() {
+		return errPaused
 	}
 	if err := w.turns.Wait(ctx, shed.Background); err != nil {
 		return err

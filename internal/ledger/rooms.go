@@ -212,6 +212,8 @@ type Amendment struct {
 	Restreams RestreamChanges
 	// Participants is what the room's list of participants gains.
 	Participants room.Participants
+	// Events are those that the webhook is owed, if there is one.
+	Events []room.Event
 	// Reseated says that the seats have changed, and not only the answers.
 	Reseated bool
 	// Revocations says that someone has gone off the air, or that the room has ended.
@@ -279,6 +281,7 @@ func (a *Amendment) txn() Txn {
 		t.Then = append(t.Then, a.Restreams.steps(a.ID)...)
 		t.Then = append(t.Then, keepDetails(a.ID, &a.identities, &a.Seats.Identities, a.Details)...)
 		t.Then = append(t.Then, logParticipants(a.ID, a.Participants)...)
+		t.Then = append(t.Then, QueueEvents(a.ID, a.Events)...)
 	}
 	if a.Revocations {
 		t.Then = append(t.Then, Put(RevocationKey(a.ID), nil))
@@ -307,7 +310,7 @@ func Vacate(r Room, seats room.Seats) Txn {
 func Retire(id room.ID, only ...Compare) Txn {
 	return Txn{If: only, Then: []Op{
 		Delete(SeatsKey(id)), Delete(PlaceKey(id)), Delete(RevocationKey(id)), Delete(toldKey(id)),
-		deletePrefix(restreamsOf(id)), deletePrefix(detailsOf(id)),
+		deletePrefix(restreamsOf(id)), deletePrefix(detailsOf(id)), deletePrefix(outboxOf(id)),
 	}}
 }
 
@@ -342,7 +345,10 @@ func ReadTold(ctx context.Context, kv KV, ids []room.ID) ([]Told, error) {
 
 // Tell is the transaction that records that the webhook has accepted a version.
 func Tell(id room.ID, before Told, version uint64) Txn {
-	return Txn{If: []Compare{Present(SeatsKey(id)), Unchanged(toldKey(id), before.Rev)}, Then: []Op{PutJSON(toldKey(id), version)}}
+	return Txn{
+		If:   []Compare{Present(SeatsKey(id)), Unchanged(toldKey(id), before.Rev)},
+		Then: []Op{PutJSON(toldKey(id), version), DeleteRange(outboxKey(id, 0), outboxKey(id, version+1))},
+	}
 }
 
 // RecordedVersion is how far the webhook has been told of an ended room once it has also accepted that the recording is complete.
