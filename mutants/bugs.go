@@ -116,7 +116,7 @@ var mutants = []mutant{
 		new:  "case (p.Video || !p.Unbounded) && (!seat.admits(p, unstalled) || last.muted.follows(p, ssrc)):",
 		also: &mutant{
 			file: "internal/relay/onair.go", old: "c.held = hold{since: seat.Since}", new: "c.held.since = seat.Since",
-			also: &mutant{file: "internal/relay/onair.go", old: " && seat.admits(&p, earliest) && ", new: " && "},
+			also: &mutant{file: "internal/relay/onair.go", old: "datable && seat.admits(&p, earliest):", new: "datable:"},
 		},
 	},
 	{
