@@ -108,7 +108,7 @@ type assignment struct {
 	catchingUp     bool       // see cut.Part
 	punctual       time.Time  // when it was last on time
 	urgency        Urgency
-	pace           pace
+	pace           Pace
 	usage          tariff.Meter
 	capped         bool         // see trunk.Want
 	rationed       bool         // likewise
@@ -297,7 +297,7 @@ func (m *mixer) hearOutcomes() {
 		default:
 			if p.claimed = true; o.Kind == publish.Resume {
 				p.urgency.Resume()
-				p.pace.began, p.pace.warm = 0, false
+				p.pace.Resume()
 			}
 			m.change(p, func(now clock.Time) {
 				if p.room.Hear(now, o) {

@@ -16,14 +16,14 @@ func TestOnlyPartsThatTakeLongerThanTheyLastPutARoomBehind(t *testing.T) {
 		"a stall that is made up":    {[]time.Duration{100 * ms, 1200 * ms, 100 * ms, 100 * ms}, 0},
 		"starved from the start":     {[]time.Duration{3000 * ms}, 2500 * ms},
 	} {
-		var p pace
+		var p Pace
 		now := opening
 		for _, took := range tt.took {
-			p.begin(now)
+			p.Begin(now)
 			now = now.Add(took)
-			p.finish(now)
+			p.Finish(now)
 		}
-		if got := p.behind(now); got != tt.want {
+		if got := p.Behind(now); got != tt.want {
 			t.Errorf("%s: the room is %v behind, want %v", name, got, tt.want)
 		}
 	}
@@ -31,11 +31,11 @@ func TestOnlyPartsThatTakeLongerThanTheyLastPutARoomBehind(t *testing.T) {
 
 func TestAMixerIsAsLateAsMostOfItsRooms(t *testing.T) {
 	for want, rooms := range map[time.Duration][]time.Duration{0: {0, 9}, 1: {1}, 2: {9, 0, 2}, 3: {9, 3, 8, 0}} {
-		var m majority
+		var m Majority
 		for _, behind := range rooms {
-			m.add(behind)
+			m.Add(behind)
 		}
-		if got := m.lateness(); got != want {
+		if got := m.Lateness(); got != want {
 			t.Errorf("rooms that are %v behind make a lateness of %v, want %v", rooms, got, want)
 		}
 	}

@@ -55,7 +55,7 @@ func (m *mixer) report() {
 	r := heartbeat.Report{Real: m.engines.takesReal.Load(), Unreachable: m.bucket.Unreachable(), SaveLatency: m.publisher.SaveLatency()}
 	replaying, awaited := map[*relay]bool{}, map[*relay]bool{}
 	var troubled []problem.InRoom
-	var syntheticRooms, realRooms majority
+	var syntheticRooms, realRooms Majority
 	for _, p := range m.assignments {
 		if !p.claimed || p.over {
 			continue
@@ -68,9 +68,9 @@ func (m *mixer) report() {
 		switch {
 		case p.due == 0: // It cuts nothing, so its deficit says nothing of the present.
 		case p.placement.Engine == room.Real:
-			realRooms.add(p.pace.behind(now))
+			realRooms.Add(p.pace.Behind(now))
 		default:
-			syntheticRooms.add(p.pace.behind(now))
+			syntheticRooms.Add(p.pace.Behind(now))
 		}
 		for i, s := range p.intake.sources {
 			if s.To == 0 && s.reader != nil {
@@ -86,7 +86,7 @@ func (m *mixer) report() {
 			troubled = append(troubled, problem.InRoom{Room: p.id, Problems: p.problems})
 		}
 	}
-	r.Lateness = max(r.Lateness, syntheticRooms.lateness(), realRooms.lateness())
+	r.Lateness = max(r.Lateness, syntheticRooms.Lateness(), realRooms.Lateness())
 	for name, relay := range m.relays {
 		if relay.far { // Any loss on the way stalls its trunk, and no move of a room would shorten that way.
 			continue

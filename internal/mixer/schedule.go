@@ -69,10 +69,10 @@ func (m *mixer) cutDue() {
 			m.change(p, func(clock.Time) { p.room.Replay(from) })
 		} else if delivered {
 			p.ready, m.due = ready, append(m.due, p)
-			p.pace.begin(now)
+			p.pace.Begin(now)
 			p.passWatermarks()
 		} else {
-			p.pace.began = 0
+			p.pace.Wait()
 		}
 	}
 	slices.SortFunc(m.due, byUrgency(now))
@@ -127,7 +127,7 @@ func (o order) compose(now clock.Time) (Draft, receipt) {
 func (m *mixer) hearReceipts() {
 	for _, r := range m.receipts.take() {
 		p := r.assignment
-		m.change(p, p.pace.finish)
+		m.change(p, p.pace.Finish)
 		p.ready = 0
 		p.cutting.Store(false)
 		if !r.cut || p.over {

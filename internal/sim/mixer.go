@@ -40,6 +40,7 @@ type assignment struct {
 	placement     room.Placement
 	claimed       bool // The ledger has answered its claim.
 	urgency       mixer.Urgency
+	pace          mixer.Pace
 	over          bool // It was deposed, or its feed has ended.
 	subscriptions []*subscription
 	ready         clock.Time // Since when its next part has waited only for the cutter, or 0.
@@ -65,11 +66,19 @@ func (m *mixerNode) report() (report heartbeat.Report) {
 	now := m.clock()
 	report.SaveLatency, report.Composed = m.publisher.SaveLatency(now), m.composed
 	report.Backlog = slices.ContainsFunc(m.assignments, func(p *assignment) bool { return p.claimed && !p.over && p.HasBacklog(now) })
+	var rooms mixer.Majority
 	for _, p := range m.assignments {
-		if p.ready != 0 && !p.over && !p.urgency.CatchingUp() {
+		if !p.claimed || p.over {
+			continue
+		}
+		if p.ready != 0 && !p.urgency.CatchingUp() {
 			report.Lateness = max(report.Lateness, m.monotonic().Sub(p.ready))
 		}
+		if _, cuts := p.Due(now); cuts {
+			rooms.Add(p.pace.Behind(m.monotonic()))
+		}
 	}
+	report.Lateness = max(report.Lateness, rooms.Lateness())
 	return report
 }
 
@@ -109,9 +118,11 @@ func (m *mixerNode) cutNext() {
 		}
 		if !p.claimed || p.over || !m.readyToCut(p, now) {
 			p.ready = 0
+			p.pace.Wait()
 			continue
 		}
 		p.ready = cmp.Or(p.ready, m.monotonic())
+		p.pace.Begin(m.monotonic())
 		d, _ := p.Due(now)
 		if r := p.urgency.Rank(now, d); next == nil || r < rank || r == rank && d < due {
 			next, rank, due = p, r, d
@@ -127,6 +138,7 @@ func (m *mixerNode) cutNext() {
 	m.cutter.submit(m.cell.costOfRoom(feed.SegmentDuration/feed.PartsPerSegment), func() {
 		m.publisher.Add(part)
 		m.cutting, next.ready = nil, 0
+		next.pace.Finish(m.monotonic())
 		next.urgency.Cut(now.Sub(due))
 		m.cutNext()
 	})
@@ -211,6 +223,7 @@ func (m *mixerNode) hear(o publish.Outcome) {
 	}
 	if o.Kind == publish.Resume {
 		p.urgency.Resume()
+		p.pace.Resume()
 		m.cell.note("%s resumes %s from part %d", m.self.Name, p.id, o.Head.Next)
 		if p.claimed {
 			m.cell.result.Refused++
