@@ -226,8 +226,19 @@ func call[T any](ctx context.Context, c *Client, method, path string, body any) 
 func hedge[T any](ctx context.Context, c *Client, req request, k race[T]) (T, error) {
 	c = c.toward(req.room())
 	req.header = http.Header{KeyHeader: {cryptorand.Text()}}
-	k.try = func(ctx context.Context, node int32) (T, error) { return ask[T](ctx, c, node, req) }
+	var tries outcome
+	k.try = func(ctx context.Context, node int32) (answer T, err error) {
+		if req.method == http.MethodGet || k.once {
+			return ask[T](ctx, c, node, req)
+		}
+		err = tries.try(ctx, func() error {
+			answer, err = ask[T](ctx, c, node, req)
+			return err
+		})
+		return answer, err
+	}
 	r := k.run(ctx, c)
+	r.err = tries.qualify(r.err)
 	if r.err != nil && ctx.Err() != nil {
 		r.err = fmt.Errorf("%s %s: %w", req.method, req.path, r.err)
 	}

@@ -25,6 +25,8 @@ type race[T any] struct {
 	// once says that the caller does its own retries. Each node is then asked at
 	// most once, only while another is silent, and never beyond the budget.
 	once bool
+	// oneRound says to give up after as many failures as there are nodes.
+	oneRound bool
 }
 
 type reply[T any] struct {
@@ -73,7 +75,7 @@ func (k race[T]) run(ctx context.Context, c *Client) (last reply[T]) {
 				c.node.Store(last.node)
 				return last
 			}
-			if failed++; k.once && failed == len(cancels) {
+			if failed++; k.once && failed == len(cancels) || k.oneRound && failed == len(c.urls) {
 				c.node.CompareAndSwap(last.node, c.after(last.node))
 				return last
 			} else if !k.once && !backedOff {

@@ -2,7 +2,7 @@ package api
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
@@ -41,17 +41,45 @@ func (c *Client) Tracks(ctx context.Context, id room.ID) ([]Track, error) {
 	return list.Tracks, err
 }
 
-// OpenTrack starts to download a file that Tracks has named. If the download breaks off, reading it gives an error.
-func (c *Client) OpenTrack(ctx context.Context, id room.ID, name string) (file io.ReadCloser, err error) {
-	req := request{method: http.MethodGet, path: roomPath(id) + "/tracks/" + url.PathEscape(name)}
-	c = c.toward(req.room())
-	node := c.node.Load()
-	for range c.urls {
-		file, err = c.open(ctx, node, req)
-		if refusal, refused := errors.AsType[*Error](err); err == nil || refused && refusal.Code != Unavailable {
-			break
-		}
-		node = c.after(node)
+const (
+	// downloadPatience is how long a download may take to begin before the next node is asked too.
+	downloadPatience = 2 * time.Second
+	// downloadSilence is how long a download may bring nothing before it fails.
+	downloadSilence = 30 * time.Second
+)
+
+var errDownloadSilent = fmt.Errorf("the download brought nothing for %v", downloadSilence)
+
+// OpenTrack starts to download a file that Tracks has named. If the download breaks off, or brings nothing for 30 s,
+// reading it gives an error.
+func (c *Client) OpenTrack(ctx context.Context, id room.ID, name string) (io.ReadCloser, error) {
+	c, req := c.toward(id), request{method: http.MethodGet, path: roomPath(id) + "/tracks/" + url.PathEscape(name)}
+	ctx, cancel := context.WithCancelCause(ctx)
+	watchdog := time.AfterFunc(downloadSilence, func() { cancel(errDownloadSilent) })
+	defer watchdog.Stop()
+	open := func(ctx context.Context, node int32) (io.ReadCloser, error) { return c.open(ctx, node, req) }
+	r := race[io.ReadCloser]{try: open, hedgeAfter: downloadPatience, oneRound: true}.run(ctx, c)
+	if r.err != nil {
+		cancel(nil)
+		return nil, r.err
 	}
-	return file, err
+	return download{r.answer, watchdog, cancel}, nil
+}
+
+// A download is a response's body. Its watchdog runs only while somebody waits for it.
+type download struct {
+	body     io.ReadCloser
+	watchdog *time.Timer
+	cancel   context.CancelCauseFunc
+}
+
+func (d download) Read(p []byte) (int, error) {
+	d.watchdog.Reset(downloadSilence)
+	defer d.watchdog.Stop()
+	return d.body.Read(p)
+}
+
+func (d download) Close() error {
+	defer d.cancel(nil)
+	return d.body.Close()
 }

@@ -61,3 +61,12 @@ test("a player replaces a token that is refused, and gives up if that does not h
     await assert.rejects(get(token), { code: "unauthorized" });
   }
 });
+
+for (const [status, code] of [[401, "unauthorized"], [403, "forbidden"], [429, "rate_limited"]]) {
+  test(`${code} is not the answer to a change whose earlier try may have taken effect`, async (t) => {
+    const [[unsure], [refuser]] = [await node(t, () => refusal(503, "unavailable")), await node(t, () => refusal(status, code))];
+    await assert.rejects(new Service([unsure, refuser], operator).room("a").ban("u1"), { code: "unavailable", message: new RegExp(code) });
+    await assert.rejects(new Service([unsure, refuser], operator).room("a").show(), { code });
+    await assert.rejects(new Service([refuser], operator).room("a").ban("u1"), { code });
+  });
+}

@@ -2,6 +2,7 @@
 
 import { backOff, isFinal, Refusal } from "./errors.js";
 import { Nodes } from "./nodes.js";
+import { Outcome } from "./outcome.js";
 import { randomText, readToken } from "./tokens.js";
 
 /** @import { Directory } from "./directory.js" */
@@ -59,10 +60,11 @@ export class Client extends EventTarget {
   request(method, path, body, tries, key) {
     if (body instanceof Blob) return this.slowly(method, path, body).then((response) => response.json());
     const headers = { "Content-Type": "application/json", "Idempotency-Key": key ?? randomText(), "Request-Timeout-Ms": `${PATIENCE_MS}` };
-    return this.#retry(() => this.#hedge(path, headers, { method, body: JSON.stringify(body) }), tries).catch((error) => {
+    const outcome = new Outcome();
+    return this.#retry(() => this.#hedge(path, headers, { method, body: JSON.stringify(body) }, outcome), tries).catch(async (error) => {
       const anyKeyWillDo = error.instead && method === "POST" && !key && !path.includes("?");
       if (anyKeyWillDo) return this.request(method, `${path}?cell=${error.instead}`, body, tries);
-      throw error;
+      throw method === "GET" || tries === 1 ? error : await outcome.qualify(error);
     });
   }
 
@@ -71,11 +73,12 @@ export class Client extends EventTarget {
    * @protected @param {string} method @param {string} path @param {Blob} [body] @returns {Promise<Response>}
    */
   slowly(method, path, body) {
+    const outcome = new Outcome();
     return this.#retry((node) => {
       const silent = new AbortController();
       const timer = setTimeout(() => silent.abort(), SLOW_MS);
-      return this.#fetch(node, path, {}, { method, body, signal: silent.signal }).finally(() => clearTimeout(timer));
-    });
+      return outcome.note(this.#fetch(node, path, {}, { method, body, signal: silent.signal })).finally(() => clearTimeout(timer));
+    }).catch(async (error) => Promise.reject(method === "GET" ? error : await outcome.qualify(error)));
   }
 
   /** Tries one node after another, until one gives a definite answer. @template T @param {(node: number) => Promise<T>} attempt */
@@ -95,16 +98,17 @@ export class Client extends EventTarget {
 
   /**
    * Asks the present node, and the next too if that is silent for a while. The first definite answer counts.
-   * @param {string} path @param {Record<string, string>} headers @param {RequestInit} options
+   * @param {string} path @param {Record<string, string>} headers @param {RequestInit} options @param {Outcome} outcome
    */
-  #hedge(path, headers, options) {
+  #hedge(path, headers, options, outcome) {
     const first = this.nodes.present;
     let waiting = 0, timer = 0;
     return new Promise((resolve, reject) => {
       const ask = async (/** @type {number} */ node) => {
         waiting++;
         try {
-          resolve(await (await this.#fetch(node, path, headers, { ...options, signal: this.#deadline(String(options.body)) })).json());
+          const response = this.#fetch(node, path, headers, { ...options, signal: this.#deadline(String(options.body)) });
+          resolve(await (await outcome.note(response)).json());
           if (waiting > 1 && this.nodes.present === first) this.nodes.present = node;
         } catch (error) {
           if (isFinal(error) || waiting === 1) reject(error);

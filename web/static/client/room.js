@@ -121,7 +121,7 @@ export class Room extends Emitter {
     if (op === "metadata") this.metadata = event.metadata ?? "";
     if (op === "go_live") this.rehearsal = false;
     if (op === "spotlight" || (gone && speaker === this.spotlight)) this.spotlight = gone ? 0 : speaker;
-    if (op === "end") this.ended = true;
+    if (op === "end") Object.assign(this, { ended: true, seats: this.seats.map(() => ({})), invited: [], asking: [], moderators: [] });
     if (event.seat >= 0) this.seats[event.seat] = gone ? {} : changed(this.seats[event.seat], event);
   }
 }
