@@ -138,6 +138,9 @@ func (s *server) proxy(ctx huma.Context, to ledger.Cell) *api.Error {
 			header.Set(name, value)
 		}
 	}
+	if needsLength(r) {
+		header.Set(lengthHeader, "1")
+	}
 	request, cancel := context.WithCancel(ctx.Context())
 	defer cancel()
 	// The query is encoded afresh, since a request that cannot be sent would count against the other cell's node.
@@ -153,6 +156,9 @@ func (s *server) proxy(ctx huma.Context, to ledger.Cell) *api.Error {
 	defer res.Body.Close()
 	streaming := res.Header.Get("Content-Type") == "text/event-stream"
 	downloading := isDownload(r) && res.StatusCode == http.StatusOK
+	if downloading && needsLength(r) && res.ContentLength < 0 {
+		return refuse(api.Unavailable, "until cell %s is upgraded, its tracks can be downloaded only over HTTP/1.1 or later", to.Name)
+	}
 	if !streaming && !downloading {
 		if body, err = io.ReadAll(res.Body); err != nil {
 			return refuse(api.Unavailable, "cell %s broke off its answer: %v", to.Name, err)

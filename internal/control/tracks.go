@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -172,17 +173,34 @@ func (s *server) downloadTrack(ctx context.Context, in *struct {
 	}
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		r, w := humago.Unwrap(ctx)
+		write := func(to io.Writer) error {
+			return recording.Write(r.Context(), s.untilDeleted(r.Context(), in.Room, to), file)
+		}
 		s.sendDownload(w, r, func(body io.Writer) error {
+			var length int
+			if needsLength(r) {
+				err := write(writerFunc(func(p []byte) (int, error) {
+					length += len(p)
+					_, err := body.Write(nil) // Measuring takes its turns as sending does.
+					return len(p), err
+				}))
+				if err != nil {
+					writeRefusal(ctx, tracksUnreadable(in.Room, err))
+					return nil
+				}
+			}
 			begun := false
-			err := recording.Write(r.Context(), s.untilDeleted(r.Context(), in.Room, writerFunc(func(p []byte) (int, error) {
+			err := write(writerFunc(func(p []byte) (int, error) {
 				if !begun {
 					w.Header().Set("Content-Type", track.ContentType)
 					w.Header().Set("Content-Disposition", fmt.Sprintf(`attachment; filename="%s-%s"`, in.Room, file.Name()))
 					w.Header().Set("Cache-Control", "no-store")
-					begun = true
+					if begun = true; length > 0 {
+						w.Header().Set("Content-Length", strconv.Itoa(length))
+					}
 				}
 				return body.Write(p)
-			})), file)
+			}))
 			if err != nil && !begun {
 				writeRefusal(ctx, tracksUnreadable(in.Room, err))
 				return nil
@@ -191,6 +209,13 @@ func (s *server) downloadTrack(ctx context.Context, in *struct {
 		})
 	}}, nil
 }
+
+// lengthHeader asks another cell to state the length of a download.
+const lengthHeader = "Kiteline-Needs-Length"
+
+// needsLength reports whether only a stated length can show that a response broke off.
+// HTTP/1.0 has no chunks, so there a body without one ends when the connection does, for whatever reason.
+func needsLength(r *http.Request) bool { return !r.ProtoAtLeast(1, 1) || r.Header.Get(lengthHeader) != "" }
 
 type writerFunc func([]byte) (int, error)
 
@@ -205,7 +230,9 @@ func (s *server) sendDownload(w http.ResponseWriter, r *http.Request, write func
 		if err := s.turns.Wait(r.Context(), shed.Background); err != nil {
 			return 0, err
 		}
-		progress()
+		if progress(); len(p) == 0 { // Even an empty write would send the header.
+			return 0, nil
+		}
 		return w.Write(p)
 	}))
 	if err != nil {

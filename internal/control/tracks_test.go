@@ -1,7 +1,12 @@
 package control
 
 import (
+	"bufio"
+	"bytes"
+	"fmt"
 	"io"
+	"net"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -50,5 +55,36 @@ func TestATrackThatCannotBeReadIsRefusedWithItsReason(t *testing.T) {
 	_, err := f.operator.OpenTrack(t.Context(), "show", "1-pcmu.mkv")
 	if api.CodeOf(err) != api.Unavailable || !strings.Contains(err.Error(), "malformed") {
 		t.Errorf("got %v", err)
+	}
+}
+
+// getOverHTTP10 asks for a path as nginx does by default.
+func (f *front) getOverHTTP10(path string) *http.Response {
+	conn := must(net.Dial("tcp", strings.TrimPrefix(f.urls[0], "http://")))
+	f.Cleanup(func() { conn.Close() })
+	must(fmt.Fprintf(conn, "GET %s HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n", path, f.operator.Token()))
+	return must(http.ReadResponse(bufio.NewReader(conn), nil))
+}
+
+func TestOverHTTP10ADownloadIsWholeOrAnError(t *testing.T) {
+	t.Parallel()
+	f := newFront(t, Config{})
+	f.recordTrack("show")
+	const path = "/v1/rooms/show/tracks/1-pcmu.mkv"
+	chunked := must(f.operator.OpenTrack(t.Context(), "show", "1-pcmu.mkv"))
+	defer chunked.Close()
+	want := must(io.ReadAll(chunked))
+	whole := f.getOverHTTP10(path)
+	defer whole.Body.Close()
+	if got := must(io.ReadAll(whole.Body)); !bytes.Equal(got, want) {
+		t.Fatalf("got %d bytes that differ from the track's %d", len(got), len(want))
+	}
+
+	broken := f.getOverHTTP10(path)
+	defer broken.Body.Close()
+	must(f.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Delete(ledger.HeadKey("show"))}}))
+	time.Sleep(ledger.HeadLease)
+	if n, err := io.Copy(io.Discard, broken.Body); err == nil {
+		t.Errorf("the download ended cleanly, after %d of %d bytes", n, len(want))
 	}
 }
