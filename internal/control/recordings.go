@@ -106,7 +106,11 @@ func (s *server) deleteRecording(ctx context.Context, in *InRoom) (*output[api.D
 		}
 	}
 	recorded := status == catalog.Recorded
-	if recorded {
+	unfinished := recorded
+	if status == catalog.Deleted { // The end of a rehearsal only begins its deletion.
+		unfinished, err = ledger.DeletionBegun(ctx, s.ledger, in.Room)
+	}
+	if unfinished {
 		err = s.deleter.Delete(ctx, in.Room)
 	}
 	if deleted := time.Now(); err == nil && status != catalog.Unknown {

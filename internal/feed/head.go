@@ -125,6 +125,10 @@ func (h *Head) End() clock.Time {
 	return h.CapturedAt(h.Next)
 }
 
+// Unaired reports whether the room has ended in its rehearsal, and so has no recording. Only a recovery makes such a head.
+// It must not delete the room instead, since stores that it did not read may show that the room went live.
+func (h *Head) Unaired() bool { return h.Ended && h.Rehearsal && h.Next == 0 }
+
 // BeforeFormat6 reports whether all of the feed's parts were saved by formats 1 to 5.
 func (h *Head) BeforeFormat6() bool { return h.Bytes == 0 }
 

@@ -127,12 +127,20 @@ const DeletionsPerTxn = RoomsPerTxn / 2
 func BeginDeletions(ctx context.Context, kv KV, writer uint64, ids []room.ID) error {
 	t := Txn{Then: []Op{enrol(writer)}}
 	for _, id := range ids {
-		t.Then = append(t.Then, Put(deletingPrefix+string(id), nil))
+		t.Then = append(t.Then, beginDeletion(id))
 	}
 	if _, err := kv.Do(ctx, t); err != nil {
 		return fmt.Errorf("begin to delete %d recordings: %w", len(ids), err)
 	}
 	return nil
+}
+
+func beginDeletion(id room.ID) Op { return Put(deletingPrefix+string(id), nil) }
+
+// DeletionBegun reports whether a room is among the [BegunDeletions].
+func DeletionBegun(ctx context.Context, kv KV, id room.ID) (bool, error) {
+	e, err := read(ctx, kv, deletingPrefix+string(id))
+	return e.Rev != 0, err
 }
 
 // BegunDeletions returns, in order, the rooms whose deletion has begun and is not finished.

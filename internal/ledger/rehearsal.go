@@ -16,11 +16,11 @@ func (a *Amendment) goLive(t *Txn) {
 	}
 }
 
-// dropUnaired returns the steps that leave no recording of a room, if it has ended without going live.
-// It has no part to erase, so the head of a deleted recording is all that it needs.
-func dropUnaired(id room.ID, seats *room.Seats) []Op {
+// deleteUnaired returns the steps that begin to delete the recording of a room, if it has ended without going live.
+// The empty head hides it at once. The stores then save its tombstone and erase its images, as for any deletion that has begun.
+func deleteUnaired(id room.ID, seats *room.Seats) []Op {
 	if seats.Rehearsal && seats.Ended {
-		return []Op{Put(HeadKey(id), nil)}
+		return []Op{Put(HeadKey(id), nil), beginDeletion(id)}
 	}
 	return nil
 }

@@ -288,6 +288,7 @@ func (r *recovery) takeInventory(ctx context.Context) (*inventory, error) {
 func (r *recovery) report(inv *inventory, recordings []*recording) (losses bool) {
 	var segments uint64
 	var headless, holed, damaged []string
+	recordings = slices.DeleteFunc(slices.Clone(recordings), func(rec *recording) bool { return rec.head.Rehearsal && rec.head.Next == 0 })
 	for _, rec := range recordings {
 		segments += rec.head.Next.Segment()
 		if rec.headless {

@@ -142,12 +142,12 @@ func (c *Catalog) Deleted(ctx context.Context, root feed.Ref, k Key) (bool, erro
 	return s.deleted(), err
 }
 
-// Head returns a room's head, and whether the catalog has it.
+// Head returns a room's head, and whether the catalog has a recording of it.
 func (c *Catalog) Head(ctx context.Context, root feed.Ref, id room.ID) (feed.Head, bool, error) {
 	s, err := c.find(ctx, root, id)
 	if !s.recorded() {
 		return feed.Head{}, false, err
 	}
 	_, h, err := c.entry(ctx, s.Ref)
-	return h, true, err
+	return h, !h.Unaired(), err
 }

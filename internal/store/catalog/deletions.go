@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -33,45 +35,53 @@ func (d *Deletions) Update(ctx context.Context) (deleted []Key, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	if last == d.last { // That catalog was read before, so it has no deletion that is not in view.
-		d.begun, d.root = true, current.Root
-		return nil, nil
-	}
-	// A deletion moves from the ledger to the catalog, so they are read in that order.
-	feeds, err := ledger.Feeds(ctx, d.kv)
-	if err == nil {
-		current, err = ledger.ReadCatalog(ctx, d.kv)
-	}
-	var moved []slot
-	if err == nil && d.begun {
-		leadsToDeletion := func(s slot) bool { return s.isPage() || s.deleted() }
-		moved, err = d.catalog.changes(ctx, []slot{{Ref: d.root}}, []slot{{Ref: current.Root}}, leadsToDeletion)
-	}
-	if err != nil {
-		return nil, err
-	}
-	for _, s := range moved {
-		deleted = append(deleted, s.Key)
-	}
-	inLedger := map[Key]bool{}
-	for _, f := range feeds {
-		if f.Deleted {
-			inLedger[KeyOf(f.Room)] = true
+	inLedger := d.inLedger
+	if !d.begun || last != d.last {
+		// A deletion moves from the ledger to the catalog, so they are read in that order.
+		if inLedger, err = d.readLedger(ctx); err != nil {
+			return nil, err
 		}
-		if f.Deleted && d.begun {
-			deleted = append(deleted, KeyOf(f.Room))
+		if current, err = ledger.ReadCatalog(ctx, d.kv); err != nil {
+			return nil, err
+		}
+		if d.begun {
+			deleted = slices.Collect(maps.Keys(inLedger))
+		}
+	}
+	// An older build ends a rehearsal without a tombstone, so the catalog is the first record of that deletion.
+	if d.begun && current.Root != d.root {
+		leadsToDeletion := func(s slot) bool { return s.isPage() || s.deleted() }
+		moved, err := d.catalog.changes(ctx, []slot{{Ref: d.root}}, []slot{{Ref: current.Root}}, leadsToDeletion)
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range moved {
+			deleted = append(deleted, s.Key)
 		}
 	}
 	d.begun, d.last, d.inLedger, d.root = true, last, inLedger, current.Root
 	return deleted, nil
 }
 
+// readLedger returns the rooms with an empty head, but for those whose tombstone is yet to be saved.
+func (d *Deletions) readLedger(ctx context.Context) (map[Key]bool, error) {
+	feeds, err := ledger.Feeds(ctx, d.kv)
+	if err != nil {
+		return nil, err
+	}
+	unfinished, err := ledger.BegunDeletions(ctx, d.kv)
+	deleted := map[Key]bool{}
+	for _, f := range feeds {
+		if _, waits := slices.BinarySearch(unfinished, f.Room); f.Deleted && !waits {
+			deleted[KeyOf(f.Room)] = true
+		}
+	}
+	return deleted, err
+}
+
 // Among returns those of some recordings that are deleted in this view. One that the cell does not know is not.
 func (d *Deletions) Among(ctx context.Context, keys []Key) (map[Key]bool, error) {
 	deleted := map[Key]bool{}
-	if d.last == 0 {
-		return deleted, nil
-	}
 	slots, err := d.catalog.findAll(ctx, d.root, keys)
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
@@ -39,18 +40,37 @@ func (c *Catalog) List(ctx context.Context, kv ledger.KV, after Position, limit 
 			list = append(list, Listed{f, p})
 		}
 	}
-	slots, err := c.following(ctx, current.Root, after, limit, func(p Position) bool { return !inLedger[p.room()] })
-	if err != nil {
-		return nil, err
-	}
-	cataloged, err := readEach(ctx, slots, func(ctx context.Context, s slot) (Listed, error) {
-		id, head, err := c.entry(ctx, s.Ref)
-		return Listed{ledger.Feed{Room: id, Head: ledger.Head{Head: head}}, s.position()}, err
-	})
+	cataloged, err := c.recordingsAfter(ctx, current.Root, after, limit, func(p Position) bool { return !inLedger[p.room()] })
 	if err != nil {
 		return nil, err
 	}
 	list = append(list, cataloged...)
 	slices.SortFunc(list, func(a, b Listed) int { return a.Position.compare(b.Position) })
 	return list[:min(limit, len(list))], nil
+}
+
+// recordingsAfter returns up to limit of the catalog's wanted recordings that follow a position.
+func (c *Catalog) recordingsAfter(
+	ctx context.Context, root feed.Ref, after Position, limit int, wanted func(Position) bool,
+) (list []Listed, _ error) {
+	for more := true; more && len(list) < limit; {
+		slots, err := c.following(ctx, root, after, limit-len(list), wanted)
+		if err != nil {
+			return nil, err
+		}
+		more = len(list)+len(slots) >= limit
+		entries, err := readEach(ctx, slots, func(ctx context.Context, s slot) (Listed, error) {
+			id, head, err := c.entry(ctx, s.Ref)
+			return Listed{ledger.Feed{Room: id, Head: ledger.Head{Head: head}}, s.position()}, err
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range entries {
+			if after = e.Position; !e.Unaired() {
+				list = append(list, e)
+			}
+		}
+	}
+	return list, nil
 }

@@ -1,0 +1,54 @@
+package store
+
+import (
+	"testing"
+
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+const rehearsal = room.ID("a-rehearsal")
+
+func (h *history) do(t ledger.Txn) {
+	_, err := h.kv.Do(h.Context(), t)
+	h.check(err)
+}
+
+func TestAnEndedRehearsalIsErasedOnceItsTombstoneIsSaved(t *testing.T) {
+	h := newHistory(t, 10)
+	h.add(4, pack.Image, rehearsal)
+	h.start()
+	var ended room.Seats
+	ended.Rehearsal, ended.Ended = true, true
+	h.do(ledger.Vacate(ledger.Room{ID: rehearsal}, ended))
+	h.delete(roomNumber(0))
+	if h.erase(); h.holders(rehearsal) == 0 {
+		t.Fatal("the room is erased, and no store has a record of its deletion")
+	}
+	finish := finishDeletions(h.kv, catalog.NewDeleter(h.kv, h.Write))
+	for range 2 {
+		h.check(finish(t.Context()))
+	}
+	if h.erase(); h.holders(rehearsal) > 0 {
+		t.Error("the image is not erased")
+	}
+}
+
+func TestTheImagesOfARehearsalThatAnOlderBuildEndedAreErased(t *testing.T) {
+	start, archive := func(h *history) { h.start() }, (*history).archive
+	end := func(h *history) { h.do(ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(rehearsal), nil)}}) }
+	for name, steps := range map[string][]func(*history){
+		"long ago": {end, archive, start}, "just before the upgrade": {end, start}, "during the upgrade": {start, end, archive},
+	} {
+		h := newHistory(t, 10)
+		h.add(4, pack.Image, rehearsal)
+		for _, step := range steps {
+			step(h)
+		}
+		if h.erase(); h.holders(rehearsal) > 0 {
+			t.Errorf("%s: the image is not erased", name)
+		}
+	}
+}
