@@ -19,6 +19,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/pack"
+	"kiteline.dev/kiteline/internal/token"
 	"kiteline.dev/kiteline/internal/track"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -62,7 +63,7 @@ func TestATrackThatCannotBeReadIsRefusedWithItsReason(t *testing.T) {
 func (f *front) getOverHTTP10(path string) *http.Response {
 	conn := must(net.Dial("tcp", strings.TrimPrefix(f.urls[0], "http://")))
 	f.Cleanup(func() { conn.Close() })
-	must(fmt.Fprintf(conn, "GET %s HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n", path, f.operator.Token()))
+	must(fmt.Fprintf(conn, "GET %s HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n", path, token.ForOperator(secret, time.Hour)))
 	return must(http.ReadResponse(bufio.NewReader(conn), nil))
 }
 
