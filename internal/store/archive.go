@@ -36,7 +36,8 @@ type archiver struct {
 }
 
 func newArchiver(kv ledger.KV, b bucket.Bucket, c *catalog.Catalog, now func() clock.Time) *archiver {
-	return &archiver{kv, b, c, catalog.NewDeleter(kv, b.Write), &timekeeper{kv: kv, now: now}, now, now, feed.PackID{Writer: rand.Uint64()}}
+	keeper := &timekeeper{kv: kv, catalog: c, now: now}
+	return &archiver{kv, b, c, catalog.NewDeleter(kv, b.Write), keeper, now, now, feed.PackID{Writer: rand.Uint64()}}
 }
 
 // onDuty returns a chore that runs c once a period on the first of the stores that are up. That one
@@ -60,11 +61,15 @@ func (a *archiver) archive(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	movable := ended
-	if unordered != nil { // Such a catalog has no place for an expiry.
-		movable = slices.DeleteFunc(slices.Clone(ended), func(f ledger.Feed) bool { return f.Retention > 0 })
-	}
-	for batch := range slices.Chunk(movable, ledger.MovesPerTxn) {
+	movable := slices.DeleteFunc(slices.Clone(ended), func(f ledger.Feed) bool {
+		return !f.Ended || unordered != nil && f.Retention > 0 // Such a catalog has no place for an expiry.
+	})
+	// A move may fail for lack of the space that an expiry makes.
+	return errors.Join(unordered, a.moveRetired(ctx, movable), a.expire(ctx, ended), ledger.ForgetRefusals(ctx, a.kv, a.now()))
+}
+
+func (a *archiver) moveRetired(ctx context.Context, feeds []ledger.Feed) error {
+	for batch := range slices.Chunk(feeds, ledger.MovesPerTxn) {
 		retired, err := a.retired(ctx, batch)
 		if err == nil && len(retired) > 0 {
 			err = a.move(ctx, retired)
@@ -73,7 +78,7 @@ func (a *archiver) archive(ctx context.Context) error {
 			return err
 		}
 	}
-	return errors.Join(unordered, a.expire(ctx, ended), ledger.ForgetRefusals(ctx, a.kv, a.now()))
+	return nil
 }
 
 // retired leaves out the feeds whose rooms control has yet to retire, for which it needs

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,7 +12,10 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/bucket"
 	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/store/disk"
+	"kiteline.dev/kiteline/internal/store/pack"
 )
 
 func (c *skewedCell) endWith(id room.ID, retention time.Duration) {
@@ -82,4 +87,64 @@ func TestWrongWallClocksShortenNoRoomsOwnRetention(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAShowExpiresThoughItsFeedCannotClose(t *testing.T) {
+	inSkewedCell(t, func(c *skewedCell) {
+		c.run(time.Minute)
+		for id, own := range map[room.ID]time.Duration{"usual": 0, "own": testRetention, "live": time.Second} {
+			h := feed.Head{Policy: feed.Policy{Retention: own}, Profile: feed.Standard}
+			var seats room.Seats
+			seats.Ended = id != "live"
+			_, err := c.kv.Do(c.t.Context(), ledger.Txn{Then: []ledger.Op{ledger.NewFeed(id, &h), ledger.PutJSON(ledger.SeatsKey(id), seats)}})
+			c.check(err)
+			c.ended[id] = time.Now()
+		}
+		c.run(testRetention / 2)
+		c.restart(0)
+		if c.run(testRetention/2 - archiveEvery); c.isDeleted("own") {
+			c.t.Fatal("the recording is deleted early")
+		}
+		if due := c.run(3 * archiveEvery); !slices.Equal(due, []room.ID{"usual"}) || !c.isDeleted("own") || c.isDeleted("live") {
+			c.t.Errorf("due are %v; the ended room is deleted: %v, and the live one: %v", due, c.isDeleted("own"), c.isDeleted("live"))
+		}
+	})
+}
+
+// A fullBucket refuses every pack. Tombstones do not go through it.
+type fullBucket struct{ bucket.Bucket }
+
+func (fullBucket) Write(context.Context, pack.Pack) error { return disk.ErrFull }
+
+func TestARecordingExpiresThoughNoHeadCanMoveToTheCatalog(t *testing.T) {
+	inSkewedCell(t, func(c *skewedCell) {
+		c.run(time.Minute)
+		c.endWith("room", time.Minute)
+		c.archiver.bucket = fullBucket{c}
+		for range 4 {
+			time.Sleep(archiveEvery)
+			if err := c.archiver.archive(c.t.Context()); !errors.Is(err, disk.ErrFull) {
+				c.t.Fatalf("the move gives %v", err)
+			}
+		}
+		if !c.isDeleted("room") {
+			c.t.Error("the recording has not expired")
+		}
+	})
+}
+
+func TestLateMediaOfAnOldRoomHoldsUpNoOtherRecording(t *testing.T) {
+	inSkewedCell(t, func(c *skewedCell) {
+		c.run(time.Minute)
+		old := feed.Head{Profile: feed.Standard, Ended: true, EndedAt: c.now(), Addenda: []feed.Ref{{Size: 1}}}
+		c.end("old")
+		c.run(time.Minute)
+		c.end("later")
+		c.run(testRetention - 2*time.Minute)
+		_, err := c.kv.Do(c.t.Context(), ledger.Txn{Then: []ledger.Op{ledger.NewFeed("old", &old)}})
+		c.check(err)
+		if due := c.run(3 * time.Minute); !slices.Contains(due, "later") {
+			c.t.Errorf("only %v have expired", due)
+		}
+	})
 }

@@ -65,9 +65,8 @@ func (g *gauge) read(now time.Time) heartbeat.Report {
 // tendDisk is the chore that takes back the disk's reserve after it was used, and that
 // measures the disk's speed once there is space for that.
 func (s *store) tendDisk(context.Context) error {
-	s.disk.RefillReserve()
-	if s.timed {
-		return nil
+	if err := s.disk.UseFreedSpace(); err != nil || s.timed {
+		return err
 	}
 	capacity, err := s.disk.Speed()
 	if errors.Is(err, disk.ErrFull) {

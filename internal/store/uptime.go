@@ -8,6 +8,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/store/catalog"
 )
 
 // stepTolerance is how far the room clock may seem to have stepped although it has not. A store sees another's write up to a round late.
@@ -16,8 +17,9 @@ const stepTolerance = 2 * round
 // A timekeeper adds to the ledger's [ledger.Uptime] the time for which it has seen that unchanged, by its
 // monotonic clock. So no time is counted twice, and any one store that runs is enough to count it.
 type timekeeper struct {
-	kv  ledger.KV
-	now func() clock.Time
+	kv      ledger.KV
+	catalog *catalog.Catalog
+	now     func() clock.Time
 
 	mu    sync.Mutex
 	rev   int64     // of the uptime, as it was last read
@@ -43,7 +45,41 @@ func (k *timekeeper) watched(rev int64) time.Duration {
 	return time.Since(k.since)
 }
 
-// advance brings the uptime up to the present, and returns the ended feeds in the ledger, which it then covers.
+// stalledAfter is how far a feed must be from live before its room is asked whether it has ended.
+const stalledAfter = 5 * time.Second
+
+// readEnded returns the feeds in the ledger that have closed, and the stalled ones whose rooms have ended.
+func (k *timekeeper) readEnded(ctx context.Context) (closed, unclosed []ledger.Feed, _ error) {
+	feeds, err := ledger.Feeds(ctx, k.kv)
+	if err != nil {
+		return nil, nil, err
+	}
+	var stalled []ledger.Feed
+	for _, f := range feeds {
+		if f.Ended {
+			closed = append(closed, f)
+		} else if !f.Rehearsal && !f.Damaged && k.now().Sub(f.End()).Abs() > stalledAfter {
+			stalled = append(stalled, f)
+		}
+	}
+	unclosed, err = ledger.UnclosedFeeds(ctx, k.kv, stalled)
+	return closed, unclosed, err
+}
+
+// wasCataloged reports whether late media has brought a head back from the catalog. The uptime covered it before it went there.
+func (k *timekeeper) wasCataloged(ctx context.Context, f ledger.Feed) bool {
+	if len(f.Addenda) == 0 {
+		return false
+	}
+	current, err := ledger.ReadCatalog(ctx, k.kv)
+	if err != nil {
+		return false
+	}
+	known, _ := k.catalog.Knows(ctx, current.Root, f.Room)
+	return known
+}
+
+// advance brings the uptime up to the present, and returns the feeds of the ended rooms in the ledger, which it then covers.
 // No other may move to the catalog.
 func (k *timekeeper) advance(ctx context.Context) ([]ledger.Feed, error) {
 	for {
@@ -51,7 +87,7 @@ func (k *timekeeper) advance(ctx context.Context) ([]ledger.Feed, error) {
 		if err != nil {
 			return nil, err
 		}
-		ended, err := ledger.EndedFeeds(ctx, k.kv)
+		ended, unclosed, err := k.readEnded(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -67,7 +103,7 @@ func (k *timekeeper) advance(ctx context.Context) ([]ledger.Feed, error) {
 		// A feed may have been dated by a room clock that no store saw. One that is new here and seems old counts from now.
 		earliest := now
 		for _, f := range ended {
-			if f.Rev > u.HeadsRev && !f.Deleted && f.RetainedFrom() > 0 {
+			if dated := !f.Deleted && f.RetainedFrom() > 0; f.Rev > u.HeadsRev && dated && !k.wasCataloged(ctx, f) {
 				earliest = min(earliest, f.RetainedFrom())
 			}
 		}
@@ -76,8 +112,11 @@ func (k *timekeeper) advance(ctx context.Context) ([]ledger.Feed, error) {
 			u.Add(ledger.Interval{From: now, To: now})
 		}
 		u.HeadsRev = ledgerRev
-		if err := ledger.WriteUptime(ctx, k.kv, rev, u); !errors.Is(err, ledger.ErrChanged) {
-			return ended, errors.Join(err, k.watch(ctx))
+		if err = ledger.WriteUptime(ctx, k.kv, rev, u); err == nil {
+			err = ledger.DateUnclosed(ctx, k.kv, unclosed, now)
+		}
+		if !errors.Is(err, ledger.ErrChanged) {
+			return append(ended, unclosed...), errors.Join(err, k.watch(ctx))
 		}
 	}
 }

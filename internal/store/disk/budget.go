@@ -19,31 +19,30 @@ var ErrFull = errors.New("the disk is full")
 
 // A priority says how much of a nearly full disk a write may use. Deleting a recording
 // takes writes of its own, and they must succeed when media is refused.
-type priority int
+type priority struct {
+	// bytes and inodes are the shares of the reserve that the write may use, after all free space.
+	bytes, inodes float64
+}
 
-const (
+var (
 	// media stops while the share of --keep-free is still free.
-	media priority = iota
-	// urgent is media that a cold start or a recovery waits for. It may use all free space, and a quarter of the reserve.
-	urgent
-	// metadata is a small pack without media: a tombstone, a checkpoint or the catalog's pages.
-	// It may use all free space, and half of the reserve.
-	metadata
-	// replacement takes the place of a larger or equal file. It may use all of the reserve,
-	// since it gives back what it takes.
-	replacement
+	media = priority{}
+	// metadata is a pack without media, such as a checkpoint or the catalog's pages.
+	metadata = priority{0.25, 0.25}
+	// urgent is a pack that a cold start or a recovery waits for.
+	urgent = priority{0.375, 0.375}
+	// deletion is a pack of tombstones, which no other pack must keep out.
+	deletion = priority{0.5, 0.5}
+	// replacement takes the place of a larger or equal file, and so gives back what it takes.
+	replacement = priority{1, 1}
 )
 
-// maxMetadata is the size in bytes of the largest pack that counts as metadata.
-const maxMetadata = 512 << 10
-
 func priorityOf(id feed.PackID, data []byte) priority {
-	if len(data) > maxMetadata {
+	switch entries, err := pack.Contents(id, data); {
+	case err != nil || slices.ContainsFunc(entries, isMedia):
 		return media
-	}
-	entries, err := pack.Contents(id, data)
-	if err != nil || slices.ContainsFunc(entries, isMedia) {
-		return media
+	case slices.ContainsFunc(entries, func(e pack.Entry) bool { return e.Kind == pack.Tombstone }):
+		return deletion
 	}
 	return metadata
 }
@@ -135,14 +134,8 @@ func (b *budget) useReserve(bytes int, p priority, write func() error) error {
 	b.writing.Lock()
 	defer b.writing.Unlock()
 	defer b.refill()
-	available := b.reserve.Held()
-	switch p {
-	case urgent:
-		available = available.Minus(b.reserveSize.Times(0.75))
-	case metadata:
-		available = available.Minus(b.reserveSize.Times(0.5))
-	default:
-	}
+	kept := space.Amount{Bytes: b.reserveSize.Times(1 - p.bytes).Bytes, Inodes: b.reserveSize.Times(1 - p.inodes).Inodes}
+	available := b.reserve.Held().Minus(kept)
 	// The slack is for the pack range's folder, blocks that are partly used, and the file system's own records.
 	need := space.Amount{Bytes: int64(bytes+bytes/4) + 256<<10, Inodes: 2}
 	free, _, _ := space.Of(b.dir)
@@ -150,13 +143,14 @@ func (b *budget) useReserve(bytes int, p priority, write func() error) error {
 	return write()
 }
 
-// RefillReserve gives space that has been freed to the reserve, if that is short of any.
-func (d *Disk) RefillReserve() {
+// UseFreedSpace gives space that has been freed to the reserve, if that is short of any, and then to the packs in the overflow.
+func (d *Disk) UseFreedSpace() error {
 	if b := d.space; *b.lacking.Load() != (space.Amount{}) {
 		b.writing.Lock()
-		defer b.writing.Unlock()
 		b.refill()
+		b.writing.Unlock()
 	}
+	return d.drainOverflow()
 }
 
 // Space returns how much more media fits, and the file system's size. Both are zero if they cannot be measured.

@@ -3,6 +3,7 @@
 //	packs/WRITER-FIRST/SEQ
 //	packs/WRITER-FIRST/emptied   the pack range's packs that hold nothing any more, and have no file
 //	packs/WRITER-FIRST/summary   a cache of which rooms are in them
+//	packs/overflow.zip           packs without media, for which there was no inode
 //	disk-id                      tells this folder from another store's
 //	reserve/                     space that is set aside for deleting recordings on a full disk
 //
@@ -13,10 +14,12 @@ package disk
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -38,6 +41,7 @@ type Disk struct {
 	id              string
 	opened          atomic.Pointer[os.File] // packs, which is held open so that no later folder gets its inode
 	space           *budget
+	overflow        overflow
 	puts            singleflight.Group
 	built           sync.Map // the pack ranges whose folders are known to be durable
 }
@@ -87,19 +91,50 @@ func (d *Disk) put(id feed.PackID, data []byte, least priority) error {
 			// Whoever named it may have died before the name was synced.
 			return nil, d.syncRange(pack.RangeOf(id))
 		}
-		return nil, d.write(id, data, max(least, priorityOf(id, data)))
+		return nil, d.add(id, data, least)
 	})
 	return err
 }
 
+// add saves a pack that has no file.
+func (d *Disk) add(id feed.PackID, data []byte, least priority) error {
+	p := priorityOf(id, data)
+	if p == media {
+		return d.write(id, data, least)
+	}
+	if p.bytes < least.bytes {
+		p = least
+	}
+	overflowed, err := d.overflowed()
+	if err != nil {
+		return err
+	}
+	if overflowed[id] == nil {
+		if err := d.write(id, data, p); !errors.Is(err, ErrFull) {
+			return err
+		}
+	}
+	return d.addToOverflow(id, data, p)
+}
+
 // Replace is Put for a pack whose copy is damaged or is to be erased. That stays
 // until the new one is whole. It works on a disk that is full.
-func (d *Disk) Replace(id feed.PackID, data []byte) error { return d.write(id, data, replacement) }
+func (d *Disk) Replace(id feed.PackID, data []byte) error {
+	replaced, err := d.replaceInOverflow(id, data)
+	if _, noFile := os.Stat(d.Path(id)); err != nil || replaced && noFile != nil { // A crash may have left it in both places.
+		return err
+	}
+	return d.write(id, data, replacement)
+}
 
 func (d *Disk) write(id feed.PackID, data []byte, p priority) error {
 	if bytes.Equal(data, emptyPack(id)) {
 		return d.Empty(pack.RangeOf(id), id.Seq)
 	}
+	return d.writeFile(id, data, p)
+}
+
+func (d *Disk) writeFile(id feed.PackID, data []byte, p priority) error {
 	holes, size := pack.Holes(id, data), len(data)
 	for _, hole := range holes {
 		size -= int(hole.Size)
@@ -163,8 +198,12 @@ func (d *Disk) syncRange(s pack.Range) error {
 
 // ReadAt fills buf from a pack, unverified.
 func (d *Disk) ReadAt(id feed.PackID, buf []byte, offset uint32) error {
-	f, err := os.Open(d.Path(id))
+	f, data, err := d.find(id)
 	if err != nil {
+		return err
+	}
+	if f == nil {
+		_, err = bytes.NewReader(data).ReadAt(buf, int64(offset))
 		return err
 	}
 	defer f.Close()
@@ -174,15 +213,14 @@ func (d *Disk) ReadAt(id feed.PackID, buf []byte, offset uint32) error {
 
 // Get returns a whole pack, unverified, for the caller to release.
 func (d *Disk) Get(id feed.PackID) (*Buffer, error) {
-	f, length, err := d.open(id)
-	if errors.Is(err, fs.ErrNotExist) && d.isEmptied(id) {
-		empty := emptyPack(id)
-		buf := NewBuffer(len(empty))
-		copy(buf.Data, empty)
-		return buf, nil
-	}
+	f, data, length, err := d.open(id)
 	if err != nil {
 		return nil, err
+	}
+	if f == nil {
+		buf := NewBuffer(len(data))
+		copy(buf.Data, data)
+		return buf, nil
 	}
 	defer f.Close()
 	buf := NewBuffer(length)
@@ -198,13 +236,9 @@ func (d *Disk) Get(id feed.PackID) (*Buffer, error) {
 
 // Tail returns the last size bytes of a pack, unverified, or all if it is shorter.
 func (d *Disk) Tail(id feed.PackID, size int) ([]byte, error) {
-	f, length, err := d.open(id)
-	if errors.Is(err, fs.ErrNotExist) && d.isEmptied(id) {
-		empty := emptyPack(id)
-		return empty[max(0, len(empty)-size):], nil
-	}
-	if err != nil {
-		return nil, err
+	f, data, length, err := d.open(id)
+	if f == nil {
+		return bytes.Clone(data[max(0, len(data)-size):]), err
 	}
 	defer f.Close()
 	tail := make([]byte, min(size, length))
@@ -212,20 +246,36 @@ func (d *Disk) Tail(id feed.PackID, size int) ([]byte, error) {
 	return tail, err
 }
 
-func (d *Disk) open(id feed.PackID) (f *os.File, length int, err error) {
-	if f, err = os.Open(d.Path(id)); err != nil {
-		return nil, 0, err
+// find returns a pack's file, or else its bytes in the overflow.
+func (d *Disk) find(id feed.PackID) (*os.File, []byte, error) {
+	f, err := os.Open(d.Path(id))
+	if !errors.Is(err, fs.ErrNotExist) {
+		return f, nil, err
+	}
+	if overflowed, err := d.overflowed(); err != nil || overflowed[id] != nil {
+		return nil, overflowed[id], err
+	}
+	f, err = os.Open(d.Path(id)) // It may have just left the overflow.
+	return f, nil, err
+}
+
+// open is find with the file's length. It also returns the bytes of a pack that was emptied.
+func (d *Disk) open(id feed.PackID) (f *os.File, data []byte, length int, err error) {
+	if f, data, err = d.find(id); errors.Is(err, fs.ErrNotExist) && d.isEmptied(id) {
+		return nil, emptyPack(id), 0, nil
+	} else if f == nil {
+		return nil, data, 0, err
 	}
 	info, err := f.Stat()
 	if err != nil {
-		return nil, 0, errors.Join(err, f.Close())
+		return nil, nil, 0, errors.Join(err, f.Close())
 	}
-	return f, int(min(info.Size(), pack.MaxSize)), nil
+	return f, nil, int(min(info.Size(), pack.MaxSize)), nil
 }
 
 // Delete removes a pack. A loss of power may bring it back.
 func (d *Disk) Delete(id feed.PackID) error {
-	err := os.Remove(d.Path(id))
+	err := d.DeleteFile(id)
 	if d.isEmptied(id) {
 		return d.writeTombstones(pack.RangeOf(id), []uint64{id.Seq}, func(feed.PackID) uint32 { return 0 })
 	}
@@ -234,19 +284,34 @@ func (d *Disk) Delete(id feed.PackID) error {
 
 // Ranges returns the pack ranges that have ever held a pack.
 func (d *Disk) Ranges() ([]pack.Range, error) {
+	shared, unread := d.overflowRanges()
 	entries, err := os.ReadDir(d.packs)
-	var packRanges []pack.Range
+	packRanges := slices.Collect(maps.Keys(shared))
 	for _, e := range entries {
 		var s pack.Range
-		if _, err := fmt.Sscanf(e.Name(), rangeName, &s.Writer, &s.First); err == nil {
+		if _, err := fmt.Sscanf(e.Name(), rangeName, &s.Writer, &s.First); err == nil && !shared[s] {
 			packRanges = append(packRanges, s)
 		}
+	}
+	return packRanges, cmp.Or(err, unread)
+}
+
+func (d *Disk) overflowRanges() (map[pack.Range]bool, error) {
+	overflowed, err := d.overflowed()
+	packRanges := map[pack.Range]bool{}
+	for id := range overflowed {
+		packRanges[pack.RangeOf(id)] = true
 	}
 	return packRanges, err
 }
 
 // RangesWhere returns, in no order, those of [Disk.Ranges] that are wanted. It is quick even with millions, and holds only those in memory.
 func (d *Disk) RangesWhere(wanted func(pack.Range) bool) (packRanges []pack.Range, _ error) {
+	shared, err := d.overflowRanges()
+	if err != nil {
+		return nil, err
+	}
+	packRanges = slices.DeleteFunc(slices.Collect(maps.Keys(shared)), func(s pack.Range) bool { return !wanted(s) })
 	dir, err := os.Open(d.packs)
 	if err != nil {
 		return nil, err
@@ -258,7 +323,7 @@ func (d *Disk) RangesWhere(wanted func(pack.Range) bool) (packRanges []pack.Rang
 			writer, first, _ := strings.Cut(name, "-")
 			w, err1 := strconv.ParseUint(writer, 16, 64)
 			f, err2 := strconv.ParseUint(first, 10, 64)
-			if s := (pack.Range{Writer: w, First: f}); err1 == nil && err2 == nil && wanted(s) {
+			if s := (pack.Range{Writer: w, First: f}); cmp.Or(err1, err2) == nil && wanted(s) && !shared[s] {
 				packRanges = append(packRanges, s)
 			}
 		}
@@ -281,9 +346,15 @@ func (d *Disk) List(s pack.Range) ([]uint64, error) {
 
 // Files is List without the packs that are only tombstones.
 func (d *Disk) Files(s pack.Range) (seqs []uint64, _ error) {
+	overflowed, unread := d.overflowed() // This comes first, so that a pack that leaves it meanwhile is not missed.
+	for id := range overflowed {
+		if pack.RangeOf(id) == s {
+			seqs = append(seqs, id.Seq)
+		}
+	}
 	entries, err := os.ReadDir(d.folder(s))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		err = nil
 	}
 	for _, e := range entries {
 		if seq, err := strconv.ParseUint(e.Name(), 10, 64); err == nil {
@@ -291,5 +362,5 @@ func (d *Disk) Files(s pack.Range) (seqs []uint64, _ error) {
 		}
 	}
 	slices.Sort(seqs)
-	return seqs, err
+	return slices.Compact(seqs), cmp.Or(err, unread)
 }

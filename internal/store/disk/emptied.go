@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/store/pack"
@@ -54,7 +55,12 @@ func (d *Disk) emptied(s pack.Range) (seqs []uint64) {
 
 // Empty puts empty packs in the place of some in a pack range, whether it has those or not. It works on a disk that is full.
 func (d *Disk) Empty(packRange pack.Range, seqs ...uint64) error {
-	return d.space.use(emptiedSize, replacement, func() error { return d.markEmptied(packRange, seqs) })
+	err := d.space.use(emptiedSize, replacement, func() error { return d.markEmptied(packRange, seqs) })
+	if err != nil {
+		return err
+	}
+	_, err = d.removeFromOverflow(func(id feed.PackID) bool { return pack.RangeOf(id) == packRange && slices.Contains(seqs, id.Seq) })
+	return errors.Join(err, d.unlink(packRange, seqs)) // One may have left the overflow meanwhile.
 }
 
 // markEmptied replaces packs' files by tombstones. The tombstones are durable before a file is removed.
@@ -65,12 +71,7 @@ func (d *Disk) markEmptied(packRange pack.Range, seqs []uint64) error {
 	if err := errors.Join(d.writeTombstones(packRange, seqs, tombstoneOf), d.syncRange(packRange)); err != nil {
 		return err
 	}
-	for _, seq := range seqs {
-		if err := d.DeleteFile(packRange.Pack(seq)); err != nil {
-			return err
-		}
-	}
-	return nil
+	return d.unlink(packRange, seqs) // The reserve takes back at once what this frees.
 }
 
 func (d *Disk) writeTombstones(packRange pack.Range, seqs []uint64, tombstone func(feed.PackID) uint32) error {
@@ -86,14 +87,22 @@ func (d *Disk) writeTombstones(packRange pack.Range, seqs []uint64, tombstone fu
 
 // HasFile reports whether a pack is here, and not as a tombstone alone.
 func (d *Disk) HasFile(id feed.PackID) bool {
+	overflowed, _ := d.overflowed()
 	_, err := os.Stat(d.Path(id))
-	return err == nil
+	return err == nil || overflowed[id] != nil
 }
 
-// DeleteFile removes a pack's file, if it has one, and leaves its tombstone.
+// DeleteFile removes a pack's bytes, if they are here, and leaves its tombstone.
 func (d *Disk) DeleteFile(id feed.PackID) error {
-	if err := os.Remove(d.Path(id)); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	_, err := d.removeFromOverflow(func(held feed.PackID) bool { return held == id })
+	return errors.Join(err, d.unlink(pack.RangeOf(id), []uint64{id.Seq}))
+}
+
+func (d *Disk) unlink(packRange pack.Range, seqs []uint64) error {
+	for _, seq := range seqs {
+		if err := os.Remove(d.Path(packRange.Pack(seq))); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	return nil
 }

@@ -38,7 +38,7 @@ func (d *Disk) Reopen() (replaced bool, _ error) {
 	if err := d.makeFolders(); err != nil {
 		return true, err
 	}
-	d.space.lacking.Store(&d.space.reserveSize) // RefillReserve finds out what is left of it.
+	d.space.lacking.Store(&d.space.reserveSize) // UseFreedSpace finds out what is left of it.
 	if d.id != "" {
 		_ = d.saveID(d.id) // Without it, the next start draws another.
 	}
