@@ -215,7 +215,9 @@ const lengthHeader = "Kiteline-Needs-Length"
 
 // needsLength reports whether only a stated length can show that a response broke off.
 // HTTP/1.0 has no chunks, so there a body without one ends when the connection does, for whatever reason.
-func needsLength(r *http.Request) bool { return !r.ProtoAtLeast(1, 1) || r.Header.Get(lengthHeader) != "" }
+func needsLength(r *http.Request) bool {
+	return !r.ProtoAtLeast(1, 1) || r.Header.Get(lengthHeader) != ""
+}
 
 type writerFunc func([]byte) (int, error)
 
