@@ -213,3 +213,39 @@ func TestAPauseOfTheOnlyRelayLeavesNoGap(t *testing.T) {
 		}
 	}
 }
+
+// Nothing passes between the relay and control. So the kick cannot be acknowledged, but the feed obeys it at once.
+//
+//e2e:cores 2
+func TestAKickBindsTheFeedWhileControlDoesNotHearTheRelay(t *testing.T) {
+	if !inOwnNetwork(t) {
+		return
+	}
+	c := startOpenManualCell(t)
+	id := c.openShow(2)
+	c.expectSpeakers(id, 2)
+	for _, control := range c.ofRole(ledger.Control) {
+		c.dropHeartbeats(c.node("relay-0"), control)
+	}
+	c.cutFromLedger("relay-0")
+	c.cutFromControl("relay-0")
+	time.Sleep(5 * time.Second)
+
+	asked := time.Now()
+	kick := singleTry{
+		method: http.MethodPost, url: c.API[0] + "/v1/rooms/" + string(id) + "/changes",
+		token: c.AdminToken, key: "key", body: `{"op":"kick","speaker":2}`,
+	}
+	if kick.send().status == http.StatusOK {
+		t.Error("a kick that no relay has heard of is acknowledged")
+	}
+	answered := time.Now()
+	time.Sleep(3 * time.Second)
+	shell(t, "nft delete table ip cut; nft delete table ip deaf")
+	eventually(t, "the kick's acknowledgement", func() bool { return kick.send().status == http.StatusOK })
+	ended := time.Now()
+	must(c.operator.EndRoom(t.Context(), id))
+	moved := c.lastMoves(id)
+	expectKeptUntil(t, moved[0], ended, time.Now())
+	expectKeptUntil(t, moved[1], asked, answered)
+}

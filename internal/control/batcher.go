@@ -69,9 +69,8 @@ type Request struct {
 type Batcher struct {
 	cell      *cell.Cell
 	admission *admission.Controller
-	reaches   func(relay string) bool // Whether that has lately answered this node on the mesh.
-	upgrading func() bool             // Whether the cell may have nodes of the format before.
-	webhook   bool                    // Whether events go into the webhook's outbox.
+	upgrading func() bool // Whether the cell may have nodes of the format before.
+	webhook   bool        // Whether events go into the webhook's outbox.
 	// Salts returns the ledger's [ledger.RoomIDSalts]. By default there are none.
 	Salts func(context.Context) (ledger.Salts, error)
 }
@@ -79,7 +78,7 @@ type Batcher struct {
 // NewBatcher returns a batcher that admits to c as a allows.
 func NewBatcher(c *cell.Cell, a *admission.Controller) *Batcher {
 	return &Batcher{
-		cell: c, admission: a, reaches: func(string) bool { return true }, upgrading: func() bool { return false },
+		cell: c, admission: a, upgrading: func() bool { return false },
 		Salts: func(context.Context) (ledger.Salts, error) { return "", nil },
 	}
 }
@@ -192,7 +191,7 @@ func (b *Batcher) decide(
 				r.Event, r.Refusal = u.change(r)
 			}
 		}
-		if (u.Revocations || u.deferred) && u.awaitsPosition(byRoom[file.ID][0]) {
+		if u.Revocations && u.awaitsPosition(byRoom[file.ID][0]) {
 			continue
 		}
 		if u.Revocations {
@@ -214,9 +213,8 @@ func (b *Batcher) decide(
 type update struct {
 	ledger.Amendment
 	*Batcher
-	now      clock.Time
-	altered  bool
-	deferred bool // A revocation is refused for now.
+	now     clock.Time
+	altered bool
 }
 
 // errNewCatalog reaches no client.
@@ -307,12 +305,6 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 	if err == nil && !u.Seats.CanRemember(event, &next) {
 		return room.Event{}, refuse(api.Unavailable,
 			"the recording of room %s is too many changes behind; ask again when it has caught up, with the same key", u.ID)
-	}
-	if err == nil && next.Silences(&u.Seats) {
-		if notYet := cmp.Or(u.unplaceable(c.Op), u.untellable(c.Op)); notYet != nil {
-			u.deferred = true
-			return room.Event{}, notYet
-		}
 	}
 	if refusal = cmp.Or(refusal, u.checkRestream(r.Restream)); refusal == nil {
 		var takes bool

@@ -225,7 +225,6 @@ type server struct {
 	limiters  *otter.Cache[any, *rate.Limiter]
 
 	requested atomic.Bool // An API request has passed its guard since trackPresence last looked.
-	reported  sync.Map    // When each relay, by its name, last answered trackPresence.
 }
 
 func newServer(
@@ -253,7 +252,7 @@ func newServer(
 func (s *server) work(ctx context.Context) {
 	var wg sync.WaitGroup
 	batcher := NewBatcher(s.cell, s.admission)
-	batcher.reaches, batcher.Salts, batcher.upgrading = s.reaches, s.roomIDSalts, s.upgrading.Load
+	batcher.Salts, batcher.upgrading = s.roomIDSalts, s.upgrading.Load
 	batcher.webhook = s.config.Webhook != ""
 	wg.Go(func() { s.queue.serve(ctx, batcher, s.ledger, s.clock, ledger.BatchInterval) })
 	wg.Go(func() { s.signals.follow(ctx) })

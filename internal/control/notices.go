@@ -197,8 +197,11 @@ func (n *notice) beforeCutoff(began time.Time) bool {
 	p, now := &n.state.Placement, n.monotonic.Now()
 	present := n.health.Reached(now, p.Relay.Node, p.Relay.Run)
 	return slices.ContainsFunc(n.state.Seats.Revocations.Latest, func(x room.Revocation) bool {
-		// Both relays' clocks had reached the position before the revocation was written. Only an end's may be older than longestErasure.
+		// The relays' clocks had reached a position that they reported before the revocation was written.
 		waited := time.Since(began) > min(x.Cutoff.At.Sub(x.Relayed), longestErasure+room.NoticeTime)
+		if x.Cutoff.Estimated {
+			waited = n.clock.Now().Sub(x.Cutoff.At) > room.MaxClockError || time.Since(began) > room.MaxClockError+room.NoticeTime
+		}
 		if waited || present.Sub(x.Cutoff.At) > longestErasure {
 			return false
 		}

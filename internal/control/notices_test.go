@@ -116,3 +116,20 @@ func TestARevocationThatARelayHasMissedIsAcknowledgedOnlyAfterItsCutoff(t *testi
 		t.Errorf("%v before its cutoff, the kick gets %v", cutoff.At.Sub(s.clock.Now()), refusal)
 	}
 }
+
+// The clock of a relay that was not heard may be behind the one that dated the revocation.
+func TestAnEstimatedCutoffIsOutwaitedByAnyErrorOfTheClocks(t *testing.T) {
+	f := newFront(t, Config{})
+	id, _ := f.show(1)
+	s, r := f.servers[0], &Request{Room: id, Key: "key", Change: room.Change{Op: room.Kick, Speaker: 2, By: room.Host}}
+	s.sendSeats = func(context.Context, string, room.Assignment, *ledger.Room) error { return nil }
+	if refusal := s.queue.submit(t.Context(), r); refusal != nil {
+		t.Fatal(refusal)
+	}
+	p, decided := &r.State.Placement, s.clock.Now()
+	placeRevocations(&r.State.Seats, 0, p, room.Position{}, decided)
+	p.Relay, p.Standby, p.Sources = room.Assignment{}, room.Assignment{}, nil
+	if refusal := s.notify(t.Context(), r); refusal != nil || s.clock.Now().Sub(decided) < room.NoticeTime+room.MaxClockError {
+		t.Errorf("%v after its decision, the kick gets %v", s.clock.Now().Sub(decided), refusal)
+	}
+}

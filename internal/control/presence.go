@@ -72,17 +72,10 @@ func (s *server) askRelay(ctx context.Context, now clock.Time, relay ledger.Node
 		slog.Debug("no presence report", "peer", relay.Name, "err", err)
 		return
 	}
-	s.reported.Store(relay.Name, time.Now())
 	select {
 	case reports <- relayReport{report, relay.Name, now}:
 	case <-ctx.Done():
 	}
-}
-
-// reaches reports whether a relay has answered one of the last requests for its report.
-func (s *server) reaches(relay string) bool {
-	at, ok := s.reported.Load(relay)
-	return ok && time.Since(at.(time.Time)) < 3*presenceInterval
 }
 
 // applyTimeouts enters the changes in their rooms' order, for each room that is still as the tracker saw it.

@@ -54,20 +54,28 @@ func (c *cutRoom) ask(r control.Request) (room.Position, api.Code) {
 		return room.Position{}, r.Refusal.Code
 	}
 	state, _ := c.Mirror.Room(c.id)
-	return state.Seats.Revocations.Latest[0].Position, ""
+	latest := state.Seats.Revocations.Latest
+	return latest[len(latest)-1].Position, ""
 }
 
-func TestARevocationWaitsUntilOneOfTheRoomsNodesIsHeard(t *testing.T) {
-	for _, heard := range [][]string{{"relay-0", "relay-1"}, {"mixer-0"}} {
-		c := newCutRoom(t)
-		c.Pass(20 * time.Second)
-		if _, code := c.askToEnd(); code != api.Unavailable {
-			t.Fatalf("20 s into the cut, an end that would erase those 20 s gets %q", code)
-		}
-		c.hear(heard...)
-		healed := c.Now
-		if at, code := c.askToEnd(); code != "" || at.Relayed < healed && at.Composed < uint64(healed) {
-			t.Errorf("with %v heard again, the same request gets %q and the position %+v", heard, code, at)
+// wantTaken fails unless a revocation is made, with a position that neither erases what was said before it nor lies after it.
+func (c *cutRoom) wantTaken(r *control.Request) {
+	c.Helper()
+	asked := c.Now
+	if at, code := c.ask(*r); code != "" || asked.Sub(at.Relayed) > time.Second || at.Relayed > c.Now {
+		c.Errorf("%s gets %q, and a position %v before it", r.Change.Op, code, asked.Sub(at.Relayed))
+	}
+}
+
+func TestAnyoneCanBeTakenOffTheAirInACutOfAnyLength(t *testing.T) {
+	for _, op := range []room.Op{room.Kick, room.Mute, room.Leave, room.Backstage, room.MuteVideo, room.End} {
+		for _, length := range []time.Duration{3 * time.Second, 20 * time.Second, 2 * time.Minute} {
+			for _, heard := range [][]string{nil, {"relay-0"}, {"relay-0", "relay-1"}, {"mixer-0"}} {
+				c := newCutRoom(t)
+				c.Pass(length)
+				c.hear(heard...)
+				c.wantTaken(c.Changing(c.id, op, 2))
+			}
 		}
 	}
 }
@@ -84,20 +92,6 @@ func TestARevocationInALongCutKeepsWhatWasSaid(t *testing.T) {
 	}
 }
 
-func TestAMuteWaitsOutACutOfAnyLength(t *testing.T) {
-	c := newCutRoom(t)
-	mute := *c.Changing(c.id, room.Mute, 2)
-	c.Pass(2 * time.Minute)
-	if at, code := c.ask(mute); code != api.Unavailable {
-		t.Fatalf("2 min into the cut, a mute gets %q and the position %+v", code, at)
-	}
-	c.hear("relay-0")
-	c.Pass(time.Second)
-	if at, code := c.ask(mute); code != api.Unavailable && c.Now.Sub(at.Relayed) > 3*time.Second {
-		t.Fatalf("with one of its relays heard again, the mute gets %q and a position %v ago", code, c.Now.Sub(at.Relayed))
-	}
-}
-
 func TestAControlNodeThatStartedInACutErasesNothing(t *testing.T) {
 	c := newCutRoom(t)
 	c.Pass(PlanInterval)
@@ -106,13 +100,8 @@ func TestAControlNodeThatStartedInACutErasesNothing(t *testing.T) {
 		c.Beat(c.Node(name))
 	}
 	c.Pass(10 * time.Second)
-	if _, code := c.ask(*c.Changing(c.id, room.Kick, 2)); code != api.Unavailable {
-		t.Fatalf("a kick gets %q", code)
-	}
-	asked := c.Now
-	if at, code := c.askToEnd(); code != "" || asked.Sub(at.Relayed) > time.Second || at.Relayed > c.Now {
-		t.Errorf("an end gets %q, and a position %v before it", code, asked.Sub(at.Relayed))
-	}
+	c.wantTaken(c.Changing(c.id, room.Kick, 2))
+	c.wantTaken(c.end)
 }
 
 func TestARevocationGetsNoOldPositionThoughNobodyOrOnlyTheRelaysAreOverdue(t *testing.T) {
@@ -123,28 +112,16 @@ func TestARevocationGetsNoOldPositionThoughNobodyOrOnlyTheRelaysAreOverdue(t *te
 			n.Dead = n.Dead || deaf
 		}
 		c.Pass(12 * time.Second)
-		if at, code := c.ask(*c.Changing(c.id, room.Kick, 2)); code != api.Unavailable {
-			t.Errorf("deaf %v: a kick gets %q and a position %v ago", deaf, code, c.Now.Sub(at.Relayed))
-		}
-		if at, code := c.askToEnd(); code != "" || c.Now.Sub(at.Relayed) > time.Second {
-			t.Errorf("deaf %v: an end gets %q and a position %v ago", deaf, code, c.Now.Sub(at.Relayed))
-		}
+		c.wantTaken(c.Changing(c.id, room.Kick, 2))
+		c.wantTaken(c.end)
 	}
 }
 
-func TestARevocationWaitsForARelayThatWasNeverHeard(t *testing.T) {
+func TestARevocationHasAPositionThoughARelayWasNeverHeard(t *testing.T) {
 	w := NewWorld(t, Config{}, 2, 1)
 	id := w.Open(1, Pairs)[0]
 	r, _ := w.Mirror.Room(id)
 	w.Node(r.Placement.Standby.Node).Dead, w.Node(r.Placement.Relay.Node).Report.Relayed = true, w.Now
 	w.Pass(heartbeat.Interval(ledger.Relay))
-	mute := w.Changing(id, room.Mute, 2)
-	again := *mute
-	if w.Ask(mute); CodeOf(mute) != api.Unavailable {
-		t.Errorf("a mute that would have no position gets %v", mute.Refusal)
-	}
-	w.Pass(2 * time.Second)
-	if at, code := (&cutRoom{World: w, id: id}).ask(again); code != "" || at.Relayed == 0 {
-		t.Errorf("once the standby has lost the room, the mute gets %q and the position %+v", code, at)
-	}
+	(&cutRoom{World: w, id: id}).wantTaken(w.Changing(id, room.Mute, 2))
 }

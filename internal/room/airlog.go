@@ -108,6 +108,8 @@ type Cutoff struct {
 	At      clock.Time            `json:"at"`
 	Sources [2]uint64             `json:"sources"`         // of the primary and the standby, or 0
 	Leaves  [2 * MaxLeaves]uint64 `json:"leaves,omitzero"` // likewise, for each leaf
+	// Estimated says that the relays were not heard, so the revocation's position is from a control node's clock.
+	Estimated bool `json:"estimated,omitempty"`
 }
 
 // AllSources returns the sources of all the room's relays, and zeros.
