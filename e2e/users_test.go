@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -79,4 +80,46 @@ func TestABanAndAHandOverHoldInTheTracksAndThroughARecovery(t *testing.T) {
 		users[who] = room.User{ID: user.ID}
 	}
 	checkTracks("after a recovery")
+}
+
+//e2e:cores 2
+func TestAFormerHostsStreamKeyTakesNoSeat(t *testing.T) {
+	t.Parallel()
+	ctx, film, c := t.Context(), broadcastFilm(t), planCell(t)
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	r := openRealRoom(c, cheapRealRoom)
+	successor := must(c.operator.Invite(ctx, r.ID)).Speaker
+	key := must(c.operator.As(r.HostToken).StreamKey(ctx, r.ID, api.StreamKeyRequest{Speaker: successor}))
+	early := startBroadcaster(t, film, key.URL+"/"+key.Key)
+	c.node("edge-0").awaitLog("an encoder has its seat")
+	must(c.operator.Change(ctx, r.ID, room.HandOver, successor))
+	if startBroadcaster(t, film, key.URL+"/"+key.Key).expectRefusal("made by a former host"); !early.running() {
+		t.Errorf("the hand-over has cut off an encoder: %s", &early.output)
+	}
+}
+
+//e2e:cores 2
+func TestAHandOverThatNoPartShowsOutlastsARecovery(t *testing.T) {
+	t.Parallel()
+	c, ctx := startOpenManualCell(t), t.Context()
+	r := c.createRoom(api.NewRoom{Engine: room.Synthetic})
+	successor := must(c.operator.Invite(ctx, r.ID))
+	killNodes(c.ofRole(ledger.Mixer)...)
+	eventually(t, "the hand-over", func() bool {
+		return singleTry{
+			method: http.MethodPost, url: c.API[0] + "/v1/rooms/" + string(r.ID) + "/changes",
+			token: r.HostToken, key: "key", body: `{"op":"hand_over","speaker":2}`,
+		}.send().status == http.StatusOK
+	})
+
+	controls := c.ofRole(ledger.Control)
+	wipeNodes(controls...)
+	startNodes(controls...)
+	must(c.recover())
+	awaitReady(controls...)
+	if code := c.refusalOf(func() error { _, err := c.operator.As(r.HostToken).Tracks(ctx, r.ID); return err }); code != api.Forbidden {
+		t.Fatalf("the former host lists the tracks, and gets %q", code)
+	}
+	await(t, "the new host's tracks", func() ([]api.Track, error) { return c.operator.As(successor.Token).Tracks(ctx, r.ID) })
 }

@@ -56,6 +56,7 @@ type Request struct {
 	Placement room.Placement // Of the room that was opened.
 	State     ledger.Room    // The room at the change, or later.
 
+	signed    clock.Time // see [ledger.Answer.Signed]
 	heldSince clock.Time // see awaitsPosition
 	written   bool       // by the round that answered it
 }
@@ -271,6 +272,7 @@ func (u *update) open(ask api.NewRoom, epoch ledger.KeyEpoch, searched *ledger.C
 func (u *update) change(r *Request) (room.Event, *api.Error) {
 	c, q, class := r.changeIn(&u.Seats), r.question(), u.classOf(r)
 	if earlier, ok := u.Answers[q]; ok {
+		r.signed = earlier.Signed
 		return outcome(earlier, r)
 	}
 	if u.Retired && !u.Deleted && u.TallyRev == 0 {
@@ -316,8 +318,11 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 		if next.Ended {
 			next.EndedAt = u.now
 		}
+		if c.Op == room.Invite || c.Op == room.Ask {
+			a.Signed, r.signed = u.now, u.now
+		}
 		next.Date(&u.Seats, u.now)
-		u.noteRestream(r, event.Version)
+		u.noteRestreams(r, &next)
 		u.paceRevocation(q.Caller, &next)
 		u.noteDepartures(&next)
 		u.enrol(&event, &next)

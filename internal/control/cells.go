@@ -202,5 +202,5 @@ func askCell[T any](ctx context.Context, s *server, c ledger.Cell, method, path 
 
 // asHolder returns the header with which to ask another cell on behalf of the request's holder.
 func (s *server) asHolder(ctx context.Context) http.Header {
-	return http.Header{"Authorization": {"Bearer " + s.signFor(holder(ctx).Holder)}}
+	return http.Header{"Authorization": {"Bearer " + s.signAt(holder(ctx).Holder, s.clock.Now())}}
 }

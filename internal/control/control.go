@@ -124,7 +124,8 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	s.tracks, s.uploads = newTrackReaders(saved.Read), newUploads(saved.Write)
 	s.upgrading.Store(n.Ledger.Superblock().Format < format.Version)
 	n.Webhook, n.Peers = config.Webhook != "", config.Peer
-	s.register = catalog.NewRegistrar(n.Ledger, saved.Write).Register
+	registrar := catalog.NewRegistrar(n.Ledger, saved.Write)
+	s.register, s.registerHost = registrar.Register, registrar.RegisterHost
 	capacity := func() api.Capacity {
 		c := s.admission.Capacity()
 		if bucket.Lacking(n, saved, bucket.Quorum) != nil { // No opening can be saved, so new rooms must go to other cells.
@@ -199,13 +200,14 @@ type server struct {
 	salts      atomic.Pointer[ledger.Salts] // See roomIDSalts.
 	metrics    *metrics
 
-	catalog     *catalog.Catalog
-	deleter     *catalog.Deleter
-	tracks      *trackReaders
-	uploads     *uploads
-	register    func(context.Context, room.ID, *feed.Head) error // See [catalog.Registrar].
-	upgrading   atomic.Bool                                      // The ledger has the format before. See upgrade.go.
-	lastCatalog atomic.Pointer[ledger.Catalog]                   // that the batcher has seen
+	catalog      *catalog.Catalog
+	deleter      *catalog.Deleter
+	tracks       *trackReaders
+	uploads      *uploads
+	register     func(context.Context, room.ID, *feed.Head) error // See [catalog.Registrar].
+	registerHost func(context.Context, room.ID, room.Participants) error
+	upgrading    atomic.Bool                    // The ledger has the format before. See upgrade.go.
+	lastCatalog  atomic.Pointer[ledger.Catalog] // that the batcher has seen
 
 	sendSeats    func(ctx context.Context, via string, to room.Assignment, r *ledger.Room) error
 	memberStates func(context.Context, ledger.Members) map[string]ledgermember.Health
@@ -244,6 +246,7 @@ func newServer(
 	}
 	s.lastCatalog.Store(new(ledger.Catalog))
 	s.register = func(context.Context, room.ID, *feed.Head) error { return nil }
+	s.registerHost = func(context.Context, room.ID, room.Participants) error { return nil }
 	s.viewerKeys = token.NewViewerKeys(secret)
 	return s
 }

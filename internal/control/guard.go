@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -19,14 +18,9 @@ import (
 	"kiteline.dev/kiteline/internal/token"
 )
 
-// permitted lists who, besides the operator, may use a route that is meant for a role. Any guest
-// may have become the host, so the room has the last word; see roles.go.
-var permitted = map[token.Role][]token.Role{
-	token.Audience: {token.Audience, token.Guest, token.Host},
-	token.Guest:    {token.Guest, token.Host},
-	token.Host:     {token.Guest, token.Host},
-	moderator:      {token.Guest, token.Host},
-}
+// highestRanks has the highest that the holder of each kind of token can have.
+// Any guest may have become the host, so the room has the last word; see roles.go.
+var highestRanks = map[token.Role]room.Rank{token.Audience: room.RankViewer, token.Guest: room.RankHost, token.Host: room.RankHost}
 
 type clientKey struct{}
 
@@ -48,7 +42,7 @@ func hashOf(fields ...string) uint64 {
 }
 
 // guard checks the token before anything else of a request is read.
-func (s *server) guard(meantFor token.Role) func(huma.Context, func(huma.Context)) {
+func (s *server) guard(meantFor room.Rank) func(huma.Context, func(huma.Context)) {
 	return func(ctx huma.Context, next func(huma.Context)) {
 		c, refusal := s.authorize(ctx, meantFor)
 		if refusal == nil {
@@ -74,16 +68,16 @@ func writeRefusal(ctx huma.Context, refusal *api.Error) {
 	_ = json.NewEncoder(ctx.BodyWriter()).Encode(refusal) // The client may have gone.
 }
 
-// bearer returns the token of a request to a route that is meant for a role.
-func bearer(ctx huma.Context, meantFor token.Role) string {
+// bearer returns the token of a request to a route that is meant for a rank.
+func bearer(ctx huma.Context, meantFor room.Rank) string {
 	text, ok := strings.CutPrefix(ctx.Header("Authorization"), "Bearer ")
-	if !ok && ctx.Method() == http.MethodGet && meantFor == token.Guest {
+	if !ok && ctx.Method() == http.MethodGet && meantFor == room.RankGuest {
 		text = ctx.Query("access_token") // A browser's EventSource can set no header.
 	}
 	return text
 }
 
-func (s *server) authorize(ctx huma.Context, meantFor token.Role) (client, *api.Error) {
+func (s *server) authorize(ctx huma.Context, meantFor room.Rank) (client, *api.Error) {
 	text := bearer(ctx, meantFor)
 	if text == "" {
 		return client{}, refuse(api.Unauthorized, "this takes a token, in the header 'Authorization: Bearer TOKEN'")
@@ -100,7 +94,7 @@ func (s *server) authorize(ctx huma.Context, meantFor token.Role) (client, *api.
 		return c, refuse(api.Unauthorized, "%v", err)
 	case h.Role == token.Operator:
 		return c, nil
-	case !slices.Contains(permitted[meantFor], h.Role):
+	case highestRanks[h.Role] < meantFor:
 		return c, refuse(api.Forbidden, "that takes the %s's token, and this is the %s's", meantFor, h.Role)
 	case h.Room != room.ID(ctx.Param("room")):
 		return c, refuse(api.Forbidden, "the token is for another room")

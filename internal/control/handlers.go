@@ -11,6 +11,7 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/token"
@@ -64,11 +65,12 @@ func respond[T any](body T, refusal *api.Error) (*output[T], error) {
 func (s *server) sign(id room.ID, who room.Speaker, user room.User) string {
 	h := token.Speaker(id, who)
 	h.User = user
-	return s.signFor(h)
+	return s.signAt(h, s.clock.Now())
 }
 
-func (s *server) signFor(h token.Holder) string {
-	return s.tokens.Sign(h, s.clock.Now().Add(tokenLife).UTC())
+// signAt returns a token whose life begins at a time.
+func (s *server) signAt(h token.Holder, at clock.Time) string {
+	return s.tokens.Sign(h, at.Add(tokenLife).UTC())
 }
 
 func (s *server) describe(r ledger.Room) api.Room {
@@ -146,6 +148,11 @@ func (s *server) submit(ctx context.Context, r *Request) (room.Event, *api.Error
 	if refusal := s.queue.submit(ctx, r); refusal != nil {
 		return room.Event{}, cmp.Or(s.forgotten(ctx, id, refusal), s.recall(ctx, id, refusal))
 	}
+	if e := &r.Event; e.Op == room.HandOver { // A recovery would otherwise give the tracks back to the former host.
+		if err := s.registerHost(ctx, id, room.Participants{Host: e.Speaker, HostSince: e.Version}); err != nil {
+			return room.Event{}, refuse(api.Unavailable, "the hand-over is made, but: %v; ask again with the same %s", err, api.KeyHeader)
+		}
+	}
 	return r.Event, nil
 }
 
@@ -210,11 +217,14 @@ func (s *server) nameGuest(ctx context.Context, id room.ID, k Keyed, c room.Chan
 	if refusal := badInput(c.User.Validate()); refusal != nil {
 		return nil, reply(refusal)
 	}
-	event, refusal := s.submit(ctx, &Request{Room: id, Key: k.key(), Change: c})
+	r := &Request{Room: id, Key: k.key(), Change: c}
+	event, refusal := s.submit(ctx, r)
 	if refusal != nil {
 		return nil, reply(refusal)
 	}
-	return respond(api.Invitation{Event: event, Token: s.sign(id, event.Speaker, event.User)}, nil)
+	guest := token.Speaker(id, event.Speaker)
+	guest.User = event.User
+	return respond(api.Invitation{Event: event, Token: s.signAt(guest, cmp.Or(r.signed, s.clock.Now()))}, nil)
 }
 
 func (s *server) follow(ctx context.Context, in *struct {
@@ -238,12 +248,13 @@ func (s *server) follow(ctx context.Context, in *struct {
 	}
 	st := newStream(in.Room, holder(ctx).Speaker, in.After)
 	st.operator = holder(ctx).Role == token.Operator
-	user := holder(ctx).User
-	sign := func() string { return s.sign(st.room, st.who, user) }
+	renewed := token.Speaker(st.room, st.who)
+	renewed.User, renewed.Maker = holder(ctx).User, holder(ctx).Maker
+	sign := func() string { return s.signAt(renewed, s.clock.Now()) }
 	st.viewers.wanted = in.Viewers
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		_, w := humago.Unwrap(ctx)
-		held := bearer(ctx, token.Guest)
+		held := bearer(ctx, room.RankGuest)
 		st.lease = lease{expires: token.Expiry(held), outgoing: !s.tokens.Signs(held), sign: sign}
 		if forwarded(ctx.Context()) && r.Seats.Admits(st.who) {
 			w.Header().Set(admittedHeader, "1")

@@ -23,7 +23,6 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/pack"
-	"kiteline.dev/kiteline/internal/token"
 )
 
 const (
@@ -109,7 +108,7 @@ func (s *server) uploaded(op huma.Operation) huma.Operation {
 			return
 		}
 		if _, elsewhere := s.cells.Directory().Elsewhere(holder(ctx.Context()).Room); !elsewhere { // No guest evicts a host's upload.
-			if refusal := s.checkRole(ctx.Context(), token.Host); refusal != nil {
+			if refusal := s.checkRank(ctx.Context(), room.SetLayout.LowestRank()); refusal != nil {
 				writeRefusal(ctx, refusal)
 				return
 			}

@@ -32,6 +32,7 @@ var codes = []struct {
 	{room.ErrForbidden, api.Forbidden},
 	{room.ErrKickHost, api.Forbidden},
 	{room.ErrNotOwn, api.Forbidden},
+	{room.ErrUsersOwn, api.Forbidden},
 	{room.ErrOwnMute, api.Forbidden},
 	{room.ErrHostsMute, api.Forbidden},
 	{room.ErrOperatorsMute, api.Forbidden},

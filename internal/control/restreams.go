@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"slices"
 	"strconv"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -10,17 +11,16 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/restream"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/token"
 )
 
 // noRestream reaches a client as not_found. From the batcher, that would say that there is no such room.
 const noRestream api.Code = "no_restream"
 
 func (s *server) registerRTMP(a huma.API) {
-	huma.Register(a, created(ordered(s.route("POST /v1/rooms/{room}/restreams", token.Host, "Add a restream"))), s.addRestream)
-	huma.Register(a, s.route("GET /v1/rooms/{room}/restreams", token.Host, "List the restreams"), s.listRestreams)
-	huma.Register(a, ordered(s.route("DELETE /v1/rooms/{room}/restreams/{id}", token.Host, "Remove a restream")), s.removeRestream)
-	huma.Register(a, created(s.route("POST /v1/rooms/{room}/stream-keys", token.Host, "Make a stream key")), s.makeStreamKey)
+	huma.Register(a, created(ordered(s.route("POST /v1/rooms/{room}/restreams", room.Restream, "Add a restream"))), s.addRestream)
+	huma.Register(a, s.route("GET /v1/rooms/{room}/restreams", room.Restream, "List the restreams"), s.listRestreams)
+	huma.Register(a, ordered(s.route("DELETE /v1/rooms/{room}/restreams/{id}", room.Restream, "Remove a restream")), s.removeRestream)
+	huma.Register(a, created(s.route("POST /v1/rooms/{room}/stream-keys", room.SpeakFor, "Make a stream key")), s.makeStreamKey)
 }
 
 func (s *server) addRestream(ctx context.Context, in *keyedBody[api.NewRestream]) (*output[api.Restream], error) {
@@ -90,19 +90,22 @@ func (u *update) checkRestream(r *ledger.Restream) *api.Error {
 	return nil
 }
 
-// noteRestream adds to what will be written the destination that a request has added or removed, at a version.
-func (u *update) noteRestream(r *Request, version uint64) {
-	if r.Change.Restream == nil {
+// noteRestreams adds to what will be written the destinations that a request, which leads to next, has added or removed.
+func (u *update) noteRestreams(r *Request, next *room.Seats) {
+	if slices.Equal(u.Seats.Restreams, next.Restreams) {
 		return
 	}
 	if u.Restreams == nil {
 		u.Restreams = ledger.RestreamChanges{}
 	}
-	if r.Restream == nil {
-		u.Restreams[r.Change.Restream.Remove] = nil
-		return
+	for _, id := range u.Seats.Restreams {
+		if !slices.Contains(next.Restreams, id) {
+			u.Restreams[id] = nil
+		}
 	}
-	added := *r.Restream
-	added.ID, added.Changed = version, u.now
-	u.Restreams[version] = &added
+	if r.Restream != nil {
+		added := *r.Restream
+		added.ID, added.Changed = next.Version, u.now
+		u.Restreams[added.ID] = &added
+	}
 }

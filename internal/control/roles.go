@@ -15,9 +15,6 @@ import (
 // A token says which speaker its holder is. Whether that speaker is the host, or a moderator, is for the room to say.
 // So every speaker's token passes the guard of a route that is meant for those, and the role is checked in the room's own cell.
 
-// moderator is a role that a route can be meant for. No token has it.
-const moderator token.Role = "moderator"
-
 const orderedKey = "ordered"
 
 // ordered marks an operation that does nothing but submit a change. The batcher checks the caller's role at the change's place in
@@ -27,60 +24,81 @@ func ordered(op huma.Operation) huma.Operation {
 	return op
 }
 
-// requireRole is the middleware that checks the role for any other operation.
-func (s *server) requireRole(meantFor token.Role) func(huma.Context, func(huma.Context)) {
+// requireRank is the middleware that checks the rank for any other operation.
+// A guest's is left to the handler, since one who has just been kicked must still be told of that.
+func (s *server) requireRank(least room.Rank) func(huma.Context, func(huma.Context)) {
 	return func(ctx huma.Context, next func(huma.Context)) {
-		if ctx.Operation().Metadata[orderedKey] == nil {
-			if refusal := s.checkRole(ctx.Context(), meantFor); refusal != nil {
-				s.metrics.answered(refusal)
-				writeRefusal(ctx, refusal)
-				return
-			}
+		refusal := s.checkMaker(ctx.Context())
+		if refusal == nil && least > room.RankGuest && ctx.Operation().Metadata[orderedKey] == nil {
+			refusal = s.checkRank(ctx.Context(), least)
+		}
+		if refusal != nil {
+			s.metrics.answered(refusal)
+			writeRefusal(ctx, refusal)
+			return
 		}
 		next(ctx)
 	}
 }
 
-// checkRole refuses the request's holder unless they have a role, after every change that was acknowledged before the call.
-func (s *server) checkRole(ctx context.Context, meantFor token.Role) *api.Error {
+// checkRank refuses the request's holder unless they have at least a rank.
+func (s *server) checkRank(ctx context.Context, least room.Rank) *api.Error {
 	c := holder(ctx)
 	if c.Role == token.Operator {
 		return nil
 	}
+	switch seats, refusal := s.readRoles(ctx); {
+	case refusal != nil || seats.RankOf(c.Speaker) >= least:
+		return refusal
+	case seats.Bans(c.User.ID):
+		return refusalOf(c.Room, room.ErrBanned)
+	}
+	return refuse(api.Forbidden, "that takes the %s's token, and speaker %d does not have that role in room %s", least, c.Speaker, c.Room)
+}
+
+// checkMaker refuses a token that a host made for another speaker, once that host has lost the role. It has then expired.
+func (s *server) checkMaker(ctx context.Context) *api.Error {
+	maker := holder(ctx).Maker
+	if maker == room.Nobody {
+		return nil
+	}
+	seats, refusal := s.readRoles(ctx)
+	if refusal == nil && seats.RankOf(maker) < room.SpeakFor.LowestRank() {
+		return refuse(api.Unauthorized, "the token has expired with the role of the host who made it; ask for a new one")
+	}
+	return refusal
+}
+
+// readRoles returns seats that say who has which rank in the holder's room, after every change that was acknowledged before the call.
+func (s *server) readRoles(ctx context.Context) (*room.Seats, *api.Error) {
+	c := holder(ctx)
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout) // A download has no deadline.
 	defer cancel()
 	file, err := ledger.ReadRoom(ctx, s.ledger, c.Room)
 	if err != nil {
-		return refusalOf(c.Room, err)
+		return nil, refusalOf(c.Room, err)
 	}
-	seats := &file.Seats
 	if file.SeatsRev == 0 { // The room has been retired, and its recording says who was its last host.
 		switch air, refusal := s.airLogOf(ctx, c.Room); {
 		case refusal == nil:
-			seats.Host = air.LastHost()
+			file.Seats.Host = air.LastHost()
 		case refusal.Code == api.Unavailable || c.Role == token.Host:
-			return refusal
+			return nil, refusal
 		}
 	}
-	switch {
-	case c.Speaker == seats.HostNow() || meantFor == moderator && seats.Moderates(c.Speaker):
-		return nil
-	case seats.Bans(c.User.ID):
-		return refusalOf(c.Room, room.ErrBanned)
-	}
-	return refuse(api.Forbidden, "that takes the %s's token, and speaker %d does not have that role in room %s", meantFor, c.Speaker, c.Room)
+	return &file.Seats, nil
 }
 
 // checkFormerGuest refuses a kicked guest on one of the host's routes as any guest is refused there.
 func (u *update) checkFormerGuest(c *room.Change) error {
-	kicked := c.By != room.Nobody && !u.Seats.Ended && !u.Seats.Knows(c.By)
-	if kicked && slices.Contains(hostRouteOps, c.Op) {
+	if kicked := !u.Seats.Ended && u.Seats.RankOf(c.By) == 0; kicked && slices.Contains(opsWithRoutes, c.Op) {
 		return room.ErrForbidden
 	}
 	return nil
 }
 
-var hostRouteOps = []room.Op{room.Ask, room.Invite, room.End, room.SetLayout, room.SendMessage, room.SetMetadata}
+// opsWithRoutes are the changes that have a route of their own. They decide only which code a refusal has.
+var opsWithRoutes = []room.Op{room.Ask, room.Invite, room.End, room.SetLayout, room.SendMessage, room.SetMetadata, room.Restream}
 
 // in returns the speaker that the client is in a room. The operator is whoever is the host.
 func (c client) in(seats *room.Seats) room.Speaker {
@@ -90,13 +108,13 @@ func (c client) in(seats *room.Seats) room.Speaker {
 	return c.Speaker
 }
 
-// checkSpeaksFor refuses the client a token or a stream key of a speaker whom the application has identified.
-// A host may not have another's: they would be seated and recorded as that user, and have any role that the speaker gets later.
-func (c client) checkSpeaksFor(who room.Speaker, seats *room.Seats) *api.Error {
-	if c.Role == token.Operator || c.Speaker == who || !seats.HasUser(who) {
-		return nil
+// speakFor refuses the client a speaker's token or stream key, or returns the Maker that it must name.
+func (c client) speakFor(who room.Speaker, r *ledger.Room) (maker room.Speaker, _ *api.Error) {
+	act := room.Change{Op: room.SpeakFor, Speaker: who, By: c.Speaker, Operator: c.Role == token.Operator}
+	if !act.Operator && who != c.Speaker {
+		maker = c.Speaker
 	}
-	return refuse(api.Forbidden, "speaker %d has a user, so only the operator can make their token or stream key", who)
+	return maker, refusalOf(r.ID, r.Seats.Allow(act))
 }
 
 // unwelcome returns why a room does not serve the client, or nil.

@@ -80,7 +80,10 @@ func TestNobodyTakesTheNameUnderWhichTheHostOrAUserIsSeated(t *testing.T) {
 	for range 2 { // One user has one name on two devices.
 		must(name(must(f.operator.InviteAs(t.Context(), id, api.InvitationRequest{User: room.User{ID: "u"}})).Token, room.Join, "Ben"))
 	}
-	for _, taken := range []string{"Zo\u00eb", "ZOE\u0308", "Ben", "b e n", "\uff22en", "Ben\ufe0f", "Ben\u3164"} {
+	for _, taken := range []string{
+		"Zo\u00eb", "ZOE\u0308", "Ben", "b e n", "\uff22en", "Ben\ufe0f", "Ben\u3164",
+		"B\u0435n", "\u0412en", "\u0392\u0395\u039d",
+	} {
 		refused(t, api.Forbidden)(name(tokens[2], room.Rename, taken))
 	}
 	must(name(tokens[room.Host], room.Rename, "zo\u00eb"))

@@ -9,8 +9,8 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
-	"kiteline.dev/kiteline/internal/token"
 	"kiteline.dev/kiteline/web"
 )
 
@@ -40,62 +40,63 @@ func (s *server) routes() http.Handler {
 	web.Mount(mux, s.mirror, s.cells.Directory)
 	a := humago.New(mux, config)
 
-	huma.Register(a, created(anyCell(withMetadata(s.route("POST /v1/room-ids", token.Operator, "Take an id for a new room")))), s.newRoomID)
-	huma.Register(a, created(anyCell(withMetadata(s.route("PUT /v1/rooms/{room}", token.Operator, "Open the room of an id")))), s.openRoom)
-	huma.Register(a, created(anyCell(withMetadata(s.route("POST /v1/rooms", token.Operator, "Open a room")))), s.createRoom)
-	huma.Register(a, s.route("GET /v1/rooms", token.Operator, "List the live rooms"), s.listRooms)
-	huma.Register(a, s.route("GET /v1/rooms/{room}", token.Guest, "Show a room"), s.showRoom)
-	huma.Register(a, ordered(withMetadata(s.route("PATCH /v1/rooms/{room}", token.Host, "Set the metadata of a room"))), s.setMetadata)
-	huma.Register(a, s.route("GET /v1/rooms/{room}/bans", moderator, "List the banned users"), s.listBans)
-	huma.Register(a, ordered(s.route("DELETE /v1/rooms/{room}", token.Host, "End a room")), s.endRoom)
-	huma.Register(a, s.route("DELETE /v1/rooms/{room}/recording", token.Operator, "Delete a recording"), s.deleteRecording)
-	huma.Register(a, created(withMetadata(s.route("POST /v1/rooms/{room}/viewer-tokens", token.Host, "Admit a viewer"))), s.admitViewer)
-	huma.Register(a, s.route("GET /v1/recordings", token.Operator, "List the recordings, oldest first"), s.listRecordings)
-	huma.Register(a, s.route("GET /v1/rooms/{room}/tracks", token.Host, "List the saved tracks"), s.listTracks)
-	huma.Register(a, downloaded(s.route("GET /v1/rooms/{room}/tracks/{name}", token.Host, "Download a track")), s.downloadTrack)
-	huma.Register(a, created(ordered(withMetadata(s.route("POST /v1/rooms/{room}/invitations", token.Host, "Invite a guest")))), s.invite)
-	huma.Register(a, created(s.route("POST /v1/rooms/{room}/asks", token.Audience, "Ask for a seat")), s.ask)
-	huma.Register(a, created(withMetadata(s.route("POST /v1/rooms/{room}/tokens", token.Host, "Renew a token"))), s.renew)
-	huma.Register(a, s.route("POST /v1/rooms/{room}/changes", token.Guest, "Change a seat"), s.changeSeat)
-	huma.Register(a, ordered(s.route("PATCH /v1/rooms/{room}/layout", token.Host, "Change the layout")), s.setLayout)
-	huma.Register(a, created(s.uploaded(s.route("POST /v1/rooms/{room}/images", token.Host, "Upload an image"))), s.uploadImage)
-	huma.Register(a, withMessage(ordered(s.route("POST /v1/rooms/{room}/messages", token.Host, "Send a timed message"))), s.sendMessage)
-	huma.Register(a, withSDP(s.route("POST /v1/rooms/{room}/offers", token.Guest, "Connect to a relay")), s.offer)
-	huma.Register(a, created(withSDP(s.route("POST /v1/rooms/{room}/whip", token.Guest, "Take a seat by WHIP"))), s.whip)
-	huma.Register(a, withSDP(s.route("PATCH /v1/rooms/{room}/whip", token.Guest, "Trickle ICE candidates by WHIP")), s.trickle)
-	huma.Register(a, s.route("GET /v1/rooms/{room}/whip", token.Guest, "Check a WHIP endpoint"), s.checkWHIP)
-	huma.Register(a, s.route("DELETE /v1/rooms/{room}/whip", token.Guest, "End a WHIP session"), s.endWHIP)
-	huma.Register(a, streamed(a, s.route("GET /v1/rooms/{room}/signals", token.Guest, "Follow a room")), s.follow)
+	huma.Register(a, created(anyCell(withMetadata(s.route("POST /v1/room-ids", room.Operate, "Take an id for a new room")))), s.newRoomID)
+	huma.Register(a, created(anyCell(withMetadata(s.route("PUT /v1/rooms/{room}", room.Operate, "Open the room of an id")))), s.openRoom)
+	huma.Register(a, created(anyCell(withMetadata(s.route("POST /v1/rooms", room.Operate, "Open a room")))), s.createRoom)
+	huma.Register(a, s.route("GET /v1/rooms", room.Operate, "List the live rooms"), s.listRooms)
+	huma.Register(a, s.route("GET /v1/rooms/{room}", room.Attend, "Show a room"), s.showRoom)
+	huma.Register(a, ordered(withMetadata(s.route("PATCH /v1/rooms/{room}", room.SetMetadata, "Set the metadata of a room"))), s.setMetadata)
+	huma.Register(a, s.route("GET /v1/rooms/{room}/bans", room.SeeBans, "List the banned users"), s.listBans)
+	huma.Register(a, ordered(s.route("DELETE /v1/rooms/{room}", room.End, "End a room")), s.endRoom)
+	huma.Register(a, s.route("DELETE /v1/rooms/{room}/recording", room.Operate, "Delete a recording"), s.deleteRecording)
+	huma.Register(a, created(withMetadata(s.route("POST /v1/rooms/{room}/viewer-tokens", room.AdmitViewer, "Admit a viewer"))), s.admitViewer)
+	huma.Register(a, s.route("GET /v1/recordings", room.Operate, "List the recordings, oldest first"), s.listRecordings)
+	huma.Register(a, s.route("GET /v1/rooms/{room}/tracks", room.ReadTracks, "List the saved tracks"), s.listTracks)
+	huma.Register(a, downloaded(s.route("GET /v1/rooms/{room}/tracks/{name}", room.ReadTracks, "Download a track")), s.downloadTrack)
+	huma.Register(a, created(ordered(withMetadata(s.route("POST /v1/rooms/{room}/invitations", room.Invite, "Invite a guest")))), s.invite)
+	huma.Register(a, created(s.route("POST /v1/rooms/{room}/asks", room.Ask, "Ask for a seat")), s.ask)
+	huma.Register(a, created(withMetadata(s.route("POST /v1/rooms/{room}/tokens", room.SpeakFor, "Renew a token"))), s.renew)
+	huma.Register(a, s.route("POST /v1/rooms/{room}/changes", room.Attend, "Change a seat"), s.changeSeat)
+	huma.Register(a, ordered(s.route("PATCH /v1/rooms/{room}/layout", room.SetLayout, "Change the layout")), s.setLayout)
+	huma.Register(a, created(s.uploaded(s.route("POST /v1/rooms/{room}/images", room.SetLayout, "Upload an image"))), s.uploadImage)
+	huma.Register(a, withMessage(ordered(s.route("POST /v1/rooms/{room}/messages", room.SendMessage, "Send a timed message"))), s.sendMessage)
+	huma.Register(a, withSDP(s.route("POST /v1/rooms/{room}/offers", room.Attend, "Connect to a relay")), s.offer)
+	huma.Register(a, created(withSDP(s.route("POST /v1/rooms/{room}/whip", room.Attend, "Take a seat by WHIP"))), s.whip)
+	huma.Register(a, withSDP(s.route("PATCH /v1/rooms/{room}/whip", room.Attend, "Trickle ICE candidates by WHIP")), s.trickle)
+	huma.Register(a, s.route("GET /v1/rooms/{room}/whip", room.Attend, "Check a WHIP endpoint"), s.checkWHIP)
+	huma.Register(a, s.route("DELETE /v1/rooms/{room}/whip", room.Attend, "End a WHIP session"), s.endWHIP)
+	huma.Register(a, streamed(a, s.route("GET /v1/rooms/{room}/signals", room.Attend, "Follow a room")), s.follow)
 	s.registerRTMP(a)
-	huma.Register(a, s.route("GET /v1/nodes", token.Operator, "List the nodes"), s.listNodes)
-	huma.Register(a, s.route("POST /v1/nodes/{node}/drain", token.Operator, "Drain a node"), s.drain)
-	huma.Register(a, s.route("DELETE /v1/nodes/{node}", token.Operator, "Remove a retired node"), s.removeNode)
-	huma.Register(a, s.route("GET /v1/members", token.Operator, "List the members of the ledger"), s.listMembers)
-	huma.Register(a, s.route("POST /v1/members", token.Operator, "Change the members of the ledger"), s.changeMembers)
-	huma.Register(a, s.route("GET /v1/capacity", token.Operator, "Show the room that is left"), s.capacity)
-	huma.Register(a, anyCell(s.route("GET /v1/cells", token.Operator, "List the cells")), s.listCells)
-	huma.Register(a, anyCell(s.route("POST /v1/cells", token.Operator, "Add a cell")), s.addCell)
-	huma.Register(a, anyCell(s.route("POST /v1/cells/{name}/drain", token.Operator, "Drain a cell")), s.drainCell)
-	huma.Register(a, anyCell(s.route("POST /v1/cells/{name}/undrain", token.Operator, "Undrain a cell")), s.undrainCell)
-	huma.Register(a, anyCell(s.route("DELETE /v1/cells/{name}", token.Operator, "Remove a cell")), s.removeCell)
+	huma.Register(a, s.route("GET /v1/nodes", room.Operate, "List the nodes"), s.listNodes)
+	huma.Register(a, s.route("POST /v1/nodes/{node}/drain", room.Operate, "Drain a node"), s.drain)
+	huma.Register(a, s.route("DELETE /v1/nodes/{node}", room.Operate, "Remove a retired node"), s.removeNode)
+	huma.Register(a, s.route("GET /v1/members", room.Operate, "List the members of the ledger"), s.listMembers)
+	huma.Register(a, s.route("POST /v1/members", room.Operate, "Change the members of the ledger"), s.changeMembers)
+	huma.Register(a, s.route("GET /v1/capacity", room.Operate, "Show the room that is left"), s.capacity)
+	huma.Register(a, anyCell(s.route("GET /v1/cells", room.Operate, "List the cells")), s.listCells)
+	huma.Register(a, anyCell(s.route("POST /v1/cells", room.Operate, "Add a cell")), s.addCell)
+	huma.Register(a, anyCell(s.route("POST /v1/cells/{name}/drain", room.Operate, "Drain a cell")), s.drainCell)
+	huma.Register(a, anyCell(s.route("POST /v1/cells/{name}/undrain", room.Operate, "Undrain a cell")), s.undrainCell)
+	huma.Register(a, anyCell(s.route("DELETE /v1/cells/{name}", room.Operate, "Remove a cell")), s.removeCell)
 	huma.Register(a,
-		anyCell(s.route("POST /v1/cells/{name}/forget", token.Operator, "Give up the idempotency keys of a removed cell")), s.forgetCell)
+		anyCell(s.route("POST /v1/cells/{name}/forget", room.Operate, "Give up the idempotency keys of a removed cell")), s.forgetCell)
 	return s.underPressure(welcome(mux))
 }
 
-// route describes an operation that is meant for the role least.
-func (s *server) route(pattern string, least token.Role, summary string) huma.Operation {
+// route describes an operation that takes the power to do act.
+func (s *server) route(pattern string, act room.Op, summary string) huma.Operation {
 	method, path, _ := strings.Cut(pattern, " ")
-	who := map[token.Role]string{
-		token.Operator: "the operator's token",
-		token.Host:     "the token of the room's host, or the operator's",
-		moderator:      "the token of the room's host or of a moderator, or the operator's",
-		token.Guest:    "the token of any of the room's speakers, or the operator's",
-		token.Audience: "the token of the room's audience or of one viewer, the host's, or the operator's",
+	who := map[room.Rank]string{
+		room.RankOperator:  "the operator's token",
+		room.RankHost:      "the token of the room's host, or the operator's",
+		room.RankModerator: "the token of the room's host or of a moderator, or the operator's",
+		room.RankGuest:     "the token of any of the room's speakers, or the operator's",
+		room.RankViewer:    "the token of the room's audience or of one viewer, the host's, or the operator's",
 	}
+	least := act.LowestRank()
 	middlewares := huma.Middlewares{s.guard(least), refuseUnread, s.forward}
-	if least == token.Host || least == moderator {
-		middlewares = append(middlewares, s.requireRole(least))
+	if least < room.RankOperator {
+		middlewares = append(middlewares, s.requireRank(least))
 	}
 	return huma.Operation{
 		Method: method, Path: path, Summary: summary, Description: "Takes " + who[least] + ".",

@@ -20,7 +20,7 @@ func (s *server) makeStreamKey(ctx context.Context, in *inRoomBody[*api.StreamKe
 	ask := cmp.Or(in.Body, new(api.StreamKeyRequest))
 	r, refusal := s.lookUp(ctx, in.Room, nothing)
 	who, urls := cmp.Or(ask.Speaker, r.Seats.HostNow()), s.ingestURLs(&r)
-	notTheirs := holder(ctx).checkSpeaksFor(who, &r.Seats)
+	maker, notTheirs := holder(ctx).speakFor(who, &r)
 	switch badName := (room.User{ID: "any", Name: ask.Name}).Validate(); {
 	case refusal != nil:
 	case badName != nil:
@@ -40,7 +40,7 @@ func (s *server) makeStreamKey(ctx context.Context, in *inRoomBody[*api.StreamKe
 		return nil, reply(refusal)
 	}
 	life := cmp.Or(time.Duration(ask.TTLS)*time.Second, tokenLife)
-	key := token.StreamKey{Room: in.Room, Speaker: who, Name: ask.Name, Encoding: defaultRTMPEncoding}
+	key := token.StreamKey{Room: in.Room, Speaker: who, Maker: maker, Name: ask.Name, Encoding: defaultRTMPEncoding}
 	if key.Expires = s.clock.Now().Add(life).UTC().Truncate(time.Second); ask.EncodingMS != nil {
 		key.Encoding = time.Duration(*ask.EncodingMS) * time.Millisecond
 	}

@@ -11,6 +11,7 @@ import (
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/token"
 )
 
 const (
@@ -74,16 +75,18 @@ func (s *server) renew(ctx context.Context, in *inRoomBody[api.TokenRequest]) (*
 		return nil, reply(refuse(api.BadRequest, "a speaker keeps the user of their invitation or ask; send only speaker, or only user"))
 	}
 	r, refusal := s.lookUpDetails(ctx, in.Room)
-	switch {
+	made := token.Speaker(in.Room, who)
+	switch made.User = user; {
 	case refusal != nil:
 	case r.Seats.Bans(user.ID):
 		refusal = refusalOf(in.Room, room.ErrBanned)
 	case who != room.Nobody && !r.Seats.Knows(who):
 		refusal = refusalOf(in.Room, room.ErrNotInvited)
 	case who != room.Nobody:
-		user, refusal = r.Details.User(who), holder(ctx).checkSpeaksFor(who, &r.Seats)
+		made.User = r.Details.User(who)
+		made.Maker, refusal = holder(ctx).speakFor(who, &r)
 	}
-	return respond(api.Token{Token: s.sign(in.Room, who, user)}, refusal)
+	return respond(api.Token{Token: s.signAt(made, s.clock.Now())}, refusal)
 }
 
 // checkSubject refuses a change that does not name its subject in a way that its op takes.

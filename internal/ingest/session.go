@@ -28,6 +28,8 @@ var (
 	errUnseated = errors.New("this speaker has been taken out of their seat")
 	errNoSeat   = errors.New("the room could not be reached; connect again")
 	errNoCodec  = errors.New("this server cannot run its codec; its log says why")
+
+	errFormerHosts = api.Refusal(api.Forbidden, "this stream key was made by a former host; ask the room's host for a new one")
 )
 
 // A session is one connection that has shown a good key.
@@ -83,14 +85,30 @@ func (s *session) change(ctx context.Context, op room.Op, name string) error {
 	return err
 }
 
+// authorize gets the speaker's token, with the powers that the stream key's maker has now.
+func (s *session) authorize(ctx context.Context) error {
+	maker, keys := token.Holder{Role: token.Operator, Speaker: room.Host}, token.NewKey(s.server.Secret)
+	if s.key.Maker != room.Nobody {
+		maker = token.Speaker(s.key.Room, s.key.Maker)
+	}
+	s.api = api.NewClient(s.server.Control, keys.Sign(maker, s.server.Now().Add(time.Minute).UTC()), s.server.HTTP)
+	made, err := s.api.Token(ctx, s.key.Room, s.key.Speaker)
+	if api.CodeOf(err) == api.Forbidden {
+		return errFormerHosts
+	} else if err != nil {
+		return err
+	}
+	own := token.HolderOf(made.Token)
+	own.Maker = room.Nobody // A hand-over interrupts no stream that has begun.
+	s.token = keys.Sign(own, token.Expiry(made.Token))
+	s.api = s.api.As(s.token)
+	return nil
+}
+
 // join takes the seat, or takes it over.
 func (s *session) join(ctx context.Context) error {
-	// Only the room knows the speaker's user, which their token must carry.
-	expires := s.server.Now().Add(time.Minute).UTC()
-	operator := token.NewKey(s.server.Secret).Sign(token.Holder{Role: token.Operator, Speaker: room.Host}, expires)
-	s.api = api.NewClient(s.server.Control, operator, s.server.HTTP)
-	own, err := s.api.Token(ctx, s.key.Room, s.key.Speaker)
-	if s.token, s.api = own.Token, s.api.As(own.Token); err == nil {
+	err := s.authorize(ctx)
+	if err == nil {
 		err = s.change(ctx, room.Join, s.key.Name)
 	}
 	if err != nil && api.CodeOf(err) != api.Seated {

@@ -103,6 +103,8 @@ type Answer struct {
 	Event  room.Event `json:"event,omitzero"`
 	Code   string     `json:"code,omitempty"` // of a refusal
 	Reason string     `json:"reason,omitempty"`
+	// Signed is when the life of an invitation's or an ask's token began. A repeat gets the same token, and not a newer one.
+	Signed clock.Time `json:"signed,omitempty"`
 }
 
 // A Decision is an answer that is yet to be written.

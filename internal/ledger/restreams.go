@@ -67,5 +67,5 @@ func (c RestreamChanges) steps(id room.ID) (steps []Op) {
 			steps = append(steps, PutJSON(r.Key(), r))
 		}
 	}
-	return steps
+	return bundle(steps)
 }

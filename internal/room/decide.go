@@ -1,6 +1,9 @@
 package room
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A Decision is the outcome of a change that a client has asked for.
 type Decision struct {
@@ -16,6 +19,7 @@ type Decision struct {
 //
 // One change may make several events, all or none. An ask may first displace another, whose asker leaves. A ban first
 // kicks each speaker that its user is, so it has all that a kick has. A demotion covers each moderator that its user is.
+// A hand-over first removes the restreams that the host has added.
 func (s Seats) Decide(c Change, d Details) (Decision, error) {
 	if s.HasUser(c.By) {
 		c.Actor = d.User(c.By)
@@ -31,8 +35,8 @@ func (s Seats) Decide(c Change, d Details) (Decision, error) {
 	for i := 0; i < len(steps) && err == nil; i++ {
 		next.Seats, next.Event, err = next.Seats.Apply(withUser(steps[i]))
 	}
-	if err == nil { // Apply leaves this out, since a copy that follows the events must take whatever any build has allowed.
-		err = s.checkName(&next.Event)
+	if err == nil { // Apply leaves these out, since a copy that follows the events must take whatever any build has allowed.
+		err = cmp.Or(s.checkUser(&c), s.checkName(&next.Event))
 	}
 	if err != nil {
 		return Decision{Seats: s, Details: d}, err
@@ -55,6 +59,8 @@ func (s *Seats) steps(c Change) ([]Change, error) {
 		return s.banSteps(c)
 	case Demote:
 		return s.demoteSteps(c), nil
+	case HandOver:
+		return append(s.removalsOfHostsRestreams(c), c), nil
 	default:
 	}
 	return []Change{c}, nil

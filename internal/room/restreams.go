@@ -26,17 +26,31 @@ type RestreamChange struct {
 }
 
 // changeRestreams applies c, which is nil in a copy that follows the events.
-func (s *Seats) changeRestreams(c *RestreamChange) error {
+func (s *Seats) changeRestreams(c *RestreamChange, byOperator bool) error {
 	switch {
 	case c == nil:
 	case c.Remove == 0 && len(s.Restreams) == MaxRestreams:
 		return ErrRestreams
 	case c.Remove == 0:
 		s.Restreams = append(slices.Clip(s.Restreams), s.Version)
+		if !byOperator {
+			s.HostsRestreams = append(slices.Clip(s.HostsRestreams), s.Version)
+		}
 	case !slices.Contains(s.Restreams, c.Remove):
 		return ErrNoRestream
 	default:
 		s.Restreams = without(s.Restreams, slices.Index(s.Restreams, c.Remove))
+		s.HostsRestreams = withoutAny(s.HostsRestreams, func(id uint64) bool { return id == c.Remove })
 	}
 	return nil
+}
+
+// removalsOfHostsRestreams returns the changes that must precede a hand-over. A former host could
+// otherwise go on getting the feed, even of a private room that has banned them.
+func (s *Seats) removalsOfHostsRestreams(handOver Change) (steps []Change) {
+	for _, id := range s.HostsRestreams {
+		steps = append(steps,
+			Change{Op: Restream, By: handOver.By, Operator: handOver.Operator, Actor: handOver.Actor, Restream: &RestreamChange{Remove: id}})
+	}
+	return steps
 }

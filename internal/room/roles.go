@@ -24,14 +24,7 @@ var (
 	ErrModerators = fmt.Errorf("the room has %d moderators, which is the most; demote one", MaxModerators)
 )
 
-var (
-	// ownOps are the changes that any speaker may make to their own seat, besides those of their name and devices.
-	ownOps = []Op{Join, Leave, Mute, Unmute}
-	// moderatorOps are those that a moderator may make to plain guests.
-	moderatorOps = []Op{Accept, Kick, Mute, Unmute, BanUser, UnbanUser, Backstage, OnStage, MuteVideo, UnmuteVideo}
-)
-
-// A Moderator is an invited guest, seated or not, who may make the moderatorOps.
+// A Moderator is an invited guest, seated or not, who has [RankModerator].
 type Moderator struct {
 	Speaker Speaker `json:"speaker"`
 	User    User    `json:"user,omitzero" required:"false"`
@@ -47,30 +40,17 @@ func (s *Seats) moderator(who Speaker) int {
 	return slices.IndexFunc(s.Moderators, func(m Moderator) bool { return m.Speaker == who })
 }
 
-// permit lets the host do anything but change a guest's devices or name, a moderator look after the plain guests,
-// a guest look after their own seat, a viewer ask, and the cell make the change that a reason stands for.
+// permit lets the cell make the change that a reason stands for, and anyone else those of their rank.
 func (s *Seats) permit(c Change) error {
-	personal := c.Op.SwitchesDevice() || c.Op == Rename
-	own := c.Speaker == c.By && (personal || slices.Contains(ownOps, c.Op))
 	switch {
 	case s.Ended:
 		return ErrEnded
 	case !validName(c.Name):
 		return ErrBadName
-	case c.Timeout != "" && (c.By != Nobody || c.Timeout != reasons[c.Op]):
+	case c.Timeout == "":
+		return s.checkRank(&c)
+	case c.By != Nobody || c.Timeout != reasons[c.Op]:
 		return ErrForbidden
-	case c.By == Nobody && (c.Op == Ask || c.Timeout != ""):
-		return nil
-	case !s.Knows(c.By):
-		return ErrNotInvited // No record is kept of this refusal, so it must not depend on a ban, which can begin and end.
-	case personal && !own:
-		return ErrNotOwn
-	case own || c.By == s.HostNow():
-		return nil
-	case !s.Moderates(c.By) || !slices.Contains(moderatorOps, c.Op):
-		return ErrForbidden
-	case s.protects(&c):
-		return ErrProtected
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/mtibben/confusables"
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
 )
@@ -161,14 +162,14 @@ func nameFor(c *Change) (string, error) {
 
 // checkName refuses an event whose speaker has chosen the name of the host, or of another user who has a seat.
 func (s *Seats) checkName(e *Event) error {
-	name := canonical(e.Name)
+	name := shapeOf(e.Name)
 	if name == "" || e.User.Name != "" {
 		return nil
 	}
 	owns := func(seat Seat) bool {
 		protected := seat.Speaker == s.HostNow() || seat.User.ID != ""
 		samePerson := seat.Speaker == e.Speaker || e.User.ID != "" && seat.User.ID == e.User.ID
-		return protected && !samePerson && canonical(seat.Name) == name
+		return protected && !samePerson && lookAlike(shapeOf(seat.Name), name)
 	}
 	if owns(Seat{Speaker: s.HostNow(), Name: s.HostUser.Name, User: s.HostUser}) || slices.ContainsFunc(s.Seat[:], owns) {
 		return ErrNameTaken
@@ -176,10 +177,20 @@ func (s *Seats) checkName(e *Event) error {
 	return nil
 }
 
-// canonical returns what is left of a name without its case, its choice of encoding, its spaces, and characters that have no shape.
-func canonical(name string) string {
+// shapeOf returns what is left of a name without its choice of encoding, its spaces, and characters that have no shape.
+func shapeOf(name string) string {
 	shapeless := func(r rune) bool {
 		return unicode.In(r, unicode.White_Space, unicode.Cf, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point)
 	}
-	return norm.NFKD.String(cases.Fold().String(strings.Join(strings.FieldsFunc(norm.NFKD.String(name), shapeless), "")))
+	return strings.Join(strings.FieldsFunc(norm.NFKD.String(name), shapeless), "")
+}
+
+// lookAlike reports whether two names differ only in case, and in letters that UTS #39 lists as confusable.
+// A letter may have a twin in only one of its cases, as Latin B has in Cyrillic, so the names are compared in each.
+func lookAlike(a, b string) bool {
+	fold := cases.Fold().String
+	asGiven := func(name string) string { return name }
+	return slices.ContainsFunc([]func(string) string{asGiven, fold, strings.ToUpper}, func(inCase func(string) string) bool {
+		return fold(confusables.Skeleton(inCase(a))) == fold(confusables.Skeleton(inCase(b)))
+	})
 }

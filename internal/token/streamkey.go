@@ -6,7 +6,9 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -20,12 +22,15 @@ type StreamKey struct {
 	Room    room.ID
 	Speaker room.Speaker
 	Name    string // for the seat
+	// Maker is as [Holder.Maker].
+	Maker room.Speaker
 	// Encoding is the longest that the encoder's media takes from its capture to an edge.
 	Encoding time.Duration
 	Expires  time.Time
 }
 
 // A stream key's text is its speaker, its expiry in seconds and its encoding time in milliseconds, then ROOM/NAME, and then a MAC.
+// One that has a maker has ROOM@MAKER for ROOM.
 const streamKeyHeader, streamKeyMAC = 10, 15
 
 // Why a stream key is refused.
@@ -45,7 +50,10 @@ func (k StreamKey) Sign(secret mesh.Secret) string {
 	fields := binary.BigEndian.AppendUint32(nil, uint32(k.Speaker))
 	fields = binary.BigEndian.AppendUint32(fields, uint32(k.Expires.Unix()))
 	fields = binary.BigEndian.AppendUint16(fields, uint16(k.Encoding.Milliseconds()))
-	fields = append(fields, string(k.Room)+"/"+k.Name...)
+	if fields = append(fields, k.Room...); k.Maker != room.Nobody {
+		fields = fmt.Appendf(fields, "@%d", k.Maker)
+	}
+	fields = append(fields, "/"+k.Name...)
 	return base64.RawURLEncoding.EncodeToString(append(fields, signStreamKey(secret, fields)...))
 }
 
@@ -60,8 +68,10 @@ func CheckStreamKey(secret mesh.Secret, text string, now time.Time) (StreamKey, 
 		return StreamKey{}, ErrStreamKeyForged
 	}
 	id, name, _ := strings.Cut(string(fields[streamKeyHeader:]), "/")
+	id, digits, _ := strings.Cut(id, "@")
+	maker, _ := strconv.ParseUint(digits, 10, 32) // With no digits it is Nobody.
 	k := StreamKey{
-		Room: room.ID(id), Speaker: room.Speaker(binary.BigEndian.Uint32(fields)), Name: name,
+		Room: room.ID(id), Speaker: room.Speaker(binary.BigEndian.Uint32(fields)), Name: name, Maker: room.Speaker(maker),
 		Expires:  time.Unix(int64(binary.BigEndian.Uint32(fields[4:])), 0).UTC(),
 		Encoding: time.Duration(binary.BigEndian.Uint16(fields[8:])) * time.Millisecond,
 	}

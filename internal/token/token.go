@@ -37,6 +37,8 @@ type Holder struct {
 	Speaker room.Speaker `json:"speaker"`
 	// User is who the holder is to the application, if that has said. The token that a room's whole audience shares has none.
 	User room.User `json:"user,omitzero"`
+	// Maker is the host who renewed this token for another speaker, if one did. It is good only while they are the host.
+	Maker room.Speaker `json:"maker,omitempty"`
 }
 
 // Speaker returns the holder of a token for one room. Nobody is its audience.

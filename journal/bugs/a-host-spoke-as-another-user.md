@@ -10,6 +10,6 @@
 That check is in `Decide`, and no longer in `Apply`: clients replay events with `Apply`, and must accept what an older control node has allowed.
 
 **Cost.** A host needs the operator for another user's stream key. A guest cannot share the name of a host who has no user. No format changes, so a key that was made before the fix works until it expires.
-Distinct letters that look alike, as in Latin and Cyrillic, still pass.
+Distinct letters that look alike, as in Latin and Cyrillic, were [caught later](a-former-host-kept-their-powers.md).
 
 **Test.** `TestAHostCannotMakeTheStreamKeyOfAnotherUsersSpeaker` and `TestNobodyTakesTheNameUnderWhichTheHostOrAUserIsSeated` in control.

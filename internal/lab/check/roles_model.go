@@ -60,6 +60,8 @@ func (s seats) objectToRoles(c room.Change, object func(bool, record.Outcome)) {
 	object(!s.admits(c.By), record.NotInvited)
 	object(!s.entitled(c), record.Forbidden)
 	switch c.Op {
+	case room.Join:
+		object(c.By != c.Speaker && user != "" && !c.Operator, record.Forbidden)
 	case room.Invite:
 		object(slices.Contains(s.banned, user), record.Banned)
 		object(len(s.speakersOf(user)) == mostPerUser || c.Moderator && len(s.moderators) == mostModerators, record.Full)

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -20,7 +21,7 @@ const (
 )
 
 // A Registrar saves the empty head of each new room in the stores, so that a recovery knows
-// a room whose mixer has saved nothing yet. It is safe for concurrent use.
+// a room whose mixer has saved nothing yet. It does the same for each new host. It is safe for concurrent use.
 type Registrar struct {
 	kv       ledger.KV
 	write    func(context.Context, pack.Pack) error
@@ -47,6 +48,17 @@ func NewRegistrar(kv ledger.KV, write func(context.Context, pack.Pack) error) *R
 
 // Register saves a checkpoint of a room that has been opened.
 func (r *Registrar) Register(ctx context.Context, id room.ID, first *feed.Head) error {
+	return r.add(ctx, pack.Label{Room: id, Kind: pack.Checkpoint}, first.Encode())
+}
+
+// RegisterHost saves who has become a room's host. It says nothing of who is on air, so it has the version 0.
+func (r *Registrar) RegisterHost(ctx context.Context, id room.ID, host room.Participants) error {
+	news, _ := json.Marshal(room.AirLog{Participants: host}) // It has no type that can fail.
+	return r.add(ctx, pack.Label{Room: id, Kind: pack.AirNews}, news)
+}
+
+// add returns once an entry is durable.
+func (r *Registrar) add(ctx context.Context, label pack.Label, data []byte) error {
 	r.mu.Lock()
 	if r.filling == nil || r.filling.rooms == recordsPerPack {
 		g := &registration{builder: pack.NewBuilder(r.next), done: make(chan struct{})}
@@ -57,7 +69,7 @@ func (r *Registrar) Register(ctx context.Context, id room.ID, first *feed.Head) 
 		})
 	}
 	g := r.filling
-	g.builder.Add(pack.Label{Room: id, Kind: pack.Checkpoint}, first.Encode())
+	g.builder.Add(label, data)
 	g.rooms++
 	r.mu.Unlock()
 
@@ -69,7 +81,7 @@ func (r *Registrar) Register(ctx context.Context, id room.ID, first *feed.Head) 
 		err = ctx.Err()
 	}
 	if err != nil {
-		return fmt.Errorf("record room %s in the stores: %w", id, err)
+		return fmt.Errorf("record room %s in the stores: %w", label.Room, err)
 	}
 	return nil
 }
