@@ -32,6 +32,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/audience"
+	"kiteline.dev/kiteline/internal/bans"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/control/admission"
 	"kiteline.dev/kiteline/internal/control/cell"
@@ -176,6 +177,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	routes := withStorage(n.HasStorage, s.routes())
 	n.Mesh.Mux.Handle(federation.Prefix+"/", s.cells.Handler(fromOtherCells(routes)))
 	n.Mesh.Mux.Handle("GET "+audience.Path, audience.Handler(func(string) audience.Counts { return s.signals.census.Totals() }))
+	n.Mesh.Mux.Handle("GET "+bans.Path(n.Superblock().Cell), &s.bans)
 	n.Mesh.Mux.Handle("/v1/rooms/", routes) // An edge is a client for each of its RTMP encoders.
 	n.ServePublic(ctx, routes)
 	s.awaitDispensable(ctx)
@@ -197,6 +199,7 @@ type server struct {
 	relaySlots relaySlots
 	tokens     token.Key
 	viewerKeys token.ViewerKeys
+	bans       bans.List
 	salts      atomic.Pointer[ledger.Salts] // See roomIDSalts.
 	metrics    *metrics
 
@@ -263,6 +266,7 @@ func (s *server) work(ctx context.Context) {
 	wg.Go(func() { s.plan(ctx) })
 	wg.Go(func() { s.trackPresence(ctx) })
 	wg.Go(func() { s.countViewers(ctx) })
+	wg.Go(func() { s.publishBans(ctx) })
 	wg.Go(func() { _, _ = s.roomIDSalts(ctx) }) // Saves it before any rotation. After a failure, the next opening does.
 	if s.config.Webhook != "" {
 		wg.Go(func() { s.callWebhook(ctx) })

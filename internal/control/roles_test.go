@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/pion/turn/v5"
+
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -96,5 +98,16 @@ func TestAViewersTokenIsGivenToTheLargestUser(t *testing.T) {
 	ask := `{"user":{"id":"u","metadata":"` + strings.Repeat(`\u003c`, room.MaxUserMetadata) + `"}}`
 	if res, body := p.raw("POST "+p.path("/viewer-tokens"), p.tokens[ada], "", ask); res.StatusCode != http.StatusCreated {
 		t.Errorf("got %d %s", res.StatusCode, body)
+	}
+}
+
+func TestATURNCredentialEndsWithAKick(t *testing.T) {
+	bug := knownbug.Expect(t, "TURN credentials outlast a kick")
+	p := newFront(t, Config{TURN: []string{"turn:example.com"}, TURNSecret: "shared"}).panel()
+	given := must(p.as(ben).Room(t.Context(), p.id)).ICEServers[0]
+	must(p.do(ada, room.Kick, ben))
+	refused(t, api.NotInvited)(p.as(ben).Room(t.Context(), p.id))
+	if _, _, ok := turn.LongTermTURNRESTAuthHandler("shared", nil)(&turn.RequestAttributes{Username: given.Username}); ok {
+		bug.Errorf("a TURN server takes the credential of a kicked guest")
 	}
 }

@@ -33,7 +33,7 @@ func (s *server) admitViewer(ctx context.Context, in *inRoomBody[*api.ViewerRequ
 	}
 	life := cmp.Or(time.Duration(ask.TTLS)*time.Second, viewerTokenLife)
 	expires := s.clock.Now().UTC().Add(life + time.Second - 1).Truncate(time.Second)
-	t := api.ViewerToken{Token: s.viewerKeys.Sign(in.Room, expires), Expires: expires, Feeds: []string{}}
+	t := api.ViewerToken{Token: s.viewerKeys.SignFor(ask.User.ID, in.Room, expires), Expires: expires, Feeds: []string{}}
 	own, others := s.edgeURLs()
 	edges := slices.Concat(own, others)
 	if len(edges) == 0 {

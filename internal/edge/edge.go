@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"kiteline.dev/kiteline/internal/audience"
+	"kiteline.dev/kiteline/internal/bans"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -73,6 +74,9 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	// Without the directory we would answer 404 for another cell's feed, and a player believes that.
 	// So we would for a saved one, from an empty ledger that no store has seen yet.
 	<-directoryRead.Done()
+	ownBans := new(bans.List)
+	n.Mesh.Mux.Handle("GET "+bans.Path(cellID), ownBans)
+	go feeds.followBans(ctx, n.Mesh.Multiplexed, ownBans)
 	for !n.HasStorage() && clock.Sleep(ctx, pollTick) {
 		continue
 	}

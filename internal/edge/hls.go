@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"kiteline.dev/kiteline/internal/audience"
+	"kiteline.dev/kiteline/internal/bans"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -44,6 +45,7 @@ type hls struct {
 	others    *otherCells
 	cell      *ledger.Mirror // of its nodes
 	keys      token.ViewerKeys
+	bans      atomic.Pointer[[]*bans.List]
 	tally     audience.Tally
 	totals    totals
 	caches    []netip.Prefix

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -32,6 +33,9 @@ func (s *hls) admit(id room.ID, text string) (pass, error) {
 		return pass{room: id}, nil
 	}
 	expires, err := s.keys.Check(text, id, s.heads.now().UTC())
+	if err == nil && s.keys.NamesAny(text, id, s.bannedFrom(id)) {
+		err = room.ErrBanned
+	}
 	return pass{id, err == nil, expires}, err
 }
 
@@ -88,7 +92,8 @@ func (s *hls) limitCaching(p pass, caching string) string {
 }
 
 func isUnauthorized(err error) bool {
-	return errors.Is(err, errPrivate) || errors.Is(err, token.ErrNotForRoom) || errors.Is(err, token.ErrExpired)
+	reasons := []error{errPrivate, token.ErrNotForRoom, token.ErrExpired, room.ErrBanned}
+	return slices.ContainsFunc(reasons, func(reason error) bool { return errors.Is(err, reason) })
 }
 
 // unauthorized refuses as the API does.

@@ -2,12 +2,13 @@ package token
 
 import (
 	"crypto/hmac"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"hash"
+	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -18,8 +19,9 @@ import (
 )
 
 // A viewer's token lets its holder watch one room. It is in the path of every request, where a CDN has to check it
-// too, so it is no JWT but EXPIRES.NONCE.MAC: Unix seconds, 16 random hex digits, and the first macDigits
+// too, so it is no JWT but EXPIRES.NONCE.MAC: Unix seconds, 16 hex digits, and the first macDigits
 // hex digits of the HMAC-SHA256 of ROOM/EXPIRES.NONCE. deploy/varnish-private.vcl has the same check.
+// The nonce is random, unless the token is for a user. It is then their [room.UserKey], masked so that a URL does not show who watches.
 const (
 	macDigits      = 32
 	maxViewerToken = 64 // characters
@@ -72,12 +74,39 @@ func (keys ViewerKeys) Texts() (texts []string) {
 	return texts
 }
 
-// Sign returns a new token for a room.
+// Sign returns a new token for a room, which names no user.
 func (keys ViewerKeys) Sign(id room.ID, expires time.Time) string {
-	var nonce [8]byte
-	_, _ = rand.Read(nonce[:]) // It never fails.
-	claims := fmt.Sprintf("%d.%x", expires.Unix(), nonce)
+	return keys.SignFor("", id, expires)
+}
+
+// SignFor returns a token for a room, which names the user with an id unless that is empty.
+func (keys ViewerKeys) SignFor(user string, id room.ID, expires time.Time) string {
+	seconds, nonce := strconv.FormatInt(expires.Unix(), 10), rand.Uint64()
+	if user != "" {
+		nonce = uint64(room.KeyOf(user)) ^ keys[0].mask(id, seconds)
+	}
+	claims := fmt.Sprintf("%s.%016x", seconds, nonce)
 	return fmt.Sprintf("%s.%s", claims, keys[0].mac(id, claims))
+}
+
+// NamesAny reports whether a token, which has passed [ViewerKeys.Check], names one of some users.
+func (keys ViewerKeys) NamesAny(text string, id room.ID, users []room.UserKey) bool {
+	if len(users) == 0 {
+		return false
+	}
+	seconds, rest, _ := strings.Cut(text, ".")
+	digits, _, _ := strings.Cut(rest, ".")
+	nonce, err := strconv.ParseUint(digits, 16, 64)
+	return err == nil && slices.ContainsFunc(keys, func(k *viewerKey) bool {
+		return slices.Contains(users, room.UserKey(nonce^k.mask(id, seconds)))
+	})
+}
+
+// mask returns what hides the user in a room's tokens of one expiry. Nobody is shown enough of that MAC to make a token of it.
+func (k *viewerKey) mask(id room.ID, seconds string) uint64 {
+	digits := k.mac(id, "user/"+seconds)
+	mask, _ := strconv.ParseUint(string(digits[:16]), 16, 64) // They are hex digits.
+	return mask
 }
 
 // Check returns when a token expires, if it is good for a room at now.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/room"
 )
 
 var noon = time.Unix(1_800_000_000, 0)
@@ -80,5 +81,23 @@ func BenchmarkCheckAViewersToken(b *testing.B) {
 		if _, err := keys.Check(text, "west-2hcupjpgrbge3247", noon.Add(-time.Hour)); err != nil {
 			b.Fatal(err)
 		}
+	}
+}
+
+func TestAViewersTokenNamesItsUserThroughARotation(t *testing.T) {
+	before, during := NewViewerKeys(mesh.Secret("old")), NewViewerKeys(mesh.Secret("new"))
+	during = append(during, before...)
+	for user, want := range map[string]bool{"troll": true, "fan": false, "": false} {
+		if got := during.NamesAny(before.SignFor(user, "r", noon), "r", []room.UserKey{room.KeyOf("troll"), room.KeyOf("")}); got != want {
+			t.Errorf("whether the token of %q is banned is %v", user, got)
+		}
+	}
+}
+
+func BenchmarkLookingForAViewerAmongTheMostBans(b *testing.B) {
+	keys, banned := NewViewerKeys(mesh.Secret("ours")), make([]room.UserKey, room.MaxBans)
+	text := keys.SignFor("fan", "r", noon)
+	for b.Loop() {
+		keys.NamesAny(text, "r", banned)
 	}
 }

@@ -1,0 +1,43 @@
+package e2e
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+//e2e:cores 3
+func TestABanBindsAtTheEdgesOfEveryCell(t *testing.T) {
+	far, home := startService(t)
+	ctx, terms := t.Context(), api.NewRoom{Engine: room.Synthetic, Private: true}
+	id := await(t, "a room", func() (api.CreatedRoom, error) { return home.operator.In("b").CreateRoom(ctx, terms) }).ID
+	admit := func(user string) string {
+		return must(home.operator.AdmitViewer(ctx, id, api.ViewerRequest{User: room.User{ID: user}})).Token
+	}
+	gets := func(token string, want int) func() bool {
+		return func() bool {
+			for _, edge := range []string{home.Edges[0], far.Edges[0]} {
+				for _, file := range []string{"index.m3u8", "0.m4s"} {
+					if status, _ := request(t, http.MethodGet, api.FeedURL(edge, token, id)+file, "", ""); status != want {
+						return false
+					}
+				}
+			}
+			return true
+		}
+	}
+	troll, fan, anonymous := admit("troll"), admit("fan"), admit("")
+	eventually(t, "the feed", gets(troll, http.StatusOK))
+
+	must(home.operator.ChangeUser(ctx, id, room.BanUser, "troll"))
+	if !within(5*time.Second, gets(troll, http.StatusUnauthorized)) {
+		t.Fatal("5 s after their ban, a user still watches")
+	}
+	eventually(t, "another user's feed", gets(fan, http.StatusOK))
+	eventually(t, "the feed of a viewer with no user", gets(anonymous, http.StatusOK))
+	must(home.operator.ChangeUser(ctx, id, room.UnbanUser, "troll"))
+	eventually(t, "the feed after an unban", gets(troll, http.StatusOK))
+}

@@ -1,0 +1,28 @@
+package control
+
+import (
+	"context"
+	"maps"
+
+	"kiteline.dev/kiteline/internal/bans"
+	"kiteline.dev/kiteline/internal/clock"
+)
+
+// publishBans keeps the list that the edges ask for, until ctx ends. While this node's mirror may be behind, it lets the list go stale.
+func (s *server) publishBans(ctx context.Context) {
+	changes, rooms := s.mirror.Subscribe(), bans.Rooms{}
+	defer changes.Close()
+	for again := true; again; again = clock.Sleep(ctx, bans.Interval) {
+		for _, id := range changes.Take().Rooms {
+			delete(rooms, id)
+			if r, _ := s.mirror.Room(id); r.Placement.Booking.Private {
+				for _, ban := range r.Seats.Identities.Bans {
+					rooms[id] = append(rooms[id], ban.Key)
+				}
+			}
+		}
+		if s.hasLedger() && !s.health.Behind(s.monotonic.Now(), s.mirror.Rev()) {
+			s.bans.Set(maps.Clone(rooms))
+		}
+	}
+}
