@@ -21,12 +21,13 @@ func TestAHostCannotMakeTheTokenOfAnotherUsersSpeaker(t *testing.T) {
 	}
 	made := []string{
 		must(p.as(ada).Token(ctx, p.id, ada)).Token,
-		must(p.as(ada).Token(ctx, p.id, p.invite(api.InvitationRequest{}))).Token,
 		must(p.as(ada).UserToken(ctx, p.id, person("Ben"))).Token,
 		must(p.as(ada).InviteAs(ctx, p.id, api.InvitationRequest{User: person("Ben")})).Token,
 	}
+	renewed := must(p.as(ada).Token(ctx, p.id, p.invite(api.InvitationRequest{}))).Token
 	must(p.do(ada, room.HandOver, ben))
 	must(p.do(ben, room.BanUser, ada))
+	refused(t, api.Unauthorized)(p.operator.As(renewed).EndRoom(ctx, p.id))
 	for _, token := range made {
 		refused(t, api.Forbidden)(p.operator.As(token).EndRoom(ctx, p.id))
 	}
