@@ -1,6 +1,7 @@
 # A webhook's id
 
 **The rule.** A post carries one event, and its id is the room and that event's version. Any try by any node therefore has the same id and the same event.
+The ledger keeps each event in [an outbox](bugs/a-burst-dropped-webhook-events.md) until it is accepted, so no node skips one.
 
 **The problem.** A post held all the events that had not been accepted, under the id of the newest. If an answer was lost and another event came, the retry
 had a new id and the old event. Standard Webhooks has receivers deduplicate by id, and such a receiver acted twice. This was found by reading the standard.
@@ -8,10 +9,10 @@ had a new id and the old event. Standard Webhooks has receivers deduplicate by i
 | option | why not |
 |---|---|
 | Keep a failed post in memory, and repeat it | Another node takes over after a death, or beside a node that is cut off, and would group the events otherwise. |
-| Write each post's range to the ledger first | A second write for every post, and the range may leave the history of 64 events while the receiver is down. |
-| **One event a post** | Kept: it needs no state. It costs a post for each event of a burst, in turn, so a slow receiver is sooner 64 behind, and gets the state. |
+| Write each post's range to the ledger first | A second write for every post. |
+| **One event a post** | Kept: it needs no state. It costs a post for each event of a burst, in turn. At first a receiver that fell 64 behind got the state instead. We guessed that only one which had been away would, but any burst did it. |
 
-None was timed. One write still records all the posts of a burst. A state that stands in for missed events has its own version in its id: under a fixed id, a
+None was timed. One write still records all the posts of a burst. A state stands in only for events that a node without `--webhook` has written. It has its own version in its id: under a fixed id, a
 receiver that had taken the older state would skip the newer.
 
 **The receiver's answers.** The timeout went from 5 s to the standard's 15, and so the other nodes step in after 19 s and not 10. `Retry-After` and 429 hold back all

@@ -141,7 +141,7 @@ type Account struct {
 
 // A Tally sums up a room's answers. It is written with each, so its revision fences them all.
 type Tally struct {
-	// At is when the latest was given.
+	// At is when the latest was given, or when the room ended.
 	At    clock.Time        `json:"at"`
 	Sides [sides]Generation `json:"sides"`
 	// Classes has the rate of each class of callers.
@@ -181,6 +181,15 @@ func (t Tally) Kept() (n int) {
 
 // Old reports whether the answers of a room that has been retired may be forgotten.
 func (t Tally) Old(now clock.Time) bool { return now.Sub(t.At) > room.AnswerLife }
+
+// KeepAnswers adds to the transaction in which a timeout ends the room, so that its answers last for [room.AnswerLife] from then.
+func (f *File) KeepAnswers(t *Txn, end clock.Time) {
+	if t.If = append(t.If, Unchanged(tallyKey(f.ID), f.TallyRev)); f.Tally.At != 0 {
+		tally := f.Tally
+		tally.At = end
+		t.Then = append(t.Then, PutJSON(tallyKey(f.ID), tally))
+	}
+}
 
 // learn takes in the results of q's reads.
 func (f *File) learn(q Question, found []Result) (err error) {
@@ -255,9 +264,10 @@ func TrimAnswers(ctx context.Context, kv KV, id room.ID) error {
 	}
 }
 
-// forgetAnswers is the step that deletes all of a room's answers.
+// forgetAnswers is the step that deletes all of a room's answers. It also deletes the webhook's outbox,
+// which is still there if a control node of 0.6.0 has retired the room.
 func forgetAnswers(id room.ID) Op {
-	return Nest(Txn{Then: []Op{Delete(listKey(id)), deletePrefix(answersOf(id))}})
+	return Nest(Txn{Then: []Op{Delete(listKey(id)), deletePrefix(answersOf(id)), deletePrefix(outboxOf(id))}})
 }
 
 func deletePrefix(prefix string) Op { return DeleteRange(prefix, PrefixEnd(prefix)) }

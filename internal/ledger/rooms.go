@@ -314,7 +314,7 @@ func Retire(id room.ID, only ...Compare) Txn {
 	}}
 }
 
-// TellFor is how long an ended room keeps its state while the webhook has not accepted its end.
+// TellFor is the least time for which an ended room keeps its state while the webhook has not accepted its end.
 const TellFor = time.Hour
 
 // toldKey holds the version of a room's seats that the webhook has accepted.

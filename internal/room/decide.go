@@ -106,8 +106,18 @@ func (s *Seats) Concerns(c *Change) []Speaker {
 		return nil
 	}
 	speakers := []Speaker{c.By, c.Speaker}
-	if c.Op == Demote {
-		speakers = append(speakers, s.speakersOf(c.User.ID)...)
+	switch c.Op {
+	case Demote, BanUser:
+		key := KeyOf(c.User.ID)
+		if i := s.binding(c.Speaker); i >= 0 {
+			key = s.Identities.Bindings[i].Key
+		}
+		speakers = append(speakers, s.speakersWith(key)...)
+	case Ask: // Whom it displaces depends on the asks that are decided with it.
+		for _, a := range s.Asking {
+			speakers = append(speakers, a.Speaker)
+		}
+	default:
 	}
 	return slices.DeleteFunc(speakers, func(who Speaker) bool { return !s.HasUser(who) })
 }

@@ -115,8 +115,9 @@ func (s *Seats) binding(who Speaker) int {
 }
 
 // speakersOf returns the speakers as whom the room knows a user, oldest first.
-func (s *Seats) speakersOf(id string) (speakers []Speaker) {
-	key := KeyOf(id)
+func (s *Seats) speakersOf(id string) []Speaker { return s.speakersWith(KeyOf(id)) }
+
+func (s *Seats) speakersWith(key UserKey) (speakers []Speaker) {
 	for _, b := range s.Identities.Bindings {
 		if b.Key == key && s.Knows(b.Speaker) {
 			speakers = append(speakers, b.Speaker)

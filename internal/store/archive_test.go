@@ -212,3 +212,14 @@ func TestAChoreOfTheFirstStoreIsNotLeftToItAlone(t *testing.T) {
 		t.Error("the second store never does it")
 	}
 }
+
+func TestAnOutboxThatAnOlderControlNodeHasLeftGoesWithTheHead(t *testing.T) {
+	c := newCell(t, 3)
+	c.end("ended", 1)
+	_, err := c.kv.Do(t.Context(), ledger.Txn{Then: ledger.QueueEvents("ended", []room.Event{{Version: 1}})})
+	c.must(err)
+	c.must(c.archiver(c.kv).archive(t.Context()))
+	if left, err := ledger.QueuedEvents(t.Context(), c.kv, "ended", ledger.Told{}); err != nil || len(left) > 0 {
+		t.Errorf("the outbox has %v, %v", left, err)
+	}
+}

@@ -8,6 +8,16 @@
 
 **Fix.** The transaction that changes the seats also puts its events in an outbox, and the one that records their delivery deletes them. No node skips an event, so a late post has an id that was accepted. No message is held through a pause, and a node that stands in keeps the room. Writing only the events that leave the history would be cheaper, but the writer no longer has their users.
 
-**Cost.** With a webhook, one more key for each change, kept until it is delivered or the room is retired, which is at the latest an hour after its end. A first control node of the build before deletes no such keys, so a room that it retires in an upgrade leaves its own behind.
+A second reading found three faults in that fix.
 
-**Test.** `TestAReceiverFarBehindGetsEveryEventInOrder`.
+- The writer read only the users that it needed to decide. So the `leave` of a displaced asker, and the kicks and demotions of a user's other speakers, went into the outbox with no user. It now reads those too.
+- A room was retired an hour after its end, with whatever a slow receiver had yet to get. It is now kept until the receiver has also accepted nothing of it for 10 minutes.
+- A control node of the build before retires a room and leaves its outbox. The store that moves the head to the catalog now deletes that, and stores are upgraded first.
+
+Two suspicions were wrong. One change makes at most 17 events, so the history of 64 always has them. And 100 bans of 16 speakers each, with their events, fit one transaction's 128 steps.
+
+**Cost.** With a webhook, one more key for each change, until it is delivered. Over a ledger in memory, a change took 408, 347 and 291 µs with the outbox, and 292, 261 and 259 without, with 460 allocations against 441.
+Those are three alternating runs of `go test ./internal/control -run NONE -bench TheOutbox` on four cores of a busy machine. What etcd spends on the key was not measured.
+
+**Test.** In control, `TestAReceiverFarBehindGetsEveryEventInOrder`, `TestTheOutboxNamesTheUsersWhomAChangeRemovesOnItsWay` and `TestAFullRoundOfTheLargestChangesFitsOneTransactionWithItsOutbox`.
+`TestARoomIsNotRetiredWhileItsReceiverIsCatchingUp` in placement, and `TestAnOutboxThatAnOlderControlNodeHasLeftGoesWithTheHead` in the store.

@@ -48,7 +48,21 @@ type Planner struct {
 }
 
 // An ending is when a room ended, and when the planner next tries to retire it.
-type ending struct{ at, due clock.Time }
+type ending struct {
+	at, due clock.Time
+	// told is how far the webhook was found to have got, at toldAt for the first time.
+	told   ledger.Told
+	toldAt clock.Time
+}
+
+// tellPatience is how long the webhook must have accepted nothing of a room for the rest to be given up. It is twice
+// the longest pause that a receiver can ask for.
+const tellPatience = 10 * time.Minute
+
+// awaitsWebhook reports whether the room's events may yet be delivered.
+func (e ending) awaitsWebhook(now clock.Time) bool {
+	return now.Sub(e.at) < ledger.TellFor || now.Sub(e.toldAt) < tellPatience
+}
 
 // An Action is one thing that a planner did.
 type Action struct {
@@ -93,7 +107,7 @@ func (p *Planner) Step(ctx context.Context, kv ledger.KV, now clock.Time) ([]Act
 			break
 		}
 	}
-	retired, err := p.retire(ctx, kv, retirements)
+	retired, err := p.retire(ctx, kv, now, retirements)
 	return append(done, retired...), errors.Join(err, p.prune(ctx, kv, prunable))
 }
 
@@ -188,11 +202,11 @@ func (p *Planner) retirements(now clock.Time) (actions []Action) {
 		e, seen := p.ended[r.ID]
 		if !seen {
 			at := min(cmp.Or(r.EndedAt, now), now)
-			e = ending{at, at.Add(EndedRetention)}
+			e = ending{at: at, due: at.Add(EndedRetention), toldAt: now}
 		}
 		if now >= e.due && len(actions) < ledger.RoomsPerTxn {
 			var only []ledger.Compare
-			if p.webhook && now.Sub(e.at) < ledger.TellFor {
+			if p.webhook && e.awaitsWebhook(now) {
 				only = append(only, ledger.IsTold(r.ID, ledger.RecordedVersion(r.SeatsVersion)))
 			}
 			actions, e.due = append(actions, Action{Retired, string(r.ID), "it has ended", ledger.Retire(r.ID, only...)}), now.Add(EndedRetention)
@@ -204,10 +218,13 @@ func (p *Planner) retirements(now clock.Time) (actions []Action) {
 }
 
 // retire removes the state of those rooms whose mixer has finished their feed.
-func (p *Planner) retire(ctx context.Context, kv ledger.KV, candidates []Action) ([]Action, error) {
+func (p *Planner) retire(ctx context.Context, kv ledger.KV, now clock.Time, candidates []Action) ([]Action, error) {
 	ids := make([]room.ID, len(candidates))
 	for i, d := range candidates {
 		ids[i] = room.ID(d.Subject)
+	}
+	if err := p.noteTold(ctx, kv, now, ids); err != nil {
+		return nil, err
 	}
 	heads, err := ledger.Heads(ctx, kv, ids)
 	var actions []Action
@@ -220,4 +237,19 @@ func (p *Planner) retire(ctx context.Context, kv ledger.KV, candidates []Action)
 		return nil, err
 	}
 	return p.carryOut(ctx, kv, actions)
+}
+
+// noteTold notes of which ended rooms the webhook has accepted more.
+func (p *Planner) noteTold(ctx context.Context, kv ledger.KV, now clock.Time, ids []room.ID) error {
+	if !p.webhook || len(ids) == 0 {
+		return nil
+	}
+	all, err := ledger.ReadTold(ctx, kv, ids)
+	for i, told := range all {
+		if e := p.ended[ids[i]]; e.told != told {
+			e.told, e.toldAt = told, now
+			p.ended[ids[i]] = e
+		}
+	}
+	return err
 }

@@ -56,3 +56,23 @@ func TestRestartsOfThePlannerDoNotDelayARetirement(t *testing.T) {
 		}
 	}
 }
+
+func TestARoomIsNotRetiredWhileItsReceiverIsCatchingUp(t *testing.T) {
+	w := NewWorld(t, Config{Webhook: true}, 1, 1)
+	id := w.Open(1, Pairs)[0]
+	for range 20 {
+		w.Ask(w.Changing(id, room.Invite, 0))
+	}
+	w.Ask(w.Changing(id, room.End, 0))
+	w.Do(ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(id), (&feed.Head{Ended: true}).Encode())}})
+	for version := range uint64(15) {
+		told, _ := ledger.ReadTold(t.Context(), w.KV, []room.ID{id})
+		w.Do(ledger.Tell(id, told[0], version))
+		if w.Pass(5 * time.Minute); len(w.Mirror.Rooms()) == 0 {
+			t.Fatalf("the room was retired after event %d", version)
+		}
+	}
+	if w.Pass(10 * time.Minute); len(w.Mirror.Rooms()) != 0 {
+		t.Error("the room is kept for a receiver that has stopped")
+	}
+}
