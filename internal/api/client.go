@@ -46,6 +46,8 @@ type Client struct {
 	node  *atomic.Int32 // the index in urls to try first
 	// homeFirst says that urls begins with the nodes of one room's cell. See toward.
 	homeFirst bool
+	// backward reverses the order in which nodes are tried. See ViaAny.
+	backward bool
 	// budget limits the hedges and prompt retries.
 	budget *retry.Budget
 }
@@ -55,7 +57,7 @@ type Client struct {
 // any other must have no timeout, since signaling is one long response.
 func NewClient(urls []string, token string, hc *http.Client) *Client {
 	c := &Client{urls: urls, http: cmp.Or(hc, http.DefaultClient)}
-	return c.As(token).Via(rand.IntN(len(urls)))
+	return c.As(token).ViaAny(rand.IntN)
 }
 
 // As returns a client with another token, which shares c's choice of node and its retry budget.
@@ -71,7 +73,17 @@ func (c *Client) Via(node int) *Client {
 	via := *c
 	via.node, via.homes, via.budget = new(atomic.Int32), new(sync.Map), retry.NewBudget(hedgeReserve)
 	via.node.Store(int32(node % len(c.urls)))
+	via.backward = false
 	return &via
+}
+
+// ViaAny returns a client that draws its first node, and its direction through the others. If all went the
+// same way, a dead node's clients would all turn to one survivor. The function draw must be like [rand.IntN].
+func (c *Client) ViaAny(draw func(n int) int) *Client {
+	choice := draw(2 * len(c.urls))
+	via := c.Via(choice / 2)
+	via.backward = choice%2 == 1
+	return via
 }
 
 // Rooms lists the live rooms. It takes the operator's token. Like every list,
@@ -195,10 +207,20 @@ func roomPath(id room.ID) string { return "/v1/rooms/" + url.PathEscape(string(i
 const usualControls = 3
 
 // after returns the node to ask when one has failed. Following it visits every node once.
+func (c *Client) after(node int32) int32 {
+	for before := range int32(len(c.urls)) {
+		if c.backward && !c.homeFirst && c.forwardFrom(before) == node {
+			return before
+		}
+	}
+	return c.forwardFrom(node)
+}
+
+// forwardFrom returns the node that follows one in the forward direction.
 //
 // A service's URLs usually come cell by cell, and a cell can be lost whole. So in a list that may be of several,
 // it goes back and forth between the two halves: of six nodes, 0, 3, 1, 4, 2, 5.
-func (c *Client) after(node int32) int32 {
+func (c *Client) forwardFrom(node int32) int32 {
 	n := int32(len(c.urls))
 	switch half := (n + 1) / 2; {
 	case c.homeFirst || n <= usualControls:

@@ -238,3 +238,17 @@ func TestAProxysRefusalLeavesTheOutcomeUnknown(t *testing.T) {
 		})
 	}
 }
+
+func TestADeadNodesClientsSpreadOverTheOthers(t *testing.T) {
+	for _, nodes := range []int{3, 4, 5, 6, 7, 9} {
+		urls, next := make([]string, nodes), map[int32]int{}
+		for range 1000 {
+			next[NewClient(urls, "token", nil).after(0)]++
+		}
+		for node, clients := range next {
+			if clients > 650 {
+				t.Errorf("of %d nodes, number %d gets %d of 1,000 clients", nodes, node, clients)
+			}
+		}
+	}
+}

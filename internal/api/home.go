@@ -2,6 +2,7 @@ package api
 
 import (
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -34,6 +35,7 @@ func (c *Client) learn(id room.ID, urls []string) {
 		}
 	}
 	if len(own) > 0 && len(others) > 0 {
+		rand.Shuffle(len(own), reflect.Swapper(own)) // See ViaAny.
 		h := &home{urls: append(own, others...)}
 		h.node.Store(int32(rand.IntN(len(own))))
 		c.homes.Store(id.Cell(), h)

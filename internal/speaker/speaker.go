@@ -77,7 +77,7 @@ func newSpeaker(ctx context.Context, end context.CancelCauseFunc, l *loop, cfg C
 	} else if cfg.Encoder != nil {
 		s.client = &encoderClient
 	}
-	s.control = api.NewClient(cfg.Control, cfg.Token, cmp.Or(cfg.HTTP, newSignaling(s))).Via(s.random.IntN(len(cfg.Control)))
+	s.control = api.NewClient(cfg.Control, cfg.Token, cmp.Or(cfg.HTTP, newSignaling(s))).ViaAny(s.random.IntN)
 	s.studio = newStudio(cfg, s.random.Uint64())
 	return s
 }

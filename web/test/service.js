@@ -37,6 +37,17 @@ test("a change goes to the next node under the same key, and later rooms start t
   assert.equal(service.room("b").nodes.present, 1);
 });
 
+test("a dead node's clients spread over the others", () => {
+  const next = Array.from({ length: 100 }, () => new Service(["http://a", "http://b", "http://c"], operator).nodes.after(0));
+  assert.deepEqual(new Set(next), new Set([1, 2]));
+});
+
+test("an empty idempotency key is replaced by one of the client's own", async (t) => {
+  const [url, asked] = await node(t, () => [201, {}]);
+  await new Service(url, operator).openRoom({}, "");
+  assert.ok(asked[0].headers["idempotency-key"]);
+});
+
 for (const [why, answer] of [["is full", refusal(503, "at_capacity")], ["is lost", refusal(503, "unavailable", { instead: "b" })]]) {
   test(`a room opens in another cell if the first ${why}, and each cell is tried once`, async (t) => {
     const answers = {

@@ -318,3 +318,24 @@ func TestAStartByAllDoesNotWaitLongForOneDisk(t *testing.T) {
 		t.Errorf("the promise gives %v, and the era %d", err, p.era())
 	}
 }
+
+func TestTheLastTwoMembersKeepTheirLeaderThroughAPause(t *testing.T) {
+	c := newCell(t)
+	c.addStores()
+	c.kill(2)
+	c.awaitElectorate(0, 1)
+	time.Sleep(answerTTL)
+	leader, _, _ := c.roles()
+	c.pause(1 - leader)
+	defer c.signal(syscall.SIGCONT, 1-leader)
+	// At the usual pace a leader steps down within two election timeouts. An answer that comes much later proves nothing.
+	for paused := time.Now(); ; time.Sleep(tick) {
+		s, _ := askStatus(t.Context(), c.peers, c.configs[leader].Self, "")
+		if time.Since(paused) > 5*electionTicks*tick/2 {
+			return
+		}
+		if !s.silent() && s.Leader == 0 {
+			t.Fatalf("the leader has stepped down after %v, though no other can be elected without it", time.Since(paused))
+		}
+	}
+}

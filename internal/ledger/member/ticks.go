@@ -42,11 +42,25 @@ func tickToAwait(reply time.Duration) time.Duration {
 	return min(max(tick, (4*reply/electionTicks).Truncate(tick/2)), maxTickStretch*tick)
 }
 
+// irreplaceable reports whether the leader answers, and so many members do not that no other could be elected without it.
+// A quick election then gains nothing, and a short pause of any member would start one.
+func (p poll) irreplaceable(leader uint64, self string, r roster) bool {
+	answers := func(addr string) bool {
+		return r.votes(addr, r[addr].ID) && (addr == self || r.votes(addr, p.of[addr].ID))
+	}
+	answering := count(p.list.Addrs, answers)
+	leaderAnswers := slices.ContainsFunc(p.list.Addrs, func(addr string) bool { return r.votes(addr, leader) && answers(addr) })
+	return leaderAnswers && answering < len(p.list.Addrs) && answering == quorumOf(r.voters())
+}
+
 // paceTicks sets the period of Raft's clock. A lack of CPU does not slow an election that is needed.
 func (m *Member) paceTicks(in *incarnation) {
 	e := in.etcd
-	period := tickToAwait(poll{in.list, m.contacts.latest()}.reply(m.cfg.Self, e.roster()))
-	if e.Leader() != 0 {
+	p, r := poll{in.list, m.contacts.latest()}, e.roster()
+	period := tickToAwait(p.reply(m.cfg.Self, r))
+	if leader := uint64(e.Leader()); p.irreplaceable(leader, m.cfg.Self, r) {
+		period = maxTickStretch * tick
+	} else if leader != 0 {
 		period = max(period, tickFor(time.Duration(m.lateness.Load())))
 	}
 	e.pacing.Lock()

@@ -59,7 +59,7 @@ export class Client extends EventTarget {
    */
   request(method, path, body, tries, key) {
     if (body instanceof Blob) return this.slowly(method, path, body).then((response) => response.json());
-    const headers = { "Content-Type": "application/json", "Idempotency-Key": key ?? randomText(), "Request-Timeout-Ms": `${PATIENCE_MS}` };
+    const headers = { "Content-Type": "application/json", "Idempotency-Key": key || randomText(), "Request-Timeout-Ms": `${PATIENCE_MS}` };
     const outcome = new Outcome();
     return this.#retry(() => this.#hedge(path, headers, { method, body: JSON.stringify(body) }, outcome), tries).catch(async (error) => {
       const anyKeyWillDo = error.instead && method === "POST" && !key && !path.includes("?");

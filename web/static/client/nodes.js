@@ -10,6 +10,8 @@ export class Nodes {
 
   #discover;
   #passedOver = 0;
+  /** If all clients went through the nodes in one direction, those of a dead node would all turn to one survivor. */
+  #backward = Math.random() < 0.5;
 
   /** @param {string[]} urls @param {() => Promise<string[]>} [discover] Returns the present URLs, when all of these have failed. */
   constructor(urls, discover) {
@@ -31,8 +33,14 @@ export class Nodes {
     if (added.length > 0) [this.present, this.urls] = [this.urls.length, [...this.urls, ...added]];
   }
 
-  /** Returns the node to ask when one has failed. A cell can be lost whole, so a long list's halves take turns. @param {number} node */
+  /** Returns the node to ask when one has failed. @param {number} node */
   after(node) {
+    const before = this.#backward ? this.urls.findIndex((_, other) => this.#forwardFrom(other) === node) : -1;
+    return before >= 0 ? before : this.#forwardFrom(node);
+  }
+
+  /** A cell can be lost whole, so a long list's halves take turns. @param {number} node */
+  #forwardFrom(node) {
     const [all, half] = [this.urls.length, Math.ceil(this.urls.length / 2)];
     if (all <= USUAL_NODES) return (node + 1) % all;
     return node < half ? (node + half) % all : (node - half + 1) % half;
