@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"regexp"
 	"slices"
 	"unicode/utf8"
 
@@ -23,9 +24,28 @@ func init() { huma.ValidateStrictCasing = true } // It offers only a global for 
 
 var strictJSON = huma.Format{Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: unmarshalStrictly}
 
+// escapes matches an escaped backslash, a surrogate pair and, as its only group, a surrogate that is alone.
+var escapes = regexp.MustCompile(`(?i)\\\\|\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f]..)`)
+
+// loneSurrogate returns the first in a JSON text, or nil.
+func loneSurrogate(body []byte) []byte {
+	if !bytes.Contains(body, []byte(`\u`)) { // An offer has none, and is too long to match for nothing.
+		return nil
+	}
+	for _, escape := range escapes.FindAllSubmatch(body, -1) {
+		if escape[1] != nil {
+			return escape[1]
+		}
+	}
+	return nil
+}
+
 func unmarshalStrictly(body []byte, v any) error {
 	if !utf8.Valid(body) {
 		return errors.New("the body is not UTF-8") // The decoder would replace the other bytes in silence.
+	}
+	if half := loneSurrogate(body); half != nil { // The decoder would replace that too, which could give two users one id.
+		return fmt.Errorf("%s is half of a surrogate pair", half)
 	}
 	if err := json.Unmarshal(body, v); err != nil {
 		return err

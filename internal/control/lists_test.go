@@ -14,6 +14,7 @@ import (
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/token"
@@ -79,5 +80,25 @@ func TestTheRecordingsArePagedToTheirEnd(t *testing.T) {
 		if len(list) != min(limit, count) {
 			t.Errorf("a list of up to %d has %d", limit, len(list))
 		}
+	}
+}
+
+func TestARoomThatEndsBetweenTwoPagesIsListed(t *testing.T) {
+	bug := knownbug.Expect(t, "Paging the recordings can miss a room that ends meanwhile")
+	f := newFront(t, Config{})
+	put := func(id room.ID, head feed.Head) {
+		must(f.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(id), head.Encode())}}))
+	}
+	for _, id := range []room.ID{"a", "b", "c"} {
+		put(id, feed.Head{Profile: feed.Standard})
+	}
+	live := must(f.operator.Recordings(t.Context(), 3))
+	put(live[1].ID, feed.Head{Profile: feed.Standard, Ended: true, EndedAt: 1})
+	_, rest := f.raw("GET /v1/recordings?after="+live[0].Cursor, token.ForOperator(secret, time.Hour), "", "")
+	listed := func(r api.Recording) bool { return strings.Contains(rest, fmt.Sprintf(`"id":%q`, r.ID)) }
+	if !listed(live[2]) || len(must(f.operator.Recordings(t.Context(), 9))) != 3 {
+		t.Errorf("more is missing than the room that has ended, or for longer: %s", rest)
+	} else if !listed(live[1]) {
+		bug.Errorf("the second page is %s", rest)
 	}
 }

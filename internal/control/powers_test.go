@@ -115,9 +115,7 @@ func (f *front) tryChange(op room.Op, column int, career []room.Op, rank string)
 		subject = invite([]string{1: "", 2: "subject"}[column]).Speaker
 	}
 	body := fmt.Sprintf(`{"op":%q,"speaker":%d}`, op, subject)
-	if op == room.UnbanUser {
-		body = `{"op":"unban","user":"subject"}`
-	}
+	body = cmp.Or(map[room.Op]string{room.UnbanUser: `{"op":"unban","user":"subject"}`, room.GoLive: `{"op":"go_live"}`}[op], body)
 	others := map[string]string{"operator": token.ForOperator(secret, time.Hour), "audience": r.AudienceToken}
 	res, _ := f.raw("POST /v1/rooms/"+string(r.ID)+"/changes", cmp.Or(others[rank], caller.Token), "", body)
 	return res.StatusCode

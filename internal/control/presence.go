@@ -112,6 +112,9 @@ func (s *server) applyTimeouts(ctx context.Context, expired []presence.Expiry) e
 			txns[i].Then = append(txns[i].Then, ledger.QueueEvents(e.Room.ID, owed)...)
 		}
 	}
+	if err := s.keepAnswers(ctx, expired, next, txns); err != nil {
+		return err
+	}
 	written, rev, err := ledger.DoEach(ctx, s.ledger, txns)
 	for i, ok := range written {
 		if !ok {
@@ -127,6 +130,24 @@ func (s *server) applyTimeouts(ctx context.Context, expired []presence.Expiry) e
 			} else {
 				slog.Info("freed the seat of a disconnected speaker", "room", id, "speaker", c.Speaker, "after", s.config.SeatTimeout)
 			}
+		}
+	}
+	return err
+}
+
+// keepAnswers amends the transactions of those rooms whose next seats have ended.
+func (s *server) keepAnswers(ctx context.Context, expired []presence.Expiry, next []room.Seats, txns []ledger.Txn) error {
+	if !slices.ContainsFunc(next, func(seats room.Seats) bool { return seats.Ended }) {
+		return nil
+	}
+	ids := make([]room.ID, len(expired))
+	for i := range expired {
+		ids[i] = expired[i].Room.ID
+	}
+	files, err := ledger.ReadFiles(ctx, s.ledger, ids)
+	for i := range files {
+		if next[i].Ended {
+			files[i].KeepAnswers(&txns[i], next[i].EndedAt)
 		}
 	}
 	return err

@@ -46,13 +46,15 @@ type witness struct {
 	since, until clock.Time
 }
 
-// An occupancy is a speaker in a seat, since a version. All who went live together have the same.
+// An occupancy is a speaker in a seat, since the version of their join.
 type occupancy struct {
 	speaker room.Speaker
 	since   uint64
 }
 
-func occupancyOf(seat room.Seat) occupancy { return occupancy{seat.Speaker, seat.Since} }
+func occupancyOf(seat room.Seat, r *ledger.Room) occupancy {
+	return occupancy{seat.Speaker, cmp.Or(r.Seats.FirstSince[r.Seats.Find(seat.Speaker)], seat.Since)}
+}
 
 // An absence is a room that has a disconnected speaker, or no speaker.
 type absence struct {
@@ -135,7 +137,7 @@ func (t *Tracker) Step(now clock.Time, c Conditions, lookUp func(room.ID) (ledge
 				out.Disconnected[id] = append(out.Disconnected[id], seat.Speaker)
 			}
 			rooms[id] = t.rooms[id].next(now, &r, silent)
-			if changes := t.expire(rooms[id], silent, witnesses); len(changes) > 0 {
+			if changes := t.expire(rooms[id], &r, silent, witnesses); len(changes) > 0 {
 				out.Expired = append(out.Expired, Expiry{r, changes})
 			}
 		}
@@ -208,7 +210,7 @@ func (a *absence) next(now clock.Time, r *ledger.Room, silent []room.Seat) *abse
 	}
 	seats := make(map[occupancy]clock.Time, len(silent))
 	for _, seat := range silent {
-		seats[occupancyOf(seat)] = cmp.Or(a.seats[occupancyOf(seat)], now)
+		seats[occupancyOf(seat, r)] = cmp.Or(a.seats[occupancyOf(seat, r)], now)
 	}
 	a.seats = seats
 	if !a.empty {
@@ -219,7 +221,7 @@ func (a *absence) next(now clock.Time, r *ledger.Room, silent []room.Seat) *abse
 }
 
 // expire returns the changes that a room's absences have lasted long enough for.
-func (t *Tracker) expire(a *absence, silent []room.Seat, witnesses []*witness) (changes []room.Change) {
+func (t *Tracker) expire(a *absence, r *ledger.Room, silent []room.Seat, witnesses []*witness) (changes []room.Change) {
 	// Only the time counts that all the witnesses have reported on without a break.
 	since, until := t.outage, witnesses[0].until
 	for _, w := range witnesses {
@@ -232,7 +234,7 @@ func (t *Tracker) expire(a *absence, silent []room.Seat, witnesses []*witness) (
 		return timeout > 0 && until.Sub(max(start, since)) >= timeout
 	}
 	for _, seat := range silent {
-		if lasted(a.seats[occupancyOf(seat)], t.timeouts.SeatTimeout) {
+		if lasted(a.seats[occupancyOf(seat, r)], t.timeouts.SeatTimeout) {
 			changes = append(changes, room.Change{Op: room.Leave, Speaker: seat.Speaker, Timeout: room.Disconnected})
 		}
 	}

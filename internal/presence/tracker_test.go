@@ -112,6 +112,16 @@ func TestASpeakerWhoJoinsAgainAtOnceHasAFullMinute(t *testing.T) {
 	r.expect(time.Hour, "leave 2 after 1m0s")
 }
 
+func TestNoChangeButAJoinRestartsASeatsTimeout(t *testing.T) {
+	r := newRig(t, defaults)
+	r.silence(guest)
+	for _, op := range []room.Op{room.Mute, room.Unmute, room.Backstage, room.OnStage} {
+		r.expect(10 * time.Second)
+		r.room.Seats, _, _ = r.room.Seats.Apply(room.Change{Op: op, Speaker: guest, By: room.Host})
+	}
+	r.expect(time.Hour, "leave 2 after 20s")
+}
+
 func TestZeroTurnsATimeoutOff(t *testing.T) {
 	r := newRig(t, Timeouts{})
 	r.silence(room.Host, guest)

@@ -133,3 +133,13 @@ func TestOnlyASpeakerRenamesTheirSeat(t *testing.T) {
 		t.Errorf("the seat is %+v, and the host's renaming gives %v", seats.Seat[1], err)
 	}
 }
+
+func TestARepeatedUnmuteInterruptsNobodyBackstage(t *testing.T) {
+	var s Seats
+	for _, op := range []Op{Join, Backstage, Unmute} {
+		s, _, _ = s.Apply(Change{Op: op, Speaker: Host, By: Host})
+	}
+	if s.Version != 3 || s.Seat[0].Since != 2 {
+		t.Errorf("at version %d the seat is %+v", s.Version, s.Seat[0])
+	}
+}

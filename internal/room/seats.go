@@ -350,7 +350,7 @@ func (s *Seats) alter(e *Event) (err error) {
 		e.Mutes = seat.Mutes.with(*e)
 		seat.setMutes(e.Mutes)
 	case Unmute:
-		if e.Mutes, err = seat.Mutes.without(*e); !seat.Live() && !e.Mutes.Any() {
+		if e.Mutes, err = seat.Mutes.without(*e); !seat.Speaks() && !e.Mutes.Any() {
 			seat.Since = s.Version
 		}
 		seat.setMutes(e.Mutes)
