@@ -120,7 +120,7 @@ func TestTheWatchPage(t *testing.T) {
 	b.until(`badge.textContent === "ENDED" && feed.ended`)
 
 	b = openBrowser(t, c.Edges[0]+"/watch/nosuchroom")
-	b.until(`document.body.innerText.includes("no such room")`)
+	b.until(`document.body.innerText.includes("no such show")`)
 }
 
 func TestTheWatchPageOutlivesItsEdgesOnAMachineWithNoNetwork(t *testing.T) {

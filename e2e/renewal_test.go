@@ -83,7 +83,7 @@ func TestTheStudioComesBackWithItsRenewedToken(t *testing.T) {
 	b := openBrowser(t, c.API[0]+"/studio")
 	expiry := time.Now().Add(20 * time.Second)
 	short := token.NewKey(must(mesh.ReadSecret(c.secretFile()))).Sign(token.Speaker(id, guest.Speaker), expiry)
-	eval[any](b, "location.hash = %q", "token="+short)
+	eval[any](b, `history.replaceState(null, "", %q)`, "#token="+short)
 	reload := func() { check(chromedp.Do(b.ctx, chromedp.Reload())) }
 	reload()
 	b.enter("Ann")

@@ -254,7 +254,8 @@ func TestTheStudioExplainsWhatIsWrong(t *testing.T) {
 	c := startCell(t)
 	kicked := must(c.operator.Invite(t.Context(), c.demo))
 	must(c.operator.Change(t.Context(), c.demo, room.Kick, kicked.Speaker))
-	for fragment, words := range map[string]string{"": "needs a link", "#token=x": "not complete", "#token=" + kicked.Token: "was kicked"} {
+	c.openStudio(kicked.Token).until(`why.innerText.includes("has removed you") && lobby.hidden`)
+	for fragment, words := range map[string]string{"": "needs a link", "#token=x": "not complete"} {
 		b := openBrowser(t, c.API[0]+"/studio"+fragment, chromedp.WindowSize(390, 800))
 		b.until(`document.querySelector("#status.trouble")?.innerText.includes(%q) || preview.videoWidth > 0 && go.click()`, words)
 		b.screenshot("phone")

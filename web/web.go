@@ -41,6 +41,7 @@ func Mount(mux *http.ServeMux, cell *ledger.Mirror, directory func() ledger.Dire
 		_ = json.NewEncoder(w).Encode(addressesOf(cell, directory()))
 	})
 	mux.Handle("GET /{$}", page("index"))
+	mux.Handle("GET /watch/{$}", http.RedirectHandler("/", http.StatusFound))
 	for route, name := range map[string]string{"/watch/{room}": "watch", "/studio": "studio", "/status": "status"} {
 		mux.Handle("GET "+route, page(name))
 		mux.HandleFunc("GET "+route+"/{$}", dropTrailingSlash)

@@ -13,16 +13,20 @@ async function askForSeat() {
   if (!name) throw new Error("give a name, so that the host knows who asks");
   const ask = (kept.ask ??= { token: (await new Control(cell, link.get("token")).ask(name)).token, name });
   say("The host has been asked. Keep watching: you will be taken to the studio when they accept.");
-  const accepted = await isAccepted(new Control(cell, ask.token)).finally(() => (kept.ask = undefined));
-  if (accepted) location.href = `/studio#${new URLSearchParams(ask)}`;
-  else say("The host has no seat for you this time.");
+  const answer = await awaitAnswer(new Control(cell, ask.token)).finally(() => (kept.ask = undefined));
+  if (answer === "accepted") location.href = `/studio#${new URLSearchParams(ask)}`;
+  else say(answer === "ended" ? "The show has ended." : "The host has no seat for you this time.");
 }
 
-async function isAccepted(guest) {
+/** @param {Control} guest @returns {Promise<"accepted" | "declined" | "ended">} */
+async function awaitAnswer(guest) {
   const [room, accepted] = [new Room(), new AbortController()];
   room.on("change", () => room.invited.includes(guest.speaker) && accepted.abort());
-  await room.follow(guest, accepted.signal).catch((error) => error.code === "not_invited" || Promise.reject(error));
-  return accepted.signal.aborted;
+  await room.follow(guest, accepted.signal).catch((error) => {
+    if (error.code === "ended") room.ended = true;
+    else if (error.code !== "not_invited") throw error;
+  });
+  return accepted.signal.aborted ? "accepted" : room.ended ? "ended" : "declined";
 }
 
 ui.ask.onsubmit = singly(async () => {

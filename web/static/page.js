@@ -9,6 +9,8 @@ export const ui = Object.fromEntries([...document.querySelectorAll("[id]")].map(
 
 /** What the link's fragment holds. */
 export const link = new URLSearchParams(location.hash.slice(1));
+// A browser does not load a page again for a link that differs only there.
+addEventListener("hashchange", () => location.reload());
 
 /** The public addresses of the service's control nodes and edges, those of this page's cell first. */
 export const cell = await Directory.load(location.origin);
@@ -82,6 +84,17 @@ export async function copy(text, what, field) {
   }
 }
 
+/** Makes a link download a recording. One that is gone is said to be, and the page stays. @param {HTMLAnchorElement} anchor */
+export function downloadsRecording(anchor) {
+  anchor.onclick = singly(async () => {
+    const response = await fetch(new URL("main.m3u8", anchor.href), { cache: "no-store" });
+    if (response.status === 404) throw new Error("the recording has been deleted");
+    if (response.status === 401) throw new Error("this link no longer works. Ask for a new one");
+    if (!response.ok) throw new Error("the recording cannot be reached just now");
+    make("a", { href: anchor.href, download: "", target: anchor.target }).click();
+  });
+}
+
 /** Wraps a handler, so that whatever goes wrong in it is said in plain words. */
 export const trying = (handler) => async (event) => {
   event?.preventDefault();
@@ -111,12 +124,13 @@ export function explain(error) {
 
 /**
  * Returns an object whose fields outlive a reload of this tab. A browser that refuses storage, as it may in a
- * frame of another site, keeps them only until then.
+ * frame of another site, keeps them only until then. Those that are lasting outlive the tab too.
+ * @param {string} name @param {boolean} [lasting]
  */
-export function remembered(name) {
+export function remembered(name, lasting) {
   const attempt = (use) => {
     try {
-      return use(sessionStorage);
+      return use(lasting ? localStorage : sessionStorage);
     } catch {
       return undefined;
     }

@@ -134,7 +134,7 @@ async function describeFeed(control, room) {
   if (needsToken) viewerTokens.set(room.id, await control.room(room.id).viewerToken().catch(() => undefined));
   const token = viewerTokens.get(room.id)?.token;
   const behind = await distanceFromLive(room.id, token ? `/t/${token}` : "").catch(() => NaN);
-  return [isNaN(behind) ? "no answer" : `${behind.toFixed(1)} s behind`, behind < LATE_FEED_S ? "" : "bad", behind > STALLED_FEED_S];
+  return [isNaN(behind) ? "no answer" : `${behind.toFixed(1)} s behind`, behind < LATE_FEED_S ? "" : "bad", !(behind <= STALLED_FEED_S)];
 }
 
 async function drawRooms(control) {
@@ -145,7 +145,7 @@ async function drawRooms(control) {
   viewerTokens = new Map(sample.map(({ id }) => [id, viewerTokens.get(id)]));
   const feeds = await Promise.all(sample.map((room) => describeFeed(control, room)));
   const stalled = feeds.filter(([, , stalled]) => stalled).length;
-  const finding = `Over ${STALLED_FEED_S} s behind live: ${count(stalled, "feed")} of the ${sample.length} listed.`;
+  const finding = `Over ${STALLED_FEED_S} s behind live, or not answering: ${count(stalled, "feed")} of the ${sample.length} listed.`;
   judge("rooms", stalled ? [["bad", finding]] : []);
   setText(ui.sampled, sample.length < rooms.length ? `${sample.length} of the ${rooms.length.toLocaleString()} are listed.` : "");
   redraw(ui.rooms, sample.map((room, i) => {

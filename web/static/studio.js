@@ -5,9 +5,10 @@ import { Room, Service, Speaker } from "./client/kiteline.js";
 import { cell, explain, label, link, say, setText, show, singly, trying, ui } from "./page.js";
 import { noteMoves } from "./studio/actions.js";
 import { drawAsks } from "./studio/asks.js";
-import { closeDevices, hasOpenedAny, openDevices, ownMedia } from "./studio/devices.js";
+import { closeDevices, hasOpenedAny, openDevices, ownMedia, recallDevices } from "./studio/devices.js";
 import { rememberNames } from "./studio/downloads.js";
-import { drawPanel } from "./studio/panel.js";
+import { drawPanel, whileShown } from "./studio/panel.js";
+import { forgetProspect, tellProspect } from "./studio/prospect.js";
 import "./studio/rtmp.js";
 import { isHost, kept, nameOf, ownRole, session, useToken, viewersLinks } from "./studio/session.js";
 import { drawTiles, whoMuted } from "./studio/tiles.js";
@@ -26,6 +27,7 @@ const FAREWELLS = {
   replaced: "Your seat is now used from another device or window.",
   failed: "You could not be connected, so your seat was given back.",
 };
+const SHUT_OUT = { ended: "ended", not_found: "ended", not_invited: "kicked", banned: "banned" };
 const GOES_ON = "The show goes on without you until you end it, or nobody is left in it.";
 
 let shownError;
@@ -36,9 +38,11 @@ const seatKey = ({ speaker, name = "" }) => `${session.control.room} ${speaker} 
 async function openLobby() {
   if (!link.has("token")) throw new Error("this page needs a link from a host. To host a show yourself, run `kiteline pages`");
   following.abort();
+  forgetProspect();
   useToken(link.get("token"));
-  const { room: id, user } = session.control;
-  ui.name.value = user?.name || ui.name.value || (link.get("name") ?? "");
+  const { room: id, speaker, user } = session.control;
+  const ownName = kept.seat?.startsWith(seatKey({ speaker })) && kept.names?.[`${id} ${speaker}`];
+  ui.name.value = user?.name || ui.name.value || ownName || (link.get("name") ?? "");
   ui.name.readOnly = Boolean(user?.name);
   ui.terms.hidden = Boolean(id);
   if (!id) [ui.welcome.textContent, ui.go.textContent] = ["Host a show", "Start the show"];
@@ -47,24 +51,32 @@ async function openLobby() {
   clearStage();
   ui.lobbyDevices.append(ui.choices);
   show(ui.lobby);
+  ui.name.select();
+  recallDevices(session.room.seatOf(speaker));
   await openDevices();
 }
 
-/** Tells the person what they are about to join, and returns that room, unless it has ended. */
+/** Returns the room, or the farewell for someone who cannot join it any more. */
+const readRoom = () => session.control.show().then(
+  (detail) => (detail.state.ended ? "ended" : detail),
+  (error) => SHUT_OUT[error.code] ?? Promise.reject(error),
+);
+
+/** Tells the person what they are about to join, and returns that room, unless they cannot. */
 async function lookAtRoom() {
   const { control } = session;
-  const detail = await control.show().catch((error) => (["ended", "not_found"].includes(error.code) ? undefined : Promise.reject(error)));
-  if (!detail || detail.state.ended) {
+  const detail = await readRoom();
+  if (typeof detail === "string") {
     // Only the last host may list the tracks.
     session.room.host = await control.tracks().then(() => control.speaker, () => 0);
-    return farewell("ended");
+    return farewell(detail);
   }
+  kept.wholeTracks = { [detail.id]: Boolean(detail.whole_tracks) };
   [session.room, session.private] = [new Room(), Boolean(detail.private)];
   session.room.hear({ seats: detail.state });
   ui.manage.hidden = ownRole() === "guest";
   ui.welcome.textContent = "Ready to join?";
-  if (detail.state.backstage?.includes(control.speaker)) ui.prospect.textContent = "You start backstage, where viewers do not get you.";
-  else ui.prospect.textContent = detail.rehearsal ? "The show is not live yet." : "The show is live, and is being recorded.";
+  tellProspect(detail.state, control.speaker);
   warnIfOccupied(session.room.seatOf(control.speaker));
   return detail;
 }
@@ -102,7 +114,7 @@ async function takeSeat() {
   if (!session.control.room) await openRoom();
   const warned = !ui.occupied.hidden;
   const detail = await lookAtRoom();
-  if (!detail || (!warned && !ui.occupied.hidden)) return;
+  if (!detail || (!warned && !ui.occupied.hidden) || !tellProspect(detail.state, session.control.speaker)) return;
   const speaker = new Speaker(session.control, ownMedia(), { iceServers: detail.ice_servers ?? [] });
   session.speaker = speaker;
   speaker.on("change", () => session.speaker === speaker && followSpeaker(speaker));
@@ -218,6 +230,13 @@ function farewell(state, reason, error) {
   show(ui.over);
 }
 
+whileShown(ui.enter, async () => {
+  if (!session.control.room) return;
+  const detail = await readRoom().catch(() => undefined); // A press reads it again, and says what is wrong.
+  if (!detail || ui.lobby.hidden || ui.go.disabled) return;
+  if (typeof detail === "string") await lookAtRoom();
+  else tellProspect(detail.state, session.control.speaker);
+});
 ui.enter.onsubmit = singly(async () => {
   ui.go.disabled = true;
   await takeSeat().finally(() => (ui.go.disabled = false));

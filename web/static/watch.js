@@ -2,7 +2,7 @@
 // token as #viewer=. One that holds an audience's token as #token= also lets the viewer ask for a seat.
 
 import { Player } from "./client/player.js";
-import { cell, explain, link, setText, ui } from "./page.js";
+import { cell, downloadsRecording, explain, link, setText, ui } from "./page.js";
 
 const BADGES = {
   connecting: "CONNECTING",
@@ -47,9 +47,11 @@ function draw() {
   setText(ui.badge, BADGES[state]);
   setText(ui.behind, behind());
   setText(ui.curtain, curtain());
+  ui.curtain.classList.toggle("drawn", ui.feed.ended);
   ui.unmute.hidden = !ui.feed.muted || ui.feed.paused;
   ui.transport.hidden = !playlist;
   ui.feed.toggleAttribute("controls", Boolean(playlist));
+  ui.rewind.hidden = !Player.supported && !Number.isFinite(ui.feed.duration); // Such a browser has only the last seconds.
   ui.toLive.hidden = state !== "rewound" && state !== "paused";
   ui.recording.href = player.url("recording.mp4");
   ui.ask.hidden = !mayAsk || state === "ended";
@@ -76,6 +78,7 @@ player.timeline.on("tiles", ({ detail: { tiles } }) => {
   ui.feed.ariaDescription = names.length ? `On air: ${names.join(", ")}` : "";
   stageIsEmpty = tiles.length === 0;
 });
+downloadsRecording(ui.recording);
 ui.unmute.onclick = () => ((ui.feed.muted = false), ui.feed.focus());
 ui.rewind.onclick = () => playFrom(ui.feed.currentTime - REWIND_S);
 ui.toStart.onclick = () => {
@@ -94,5 +97,6 @@ player.play().catch((error) => {
   player.stop();
   for (const element of [ui.badge, ui.behind, ui.audience, ui.unmute, ui.transport, ui.ask, ui.feed]) element.hidden = true;
   const uninvited = error.code === "unauthorized" && !link.has("viewer");
-  ui.curtain.textContent = uninvited ? "This show is private. Ask its host for a link." : explain(error);
+  const gone = error.code === "not_found" && "There is no such show. It was called off or deleted, or this link is not complete.";
+  ui.curtain.textContent = uninvited ? "This show is private. Ask its host for a link." : gone || explain(error);
 });

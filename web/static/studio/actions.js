@@ -20,7 +20,8 @@ export const WORDS = {
   ban: "Ban",
 };
 const QUESTIONS = {
-  hand_over: (name) => `Make ${name} the host? You become a guest, and cannot take that back.`,
+  hand_over: (name, { disconnected }) => `Make ${name} the host? You become a guest, and cannot take that back.` +
+    (disconnected ? " They are not connected, so nobody may be left in charge." : ""),
   ban: (name) => `Ban ${name}? They are removed, and cannot ask for a seat again.`,
 };
 
@@ -43,7 +44,7 @@ export function opsFor({ speaker, role, user, mutes, backstage, videoMuted }) {
 
 export async function actOn(person, op) {
   const { control, room } = session;
-  if (QUESTIONS[op] && !confirm(QUESTIONS[op](nameOf(person)))) return;
+  if (QUESTIONS[op] && !confirm(QUESTIONS[op](nameOf(person), person))) return;
   await control.change(op, op === "spotlight" && room.spotlight === person.speaker ? 0 : person.speaker);
 }
 

@@ -1,7 +1,7 @@
 // The microphone, the camera, the screen and the loudspeaker: their switches, the choice among them, and the preview.
 
 import { openDevice } from "../client/kiteline.js";
-import { explain, label, singly, trying, ui } from "../page.js";
+import { explain, label, remembered, singly, trying, ui } from "../page.js";
 import { kept, session } from "./session.js";
 
 const CONSTRAINTS = {
@@ -24,6 +24,19 @@ const isOn = (source) => tracks[source]?.readyState === "live" && !kept[`${sourc
 
 export const hasOpenedAny = () => Boolean(tracks.microphone || tracks.camera);
 export const ownMedia = () => new MediaStream(Object.keys(LISTS).filter(isOn).map((source) => tracks[source]));
+
+/** The devices that were last left off in this browser, in whichever tab. */
+const leftOff = remembered("devices", true);
+
+/**
+ * In a new tab, keeps off what this browser left off, or what the person's seat says is off.
+ * @param {import("../client/api.js").SeatState} [seat]
+ */
+export function recallDevices(seat) {
+  kept.microphoneOff ??= Boolean(leftOff.microphone || seat?.mic_off);
+  kept.cameraOff ??= Boolean(leftOff.camera || seat?.video === "off");
+  drawSwitches();
+}
 
 /** Opens the microphone and the camera, unless they were turned off. If one fails, the other can still be joined with. */
 export async function openDevices() {
@@ -72,7 +85,7 @@ async function listDevices() {
 /** A camera is stopped, so that its light goes out. A microphone stays open, so that no first word is lost. */
 async function toggle(source) {
   const on = !isOn(source);
-  kept[`${source}Off`] = !on;
+  kept[`${source}Off`] = leftOff[source] = !on;
   if (source !== "microphone") tracks[source]?.stop();
   if (on && !isOn(source)) await turnOn(source);
   else useDevice(source);

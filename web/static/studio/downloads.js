@@ -1,11 +1,18 @@
 // The recording, and the speakers' own tracks, for the host.
 
-import { flash, make, redraw, say, setText, singly, ui } from "../page.js";
+import { downloadsRecording, flash, make, redraw, say, setText, singly, ui } from "../page.js";
 import { whileShown } from "./panel.js";
 import { kept, nameOf, session, viewersLinks } from "./session.js";
 
 // A list of tracks costs the stores some reads.
 const REFRESH_MS = 10000;
+
+// By whether the room has whole tracks. A page that never saw it live cannot tell.
+const ABOUT_TRACKS = new Map([
+  [true, "Each speaker's own media, in step with the recording:"],
+  [false, "These hold only what the recording left out of each speaker, such as words that came late:"],
+  [undefined, "Unless each speaker was recorded separately, these hold only what the recording left out of them:"],
+]);
 
 const clock = (seconds) => `${Math.floor(seconds / 60)}:${String(Math.floor(seconds % 60)).padStart(2, "0")}`;
 
@@ -24,13 +31,14 @@ async function save(name) {
   flash("The track is in your downloads.");
 }
 
+downloadsRecording(ui.recording);
 whileShown(ui.downloads, async () => {
   const { control, room } = session;
   const ifAny = (error) => (error.code === "not_found" ? [] : Promise.reject(error));
   const [links, tracks = []] = room.rehearsal ? [] : await Promise.all([viewersLinks(), control.tracks()]).catch(ifAny);
   ui.recording.hidden = !links;
   if (links) ui.recording.href = new URL("recording.mp4", links.feed);
-  const aboutTracks = tracks.length ? "Each speaker's own media, in step with the recording:" : "No speaker has a separate track.";
+  const aboutTracks = tracks.length ? ABOUT_TRACKS.get(kept.wholeTracks?.[control.room]) : "No speaker has a separate track.";
   setText(ui.aboutTracks, links ? aboutTracks : "Nothing is recorded.");
   redraw(ui.savedTracks, tracks.map(({ name, speaker, user, from_s, to_s, bytes }) => make("li", { key: name },
     make("div", {},

@@ -1,7 +1,7 @@
 // The panel of settings, with the host's invitations and layouts.
 
-import { copy, explain, say, singly, trying, ui } from "../page.js";
-import { isHost, ownRole, session, studioLink, viewersLinks } from "./session.js";
+import { copy, explain, flash, make, redraw, say, singly, trying, ui } from "../page.js";
+import { isHost, nameOf, ownRole, session, studioLink, viewersLinks } from "./session.js";
 
 const REFRESH_MS = 2000;
 // On a smaller screen the panel covers the tiles.
@@ -17,6 +17,7 @@ export function drawPanel() {
   const fits = { host: isHost(), moderator: ownRole() !== "guest", seated: Boolean(session.speaker) };
   for (const [who, fit] of Object.entries(fits)) ui.stage.querySelectorAll(`[data-${who}]`).forEach((element) => (element.hidden = !fit));
   if (shownRole !== ownRole()) {
+    if (shownRole) flash(`You are now ${isHost() ? "the" : "a"} ${ownRole()}.`);
     shownRole = ownRole();
     (isHost() ? ui.inviting : session.speaker ? ui.panelDevices : ui.banning).open = true;
     showPanel(isHost() && roomy.matches);
@@ -24,6 +25,14 @@ export function drawPanel() {
     ui.sharedLink.value = ui.encoderKey.value = "";
   }
   drawLayout();
+  drawUnseatedModerators();
+}
+
+function drawUnseatedModerators() {
+  const { room } = session;
+  redraw(ui.unseated, room.moderators.filter((speaker) => !room.seatOf(speaker)).map((speaker) => make("li", { key: speaker },
+    make("div", {}, nameOf({ speaker }), make("p", { className: "quiet small" }, "moderates without a seat")),
+    make("button", { onclick: singly(() => session.control.change("demote", speaker)) }, "Demote"))));
 }
 
 function drawLayout() {
