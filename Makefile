@@ -73,7 +73,7 @@ licences: ## Rewrite THIRD-PARTY.md after a change of the dependencies
 	go run ./scripts/release -licences
 
 tools:
-	@scripts/need ffmpeg chromium espeak-ng varnish varnish-vmod-digest nginx firefox-esr iproute2 nftables ceph-mon ceph-osd radosgw curl openssl etcd-server $(GSTREAMER) $(FONTS)
+	@scripts/need ffmpeg chromium espeak-ng varnish varnish-vmod-digest nginx firefox-esr iproute2 nftables ceph-mon ceph-osd radosgw curl openssl etcd-server prometheus $(GSTREAMER) $(FONTS)
 
 clean: ## Remove what was built. Recordings in data/ are kept
 	rm -rf bin web/node_modules web/types $(LIBDATACHANNEL)

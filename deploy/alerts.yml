@@ -1,4 +1,4 @@
-# Prometheus alert rules. Scrape each node's --debug-addr at /metrics.
+# Prometheus alert rules. Scrape each node's --debug-addr at /metrics, with one job for each cell.
 # The first five groups follow the promises of docs/promises.md.
 
 groups:
@@ -29,12 +29,19 @@ groups:
   - name: seats
     rules:
       - alert: KitelineLedgerHasNoLeader
-        expr: max(kiteline_ledger_leader) == 0
+        expr: max by (job) (kiteline_ledger_leader) == 0 or min by (job) (kiteline_ledger_lost_seconds) > 0
         for: 15s
         labels: {severity: page}
-        annotations: {summary: "Speakers still talk, but feeds hold and seats cannot change. Start every control node."}
+        annotations: {summary: "Speakers still talk, but feeds hold and seats cannot change. Start every control node, or your own etcd."}
+      - alert: KitelineHasNoControl
+        expr: |
+          count by (job) (up) and count by (job) (last_over_time(kiteline_control_rooms[1d]))
+            unless count by (job) (kiteline_control_rooms)
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "No control node answers, so seats cannot change and no room fails over. Start every control node."}
       - alert: KitelineSeatChangesAreSlow
-        expr: histogram_quantile(0.99, sum by (le) (rate(kiteline_control_change_seconds_bucket[5m]))) > 0.5
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(kiteline_control_change_seconds_bucket[5m]))) > 0.5
         for: 5m
         labels: {severity: page}
         annotations: {summary: "Seat changes near their limit of 1 s. Look at the control nodes' disks and CPU."}
@@ -42,7 +49,7 @@ groups:
   - name: speaker-delay
     rules:
       - alert: KitelineRelayIsSlow
-        expr: histogram_quantile(0.99, sum by (le, instance) (rate(kiteline_relay_step_seconds_bucket[2m]))) > 0.05
+        expr: histogram_quantile(0.99, sum by (job, le, instance) (rate(kiteline_relay_step_seconds_bucket[2m]))) > 0.05
         for: 2m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} is adding to speakers' delay. Something else may be using its cores."}
@@ -50,10 +57,24 @@ groups:
   - name: live
     rules:
       - alert: KitelineFeedsAreLate
-        expr: histogram_quantile(0.99, sum by (le) (rate(kiteline_edge_announce_delay_seconds_bucket[2m]))) > 1.5
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(kiteline_edge_announce_delay_seconds_bucket[2m]))) > 1.5
         for: 2m
         labels: {severity: page}
         annotations: {summary: "Viewers' buffers are nearly used up. Compare the mixers' cut lag with the stores' save time."}
+      - alert: KitelineFeedsLackARole
+        expr: |
+          max by (job, role) (kiteline_control_nodes{state="down"}) > 0 unless (
+            max by (job, role) (sum by (job, role, instance) (kiteline_control_nodes{state!="down", role!="store"})) >= 1
+              or max by (job, role) (sum by (job, role, instance) (kiteline_control_nodes{state!="down", role="store"})) >= 2
+          )
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "Feeds hold, or soon will, for lack of a {{ $labels.role }}. Start those that are down."}
+      - alert: KitelineFeedsStandStill
+        expr: sum by (job) (kiteline_mixer_held_feeds) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} feeds are over 7 s behind. Look at the mixers' ways to the relays, the stores and the ledger."}
       - alert: KitelineFeedsSkipped
         expr: increase(kiteline_mixer_jumps_total[10m]) > 0
         labels: {severity: ticket}
@@ -62,7 +83,7 @@ groups:
   - name: capacity
     rules:
       - alert: KitelineNearlyFull
-        expr: max by (resource) (kiteline_control_fill) > 0.85
+        expr: max by (job, resource) (kiteline_control_fill) > 0.85
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "The cell will soon refuse rooms for lack of {{ $labels.resource }}. Add a node, or free space on the disks."}
@@ -74,16 +95,16 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "At this rate the disk of {{ $labels.instance }} is full within six hours. Delete recordings, or add a store."}
       - alert: KitelineDiskIsLow
-        expr: max by (node) (kiteline_control_disk_fill) > 0.95
+        expr: max by (job, node) (kiteline_control_disk_fill) > 0.95
         for: 1m
         labels: {severity: page}
         annotations: {summary: "The disk of {{ $labels.node }} is short of bytes or inodes, and may close admission. See 'A full disk' in docs/operating.md."}
       - alert: KitelineDiskIsFull
-        expr: max by (node) (kiteline_control_disk_full) == 1
+        expr: max by (job, node) (kiteline_control_disk_full) == 1
         labels: {severity: page}
         annotations: {summary: "{{ $labels.node }} cannot write to its disk. With a second like it, feeds hold. See 'A full disk' in docs/operating.md."}
       - alert: KitelineNodeIsDown
-        expr: max by (role) (kiteline_control_nodes{state=~"down|degraded"}) > 0
+        expr: max by (job, role) (kiteline_control_nodes{state=~"down|degraded"}) > 0
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "A {{ $labels.role }} is down or degraded, and the cell is living on its reserve."}

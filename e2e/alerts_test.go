@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"regexp"
 	"testing"
 )
@@ -35,5 +36,12 @@ func TestEveryMetricInTheAlertsDashboardAndChartIsExported(t *testing.T) {
 	}
 	if bytes.Contains(exported, []byte(c.demo)) {
 		t.Error("a metric has a label for each room")
+	}
+}
+
+//e2e:cores 1
+func TestEveryOutageThatStopsTheFeedsPagesForItsOwnCell(t *testing.T) {
+	if said, err := exec.CommandContext(t.Context(), "promtool", "test", "rules", "testdata/outages.yml").CombinedOutput(); err != nil {
+		t.Errorf("%v\n%s", err, said)
 	}
 }

@@ -66,6 +66,11 @@ func (c *chartCell) awaitOnlyPodsListed() {
 func TestTheChartsCellScalesDrainsAndFollowsItsPods(t *testing.T) {
 	c := installChart(t, "relay.replicas=1", "mixer.replicas=1", "edge.replicas=1", "relay.cores=2", "mixer.cores=2", "relay.storage=",
 		"relay.publicAddrs={$(NODE_NAME).public.test}", "control.args={--admission=off}")
+	for _, m := range c.kube.manifests {
+		if m.Kind == "StatefulSet" && m.Spec.Update.Type != "OnDelete" {
+			t.Errorf("an upgrade would stop a pod of %s, whichever others are down", m.Metadata.Name)
+		}
+	}
 	// Clients reach a relay at its public address alone.
 	shell(t, `nft add table ip outside; nft add chain ip outside out '{ type filter hook output priority 0; }'
 		nft add rule ip outside out ip daddr 10.9.0.0/24 ip protocol udp drop`)

@@ -38,6 +38,7 @@ type manifest struct {
 			Spec     struct{ Containers []container }
 		}
 		Claims []struct{ Metadata struct{ Name string } } `yaml:"volumeClaimTemplates"`
+		Update struct{ Type string }                      `yaml:"updateStrategy"`
 
 		Selector       map[string]any
 		PublishUnready bool `yaml:"publishNotReadyAddresses"`

@@ -12,8 +12,8 @@ import (
 )
 
 type metrics struct {
-	rooms prometheus.Gauge
-	lag   prometheus.Histogram
+	rooms, held prometheus.Gauge
+	lag         prometheus.Histogram
 
 	decoded, late, undecodable, concealed, overflowed, overLimit, keyframes, jumps prometheus.Counter
 
@@ -27,6 +27,7 @@ func newMetrics(r prometheus.Registerer) *metrics {
 	}
 	return &metrics{
 		rooms: factory.NewGauge(prometheus.GaugeOpts{Name: "kiteline_mixer_rooms", Help: "Rooms placed on this mixer."}),
+		held:  factory.NewGauge(prometheus.GaugeOpts{Name: "kiteline_mixer_held_feeds", Help: "Feeds whose next part is over 7 s late in being cut or committed."}),
 		lag: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "kiteline_mixer_cut_lag_seconds", Help: "How long after it was due each part was cut.",
 			Buckets: []float64{.05, .1, .2, .3, .5, .75, 1, 1.5, 2, 3},

@@ -1,6 +1,7 @@
 package mixer
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -56,11 +57,15 @@ func (m *mixer) report() {
 	replaying, awaited := map[*relay]bool{}, map[*relay]bool{}
 	var troubled []problem.InRoom
 	var syntheticRooms, realRooms Majority
+	held := 0.0
 	for _, p := range m.assignments {
 		if !p.claimed || p.over {
 			continue
 		}
 		r.Backlog = r.Backlog || hasBacklog(now, p.backlog)
+		if owed := cmp.Or(p.backlog, p.due); owed != 0 && now.Sub(owed) > longestFill {
+			held++
+		}
 		r.Excess = r.Excess.Plus(p.usage.Excess())
 		if p.ready != 0 && !p.urgency.CatchingUp() {
 			r.Lateness = max(r.Lateness, now.Sub(p.ready))
@@ -86,6 +91,7 @@ func (m *mixer) report() {
 			troubled = append(troubled, problem.InRoom{Room: p.id, Problems: p.problems})
 		}
 	}
+	m.metrics.held.Set(held)
 	r.Lateness = max(r.Lateness, syntheticRooms.Lateness(), realRooms.Lateness())
 	for name, relay := range m.relays {
 		if relay.far { // Any loss on the way stalls its trunk, and no move of a room would shorten that way.

@@ -149,6 +149,9 @@ func Run(ctx context.Context, role ledger.Role, flags Flags, options Options, pl
 	if n.Ledger, err = n.dialLedger(identity, n.seeds(), config); err != nil {
 		return err
 	}
+	n.Metrics.MustRegister(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "kiteline_ledger_lost_seconds", Help: "For how long this node has known of no leader of the ledger."},
+		func() float64 { return n.Ledger.Lost().Seconds() }))
 	defer n.Ledger.Close()
 
 	ctx, n.restart = context.WithCancelCause(ctx)

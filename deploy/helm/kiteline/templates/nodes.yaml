@@ -14,13 +14,14 @@ kind: {{ $kind }}
 metadata: {{- include "kiteline.metadata" $it | nindent 2 }}
 spec:
   replicas: {{ $replicas }}
-  {{- /* A rolling update leaves rooms this long to connect to their new standby. */}}
-  minReadySeconds: {{ if eq $role "relay" }}30{{ else }}5{{ end }}
   {{- if $named }}
   serviceName: {{ include "kiteline.name" (list $ "nodes") }}
   {{- /* No control node is ready before the others have started. */}}
   podManagementPolicy: Parallel
+  {{- /* With that policy, a rolling update would stop a second pod while one is down. See "Upgrading the chart" in docs/deploying.md. */}}
+  updateStrategy: {type: OnDelete}
   {{- else }}
+  minReadySeconds: 5
   strategy: {rollingUpdate: {maxSurge: 1, maxUnavailable: 0}}
   {{- end }}
   selector:

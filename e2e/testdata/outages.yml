@@ -1,0 +1,76 @@
+# For `promtool test rules`. The cell "ill" has the outage, and the cell "well" must not hide it.
+rule_files: [../../deploy/alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: no leader
+    interval: 15s
+    input_series:
+      - {series: 'kiteline_ledger_leader{job="well"}', values: 1+0x12}
+      - {series: 'kiteline_ledger_leader{job="ill"}', values: 0+0x12}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="KitelineLedgerHasNoLeader", job="ill"}', value: 1}]
+  - name: an operator's etcd is down
+    interval: 15s
+    input_series:
+      - {series: 'kiteline_ledger_lost_seconds{job="well"}', values: 0+0x12}
+      - {series: 'kiteline_ledger_lost_seconds{job="ill"}', values: 0+15x12}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="KitelineLedgerHasNoLeader", job="ill"}', value: 1}]
+  - name: every node is down
+    interval: 15s
+    input_series:
+      - {series: 'up{job="well"}', values: 1+0x12}
+      - {series: 'kiteline_control_rooms{job="well"}', values: 1+0x12}
+      - {series: 'up{job="ill"}', values: 1 0+0x11}
+      - {series: 'kiteline_control_rooms{job="ill"}', values: 1 stale}
+      - {series: 'up{job="other"}', values: 0+0x12}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="KitelineHasNoControl", job="ill"}', value: 1}]
+  - name: every mixer is down
+    interval: 15s
+    input_series:
+      - {series: 'kiteline_control_nodes{job="well", role="mixer", state="up"}', values: 2+0x12}
+      - {series: 'kiteline_control_nodes{job="ill", instance="a", role="mixer", state="down"}', values: 2+0x12}
+      - {series: 'kiteline_control_nodes{job="ill", instance="a", role="mixer", state="up"}', values: 0+0x12}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="KitelineFeedsLackARole", job="ill"}', value: 1}]
+  - name: two stores of three are down
+    interval: 15s
+    input_series:
+      - {series: 'kiteline_control_nodes{job="well", role="mixer", state="up"}', values: 2+0x12}
+      - {series: 'kiteline_control_nodes{job="ill", instance="a", role="store", state="down"}', values: 2+0x12}
+      - {series: 'kiteline_control_nodes{job="ill", instance="a", role="store", state="up"}', values: 1+0x12}
+      - {series: 'kiteline_control_nodes{job="ill", instance="b", role="store", state="up"}', values: 1+0x12}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="KitelineFeedsLackARole", job="ill"}', value: 1}]
+  - name: feeds hold although every node is up
+    interval: 15s
+    input_series:
+      - {series: 'kiteline_mixer_held_feeds{job="ill"}', values: 3+0x12}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="KitelineFeedsStandStill", job="ill"}', value: 1}]
+  - name: one mixer and one store are down
+    interval: 15s
+    input_series:
+      - {series: 'kiteline_control_nodes{job="well", role="mixer", state="up"}', values: 2+0x12}
+      - {series: 'kiteline_control_nodes{job="ill", instance="a", role="mixer", state="down"}', values: 1+0x12}
+      - {series: 'kiteline_control_nodes{job="ill", instance="a", role="mixer", state="up"}', values: 1+0x12}
+      - {series: 'kiteline_control_nodes{job="ill", instance="a", role="store", state="down"}', values: 1+0x12}
+      - {series: 'kiteline_control_nodes{job="ill", instance="a", role="store", state="up"}', values: 1+0x12}
+      - {series: 'kiteline_control_nodes{job="ill", instance="a", role="store", state="degraded"}', values: 1+0x12}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 2m
+        exp_samples: []
