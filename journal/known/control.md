@@ -1,0 +1,27 @@
+# What became of control's admitted faults
+
+| row | what | outcome | evidence |
+|---|---|---|---|
+| K24 | Seat histories with no order, on starved machines | not examined | The lab's model does lack the leave of a timeout, as was inferred. Those records were not checked again. |
+| K36 | Paging misses a recording; an ask repeated from another address | known issue | Paging: `TestARoomThatEndsBetweenTwoPagesIsListed`. No fix was tried, as it needs a new cursor between cells. The ask was not examined. |
+| K38 | A slow encoder behind a long uplink is mixed late | not examined | It stays in [the limits](../../docs/limits.md#capture-times), with no new attempt to refute it. |
+| K39 | A sender with no round trip is mixed late | not examined | As K38. |
+| K40 | Media that starts after a pause waits for a round trip | not examined | As K38. |
+| K41 | A browser's first 40 ms after a sleep | not examined | As K38. |
+| K42 | A store that missed a recovery lengthens a recording | limit | By reading: a pack that nobody announced looks like one that the other stores lost to a backup, and that one must be kept. |
+| K43 | A restored first cell with no `--peer` takes keys alone | limit | By reading: its disks and flags are those of a new service, which must serve. |
+| K44 | A former host's keys, restreams, tokens and moderators | fixed | [Keys, restreams and renewed tokens](../bugs/a-former-host-kept-their-powers.md). Invitations stay [a limit](../../docs/limits.md#tokens), as the guest holds the same bytes. Moderators last by choice, and the new host can demote them. |
+| K45 | After a recovery, tracks go to a former host | fixed | `TestAHandOverThatNoPartShowsOutlastsARecovery` |
+| K46 | A ban recalls no viewer's token | fixed | [While the room is live](../bugs/a-ban-did-not-bind-the-edges.md). A ban does not guard the recording. The shared audience token names nobody, so no ban can bind it. |
+| K47 | Any node gives every cell | not examined | It is the stated threat model, and a choice. |
+| K48 | Floods are not limited by address | not examined | Only its effect on seated guests [is fixed](../bugs/viewers-used-up-the-guests-rate-limit.md). |
+| K49 | TURN credentials outlast a kick; forged addresses | limit | A TURN server checks them without asking us: `TestATURNCredentialEndsWithAKick`. Their life of a day is a choice. Forged addresses were not examined. |
+| K50 | A codec exploit sees its room | not examined | |
+| K51 | Look-alike letters pass for the host's name | fixed | `TestNobodyTakesTheNameUnderWhichTheHostOrAUserIsSeated`, for the letters that UTS #39 lists. |
+| K54 | A second election after the leader's death | known issue | [Two causes are fixed](../bugs/a-second-election-followed-a-death.md), and shown in small. No cell of 4,000 rooms has run since. |
+| K55 | Nobody can be kicked while the relays are unheard | fixed | `TestAKickBindsTheFeedWhileControlDoesNotHearTheRelay` |
+| K60 | New keys wait for the operator after a forced removal | not examined | |
+| K65 | Two control nodes that stop together must both return | limit | By reading: the other two cannot tell whether the absent one has a write that they lack. |
+| K66 | New keys wait for the home cell | not examined | It is an admitted choice, and ids do not wait. |
+| K67 | 20,000 rooms have never passed | not examined | It needs many machines. |
+| K87 | Announcements stopped when a former leader returned | not examined | |
