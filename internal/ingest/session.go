@@ -165,14 +165,14 @@ func (s *session) speak() error {
 	defer pool.Close()
 
 	samples, signals := make(chan speaker.Sample, queuedSamples), newListener(s)
+	encoder := &speaker.Encoder{Client: s.client, Seated: time.Now(), Delay: s.key.Encoding, Samples: samples, Counted: true}
 	var speaking sync.WaitGroup
 	defer speaking.Wait()
 	defer s.unseat(nil)
 	speaking.Go(func() {
 		err := pool.Speak(s.seated, speaker.Config{
 			Control: s.server.Control, HTTP: s.server.HTTP, Token: s.token, Room: s.key.Room, Speaker: s.key.Speaker, Profile: feed.Thin,
-			Encoder:  &speaker.Encoder{Client: s.client, Seated: time.Now(), Delay: s.key.Encoding, Samples: samples, Counted: true},
-			Observer: signals,
+			Encoder: encoder, Observer: signals,
 		})
 		s.unseat(s.refusal(err))
 	})
@@ -188,12 +188,16 @@ func (s *session) speak() error {
 	}
 	slog.Info("an encoder has its seat", "room", s.key.Room, "speaker", s.key.Speaker)
 	s.packets = make(chan rtmp.Packet)
-	go s.read()
+	go s.read(encoder)
 	return s.forward(newConverter(codec.Transcode), samples, signals.warnings)
 }
 
-func (s *session) read() {
+func (s *session) read(encoder *speaker.Encoder) {
 	for {
+		// An encoder that closes its socket with a ping unread resets the connection, so it gets none without need.
+		if encoder.WantsRoundTrip() {
+			s.conn.Ping()
+		}
 		p, err := s.conn.Read()
 		if err != nil {
 			s.hangUp(settingBehind(err))
@@ -220,6 +224,7 @@ func (s *session) forward(c *converter, samples chan<- speaker.Sample, warnings 
 				return err
 			}
 			for _, sample := range converted {
+				sample.RoundTrip = p.RoundTrip
 				select {
 				case samples <- sample:
 				case <-s.seated.Done():

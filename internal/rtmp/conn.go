@@ -62,6 +62,7 @@ type Conn struct {
 	budget budget
 	held   int   // bytes that were read, and belong to no message yet
 	failed error // why the last read from net did
+	ping   ping
 
 	writing sync.Mutex
 	out     *rawmessage.Writer
@@ -171,8 +172,8 @@ func (c *Conn) obey(kind message.Type, body []byte) error {
 	case message.TypeSetWindowAckSize:
 		c.in.SetWindowAckSize(max(value, maxCommand))
 	case message.TypeUserControl:
-		if message.UserControlType(value>>16) == message.UserControlTypePingRequest && len(body) == 6 {
-			return c.write(controlChunks, kind, 0, 0, append([]byte{0, byte(message.UserControlTypePingResponse)}, body[2:]...))
+		if len(body) == 6 {
+			return c.obeyUser(message.UserControlType(value>>16), binary.BigEndian.Uint32(body[2:]))
 		}
 	}
 	return nil

@@ -17,6 +17,8 @@ type Packet struct {
 	// DTS is when it is decoded, and Offset how much later it is shown. The wire has whole milliseconds.
 	DTS, Offset time.Duration
 	Data        []byte // Video is in AVCC form: length-prefixed NAL units.
+	// RoundTrip is that of a [Conn.Ping] which was answered just ahead of this packet, or 0.
+	RoundTrip time.Duration
 }
 
 // These errors say that a publisher has chosen another codec.
@@ -79,6 +81,7 @@ func (c *Conn) Read() (Packet, error) {
 			err = p.readAudio(m.Body)
 		}
 		if err != nil || len(p.Data) > 0 {
+			p.RoundTrip, c.ping.took = c.ping.took, 0
 			return p, err
 		}
 	}

@@ -1,6 +1,7 @@
 package speaker
 
 import (
+	"sync/atomic"
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
@@ -22,8 +23,28 @@ type Encoder struct {
 	// Counted says that the timestamps may only count frames, and so stand still while the source does.
 	Counted bool
 
-	timeline timeline
-	keyDueBy clock.Time // when a planned move stops waiting for the next keyframe
+	timeline  timeline
+	pauses    time.Duration // for how long the source is known to have stood still
+	wantsTrip atomic.Bool
+	keyDueBy  clock.Time // when a planned move stops waiting for the next keyframe
+}
+
+// WantsRoundTrip reports whether a [Sample.RoundTrip] would tell a pause from a queue. It may be called from any goroutine.
+func (e *Encoder) WantsRoundTrip() bool { return e.wantsTrip.Load() }
+
+// take returns a sample's media time, and whether that has moved against the sender reports.
+func (e *Encoder) take(now clock.Time, sample Sample) (at time.Duration, moved bool) {
+	at = e.timeline.place(now, sample.Kind, sample.DTS)
+	if !e.Counted {
+		return at, false
+	}
+	moved = e.timeline.catchUp(now, at)
+	if sample.RoundTrip > 0 {
+		pause := e.timeline.ruleOutQueue(now, sample.RoundTrip)
+		e.pauses, moved = e.pauses+pause, moved || pause > 0
+	}
+	e.wantsTrip.Store(e.timeline.mayHavePaused(now))
+	return at, moved
 }
 
 // A Sample is one frame of Opus or H.264, as the payloads of its RTP packets.
@@ -33,6 +54,8 @@ type Sample struct {
 	Payloads [][]byte
 	// Key marks a keyframe of an encoder that cannot be asked for one.
 	Key bool
+	// RoundTrip is that of a question which the encoder answered just ahead of this sample, or 0.
+	RoundTrip time.Duration
 }
 
 const (
@@ -66,9 +89,9 @@ func (s *speaker) forward(now clock.Time) clock.Time {
 			s.chooseRelay(now)
 			e.keyDueBy = now.Add(maxKeyInterval)
 		}
-		at := e.timeline.place(now, sample.Kind, sample.DTS)
+		at, moved := e.take(now, sample)
 		first := s.active.uplink.streams[sample.Kind].packets == 0
-		if caughtUp := e.Counted && e.timeline.catchUp(now, at); caughtUp || first {
+		if moved || first {
 			// The relay dates samples by our reports, so one goes ahead of them, and is soon repeated.
 			s.active.uplink.reportAt, s.active.uplink.reportGap = now, s.client.reportGap
 			s.active.report(now)
@@ -95,7 +118,7 @@ func (s *speaker) reading(kind rtc.Kind, now clock.Time) (_ rtc.Reading, known b
 		return s.studio.reading(kind, now), true
 	}
 	age := e.timeline.reading(now)
-	return rtc.Reading{NTP: rtc.NTPAt(clock.At(e.Seated).Add(age)), Time: encoderTicks(kind, age)}, e.timeline.epoch != 0
+	return rtc.Reading{NTP: rtc.NTPAt(clock.At(e.Seated).Add(age + e.pauses)), Time: encoderTicks(kind, age)}, e.timeline.epoch != 0
 }
 
 // history returns how many packets of each kind can be retransmitted.

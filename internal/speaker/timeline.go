@@ -20,12 +20,17 @@ const (
 	standingTime = 2 * time.Second
 	// maxQueue is the longest queue that a relay allows for.
 	maxQueue = 30 * time.Second
+	// A queue that shrinks by minDrain in standingTime is draining. FFmpeg may catch up by as little as 5%.
+	minDrain = standingTime / 100
+	// A link whose round trip takes over maxIdleTrip may be full, and so may have backed a queue up into the encoder.
+	maxIdleTrip = 500 * time.Millisecond
 )
 
 // A timeline turns an encoder's timestamps, which may restart, jump or stand still, into media time, which follows the clock.
 //
 // A source that has paused looks just like a queue that never drains. So the samples are moved up to the present, where they are
 // mixed, and queue says how much older they may be, by which the relay decides whether they are from after an unmute.
+// Only a round trip with the encoder tells the two apart: see [timeline.ruleOutQueue].
 type timeline struct {
 	epoch  clock.Time // when media time 0 would have come, going by the quickest sample
 	queue  time.Duration
@@ -35,6 +40,12 @@ type timeline struct {
 		shift, last time.Duration // from timestamp to media time, and the last sample's media time
 	}
 	late lateRun
+
+	heardAt clock.Time    // when the last sample came
+	paused  time.Duration // how much of the encoder's lag arose while nothing came
+	// The queue has not drained since levelAt, when it was as long as level.
+	level   time.Duration
+	levelAt clock.Time
 }
 
 // A lateRun is a run of samples that have all come late, and have not caught up.
@@ -47,7 +58,7 @@ type lateRun struct {
 // place returns the media time of a sample that has just come.
 func (t *timeline) place(now clock.Time, kind rtc.Kind, dts time.Duration) time.Duration {
 	if t.epoch == 0 {
-		t.epoch, t.newest = now.Add(-dts), dts
+		t.epoch, t.newest, t.heardAt = now.Add(-dts), dts, now
 	}
 	track, other := &t.tracks[kind], &t.tracks[rtc.Kinds-1-kind]
 	follows := func(at time.Duration) bool {
@@ -65,7 +76,14 @@ func (t *timeline) place(now clock.Time, kind rtc.Kind, dts time.Duration) time.
 	if t.queue > 0 { // It has grown or drained by as much as the epoch has moved.
 		t.queue = min(max(0, t.queue+epoch.Sub(t.epoch)), maxQueue)
 	}
+	if t.queue < t.level-minDrain {
+		t.level, t.levelAt = t.queue, now
+	}
+	if silence := now.Sub(t.heardAt) - max(0, at-t.newest); silence > maxJitter {
+		t.paused += silence
+	}
 	t.epoch, t.newest, track.last, track.started = epoch, max(t.newest, at), at, true
+	t.heardAt, t.paused = now, min(t.paused, t.reading(now)-t.newest)
 	return at
 }
 
@@ -87,8 +105,24 @@ func (t *timeline) catchUp(now clock.Time, at time.Duration) bool {
 		t.tracks[kind].last += run.least
 	}
 	t.newest, t.queue = t.newest+run.least, min(t.queue+run.least, maxQueue)
-	*run = lateRun{}
+	t.level, t.levelAt, *run = t.queue, now, lateRun{}
 	return true
+}
+
+// mayHavePaused reports whether the queue began with a silence, and has neither drained nor grown of late.
+func (t *timeline) mayHavePaused(now clock.Time) bool {
+	return min(t.paused, t.queue) > maxJitter && t.late.since == 0 && now.Sub(t.levelAt) >= standingTime
+}
+
+// ruleOutQueue takes a round trip whose answer came in line with the samples, and returns how much of the queue was a pause.
+// If the link is idle and the encoder still does not catch up, it has nothing to catch up with.
+func (t *timeline) ruleOutQueue(now clock.Time, roundTrip time.Duration) time.Duration {
+	if roundTrip > maxIdleTrip || !t.mayHavePaused(now) {
+		return 0
+	}
+	pause := min(t.paused, max(0, t.queue-roundTrip))
+	t.queue, t.paused = t.queue-pause, 0
+	return pause
 }
 
 // reading returns the latest media time that the encoder may have sent by now.

@@ -48,3 +48,40 @@ func TestAnEncoderIsOnTimeAgainAndNeverSeemsYoungerThanItIs(t *testing.T) {
 		}
 	}
 }
+
+func TestARoundTripTellsAPauseFromAQueue(t *testing.T) {
+	const event, s, idle = 6 * time.Second, time.Second, 100 * ms
+	standing := func(time.Duration) time.Duration { return 3 * s }
+	for name, c := range map[string]struct {
+		lag       func(since time.Duration) time.Duration
+		roundTrip time.Duration
+		pause     bool
+	}{
+		"a pause":                      {standing, idle, true},
+		"a queue in the link":          {standing, 3 * s, false},
+		"a queue behind a full link":   {standing, s, false},
+		"no answer":                    {standing, 0, false},
+		"a backlog that drains slowly": {func(since time.Duration) time.Duration { return 3*s - since/25 }, idle, false},
+		"an encoder that is too slow":  {func(since time.Duration) time.Duration { return min(3*s, since/4) }, idle, false},
+	} {
+		e := &Encoder{Counted: true}
+		var age time.Duration
+		for dts := time.Duration(0); dts < 30*s; dts += splice {
+			sample, lag := Sample{DTS: dts}, time.Duration(0)
+			if dts >= event {
+				lag = c.lag(dts - event)
+			}
+			if e.WantsRoundTrip() {
+				sample.RoundTrip = c.roundTrip
+			}
+			now := epoch.Add(dts + lag)
+			at, _ := e.take(now, sample)
+			if age = e.timeline.reading(now) - at; !c.pause && age < lag-2*splice {
+				t.Fatalf("%s: a sample that is %v old is reported as %v old", name, lag, age)
+			}
+		}
+		if c.pause && (age > idle || e.WantsRoundTrip()) {
+			t.Errorf("%s: fresh samples are still reported as %v old", name, age)
+		}
+	}
+}

@@ -11,6 +11,6 @@ A standing queue looks the same, so the edge's sender reports run ahead by as mu
 
 **Not chosen.** To forget the lag would let a queue's muted speech out. An RTMP ping would rule out a queue in the link, but not one in the encoder.
 
-**Cost.** After a pause, each later unmute takes as much longer, by up to 30 s in all, and that speech is not saved. A queue that stands for 2 s and then drains at once has its backlog placed over what came just before.
+**Cost.** After a pause that [no ping confirms](a-pause-delayed-every-later-unmute.md), each later unmute takes as much longer, by up to 30 s in all, and that speech is not saved. A queue that stands for 2 s and then drains at once has its backlog placed over what came just before.
 
 **Test.** `TestAnEncoderIsOnTimeAgainAndNeverSeemsYoungerThanItIs` in internal/speaker, and `TestAJumpOfTheTimestampsIsNotHaste` in internal/ingest.
