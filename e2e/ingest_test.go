@@ -225,3 +225,15 @@ func TestRTMPEncodersAreRefusedReplacedAndComeBack(t *testing.T) {
 	}
 	expectNoNodeLogged(c, key.Key)
 }
+
+//e2e:cores 3
+func TestAnRTMPEncodersAACMayHaveAProgramConfig(t *testing.T) {
+	t.Parallel()
+	film, c := broadcastFilm(t), planCell(t)
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	id := openRealRoom(c, cheapRealRoom).ID
+	key := must(c.operator.StreamKey(t.Context(), id, api.StreamKeyRequest{}))
+	startBroadcaster(t, film, key.URL+"/"+key.Key, "-af", "pan=5.1(side)|FL=c0|FR=c0|FC=c0|SL=c0|SR=c0")
+	awaitBroadcast(c, id, "with six channels")
+}

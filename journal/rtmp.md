@@ -4,7 +4,7 @@
 
 ## The library
 
-gortmplib 1.0.1 does the handshake, the chunks and AMF. 1.0.7 needs versions of two other modules that could not be had. Their difference showed two faults to keep clear of:
+gortmplib 1.0.1 does the handshake, and writes chunks and AMF. Its readers [lacked too much](bugs/legal-rtmp-was-dropped.md). 1.0.7 needs versions of two other modules that could not be had. Their difference showed two faults to keep clear of:
 
 - AMF's nesting has no bound, so we parse no command of over 16 KiB.
 - A continuation chunk gets an extended timestamp of 0. A successor that connects after 4.6 hours of a show would hit that with its first keyframe. So the one-chunk configuration carries the large timestamp.

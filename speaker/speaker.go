@@ -15,10 +15,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/pion/rtp/codecs"
-
 	"kiteline.dev/kiteline"
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/avc"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/rtc"
 	core "kiteline.dev/kiteline/internal/speaker"
@@ -141,7 +140,7 @@ func (s *Speaker) WriteAudio(opus []byte, captured time.Duration) error {
 
 // WriteVideo is WriteAudio for one frame of H.264, in Annex B and with no B-frames. A keyframe must have its SPS and PPS.
 func (s *Speaker) WriteVideo(frame []byte, captured time.Duration) error {
-	payloads := new(codecs.H264Payloader).Payload(rtc.MaxPayload, frame)
+	payloads := avc.Payloads(avc.SplitAnnexB(frame), rtc.MaxPayload)
 	if annexB := bytes.HasPrefix(frame, []byte{0, 0, 1}) || bytes.HasPrefix(frame, []byte{0, 0, 0, 1}); !annexB || len(payloads) == 0 {
 		return errors.New("speaker: a frame of H.264 begins with a start code, and has a picture")
 	}

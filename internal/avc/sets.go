@@ -29,24 +29,30 @@ func (s *parameterSets) add(unit []byte, seq int64) {
 		(*s)[i].seq = max((*s)[i].seq, seq)
 		return
 	}
-	const profileAndLevel = 24 // bits
-	position, isSPS := 0, Type(unit) == h264.NALUTypeSPS
-	if isSPS {
-		position = profileAndLevel
-	}
-	if len(unit) > maxSetBytes || 8*len(unit[1:]) <= position {
-		return
-	}
-	id, err := bits.ReadGolombUnsigned(unit[1:], &position)
+	id, ok := setID(unit)
+	isSPS := Type(unit) == h264.NALUTypeSPS
 	sameID := func(old parameterSet) bool { return Type(old.unit) == Type(unit) && old.id == id }
 	overtaken := slices.ContainsFunc(*s, func(old parameterSet) bool { return sameID(old) && old.seq > seq })
-	if err != nil || overtaken {
+	if !ok || len(unit) > maxSetBytes || overtaken {
 		return
 	}
 	*s = slices.DeleteFunc(*s, func(old parameterSet) bool { return sameID(old) || isSPS && old.seq < seq })
 	for *s = append(*s, parameterSet{slices.Clone(unit), id, seq}); len(*s) > maxSets || s.size() > maxSetBytes; {
 		*s = slices.Delete(*s, 0, 1)
 	}
+}
+
+func setID(unit []byte) (id uint32, ok bool) {
+	const profileAndLevel = 24 // bits
+	position := 0
+	if Type(unit) == h264.NALUTypeSPS {
+		position = profileAndLevel
+	}
+	if 8*len(unit[1:]) <= position {
+		return 0, false
+	}
+	id, err := bits.ReadGolombUnsigned(unit[1:], &position)
+	return id, err == nil
 }
 
 func (s parameterSets) size() (bytes int) {

@@ -60,6 +60,7 @@ func (l lane) enter(w http.ResponseWriter, r *http.Request, first request) {
 }
 
 func (l lane) serve(server *http.Server, conn *laneConn, r request) {
+	defer connlimit.Contain(func() { conn.Close() })
 	var head []byte
 	buffer := make([]byte, requestSize)
 	var vector [1 + len(answer{}.body)][]byte

@@ -5,14 +5,9 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"slices"
 	"time"
 
-	"github.com/Eyevinn/mp4ff/avc"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
-	"github.com/pion/rtp/codecs"
-
+	"kiteline.dev/kiteline/internal/avc"
 	"kiteline.dev/kiteline/internal/media/real"
 	"kiteline.dev/kiteline/internal/media/real/job"
 	"kiteline.dev/kiteline/internal/problem"
@@ -47,6 +42,7 @@ type badSetting struct {
 var (
 	errBadH264 = &badSetting{errors.New("the H.264 is malformed; restart the encoder"), problem.Video, problem.Undecodable}
 	errBadAAC  = &badSetting{errors.New("the audio does not decode; choose AAC-LC in stereo"), problem.Audio, problem.Undecodable}
+	errOddAAC  = &badSetting{errors.New("this kind of AAC is not supported; choose AAC-LC at 48 kHz"), problem.Audio, problem.Unsupported}
 	errTooFast = &badSetting{errors.New("the stream is faster than real time; give FFmpeg -re"), problem.Unknown, problem.Policed}
 	errTooMuch = &badSetting{
 		fmt.Errorf("the stream has over %d Mbit/s, or a frame of over %d MB; set the bitrate to at most 6,000 kbit/s",
@@ -58,10 +54,12 @@ var (
 // settingBehind returns the setting that has caused a connection's error, or else that error.
 func settingBehind(err error) error {
 	switch {
-	case errors.Is(err, rtmp.ErrVideoCodec):
+	case errors.Is(err, rtmp.ErrVideoCodec), errors.Is(err, rtmp.ErrMultitrack):
 		return &badSetting{err, problem.Video, problem.Unsupported}
 	case errors.Is(err, rtmp.ErrAudioCodec):
 		return &badSetting{err, problem.Audio, problem.Unsupported}
+	case errors.Is(err, rtmp.ErrProtocol):
+		return &badSetting{err, problem.Unknown, problem.Undecodable}
 	case errors.Is(err, rtmp.ErrTooMuch):
 		return errTooMuch
 	case errors.Is(err, os.ErrDeadlineExceeded):
@@ -78,16 +76,16 @@ type converter struct {
 	// lastDTS is each kind's last timestamp, and played how much of it has come.
 	lastDTS, played [rtc.Kinds]time.Duration
 
-	sets      [][]byte // the SPS and the PPS
-	payloader codecs.H264Payloader
+	sets       avc.Repeater
+	lengthSize int // of each NAL unit's length
 
-	aac     *mpeg4audio.AudioSpecificConfig
+	aac     *aacConfig
 	opusAt  time.Duration // the timestamp of the next frame
 	sounded bool
 }
 
 func newConverter(transcode func([]byte) ([][]byte, error)) *converter {
-	return &converter{transcode: transcode}
+	return &converter{transcode: transcode, lengthSize: 4}
 }
 
 func (c *converter) convert(now time.Time, p rtmp.Packet) (samples []speaker.Sample, err error) {
@@ -117,33 +115,25 @@ func (c *converter) convert(now time.Time, p rtmp.Packet) (samples []speaker.Sam
 	return samples, err
 }
 
-func (c *converter) configure(p rtmp.Packet) error {
+func (c *converter) configure(p rtmp.Packet) (err error) {
 	if !p.Video {
-		if c.aac = new(mpeg4audio.AudioSpecificConfig); c.aac.Unmarshal(p.Data) != nil {
-			return errBadAAC
-		}
-		return nil
+		c.aac, err = readAACConfig(p.Data)
+	} else if lengthSize, sets := readAVCConfig(p.Data); lengthSize > 0 {
+		c.lengthSize = lengthSize
+		c.sets.Note(sets)
 	}
-	// Encoders get the record's last fields wrong, and only its parameter sets matter.
-	record, _ := avc.DecodeAVCDecConfRec(p.Data)
-	c.sets = slices.Concat(record.SPSnalus, record.PPSnalus)
-	if len(slices.Concat(c.sets...)) > maxPayload/2 { // They are repeated with each keyframe.
-		return errBadH264
-	}
-	return nil
+	return err
 }
 
 func (c *converter) video(p rtmp.Packet) ([]speaker.Sample, error) {
-	var units h264.AVCC
-	if units.Unmarshal(p.Data) != nil {
+	units, ok := avc.SplitSized(p.Data, c.lengthSize)
+	if !ok {
 		return nil, errBadH264
 	}
-	isSPS := func(unit []byte) bool { return h264.NALUType(unit[0]&0x1f) == h264.NALUTypeSPS }
-	if p.Key && !slices.ContainsFunc(units, isSPS) {
-		units = slices.Concat(c.sets, units)
+	payloads := avc.Payloads(c.sets.Frame(units, p.Key), maxPayload)
+	if len(payloads) == 0 {
+		return nil, nil
 	}
-	frame, _ := h264.AnnexB(units).Marshal() // It cannot fail.
-	payloads := c.payloader.Payload(maxPayload, frame)
 	return []speaker.Sample{{Kind: rtc.Video, DTS: p.DTS, PTS: p.DTS + p.Offset, Payloads: payloads, Key: p.Key}}, nil
 }
 
@@ -152,11 +142,7 @@ func (c *converter) audio(p rtmp.Packet) (samples []speaker.Sample, _ error) {
 	if c.aac == nil {
 		return nil, errBadAAC
 	}
-	// HE-AAC is AAC-LC at half the rate, with extensions that the decoder finds by itself.
-	packet := mpeg4audio.ADTSPacket{
-		Type: mpeg4audio.ObjectTypeAACLC, SampleRate: c.aac.SampleRate, ChannelConfig: c.aac.ChannelConfig, AU: p.Data,
-	}
-	adts, err := mpeg4audio.ADTSPackets{&packet}.Marshal()
+	adts, err := c.aac.wrap(p.Data)
 	if err != nil || len(adts) > job.MaxAAC {
 		return nil, errBadAAC
 	}

@@ -127,3 +127,30 @@ func TestAJumpOfTheTimestampsIsNotHaste(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryUnitOfLegalH264IsCarried(t *testing.T) {
+	secondPPS, newerPPS, idr := []byte{0x68, 0x5b}, []byte{0x68, 0xef}, []byte{0x65, 0x88}
+	type units = [][]byte
+	manySlices := slices.Repeat(units{idr}, 512)
+	for _, lengthSize := range []int{1, 2, 4} {
+		record := slices.Concat([]byte{1, 0x64, 0, 0x1f, byte(0xfb + lengthSize), 0xe1, 0, 4}, sps, []byte{2, 0, 2}, pps, []byte{0, 2}, secondPPS)
+		c := newTestConverter(rtmp.Packet{Video: true, Config: true, Data: record})
+		for i, step := range []struct{ sent, want units }{
+			{manySlices, append(units{sps, pps, secondPPS}, manySlices...)},
+			{units{sps, newerPPS, idr}, units{sps, secondPPS, newerPPS, idr}},
+			{units{idr}, units{sps, secondPPS, newerPPS, idr}},
+		} {
+			var frame []byte
+			for _, unit := range step.sent {
+				frame = slices.Concat(frame, make([]byte, lengthSize-1), []byte{byte(len(unit))}, unit)
+			}
+			samples, err := c.convert(epoch, rtmp.Packet{Video: true, Key: true, Data: frame})
+			if len(samples) != 1 {
+				t.Fatalf("with lengths of %d bytes, frame %d is dropped: %v", lengthSize, i, err)
+			}
+			if got, _ := avc.Join(samples[0].Payloads); !slices.EqualFunc(got, step.want, slices.Equal) {
+				t.Errorf("with lengths of %d bytes, frame %d is sent as %x", lengthSize, i, got)
+			}
+		}
+	}
+}

@@ -8,7 +8,6 @@ package ingest
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"net"
 	"net/http"
 	"slices"
@@ -123,11 +122,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) {
 func (s *Server) serve(ctx context.Context, raw net.Conn, strangers *connlimit.Pool) bool {
 	hangUp := func() { _ = raw.SetDeadline(time.Now()); go raw.Close() } // TLS would wait to say goodbye.
 	defer hangUp()
-	defer func() {
-		if failure := recover(); failure != nil { // As in net/http, one connection's bytes must not end the viewers' node.
-			slog.Error("an RTMP connection has caused a panic", "panic", failure)
-		}
-	}()
+	defer connlimit.Contain(hangUp)
 	stranger, known := strangers.Admit(connlimit.SlotOf(raw).Source(), hangUp), context.AfterFunc(ctx, hangUp)
 	defer stranger.Release()
 	conn, text, err := rtmp.Accept(raw)

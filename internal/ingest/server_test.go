@@ -69,3 +69,10 @@ func TestSilentStrangersAreBoundedAndDropped(t *testing.T) {
 		}
 	})
 }
+
+func TestAPanicInAReaderEndsOnlyItsSession(t *testing.T) {
+	s := newSession(t.Context(), new(Server), nil, token.StreamKey{})
+	if s.read(nil); !errors.Is(context.Cause(s.connected), errFault) {
+		t.Errorf("it ends with %v", context.Cause(s.connected))
+	}
+}

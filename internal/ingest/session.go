@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/connlimit"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media/real"
 	"kiteline.dev/kiteline/internal/media/real/job"
@@ -27,6 +28,7 @@ var (
 	errReplaced = errors.New("another encoder or browser has taken this seat, so this stream is not used; restart it to take the seat back")
 	errUnseated = errors.New("this speaker has been taken out of their seat")
 	errNoSeat   = errors.New("the room could not be reached; connect again")
+	errFault    = errors.New("this server has failed to read the stream; connect again")
 	errNoCodec  = errors.New("this server cannot run its codec; its log says why")
 
 	errFormerHosts = api.Refusal(api.Forbidden, "this stream key was made by a former host; ask the room's host for a new one")
@@ -193,6 +195,7 @@ func (s *session) speak() error {
 }
 
 func (s *session) read(encoder *speaker.Encoder) {
+	defer connlimit.Contain(func() { s.hangUp(errFault) })
 	for {
 		// An encoder that closes its socket with a ping unread resets the connection, so it gets none without need.
 		if encoder.WantsRoundTrip() {

@@ -1,13 +1,12 @@
 // Package rtmp is both ends of an RTMP connection that publishes a stream.
 //
-// gortmplib does the handshake, the chunks and AMF. This package adds the few commands of a publication, and bounds what the
+// gortmplib does the handshake, and writes chunks and AMF. This package reads them, adds a publication's commands, and bounds what the
 // peer may send, since that is always a stranger. None of its errors quotes the peer, who may be repeating a stream key.
 package rtmp
 
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"math/bits"
 	"net"
 	"sync"
@@ -26,10 +25,8 @@ const Timeout = 10 * time.Second
 const (
 	// maxCommand bounds a message in AMF, whose parser recurses for each level of nesting.
 	maxCommand = 16 << 10
-	// chunkSize is the one that we send, which is OBS's. A peer's may be no less than the protocol's default.
-	chunkSize, minChunkSize = 4096, 128
-	// A message's first chunk has a header of at most maxHeader bytes, and each further one of at most maxNextHeader.
-	maxHeader, maxNextHeader = 16, 5
+	// chunkSize is the one that we send, which is OBS's.
+	chunkSize = 4096
 )
 
 // The chunk streams on which we send.
@@ -58,11 +55,11 @@ type Conn struct {
 	net    net.Conn
 	stream uint32 // the publication's message stream, in the library's byte order
 
-	in     *rawmessage.Reader
+	in     *chunkReader
 	budget budget
-	held   int   // bytes that were read, and belong to no message yet
-	failed error // why the last read from net did
 	ping   ping
+	// The peer wants an acknowledgement for each window of bytes, if that is not 0.
+	received, acknowledged, window uint32
 
 	writing sync.Mutex
 	out     *rawmessage.Writer
@@ -72,16 +69,17 @@ type Conn struct {
 // A wire is the library's view of a connection. It reads within the budget, and gathers a message's chunks into one write.
 type wire struct{ *Conn }
 
-func (w wire) Read(p []byte) (n int, _ error) {
-	if w.held+len(p) > w.budget.unfinished { // The library asks for a whole chunk at once.
-		w.failed = ErrTooMuch
-		return 0, w.failed
+func (w wire) Read(p []byte) (int, error) {
+	n, err := w.net.Read(p)
+	if !w.budget.bytes.AllowN(time.Now(), n) {
+		w.in.fail(ErrTooMuch)
+		return 0, ErrTooMuch
 	}
-	n, w.failed = w.net.Read(p)
-	if w.held += n; !w.budget.bytes.AllowN(time.Now(), n) {
-		n, w.failed = 0, ErrTooMuch
+	if w.received += uint32(n); w.window > 0 && w.received-w.acknowledged >= w.window {
+		w.acknowledged = w.received
+		_ = w.control(message.TypeAcknowledge, w.received) // A peer that has gone may have left more to read.
 	}
-	return n, w.failed
+	return n, err
 }
 
 func (w wire) Write(p []byte) (int, error) {
@@ -92,12 +90,8 @@ func (w wire) Write(p []byte) (int, error) {
 // newConn takes over a connection whose handshake is done.
 func newConn(conn net.Conn) *Conn {
 	c := &Conn{net: conn, budget: commandBudget()}
-	counted := bytecounter.NewReadWriter(wire{c})
-	c.out = rawmessage.NewWriter(counted, counted.Writer, false)
-	c.in = rawmessage.NewReader(counted, counted.Reader, func(count uint32) error {
-		_ = c.control(message.TypeAcknowledge, count) // A peer that has gone may have left more to read.
-		return nil
-	})
+	counted := bytecounter.NewWriter(wire{c})
+	c.in, c.out = newChunkReader(wire{c}), rawmessage.NewWriter(counted, counted, false)
 	return c
 }
 
@@ -138,16 +132,13 @@ func (c *Conn) command(stream uint32, values ...any) error {
 // next returns the next message that is not about the connection itself.
 func (c *Conn) next() (*rawmessage.Message, error) {
 	for {
-		m, err := c.in.Read()
+		m, err := c.in.read(c.budget.unfinished)
 		switch {
-		case err != nil && c.failed != nil:
-			return nil, c.failed
 		case err != nil:
-			return nil, ErrProtocol
+			return nil, err
 		case !c.budget.messages.Allow():
 			return nil, ErrTooMuch
 		}
-		c.held = max(0, c.held-len(m.Body)-maxHeader-len(m.Body)/minChunkSize*maxNextHeader)
 		if message.Type(m.Type) > message.TypeSetPeerBandwidth {
 			return m, nil
 		}
@@ -164,13 +155,14 @@ func (c *Conn) obey(kind message.Type, body []byte) error {
 	}
 	switch value := binary.BigEndian.Uint32(body); kind {
 	case message.TypeSetChunkSize:
-		if value < minChunkSize || c.in.SetChunkSize(min(value, MaxFrame)) != nil {
-			return fmt.Errorf("%w: its chunks are under %d bytes", ErrProtocol, minChunkSize)
+		if value == 0 {
+			return errChunks
 		}
+		c.in.chunkSize = int(min(value, 1<<24)) // No message is longer.
 	case message.TypeAbortMessage:
-		c.in.AbortChunkStream(value)
+		c.in.release(c.in.streams[value])
 	case message.TypeSetWindowAckSize:
-		c.in.SetWindowAckSize(max(value, maxCommand))
+		c.window = max(value, maxCommand)
 	case message.TypeUserControl:
 		if len(body) == 6 {
 			return c.obeyUser(message.UserControlType(value>>16), binary.BigEndian.Uint32(body[2:]))
@@ -193,8 +185,7 @@ func callIn(m *rawmessage.Message) call {
 	case kind != message.TypeCommandAMF0:
 		return nil
 	}
-	values, _ := amf0.Unmarshal(body)
-	return call(values)
+	return (&amfReader{body}).values(maxCommand)
 }
 
 // value returns element i of a call, or the zero value if that is missing or of another type.
@@ -210,8 +201,7 @@ func (c call) transaction() float64 { return value[float64](c, 1) }
 
 // field returns a text of the object that is element i.
 func (c call) field(i int, name string) string {
-	object := append(value[amf0.Object](c, i), value[amf0.ECMAArray](c, i)...)
-	text, _ := object.GetString(name)
+	text, _ := value[amf0.Object](c, i).GetString(name)
 	return text
 }
 

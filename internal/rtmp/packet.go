@@ -1,6 +1,7 @@
 package rtmp
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"time"
@@ -25,6 +26,7 @@ type Packet struct {
 var (
 	ErrVideoCodec = errors.New("the video is not H.264; set the encoder's video codec to H.264 (AVC)")
 	ErrAudioCodec = errors.New("the audio is not AAC; set the encoder's audio codec to AAC")
+	ErrMultitrack = errors.New("the video uses extensions of enhanced RTMP; turn off the encoder's multitrack video")
 )
 
 // The fields of an FLV tag's header.
@@ -34,6 +36,9 @@ const (
 	aacHeader                          = message.CodecMPEG4Audio<<4 | 0x0f // whatever its rate and channels
 	configPacket, framePacket          = 0, 1
 	videoHeaderSize, audioHeaderSize   = 5, 2
+	offsetSize                         = 3
+	// These are of enhanced RTMP.
+	enhancedAudio, frameWithoutOffset, multitrackPacket = 9, 3, 6
 )
 
 // Write sends a packet of a publication. Audio and video must each open with a Config packet.
@@ -89,23 +94,54 @@ func (c *Conn) Read() (Packet, error) {
 
 // readVideo leaves Data empty if the tag holds neither a frame nor a configuration.
 func (p *Packet) readVideo(tag []byte) error {
+	if tag[0]&enhancedVideo != 0 {
+		return p.readEnhancedVideo(tag)
+	}
 	switch {
-	case tag[0]&enhancedVideo != 0 || tag[0]&0x0f != message.CodecH264:
+	case tag[0]&0x0f != message.CodecH264:
 		return ErrVideoCodec
 	case len(tag) < videoHeaderSize || tag[0]>>4 == videoCommand || tag[1] > framePacket:
 		return nil
 	}
-	offset := int32(int8(tag[2]))<<16 | int32(tag[3])<<8 | int32(tag[4])
 	p.Video, p.Config, p.Key = true, tag[1] == configPacket, tag[0]>>4 == keyframe
-	p.Offset, p.Data = time.Duration(offset)*time.Millisecond, tag[videoHeaderSize:]
+	p.Offset, p.Data = compositionOffset(tag[2:]), tag[videoHeaderSize:]
 	return nil
 }
 
-func (p *Packet) readAudio(tag []byte) error {
-	if tag[0]>>4 != message.CodecMPEG4Audio {
-		return ErrAudioCodec
+// readEnhancedVideo reads a tag of enhanced RTMP, which names its codec by four characters.
+func (p *Packet) readEnhancedVideo(tag []byte) error {
+	frameType, packetType := tag[0]&^enhancedVideo>>4, tag[0]&0x0f
+	data, isH264 := bytes.CutPrefix(tag[1:], []byte("avc1"))
+	switch {
+	case frameType == videoCommand:
+		return nil
+	case packetType >= multitrackPacket:
+		return ErrMultitrack
+	case !isH264:
+		return ErrVideoCodec
+	case packetType == framePacket && len(data) > offsetSize:
+		p.Offset, p.Data = compositionOffset(data), data[offsetSize:]
+	case packetType == configPacket || packetType == frameWithoutOffset:
+		p.Data = data
 	}
-	if len(tag) > audioHeaderSize {
+	p.Video, p.Config, p.Key = true, packetType == configPacket, frameType == keyframe
+	return nil
+}
+
+func compositionOffset(b []byte) time.Duration {
+	return time.Duration(int32(bigEndian(b[:offsetSize])<<8)>>8) * time.Millisecond
+}
+
+func (p *Packet) readAudio(tag []byte) error {
+	data, named := bytes.CutPrefix(tag[1:], []byte("mp4a"))
+	switch format, packetType := tag[0]>>4, tag[0]&0x0f; {
+	case format == enhancedAudio && named:
+		if packetType <= framePacket {
+			p.Config, p.Data = packetType == configPacket, data
+		}
+	case format != message.CodecMPEG4Audio:
+		return ErrAudioCodec
+	case len(tag) > audioHeaderSize:
 		p.Config, p.Data = tag[1] == configPacket, tag[audioHeaderSize:]
 	}
 	return nil
