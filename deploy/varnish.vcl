@@ -69,6 +69,17 @@ sub resume {
     }
 }
 
+# All viewers wait on one fetch, so it must not sit out a hung edge. The probes find one within 1 s, and the retry then goes to another.
+# A blocked reload's two tries together last the 3 s after which an edge would refuse it.
+sub vcl_backend_fetch {
+    set bereq.between_bytes_timeout = 1.5s;
+    if (bereq.retries == 0) {
+        set bereq.first_byte_timeout = 1.2s;
+    } else if (bereq.url ~ "_HLS_msn=") {
+        set bereq.first_byte_timeout = 1.8s;
+    }
+}
+
 sub vcl_backend_response {
     if (beresp.status == 503 && bereq.retries == 0) {
         return (retry);
@@ -87,4 +98,6 @@ sub vcl_backend_error {
     if (bereq.retries == 0) {
         return (retry);
     }
+    set beresp.http.Cache-Control = "no-store, max-age=0";
+    set beresp.http.Access-Control-Allow-Origin = "*";
 }

@@ -24,6 +24,7 @@ type request struct {
 	// hits is the value of hitsHeader. It counts only in a request fromCache.
 	hits      int
 	fromCache bool
+	prompt    bool // see promptLimit
 }
 
 // An answer is a file of a feed, or a refusal. Its body is shared with other answers.

@@ -33,7 +33,6 @@ const (
 	lagStep  = 5 * time.Millisecond
 	maxLag   = 700 * time.Millisecond
 	// blockLimit is three target durations, after which LL-HLS has a server give up a blocked request.
-	// Once a feed has stood still for as long, each read wakes its waiters to check, which spares each a timer.
 	blockLimit = 3 * feed.SegmentDuration
 )
 
@@ -81,7 +80,9 @@ type watched struct {
 	missed    bool // the next part was looked for too early
 	used      clock.Time
 	read      time.Time // when the last read began; the room clock would not do, as it may be set back
-	advanced  clock.Time
+	// alarm wakes the waiters at alarmAt, when the first of them must give up. That spares each a timer.
+	alarm   *time.Timer
+	alarmAt time.Time
 }
 
 // lease returns for how much longer the view may be given to a new request.
@@ -198,7 +199,7 @@ func (h *heads) await(ctx context.Context, id room.ID, part feed.Part) (*view, e
 	w := h.watch(id)
 	w.waiters++
 	defer func() { w.waiters-- }()
-	for since := w.used; w.view == nil || (w.view.Next <= part && !w.view.Ended); {
+	for deadline := time.Now().Add(blockLimit); w.view == nil || (w.view.Next <= part && !w.view.Ended); {
 		switch {
 		case h.lost:
 			return nil, errLedgerLost
@@ -206,14 +207,35 @@ func (h *heads) await(ctx context.Context, id room.ID, part feed.Part) (*view, e
 			return nil, errDamaged
 		case h.rooms[id] != w: // Its head has left the ledger.
 			return h.recall(ctx, id, w.catalog, w.read)
-		case h.now().Sub(since).Abs() >= blockLimit:
+		case !time.Now().Before(deadline):
 			return nil, errStalled
 		}
+		h.wakeBy(w, deadline)
 		if err := h.wait(ctx, w.changed); err != nil {
 			return nil, err
 		}
 	}
 	return w.view, nil
+}
+
+// wakeBy has a room's waiters woken no later than a time.
+func (h *heads) wakeBy(w *watched, deadline time.Time) {
+	if w.alarm != nil && !deadline.Before(w.alarmAt) {
+		return
+	}
+	w.stopAlarm()
+	w.alarmAt, w.alarm = deadline, time.AfterFunc(time.Until(deadline), func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		w.wake()
+	})
+}
+
+func (w *watched) stopAlarm() {
+	if w.alarm != nil {
+		w.alarm.Stop()
+		w.alarm = nil
+	}
 }
 
 // wait lets go of the lock until done is closed.
@@ -395,9 +417,6 @@ func (w *watched) advance(head feed.Head, now clock.Time) {
 	unchanged := w.view != nil && head.Next <= w.view.Next && (w.view.Ended || !head.Ended)
 	if unchanged && !goesLive {
 		w.missed = w.missed || w.due(now)
-		if now.Sub(w.advanced).Abs() >= blockLimit {
-			w.wake()
-		}
 		return
 	}
 	if w.missed {
@@ -405,11 +424,12 @@ func (w *watched) advance(head feed.Head, now clock.Time) {
 	} else {
 		w.lag = max(w.lag-lagStep, 0)
 	}
-	w.view, w.missed, w.polled, w.advanced = newView(w.id, head), false, false, now
+	w.view, w.missed, w.polled = newView(w.id, head), false, false
 	w.wake()
 }
 
 func (w *watched) wake() {
+	w.stopAlarm()
 	close(w.changed)
 	w.changed = make(chan struct{})
 }

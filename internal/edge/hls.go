@@ -56,6 +56,9 @@ type hls struct {
 
 // answer answers a viewer.
 func (s *hls) answer(ctx context.Context, r request) (a answer) {
+	if r.prompt {
+		return s.answerPromptly(ctx, r)
+	}
 	p, err := s.admit(r.room, r.token)
 	if err != nil {
 		return s.refusal(err)

@@ -48,6 +48,7 @@ func (l lane) before(router http.Handler) http.Handler {
 // enter answers a request, and then stays with its connection if it can.
 func (l lane) enter(w http.ResponseWriter, r *http.Request, first request) {
 	first.gzip = acceptsGzip(r.Header.Get("Accept-Encoding"))
+	first.prompt = r.Header.Get(preferHeader) == preferPrompt
 	first.hits, first.fromCache = parseHits(r.Header.Get(hitsHeader)), l.hls.isCache(r.RemoteAddr)
 	if r.Method == http.MethodGet && r.Proto == "HTTP/1.1" && r.ContentLength == 0 && !r.Close {
 		if conn, buffered, err := http.NewResponseController(w).Hijack(); err == nil {
@@ -134,6 +135,8 @@ func parsePlain(b []byte) (r request, size int, ok bool) {
 			r.gzip = acceptsGzip(string(value))
 		} else if bytes.EqualFold(name, []byte(hitsHeader)) {
 			r.hits = parseHits(string(bytes.TrimSpace(value)))
+		} else if bytes.EqualFold(name, []byte(preferHeader)) {
+			r.prompt = string(bytes.TrimSpace(value)) == preferPrompt
 		}
 	}
 	if !r.parseTarget(string(target)) {

@@ -1,0 +1,34 @@
+package edge
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"kiteline.dev/kiteline/internal/connlimit"
+)
+
+// A proxy without health checks can tell a hung edge only by a timeout, which must be far shorter than a request may block.
+// So it sends "Prefer: wait=1" (RFC 7240), and gets an answer or a 503 within promptLimit.
+const (
+	preferHeader, preferPrompt = "Prefer", "wait=1"
+	promptLimit                = time.Second
+)
+
+var errNotYet = errors.New("there is no answer yet; ask again")
+
+// answerPromptly leaves a late answer's fetches running, so that the next request finds them done.
+func (s *hls) answerPromptly(ctx context.Context, r request) answer {
+	r.prompt = false
+	answered := make(chan answer, 1)
+	go func() {
+		defer connlimit.Contain(func() { answered <- refusal(errNotYet) })
+		answered <- s.answer(context.WithoutCancel(ctx), r)
+	}()
+	select {
+	case a := <-answered:
+		return a
+	case <-time.After(promptLimit):
+		return refusal(errNotYet)
+	}
+}
