@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -239,4 +240,28 @@ func expectSteps(t *testing.T, kind string, timestamps []int, step int) {
 			t.Errorf("the %s goes from %d ms to %d ms", kind, timestamps[i-1], timestamps[i])
 		}
 	}
+}
+
+//e2e:cores 2
+func TestASignalledEdgeHandsItsRestreamOverWithoutLosingAFrame(t *testing.T) {
+	t.Parallel()
+	c := planCell(t)
+	c.add(ledger.Edge)
+	for _, edge := range c.ofRole(ledger.Edge) {
+		edge.flags = []string{"--restream-allow=127.0.0.1/32"}
+	}
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	id, server := openRealRoom(c, cheapRealRoom).ID, startPlatform(c)
+	began, restream := feedBegan(c, id), must(c.operator.AddRestream(t.Context(), id, api.NewRestream{URL: server.url, Key: platformKey})).ID
+	server.awaitMedia(began, "its start")
+	sender := c.node(awaitRestream(c, id, restream, "live", restreamIsLive).Edge)
+	check(sender.cmd.Process.Signal(syscall.SIGTERM))
+	sender.awaitStop()
+	server.awaitMedia(began, "its edge's stop")
+	var video []int
+	for _, got := range server.publications() {
+		video = append(video, got.video...)
+	}
+	expectSteps(t, "video", video, 66)
 }

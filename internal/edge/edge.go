@@ -68,7 +68,10 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 			haveDirectory()
 		}
 	})
-	go feeds.heads.follow(ctx)
+	// Restreams go on to their segment's end after ctx has ended, and blocked requests are answered.
+	following, stopFollowing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopFollowing()
+	go feeds.heads.follow(following)
 	feeds.register(n.Metrics)
 
 	// Without the directory we would answer 404 for another cell's feed, and a player believes that.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/url"
 	"slices"
 	"sync"
 
@@ -48,7 +49,7 @@ func (s *hls) serveRTMP(ctx context.Context, n *node.Node, config restream.Confi
 func (s *hls) serviceHosts() (hosts []string) {
 	var endpoints []ledger.Endpoint
 	for _, n := range s.cell.Nodes() {
-		endpoints = append(endpoints, ledger.Endpoint{Addr: n.Addr})
+		endpoints = append(endpoints, ledger.Endpoint{Addr: n.Addr, URL: n.URL}, ledger.Endpoint{Addr: n.Probe, URL: n.RTMP})
 	}
 	for _, c := range s.others.known.Load().directory.Cells {
 		endpoints = slices.Concat(endpoints, c.Control, c.Edges)
@@ -56,6 +57,9 @@ func (s *hls) serviceHosts() (hosts []string) {
 	for _, e := range endpoints {
 		if host, _, err := net.SplitHostPort(e.Addr); err == nil {
 			hosts = append(hosts, host)
+		}
+		if public, err := url.Parse(e.URL); err == nil && public.Hostname() != "" {
+			hosts = append(hosts, public.Hostname())
 		}
 	}
 	slices.Sort(hosts)

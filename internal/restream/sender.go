@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
@@ -18,6 +19,8 @@ const (
 	minBackoff, maxBackoff = 500 * time.Millisecond, 15 * time.Second
 	// patience is how long a sender goes without the ledger or the stores. It then hangs up, so that another can connect.
 	patience = 5 * time.Second
+	// lease is for how long a read of the record lets a sender write. No successor is live as soon after its edge has stalled.
+	lease = time.Second
 )
 
 // These end a sender. After any other error it connects again.
@@ -39,6 +42,8 @@ type sender struct {
 	serving context.Context // It ends when the sender is to hand over.
 	// resume is what the record's Resume is to be while no connection is live.
 	resume *feed.Part
+	// verified is when the last read began that found this edge in the record.
+	verified atomic.Pointer[time.Time]
 }
 
 func newSender(work, serving context.Context, service *Service, r ledger.Restream) *sender {
@@ -194,9 +199,21 @@ func (s *sender) await(ctx context.Context, part feed.Part) (*feed.Head, error) 
 
 // verify returns errLost unless the record names this edge.
 func (s *sender) verify(ctx context.Context) error {
+	asked := time.Now()
 	e, err := insist(ctx, func(ctx context.Context) (ledger.Entry, error) { return s.service.read(ctx, s.key) })
 	if r, _ := ledger.Decode[ledger.Restream](e); err == nil && r.Run != s.service.Run {
 		return errLost
+	}
+	if err == nil {
+		s.verified.Store(&asked)
+	}
+	return err
+}
+
+// holdLease returns once the sender may write. After a pause, the parts in its hands may be older than what a successor has sent.
+func (s *sender) holdLease(ctx context.Context) (err error) {
+	for err == nil && time.Since(*s.verified.Load()) > lease {
+		err = s.verify(ctx)
 	}
 	return err
 }

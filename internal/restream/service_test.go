@@ -167,3 +167,21 @@ func TestAFullEdgeLeavesARestreamToTheNext(t *testing.T) {
 		}
 	})
 }
+
+func TestASenderThatWasHeldUpSendsNothingStale(t *testing.T) {
+	for phase := range time.Duration(5) {
+		inWorld(t, func(w *world) {
+			sender := w.goLive()
+			time.Sleep(phase * 100 * time.Millisecond)
+			w.readTime.Store(int64(6 * time.Second))
+			time.Sleep(2 * frameTime)
+			w.readTime.Store(0)
+			sent := len(w.receptions()[0].frames) + 1 // One is being written.
+			sender.mark(ledger.Down)
+			time.Sleep(10 * time.Second)
+			if w.expectLive(2); len(w.receptions()[0].frames) > sent {
+				w.Errorf("after its successor had begun, it sent %v", w.receptions()[0].frames[sent:])
+			}
+		})
+	}
+}

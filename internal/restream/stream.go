@@ -138,6 +138,9 @@ func (s *sender) writeParts(ctx context.Context, conn *rtmp.Conn, format *format
 			if wait := pace.wait(time.Now(), p.DTS); wait > 0 && !clock.Sleep(ctx, wait) {
 				return context.Cause(ctx)
 			}
+			if err := s.holdLease(ctx); err != nil {
+				return err
+			}
 			began := time.Now()
 			if err := conn.Write(p); err != nil {
 				return streamFailure(err)
