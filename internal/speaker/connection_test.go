@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/netip"
 	"testing"
+	"time"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
@@ -29,4 +30,25 @@ func TestASpeakerAnswersItsRelaysChecks(t *testing.T) {
 		}
 	}
 	t.Error("it has sent no answer")
+}
+
+func TestAnEncodersBacklogIsSpreadOverTurns(t *testing.T) {
+	const backlog = 400 // 8 s
+	samples := make(chan Sample, backlog)
+	for n := range time.Duration(backlog) {
+		samples <- Sample{DTS: n * splice, PTS: n * splice, Payloads: [][]byte{{1}}}
+	}
+	l := &loop{wakes: []clock.Time{never}, now: epoch, wall: epoch.UTC()}
+	s := newSpeaker(context.Background(), nil, l, Config{
+		Control: []string{"unused"}, Profile: feed.Thin, Link: perfect{}, Observer: new(moves), Encoder: &Encoder{Samples: samples},
+	})
+	s.place(l.now, api.Relays{Primary: room.Assignment{Node: "a"}})
+	s.active = s.conns[0]
+	s.active.cipher, _ = rtc.NewCiphers(rtc.Secret{})
+	sent := &s.active.uplink.streams[rtc.Audio].packets
+	for turn := uint32(1); *sent < backlog; turn++ {
+		if s.forward(l.now); *sent != turn*packetsPerTurn {
+			t.Fatalf("after %d turns it has sent %d packets", turn, *sent)
+		}
+	}
 }

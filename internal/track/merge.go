@@ -25,6 +25,8 @@ const (
 	maxQueued = 32 << 20
 	// Up to chunkReads chunks are read at once, and no more once they come to chunkReadBytes.
 	chunkReads, chunkReadBytes = 16, 4 << 20
+	// minOverlap is the least by which two packets of audio count as overlapping. Less is drift.
+	minOverlap = 2 * time.Millisecond
 
 	never = clock.Time(math.MaxInt64)
 )
@@ -137,13 +139,17 @@ func (m *merger) add(p Packet) {
 // A relay dates a packet by all that it has learned so far, so of two dates that conflict the later packet's is the better.
 // That does not hold across timestamps that went backward.
 func (q *queue) makeRoom(i int) {
-	for inserted := i - 1; i > 0; i-- {
+	// Each packet of a burst runs into the next by less than audioEarly, so the overlaps are added up.
+	for inserted, latest := i-1, never; i > 0; i-- {
 		p, next := &q.packets[i-1], &q.packets[i]
-		latest := next.Capture.Add(-Frame{Codec: p.Codec, Data: p.Payload}.Duration())
-		if p.Capture.Sub(latest) > audioEarly && p.Time <= next.Time {
+		latest = min(latest, next.Capture).Add(-Frame{Codec: p.Codec, Data: p.Payload}.Duration())
+		switch overlap := p.Capture.Sub(latest); {
+		case p.Time > next.Time || overlap <= minOverlap:
+			if latest = never; i <= inserted {
+				return
+			}
+		case overlap > audioEarly:
 			p.Capture = latest
-		} else if i <= inserted {
-			return
 		}
 	}
 }

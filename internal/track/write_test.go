@@ -89,3 +89,13 @@ func TestTimestampsThatSlipBackMoveNoEarlierAudio(t *testing.T) {
 		t.Errorf("the first packet has moved by %v", stamped[0]-time.Second)
 	}
 }
+
+func TestABacklogThatWasDatedByItsArrivalIsSpreadOut(t *testing.T) {
+	const from, to = 4 * time.Second, 7 * time.Second
+	stamped, counted := misdate(t, 10*time.Second, func(p *sent, at time.Duration) {
+		if at >= from && at < to {
+			p.Capture = p.Capture.Add((to - at) * 19 / 20)
+		}
+	})
+	wantInStep(t, append(stamped, counted...), 20*time.Millisecond)
+}

@@ -12,9 +12,10 @@ With stock FFmpeg and the same pause, speech is saved from 3.2 s after the unmut
 
 **Also suspected.** An edge of 7a828323 against a new relay is on air 3.1 s after an unmute, in four runs: it sends the reports too.
 
-**A standing queue that drains** was tried with 3 s that stood for 7 s. With `whole_tracks`, the track has all of it in its true place. The feed cuts the backlog.
+**A standing queue that drains** was tried with 3 s that stood for 7 s. With `whole_tracks`, the track has all of it in its true place. The feed cuts the backlog. Without `whole_tracks`, its 3 s were saved on top of each other, and FFmpeg played none of them.
+The export moved a packet earlier only if it ran over 20 ms into the next, and each ran 19 ms into it. It now adds the overlaps up.
 Stepping the timestamps back as the queue drains changed nothing, since the relay takes that for a slip. Holding the backlog at the edge would keep the delay for good, and lose as much at the stream's end.
 
 **Cost.** An encoder that answers no ping keeps the longer wait: its bytes are those of a queue, so nothing can tell. None is pinged without need, since closing a socket with unread bytes resets it.
 
-**Test.** `TestARoundTripTellsAPauseFromAQueue` in internal/speaker.
+**Test.** `TestARoundTripTellsAPauseFromAQueue` in internal/speaker, and `TestABacklogThatWasDatedByItsArrivalIsSpreadOut` in internal/track.
