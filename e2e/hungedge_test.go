@@ -28,10 +28,11 @@ func followPastAHungEdge(c *cell, cache string) {
 	c.letRun(c.demo, 3)
 	first, _ := c.segments(c.demo)
 	client, began := http.Client{Timeout: 2 * longestHold}, time.Now()
-	defer c.signal("edge-0", syscall.SIGCONT)
+	edge := c.pid("edge-0")
+	defer func() { check(syscall.Kill(edge, syscall.SIGCONT)) }()
 	for n := range parts {
 		if n == 2 {
-			c.signal("edge-0", syscall.SIGSTOP)
+			check(syscall.Kill(edge, syscall.SIGSTOP))
 		}
 		asked := time.Now()
 		for _, file := range []string{"index.m3u8?_HLS_msn=%d&_HLS_part=%d", "%d.%d.m4s"} {

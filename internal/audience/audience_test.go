@@ -3,6 +3,8 @@ package audience
 import (
 	"context"
 	"maps"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,7 +27,7 @@ func TestATallyFollowsItsViewers(t *testing.T) {
 		}
 		expect := func(when string, want int) {
 			t.Helper()
-			if got := tally.Counts(func(room.ID) bool { return true })["r"]; got != want {
+			if got := Count(tally.Report(everyRoom))["r"]; got != want {
 				t.Errorf("%s there are %d viewers; want %d", when, got, want)
 			}
 		}
@@ -51,9 +53,9 @@ func TestATallyFollowsItsViewers(t *testing.T) {
 func TestACensusAddsUpEdgesAndForgetsASilentOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var census Census
-		edges := map[string]Counts{"a": {"r": 3, "s": 1}, "b": {"r": 4}}
+		edges := map[string]Report{"a": {"r": {viewers: 3}, "s": {viewers: 1}}, "b": {"r": {viewers: 4}}}
 		for i, want := range []Counts{{"r": 7, "s": 1}, {"r": 7, "s": 1}, {"r": 4}} {
-			census.Round(t.Context(), []string{"a", "b"}, func(ctx context.Context, addr string) (Counts, error) {
+			census.Round(t.Context(), []string{"a", "b"}, func(ctx context.Context, addr string) (Report, error) {
 				if edges[addr] == nil {
 					<-ctx.Done()
 				}
@@ -66,4 +68,29 @@ func TestACensusAddsUpEdgesAndForgetsASilentOne(t *testing.T) {
 			time.Sleep(Interval)
 		}
 	})
+}
+
+func everyRoom(room.ID) bool { return true }
+
+func TestViewersWhoseFetchesAlternateBetweenEdgesCountOnce(t *testing.T) {
+	var tallies [3]Tally
+	for segment := range uint64(20) {
+		tallies[segment%3].Add("r", segment, 20)
+	}
+	edges := []http.Handler{Handler(func(string) Counts { return Counts{"r": 1} })} // It is of an earlier build.
+	for i := range tallies {
+		edges = append(edges, EdgeHandler(func(string) Report { return tallies[i].Report(everyRoom) }))
+	}
+	var reports []Report
+	for _, edge := range edges {
+		server := httptest.NewTLSServer(edge)
+		report, err := Fetch(t.Context(), server.Client(), server.Listener.Addr().String(), "")
+		if server.Close(); err != nil {
+			t.Fatal(err)
+		}
+		reports = append(reports, report)
+	}
+	if got := Count(reports...)["r"]; got != 21 {
+		t.Errorf("there are %d viewers; want 21", got)
+	}
 }

@@ -28,9 +28,21 @@ func Handler(counts func(cellID string) Counts) http.Handler {
 	})
 }
 
+// EdgeHandler is [Handler] for an edge. A control node of an earlier build does not ask by segment, and gets counts.
+func EdgeHandler(report func(cellID string) Report) http.Handler {
+	counts := Handler(func(cellID string) Counts { return Count(report(cellID)) })
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if query := r.URL.Query(); query.Has("by_segment") {
+			_ = json.NewEncoder(w).Encode(report(query.Get("cell"))) // If the peer has gone, it asks again.
+		} else {
+			counts.ServeHTTP(w, r)
+		}
+	})
+}
+
 // Fetch asks the node at a mesh address about one cell's rooms. A dead node does not answer, so ctx needs a deadline.
-func Fetch(ctx context.Context, client *http.Client, addr, cellID string) (counts Counts, _ error) {
-	body, err := fetch.Get(ctx, client, "https://"+addr+Path+"?cell="+url.QueryEscape(cellID))
+func Fetch(ctx context.Context, client *http.Client, addr, cellID string) (counts Report, _ error) {
+	body, err := fetch.Get(ctx, client, "https://"+addr+Path+"?by_segment&cell="+url.QueryEscape(cellID))
 	if err == nil {
 		err = json.Unmarshal(body, &counts)
 	}
@@ -42,12 +54,12 @@ func Fetch(ctx context.Context, client *http.Client, addr, cellID string) (count
 
 // A Census adds up the counts of edges. The zero value is ready.
 type Census struct {
-	reports map[string]report // by the edge's address
+	reports map[string]answer // by the edge's address
 	totals  atomic.Pointer[Counts]
 }
 
-type report struct {
-	counts Counts
+type answer struct {
+	report Report
 	at     time.Time
 }
 
@@ -61,30 +73,29 @@ func (c *Census) Totals() Counts {
 
 // Round asks the edges at some addresses, for at most [Interval]. The last answer of one that is silent counts
 // for about as long as its viewers take to show at other edges.
-func (c *Census) Round(ctx context.Context, edges []string, ask func(ctx context.Context, addr string) (Counts, error)) {
+func (c *Census) Round(ctx context.Context, edges []string, ask func(ctx context.Context, addr string) (Report, error)) {
 	ctx, cancel := context.WithTimeout(ctx, Interval)
 	defer cancel()
 	if c.reports == nil {
-		c.reports = map[string]report{}
+		c.reports = map[string]answer{}
 	}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for _, addr := range edges {
 		asking.Go(func() {
-			if counts, err := ask(ctx, addr); err == nil {
+			if report, err := ask(ctx, addr); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
-				c.reports[addr] = report{counts, time.Now()}
+				c.reports[addr] = answer{report, time.Now()}
 			}
 		})
 	}
 	asking.Wait()
-	maps.DeleteFunc(c.reports, func(_ string, r report) bool { return time.Since(r.at) >= silence })
-	totals := Counts{}
+	maps.DeleteFunc(c.reports, func(_ string, r answer) bool { return time.Since(r.at) >= silence })
+	reports := make([]Report, 0, len(c.reports))
 	for _, r := range c.reports {
-		for id, viewers := range r.counts {
-			totals[id] += viewers
-		}
+		reports = append(reports, r.report)
 	}
+	totals := Count(reports...)
 	c.totals.Store(&totals)
 }

@@ -7,7 +7,6 @@ package audience
 
 import (
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -18,6 +17,8 @@ const (
 	// settled is how many segments behind the newest one is when all live viewers have fetched it. The count is the median
 	// of that one and the two before, since a player that changes its rendition or its edge fetches one twice.
 	settled = 3
+	// Reach is how many of a feed's latest segments are counted. Whoever fetches an older one has rewound.
+	Reach = settled + 3
 	// silence is how long a count stands without news. It outlasts a failover, and two rounds of a census.
 	silence = 3 * Interval
 )
@@ -33,9 +34,8 @@ type Tally struct {
 
 // fetches counts those of one room's latest segments.
 type fetches struct {
-	newest uint64
-	grew   time.Time        // when newest was first fetched
-	behind [settled + 3]int // by how far the segment is behind newest
+	Fetches
+	grew time.Time // when Newest was first fetched
 }
 
 // Add notes that some viewers have fetched the beginning of a segment.
@@ -47,34 +47,27 @@ func (t *Tally) Add(id room.ID, segment uint64, viewers int) {
 		if t.rooms == nil {
 			t.rooms = map[room.ID]*fetches{}
 		}
-		f = &fetches{newest: segment, grew: time.Now()}
+		f = &fetches{Fetches{Newest: segment}, time.Now()}
 		t.rooms[id] = f
 	}
-	const kept = uint64(len(f.behind))
-	if segment > f.newest {
-		step := min(segment-f.newest, kept)
-		copy(f.behind[step:], f.behind[:])
-		clear(f.behind[:step])
-		f.newest, f.grew = segment, time.Now()
+	if segment > f.Newest {
+		f.grew = time.Now()
 	}
-	if age := f.newest - segment; age < kept {
-		f.behind[age] += viewers
-	}
+	f.Fetches = f.plus(Fetches{Newest: segment, Behind: [Reach]int{viewers}})
 }
 
-// Counts returns the viewers of the rooms that are wanted. It forgets all rooms that nobody watches any more.
-func (t *Tally) Counts(wanted func(room.ID) bool) Counts {
-	counts, now := Counts{}, time.Now()
+// Report returns the fetches of the rooms that are wanted. It forgets all rooms that nobody watches any more.
+func (t *Tally) Report(wanted func(room.ID) bool) Report {
+	report, now := Report{}, time.Now()
 	t.mu.Lock()
 	for id, f := range t.rooms {
-		last := [3]int(f.behind[settled:])
-		if slices.Sort(last[:]); now.Sub(f.grew) > silence {
+		if now.Sub(f.grew) > silence {
 			delete(t.rooms, id)
-		} else if last[1] > 0 {
-			counts[id] = last[1]
+		} else {
+			report[id] = f.Fetches
 		}
 	}
 	t.mu.Unlock()
-	maps.DeleteFunc(counts, func(id room.ID, _ int) bool { return !wanted(id) })
-	return counts
+	maps.DeleteFunc(report, func(id room.ID, _ Fetches) bool { return !wanted(id) })
+	return report
 }

@@ -78,7 +78,7 @@ func (s *server) countViewers(ctx context.Context) {
 			}
 		}
 		before := census.Totals()
-		census.Round(ctx, edges, func(ctx context.Context, addr string) (audience.Counts, error) {
+		census.Round(ctx, edges, func(ctx context.Context, addr string) (audience.Report, error) {
 			return audience.Fetch(ctx, s.peers, addr, d.Self)
 		})
 		s.signals.wakeForViewers(before, census.Totals())

@@ -96,8 +96,8 @@ func TestTheCountOfViewersIsInTheRoomAndInStreamsThatAsk(t *testing.T) {
 		}
 	}
 	expect(`{"viewers":0}`)
-	s.census.Round(t.Context(), []string{"a", "b"}, func(context.Context, string) (audience.Counts, error) {
-		return audience.Counts{id: 21}, nil
+	s.census.Round(t.Context(), []string{"a", "b"}, func(context.Context, string) (audience.Report, error) {
+		return audience.Report{id: {Behind: [audience.Reach]int{21, 21, 21, 21, 21, 21}}}, nil
 	})
 	s.wakeForViewers(nil, s.census.Totals())
 	expect(`{"viewers":42}`)

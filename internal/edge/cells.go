@@ -115,7 +115,7 @@ func (c *otherCells) find(ctx context.Context, u *upstream, p pass, r request) (
 	}
 	path, due := p.meshPath(r.file), time.Duration(0)
 	first, live := c.windows.GetIfPresent(r.room)
-	listed := func(part feed.Part) bool { return part.Segment() >= first && part.Segment() <= first+2*window }
+	listed := func(part feed.Part) bool { return inWindow(first, part.Segment()) }
 	fetch := func() (answer, error) {
 		number := c.fetched.Add(1)
 		a, err := u.fetch(path, due, live)
@@ -158,6 +158,9 @@ func (c *otherCells) find(ctx context.Context, u *upstream, p pass, r request) (
 		}
 	}
 }
+
+// inWindow reports whether a live playlist that began with a segment, or one of the next few, lists another.
+func inWindow(first, segment uint64) bool { return segment >= first && segment <= first+2*window }
 
 // expire forgets a file if its lease ended before a time.
 func (c *otherCells) expire(path string, before time.Time) {

@@ -257,3 +257,36 @@ func TestViewersWhoKeepComingDoNotKeepAnOldUpstreamInUse(t *testing.T) {
 		}
 	})
 }
+
+func TestACrowdInAnotherCellSharesItsThumbnail(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		far, homes := twoCells(o)
+		var fetches atomic.Int64
+		for _, home := range homes {
+			home.sick.Store(new(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				fetches.Add(1)
+				time.Sleep(50 * time.Millisecond)
+				fmt.Fprint(w, "a picture")
+			})))
+		}
+		var crowd sync.WaitGroup
+		for range 3 * maxDownloads {
+			crowd.Go(func() { o.expect(get(far, "r/thumbnail.jpg"), http.StatusOK, "a picture") })
+		}
+		if crowd.Wait(); fetches.Load() > 2 || far.downloads.active.Evicted() > 0 {
+			t.Errorf("it took %d fetches, and evicted %d downloads", fetches.Load(), far.downloads.active.Evicted())
+		}
+	})
+}
+
+func TestTheServicesOwnHostsIncludeItsPublicOnes(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		edge := ledger.Node{Name: "edge", Role: ledger.Edge, Addr: "mesh.test:1", URL: "https://live.test", RTMP: "rtmp://in.test:1935/live"}
+		_, _ = ledger.Register(o.t.Context(), o.ledger, edge)
+		go o.cell.FollowNodes(o.t.Context(), o.ledger)
+		time.Sleep(time.Second)
+		if got := strings.Join(o.start(nil).serviceHosts(), " "); got != "in.test live.test mesh.test" {
+			t.Errorf("they are %s", got)
+		}
+	})
+}

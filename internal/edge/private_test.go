@@ -172,7 +172,7 @@ func TestAnEdgeCountsEachLiveViewerOnceAndBelievesOnlyItsCaches(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		all := func(room.ID) bool { return true }
-		if got := s.tally.Counts(all)["r"]; got != 3+50+1 {
+		if got := audience.Count(s.tally.Report(all))["r"]; got != 3+50+1 {
 			t.Errorf("the edge counts %d viewers", got)
 		}
 	})
@@ -193,5 +193,23 @@ func TestPagesShareOneFetchOfTheTotals(t *testing.T) {
 		time.Sleep(audience.Interval)
 		o.expect(get(s, "r/viewers.json"), http.StatusOK, `{"viewers":42}`)
 		o.expect(get(s, "unknown/viewers.json"), http.StatusNotFound, "no such room")
+	})
+}
+
+func TestViewersWhoHaveRewoundAreNotCounted(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		o.mix(80)
+		far, _ := twoCells(o)
+		for _, s := range []*hls{o.start(nil), far} {
+			for want, from := range []int{5, 32} {
+				get(s, "r/index.m3u8")
+				for n := range 8 {
+					get(s, fmt.Sprintf("r/%d.m4s", from+n))
+				}
+				if got := audience.Count(s.tally.Report(func(room.ID) bool { return true }))["r"]; got != want {
+					t.Errorf("a viewer at segment %d of 40 counts as %d", from, got)
+				}
+			}
+		}
 	})
 }

@@ -50,10 +50,12 @@ func newDownloads(s *hls, mesh http.RoundTripper) *downloads {
 func (d *downloads) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if p, err := d.hls.admit(room.ID(r.PathValue("room")), r.PathValue("token")); err != nil {
 		d.hls.refusal(err).writeTo(w)
-	} else if u := d.hls.others.upstreamOf(p.room); u != nil {
-		d.forward(w, r, u, p)
-	} else {
+	} else if u := d.hls.others.upstreamOf(p.room); u == nil {
 		d.serveOwn(w, r, p)
+	} else if path.Base(r.URL.Path) == thumbnailName {
+		d.forwardThumbnail(w, r, u, p)
+	} else {
+		d.forward(w, r, u, p)
 	}
 }
 

@@ -33,6 +33,25 @@ func (d *downloads) serveThumbnail(w http.ResponseWriter, r *http.Request, p pas
 	_, _ = w.Write(jpeg) // The client may have gone.
 }
 
+// forwardThumbnail answers with a thumbnail of another cell's room. A crowd shares its fetches, as it does those of a playlist.
+func (d *downloads) forwardThumbnail(w http.ResponseWriter, r *http.Request, u *upstream, p pass) {
+	second, err := secondsIn(r.URL.Query(), "t", endless)
+	if err != nil {
+		d.refuse(w, p.room, err)
+		return
+	}
+	path := p.meshPath(thumbnailName)
+	if second < endless {
+		path += fmt.Sprint("?t=", uint64(second))
+	}
+	a, err := d.hls.others.playlists.get(path, func() (answer, error) { return u.fetch(path, 0, false) })
+	if err == nil && a.status == http.StatusOK {
+		a.caching = d.hls.limitCaching(p, a.caching)
+	}
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	d.hls.outcome(r.Context(), a, err).writeTo(w)
+}
+
 func (d *downloads) thumbnail(ctx context.Context, p pass, query url.Values) ([]byte, error) {
 	second, err := secondsIn(query, "t", endless)
 	if err != nil {

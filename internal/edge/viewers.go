@@ -47,7 +47,7 @@ func (s *hls) isCache(client string) bool {
 // count notes a request that has been served, if it was for the beginning of a segment.
 func (s *hls) count(r request) {
 	f, _ := parseFile(r.file)
-	if f.kind != mediaFile || f.keyframes || f.first.Index() != 0 {
+	if f.kind != mediaFile || f.keyframes || f.first.Index() != 0 || !s.isLive(r.room, f.first.Segment()) {
 		return
 	}
 	viewers := 1
@@ -57,10 +57,23 @@ func (s *hls) count(r request) {
 	s.tally.Add(r.room, f.first.Segment(), viewers)
 }
 
+// isLive reports whether a segment is among the latest of a feed.
+func (s *hls) isLive(id room.ID, segment uint64) bool {
+	if s.others.upstreamOf(id) != nil {
+		first, followed := s.others.windows.GetIfPresent(id)
+		return followed && inWindow(first, segment) && (first == 0 || segment+audience.Reach >= first+window)
+	}
+	v := s.heads.known(id)
+	if v != nil && !v.Ended && s.behind(v) > blockLimit { // Viewers who have rewound wait for no part, so nothing else renews the view.
+		s.heads.keepFollowing(id)
+	}
+	return v != nil && segment+audience.Reach >= v.Next.Segment()
+}
+
 // serveCounts adds the route by which the control nodes of any cell ask for this edge's viewers of their rooms.
 func (s *hls) serveCounts(mux *http.ServeMux, ownCell string) {
-	mux.Handle("GET "+audience.Path, audience.Handler(func(cellID string) audience.Counts {
-		return s.tally.Counts(func(id room.ID) bool {
+	mux.Handle("GET "+audience.Path, audience.EdgeHandler(func(cellID string) audience.Report {
+		return s.tally.Report(func(id room.ID) bool {
 			if u := s.others.upstreamOf(id); u != nil {
 				return u.cell.ID == cellID
 			}
@@ -107,7 +120,7 @@ func fetchTotals(ctx context.Context, cell *ledger.Mirror, client *http.Client) 
 		asking, cancel := context.WithTimeout(ctx, fetch.PeerTimeout)
 		counts, err := audience.Fetch(asking, client, up[i].Addr, "")
 		if cancel(); err == nil {
-			return counts, nil
+			return audience.Count(counts), nil
 		}
 	}
 	return nil, errNoTotals

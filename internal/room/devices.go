@@ -112,10 +112,11 @@ func (s *Seats) Date(earlier *Seats, now clock.Time) {
 }
 
 // Featured returns whose tile is the large one in the feed, or Nobody for the grid. Text on a screen
-// cannot be read in a small tile, so without a spotlight it is the first speaker on air who shares one.
+// cannot be read in a small tile, so with no spotlit speaker on air it is the first speaker on air who shares one.
 func (s *Seats) Featured() Speaker {
 	sharing := slices.IndexFunc(s.Seat[:], func(seat Seat) bool { return seat.Live() && seat.Shows() == Screen })
-	if s.Spotlight == Nobody && sharing >= 0 {
+	spotlit := slices.ContainsFunc(s.Seat[:], func(seat Seat) bool { return seat.Live() && seat.Speaker == s.Spotlight })
+	if !spotlit && sharing >= 0 {
 		return s.Seat[sharing].Speaker
 	}
 	return s.Spotlight

@@ -43,3 +43,24 @@ func TestOnlyASpeakerChangesTheirOwnDevices(t *testing.T) {
 		seats = next
 	}
 }
+
+func TestASharedScreenLeadsWhileTheSpotlitSpeakerIsOffAir(t *testing.T) {
+	const ann Speaker = 2
+	var seats Seats
+	for i, step := range []struct {
+		Change
+		featured Speaker
+	}{
+		{Change{Op: Invite, By: Host}, Nobody},
+		{Change{Op: Join, Speaker: ann, By: ann}, Nobody},
+		{Change{Op: Join, Speaker: Host, By: Host}, Nobody},
+		{Change{Op: ScreenOn, Speaker: Host, By: Host}, Host},
+		{Change{Op: Spotlight, Speaker: ann, By: Host}, ann},
+		{Change{Op: Mute, Speaker: ann, By: Host}, Host},
+		{Change{Op: Unmute, Speaker: ann, By: Host}, ann},
+	} {
+		if seats, _, _ = seats.Apply(step.Change); seats.Featured() != step.featured {
+			t.Errorf("step %d features %d, want %d", i, seats.Featured(), step.featured)
+		}
+	}
+}

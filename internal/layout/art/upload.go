@@ -39,7 +39,7 @@ func Normalize(ctx context.Context, upload []byte) (saved []byte, size image.Poi
 		return nil, size, fmt.Errorf("%w: it has %d by %d pixels, and the most is 25 million, with no side over 16,384",
 			ErrBadImage, config.Width, config.Height)
 	}
-	decoded, err := imaging.Decode(impatientReader{ctx, bytes.NewReader(upload)}, imaging.AutoOrientation(true))
+	decoded, err := imaging.Decode(impatientReader{ctx, bytes.NewReader(upload)})
 	if ctx.Err() != nil {
 		return nil, size, fmt.Errorf("the image was not decoded in time, or the node has too many uploads; try again: %w", ctx.Err())
 	} else if err != nil {
@@ -52,6 +52,7 @@ func Normalize(ctx context.Context, upload []byte) (saved []byte, size image.Poi
 	if picture.Rect.Empty() {
 		return nil, size, fmt.Errorf("%w: it is too narrow", ErrBadImage)
 	}
+	picture = upright(picture, orientationIn(exifOf(format, upload)))
 	var b bytes.Buffer
 	if picture.Opaque() {
 		err = jpeg.Encode(&b, picture, &jpeg.Options{Quality: 92})
