@@ -40,6 +40,8 @@ type Config struct {
 	Stubborn bool
 	// Stock makes the speaker repair loss only as Chromium does, and change relay as our JavaScript client does.
 	Stock bool
+	// Traced has the Observer told of each frame that the link has delivered.
+	Traced bool
 
 	Encoder  *Encoder     // nil sends synthetic media
 	Listener Listener     // with an Encoder; nil receives nothing
@@ -85,6 +87,8 @@ type Observer interface {
 	// Sent is called for every frame from the first connection on, whether or not
 	// a relay still listens. None is skipped: a late loop shows in at less captured.
 	Sent(f Frame, captured, at time.Time)
+	// Delivered is called, for a speaker that is Traced, when the link has passed all that was first sent of a frame on to a relay.
+	Delivered(f Frame, relay string, at time.Time)
 	// Played is called once for each frame of another speaker, when it is whole
 	// and decodable. Repair can put frames out of order.
 	Played(f Frame, at time.Time)
@@ -138,6 +142,7 @@ type Unobserved struct{}
 //revive:disable:exported The methods are Observer's.
 
 func (Unobserved) Sent(Frame, time.Time, time.Time)    {}
+func (Unobserved) Delivered(Frame, string, time.Time)  {}
 func (Unobserved) Played(Frame, time.Time)             {}
 func (Unobserved) Undecodable(Frame, time.Time)        {}
 func (Unobserved) Discarded(Frame, string, time.Time)  {}

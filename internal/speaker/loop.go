@@ -62,6 +62,7 @@ type loop struct {
 	sealed, plain []byte
 	missing       []rtc.Seq
 	receptions    []rtc.Reception
+	fate          fate // of the frame that is being sent
 }
 
 // A passage is a datagram on its way through a link.
@@ -73,6 +74,8 @@ type passage struct {
 	// These stand in for data if the way is inboundMedia.
 	track  *track
 	packet packet
+	// delivery stands in for it if the way is delivered.
+	delivery *delivery
 }
 
 type way uint8
@@ -82,6 +85,7 @@ const (
 	inbound
 	inboundMedia
 	inboundStock // RTP for a stock speaker, with data and track
+	delivered
 )
 
 func newLoop(identity *rtc.Identity, spare netip.Prefix, stop <-chan struct{}) (*loop, error) {
@@ -213,6 +217,7 @@ func (l *loop) take(c *connection, datagram []byte) {
 // send puts a datagram for the relay on the connection's link.
 func (l *loop) send(c *connection, datagram []byte) {
 	delays, n := c.up.Pass(l.wall, len(datagram))
+	l.fate = fate{max(l.fate.delay, delays[0]), l.fate.lost || n == 0}
 	for _, delay := range delays[:n] {
 		l.launch(passage{conn: c, way: outbound, data: l.keep(datagram)}, delay)
 	}
@@ -252,6 +257,8 @@ func (l *loop) deliver() {
 		case p.way == outbound:
 			l.ports.send(p.conn.port, p.data)
 			l.leaving, p.data = append(l.leaving, p.data), nil
+		case p.way == delivered:
+			p.conn.delivered(p.delivery)
 		case p.way == inbound:
 			p.conn.receive(l.now, p.data)
 		case p.way == inboundStock:

@@ -108,8 +108,9 @@ func (s *speaker) captureVideo(now clock.Time) clock.Time {
 		}
 		if s.Stubborn || s.live() {
 			shot, payloads := st.camera.Capture(int64(captured))
+			s.loop.fate = fate{}
 			s.active.sendVideo(st.rtpTime(rtc.Video, age), payloads)
-			s.Observer.Sent(Frame{s.Speaker, rtc.Video, shot.Index}, s.loop.wallAt(captured), s.loop.wall)
+			s.sent(Frame{s.Speaker, rtc.Video, shot.Index}, captured)
 		}
 	}
 }
@@ -129,8 +130,9 @@ func (s *speaker) captureAudio(now clock.Time) clock.Time {
 		}
 		if st.talking && (s.Stubborn || s.live()) {
 			st.audio = st.microphone.Capture(st.audio[:0], uint32(st.packets), int64(captured))
+			s.loop.fate = fate{}
 			s.active.sendAudio(st.rtpTime(rtc.Audio, age), st.audio)
-			s.Observer.Sent(Frame{s.Speaker, rtc.Audio, uint32(st.packets)}, s.loop.wallAt(captured), s.loop.wall)
+			s.sent(Frame{s.Speaker, rtc.Audio, uint32(st.packets)}, captured)
 		}
 	}
 }

@@ -183,7 +183,7 @@ func (s *study) absentAtListener(b ban, index int, sender *record.Speaker) {
 	}
 	// What arrives now left the relay no earlier than the link's longest delay ago.
 	flight := listener.Link.Delay + listener.Link.Jitter + s.farthestRelay(listener, record.Span{From: b.From, To: b.To})
-	if listener.Link.Kbps > 0 {
+	if flight += listener.Link.Stall.For; listener.Link.Kbps > 0 {
 		flight += linkQueue
 	}
 	s.checked(absentRelayed, 1)

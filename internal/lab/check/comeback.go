@@ -19,7 +19,8 @@ const backWithin = 3 * time.Second
 
 // comebackTimes returns the time after each outage of a speaker's link in which it must be back.
 func comebackTimes(s *record.Speaker, judged record.Span) (spans []record.Span) {
-	for at := s.FirstOutage + s.Link.Outage.For; at < judged.To && s.Link.Outage.Every > 0; at += s.Link.Outage.Every {
+	outage := s.Link.Break()
+	for at := s.FirstOutage + outage.For; at < judged.To && outage.Every > 0; at += outage.Every {
 		spans = append(spans, record.Span{From: at, To: at + backWithin})
 	}
 	return spans

@@ -2,6 +2,7 @@ package check
 
 import (
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -56,6 +57,9 @@ func (s *study) kept() {
 				}
 			}
 			s.checked(keptFrames, received)
+		}
+		if len(who.Deliveries) > 0 {
+			tally.Delivered = s.delivered(i)
 		}
 	}
 }
@@ -117,8 +121,11 @@ func (t *Tally) Lacks(saved *record.SavedTracks) (count int) {
 	t.mu.Unlock()
 	for i := range r.Speakers {
 		for kind := range rtc.Kind(rtc.Kinds) {
-			for range r.Speakers[i].Owed.unpaid(kind, saved.Of(r.Speakers[i].ID)) {
-				count++
+			who := &r.Speakers[i]
+			for _, d := range append(slices.Collect(maps.Values(who.Delivered)), &who.Owed) {
+				for range d.unpaid(kind, saved.Of(who.ID)) {
+					count++
+				}
 			}
 		}
 	}
@@ -136,44 +143,55 @@ func (j *judgment) kept() {
 		}
 		for i := range r.Speakers {
 			for kind := range rtc.Kind(rtc.Kinds) {
-				j.judgeDebt(r, &r.Speakers[i], kind, saved.Of(r.Speakers[i].ID))
+				j.judgeDebts(r, &r.Speakers[i], kind, saved.Of(r.Speakers[i].ID))
 			}
 		}
 	}
 }
 
-// judgeDebt reports each run of lost frames as one breach.
-func (j *judgment) judgeDebt(r *roomTally, who *speakerTally, kind rtc.Kind, saved *record.SavedTrack) {
-	var lost record.Numbers
-	for number, at := range who.Owed.unpaid(kind, saved) {
-		if j.diedWithItsRelay(r, who, record.Span{From: at, To: who.Owed.Relayed[kind].At(number)}) {
-			j.excused(keptFrames, 1)
-		} else {
-			lost.Add(number)
+// judgeDebts reports each run of lost frames as one breach.
+func (j *judgment) judgeDebts(r *roomTally, who *speakerTally, kind rtc.Kind, saved *record.SavedTrack) {
+	judge := func(c clause, d *debt, excused func(way record.Span) bool) {
+		var lost record.Numbers
+		for number, at := range d.unpaid(kind, saved) {
+			if excused(record.Span{From: at, To: d.Relayed[kind].At(number)}) {
+				j.excused(c, 1)
+			} else {
+				lost.Add(number)
+			}
+		}
+		for _, run := range lost {
+			from, to := d.Captured[kind].At(run.First), d.Captured[kind].At(run.Last)
+			fate := "are in neither"
+			if saved.Held[kind].Has(run.First) {
+				fate = "are not in the feed, and do not decode in the track"
+			}
+			j.broken(c, r.Name, from, "%v frames %d to %d of speaker %d, captured from %s to %s and sent to %v, %s",
+				kind, run.First, run.Last, who.ID, brief(from), brief(to), visitedIn(who.Relays, record.Span{From: from, To: to}), fate)
 		}
 	}
-	for _, run := range lost {
-		from, to := who.Owed.Captured[kind].At(run.First), who.Owed.Captured[kind].At(run.Last)
-		fate := "are in neither"
-		if saved.Held[kind].Has(run.First) {
-			fate = "are not in the feed, and do not decode in the track"
-		}
-		j.broken(keptFrames, r.Name, from, "%v frames %d to %d of speaker %d, captured from %s to %s and sent to %v, %s",
-			kind, run.First, run.Last, who.ID, brief(from), brief(to), visitedIn(who.Relays, record.Span{From: from, To: to}), fate)
+	judge(keptFrames, &who.Owed, func(way record.Span) bool { return j.diedWithItsRelay(r, who, way) })
+	for _, relay := range slices.Sorted(maps.Keys(who.Delivered)) {
+		judge(keptDelivered, who.Delivered[relay], func(way record.Span) bool { return j.missedBy(r, relay, way) })
 	}
 }
 
 // diedWithItsRelay reports whether a frame that reached its speaker's relay within a span is excused by that relay's death.
 func (j *judgment) diedWithItsRelay(r *roomTally, who *speakerTally, arrival record.Span) bool {
 	return slices.ContainsFunc(j.faults, func(f fault) bool {
-		before := f.At - arrival.To - j.run.ClockError
-		if !f.Do.Kills() || arrival.From > f.At+j.run.ClockError || before > beforeLoneDeath {
-			return false
-		}
-		return slices.ContainsFunc(f.Nodes, func(relay string) bool {
-			return record.Visited(who.Relays, relay, arrival) && (before <= beforeDeath || !j.outlived(r, relay, f.At))
+		return f.Do.Kills() && slices.ContainsFunc(f.Nodes, func(relay string) bool {
+			return record.Visited(who.Relays, relay, arrival) && j.tookAlong(r, f, relay, arrival)
 		})
 	})
+}
+
+// tookAlong reports whether a fault killed a relay too soon after a frame's arrival for that to be safe.
+func (j *judgment) tookAlong(r *roomTally, f fault, relay string, arrival record.Span) bool {
+	before := f.At - arrival.To - j.run.ClockError
+	if arrival.From > f.At+j.run.ClockError || before > beforeLoneDeath {
+		return false
+	}
+	return before <= beforeDeath || !j.outlived(r, relay, f.At)
 }
 
 // outlived reports whether a room had another relay when one died, which lived for beforeLoneDeath more.

@@ -85,6 +85,17 @@ func TestKept(t *testing.T) {
 			delay(s.poor, listener, rtc.Video, s.damaged, record.Never)
 		}
 	}
+	delivered := func(at float64) func(*sample) { // all at once
+		return func(s *sample) {
+			frames := new(record.Tracks)
+			for number, captured := range s.poor.Captured[rtc.Video].All() {
+				if s.saves.span.Has(captured) {
+					frames[rtc.Video].Set(number, sec(at))
+				}
+			}
+			s.poor.Deliveries = map[string]*record.Tracks{s.poor.Relays[0].Node: frames}
+		}
+	}
 	beforeKick := func(by float64) func(*sample) {
 		return func(s *sample) {
 			kick := s.change(room.Kick)
@@ -107,6 +118,11 @@ func TestKept(t *testing.T) {
 			holeUnheard, func(s *sample) { s.damaged.To += sec(0.2) }), keptFrames},
 		{"frames that nobody got", lost(19, 20, unheard), nothing},
 		{"frames that were received and not played", lost(19, 20, unheard, unplayed), keptFrames},
+		{"frames that nobody got, and that a stalled link delivered", lost(17, 18, unheard, delivered(20)), keptDelivered},
+		{"to a dead relay", lost(17, 18, unheard, delivered(20), at(19, scenario.Kill, "relay")), nothing},
+		{"400 ms before its death", lost(17, 18, unheard, delivered(20), at(20.4, scenario.Kill, "relay")), nothing},
+		{"600 ms before its death", lost(17, 18, unheard, delivered(20), at(20.6, scenario.Kill, "relay")), keptDelivered},
+		{"beside a dead standby", lost(17, 18, unheard, delivered(20), at(19, scenario.Kill, "standby")), keptDelivered},
 		{"1.5 s before a kick", beforeKick(1.5), nothing},
 		{"1.6 s before a kick", beforeKick(1.6), keptFrames},
 		{"500 ms before a relay's death", lost(19.4, 19.9, at(20, scenario.Kill, "relay")), nothing},

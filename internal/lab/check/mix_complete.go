@@ -145,7 +145,7 @@ func (s *study) noteUnseen(f *flow, onAirInterval onAirInterval) {
 func (s *study) noteReturnsToFeed(index int) {
 	who := s.record.Speakers[index]
 	between := who.Link
-	between.Outage = scenario.Outage{}
+	between.Outage, between.Stall = scenario.Outage{}, scenario.Outage{}
 	if between.Class() == scenario.Worse && !between.Long() {
 		return
 	}

@@ -49,6 +49,7 @@ type speakerTally struct {
 	Hosts     bool            // throughout
 	Sent      [rtc.Kinds]frames
 	Owed      debt
+	Delivered map[string]*debt // by relay; see study.delivered
 
 	Rebinds          []record.Time
 	Requests         []record.Time // of signaling, within the judged time

@@ -14,7 +14,7 @@ import (
 // Between returns one direction between two regions. The seed fixes its losses and delays. Its outages fall at the same
 // times as those of every other such path of the scenario, in any process.
 func Between(s *scenario.Scenario, seed uint64) *Path {
-	outage := s.Regions.Between.Outage
+	outage := s.Regions.Between.Break()
 	outages := newSchedule(time.Unix(0, 0), outage.Every, outage.For, rand.New(rand.NewPCG(s.Seed, drawOnce)))
 	return newPath(s.Regions.Between, outages, seed, drawUp)
 }

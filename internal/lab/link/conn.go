@@ -35,7 +35,7 @@ func (l *Link) DialSignaling(ctx context.Context, network, address string) (net.
 }
 
 func (l *Link) forSignaling() scenario.Link {
-	return scenario.Link{Delay: l.settings.Delay, Jitter: l.settings.Jitter, Outage: l.settings.Outage}
+	return scenario.Link{Delay: l.settings.Delay, Jitter: l.settings.Jitter, Outage: l.settings.Break()}
 }
 
 func (l *Link) dial(ctx context.Context, network, address string, settings scenario.Link, across *border) (net.Conn, error) {

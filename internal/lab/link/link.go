@@ -42,7 +42,7 @@ func New(settings scenario.Link, seed uint64, start time.Time) *Link {
 	once := rand.New(rand.NewPCG(seed, drawOnce))
 	l := &Link{
 		settings: settings, seed: seed,
-		outages: newSchedule(start, settings.Outage.Every, settings.Outage.For, once),
+		outages: newSchedule(start, settings.Break().Every, settings.Break().For, once),
 		rebinds: newSchedule(start, settings.RebindEvery, 0, once),
 		offset:  time.Duration((2*once.Float64() - 1) * float64(settings.ClockOffset)),
 		ppm:     (2*once.Float64() - 1) * settings.ClockPPM,
@@ -61,7 +61,7 @@ func (l *Link) Clock() (offset time.Duration, ppm float64) { return l.offset, l.
 // NextRebind returns when, after t, the client's source port changes.
 func (l *Link) NextRebind(t time.Time) (at time.Time, ok bool) { return l.rebinds.next(t) }
 
-// NextOutage returns when, after t, an outage begins.
+// NextOutage returns when, after t, an outage or a stall begins.
 func (l *Link) NextOutage(t time.Time) (at time.Time, ok bool) { return l.outages.next(t) }
 
 // A schedule is something that recurs. The zero schedule never happens.

@@ -147,3 +147,20 @@ func TestACapIsFilledOnceItQueuesAPacketFor100ms(t *testing.T) {
 		t.Errorf("filled at %v, want %v", path.Filled(), burst)
 	}
 }
+
+func TestAStallHoldsAllPacketsAndThenDeliversThemInOrder(t *testing.T) {
+	l := New(scenario.Link{Delay: 30 * ms, Jitter: 20 * ms, Stall: scenario.Outage{Every: 20 * time.Second, For: 6 * time.Second}}, 1, start)
+	began, _ := l.NextOutage(start)
+	last := began.Add(6 * time.Second)
+	for sent := time.Duration(0); sent < 6*time.Second; sent += 10 * ms {
+		delays, n := l.Up.Pass(began.Add(sent), 1000)
+		arrives := began.Add(sent + delays[0])
+		if n != 1 || !arrives.After(last) || arrives.Sub(began) > 7*time.Second {
+			t.Fatalf("what is sent %v into the stall arrives %d times, after %v", sent, n, delays[0])
+		}
+		last = arrives
+	}
+	if delays, _ := l.Up.Pass(began.Add(7*time.Second), 1000); delays[0] > 50*ms {
+		t.Errorf("a second after the stall, a packet takes %v", delays[0])
+	}
+}

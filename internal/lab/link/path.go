@@ -14,6 +14,8 @@ const (
 	fillingWait = 100 * time.Millisecond
 	// wireOverhead is the IPv4 and UDP headers, which a cap counts too.
 	wireOverhead = 28
+	// drainPerByte is the pace at which a link without a cap delivers what it has held in a stall: 8 Mbit/s.
+	drainPerByte = time.Microsecond
 )
 
 // A Path is one direction of a link. It belongs to one goroutine at a time.
@@ -30,8 +32,9 @@ type Path struct {
 	lost                   bool
 	afterLoss, afterPassed float64
 
-	free   time.Time // when a capped link will have sent all that it holds
-	filled time.Time // see Filled
+	free    time.Time // when a capped link will have sent all that it holds
+	filled  time.Time // see Filled
+	drained time.Time // when it will have sent all that a stall has held up
 
 	across *border // that a stream crosses as well, if any
 }
@@ -51,6 +54,9 @@ func newPath(settings scenario.Link, outages schedule, seed, stream uint64) *Pat
 // Pass decides the fate of a datagram of size bytes that is sent now: it arrives
 // n times, after these delays.
 func (p *Path) Pass(now time.Time, size int) (delays [2]time.Duration, n int) {
+	if p.settings.Stall.For > 0 && (p.outages.remaining(now) > 0 || p.drained.After(now)) {
+		return p.hold(now, size+wireOverhead)
+	}
 	if p.outages.remaining(now) > 0 || p.settings.Kbps > 0 && p.free.Sub(now) > queueLimit {
 		return delays, 0
 	}
@@ -64,6 +70,16 @@ func (p *Path) Pass(now time.Time, size int) (delays [2]time.Duration, n int) {
 	}
 	delays[1] = queued + p.flight()
 	return delays, 2
+}
+
+// hold is Pass for a datagram that meets a stall, or its backlog. That queue has no limit, and no jitter reorders it.
+func (p *Path) hold(now time.Time, size int) (delays [2]time.Duration, n int) {
+	turn := now.Add(max(p.outages.remaining(now), p.drained.Sub(now)))
+	p.drained = turn.Add(max(time.Duration(size)*drainPerByte, p.enqueue(turn, size)))
+	if p.lose() {
+		return delays, 0
+	}
+	return [2]time.Duration{p.drained.Sub(now) + p.settings.Delay}, 1
 }
 
 // enqueue returns how long it takes until size more bytes have left.

@@ -224,7 +224,7 @@ func (s *show) speak(who room.Speaker, p *person) {
 	cfg := speaker.Config{
 		Control: s.job.access(s.cell).API, Token: p.token, Room: s.record.ID, Speaker: who, Sites: s.sites,
 		Profile: feed.Profile(s.job.Scenario.Profile), Talking: s.venue.group.Talking, Seed: seed, Stubborn: true,
-		Stock: s.venue.group.Stock(), Link: s.locate(observer, network), Observer: observer,
+		Stock: s.venue.group.Stock(), Link: s.locate(observer, network), Observer: observer, Traced: settings.Stall.For > 0,
 	}
 	var ctx context.Context
 	ctx, p.stop = context.WithCancel(s.offAir)

@@ -29,6 +29,9 @@ type Speaker struct {
 	IgnoredFrom map[Source]Spans
 	Signals     []Signal
 
+	// Deliveries has when each relay was handed each of its frames, if its link stalls.
+	Deliveries map[string]*Tracks
+
 	Requests  []Time  // of signaling
 	Controls  []Visit // the control nodes that it listened to
 	Relays    []Visit // those that it sent to, and so listened to
@@ -72,7 +75,7 @@ func (r *Room) Speaker(clock Clock, id room.Speaker, settings scenario.Link) *Sp
 	s := &Speaker{
 		ID: id, Link: settings, FirstOutage: Never, room: r, clock: clock,
 		Heard: map[room.Speaker]*Tracks{}, Unplayed: map[room.Speaker]*Tracks{},
-		Ignored: map[room.Speaker]Spans{}, IgnoredFrom: map[Source]Spans{},
+		Ignored: map[room.Speaker]Spans{}, IgnoredFrom: map[Source]Spans{}, Deliveries: map[string]*Tracks{},
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -99,6 +102,14 @@ func (s *Speaker) Sent(f speaker.Frame, captured, at time.Time) {
 	} else if t < 0 && s.ramp != nil {
 		s.ramp.add(at.Sub(captured))
 	}
+}
+
+// Delivered records when the link passed a frame on to a relay.
+func (s *Speaker) Delivered(f speaker.Frame, relay string, at time.Time) {
+	if s.Deliveries[relay] == nil {
+		s.Deliveries[relay] = new(Tracks)
+	}
+	s.Deliveries[relay][f.Kind].Set(f.Number, s.clock.Of(at))
 }
 
 // Played records when a frame was whole and decodable.

@@ -144,6 +144,9 @@ func checkLink(m *mistakes, key string, l Link) {
 	notNegative(m, key+".clock_ppm", l.ClockPPM)
 	m.unless(l.Outage == Outage{} || 0 < l.Outage.For && l.Outage.For < l.Outage.Every,
 		"%s.outage needs `for` above zero and `every` above that", key)
+	m.unless(l.Stall == Outage{} || 0 < l.Stall.For && l.Stall.For < l.Stall.Every,
+		"%s.stall needs `for` above zero and `every` above that", key)
+	m.unless(l.Stall == Outage{} || l.Outage == Outage{}, "%s has both an outage and a stall: keep one", key)
 }
 
 func (s *Scenario) checkFault(m *mistakes, f Fault) {

@@ -1,0 +1,62 @@
+package check
+
+import (
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/lab/scenario"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+// What a stalled link delivers is too late for most listeners, so only the link itself can say that a relay had it.
+
+var keptDelivered = clause{"kept", "every frame on air that a stalling link delivered to a live relay is in the feed or a track"}
+
+// goingOnAir is how long after the answer to a join or an unmute a relay may doubt that a frame is later, beside three round trips.
+const goingOnAir = 700 * time.Millisecond
+
+// delivered returns, for each relay, what it was handed of a speaker's frames on air that the feed lacks and no listener received.
+func (s *study) delivered(index int) map[string]*debt {
+	who, tally := s.record.Speakers[index], &s.room.Speakers[index]
+	doubtful := tally.rebinding() // A relay takes nothing from a new port until that has passed an ICE check.
+	for _, on := range tally.Intervals {
+		doubtful = append(doubtful, record.Span{From: on.From, To: on.Granted + goingOnAir + 6*(who.Link.Delay+who.Link.Jitter)})
+	}
+	due, debts := s.keptTimes(index).Without(doubtful...), map[string]*debt{}
+	for relay, frames := range who.Deliveries {
+		d := &debt{Unseen: tally.Owed.Unseen}
+		for kind := range rtc.Kind(rtc.Kinds) {
+			for number, at := range frames[kind].All() {
+				captured := who.Captured[kind].At(number)
+				connected := at < tally.Seated.To // A seat's connections end with it.
+				if dark := kind == rtc.Video && tally.Dark.Has(captured); dark || !connected || !due.Has(captured) {
+					continue
+				}
+				s.checked(keptDelivered, 1)
+				if s.mixed[who.ID][kind].At(number) == record.Never && tally.Owed.Captured[kind].At(number) == record.Never {
+					d.Captured[kind].Set(number, captured)
+					d.Relayed[kind].Set(number, at)
+				}
+			}
+		}
+		debts[relay] = d
+	}
+	return debts
+}
+
+// missedBy reports whether a relay was not live for a frame that was on its way in a span: the process to which it was
+// sent had ended, or a fault stood between the link and that process. It also excuses what [judgment.diedWithItsRelay] does.
+func (j *judgment) missedBy(r *roomTally, relay string, way record.Span) bool {
+	arrival := record.Span{From: way.To - j.run.ClockError, To: way.To + j.run.ClockError}
+	return slices.ContainsFunc(j.faults, func(f fault) bool {
+		switch {
+		case !slices.Contains(f.Nodes, relay):
+			return false
+		case f.Do.Kills():
+			return f.lasts().Touches(way) || j.tookAlong(r, f, relay, arrival)
+		}
+		reachable := len(f.From) > 0 && !slices.Contains(f.From, string(scenario.AllSpeakers))
+		return !reachable && f.lasts().Touches(arrival)
+	})
+}
