@@ -6,6 +6,6 @@
 
 **Fix.** The block keeps the offset that it had then. So it stays owed, and is handed in once it can be read. To hold the replay instead would stop the live feed for as long as the disk fails.
 
-**Cost.** That speech is in the tracks, and not in the feed. The mark is in memory, so a relay that restarts before it has handed the block in still loses it.
+**Cost.** That speech is in the tracks, and not in the feed. At first the mark was only in memory, and a restart lost the block. So did a file that could not be read at a start. An empty file beside the segment now says so, and the next process hands in that whole segment, which may put mixed speech in the tracks too.
 
-**Test.** `go test ./internal/relay/packetlog -run CouldNotRead`.
+**Test.** `go test ./internal/relay/packetlog -run 'CouldNot(Be)?Read'`.

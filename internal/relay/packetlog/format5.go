@@ -53,15 +53,15 @@ func (s *Store) convertFile(id room.ID, path string) error {
 	}
 	var writes []write
 	for _, d := range log.fetched {
-		writes = append(writes, write{block: &block{summary: d.summary}, id: id, bytes: d.data})
+		b := &block{summary: d.summary}
+		s.list(id, b)
+		writes = append(writes, write{block: b, id: id, bytes: d.data})
 	}
-	g, err := s.write(writes)
-	if err = errors.Join(err, s.sync()); err != nil {
+	if err = errors.Join(s.write(writes), s.sync()); err != nil {
+		for _, w := range writes {
+			s.release(w.room, func(b *block) bool { return b == w.block })
+		}
 		return err
-	}
-	for _, w := range writes {
-		s.list(id, w.block)
-		g.place(w.block, w.placed)
 	}
 	return os.Remove(path)
 }

@@ -13,8 +13,10 @@ const (
 	// pageSize holds half a second of the standard profile.
 	pageSize = 16 << 10
 	// maxPages bounds a history at 8 MiB, which is the longest replay at the most that a
-	// speaker may send. Beyond that, the oldest page is dropped early.
+	// speaker may send. Beyond that, the oldest page is dropped early, once it is saved or stored.
 	maxPages = 512
+	// maxOwedPages is the bound in any case. It is more than a link can deliver at once after the longest stall.
+	maxOwedPages = 5 * maxPages
 	// maxSparePages is how many free pages a loop keeps for reuse.
 	maxSparePages = 512
 )
@@ -95,8 +97,8 @@ func (h *History) locate(at Position) (page, offset int) {
 // Append adds a packet, and returns where it is.
 func (h *History) Append(now clock.Time, p *trunk.Packet) Position {
 	if n := len(h.pages); n == 0 || len(h.pages[n-1].records)+trunk.RecordHeader+len(p.Payload) >= pageSize {
-		if n == maxPages {
-			h.drop(1)
+		if n >= maxPages {
+			h.drop(min(n+1-maxPages, max(n+1-maxOwedPages, h.sparePages())))
 		}
 		h.pages = append(h.pages, page{records: h.pool.take(), slack: 1})
 	}
@@ -115,6 +117,15 @@ func (h *History) Append(now clock.Time, p *trunk.Packet) Position {
 		h.keyframes = append(h.keyframes, p.Latest())
 	}
 	return at
+}
+
+// sparePages returns how many of the first pages have nothing that is only here.
+func (h *History) sparePages() int {
+	if h.OffAir || h.Unwanted {
+		return len(h.pages)
+	}
+	pages, _ := h.locate(max(h.saved.end, h.stored))
+	return pages
 }
 
 // Checkpoint notes that a watermark of the history's source covers all of its records. The log marks those of the relay's own source.

@@ -177,6 +177,8 @@ func (s *Store) loadOrSkip(b *block) []byte {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		b.skipped, b.skippedAt = true, b.savedUpTo(b.room.offsets)
+		b.segment.skipped = true
+		wake(s.wakeWriter)
 	}
 	return data
 }

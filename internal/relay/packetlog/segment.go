@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
@@ -34,8 +35,18 @@ type segment struct {
 	number uint64
 	size   int64
 	file   *os.File // while it is being written
-	blocks []*block
-	live   int // how many of those are not released; the store's lock guards it
+	blocks []placement
+	marked bool // see owedSuffix
+
+	// The store's lock guards these.
+	live    int  // how many of the blocks are neither released nor written anew
+	skipped bool // a replay has gone on without one of them
+}
+
+// A placement is one copy of a block on the disk.
+type placement struct {
+	*block
+	at extent
 }
 
 // An extent is where a segment has a block's data.
@@ -103,6 +114,7 @@ func (s *Store) scan() {
 			continue
 		}
 		s.segments = append(s.segments, g)
+		g.marked = slices.ContainsFunc(files, func(mark os.DirEntry) bool { return mark.Name() == file.Name()+owedSuffix })
 		err := s.scanSegment(g)
 		intact = intact && err == nil
 		switch {
@@ -110,6 +122,7 @@ func (s *Store) scan() {
 			slog.Warn("the end of a file of the packet log is torn or damaged, and is left out", "file", s.pathOf(g))
 		case err != nil:
 			g.live++ // It is never removed, so that a later process can try again.
+			g.skipped = true
 			slog.Error("a file of the packet log cannot be read; mend the disk and restart the relay", "file", s.pathOf(g), "err", err)
 		}
 		s.take(space.Amount{Bytes: g.size, Inodes: 1})
@@ -122,6 +135,23 @@ func (s *Store) scan() {
 		}
 	}
 	s.convert(files)
+	s.markOwed()
+}
+
+// An empty file, named as a segment with owedSuffix, says that the feeds have gone on without some of that segment because
+// it could not be read. Their offsets then say nothing of it, so a later process hands in all that it has.
+const owedSuffix = ".owed"
+
+// markOwed marks the segments that have been skipped. It tries again when it is next called, if the disk fails at that too.
+func (s *Store) markOwed() {
+	for _, g := range s.segments {
+		s.mu.Lock()
+		skipped := g.skipped
+		s.mu.Unlock()
+		if skipped && !g.marked {
+			g.marked = errors.Join(os.WriteFile(s.pathOf(g)+owedSuffix, nil, 0o600), s.syncFile(s.dir)) == nil
+		}
+	}
 }
 
 func (s *Store) scanSegment(g *segment) error {
@@ -146,7 +176,7 @@ func (s *Store) scanSegment(g *segment) error {
 			if offset = e.Extent.Offset + int64(e.Extent.Size); offset > g.size {
 				return errDamaged
 			}
-			b := &block{summary: e.Summary}
+			b := &block{summary: e.Summary, skipped: g.marked}
 			s.list(room.ID(table[entrySize:][:e.NameSize]), b)
 			g.place(b, e.Extent)
 			s.lost = max(s.lost, e.Lost)
@@ -188,7 +218,11 @@ func (e extent) read(file *os.File) ([]byte, error) {
 
 // place notes that the segment has a block. The caller holds the store's lock.
 func (g *segment) place(b *block, at extent) {
-	b.segment, b.extent, g.blocks = g, at, append(g.blocks, b)
+	if b.segment != nil && !b.released {
+		b.segment.live--
+	}
+	b.segment, b.extent, g.blocks = g, at, append(g.blocks, placement{b, at})
+	g.skipped = g.skipped || b.skipped
 	if b.room.remains++; !b.released {
 		g.live++
 	}

@@ -36,6 +36,7 @@ type Store struct {
 	warn                               rate.Sometimes
 	tail                               tailFiles
 	wakeAirSaver                       chan struct{}
+	syncFile                           func(...string) error
 
 	// These belong to the goroutine that writes.
 	segments []*segment // oldest first
@@ -47,7 +48,7 @@ type Store struct {
 	blocks int64 // that are not released
 	// The blocks whose data is in memory, oldest first: those on disk, and the others without and with their video.
 	cached, thinned, whole []*block
-	unsynced               []string // paths
+	syncs                  syncState
 	reads                  []*read
 	wipes                  []*roomLog
 	counts                 Counts
@@ -75,7 +76,7 @@ type roomLog struct {
 // Open returns the store in a folder, with whatever an earlier process left there. It may take so many bytes of memory.
 func Open(dir string, memory int64) *Store {
 	s := &Store{
-		Space: space.Of, dir: dir, memory: memory, rooms: map[room.ID]*roomLog{},
+		Space: space.Of, syncFile: space.Sync, dir: dir, memory: memory, rooms: map[room.ID]*roomLog{},
 		wakeWriter: make(chan struct{}, 1), wakeSyncer: make(chan struct{}, 1), wakeReader: make(chan struct{}, 1),
 		wakeAirSaver: make(chan struct{}, 1), warn: rate.Sometimes{Interval: time.Minute},
 	}

@@ -63,7 +63,7 @@ func TestTheTailSyncsItsAudioAlwaysAndItsVideoUpToARate(t *testing.T) {
 		l := newTailed(t.TempDir(), 1, 1)
 		l.store.SyncRate = rate
 		if audio, video := l.syncedAfter(generationTime + syncEvery); !audio || video != want {
-			t.Errorf("with a limit of %d bytes a second, these are synced: %v", rate, l.store.unsynced)
+			t.Errorf("with a limit of %d bytes a second, these are synced: %v", rate, l.store.syncs.paths)
 		}
 	}
 }
@@ -72,20 +72,20 @@ func TestTheTailsVideoGivesWayToItsAudioWhileTheDiskIsBehind(t *testing.T) {
 	l := newTailed(t.TempDir(), 1, 1)
 	l.run(3 * syncEvery) // No sync begins.
 	if audio, video := l.syncedAfter(generationTime); !audio || video {
-		t.Errorf("just after the disk was behind, these are synced: %v", l.store.unsynced)
+		t.Errorf("just after the disk was behind, these are synced: %v", l.store.syncs.paths)
 	}
 	if audio, video := l.syncedAfter(generationTime); !audio || !video {
-		t.Errorf("once the disk keeps up again, only these are synced: %v", l.store.unsynced)
+		t.Errorf("once the disk keeps up again, only these are synced: %v", l.store.syncs.paths)
 	}
 }
 
 // syncedAfter runs for d on a disk that keeps up, and reports which lanes are due for the next sync.
 func (l *tailed) syncedAfter(d time.Duration) (audio, video bool) {
 	for range d/syncEvery + 1 {
-		l.store.unsynced = nil
+		l.store.syncs.paths = nil
 		l.run(syncEvery)
 	}
-	synced := func(lane int) bool { return slices.Contains(l.store.unsynced, l.store.tail.files[lane].Name()) }
+	synced := func(lane int) bool { return slices.Contains(l.store.syncs.paths, l.store.tail.files[lane].Name()) }
 	return synced(audioLane), synced(videoLane)
 }
 

@@ -167,7 +167,7 @@ func (s *Store) syncTail() {
 func (s *Store) awaitsSync(path string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.Contains(s.unsynced, path)
+	return slices.Contains(s.syncs.paths, path)
 }
 
 func (s *Store) openGeneration() error {

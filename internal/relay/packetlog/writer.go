@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -52,13 +51,15 @@ func (s *Store) Run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-again:
+			s.report(s.rewrite())
 		case <-s.wakeWriter:
 		}
 		s.report(s.flush())
 	}
-	err := errors.Join(s.flush(), s.sync())
-	s.report(err)
+	err := s.flush()
 	syncer.Wait()
+	err = errors.Join(err, s.sync(), s.rewrite(), s.sync())
+	s.report(err)
 	s.saveAirLogs()
 	if tail.Wait(); err == nil { // The logs have been flushed, so segments have all.
 		s.closeGeneration(0)
@@ -69,7 +70,7 @@ func (s *Store) Run(ctx context.Context) {
 // Work does once what Run does. It is for a caller that keeps its own time.
 func (s *Store) Work() {
 	s.writeTail()
-	s.report(s.flush())
+	s.report(errors.Join(s.rewrite(), s.flush()))
 	s.report(s.sync())
 	s.saveAirLogs()
 	s.read()
@@ -79,16 +80,17 @@ func (s *Store) Work() {
 func (s *Store) flush() (failed error) {
 	expired := s.tail.expired()
 	s.erase()
+	s.markOwed()
 	for more := true; more; {
 		var err error
 		more, err = s.writeBatch()
 		failed = cmp.Or(err, failed)
 	}
-	// After a failure the tail is kept twice as long, and no more, or it would take the space that is left for audio and other nodes.
-	if failed != nil {
-		expired = max(expired, keptGenerations) - keptGenerations
+	// While a write or a sync fails, the tail is kept twice as long.
+	// Any more would take the space that is left for audio and other nodes.
+	if s.tail.removeBefore(max(expired, keptGenerations) - keptGenerations); failed == nil {
+		s.tail.removeBefore(s.syncedTail(expired))
 	}
-	s.tail.removeBefore(expired)
 	return failed
 }
 
@@ -99,31 +101,6 @@ func (s *Store) report(err error) {
 				"bring back the mixers and the stores, or free the disk", "dir", s.dir, "err", err)
 		})
 	}
-}
-
-// sync makes durable all that has been written.
-func (s *Store) sync() (failed error) {
-	s.mu.Lock()
-	paths := s.unsynced
-	s.unsynced = nil
-	s.mu.Unlock()
-	for _, path := range paths {
-		if err := space.Sync(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			failed = err
-		}
-	}
-	return failed
-}
-
-func (s *Store) wantSync(paths ...string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, path := range paths {
-		if !slices.Contains(s.unsynced, path) {
-			s.unsynced = append(s.unsynced, path)
-		}
-	}
-	wake(s.wakeSyncer)
 }
 
 // writeBatch writes the oldest blocks that are not on disk, and reports whether to go on at once.
@@ -147,7 +124,7 @@ func (s *Store) writeBatch() (more bool, _ error) {
 			w.bytes, w.lost, short = withoutVideo(w.bytes), max(w.lost, w.Arrived), errFull
 		}
 	}
-	g, err := s.write(writes)
+	err := s.write(writes)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -155,7 +132,6 @@ func (s *Store) writeBatch() (more bool, _ error) {
 	for _, w := range writes {
 		switch {
 		case err == nil:
-			g.place(w.block, w.placed)
 			s.cached = append(s.cached, w.block)
 			s.counts.Written += int64(len(w.bytes))
 		case w.audioOnly:
@@ -206,23 +182,30 @@ func (s *Store) take(amount space.Amount) {
 }
 
 // write appends a batch to the latest segment or a new one. After an error nothing more goes into that segment.
-func (s *Store) write(writes []write) (*segment, error) {
+func (s *Store) write(writes []write) error {
 	if len(writes) == 0 {
-		return nil, nil
+		return nil
 	}
 	g, err := s.openSegment()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	n, err := g.file.Write(encodeBatch(g.size, writes))
-	if s.wantSync(s.pathOf(g)); g.size == 0 {
-		s.wantSync(s.dir, filepath.Dir(s.dir))
+	s.mu.Lock()
+	if s.syncs.add(s.pathOf(g)); g.size == 0 {
+		s.syncs.add(s.dir, filepath.Dir(s.dir))
 	}
+	for i := 0; i < len(writes) && err == nil; i++ {
+		g.place(writes[i].block, writes[i].placed)
+		s.syncs.written, s.syncs.pending = append(s.syncs.written, writes[i].block), s.syncs.pending+1
+	}
+	s.mu.Unlock()
+	wake(s.wakeSyncer)
 	s.take(space.Amount{Bytes: int64(n)})
 	if g.size += int64(n); err != nil || g.size >= segmentSize {
 		g.close()
 	}
-	return g, err
+	return err
 }
 
 func (g *segment) close() {
@@ -278,7 +261,9 @@ func (s *Store) erase() {
 
 	for _, g := range dead {
 		g.close()
-		_ = os.Remove(s.pathOf(g)) // One that stays is found again by the next process.
+		if os.Remove(s.pathOf(g)) == nil && g.marked { // One that stays is found again by the next process.
+			_ = os.Remove(s.pathOf(g) + owedSuffix)
+		}
 		s.take(space.Amount{Bytes: -g.size, Inodes: -1})
 	}
 	if len(ended) == 0 {
@@ -293,7 +278,7 @@ func (s *Store) erase() {
 
 // wipe overwrites what a segment has of some rooms.
 func (s *Store) wipe(g *segment, rooms map[*roomLog]bool) error {
-	if !slices.ContainsFunc(g.blocks, func(b *block) bool { return rooms[b.room] }) {
+	if !slices.ContainsFunc(g.blocks, func(b placement) bool { return rooms[b.room] }) {
 		return nil
 	}
 	file, err := os.OpenFile(s.pathOf(g), os.O_WRONLY, 0)
@@ -302,9 +287,9 @@ func (s *Store) wipe(g *segment, rooms map[*roomLog]bool) error {
 	}
 	for _, b := range g.blocks {
 		if rooms[b.room] && err == nil {
-			blank := make([]byte, b.Size)
+			blank := make([]byte, b.at.Size)
 			copy(blank, erasedPrefix)
-			_, err = file.WriteAt(blank, b.Offset)
+			_, err = file.WriteAt(blank, b.at.Offset)
 		}
 	}
 	return errors.Join(err, file.Close())
