@@ -403,3 +403,22 @@ func TestAnEndLeavesWhatMayBeOldToBeHandedIn(t *testing.T) {
 		}
 	}
 }
+
+func TestAPictureThatMayPrecedeTheCamerasReturnIsNeitherMixedNorSaved(t *testing.T) {
+	s := newTaping(t, false)
+	s.delay = func(p *trunk.Packet, _ time.Duration) time.Duration {
+		p.Error = 90 * time.Millisecond
+		return 100 * time.Millisecond
+	}
+	s.run(3 * time.Second)
+	s.change(room.VideoOff)
+	s.run(3 * time.Second)
+	on := s.now
+	s.change(room.CameraOn)
+	s.run(3 * time.Second)
+	for _, p := range s.log {
+		if p.Video && p.Earliest() < on && p.Capture >= on && (s.isSaved(p) || s.mixed[frameName{true, p.Capture}]) {
+			t.Fatalf("a picture is kept that may be from %v before", on.Sub(p.Earliest()))
+		}
+	}
+}

@@ -58,6 +58,17 @@ func (d *Devices) apply(op Op) {
 // StopTime is how long after a VideoOff that is [Change.Stopped] the speaker's last frames may seem to have been captured.
 const StopTime = time.Second
 
+// exactWithin is the error up to which a capture time counts as exact. It is less than a frame.
+const exactWithin = 20 * time.Millisecond
+
+// SurelyFrom returns the time to compare with the end of a [VideoPause], for a frame whose capture time may be off by so much.
+func SurelyFrom(captured clock.Time, off time.Duration) clock.Time {
+	if off <= exactWithin {
+		return captured
+	}
+	return captured.Add(-off)
+}
+
 // A VideoPause is a time for which a speaker's video was off. A feed that is behind shows none that they sent in it.
 type VideoPause struct {
 	Version uint64     `json:"version"` // of the change that ended it

@@ -19,8 +19,9 @@ type Evidence struct {
 	Video bool
 	// Capture is the best estimate, between Earliest, which is 0 if unknown, and Latest.
 	Earliest, Capture, Latest clock.Time
-	Unbounded                 bool   // it may have been captured long before Capture
-	Unmutes                   uint16 // the seat's [Staging.VideoUnmutes], as its relay knew them
+	Error                     time.Duration // of that estimate
+	Unbounded                 bool          // it may have been captured long before Capture
+	Unmutes                   uint16        // the seat's [Staging.VideoUnmutes], as its relay knew them
 }
 
 // Keeps reports whether a speaker's track may have a packet of the interval that x ends. Mixers and stores both go by it.
@@ -28,7 +29,7 @@ func (l *AirLog) Keeps(x *Revocation, e Evidence) bool {
 	if within := x.Follows(e.Sent, e.Source, e.Arrived); !within || !e.Video {
 		return within
 	}
-	on := l.VideoOn(x, e.Capture) && l.VideoOn(x, e.Latest)
+	on := l.VideoOn(x, SurelyFrom(e.Capture, e.Error)) && l.VideoOn(x, e.Capture) && l.VideoOn(x, e.Latest)
 	mayBeOlder := e.Unbounded && !l.VideoOn(x, e.Capture.Add(-UnboundedAge))
 	shown := on && !mayBeOlder && !l.MissedVideoMute(x, e.Earliest, e.Latest, e.Unmutes)
 	return shown || l.BeforeVideoMute(x, e.Latest, e.Source, e.Arrived)

@@ -57,7 +57,7 @@ func (p proof) covers(run *addendum.Run) bool {
 func (p proof) keeps(run *addendum.Run, packet *trunk.Packet) bool {
 	return p.Keeps(p.revocation, room.Evidence{
 		Source: run.Source, Arrived: run.Arrived, Sent: run.Arrived, Video: packet.Video, Unmutes: packet.Unmutes,
-		Earliest: run.Slack.Earliest(packet), Capture: packet.Capture, Latest: packet.Latest(), Unbounded: packet.Unbounded,
+		Earliest: run.Slack.Earliest(packet), Capture: packet.Capture, Latest: packet.Latest(), Unbounded: packet.Unbounded, Error: packet.Error,
 	})
 }
 

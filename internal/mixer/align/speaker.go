@@ -186,7 +186,7 @@ func (s *speaker) show(c *media.Composition, tile media.Tile, source room.VideoS
 	}
 	rest := s.frames
 	for i := range c.Frames {
-		for len(rest) > 0 && rest[0].Capture < max(from, g.frame(i).Add(-g.window)) {
+		for len(rest) > 0 && (rest[0].Capture < g.frame(i).Add(-g.window) || room.SurelyFrom(rest[0].Capture, rest[0].Error) < from) {
 			rest = rest[1:]
 		}
 		p := s.choose(rest, cur, g.frame(i), g)

@@ -113,6 +113,7 @@ func (s *settlement) onAir(f *flow, i int, interval *interval) bool {
 			return false
 		}
 		e.Earliest, e.Capture, e.Latest, e.Unbounded = p.Slack.Earliest(&p.Packet), placed.Capture, latest, placed.Unbounded
+		e.Error = placed.Error
 	}
 	return s.air.Keeps(&interval.Revocation, e) && !interval.beganAfter(f, i)
 }
