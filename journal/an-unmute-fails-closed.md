@@ -1,7 +1,7 @@
 # An unmute fails closed, and destroys nothing
 
 **The rule** (`internal/relay/onair.go`). After an unmute, a packet is on air only if it cannot have been captured before. One that is sure to be older is dropped.
-One that is later unless its link has stalled is held, until another packet dates it. A join has no such check, since nothing was muted before it.
+One that [may be from either side](bugs/a-swollen-rtt-condemned-speech.md) is held, until another packet dates it. A join has no such check, since nothing was muted before it.
 
 ## The problem
 

@@ -64,8 +64,8 @@ func (s Bounds) After(d time.Duration) Bounds {
 	return s
 }
 
-// at returns the bounds of what was captured at a time on the sender's clock.
-func (s Bounds) at(t SenderTime) Bounds { return s.After(t.Sub(s.Sender)) }
+// At returns the bounds of what was captured at a time on the sender's clock.
+func (s Bounds) At(t SenderTime) Bounds { return s.After(t.Sub(s.Sender)) }
 
 // Video that seems to lag its audio by less than minEncoding may only be jittery. By more than maxEncoding, a report is wrong.
 const minEncoding, maxEncoding = 40 * time.Millisecond, 2 * time.Second

@@ -24,11 +24,11 @@ func (e *Estimator) Observe(kind rtc.Kind, s Bounds) {
 		return
 	}
 	if quickest := &e.quickest[kind]; s.Unbounded {
-		if quickest.Sender == 0 || s.Latest() < quickest.at(s.Sender).Latest() {
+		if quickest.Sender == 0 || s.Latest() < quickest.At(s.Sender).Latest() {
 			*quickest = s
 		}
 		return
-	} else if quickest.Sender != 0 && contradict(s, quickest.at(s.Sender)) {
+	} else if quickest.Sender != 0 && contradict(s, quickest.At(s.Sender)) {
 		*quickest = Bounds{}
 	}
 	known, consistent := e.predict(kind, s)
@@ -47,7 +47,7 @@ func (e *Estimator) predict(kind rtc.Kind, s Bounds) (Bounds, bool) {
 	if best.Sender == 0 || s.Sender == 0 {
 		return Bounds{}, false
 	}
-	known := best.at(s.Sender)
+	known := best.At(s.Sender)
 	return known, !contradict(s, known)
 }
 
@@ -72,7 +72,7 @@ func (e *Estimator) Place(own, hindsight Bounds, tolerance time.Duration) Bounds
 	}
 	if placed.LongPath {
 		for _, quickest := range e.quickest {
-			if known := quickest.at(placed.Sender); quickest.Sender != 0 && placed.Sender != 0 && !contradict(placed, known) {
+			if known := quickest.At(placed.Sender); quickest.Sender != 0 && placed.Sender != 0 && !contradict(placed, known) {
 				placed = intersect(placed, known)
 			}
 		}

@@ -98,6 +98,7 @@ func (c *Connection) frame(now clock.Time, t *track, transit clock.Time) {
 		t.restart()
 	}
 	t.bound(interval{-unknown, transit})
+	t.pace.take(transit, now-transit)
 	if t.run > 0 && transit.Sub(t.level).Abs() > steadyJitter {
 		c.steady, t.run = 0, 0
 	}

@@ -48,6 +48,7 @@ type track struct {
 	run    int        // how many frames in a row have had a transit near level
 	level  clock.Time // the first one's
 	window window
+	pace   pace
 }
 
 // A window is the frames of a steady run that have not yet been paired with a round trip.
@@ -124,4 +125,5 @@ func (t *track) restart() {
 	}
 	t.offset, t.jumpedAfter, t.wideAt = interval{-unknown, unknown}, t.seq, t.updated
 	t.converged, t.prompt, t.reported, t.exact, t.toDate, t.run = false, false, false, false, 0, 0
+	t.pace = pace{}
 }

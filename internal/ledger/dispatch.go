@@ -12,8 +12,8 @@ import (
 )
 
 // followAfterLoss is how long a node still hears of a room in which it has lost its assignment. A relay
-// forwards such a room for [room.MoveTime] after it hears of the loss, and must obey kicks meanwhile.
-const followAfterLoss = 2 * room.MoveTime
+// may take such a room's media for [room.LongestStall] after it hears of the loss, and must obey kicks meanwhile.
+const followAfterLoss = room.LongestStall + 2*room.MoveTime
 
 // whileHeld is the expiry of a node's interest in a room in which it holds an assignment.
 const whileHeld = clock.Time(math.MaxInt64)

@@ -155,6 +155,7 @@ func (r *relay) site() string {
 
 // sweep stops forwarding the rooms whose time has expired, and keeps only their logs. It returns how many rooms are held, those
 // included. A room whose encoder still sends to this relay is forwarded for longer, since an encoder cannot follow a move.
+// So is one whose speaker has a stalled link.
 func (r *relay) sweep() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -165,6 +166,7 @@ func (r *relay) sweep() int {
 		case p.expires == never || p.logOnly:
 		case p.loop.hearsEncoder(id) && now.Sub(p.expires) < longestStranding:
 			stranded = append(stranded, id)
+		case p.loop.awaitsStalledLink(id) && now.Sub(p.expires) < room.LongestStall:
 		case p.expires <= now:
 			p.weigh("", 0)
 			p.logOnly = true

@@ -89,21 +89,23 @@ type conn struct {
 	backlog backlog
 
 	// receivers has one for the audio, and then one for each layer of the video.
-	receivers []*rtc.Receiver
-	inline    [1 + rtc.MaxLayers]*rtc.Receiver // the memory of receivers
-	simulcast *rtc.Simulcast                   // nil if the video has one layer
-	colour    media.ColourTag                  // the last that RTP has told
-	ingresses []avc.Ingress                    // one for each layer
-	arrivals  rtc.Arrivals
-	uplink    *uplink // nil unless the speaker takes a limit from us
-	capture   capture.Connection
-	lastAudio capture.Bounds
-	encoding  time.Duration // see trunk.Offer
-	muxed     bool          // likewise
-	held      hold
-	offAir    offAir
-	agedAt    clock.Time // when a packet last came that may have been over agedAfter old
-	stream    *stream    // nil before the first packet
+	receivers  []*rtc.Receiver
+	inline     [1 + rtc.MaxLayers]*rtc.Receiver // the memory of receivers
+	simulcast  *rtc.Simulcast                   // nil if the video has one layer
+	colour     media.ColourTag                  // the last that RTP has told
+	ingresses  []avc.Ingress                    // one for each layer
+	arrivals   rtc.Arrivals
+	uplink     *uplink // nil unless the speaker takes a limit from us
+	capture    capture.Connection
+	lastAudio  capture.Bounds
+	encoding   time.Duration // see trunk.Offer
+	muxed      bool          // likewise
+	held       hold
+	offAir     offAir
+	stragglers stragglers
+	serial     uint64     // of its streams, or 0 before the first
+	agedAt     clock.Time // when a packet last came that may have been over agedAfter old
+	stream     *stream    // nil before the first packet
 	// audioLevel is the last that the speaker sent. It stands in for that of a packet that is recovered from RED.
 	audioLevel uint8
 
@@ -289,6 +291,9 @@ func (c *conn) receiveMedia(now clock.Time, kind rtc.Kind, layer trunk.Layer, p 
 	}
 	packet.Time, packet.Bounds = c.capture.DatedPacket(now, kind, p.Header, p.Retransmitted, p.CaptureTime(c.formats.CaptureTime[kind]))
 	packet.Time += lead
+	if packet.Unbounded || now.Sub(packet.Latest()) > stallSign {
+		c.backlog.lateAt = now
+	}
 	c.passOn(now, &packet, p.SSRC)
 }
 
@@ -359,6 +364,7 @@ func (c *conn) receiveSenderReport(now clock.Time, m rtc.Message) {
 	for _, receiver := range c.receivers {
 		if receiver.SSRC() == m.SSRC && m.SSRC != 0 {
 			receiver.NoteReport(now, m)
+			c.stragglers.noteReport(now, m.SSRC, m.Reading.Time)
 		}
 	}
 	if !c.listening {

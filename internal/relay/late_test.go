@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -128,4 +129,64 @@ func TestASlotsTimestampsRunOnAfterAStall(t *testing.T) {
 	if heard := guests[0].share(guests[1], false, c.now.Add(-2500*ms), c.now.Add(-400*ms), 400*ms); heard < 1 {
 		t.Errorf("afterwards a listener gets %.0f%%", 100*heard)
 	}
+}
+
+func TestAllThatATricklingLinkDeliversAtLastReachesTheMixer(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	c.run(2 * time.Second)
+	g, mixer, since := guests[1], c.bothSources(), c.now
+	const lasts, slower = 20 * time.Second, 5
+	for age := time.Duration(0); age < lasts; age += ms {
+		g.up.delay = clean.delay + min(slower*age, lasts) - age
+		c.run(ms)
+	}
+	g.up = clean
+	c.run(5 * time.Second)
+	mixer.expectAll(since, c.now.Add(-time.Second), guests...)
+}
+
+func TestARelayThatLosesARoomWaitsOnlyForASpeakerWhoseLinkHasStalled(t *testing.T) {
+	for _, stall := range []time.Duration{0, 10 * time.Second} {
+		c, guests := start(t, clean, clean)
+		g, core := guests[1], c.relays[standby].core
+		s, mixer, since := core.roomsByID[testRoom], c.bothSources(), c.now
+		if g.stall(stall); stall > 0 {
+			c.after(300*ms, func() { g.move(standby) })
+			c.after(stall+100*ms, func() { g.move(primary) })
+		}
+		c.run(2 * time.Second)
+		lost, lostAt := s.spec, c.now
+		lost.epoch = 0
+		core.carry(c.now, lost)
+		for s.awaitsStalledLink(c.now, true) || c.now.Sub(lostAt) < room.MoveTime {
+			c.run(tidyEvery)
+		}
+		if waited := c.now.Sub(lostAt); waited > stall+room.MoveTime {
+			t.Errorf("with a stall of %v, it waits for %v", stall, waited)
+		}
+		core.carry(c.now, roomSpec{room: testRoom, logOnly: true})
+		c.run(stall + time.Second)
+		mixer.expectAll(since, c.now.Add(-time.Second), g)
+	}
+}
+
+func TestVideoThatFollowsALongStallIsHandedInWithItsKeyframe(t *testing.T) {
+	c, guests := withStores(t, 1<<30)
+	g, r := guests[0], c.relays[primary]
+	mixer := r.mixer(1, c.now)
+	c.keepUp(3*time.Second, 500*ms, mixer)
+	stalled := c.now
+	g.keyEvery = 0
+	g.stall(12 * time.Second)
+	c.keepUp(11*time.Second, 500*ms, mixer)
+	c.run(6 * time.Second)
+	r.core.store.End(testRoom, r.core.roomsByID[testRoom].log.Offsets())
+	for _, run := range r.core.store.Late(1).Logs[0].Runs {
+		for p := range run.Packets() {
+			if run.Speaker == g.id && p.Key && readFrameTag(p.Payload).Captured <= stalled {
+				return
+			}
+		}
+	}
+	t.Error("the upload has no keyframe from before the stall")
 }

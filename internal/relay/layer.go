@@ -192,7 +192,9 @@ func (l *layer) forget(now clock.Time) {
 		}
 		l.keyframes = slices.Delete(l.keyframes, 0, 1)
 	}
-	l.history.Forget(keep)
+	if now >= l.stream.keptUntil {
+		l.history.Forget(keep)
+	}
 }
 
 // A meter measures a bitrate. It keeps sums of bits and of time that decay together, so it is right from its first reading.

@@ -64,6 +64,7 @@ type loop struct {
 	lateness    latenessMeter
 	soleRelayOf atomic.Pointer[heartbeat.RoomSet] // see roomState.isSoleRelay
 	encoders    atomic.Pointer[map[room.ID]bool]  // see roomState.hearsEncoder
+	lingering   atomic.Pointer[map[room.ID]bool]
 	excess      atomic.Pointer[tariff.Cost]
 	// See core.listeners.
 	listeners, stockListeners atomic.Int64
@@ -178,12 +179,18 @@ func (l *loop) hearsEncoder(id room.ID) bool {
 	return rooms != nil && (*rooms)[id]
 }
 
+// awaitsStalledLink is [roomState.awaitsStalledLink], as of the loop's last report.
+func (l *loop) awaitsStalledLink(id room.ID) bool {
+	rooms := l.lingering.Load()
+	return rooms != nil && (*rooms)[id]
+}
+
 // report publishes the loop's counters, and its share of the heartbeat.
 func (l *loop) report(now clock.Time) {
 	l.lateness.withheld.Store(int64(l.core.videoLateness(now)))
 	l.relay.counters.absorb(&l.core.counts)
 	var soleRelayOf heartbeat.RoomSet
-	encoders := map[room.ID]bool{}
+	encoders, lingering, draining := map[room.ID]bool{}, map[room.ID]bool{}, l.relay.node.IsDraining()
 	for _, s := range l.core.rooms {
 		if s.isSoleRelay(now) {
 			soleRelayOf.Add(s.spec.room)
@@ -191,12 +198,16 @@ func (l *loop) report(now clock.Time) {
 		for _, ours := range s.contests(now) {
 			go l.relay.claim(s.rivalOf(ours.Speaker), ours)
 		}
+		if s.awaitsStalledLink(now, draining) {
+			lingering[s.spec.room] = true
+		}
 		if s.hearsEncoder(now) {
 			encoders[s.spec.room] = true
 		}
 	}
 	l.paceCatchUp(now)
 	l.encoders.Store(&encoders)
+	l.lingering.Store(&lingering)
 	l.soleRelayOf.Store(&soleRelayOf)
 	excess := l.core.excess()
 	l.excess.Store(&excess)

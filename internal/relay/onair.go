@@ -20,12 +20,15 @@ import (
 // camera. Past it no more are held, and video stops a quarter short of that, to leave room for the audio.
 const maxHeldBytes = 5 << 20
 
-// A hold has the packets that are from after an unmute unless their link has stalled, in order of arrival.
+// judgeEvery is how often loosely dated packets may have a hold read again.
+const judgeEvery = 50 * time.Millisecond
+
+// A hold has the packets that may be from either side of an unmute, in order of arrival.
 type hold struct {
 	packets []trunk.Packet
 	bytes   int
 	since   uint64 // see room.Seat
-	// judged has, for each track, when the round trip began by which its packets were last dated.
+	// judged has, for each track, when a loosely dated packet last dated its packets.
 	judged [rtc.Kinds][trunk.Layers]clock.Time
 }
 
@@ -38,8 +41,17 @@ type offAir [rtc.Kinds][trunk.Layers]struct {
 // A firstOnAir is the first packet of a track that went on air after an unmute.
 type firstOnAir struct {
 	highest
-	unmuted clock.Time
-	offset  clock.Time // its earliest capture time, less its media time
+	unmuted, at clock.Time
+	offset      clock.Time // its earliest capture time, less its media time
+	limit       clock.Time // likewise, its latest
+}
+
+// refine dates f by a later packet of its track, unless that shows the timestamps to have slipped.
+func (f *firstOnAir) refine(by dating) {
+	media := by.Codec().Time(by.Time)
+	if f.limit = min(f.limit, by.Latest()-media); by.earliest-media <= f.limit {
+		f.offset = max(f.offset, by.earliest-media)
+	}
 }
 
 // bound returns the earliest capture time of a packet. One that was sent before f is a repair, which may be of any age.
@@ -101,10 +113,23 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 		c.held = hold{since: seat.Since}
 	}
 	unstalled, earliest := c.earliest(p, ssrc)
+	c.noteStraggler(now, p, ssrc, earliest)
 	// This is for an unmute that we may miss, after which no round trip will have ruled out a queue.
 	queued := unstalled.Add(-min(c.capture.Assumed(ssrc), consentLife))
-	if now.Sub(max(seat.onAirSince, seat.videoSince)) >= 2*consentLife && len(c.held.packets) == 0 {
-		unstalled, earliest = now, now // Nothing from before the last unmute is still on its way.
+	last := &c.offAir[kindOf(p)][p.Layer]
+	unmuted := seat.since(kindOf(p))
+	// A sender that has been on air for a while, here or at the other relay, has no backlog from before.
+	caughtUp := last.first.unmuted == unmuted && now.Sub(last.first.at) > rtc.Patience || seat.remoteAt > unmuted
+	if !caughtUp && c.capture.Draining(ssrc) {
+		earliest = p.Capture.Add(-consentLife)
+	}
+	// No later evidence can show the packet to be newer than this.
+	atBest := unstalled
+	if c.looselyDated(p) && !c.muxed {
+		atBest = p.Latest()
+	}
+	if now.Sub(seat.since(rtc.Video)) >= 2*consentLife && len(c.held.packets) == 0 {
+		atBest, earliest = now, now // Nothing from before the last unmute is still on its way.
 	}
 	p.MayBeFresh = !p.Video && c.capture.MayBeFresh(now, p.Time, p.Bounds) // It is on air either way.
 	if delay := c.capture.LipSync(kindOf(p)); delay > 0 {
@@ -112,14 +137,9 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 	}
 	p.Slack = trunk.SlackOf(p.Capture.Sub(queued))
 	// A round trip rules out a stall only for what was sent after it, which a repaired packet was not.
-	last := &c.offAir[kindOf(p)][p.Layer]
-	unmuted := seat.onAirSince
-	if p.Video {
-		unmuted = max(unmuted, seat.videoSince)
-	}
-	unstalled = last.first.bound(p, ssrc, unstalled)
+	atBest = last.first.bound(p, ssrc, atBest)
 	switch {
-	case !seat.admits(p, unstalled) || last.muted.follows(p, ssrc):
+	case !seat.admits(p, atBest) || last.muted.follows(p, ssrc):
 		last.muted.advance(p, ssrc)
 		c.core().counts[countMuted]++
 	case !p.Video && !c.admitAudio(now):
@@ -129,8 +149,10 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 		c.hold(p)
 	default:
 		if last.first.unmuted != unmuted {
-			last.first = firstOnAir{highest{p.Seq, ssrc}, unmuted, earliest - p.Codec().Time(p.Time)}
+			media := p.Codec().Time(p.Time)
+			last.first = firstOnAir{highest{p.Seq, ssrc}, unmuted, now, earliest - media, p.Latest() - media}
 		}
+		last.first.refine(dating{p, earliest})
 		c.releaseOrphan(now, dating{p, earliest})
 		c.release(now, dating{p, earliest}, true)
 		c.accept(now, p)
@@ -147,7 +169,7 @@ func (c *conn) accept(now clock.Time, p *trunk.Packet) {
 	}
 	if c.stream == nil || c.stream.ended {
 		before := c.stream
-		c.stream = c.room.open(c.seat, c.core().nextStream(seat.Since), true)
+		c.stream = c.room.open(c.seat, c.streamID(seat.Since), true)
 		if c.stream.inherit(before); c.sendOnly() {
 			c.stream.reach = encoderReach
 		}
@@ -155,6 +177,16 @@ func (c *conn) accept(now clock.Time, p *trunk.Packet) {
 	if c.stream.encoder = c.sendOnly(); seat.accept(now, c.stream, p, false) {
 		c.room.hurry()
 	}
+}
+
+// streamID names what the connection sends under one [room.Seat.Since]. The name outlasts a silence in which
+// we forget the stream, so that a mixer can still save the frames that follow with their keyframe.
+func (c *conn) streamID(since uint64) trunk.Stream {
+	if c.serial == 0 {
+		c.core().lastStream++
+		c.serial = trunk.SerialOf(c.clientName(), uint64(c.core().lastStream))
+	}
+	return trunk.NewStream(since, c.serial)
 }
 
 // earliest returns the earliest time at which a packet can have been captured if its link has not stalled, and the earliest in any case.
@@ -198,18 +230,29 @@ func (c *conn) left(s capture.Bounds) clock.Time {
 	return min(s.Capture.Add(-captureError), s.Earliest(), s.Latest().Add(-rtt))
 }
 
-func (c *conn) hold(p *trunk.Packet) {
-	limit, size := maxHeldBytes, trunk.RecordHeader+len(p.Payload)
+// looselyDated reports whether a later round trip may show a packet to be much newer than [conn.left] says.
+// It has no bounds, or the last ICE check has waited in a stalled link.
+func (c *conn) looselyDated(p *trunk.Packet) bool {
+	return p.Unbounded || c.path.samples == 0 && c.checkRTT > 2*p.Error+capture.DefaultRTT
+}
+
+// fitsHold reports whether a packet may be held beside so many bytes.
+func fitsHold(held int, p *trunk.Packet) bool {
+	limit := maxHeldBytes
 	if p.Video {
 		limit -= maxHeldBytes / 4
 	}
-	if c.held.bytes+size > limit {
+	return held+trunk.RecordHeader+len(p.Payload) <= limit
+}
+
+func (c *conn) hold(p *trunk.Packet) {
+	if !fitsHold(c.held.bytes, p) {
 		c.core().counts[countUndated]++
 		return
 	}
 	kept := *p
 	kept.Payload, kept.Held = slices.Clone(p.Payload), true
-	c.held.packets, c.held.bytes = append(c.held.packets, kept), c.held.bytes+size
+	c.held.packets, c.held.bytes = append(c.held.packets, kept), c.held.bytes+trunk.RecordHeader+len(p.Payload)
 }
 
 // release dates held packets by a later one of the same speaker, and puts those on air that prove to be from after the unmute.
@@ -219,12 +262,13 @@ func (c *conn) release(now clock.Time, by dating, ours bool) {
 		return
 	}
 	var tracks [rtc.Kinds][trunk.Layers]dating
+	loose := ours && c.looselyDated(by.Packet)
 	if ours {
-		judged, asked := &c.held.judged[kindOf(by.Packet)][by.Layer], max(c.greeted, c.checkedAt, c.answeredAt)
-		if by.Unbounded && *judged == asked {
+		judged := &c.held.judged[kindOf(by.Packet)][by.Layer]
+		if loose && now.Sub(*judged) < judgeEvery {
 			return
 		}
-		*judged = asked
+		*judged = now
 		tracks[kindOf(by.Packet)][by.Layer] = by
 	}
 	for _, p := range slices.Backward(c.held.packets) {
@@ -246,7 +290,7 @@ func (c *conn) release(now clock.Time, by dating, ours bool) {
 		switch datable := c.held.since == seat.Since && earliest <= p.Latest(); {
 		case datable && seat.admits(&p, earliest):
 			c.accept(now, &p)
-		case datable && by.Unbounded:
+		case datable && loose:
 			return false // The round trip may have waited in a stalled link, and the next may be quicker.
 		default:
 			c.core().counts[countMuted]++
@@ -258,7 +302,7 @@ func (c *conn) release(now clock.Time, by dating, ours bool) {
 
 // releaseBy dates the held packets of a speaker who has moved on, by what they send to the other relay.
 func (c *conn) releaseBy(now clock.Time, run trunk.Run) {
-	if len(c.held.packets) == 0 && c.room.seats[c.seat].orphan == nil {
+	if len(c.held.packets) == 0 && c.room.seats[c.seat].orphan == nil || !run.Stream.SameClient(c.streamID(0)) {
 		return
 	}
 	for p := range run.Packets() {

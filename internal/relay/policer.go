@@ -38,7 +38,7 @@ func (c *conn) admitMedia(now clock.Time, kind rtc.Kind, h rtc.Header, size int)
 	cost := max(packetCost, time.Duration(size)*byteCost)
 	c.policer.offered += cost
 	burst := connBurst
-	if c.backlog.unused > 0 { // A camera that only exceeds its limit must not use up its room's allowance.
+	if c.backlog.unused > 0 || c.backlog.trickles(now) { // A camera that only exceeds its limit must not use up its room's allowance.
 		burst = backlogBurst
 	}
 	if !c.policer.media.take(now.Add(-reserve), cost, burst-reserve) {

@@ -83,6 +83,8 @@ type roomState struct {
 
 	// inherited is when we were assigned a running room, which another relay may have carried.
 	inherited clock.Time
+	// lostAt is when we lost our assignment, or 0, and stalledAt when a speaker's link last seemed stalled since then.
+	lostAt, stalledAt clock.Time
 
 	core          *core
 	spec          roomSpec
@@ -124,6 +126,11 @@ func (s *roomState) update(now clock.Time, to roomSpec) {
 	}
 	s.rouse(now)
 	from := s.spec
+	if to.epoch != 0 {
+		s.lostAt, s.stalledAt = 0, 0
+	} else if from.epoch != 0 {
+		s.lostAt = now
+	}
 	if to.ended && !from.ended {
 		s.flushAged(now)
 	}
@@ -139,6 +146,7 @@ func (s *roomState) update(now clock.Time, to roomSpec) {
 	s.reassignFar(now)
 	for i := range s.seats {
 		seat, next := &s.seats[i], to.seats[i]
+		seat.endAirings(now, next, to.videoUnmutes[i])
 		if next.Speaker != seat.Speaker {
 			s.core.dismiss(seat.conn)
 			s.core.closePending(seat.pending)
@@ -205,9 +213,15 @@ func (s *roomState) openAs(i int, id trunk.Stream, local, logged bool) *stream {
 		seat.endStreams(func(st *stream) bool { return st == oldest })
 	}
 	origin := packetlog.Origin{Source: s.spec.source, Speaker: seat.Speaker, Stream: id, Local: local, OffAir: !seat.Live() || !logged}
-	st := newStream(origin, s.log)
-	st.seat, st.local = uint8(i), local
+	st := s.announce(i, origin)
 	seat.streams = append(seat.streams, st)
+	return st
+}
+
+// announce returns a new stream, which the room's subscribers follow.
+func (s *roomState) announce(seat int, origin packetlog.Origin) *stream {
+	st := newStream(origin, s.log)
+	st.seat, st.local = uint8(seat), origin.Local
 	for _, sub := range s.subscriptions {
 		sub.follow(st)
 	}
@@ -280,6 +294,9 @@ func (s *roomState) hearsEncoder(now clock.Time) bool {
 func (s *roomState) receiveRun(now clock.Time, run trunk.Run) {
 	i, ok := s.seatOf(run.Speaker)
 	seat := &s.seats[i]
+	if ok && seat.conn != nil {
+		seat.conn.noteRun(&run)
+	}
 	if !ok || !seat.takes(&run) {
 		// Either relay may be the later to hear of a change, and a mixer decides what was on air.
 		if !run.States && !run.OffAir && s.logs(run.Source) {
@@ -405,6 +422,10 @@ func (s *roomState) tidy(now clock.Time) {
 	s.fetchLog()
 	for i := range s.seats {
 		seat := &s.seats[i]
+		if seat.conn != nil {
+			seat.conn.keepContext(now)
+			seat.conn.settleStragglers(now)
+		}
 		seat.endStreams(func(st *stream) bool { return !st.tidy(now, s.mixerWants[i]) })
 		if c := seat.conn; c != nil && now.Sub(c.heard) > consentLife {
 			s.core.dismiss(c)
@@ -425,7 +446,7 @@ func (s *roomState) tidy(now clock.Time) {
 		unlink(&s.link)
 		s.unlinkFar()
 	}
-	if s.link != nil {
+	if s.link != nil || s.onlyLingers(now) {
 		unlink(&s.backupLink)
 	} else {
 		s.follow(&s.backupLink, trunk.Backup, now.Add(-packetlog.Overdue))

@@ -23,6 +23,8 @@ type stream struct {
 	encoder bool // its last packet came here from one
 	ended   bool
 	reach   time.Duration // for which its last keyframe is kept, if that is longer than usual
+	// keptUntil is when its video may be forgotten again. The frames that a stalled link holds need it to decode.
+	keptUntil clock.Time
 	// endedBackstage says that its speaker was there when it ended.
 	endedBackstage bool
 	// revision changes with the state of any simulcast layer, of which the other relay must then be told.

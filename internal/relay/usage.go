@@ -3,6 +3,7 @@ package relay
 import (
 	"time"
 
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/tariff"
@@ -44,16 +45,20 @@ type usage struct {
 
 // A backlog is the media that a connection's link may be holding. Its room has paid for that while none came.
 type backlog struct {
-	received int // bytes of RTP, since the last reading
-	unused   int // bytes of a stream's price, of at most the last consentLife
+	received int        // bytes of RTP, since the last reading
+	unused   int        // bytes of a stream's price, of at most the last consentLife
+	lateAt   clock.Time // when a packet last came that may have waited in its link
 }
 
+// trickles reports whether the link delivers packets, but late.
+func (b *backlog) trickles(now clock.Time) bool { return now.Sub(b.lateAt) < stallSign }
+
 // read returns how many of the bytes since the last reading make up for earlier ones, at a price in bytes a second.
-// A stream that only runs below its price saves nothing up.
-func (b *backlog) read(price int64, elapsed time.Duration) (late int) {
+// A stream that runs below its price saves nothing up, unless its packets come late.
+func (b *backlog) read(now clock.Time, price int64, elapsed time.Duration) (late int) {
 	due := int(float64(price) * elapsed.Seconds())
-	if b.received == 0 {
-		b.unused = min(b.unused+due, int(price*int64(consentLife/time.Second)))
+	if b.received == 0 || b.received < due && b.trickles(now) {
+		b.unused = min(b.unused+due-b.received, int(price*int64(consentLife/time.Second)))
 	} else {
 		late = min(b.unused, max(0, b.received-due))
 		b.unused = max(0, b.unused-max(late, due))
@@ -68,7 +73,7 @@ func (s *roomState) excuseBacklogs(elapsed time.Duration) {
 	for i := range s.seats {
 		if c := s.seats[i].conn; c != nil {
 			all += c.backlog.received
-			late += c.backlog.read(price, min(elapsed, s.tidied.Sub(c.secured)))
+			late += c.backlog.read(s.tidied, price, min(elapsed, s.tidied.Sub(c.secured)))
 		}
 	}
 	if u := &s.usage; late > 0 {

@@ -11,6 +11,9 @@ import (
 // no further move that can wait in that time, and a relay goes on forwarding a room that it has lost.
 const MoveTime = 2 * time.Second
 
+// LongestStall is how long a relay that has lost a room may wait for what a speaker's stalled link still holds for it.
+const LongestStall = 30 * time.Second
+
 // An Assignment is one node's appointment to carry a room. The zero Assignment is vacant.
 type Assignment struct {
 	Node string `json:"node"`

@@ -174,7 +174,7 @@ func (r *relay) followSeat(s *relayedStream) {
 		}
 	}
 	if since != s.since {
-		s.id, s.since, s.from = trunk.NewStream(since, r.world.Uint64()), since, r.world.now
+		s.id, s.since, s.from = trunk.NewStream(since, trunk.SerialOf("", r.world.Uint64())), since, r.world.now
 		s.held = nil
 		r.after(100*time.Millisecond, func() { s.wantsKeyframe = true })
 	}

@@ -15,6 +15,7 @@ package trunk
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 	"iter"
 	"math"
 	"time"
@@ -38,6 +39,17 @@ const serialBits = 44
 func NewStream(since, serial uint64) Stream {
 	return Stream(since<<serialBits | serial%(1<<serialBits))
 }
+
+// The top bits of a serial tell a speaker's clients apart, and countBits are the rest.
+const countBits = 36
+
+// SerialOf returns a serial for [NewStream], of a client's name and a relay's count of its connections.
+func SerialOf(client string, count uint64) uint64 {
+	return uint64(crc32.ChecksumIEEE([]byte(client)))<<countBits | count%(1<<countBits)
+}
+
+// SameClient reports whether two streams of a speaker may be from one client, and so share a sender's clock.
+func (s Stream) SameClient(t Stream) bool { return (s^t)%(1<<serialBits)>>countBits == 0 }
 
 // Within reports whether the stream began with the join or unmute at version since. A relay that has missed
 // a mute goes on with the old stream, and this keeps that out of the feed after the unmute, whatever any clock says.

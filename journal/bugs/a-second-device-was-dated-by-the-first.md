@@ -8,6 +8,6 @@
 
 **Cost.** Speech that is queued from the very start of a rejoin is dated by its relay alone, as on a first join.
 
-**Not covered.** A device that replaces another without a leave still looks like a step of the sender's clock. The live mix still has one estimator for each speaker.
+**Not covered.** Eight bits of a stream's name are a hash of its client's, so a device that replaces another without a leave has its own estimator too. That fails if neither names a `client`, and for one pair in 256. The live mix still has one estimator for each speaker.
 
-**Test.** `TestSpeechAfterARejoinIsNotDatedByTheLastDevicesClock`.
+**Test.** `go test ./internal/mixer/leftover -run NotDatedByTheLast`.

@@ -13,6 +13,6 @@ The allowance excuses as many bytes as a connection's price came to while it was
 | Credit from a room's first reading | We did so by mistake. That reading counts as 10 s, and hostile rooms cost 2.6 times their price. |
 
 **Cost.** The rates are unchanged, but a speaker who has sent nothing for 30 s may send that much at once.
-A backlog from a link that trickles, and is never silent, still counts against that limit and the allowance.
+At first a link that trickles, and is never silent, was still policed. Packets that come over 500 ms late, or without bounds, now earn the same credit as a silence.
 
-**Test.** `go test ./internal/relay -run StalledLinkDelivers`.
+**Test.** `go test ./internal/relay -run LinkDelivers`.

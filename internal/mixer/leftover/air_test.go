@@ -61,15 +61,24 @@ func TestARecentPauseCostsOtherSpeakersNoContextAtATakeover(t *testing.T) {
 }
 
 func TestSpeechAfterARejoinIsNotDatedByTheLastDevicesClock(t *testing.T) {
+	changeDevice(t, 3, 1)
+}
+
+func TestSpeechFromADeviceThatTakesASeatOverIsNotDatedByTheLastOnesClock(t *testing.T) {
+	changeDevice(t, 1, trunk.SerialOf("a phone", 2))
+}
+
+// changeDevice has a second device send a stream, and fails unless that is saved at its own time.
+func changeDevice(t *testing.T, since, serial uint64) {
 	r := newRig(t)
-	send := func(since uint64, bounds capture.Bounds) {
+	send := func(stream trunk.Stream, bounds capture.Bounds) {
 		p := trunk.Packet{Bounds: bounds, Payload: []byte{1}}
-		r.Receive(trunk.Run{Speaker: room.Host, Stream: trunk.NewStream(since, 1), Source: 1, Records: p.Append(nil)})
+		r.Receive(trunk.Run{Speaker: room.Host, Stream: stream, Source: 1, Records: p.Append(nil)})
 	}
-	send(1, capture.Bounds{Capture: frameTime(0), Error: 10 * time.Millisecond, Sender: 100_000})
+	send(trunk.NewStream(1, 1), capture.Bounds{Capture: frameTime(0), Error: 10 * time.Millisecond, Sender: 100_000})
 	r.want(Cut{}, "-0")
-	r.Seat(frameTime(99), &room.Seats{Version: 3, Seat: [room.MaxSeats]room.Seat{{Speaker: room.Host, Since: 3}}})
-	send(3, capture.Bounds{Capture: frameTime(100), Unbounded: true, Sender: 104_000}) // Its clock is 6 s behind.
+	r.Seat(frameTime(99), &room.Seats{Version: 3, Seat: [room.MaxSeats]room.Seat{{Speaker: room.Host, Since: since}}})
+	send(trunk.NewStream(since, serial), capture.Bounds{Capture: frameTime(100), Unbounded: true, Sender: 104_000}) // Its clock is 6 s behind.
 	r.want(Cut{}, "-0")
 	saved, err := track.Decode(r.last.Chunks[0].Data)
 	if err != nil {
@@ -78,4 +87,17 @@ func TestSpeechAfterARejoinIsNotDatedByTheLastDevicesClock(t *testing.T) {
 	if off := saved[0].Capture.Sub(frameTime(100)); off.Abs() > 50*time.Millisecond {
 		t.Errorf("the packet lies %v from its time", off)
 	}
+}
+
+func TestAPictureThatMayPrecedeTheCamerasReturnIsNotSaved(t *testing.T) {
+	seats := room.Seats{Version: 3, Seat: [room.MaxSeats]room.Seat{{Speaker: room.Host, Since: 1}}}
+	seats.VideoPauses = []room.VideoPause{{Version: 3, Speaker: room.Host, From: frameTime(0), To: frameTime(2).Add(-30 * time.Millisecond)}}
+	r := &rig{t: t}
+	r.Seat(frameTime(2), &seats)
+	for n := int64(1); n <= 3; n++ {
+		p := trunk.Packet{Video: true, VP8: true, Marker: true, Seq: n, Time: 9000 * n, Payload: []byte{0x10}}
+		p.Bounds = capture.Bounds{Capture: frameTime(n), Error: 60 * time.Millisecond}
+		r.Receive(trunk.Run{Speaker: room.Host, Stream: stream, Source: 1, Records: p.Append(nil)})
+	}
+	r.want(Cut{}, "-3")
 }

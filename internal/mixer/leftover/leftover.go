@@ -167,15 +167,16 @@ func (k *Keeper) flow(id Flow) *flow {
 	return f
 }
 
-// introduce gives a flow its speaker, and the estimator that it shares with their other flows since they joined.
-// Another join may be from another device, whose clock says nothing of this one's.
+// introduce gives a flow its speaker, and the estimator that it shares with their client's other flows since they joined.
+// Another client or join may be on another device, whose clock says nothing of this one's.
 func (k *Keeper) introduce(f *flow, speaker room.Speaker) {
 	if f.sender != nil {
 		return
 	}
 	f.sender = &sender{id: speaker}
 	for _, other := range k.flows {
-		if other.sender != nil && other.sender.id == speaker && k.air.sameJoin(speaker, f.Stream, other.Stream) {
+		sameClient := other.sender != nil && other.sender.id == speaker && f.Stream.SameClient(other.Stream)
+		if sameClient && k.air.sameJoin(speaker, f.Stream, other.Stream) {
 			f.sender = other.sender
 		}
 	}

@@ -1,0 +1,36 @@
+package capture
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+)
+
+// A sender that has stalled may answer our checks first, and only then send what it has captured meanwhile. No round trip shows
+// such a backlog. Its pace does: each frame has waited less than the one before.
+
+// paceProof is how much media must come without gaining over rttJitter on the clock, to show that no backlog is draining.
+// A track that has gained more must keep its pace for longer, up to maxPaceProof, since a keyframe can hold up the draining.
+const paceProof, maxPaceProof = 200 * time.Millisecond, 400 * time.Millisecond
+
+// A pace follows by how much a track's frames gain on the clock.
+type pace struct {
+	transit, media clock.Time    // of the last frame that gained
+	gained         time.Duration // in all
+	begun, even    bool
+}
+
+func (p *pace) take(transit, media clock.Time) {
+	if gain := p.transit.Sub(transit); !p.begun {
+		*p = pace{transit: transit, media: media, begun: true}
+	} else if gain > rttJitter {
+		p.transit, p.media, p.gained, p.even = transit, media, p.gained+gain, false
+	}
+	p.even = p.even || media.Sub(p.media) >= min(max(paceProof, p.gained), maxPaceProof)
+}
+
+// Draining reports whether a track's latest frames may be from a backlog in their sender, and so be older than any round trip says.
+func (c *Connection) Draining(ssrc uint32) bool {
+	t := c.trackOf(ssrc)
+	return !t.pace.even && (!t.exact || !t.converged)
+}

@@ -1,0 +1,91 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+// muteFor mutes a guest for some time, runs on, and returns when that began and ended.
+func (c *cell) muteFor(g *guest, d time.Duration) (muted, unmuted clock.Time) {
+	c.change(room.Mute, g.id)
+	muted = c.now
+	c.run(d)
+	c.change(room.Unmute, g.id)
+	c.run(5 * time.Second)
+	return muted, muted.Add(d)
+}
+
+func TestAQueueThatStandsInASenderLetsOutNothingFromUnderAMute(t *testing.T) {
+	bug := knownbug.Expect(t, "A delay that stands inside a sender, and that it does not report, lets the end of a mute out")
+	const queue = time.Second
+	c, g := withoutRTCP(t, false, clean)
+	e, mixer := g.ends[primary], c.bothSources()
+	e.withheld = func(key rtc.Header) bool {
+		c.after(queue-ms, func() { e.send(e.sent[key]) })
+		return true
+	}
+	c.run(5 * time.Second)
+	muted, unmuted := c.muteFor(g, 3*time.Second)
+	for _, video := range []bool{false, true} {
+		if leaked, _ := mixer.share(g, video, muted, unmuted.Add(-queue)); leaked > 0 {
+			t.Errorf("the mixer has %.2f of what is older than the queue (video: %v)", leaked, video)
+		} else if leaked, _ := mixer.share(g, video, muted, unmuted); leaked > 0 {
+			bug.Errorf("the mixer has %.2f of the mute (video: %v)", leaked, video)
+		}
+	}
+}
+
+func TestTheFirstSoundAfterAnUnmuteIsSaved(t *testing.T) {
+	bug := knownbug.Expect(t, "Going on air drops up to a round trip of sound")
+	c, guests := start(t, clean, clean)
+	g, mixer := guests[1], c.bothSources()
+	muted, unmuted := c.muteFor(g, 3*time.Second)
+	leaked, _ := mixer.share(g, false, muted.Add(ms), unmuted)
+	if got, _ := mixer.share(g, false, unmuted.Add(2*clean.delay+captureError), c.now.Add(-time.Second)); got < 1 || leaked > 0 {
+		t.Errorf("the mixer has %.2f of the mute, and %.2f of what is a round trip later", leaked, got)
+	} else if got, _ := mixer.share(g, false, unmuted.Add(ms), unmuted.Add(time.Second)); got < 1 {
+		bug.Errorf("the mixer has %.2f of the first second", got)
+	}
+}
+
+func TestWhatALinkStillHoldsAtAKickIsSaved(t *testing.T) {
+	bug := knownbug.Expect(t, "Speech that a link still holds at a kick or a leave is not saved")
+	c, guests := start(t, clean, clean)
+	g, mixer, since := guests[1], c.bothSources(), c.now
+	c.run(time.Second)
+	stalled := c.now
+	g.stall(4 * time.Second)
+	c.run(3 * time.Second)
+	c.change(room.Kick, g.id)
+	kicked := c.now
+	c.run(5 * time.Second)
+	leaked, _ := mixer.share(g, false, kicked, c.now)
+	if got, _ := mixer.share(g, false, since, stalled); got < 1 || leaked > 0 {
+		t.Errorf("the mixer has %.2f from before the stall, and %.2f from after the kick", got, leaked)
+	} else if got, _ := mixer.share(g, false, stalled, kicked.Add(-time.Second)); got < 1 {
+		bug.Errorf("the mixer has %.2f of it", got)
+	}
+}
+
+func TestVideoThatIsOverItsRoomsAllowanceIsSaved(t *testing.T) {
+	bug := knownbug.Expect(t, "Video that a relay sheds is in no track")
+	c, guests := start(t, clean, clean)
+	mixer, since := c.bothSources(), c.now
+	for range 2000 {
+		c.relays[primary].core.roomsByID[testRoom].cutback = allVideo
+		c.run(ms)
+	}
+	until := c.now
+	c.run(3 * time.Second)
+	speech, _ := mixer.share(guests[1], false, since, until)
+	if later, _ := mixer.share(guests[1], true, until.Add(tidyEvery), c.now.Add(-time.Second)); speech < 1 || later < 1 {
+		t.Errorf("the mixer has %.2f of the speech, and %.2f of the video afterwards", speech, later)
+	} else if got, _ := mixer.share(guests[1], true, since, until); got < 1 {
+		bug.Errorf("the mixer has %.2f of it", got)
+	}
+}

@@ -1,0 +1,310 @@
+package relay
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/capture"
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/relay/packetlog"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+// A straggler is a packet that was captured on air, and that a stalled link delivers after a mute or a move to backstage. It is
+// only for its speaker's track. Its timestamp proves nothing, since timestamps may stand still. The packets behind it do: what
+// arrives together with 3 s of later media is at least 3 s old. See journal/bugs/speech-that-a-mute-overtook-was-lost.md.
+
+const (
+	// A packet with bounds that arrives within promptAge has met no stall.
+	promptAge = 300 * time.Millisecond
+	// A link has shown a backlog once a track has gained backlogProof on the clock. One packet counts for at most maxGain,
+	// so that a jump of the timestamps shows none.
+	backlogProof, maxGain = 200 * time.Millisecond, 100 * time.Millisecond
+	// maxAirings bounds those that a seat remembers of each kind.
+	maxAirings = 32
+)
+
+// An airing is an on-air interval of a seat's audio or video that has ended. Its times are when we heard of the changes.
+type airing struct {
+	since    uint64 // see room.Seat
+	unmutes  uint16 // see room.Staging
+	from, to clock.Time
+}
+
+// endAirings notes what goes off the air with the seat's next state.
+func (s *seat) endAirings(now clock.Time, next room.Seat, videoUnmutes uint16) {
+	if next.Speaker != s.Speaker {
+		s.aired = [rtc.Kinds][]airing{}
+		return
+	}
+	over := !next.Live() || next.Since != s.Since
+	videoOver := over || next.VideoMuted || videoUnmutes != s.videoUnmutes
+	for kind, ends := range [rtc.Kinds]bool{rtc.Audio: over, rtc.Video: videoOver && !s.VideoMuted} {
+		if aired := s.aired[kind]; ends && s.Live() {
+			s.aired[kind] = append(aired[max(0, len(aired)+1-maxAirings):], airing{s.Since, s.videoUnmutes, s.since(rtc.Kind(kind)), now})
+			if s.conn != nil {
+				s.conn.endHold(now, rtc.Kind(kind))
+			}
+		}
+	}
+}
+
+// stragglers holds a connection's packets that may be such, and what has come behind them.
+type stragglers struct {
+	tracks   []*stragglingTrack
+	bytes    int
+	gainedAt clock.Time // when the link last showed a backlog, or 0
+	movedAt  clock.Time // the earliest capture among what the other relay has passed on meanwhile, or 0
+	// Among that too, these tie the sender's clock to ours at the earliest and at the latest. Their Sender is 0 if nothing does.
+	early, late capture.Bounds
+}
+
+type stragglingTrack struct {
+	ssrc   uint32
+	all    []straggler
+	newest straggler // by its number, and without its payload
+	gained time.Duration
+}
+
+// A straggler without a payload only serves to date those before it.
+type straggler struct {
+	trunk.Packet
+	arrived          clock.Time
+	earliest, latest clock.Time // bound its capture
+}
+
+func (s *stragglers) track(ssrc uint32) *stragglingTrack {
+	if i := slices.IndexFunc(s.tracks, func(t *stragglingTrack) bool { return t.ssrc == ssrc }); i >= 0 {
+		return s.tracks[i]
+	}
+	return nil
+}
+
+// open returns a track, which it begins with a packet if it is new.
+func (s *stragglers) open(ssrc uint32, first straggler) *stragglingTrack {
+	if first.Payload = nil; s.track(ssrc) == nil {
+		s.tracks = append(s.tracks, &stragglingTrack{ssrc: ssrc, newest: first})
+	}
+	return s.track(ssrc)
+}
+
+func (s *stragglers) add(t *stragglingTrack, p straggler) {
+	if !fitsHold(s.bytes, &p.Packet) {
+		p.Payload = nil
+	}
+	if s.bytes < 2*maxHeldBytes {
+		p.Payload = slices.Clone(p.Payload)
+		t.all, s.bytes = append(t.all, p), s.bytes+p.size()
+	}
+}
+
+// size is about the bytes of memory that it takes.
+func (p *straggler) size() int { return 4*trunk.RecordHeader + len(p.Payload) }
+
+// noteStraggler takes each of the connection's packets, whatever else becomes of it.
+func (c *conn) noteStraggler(now clock.Time, p *trunk.Packet, ssrc uint32, earliest clock.Time) {
+	s, ended := &c.stragglers, c.airedUntil(p)
+	late := p.Unbounded || p.Latest() < ended && now.Sub(p.Latest()) > promptAge
+	suspect, t := late && earliest < ended && now.Sub(ended) < consentLife, s.track(ssrc)
+	if t == nil && !suspect {
+		return
+	}
+	next := straggler{*p, now, earliest, now}
+	next.Payload = nil
+	if t = s.open(ssrc, next); p.Seq > t.newest.Seq {
+		if t.gained = max(0, t.gained+min(t.newest.until(&next), maxGain)-now.Sub(t.newest.arrived)); t.gained >= backlogProof {
+			t.gained, s.gainedAt = 0, now
+		}
+		t.newest = next
+	}
+	if suspect {
+		next.Payload = p.Payload
+	}
+	s.add(t, next)
+}
+
+// endHold makes stragglers of the packets that still await their date as their airing ends.
+func (c *conn) endHold(now clock.Time, kind rtc.Kind) {
+	for _, p := range slices.Backward(c.held.packets) {
+		if held := (straggler{Packet: p, arrived: now - 1, latest: min(now-1, p.Latest())}); kindOf(&p) == kind {
+			c.stragglers.add(c.stragglers.open(c.offAir[kind][p.Layer].held.ssrc, held), held)
+			c.held.bytes -= trunk.RecordHeader + len(p.Payload)
+		}
+	}
+	c.held.packets = slices.DeleteFunc(c.held.packets, func(p trunk.Packet) bool { return kindOf(&p) == kind })
+}
+
+// airedUntil returns when the last airing of a packet's kind ended, or 0.
+func (c *conn) airedUntil(p *trunk.Packet) clock.Time {
+	if aired := c.room.seats[c.seat].aired[kindOf(p)]; len(aired) > 0 {
+		return aired[len(aired)-1].to
+	}
+	return 0
+}
+
+// noteReport takes a sender report, which dates the last packets of a speaker who has stopped.
+func (s *stragglers) noteReport(now clock.Time, ssrc, timestamp uint32) {
+	if t := s.track(ssrc); t != nil {
+		report := straggler{Packet: t.newest.Packet, arrived: now, latest: now}
+		report.Time += int64(int32(timestamp - uint32(report.Time)))
+		s.add(t, report)
+	}
+}
+
+// noteRun takes what the speaker has sent to the other relay.
+func (c *conn) noteRun(run *trunk.Run) {
+	s := &c.stragglers
+	if len(s.tracks) == 0 || run.States || c.sendOnly() || !run.Stream.SameClient(c.streamID(0)) {
+		return
+	}
+	for p := range run.Packets() {
+		if run.Replay && !p.Held {
+			continue // The sender's clock may have stood still since.
+		}
+		if s.movedAt = min(cmp.Or(s.movedAt, never), p.Capture); p.Unbounded || p.Sender == 0 {
+			continue
+		}
+		if s.early.Sender == 0 || p.Earliest() < s.early.At(p.Sender).Earliest() {
+			s.early = p.Bounds
+		}
+		if s.late.Sender == 0 || p.Latest() > s.late.At(p.Sender).Latest() {
+			s.late = p.Bounds
+		}
+	}
+}
+
+// dateBySender is for a speaker who left us before their backlog had drained. It goes by their own clock, as the other relay knows it.
+func (s *stragglers) dateBySender(encoding time.Duration) (dated bool) {
+	for _, t := range s.tracks {
+		for i := range t.all {
+			p := &t.all[i]
+			if p.Sender == 0 || s.late.Sender == 0 || p.Payload == nil {
+				continue
+			}
+			earliest := s.early.At(p.Sender).Earliest()
+			if p.Video {
+				earliest = earliest.Add(-encoding)
+			}
+			if latest := s.late.At(p.Sender).Latest(); earliest <= p.latest && p.earliest <= latest {
+				p.earliest, p.latest, dated = max(p.earliest, earliest), min(p.latest, latest), true
+			}
+		}
+	}
+	return dated
+}
+
+// dateByMove is for a speaker who left us in the stall, so that nothing has come behind their last packets. If those
+// end, by their own bounds, just where the other relay's begin, then their timestamps have not stood still.
+func (s *stragglers) dateByMove() (dated bool) {
+	var end clock.Time
+	for _, t := range s.tracks {
+		end = max(end, t.newest.Capture)
+	}
+	if end.Sub(s.movedAt).Abs() > capture.MaxFrameGap {
+		return false
+	}
+	for _, t := range s.tracks {
+		for i := range t.all {
+			if p := &t.all[i]; p.Capture < s.movedAt {
+				p.latest = min(p.latest, p.Latest())
+			}
+		}
+	}
+	return true
+}
+
+// until returns the media time from p to another packet of its track.
+func (p *straggler) until(next *straggler) time.Duration {
+	return p.Codec().Time(next.Time).Sub(p.Codec().Time(p.Time))
+}
+
+// date narrows each packet's bounds by those of the next. An encoder's timestamps may jump ahead, so its gaps say nothing.
+func (t *stragglingTrack) date(encoder bool) {
+	slices.SortStableFunc(t.all, func(a, b straggler) int { return cmp.Compare(a.Seq, b.Seq) })
+	longestGap := consentLife
+	if encoder {
+		longestGap = capture.MaxFrameGap
+	}
+	for i := len(t.all) - 2; i >= 0; i-- {
+		p, next := &t.all[i], &t.all[i+1]
+		if gap := p.until(next); -capture.MaxFrameGap < gap && gap < longestGap {
+			if p.latest = min(p.latest, next.latest.Add(-gap)); next.earliest.Add(-gap) <= p.latest {
+				p.earliest = max(p.earliest, next.earliest.Add(-gap))
+			}
+		}
+	}
+}
+
+// settleStragglers logs those that have proved to be from an airing, once their backlog has drained, and forgets those that cannot.
+func (c *conn) settleStragglers(now clock.Time) {
+	s := &c.stragglers
+	if len(s.tracks) == 0 {
+		return
+	}
+	// A backlog that ends in silence may have been cut short. The other relay then gets a moment to date it better.
+	drained := s.gainedAt != 0 && (c.rtpAt.Sub(s.gainedAt) >= tidyEvery || now.Sub(s.gainedAt) > 2*rtc.Patience)
+	if now.Sub(c.rtpAt) > rtc.Patience {
+		byMove, bySender := s.dateByMove(), s.dateBySender(c.encoding)
+		drained = drained || byMove || bySender
+	}
+	var unseated seat // Nobody listens to its streams.
+	s.bytes = 0
+	s.tracks = slices.DeleteFunc(s.tracks, func(t *stragglingTrack) bool {
+		t.date(c.sendOnly())
+		open := t.all[:0]
+		for _, p := range t.all {
+			if in := c.airingOf(&p); in != nil && (drained || s.gainedAt == 0 && p.arrived < in.to) {
+				c.logStraggler(now, &unseated, in, p)
+				p.Payload = nil
+			} else if min(p.earliest, p.latest) >= c.airedUntil(&p.Packet) || now.Sub(p.arrived) > consentLife {
+				p.Payload = nil
+			}
+			if p.Payload != nil || len(open) > 0 {
+				open, s.bytes = append(open, p), s.bytes+p.size()
+			}
+		}
+		t.all = slices.Delete(t.all, len(open), len(t.all))
+		return len(open) == 0
+	})
+	unseated.endStreams(func(*stream) bool { return true })
+	if len(s.tracks) == 0 {
+		*s = stragglers{}
+	}
+}
+
+// airingOf returns the airing within which a straggler was surely captured, or nil.
+func (c *conn) airingOf(p *straggler) *airing {
+	if p.Payload == nil {
+		return nil
+	}
+	earliest := min(p.earliest, c.left(capture.Bounds{Capture: p.latest})) // A backlog in the sender shows only in its latest.
+	aired := c.room.seats[c.seat].aired[kindOf(&p.Packet)]
+	for i, in := range aired {
+		if in.from <= earliest && p.latest < in.to {
+			return &aired[i]
+		}
+	}
+	return nil
+}
+
+// logStraggler gives the log and the subscribers one more packet of an airing's stream. A mixer judges it by its bounds, as any other.
+func (c *conn) logStraggler(now clock.Time, unseated *seat, in *airing, p straggler) {
+	s, id := c.room, c.streamID(in.since)
+	st := unseated.find(id)
+	if st == nil {
+		st = s.announce(c.seat, packetlog.Origin{Source: s.spec.source, Speaker: s.seats[c.seat].Speaker, Stream: id, Local: true})
+		st.inherit(c.stream)
+		st.encoder, unseated.streams = c.sendOnly(), append(unseated.streams, st)
+	}
+	if p.Unbounded || p.latest.Sub(p.Latest()).Abs() > maxGain {
+		p.Capture, p.Unbounded = p.latest.Add(-p.Error), true
+	}
+	if p.Held, p.Slack = true, 0; p.Video {
+		p.Unmutes = in.unmutes
+	}
+	c.agedAt = now
+	unseated.accept(now, st, &p.Packet, true)
+}

@@ -1,0 +1,192 @@
+package relay
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
+)
+
+func TestWhatALinkHoldsUntilAfterAMuteReachesTheMixerAndNoListener(t *testing.T) {
+	for off, on := range map[room.Op]room.Op{room.Mute: room.Unmute, room.Backstage: room.OnStage, room.MuteVideo: room.UnmuteVideo} {
+		for to, name := range relayNames {
+			for _, returns := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s, to the %s, with a return: %v", off, name, returns), func(t *testing.T) {
+					c, guests := start(t, clean, clean)
+					g, mixer, since := guests[1], c.bothSources(), c.now.Add(ms)
+					g.stall(6 * time.Second)
+					c.run(300 * ms)
+					g.move(to)
+					c.run(2700 * ms)
+					c.change(off, g.id)
+					muted := c.now
+					if c.run(2 * time.Second); returns {
+						c.change(on, g.id)
+					}
+					until := c.now
+					c.run(5 * time.Second)
+					for _, video := range []bool{off == room.MuteVideo, true} {
+						got, wrong := mixer.share(g, video, since, muted.Add(-100*ms))
+						leaked, _ := mixer.share(g, video, muted, until)
+						if got < 1 || wrong > 100*ms || leaked > 0 {
+							t.Errorf("the mixer has %.2f from on air, up to %v off, and %.2f from off air (video: %v)", got, wrong, leaked, video)
+						}
+						if heard := guests[0].share(g, video, since, muted, time.Minute); heard > 0 {
+							t.Errorf("a listener got %.2f of it (video: %v)", heard, video)
+						}
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestMutedSpeechIsNotBackdatedByTimestampsThatStandStillOrJump(t *testing.T) {
+	for name, slips := range map[string][2]time.Duration{
+		"stand still": {4 * time.Second, 0}, "stand still and make up for it": {4 * time.Second, -4 * time.Second}, "jump": {0, -4 * time.Second},
+	} {
+		for to := range relayNames {
+			c, guests := start(t, clean, clean)
+			g, mixer := guests[1], c.bothSources()
+			g.silent = true
+			c.run(2 * time.Second)
+			c.change(room.Mute, g.id)
+			muted := c.now
+			c.run(2 * time.Second)
+			g.silent, g.slept = false, slips[0]
+			g.move(to)
+			c.run(60 * ms)
+			g.slept += slips[1]
+			c.run(5 * time.Second)
+			if leaked, _ := mixer.share(g, false, muted, c.now); leaked > 0 {
+				t.Errorf("if they %s, the %s passes on %.2f of the muted speech", name, relayNames[to], leaked)
+			}
+		}
+	}
+}
+
+// A sender answers checks while its media is stalled, and then sends what it has captured meanwhile.
+func TestASenderThatStallsAcrossAReturnToTheAirIsNotHeardFromBeforeIt(t *testing.T) {
+	for off, on := range map[room.Op]room.Op{room.Mute: room.Unmute, room.Backstage: room.OnStage} {
+		for to, name := range relayNames {
+			for _, perPacket := range []time.Duration{0, 2 * ms, 5 * ms} {
+				c, g := withoutRTCP(t, false, clean)
+				mixer := c.bothSources()
+				c.run(3 * time.Second)
+				c.change(off, g.id)
+				muted := c.now
+				c.run(2 * time.Second)
+				g.move(to)
+				e := g.active
+				var backlog []rtc.Header
+				e.withheld = func(key rtc.Header) bool {
+					backlog = append(backlog, key)
+					return true
+				}
+				c.run(1500 * ms)
+				c.change(on, g.id)
+				unmuted := c.now
+				for c.run(700 * ms); len(backlog) > 0; backlog = backlog[1:] {
+					e.send(e.sent[backlog[0]])
+					c.run(perPacket)
+				}
+				e.withheld = nil
+				c.run(3 * time.Second)
+				for _, video := range []bool{false, true} {
+					leaked, _ := mixer.share(g, video, muted, unmuted)
+					if got, _ := mixer.share(g, video, unmuted.Add(400*ms), c.now.Add(-time.Second)); leaked > 0 || got < 1 {
+						t.Errorf("%s, to the %s, %v apart: the mixer has %.2f from before, and %.2f from after (video: %v)",
+							on, name, perPacket, leaked, got, video)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAConnectionsStreamKeepsItsNameThroughAStallAndShowsItsClient(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	g := guests[1]
+	var streams []trunk.Stream
+	c.relays[primary].testSubscriber(trunk.Local, c.now).deliver = func(run trunk.Run) {
+		if run.Speaker == g.id && !slices.Contains(streams, run.Stream) {
+			streams = append(streams, run.Stream)
+		}
+	}
+	c.run(time.Second)
+	g.stall(20 * time.Second)
+	c.run(22 * time.Second)
+	g.client, g.port = "a phone", 100
+	g.connect(primary)
+	g.move(primary)
+	if c.run(time.Second); len(streams) != 2 || streams[0].SameClient(streams[1]) {
+		t.Errorf("the streams of two clients are %x", streams)
+	}
+}
+
+func TestACheckThatWaitedInAStallCondemnsNoSpeechAfterAnUnmute(t *testing.T) {
+	c, g := withoutRTCP(t, true, clean)
+	mixer := c.bothSources()
+	c.run(3 * time.Second)
+	c.change(room.Mute, g.id)
+	muted := c.now
+	c.run(2 * time.Second)
+	g.down.delay = 3 * time.Second
+	c.run(time.Second)
+	c.change(room.Unmute, g.id)
+	unmuted := c.now
+	c.run(3 * time.Second)
+	g.down = clean
+	c.run(6 * time.Second)
+	leaked, _ := mixer.share(g, false, muted, unmuted)
+	if got, _ := mixer.share(g, false, unmuted.Add(200*ms), c.now.Add(-time.Second)); leaked > 0 || got < 1 {
+		t.Errorf("the mixer has %.2f of the muted speech, and %.2f of what followed", leaked, got)
+	}
+}
+
+func TestSpeechThatStillAwaitsItsDateAtTheNextMuteReachesTheMixer(t *testing.T) {
+	c, g, mixer := unmuteWithNoDownlink(t)
+	moved := c.now
+	c.run(3 * time.Second)
+	c.change(room.Mute, g.id)
+	muted := c.now
+	c.run(time.Second)
+	g.down.loss = 0
+	c.run(4 * time.Second)
+	leaked, _ := mixer.share(g, false, muted, c.now)
+	if got, _ := mixer.share(g, false, moved, muted.Add(-100*ms)); leaked > 0 || got < 1 {
+		t.Errorf("the mixer has %.2f from on air, and %.2f from under the mute", got, leaked)
+	}
+}
+
+func TestABacklogThatIsCutShortAfterAMuteIsDatedByTheSendersClock(t *testing.T) {
+	c, g := withoutRTCP(t, false, clean)
+	mixer := c.bothSources()
+	talk := func(d time.Duration) {
+		c.run(100 * ms)
+		reading := rtc.Reading{NTP: rtc.NTPAt(c.now), Time: g.audioTime()}
+		g.active.send(g.active.cipher.SealRTCP(nil, rtc.AppendSenderReport(nil, rtc.AudioSSRC, reading)))
+		c.run(d - 100*ms)
+	}
+	talk(3 * time.Second)
+	since := c.now
+	g.stall(6 * time.Second)
+	c.run(300 * ms)
+	g.move(standby)
+	talk(2 * time.Second)
+	cut := c.now
+	g.active.withheld = func(rtc.Header) bool { return true }
+	c.run(time.Second)
+	c.change(room.Mute, g.id)
+	c.run(2700 * ms)
+	g.move(primary)
+	talk(4 * time.Second)
+	leaked, _ := mixer.share(g, false, cut.Add(ms), c.now)
+	if got, off := mixer.share(g, false, since, cut); leaked > 0 || got < 1 || off > 100*ms {
+		t.Errorf("the mixer has %.2f from on air, up to %v off, and %.2f from later", got, off, leaked)
+	}
+}

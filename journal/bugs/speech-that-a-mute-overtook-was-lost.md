@@ -1,0 +1,25 @@
+# Speech that a mute overtook in a stalled link was lost
+
+**Found by** a review of the documents, which admitted it. The lab's new stalls then showed it: `stalls.yaml` broke `kept` 25 times in its first run.
+
+**Cause.** A relay dropped all that came after it had heard of a mute. It also dropped what it still held undated from before.
+
+**Fix** (`internal/relay/stragglers.go`). A seat remembers its on-air intervals. For 30 s after one ends, late packets are kept in memory, and go to the log, never to listeners, once both their bounds lie within an interval. The mixer then judges them as any other.
+
+A packet's own timestamp is no evidence, since a browser's stand still while it sleeps. These are:
+
+| evidence | when it is needed |
+|---|---|
+| A later packet or sender report of the track has arrived, so this one is older by their distance. | The backlog drains at the same relay. |
+| The packets end just where the other relay's begin. | The speaker moved in the stall. That was 10% of the speech in the test. |
+| The sender's clock, as the other relay's packets from the same client tie it to ours. | The client hung up before the backlog had drained. |
+
+A jump of the timestamps would backdate muted speech by the first rule. So that counts only after a track has gained 200 ms on the clock in steps of at most 100 ms, and an encoder's gaps are never bridged.
+
+A connection's stream now keeps its name through a silence. It used to get a new one after 4 s, which parted the late frames from their keyframe. The relay also keeps those earlier frames through the stall, in case it has to hand the late ones in.
+
+**Cost.** Up to 10 MiB for a connection, for 30 s after a mute, and only if its packets are late or have no bounds. A muted sender that fakes a burst can add to the gap in its own track.
+
+**Not covered.** A kick or a leave ends the connection. The mixer keeps its margin of 300 ms before the revocation. A store judges by arrival, so a straggler that no mixer reads is not saved.
+
+**Test.** `go test ./internal/relay -run 'LinkHolds|Backdated|StillAwaits|CutShort|KeepsItsName|FollowsALongStall'`, and `scenarios/extra/stalls.yaml`.
