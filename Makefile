@@ -15,9 +15,11 @@ FFMPEG_WHIP := bin/tools/_ffmpeg
 HELM := bin/tools/_helm
 # The type checker, and the stock players of the end-to-end tests.
 WEB_TOOLS := web/node_modules/.package-lock.json
-# The release that cells must be able to upgrade from with no stop. This is the first whole build of format 6.
-PREVIOUS := bb0b5e49
+# Cells must be able to upgrade with no stop from the last release, and from the first whole build of format 6.
+PREVIOUS := 7a828323
+OLDEST := bb0b5e49
 PREVIOUS_BUILD := bin/tools/previous-$(PREVIOUS)/kiteline
+OLD_BUILDS := $(PREVIOUS_BUILD) bin/tools/previous-$(OLDEST)/kiteline
 
 .PHONY: help run build test quick lint unit e2e mutants upgrade bench release licences tools clean
 
@@ -52,7 +54,7 @@ unit: tools $(WEB_TOOLS) ## Test the packages, under the race detector
 	cd web && npm test
 
 # With the release made first, the tests of installing find its packages compiled.
-e2e: build release tools $(WEB_TOOLS) $(ETCD) $(LIBDATACHANNEL) $(FFMPEG_WHIP) $(HELM) $(PREVIOUS_BUILD) ## Test real cells, with real clients and faults
+e2e: build release tools $(WEB_TOOLS) $(ETCD) $(LIBDATACHANNEL) $(FFMPEG_WHIP) $(HELM) $(OLD_BUILDS) ## Test real cells, with real clients and faults
 	go mod download # The Go example is built from the module cache.
 	go run ./scripts/e2e
 
@@ -99,6 +101,7 @@ $(HELM):
 	command -v micromamba >/dev/null && timeout 600 micromamba create -q -y -p $(abspath $@) -c conda-forge 'kubernetes-helm=4.*' || \
 		{ rm -rf $@; echo "The tests run without the Helm chart's, since Helm takes micromamba to install."; }
 
-$(PREVIOUS_BUILD):
-	tree=$$(mktemp -d) && git archive $(PREVIOUS) | tar -x -C $$tree && CGO_ENABLED=0 go build -C $$tree -o $(abspath $(@D))/ ./cmd/... || \
-		echo "The tests run without a rolling upgrade, which needs a clone with commit $(PREVIOUS)."; rm -rf $$tree
+bin/tools/previous-%/kiteline:
+	git cat-file -e $* || { echo "The tests run without an upgrade from $*, since this clone lacks that commit."; exit; }; \
+		tree=$$(mktemp -d) && trap 'rm -rf $$tree' EXIT && git archive $* | tar -x -C $$tree && \
+		CGO_ENABLED=0 go build -C $$tree -o $(abspath $(@D))/ ./cmd/...

@@ -110,13 +110,11 @@ func TestAMixerOnANarrowLinkLosesNoSpeech(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "report.json")
 	code, output := runLabInMemory(t, "run", "../scenarios/extra/narrow-mixer.yaml", "--report", path)
 	if code == 1 {
-		for key, promise := range demandNoWrongAnswer(t, path, output).Promises {
-			if !promise.OK && key != "hold" && key != "live" {
-				t.Fatalf("%s is broken:\n%s", key, output)
-			} else if !promise.OK {
-				bug.Errorf("%s is broken", key)
-			}
+		r := demandNoWrongAnswer(t, path, output)
+		if r.HoldMax > 5000 {
+			t.Errorf("a picture held for over 5 s:\n%s", output)
 		}
+		expectOnly(t, bug, r, "hold", "live")
 		return
 	}
 	demandPass(t, code, output)

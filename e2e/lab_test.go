@@ -9,12 +9,14 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/lab/report"
 )
 
@@ -39,6 +41,9 @@ func runToEnd(t *testing.T, cmd *exec.Cmd) (code int, output string) {
 	if cmd.ProcessState == nil {
 		t.Fatalf("run `make build` first: %v", err)
 	}
+	if strings.Contains(string(text), "no viewer's picture goes backward or skips") { // An invalid run or a known bug would excuse that.
+		t.Errorf("a feed went backward or skipped:\n%s", text)
+	}
 	return cmd.ProcessState.ExitCode(), string(text)
 }
 
@@ -60,6 +65,16 @@ func readReport(path string) (r report.Report) {
 // machineWasLate matches the report of a run that is invalid by docs/scenarios.md, for the lab's own lag or for the host's steal.
 var machineWasLate = regexp.MustCompile(`scheduling lag|the host stole \d+% of the cores of`)
 
+// onlyLate reports whether a run is invalid because the machine was late, and for no other reason.
+func onlyLate(code int, output string) bool {
+	for _, reason := range regexp.MustCompile(`The run is invalid: .*`).FindAllString(output, -1) {
+		if !machineWasLate.MatchString(reason) && !strings.Contains(reason, "of the frames that the profile calls for") {
+			return false
+		}
+	}
+	return code == 2 && machineWasLate.MatchString(output)
+}
+
 // demandPass fails unless a run passed. On a machine that was late, a run says nothing about
 // time, so it is held only to what no fault excuses. A breach of that gives exit code 1 however much the lab lagged.
 func demandPass(t *testing.T, code int, output string) {
@@ -67,7 +82,7 @@ func demandPass(t *testing.T, code int, output string) {
 	if code == 0 {
 		return
 	}
-	if code == 2 && machineWasLate.MatchString(output) {
+	if onlyLate(code, output) {
 		t.Skipf("this machine is too busy to judge any delay:\n%s", output)
 	}
 	t.Fatalf("exit code %d:\n%s", code, output)
@@ -97,6 +112,20 @@ func demandNoWrongAnswer(t *testing.T, path, output string) report.Report {
 	return r
 }
 
+// expectOnly takes the breaches of some promises for a known bug, and fails on any other in a valid run.
+func expectOnly(t *testing.T, bug *knownbug.Bug, r report.Report, promises ...string) {
+	t.Helper()
+	for name, promise := range r.Promises {
+		for _, breach := range promise.Breaches {
+			if slices.Contains(promises, name) {
+				bug.Errorf("%d times, it was not so that %s", breach.Count, breach.Clause)
+			} else if r.Valid {
+				t.Errorf("%d times, it was not so that %s: %v", breach.Count, breach.Clause, breach.Examples)
+			}
+		}
+	}
+}
+
 func TestSmallSteadyScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "steady") }
 
 //e2e:quick
@@ -118,7 +147,12 @@ func TestSmallCellsScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "cells
 
 func playSmall(t *testing.T, name string) {
 	dir, path := t.TempDir(), filepath.Join(t.TempDir(), "report.json")
-	code, output := runLab(t, "run", "../scenarios/extra/small-"+name+".yaml", "--dir", dir, "--report", path)
+	args := []string{"run", "../scenarios/extra/small-" + name + ".yaml", "--dir", dir, "--report", path}
+	code, output := runLab(t, args...)
+	if onlyLate(code, output) { // docs/scenarios.md has an invalid run repeated.
+		t.Log(output)
+		code, output = runLab(t, args...)
+	}
 	if code == 2 {
 		skipIfUnsupported(t, output)
 	}

@@ -2,12 +2,9 @@ package e2e
 
 import (
 	"path/filepath"
-	"slices"
-	"strings"
 	"testing"
 
 	"kiteline.dev/kiteline/internal/knownbug"
-	"kiteline.dev/kiteline/internal/lab/report"
 )
 
 // The speakers of a control node whose link turns bad must leave it before its news is stale.
@@ -24,18 +21,9 @@ func TestSpeakersLeaveAControlNodeWithABadLink(t *testing.T) {
 		demandPass(t, code, output)
 		return
 	}
-	r := readReport(path)
-	if len(r.Failures) > 0 {
-		t.Error(output)
+	r := demandNoWrongAnswer(t, path, output)
+	if r.HoldMax > 10_000 {
+		t.Errorf("a picture held for over 10 s:\n%s", output)
 	}
-	for name, promise := range r.Promises {
-		wrong := slices.ContainsFunc(promise.Breaches, func(b *report.Breach) bool {
-			return strings.Contains(b.Clause, "linearizable") || strings.Contains(b.Clause, "no part that begins")
-		})
-		if wrong || !promise.OK && strings.Contains("saved numbers content", name) {
-			t.Errorf("%s is broken:\n%s", name, output)
-		} else if !promise.OK {
-			bug.Errorf("%s is broken:\n%s", name, output)
-		}
-	}
+	expectOnly(t, bug, r, "speaker_delay", "seat_order", "calm", "hold", "live")
 }

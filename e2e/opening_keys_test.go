@@ -24,7 +24,7 @@ func (c *manualCell) tryKey(key string) singleReply {
 func (c *manualCell) expectKeyRefused(key string, want api.Code) {
 	c.t.Helper()
 	var again singleReply
-	within(time.Minute, func() bool { again = c.tryKey(key); return again.Code == want || again.Code != api.Unavailable })
+	within(10*time.Second, func() bool { again = c.tryKey(key); return again.Code == want || again.Code != api.Unavailable })
 	if again.Code != want {
 		c.t.Errorf("a key that has opened a room gets %v, want %s", again, want)
 	}

@@ -119,7 +119,11 @@ func TestAnAcknowledgedUnmuteIsRecordedThoughTheMixerHasLostTheLedger(t *testing
 	c.expectSpeakers(id, 2)
 	must(c.operator.Change(t.Context(), id, room.Mute, room.Host+1))
 	c.cutFromLedger("mixer-0")
+	unmuting := time.Now()
 	must(c.operator.Change(t.Context(), id, room.Unmute, room.Host+1))
+	if took := time.Since(unmuting); took > time.Second {
+		t.Errorf("the unmute took %v", took)
+	}
 	// The guest must be back within 2 s of this, however long it took to make the cut.
 	mutedUntil := map[int]time.Time{1: time.Now().Add(-time.Second)}
 	time.Sleep(5 * time.Second)

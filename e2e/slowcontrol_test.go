@@ -40,11 +40,7 @@ func TestASlowControlDiskAndADeathHoldNoFeedForOver3s(t *testing.T) {
 	if r.Valid && r.HoldMax > 3000 {
 		t.Error("a picture held for over 3 s")
 	}
-	for _, promise := range r.Promises {
-		for _, breach := range promise.Breaches {
-			bug.Errorf("%d times, it was not so that %s", breach.Count, breach.Clause)
-		}
-	}
+	expectOnly(t, bug, r, "seat_order", "live", "hold")
 }
 
 // It starves a small cell harder than scenarios/sluggish.yaml does a large one.
@@ -56,7 +52,9 @@ func TestStarvedControlNodesAnnounceEvery3s(t *testing.T) {
 faults:
   - {at: 8s, do: starve, node: ["control:0", "control:1", "control:2"], share: 0.97, for: 15s}
 `)
-	if t.Logf("announcements were up to %.0f ms apart", r.AnnounceGapMax); r.AnnounceGapMax > 3000 {
+	if t.Logf("announcements were up to %.0f ms apart", r.AnnounceGapMax); r.Valid && r.AnnounceGapMax > 18_000 {
+		t.Error("the feeds held for over 3 s longer than the nodes were starved")
+	} else if r.AnnounceGapMax > 3000 {
 		bug.Errorf("announcements were up to %.0f ms apart", r.AnnounceGapMax)
 	}
 }

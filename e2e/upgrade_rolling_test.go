@@ -19,9 +19,9 @@ import (
 	"kiteline.dev/kiteline/internal/speaker"
 )
 
-// previousBuild returns a wrapper that runs a node on the Makefile's PREVIOUS commit.
-func previousBuild(t *testing.T) []string {
-	commit := regexp.MustCompile(`(?m)^PREVIOUS := (\S+)`).FindSubmatch(must(os.ReadFile("../Makefile")))[1]
+// olderBuild returns a wrapper that runs a node on the commit that a variable of the Makefile names.
+func olderBuild(t *testing.T, variable string) []string {
+	commit := regexp.MustCompile(`(?m)^` + variable + ` := (\S+)`).FindSubmatch(must(os.ReadFile("../Makefile")))[1]
 	binary := fmt.Sprintf("../bin/tools/previous-%s/kiteline", commit)
 	if _, err := os.Stat(binary); err != nil {
 		t.Skipf("`make e2e` builds commit %s only in a clone that has it: %v", commit, err)
@@ -36,11 +36,10 @@ func (n *manualNode) hasCurrentFormat() bool {
 	return bytes.Count(must(os.ReadFile(filepath.Join(n.dir, node.SuperblockFile))), fmt.Append(nil, `"format":`, format.Version)) == 2
 }
 
-// `make upgrade` does this under load, and also judges the feeds' and the speakers' delays.
-//
-//e2e:cores 2
-func TestARoomOutlastsARollingUpgradeAndNoOlderNodeJoinsAfterIt(t *testing.T) {
-	old, c, ctx := previousBuild(t), planCell(t), t.Context()
+// startOldShow starts a cell on an older build, with a host who talks. Each call of upgrade restarts a node on the checkout's build,
+// and checks that the feed goes on, and that none of its segments has changed.
+func startOldShow(t *testing.T, old []string) (c *manualCell, id room.ID, upgrade func(*manualNode)) {
+	c, ctx := planCell(t), t.Context()
 	c.add(ledger.Relay)
 	c.add(ledger.Mixer)
 	c.flagControl("--admission=off", "--seat-timeout=0")
@@ -61,12 +60,8 @@ func TestARoomOutlastsARollingUpgradeAndNoOlderNodeJoinsAfterIt(t *testing.T) {
 		})
 		return body
 	}
-	openPrivate := func() (api.CreatedRoom, error) {
-		return c.operator.CreateRoom(ctx, api.NewRoom{Engine: room.Synthetic, Profile: feed.Thin, Private: true})
-	}
-
-	seen, last := [][]byte{segment(0)}, c.node("edge-0")
-	upgrade := func(n *manualNode) {
+	seen := [][]byte{segment(0)}
+	return c, r.ID, func(n *manualNode) {
 		stopNodes(n)
 		n.wrapper = nil
 		n.start()
@@ -74,6 +69,36 @@ func TestARoomOutlastsARollingUpgradeAndNoOlderNodeJoinsAfterIt(t *testing.T) {
 		for range 2 {
 			seen = append(seen, segment(len(seen)))
 		}
+		for number, was := range seen {
+			if !bytes.Equal(segment(number), was) {
+				t.Errorf("segment %d has changed", number)
+			}
+		}
+	}
+}
+
+// `make upgrade` does this under load, and also judges the feeds' and the speakers' delays.
+//
+//e2e:cores 2
+func TestARoomOutlastsARollingUpgradeFromTheLastRelease(t *testing.T) {
+	c, id, upgrade := startOldShow(t, olderBuild(t, "PREVIOUS"))
+	for _, role := range []ledger.Role{ledger.Relay, ledger.Mixer, ledger.Edge, ledger.Store, ledger.Control} {
+		for _, n := range c.ofRole(role) {
+			upgrade(n)
+		}
+	}
+	c.letRun(id, 2)
+	c.expectSpeakers(id, 1)
+	c.end(id)
+}
+
+//e2e:cores 2
+func TestARoomOutlastsARollingUpgradeAndNoOlderNodeJoinsAfterIt(t *testing.T) {
+	old := olderBuild(t, "OLDEST")
+	c, _, upgrade := startOldShow(t, old)
+	last := c.node("edge-0")
+	openPrivate := func() (api.CreatedRoom, error) {
+		return c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic, Profile: feed.Thin, Private: true})
 	}
 	for _, n := range c.ofRole(ledger.Control, ledger.Store, ledger.Relay, ledger.Mixer) {
 		upgrade(n)
@@ -90,11 +115,6 @@ func TestARoomOutlastsARollingUpgradeAndNoOlderNodeJoinsAfterIt(t *testing.T) {
 		eventually(t, "the new format in the folder of "+n.name, n.hasCurrentFormat)
 	}
 	await(t, "a private room", openPrivate)
-	for number, was := range seen {
-		if !bytes.Equal(segment(number), was) {
-			t.Errorf("segment %d has changed", number)
-		}
-	}
 
 	t.Log("The old build joins neither on its folder nor on an empty one.")
 	for _, n := range []*manualNode{last, c.node("relay-1"), c.node("control-2")} {

@@ -46,7 +46,7 @@ func TestAFilledNodeShowsItsSpeedWhateverItsBenchmark(t *testing.T) {
 					t.Fatalf("cores that carry %.0f claim %.0f", carries, s.Now)
 				}
 			}
-			wantNear(t, "after a ramp", h.Speed.Now, max(carries, min(benchmark, readingBias*carries)))
+			wantNear(t, "after a ramp", h.Speed.Now, max(carries, min(benchmark, 1.12*carries)))
 		}
 	}
 }
