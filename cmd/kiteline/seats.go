@@ -158,7 +158,7 @@ func (c *webhookSecretCmd) Run() error { return c.derive(control.WebhookSecret) 
 
 type roomTokenCmd struct {
 	inRoom
-	Speaker room.Speaker `arg:"" help:"1 for the host, a guest's number, or 0 for the audience."`
+	Speaker room.Speaker `arg:"" help:"A speaker's number, which is 1 for the first host, or 0 for the audience."`
 	Viewer  string       `placeholder:"ID" help:"With speaker 0, make the token for this one viewer."`
 }
 

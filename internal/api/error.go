@@ -10,7 +10,7 @@ import (
 // Code says, for a program, why a request was refused.
 type Code string
 
-// The reasons for a refusal. All but the last two mean that nothing was changed.
+// The reasons for a refusal. All but Unavailable mean that the try changed nothing.
 const (
 	BadRequest   Code = "bad_request"
 	Unauthorized Code = "unauthorized" // the token is missing, forged or expired

@@ -58,7 +58,7 @@ import (
 // Config holds control's own flags. All control nodes of a cell should agree on them.
 type Config struct {
 	Cell string   `group:"Several cells" placeholder:"NAME" help:"The cell's name in its service, which begins its rooms' ids: up to 15 lowercase letters, digits and hyphens. By default, the name that it has already, or main."`
-	Peer []string `group:"Several cells" placeholder:"HOST:PORT" help:"A control node of the service that this cell is to join. It is needed until the cell has joined, and harmless afterwards."`
+	Peer []string `group:"Several cells" placeholder:"HOST:PORT" help:"A control node of the service that this cell is to join. Keep it, since every cell needs it again after a restore."`
 
 	// NodeRooms makes admission the same on any hardware, which gains no capacity. It is off because one count fits neither rooms of
 	// different sizes nor unequal nodes. Turn it on for tests, or when all rooms are alike. journal/admission.md has the default's reasons.
