@@ -112,7 +112,7 @@ func (c *Client) SetLayout(ctx context.Context, id RoomID, change LayoutChange) 
 	return c.api.SetLayout(ctx, id, change)
 }
 
-// UploadImage saves a PNG or a JPEG for a room's layout.
+// UploadImage saves a PNG, JPEG, WebP or GIF for a room's layout.
 func (c *Client) UploadImage(ctx context.Context, id RoomID, data []byte) (Image, error) {
 	return c.api.UploadImage(ctx, id, data)
 }
