@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strconv"
 
 	"kiteline.dev/kiteline/internal/format"
@@ -26,7 +27,9 @@ func putBuild(name string) Op { return Put(BuildKey(name), []byte(strconv.Itoa(f
 // FinishUpgrade gives the ledger this binary's format, unless a node runs an older build. It then returns that node's name.
 // It may be called again, by any number of nodes.
 func FinishUpgrade(ctx context.Context, kv KV) (outdated string, _ error) {
-	res, err := kv.Do(ctx, Txn{Then: []Op{Get(IdentityKey), Get(runKey), Get(directoryKey), GetPrefix(NodesPrefix), GetPrefix(buildsPrefix)}})
+	res, err := kv.Do(ctx, Txn{Then: []Op{
+		Get(IdentityKey), Get(runKey), Get(directoryKey), GetPrefix(NodesPrefix), GetPrefix(buildsPrefix), Get(MembersKey),
+	}})
 	if err != nil {
 		return "", fmt.Errorf("read the nodes' builds: %w", err)
 	}
@@ -35,7 +38,7 @@ func FinishUpgrade(ctx context.Context, kv KV) (outdated string, _ error) {
 	if err != nil || identity.Format >= format.Version {
 		return "", err
 	}
-	if outdated, err = firstOutdated(res.Ops[3].Entries, res.Ops[4].Entries); outdated != "" || err != nil {
+	if outdated, err = firstOutdated(res.Ops[3].Entries, res.Ops[4].Entries, res.Ops[5].Entry()); outdated != "" || err != nil {
 		return outdated, err
 	}
 	steps, err := upgradeDirectory(directory)
@@ -57,7 +60,13 @@ func FinishUpgrade(ctx context.Context, kv KV) (outdated string, _ error) {
 	return "", nil
 }
 
-func firstOutdated(nodes, builds []Entry) (string, error) {
+// firstOutdated returns a node that may run an older build. After a recovery, so may each store and member that has yet to register.
+func firstOutdated(nodes, builds []Entry, memberList Entry) (string, error) {
+	members, err := Decode[Members](memberList)
+	if err != nil {
+		return "", err
+	}
+	unregistered := members.Addrs
 	upgradedRuns := map[string]uint64{}
 	for _, e := range builds {
 		if version, _ := strconv.Atoi(string(e.Value)); version >= format.Version {
@@ -65,9 +74,14 @@ func firstOutdated(nodes, builds []Entry) (string, error) {
 		}
 	}
 	for _, e := range nodes {
-		if n, err := DecodeNode(e); err != nil || n.Run > upgradedRuns[BuildKey(n.Name)] {
+		n, err := DecodeNode(e)
+		if err != nil || n.Run == 0 || n.Run > upgradedRuns[BuildKey(n.Name)] {
 			return n.Name, err
 		}
+		unregistered = slices.DeleteFunc(unregistered, func(addr string) bool { return addr == n.Addr })
+	}
+	if len(unregistered) > 0 {
+		return unregistered[0], nil
 	}
 	return "", nil
 }

@@ -85,3 +85,19 @@ func TestADirectoryKeepsItsRegistrarsThroughARollingUpgrade(t *testing.T) {
 		t.Errorf("after an old node's last write and the upgrade, the directory is %+v (%v)", d, err)
 	}
 }
+
+func TestAfterARecoveryTheFormatWaitsForTheNodesThatHaveYetToRegister(t *testing.T) {
+	kv := memory.New()
+	write(t, kv, ledger.PutIdentity(rolling), ledger.PutJSON(ledger.MembersKey, ledger.Members{Addrs: []string{"a:1", "b:1"}}))
+	must(t, ledger.ListStore(t.Context(), kv, "store", "store:1"))
+	start := func(name string, role ledger.Role) {
+		_, err := ledger.Register(t.Context(), kv, ledger.Node{Name: name, Role: role, Addr: name + ":1"})
+		must(t, err)
+	}
+	start("a", ledger.Control)
+	expectUpgrade(t, kv, "store", format.Rolling)
+	start("store", ledger.Store)
+	expectUpgrade(t, kv, "b:1", format.Rolling)
+	start("b", ledger.Control)
+	expectUpgrade(t, kv, "", format.Version)
+}

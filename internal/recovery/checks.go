@@ -55,7 +55,7 @@ func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
 		return ledger.Identity{}, errOutvoted
 	}
 	refusing = slices.Compact(slices.Sorted(slices.Values(refusing)))
-	next := ledger.Identity{Format: format.Version}
+	var next ledger.Identity
 	ledgerFlawed := r.remains.Disputed || r.remains.Lacking || len(r.remains.Unrecovered) > 0
 	switch {
 	case r.readsReplica() && !r.force && !r.dryRun:
@@ -90,7 +90,11 @@ func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
 	for _, seen := range append(slices.Clip(r.superblocks), ledger.Superblock{Identity: current}) {
 		if seen.Cell == next.Cell {
 			next.RecoveryGeneration = max(next.RecoveryGeneration, seen.RecoveryGeneration)
+			next.Format = max(next.Format, seen.Format)
 		}
+	}
+	if next.Format < format.Rolling { // Any later format is raised by the control nodes, once no older node is left.
+		next.Format = format.Version
 	}
 	// A backup knows nothing of later recoveries, whose generations other nodes and cells may have seen. The time sets this one above those.
 	next.RecoveryGeneration = max(next.RecoveryGeneration+1, uint64(max(time.Now().Unix(), 0)))
