@@ -28,8 +28,8 @@ const (
 	newestAudited = 2
 	// oldAudited is how many of all the pack ranges are listed in their turn, and shortAudited how many of those that were short.
 	oldAudited, shortAudited = 2, 16
-	// firstAudited is how many more are listed in a store's first audit, for which its readiness waits.
-	firstAudited = 256
+	// firstPassAudited is how many more each audit lists, until the store has listed every pack range once.
+	firstPassAudited = 1024
 	// offDutyAuditEvery is how often a store audits although another is on duty, whose audits may be failing.
 	offDutyAuditEvery = 30 * time.Second
 	// maxShort bounds the pack ranges that the ledger lists as short.
@@ -54,7 +54,9 @@ type bucketAuditor struct {
 
 	audited time.Time         // when the last audit ended
 	reached map[uint64]uint64 // each writer's Reach at the last audit that was finished; nil before the first
-	turn    pack.Range        // the next of the old pack ranges
+	// unlisted counts each writer's first packs, to which this store has yet to come; nil before the first audit.
+	unlisted map[uint64]uint64
+	turn     pack.Range // the next of the old pack ranges
 }
 
 var errUnaudited = errors.New("this store has yet to check whether the bucket lacks any packs")
@@ -109,8 +111,11 @@ func (a *bucketAuditor) audit(ctx context.Context) error {
 	if err != nil {
 		err = fmt.Errorf("this store cannot check whether the bucket lacks any packs: %w", err)
 	}
-	a.audited = time.Now()
-	a.unaudited.Store(&err)
+	if a.audited = time.Now(); err == nil && len(a.unlisted) > 0 {
+		a.unaudited.Store(&errUnaudited)
+	} else {
+		a.unaudited.Store(&err)
+	}
 	return err
 }
 
@@ -149,17 +154,30 @@ func (a *bucketAuditor) auditDue(ctx context.Context) error {
 		due[packRange] = true
 		a.inTurn(packRange)
 	}
-	if resume := a.turn; a.reached == nil {
-		for range firstAudited {
-			due[a.takeTurn(writers)] = true
-		}
-		a.turn = resume
+	unlisted := maps.Clone(a.unlisted)
+	if unlisted == nil {
+		unlisted = maps.Clone(reached)
 	}
+	takeUnlisted(unlisted, due)
 	if err := a.check(ctx, slices.Collect(maps.Keys(due)), short); err != nil {
 		return err
 	}
-	a.reached = reached
+	a.reached, a.unlisted = reached, unlisted
 	return nil
+}
+
+// takeUnlisted moves up to firstPassAudited pack ranges from unlisted to due.
+func takeUnlisted(unlisted map[uint64]uint64, due map[pack.Range]bool) {
+	taken := 0
+	for writer, count := range unlisted {
+		for ; count > 0 && taken < firstPassAudited; taken++ {
+			packRange := pack.RangeOf(feed.PackID{Writer: writer, Seq: count - 1})
+			due[packRange], count = true, packRange.First
+		}
+		if unlisted[writer] = count; count == 0 {
+			delete(unlisted, writer)
+		}
+	}
 }
 
 // someOf draws shortAudited of the pack ranges that were short.

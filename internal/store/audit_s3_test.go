@@ -292,3 +292,47 @@ func TestAStoreOnS3IsWholeOnlyAfterAnAuditOfItsOwn(t *testing.T) {
 	c.check(a.auditing(offDuty)(t.Context()))
 	expect("10")
 }
+
+func TestAStoreOnS3IsNotWholeBeforeItHasListedEveryPackRange(t *testing.T) {
+	const writers = firstPassAudited + 100
+	c := newS3Cell(t)
+	for writer := range uint64(writers) {
+		c.commit(writer, 0, 1, "room")
+	}
+	c.settle()
+	a := c.auditor()
+	for audits := 0; a.unready() != nil; audits++ {
+		if audits == 2 {
+			t.Fatalf("the store stays unready: %v", a.unready())
+		}
+		c.check(a.audit(t.Context()))
+		c.check(a.report(t.Context()))
+	}
+	if listed := c.Requests["LIST"]; listed < writers {
+		t.Errorf("the store is whole after %d listings of %d pack ranges", listed, writers)
+	}
+}
+
+// The cell has gone on from a replica, and the objects of the real bucket are copied to that later.
+func TestPacksThatTurnUpInABucketAfterARecoveryAskForAnother(t *testing.T) {
+	for name, id := range map[string]feed.PackID{
+		"in a gap": {Writer: 1, Seq: 1}, "after the last": {Writer: 1, Seq: 3}, "of another writer": {Writer: 2, Seq: 2000},
+	} {
+		c, ctx := newS3Cell(t), t.Context()
+		c.commit(1, 0, 1, "room")
+		c.commit(1, 2, 3, "room")
+		c.check(c.s3.NoteAbsent(ctx, pack.Range{Writer: 1}, []ledger.Span{{From: 1, To: 2}}))
+		c.check(ledger.CloseWriter(ctx, c.kv, ledger.Writer{ID: 1, Settled: 3}))
+		check := c.janitor("store").newRecoveryCheck("store")
+		if c.check(check.checkRecovery(ctx)); check.unrecovered.Load() != nil {
+			t.Fatalf("%s: a recovery is wanted too early: %v", name, *check.unrecovered.Load())
+		}
+		b := pack.NewBuilder(id)
+		b.Add(pack.Label{Kind: pack.Checkpoint, Room: "later", Part: 100}, []byte("a head"))
+		c.check(c.s3.Write(ctx, b.Finish()))
+		c.check(check.checkRecovery(ctx))
+		if remains, err := ledger.ReadRemains(ctx, c.kv); check.unrecovered.Load() == nil || len(remains.Unrecovered) == 0 {
+			t.Errorf("%s: the store asks for no recovery, or the ledger would allow none (%v)", name, err)
+		}
+	}
+}

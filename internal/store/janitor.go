@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -20,6 +21,9 @@ import (
 // revisitAfter is how often a janitor starts over, for the packs that a paused
 // mixer sent after their time. S3 charges for each request, so it is seldom.
 const revisitAfter = time.Hour
+
+// recoveryCheckEvery is the least time between two searches of a bucket for packs that a recovery did not find.
+const recoveryCheckEvery = 10 * time.Second
 
 // A janitor is a store in a cell whose packs are in S3, which keeps copies and
 // finds rot by itself. What is left is to settle, collect, erase and audit, and no feed
@@ -59,18 +63,28 @@ func janitorDuties(n *node.Node, cfg Config) (duties, error) {
 	tidy := func(ctx context.Context) error { return errors.Join(j.collect(ctx), settler.settle(ctx)) }
 	// A bucket that has gone back may also hold what was erased, and so may packs that return to it.
 	auditor := newBucketAuditor(n.Ledger, s3, n.Log, newWantingGauge(n.Metrics), func() { j.distrusted.Store(true) })
-	n.Unready, auditor.inTurn = auditor.unready, j.revisit
+	recovered := j.newRecoveryCheck(n.Name)
+	n.Unready, auditor.inTurn = func() error { return cmp.Or(auditor.unready(), recovered.needsRecovery()) }, j.revisit
+	chores := []chore{
+		tidy, j.eraser.erase,
+		auditor.report, auditor.auditing(chore(auditor.audit).onDuty(n.Name, n.Mirror, bucketAuditEvery)),
+		chore(auditor.baseline).onDuty(n.Name, n.Mirror, baselineEvery),
+	}
+	if n.Superblock().RecoveryGeneration > 1 { // Unlike a disk, a bucket gains packs while its stores run.
+		chores = append(chores, chore(recovered.checkRecovery).sparingly(recoveryCheckEvery))
+	}
 	return duties{
-		chores: []chore{
-			tidy, j.eraser.erase,
-			auditor.report, auditor.auditing(chore(auditor.audit).onDuty(n.Name, n.Mirror, bucketAuditEvery)),
-			chore(auditor.baseline).onDuty(n.Name, n.Mirror, baselineEvery),
-		},
-		bucket: s3, catalog: j.eraser.catalog,
+		chores: chores, bucket: s3, catalog: j.eraser.catalog,
 		report: func() heartbeat.Report { return heartbeat.Report{} },
 		drain:  func(context.Context) {},
 		finish: func(context.Context) {},
 	}, nil
+}
+
+func (j *janitor) newRecoveryCheck(name string) *recoveryCheck {
+	return &recoveryCheck{
+		storeName: name, medium: "the bucket", ledger: j.kv, catalog: j.eraser.catalog, logger: j.eraser.log, packs: j.inBucket,
+	}
 }
 
 func (j *janitor) visit(writer uint64) *visit {

@@ -100,8 +100,8 @@ func (s *store) unready() error {
 	if failure := s.writeFailure.Load(); failure != nil {
 		return fmt.Errorf("the disk has failed its latest write: %w", *failure)
 	}
-	if why := s.unrecovered.Load(); why != nil {
-		return *why
+	if err := s.needsRecovery(); err != nil {
+		return err
 	}
 	if !s.caughtUp.Load() {
 		return errors.New("this store has yet to check or copy packs that belong on it; kiteline_store_wanting_packs counts them")

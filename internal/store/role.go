@@ -139,9 +139,34 @@ func diskDuties(ctx context.Context, n *node.Node, cfg Config) (duties, error) {
 	chores = append(chores, chore(auditor.forgetVoids).every(forgetEvery))
 	s.eraser.publish(n.Metrics)
 	if n.Superblock().RecoveryGeneration > 1 {
-		chores = append(chores, s.checkRecovery)
+		chores = append(chores, chore(s.checkRecovery).untilDone())
 	}
 	return duties{chores, s.peers, s.eraser.catalog, s.report, s.drain, auditor.finish}, nil
+}
+
+// untilDone returns a chore that runs c until that has succeeded once.
+func (c chore) untilDone() chore {
+	done := false
+	return func(ctx context.Context) (err error) {
+		if !done {
+			err = c(ctx)
+			done = err == nil
+		}
+		return err
+	}
+}
+
+// sparingly returns a chore that runs c for at most a hundredth of the time, and rests for at least a period after each success.
+func (c chore) sparingly(period time.Duration) chore {
+	var next time.Time
+	return func(ctx context.Context) (err error) {
+		if began := time.Now(); began.After(next) {
+			if err = c(ctx); err == nil {
+				next = time.Now().Add(max(period, 100*time.Since(began)))
+			}
+		}
+		return err
+	}
 }
 
 func (c chore) repeat(ctx context.Context, n *node.Node) {

@@ -37,7 +37,7 @@ type store struct {
 	covers       atomic.Pointer[[]string] // See heartbeat.Report.
 	writeFailure atomic.Pointer[error]    // Why the disk failed the latest pack, unless it was only full.
 	caughtUp     atomic.Bool              // The last audit found or copied every pack that belongs here and that any store has.
-	unrecovered  atomic.Pointer[error]    // What the disk holds, and a rebuilt ledger lacks.
+	recoveryCheck
 
 	name   string
 	log    *slog.Logger
@@ -57,9 +57,7 @@ type store struct {
 	gauge     gauge
 	timed     bool // the disk's speed has been measured
 	metrics   metrics
-	// recoveryChecked says that the disk has been compared with a rebuilt ledger.
-	recoveryChecked bool
-	warnings        rate.Sometimes
+	warnings  rate.Sometimes
 }
 
 // open returns a store that answers its peers.
@@ -75,6 +73,9 @@ func open(ctx context.Context, n *node.Node, kv ledger.KV, cfg Config) (*store, 
 	}
 	s.generation = s.peers.RecoveryGeneration()
 	s.eraser = newEraser(kv, catalog.New(s.peers.Read), &onDisk{store: s}, cfg.limit(diskLimits), s.generation, n.Log)
+	s.recoveryCheck = recoveryCheck{
+		storeName: n.Name, medium: "this disk", ledger: kv, catalog: s.eraser.catalog, logger: n.Log, packs: &onDisk{store: s},
+	}
 	if err := s.diskState.take(d); err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"path"
 	"slices"
 
@@ -150,4 +151,20 @@ func (s *S3) noted(ctx context.Context, packRange pack.Range, infix string) (all
 		all = append(all, spans...)
 	}
 	return all, ctx.Err()
+}
+
+// Unexpected returns the packs that the bucket holds of a closed writer, although they follow its last or are recorded as absent.
+func (s *S3) Unexpected(ctx context.Context, w ledger.Writer) (ids []feed.PackID, _ error) {
+	seqs, err := s.List(ctx, w.ID, w.Settled, math.MaxUint64)
+	for packRange := (pack.Range{Writer: w.ID}); packRange.First < w.Settled && err == nil; packRange.First += pack.RangeSize {
+		var held []uint64
+		if w.Missing, err = s.noted(ctx, packRange, ""); len(w.Missing) > 0 {
+			held, err = s.List(ctx, w.ID, packRange.First, min(packRange.First+pack.RangeSize, w.Settled))
+		}
+		seqs = append(seqs, slices.DeleteFunc(held, func(seq uint64) bool { return !w.Misses(seq) })...)
+	}
+	for _, seq := range seqs {
+		ids = append(ids, feed.PackID{Writer: w.ID, Seq: seq})
+	}
+	return ids, err
 }
