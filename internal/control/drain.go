@@ -3,17 +3,20 @@ package control
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/dial"
-	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
 )
 
 // A drain is written in the record of one run, and no later run inherits it. Control cannot tell whether a silent node is that
 // run or a process that has yet to register. So a drain is answered with 200 only once the run has confirmed it, and otherwise with 202.
+
+// drainPatience is how long a drain waits for a silent node to confirm it, or for a starting process to register.
+// It is within requestTimeout.
+const drainPatience = 3 * time.Second
 
 type drainInput struct {
 	NamedNode
@@ -30,38 +33,70 @@ type drainOutput struct {
 // drain marks a node's latest run, and leaves the rest to it and to the planner. One that
 // is down is marked too, since it may only be silent for a moment.
 func (s *server) drain(ctx context.Context, in *drainInput) (*drainOutput, error) {
-	n, refusal := s.markDrained(ctx, in.Name, hashOf(in.key()))
+	n, drain, refusal := s.drainProcess(ctx, in.Name, hashOf(in.key()))
 	if refusal != nil {
 		return nil, reply(refusal)
 	}
-	out := &drainOutput{http.StatusAccepted, api.Drain{Run: n.Run}}
+	out := &drainOutput{http.StatusAccepted, api.Drain{Run: drain.Run, Confirmed: drain.Confirmed}}
 	out.Body.Node = api.Node{Name: n.Name, Role: string(n.Role), Zone: n.Zone, Site: n.Site, URL: n.URL, Version: n.Version}
 	for _, known := range s.admission.Nodes() {
 		if known.Name == n.Name {
 			out.Body.Node = known
 		}
 	}
-	switch out.Body.State = string(n.State); {
-	case !n.Drain: // The request was for a run that has ended.
-		out.Body.Run = n.LastDrain.Run
-	case s.awaitConfirmation(ctx, n):
-		out.Status, out.Body.Confirmed = http.StatusOK, true
+	if out.Body.State = string(n.State); drain.Confirmed {
+		out.Status = http.StatusOK
 	}
 	return out, nil
 }
 
-// markDrained returns the record of the named node, once that asks it to drain.
-// It marks nothing under a key that has marked an earlier run.
-func (s *server) markDrained(ctx context.Context, name string, key uint64) (ledger.Node, *api.Error) {
+// drainProcess marks the node's run, and waits for its confirmation. If another run registers instead, that process was starting
+// when the operator asked, so it is marked too. A copy of the request marks nothing, and waits for the same confirmation.
+func (s *server) drainProcess(ctx context.Context, name string, key uint64) (ledger.Node, ledger.DrainRequest, *api.Error) {
+	until := time.Now().Add(drainPatience)
+	n, first, refusal := s.markDrained(ctx, name, key, false)
+	if refusal != nil {
+		return n, ledger.DrainRequest{}, refusal
+	}
+	// A run that had confirmed an earlier drain, and has gone, does not answer for a process that may be starting.
+	asked := n
+	gone := n.DrainConfirmed && !node.Answers(ctx, s.peers, n)
+	for {
+		drain, _ := n.DrainOf(key)
+		doubtful := gone && drain.Run == asked.Run
+		switch {
+		case drain.Confirmed && !doubtful:
+			return n, drain, nil
+		case drain.Run != n.Run && first:
+			if n, _, refusal = s.markDrained(ctx, name, key, true); refusal != nil {
+				return n, drain, refusal
+			}
+		case time.Now().After(until) || !clock.Sleep(ctx, planInterval):
+			drain.Confirmed = drain.Confirmed && !node.Listens(ctx, n.Addr)
+			return n, drain, nil
+		default:
+			if now, _ := s.mirror.Node(name); now.Rev > n.Rev {
+				n = now
+			}
+		}
+	}
+}
+
+// markDrained asks the named node's run to drain, and returns its record.
+// Unless told to mark again, it leaves a key that is on record alone.
+func (s *server) markDrained(ctx context.Context, name string, key uint64, again bool) (_ ledger.Node, marked bool, _ *api.Error) {
 	c, refusal := s.readNodes(ctx, ifMember(name))
 	n, ok := c.named(name)
-	switch {
-	case refusal != nil || n.Drain || n.LastDrain.Key == key:
-		return n, refusal
+	switch _, repeated := n.DrainOf(key); {
+	case refusal != nil || repeated && !again:
+		return n, false, refusal
 	case !ok:
-		return n, refuse(api.NotFound, "there is no node %q; GET /v1/nodes lists them", name)
+		return n, false, refuse(api.NotFound, "there is no node %q; GET /v1/nodes lists them", name)
 	}
-	n.LastDrain = ledger.DrainRequest{Key: key, Run: n.Run}
+	if n.NoteDrain(key); n.Drain {
+		note := ledger.SetState(n, n.State)
+		return n, true, s.commit(ctx, c, note.If, note.Then...)
+	}
 	if n.Drain = true; n.State != ledger.Down {
 		n.State = ledger.Draining
 	}
@@ -72,32 +107,5 @@ func (s *server) markDrained(ctx context.Context, name string, key uint64) (ledg
 	if refusal == nil {
 		refusal = s.commit(ctx, c, mark.If, mark.Then...)
 	}
-	return n, refusal
-}
-
-// awaitConfirmation reports whether the run of a drained record confirms that within a moment. An earlier
-// confirmation counts unless another process, which the operator may mean, has since opened the node's port.
-func (s *server) awaitConfirmation(ctx context.Context, n ledger.Node) bool {
-	if n.DrainConfirmed {
-		return node.Answers(ctx, s.peers, n) || !listens(ctx, n.Addr)
-	}
-	ctx, cancel := context.WithTimeout(ctx, ledger.MaxElection)
-	defer cancel()
-	for clock.Sleep(ctx, planInterval) {
-		if now, _ := s.mirror.Node(n.Name); now.Run == n.Run && now.DrainConfirmed {
-			return true
-		}
-	}
-	return false
-}
-
-// listens reports whether a process, even a paused one, has the port at addr.
-func listens(ctx context.Context, addr string) bool {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), fetch.PeerTimeout)
-	defer cancel()
-	conn, err := dial.Context(ctx, "tcp", addr)
-	if err == nil {
-		conn.Close()
-	}
-	return err == nil
+	return n, true, refusal
 }

@@ -71,6 +71,8 @@ type Node struct {
 	DrainConfirmed bool `json:"drain_confirmed,omitempty"`
 	// LastDrain is the latest request that marked any run of this node. Later runs keep it, so that a late copy cannot drain them.
 	LastDrain DrainRequest `json:"last_drain,omitzero"`
+	// EarlierDrains are up to keptDrains before that, the oldest first.
+	EarlierDrains []DrainRequest `json:"earlier_drains,omitempty"`
 	// Disposable says that the record is to be removed once the node has left. See placement.ForgetAfter.
 	Disposable bool `json:"disposable,omitempty"`
 	// Rev is the revision of the record, to compare when changing it.
@@ -89,6 +91,40 @@ func (n *Node) FarSite() string {
 type DrainRequest struct {
 	Key uint64 `json:"key"`
 	Run uint64 `json:"run"`
+	// Confirmed says that the run had confirmed its drain when the next one registered.
+	Confirmed bool `json:"confirmed,omitempty"`
+}
+
+// keptDrains bounds a node's record, which every node mirrors.
+const keptDrains = 16
+
+// DrainOf returns the drain that was asked for under a key, if the record has it.
+func (n *Node) DrainOf(key uint64) (_ DrainRequest, found bool) {
+	for _, d := range append(slices.Clip(n.EarlierDrains), n.LastDrain) {
+		if d.Key == key {
+			d.Confirmed = d.Confirmed || d.Run == n.Run && n.DrainConfirmed
+			return d, true
+		}
+	}
+	return DrainRequest{}, false
+}
+
+// NoteDrain records that a drain under a key is for this run.
+func (n *Node) NoteDrain(key uint64) {
+	earlier := slices.DeleteFunc(append(slices.Clone(n.EarlierDrains), n.LastDrain), func(d DrainRequest) bool {
+		return d.Key == key || d == DrainRequest{}
+	})
+	n.EarlierDrains, n.LastDrain = earlier[max(0, len(earlier)-keptDrains):], DrainRequest{Key: key, Run: n.Run}
+}
+
+// inheritDrains gives the record of a new run the drains of the earlier ones.
+func (n *Node) inheritDrains(earlier Node) {
+	n.LastDrain, _ = earlier.DrainOf(earlier.LastDrain.Key)
+	n.EarlierDrains = nil
+	for _, d := range earlier.EarlierDrains {
+		d, _ = earlier.DrainOf(d.Key)
+		n.EarlierDrains = append(n.EarlierDrains, d)
+	}
 }
 
 // DecodeNode returns the node that an entry under [NodesPrefix] holds.
@@ -128,7 +164,8 @@ func Register(ctx context.Context, kv KV, n Node, guards ...func(earlier Node) e
 	if err != nil {
 		return Node{}, fmt.Errorf("register %s: %w", n.Name, err)
 	}
-	n.Run, n.State, n.LastDrain = uint64(res.Rev), Up, earlier.LastDrain
+	n.Run, n.State = uint64(res.Rev), Up
+	n.inheritDrains(earlier)
 	// The compare keeps a try that timed out from landing after a later one.
 	res, err = kv.Do(ctx, Txn{
 		If:   []Compare{Unchanged(NodeKey(n.Name), entry.Rev)},

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"kiteline.dev/kiteline/internal/dial"
 	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/ledger"
 )
@@ -25,19 +26,31 @@ func (n *Node) mayReplace(ctx context.Context, earlier ledger.Node) error {
 	case otherDisk && n.Disk.HoldsPacks:
 		return fmt.Errorf("%w: %s is the store at %s, which has another disk; choose another --name to add these packs to the cell, "+
 			"or use an empty folder to replace that store", ledger.ErrNameTaken, n.Name, earlier.Addr)
-	case n.namesakeRunsAt(ctx, earlier.Addr):
+	}
+	switch other, answered := n.whoRunsAt(ctx, earlier.Addr); {
+	case other.Name == n.Name && other.Role == n.Role && other.Process != n.process,
+		!answered && n.Role == ledger.Store && earlier.Disk != n.Disk.ID && Listens(ctx, earlier.Addr): // It may be paused.
 		return fmt.Errorf("%w: %s is running at %s; choose another --name, or stop that node first", ledger.ErrNameTaken, n.Name, earlier.Addr)
 	}
 	return nil
 }
 
-// namesakeRunsAt reports whether another process with this node's name and role answers at a mesh address, even one that is still joining.
-func (n *Node) namesakeRunsAt(ctx context.Context, addr string) bool {
+// whoRunsAt returns the superblock of the node that answers at a mesh address, even one that is still joining.
+func (n *Node) whoRunsAt(ctx context.Context, addr string) (other servedSuperblock, answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, fetch.PeerTimeout)
 	defer cancel()
-	var other servedSuperblock
-	if body, err := fetch.Get(ctx, n.Mesh.HTTP, "https://"+addr+superblockRoute); err != nil || json.Unmarshal(body, &other) != nil {
-		return false
+	body, err := fetch.Get(ctx, n.Mesh.HTTP, "https://"+addr+superblockRoute)
+	answered = err == nil && json.Unmarshal(body, &other) == nil
+	return other, answered
+}
+
+// Listens reports whether a process, even a paused one, has the port at addr.
+func Listens(ctx context.Context, addr string) bool {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), fetch.PeerTimeout)
+	defer cancel()
+	conn, err := dial.Context(ctx, "tcp", addr)
+	if err == nil {
+		conn.Close()
 	}
-	return other.Name == n.Name && other.Role == n.Role && other.Process != n.process
+	return err == nil
 }

@@ -35,6 +35,11 @@ func TestANodeThatWouldDisplaceAStoreIsRefused(t *testing.T) {
 	running, stranger := start("s", ledger.Store, own), start("stranger", ledger.Store, empty)
 	swapped := start("s", ledger.Store, other)
 	_, port, _ := net.SplitHostPort(running.Addr())
+	paused, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer paused.Close()
 	for _, c := range []struct {
 		what     string
 		listedAt string
@@ -43,6 +48,7 @@ func TestANodeThatWouldDisplaceAStoreIsRefused(t *testing.T) {
 	}{
 		{"an edge, while the store is down", stranger.Addr(), start("s", ledger.Edge, Disk{}), ledger.ErrNameTaken},
 		{"an empty store, while the store runs", running.Addr(), start("s", ledger.Store, empty), ledger.ErrNameTaken},
+		{"an empty store, while the store is paused", paused.Addr().String(), start("s", ledger.Store, empty), ledger.ErrNameTaken},
 		{"a copy of its disk, while the store runs", running.Addr(), start("s", ledger.Store, own), ledger.ErrNameTaken},
 		{"another store's disk, while the store is down", stranger.Addr(), swapped, ledger.ErrNameTaken},
 		{"a replacement on an empty disk", stranger.Addr(), start("s", ledger.Store, empty), nil},

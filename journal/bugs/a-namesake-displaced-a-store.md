@@ -13,8 +13,8 @@
 - A store, relay or control node is refused while another process of its name answers at the listed address. A backup has its original's id, so the id alone is not enough.
 - `recover` refuses two stores of one name.
 
-**Options.** Refusing every other disk would end the replacement of a dead store by an empty one, which the runbooks use. So an empty store can still replace one that is paused or cut off; it refills, and writes need two copies throughout. Asking for the earlier *run* misses a store that is restarting after a recovery, so the check asks for its superblock. Mixers and edges keep nothing that others read, and their newest run still wins.
+**Options.** Refusing every other disk would end the replacement of a dead store by an empty one, which the runbooks use. A paused store still has its port, and is not replaced. One that is cut off looks like a dead machine, so an empty store can replace it; it refills, and writes need two copies throughout. Asking for the earlier *run* misses a store that is restarting after a recovery, so the check asks for its superblock. Mixers and edges keep nothing that others read, and their newest run still wins.
 
 **Cost.** One more read of the ledger at each start, and one request to the old address after a move. A name needs `node remove` before it changes its role. The record's new field is optional.
 
-**Tests.** `TestANodeThatWouldDisplaceAStoreIsRefused` in internal/node.
+**Tests.** `TestANodeThatWouldDisplaceAStoreIsRefused` in internal/node, and `TestOneStoreUnderTwoSpellingsIsNotCountedTwice`.
