@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -26,9 +27,16 @@ func (b *memoryBucket) replicate(t *testing.T, prefix string) *memoryBucket {
 }
 
 // alias returns the URL of the very same bucket at another host.
-func (b *memoryBucket) alias(t *testing.T) string {
+func (b *memoryBucket) alias(t *testing.T, forbiddenMethods ...string) string {
 	u := must(url.Parse(b.URL))
-	proxy := httptest.NewServer(httputil.NewSingleHostReverseProxy(&url.URL{Scheme: u.Scheme, Host: u.Host}))
+	forward := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: u.Scheme, Host: u.Host})
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if slices.Contains(forbiddenMethods, r.Method) {
+			w.WriteHeader(http.StatusForbidden)
+		} else {
+			forward.ServeHTTP(w, r)
+		}
+	}))
 	t.Cleanup(proxy.Close)
 	return proxy.URL + u.Path
 }
@@ -185,4 +193,16 @@ func TestAFailoverOfTheBucketsHostIsNoticed(t *testing.T) {
 	t.Log("The loss is accepted, so a cold start passes the bucket.")
 	restartOnBucket(s3.URL, c.nodes...)
 	awaitReady(c.nodes...)
+}
+
+//e2e:cores 2
+func TestAnEdgeThatMayOnlyGetJoinsThroughAnotherHostButNotOnAReplica(t *testing.T) {
+	c, s3 := startOnS3(t)
+	id, announced := c.recordShow(2)
+	edge := c.node("edge-0")
+	restartOnBucket(s3.replicate(t, "").alias(t, http.MethodPut, http.MethodDelete), edge)
+	edge.awaitUnready("what is written there is not in the cell's bucket")
+	restartOnBucket(s3.alias(t, http.MethodPut, http.MethodDelete), edge)
+	awaitReady(edge)
+	c.wantServed(id, announced)
 }

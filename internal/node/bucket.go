@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -75,7 +76,13 @@ func (c *bucketCheck) check(ctx context.Context) error {
 	case err != nil || slices.Contains(hosts, c.BucketHost()):
 		return err
 	case len(hosts) > 0:
-		if err := c.probe(ctx); err != nil {
+		err := c.probe(ctx)
+		if errors.Is(err, errProbeUnwritten) && c.Role == ledger.Edge {
+			if err = c.readProbe(ctx); err == nil {
+				return nil // That shows nothing of where writes go, so the host is not listed for others.
+			}
+		}
+		if err != nil {
 			return &ledger.Unverified{Why: fmt.Sprintf("%s may be a replica, since %v; %s", c.S3, err, hosts.Advice()), Disputed: c.missed}
 		}
 	case c.Role != ledger.Control:
@@ -119,7 +126,7 @@ func (c *bucketCheck) probe(ctx context.Context) error {
 	peers := union(c.Join, addrsOf(reachable(slices.DeleteFunc(nodes, func(peer ledger.Node) bool { return peer.Role == ledger.Relay }))))
 	probe := ledger.Superblock{Identity: c.Superblock().Identity, Name: rand.Text()}
 	if err := c.bucket.SaveSuperblock(ctx, probeOwner(c.Name), probe); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errProbeUnwritten, err)
 	}
 	var found probeReply
 	body, err := fetch.Get(ctx, c.Mesh.HTTP, "https://"+peers[mathrand.IntN(len(peers))]+probeRoute+url.PathEscape(c.Name))
@@ -130,6 +137,22 @@ func (c *bucketCheck) probe(ctx context.Context) error {
 		return ErrProbeMissed
 	}
 	return nil
+}
+
+var errProbeUnwritten = errors.New("no probe can be written there")
+
+// readProbe is probe for an edge, which may have only the right to get. A control node that has the cell's bucket writes, and this reads.
+func (c *bucketCheck) readProbe(ctx context.Context) error {
+	controls, err := ledger.Nodes(ctx, c.Ledger, ledger.Control)
+	if controls = reachable(controls); len(controls) == 0 {
+		return cmp.Or(err, errors.New("no control node is up to write a probe"))
+	}
+	host, failure := ProbeHost(ctx, c.Mesh.HTTP, controls[mathrand.IntN(len(controls))].Addr, c.bucket, c.Name)
+	if hosts, err := ledger.ReadBucketHosts(ctx, c.Ledger); !slices.Contains(hosts, host) {
+		return cmp.Or(err, failure, errors.New("the probe is of a control node that is not known to have the cell's bucket"))
+	}
+	c.missed = errors.Is(failure, ErrProbeMissed)
+	return failure
 }
 
 // A probeReply has the identity of the reader's ledger too, since a recovery may have given the cell another bucket.
