@@ -17,7 +17,6 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -514,7 +513,6 @@ func TestNoMoveThatCanWaitTakesARoomFromARelayThatASpeakerDependsOn(t *testing.T
 }
 
 func TestADrainDoesNotWaitForAnotherRelaysEncoder(t *testing.T) {
-	bug := knownbug.Expect(t, "A relay's drain can wait for another relay's encoder")
 	w := NewWorld(t, Config{}, 3, 1)
 	ids := w.Open(6, api.NewRoom{Engine: room.Synthetic, Speakers: 2, Relay: "relay-0"})
 	shelter(w, "relay-0")
@@ -524,7 +522,7 @@ func TestADrainDoesNotWaitForAnotherRelaysEncoder(t *testing.T) {
 	}
 	for _, id := range ids {
 		if r, _ := w.Mirror.Room(id); r.Placement.Relay.Node != "relay-2" || r.Placement.Standby.Node != "relay-0" {
-			bug.Errorf("room %s is on %s", id, ByPair(r.Placement))
+			t.Errorf("room %s is on %s", id, ByPair(r.Placement))
 		}
 	}
 }

@@ -86,7 +86,10 @@ func (s *sweep) reconcile(r *cell.Room) bool {
 	case !s.settled(r, room.MoveTime):
 	// The speakers are still following the last move.
 	case standby.State == ledger.Draining && isSoleRelay(standby, r):
-		// Replacing the standby would take a speaker off the air.
+		// Replacing the standby would take a speaker off the air. But it can stand in for a draining primary while that is replaced.
+		if primary.State == ledger.Draining && !isSoleRelay(primary, r) && bestStandby(c, r) != nil {
+			return s.swapRelays(r, standby) || mixerMoved
+		}
 	case standby.State == ledger.Draining:
 		if target := bestStandby(c, r); target != nil {
 			return s.moveStandby(r, target) || mixerMoved
