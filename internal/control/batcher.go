@@ -227,7 +227,8 @@ func usedUp(id room.ID) *api.Error {
 
 func (u *update) open(ask api.NewRoom, epoch ledger.KeyEpoch, searched *ledger.Catalog) (room.Placement, *api.Error) {
 	// Only a try that is still in time is given the tokens of a room that has ended.
-	if u.Retired || u.Deleted || u.Seats.Ended && u.now.Sub(u.Placement.Booking.At) > room.AnswerLife {
+	deleted := u.Deleted && !u.Seats.Rehearsal // A rehearsal is deleted by its very end.
+	if u.Retired || deleted || u.Seats.Ended && u.now.Sub(u.Placement.Booking.At) > room.AnswerLife {
 		return room.Placement{}, usedUp(u.ID)
 	}
 	seats, details := room.Open(ask.Host, ask.Metadata)

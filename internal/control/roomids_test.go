@@ -85,3 +85,15 @@ func TestAnOpeningsAnswerSaysThatItsRoomRehearses(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOpeningOfARehearsalGetsTheSameAnswerJustAfterItsEnd(t *testing.T) {
+	f, operator := newFront(t, Config{}), token.ForOperator(secret, time.Hour)
+	for range 2 {
+		res, body := f.raw("POST /v1/rooms", operator, "key", `{"engine": "synthetic", "rehearsal": true}`)
+		var r api.CreatedRoom
+		if json.Unmarshal([]byte(body), &r) != nil || res.StatusCode != http.StatusCreated {
+			t.Fatal(res.Status, body)
+		}
+		f.raw("DELETE /v1/rooms/"+string(r.ID), operator, "end", "")
+	}
+}
