@@ -87,8 +87,8 @@ func (s *sweep) reconcile(r *cell.Room) bool {
 	// The speakers are still following the last move.
 	case standby.State == ledger.Draining && isSoleRelay(standby, r):
 		// Replacing the standby would take a speaker off the air. But it can stand in for a draining primary while that is replaced.
-		if primary.State == ledger.Draining && !isSoleRelay(primary, r) && bestStandby(c, r) != nil {
-			return s.swapRelays(r, standby) || mixerMoved
+		if primary.State == ledger.Draining && !isSoleRelay(primary, r) && !standby.Health.Silent && !standby.Health.Impaired {
+			return s.swapRelays(r, bestStandby(c, r)) || mixerMoved
 		}
 	case standby.State == ledger.Draining:
 		if target := bestStandby(c, r); target != nil {
@@ -165,8 +165,9 @@ func (s *sweep) moveStandby(r *cell.Room, to *cell.Node) bool {
 	return true
 }
 
-func (s *sweep) swapRelays(r *cell.Room, standby *cell.Node) bool {
-	if !s.spend(standby) {
+// swapRelays has a room's relays change places, at the pace of the relay that is to carry the room in the end.
+func (s *sweep) swapRelays(r *cell.Room, heir *cell.Node) bool {
+	if !s.spend(heir) {
 		return false
 	}
 	r.Placement.Relay, r.Placement.Standby = r.Placement.Standby, r.Placement.Relay
