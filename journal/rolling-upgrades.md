@@ -52,8 +52,8 @@ With seed 12 the audit's own timers lagged by 31 ms, so it calls that run's time
 
 ## What failed, and wrong guesses
 
-- **The first commit that says format 6 is no place to start from.** In fa404fdb a new field moved the bytes of the catalog's pages, which the next commit, fcf089c3, put back. Today's build answers 404 for a recording that
-  fa404fdb has catalogued. Disks of fcf089c3 pass the test of stored data, but its messages changed later under the same wire number.
+- **The first commit that says format 6 is no place to start from.** In fa404fdb a new field moved the bytes of the catalog's pages, which the next commit, fcf089c3, put back. Later builds answered 404 for a recording that
+  fa404fdb had catalogued, [until they read both layouts](bugs/an-early-catalog-was-misread.md). Disks of fcf089c3 pass the test of stored data, but its messages changed later under the same wire number.
   In a rolling upgrade from it, the feed stopped once two stores were new, so such a cell must stop to upgrade. bb0b5e49 is where format 6 was whole and audited.
 - **A drill alone would have passed the old gaps.** `rolling` passed before any of the fixes above, with seed 11. It had no node go back then, and synthetic rooms have no ladder.
 - **The first `rolling-cameras` failed 14 checks,** with the same seed, before the fixes. It ran on a disk that others had stalled, and its viewers stalled by up to 2 s from the first drain on. The drill itself also ended a show before it was live,

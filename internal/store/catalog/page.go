@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
@@ -17,6 +18,17 @@ type savedPage [pageSlots]struct {
 
 var pageSize = binary.Size(savedPage{})
 
+// The first build of format 6 saved one more byte in each slot, before Ended. No root with a timeline has that size.
+var widePageSize = pageSize + pageSlots
+
+func narrowed(wide []byte) (data []byte) {
+	endedSize := binary.Size(clock.Time(0))
+	for row := range slices.Chunk(wide, widePageSize/pageSlots) {
+		data = slices.Concat(data, row[:len(row)-endedSize-1], row[len(row)-endedSize:])
+	}
+	return data
+}
+
 func (p *page) encode() []byte {
 	var saved savedPage
 	for i, s := range p {
@@ -29,6 +41,9 @@ func (p *page) encode() []byte {
 }
 
 func (p *page) decode(data []byte) error {
+	if len(data) == widePageSize {
+		data = narrowed(data)
+	}
 	var saved savedPage
 	_, err := binary.Decode(data, order, &saved)
 	for i, row := range saved {

@@ -62,7 +62,9 @@ func (s slot) onTimeline() slot {
 func (s slot) position() Position { return swapDigits(s.Key) }
 
 // HasTimeline reports whether a catalog needs no [Catalog.AddTimeline].
-func HasTimeline(root feed.Ref) bool { return int(root.Size) != pageSize }
+func HasTimeline(root feed.Ref) bool {
+	return int(root.Size) != pageSize && int(root.Size) != widePageSize
+}
 
 // trees is what follows the catalog's root page: the roots of the timeline and of the expiries.
 type trees struct {
