@@ -41,3 +41,19 @@ func TestABacklogOfTheLargestBundlesFitsItsPacksAndMovesTheOffsets(t *testing.T)
 		t.Error("the end did not move the offset")
 	}
 }
+
+// A part may have all the speech that it can carry, and a ladder of four renditions at 8 Mbit/s.
+func TestTheLargestPartsMakeNoPackThatTheStoresRefuse(t *testing.T) {
+	w, m := started(t)
+	part := m.next["red"]
+	for i, renditions := range []int{1900 << 10, 2400 << 10, 1900 << 10, 2400 << 10} {
+		part.Number, part.Anchor, part.Data = feed.Part(i), clock.Time(max(0, 1-i)), make([]byte, leftover.MaxPartBytes+renditions)
+		m.Add(part)
+	}
+	m.settle()
+	for id, data := range w.packs {
+		if len(data) > pack.MaxSize {
+			t.Errorf("pack %s has %d bytes", id, len(data))
+		}
+	}
+}

@@ -22,7 +22,7 @@ const (
 	// maxShare is the most parts of one room in a pack. Each commit folds as many out of
 	// the head, which therefore stays small while a backlog drains.
 	maxShare = 8
-	// packFull closes a pack early. A share ends at twice that, where one more part with all its tracks still fits the format.
+	// packFull closes a pack early. The rest is for a share's first part, and its later ones must fit in twice that.
 	packFull = pack.MaxSize / 4
 	// maxFlights bounds the packs under way. Beyond it parts wait in memory,
 	// and leave in fuller packs.
@@ -225,7 +225,8 @@ func (f *feedState) pack(b *pack.Builder) share {
 			s.page, f.pagePacked = b.Add(pack.Label{Room: f.bid.Room, Kind: pack.IndexPage}, page), true
 		}
 	}
-	for ; len(s.refs) < f.shareLimit() && f.packable() && b.Size() < 2*packFull; f.packed++ {
+	fits := func() bool { return len(s.refs) == 0 || b.Size()+len(f.parts[f.packed].Data) < 2*packFull }
+	for ; len(s.refs) < f.shareLimit() && f.packable() && fits(); f.packed++ {
 		part := &f.parts[f.packed]
 		if label := (pack.Label{Room: f.bid.Room, Kind: pack.Part, Part: part.Number}); part.Table == nil {
 			s.refs = append(s.refs, b.Add(label, part.Data))
