@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 
@@ -103,10 +104,13 @@ func writeSecret(path string, lines ...Secret) error {
 	for _, note := range comment.FindAll(before, -1) {
 		text = fmt.Appendf(text, "%s\n", bytes.TrimSpace(note))
 	}
+	if target, err := filepath.EvalSymlinks(path); err == nil { // Other nodes may read the file by its own name.
+		path = target
+	}
 	f, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err == nil {
 		_, err = f.Write(text)
-		err = errors.Join(err, f.Sync(), f.Close())
+		err = errors.Join(err, keepAccess(f, path), f.Sync(), f.Close())
 	}
 	if err == nil {
 		err = os.Rename(f.Name(), path)

@@ -140,3 +140,15 @@ func TestARotationKeepsTheFilesComments(t *testing.T) {
 		t.Errorf("it leaves %q, %v", text, err)
 	}
 }
+
+func TestARotationKeepsTheSecretsLinkAndMode(t *testing.T) {
+	file, link := filepath.Join(t.TempDir(), "secret"), filepath.Join(t.TempDir(), "link")
+	_, err := CreateSecret(file)
+	if err := errors.Join(err, os.Chmod(file, 0o400), os.Symlink(file, link), RotateSecret(link, "add")); err != nil {
+		t.Fatal(err)
+	}
+	secret, _ := ReadSecret(file)
+	if info, _ := os.Stat(link); len(secret.All()) != 2 || info.Mode().Perm() != 0o400 {
+		t.Errorf("the file has %d secrets, and the link leads to the mode %v", len(secret.All()), info.Mode())
+	}
+}
