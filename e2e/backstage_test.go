@@ -122,10 +122,12 @@ func TestARecoveryEndsARehearsalAndKeepsTheShowThatFollowedOne(t *testing.T) {
 	eventually(t, "the recovery", func() bool { _, err := c.recover(); return err == nil })
 	awaitReady(c.nodes...)
 	c.awaitEnded(show)
-	c.awaitEnded(unaired)
-	after, _ := c.segments(show)
-	if none, _ := c.segments(unaired); after < before || none > 0 {
-		t.Errorf("the show had %d segments and has %d, and the rehearsal has %d", before, after, none)
+	if after, _ := c.segments(show); after < before {
+		t.Errorf("the show had %d segments and has %d", before, after)
+	}
+	c.expectFeedStatus(unaired, http.StatusNotFound, "")
+	if listed := c.run("room recordings"); !strings.Contains(listed, string(show)) || strings.Contains(listed, string(unaired)) {
+		t.Errorf("of the show %s and the rehearsal %s, the recordings are: %s", show, unaired, listed)
 	}
 }
 
