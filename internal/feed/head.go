@@ -126,8 +126,8 @@ func (h *Head) End() clock.Time {
 }
 
 // Unaired reports whether the room has ended in its rehearsal, and so has no recording. Only a recovery makes such a head.
-// It must not delete the room instead, since stores that it did not read may show that the room went live.
-func (h *Head) Unaired() bool { return h.Ended && h.Rehearsal && h.Next == 0 }
+// It must not delete the room instead, since other stores, or late media from a relay, may yet show that the room went live.
+func (h *Head) Unaired() bool { return h.Ended && h.Rehearsal && h.Next == 0 && len(h.Addenda) == 0 }
 
 // BeforeFormat6 reports whether all of the feed's parts were saved by formats 1 to 5.
 func (h *Head) BeforeFormat6() bool { return h.Bytes == 0 }

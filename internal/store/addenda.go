@@ -187,7 +187,7 @@ func (in *intake) annex(ctx context.Context, id room.ID) (ledger.Annex, error) {
 	a, err := ledger.ReadAnnex(ctx, in.kv, id)
 	recorded := !a.Head.Deleted
 	if err == nil && a.Head.Rev == 0 {
-		a.Head.Head, recorded, err = in.catalog.Head(ctx, a.Catalog.Root, id)
+		a.Head.Head, recorded, err = in.catalog.AnyHead(ctx, a.Catalog.Root, id)
 	}
 	switch {
 	case err != nil || !recorded:

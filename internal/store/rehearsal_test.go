@@ -3,6 +3,7 @@ package store
 import (
 	"testing"
 
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/catalog"
@@ -51,4 +52,18 @@ func TestTheImagesOfARehearsalThatAnOlderBuildEndedAreErased(t *testing.T) {
 			t.Errorf("%s: the image is not erased", name)
 		}
 	}
+}
+
+// The ledger is lost after the room has gone live, and before any part is saved.
+func TestLateMediaIsSavedThoughARecoveryTookItsRoomForARehearsal(t *testing.T) {
+	s, ctx := newShow(t), t.Context()
+	joined := s.change(room.Join, guest, 1)
+	attested := s.read(10)
+	s.retire()
+	heads, err := ledger.Heads(ctx, s.kv, []room.ID{showID})
+	s.must(err)
+	heads[0].Head = feed.Head{Profile: feed.Thin, Ended: true, Rehearsal: true}
+	s.must(s.archiver(s.kv).move(ctx, []ledger.Feed{{Room: showID, Head: heads[0]}}))
+	s.must(s.handInWith(attested, sent('a', joined, 2)))
+	s.wantSaved("a")
 }

@@ -144,10 +144,16 @@ func (c *Catalog) Deleted(ctx context.Context, root feed.Ref, k Key) (bool, erro
 
 // Head returns a room's head, and whether the catalog has a recording of it.
 func (c *Catalog) Head(ctx context.Context, root feed.Ref, id room.ID) (feed.Head, bool, error) {
+	h, found, err := c.AnyHead(ctx, root, id)
+	return h, found && !h.Unaired(), err
+}
+
+// AnyHead is Head, but also finds a head that is [feed.Head.Unaired].
+func (c *Catalog) AnyHead(ctx context.Context, root feed.Ref, id room.ID) (feed.Head, bool, error) {
 	s, err := c.find(ctx, root, id)
 	if !s.recorded() {
 		return feed.Head{}, false, err
 	}
 	_, h, err := c.entry(ctx, s.Ref)
-	return h, !h.Unaired(), err
+	return h, true, err
 }
