@@ -156,7 +156,9 @@ func streamKeys(s *trial) error {
 	}), "the host is not told of a forbidden address: %s", added.body)
 	s.expect("untold", !bytes.Contains(append(added.body, list.body...), []byte(secret)), "an answer has a destination's key")
 
-	made := decode[struct{ URL, Key string }](s.insist(r.request(host, "POST", "/stream-keys", `{"speaker":2}`)))
+	makeKey := func(by int) response { return s.insist(r.request(by, "POST", "/stream-keys", `{"speaker":2}`)) }
+	s.claim("stream_key", "a host asks for another user's key", 403, makeKey(host).status)
+	made := decode[struct{ URL, Key string }](makeKey(operator))
 	seats := func(key string) bool {
 		before := castOf(s.insist(r.request(host, "GET", "", ""))).version
 		ctx, cancel := context.WithTimeout(s.ctx, patience)
