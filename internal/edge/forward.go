@@ -12,7 +12,7 @@ import (
 	"kiteline.dev/kiteline/internal/connlimit"
 )
 
-// downloadSilence is how long a download may wait for an edge whose heartbeats have stopped. The client can resume with a range.
+// downloadSilence is how long a download may wait for an edge whose heartbeats have stopped. Another is then asked for the rest.
 const downloadSilence = time.Second
 
 // forward streams a download from the room's cell. It has a connection of its own, so that no live part waits behind it.
@@ -22,7 +22,7 @@ func (d *downloads) forward(w http.ResponseWriter, r *http.Request, u *upstream,
 	progress, release := d.active.AdmitDownload(w, r)
 	defer release()
 	proxy := httputil.ReverseProxy{
-		Transport: routedTransport{u, d.mesh},
+		Transport: resumingTransport{routedTransport{u, d.mesh}},
 		Rewrite: func(p *httputil.ProxyRequest) {
 			p.Out.URL.Scheme, p.Out.URL.Path = "https", meshPrefix(u.cell.ID)+viewer.meshPath(path.Base(r.URL.Path))
 			p.Out.URL.RawPath, p.Out.URL.RawQuery = "", r.URL.Query().Encode()

@@ -6,8 +6,8 @@
 
 **Cause.** Downloads did not follow the heartbeats by which other fetches leave an edge.
 
-**Fix.** A download that has no answer yet moves to the standby when the heartbeats stop. One in progress is broken off after a second without bytes, and can be resumed with a range.
+**Fix.** A download that has no answer yet moves to the standby when the heartbeats stop. One in progress leaves its edge after a second without bytes, and asks another for the rest with `If-Range`. It breaks off only if the file has grown.
 
 **Cost.** None measured.
 
-**Test.** `TestADownloadFromAnotherCellDoesNotWaitForASilentEdge`, `TestAForwardedDownloadEndsSoonAfterItsEdgeFallsSilent`.
+**Test.** `TestADownloadFromAnotherCellDoesNotWaitForASilentEdge`, `TestADownloadFromAnotherCellOutlivesItsEdgeThere`, `TestAForwardedDownloadEndsSoonAfterItsEdgeFallsSilent`.
