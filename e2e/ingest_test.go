@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/problem"
@@ -236,4 +237,25 @@ func TestAnRTMPEncodersAACMayHaveAProgramConfig(t *testing.T) {
 	key := must(c.operator.StreamKey(t.Context(), id, api.StreamKeyRequest{}))
 	startBroadcaster(t, film, key.URL+"/"+key.Key, "-af", "pan=5.1(side)|FL=c0|FR=c0|FC=c0|SL=c0|SR=c0")
 	awaitBroadcast(c, id, "with six channels")
+}
+
+//e2e:cores 3
+func TestAnRTMPEncoderOfOneFrameASecondIsInTheFeed(t *testing.T) {
+	t.Parallel()
+	bug, c := knownbug.Expect(t, "An RTMP encoder that sends in bursts is left out of the feed"), planCell(t)
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	id := openRealRoom(c, cheapRealRoom).ID
+	key := must(c.operator.StreamKey(t.Context(), id, api.StreamKeyRequest{}))
+	startBroadcaster(t, broadcastFilm(t), key.URL+"/"+key.Key, "-c:v", "libx264", "-tune", "zerolatency", "-vf", "fps=1", "-g", "2")
+	const seconds = 12
+	eventually(t, "the feed to go on", func() bool { saved, _ := c.segments(id); return saved >= seconds })
+	if _, levels := secondsOf(c, id, seconds-4, seconds); len(slices.DeleteFunc(levels, func(l float64) bool { return l < 0.18 })) < 24 {
+		bug.Errorf("4 s of the feed lack much of their 2 s of tone")
+		eventually(t, "the host to be told that it is late", func() bool {
+			r, _ := c.operator.Room(t.Context(), id)
+			return slices.ContainsFunc(r.Problems, func(p problem.Problem) bool { return p.Reason == problem.Late })
+		})
+		eventually(t, "its track to have what the feed lacks", func() bool { return len(c.trackFiles(id, room.Host)) > 0 })
+	}
 }
