@@ -21,8 +21,13 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// roundBytes is where a round stops taking more rooms. The last room adds under a tenth of that.
-const roundBytes = ledger.MaxBytes / 2
+const (
+	// A round stops taking more rooms at roundBytes, and more requests of one room at roomBytes.
+	roundBytes = ledger.MaxBytes / 2
+	roomBytes  = ledger.MaxBytes / 8
+	// requestsPerStep is how many of a room's requests are decided before its size is measured again. Each may add 50 KB.
+	requestsPerStep = 8
+)
 
 // A Request is a change to a room, or its opening, on its way through a batcher.
 type Request struct {
@@ -185,13 +190,7 @@ func (b *Batcher) decide(
 		u := update{Amendment: ledger.Amendment{File: file}, Batcher: b, now: now}
 		u.Seats.MakeRoom(file.SavedTo())
 		u.Seats.Messages = file.UnsavedMessages()
-		for _, r := range byRoom[file.ID] {
-			if r.Open != nil {
-				r.Placement, r.Refusal = u.open(*r.Open, r.Epoch, &r.Catalog)
-			} else {
-				r.Event, r.Refusal = u.change(r)
-			}
-		}
+		byRoom[file.ID] = u.take(byRoom[file.ID])
 		if u.Revocations && u.awaitsPosition(byRoom[file.ID][0]) {
 			continue
 		}
@@ -216,6 +215,21 @@ type update struct {
 	*Batcher
 	now     clock.Time
 	altered bool
+}
+
+// take decides as many of a room's requests as one round has space for, and returns those. The rest wait for the next round.
+func (u *update) take(requests []*Request) []*Request {
+	for i, r := range requests {
+		switch {
+		case i > 0 && i%requestsPerStep == 0 && u.Size() > roomBytes:
+			return requests[:i]
+		case r.Open != nil:
+			r.Placement, r.Refusal = u.open(*r.Open, r.Epoch, &r.Catalog)
+		default:
+			r.Event, r.Refusal = u.change(r)
+		}
+	}
+	return requests
 }
 
 // errNewCatalog reaches no client.
@@ -297,7 +311,11 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 	if budgets[class].side == ledger.Viewers && c.Op != room.Leave && !u.CanTrace(q) {
 		return room.Event{}, refuse(api.Full, "room %s has had as many requests from this asker, or from its audience, as it can remember", u.ID)
 	}
-	side, tooMany := u.afford(q.Caller, class, c, err == nil && u.withdraws(c.Op, &next))
+	withdraws := err == nil && u.withdraws(c.Op, &next)
+	side, tooMany := u.afford(q.Caller, class, c, withdraws)
+	if tooMany == nil && err == nil && !withdraws {
+		tooMany = u.checkBacklog(c.Op, side)
+	}
 	if tooMany != nil {
 		u.closeAccount(r, class, side, tooMany)
 		return room.Event{}, tooMany

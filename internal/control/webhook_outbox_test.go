@@ -16,6 +16,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -136,6 +137,80 @@ func TestAFullRoundOfTheLargestChangesFitsOneTransactionWithItsOutbox(t *testing
 		if last := round[len(round)-1]; !last.Answered || last.Refusal != nil {
 			t.Fatalf("the last %s of a round gets %v", op, last.Refusal)
 		}
+	}
+}
+
+// largestChange is one whose event takes 24 KB as JSON.
+func largestChange(id room.ID, key int) *Request {
+	metadata := strings.Repeat("<", room.MaxRoomMetadata)
+	return &Request{Room: id, Key: fmt.Sprint(key), Change: room.Change{Op: room.SetMetadata, By: room.Host, Metadata: metadata}}
+}
+
+func TestOneRoomsBurstOfLargeChangesHoldsUpNoOtherRoom(t *testing.T) {
+	f := newFront(t, Config{Webhook: "http://unused", Admission: "off"})
+	s, busy := f.servers[0], f.panel().id
+	batcher := NewBatcher(s.cell, s.admission)
+	batcher.webhook = true
+	var all []*Request
+	for key := range ledger.RoomsPerTxn - 1 {
+		all = append(all, largestChange(busy, key))
+	}
+	kick := &Request{Room: f.panel().id, Change: room.Change{Op: room.Kick, By: ada, Speaker: mo}}
+	for round := append(slices.Clone(all), kick); len(round) > 0; {
+		must(0, batcher.Decide(t.Context(), strictKV{f}, s.clock.Now(), round))
+		if !round[0].Answered || !kick.Answered || kick.Refusal != nil {
+			t.Fatalf("after a round, its first request is %+v, and the kick %+v", round[0].Refusal, kick)
+		}
+		round = slices.DeleteFunc(round, func(r *Request) bool { return r.Answered })
+	}
+	for _, r := range all {
+		if r.Refusal != nil && r.Refusal.Code != api.RateLimited {
+			t.Fatal(r.Refusal)
+		}
+	}
+}
+
+func TestChangesWaitForAReceiverThatIsTooFarBehindButTheShowGoesOn(t *testing.T) {
+	p, ctx := newFront(t, Config{Webhook: "http://unused"}).panel(), t.Context()
+	change := func(key int) *api.Error { return p.servers[0].queue.submit(ctx, largestChange(p.id, key)) }
+	taken := 0
+	for change(taken) == nil {
+		taken++
+	}
+	size := 0
+	for _, e := range must(p.kv.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.GetPrefix("told/")}})).Ops[0].Entries {
+		size += len(e.Value)
+	}
+	if refusal := change(taken); refusal.Code != api.RateLimited || size < outboxBytes/4 || size > outboxBytes {
+		t.Fatalf("the outbox has %d bytes when a change gets %v", size, refusal)
+	}
+	ask := &Request{Room: p.id, Change: room.Change{Op: room.Ask}}
+	if refusal := p.servers[0].queue.submit(ctx, ask); refusal == nil || refusal.Code != api.RateLimited {
+		t.Errorf("an ask gets %v", refusal)
+	}
+	for _, op := range []room.Op{room.Mute, room.Unmute, room.Leave, room.Join} {
+		must(p.do(ben, op, ben))
+	}
+	kick := must(p.do(ada, room.Kick, ben))
+	if queued := must(ledger.QueuedEvents(ctx, p.kv, p.id, ledger.Told{})); uint64(len(queued)) != kick.Version {
+		t.Errorf("the outbox has %d events of %d", len(queued), kick.Version)
+	}
+	must(p.kv.Do(ctx, ledger.Tell(p.id, ledger.Told{}, kick.Version/2)))
+	if refusal := change(taken); refusal != nil {
+		t.Errorf("once the receiver has accepted half, the same key gets %v", refusal)
+	}
+}
+
+func TestAnOutboxStaysSmallWhileTheLedgersDisksAreNearlyFull(t *testing.T) {
+	p, ctx := newFront(t, Config{Webhook: "http://unused"}).panel(), t.Context()
+	s, member := p.servers[0], must(ledger.Register(ctx, p.kv, ledger.Node{Name: "control", Role: ledger.Control}))
+	p.catchUp()
+	s.health.Hear(0, 0, heartbeat.Heartbeat{
+		Node: member.Name, Run: member.Run, Sent: time.Duration(s.monotonic.Now()), Report: heartbeat.Report{DiskSize: 1e9, DiskFree: 1e6},
+	})
+	first, second := s.queue.submit(ctx, largestChange(p.id, 1)), s.queue.submit(ctx, largestChange(p.id, 2))
+	if first != nil || second == nil || second.Code != api.RateLimited {
+		t.Errorf("two large changes get %v and %v", first, second)
 	}
 }
 

@@ -153,6 +153,8 @@ type Tally struct {
 	Raised map[string]int `json:"raised,omitempty"`
 	// ParticipantBytes is the size of the room's list of participants, in bytes.
 	ParticipantBytes int `json:"participant_bytes,omitempty"`
+	// Backlog is what the webhook has yet to accept.
+	Backlog Backlog `json:"backlog,omitempty"`
 }
 
 // Sessions are a seat's last two clients, or WHIP sessions. A client that gives no name is session 0.
@@ -223,7 +225,7 @@ func (f *File) learnList(e Entry) error {
 	return err
 }
 
-// remember returns the steps that write the decisions, the accounts and the tally.
+// remember returns the steps that write the decisions, the accounts, the webhook's events and the tally.
 func (a *Amendment) remember() []Op {
 	steps, tally := a.traces(), a.Tally
 	for _, d := range a.Decisions {
@@ -244,7 +246,11 @@ func (a *Amendment) remember() []Op {
 			steps = append(steps, PutJSON(d.accountKey(d.Side), a.Accounts[d.Caller]))
 		}
 	}
-	return append(bundle(steps), PutJSON(tallyKey(a.ID), tally))
+	queued := QueueEvents(a.ID, a.Events)
+	if len(queued) > 0 {
+		tally.Backlog = tally.Backlog.with(a.Seats.Version, Txn{Then: queued}.Size())
+	}
+	return append(append(bundle(steps), queued...), PutJSON(tallyKey(a.ID), tally))
 }
 
 // TrimAnswers deletes the answers of a room that is retired, and whose tally is [Tally.Old], until fewer than

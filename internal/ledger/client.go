@@ -130,7 +130,8 @@ func (c *Client) Do(ctx context.Context, t Txn) (Result, error) {
 		if err == nil {
 			return res, nil
 		}
-		if status.Code(err) == codes.InvalidArgument {
+		// A request that is far too large is refused by gRPC, before etcd sees it.
+		if code := status.Code(err); code == codes.InvalidArgument || code == codes.ResourceExhausted && t.Size() > MaxBytes {
 			return Result{}, fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
 		c.router.probeAll()

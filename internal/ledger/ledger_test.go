@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -112,6 +113,15 @@ func TestNestedComparesSeeThePastAndReadsThePresent(t *testing.T) {
 		}}
 		if diff := cmp.Diff(want, got); diff != "" {
 			t.Error(diff)
+		}
+	})
+}
+
+func TestATransactionThatIsFarTooLargeIsInvalid(t *testing.T) {
+	onBoth(t, func(t *testing.T, kv ledger.Ledger) {
+		_, err := kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put("k", make([]byte, 3*ledger.MaxBytes))}})
+		if !errors.Is(err, ledger.ErrInvalid) {
+			t.Errorf("got %v, after which a caller would try again", err)
 		}
 	})
 }

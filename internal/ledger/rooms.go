@@ -104,7 +104,8 @@ func ReadFiles(ctx context.Context, kv KV, ids []room.ID) ([]File, error) {
 func ReadAnswers(ctx context.Context, kv KV, salts Salts, ids []room.ID, questions ...Question) ([]File, error) {
 	var gets []Op
 	for _, id := range ids {
-		gets = append(gets, Get(tallyKey(id)), Get(listKey(id)), Get(HeadKey(id)), Get(SeatsKey(id)), Get(PlaceKey(id)), Get(refusalKey(id)))
+		gets = append(gets, Get(tallyKey(id)), Get(listKey(id)), Get(HeadKey(id)), Get(SeatsKey(id)), Get(PlaceKey(id)),
+			Get(refusalKey(id)), Get(toldKey(id)))
 	}
 	gets = append(gets, Get(catalogKey), Get(closedToRoomsKey), Get(keyEpochKey))
 	starts := []int{len(gets)} // of each question's reads, and then their end
@@ -154,7 +155,7 @@ func readAtOnce(ctx context.Context, kv KV, gets []Op) (got []Result, _ error) {
 // ReadsFiles reports whether a read that begins with key is one of [ReadAnswers], for which a seat change waits.
 func ReadsFiles(key []byte) bool { return bytes.HasPrefix(key, []byte(answersPrefix)) }
 
-const readsPerFile = 6
+const readsPerFile = 7
 
 // decodeFile takes the results of [ReadAnswers], from the room's own on and from the whole cell's on.
 func decodeFile(id room.ID, own, cell []Result) (File, error) {
@@ -167,6 +168,8 @@ func decodeFile(id room.ID, own, cell []Result) (File, error) {
 	if own[3].Entry().Rev != 0 {
 		f.Room, errs[2] = decodeRoom(id, own[3:5])
 		f.version, f.identities, f.rehearsed = f.Seats.Version, f.Seats.Identities, f.Seats.Rehearsal
+		told, err := Decode[uint64](own[6].Entry())
+		f.Tally.Backlog, errs[3] = f.Tally.Backlog.after(told), err
 	} else {
 		f.Retired, f.CellClosed, f.KeyEpoch = head.Rev != 0, cell[1].Entry().Rev != 0, keyEpochIn(cell[2].Entry())
 		f.Catalog, errs[2] = decodeCatalog(cell[0].Entry())
@@ -281,7 +284,6 @@ func (a *Amendment) txn() Txn {
 		t.Then = append(t.Then, a.Restreams.steps(a.ID)...)
 		t.Then = append(t.Then, keepDetails(a.ID, &a.identities, &a.Seats.Identities, a.Details)...)
 		t.Then = append(t.Then, logParticipants(a.ID, a.Participants)...)
-		t.Then = append(t.Then, QueueEvents(a.ID, a.Events)...)
 	}
 	if a.Revocations {
 		t.Then = append(t.Then, Put(RevocationKey(a.ID), nil))

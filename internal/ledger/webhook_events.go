@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -26,6 +27,39 @@ func QueueEvents(id room.ID, events []room.Event) []Op {
 		return nil
 	}
 	return []Op{PutJSON(outboxKey(id, events[len(events)-1].Version), events)}
+}
+
+// A Backlog counts the bytes that changes have put in a room's outbox, oldest first. It is part of the room's [Tally].
+type Backlog []BacklogSpan
+
+// A BacklogSpan is consecutive keys of an outbox. It counts in full until the webhook has accepted the last of them.
+type BacklogSpan struct {
+	Through uint64 `json:"through"` // a version of the seats
+	Bytes   int    `json:"bytes"`
+}
+
+// spanBytes is where a span stops growing.
+const spanBytes = 32 << 10
+
+// Bytes returns about how large the outbox is.
+func (b Backlog) Bytes() (n int) {
+	for _, span := range b {
+		n += span.Bytes
+	}
+	return n
+}
+
+// after returns what is left once the webhook has accepted a version.
+func (b Backlog) after(told uint64) Backlog {
+	return slices.DeleteFunc(b, func(span BacklogSpan) bool { return span.Through <= told })
+}
+
+// with returns a copy of b that has one more key.
+func (b Backlog) with(version uint64, size int) Backlog {
+	if last := len(b) - 1; last >= 0 && b[last].Bytes < spanBytes {
+		b, size = b[:last], size+b[last].Bytes
+	}
+	return append(slices.Clip(b), BacklogSpan{version, size})
 }
 
 // ErrToldMore says that the webhook has accepted more of a room since its [Told] was read.

@@ -117,6 +117,9 @@ func (c *Controller) ledgerLimit() limit {
 	return l
 }
 
+// LedgerIsShort reports whether the control nodes' disks are too full for another room.
+func (c *Controller) LedgerIsShort() bool { return c.ledgerLimit().taken >= 1 }
+
 // diskFill returns how far a disk is on its way to its floor, from 0 to 1, in bytes or in inodes.
 func (c *Controller) diskFill(m *cell.Node) (fill float64) {
 	used, spare := diskSize(m).Minus(diskFree(m)), c.diskSpare(m)
