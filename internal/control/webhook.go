@@ -45,7 +45,7 @@ const (
 type webhook struct {
 	*server
 	client *http.Client
-	// pausedUntil is the end of the wait that the receiver has last asked for.
+	// pausedUntil is the end of the wait that the receiver has asked for.
 	pausedUntil atomic.Pointer[time.Time]
 	behind      map[room.ID]backoff // The rooms that may have something to tell.
 
@@ -201,7 +201,7 @@ func (w *webhook) start(ctx context.Context, first bool) error {
 		if len(w.inFlight)+len(ids) > most {
 			break
 		}
-		told, err := ledger.ReadTold(ctx, w.ledger, ids)
+		told, err := ledger.ReadWebhookProgress(ctx, w.ledger, ids)
 		heads, headsErr := w.endedHeads(ctx, ids)
 		if err = cmp.Or(err, headsErr); err != nil {
 			return err
@@ -209,23 +209,27 @@ func (w *webhook) start(ctx context.Context, first bool) error {
 		for i, id := range ids {
 			r, live := w.mirror.Room(id)
 			eventsTold := told[i].Rev != 0 && told[i].Version >= r.Seats.Version
-			if !live || eventsTold && (!r.Seats.Ended || told[i].Version > r.Seats.Version) {
+			if !live || told[i].Retired || eventsTold && (!r.Seats.Ended || told[i].Version > r.Seats.Version) {
 				delete(w.behind, id)
+				continue
+			}
+			if wait := told[i].NotBefore.Sub(w.clock.Now()); wait > 0 && wait < 2*longestPause { // A longer one is from a clock that was wrong.
+				w.behind[id] = backoff{at: time.Now().Add(wait)}
 				continue
 			}
 			if eventsTold && !heads[id].Ended {
 				w.behind[id] = backoff{at: time.Now().Add(recordedInterval)}
 				continue
 			}
-			if b := w.behind[id]; !first && (b.stalledAt.IsZero() || b.stalled != told[i]) {
-				w.behind[id] = backoff{stalled: told[i], stalledAt: time.Now()}
+			if b := w.behind[id]; !first && (b.stalledAt.IsZero() || b.stalled != told[i].Told) {
+				w.behind[id] = backoff{stalled: told[i].Told, stalledAt: time.Now()}
 				continue
 			}
 			w.inFlight[id] = true
 			if eventsTold {
-				go func() { handBack(ctx, w.done, w.deliverRecorded(ctx, r, told[i], heads[id])) }()
+				go func() { handBack(ctx, w.done, w.deliverRecorded(ctx, r, told[i].Told, heads[id])) }()
 			} else {
-				go func() { handBack(ctx, w.done, w.deliverEvents(ctx, r, told[i])) }()
+				go func() { handBack(ctx, w.done, w.deliverEvents(ctx, r, told[i].Told)) }()
 			}
 		}
 	}
@@ -358,6 +362,10 @@ func (w *webhook) deliver(ctx context.Context, id room.ID, told ledger.Told, mes
 	for _, m := range messages {
 		body, _ := json.Marshal(m.Delivery) // A Delivery always encodes.
 		if err := w.post(ctx, m.id, body); err != nil {
+			if errors.Is(err, errGone) {
+				_, unshared := w.ledger.Do(ctx, ledger.Postpone(id, w.clock.Now().Add(longestPause)))
+				err = errors.Join(err, unshared)
+			}
 			d.err = fmt.Errorf("tell the webhook of room %s: %w", id, err)
 			break
 		}

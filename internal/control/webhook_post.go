@@ -36,6 +36,15 @@ func (w *webhook) paused() bool {
 	return until != nil && time.Now().Before(*until)
 }
 
+// pause makes the wait last until then at least. The answers to posts that were in flight together may ask for different waits.
+func (w *webhook) pause(until time.Time) {
+	for {
+		if was := w.pausedUntil.Load(); was != nil && was.After(until) || w.pausedUntil.CompareAndSwap(was, &until) {
+			return
+		}
+	}
+}
+
 // post sends one message, and returns nil if the receiver accepted it. It fails in a pause, after which the message might be stale.
 func (w *webhook) post(ctx context.Context, id string, body []byte) error {
 	if w.paused() {
@@ -68,7 +77,7 @@ func (w *webhook) heed(res *http.Response) error {
 		return errGone
 	}
 	if wait := w.waitAskedBy(res); wait > 0 {
-		w.pausedUntil.Store(new(time.Now().Add(min(wait, longestPause))))
+		w.pause(time.Now().Add(min(wait, longestPause)))
 	}
 	return fmt.Errorf("the receiver answered %s", res.Status)
 }

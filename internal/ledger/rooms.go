@@ -328,23 +328,6 @@ type Told struct {
 	Rev     int64
 }
 
-// ReadTold returns how far the webhook has been told of up to [RoomsPerTxn] rooms.
-func ReadTold(ctx context.Context, kv KV, ids []room.ID) ([]Told, error) {
-	gets := make([]Op, len(ids))
-	for i, id := range ids {
-		gets[i] = Get(toldKey(id))
-	}
-	res, err := kv.Do(ctx, Txn{Then: gets})
-	told := make([]Told, len(ids))
-	for i := 0; err == nil && i < len(ids); i++ {
-		told[i].Version, told[i].Rev, err = decodeWithRev[uint64](res.Ops[i].Entry())
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read what the webhook knows of %d rooms: %w", len(ids), err)
-	}
-	return told, nil
-}
-
 // Tell is the transaction that records that the webhook has accepted a version.
 func Tell(id room.ID, before Told, version uint64) Txn {
 	return Txn{

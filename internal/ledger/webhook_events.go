@@ -62,7 +62,7 @@ func (b Backlog) with(version uint64, size int) Backlog {
 	return append(slices.Clip(b), BacklogSpan{version, size})
 }
 
-// ErrToldMore says that the webhook has accepted more of a room since its [Told] was read.
+// ErrToldMore says that the webhook has accepted more of a room since its [Told] was read, or that the room is retired.
 var ErrToldMore = errors.New("another control node has delivered more of the room")
 
 // QueuedEvents returns the next events in a room's outbox that follow what was told with no gap.
@@ -70,8 +70,8 @@ var ErrToldMore = errors.New("another control node has delivered more of the roo
 func QueuedEvents(ctx context.Context, kv KV, id room.ID, told Told) (next []room.Event, _ error) {
 	version := told.Version
 	res, err := kv.Do(ctx, Txn{
-		If:   []Compare{Unchanged(toldKey(id), told.Rev)},
-		Then: []Op{GetRange(outboxKey(id, version+1), PrefixEnd(outboxOf(id)), eventKeysPerRead)},
+		If:   []Compare{Present(SeatsKey(id)), Unchanged(toldKey(id), told.Rev)},
+		Then: []Op{GetRange(outboxKey(id, version+1), postponedKey(id), eventKeysPerRead)},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("read the webhook's outbox of room %s: %w", id, err)
