@@ -383,6 +383,34 @@ func TestAClientTooFarBehindGetsTheWholeState(t *testing.T) {
 	}
 }
 
+func TestAKickedGuestIsShownNothingLaterHoweverFarBehind(t *testing.T) {
+	r := ledger.Room{SeatsRev: 1}
+	apply := func(op room.Op, who room.Speaker, times int) {
+		for range times {
+			r.Seats = must(r.Seats.Decide(room.Change{Op: op, Speaker: who, By: room.Host}, nil)).Seats
+		}
+	}
+	expect := func(after int64, want string) {
+		t.Helper()
+		if text, last := newStream("r", 2, after).news(0, &r, api.Presence{}); string(text) != want || !last {
+			t.Errorf("after version %d, it hears %.200q", after, text)
+		}
+	}
+	apply(room.Invite, 0, room.Remembered+1)
+	apply(room.Kick, 2, 1)
+	kick, _ := r.Seats.EventsAfter(r.Seats.Version - 1)
+	onlyTheKick := string(api.AppendSignal(nil, api.Signal{Event: &kick[0]})) + api.Farewell + "\ndata:\n\n"
+	apply(room.Invite, 0, 1)
+	expect(0, onlyTheKick)
+	expect(-1, string(plainPing))
+	live := r.Seats
+	apply(room.End, 0, 1)
+	expect(0, onlyTheKick)
+	r.Seats = live
+	apply(room.Invite, 0, room.Remembered)
+	expect(0, string(plainPing))
+}
+
 func FuzzRequests(f *testing.F) {
 	front := newFront(f, Config{})
 	id, tokens := front.show(1)

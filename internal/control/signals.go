@@ -267,9 +267,18 @@ func (st *stream) in(seats *room.Seats) room.Speaker {
 	return st.who
 }
 
+// isRemoved reports whether the client may no longer see the room.
+func (st *stream) isRemoved(seats *room.Seats) bool {
+	who := st.in(seats)
+	return !seats.Knows(who) && !seats.EndedWith(who)
+}
+
 // news returns what the client has yet to hear of r, and whether that is the last.
 func (st *stream) news(now clock.Time, r *ledger.Room, present api.Presence) (text []byte, last bool) {
 	who := st.in(&r.Seats)
+	if st.isRemoved(&r.Seats) && (st.seats < 0 || r.Seats.RemovedAt(who) == 0) {
+		return plainPing, true // No event can tell it. With no farewell it resumes, and the refusal does.
+	}
 	text = st.appendSeats(nil, &r.Seats, r.Details)
 	if r.Seats.Ended || !r.Seats.Knows(who) {
 		return append(text, api.Farewell+"\ndata:\n\n"...), true
@@ -305,9 +314,13 @@ func (st *stream) news(now clock.Time, r *ledger.Room, present api.Presence) (te
 }
 
 // appendSeats appends the events that the client lacks, up to its own removal. If
-// they are forgotten, it appends the whole state.
+// they are forgotten, it appends the whole state, or only that removal.
 func (st *stream) appendSeats(text []byte, seats *room.Seats, details room.Details) []byte {
 	events, remembered := details.EventsAfter(seats, uint64(st.seats))
+	if !remembered && st.isRemoved(seats) {
+		events, _ = details.EventsAfter(seats, seats.RemovedAt(st.who)-1)
+		remembered = true
+	}
 	st.seats = int64(seats.Version)
 	if !remembered {
 		return api.AppendSignal(text, api.Signal{Seats: new(details.Public(seats))})

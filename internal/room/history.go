@@ -122,12 +122,24 @@ func (s *Seats) EventsAfter(version uint64) (events []Event, ok bool) {
 
 // Owes reports whether who, having been told of version, has yet to hear of their own removal or of the room's end.
 func (s *Seats) Owes(who Speaker, version uint64) bool {
-	if s.Ended && (who == s.HostNow() || slices.Contains(s.Witnesses, who)) {
+	if s.EndedWith(who) {
 		return version < s.Version
 	}
-	oldest := s.Version - uint64(len(s.History.split()))
-	events, _ := s.EventsAfter(max(version, oldest))
-	return slices.ContainsFunc(events, func(e Event) bool { return e.Removes(who) })
+	return s.RemovedAt(who) > version
+}
+
+// EndedWith reports whether the room has ended, and knew who until then.
+func (s *Seats) EndedWith(who Speaker) bool {
+	return s.Ended && (who == s.HostNow() || slices.Contains(s.Witnesses, who))
+}
+
+// RemovedAt returns the version of the event that removed who, or 0 if the history has none.
+func (s *Seats) RemovedAt(who Speaker) uint64 {
+	events, _ := s.EventsAfter(s.Version - uint64(len(s.History.split())))
+	if i := slices.IndexFunc(events, func(e Event) bool { return e.Removes(who) }); i >= 0 {
+		return events[i].Version
+	}
+	return 0
 }
 
 // Removes reports whether the room ceases to know who with e, which is so after a kick and after an asker's leave.
