@@ -169,6 +169,28 @@ func TestNobodyTakesTheNameOfAUser(t *testing.T) {
 	}
 }
 
+func TestTheHostsChosenNameStaysTheirsWhileTheyAreAway(t *testing.T) {
+	f, ctx := newFront(t, Config{}), t.Context()
+	r := must(f.operator.CreateRoom(ctx, api.NewRoom{Engine: room.Synthetic}))
+	p := &panel{f, r.ID, map[room.Speaker]string{ada: r.HostToken}}
+	guest, namesake := p.invite(api.InvitationRequest{User: room.User{ID: "guest"}}), p.invite(api.InvitationRequest{User: person("Ada")})
+	must(p.as(ada).JoinAs(ctx, p.id, "Ada"))
+	refused(t, api.Forbidden)(p.as(guest).JoinAs(ctx, p.id, "Ada\u2800"))
+	must(p.do(ada, room.Leave, ada))
+	refused(t, api.Forbidden)(p.as(guest).JoinAs(ctx, p.id, "Ada"))
+	must(p.do(namesake, room.Join, namesake))
+	must(p.as(ada).JoinAs(ctx, p.id, "Ada"))
+
+	must(p.do(ada, room.Kick, namesake))
+	must(p.as(guest).JoinAs(ctx, p.id, "Gus"))
+	must(p.do(ada, room.HandOver, guest))
+	must(p.do(ada, room.Leave, ada))
+	must(p.do(guest, room.Leave, guest))
+	other := p.invite(api.InvitationRequest{})
+	refused(t, api.Forbidden)(p.as(other).JoinAs(ctx, p.id, "Gus"))
+	must(p.as(other).JoinAs(ctx, p.id, "Ada"))
+}
+
 func TestABanTakesAllThatAUserHasWithTheFenceOfAKick(t *testing.T) {
 	f, ctx, user := newFront(t, Config{}), t.Context(), person("Ben")
 	var awaited atomic.Bool

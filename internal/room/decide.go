@@ -41,6 +41,7 @@ func (s Seats) Decide(c Change, d Details) (Decision, error) {
 	if err != nil {
 		return Decision{Seats: s, Details: d}, err
 	}
+	next.Seats.noteHostName(&next.Event)
 	if next.Event.User.Metadata != "" {
 		next.Seats.setUserMetadata(func(Speaker) string { return "" })
 	}

@@ -82,7 +82,7 @@ func KeyOf(id string) UserKey {
 }
 
 // Identities is the part of a room's record that ties speakers to users. Clients are never shown it.
-// It holds only keys and versions: the text that they stand for is in the room's [Details].
+// Of users it holds only keys and versions: the text that they stand for is in the room's [Details].
 type Identities struct {
 	Bindings []Binding `json:"bindings,omitempty"`
 	Bans     []Ban     `json:"bans,omitempty"` // oldest first
@@ -91,6 +91,8 @@ type Identities struct {
 	MetadataAt uint64 `json:"metadata_at,omitempty"`
 	// Opening is the [OpeningDigest] of the host and the metadata that the room was opened with.
 	Opening uint64 `json:"opening,omitempty"`
+	// HostName is the last that the host has chosen. It stays theirs while they have no seat.
+	HostName string `json:"host_name,omitempty"`
 }
 
 // A Binding says which user a speaker is. It is kept for as long as the room knows the speaker, or its history names them.
@@ -164,7 +166,7 @@ func nameFor(c *Change) (string, error) {
 // checkName refuses an event whose speaker has chosen the name of the host, or of another user who has a seat.
 func (s *Seats) checkName(e *Event) error {
 	name := shapeOf(e.Name)
-	if name == "" || e.User.Name != "" {
+	if name == "" || e.User.Name != "" || e.Speaker == s.HostNow() && e.Name == s.Identities.HostName {
 		return nil
 	}
 	owns := func(seat Seat) bool {
@@ -172,16 +174,32 @@ func (s *Seats) checkName(e *Event) error {
 		samePerson := seat.Speaker == e.Speaker || e.User.ID != "" && seat.User.ID == e.User.ID
 		return protected && !samePerson && lookAlike(shapeOf(seat.Name), name)
 	}
-	if owns(Seat{Speaker: s.HostNow(), Name: s.HostUser.Name, User: s.HostUser}) || slices.ContainsFunc(s.Seat[:], owns) {
+	host := Seat{Speaker: s.HostNow(), Name: cmp.Or(s.HostUser.Name, s.Identities.HostName), User: s.HostUser}
+	if owns(host) || slices.ContainsFunc(s.Seat[:], owns) {
 		return ErrNameTaken
 	}
 	return nil
 }
 
+// noteHostName keeps the name under which the host is seated after e.
+func (s *Seats) noteHostName(e *Event) {
+	if e.Op == HandOver {
+		s.Identities.HostName = ""
+	}
+	if i := s.Find(s.HostNow()); i >= 0 && s.HostUser.Name == "" {
+		s.Identities.HostName = cmp.Or(s.Seat[i].Name, s.Identities.HostName)
+	}
+}
+
+// blanks are drawn as nothing, though Unicode counts them as symbols or marks: the empty Braille pattern,
+// the object replacement character, the Khitan filler and the null notehead.
+const blanks = "\u2800\ufffc\U00016fe4\U0001d159"
+
 // shapeOf returns what is left of a name without its choice of encoding, its spaces, and characters that have no shape.
 func shapeOf(name string) string {
 	shapeless := func(r rune) bool {
-		return unicode.In(r, unicode.White_Space, unicode.Cf, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point)
+		return strings.ContainsRune(blanks, r) ||
+			unicode.In(r, unicode.White_Space, unicode.Cf, unicode.Variation_Selector, unicode.Other_Default_Ignorable_Code_Point)
 	}
 	return strings.Join(strings.FieldsFunc(norm.NFKD.String(name), shapeless), "")
 }
