@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"crypto/sha256"
-	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -13,8 +12,6 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/connlimit"
@@ -26,14 +23,8 @@ import (
 )
 
 const (
-	// A room keeps at most so many images, of so many bytes together as they are saved.
-	maxImages, maxImagesBytes = 128, 64 << 20
 	// maxUploads bounds the memory of a node's uploads. One more evicts the one that has taken longest.
 	maxUploads = 16
-	// decodeLimit is for how long one image may hold the node's decoder. The largest take about 1 s.
-	decodeLimit = 8 * time.Second
-	// decodeShare is for how much of the time a node decodes, once it has done so for decodeLimit.
-	decodeShare = 0.25
 	// maxMessageBody holds the longest message with every byte escaped.
 	maxMessageBody = 8 * room.MaxMessage
 )
@@ -76,19 +67,17 @@ func withMessage(op huma.Operation) huma.Operation {
 
 // uploads is what a node's uploads of images share.
 type uploads struct {
-	write  func(context.Context, pack.Pack) error
-	writer uint64
-	packs  atomic.Uint64 // how many it has started
-	active *connlimit.Pool
-	// decoder lets one image be decoded at a time. That may take 300 MB, on a node that holds the ledger.
-	decoder *semaphore.Weighted
-	work    *rate.Limiter // in milliseconds
+	write   func(context.Context, pack.Pack) error
+	writer  uint64
+	packs   atomic.Uint64 // how many it has started
+	active  *connlimit.Pool
+	decoder *decoder
 }
 
 func newUploads(write func(context.Context, pack.Pack) error) *uploads {
 	return &uploads{
 		write: write, writer: rand.Uint64(), active: connlimit.NewPool(maxUploads),
-		decoder: semaphore.NewWeighted(1), work: rate.NewLimiter(1000*decodeShare, int(decodeLimit.Milliseconds())),
+		decoder: newDecoder(),
 	}
 }
 
@@ -137,7 +126,7 @@ func (s *server) uploadImage(ctx context.Context, in *struct {
 	if refusal := s.finishUpgrade(ctx); refusal != nil {
 		return nil, reply(refusal)
 	}
-	image, data, err := s.uploads.decode(ctx, in.RawBody)
+	image, data, err := s.uploads.decode(ctx, in.Room, in.RawBody)
 	if err != nil {
 		return nil, reply(refusalOf(in.Room, err))
 	}
@@ -154,26 +143,19 @@ func (s *server) keepImage(ctx context.Context, id room.ID, image room.ImageID, 
 	if _, known := saved[image]; known || err != nil {
 		return refusalOf(id, err)
 	}
-	size := len(data)
-	for _, ref := range saved {
-		size += int(ref.Size)
-	}
-	if len(saved) >= maxImages || size > maxImagesBytes {
-		return refuse(api.Full, "room %s has as many images as it may: %d, or 64 MB as they are saved", id, maxImages)
+	if err := ledger.CheckImageFits(saved, len(data)); err != nil {
+		return refusalOf(id, err)
 	}
 	return refusalOf(id, s.uploads.save(ctx, s.ledger, id, image, data))
 }
 
-func (u *uploads) decode(ctx context.Context, upload []byte) (api.Image, []byte, error) {
-	if err := u.decoder.Acquire(ctx, 1); err != nil {
+func (u *uploads) decode(ctx context.Context, id room.ID, upload []byte) (api.Image, []byte, error) {
+	release, err := u.decoder.acquire(ctx, id)
+	if err != nil {
 		return api.Image{}, nil, err
 	}
-	defer u.decoder.Release(1)
-	if err := u.work.Wait(ctx); err != nil {
-		return api.Image{}, nil, fmt.Errorf("this node is busy with other images: %w", err)
-	}
 	began := time.Now()
-	defer func() { u.work.ReserveN(time.Now(), int(min(time.Since(began), decodeLimit).Milliseconds())) }()
+	defer func() { release(time.Since(began)) }()
 	ctx, cancel := context.WithTimeout(ctx, decodeLimit)
 	defer cancel()
 	data, size, err := art.Normalize(ctx, upload)

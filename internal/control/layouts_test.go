@@ -7,6 +7,7 @@ import (
 	"image/png"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -117,7 +118,7 @@ func TestARoomsImagesAreBoundedAndNoneOutlastsADeletion(t *testing.T) {
 	}
 	f.servers[0].uploads, f.servers[1].uploads = newUploads(write), newUploads(write)
 	id, _ = f.show(0)
-	for width := range maxImages {
+	for width := range ledger.MaxImages {
 		must(f.operator.UploadImage(t.Context(), id, greyPNG(1+width)))
 	}
 	if _, err := f.operator.UploadImage(t.Context(), id, greyPNG(500)); api.AsRefusal(err).Code != api.Full {
@@ -174,5 +175,34 @@ func TestNeitherAnImageNorItsRepeatIsAcknowledgedWithoutWitnesses(t *testing.T) 
 		if res, body := f.raw("POST /v1/rooms/"+string(id)+"/images", tokens[room.Host], "", string(greyPNG(8))); res.StatusCode != want {
 			t.Errorf("got %d %s, want %d", res.StatusCode, body, want)
 		}
+	}
+}
+
+func TestUploadsAtOnceDoNotPassARoomsLimit(t *testing.T) {
+	f := newFront(t, Config{})
+	id, _ := f.show(0)
+	keep := func(i int) *api.Error {
+		return f.servers[0].keepImage(t.Context(), id, room.ImageID(strings.Repeat("a", 1+i)), greyPNG(8))
+	}
+	for i := range ledger.MaxImages - 1 {
+		if refusal := keep(i); refusal != nil {
+			t.Fatal(refusal)
+		}
+	}
+	const atOnce = 4
+	var counted, uploads sync.WaitGroup
+	var full atomic.Int32
+	counted.Add(atOnce)
+	f.servers[0].uploads.write = func(context.Context, pack.Pack) error { counted.Done(); counted.Wait(); return nil }
+	for i := range atOnce {
+		uploads.Go(func() {
+			if refusal := keep(ledger.MaxImages + i); refusal != nil && refusal.Code == api.Full {
+				full.Add(1)
+			}
+		})
+	}
+	uploads.Wait()
+	if saved := must(ledger.Images(t.Context(), f.kv, id)); len(saved) != ledger.MaxImages || full.Load() != atOnce-1 {
+		t.Errorf("the room has %d images, and %d were refused as full", len(saved), full.Load())
 	}
 }

@@ -49,6 +49,7 @@ var codes = []struct {
 	{room.ErrNameTaken, api.Forbidden},
 	{room.ErrModerators, api.Full},
 	{room.ErrBans, api.Full},
+	{ledger.ErrTooManyImages, api.Full},
 	{room.ErrPerUser, api.Full},
 	{room.ErrAnonymous, api.BadRequest},
 	{room.ErrBadUser, api.BadRequest},
