@@ -40,12 +40,15 @@ func TestANodeThatReturnsPostsNothingOfARoomThatWasRetiredMeanwhile(t *testing.T
 	for range room.Remembered {
 		must(f.operator.Invite(t.Context(), id))
 	}
+	brief, _ := f.show(0)
 	stale := ledger.NewMirror()
 	stale.Apply(f.kv.Since(ledger.StatePrefix, 0))
 	must(f.kv.Do(t.Context(), ledger.Retire(id)))
+	must(f.kv.Do(t.Context(), ledger.Retire(brief)))
 
 	s := newServer(f.servers[0].config, "control", secret, f.kv, stale, clock.New(), http.DefaultClient, prometheus.NewRegistry())
 	tryToDeliver(t, s, id)
+	tryToDeliver(t, s, brief)
 	r, held := stale.Room(id)
 	s.newWebhook().deliverEvents(t.Context(), r, ledger.Told{}) // As if it had been paused just after its read.
 	if !held || posts.Load() != 0 {

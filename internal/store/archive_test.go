@@ -219,7 +219,8 @@ func TestAnOutboxThatAnOlderControlNodeHasLeftGoesWithTheHead(t *testing.T) {
 	_, err := c.kv.Do(t.Context(), ledger.Txn{Then: ledger.QueueEvents("ended", []room.Event{{Version: 1}})})
 	c.must(err)
 	c.must(c.archiver(c.kv).archive(t.Context()))
-	if left, err := c.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.GetPrefix("told/")}}); err != nil || len(left.Ops[0].Entries) > 0 {
+	left, err := c.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.GetPrefix("told/")}})
+	if err != nil || len(left.Ops[0].Entries) > 0 {
 		t.Errorf("the outbox has %v, %v", left, err)
 	}
 }
