@@ -23,7 +23,7 @@ type outcome struct {
 
 // ofOneTry reports whether a refusal can come before the key is looked up, so that it says nothing of other tries.
 func ofOneTry(err error) bool {
-	return CodeOf(err) == Unauthorized || CodeOf(err) == Forbidden || CodeOf(err) == RateLimited
+	return CodeOf(err) == Unauthorized || CodeOf(err) == RateLimited
 }
 
 // try makes one try. Once the token is refused no more are made, and the refusal waits for those under way.

@@ -19,7 +19,7 @@ func refusing(code Code) (int, io.Reader) {
 
 func TestNoRefusalSaysThatNothingChangedWhileAnEarlierTryMayHave(t *testing.T) {
 	const silent, slow Code = "silent", "slow"
-	for _, later := range []Code{Unauthorized, Forbidden, RateLimited} {
+	for _, later := range []Code{Unauthorized, RateLimited} {
 		for first, want := range map[Code]Code{Unavailable: Unavailable, silent: Unavailable, slow: later, RateLimited: later} {
 			synctest.Test(t, func(t *testing.T) {
 				start := time.Now()

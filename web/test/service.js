@@ -73,7 +73,7 @@ test("a player replaces a token that is refused, and gives up if that does not h
   }
 });
 
-for (const [status, code] of [[401, "unauthorized"], [403, "forbidden"], [429, "rate_limited"]]) {
+for (const [status, code] of [[401, "unauthorized"], [429, "rate_limited"]]) {
   test(`${code} is not the answer to a change whose earlier try may have taken effect`, async (t) => {
     const [[unsure], [refuser]] = [await node(t, () => refusal(503, "unavailable")), await node(t, () => refusal(status, code))];
     await assert.rejects(new Service([unsure, refuser], operator).room("a").ban("u1"), { code: "unavailable", message: new RegExp(code) });

@@ -3,7 +3,7 @@
 import { Refusal } from "./errors.js";
 
 /** These refusals can come before the key is looked up, so they say nothing of other tries. @param {unknown} error */
-const isOfOneTry = (error) => error instanceof Refusal && ["unauthorized", "forbidden", "rate_limited"].includes(error.code);
+const isOfOneTry = (error) => error instanceof Refusal && ["unauthorized", "rate_limited"].includes(error.code);
 
 export class Outcome {
   /** Whether each try is known to have changed nothing. @type {Promise<boolean>[]} */
