@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -205,4 +206,32 @@ func TestAnEdgeThatMayOnlyGetJoinsThroughAnotherHostButNotOnAReplica(t *testing.
 	restartOnBucket(s3.alias(t, http.MethodPut, http.MethodDelete), edge)
 	awaitReady(edge)
 	c.wantServed(id, announced)
+}
+
+//e2e:cores 2
+func TestAShowThatIsCopiedToTheReplicaAfterARecoveryComesBackInAnother(t *testing.T) {
+	c, s3 := startOnS3(t)
+	c.recordShow(1)
+	replica := s3.replicate(t, "")
+	late, announced := c.recordShow(2)
+	killNodes(c.nodes...)
+	for _, n := range c.ofRole(ledger.Control) {
+		check(os.RemoveAll(n.dir))
+	}
+	restartOnBucket(replica.URL, c.nodes...)
+	must(c.recoverOnBucket(replica.URL))
+	awaitReady(c.nodes...)
+
+	found := s3.replicate(t, "")
+	replica.mu.Lock()
+	for key, data := range found.objects {
+		if len(replica.objects[key]) == 0 && !strings.HasPrefix(key, "stamp") {
+			replica.objects[key] = data
+		}
+	}
+	replica.mu.Unlock()
+	c.node("store-0").awaitUnready("which the last recovery did not find")
+	must(c.recoverOnBucket(replica.URL))
+	awaitReady(c.nodes...)
+	c.wantServed(late, announced)
 }

@@ -294,22 +294,21 @@ func TestAStoreOnS3IsWholeOnlyAfterAnAuditOfItsOwn(t *testing.T) {
 }
 
 func TestAStoreOnS3IsNotWholeBeforeItHasListedEveryPackRange(t *testing.T) {
-	const writers = firstPassAudited + 100
-	c := newS3Cell(t)
-	for writer := range uint64(writers) {
-		c.commit(writer, 0, 1, "room")
-	}
-	c.settle()
-	a := c.auditor()
-	for audits := 0; a.unready() != nil; audits++ {
-		if audits == 2 {
-			t.Fatalf("the store stays unready: %v", a.unready())
+	const packRanges, lost = firstPassAudited + 300, 280
+	c, ctx := newS3Cell(t), t.Context()
+	c.check(ledger.CloseWriter(ctx, c.kv, ledger.Writer{ID: 1, Settled: packRanges * pack.RangeSize}))
+	for i, packRange := range rangesOf(1, 0, packRanges*pack.RangeSize) {
+		if i != lost {
+			c.check(c.s3.NoteAbsent(ctx, packRange, []ledger.Span{{From: packRange.First, To: packRange.First + pack.RangeSize}}))
 		}
-		c.check(a.audit(t.Context()))
-		c.check(a.report(t.Context()))
 	}
-	if listed := c.Requests["LIST"]; listed < writers {
-		t.Errorf("the store is whole after %d listings of %d pack ranges", listed, writers)
+	a := c.auditor()
+	for _, want := range []string{"NaN", fmt.Sprint(pack.RangeSize)} {
+		c.check(a.audit(ctx))
+		_ = a.report(ctx)
+		if got := fmt.Sprint(testutil.ToFloat64(a.wanting)); got != want || a.unready() == nil {
+			t.Fatalf("the store wants %s packs, and should want %s; it is unready: %v", got, want, a.unready())
+		}
 	}
 }
 

@@ -10,4 +10,4 @@
 
 **Cost.** In a cell that was ever recovered, each store lists for at most a hundredth of the time.
 
-**Test.** `TestPacksThatTurnUpInABucketAfterARecoveryAskForAnother` in internal/store.
+**Test.** `TestPacksThatTurnUpInABucketAfterARecoveryAskForAnother` in internal/store, and e2e `TestAShowThatIsCopiedToTheReplicaAfterARecoveryComesBackInAnother`.
