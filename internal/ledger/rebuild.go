@@ -192,6 +192,20 @@ func ListStore(ctx context.Context, kv KV, name, addr string) error {
 	return nil
 }
 
+// MoveStore records that a listed store has answered a recovery at addr. The store that was read is the one of its name,
+// whatever disk a restored record gives.
+func MoveStore(ctx context.Context, kv KV, name, addr string) error {
+	entry, err := read(ctx, kv, NodeKey(name))
+	if n, _ := DecodeNode(entry); err == nil && n.Role == Store && n.Addr != addr {
+		n.Addr, n.Disk = addr, ""
+		_, err = kv.Do(ctx, Txn{Then: []Op{PutJSON(NodeKey(name), n)}})
+	}
+	if err != nil {
+		return fmt.Errorf("record the address of the store %s: %w", name, err)
+	}
+	return nil
+}
+
 // UnlistStore removes the record of a store that the cell no longer has.
 func UnlistStore(ctx context.Context, kv KV, name string) error {
 	if _, err := kv.Do(ctx, Txn{Then: []Op{Delete(NodeKey(name))}}); err != nil {

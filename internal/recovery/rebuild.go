@@ -76,7 +76,10 @@ func (r *recovery) save(ctx context.Context, p pack.Pack) error {
 func (r *recovery) listStores(ctx context.Context) error {
 	for i, superblock := range r.superblocks {
 		if store, ok := r.sources[i].(storeSource); ok && superblock.Name != "" {
-			err := r.write(ctx, func(ctx context.Context) error { return ledger.ListStore(ctx, r.halt, superblock.Name, store.addr) })
+			err := r.write(ctx, func(ctx context.Context) error {
+				unlisted := ledger.ListStore(ctx, r.halt, superblock.Name, store.addr)
+				return errors.Join(unlisted, ledger.MoveStore(ctx, r.halt, superblock.Name, store.addr))
+			})
 			if err != nil {
 				return err
 			}
