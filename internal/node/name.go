@@ -21,7 +21,7 @@ type Disk struct {
 func (n *Node) mayReplace(ctx context.Context, earlier ledger.Node) error {
 	otherDisk := earlier.Disk != "" && earlier.Disk != n.Disk.ID
 	switch {
-	case earlier.Addr == n.Addr() || n.Role == ledger.Mixer || n.Role == ledger.Edge:
+	case earlier.Addr == n.Addr() || n.Role == ledger.Mixer || n.Role == ledger.Edge || n.succeedsMember(earlier):
 		return nil
 	case otherDisk && n.Disk.HoldsPacks:
 		return fmt.Errorf("%w: %s is the store at %s, which has another disk; choose another --name to add these packs to the cell, "+
@@ -33,6 +33,13 @@ func (n *Node) mayReplace(ctx context.Context, earlier ledger.Node) error {
 		return fmt.Errorf("%w: %s is running at %s; choose another --name, or stop that node first", ledger.ErrNameTaken, n.Name, earlier.Addr)
 	}
 	return nil
+}
+
+// succeedsMember reports whether this node waits to replace a member of the ledger, which must vote until then.
+// Members go by their addresses, so it does that without its record.
+func (n *Node) succeedsMember(earlier ledger.Node) bool {
+	members := n.memberList.Load()
+	return n.Role == ledger.Control && members != nil && members.Has(earlier.Addr) && !members.Has(n.Addr())
 }
 
 // whoRunsAt returns the superblock of the node that answers at a mesh address, even one that is still joining.

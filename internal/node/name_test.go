@@ -11,12 +11,13 @@ import (
 	"kiteline.dev/kiteline/internal/mesh"
 )
 
-func TestANodeThatWouldDisplaceAStoreIsRefused(t *testing.T) {
+// starter returns a function that starts the mesh of a node of one cell.
+func starter(t *testing.T) func(name string, role ledger.Role, disk Disk) *Node {
 	secret := filepath.Join(t.TempDir(), "secret")
 	if _, err := mesh.CreateSecret(secret); err != nil {
 		t.Fatal(err)
 	}
-	start := func(name string, role ledger.Role, disk Disk) *Node {
+	return func(name string, role ledger.Role, disk Disk) *Node {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {
 			t.Fatal(err)
@@ -31,6 +32,30 @@ func TestANodeThatWouldDisplaceAStoreIsRefused(t *testing.T) {
 		go n.Mesh.Serve(t.Context(), l) //nolint:errcheck // it ends only with the test
 		return n
 	}
+}
+
+func TestOnlyItsSuccessorMayTakeTheNameOfARunningMember(t *testing.T) {
+	start := starter(t)
+	running, newcomer := start("c", ledger.Control, Disk{}), start("c", ledger.Control, Disk{})
+	for _, c := range []struct {
+		what    string
+		members []string
+		want    error
+	}{
+		{"its successor", []string{running.Addr()}, nil},
+		{"another member", []string{running.Addr(), newcomer.Addr()}, ledger.ErrNameTaken},
+		{"the member that it succeeds", []string{newcomer.Addr()}, ledger.ErrNameTaken},
+		{"another node for the API only", nil, ledger.ErrNameTaken},
+	} {
+		newcomer.memberList.Store(&ledger.Members{Addrs: c.members})
+		if err := newcomer.mayReplace(t.Context(), ledger.Node{Addr: running.Addr()}); !errors.Is(err, c.want) {
+			t.Errorf("%s: got %v, want %v", c.what, err, c.want)
+		}
+	}
+}
+
+func TestANodeThatWouldDisplaceAStoreIsRefused(t *testing.T) {
+	start := starter(t)
 	own, other, empty := Disk{"own", true}, Disk{"other", true}, Disk{ID: "new"}
 	running, stranger := start("s", ledger.Store, own), start("stranger", ledger.Store, empty)
 	swapped := start("s", ledger.Store, other)
