@@ -18,6 +18,7 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/store/bucket"
+	"kiteline.dev/kiteline/internal/store/disk"
 	"kiteline.dev/kiteline/internal/store/pack"
 )
 
@@ -41,13 +42,15 @@ type auditor struct {
 	downSince map[string]time.Time
 	present   []ledger.Node
 	// gapped holds the pack ranges with packs that a recovery did not find. Any store that comes up may have them.
-	gapped map[pack.Range]bool
-	last   bool // No audit follows this one.
+	gapped  map[pack.Range]bool
+	folders folderWatch
+	last    bool // No audit follows this one.
 }
 
 func newAuditor(s *store, w witness) *auditor {
 	return &auditor{
 		store: s, witness: w, pace: rate.NewLimiter(restoreRate, pack.MaxSize), downSince: map[string]time.Time{}, gapped: map[pack.Range]bool{},
+		folders: folderWatch{versions: map[pack.Range]disk.Version{}},
 	}
 }
 
@@ -69,6 +72,9 @@ func (a *auditor) audit(ctx context.Context) error {
 			return fmt.Errorf("the store's folder is gone or cannot be read: %w", err)
 		}
 		a.log.Error("the store's folder was emptied or replaced while it ran, and will be refilled from the other stores")
+	}
+	for _, packRange := range a.folders.changed(a.disk, a.last) {
+		a.diskState.auditAgain(packRange)
 	}
 	a.updateHomes(time.Now())
 	plans, wanting, uncounted := a.survey(ctx)
@@ -189,6 +195,7 @@ func (a *auditor) planRange(ctx context.Context, w ledger.Writer, packRange pack
 	if err != nil {
 		return plan, err
 	}
+	a.folders.note(a.disk, packRange)
 	held, err := a.disk.List(packRange)
 	if err != nil {
 		return plan, err

@@ -57,7 +57,7 @@ func (s *scrubber) scrub(ctx context.Context) error {
 				return nil
 			}
 		}
-		// This is how a file that has vanished from under us is noticed.
+		// This is how a pack is missed that has vanished with no change of its folder.
 		s.diskState.auditAgain(packRange)
 		if err := s.pace.WaitN(ctx, rangeCharge); err != nil {
 			return err

@@ -176,8 +176,11 @@ func (d *Disk) writeTemp(data []byte, holes []feed.Ref) (path string, err error)
 
 func (d *Disk) addToRange(temp string, id feed.PackID) error {
 	packRange := pack.RangeOf(id)
-	if err := os.MkdirAll(d.folder(packRange), 0o700); err != nil {
-		return err
+	if _, err := os.Stat(d.folder(packRange)); err != nil {
+		d.built.Delete(packRange) // Someone may have removed it.
+		if err := os.MkdirAll(d.folder(packRange), 0o700); err != nil {
+			return err
+		}
 	}
 	if err := os.Rename(temp, d.Path(id)); err != nil {
 		return err
