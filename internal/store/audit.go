@@ -42,7 +42,9 @@ type auditor struct {
 	downSince map[string]time.Time
 	present   []ledger.Node
 	// gapped holds the pack ranges with packs that a recovery did not find. Any store that comes up may have them.
-	gapped  map[pack.Range]bool
+	gapped map[pack.Range]bool
+	// lost counts the packs of a pack range of which no store has a sound copy.
+	lost    map[pack.Range]int
 	folders folderWatch
 	last    bool // No audit follows this one.
 }
@@ -50,7 +52,7 @@ type auditor struct {
 func newAuditor(s *store, w witness) *auditor {
 	return &auditor{
 		store: s, witness: w, pace: rate.NewLimiter(restoreRate, pack.MaxSize), downSince: map[string]time.Time{}, gapped: map[pack.Range]bool{},
-		folders: folderWatch{versions: map[pack.Range]disk.Version{}},
+		lost: map[pack.Range]int{}, folders: folderWatch{versions: map[pack.Range]disk.Version{}},
 	}
 }
 
@@ -83,9 +85,16 @@ func (a *auditor) audit(ctx context.Context) error {
 	} else {
 		a.metrics.wanting.Set(float64(wanting))
 	}
+	if slices.ContainsFunc(plans, a.bringsPacks) {
+		a.caughtUp.Store(false)
+		a.covers.Store(nil)
+	}
 	err, left := uncounted, 0
 	for _, plan := range plans {
-		missing, failure := a.restoreAll(ctx, plan.wanted)
+		missing, lost, failure := a.restoreAll(ctx, plan.wanted)
+		if delete(a.lost, plan.packRange); lost > 0 {
+			a.lost[plan.packRange] = lost
+		}
 		if failure = errors.Join(failure, a.shed(ctx, plan.packRange, plan.surplus)); failure != nil {
 			a.diskState.auditAgain(plan.packRange)
 		}
@@ -107,6 +116,9 @@ func (a *auditor) audit(ctx context.Context) error {
 	a.covers.Store(&covered)
 	return err
 }
+
+// bringsPacks reports whether a plan wants more than the packs that no store had at the last try.
+func (a *auditor) bringsPacks(plan rangePlan) bool { return len(plan.wanted) > a.lost[plan.packRange] }
 
 // distrustDisk forgets what the audits so far have found.
 func (a *auditor) distrustDisk() {
@@ -237,8 +249,9 @@ func (a *auditor) isHome(id feed.PackID) bool {
 	return slices.ContainsFunc(bucket.Homes(id, a.present), func(s ledger.Node) bool { return s.Name == a.name })
 }
 
-// restoreAll returns how many of the packs are still to be had from some store, and the first reason why any was not restored.
-func (a *auditor) restoreAll(ctx context.Context, ids []feed.PackID) (int, error) {
+// restoreAll returns how many of the packs are still to be had from some store, how many from none,
+// and the first reason why any was not restored.
+func (a *auditor) restoreAll(ctx context.Context, ids []feed.PackID) (int, int, error) {
 	var restored, lost atomic.Int64
 	err := inParallel(len(ids), func(i int) error {
 		if err := a.restore(ctx, ids[i]); err != nil {
@@ -253,7 +266,7 @@ func (a *auditor) restoreAll(ctx context.Context, ids []feed.PackID) (int, error
 	if n := restored.Load(); n > 0 {
 		a.log.Info("restored packs from other stores", "packs", n, "first", ids[0])
 	}
-	return len(ids) - int(restored.Load()+lost.Load()), err
+	return len(ids) - int(restored.Load()+lost.Load()), int(lost.Load()), err
 }
 
 func (a *auditor) restore(ctx context.Context, id feed.PackID) error {

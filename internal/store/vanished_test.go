@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"kiteline.dev/kiteline/internal/store/pack"
 )
 
 func TestTheNextAuditMissesFilesThatWereRemoved(t *testing.T) {
@@ -26,5 +29,27 @@ func TestTheNextAuditMissesFilesThatWereRemoved(t *testing.T) {
 		if wanting := testutil.ToFloat64(m.metrics.wanting); wanting != want || c.holders(c.refs[0].Pack) != 3 {
 			t.Fatalf("without %s, the store wants %v packs, and should want %v", gone, wanting, want)
 		}
+	}
+}
+
+// A counterHook is told of each increment.
+type counterHook struct {
+	prometheus.Counter
+	call func()
+}
+
+func (h counterHook) Inc() { h.call() }
+
+func TestAStoreThatHasFallenBehindIsUnreadyWhileItCopies(t *testing.T) {
+	c := newCell(t, 3)
+	c.save(2)
+	c.converge(three)
+	m, missed := c.stores[0], c.refs[0].Pack
+	c.must(m.disk.Delete(missed))
+	m.diskState.auditAgain(pack.RangeOf(missed))
+	var meanwhile error
+	m.metrics.restored = counterHook{call: func() { meanwhile = m.unready() }}
+	if c.must(m.auditor.audit(t.Context())); meanwhile == nil || m.unready() != nil {
+		t.Errorf("in the audit the store's readiness is %v, and after it %v", meanwhile, m.unready())
 	}
 }
