@@ -12,10 +12,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/space"
 )
 
 // SuperblockFile is the file in a node's folder that holds its [ledger.Superblock].
@@ -53,7 +53,7 @@ func (s slot) encode() []byte {
 // A folder is a node's own directory, which no other process may use meanwhile.
 // Only one goroutine may save at a time.
 type folder struct {
-	dir   *os.File // holds the lock
+	folderLock
 	saved atomic.Pointer[slot]
 
 	updating sync.Mutex
@@ -66,11 +66,10 @@ func openFolder(path string, blank ledger.Superblock) (*folder, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
-	dir, err := os.Open(path)
-	if err != nil {
+	f := &folder{folderLock: folderLock{path: path}}
+	if err := f.hold(); err != nil {
 		return nil, err
 	}
-	f := &folder{dir: dir}
 	if err := f.load(blank); err != nil {
 		f.close()
 		return nil, err
@@ -79,9 +78,6 @@ func openFolder(path string, blank ledger.Superblock) (*folder, error) {
 }
 
 func (f *folder) load(blank ledger.Superblock) error {
-	if err := syscall.Flock(int(f.dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
-		return fmt.Errorf("another process is using %s; stop it, or choose another --dir", f.dir.Name())
-	}
 	saved, err := readSlots(f.superblockPath())
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -89,7 +85,7 @@ func (f *folder) load(blank ledger.Superblock) error {
 	case err != nil:
 		return err
 	case saved.Role != blank.Role:
-		return fmt.Errorf("%s belongs to a %s node, and this is a %s node; choose another --dir", f.dir.Name(), saved.Role, blank.Role)
+		return fmt.Errorf("%s belongs to a %s node, and this is a %s node; choose another --dir", f.path, saved.Role, blank.Role)
 	}
 	saved.Name, saved.Storage = blank.Name, blank.Storage
 	f.saved.Store(&saved)
@@ -123,7 +119,7 @@ func readSlots(path string) (newest slot, err error) {
 	return newest, nil
 }
 
-func (f *folder) superblockPath() string { return filepath.Join(f.dir.Name(), SuperblockFile) }
+func (f *folder) superblockPath() string { return filepath.Join(f.path, SuperblockFile) }
 
 func (f *folder) superblock() ledger.Superblock { return f.saved.Load().Superblock }
 
@@ -154,7 +150,7 @@ func (f *folder) save(superblock ledger.Superblock) error {
 	if err := writeSynced(draft, os.O_CREATE, bytes.Repeat(next.encode(), 2), 0); err != nil {
 		return err
 	}
-	return errors.Join(os.Rename(draft, f.superblockPath()), f.dir.Sync())
+	return errors.Join(os.Rename(draft, f.superblockPath()), space.Sync(f.path))
 }
 
 func writeSynced(path string, flags int, data []byte, offset int64) error {
@@ -165,5 +161,3 @@ func writeSynced(path string, flags int, data []byte, offset int64) error {
 	_, err = file.WriteAt(data, offset)
 	return errors.Join(err, file.Sync(), file.Close())
 }
-
-func (f *folder) close() { _ = f.dir.Close() } // It was only read.

@@ -169,6 +169,8 @@ func Run(ctx context.Context, role ledger.Role, flags Flags, options Options, pl
 	switch {
 	case errors.Is(context.Cause(ctx), ErrRestart):
 		return ErrRestart
+	case errors.Is(context.Cause(ctx), errFolderBusy):
+		return fmt.Errorf("%s has lost its folder: %w", n.Name, context.Cause(ctx))
 	case ctx.Err() != nil && errors.Is(err, context.Canceled):
 		return nil
 	}

@@ -69,8 +69,13 @@ func (a *auditor) audit(ctx context.Context) error {
 		a.distrustDisk()
 		return nil // It would be the home of no pack, and so seem whole.
 	}
+	if err := a.holdFolder(); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		a.distrustDisk()
+		return err
+	}
 	if replaced, err := a.disk.Reopen(); replaced {
-		if a.distrustDisk(); err != nil {
+		a.distrustDisk()
+		if err := cmp.Or(err, a.holdFolder()); err != nil {
 			return fmt.Errorf("the store's folder is gone or cannot be read: %w", err)
 		}
 		a.log.Error("the store's folder was emptied or replaced while it ran, and will be refilled from the other stores")

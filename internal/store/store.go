@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,6 +46,8 @@ type store struct {
 	mirror *ledger.Mirror
 	disk   *disk.Disk
 	peers  *bucket.Disks
+	// holdFolder returns nil if no other process can use the folder.
+	holdFolder func() error
 	// refusal returns why the node does not obey the ledger that it reaches, or nil.
 	refusal    func() error
 	generation uint64 // of the ledger that it does obey
@@ -67,7 +70,7 @@ func open(ctx context.Context, n *node.Node, kv ledger.KV, cfg Config) (*store, 
 		return nil, err
 	}
 	s := &store{
-		name: n.Name, log: n.Log, kv: kv, mirror: n.Mirror, disk: d, peers: bucket.OpenDisks(n), refusal: n.Refusal,
+		name: n.Name, log: n.Log, kv: kv, mirror: n.Mirror, disk: d, peers: bucket.OpenDisks(n), refusal: n.Refusal, holdFolder: n.HoldFolder,
 		ctx: ctx, unsynced: semaphore.NewWeighted(maxUnsynced), metrics: newMetrics(n.Metrics),
 		fresh: freshPacks{buffers: map[feed.PackID]*disk.Buffer{}}, warnings: rate.Sometimes{Interval: retry.LogInterval},
 	}
@@ -131,7 +134,7 @@ func (s *store) save(id feed.PackID, data []byte) error {
 	err := errBehind
 	if size := int64(len(data)); s.unsynced.TryAcquire(size) {
 		began := time.Now()
-		err = s.disk.Put(id, data)
+		err = cmp.Or(s.disk.Put(id, data), s.holdFolder()) // A folder that two stores share must not count twice.
 		s.unsynced.Release(size)
 		if took := time.Since(began); !errors.Is(err, disk.ErrFull) { // A refusal says nothing of the disk's speed.
 			s.gauge.note(len(data), took)

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -51,5 +53,17 @@ func TestAStoreThatHasFallenBehindIsUnreadyWhileItCopies(t *testing.T) {
 	m.metrics.restored = counterHook{call: func() { meanwhile = m.unready() }}
 	if c.must(m.auditor.audit(t.Context())); meanwhile == nil || m.unready() != nil {
 		t.Errorf("in the audit the store's readiness is %v, and after it %v", meanwhile, m.unready())
+	}
+}
+
+func TestAStoreThatHasLostItsFolderCountsForNoCopy(t *testing.T) {
+	c := newCell(t, 3)
+	m, p, taken := c.stores[0], c.nextPack(), errors.New("another process has it")
+	m.holdFolder = func() error { return taken }
+	if err := m.save(p.ID, slices.Concat(p.Chunks...)); !errors.Is(err, taken) {
+		t.Errorf("a pack gets %v", err)
+	}
+	if err := m.auditor.audit(t.Context()); !errors.Is(err, taken) || m.unready() == nil {
+		t.Errorf("the audit gives %v, and the readiness %v", err, m.unready())
 	}
 }
