@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -321,9 +322,7 @@ func (s *server) removeNode(ctx context.Context, in *NamedNode) (*output[api.Rem
 	case c.isMember(n):
 		next, refusal = c.change("", n.Addr)
 	case n.Role == ledger.Store && !s.onS3:
-		if err := storeIsSpare(s.cell, n.Name); err != nil {
-			refusal = refuse(api.Unsafe, "the packs of %s are not safe without it: %v", n.Name, err)
-		}
+		refusal = s.mayRemoveStore(ctx, n.Name)
 	}
 	if refusal == nil {
 		removal := ledger.RemoveNode(n)
@@ -358,6 +357,24 @@ func (s *server) awaitSilence(ctx context.Context, name string) (run uint64, _ *
 		return 0, refuse(api.Unavailable, "%s is still draining; ask again once it has stopped", name)
 	}
 	return 0, refuse(api.Live, "%s is up; retire it first with `kiteline node drain %[1]s`, or stop its process", name)
+}
+
+var errUnrecovered = errors.New("it holds some that the last recovery did not find; start it, and run `kiteline recover` again " +
+	"with every store; if its disk is lost, start it once on an empty one")
+
+// mayRemoveStore refuses a store that may have the only copy of a pack, or one of too few.
+func (s *server) mayRemoveStore(ctx context.Context, name string) *api.Error {
+	unrecovered, err := ledger.IsUnrecovered(ctx, s.ledger, name)
+	if err != nil {
+		return refuse(api.Unavailable, "%v", err)
+	}
+	if err = storeIsSpare(s.cell, name); unrecovered {
+		err = errUnrecovered
+	}
+	if err != nil {
+		return refuse(api.Unsafe, "the packs of %s are not safe without it: %v", name, err)
+	}
+	return nil
 }
 
 // storeIsSpare returns nil if the stores that are up say that they hold every pack without

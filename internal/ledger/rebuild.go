@@ -33,6 +33,12 @@ func NoteUnrecovered(ctx context.Context, kv KV, store string, holdsMore bool) e
 	return nil
 }
 
+// IsUnrecovered reports whether a store has noted that it holds more than the ledger was rebuilt from.
+func IsUnrecovered(ctx context.Context, kv KV, store string) (bool, error) {
+	e, err := read(ctx, kv, unrecoveredPrefix+store)
+	return e.Rev != 0, err
+}
+
 // haltKey is the objection of a recovery. No node can have that name on a command line by mistake.
 const haltKey = objectionsPrefix + "kiteline recover"
 

@@ -29,6 +29,12 @@ func (s *store) drain(ctx context.Context) {
 }
 
 func (s *store) dispensable(ctx context.Context) error {
+	if err := s.needsRecovery(); err != nil {
+		return err // No other store copies what the ledger does not know.
+	}
+	if s.generation > 1 && !s.compared.Load() {
+		return errors.New("this disk has yet to be compared with what the last recovery found")
+	}
 	need := min(bucket.Quorum, len(s.mirror.Nodes(ledger.Store))-1)
 	packRanges, err := s.disk.Ranges()
 	if err != nil {

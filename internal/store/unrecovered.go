@@ -37,6 +37,7 @@ type recoveryCheck struct {
 	packs     recoveredPacks
 
 	unrecovered atomic.Pointer[error] // What the storage holds, and the ledger lacks.
+	compared    atomic.Bool           // A check has finished.
 }
 
 // recoveredPacks is a storage as a recoveryCheck sees it. A pack that is gone gives fs.ErrNotExist, and a damaged one pack.ErrDamaged.
@@ -83,6 +84,7 @@ func (s *recoveryCheck) checkRecovery(ctx context.Context) error {
 		s.logger.Error("the cell needs another recovery", "why", why)
 		s.unrecovered.Store(&why)
 	}
+	s.compared.CompareAndSwap(false, err == nil)
 	return err
 }
 
