@@ -5,12 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"strings"
 	"time"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/store/bucket"
@@ -69,13 +67,11 @@ func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
 		next.Cell = refusing[0]
 	case (ledgerFlawed || r.readsReplica()) && r.remains.HasRooms():
 		next.Cell = current.Cell
-	case r.remains.HasRooms() && !r.catalogIsLost(ctx):
-		return next, errHealthy
 	case r.remains.HasRooms():
-		if next.Cell = current.Cell; !r.force && !r.dryRun {
-			return next, errors.New("the ledger's catalog of recordings is on none of the cell's stores. Nothing was changed. " +
-				"If no disk that has it can be brought back, pass --force to rebuild it from the packs, which ends all rooms")
+		if err := r.acceptLostPacks(ctx); err != nil {
+			return next, err
 		}
+		next.Cell = current.Cell
 	default:
 		// Disks of format 1 have no superblock, and adopt a ledger that knows nothing of their packs.
 		if packRanges, err := newInventory(r.sources).packRanges(ctx); len(packRanges) == 0 {
@@ -99,18 +95,6 @@ func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
 	// A backup knows nothing of later recoveries, whose generations other nodes and cells may have seen. The time sets this one above those.
 	next.RecoveryGeneration = max(next.RecoveryGeneration+1, uint64(max(time.Now().Unix(), 0)))
 	return next, nil
-}
-
-// catalogIsLost reports whether each of the cell's stores says that it lacks the pack with the catalog's root.
-func (r *recovery) catalogIsLost(ctx context.Context) bool {
-	root := r.remains.Catalog.Root
-	if root == (feed.Ref{}) || r.storage != ledger.OnDisks || len(r.absent) > 0 || len(r.sources) < max(1, r.latestSuperblock().Stores) {
-		return false
-	}
-	return !slices.ContainsFunc(r.sources, func(s source) bool {
-		_, err := s.Tail(ctx, root.Pack, 1)
-		return !errors.Is(err, fs.ErrNotExist)
-	})
 }
 
 // countStores returns nil if enough of the cell's stores are there with their packs.

@@ -287,6 +287,8 @@ func (a *auditor) restore(ctx context.Context, id feed.PackID) error {
 		defer a.eraser.arrived(id)
 		defer a.check(id)
 		return errors.Join(err, save(id, data))
+	} else if errors.Is(err, bucket.ErrNoCopy) && data == nil {
+		return fmt.Errorf("%w; bring back a disk that has it, or, if it is lost, go on without it by `kiteline recover --force`", err)
 	} else if err != nil {
 		return err
 	}

@@ -1,0 +1,17 @@
+# Stores that were restored under a living ledger were never whole
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** All stores came back from a backup, and one show was newer than that. They wanted its 8 packs for ever, so no backup could start and no store could be removed. `recover` said that the ledger matched the stores, even with `--force`.
+
+**Cause.** On disks, the only loss that `recover` looked for was that of the catalog's root.
+
+**Fix.** Before it calls a ledger sound, `recover` lists every pack range on every store, and looks for a kept pack that none has. With `--force` it then rebuilds the ledger. A store's log names the command.
+
+The stores still count as ready meanwhile, as `TestAPackThatNoStoreHasDoesNotKeepAStoreUnready` demands: waiting mends nothing, and one lost pack would stop every rolling restart.
+
+**Options.** The stores could note the loss in the ledger, as on S3. But each knows only its share of a range, and a note that outlived the loss would let `recover` end the rooms of a sound cell.
+
+**Cost.** `recover` on a sound cell lists each store before it declines.
+
+**Test.** `TestALedgerThatHasOutlivedSomePacksIsRebuiltByForce` in internal/recovery.
