@@ -88,7 +88,8 @@ func TestAConfigsErrorNamesTheFileAndTheCause(t *testing.T) {
 }
 
 func TestAConfigsKeyMeansWhatItsVariableMeans(t *testing.T) {
-	config := writeConfig(t, `{"retention": "5s", "cell": "east", "name": "store-0", "force": true, "token": "t"}`)
+	config := writeConfig(t, `{"retention": "5s", "cell": "east", "name": "store-0", "site": "oslo", "token": "t"}`)
+	t.Setenv("KITELINE_SITE", "oslo")
 	parse := func(args ...string) *cli {
 		root := new(cli)
 		if _, err := root.parse(root.parser(t.Context()), append(args, "--config", config)); err != nil {
@@ -96,16 +97,45 @@ func TestAConfigsKeyMeansWhatItsVariableMeans(t *testing.T) {
 		}
 		return root
 	}
-	if got := parse("room", "create").Room.Create; got.Retention != 0 || got.Cell != "" || got.Token != "t" {
+	if got := parse("room", "create").Room.Create; got.Retention != 0 || got.Cell != "" || got.Site != "" || got.Token != "t" {
 		t.Errorf("the nodes' settings make a room with %+v", got)
-	}
-	if parse("cell", "remove", "west").Cell.Remove.Force {
-		t.Error("the file forces a cell's removal")
 	}
 	if got := parse("room", "create", "--retention=1h").Room.Create.Retention; got != time.Hour {
 		t.Errorf("--retention=1h gives %v", got)
 	}
 	if got, err := parseNode(t, "store", "--config", config); err != nil || got.Store.Retention != 5*time.Second {
 		t.Errorf("a store has the retention %v (%v)", got.Store.Retention, err)
+	}
+}
+
+func TestOnlyTheCommandLineForcesACommand(t *testing.T) {
+	t.Setenv("KITELINE_FORCE", "true")
+	for _, args := range [][]string{{"cell", "remove", "west"}, {"recover"}} {
+		root := new(cli)
+		if _, err := root.parse(root.parser(t.Context()), args); err != nil || root.Cell.Remove.Force || root.Recover.Force {
+			t.Errorf("a variable forces %v (%v)", args, err)
+		}
+		_, err := root.parse(root.parser(t.Context()), append(args, "--config", writeConfig(t, `{"force": true}`)))
+		if err == nil || !strings.Contains(err.Error(), "command line only") {
+			t.Errorf("a file forces %v (%v)", args, err)
+		}
+	}
+}
+
+func TestTheCommandLineOutranksTheFileWhichOutranksAVariable(t *testing.T) {
+	t.Setenv("KITELINE_ZONE", "variable")
+	got, err := parseNode(t, "store", "--config", writeConfig(t, `{"zone": "file", "site": "file"}`), "--site=line")
+	if err != nil || got.Store.Zone != "file" || got.Store.Site != "line" {
+		t.Errorf("the zone is from the %s, and the site from the %s (%v)", got.Store.Zone, got.Store.Site, err)
+	}
+}
+
+func TestANodeNeedsANameThatACommandCanAddress(t *testing.T) {
+	for _, name := range []string{"", ".", ".."} {
+		root := new(cli)
+		_, err := root.parse(root.parser(t.Context()), []string{"store", "--join=a:1", "--secret-file=s", "--name", name})
+		if err == nil || !strings.Contains(err.Error(), "--name") {
+			t.Errorf("%q gives %v", name, err)
+		}
 	}
 }

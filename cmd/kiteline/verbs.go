@@ -157,7 +157,7 @@ type roomCreateCmd struct {
 	Profile  feed.Profile `enum:"standard,thin" default:"standard" help:"The media rates: ${enum}."`
 	Engine   room.Engine  `enum:"real,synthetic" default:"real" help:"How to mix: ${enum}. Synthetic is for load tests, and shows a camera as a silhouette."`
 	Speakers int          `placeholder:"N" help:"How many speakers to hold capacity for, with the host."`
-	Site     string       `placeholder:"NAME" help:"Use a relay at this site, if one has space."`
+	Site     string       `env:"-" placeholder:"NAME" help:"Use a relay at this site, if one has space."`
 	Relay    string       `placeholder:"NODE" help:"Start on this relay, if it has room."`
 	Mixer    string       `placeholder:"NODE" help:"Start on this mixer, if it has room."`
 

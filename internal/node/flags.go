@@ -60,6 +60,9 @@ const maxPort = 65535 - 256
 
 // Validate refuses settings that cannot work.
 func (f *Flags) Validate() error {
+	if f.Name == "" || f.Name == "." || f.Name == ".." { // No path of the API could name it.
+		return fmt.Errorf("--name must be a name such as relay-0, not %q", f.Name)
+	}
 	if f.Far && f.Site == "" {
 		return errors.New("--far needs --site")
 	}
