@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ingest"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -23,26 +24,41 @@ type RTMPConfig struct {
 }
 
 // serveRTMP serves an announced edge's restreams and encoders until ctx ends or the node is drained.
-// wait returns when the restreams have been handed over, and the encoders told.
+// wait returns when the restreams have been handed over, and the encoders have gone.
 func (s *hls) serveRTMP(ctx context.Context, n *node.Node, config restream.Config, encoders *encoderPort) (wait func()) {
-	ctx, stop := context.WithCancel(ctx)
+	ctx, hangUp := context.WithCancel(ctx)
+	restreaming, handOver := context.WithCancel(ctx)
 	restreams := &restream.Service{
 		Config: config, Edge: n.Name, Run: n.Run, Secret: n.Secret, Ledger: n.Ledger, Nodes: n.Mirror,
 		Feeds: committed{s}, Now: n.Clock.Now, Hosts: s.serviceHosts, Metrics: n.Metrics,
 	}
 	var running sync.WaitGroup
-	running.Go(func() { restreams.Serve(ctx) })
+	running.Go(func() { restreams.Serve(restreaming) })
 	if encoders.listener != nil {
-		running.Go(func() { encoders.Serve(ctx, encoders.listener) })
+		running.Go(func() {
+			defer hangUp()
+			encoders.Serve(ctx, encoders.listener)
+		})
 	}
 	running.Go(func() {
-		defer stop()
+		defer hangUp()
 		select {
 		case <-ctx.Done():
 		case <-n.Draining():
 		}
+		if handOver(); encoders.listener != nil {
+			encoders.listener.Close()
+			// An encoder cannot be moved, so it is waited for, unless the cell would have no edge meanwhile.
+			for hasOtherEdge(n) && clock.Sleep(ctx, pollTick) {
+				continue
+			}
+		}
 	})
 	return running.Wait
+}
+
+func hasOtherEdge(n *node.Node) bool {
+	return slices.ContainsFunc(n.Mirror.Nodes(ledger.Edge), func(e ledger.Node) bool { return e.Name != n.Name && e.State == ledger.Up })
 }
 
 // serviceHosts returns the hosts of this cell's nodes, and of those that the directory has of other cells.

@@ -90,6 +90,7 @@ func (s *seat) complains() bool {
 }
 
 // Serve takes encoders until ctx ends. It then closes l and every connection, and the encoders keep their seats.
+// If l is closed before that, it returns once its encoders have gone.
 func (s *Server) Serve(ctx context.Context, l net.Listener) {
 	metrics := promauto.With(s.Metrics)
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "kiteline_encoders", Help: "RTMP encoders that are connected."}, func() float64 {
@@ -106,7 +107,9 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) {
 	strangers := connlimit.NewPool(maxStrangers)
 	for ctx.Err() == nil {
 		conn, err := l.Accept()
-		if err != nil {
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
 			clock.Sleep(ctx, 100*time.Millisecond) // The process may be out of files.
 			continue
 		}

@@ -76,7 +76,8 @@ edge:
   maxReplicas: 20
   cores: 2
   memory: 4Gi
-  drainSeconds: 30
+  # An edge waits for the shows of its RTMP encoders to end.
+  drainSeconds: 3600
   # Where viewers reach the feeds, such as a CDN's https://live.example.com. By default, the Service inside the cluster.
   publicURL: ""
   # Where encoders reach the Service's port 1935, such as rtmp://in.example.com/live. By default, likewise.

@@ -1,0 +1,15 @@
+# An edge's drain cut its encoders off
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** FFmpeg exited within 0.7 s of its edge's drain. One that reconnected lost 0.8 s of speech at each edge of an upgrade.
+
+**Cause.** The drain ended encoders together with the restreams.
+
+**Fix.** A draining edge closes its RTMP port, hands its restreams and viewers over, and exits once its encoders have gone, as a relay does for WHIP. It stops waiting if no other edge is up.
+
+**Options.** A last edge that waited too would leave its cell with no viewers or restreams until the show's end.
+
+**Cost.** An upgrade waits for the shows on each edge, or for their encoders to be reconnected. On SIGTERM that lasts up to `--drain-timeout`. A cell's only edge still cuts its encoders off.
+
+**Test.** `TestAnEdgesDrainWaitsForItsEncoderUnlessItIsTheLastEdge` in e2e.
