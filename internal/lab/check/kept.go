@@ -100,7 +100,8 @@ func (s *study) keptTimes(index int) record.Spans {
 func (d *debt) unpaid(kind rtc.Kind, saved *record.SavedTrack) iter.Seq2[uint32, record.Time] {
 	return func(yield func(uint32, record.Time) bool) {
 		for number, at := range d.Captured[kind].All() {
-			if !saved.Playable[kind].Has(number) && !d.followsUnseen(kind, number, saved) && !yield(number, at) {
+			paid := saved.Mixed[kind].Has(number) || saved.Playable[kind].Has(number) || d.followsUnseen(kind, number, saved)
+			if !paid && !yield(number, at) {
 				return
 			}
 		}
@@ -111,7 +112,11 @@ func (d *debt) unpaid(kind rtc.Kind, saved *record.SavedTrack) iter.Seq2[uint32,
 // video past a packet that it lacks, so a listener may have frames that nobody can decode. They must be saved all the same.
 func (d *debt) followsUnseen(kind rtc.Kind, number uint32, saved *record.SavedTrack) bool {
 	i := slices.IndexFunc(saved.Intact[kind], func(r record.Range) bool { return r.First <= number && number <= r.Last })
-	return i >= 0 && d.Unseen.Has(saved.Intact[kind][i].First-1)
+	if i < 0 {
+		return false
+	}
+	before := saved.Intact[kind][i].First - 1
+	return d.Unseen.Has(before) && !saved.Mixed[rtc.Video].Has(before)
 }
 
 // Lacks returns how many frames the saved tracks of a room lack, excused or not. The room must have been added to this very tally.

@@ -7,7 +7,6 @@ import (
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/scenario"
 	"kiteline.dev/kiteline/internal/media/synthetic"
-	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 )
 
@@ -26,26 +25,11 @@ const enterWithin = 3 * time.Second
 
 // findMixed notes where in the feed each speaker's frames first are. An audio packet is in the feed once all of it is.
 func (s *study) findMixed() {
-	type packet struct{ number, heard uint32 }
-	playing := map[room.Speaker]packet{}
-	for _, part := range s.record.Feed {
-		for _, in := range part.Pictures {
-			if mixed := s.mixed[in.Speaker]; s.sent(in, rtc.Video) && mixed[rtc.Video].At(in.Frame) == record.Never {
-				mixed[rtc.Video].Set(in.Frame, part.Captured.From+in.At)
-			}
+	record.EachMixed(s.record.Feed, synthetic.PacketSamples(s.profile), func(kind rtc.Kind, in record.Input, at record.Time) {
+		if mixed := s.mixed[in.Speaker]; s.sent(in, kind) && (kind == rtc.Audio || mixed[kind].At(in.Frame) == record.Never) {
+			mixed[kind].Set(in.Frame, at)
 		}
-		for _, in := range part.Sounds {
-			p := playing[in.Speaker]
-			if p.number != in.Frame {
-				p = packet{number: in.Frame}
-			}
-			p.heard += uint32(in.To - in.From)
-			playing[in.Speaker] = p
-			if int(p.heard) >= synthetic.PacketSamples(s.profile) && s.sent(in.Input, rtc.Audio) {
-				s.mixed[in.Speaker][rtc.Audio].Set(in.Frame, part.Captured.From+in.At)
-			}
-		}
-	}
+	})
 }
 
 // mixComplete finds the frames that are not in the feed.

@@ -28,8 +28,8 @@ const (
 	tracksPatience = 20 * time.Second
 )
 
-// readTracks reads back the speakers' saved tracks of the worker's rooms. Those that lack
-// a frame are read again after handInTime, and so on for as long as that brings any more.
+// readTracks reads back the speakers' saved tracks of the worker's rooms, and what their probes missed of the feeds' ends. Rooms that
+// lack a frame are read again after handInTime, for as long as that brings any more, or one of their feeds has yet to end.
 func (w *Worker) readTracks(ctx context.Context) {
 	lacking := map[*audience]*int{}
 	for _, a := range w.audiences {
@@ -38,7 +38,7 @@ func (w *Worker) readTracks(ctx context.Context) {
 		}
 	}
 	for {
-		var gained, lacks atomic.Bool
+		var gained, lacks, unfinished atomic.Bool
 		var reading errgroup.Group
 		reading.SetLimit(readers)
 		for a, count := range lacking {
@@ -46,19 +46,46 @@ func (w *Worker) readTracks(ctx context.Context) {
 				continue
 			}
 			reading.Go(func() error {
+				rest, ended := a.ReadRest(ctx) // First, since the tracks are whole only once the feed has ended.
 				saved := w.readRoomTracks(ctx, a)
+				addMixed(saved, feed.Profile(w.job.Scenario.Profile), rest)
 				if now := w.tallies[a.cell].Lacks(saved); *count < 0 || now < *count {
 					w.keepTracks(a.cell, saved)
 					*count = now
 					gained.Store(true)
 				}
 				lacks.CompareAndSwap(false, *count > 0)
+				unfinished.CompareAndSwap(false, *count > 0 && !ended)
 				return nil
 			})
 		}
 		_ = reading.Wait() // a failure to read is part of the record
-		if !gained.Load() || !lacks.Load() || !w.clock.Reach(ctx, w.clock.Now()+handInTime) {
+		hopeful := gained.Load() || unfinished.Load()
+		if !hopeful || !lacks.Load() || !w.clock.Reach(ctx, w.clock.Now()+handInTime) {
 			return
+		}
+	}
+}
+
+// addMixed notes the frames that some parts of the feed hold. A part with a flaw holds none.
+func addMixed(saved *record.SavedTracks, profile feed.Profile, parts []record.Part) {
+	if saved.Speakers == nil {
+		return // The tracks could not be read.
+	}
+	type stream struct {
+		who  room.Speaker
+		kind rtc.Kind
+	}
+	frames := map[stream][]uint32{}
+	parts = slices.DeleteFunc(slices.Clone(parts), func(p record.Part) bool { return p.Flaw != "" })
+	record.EachMixed(parts, synthetic.PacketSamples(profile), func(kind rtc.Kind, in record.Input, _ record.Time) {
+		frames[stream{in.Speaker, kind}] = append(frames[stream{in.Speaker, kind}], in.Frame)
+	})
+	for s, numbers := range frames {
+		saved.Speakers[s.who] = saved.Of(s.who)
+		slices.Sort(numbers)
+		for _, n := range numbers {
+			saved.Speakers[s.who].Mixed[s.kind].Add(n)
 		}
 	}
 }

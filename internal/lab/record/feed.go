@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
 )
 
 // A Part is what a room's probe found in one part of the feed.
@@ -36,4 +37,26 @@ type Input struct {
 type Sound struct {
 	Input
 	From, To uint16 // the samples of the packet that are heard
+}
+
+// EachMixed visits every picture that consecutive parts show, and every audio packet of which they play all the samples.
+// The time is that of the frame's place in the feed.
+func EachMixed(parts []Part, packetSamples int, visit func(rtc.Kind, Input, Time)) {
+	type packet struct{ number, heard uint32 }
+	playing := map[room.Speaker]packet{}
+	for _, part := range parts {
+		for _, in := range part.Pictures {
+			visit(rtc.Video, in, part.Captured.From+in.At)
+		}
+		for _, in := range part.Sounds {
+			p := playing[in.Speaker]
+			if p.number != in.Frame {
+				p = packet{number: in.Frame}
+			}
+			p.heard += uint32(in.To - in.From)
+			if playing[in.Speaker] = p; int(p.heard) >= packetSamples {
+				visit(rtc.Audio, in.Input, part.Captured.From+in.At)
+			}
+		}
+	}
 }

@@ -22,6 +22,8 @@ type SavedTrack struct {
 	Held   [rtc.Kinds]Numbers
 	// Playable has those of them that are intact and, if they are video, follow a keyframe without a gap.
 	Playable [rtc.Kinds]Numbers
+	// Mixed is the frames that need no file, as they are in parts of the feed that were announced after its probe had stopped.
+	Mixed [rtc.Kinds]Numbers
 }
 
 // Of returns a speaker's track, which is empty if they have none.

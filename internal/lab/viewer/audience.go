@@ -72,6 +72,7 @@ type Audience struct {
 	Dial         dialer
 	live, replay *url.URL
 	scout        chan struct{} // held by whoever is finding out whether the feed runs
+	rest         *rest         // nil unless the probe stopped before the feed's end
 
 	mu         sync.Mutex
 	record     record.Audience

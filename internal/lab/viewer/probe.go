@@ -46,6 +46,7 @@ func (a *Audience) Probe(ctx context.Context) []record.Part {
 	v.probe = &probe{sources: speaker.Source(a.ID, room.Nobody), rand: v.rand}
 	v.player.reached = v.probe.reached
 	v.watch(ctx)
+	a.noteRest(v)
 	return v.probe.parts
 }
 
