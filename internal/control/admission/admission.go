@@ -21,6 +21,9 @@ const (
 	// It rises slowly at first, so that the rooms of one flood, which open within seconds, get about the same.
 	leastMargin   = 0.13
 	halfSeniority = 5 * time.Second
+	// Seniority cannot tell a room from a flood that follows it at once, or from the start of a slow one. So it gives no more than
+	// mostMargin. Any room may use the whole margin, as long as that leaves space for one more guest in each room that is older.
+	mostMargin = 0.75
 )
 
 // AdmitRoom decides whether a room that has been given its nodes may open, and if so assumes that it has.
@@ -72,10 +75,33 @@ func (c *Controller) AdmitGuest(r ledger.Room, next room.Seats) (takes bool, _ *
 
 // lacking names a resource that is too full for r's guests, if any is.
 func (c *Controller) lacking(r *cell.Room) string {
-	booking := r.Placement.Booking
-	seniority := float64(c.cell.Newest().Sub(booking.At)) / float64(halfSeniority)
-	margin := 1 - (1-leastMargin)/(1+seniority*seniority)
-	now := c.usage()
+	seniority := float64(c.cell.Newest().Sub(r.Placement.Booking.At)) / float64(halfSeniority)
+	margin, now := min(mostMargin, 1-(1-leastMargin)/(1+seniority*seniority)), c.usage()
+	if resource := c.overfilled(r, now, margin); resource != "" && c.overfilled(r, now.plus(c.nextGuests(r), 1), 1) != "" {
+		return resource
+	}
+	// Rooms that asked for one node can fill it while the cell has space.
+	for _, asked := range []string{r.Placement.Booking.Relay, r.Placement.Booking.Mixer} {
+		if n := c.cell.Node(asked); n != nil && r.On(asked) && n.Fill(0) > 1+margin*(n.MaxFill-1) {
+			return asked
+		}
+	}
+	return ""
+}
+
+// nextGuests returns the price of one more guest in each room that opened before r.
+func (c *Controller) nextGuests(r *cell.Room) (u usage) {
+	for _, other := range c.cell.Rooms() {
+		older := other.ID != r.ID && other.Placement.Booking.At <= r.Placement.Booking.At
+		if older && !other.Ended && other.Booked < room.MaxSeats {
+			u = u.plus(price(&other.Placement, other.Booked+1), 1).plus(booked(other), -1)
+		}
+	}
+	return c.surcharged(u)
+}
+
+// overfilled names a resource of r's of which a usage takes more than that part of the margin allows, if there is one.
+func (c *Controller) overfilled(r *cell.Room, now usage, margin float64) string {
 	for _, g := range c.guestLimits {
 		if g.exceeded(now, margin) {
 			return g.name
@@ -84,12 +110,6 @@ func (c *Controller) lacking(r *cell.Room) string {
 	for _, l := range c.engineLimit() {
 		if band := cpuBand[ledger.Mixer]; booked(r)[realCPU] > 0 && l.fill(now) > band.at(margin)/band.rooms {
 			return l.name
-		}
-	}
-	// Rooms that asked for one node can fill it while the cell has space.
-	for _, asked := range []string{booking.Relay, booking.Mixer} {
-		if n := c.cell.Node(asked); n != nil && r.On(asked) && n.Fill(0) > 1+margin*(n.MaxFill-1) {
-			return asked
 		}
 	}
 	return ""

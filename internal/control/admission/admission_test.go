@@ -351,6 +351,45 @@ func TestAFloodLeavesRoomForEarlierRoomsGuests(t *testing.T) {
 	}
 }
 
+func TestAFloodThatIsPromptOrSlowLeavesRoomForAnEarlierRoomsGuest(t *testing.T) {
+	for _, length := range []time.Duration{0, time.Minute} {
+		w := NewWorld(t, Config{}, 2, 3)
+		first := w.Open(3, sixes)
+		w.Pass(PlanInterval)
+		rest := w.Open(40, sixes)
+		w.Pass(length)
+		flood(w, 300, sixes)
+		for range room.MaxSeats {
+			for _, id := range rest {
+				w.Seat(id)
+			}
+		}
+		for _, id := range first {
+			if code := w.Seat(id); code != "" {
+				t.Errorf("after a flood that paused for %v, a guest of %s was refused: %s", length, id, code)
+			}
+		}
+	}
+}
+
+func TestAFullCellKeepsASeatForTheHost(t *testing.T) {
+	w := NewWorld(t, Config{}, 2, 3)
+	w.Open(40, sixes)
+	left, late := w.Open(1, sixes)[0], w.Rush(1, Pairs)[0].Room
+	w.Ask(w.Changing(left, room.Leave, room.Host))
+	w.Seat(late)
+	w.Seat(late)
+	flood(w, 300, sixes)
+	w.Node("relay-0").Report.Excess.CPU = 500_000 // That leaves no margin for any room.
+	w.Pass(time.Second)
+	for _, id := range []room.ID{left, late} {
+		join := w.Changing(id, room.Join, room.Host)
+		if w.Ask(join); join.Refusal != nil {
+			t.Errorf("the host was refused: %v", join.Refusal)
+		}
+	}
+}
+
 func TestRelaysThatSlowDownRefuseRoomsAndStillSeatGuests(t *testing.T) {
 	w := NewWorld(t, Config{}, 2, 3)
 	w.Equip(machine.Resources{RoomsPerCore: 50}, "relay-0", "relay-1")
