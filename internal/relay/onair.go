@@ -231,9 +231,13 @@ func (c *conn) left(s capture.Bounds) clock.Time {
 }
 
 // looselyDated reports whether a later round trip may show a packet to be much newer than [conn.left] says.
-// It has no bounds, or the last ICE check has waited in a stalled link.
+// It has no bounds, or the round trip that we go by has waited in a stalled link.
 func (c *conn) looselyDated(p *trunk.Packet) bool {
-	return p.Unbounded || c.path.samples == 0 && c.checkRTT > 2*p.Error+capture.DefaultRTT
+	rtt := c.path.least
+	if c.path.samples == 0 {
+		rtt = c.checkRTT
+	}
+	return p.Unbounded || rtt > 2*p.Error+capture.DefaultRTT
 }
 
 // fitsHold reports whether a packet may be held beside so many bytes.

@@ -280,7 +280,9 @@ func (c *conn) airingOf(p *straggler) *airing {
 	if p.Payload == nil {
 		return nil
 	}
-	earliest := min(p.earliest, c.left(capture.Bounds{Capture: p.latest})) // A backlog in the sender shows only in its latest.
+	// A backlog in the sender shows only in its latest. That is within an RTT of the truth, and the handshake took at least one.
+	byLatest := max(c.left(capture.Bounds{Capture: p.latest}), p.latest.Add(-max(c.secured.Sub(c.greeted), capture.DefaultRTT)))
+	earliest := min(p.earliest, byLatest)
 	aired := c.room.seats[c.seat].aired[kindOf(&p.Packet)]
 	for i, in := range aired {
 		if in.from <= earliest && p.latest < in.to {

@@ -190,3 +190,18 @@ func TestABacklogThatIsCutShortAfterAMuteIsDatedByTheSendersClock(t *testing.T) 
 		t.Errorf("the mixer has %.2f from on air, up to %v off, and %.2f from later", got, off, leaked)
 	}
 }
+
+// A browser answers a standby's reports only once it has moved there.
+func TestAFirstReportThatWaitedInAStallCondemnsNoSpeechAfterAnUnmute(t *testing.T) {
+	c, g, mixer := unmuteWithNoDownlink(t)
+	moved, conn := c.now, c.relays[standby].core.byAddr[g.active.addr]
+	c.run(6 * time.Second)
+	conn.path.measure(4 * time.Second)
+	g.down.loss = 0
+	c.run(2 * time.Second)
+	conn.path.measure(2 * clean.delay)
+	c.run(2 * time.Second)
+	if got, _ := mixer.share(g, false, moved, c.now.Add(-time.Second)); got < 1 {
+		t.Errorf("the mixer has %.2f", got)
+	}
+}

@@ -6,6 +6,8 @@
 
 **Fix.** A packet that has no bounds, or whose last check waited in a stall, is dropped at once only if even its upper bound precedes the unmute. Otherwise it is held, and it can release others but not discard them. The hold is read again every 50 ms, and not only at each answer.
 
+At first only ICE checks counted as swollen. The lab then lost 3.4 s of a stock client at a standby. Such a client answers no reports there before it moves, so its least RTT was the stall's too.
+
 **Cost.** More muted packets wait in memory, within the same 5 MiB.
 
-**Test.** `go test ./internal/relay -run CheckThatWaitedInAStall`.
+**Test.** `go test ./internal/relay -run ThatWaitedInAStall`.

@@ -184,7 +184,7 @@ func (j *judgment) judgeEntries(r *roomTally, excused record.Spans) {
 // any has no frames to miss, and no share would tell.
 func (j *judgment) judgeJoined(r *roomTally, f *flow, troubles record.Spans, excused []record.Span) {
 	who := &r.Speakers[f.From]
-	if len(who.Sent[rtc.Video]) > 0 {
+	if len(who.Sent[rtc.Video]) > 0 || len(who.Dark) > 0 && len(who.Sent[rtc.Audio]) > 0 { // Sent has no video from under a mute.
 		return
 	}
 	due := r.counted(f, j.judged, troubles).Without(excused...)
