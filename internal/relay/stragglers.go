@@ -164,10 +164,10 @@ func (c *conn) noteRun(run *trunk.Run) {
 		if run.Replay && !p.Held {
 			continue // The sender's clock may have stood still since.
 		}
-		if s.movedAt = min(cmp.Or(s.movedAt, never), p.Capture); p.Unbounded || p.Sender == 0 {
+		if s.movedAt = min(cmp.Or(s.movedAt, never), p.Capture); p.Unbounded && !p.Straggler || p.Sender == 0 {
 			continue
 		}
-		if s.early.Sender == 0 || p.Earliest() < s.early.At(p.Sender).Earliest() {
+		if !p.Unbounded && (s.early.Sender == 0 || p.Earliest() < s.early.At(p.Sender).Earliest()) {
 			s.early = p.Bounds
 		}
 		if s.late.Sender == 0 || p.Latest() > s.late.At(p.Sender).Latest() {
@@ -184,7 +184,10 @@ func (s *stragglers) dateBySender(encoding time.Duration) (dated bool) {
 			if p.Sender == 0 || s.late.Sender == 0 || p.Payload == nil {
 				continue
 			}
-			earliest := s.early.At(p.Sender).Earliest()
+			var earliest clock.Time
+			if s.early.Sender != 0 {
+				earliest = s.early.At(p.Sender).Earliest()
+			}
 			if p.Video {
 				earliest = earliest.Add(-encoding)
 			}
@@ -292,7 +295,7 @@ func (c *conn) airingOf(p *straggler) *airing {
 	return nil
 }
 
-// logStraggler gives the log and the subscribers one more packet of an airing's stream. A mixer judges it by its bounds, as any other.
+// logStraggler gives the log and the subscribers one more packet of an airing's stream. Mixers and stores go by its upper bound.
 func (c *conn) logStraggler(now clock.Time, unseated *seat, in *airing, p straggler) {
 	s, id := c.room, c.streamID(in.since)
 	st := unseated.find(id)
@@ -302,9 +305,9 @@ func (c *conn) logStraggler(now clock.Time, unseated *seat, in *airing, p stragg
 		st.encoder, unseated.streams = c.sendOnly(), append(unseated.streams, st)
 	}
 	if p.Unbounded || p.latest.Sub(p.Latest()).Abs() > maxGain {
-		p.Capture, p.Unbounded = p.latest.Add(-p.Error), true
+		p.Capture = p.latest.Add(-p.Error)
 	}
-	if p.Held, p.Slack = true, 0; p.Video {
+	if p.Held, p.Straggler, p.Slack = true, true, 0; p.Video {
 		p.Unmutes = in.unmutes
 	}
 	c.agedAt = now

@@ -97,3 +97,17 @@ func TestTheFirstWordsAfterAReturnThatItsRelayMissedAreSaved(t *testing.T) {
 	}
 	s.wantSaved("a")
 }
+
+func TestWhatArrivedAfterAMuteIsSavedOnlyIfItsRelayHasProvedItOlder(t *testing.T) {
+	s, joined := offAirFrom10To20(t, room.Mute, room.Unmute)
+	late := func(letter byte, captured float64, proved bool) addendum.Run {
+		run := sent(letter, joined, captured)
+		for p := range run.Packets() {
+			p.Straggler = proved
+			run.Records, run.Arrived = p.Append(nil), second(15)
+		}
+		return run
+	}
+	s.handInAt(storeClock(), late('a', 7, true), late('x', 8, false), late('y', 11, true))
+	s.wantSaved("a")
+}

@@ -55,8 +55,12 @@ func (p proof) covers(run *addendum.Run) bool {
 
 // keeps reports whether p shows that a packet of a run was on air.
 func (p proof) keeps(run *addendum.Run, packet *trunk.Packet) bool {
+	sent := run.Arrived
+	if packet.Straggler {
+		sent = packet.Latest()
+	}
 	return p.Keeps(p.revocation, room.Evidence{
-		Source: run.Source, Arrived: run.Arrived, Sent: run.Arrived, Video: packet.Video, Unmutes: packet.Unmutes,
+		Source: run.Source, Arrived: run.Arrived, Sent: sent, Video: packet.Video, Unmutes: packet.Unmutes,
 		Earliest: run.Slack.Earliest(packet), Capture: packet.Capture, Latest: packet.Latest(), Unbounded: packet.Unbounded, Error: packet.Error,
 	})
 }
@@ -131,8 +135,7 @@ func (d *draft) judge(runs []addendum.Run) (undecided []undecidedRun) {
 			proofs = append(proofs, proofsIn(d.attestations, run.Speaker, run.Stream)...)
 			whole = slices.ContainsFunc(proofs, proof.final)
 		}
-		proofs = slices.DeleteFunc(proofs, func(p proof) bool { return !p.covers(&run) })
-		if len(proofs) == 0 && !whole {
+		if !whole && !slices.ContainsFunc(proofs, func(p proof) bool { return p.covers(&run) }) {
 			undecided = append(undecided, undecidedRun{run.Speaker, run.Stream, run.Source, run.Arrived, run.Records})
 		}
 		for p := range run.Packets() {

@@ -74,6 +74,9 @@ type Packet struct {
 	MayBeFresh bool
 	// Held says of audio that its relay has kept it back until it could date it, so it is too old for listeners.
 	Held bool
+	// Straggler says that it came after a revocation, and that its relay has more than its timestamp to prove its upper bound.
+	// Its record says so by being both Unbounded and of a LongPath, which no other from a relay is.
+	Straggler bool
 	// Postponed is how much later than its own bounds some audio is dated, at least. See [capture.Connection.LipSync].
 	Postponed Postponement
 	Level     uint8           // of audio, in dB below full scale (RFC 6464); 0 if the sender gave none
@@ -165,7 +168,7 @@ func (p *Packet) Append(b []byte) []byte {
 	if p.Marker {
 		flags |= flagMarker
 	}
-	if p.Unbounded {
+	if p.Unbounded || p.Straggler {
 		flags |= flagUnbounded
 	}
 	if p.Key || p.MayBeFresh {
@@ -191,7 +194,7 @@ func (p *Packet) Append(b []byte) []byte {
 	if p.Video {
 		level = byte(p.Layer>>2)*thirdLayerBit | byte(p.Colour)
 	}
-	if p.LongPath {
+	if p.LongPath || p.Straggler {
 		level |= flagLongPath
 	}
 	return append(append(b, level), p.Payload...)
@@ -222,7 +225,8 @@ func (p *Packet) Read(b []byte) int {
 	p.Capture = clock.Time(le.Uint64(b[captureAt:]))
 	p.Sender = capture.SenderTime(le.Uint32(b[senderAt:]))
 	p.Error = time.Duration(le.Uint16(b[errorAt:])) * errorUnit
-	p.LongPath = b[levelAt]&flagLongPath != 0
+	longPath := b[levelAt]&flagLongPath != 0
+	p.LongPath, p.Straggler = longPath && !p.Unbounded, longPath && p.Unbounded
 	p.Level, p.Payload = b[levelAt]&^flagLongPath, b[RecordHeader:size:size]
 	if p.Colour = 0; p.Video {
 		p.Layer, p.Colour, p.Level = p.Layer|Layer(p.Level/thirdLayerBit)<<2, media.ColourTag(p.Level%thirdLayerBit), 0

@@ -5,6 +5,7 @@
 **Cause.** A relay dropped all that came after it had heard of a mute. It also dropped what it still held undated from before.
 
 **Fix** (`internal/relay/stragglers.go`). A seat remembers its on-air intervals. For 30 s after one ends, late packets are kept in memory, and go to the log, never to listeners, once both their bounds lie within an interval. The mixer then judges them as any other.
+A store judges by arrival, and at first dropped those of a relay that was cut off or had lost the room. They are now marked, and it goes by their upper bound.
 
 A packet's own timestamp is no evidence, since a browser's stand still while it sleeps. These are:
 
@@ -20,6 +21,6 @@ A connection's stream now keeps its name through a silence. It used to get a new
 
 **Cost.** Up to 10 MiB for a connection, for 30 s after a mute, and only if its packets are late or have no bounds. A muted sender that fakes a burst can add to the gap in its own track.
 
-**Not covered.** A kick or a leave ends the connection. The mixer keeps its margin of 300 ms before the revocation. A store judges by arrival, so a straggler that no mixer reads is not saved.
+**Not covered.** A kick or a leave ends the connection. The mixer keeps its margin of 300 ms before the revocation.
 
 **Test.** `go test ./internal/relay -run 'LinkHolds|Backdated|StillAwaits|CutShort|KeepsItsName|FollowsALongStall'`, and `scenarios/extra/stalls.yaml`.
