@@ -99,7 +99,8 @@ func (s Bounds) Precedes(t Bounds) bool {
 // A SenderTime is a time on the NTP clock of a sender's reports, in milliseconds that wrap. 0 means unknown.
 type SenderTime uint32
 
-func senderTimeAt(t clock.Time) SenderTime {
+// SenderTimeAt returns the SenderTime of a time on that clock.
+func SenderTimeAt(t clock.Time) SenderTime {
 	return max(1, SenderTime(t/clock.Time(time.Millisecond)))
 }
 

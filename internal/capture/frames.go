@@ -187,7 +187,7 @@ func (c *Connection) bounds(now clock.Time, t *track, media clock.Time) Bounds {
 		return Bounds{Capture: now, Unbounded: true} // Timestamps that are centuries ahead overflow the bounds.
 	}
 	if (t.reported || t.toDate != 0) && (t.converged || t.keptSenderClock()) {
-		s.Sender = senderTimeAt(media + t.toSender)
+		s.Sender = SenderTimeAt(media + t.toSender)
 	}
 	return s
 }

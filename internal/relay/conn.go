@@ -103,6 +103,7 @@ type conn struct {
 	held       hold
 	offAir     offAir
 	stragglers stragglers
+	resumed    resumption
 	serial     uint64     // of its streams, or 0 before the first
 	agedAt     clock.Time // when a packet last came that may have been over agedAfter old
 	stream     *stream    // nil before the first packet
@@ -364,8 +365,11 @@ func (c *conn) receiveSenderReport(now clock.Time, m rtc.Message) {
 	for _, receiver := range c.receivers {
 		if receiver.SSRC() == m.SSRC && m.SSRC != 0 {
 			receiver.NoteReport(now, m)
-			c.stragglers.noteReport(now, m.SSRC, m.Reading.Time)
+			c.stragglers.noteReport(now, m.SSRC, m.Reading)
 		}
+	}
+	if m.SSRC == c.receivers[rtc.Audio].SSRC() {
+		c.resumed.reportedAt = now
 	}
 	if !c.listening {
 		c.room.hurry() // They may be moving here, and need a sender report for the RTT.

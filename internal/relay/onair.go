@@ -106,7 +106,9 @@ func (s *roomState) unmutedBy(now, onAirAt clock.Time, newcomer bool) clock.Time
 // passOn takes a stamped packet from the speaker, and drops it, holds it or puts it on air.
 func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 	if !p.Video {
-		c.lastAudio = p.Bounds
+		if c.lastAudio = p.Bounds; !c.sendOnly() {
+			c.resumed.note(now, p)
+		}
 	}
 	seat := &c.room.seats[c.seat]
 	if !seat.Speaks() || c.held.since != seat.Since {
@@ -254,6 +256,7 @@ func (c *conn) hold(p *trunk.Packet) {
 		c.core().counts[countUndated]++
 		return
 	}
+	c.shareSender(p)
 	kept := *p
 	kept.Payload, kept.Held = slices.Clone(p.Payload), true
 	c.held.packets, c.held.bytes = append(c.held.packets, kept), c.held.bytes+trunk.RecordHeader+len(p.Payload)
@@ -290,8 +293,11 @@ func (c *conn) release(now clock.Time, by dating, ours bool) {
 			return false
 		}
 		// A date that is after the packet's own arrival shows that a clock has jumped since.
-		earliest := capture.Bounds{Capture: track.earliest}.After(p.Codec().Time(p.Time).Sub(p.Codec().Time(track.Time))).Earliest()
-		switch datable := c.held.since == seat.Since && earliest <= p.Latest(); {
+		earliest := track.of(&p)
+		parted := c.resumed.parts(&p, track.Packet)
+		switch datable := c.held.since == seat.Since && earliest <= p.Latest() && !parted; {
+		case parted && p.Sender != 0 && now.Sub(c.resumed.at) < deliveryLife:
+			return false // A report may yet come.
 		case datable && seat.admits(&p, earliest):
 			c.accept(now, &p)
 		case datable && loose:

@@ -295,7 +295,7 @@ func (s *roomState) receiveRun(now clock.Time, run trunk.Run) {
 	i, ok := s.seatOf(run.Speaker)
 	seat := &s.seats[i]
 	if ok && seat.conn != nil {
-		seat.conn.noteRun(&run)
+		seat.conn.noteRun(now, &run)
 	}
 	if !ok || !seat.takes(&run) {
 		// Either relay may be the later to hear of a change, and a mixer decides what was on air.

@@ -74,6 +74,8 @@ type straggler struct {
 	trunk.Packet
 	arrived          clock.Time
 	earliest, latest clock.Time // bound its capture
+	report           bool       // it stands for a sender report, so only its Seq, Time and Sender are meant
+	resumes          bool       // see resumption
 }
 
 func (s *stragglers) track(ssrc uint32) *stragglingTrack {
@@ -112,7 +114,7 @@ func (c *conn) noteStraggler(now clock.Time, p *trunk.Packet, ssrc uint32, earli
 	if t == nil && !suspect {
 		return
 	}
-	next := straggler{*p, now, earliest, now}
+	next := straggler{Packet: *p, arrived: now, earliest: earliest, latest: now, resumes: !p.Video && p.Seq == c.resumed.seq}
 	next.Payload = nil
 	if t = s.open(ssrc, next); p.Seq > t.newest.Seq {
 		if t.gained = max(0, t.gained+min(t.newest.until(&next), maxGain)-now.Sub(t.newest.arrived)); t.gained >= backlogProof {
@@ -130,6 +132,7 @@ func (c *conn) noteStraggler(now clock.Time, p *trunk.Packet, ssrc uint32, earli
 func (c *conn) endHold(now clock.Time, kind rtc.Kind) {
 	for _, p := range slices.Backward(c.held.packets) {
 		if held := (straggler{Packet: p, arrived: now - 1, latest: min(now-1, p.Latest())}); kindOf(&p) == kind {
+			held.resumes = !p.Video && p.Seq <= c.resumed.seq
 			c.stragglers.add(c.stragglers.open(c.offAir[kind][p.Layer].held.ssrc, held), held)
 			c.held.bytes -= trunk.RecordHeader + len(p.Payload)
 		}
@@ -146,16 +149,19 @@ func (c *conn) airedUntil(p *trunk.Packet) clock.Time {
 }
 
 // noteReport takes a sender report, which dates the last packets of a speaker who has stopped.
-func (s *stragglers) noteReport(now clock.Time, ssrc, timestamp uint32) {
+func (s *stragglers) noteReport(now clock.Time, ssrc uint32, r rtc.Reading) {
 	if t := s.track(ssrc); t != nil {
-		report := straggler{Packet: t.newest.Packet, arrived: now, latest: now}
-		report.Time += int64(int32(timestamp - uint32(report.Time)))
+		report := straggler{Packet: t.newest.Packet, arrived: now, latest: now, report: true}
+		report.Time += int64(int32(r.Time - uint32(report.Time)))
+		if report.Sender = 0; r.NTP != 0 {
+			report.Sender = capture.SenderTimeAt(r.NTP.Time())
+		}
 		s.add(t, report)
 	}
 }
 
 // noteRun takes what the speaker has sent to the other relay.
-func (c *conn) noteRun(run *trunk.Run) {
+func (c *conn) noteRun(now clock.Time, run *trunk.Run) {
 	s := &c.stragglers
 	if len(s.tracks) == 0 || run.States || c.sendOnly() || !run.Stream.SameClient(c.streamID(0)) {
 		return
@@ -170,8 +176,10 @@ func (c *conn) noteRun(run *trunk.Run) {
 		if !p.Unbounded && (s.early.Sender == 0 || p.Earliest() < s.early.At(p.Sender).Earliest()) {
 			s.early = p.Bounds
 		}
-		if s.late.Sender == 0 || p.Latest() > s.late.At(p.Sender).Latest() {
-			s.late = p.Bounds
+		if s.late.Sender == 0 || p.Sender.Sub(s.late.Sender) > 0 {
+			if s.late = p.Bounds; !p.Straggler { // Its own upper bound is too early if its timestamps have stood still.
+				s.late = capture.Bounds{Capture: now, Sender: p.Sender}
+			}
 		}
 	}
 }
@@ -180,43 +188,46 @@ func (c *conn) noteRun(run *trunk.Run) {
 func (s *stragglers) dateBySender(encoding time.Duration) (dated bool) {
 	for _, t := range s.tracks {
 		for i := range t.all {
-			p := &t.all[i]
-			if p.Sender == 0 || s.late.Sender == 0 || p.Payload == nil {
-				continue
-			}
-			var earliest clock.Time
-			if s.early.Sender != 0 {
-				earliest = s.early.At(p.Sender).Earliest()
-			}
-			if p.Video {
-				earliest = earliest.Add(-encoding)
-			}
-			if latest := s.late.At(p.Sender).Latest(); earliest <= p.latest && p.earliest <= latest {
-				p.earliest, p.latest, dated = max(p.earliest, earliest), min(p.latest, latest), true
+			// Only a report gives an upper bound. A packet's Sender is too early if its timestamps have stood still since the last.
+			switch p := &t.all[i]; {
+			case p.Sender == 0:
+			case p.report && s.late.Sender != 0:
+				p.latest, dated = min(p.latest, s.late.At(p.Sender).Latest()), true
+			case !p.report && s.early.Sender != 0:
+				earliest := s.early.At(p.Sender).Earliest()
+				if p.Video {
+					earliest = earliest.Add(-encoding)
+				}
+				p.raise(earliest)
 			}
 		}
 	}
 	return dated
 }
 
+// raise takes a lower bound, unless that contradicts an upper one.
+func (p *straggler) raise(earliest clock.Time) {
+	if earliest <= min(p.latest, p.Latest()) {
+		p.earliest = max(p.earliest, earliest)
+	}
+}
+
 // dateByMove is for a speaker who left us in the stall, so that nothing has come behind their last packets. If those
 // end, by their own bounds, just where the other relay's begin, then their timestamps have not stood still.
 func (s *stragglers) dateByMove() (dated bool) {
-	var end clock.Time
 	for _, t := range s.tracks {
-		end = max(end, t.newest.Capture)
-	}
-	if end.Sub(s.movedAt).Abs() > capture.MaxFrameGap {
-		return false
-	}
-	for _, t := range s.tracks {
+		if t.newest.Capture.Sub(s.movedAt).Abs() > capture.MaxFrameGap {
+			continue
+		}
 		for i := range t.all {
-			if p := &t.all[i]; p.Capture < s.movedAt {
-				p.latest = min(p.latest, p.Latest())
+			p := &t.all[i]
+			sameClock := (t.newest.Capture.Sub(p.Capture) - p.until(&t.newest)).Abs() <= maxGain
+			if p.Payload != nil && sameClock && p.Capture < s.movedAt {
+				p.latest, dated = min(p.latest, p.Latest()), true
 			}
 		}
 	}
-	return true
+	return dated
 }
 
 // until returns the media time from p to another packet of its track.
@@ -231,12 +242,19 @@ func (t *stragglingTrack) date(encoder bool) {
 	if encoder {
 		longestGap = capture.MaxFrameGap
 	}
+	var packet *straggler // the next that is no report
 	for i := len(t.all) - 2; i >= 0; i-- {
 		p, next := &t.all[i], &t.all[i+1]
-		if gap := p.until(next); -capture.MaxFrameGap < gap && gap < longestGap {
-			if p.latest = min(p.latest, next.latest.Add(-gap)); next.earliest.Add(-gap) <= p.latest {
-				p.earliest = max(p.earliest, next.earliest.Add(-gap))
-			}
+		if !next.report {
+			packet = next
+		}
+		gap := p.until(next)
+		if gap <= -capture.MaxFrameGap || gap >= longestGap {
+			packet = nil
+			continue
+		}
+		if p.latest = min(p.latest, next.latest.Add(-gap)); packet != nil && !packet.resumes {
+			p.raise(dating{&packet.Packet, packet.earliest}.of(&p.Packet))
 		}
 	}
 }

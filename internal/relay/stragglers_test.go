@@ -2,10 +2,12 @@ package relay
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -178,11 +180,12 @@ func TestABacklogThatIsCutShortAfterAMuteIsDatedByTheSendersClock(t *testing.T) 
 	c.run(300 * ms)
 	g.move(standby)
 	talk(2 * time.Second)
+	talk(100 * ms)
 	cut := c.now
 	g.active.withheld = func(rtc.Header) bool { return true }
 	c.run(time.Second)
 	c.change(room.Mute, g.id)
-	c.run(2700 * ms)
+	c.run(2600 * ms)
 	g.move(primary)
 	talk(4 * time.Second)
 	leaked, _ := mixer.share(g, false, cut.Add(ms), c.now)
@@ -203,5 +206,72 @@ func TestAFirstReportThatWaitedInAStallCondemnsNoSpeechAfterAnUnmute(t *testing.
 	c.run(2 * time.Second)
 	if got, _ := mixer.share(g, false, moved, c.now.Add(-time.Second)); got < 1 {
 		t.Errorf("the mixer has %.2f", got)
+	}
+}
+
+// In every other run the audio's timestamps stand still on the connection that is not in use, as a browser's do.
+func TestNoOrderOfStallsMovesAndMutesLetsMutedSpeechOut(t *testing.T) {
+	for seed := range uint64(40) {
+		c, g := withoutRTCP(t, false, clean)
+		mixer, random := c.bothSources(), rand.New(rand.NewPCG(seed, 0))
+		c.run(2 * time.Second)
+		var edges []clock.Time // of the mutes
+		var slept [2]time.Duration
+		at, moved, stalled := primary, c.now, never
+		for range 60 {
+			switch random.IntN(6) {
+			case 0:
+				c.change([]room.Op{room.Mute, room.Unmute}[len(edges)%2], g.id)
+				edges = append(edges, c.now.Add(ms))
+			case 1:
+				if c.now > g.up.stalledTo {
+					stalled = c.now
+					g.stall(time.Duration(500+random.IntN(4000)) * ms)
+				}
+			case 2, 3:
+				if c.now < g.up.stalledTo && moved >= stalled {
+					break // A client returns to no relay that it has not heard since it left.
+				}
+				at = 1 - at
+				slept[at] += time.Duration(seed%2) * c.now.Sub(moved)
+				g.slept, moved = slept[at], c.now
+				g.move(at)
+				c.run(time.Duration(random.IntN(2)) * 100 * ms)
+			}
+			reading := rtc.Reading{NTP: rtc.NTPAt(c.now), Time: g.audioTime()}
+			g.active.send(g.active.cipher.SealRTCP(nil, rtc.AppendSenderReport(nil, rtc.AudioSSRC, reading)))
+			c.run(time.Duration(300+random.IntN(700)) * ms)
+		}
+		for mute := range slices.Chunk(append(edges, never), 2) {
+			if leaked, _ := mixer.share(g, false, mute[0], mute[len(mute)-1]); leaked > 0 {
+				t.Errorf("seed %d: the mixer has %.2f of the mute from %v", seed, leaked, mute[0].Sub(epoch))
+			}
+		}
+	}
+}
+
+func TestAReportOfALaterVisitBackdatesNoMutedSpeechOfAnEarlierOne(t *testing.T) {
+	c, g := withoutRTCP(t, false, clean)
+	mixer := c.bothSources()
+	c.run(5 * time.Second)
+	c.change(room.Mute, g.id)
+	muted, unmuted := c.now, never
+	for _, last := range []bool{false, true} {
+		c.run(time.Second)
+		g.stall(time.Second)
+		c.run(300 * ms)
+		g.move(standby)
+		reading := rtc.Reading{NTP: rtc.NTPAt(c.now), Time: g.audioTime()}
+		g.active.send(g.active.cipher.SealRTCP(nil, rtc.AppendSenderReport(nil, rtc.AudioSSRC, reading)))
+		if c.run(400 * ms); last {
+			c.change(room.Unmute, g.id)
+			unmuted = c.now
+		}
+		c.run(340 * ms)
+		g.move(primary)
+		c.run(5 * time.Second)
+	}
+	if leaked, _ := mixer.share(g, false, muted.Add(ms), unmuted); leaked > 0 {
+		t.Errorf("the mixer has %.2f of the muted speech", leaked)
 	}
 }

@@ -17,10 +17,13 @@ A packet's own timestamp is no evidence, since a browser's stand still while it 
 
 A jump of the timestamps would backdate muted speech by the first rule. So that counts only after a track has gained 200 ms on the clock in steps of at most 100 ms, and an encoder's gaps are never bridged.
 
+**The first version leaked.** In one lab run of eight, a track had 0.7 s of muted speech. A report had borrowed the bounds of the packet before it, and the second rule believed those. We found that by reading, and then repeated it in virtual time.
+A random test of stalls, moves and mutes then showed two more leaks, both with timestamps that stand still. A packet's time on the sender's clock is then stale, and so is a stamp from the other relay. So the third rule now takes upper bounds only from reports, and from arrivals.
+
 A connection's stream now keeps its name through a silence. It used to get a new one after 4 s, which parted the late frames from their keyframe. The relay also keeps those earlier frames through the stall, in case it has to hand the late ones in.
 
 **Cost.** Up to 10 MiB for a connection, for 30 s after a mute, and only if its packets are late or have no bounds. A muted sender that fakes a burst can add to the gap in its own track.
 
 **Not covered.** A kick or a leave ends the connection. The mixer keeps its margin of 300 ms before the revocation.
 
-**Test.** `go test ./internal/relay -run 'LinkHolds|Backdated|StillAwaits|CutShort|KeepsItsName|FollowsALongStall'`, and `scenarios/extra/stalls.yaml`.
+**Test.** `go test ./internal/relay -run 'LinkHolds|Backdated|StillAwaits|CutShort|KeepsItsName|FollowsALongStall|LaterVisit|NoOrderOf'`, and `scenarios/extra/stalls.yaml`.
