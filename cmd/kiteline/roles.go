@@ -79,7 +79,6 @@ type mixerCmd struct {
 func (c *mixerCmd) Validate() error { return errors.Join(c.Flags.Validate(), c.Departure.Validate()) }
 
 func (c *mixerCmd) Run(ctx context.Context) error {
-	mixer.TuneHeap()
 	return play(ctx, ledger.Mixer, c.Flags, c.Departure, c.Config, mixer.Run)
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/mixer/cut"
 )
 
@@ -122,6 +123,24 @@ func TestAFeedThatIsFarBehindWaitsForNoRelayThatNeverHadItsRoom(t *testing.T) {
 		}
 		if r.resubscribe(); wait() > cut.Silence {
 			t.Error("the feed waits")
+		}
+	})
+}
+
+// The standby was starved or down for a while, so only the dead relay has said that it holds the part.
+func TestAFeedThatIsFarBehindGoesOnWithTheStandbyOfADeadRelay(t *testing.T) {
+	bug := knownbug.Expect(t, "A feed that is far behind waits a minute for a dead relay that had its only copy")
+	withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
+		r.catchingUp, r.standby.alive = true, true
+		ends[0].set(func(f *farEnd) { f.oldest = 1 })
+		ends[1].set(func(f *farEnd) { f.linked, f.talking = 1, true })
+		wait()
+		ends[0].set(func(f *farEnd) { f.cut = true })
+		r.appoint(r.standby, nil)
+		if waited := wait(); waited > cut.RestartGrace+time.Second {
+			t.Errorf("it waited %v for the dead relay", waited)
+		} else if waited > cut.ReplayGrace+time.Second {
+			bug.Errorf("it waited %v for the dead relay", waited)
 		}
 	})
 }

@@ -13,15 +13,19 @@ import (
 // roomsPerCutter keeps a round from waking every core for a room or two each.
 const roomsPerCutter = 8
 
+// Rooms that are catching up get at least one of every catchUpShare parts that are cut, however late the others are.
+const catchUpShare = 4
+
 // An order asks for a room's next part, for which the relays have delivered up to due.
 type order struct {
 	assignment *assignment
 	due        clock.Time
 	real       bool
 	// adrift allows the room to skip time, as the relays have said what they have of it.
-	adrift bool
-	outage bool // the ledger is out of reach
-	lender lender
+	adrift     bool
+	outage     bool // the ledger is out of reach
+	lender     lender
+	catchingUp bool // see Urgency
 }
 
 // A receipt says that an order is done with.
@@ -43,6 +47,8 @@ type cutters struct {
 	mu      sync.Mutex
 	orders  []order
 	next    int
+	behind  int // no order before this is for a room that is catching up
+	passed  int // how many orders have been taken since the last for such a room
 	running int
 }
 
@@ -50,7 +56,7 @@ type cutters struct {
 func (c *cutters) assign(orders []order) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.orders, c.next = append(c.orders[:0], orders...), 0
+	c.orders, c.next, c.behind = append(c.orders[:0], orders...), 0, 0
 	wanted := c.running + (len(orders)+roomsPerCutter-1)/roomsPerCutter
 	for ; c.running < min(wanted, runtime.GOMAXPROCS(0)); c.running++ {
 		go c.work()
@@ -64,17 +70,33 @@ func (c *cutters) work() {
 	}
 }
 
-// take returns the first order whose room is not being cut, and marks the room. A
+// take returns the next order whose room is not being cut, and marks the room. A
 // cutter that gets none must stop.
 func (c *cutters) take() (order, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for c.next < len(c.orders) {
-		o := c.orders[c.next]
-		if c.next++; o.assignment.cutting.CompareAndSwap(false, true) {
+	for ; c.passed >= catchUpShare-1 && c.behind < len(c.orders); c.behind++ {
+		if o := c.orders[c.behind]; o.catchingUp && c.begin(c.behind) {
+			return o, true
+		}
+	}
+	for ; c.next < len(c.orders); c.next++ {
+		if o := c.orders[c.next]; c.begin(c.next) {
 			return o, true
 		}
 	}
 	c.running--
 	return order{}, false
+}
+
+// begin uses up the order at an index, and reports whether it is to be carried out.
+func (c *cutters) begin(i int) bool {
+	o := c.orders[i]
+	if c.orders[i] = (order{}); o.assignment == nil || !o.assignment.cutting.CompareAndSwap(false, true) {
+		return false
+	}
+	if c.passed++; o.catchingUp {
+		c.passed = 0
+	}
+	return true
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"log/slog"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -22,7 +21,7 @@ type intake struct {
 	epoch uint64
 	// deliver takes a run of packets, and the watermark that their source had before them. It is called with lock held.
 	deliver func(trunk.Run, clock.Time)
-	lock    sync.Locker
+	lock    *roomLock
 
 	sources []source
 	readers []*reader
@@ -112,16 +111,28 @@ func (in *intake) subscribe(r *reader, scope trunk.Scope, since clock.Time) *sub
 			r.encoderAt.Store(int64(r.relay.trunk.Heard()))
 		}
 		run.Stored, run.Far = r.fillsGap.Load(), r.relay.far
-		in.lock.Lock()
-		defer in.lock.Unlock()
-		if !r.closed.Load() { // The room may since have dropped what that watermark stands for.
-			in.deliver(run, watermark)
+		if in.lock.TryLock() {
+			defer in.lock.Unlock()
+			in.receive(r, run, watermark)
+		} else {
+			in.receiveLater(r, run, watermark)
 		}
 	})
 	if in.progress.since != 0 {
 		sub.Progress(in.progress.since, in.progress.safe, in.offsets)
 	}
 	return &subscription{Subscription: sub, since: since}
+}
+
+func (in *intake) receive(r *reader, run trunk.Run, watermark clock.Time) {
+	if !r.closed.Load() { // The room may since have dropped what that watermark stands for.
+		in.deliver(run, watermark)
+	}
+}
+
+func (in *intake) receiveLater(r *reader, run trunk.Run, watermark clock.Time) {
+	run.Records = slices.Clone(run.Records)
+	in.lock.leave(func() { in.receive(r, run, watermark) })
 }
 
 func (in *intake) close() {

@@ -117,7 +117,7 @@ type assignment struct {
 	problems       []problem.Problem
 	cutting        atomic.Bool // from when a cutter takes the room until its receipt is heard
 
-	mu   sync.Mutex // keeps the trunks' deliveries and the cutters out
+	mu   roomLock // keeps the trunks' deliveries and the cutters out
 	room *Room
 }
 

@@ -189,7 +189,7 @@ func withRig(t *testing.T, test func(ends [2]*farEnd, r *rig, wait func() time.D
 		defer time.Sleep(time.Second) // for the trunks to end
 		defer stop()
 		ends, r := [2]*farEnd{{talking: true}, {}}, &rig{ctx: ctx, cell: relays{}}
-		r.intake = intake{room: "r", lock: new(sync.Mutex), deliver: func(trunk.Run, clock.Time) { r.runs.Add(1) }}
+		r.intake = intake{room: "r", lock: new(roomLock), deliver: func(trunk.Run, clock.Time) { r.runs.Add(1) }}
 		r.primary, r.standby = r.add(ends[0]), r.add(ends[1])
 		r.appoint(r.primary, r.standby)
 		r.wait()

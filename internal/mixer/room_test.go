@@ -625,7 +625,7 @@ func timeOfCut(t *testing.T, eachOpensAKeyframe bool) time.Duration {
 	for part := range 12 {
 		s.now, _ = s.room.Due(s.now)
 		began := time.Now()
-		draft := s.room.Cut(s.now) // The mixer holds the room's lock for this, and the relay's trunk waits for that lock.
+		draft := s.room.Cut(s.now) // The mixer holds the room's lock for this, and its rounds may wait for that lock.
 		if part > 2 {              // The first are from before those packets.
 			least = min(least, time.Since(began))
 		}

@@ -77,17 +77,20 @@ func (m *mixer) cutDue() {
 	}
 	slices.SortFunc(m.due, byUrgency(now))
 	for _, p := range m.due {
-		m.orders = append(m.orders, order{p, p.due, p.placement.Engine == room.Real, p.adrift, lost, p.lender(coreSpeed(m.node.RoomsPerCore))})
+		m.orders = append(m.orders, order{
+			assignment: p, due: p.due, real: p.placement.Engine == room.Real, adrift: p.adrift, outage: lost,
+			lender: p.lender(coreSpeed(m.node.RoomsPerCore)), catchingUp: p.urgency.CatchingUp(),
+		})
 	}
 	m.cutters.assign(m.orders)
 }
 
 // passWatermarks tells the room how far each source has delivered.
 func (p *assignment) passWatermarks() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
 	for source, upTo := range p.intake.watermarks {
+		p.mu.Lock() // Only now, so that the room has every run that came before the watermark.
 		p.room.Watermark(source, upTo)
+		p.mu.Unlock()
 	}
 }
 

@@ -167,6 +167,7 @@ type testSubscriber struct {
 	subscriber       *subscriber
 	deliver          func(trunk.Run)
 	stalled, far     bool
+	queued           int        // its backlog, unless it is stalled
 	both             bool       // it has a second subscription, for the copies
 	copied, covered  clock.Time // of the other relay, as it was last told them
 	source           uint64
@@ -233,7 +234,7 @@ func (t *testSubscriber) backlog() int {
 	if t.stalled {
 		return maxBacklog
 	}
-	return 0
+	return t.queued
 }
 
 func (t *testSubscriber) send(batch []byte) []byte {

@@ -549,6 +549,15 @@ func TestAStepOfTheRoomClockReachesOnlySubscribers(t *testing.T) {
 		since, since.Add(time.Second), 10*ms, guests...)
 }
 
+func TestAReplayGetsItsTurnOnATrunkThatLivePacketsKeepBusy(t *testing.T) {
+	c, _ := start(t, clean, clean)
+	mixer := c.relays[primary].mixer(1, c.now)
+	mixer.queued = replayBacklog
+	if c.run(time.Second); !mixer.current {
+		t.Error("the replay has not been sent after 1 s")
+	}
+}
+
 func TestAStalledSubscriberCatchesUp(t *testing.T) {
 	c, guests := start(t, clean, clean)
 	mixer, since := c.relays[primary].testSubscriber(trunk.Local, c.now), c.now

@@ -98,7 +98,6 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		}
 	}
 	n.Benchmark(measureRoomsPerCore)
-	collectSooner()
 	var loops sync.WaitGroup
 	ctx, stop := context.WithCancel(ctx)
 	r := &relay{

@@ -2,9 +2,7 @@ package relay
 
 import (
 	"context"
-	"os"
 	"path/filepath"
-	"runtime/debug"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,17 +14,6 @@ import (
 
 // storeDivisor sets the part of the machine's memory that the overdue logs may take.
 const storeDivisor = 8
-
-// gcPercent is how far the heap may grow past what is live. Nearly all of that is pages of packets, which are reused and have no
-// pointers. So collections are few and short, and Go's default of 100 would only double the memory.
-const gcPercent = 15
-
-// collectSooner applies gcPercent, unless the operator has set their own.
-func collectSooner() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
-}
 
 // openStore starts the store of a node's packet logs. Stopping it writes what is left, unless the disk hangs.
 func openStore(n *node.Node, syncMbps int) (store *packetlog.Store, stop func()) {

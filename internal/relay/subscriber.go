@@ -27,6 +27,8 @@ const (
 	// the backlog is below replayBacklog bytes, and about replayStep bytes in each step.
 	replayBacklog = 2 << 20
 	replayStep    = 1 << 20
+	// Live packets alone may keep the backlog above that. Replays then get one batch after each replayPatience.
+	replayPatience = 200 * time.Millisecond
 	// A batch is sent once it has batchSize bytes. A larger one would take fresh memory, and the loop would wait for the
 	// system to supply it.
 	batchSize = 128 << 10
@@ -52,6 +54,8 @@ type subscriber struct {
 	batched []*subscription // all others
 	relay   bool
 	ticked  clock.Time // its last watermark
+
+	replayed clock.Time // when its replays last had a turn, or none waited
 }
 
 // A subscription is a cursor in each of a room's streams, so a replay and the
@@ -241,7 +245,7 @@ func (c *core) export(now clock.Time, s *subscriber) {
 		c.counts[countTrunkStalled]++
 		return
 	}
-	replaying := len(s.waiting) > 0 && backlog < replayBacklog
+	replaying := len(s.waiting) == 0 || backlog < replayBacklog || now.Sub(s.replayed) >= replayPatience
 	if s.prompt = s.exportAll(now, s.prompt); due {
 		s.batched = s.exportAll(now, s.batched)
 	}
@@ -312,6 +316,7 @@ func (s *subscription) sendWatermark(to *subscriber) {
 
 func (c *core) replay(now clock.Time, s *subscriber) {
 	left := replayStep
+	s.replayed = now
 	s.waiting = slices.DeleteFunc(s.waiting, func(sub *subscription) bool {
 		if sub.ended {
 			return true

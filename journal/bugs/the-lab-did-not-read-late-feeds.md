@@ -17,6 +17,9 @@ The late parts count for `kept` alone, so `absent` does not judge them.
 | mixer, with the standby paused for 4 s | 80 | 5717 (invalid) | 41 s | 315,136 | 0 | 12 |
 | the same | 80 | 11 | 37 s | 321,179 | 0 | 0 |
 
+`kept` also held in two runs of `storm.yaml` with 330 rooms and no admission on those four cores, which fell 40 and 47 s behind.
+So it did in five runs of its mixer's death at full size, on a host that took up to 40% of the cores. Those fell 17 to 40 s behind.
+
 The first scenario needs seven cores, and was not run again. Its two breaches for video that was in a track and did not decode are not explained.
 
 **Test.** `TestWhatIsAnnouncedAfterTheProbeHasStoppedIsReadToo` and `TestOnlyWholeFramesInFlawlessPartsCountAsMixedLate`.

@@ -1,0 +1,35 @@
+package mixer
+
+import "sync"
+
+// A roomLock guards one room. One goroutine reads a trunk for all of a mixer's rooms, so it must never wait for a room
+// that is being cut: on a busy mixer those waits would take all its time, and the rooms that await their replay would get none.
+// It leaves its delivery with the lock instead, and whoever takes the lock next carries that out first.
+type roomLock struct {
+	mu   sync.Mutex
+	left pile[func()]
+}
+
+func (l *roomLock) Lock() {
+	l.mu.Lock()
+	l.catchUp()
+}
+
+func (l *roomLock) TryLock() bool {
+	if !l.mu.TryLock() {
+		return false
+	}
+	l.catchUp()
+	return true
+}
+
+func (l *roomLock) Unlock() { l.mu.Unlock() }
+
+// leave has the lock's next holder call f.
+func (l *roomLock) leave(f func()) { l.left.add(f) }
+
+func (l *roomLock) catchUp() {
+	for _, f := range l.left.take() {
+		f()
+	}
+}
