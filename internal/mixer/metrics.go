@@ -27,7 +27,9 @@ func newMetrics(r prometheus.Registerer) *metrics {
 	}
 	return &metrics{
 		rooms: factory.NewGauge(prometheus.GaugeOpts{Name: "kiteline_mixer_rooms", Help: "Rooms placed on this mixer."}),
-		held:  factory.NewGauge(prometheus.GaugeOpts{Name: "kiteline_mixer_held_feeds", Help: "Feeds whose next part is over 7 s late in being cut or committed."}),
+		held: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "kiteline_mixer_held_feeds", Help: "Feeds whose next part is over 7 s late in being cut or committed.",
+		}),
 		lag: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "kiteline_mixer_cut_lag_seconds", Help: "How long after it was due each part was cut.",
 			Buckets: []float64{.05, .1, .2, .3, .5, .75, 1, 1.5, 2, 3},

@@ -57,7 +57,7 @@ func fullest(limits []limit, u usage) (l *limit, fill float64) {
 }
 
 // AdmitGuest decides whether a room may go from its seats to next, and if so
-// assumes that it has. It reports whether that takes capacity.
+// assumes that it has. It reports whether that takes capacity. A host is never refused.
 func (c *Controller) AdmitGuest(r ledger.Room, next room.Seats) (takes bool, _ *api.Error) {
 	before := cell.NewRoom(r)
 	r.Seats = next
@@ -66,6 +66,9 @@ func (c *Controller) AdmitGuest(r ledger.Room, next room.Seats) (takes bool, _ *
 		return false, nil
 	}
 	c.cell.Assume(after)
+	if host := next.HostNow(); after.Seats(host) && !before.Seats(host) {
+		return true, nil
+	}
 	if resource := c.lacking(after); resource != "" {
 		c.cell.Assume(before)
 		return false, atCapacity("room %s cannot take another speaker, because the cell is at capacity (%s); try again later", r.ID, resource)

@@ -17,7 +17,7 @@ type Room struct {
 	Ended        bool
 	EndedAt      clock.Time // 0 if it is not known
 	// Seated is how many speakers it has now. Booked is how many it holds capacity for,
-	// which includes the host, and those who were announced and are still expected.
+	// which includes those who were announced and are still expected. A host who has left is expected back.
 	Seated, Booked int
 	Speakers       [room.MaxSeats]room.Speaker // by seat
 	// Site is set in the view of a room that [Room.At] returns, and Here is then how many of its speakers are there.
@@ -39,11 +39,11 @@ func NewRoom(from ledger.Room) *Room {
 			r.Speakers[i] = from.Seats.Seat[i].Speaker
 		}
 		r.Seated, r.Booked = from.Seats.Taken(), from.Seats.Taken()
-		if from.Seats.Find(from.Seats.HostNow()) < 0 {
+		switch expected := from.Placement.Booking.Speakers; {
+		case from.Seats.Peak < expected:
+			r.Booked = expected
+		case r.Seated < expected && !r.Seats(from.Seats.HostNow()):
 			r.Booked++
-		}
-		if expected := from.Placement.Booking.Speakers; from.Seats.Peak < expected {
-			r.Booked = max(r.Booked, expected)
 		}
 	}
 	return r
