@@ -265,6 +265,7 @@ func (s *server) work(ctx context.Context) {
 	wg.Go(func() { s.pauses.Watch(ctx) })
 	wg.Go(func() { s.plan(ctx) })
 	wg.Go(func() { s.trackPresence(ctx) })
+	wg.Go(func() { s.followTakeovers(ctx) })
 	wg.Go(func() { s.countViewers(ctx) })
 	wg.Go(func() { s.publishBans(ctx) })
 	wg.Go(func() { _, _ = s.roomIDSalts(ctx) }) // Saves it before any rotation. After a failure, the next opening does.

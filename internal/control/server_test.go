@@ -92,6 +92,7 @@ func newFront(t testing.TB, config Config) *front {
 		batcher.webhook = config.Webhook != ""
 		go s.queue.serve(t.Context(), batcher, f.kv, s.clock, 0)
 		go s.signals.follow(t.Context())
+		go s.followTakeovers(t.Context())
 		if err := s.mirror.WaitFor(t.Context(), rev); err != nil {
 			t.Fatal(err)
 		}
@@ -446,7 +447,11 @@ func TestWHIPTakesASeatOnlyWithASession(t *testing.T) {
 		{"DELETE " + whip, "", 200, room.Nobody},
 		{"PATCH " + whip, "a=end-of-candidates", 409, room.Nobody},
 	} {
-		res, body := f.raw(step.request, guest, "", step.body)
+		key := fmt.Sprint(hashOf(step.request, step.body))
+		res, body := f.raw(step.request, guest, key, step.body)
+		if res.StatusCode == http.StatusCreated {
+			studio{f, id, guest}.connect(key, room.Devices{})
+		}
 		seat := must(f.operator.Room(t.Context(), id)).State.Seat[1]
 		if res.StatusCode != step.status || seat.Speaker != step.seat || step.status == 201 && seat.Devices != (room.Devices{}) {
 			t.Fatalf("%s: got %s %s, and the seat is %+v", step.request, res.Status, body, seat)

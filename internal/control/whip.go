@@ -63,12 +63,15 @@ func (u *update) trackSession(c room.Change, r *Request, a ledger.Answer) {
 		s.Refused = s.Refused || s.Latest == r.Session
 	case c.Op == offerTaken && !s.Taken && (r.Session == s.Latest || r.Session == s.Earlier):
 		last := &u.Seats.Takeovers[seat]
-		*last, u.Reseated, s.Taken = room.Takeover{Count: last.Count + 1, Relay: r.Relay}, true, r.Session == s.Latest
+		*last = room.Takeover{Count: last.Count + 1, Relay: r.Relay, Session: r.Session, Left: u.Seats.Seat[seat].Devices}
+		u.Reseated, s.Taken = true, r.Session == s.Latest
+	case c.Op.SwitchesDevice() && a.Code == "":
+		u.Seats.Takeovers[seat].Left.Forget(c.Op)
 	case c.Op == offerUnused && s.Latest == r.Session:
 		*s = ledger.Sessions{Latest: s.Earlier, Taken: true} // That one may never have connected either.
 	case c.Op != room.Join:
 	case a.Code == "":
-		*s = ledger.Sessions{Latest: r.Session}
+		*s, u.Seats.Takeovers[seat].Left = ledger.Sessions{Latest: r.Session}, room.Devices{}
 	case a.Code != string(api.Seated) || c.By != c.Speaker:
 	case s.Refused:
 		*s = ledger.Sessions{Latest: r.Session, Earlier: s.Earlier}
@@ -166,23 +169,15 @@ func (e encoder) seat(ctx context.Context, name string, offer api.Offer) (string
 	return answer.SDP, refusal
 }
 
-// takeOver undoes what an earlier client in the seat has left. An encoder says nothing of its devices, so its video would
-// otherwise stay hidden. And it connects to one relay, so that client could otherwise go on at the other.
+// takeOver records that the encoder replaces an earlier client in the seat. It connects to one relay, so that client could
+// otherwise go on at the other. See also [server.followTakeovers].
 func (e encoder) takeOver(ctx context.Context, at room.Assignment) *api.Error {
 	taken := e.request(offerTaken, "")
 	taken.Relay = at.Node
 	if _, refusal := e.submit(ctx, taken); refusal != nil && refusal.Code != api.Seated {
 		return refusal
 	}
-	r, refusal := e.lookUp(ctx, e.room, nothing)
-	i := r.Seats.Find(e.who)
-	if i >= 0 && r.Seats.Seat[i].Video != room.Camera && refusal == nil {
-		refusal = e.do(ctx, room.CameraOn, "")
-	}
-	if i >= 0 && r.Seats.Seat[i].MicOff && refusal == nil {
-		refusal = e.do(ctx, room.MicOn, "")
-	}
-	return refusal
+	return nil
 }
 
 // trickle accepts an encoder's later ICE candidates, and discards them: a relay is ICE-lite, and

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
@@ -141,13 +142,52 @@ func TestAClientThatWasReplacedCannotChangeTheSeat(t *testing.T) {
 	change(http.StatusConflict, "laptop", room.VideoOff)
 	change(http.StatusConflict, "laptop", room.Leave)
 	change(http.StatusOK, "phone", room.ScreenOn)
-	session := s.post(http.StatusCreated, "", goodOffer)
+	session := s.post(http.StatusCreated, "encoder", goodOffer)
 	change(http.StatusConflict, "phone", room.VideoOff)
 	change(http.StatusConflict, "phone", room.Leave)
-	if seat := must(s.operator.Room(t.Context(), s.id)).State.Seat[1]; seat.Speaker != 2 || seat.Devices != (room.Devices{}) {
-		t.Errorf("the encoder's seat is %+v", seat)
-	}
+	s.connect("encoder", room.Devices{})
 	s.expect(http.StatusOK, "DELETE "+session, "", "")
+}
+
+// connect has the relay hear the offer with that key, and waits for the guest to have those devices.
+func (s studio) connect(key string, want room.Devices) {
+	s.Helper()
+	s.occupant.Store(new(func() (string, error) { return key, nil }))
+	for began := time.Now(); ; time.Sleep(5 * time.Millisecond) {
+		if seat := must(s.operator.Room(s.Context(), s.id)).State.Seat[1]; seat.Speaker == 2 && seat.Devices == want {
+			return
+		} else if time.Since(began) > 10*time.Second {
+			s.Fatalf("the encoder's seat is %+v", seat)
+		}
+	}
+}
+
+func TestAnOfferTurnsDevicesOnOnlyAfterItsHandshake(t *testing.T) {
+	s := newStudio(t)
+	change := func(ops ...room.Op) {
+		for _, op := range ops {
+			s.expect(http.StatusOK, "POST /v1/rooms/"+string(s.id)+"/changes", "", fmt.Sprintf(`{"op":%q}`, op))
+		}
+	}
+	offer := func(key string) {
+		asked := make(chan struct{}, handshakePolls)
+		s.occupant.Store(new(func() (string, error) { asked <- struct{}{}; return "browser", nil }))
+		s.post(http.StatusCreated, key, goodOffer)
+		for range 4 {
+			if seat := must(s.operator.Room(t.Context(), s.id)).State.Seat[1]; !seat.MicOff || seat.Video != room.NoVideo {
+				t.Fatalf("before the handshake, the seat is %+v", seat)
+			}
+			<-asked
+		}
+	}
+	change(room.Join, room.VideoOff, room.MicOff)
+	offer("first")
+	s.connect("first", room.Devices{})
+
+	change(room.VideoOff, room.MicOff)
+	offer("second")
+	change(room.CameraOn, room.VideoOff) // What is said after the offer stands.
+	s.connect("second", room.Devices{Video: room.NoVideo})
 }
 
 // The room's other relay learns of it from the ledger, whatever becomes of the control node that answered.

@@ -107,28 +107,21 @@ func (s *session) authorize(ctx context.Context) error {
 	return nil
 }
 
-// join takes the seat, or takes it over.
-func (s *session) join(ctx context.Context) error {
+// join takes the seat, or takes it over. It returns the devices as an earlier client has left them.
+func (s *session) join(ctx context.Context) (left room.Devices, _ error) {
 	err := s.authorize(ctx)
 	if err == nil {
 		err = s.change(ctx, room.Join, s.key.Name)
 	}
 	if err != nil && api.CodeOf(err) != api.Seated {
-		return err
+		return left, err
 	}
 	r, err := s.api.Room(ctx, s.key.Room)
-	i := r.State.Find(s.key.Speaker)
-	if s.joined = r.State.Version; err != nil || i < 0 {
-		return err
+	if i := r.State.Find(s.key.Speaker); i >= 0 {
+		left = r.State.Seat[i].Devices
 	}
-	// An encoder says nothing of its devices, so its video would stay hidden if an earlier client had turned its own off.
-	if r.State.Seat[i].Video != room.Camera {
-		err = s.change(ctx, room.CameraOn, "")
-	}
-	if r.State.Seat[i].MicOff && err == nil {
-		err = s.change(ctx, room.MicOn, "")
-	}
-	return err
+	s.joined = r.State.Version
+	return left, err
 }
 
 // refusal returns what an encoder is told of the API's error.
@@ -157,7 +150,8 @@ func (s *session) speak() error {
 	defer codec.Close()
 	starting, cancel := context.WithTimeoutCause(s.seated, rtmp.Timeout, errNoSeat)
 	defer cancel()
-	if err := s.join(starting); err != nil {
+	left, err := s.join(starting)
+	if err != nil {
 		return s.refusal(err)
 	}
 	pool, err := speaker.NewPool(feed.Thin, 1) // That profile's loop wakes least often, every 4 ms.
@@ -183,6 +177,12 @@ func (s *session) speak() error {
 	case <-signals.connected:
 	case <-starting.Done():
 		return context.Cause(starting)
+	}
+	// An encoder says nothing of its devices. Until now, they would have been those of the earlier client, which may send all the while.
+	for _, op := range left.Undo() {
+		if err := s.change(starting, op, ""); err != nil {
+			return s.refusal(err)
+		}
 	}
 	s.server.supersede(s)
 	if err := s.conn.Admit(); err != nil {

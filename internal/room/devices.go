@@ -55,6 +55,26 @@ func (d *Devices) apply(op Op) {
 	}
 }
 
+// Undo returns the changes that lead back to a microphone and a camera.
+func (d *Devices) Undo() (ops []Op) {
+	if d.Video != Camera {
+		ops = append(ops, CameraOn)
+	}
+	if d.MicOff {
+		ops = append(ops, MicOn)
+	}
+	return ops
+}
+
+// Forget drops what has been said of the device that op switches.
+func (d *Devices) Forget(op Op) {
+	if op == MicOn || op == MicOff {
+		d.MicOff = false
+	} else {
+		d.Video = Camera
+	}
+}
+
 // StopTime is how long after a VideoOff that is [Change.Stopped] the speaker's last frames may seem to have been captured.
 const StopTime = time.Second
 

@@ -119,6 +119,9 @@ type Seats struct {
 type Takeover struct {
 	Count uint64 `json:"count,omitempty"` // of all that the seat has had
 	Relay string `json:"relay,omitempty"` // the encoder's
+	// Left has the devices that the other client has left switched. They are switched back once the encoder's Session has connected.
+	Left    Devices `json:"left,omitzero"`
+	Session uint64  `json:"session,omitempty"`
 }
 
 // Silences reports whether an on-air interval in earlier, or its video, is over in s.
