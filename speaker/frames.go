@@ -25,15 +25,15 @@ type Frame struct {
 	Speaker kiteline.Speaker
 	Codec   Codec
 	Key     bool
-	// Time is when its stream began to arrive from this relay, plus how far its timestamps have come since.
+	// Time is when its stream began to arrive, plus how far its timestamps have come since.
 	Time time.Time
 	Data []byte
 }
 
 // Frames has the media of the other speakers, if Config.Listen is set, and is closed when the speaker stops.
 //
-// Each stream is in order, and its video can be decoded: it begins with a keyframe, and goes on with one after
-// a loss that could not be repaired. If the reader falls 1,024 frames behind, those that follow are such a loss.
+// Each stream is in order, also across a change of relay, and its video can be decoded: it begins with a keyframe, and goes on with one
+// after a loss that could not be repaired. If the reader falls 1,024 frames behind, those that follow are such a loss.
 func (s *Speaker) Frames() <-chan Frame { return s.frames }
 
 func (s *Speaker) hear(h core.Heard) bool {

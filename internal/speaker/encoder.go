@@ -7,6 +7,7 @@ import (
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 )
 
@@ -27,6 +28,8 @@ type Encoder struct {
 	pauses    time.Duration // for how long the source is known to have stood still
 	wantsTrip atomic.Bool
 	keyDueBy  clock.Time // when a planned move stops waiting for the next keyframe
+
+	playheads [room.Slots][rtc.Kinds]playhead // of its Listener
 }
 
 // WantsRoundTrip reports whether a [Sample.RoundTrip] would tell a pause from a queue. It may be called from any goroutine.

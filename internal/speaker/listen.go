@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/cespare/xxhash/v2"
 
 	"kiteline.dev/kiteline/internal/avc"
 	"kiteline.dev/kiteline/internal/clock"
@@ -55,7 +56,7 @@ func (c *connection) receiveReal(now clock.Time, datagram []byte) {
 			return
 		}
 		if t.frames == nil || t.frames.began < s.movedAt {
-			t.frames = newAssembler(now, kind, p.Seq)
+			t.frames = newAssembler(now, kind, p.Seq, &s.Encoder.playheads[slot][kind])
 		}
 		t.frames.add(now, p)
 	})
@@ -96,8 +97,7 @@ type assembler struct {
 	chained, stuck bool
 	askedAt        clock.Time
 
-	// last is the first packet of the frame before, with that frame's Time in place of its arrival.
-	last arrived
+	head *playhead
 }
 
 type arrived struct {
@@ -106,8 +106,9 @@ type arrived struct {
 	at      clock.Time
 }
 
-func newAssembler(now clock.Time, kind rtc.Kind, first rtc.Seq) *assembler {
-	return &assembler{kind: kind, began: now, next: first, waiting: map[rtc.Seq]arrived{}}
+func newAssembler(now clock.Time, kind rtc.Kind, first rtc.Seq, head *playhead) *assembler {
+	head.moved, head.repeated = true, 0
+	return &assembler{kind: kind, began: now, next: first, waiting: map[rtc.Seq]arrived{}, head: head}
 }
 
 func (a *assembler) add(now clock.Time, p rtc.Packet) {
@@ -139,7 +140,10 @@ func (a *assembler) join(p arrived, take Listener) {
 		if p.Type == listeningClient.formats.SlotOpus {
 			codec = rtc.Opus
 		}
-		take(Heard{Speaker: room.Speaker(p.CSRC), Codec: codec, Time: a.date(p, codec), Data: p.payload})
+		if digest := xxhash.Sum64(p.payload); !a.head.repeatsAudio(p, codec, digest) {
+			a.head.remember(digest, recentAudio)
+			take(Heard{Speaker: room.Speaker(p.CSRC), Codec: codec, Time: a.head.date(p, codec), Data: p.payload})
+		}
 		return
 	}
 	if len(a.payloads) > 0 && (p.CSRC != a.frame.CSRC || p.Time != a.frame.Time || len(a.payloads) == maxAssembled) {
@@ -159,21 +163,24 @@ func (a *assembler) finish(take Listener) {
 		return slices.ContainsFunc(units, func(unit []byte) bool { return len(unit) > 0 && avc.Type(unit) == t })
 	}
 	h := Heard{Speaker: room.Speaker(a.frame.CSRC), Codec: rtc.H264, Key: has(h264.NALUTypeSPS) && has(h264.NALUTypeIDR)}
-	if a.payloads, h.Time = nil, a.date(a.frame, rtc.H264); err == nil {
+	if a.payloads = nil; err == nil {
 		h.Data, err = h264.AnnexB(units).Marshal()
 	}
-	a.stuck = err != nil || !h.Key && !a.chained
-	a.chained = !a.stuck && take(h)
-}
-
-// date returns the Time of the frame that a packet opens.
-func (a *assembler) date(p arrived, codec rtc.Codec) time.Time {
-	if a.last.at != 0 && p.CSRC == a.last.CSRC && p.Type == a.last.Type {
-		rate := time.Duration(codec.Ticks(clock.Time(time.Second)))
-		p.at = a.last.at.Add(time.Duration(int32(p.Time-a.last.Time)) * time.Second / rate)
+	digest := xxhash.Sum64(h.Data)
+	if a.head.repeatsVideo(a.frame, digest) {
+		a.chained = a.head.caughtUp()
+		return
 	}
-	a.last = p
-	return p.at.UTC()
+	if a.stuck = err != nil || !h.Key && !a.chained || a.head.passed(a.frame, rtc.H264); a.stuck {
+		a.chained = false
+		return
+	}
+	h.Time = a.head.date(a.frame, rtc.H264)
+	if a.chained = take(h); a.chained && h.Key {
+		a.head.remember(digest, 0)
+	} else if a.chained {
+		a.head.remember(digest, recentVideo)
+	}
 }
 
 // wantsKeyframe reports, once in a while, that frames are being left out.

@@ -54,7 +54,7 @@ func TestAListenerGetsOnlyVideoThatDecodes(t *testing.T) {
 			}
 			return number != c.refused
 		}
-		a := newAssembler(now, rtc.Video, packets[c.order[0]].Seq)
+		a := newAssembler(now, rtc.Video, packets[c.order[0]].Seq, new(playhead))
 		for _, i := range c.order {
 			a.add(now, packets[i])
 			a.release(now, take)
@@ -62,6 +62,52 @@ func TestAListenerGetsOnlyVideoThatDecodes(t *testing.T) {
 		later := now.Add(rtc.Patience)
 		if a.release(later, take); strings.Join(got, " ") != c.want || a.wantsKeyframe(later) != c.asks || a.wantsKeyframe(later) {
 			t.Errorf("%s: got %q; want %q, and a request for a keyframe: %v", name, got, c.want, c.asks)
+		}
+	}
+}
+
+func TestAListenerGetsNothingTwiceAcrossAMove(t *testing.T) {
+	video := slotPackets("KddKdddK")
+	audio := func(sounds string, from uint32) (packets []rtc.Packet) {
+		for i := range sounds {
+			h := rtc.Header{Seq: rtc.Seq(i), Time: from + uint32(i)*160, CSRC: 1}
+			packets = append(packets, rtc.Packet{Header: h, Payload: []byte{sounds[i]}})
+		}
+		return packets
+	}
+	for name, c := range map[string]struct {
+		kind   rtc.Kind
+		relays [][]rtc.Packet
+		want   string
+	}{
+		"the same keyframe":     {rtc.Video, [][]rtc.Packet{video[:10], video[6:]}, "01234567"},
+		"an older keyframe":     {rtc.Video, [][]rtc.Packet{video[:10], video}, "01234567"},
+		"a newer keyframe":      {rtc.Video, [][]rtc.Packet{video[:4], video[6:]}, "0134567"},
+		"two moves":             {rtc.Video, [][]rtc.Packet{video[:12], video[6:8], video[6:]}, "01234567"},
+		"later timestamps":      {rtc.Audio, [][]rtc.Packet{audio("abcd", 0), audio("bcdef", 500)}, "abcdef"},
+		"earlier timestamps":    {rtc.Audio, [][]rtc.Packet{audio("abcd", 900), audio("bcdef", 160)}, "abcdef"},
+		"a packet that we lost": {rtc.Audio, [][]rtc.Packet{audio("acd", 160), audio("abcde", 0)}, "acde"},
+		"silence":               {rtc.Audio, [][]rtc.Packet{audio("....", 0), audio("....", 320)}, "......"},
+	} {
+		var head playhead
+		var got []byte
+		var last time.Time
+		for _, packets := range c.relays {
+			now := clock.Time(time.Hour)
+			a := newAssembler(now, c.kind, packets[0].Seq, &head)
+			for _, p := range packets {
+				a.add(now, p)
+			}
+			a.release(now, func(h Heard) bool {
+				if !h.Time.After(last) {
+					t.Errorf("%s: the time goes back after %s", name, got)
+				}
+				got, last = append(got, h.Data[len(h.Data)-1]), h.Time
+				return true
+			})
+		}
+		if string(got) != c.want {
+			t.Errorf("%s: got %s, want %s", name, got, c.want)
 		}
 	}
 }
