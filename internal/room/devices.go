@@ -103,6 +103,37 @@ type VideoPause struct {
 type ForgottenPauses struct {
 	Version uint64     `json:"version"`
 	To      clock.Time `json:"to"`
+	// Seated has a closer bound for each speaker who had a seat when the last was dropped.
+	Seated [MaxSeats]PausesOf `json:"seated,omitzero"`
+}
+
+// PausesOf bounds the forgotten pauses of one speaker.
+type PausesOf struct {
+	Speaker Speaker    `json:"speaker,omitempty"`
+	To      clock.Time `json:"to,omitempty"`
+}
+
+// Until returns a time by which all of a speaker's forgotten pauses had ended.
+func (f *ForgottenPauses) Until(who Speaker) clock.Time {
+	for _, own := range f.Seated {
+		if own.Speaker == who && who != Nobody {
+			return min(own.To, f.To)
+		}
+	}
+	return f.To
+}
+
+// forget notes that a pause is dropped.
+func (s *Seats) forget(p VideoPause) {
+	was := s.ForgottenPauses
+	s.ForgottenPauses = ForgottenPauses{Version: max(was.Version, p.Version), To: max(was.To, p.To)}
+	for i, seat := range s.Seat {
+		if own := &s.ForgottenPauses.Seated[i]; seat.Speaker == p.Speaker {
+			*own = PausesOf{seat.Speaker, max(was.Until(seat.Speaker), p.To)}
+		} else if seat.Speaker != Nobody {
+			*own = PausesOf{seat.Speaker, was.Until(seat.Speaker)}
+		}
+	}
 }
 
 // Missed reports whether video was captured since the pause began, and taken by a relay that had not heard how it ended.

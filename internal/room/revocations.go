@@ -89,7 +89,7 @@ func (s *Seats) MakeRoom(saved clock.Time) {
 	passed := func(p VideoPause) bool { return p.To.Add(memory) <= saved }
 	for _, p := range s.VideoPauses {
 		if passed(p) {
-			s.ForgottenPauses = ForgottenPauses{max(s.ForgottenPauses.Version, p.Version), max(s.ForgottenPauses.To, p.To)}
+			s.forget(p)
 		}
 	}
 	s.VideoPauses = slices.DeleteFunc(slices.Clone(s.VideoPauses), passed)

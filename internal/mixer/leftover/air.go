@@ -14,8 +14,8 @@ type air struct {
 	room.AirLog // It outlasts that of the seats, which may forget an entry as soon as the feed has passed it.
 	seats       room.AirLog
 	version     uint64 // of the seats
-	// videoFrom is the time from which the log has every pause. The seats forgot an earlier one before we had heard of it.
-	videoFrom clock.Time
+	// missed bounds the pauses that the seats forgot before we had heard of them.
+	missed room.ForgottenPauses
 }
 
 // An interval is a speaker's time on air, from a join or an unmute. A relay opens a stream for each, and puts nothing
@@ -46,7 +46,7 @@ func (in *interval) ended() clock.Time { return max(in.Relayed, in.Cutoff.At.Add
 
 func (a *air) update(now clock.Time, seats *room.Seats) {
 	if missed := seats.ForgottenPauses; missed.Version > a.version {
-		a.videoFrom = min(now, missed.To)
+		a.missed, a.missed.To = missed, min(now, missed.To)
 	}
 	news := seats.AirLogAfter(a.version)
 	for i, pause := range news.Pauses {

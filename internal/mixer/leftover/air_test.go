@@ -101,3 +101,14 @@ func TestAPictureThatMayPrecedeTheCamerasReturnIsNotSaved(t *testing.T) {
 	}
 	r.want(Cut{}, "-3")
 }
+
+func TestAForgottenPauseCostsOtherSpeakersNoVideoAtATakeover(t *testing.T) {
+	seats := room.Seats{Version: 3, Seat: [room.MaxSeats]room.Seat{{Speaker: room.Host, Since: 1}}}
+	seats.VideoPauses = []room.VideoPause{{Version: 3, Speaker: 2, From: frameTime(0), To: frameTime(2)}}
+	later := frameTime(2).Add(time.Hour)
+	seats.MakeRoom(later)
+	r := &rig{t: t}
+	r.Seat(later, &seats)
+	r.film(0, 20, 0, 1, 2, 3)
+	r.want(Cut{Mixed: shown(0, 0, 1, 2)}, "-0 -1 -2 -3")
+}

@@ -109,7 +109,8 @@ func (s *settlement) onAir(f *flow, i int, interval *interval) bool {
 	e := room.Evidence{Source: p.source, Arrived: p.arrived, Sent: latest, Video: f.Video, Unmutes: p.Unmutes}
 	if f.Video {
 		placed := f.place(i)
-		if placed.Capture < s.air.videoFrom || placed.Unbounded && placed.Capture.Add(-room.UnboundedAge) < s.air.videoFrom {
+		known := s.air.missed.Until(f.sender.id)
+		if placed.Capture < known || placed.Unbounded && placed.Capture.Add(-room.UnboundedAge) < known {
 			return false
 		}
 		e.Earliest, e.Capture, e.Latest, e.Unbounded = p.Slack.Earliest(&p.Packet), placed.Capture, latest, placed.Unbounded
