@@ -90,7 +90,7 @@ func Join(ctx context.Context, config Config) (*Speaker, error) {
 	news := &observer{speaker: s, joined: joined, connected: make(chan struct{})}
 	inner := core.Config{
 		Control: urls, Token: config.Token, HTTP: config.HTTP, Room: holder.Room, Speaker: holder.Speaker, Profile: feed.Thin,
-		Encoder: &core.Encoder{Client: s.client, Seated: time.Now(), Delay: api.DefaultEncoding, Samples: s.samples},
+		Encoder: &core.Encoder{Client: s.client, Seated: time.Now(), Delay: api.DefaultEncoding, PromptAudio: true, Samples: s.samples},
 		Seed:    mathrand.Uint64(), Observer: news, Site: config.Site,
 	}
 	if config.Listen {

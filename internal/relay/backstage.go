@@ -20,6 +20,11 @@ func (a *roomSpec) setStaging(seats *room.Seats) {
 	for i := range seats.Seat {
 		a.hearsBackstage[i] = seats.HearsBackstage(seats.Seat[i].Speaker)
 	}
+	for _, pause := range seats.VideoPauses {
+		if i := seats.Find(pause.Speaker); i >= 0 {
+			a.lastPauses[i] = pause
+		}
+	}
 }
 
 // nobody is the source of a slot whose listener may not have its seat. It is never written to.
@@ -91,6 +96,9 @@ func (s *roomState) updateVideo(now clock.Time, i int, next room.Seat) {
 	seat := &s.seats[i]
 	unmuted := seat.videoUnmutes != s.spec.videoUnmutes[i] // We may have missed the mute.
 	seat.videoUnmutes = s.spec.videoUnmutes[i]
+	if pause := s.spec.lastPauses[i]; pause.Version > seat.lastPause.Version || next.Speaker != seat.Speaker {
+		seat.lastPause = pause
+	}
 	restarts := next.Since != seat.Since && (seat.Speaks() || seat.Backstage || seat.Rehearsal)
 	switch {
 	case next.Speaker != seat.Speaker:

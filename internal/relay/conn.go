@@ -100,6 +100,7 @@ type conn struct {
 	lastAudio  capture.Bounds
 	encoding   time.Duration // see trunk.Offer
 	muxed      bool          // likewise
+	prompt     bool          // see rtc.Offer.PromptAudio
 	held       hold
 	offAir     offAir
 	stragglers stragglers
@@ -240,7 +241,7 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 	c.authentic(now, d.Addr)
 	c.closePredecessor()
 	kind, ok := c.formats.KindOf(p.Type)
-	if !c.admitMedia(now, kind, p.Header, len(d.Data)) {
+	if !c.admitMedia(now, kind, p, len(d.Data)) {
 		return countFlood
 	}
 	c.room.usage.received(len(d.Data))

@@ -190,3 +190,36 @@ func TestVideoThatFollowsALongStallIsHandedInWithItsKeyframe(t *testing.T) {
 	}
 	t.Error("the upload has no keyframe from before the stall")
 }
+
+func TestABacklogThatIsReorderedLongAfterAnUnmuteReachesTheMixer(t *testing.T) {
+	c, g := withoutRTCP(t, false, clean)
+	c.run(time.Second)
+	c.change(room.Mute, g.id)
+	c.run(time.Second)
+	c.change(room.Unmute, g.id)
+	c.run(20 * time.Second)
+	mixer, since := c.bothSources(), c.now
+	g.stall(3500 * ms)
+	c.run(300 * ms)
+	g.move(standby)
+	c.run(3100 * ms)
+	g.up.stalledTo = 0 // The last packets overtake the backlog.
+	c.run(9 * time.Second)
+	mixer.expectAll(since, c.now.Add(-time.Second), g)
+}
+
+func TestAnswersToOurNACKsCostNoFreshMedia(t *testing.T) {
+	c, guests := start(t, clean, wire{delay: 5 * ms})
+	g := guests[1]
+	for range 4 {
+		c.run(7 * time.Second)
+		g.up.loss = 1
+		c.run(800 * ms)
+		g.up.loss = 0
+		mixer, since := c.bothSources(), c.now
+		c.run(80 * ms)
+		g.up.stalledTo = c.now.Add(time.Second)
+		c.run(4 * time.Second)
+		mixer.expectAll(since, c.now.Add(-time.Second), g)
+	}
+}

@@ -68,3 +68,54 @@ func TestMuxedAudioGoesOnAirAnEncodingTimeAfterAnUnmute(t *testing.T) {
 		t.Errorf("the mixer has %.2f of the audio that may be muted, and %.2f of the rest", leaked, heard)
 	}
 }
+
+func TestAQueuedEncodersVideoFromUnderAPauseStaysOffAir(t *testing.T) {
+	const queue = 6 * time.Second
+	for relay, name := range relayNames {
+		c, talker := behindAnEdge(t)
+		mixer := c.relays[relay].testSubscriber(trunk.Local, c.now)
+		run := func(seconds int) {
+			for range seconds {
+				ahead, e := c.now.Add(queue), talker.active
+				reading := rtc.Reading{NTP: rtc.NTPAt(ahead), Time: uint32(rtc.H264.Ticks(ahead))}
+				e.send(e.cipher.SealRTCP(nil, rtc.AppendSenderReport(nil, rtc.VideoSSRC, reading)))
+				c.run(time.Second)
+			}
+		}
+		c.run(time.Second)
+		run(12)
+		resumed := c.now
+		c.seats.VideoPauses = []room.VideoPause{
+			{Version: 1, Speaker: talker.id, From: resumed.Add(roomLead - 8*time.Second), To: resumed.Add(roomLead)},
+		}
+		c.announce()
+		talker.move(relay)
+		run(12)
+		leaked, _ := mixer.share(talker, true, resumed, resumed.Add(queue))
+		seen, _ := mixer.share(talker, true, resumed.Add(queue+muxedEncoding+200*ms), c.now.Add(-time.Second))
+		if heard, _ := mixer.share(talker, false, resumed.Add(time.Second), c.now.Add(-time.Second)); leaked > 0 || seen < 1 || heard < 1 {
+			t.Errorf("the %s gives %.2f of the paused video, %.2f of the rest, and %.2f of the audio", name, leaked, seen, heard)
+		}
+	}
+}
+
+func TestPromptAudioGoesOnAirAtAnUnmuteUnlessItIsABacklog(t *testing.T) {
+	for _, backlog := range []time.Duration{0, 3 * time.Second} {
+		c, talker := behindAnEdge(t)
+		c.relays[primary].core.byAddr[talker.ends[primary].addr].prompt = true
+		mixer := c.relays[primary].testSubscriber(trunk.Local, c.now)
+		c.run(5 * time.Second)
+		c.change(room.Mute, talker.id)
+		muted := c.now
+		talker.silent = backlog > 0
+		c.run(3 * time.Second)
+		c.change(room.Unmute, talker.id)
+		talker.silent, talker.slept = false, backlog
+		due := c.now.Add(backlog)
+		c.run(8 * time.Second)
+		leaked, _ := mixer.share(talker, false, muted, due)
+		if heard, _ := mixer.share(talker, false, due.Add(200*ms), c.now.Add(-time.Second)); leaked > 0 || heard < 1 {
+			t.Errorf("%v behind, the mixer has %.2f of the muted audio, and %.2f of the rest", backlog, leaked, heard)
+		}
+	}
+}

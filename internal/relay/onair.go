@@ -54,12 +54,12 @@ func (f *firstOnAir) refine(by dating) {
 	}
 }
 
-// bound returns the earliest capture time of a packet. One that was sent before f is a repair, which may be of any age.
-func (f *firstOnAir) bound(p *trunk.Packet, ssrc uint32, earliest clock.Time) clock.Time {
+// bound limits a packet's capture time by one of f's offsets. One that was sent before f is a repair, which may be of any age.
+func (f *firstOnAir) bound(p *trunk.Packet, ssrc uint32, captured, offset clock.Time) clock.Time {
 	if ssrc == f.ssrc && p.Seq < f.seq {
-		return min(earliest, f.offset+p.Codec().Time(p.Time))
+		return min(captured, offset+p.Codec().Time(p.Time))
 	}
-	return earliest
+	return captured
 }
 
 type highest struct {
@@ -139,14 +139,16 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 	}
 	p.Slack = trunk.SlackOf(p.Capture.Sub(queued))
 	// A round trip rules out a stall only for what was sent after it, which a repaired packet was not.
-	atBest = last.first.bound(p, ssrc, atBest)
+	atBest, atWorst := last.first.bound(p, ssrc, atBest, last.first.limit), last.first.bound(p, ssrc, earliest, last.first.offset)
 	switch {
 	case !seat.admits(p, atBest) || last.muted.follows(p, ssrc):
 		last.muted.advance(p, ssrc)
 		c.core().counts[countMuted]++
+	case p.Video && c.muxed && !c.prompt && unstalled < c.pausedUntil():
+		c.core().counts[countMuted]++
 	case !p.Video && !c.admitAudio(now):
 		c.core().counts[countFlood]++
-	case !seat.admits(p, earliest) || last.held.follows(p, ssrc):
+	case !seat.admits(p, atWorst) || last.held.follows(p, ssrc):
 		last.held.advance(p, ssrc)
 		c.hold(p)
 	default:
@@ -159,6 +161,16 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 		c.release(now, dating{p, earliest}, true)
 		c.accept(now, p)
 	}
+}
+
+// pausedUntil returns when the last pause of the speaker's video ended, unless their client ended it as it came. Mixers enforce
+// a pause by capture times. But an edge moves an encoder's late media up to the present, and only we see by how much.
+func (c *conn) pausedUntil() clock.Time {
+	pause, lead := c.room.seats[c.seat].lastPause, c.core().lead
+	if pause.To == 0 || pause.From.Add(-lead) < c.clientBegan && pause.To.Add(-lead).Sub(c.clientBegan) < rtc.Patience {
+		return 0
+	}
+	return pause.To.Add(-lead)
 }
 
 func (c *conn) accept(now clock.Time, p *trunk.Packet) {
@@ -207,6 +219,9 @@ func (c *conn) earliest(p *trunk.Packet, ssrc uint32) (unstalled, earliest clock
 			unstalled = min(unstalled, c.left(capture.Bounds{Capture: due}))
 		} else {
 			earliest = p.Capture.Add(-2 * consentLife)
+		}
+		if c.prompt && !p.Video {
+			return unstalled, min(earliest, unstalled)
 		}
 		return unstalled.Add(-c.encoding), min(earliest, unstalled).Add(-c.encoding)
 	}

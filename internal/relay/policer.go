@@ -7,13 +7,14 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/problem"
 	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
 )
 
 // A policer holds one connection to its limits.
 type policer struct {
-	media, audio, feedback, checks tokenBucket
-	problems                       problem.Set
-	loggedFeedback                 bool
+	media, copies, audio, feedback, checks tokenBucket
+	problems                               problem.Set
+	loggedFeedback                         bool
 
 	// These decide what is dropped while the room is over its allowance.
 	offered                                time.Duration // the media that has lately come, as its cost in the bucket
@@ -29,13 +30,16 @@ func newPolicer(now clock.Time) policer {
 
 // admitMedia charges the speaker for an RTP datagram, and reports whether it is within their limit and their room's allowance.
 // Video cannot use the last tenth of a burst, so that a camera over the limit does not take the microphone with it.
-func (c *conn) admitMedia(now clock.Time, kind rtc.Kind, h rtc.Header, size int) bool {
+func (c *conn) admitMedia(now clock.Time, kind rtc.Kind, p rtc.Packet, size int) bool {
 	packetCost, byteCost := mediaCosts(c.room.spec.real)
 	var reserve time.Duration
 	if kind == rtc.Video {
 		reserve = connBurst / 10
 	}
 	cost := max(packetCost, time.Duration(size)*byteCost)
+	if c.has(now, kind, p) && !c.policer.copies.take(now, copyWeight*cost, connBurst) {
+		return false
+	}
 	c.policer.offered += cost
 	burst := connBurst
 	if c.backlog.unused > 0 || c.backlog.trickles(now) { // A camera that only exceeds its limit must not use up its room's allowance.
@@ -47,9 +51,18 @@ func (c *conn) admitMedia(now clock.Time, kind rtc.Kind, h rtc.Header, size int)
 		return true
 	}
 	for _, r := range c.receivers {
-		r.Discard(h)
+		r.Discard(p.Header)
 	}
 	return false
+}
+
+// has reports whether a packet is a copy of one that has come already.
+func (c *conn) has(now clock.Time, kind rtc.Kind, p rtc.Packet) bool {
+	if kind == rtc.Audio || c.simulcast == nil {
+		return c.receivers[kind].Has(now, p)
+	}
+	i, ok := c.simulcast.LayerOf(p)
+	return ok && c.videoReceiver(trunk.Layer(i+1)).Has(now, p)
 }
 
 // admitAudio charges the speaker for a new frame of audio, and reports whether it is within their limit.

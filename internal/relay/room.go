@@ -48,7 +48,8 @@ type roomSpec struct {
 	far        []farSource             // its relays in other regions
 	soleCodecs map[room.Speaker]string // see room.Placement
 
-	hearsBackstage [room.MaxSeats]bool       // see room.Seats.HearsBackstage
+	hearsBackstage [room.MaxSeats]bool // see room.Seats.HearsBackstage
+	lastPauses     [room.MaxSeats]room.VideoPause
 	videoOnAt      [room.MaxSeats]clock.Time // on the room clock; see room.Staging
 	videoUnmutes   [room.MaxSeats]uint16
 	rehearsal      bool

@@ -323,10 +323,10 @@ func TestACameraOverTheLimitKeepsItsAudioAndIsLoggedOnce(t *testing.T) {
 		t.Errorf("the listener got %.1f%% of the audio", 100*share)
 	}
 	conn := c.relays[primary].core.rooms[0].seats[0].conn
-	for conn.admitMedia(c.now, rtc.Video, rtc.Header{}, 100) {
+	for conn.admitMedia(c.now, rtc.Video, rtc.Packet{}, 100) {
 		continue
 	}
-	if !conn.admitMedia(c.now, rtc.Audio, rtc.Header{}, 100) {
+	if !conn.admitMedia(c.now, rtc.Audio, rtc.Packet{}, 100) {
 		t.Error("video has left no room for an audio packet that comes just behind it")
 	}
 	counts := &c.relays[primary].core.counts

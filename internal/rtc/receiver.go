@@ -83,6 +83,24 @@ func (r *Receiver) Receive(now clock.Time, p Packet, deliver func(Packet)) (repa
 	return repair
 }
 
+// Has reports whether a packet is a copy of one that has been handed up, or is too late to be.
+func (r *Receiver) Has(now clock.Time, p Packet) bool {
+	l := &r.losses
+	seq := l.place(now, p.Header)
+	if p.SSRC != r.ssrc {
+		if c, ok := r.formats.Camera.Find(p.Type); !ok || p.Type != r.formats.Camera[c].RTX || len(p.Payload) < 2 {
+			return false
+		}
+		seq = l.newest.Widen(be.Uint16(p.Payload))
+	}
+	if !l.started || seq > l.newest || seq < l.first {
+		return false
+	}
+	_, awaited := l.find(seq)
+	_, skipped := l.unseen.find(seq)
+	return !awaited && !skipped
+}
+
 // Foreign reports whether a packet is media of another stream than the Receiver's, which it ignores.
 func (r *Receiver) Foreign(p Packet) bool {
 	codec, video := r.formats.Camera.Find(p.Type)

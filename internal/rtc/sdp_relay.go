@@ -63,6 +63,8 @@ type Offer struct {
 	Slots [Kinds]int
 	// Passive says that the speaker waits for the relay to start DTLS, as FFmpeg's WHIP muxer does.
 	Passive bool
+	// PromptAudio says that the audio never waits for the video. See [WithPromptAudio].
+	PromptAudio bool
 	// Simulcast is nil unless the camera comes in layers.
 	Simulcast *Simulcast
 	// ParameterSets are the H.264 units that the offer gives for the camera.
@@ -94,6 +96,7 @@ func ParseOffer(text string, audio Codec) (*Offer, error) {
 		return nil, err
 	}
 	o := &Offer{Credentials: d.credentials, Fingerprint: d.fingerprint, PreferredVideo: H264, Passive: d.attribute("setup", "") == "passive"}
+	_, o.PromptAudio = d.Attribute(promptAudio)
 	for _, m := range d.MediaDescriptions {
 		if err := o.add(m, audio); err != nil {
 			return nil, err
@@ -114,6 +117,13 @@ func ParseOffer(text string, audio Codec) (*Offer, error) {
 		first.role = unused
 	}
 	return o, nil
+}
+
+const promptAudio = "x-prompt-audio"
+
+// WithPromptAudio returns an offer that says [Offer.PromptAudio].
+func WithPromptAudio(offer string) string {
+	return strings.Replace(offer, "\nm=", "\na="+promptAudio+"\r\nm=", 1)
 }
 
 // mids returns those of the sections that the answer accepts.

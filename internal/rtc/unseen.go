@@ -38,10 +38,16 @@ func (u *unseen) insert(i int, run seqRun) {
 	u.runs = u.runs[max(0, len(u.runs)-maxUnseen):]
 }
 
+// find returns the run that has a number, if any has.
+func (u *unseen) find(seq Seq) (int, bool) {
+	i := sort.Search(len(u.runs), func(i int) bool { return u.runs[i].end > seq })
+	return i, i < len(u.runs) && seq >= u.runs[i].first
+}
+
 // remove takes a number out, and reports whether it was there.
 func (u *unseen) remove(seq Seq) bool {
-	i := sort.Search(len(u.runs), func(i int) bool { return u.runs[i].end > seq })
-	if i == len(u.runs) || seq < u.runs[i].first {
+	i, ok := u.find(seq)
+	if !ok {
 		return false
 	}
 	switch run := u.runs[i]; {

@@ -21,6 +21,8 @@ type Encoder struct {
 	// Delay is the longest that a sample of either kind takes from its capture to Samples, unless its link stalls.
 	Delay   time.Duration
 	Samples <-chan Sample
+	// PromptAudio says that Delay holds only for the video.
+	PromptAudio bool
 	// Counted says that the timestamps may only count frames, and so stand still while the source does.
 	Counted bool
 
@@ -138,6 +140,9 @@ func (s *speaker) offerTo(relay, sdp string) api.Offer {
 	if e := s.Encoder; e != nil {
 		offer.Client, offer.AgeMS = e.Client, time.Since(e.Seated).Milliseconds()
 		*offer.EncodingMS, offer.Muxed = e.Delay.Milliseconds(), true
+		if e.PromptAudio {
+			offer.SDP = rtc.WithPromptAudio(sdp)
+		}
 	}
 	return offer
 }

@@ -1,0 +1,19 @@
+# A Go speaker lost the first second of speech after every unmute
+
+**Found by** an independent test of the clients.
+
+**How it showed.** Nothing from the 1.0 s after an unmute was heard or saved. It is now 23 ms.
+
+**Cause.** It shares its code with RTMP, and so said `muxed`, which applies the video's `encoding_ms` to the audio.
+
+**Fix.** Its offer has `a=x-prompt-audio`. The relay then dates its audio by its sender reports, with no allowance for encoding.
+
+| tried or weighed | why not |
+|---|---|
+| No `muxed` | In virtual time, all of a muted backlog that was written late went on air at a new relay. |
+| A short `encoding_ms` | A slow encoder that sends only video would be shown from under the mute. |
+| A new field in the offer's JSON | Control nodes of the last release do not know it. They pass the SDP on as it is. |
+
+**Cost.** Audio that a program always writes late, from its first packet on, looks prompt, as any WebRTC sender's does. Up to a second of that was withheld before. A relay of the last release still drops the second.
+
+**Test.** `TestPromptAudioGoesOnAirAtAnUnmuteUnlessItIsABacklog` and `TestAnEncodersOfferSaysWhetherItsAudioIsPrompt`.
