@@ -89,3 +89,10 @@ func TestVideoThatIsOverItsRoomsAllowanceIsSaved(t *testing.T) {
 		bug.Errorf("the mixer has %.2f of it", got)
 	}
 }
+
+func TestTheEndOfABacklogThatIsCutShortAfterAMuteIsSaved(t *testing.T) {
+	bug := knownbug.Expect(t, "Speech that a mute overtakes is lost if nothing proves its age")
+	if rest := cutBacklogShort(t); rest < 1 {
+		bug.Errorf("the mixer has %.2f of what followed the last sender report", rest)
+	}
+}

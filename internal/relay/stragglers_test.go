@@ -165,7 +165,10 @@ func TestSpeechThatStillAwaitsItsDateAtTheNextMuteReachesTheMixer(t *testing.T) 
 	}
 }
 
-func TestABacklogThatIsCutShortAfterAMuteIsDatedByTheSendersClock(t *testing.T) {
+func TestABacklogThatIsCutShortAfterAMuteIsDatedByTheSendersClock(t *testing.T) { cutBacklogShort(t) }
+
+// cutBacklogShort demands all of the backlog up to its last sender report, and returns the share that the mixer has of the rest.
+func cutBacklogShort(t *testing.T) (rest float64) {
 	c, g := withoutRTCP(t, false, clean)
 	mixer := c.bothSources()
 	talk := func(d time.Duration) {
@@ -181,6 +184,8 @@ func TestABacklogThatIsCutShortAfterAMuteIsDatedByTheSendersClock(t *testing.T) 
 	g.move(standby)
 	talk(2 * time.Second)
 	talk(100 * ms)
+	reported := c.now
+	c.run(500 * ms)
 	cut := c.now
 	g.active.withheld = func(rtc.Header) bool { return true }
 	c.run(time.Second)
@@ -189,9 +194,11 @@ func TestABacklogThatIsCutShortAfterAMuteIsDatedByTheSendersClock(t *testing.T) 
 	g.move(primary)
 	talk(4 * time.Second)
 	leaked, _ := mixer.share(g, false, cut.Add(ms), c.now)
-	if got, off := mixer.share(g, false, since, cut); leaked > 0 || got < 1 || off > 100*ms {
+	if got, off := mixer.share(g, false, since, reported); leaked > 0 || got < 1 || off > 100*ms {
 		t.Errorf("the mixer has %.2f from on air, up to %v off, and %.2f from later", got, off, leaked)
 	}
+	rest, _ = mixer.share(g, false, reported, cut)
+	return rest
 }
 
 // A browser answers a standby's reports only once it has moved there.

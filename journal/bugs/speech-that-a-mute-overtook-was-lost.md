@@ -24,6 +24,6 @@ A connection's stream now keeps its name through a silence. It used to get a new
 
 **Cost.** Up to 10 MiB for a connection, for 30 s after a mute, and only if its packets are late or have no bounds. A muted sender that fakes a burst can add to the gap in its own track.
 
-**Not covered.** A kick or a leave ends the connection. The mixer keeps its margin of 300 ms before the revocation.
+**Not covered.** `stalls.yaml` still breaks `kept` on most seeds, and more often since the leaks were closed: a backlog that is cut short is dated only up to its last report. A kick or a leave ends the connection. The mixer keeps its margin of 300 ms before the revocation.
 
 **Test.** `go test ./internal/relay -run 'LinkHolds|Backdated|StillAwaits|CutShort|KeepsItsName|FollowsALongStall|LaterVisit|NoOrderOf'`, and `scenarios/extra/stalls.yaml`.
