@@ -48,7 +48,8 @@ func TestAGuestKeepsTheirNameAndSwitchesAndCanUseANewLink(t *testing.T) {
 	b.says("You are now a moderator")
 	b.press("Your controls", "Turn microphone off")
 	b.press("Your controls", "Turn camera off")
-	b.until(`(await (await import("/static/studio/session.js")).session.control.show()).state.seats.some((s) => s.mic_off && s.video === "off")`)
+	b.until(`(await (await import("/static/studio/session.js")).session.control.show()).state.seats
+		.some((s) => s.mic_off && s.video === "off")`)
 
 	const bothOff = `!window.old && !lobby.hidden && lobby.querySelectorAll("[data-source].off").length === 2 &&
 		((kept) => kept.cameraOff && kept.microphoneOff)((await import("/static/studio/session.js")).kept)`

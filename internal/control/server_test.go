@@ -214,7 +214,6 @@ func TestBadInputIsRefusedClearlyAndHarmsNothing(t *testing.T) {
 		{"an impossible room", "GET /v1/rooms/..%2Fnodes", operator, "", "", 400, api.BadRequest},
 		{"an ended room", "POST /v1/rooms/" + string(ended) + "/changes", others[1], "", join, 410, api.Ended},
 		{"half a character", "POST " + at + "/invitations", host, "", `{"user":{"id":"\ud83d"}}`, 400, api.BadRequest},
-		{"going live for one speaker", "POST " + at + "/changes", host, "", `{"op":"go_live","speaker":2}`, 400, api.BadRequest},
 		{"an unknown node", "POST /v1/nodes/nobody/drain", operator, "", "", 404, api.NotFound},
 	} {
 		res, body := f.raw(c.request, c.token, c.key, c.body)

@@ -103,8 +103,6 @@ func checkSubject(c *api.SeatChange) *api.Error {
 		}
 	case hasUser:
 		return refuse(api.BadRequest, "only ban, unban and demote take a user; %s takes a speaker", c.Op)
-	case hasSpeaker && c.Op == room.GoLive:
-		return refuse(api.BadRequest, "go_live takes no speaker, and puts all who are on stage on air")
 	case !hasSpeaker && (c.Op == room.Promote || c.Op == room.HandOver):
 		return refuse(api.BadRequest, "%s takes a speaker", c.Op)
 	}

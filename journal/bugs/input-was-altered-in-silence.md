@@ -7,10 +7,11 @@ The npm package sent an empty idempotency key as it was, so a hedged try could o
 
 **Cause.** Go's decoder replaces such an escape, and the body was checked only for bytes that are not UTF-8. Nothing checked that field. An empty key is no key to the server.
 
-**Fix.** The first two are a `bad_request`, and the package draws a key in place of an empty one.
+**Fix.** The first is a `bad_request`, and the package draws a key in place of an empty one.
 
-**Not bugs.** A `mute` with a spare `stopped` succeeds, because nobody may stay on air for a spare field. An unknown route gets plain text, which makes our clients try the next node: in an upgrade, that may have the route.
+**Not bugs.** `go_live` ignores a `speaker`. Refusing that was tried, and broke an end-to-end test and any page that calls `change("go_live")`, which names its own speaker.
+A `mute` with a spare `stopped` succeeds, because nobody may stay on air for a spare field. An unknown route gets plain text, which makes our clients try the next node: in an upgrade, that may have the route.
 
 **Cost.** A body with a `\u` escape is scanned once more.
 
-**Test.** Two rows of `TestBadInputIsRefusedClearlyAndHarmsNothing` in control, and one case in `web/test/service.js`.
+**Test.** One row of `TestBadInputIsRefusedClearlyAndHarmsNothing` in control, and one case in `web/test/service.js`.
