@@ -63,18 +63,26 @@ groups:
         annotations: {summary: "Viewers' buffers are nearly used up. Compare the mixers' cut lag with the stores' save time."}
       - alert: KitelineFeedsLackARole
         expr: |
-          max by (job, role) (kiteline_control_nodes{state="down"}) > 0 unless (
+          (
+            max by (job, role) (kiteline_control_nodes{state="down"}) > 0
+              or max by (job, role) (max_over_time(kiteline_control_nodes{role!="store"}[1d])) > 0 and on (job) kiteline_control_nodes
+          ) unless (
             max by (job, role) (sum by (job, role, instance) (kiteline_control_nodes{state!="down", role!="store"})) >= 1
               or max by (job, role) (sum by (job, role, instance) (kiteline_control_nodes{state!="down", role="store"})) >= 2
           )
         for: 30s
         labels: {severity: page}
-        annotations: {summary: "Feeds hold, or soon will, for lack of a {{ $labels.role }}. Start those that are down."}
+        annotations: {summary: "Feeds hold, or soon will, for lack of a {{ $labels.role }}. Start one."}
       - alert: KitelineFeedsStandStill
         expr: sum by (job) (kiteline_mixer_held_feeds) > 0
         for: 30s
         labels: {severity: page}
         annotations: {summary: "{{ $value }} feeds are over 7 s behind. Look at the mixers' ways to the relays, the stores and the ledger."}
+      - alert: KitelineEdgesFail
+        expr: sum by (job) (rate(kiteline_edge_failed_total[1m])) > 0.1 * sum by (job) (rate(kiteline_edge_served_total[1m]))
+        for: 90s
+        labels: {severity: page}
+        annotations: {summary: "Viewers get errors. Look at the edges' ways to the stores and the ledger."}
       - alert: KitelineFeedsSkipped
         expr: increase(kiteline_mixer_jumps_total[10m]) > 0
         labels: {severity: ticket}

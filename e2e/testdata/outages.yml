@@ -74,3 +74,21 @@ tests:
       - expr: count by (alertname, job) (ALERTS{alertstate="firing", severity="page"})
         eval_time: 2m
         exp_samples: []
+  - name: every edge has left the cell
+    interval: 15s
+    input_series:
+      - {series: 'kiteline_control_nodes{job="ill", role="edge", state="up"}', values: 2 0+0x11}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="KitelineFeedsLackARole", job="ill"}', value: 1}]
+  - name: the edges cannot read
+    interval: 15s
+    input_series:
+      - {series: 'kiteline_edge_failed_total{job="ill"}', values: 0+10x12}
+      - {series: 'kiteline_edge_served_total{job="ill"}', values: 0+10x12}
+      - {series: 'kiteline_edge_served_total{job="well"}', values: 0+9000x12}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="KitelineEdgesFail", job="ill"}', value: 1}]

@@ -143,6 +143,7 @@ func (s *hls) register(metrics prometheus.Registerer) {
 		counter("kiteline_edge_served_total", "Playlists, parts and segments served.", s.served.Load),
 		counter("kiteline_edge_served_bytes_total", "Bytes of playlists, parts and segments served.", s.servedBytes.Load),
 		counter("kiteline_edge_refused_total", "Requests answered with an error.", s.refused.Load),
+		counter("kiteline_edge_failed_total", "Those of them for which the service was at fault.", s.failed.Load),
 		counter("kiteline_edge_fetches_total", "Reads from the stores.", s.cache.fetched.Load),
 		counter("kiteline_edge_owner_fetches_total", "Requests to the edges that own a room.", s.heads.owners.asked.Load),
 		counter("kiteline_edge_upstream_fetches_total", "Requests to the edges of other cells.", s.others.fetched.Load),

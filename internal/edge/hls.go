@@ -50,8 +50,8 @@ type hls struct {
 	totals    totals
 	caches    []netip.Prefix
 	// served and refused count answers. blocked counts the requests that wait.
-	served, refused, blocked atomic.Int64
-	servedBytes              atomic.Int64
+	served, refused, failed, blocked atomic.Int64
+	servedBytes                      atomic.Int64
 }
 
 // answer answers a viewer.
@@ -102,8 +102,11 @@ func (s *hls) outcome(ctx context.Context, a answer, err error) answer {
 }
 
 func (s *hls) refusal(err error) answer {
-	s.refused.Add(1)
-	return refusal(err)
+	a := refusal(err)
+	if s.refused.Add(1); a.status >= http.StatusInternalServerError {
+		s.failed.Add(1)
+	}
+	return a
 }
 
 func refusal(err error) answer {
