@@ -137,6 +137,8 @@ func TestSmallDisksScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "disks
 
 func TestSmallLossyScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "lossy") }
 
+func TestSmallStallsScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "stalls") }
+
 func TestSmallFarawayScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "faraway") }
 
 func TestSmallOutageScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "outage") }

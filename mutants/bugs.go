@@ -112,12 +112,7 @@ var mutants = []mutant{
 		// A relay holds the sound that a late guest sends under a mute, and passes it on at the unmute. Only their track takes it.
 		name: "saved-under-a-mute", scenario: "late-guests.yaml", breaks: "absent",
 		file: "internal/relay/onair.go",
-		old:  "case !seat.admits(p, atBest) || last.muted.follows(p, ssrc):",
-		new:  "case (p.Video || !p.Unbounded) && (!seat.admits(p, atBest) || last.muted.follows(p, ssrc)):",
-		also: &mutant{
-			file: "internal/relay/onair.go", old: "c.held = hold{since: seat.Since}", new: "c.held.since = seat.Since",
-			also: &mutant{file: "internal/relay/onair.go", old: "datable && seat.admits(&p, earliest):", new: "datable:"},
-		},
+		old:  "datable && seat.admits(&p, earliest):", new: "datable:",
 	},
 	{
 		// A seat that is backstage counts as on air.
