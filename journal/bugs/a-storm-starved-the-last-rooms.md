@@ -48,6 +48,7 @@ Six more runs, with and without the extra trunks, waited 146 to 1,855 s for the 
 
 **Still open.** The scenario and its lab use about 25 of 32 cores before the fault, so little is left for catching up when the host takes any.
 The build that we kept has not run the whole scenario on a quiet host, and is not shown to be as good as 3298f5c.
+In a last comparison of the mixer's death, the host wait was 124 to 284 s. 3298f5c stalled for 7.1 and 6.7 s. Its third run and all three of ours were stopped after 112 s, with no verdict.
 
 **Cost.** By calculation, up to 1.75 times the heap for a relay and 1.45 times for a mixer. Just before the death, the relays used 7.1 to 7.2 cores against 7.0 to 12.7, and the mixers 3.8 to 3.9 against 3.7 to 5.0.
 
