@@ -142,15 +142,16 @@ func (l *AirLog) MissedVideoMute(x *Revocation, earliest, latest clock.Time, unm
 	})
 }
 
-// BeforeVideoMute reports whether a frame of the interval that x ends is hidden only by a MuteVideo, and reached
+// beforeVideoMute reports whether a frame of the interval that x ends is hidden only by a MuteVideo, and reached
 // a source before the cutoff of that. It is saved, as the last frames before a kick are.
-func (l *AirLog) BeforeVideoMute(x *Revocation, captured clock.Time, source uint64, arrived clock.Time) bool {
+func (l *AirLog) beforeVideoMute(x *Revocation, e Evidence) bool {
 	return slices.ContainsFunc(l.Revocations, func(mute Revocation) bool {
 		within := mute.VideoOnly && mute.Speaker == x.Speaker && x.Since < mute.Version && mute.Version < x.Version
-		if !within || mute.Video == NoVideo || mute.OnAir(captured) || !mute.Cutoff.Covers(source, arrived) {
+		if !within || mute.Video == NoVideo || mute.OnAir(e.Latest) || !mute.Cutoff.Covers(e.Source, e.Arrived) {
 			return false
 		}
-		return !slices.ContainsFunc(l.Pauses, func(p VideoPause) bool { return p.Version < mute.Version && p.hides(x.Speaker, captured) })
+		earlier := AirLog{Pauses: slices.DeleteFunc(slices.Clone(l.Pauses), func(p VideoPause) bool { return p.Version >= mute.Version })}
+		return earlier.shows(&Revocation{Speaker: x.Speaker, Since: x.Since, Version: mute.Version, Video: mute.Video}, e)
 	})
 }
 

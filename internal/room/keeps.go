@@ -29,10 +29,14 @@ func (l *AirLog) Keeps(x *Revocation, e Evidence) bool {
 	if within := x.Follows(e.Sent, e.Source, e.Arrived); !within || !e.Video {
 		return within
 	}
+	return l.shows(x, e) || l.beforeVideoMute(x, e)
+}
+
+// shows reports whether a frame of the interval that x ends was surely captured with its speaker's video on.
+func (l *AirLog) shows(x *Revocation, e Evidence) bool {
 	on := l.VideoOn(x, SurelyFrom(e.Capture, e.Error)) && l.VideoOn(x, e.Capture) && l.VideoOn(x, e.Latest)
 	mayBeOlder := e.Unbounded && !l.VideoOn(x, e.Capture.Add(-UnboundedAge))
-	shown := on && !mayBeOlder && !l.MissedVideoMute(x, e.Earliest, e.Latest, e.Unmutes)
-	return shown || l.BeforeVideoMute(x, e.Latest, e.Source, e.Arrived)
+	return on && !mayBeOlder && !l.MissedVideoMute(x, e.Earliest, e.Latest, e.Unmutes)
 }
 
 // Follows reports whether x, or its cutoff, came after a packet that was sent by one time, and reached a source by another.

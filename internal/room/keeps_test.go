@@ -1,0 +1,36 @@
+package room
+
+import (
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+)
+
+func TestAVideoMuteLetsOutNoPictureFromUnderAnEarlierPause(t *testing.T) {
+	at := func(ms int) clock.Time { return clock.Time(1_800_000_000e9).Add(time.Duration(ms) * time.Millisecond) }
+	mute := Revocation{Version: 4, Speaker: Host, Since: 4, VideoOnly: true, Cutoff: Cutoff{At: at(1750), Sources: [2]uint64{1}}}
+	mute.Relayed = at(1350)
+	log := AirLog{Revocations: []Revocation{mute}, Pauses: []VideoPause{
+		{Version: 3, Speaker: Host, From: at(-5000), To: at(1000)},
+		{Version: 5, Speaker: Host, From: at(1350), To: at(2000), Unmutes: 1},
+	}}
+	leave := Revocation{Version: 6, Speaker: Host, Since: 1, Position: Position{Relayed: never}}
+	for name, c := range map[string]struct {
+		captured, off   int
+		unbounded, kept bool
+	}{
+		"surely after the pause": {captured: 1300, off: 150, kept: true},
+		"dated within it":        {captured: 950, off: 150},
+		"perhaps within it":      {captured: 1050, off: 150},
+		"of unknown age":         {captured: 1300, unbounded: true},
+	} {
+		e := Evidence{
+			Source: 1, Arrived: at(1500), Sent: at(1500), Video: true, Unbounded: c.unbounded,
+			Capture: at(c.captured), Latest: at(c.captured + c.off), Error: time.Duration(c.off) * time.Millisecond,
+		}
+		if kept := log.Keeps(&leave, e); kept != c.kept {
+			t.Errorf("a picture that is %s: kept is %v", name, kept)
+		}
+	}
+}
