@@ -83,11 +83,11 @@ func (a *air) interval(speaker room.Speaker, stream trunk.Stream) interval {
 
 // intervalOf returns the interval by which to judge a packet of a flow, which was sent by some time.
 // That is the stream's own, unless the packet is from after a return to the air that its relay has missed.
-func (a *air) intervalOf(f *flow, p *packet, sent clock.Time, own *interval) *interval {
+func (a *air) intervalOf(f *flow, p *packet, slack trunk.Slack, sent clock.Time, own *interval) *interval {
 	if own.has(p, sent) {
 		return own
 	}
-	if later := f.Stream.MissedReturn(&a.AirLog, f.sender.id, p.Slack.Earliest(&p.Packet)); later != nil {
+	if later := f.Stream.MissedReturn(&a.AirLog, f.sender.id, slack.Earliest(&p.Packet)); later != nil {
 		return &interval{Revocation: *later}
 	}
 	return own

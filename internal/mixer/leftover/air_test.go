@@ -112,3 +112,32 @@ func TestAForgottenPauseCostsOtherSpeakersNoVideoAtATakeover(t *testing.T) {
 	r.film(0, 20, 0, 1, 2, 3)
 	r.want(Cut{Mixed: shown(0, 0, 1, 2)}, "-0 -1 -2 -3")
 }
+
+// The speaker's relay has missed a mute at 5 s and its unmute at 10 s. Only its own runs have a slack.
+func TestACopyThatComesFirstCostsNoSpeechAfterAMissedUnmute(t *testing.T) {
+	for name, cuts := range map[string]int{"the copy is open": 0, "it is refused": 1, "it is forgotten": 3} {
+		t.Run(name, func(t *testing.T) {
+			r, seats := newRig(t), room.Seats{Version: 3}
+			seats.Seat[0], seats.FirstSince[0], seats.OnAirAt[0] = room.Seat{Speaker: room.Host, Since: 3}, 1, frameTime(100)
+			seats.Revocations.Latest = []room.Revocation{{Version: 2, Speaker: room.Host, Since: 1}}
+			seats.Revocations.Latest[0].Relayed = frameTime(50)
+			r.Seat(frameTime(100), &seats)
+			send := func(slack trunk.Slack) {
+				for _, n := range []int64{40, 70, 121, 150, 151} {
+					p := trunk.Packet{Seq: n, Time: 800 * n, Bounds: capture.Bounds{Capture: frameTime(n)}, Payload: []byte{1}}
+					r.Receive(trunk.Run{Speaker: room.Host, Stream: stream, Source: 1, Slack: slack, Records: p.Append(nil)})
+				}
+			}
+			send(0)
+			want := "-40 -150 -151"
+			for range cuts {
+				r.cut(Cut{})
+				want = "-150 -151"
+			}
+			send(trunk.SlackOf(time.Second))
+			r.want(Cut{}, want)
+			send(trunk.SlackOf(time.Second))
+			r.want(Cut{}, "")
+		})
+	}
+}

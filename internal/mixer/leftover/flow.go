@@ -40,6 +40,8 @@ type packet struct {
 	// overtaken says that it is video from a far relay's replay. Later keyframes may have come first, so that the flow has
 	// forgotten what the replay's unsaved frames need to decode. It takes that in again.
 	overtaken bool
+	// unproven says that it was refused only for want of a slack, which another relay's copy lacks. Its original may yet come.
+	unproven bool
 }
 
 // A sender is what the flows of one speaker share, from one join to the next.
@@ -78,13 +80,24 @@ func (f *flow) search(seq int64) (int, bool) {
 	return i, i < len(f.packets) && f.packets[i].Seq == seq
 }
 
-// add keeps p unless it is a duplicate.
-func (f *flow) add(p packet) {
+// add keeps p unless it is a duplicate. One that brings the slack which the first lacked still counts as evidence.
+func (f *flow) add(p packet, from *blocks) {
 	i, found := f.search(p.Seq)
 	if f.seen = p.seen; p.overtaken {
 		f.overtakenAt = p.seen
 	}
 	if found {
+		held := &f.packets[i]
+		if held.Slack != 0 || p.Slack.Earliest(&p.Packet) == 0 {
+			return
+		}
+		if !held.unproven {
+			held.Slack = p.Slack.Plus(held.Capture.Sub(p.Capture))
+			return
+		}
+		from.release(held.block)
+		p.block.users++
+		*held, f.settled = p, min(f.settled, i)
 		return
 	}
 	if slices.ContainsFunc(f.gone, func(r seqRange) bool { return r.has(p.Seq) }) {
@@ -182,7 +195,7 @@ func (f *flow) unsettled() []packet {
 func (f *flow) reopen(part int64) {
 	for i := range f.packets {
 		if p := &f.packets[i]; p.settledIn >= part {
-			p.settledIn, p.mixed, f.settled = open, false, min(f.settled, i)
+			p.settledIn, p.mixed, p.unproven, f.settled = open, false, false, min(f.settled, i)
 		}
 	}
 }
@@ -231,9 +244,11 @@ func (f *flow) forget(part int64, idle bool, from *blocks) {
 	}
 	for i := range f.packets[:n] {
 		p := &f.packets[i]
-		if last := len(f.gone) - 1; last >= 0 && f.gone[last].end == p.Seq {
+		switch last := len(f.gone) - 1; {
+		case p.unproven: // Its original is no duplicate.
+		case last >= 0 && f.gone[last].end == p.Seq:
 			f.gone[last].end++
-		} else {
+		default:
 			f.gone = append(f.gone[max(0, len(f.gone)+1-maxRanges):], seqRange{p.Seq, p.Seq + 1})
 		}
 		if from.release(p.block); p.Key {

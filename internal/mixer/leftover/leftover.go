@@ -141,7 +141,7 @@ func (k *Keeper) sort(now clock.Time) {
 			}
 			p.Slack = run.Slack
 			overtaken := run.Far && run.Replay && p.Video
-			f.add(packet{Packet: p, origin: run.origin, seen: now, settledIn: settledIn, savedIn: open, overtaken: overtaken})
+			f.add(packet{Packet: p, origin: run.origin, seen: now, settledIn: settledIn, savedIn: open, overtaken: overtaken}, &k.blocks)
 		}
 		k.blocks.release(run.block)
 	}
@@ -289,7 +289,7 @@ func (k *Keeper) End(now, passed clock.Time) feed.Offsets {
 		for i := range f.packets {
 			p := &f.packets[i]
 			sent := p.SentBy(p.Latest())
-			interval := k.air.intervalOf(f, p, sent, new(k.air.interval(f.sender.id, f.Stream)))
+			interval := k.air.intervalOf(f, p, p.Slack, sent, new(k.air.interval(f.sender.id, f.Stream)))
 			ageKnown := !p.Unbounded && !f.sender.encoder // An encoder may keep a frame for seconds, and no stamp shows that.
 			last := ageKnown && sent >= passed && interval.ended().Sub(p.Earliest()) <= lastInstant
 			if len(p.Payload) == 0 || last || !interval.has(p, sent) {

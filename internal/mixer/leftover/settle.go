@@ -52,6 +52,8 @@ func (s *settlement) settle(f *flow) {
 				}
 			}
 			chained = i + 1
+		} else if len(p.Payload) > 0 && p.Slack == 0 {
+			p.unproven = !s.onAir(f, i, interval) && s.onAirWith(trunk.SlackOf(0), f, i, interval)
 		}
 		p.settledIn = part
 	}
@@ -103,9 +105,13 @@ func (s *settlement) save(f *flow, i int) bool {
 }
 
 func (s *settlement) onAir(f *flow, i int, interval *interval) bool {
+	return s.onAirWith(f.packets[i].Slack, f, i, interval)
+}
+
+func (s *settlement) onAirWith(slack trunk.Slack, f *flow, i int, interval *interval) bool {
 	p := &f.packets[i]
 	latest := p.SentBy(f.bounds(i).Latest())
-	interval = s.air.intervalOf(f, p, latest, interval)
+	interval = s.air.intervalOf(f, p, slack, latest, interval)
 	e := room.Evidence{Source: p.source, Arrived: p.arrived, Sent: latest, Video: f.Video, Unmutes: p.Unmutes}
 	if f.Video {
 		placed := f.place(i)
@@ -113,7 +119,7 @@ func (s *settlement) onAir(f *flow, i int, interval *interval) bool {
 		if placed.Capture < known || placed.Unbounded && placed.Capture.Add(-room.UnboundedAge) < known {
 			return false
 		}
-		e.Earliest, e.Capture, e.Latest, e.Unbounded = p.Slack.Earliest(&p.Packet), placed.Capture, latest, placed.Unbounded
+		e.Earliest, e.Capture, e.Latest, e.Unbounded = slack.Earliest(&p.Packet), placed.Capture, latest, placed.Unbounded
 		e.Error = placed.Error
 	}
 	return s.air.Keeps(&interval.Revocation, e) && !interval.beganAfter(f, i)
