@@ -83,6 +83,11 @@ groups:
         for: 90s
         labels: {severity: page}
         annotations: {summary: "Viewers get errors. Look at the edges' ways to the stores and the ledger."}
+      - alert: KitelineNoEdgeIsReady
+        expr: max by (job) (kiteline_edge_ready) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "No edge can serve the feeds. Each one's /readyz says why. Look at their ways to the stores and the ledger."}
       - alert: KitelineFeedsSkipped
         expr: increase(kiteline_mixer_jumps_total[10m]) > 0
         labels: {severity: ticket}

@@ -61,6 +61,16 @@ tests:
       - expr: count by (alertname, job) (ALERTS{alertstate="firing", severity="page"})
         eval_time: 2m
         exp_samples: [{labels: '{alertname="KitelineFeedsStandStill", job="ill"}', value: 1}]
+  - name: no edge reaches a store
+    interval: 15s
+    input_series:
+      - {series: 'kiteline_edge_ready{job="well", instance="a"}', values: 0+0x12}
+      - {series: 'kiteline_edge_ready{job="well", instance="b"}', values: 1+0x12}
+      - {series: 'kiteline_edge_ready{job="ill", instance="a"}', values: 0+0x12}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="KitelineNoEdgeIsReady", job="ill"}', value: 1}]
   - name: one mixer and one store are down
     interval: 15s
     input_series:

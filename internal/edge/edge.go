@@ -84,6 +84,14 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		continue
 	}
 	n.Unready = func() error { return bucket.Lacking(n, saved, 1) }
+	n.Metrics.MustRegister(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "kiteline_edge_ready", Help: "1 while this edge reaches the ledger and a store, and is not draining."},
+		func() float64 {
+			if n.NotReady() != nil {
+				return 0
+			}
+			return 1
+		}))
 	encoders, err := listenForEncoders(ctx, n, config.In)
 	if err != nil {
 		return err
