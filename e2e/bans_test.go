@@ -41,3 +41,31 @@ func TestABanBindsAtTheEdgesOfEveryCell(t *testing.T) {
 	must(home.operator.ChangeUser(ctx, id, room.UnbanUser, "troll"))
 	eventually(t, "the feed after an unban", gets(troll, http.StatusOK))
 }
+
+//e2e:cores 2
+func TestARestartedEdgeNeverServesABannedUser(t *testing.T) {
+	c := startOpenManualCell(t)
+	id := c.createRoom(api.NewRoom{Engine: room.Synthetic, Private: true}).ID
+	troll := must(c.operator.AdmitViewer(t.Context(), id, api.ViewerRequest{User: room.User{ID: "troll"}})).Token
+	answer := func() int {
+		res, err := http.DefaultClient.Do(must(http.NewRequestWithContext(t.Context(), http.MethodGet,
+			api.FeedURL(c.Edges[0], troll, id)+"0.m4s", nil)))
+		if err != nil {
+			return 0
+		}
+		defer res.Body.Close()
+		return res.StatusCode
+	}
+	eventually(t, "the feed", func() bool { return answer() == http.StatusOK })
+	must(c.operator.ChangeUser(t.Context(), id, room.BanUser, "troll"))
+	killNodes(c.node("control-0"))
+	for range 3 {
+		killNodes(c.node("edge-0"))
+		c.node("edge-0").start()
+		for began, got := time.Now(), 0; got != http.StatusUnauthorized; time.Sleep(5 * time.Millisecond) {
+			if got = answer(); got == http.StatusOK || time.Since(began) > time.Minute {
+				t.Fatalf("a banned user gets %d", got)
+			}
+		}
+	}
+}

@@ -247,7 +247,7 @@ func (s *server) follow(ctx context.Context, in *struct {
 		return nil, reply(refusal)
 	}
 	st := newStream(in.Room, holder(ctx).Speaker, in.After)
-	st.operator = holder(ctx).Role == token.Operator
+	st.operator, st.maker = holder(ctx).Role == token.Operator, holder(ctx).Maker
 	renewed := token.Speaker(st.room, st.who)
 	renewed.User, renewed.Maker = holder(ctx).User, holder(ctx).Maker
 	sign := func() string { return s.signAt(renewed, s.clock.Now()) }

@@ -63,10 +63,14 @@ func (s *server) checkMaker(ctx context.Context) *api.Error {
 		return nil
 	}
 	seats, refusal := s.readRoles(ctx)
-	if refusal == nil && seats.RankOf(maker) < room.SpeakFor.LowestRank() {
+	if refusal == nil && makerIsDeposed(seats, maker) {
 		return refuse(api.Unauthorized, "the token has expired with the role of the host who made it; ask for a new one")
 	}
 	return refusal
+}
+
+func makerIsDeposed(seats *room.Seats, maker room.Speaker) bool {
+	return maker != room.Nobody && seats.RankOf(maker) < room.SpeakFor.LowestRank()
 }
 
 // readRoles returns seats that say who has which rank in the holder's room, after every change that was acknowledged before the call.

@@ -1,9 +1,11 @@
 package control
 
 import (
+	"context"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/pion/turn/v5"
 
@@ -110,5 +112,20 @@ func TestATURNCredentialEndsWithAKick(t *testing.T) {
 	refused(t, api.NotInvited)(p.as(ben).Room(t.Context(), p.id))
 	if _, _, ok := turn.LongTermTURNRESTAuthHandler("shared", nil)(&turn.RequestAttributes{Username: given.Username}); ok {
 		bug.Errorf("a TURN server takes the credential of a kicked guest")
+	}
+}
+
+func TestAStreamEndsWithTheRoleOfTheHostWhoMadeItsToken(t *testing.T) {
+	p := newFront(t, Config{}).panel()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	renewed := must(p.as(ada).Token(ctx, p.id, p.invite(api.InvitationRequest{}))).Token
+	err := p.operator.As(renewed).Follow(ctx, p.id, func(s api.Signal) {
+		if s.Seats != nil {
+			must(p.do(ada, room.HandOver, ben))
+		}
+	})
+	if api.CodeOf(err) != api.Unauthorized {
+		t.Errorf("the stream ended with %v", err)
 	}
 }

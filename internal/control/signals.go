@@ -180,6 +180,9 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 			if !known {
 				return // The room was retired while this node was away. The client's resume is told that it has ended.
 			}
+			if makerIsDeposed(&r.Seats, st.maker) {
+				return // As when a token expires.
+			}
 			if r.Seats.Admits(st.in(&r.Seats)) {
 				trust = connlimit.Authenticated
 			}
@@ -241,7 +244,8 @@ type stream struct {
 	who  room.Speaker
 	wake chan struct{}
 
-	operator bool // The operator's streams have no bound.
+	maker    room.Speaker // of its token
+	operator bool         // The operator's streams have no bound.
 	cancel   context.CancelFunc
 	lease    lease
 

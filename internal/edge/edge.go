@@ -79,6 +79,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	<-directoryRead.Done()
 	ownBans := new(bans.List)
 	n.Mesh.Mux.Handle("GET "+bans.Path(cellID), ownBans)
+	ownBans.Renew(ctx, n.Mesh.Multiplexed, feeds.banSources(cellID), "") // before any viewer is served
 	go feeds.followBans(ctx, n.Mesh.Multiplexed, ownBans)
 	for !n.HasStorage() && clock.Sleep(ctx, pollTick) {
 		continue

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"testing"
+
+	"kiteline.dev/kiteline/internal/knownbug"
 )
 
 func TestRestreamsAreListedByTheVersionsThatAddedThem(t *testing.T) {
@@ -41,5 +43,20 @@ func TestRestreamsAreListedByTheVersionsThatAddedThem(t *testing.T) {
 	}
 	if events, _ := seats.EventsAfter(0); follower.Version != seats.Version || events[0].Op != Restream {
 		t.Errorf("a follower is at version %d of %d, and the first event is %+v", follower.Version, seats.Version, events[0])
+	}
+}
+
+func TestARestreamFromAnOlderBuildEndsWithAHandOver(t *testing.T) {
+	bug := knownbug.Expect(t, "A host's restream from before an upgrade outlasts a hand-over")
+	var seats Seats
+	for _, c := range []Change{{Op: Restream, By: Host, Restream: &RestreamChange{}}, {Op: Invite, By: Host}} {
+		var err error
+		if seats, _, err = seats.Apply(c); err != nil {
+			t.Fatal(err)
+		}
+	}
+	seats.HostsRestreams = nil // as 0.6.0 stores them
+	if len(seats.removalsOfHostsRestreams(Change{Op: HandOver, By: Host, Speaker: 2})) == 0 {
+		bug.Errorf("the restream goes on")
 	}
 }
