@@ -36,6 +36,9 @@ type Config struct {
 	Site string
 	// Listen has the others' media come on [Speaker.Frames].
 	Listen bool
+	// PromptAudio promises that audio is written as it is captured. Without it, the second after an unmute is withheld,
+	// since it may be from under the mute.
+	PromptAudio bool
 	// HTTP, if set, reaches the control nodes. It must have no timeout.
 	HTTP *http.Client
 }
@@ -90,7 +93,9 @@ func Join(ctx context.Context, config Config) (*Speaker, error) {
 	news := &observer{speaker: s, joined: joined, connected: make(chan struct{})}
 	inner := core.Config{
 		Control: urls, Token: config.Token, HTTP: config.HTTP, Room: holder.Room, Speaker: holder.Speaker, Profile: feed.Thin,
-		Encoder: &core.Encoder{Client: s.client, Seated: time.Now(), Delay: api.DefaultEncoding, PromptAudio: true, Samples: s.samples},
+		Encoder: &core.Encoder{
+			Client: s.client, Seated: time.Now(), Delay: api.DefaultEncoding, PromptAudio: config.PromptAudio, Samples: s.samples,
+		},
 		Seed:    mathrand.Uint64(), Observer: news, Site: config.Site,
 	}
 	if config.Listen {

@@ -119,3 +119,18 @@ func TestPromptAudioGoesOnAirAtAnUnmuteUnlessItIsABacklog(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEncodersVideoFromBeforeAPauseIsKeptThoughThePauseIsOver(t *testing.T) {
+	c, talker := behindAnEdge(t)
+	mixer := c.relays[primary].testSubscriber(trunk.Local, c.now)
+	c.run(12 * time.Second)
+	began := c.now
+	c.seats.VideoPauses = []room.VideoPause{ // The relay knows both ends before that video comes, as after a stall.
+		{Version: 1, Speaker: talker.id, From: began.Add(roomLead + 4*time.Second), To: began.Add(roomLead + 5*time.Second)},
+	}
+	c.announce()
+	c.run(4 * time.Second)
+	if seen, _ := mixer.share(talker, true, began, began.Add(3*time.Second)); seen < 1 {
+		t.Errorf("the mixer has %.2f of the video from before the pause", seen)
+	}
+}

@@ -144,7 +144,7 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 	case !seat.admits(p, atBest) || last.muted.follows(p, ssrc):
 		last.muted.advance(p, ssrc)
 		c.core().counts[countMuted]++
-	case p.Video && c.muxed && !c.prompt && unstalled < c.pausedUntil():
+	case p.Video && c.muxed && !c.prompt && unstalled < c.pausedUntil(p.Capture):
 		c.core().counts[countMuted]++
 	case !p.Video && !c.admitAudio(now):
 		c.core().counts[countFlood]++
@@ -165,9 +165,11 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 
 // pausedUntil returns when the last pause of the speaker's video ended, unless their client ended it as it came. Mixers enforce
 // a pause by capture times. But an edge moves an encoder's late media up to the present, and only we see by how much.
-func (c *conn) pausedUntil() clock.Time {
+// It returns 0 for video that even so is dated before the pause.
+func (c *conn) pausedUntil(captured clock.Time) clock.Time {
 	pause, lead := c.room.seats[c.seat].lastPause, c.core().lead
-	if pause.To == 0 || pause.From.Add(-lead) < c.clientBegan && pause.To.Add(-lead).Sub(c.clientBegan) < rtc.Patience {
+	from := pause.From.Add(-lead)
+	if pause.To == 0 || captured < from || from < c.clientBegan && pause.To.Add(-lead).Sub(c.clientBegan) < rtc.Patience {
 		return 0
 	}
 	return pause.To.Add(-lead)

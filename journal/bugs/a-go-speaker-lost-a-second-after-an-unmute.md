@@ -6,7 +6,7 @@
 
 **Cause.** It shares its code with RTMP, and so said `muxed`, which applies the video's `encoding_ms` to the audio.
 
-**Fix.** Its offer has `a=x-prompt-audio`. The relay then dates its audio by its sender reports, with no allowance for encoding.
+**Fix.** With `Config.PromptAudio`, its offer has `a=x-prompt-audio`. The relay then dates its audio by its sender reports, with no allowance for encoding.
 
 | tried or weighed | why not |
 |---|---|
@@ -14,6 +14,8 @@
 | A short `encoding_ms` | A slow encoder that sends only video would be shown from under the mute. |
 | A new field in the offer's JSON | Control nodes of the last release do not know it. They pass the SDP on as it is. |
 
-**Cost.** Audio that a program always writes late, from its first packet on, looks prompt, as any WebRTC sender's does. Up to a second of that was withheld before. A relay of the last release still drops the second.
+At first every Go speaker said so. A second independent test wrote its audio 700 ms late, and 33 muted packets got out. Only the program knows its delay, so by default the second is withheld again.
+
+**Cost.** A program that does not say so still loses that second. A relay of the last release still drops the second.
 
 **Test.** `TestPromptAudioGoesOnAirAtAnUnmuteUnlessItIsABacklog` and `TestAnEncodersOfferSaysWhetherItsAudioIsPrompt`.

@@ -184,10 +184,13 @@ func (j *judgment) judgeEntries(r *roomTally, excused record.Spans) {
 // any has no frames to miss, and no share would tell.
 func (j *judgment) judgeJoined(r *roomTally, f *flow, troubles record.Spans, excused []record.Span) {
 	who := &r.Speakers[f.From]
-	if len(who.Sent[rtc.Video]) > 0 || len(who.Dark) > 0 && len(who.Sent[rtc.Audio]) > 0 { // Sent has no video from under a mute.
+	if len(who.Sent[rtc.Video]) > 0 {
 		return
 	}
 	due := r.counted(f, j.judged, troubles).Without(excused...)
+	if len(who.Sent[rtc.Audio]) > 0 {
+		due = due.Without(who.Dark...) // Sent has no video from under a mute.
+	}
 	j.checked(mixJoined, 1)
 	if due.Length() >= feed.Profile(j.run.Scenario.Profile).FrameTime(floorFrames) {
 		j.broken(mixJoined, r.Name, due[0].From, "speaker %d had none for %s", who.ID, brief(due.Length()))

@@ -1,0 +1,14 @@
+# A camera's toggle within a stall lost an encoder's earlier video
+
+**Found by** an independent test of [the fix for paused video](a-queued-encoders-paused-video-was-saved.md).
+
+**How it showed.** In a stall of 9 s, with `video_off` at 7 s and `camera_on` at 8 s, 5.4 s of video from on air were saved nowhere.
+
+**Cause.** That fix dropped all video that may be from before the pause's end, and so also that from before its start.
+
+**Fix.** An edge only ever moves media later, so video that is dated before the pause is from before it, and passes.
+The same test found two cases that are still open: a relay that misses `camera_on`, and a standing queue at `video_off`. Both come from the mixer's going by times that the edge has moved.
+
+**Cost.** None.
+
+**Test.** `TestAnEncodersVideoFromBeforeAPauseIsKeptThoughThePauseIsOver`.
