@@ -96,7 +96,7 @@ func Join(ctx context.Context, config Config) (*Speaker, error) {
 		Encoder: &core.Encoder{
 			Client: s.client, Seated: time.Now(), Delay: api.DefaultEncoding, PromptAudio: config.PromptAudio, Samples: s.samples,
 		},
-		Seed:    mathrand.Uint64(), Observer: news, Site: config.Site,
+		Seed: mathrand.Uint64(), Observer: news, Site: config.Site,
 	}
 	if config.Listen {
 		inner.Listener = s.hear
