@@ -58,11 +58,16 @@ const publicPort = 1
 // maxPort leaves room above Flags.Port for a relay's loops.
 const maxPort = 65535 - 256
 
-// Validate refuses settings that cannot work.
-func (f *Flags) Validate() error {
-	if f.Name == "" || f.Name == "." || f.Name == ".." { // No path of the API could name it.
+// AfterApply refuses a name that no path of the API could hold. Validate would do so before missing flags are listed.
+func (f *Flags) AfterApply() error {
+	if f.Name == "" || f.Name == "." || f.Name == ".." {
 		return fmt.Errorf("--name must be a name such as relay-0, not %q", f.Name)
 	}
+	return nil
+}
+
+// Validate refuses settings that cannot work.
+func (f *Flags) Validate() error {
 	if f.Far && f.Site == "" {
 		return errors.New("--far needs --site")
 	}
