@@ -15,7 +15,7 @@
 | K46 | A ban recalls no viewer's token | fixed | [While the room is live](../bugs/a-ban-did-not-bind-the-edges.md). A ban does not guard the recording. The shared audience token names nobody, so no ban can bind it. |
 | K47 | Any node gives every cell | not examined | It is the stated threat model, and a choice. |
 | K48 | Floods are not limited by address | not examined | Only its effect on seated guests [is fixed](../bugs/viewers-used-up-the-guests-rate-limit.md). |
-| K49 | TURN credentials outlast a kick; forged addresses | limit | A TURN server checks them without asking us: `TestATURNCredentialEndsWithAKick`. Their life of a day is a choice. Forged addresses were not examined. |
+| K49 | TURN credentials outlast a kick; forged addresses | known issue | A TURN server checks them without asking us: `TestATURNCredentialEndsWithAKick`. Their life of a day is a choice. Forged addresses were not examined. |
 | K50 | A codec exploit sees its room | not examined | |
 | K51 | Look-alike letters pass for the host's name | fixed | `TestNobodyTakesTheNameUnderWhichTheHostOrAUserIsSeated`, for the letters that UTS #39 lists. |
 | K54 | A second election after the leader's death | known issue | [Two causes are fixed](../bugs/a-second-election-followed-a-death.md), and shown in small. No cell of 4,000 rooms has run since. |
