@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
@@ -39,13 +39,13 @@ func TestARoomsProblemIsThatOfEachSpeakerWhoseMediaIsOnAndAGuestHearsOnlyTheirOw
 
 func TestTheWebhookHearsOfAProblemAndOfItsEndThroughFailures(t *testing.T) {
 	lists := make(chan string, 100)
-	var refused atomic.Value
+	var refused sync.Map // Both nodes of a front take themselves for the first, and each posts under ids of its own.
 	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var d api.Delivery
 		if json.NewDecoder(r.Body).Decode(&d) != nil || d.Problems == nil {
 			return
 		}
-		if id := r.Header.Get("webhook-id"); refused.Swap(id) != id { // Only a retry under the same id gets through.
+		if _, retried := refused.LoadOrStore(r.Header.Get("webhook-id"), true); !retried { // Only a retry under the same id gets through.
 			w.WriteHeader(http.StatusBadGateway)
 			return
 		}
