@@ -71,7 +71,7 @@ func (c *Client) EndRoom(ctx context.Context, id RoomID) (Event, error) {
 	return c.api.EndRoom(ctx, id)
 }
 
-// Invite names a new guest or moderator, and returns their token.
+// Invite names a new guest or moderator, and returns their token. To name another user takes the operator's token.
 func (c *Client) Invite(ctx context.Context, id RoomID, r InvitationRequest) (Invitation, error) {
 	return c.api.InviteAs(ctx, id, r)
 }

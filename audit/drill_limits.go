@@ -33,7 +33,7 @@ func (s *trial) tryAsks() {
 	const places = 16
 	r := s.roomOf(s.insist(request{method: "POST", path: "/rooms", token: s.admin, body: thinRoom}))
 	for i := range places + 1 {
-		viewer := decode[struct{ Token string }](s.insist(r.request(host, "POST", "/tokens", fmt.Sprintf(`{"speaker":0,"viewer":"v%d"}`, i))))
+		viewer := decode[struct{ Token string }](s.insist(r.request(operator, "POST", "/tokens", fmt.Sprintf(`{"speaker":0,"viewer":"v%d"}`, i))))
 		ask := r.request(host, "POST", "/asks", `{"name":"a"}`)
 		ask.token = viewer.Token
 		s.claim("asks", fmt.Sprint("ask ", i+1), map[bool]string{true: "full"}[i == places], decode[refusal](s.insist(ask)).Code)

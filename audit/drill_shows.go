@@ -146,7 +146,7 @@ func streamKeys(s *trial) error {
 		return err
 	}
 	r.change(host, "go_live", 0)
-	r.change(host, "invite", 2)
+	r.change(operator, "invite", 2)
 	const secret = "a-destinations-key"
 	added := s.insist(r.request(host, "POST", "/restreams", fmt.Sprintf(`{"url":"rtmp://%s/%s","key":%[2]q}`, listener.Addr(), secret)))
 	var list response

@@ -183,7 +183,7 @@ func (r *room) intrigue(ctx context.Context, rng *rand.Rand) {
 		backstage on_stage mute_video unmute_video read read read_bans read_tracks read_pass`)
 	for cue := rng.IntN(30); sleep(ctx, time.Duration(rng.IntN(1000))*time.Millisecond); cue-- {
 		s := r.cast()
-		if s.named < 60 && (s.named < 8 || rng.IntN(4) == 0) && r.change(s.host, "invite", s.named+1).Refusal != "" {
+		if s.named < 60 && (s.named < 8 || rng.IntN(4) == 0) && r.change(operator, "invite", s.named+1).Refusal != "" {
 			r.change(operator, "unban", s.named+1)
 		}
 		if cue == 0 {

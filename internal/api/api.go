@@ -126,7 +126,7 @@ type SeatRequest struct {
 // TokenRequest asks for a fresh token for someone whom a room knows already.
 type TokenRequest struct {
 	Speaker room.Speaker `json:"speaker,omitempty" doc:"The default, 0, is the audience. A speaker's token names the user that they are."`
-	User    room.User    `json:"user,omitzero" required:"false" doc:"With speaker 0: one viewer. They get a rate limit, idempotency keys and one place among the asks, none of which another viewer can take."`
+	User    room.User    `json:"user,omitzero" required:"false" doc:"With speaker 0: one viewer. They get a rate limit, idempotency keys and one place among the asks, none of which another viewer can take. A host can name only their own user."`
 	Viewer  string       `json:"viewer,omitempty" maxLength:"128" doc:"Short for a user who has only this id."`
 }
 

@@ -9,7 +9,7 @@ import (
 
 // InvitationRequest says who a new guest is. The zero value invites someone anonymous.
 type InvitationRequest struct {
-	User      room.User `json:"user,omitzero" required:"false" doc:"Who the guest is to the application."`
+	User      room.User `json:"user,omitzero" required:"false" doc:"Who the guest is to the application. A host can name only their own user."`
 	Moderator bool      `json:"moderator,omitempty" doc:"Make the guest a moderator. They need not take a seat."`
 	Backstage bool      `json:"backstage,omitempty" doc:"The guest begins backstage."`
 
@@ -38,7 +38,7 @@ func (c *Client) InviteAs(ctx context.Context, id room.ID, r InvitationRequest) 
 	return call[Invitation](ctx, c, http.MethodPost, roomPath(id)+"/invitations", r)
 }
 
-// UserToken returns an audience token for one user, with which they can ask for a seat. It takes the host's token, or the operator's.
+// UserToken returns an audience token for one user, with which they can ask for a seat. It takes the operator's token.
 func (c *Client) UserToken(ctx context.Context, id room.ID, user room.User) (Token, error) {
 	return c.RequestToken(ctx, id, TokenRequest{User: user})
 }

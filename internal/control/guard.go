@@ -20,7 +20,9 @@ import (
 
 // highestRanks has the highest that the holder of each kind of token can have.
 // Any guest may have become the host, so the room has the last word; see roles.go.
-var highestRanks = map[token.Role]room.Rank{token.Audience: room.RankViewer, token.Guest: room.RankHost, token.Host: room.RankHost}
+var highestRanks = map[token.Role]room.Rank{
+	token.Audience: room.RankViewer, token.Guest: room.RankHost, token.Host: room.RankHost, token.Operator: room.RankOperator,
+}
 
 type clientKey struct{}
 

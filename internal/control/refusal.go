@@ -33,6 +33,7 @@ var codes = []struct {
 	{room.ErrKickHost, api.Forbidden},
 	{room.ErrNotOwn, api.Forbidden},
 	{room.ErrUsersOwn, api.Forbidden},
+	{room.ErrAnotherUser, api.Forbidden},
 	{room.ErrOwnMute, api.Forbidden},
 	{room.ErrHostsMute, api.Forbidden},
 	{room.ErrOperatorsMute, api.Forbidden},

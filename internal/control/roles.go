@@ -121,6 +121,11 @@ func (c client) speakFor(who room.Speaker, r *ledger.Room) (maker room.Speaker, 
 	return maker, refusalOf(r.ID, r.Seats.Allow(act))
 }
 
+// name refuses the client a new token for a user. That goes by their token alone, so every copy of a request gets the same answer.
+func (c client) name(user room.User) *api.Error {
+	return refusalOf(c.Room, room.AllowNaming(highestRanks[c.Role], c.User.Brief(), user.Brief()))
+}
+
 // unwelcome returns why a room does not serve the client, or nil.
 func (c client) unwelcome(r *ledger.Room) *api.Error {
 	switch {

@@ -23,8 +23,8 @@ func TestAHostCannotMakeTheTokenOfAnotherUsersSpeaker(t *testing.T) {
 	}
 	made := []string{
 		must(p.as(ada).Token(ctx, p.id, ada)).Token,
-		must(p.as(ada).UserToken(ctx, p.id, person("Ben"))).Token,
-		must(p.as(ada).InviteAs(ctx, p.id, api.InvitationRequest{User: person("Ben")})).Token,
+		must(p.as(ada).UserToken(ctx, p.id, person("Ada"))).Token,
+		must(p.as(ada).InviteAs(ctx, p.id, api.InvitationRequest{User: person("Ada")})).Token,
 	}
 	renewed := must(p.as(ada).Token(ctx, p.id, p.invite(api.InvitationRequest{}))).Token
 	must(p.do(ada, room.HandOver, ben))
@@ -33,6 +33,23 @@ func TestAHostCannotMakeTheTokenOfAnotherUsersSpeaker(t *testing.T) {
 	for _, token := range made {
 		refused(t, api.Forbidden)(p.operator.As(token).EndRoom(ctx, p.id))
 	}
+}
+
+func TestAHostGetsNoInvitationOrAudienceTokenInAnotherUsersName(t *testing.T) {
+	p, ctx := newFront(t, Config{}).panel(), t.Context()
+	try := func(host room.Speaker, own room.User) {
+		for _, user := range []room.User{person("Star"), person("Mo"), {ID: "id-of-Mo"}, {ID: own.ID, Name: "Mo"}, {ID: own.ID}} {
+			refused(t, api.Forbidden)(p.as(host).InviteAs(ctx, p.id, api.InvitationRequest{User: user}))
+			refused(t, api.Forbidden)(p.as(host).UserToken(ctx, p.id, user))
+		}
+		refused(t, api.Forbidden)(p.as(host).RequestToken(ctx, p.id, api.TokenRequest{Viewer: "id-of-Star"}))
+		must(p.as(host).InviteAs(ctx, p.id, api.InvitationRequest{User: own}))
+		must(p.as(host).InviteAs(ctx, p.id, api.InvitationRequest{}))
+		must(p.as(host).Token(ctx, p.id, room.Nobody))
+	}
+	try(ada, person("Ada"))
+	must(p.do(ada, room.HandOver, ben))
+	try(ben, person("Ben"))
 }
 
 func TestAFormerHostHasNoPowerThroughTheirOwnInvitation(t *testing.T) {

@@ -74,6 +74,9 @@ func (s *server) renew(ctx context.Context, in *inRoomBody[api.TokenRequest]) (*
 	case user.ID != "" && who != room.Nobody:
 		return nil, reply(refuse(api.BadRequest, "a speaker keeps the user of their invitation or ask; send only speaker, or only user"))
 	}
+	if refusal := holder(ctx).name(user); refusal != nil {
+		return nil, reply(refusal)
+	}
 	r, refusal := s.lookUpDetails(ctx, in.Room)
 	made := token.Speaker(in.Room, who)
 	switch made.User = user; {

@@ -30,6 +30,7 @@ const (
 	Attend      Op = "attend"       // see and follow the room, and connect one's own seat
 	SeeBans     Op = "see_bans"     // list the banned users
 	SpeakFor    Op = "speak_for"    // get a speaker's token or stream key
+	NameUser    Op = "name_user"    // say which user the holder of a new invitation or audience token is
 	AdmitViewer Op = "admit_viewer" // get a viewer's token
 	ReadTracks  Op = "read_tracks"  // list and download the speakers' tracks
 	Operate     Op = "operate"      // open and list rooms, delete recordings, and run nodes and cells
@@ -65,12 +66,28 @@ var powers = map[Op]power{
 	Invite: hosts, Promote: hosts, Demote: hosts, HandOver: hosts, GoLive: hosts, End: hosts,
 	Spotlight: hosts, SetLayout: hosts, SetMetadata: hosts, SendMessage: hosts, Restream: hosts, AdmitViewer: hosts, ReadTracks: hosts,
 	SpeakFor: {any: RankHost, users: RankOperator},
+	NameUser: {own: RankHost, any: RankOperator}, // Whoever names the user gets the token, and could be seated with it.
 
 	Operate: {any: RankOperator},
 }
 
 // ErrUsersOwn is why a host may not act in the name of one of the application's users.
 var ErrUsersOwn = errors.New("that speaker has a user, so only the operator can seat them, or make their token or stream key")
+
+// ErrAnotherUser is why a host may not say who somebody else is.
+var ErrAnotherUser = errors.New("only the operator can name a user other than the caller's own; use the operator's token, or send no user")
+
+// AllowNaming returns why someone who is the user own, and has at most a rank, may not get a token that names another, or nil.
+func AllowNaming(rank Rank, own, named User) error {
+	needed := powers[NameUser].any
+	if named == own {
+		needed = powers[NameUser].own
+	}
+	if named.ID != "" && rank < needed {
+		return ErrAnotherUser
+	}
+	return nil
+}
 
 // LowestRank returns the lowest that may do op to anybody at all.
 func (op Op) LowestRank() Rank { return cmp.Or(powers[op].own, powers[op].any, rankNobody) }

@@ -15,7 +15,7 @@ The seats list the host's restreams, which a hand-over removes in its own transa
 | Cut off an encoder whose key's maker has handed over | It is usually the guest's own, and a hand-over must interrupt no speaker. The new host sees the seat, and can free it. |
 | After a recovery, give a live room's tracks only to the operator | Every host would lose them, for the rare room that had just changed hands. |
 | End a host's invitations and viewers' tokens too | Their holders are the guests and the audience. |
-| Let only the operator name a user in an invitation | Backends that follow the manual invite with the host's token. The event says who vouched. |
+| Let only the operator name a user in an invitation | Backends that follow the manual invite with the host's token. The event says who vouched. That was too weak a reason, and it was [done later](a-host-invited-any-user.md). |
 
 **Not bugs.** A host's `leave` for a guest is weaker than the kick that they may make. A moderator can undo the operator's `backstage`: the manual reserves only mutes and bans to the operator.
 

@@ -28,6 +28,14 @@ func newSeats(r *record.Room) seats {
 
 func (r roles) host() room.Speaker { return cmp.Or(r.handedTo, room.Host) }
 
+// author returns the speaker in whose name a change is made. The operator acts as whoever is the host by then.
+func (r roles) author(c room.Change) room.Speaker {
+	if c.Operator {
+		return r.host()
+	}
+	return c.By
+}
+
 func (r roles) isModerator(who room.Speaker) bool { return slices.Contains(r.moderators, who) }
 
 func others[T comparable](list []T, one T) []T {
@@ -85,6 +93,9 @@ func (s *seats) applyToRoles(c room.Change, e *room.Event) {
 	e.User, e.Actor, e.Moderator = s.users[e.Speaker], s.users[c.By], c.Moderator
 	if e.Actor.Metadata = ""; !slices.Contains([]room.Op{room.Invite, room.Join, room.Promote, room.HandOver}, c.Op) {
 		e.User.Metadata = ""
+	}
+	if c.Operator {
+		e.Actor = room.User{}
 	}
 	if c.Banned {
 		e.Reason = room.Banned

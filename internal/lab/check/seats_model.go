@@ -73,6 +73,7 @@ func (s seats) seatOf(who room.Speaker) int {
 
 // objections returns every reason for which the change may be refused. Without one, it must succeed.
 func (s seats) objections(c room.Change) (reasons []record.Outcome) {
+	c.By = s.author(c)
 	object := func(applies bool, reason record.Outcome) {
 		if applies {
 			reasons = append(reasons, reason)
@@ -103,7 +104,8 @@ func (s seats) objections(c room.Change) (reasons []record.Outcome) {
 // apply makes a change to which there is no objection, without its side effects.
 func (s seats) apply(c room.Change) (seats, room.Event) {
 	s.version++
-	e := room.Event{Version: s.version, Op: c.Op, Speaker: c.Speaker, By: c.By, Seat: s.seatOf(c.Speaker)}
+	c.By = s.author(c)
+	e := room.Event{Version: s.version, Op: c.Op, Speaker: c.Speaker, By: c.By, Operator: c.Operator, Seat: s.seatOf(c.Speaker)}
 	switch c.Op {
 	case room.Invite:
 		s.guests += invited

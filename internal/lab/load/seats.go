@@ -115,8 +115,12 @@ func (s *show) inviteAs(ctx context.Context, user room.User, moderator bool) (jo
 	c := record.Change{Change: room.Change{Op: room.Invite, By: s.seats.HostNow(), User: user, Moderator: moderator}}
 	c.Backstage = s.viaBackstage()
 	terms := api.InvitationRequest{User: user, Moderator: moderator, Backstage: c.Backstage}
+	inviter := s.control
+	if c.Operator = user.ID != ""; !c.Operator {
+		inviter = inviter.As(s.people[c.By].token)
+	}
 	c.Request = s.request(ctx, func(ctx context.Context) (err error) {
-		invitation, err = s.control.As(s.people[c.By].token).InviteAs(ctx, s.record.ID, terms)
+		invitation, err = inviter.InviteAs(ctx, s.record.ID, terms)
 		return err
 	})
 	if c.Event, ok = invitation.Event, c.Outcome == record.Done; ok {

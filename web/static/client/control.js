@@ -47,7 +47,7 @@ export class Control extends Client {
 
   /**
    * Returns a token with which viewers can ask for a seat. It takes the host's.
-   * @param {User | string} [viewer] One user, or their id. They then have limits of their own, and can be banned.
+   * @param {User | string} [viewer] One user, or their id, which takes the operator's. They then have limits of their own, and can be banned.
    * @returns {Promise<string>}
    */
   async audienceToken(viewer) {
@@ -78,7 +78,7 @@ export class Control extends Client {
   }
 
   /**
-   * Names a new guest, whose token joins until they are kicked. A moderator need never join.
+   * Names a new guest, whose token joins until they are kicked. A moderator need never join. A `user` takes the operator's token.
    * @param {{user?: User, moderator?: boolean, backstage?: boolean}} [guest] @returns {Promise<Invitation>}
    */
   invite(guest = {}) {
