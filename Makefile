@@ -61,9 +61,8 @@ e2e: build release tools $(WEB_TOOLS) $(ETCD) $(LIBDATACHANNEL) $(FFMPEG_WHIP) $
 mutants: build ## Plant bugs in the servers, and show that the lab catches each. It takes about ten minutes
 	go run ./mutants
 
-upgrade: build tools $(OLD_BUILDS) ## Upgrade loaded cells from the release before, node by node, and audit them. It takes about five minutes
-	go run ./audit --runs rolling --rolling-from $(PREVIOUS_BUILD)
-	go run ./audit --runs 'rolling*' --rolling-from $(lastword $(OLD_BUILDS)) # The other drills expect format 6.
+upgrade: build tools $(OLD_BUILDS) ## Upgrade loaded cells from the release before, node by node, and audit them. It takes about six minutes
+	for old in $(OLD_BUILDS); do go run ./audit --runs 'rolling*' --rolling-from $$old || exit; done
 
 bench: build ## Print the figures that we judge speed by. It takes 32 quiet cores
 	@scripts/bench

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"bytes"
 	crand "crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -160,3 +162,14 @@ func choke(n *node) error {
 }
 
 func declutter(n *node) error { return os.RemoveAll(filepath.Join(n.mount, "clutter")) }
+
+// ladderFormat is the first format whose real rooms have renditions and thumbnails.
+const ladderFormat = 7
+
+// format returns the format with which a node has marked its disk, or 0.
+func (c *cell) format(n *node) int {
+	superblock, _ := os.ReadFile(filepath.Join(c.disk(n), "stamp"))
+	var firstSlot struct{ Format int }
+	_ = json.NewDecoder(bytes.NewReader(superblock)).Decode(&firstSlot) // The oldest disks have no mark.
+	return firstSlot.Format
+}

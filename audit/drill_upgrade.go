@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -93,13 +94,17 @@ func rollingBack(s *trial) error {
 	s.open(4, "thin", (*room).scramble)
 	s.talk(2)
 	s.snapshot(s.nodes...)
+	before := s.format(s.nodes[0])
 	for _, n := range slices.Backward(s.nodes) {
 		s.replace(*program, n)
 	}
 	old := s.binary
 	s.binary, s.rec.Rolled = *program, now()
 	s.old.Store(false)
-	if _, err := s.openShow("", "thin"); err != nil { // It opens once the upgrade is finished.
+	if !eventually(func() bool { return s.format(s.nodes[0]) > before }) {
+		return errors.New("every node runs the new build, and the format has not risen")
+	}
+	if _, err := s.openShow("", "thin"); err != nil {
 		return err
 	}
 	goBack := func(do string, nodes []*node) {

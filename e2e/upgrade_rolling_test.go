@@ -81,7 +81,8 @@ func startOldShow(t *testing.T, old []string) (c *manualCell, id room.ID, upgrad
 //
 //e2e:cores 2
 func TestARoomOutlastsARollingUpgradeFromTheLastRelease(t *testing.T) {
-	c, id, upgrade := startOldShow(t, olderBuild(t, "PREVIOUS"))
+	old := olderBuild(t, "PREVIOUS")
+	c, id, upgrade := startOldShow(t, old)
 	for _, role := range []ledger.Role{ledger.Relay, ledger.Mixer, ledger.Edge, ledger.Store, ledger.Control} {
 		for _, n := range c.ofRole(role) {
 			upgrade(n)
@@ -90,6 +91,8 @@ func TestARoomOutlastsARollingUpgradeFromTheLastRelease(t *testing.T) {
 	c.letRun(id, 2)
 	c.expectSpeakers(id, 1)
 	c.end(id)
+	c.awaitCurrentFormat()
+	c.expectShutOut(old, c.node("store-1"), c.node("control-2"))
 }
 
 //e2e:cores 2
@@ -111,19 +114,26 @@ func TestARoomOutlastsARollingUpgradeAndNoOlderNodeJoinsAfterIt(t *testing.T) {
 		return strings.Contains(err.Error(), "newer kiteline on "+last.name)
 	})
 	upgrade(last)
-	for _, n := range c.nodes {
-		eventually(t, "the new format in the folder of "+n.name, n.hasCurrentFormat)
-	}
+	c.awaitCurrentFormat()
 	await(t, "a private room", openPrivate)
+	c.expectShutOut(old, last, c.node("relay-1"), c.node("control-2"))
+}
 
-	t.Log("The old build joins neither on its folder nor on an empty one.")
-	for _, n := range []*manualNode{last, c.node("relay-1"), c.node("control-2")} {
+func (c *manualCell) awaitCurrentFormat() {
+	for _, n := range c.nodes {
+		eventually(c.t, "the new format in the folder of "+n.name, n.hasCurrentFormat)
+	}
+}
+
+// expectShutOut checks that an old build joins in place of some nodes neither on their folders nor on empty ones.
+func (c *manualCell) expectShutOut(old []string, nodes ...*manualNode) {
+	for _, n := range nodes {
 		killNodes(n)
 		n.wrapper = old
 		for range 2 {
 			n.start()
 			if n.awaitLog("run a newer kiteline on this node"); n.ready() {
-				t.Errorf("the old %s is ready", n.name)
+				c.t.Errorf("the old %s is ready", n.name)
 			}
 			wipeNodes(n)
 		}

@@ -78,6 +78,9 @@ func TestWhatFormat5StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 5) }
 //e2e:cores 2
 func TestWhatFormat6StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 6) }
 
+//e2e:cores 2
+func TestWhatFormat7StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 7) }
+
 // upgradeFrom takes the steps of "Upgrading across a format" in docs/operating.md. Its archive holds the folders of a cell
 // that the last build of a format ran and stopped, and what that cell answered.
 // If KITELINE_OLD names such a build, the archive is made anew.
@@ -125,10 +128,8 @@ func upgradeFrom(t *testing.T, version int) {
 	c.end(old.Live)
 
 	t.Log("every folder is marked, so that the old binary refuses it, and a restart changes nothing")
-	for _, n := range c.nodes {
-		if version >= format.Rolling { // Its format rises only once all nodes have started.
-			eventually(t, "the new format in the folder of "+n.name, n.hasCurrentFormat)
-		}
+	if version >= format.Rolling { // Its format rises only once all nodes have started.
+		c.awaitCurrentFormat()
 	}
 	stopNodes(c.nodes...)
 	for _, n := range c.nodes {

@@ -75,7 +75,7 @@ type Request struct {
 type Batcher struct {
 	cell      *cell.Cell
 	admission *admission.Controller
-	upgrading func() bool // Whether the cell may have nodes of the format before.
+	upgrading func() bool // Whether the cell may have nodes that know no ladders.
 	webhook   bool        // Whether events go into the webhook's outbox.
 	// Salts returns the ledger's [ledger.RoomIDSalts]. By default there are none.
 	Salts func(context.Context) (ledger.Salts, error)

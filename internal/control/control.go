@@ -123,7 +123,8 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	s := newServer(config, n.Name, n.Secret, n.Ledger, n.Mirror, n.Clock, n.Mesh.HTTP, n.Metrics)
 	s.catalog, s.deleter = catalog.New(saved.Read), catalog.NewDeleter(n.Ledger, saved.Write)
 	s.tracks, s.uploads = newTrackReaders(saved.Read), newUploads(saved.Write)
-	s.upgrading.Store(n.Ledger.Superblock().Format < format.Version)
+	s.ledgerFormat = func() int { return n.Ledger.Superblock().Format }
+	s.upgrading.Store(s.ledgerFormat() < format.Version)
 	n.Webhook, n.Peers = config.Webhook != "", config.Peer
 	registrar := catalog.NewRegistrar(n.Ledger, saved.Write)
 	s.register, s.registerHost = registrar.Register, registrar.RegisterHost
@@ -137,7 +138,8 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	s.cells = federation.New(federation.Config{
 		Name: config.Cell, Peers: config.Peer, Addr: n.Addr(), Ledger: n.Ledger, Mirror: n.Mirror, Clock: n.Clock, HTTP: n.Mesh.Multiplexed,
 		Ready: func() error { return cmp.Or(n.NotReady(), s.signals.outOfTouch()) }, Capacity: capacity, Opened: s.hasOpened, Known: s.isKnown,
-		Salts: s.roomIDSalts, Tombstones: catalog.NewTombstones(n.Ledger, s.catalog, saved.Write), Upgrading: s.upgrading.Load,
+		Salts: s.roomIDSalts, Tombstones: catalog.NewTombstones(n.Ledger, s.catalog, saved.Write),
+		Upgrading:      func() bool { return s.predates(format.KeysAtHome) },
 		AwaitWitnesses: n.AwaitWitnesses, AwaitWitnessesOfWrites: n.AwaitWitnessesOfWrites,
 		Turn: func(ctx context.Context) error { return s.turns.Wait(ctx, shed.Background) },
 	})
@@ -209,7 +211,8 @@ type server struct {
 	uploads      *uploads
 	register     func(context.Context, room.ID, *feed.Head) error // See [catalog.Registrar].
 	registerHost func(context.Context, room.ID, room.Participants) error
-	upgrading    atomic.Bool                    // The ledger has the format before. See upgrade.go.
+	upgrading    atomic.Bool // The ledger has an older format. See upgrade.go.
+	ledgerFormat func() int
 	lastCatalog  atomic.Pointer[ledger.Catalog] // that the batcher has seen
 
 	sendSeats    func(ctx context.Context, via string, to room.Assignment, r *ledger.Room) error
@@ -250,6 +253,7 @@ func newServer(
 	s.lastCatalog.Store(new(ledger.Catalog))
 	s.register = func(context.Context, room.ID, *feed.Head) error { return nil }
 	s.registerHost = func(context.Context, room.ID, room.Participants) error { return nil }
+	s.ledgerFormat = func() int { return format.Rolling }
 	s.viewerKeys = token.NewViewerKeys(secret)
 	return s
 }
@@ -258,7 +262,7 @@ func newServer(
 func (s *server) work(ctx context.Context) {
 	var wg sync.WaitGroup
 	batcher := NewBatcher(s.cell, s.admission)
-	batcher.Salts, batcher.upgrading = s.roomIDSalts, s.upgrading.Load
+	batcher.Salts, batcher.upgrading = s.roomIDSalts, func() bool { return s.predates(format.Shows) }
 	batcher.webhook = s.config.Webhook != ""
 	wg.Go(func() { s.queue.serve(ctx, batcher, s.ledger, s.clock, ledger.BatchInterval) })
 	wg.Go(func() { s.signals.follow(ctx) })

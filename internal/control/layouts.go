@@ -16,6 +16,7 @@ import (
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/connlimit"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/layout/art"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
@@ -123,7 +124,7 @@ func (s *server) uploadImage(ctx context.Context, in *struct {
 	if _, refusal := s.lookUp(ctx, in.Room, nothing); refusal != nil {
 		return nil, reply(refusal)
 	}
-	if refusal := s.finishUpgrade(ctx); refusal != nil {
+	if refusal := s.requireFormat(ctx, format.Shows); refusal != nil {
 		return nil, reply(refusal)
 	}
 	image, data, err := s.uploads.decode(ctx, in.Room, in.RawBody)

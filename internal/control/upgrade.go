@@ -8,16 +8,17 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/retry"
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// A cell is upgraded one node at a time. A node of the format before would drop what it does not know from a room's record,
-// or fail to enforce it. So a request that needs this build waits until the upgrade is finished, which shuts such nodes out.
+// A cell is upgraded one node at a time. A node of an older format would drop what it does not know from a room's record,
+// or fail to enforce it. So a request that needs a later format waits until the upgrade is finished, which shuts such nodes out.
 
-// needsThisBuild reports whether r would store something that a build of the format before may not know.
-func (r *Request) needsThisBuild() bool {
+// needsShows reports whether r would store something that a build from before [format.Shows] may not know.
+func (r *Request) needsShows() bool {
 	if o := r.Open; o != nil {
 		described := room.OpeningDigest(o.Host, o.Metadata) != 0
 		shaped := o.Ladder != nil || o.Portrait || o.Simulcast
@@ -34,7 +35,18 @@ func (r *Request) needsThisBuild() bool {
 
 // checkUpgraded refuses r if it needs a build that some node does not run.
 func (s *server) checkUpgraded(ctx context.Context, r *Request) *api.Error {
-	if !s.upgrading.Load() || !r.needsThisBuild() {
+	if !r.needsShows() {
+		return nil
+	}
+	return s.requireFormat(ctx, format.Shows)
+}
+
+// predates reports whether the cell may have nodes from before a format.
+func (s *server) predates(version int) bool { return s.upgrading.Load() && s.ledgerFormat() < version }
+
+// requireFormat returns a refusal while the cell has nodes from before a format.
+func (s *server) requireFormat(ctx context.Context, version int) *api.Error {
+	if !s.predates(version) {
 		return nil
 	}
 	return s.finishUpgrade(ctx)

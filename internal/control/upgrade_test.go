@@ -10,6 +10,40 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
+// addOldEdge gives the ledger an older format, and an edge of an older build.
+func (f *front) addOldEdge(t *testing.T, version int) ledger.Node {
+	ctx := t.Context()
+	identity := must(ledger.ReadIdentity(ctx, f.kv))
+	identity.Format = version
+	old := ledger.Node{
+		Name: "edge-0", Role: ledger.Edge, State: ledger.Up, RTMP: "rtmp://edge/live", Run: uint64(must(f.kv.Do(ctx, ledger.Txn{})).Rev),
+	}
+	res := must(f.kv.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.PutJSON(ledger.NodeKey(old.Name), old), ledger.PutIdentity(identity)}}))
+	for _, s := range f.servers {
+		s.ledgerFormat = func() int { return version }
+		s.upgrading.Store(true)
+		_ = s.mirror.WaitFor(ctx, res.Rev)
+	}
+	return old
+}
+
+func TestBesideAnEdgeOfFormat7OnlyAHostsStreamKeyForAGuestWaits(t *testing.T) {
+	f, ctx := newFront(t, Config{Admission: "off"}), t.Context()
+	id, tokens := f.show(1)
+	f.makeReal(id)
+	old, host, guest := f.addOldEdge(t, 7), f.operator.As(tokens[room.Host]), api.StreamKeyRequest{Speaker: 2}
+	_, answer := f.raw("POST /v1/rooms/"+string(id)+"/stream-keys", tokens[room.Host], "", `{"speaker":2}`)
+	if !strings.Contains(answer, string(api.Unavailable)) || !strings.Contains(answer, old.Name) {
+		t.Errorf("beside an edge that would misread the key, the host gets %s", answer)
+	}
+	must(host.StreamKey(ctx, id, api.StreamKeyRequest{}))
+	must(f.operator.StreamKey(ctx, id, guest))
+	must(host.Change(ctx, id, room.Promote, 2))
+
+	must(ledger.Register(ctx, f.kv, old))
+	must(host.StreamKey(ctx, id, guest))
+}
+
 func TestWhatTheBuildBeforeCannotHoldWaitsForTheLastNodesUpgrade(t *testing.T) {
 	f, ctx := newFront(t, Config{}), t.Context()
 	id, tokens := f.show(1)
@@ -19,13 +53,7 @@ func TestWhatTheBuildBeforeCannotHoldWaitsForTheLastNodesUpgrade(t *testing.T) {
 	}
 	const promotion = `{"op":"promote","speaker":2}`
 
-	identity := must(ledger.ReadIdentity(ctx, f.kv))
-	identity.Format = format.Rolling
-	old := ledger.Node{Name: "edge-0", Role: ledger.Edge, Run: uint64(must(f.kv.Do(ctx, ledger.Txn{})).Rev)}
-	must(f.kv.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.PutJSON(ledger.NodeKey(old.Name), old), ledger.PutIdentity(identity)}}))
-	for _, s := range f.servers {
-		s.upgrading.Store(true)
-	}
+	old := f.addOldEdge(t, format.Rolling)
 	for route, body := range map[string]string{"/changes": promotion, "/messages": `{"data":"hello"}`} {
 		if answer := post(route, body); !strings.Contains(answer, string(api.Unavailable)) || !strings.Contains(answer, old.Name) {
 			t.Errorf("beside an old node, %s gets %s", body, answer)

@@ -7,8 +7,8 @@
 //
 //   - Add, and never change or reuse. An older build skips a new field of a JSON record, a new tagged field of a head,
 //     or a new kind of track, and drops the field when it rewrites the record. If that does no harm, neither number rises.
-//   - If it would lose data or give a wrong answer, raise Version, and make Rolling the Version before. Store the new thing only
-//     once the ledger has the new format: list its requests in control's needsThisBuild, in place of those of the last format.
+//   - If it would lose data or give a wrong answer, raise Version, once for each release, and give the new thing a constant below.
+//     Store it only once the ledger has that format. In control, requireFormat refuses a request until then.
 //   - A changed message needs a new route, or a higher OwnWire. Serve the old one too, until the next release.
 //
 // `make upgrade` checks that under load.
@@ -28,9 +28,24 @@ import "fmt"
 //	6  A part is a bundle of tracks. Heads have tagged fields, with the length of a part and each source's offset.
 //	   Placements list their sources.
 //	7  The layout of format 6, with fields that every node must enforce: ladders, layouts, users, backstage and private rooms.
+//	8  A store's overflow file. Fields that say who made a key, a token or a restream, and which disk a store has.
 //
 // Each node marks its own disk with the format of the ledger.
-const Version = 7
+const Version = 8
+
+// These are the formats from which a cell may use what an older node would misread.
+const (
+	// Shows is for ladders, layouts, users, backstage, private rooms, RTMP and far sites.
+	Shows = 7
+	// KeysAtHome is for idempotency keys that only the home cell records.
+	KeysAtHome = 7
+	// WitnessedMarks is for another node's high-water mark in a superblock.
+	WitnessedMarks = 7
+	// Overflow is for packs that share a file on a store's disk.
+	Overflow = 8
+	// StreamKeyMakers is for stream keys that name the host who made them.
+	StreamKeyMakers = 8
+)
 
 // Rolling is the oldest format of a cell that this binary joins while it runs. The ledger keeps that format until every node
 // has been upgraded. The nodes of an even older cell must all stop, and the first control node to start raises the format at once.

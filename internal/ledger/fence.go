@@ -52,7 +52,7 @@ func (f *fence) takeWitnessed(of Identity, m HighWaterMark) bool {
 	if !f.wrote.After(f.vetted) || of != f.superblock.Identity || m.EndKey() != f.superblock.HighWaterMark.EndKey() {
 		return false
 	}
-	if of.Format < format.Version { // The node may go back to a build that takes such a superblock for damaged.
+	if of.Format < format.WitnessedMarks { // The node may go back to a build that takes such a superblock for damaged.
 		return false
 	}
 	if m.Rev > f.superblock.Witnessed.Rev {

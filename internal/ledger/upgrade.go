@@ -41,9 +41,11 @@ func FinishUpgrade(ctx context.Context, kv KV) (outdated string, _ error) {
 	if outdated, err = firstOutdated(res.Ops[3].Entries, res.Ops[4].Entries, res.Ops[5].Entry()); outdated != "" || err != nil {
 		return outdated, err
 	}
-	steps, err := upgradeDirectory(directory)
-	if err != nil {
-		return "", err
+	var steps []Op
+	if identity.Format < format.KeysAtHome { // A second time, it would give up the keys of cells that were removed since.
+		if steps, err = upgradeDirectory(directory); err != nil {
+			return "", err
+		}
 	}
 	identity.Format = format.Version
 	res, err = kv.Do(ctx, Txn{
@@ -91,7 +93,8 @@ func firstOutdated(nodes, builds []Entry, memberList Entry) (string, error) {
 // All that the node has read stays valid, so it does not restart.
 func (f *fence) followUpgrade(earlier Superblock, found Identity) bool {
 	upgraded := earlier.Identity
-	if upgraded.Format = format.Version; found != upgraded || found == earlier.Identity {
+	risen := earlier.Format < found.Format && found.Format <= format.Version // A control node of a build between may have raised it.
+	if upgraded.Format = found.Format; found != upgraded || !risen {
 		return false
 	}
 	f.mu.Lock()

@@ -45,6 +45,19 @@ func TestTheFormatRisesOnlyOnceEveryNodeRunsThisBuild(t *testing.T) {
 	expectUpgrade(t, kv, "", format.Version)
 }
 
+func TestANodeFollowsARiseToAFormatBelowItsOwn(t *testing.T) {
+	t.Parallel()
+	cfg, between := startMember(t), rolling
+	operator, node := dial(t, cfg), dial(t, cfg)
+	write(t, operator, ledger.PutIdentity(rolling))
+	bind(t, node)
+	between.Format++
+	write(t, operator, ledger.PutIdentity(between))
+	if write(t, node, ledger.Put("k/a", nil)); node.Superblock().Identity != between {
+		t.Errorf("the superblock has %+v", node.Superblock().Identity)
+	}
+}
+
 func TestANodeLeavesTheFormatBeforeAsItIsAndFollowsItsRiseWithNoRestart(t *testing.T) {
 	t.Parallel()
 	cfg := startMember(t)

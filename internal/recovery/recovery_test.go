@@ -17,6 +17,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 	"kiteline.dev/kiteline/internal/mixer/publish"
@@ -59,7 +60,7 @@ func newCell(t testing.TB) *cell {
 	c.do(ledger.PutIdentity(c.superblock.Identity))
 	for range 3 {
 		dir, mux := t.TempDir(), http.NewServeMux()
-		serveDisk(mux, dir)
+		serveDisk(mux, dir, func() int { return format.Version })
 		server := httptest.NewTLSServer(mux)
 		t.Cleanup(server.Close)
 		client := server.Client()

@@ -85,7 +85,7 @@ type relay struct {
 
 // Run serves as a relay until ctx ends, or until it has been drained.
 func Run(ctx context.Context, n *node.Node, config Config) error {
-	if n.Far && n.Ledger.Superblock().Format < format.Version { // An older node would take it for a relay like any other.
+	if n.Far && n.Ledger.Superblock().Format < format.Shows { // An older node would take it for a relay like any other.
 		return errors.New("--far needs a cell whose upgrade is finished; upgrade every node first, this one without --far")
 	}
 	identity, err := rtc.NewIdentity()

@@ -6,7 +6,9 @@
 
 **Cause.** The key has `ROOM@MAKER`, which that edge takes for the room's id.
 
-**Not fixed.** The old edge reads every byte of a key, so the maker has no place that it would skip. Leaving the maker out would let the key outlast a hand-over.
-Control could leave such edges out of the key's URLs, but they have the same format as new ones, and may share a URL with them. Neither was built.
+**Fix.** The old edge reads every byte of a key, so the maker has no place that it would skip. Leaving the maker out would let the key outlast a hand-over.
+Leaving such edges out of the key's URLs fails if they share a URL with new ones. Since [the format is 8](the-format-did-not-rise.md), control knows whether any is left, and refuses such a key until then with `unavailable`, naming the node.
 
-**Test.** `go test ./internal/token -run EdgeOfTheLastRelease -v` is expected to fail. It reads a key as 0.6.0 does, and runs no old edge.
+**Cost.** During an upgrade, a host gets no key for a guest. The operator does.
+
+**Test.** `TestBesideAnEdgeOfFormat7OnlyAHostsStreamKeyForAGuestWaits`. It replaces an expected failure that read a key as 0.6.0 does.
