@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -67,5 +68,38 @@ func TestARestartedEdgeNeverServesABannedUser(t *testing.T) {
 				t.Fatalf("a banned user gets %d", got)
 			}
 		}
+	}
+}
+
+//e2e:cores 2
+func TestABanGuardsTheRecordingOfARoomThatARecoveryEnded(t *testing.T) {
+	t.Parallel()
+	c, ctx := startOpenManualCell(t), t.Context()
+	id := c.createRoom(api.NewRoom{Engine: room.Synthetic, Private: true}).ID
+	admit := func(user string) (api.ViewerToken, error) {
+		return c.operator.AdmitViewer(ctx, id, api.ViewerRequest{User: room.User{ID: user}})
+	}
+	status := func(ticket api.ViewerToken) int {
+		return singleTry{method: http.MethodGet, url: api.FeedURL(c.Edges[0], ticket.Token, id) + "0.m4s"}.send().status
+	}
+	troll, pardoned := must(admit("troll")), must(admit("pardoned"))
+	eventually(t, "the feed", func() bool { return status(troll) == http.StatusOK })
+	must(c.operator.ChangeUser(ctx, id, room.BanUser, "troll"))
+	must(c.operator.ChangeUser(ctx, id, room.BanUser, "pardoned"))
+	must(c.operator.ChangeUser(ctx, id, room.UnbanUser, "pardoned"))
+
+	controls, edges := c.ofRole(ledger.Control), c.ofRole(ledger.Edge)
+	killNodes(edges...)
+	wipeNodes(controls...)
+	startNodes(controls...)
+	must(c.recover())
+	startNodes(edges...)
+	awaitReady(controls...)
+	eventually(t, "the recording", func() bool { return status(pardoned) == http.StatusOK })
+	if got := status(troll); got != http.StatusUnauthorized {
+		t.Errorf("a banned user gets %d", got)
+	}
+	if code := c.refusalOf(func() error { _, err := admit("troll"); return err }); code != api.Banned {
+		t.Errorf("the request for a banned user's token gets %q", code)
 	}
 }

@@ -1,4 +1,4 @@
-// Package bans brings the bans of each cell's private rooms to every edge of the service, which then refuses those users' tokens.
+// Package bans brings the bans of each cell's live private rooms to every edge of the service, which then refuses those users' tokens.
 //
 // An edge asks for a cell's list twice a second: first that cell's control nodes, and then its edges, which pass their own copy on.
 // So the list travels by any way that the feed can. A source answers only with a list that is fresh, and an edge
@@ -53,6 +53,13 @@ func (l *List) In(id room.ID) []room.UserKey {
 		return s.Rooms[id]
 	}
 	return nil
+}
+
+// NewerThan reports whether the list has all that was in the ledger at a time.
+// A control node that vouches for it may be a little behind the ledger, for which this allows maxAge.
+func (l *List) NewerThan(t time.Time) bool {
+	s := l.latest.Load()
+	return s != nil && s.at.Sub(t) > s.Age+maxAge
 }
 
 // Set replaces the list by one that is up to date, which must not be changed afterwards.

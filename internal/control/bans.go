@@ -15,10 +15,8 @@ func (s *server) publishBans(ctx context.Context) {
 	for again := true; again; again = clock.Sleep(ctx, bans.Interval) {
 		for _, id := range changes.Take().Rooms {
 			delete(rooms, id)
-			if r, _ := s.mirror.Room(id); r.Placement.Booking.Private {
-				for _, ban := range r.Seats.Identities.Bans {
-					rooms[id] = append(rooms[id], ban.Key)
-				}
+			if r, _ := s.mirror.Room(id); r.Placement.Booking.Private && len(r.Seats.Identities.Bans) > 0 {
+				rooms[id] = r.Seats.Banned()
 			}
 		}
 		if s.hasLedger() && !s.health.Behind(s.monotonic.Now(), s.mirror.Rev()) {

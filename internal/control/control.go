@@ -127,7 +127,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	s.upgrading.Store(s.ledgerFormat() < format.Version)
 	n.Webhook, n.Peers = config.Webhook != "", config.Peer
 	registrar := catalog.NewRegistrar(n.Ledger, saved.Write)
-	s.register, s.registerHost = registrar.Register, registrar.RegisterHost
+	s.register, s.registerAccess = registrar.Register, registrar.RegisterAccess
 	capacity := func() api.Capacity {
 		c := s.admission.Capacity()
 		if bucket.Lacking(n, saved, bucket.Quorum) != nil { // No opening can be saved, so new rooms must go to other cells.
@@ -205,15 +205,15 @@ type server struct {
 	salts      atomic.Pointer[ledger.Salts] // See roomIDSalts.
 	metrics    *metrics
 
-	catalog      *catalog.Catalog
-	deleter      *catalog.Deleter
-	tracks       *trackReaders
-	uploads      *uploads
-	register     func(context.Context, room.ID, *feed.Head) error // See [catalog.Registrar].
-	registerHost func(context.Context, room.ID, room.Participants) error
-	upgrading    atomic.Bool // The ledger has an older format. See upgrade.go.
-	ledgerFormat func() int
-	lastCatalog  atomic.Pointer[ledger.Catalog] // that the batcher has seen
+	catalog        *catalog.Catalog
+	deleter        *catalog.Deleter
+	tracks         *trackReaders
+	uploads        *uploads
+	register       func(context.Context, room.ID, *feed.Head) error // See [catalog.Registrar].
+	registerAccess func(context.Context, room.ID, room.Participants) error
+	upgrading      atomic.Bool // The ledger has an older format. See upgrade.go.
+	ledgerFormat   func() int
+	lastCatalog    atomic.Pointer[ledger.Catalog] // that the batcher has seen
 
 	sendSeats    func(ctx context.Context, via string, to room.Assignment, r *ledger.Room) error
 	memberStates func(context.Context, ledger.Members) map[string]ledgermember.Health
@@ -252,7 +252,7 @@ func newServer(
 	}
 	s.lastCatalog.Store(new(ledger.Catalog))
 	s.register = func(context.Context, room.ID, *feed.Head) error { return nil }
-	s.registerHost = func(context.Context, room.ID, room.Participants) error { return nil }
+	s.registerAccess = func(context.Context, room.ID, room.Participants) error { return nil }
 	s.ledgerFormat = func() int { return format.Rolling }
 	s.viewerKeys = token.NewViewerKeys(secret)
 	return s

@@ -148,9 +148,10 @@ func (s *server) submit(ctx context.Context, r *Request) (room.Event, *api.Error
 	if refusal := s.queue.submit(ctx, r); refusal != nil {
 		return room.Event{}, cmp.Or(s.forgotten(ctx, id, refusal), s.recall(ctx, id, refusal))
 	}
-	if e := &r.Event; e.Op == room.HandOver { // A recovery would otherwise give the tracks back to the former host.
-		if err := s.registerHost(ctx, id, room.Participants{Host: e.Speaker, HostSince: e.Version}); err != nil {
-			return room.Event{}, refuse(api.Unavailable, "the hand-over is made, but: %v; ask again with the same %s", err, api.KeyHeader)
+	// A recovery would otherwise give the tracks back to a former host, or the recording to a banned user.
+	if news, changes := r.Event.AccessNews(r.State.Placement.Booking.Private); changes {
+		if err := s.registerAccess(ctx, id, news); err != nil {
+			return room.Event{}, refuse(api.Unavailable, "the change is made, but: %v; ask again with the same %s", err, api.KeyHeader)
 		}
 	}
 	return r.Event, nil

@@ -10,6 +10,7 @@ import (
 	"github.com/pion/turn/v5"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
@@ -119,6 +120,16 @@ func TestAViewersTokenIsGivenToTheLargestUser(t *testing.T) {
 	if res, body := p.raw("POST "+p.path("/viewer-tokens"), p.tokens[ada], "", ask); res.StatusCode != http.StatusCreated {
 		t.Errorf("got %d %s", res.StatusCode, body)
 	}
+}
+
+func TestABanOutlastsItsRoom(t *testing.T) {
+	p, ctx := newFront(t, Config{}).panel(), t.Context()
+	must(p.kv.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(p.id), (&feed.Head{Ended: true}).Encode())}}))
+	must(p.do(ada, room.BanUser, ben))
+	must(p.operator.EndRoom(ctx, p.id))
+	must(p.kv.Do(ctx, ledger.Retire(p.id)))
+	refused(t, api.Banned)(p.operator.AdmitViewer(ctx, p.id, api.ViewerRequest{User: person("Ben")}))
+	must(p.operator.AdmitViewer(ctx, p.id, api.ViewerRequest{User: person("Mo")}))
 }
 
 func TestATURNCredentialEndsWithAKick(t *testing.T) {

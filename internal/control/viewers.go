@@ -28,8 +28,8 @@ func (s *server) admitViewer(ctx context.Context, in *inRoomBody[*api.ViewerRequ
 	if refusal != nil && refusal.Code != api.Ended {
 		return nil, reply(refusal)
 	}
-	if ask.User.ID != "" && r.Seats.Bans(ask.User.ID) {
-		return nil, reply(refusalOf(in.Room, room.ErrBanned))
+	if refusal := s.checkBan(ctx, in.Room, &r, ask.User.ID); refusal != nil {
+		return nil, reply(refusal)
 	}
 	life := cmp.Or(time.Duration(ask.TTLS)*time.Second, viewerTokenLife)
 	expires := s.clock.Now().UTC().Add(life + time.Second - 1).Truncate(time.Second)
@@ -45,6 +45,22 @@ func (s *server) admitViewer(ctx context.Context, in *inRoomBody[*api.ViewerRequ
 	chosen := rand.IntN(cmp.Or(len(own), len(edges)))
 	t.Feed, t.Watch = t.Feeds[chosen], edges[chosen]+"/watch/"+string(in.Room)+"#viewer="+t.Token
 	return respond(t, nil)
+}
+
+// checkBan refuses a user who is banned from a room, or was at its end. Of a room that has been retired, r is empty.
+func (s *server) checkBan(ctx context.Context, id room.ID, r *ledger.Room, user string) *api.Error {
+	banned := r.Seats.Bans(user)
+	if user != "" && r.SeatsRev == 0 {
+		air, refusal := s.airLogOf(ctx, id)
+		if refusal != nil && refusal.Code == api.Unavailable {
+			return refusal
+		}
+		banned = slices.Contains(air.Banned(), room.KeyOf(user))
+	}
+	if banned {
+		return refusalOf(id, room.ErrBanned)
+	}
+	return nil
 }
 
 // edgeURLs returns those of this cell's edges that are up, and those of the other cells that are in reach.

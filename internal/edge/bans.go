@@ -2,41 +2,30 @@ package edge
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 
 	"kiteline.dev/kiteline/internal/bans"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/room"
 )
-
-// bannedFrom returns the users who may not watch a room, of this cell or another.
-func (s *hls) bannedFrom(id room.ID) (users []room.UserKey) {
-	if lists := s.bans.Load(); lists != nil {
-		for i := 0; i < len(*lists) && users == nil; i++ {
-			users = (*lists)[i].In(id)
-		}
-	}
-	return users
-}
 
 // followBans keeps a list of bans for each cell of the directory, until ctx ends. That of this cell is own.
 func (s *hls) followBans(ctx context.Context, client *http.Client, own *bans.List) {
-	var lists []*bans.List
-	followed := map[string]bool{}
+	lists := map[string]*bans.List{}
 	for again := true; again; again = clock.Sleep(ctx, bans.Interval) {
 		d := s.others.known.Load().directory
 		for _, cell := range d.Cells {
-			if followed[cell.ID] {
+			if lists[cell.ID] != nil {
 				continue
 			}
 			list := own
 			if cell.ID != d.Self {
 				list = new(bans.List)
 			}
-			followed[cell.ID], lists = true, append(lists, list)
-			s.bans.Store(new(lists))
+			lists[cell.ID] = list
+			s.bans.Store(new(maps.Clone(lists)))
 			go func() {
 				source := list.Renew(ctx, client, s.banSources(cell.ID), "")
 				for clock.Sleep(ctx, bans.Interval) {

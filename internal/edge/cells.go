@@ -236,6 +236,7 @@ func (s *hls) serveOtherCells(mux *http.ServeMux, cellID string, notReady func()
 			a.writeTo(w)
 		})
 	}
+	mux.HandleFunc(prefix+bansPath+"/{room}", s.serveBans)
 	mux.HandleFunc(prefix+heartbeatPath, func(w http.ResponseWriter, r *http.Request) {
 		if err := notReady(); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)

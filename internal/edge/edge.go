@@ -52,6 +52,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	feeds.heads.ledgerInReach = n.Ledger.InReach
 	feeds.heads.owners = &owners{self: n.Name, cell: n.Mirror, client: n.Mesh.Multiplexed}
 	parts.owners = feeds.heads.owners
+	feeds.roomBans = newRoomBans(feeds)
 	feeds.serveOwned(n.Mesh.Mux)
 	feeds.downloads = newDownloads(feeds, n.Mesh.HTTP.Transport)
 	feeds.others = newOtherCells(config.CacheMB<<20, n.Mesh.Multiplexed)
@@ -79,7 +80,6 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	<-directoryRead.Done()
 	ownBans := new(bans.List)
 	n.Mesh.Mux.Handle("GET "+bans.Path(cellID), ownBans)
-	ownBans.Renew(ctx, n.Mesh.Multiplexed, feeds.banSources(cellID), "") // before any viewer is served
 	go feeds.followBans(ctx, n.Mesh.Multiplexed, ownBans)
 	for !n.HasStorage() && clock.Sleep(ctx, pollTick) {
 		continue

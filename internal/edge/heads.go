@@ -285,18 +285,25 @@ func (h *heads) poll(ctx context.Context, alsoDue bool) {
 	if len(ids) == 0 {
 		return
 	}
-	// This edge has lost the ledger if a read outlasts an election, and neither the leader nor a majority answers its probes.
-	// A slow leader or a long election is the same for every edge, so viewers would gain nothing by moving.
-	// The read then runs to its own timeout.
+	ctx, stop := h.untilLedgerIsLost(ctx)
+	defer stop()
+	h.settle(h.read(ctx, ids))
+}
+
+// untilLedgerIsLost returns the context for a read.
+//
+// This edge has lost the ledger if a read outlasts an election, and neither the leader nor a majority answers its probes.
+// A slow leader or a long election is the same for every edge, so viewers would gain nothing by moving.
+// The read then runs to its own timeout.
+func (h *heads) untilLedgerIsLost(ctx context.Context) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer time.AfterFunc(ledger.MaxElection, func() {
+	late := time.AfterFunc(ledger.MaxElection, func() {
 		for h.ledgerInReach() && clock.Sleep(ctx, pollTick) {
 			continue
 		}
 		cancel()
-	}).Stop()
-	h.settle(h.read(ctx, ids))
+	})
+	return ctx, func() { late.Stop(); cancel() }
 }
 
 // settle records which rooms a poll could not read. If there are any, the ledger is lost, and all waiters are told.

@@ -45,7 +45,8 @@ type hls struct {
 	others    *otherCells
 	cell      *ledger.Mirror // of its nodes
 	keys      token.ViewerKeys
-	bans      atomic.Pointer[[]*bans.List]
+	bans      atomic.Pointer[map[string]*bans.List] // by the cell's ID
+	roomBans  *roomBans
 	tally     audience.Tally
 	totals    totals
 	caches    []netip.Prefix
@@ -59,9 +60,9 @@ func (s *hls) answer(ctx context.Context, r request) (a answer) {
 	if r.prompt {
 		return s.answerPromptly(ctx, r)
 	}
-	p, err := s.admit(r.room, r.token)
+	p, err := s.admit(ctx, r.room, r.token)
 	if err != nil {
-		return s.refusal(err)
+		return s.outcome(ctx, a, err)
 	}
 	if u := s.others.upstreamOf(r.room); u != nil {
 		a, err = s.others.find(ctx, u, p, r)

@@ -197,6 +197,7 @@ func (s *hls) serveOwned(mux *http.ServeMux) {
 		})
 	}
 	route("/head", s.lendHead)
+	route(bansPath, s.lendBans)
 	route("/bytes/{ref}", func(r *http.Request, _ room.ID) ([]byte, error) {
 		ref := feed.Ref{Bundled: r.URL.Query().Get("bundled") == "true"}
 		path := "/bytes/" + r.PathValue("ref")

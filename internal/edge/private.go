@@ -14,8 +14,8 @@ import (
 	"kiteline.dev/kiteline/internal/token"
 )
 
-// A private feed is guarded in two steps (journal/private-rooms.md). The edge that a viewer asks checks their token, which
-// takes no lookup, and turns the request into a pass. The room's cell, which has the head, gives no view of a private one
+// A private feed is guarded in two steps (journal/private-rooms.md). The edge that a viewer asks checks their token and
+// the room's bans, and turns the request into a pass. The room's cell, which has the head, gives no view of a private one
 // to a pass without a token. Whatever answers a viewer gets its first view from [hls.known] or [hls.fresh].
 
 var errPrivate = errors.New("this room is private; watch it at the URL that comes with a viewer's token")
@@ -28,12 +28,16 @@ type pass struct {
 }
 
 // admit checks the token of a request for a room, if it has one.
-func (s *hls) admit(id room.ID, text string) (pass, error) {
+func (s *hls) admit(ctx context.Context, id room.ID, text string) (pass, error) {
 	if text == "" {
 		return pass{room: id}, nil
 	}
 	expires, err := s.keys.Check(text, id, s.heads.now().UTC())
-	if err == nil && s.keys.NamesAny(text, id, s.bannedFrom(id)) {
+	if err != nil {
+		return pass{}, err
+	}
+	banned, err := s.bannedFrom(ctx, id)
+	if s.keys.NamesAny(text, id, banned) {
 		err = room.ErrBanned
 	}
 	return pass{id, err == nil, expires}, err

@@ -48,7 +48,7 @@ func newDownloads(s *hls, mesh http.RoundTripper) *downloads {
 }
 
 func (d *downloads) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if p, err := d.hls.admit(room.ID(r.PathValue("room")), r.PathValue("token")); err != nil {
+	if p, err := d.hls.admit(r.Context(), room.ID(r.PathValue("room")), r.PathValue("token")); err != nil {
 		d.hls.refusal(err).writeTo(w)
 	} else if u := d.hls.others.upstreamOf(p.room); u == nil {
 		d.serveOwn(w, r, p)

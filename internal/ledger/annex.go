@@ -26,15 +26,19 @@ func airKey(id room.ID, version uint64) string {
 }
 
 // logAir returns the steps that record the revocations and the video pauses which seats have gained since a version.
-func logAir(id room.ID, since uint64, seats *room.Seats) []Op {
+// At the room's end they record its bans too, which go on guarding the recording.
+func logAir(id room.ID, since uint64, seats *room.Seats) (steps []Op) {
+	if seats.Ended && len(seats.Identities.Bans) > 0 {
+		steps = append(steps, PutJSON(participantsPrefix(id)+"bans", seats.BanNews()))
+	}
 	added := seats.AirLogAfter(since)
 	if added.Empty() {
-		return nil
+		return steps
 	}
 	for i := range added.Revocations {
 		added.Revocations[i].User = "" // The list of participants has each user once.
 	}
-	steps := []Op{PutJSON(airKey(id, seats.Version), added)}
+	steps = append(steps, PutJSON(airKey(id, seats.Version), added))
 	if seats.Version > airLogVersions {
 		steps = append(steps, DeleteRange(airKey(id, 0), airKey(id, seats.Version-airLogVersions)))
 	}

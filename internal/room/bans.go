@@ -37,6 +37,14 @@ type Ban struct {
 // Bans reports whether the user with that id is banned.
 func (s *Seats) Bans(id string) bool { return s.ban(id) >= 0 }
 
+// Banned returns the users who are banned.
+func (s *Seats) Banned() (users []UserKey) {
+	for _, b := range s.Identities.Bans {
+		users = append(users, b.Key)
+	}
+	return users
+}
+
 func (s *Seats) ban(id string) int {
 	if id == "" || len(s.Identities.Bans) == 0 {
 		return -1

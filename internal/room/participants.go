@@ -13,6 +13,14 @@ type Participants struct {
 	// Host had the host's role at the version HostSince. Both are 0 if it was never handed over.
 	Host      Speaker `json:"host,omitempty"`
 	HostSince uint64  `json:"host_since,omitempty"`
+	// Verdicts say who is banned from the recording.
+	Verdicts map[UserKey]Verdict `json:"verdicts,omitempty"`
+}
+
+// A Verdict is the latest ban or unban of a user.
+type Verdict struct {
+	Version uint64 `json:"v"`
+	Lifted  bool   `json:"lifted,omitempty"`
 }
 
 // Merge adds what another list of participants of the same room says.
@@ -23,6 +31,44 @@ func (p *Participants) Merge(more Participants) {
 	if maps.Copy(p.Users, more.Users); more.HostSince > p.HostSince {
 		p.Host, p.HostSince = more.Host, more.HostSince
 	}
+	if p.Verdicts == nil && len(more.Verdicts) > 0 {
+		p.Verdicts = map[UserKey]Verdict{}
+	}
+	for user, v := range more.Verdicts {
+		if v.Version > p.Verdicts[user].Version {
+			p.Verdicts[user] = v
+		}
+	}
+}
+
+// Banned returns the users whose ban has not been lifted.
+func (p *Participants) Banned() (users []UserKey) {
+	for user, v := range p.Verdicts {
+		if !v.Lifted {
+			users = append(users, user)
+		}
+	}
+	return users
+}
+
+// BanNews returns a list of participants that has the room's bans.
+func (s *Seats) BanNews() Participants {
+	verdicts := map[UserKey]Verdict{}
+	for _, b := range s.Identities.Bans {
+		verdicts[b.Key] = Verdict{Version: b.Version}
+	}
+	return Participants{Verdicts: verdicts}
+}
+
+// AccessNews returns what e changes in who may read the room's recording or tracks, if anything.
+func (e *Event) AccessNews(private bool) (_ Participants, changes bool) {
+	switch {
+	case e.Op == HandOver:
+		return Participants{Host: e.Speaker, HostSince: e.Version}, true
+	case private && (e.Op == BanUser || e.Op == UnbanUser):
+		return Participants{Verdicts: map[UserKey]Verdict{KeyOf(e.User.ID): {e.Version, e.Op == UnbanUser}}}, true
+	}
+	return Participants{}, false
 }
 
 // LastHost returns who had the host's role last.

@@ -15,7 +15,7 @@ Edges pass their own cell's list on while it is fresh, to other cells and to a s
 | Read each watched room's seats | A read of the ledger for each private room every few seconds, where there is now none. |
 | Send them with the count of viewers | An edge that control cannot reach still serves feeds, from their owners. |
 | Refuse every token while the list is stale | An outage of control would shut out every private audience, and no ban can be made in one. |
-| Keep bans after the room's end | Every edge would hold a week of rooms. A banned user's token therefore opens the recording until it expires. |
+| Keep bans after the room's end | Every edge would hold a week of rooms. They are now [looked up for each room](a-ban-did-not-guard-the-recording.md). |
 
 **Cost.** Two small requests a second from each edge for each cell. A request for a room with no bans costs a map lookup for each cell. With 1,000 bans the check took 1.10, 1.06 and 1.59 µs, beside 0.40, 0.44 and 0.57 for the token's own,
 in three runs of `go test ./internal/token -bench .` on four busy cores. A whole request costs about 25 µs, and was not measured again. Tokens from before the upgrade, and those of `SignViewerToken`, name no user.

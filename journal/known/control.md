@@ -12,7 +12,7 @@
 | K43 | A restored first cell with no `--peer` takes keys alone | limit | By reading: its disks and flags are those of a new service, which must serve. |
 | K44 | A former host's keys, restreams, tokens and moderators | fixed | [Keys, restreams and renewed tokens](../bugs/a-former-host-kept-their-powers.md). Invitations stay [a limit](../../docs/limits.md#tokens), as the guest holds the same bytes. Moderators last by choice, and the new host can demote them. |
 | K45 | After a recovery, tracks go to a former host | fixed | `TestAHandOverThatNoPartShowsOutlastsARecovery` |
-| K46 | A ban recalls no viewer's token | fixed | [While the room is live](../bugs/a-ban-did-not-bind-the-edges.md). A ban does not guard the recording. The shared audience token names nobody, so no ban can bind it. |
+| K46 | A ban recalls no viewer's token | fixed | [While the room is live](../bugs/a-ban-did-not-bind-the-edges.md). [So it does for the recording](../bugs/a-ban-did-not-guard-the-recording.md). The shared audience token names nobody, so no ban can bind it. |
 | K47 | Any node gives every cell | not examined | It is the stated threat model, and a choice. |
 | K48 | Floods are not limited by address | not examined | Only its effect on seated guests [is fixed](../bugs/viewers-used-up-the-guests-rate-limit.md). |
 | K49 | TURN credentials outlast a kick; forged addresses | known issue | A TURN server checks them without asking us: `TestATURNCredentialEndsWithAKick`. Their life of a day is a choice. Forged addresses were not examined. |

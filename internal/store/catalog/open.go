@@ -21,7 +21,7 @@ const (
 )
 
 // A Registrar saves the empty head of each new room in the stores, so that a recovery knows
-// a room whose mixer has saved nothing yet. It does the same for each new host. It is safe for concurrent use.
+// a room whose mixer has saved nothing yet. It does the same for new hosts and bans. It is safe for concurrent use.
 type Registrar struct {
 	kv       ledger.KV
 	write    func(context.Context, pack.Pack) error
@@ -51,9 +51,9 @@ func (r *Registrar) Register(ctx context.Context, id room.ID, first *feed.Head) 
 	return r.add(ctx, pack.Label{Room: id, Kind: pack.Checkpoint}, first.Encode())
 }
 
-// RegisterHost saves who has become a room's host. It says nothing of who is on air, so it has the version 0.
-func (r *Registrar) RegisterHost(ctx context.Context, id room.ID, host room.Participants) error {
-	news, _ := json.Marshal(room.AirLog{Participants: host}) // It has no type that can fail.
+// RegisterAccess saves a room's new host, or a ban. It says nothing of who is on air, so it has the version 0.
+func (r *Registrar) RegisterAccess(ctx context.Context, id room.ID, access room.Participants) error {
+	news, _ := json.Marshal(room.AirLog{Participants: access}) // It has no type that can fail.
 	return r.add(ctx, pack.Label{Room: id, Kind: pack.AirNews}, news)
 }
 
