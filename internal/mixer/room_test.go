@@ -81,6 +81,7 @@ func (s *show) wait(d time.Duration) {
 			for j := range 4 {
 				p := trunk.Packet{
 					Video: true, Seq: int64(shot.Index)*4 + int64(j), Time: int64(shot.Index), Bounds: capture.Bounds{Capture: s.filmedTo},
+					Unmutes: s.seats.VideoUnmutes[i],
 				}
 				if j < len(payloads) {
 					p.Key, p.Marker, p.Payload = shot.Key && j == 0, j == len(payloads)-1, payloads[j]

@@ -19,11 +19,7 @@ func (a *roomSpec) setStaging(seats *room.Seats) {
 	a.rehearsal, a.videoOnAt, a.videoUnmutes = seats.Rehearsal, seats.VideoOnAt, seats.VideoUnmutes
 	for i := range seats.Seat {
 		a.hearsBackstage[i] = seats.HearsBackstage(seats.Seat[i].Speaker)
-	}
-	for _, pause := range seats.VideoPauses {
-		if i := seats.Find(pause.Speaker); i >= 0 {
-			a.lastPauses[i] = pause
-		}
+		a.seats[i].VideoMuted = seats.WithholdsVideo(i)
 	}
 }
 
@@ -94,11 +90,9 @@ func (s *seat) takes(run *trunk.Run) bool {
 // updateVideo applies to a seat what its next state means for its video.
 func (s *roomState) updateVideo(now clock.Time, i int, next room.Seat) {
 	seat := &s.seats[i]
-	unmuted := seat.videoUnmutes != s.spec.videoUnmutes[i] // We may have missed the mute.
+	lifted := seat.VideoMuted && !next.VideoMuted && next.Speaker == seat.Speaker
+	unmuted := lifted || seat.videoUnmutes != s.spec.videoUnmutes[i] // We may have missed the mute.
 	seat.videoUnmutes = s.spec.videoUnmutes[i]
-	if pause := s.spec.lastPauses[i]; pause.Version > seat.lastPause.Version || next.Speaker != seat.Speaker {
-		seat.lastPause = pause
-	}
 	restarts := next.Since != seat.Since && (seat.Speaks() || seat.Backstage || seat.Rehearsal)
 	switch {
 	case next.Speaker != seat.Speaker:

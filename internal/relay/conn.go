@@ -365,8 +365,10 @@ func (c *conn) receiveRTCP(now clock.Time, d rtc.Datagram, stale bool) count {
 func (c *conn) receiveSenderReport(now clock.Time, m rtc.Message) {
 	for _, receiver := range c.receivers {
 		if receiver.SSRC() == m.SSRC && m.SSRC != 0 {
-			receiver.NoteReport(now, m)
-			c.stragglers.noteReport(now, m.SSRC, m.Reading)
+			// A muxed sender's reports overtake its backlog. They bound the media's age from above, and prove none.
+			if receiver.NoteReport(now, m); !c.muxed {
+				c.stragglers.noteReport(now, m.SSRC, m.Reading)
+			}
 		}
 	}
 	if m.SSRC == c.receivers[rtc.Audio].SSRC() {

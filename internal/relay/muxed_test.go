@@ -21,8 +21,10 @@ func behindAnEdge(t *testing.T) (*cell, *guest) {
 	var report func()
 	report = func() {
 		if e := talker.active; e != nil {
-			reading := rtc.Reading{NTP: rtc.NTPAt(c.now), Time: uint32(rtc.SpeakerFormats.Codec(rtc.Audio).Ticks(c.now))}
-			e.send(e.cipher.SealRTCP(nil, rtc.AppendSenderReport(nil, rtc.AudioSSRC, reading)))
+			for kind, ssrc := range [rtc.Kinds]uint32{rtc.Audio: rtc.AudioSSRC, rtc.Video: rtc.VideoSSRC} {
+				reading := rtc.Reading{NTP: rtc.NTPAt(c.now), Time: uint32(rtc.SpeakerFormats.Codec(rtc.Kind(kind)).Ticks(c.now))}
+				e.send(e.cipher.SealRTCP(nil, rtc.AppendSenderReport(nil, ssrc, reading)))
+			}
 		}
 		c.after(time.Second, report)
 	}
@@ -69,36 +71,6 @@ func TestMuxedAudioGoesOnAirAnEncodingTimeAfterAnUnmute(t *testing.T) {
 	}
 }
 
-func TestAQueuedEncodersVideoFromUnderAPauseStaysOffAir(t *testing.T) {
-	const queue = 6 * time.Second
-	for relay, name := range relayNames {
-		c, talker := behindAnEdge(t)
-		mixer := c.relays[relay].testSubscriber(trunk.Local, c.now)
-		run := func(seconds int) {
-			for range seconds {
-				ahead, e := c.now.Add(queue), talker.active
-				reading := rtc.Reading{NTP: rtc.NTPAt(ahead), Time: uint32(rtc.H264.Ticks(ahead))}
-				e.send(e.cipher.SealRTCP(nil, rtc.AppendSenderReport(nil, rtc.VideoSSRC, reading)))
-				c.run(time.Second)
-			}
-		}
-		c.run(time.Second)
-		run(12)
-		resumed := c.now
-		c.seats.VideoPauses = []room.VideoPause{
-			{Version: 1, Speaker: talker.id, From: resumed.Add(roomLead - 8*time.Second), To: resumed.Add(roomLead)},
-		}
-		c.announce()
-		talker.move(relay)
-		run(12)
-		leaked, _ := mixer.share(talker, true, resumed, resumed.Add(queue))
-		seen, _ := mixer.share(talker, true, resumed.Add(queue+muxedEncoding+200*ms), c.now.Add(-time.Second))
-		if heard, _ := mixer.share(talker, false, resumed.Add(time.Second), c.now.Add(-time.Second)); leaked > 0 || seen < 1 || heard < 1 {
-			t.Errorf("the %s gives %.2f of the paused video, %.2f of the rest, and %.2f of the audio", name, leaked, seen, heard)
-		}
-	}
-}
-
 func TestPromptAudioGoesOnAirAtAnUnmuteUnlessItIsABacklog(t *testing.T) {
 	for _, backlog := range []time.Duration{0, 3 * time.Second} {
 		c, talker := behindAnEdge(t)
@@ -117,20 +89,5 @@ func TestPromptAudioGoesOnAirAtAnUnmuteUnlessItIsABacklog(t *testing.T) {
 		if heard, _ := mixer.share(talker, false, due.Add(200*ms), c.now.Add(-time.Second)); leaked > 0 || heard < 1 {
 			t.Errorf("%v behind, the mixer has %.2f of the muted audio, and %.2f of the rest", backlog, leaked, heard)
 		}
-	}
-}
-
-func TestAnEncodersVideoFromBeforeAPauseIsKeptThoughThePauseIsOver(t *testing.T) {
-	c, talker := behindAnEdge(t)
-	mixer := c.relays[primary].testSubscriber(trunk.Local, c.now)
-	c.run(12 * time.Second)
-	began := c.now
-	c.seats.VideoPauses = []room.VideoPause{ // The relay knows both ends before that video comes, as after a stall.
-		{Version: 1, Speaker: talker.id, From: began.Add(roomLead + 4*time.Second), To: began.Add(roomLead + 5*time.Second)},
-	}
-	c.announce()
-	c.run(4 * time.Second)
-	if seen, _ := mixer.share(talker, true, began, began.Add(3*time.Second)); seen < 1 {
-		t.Errorf("the mixer has %.2f of the video from before the pause", seen)
 	}
 }

@@ -115,7 +115,9 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 		c.held = hold{since: seat.Since}
 	}
 	unstalled, earliest := c.earliest(p, ssrc)
-	c.noteStraggler(now, p, ssrc, earliest)
+	straggler := *p
+	straggler.Unbounded = p.Unbounded || c.mayHaveQueued(now, p, ssrc)
+	c.noteStraggler(now, &straggler, ssrc, earliest)
 	// This is for an unmute that we may miss, after which no round trip will have ruled out a queue.
 	queued := unstalled.Add(-min(c.capture.Assumed(ssrc), consentLife))
 	last := &c.offAir[kindOf(p)][p.Layer]
@@ -144,8 +146,6 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 	case !seat.admits(p, atBest) || last.muted.follows(p, ssrc):
 		last.muted.advance(p, ssrc)
 		c.core().counts[countMuted]++
-	case p.Video && c.muxed && !c.prompt && unstalled < c.pausedUntil(p.Capture):
-		c.core().counts[countMuted]++
 	case !p.Video && !c.admitAudio(now):
 		c.core().counts[countFlood]++
 	case !seat.admits(p, atWorst) || last.held.follows(p, ssrc):
@@ -163,16 +163,13 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 	}
 }
 
-// pausedUntil returns when the last pause of the speaker's video ended, unless their client ended it as it came. Mixers enforce
-// a pause by capture times. But an edge moves an encoder's late media up to the present, and only we see by how much.
-// It returns 0 for video that even so is dated before the pause.
-func (c *conn) pausedUntil(captured clock.Time) clock.Time {
-	pause, lead := c.room.seats[c.seat].lastPause, c.core().lead
-	from := pause.From.Add(-lead)
-	if pause.To == 0 || captured < from || from < c.clientBegan && pause.To.Add(-lead).Sub(c.clientBegan) < rtc.Patience {
-		return 0
+// mayHaveQueued reports whether a muxed sender's reports show a packet to be late. Its bounds do not, once the queue has stood for a while.
+func (c *conn) mayHaveQueued(now clock.Time, p *trunk.Packet, ssrc uint32) bool {
+	if !c.muxed {
+		return false
 	}
-	return pause.To.Add(-lead)
+	due, known := c.capture.Due(ssrc, p.Time)
+	return known && now.Sub(due) > promptAge
 }
 
 func (c *conn) accept(now clock.Time, p *trunk.Packet) {

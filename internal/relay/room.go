@@ -30,7 +30,7 @@ const (
 type roomSpec struct {
 	room    room.ID
 	opened  clock.Time
-	seats   [room.MaxSeats]room.Seat
+	seats   [room.MaxSeats]room.Seat  // with VideoMuted as [room.Seats.WithholdsVideo] says
 	onAirAt [room.MaxSeats]clock.Time // on the room clock; see room.Seats
 	primary bool
 	epoch   uint64 // of our assignment, if we hold one
@@ -48,8 +48,7 @@ type roomSpec struct {
 	far        []farSource             // its relays in other regions
 	soleCodecs map[room.Speaker]string // see room.Placement
 
-	hearsBackstage [room.MaxSeats]bool // see room.Seats.HearsBackstage
-	lastPauses     [room.MaxSeats]room.VideoPause
+	hearsBackstage [room.MaxSeats]bool       // see room.Seats.HearsBackstage
 	videoOnAt      [room.MaxSeats]clock.Time // on the room clock; see room.Staging
 	videoUnmutes   [room.MaxSeats]uint16
 	rehearsal      bool

@@ -10,7 +10,7 @@ import (
 // Devices is what a speaker has said of their own microphone and video. The zero value is a
 // microphone and a camera, so a client that says nothing, such as a WHIP encoder, has both.
 //
-// Unlike a mute, none of this is enforced by a relay or fenced by a commit: the speaker's own client stops the media.
+// Unlike a mute, none of this is fenced by a commit, and relays enforce only what [Seats.WithholdsVideo] says.
 // It is in the room's order so that the others, a later guest and a successor mixer can tell a camera
 // that was turned off from one whose frames are late.
 type Devices struct {
@@ -158,7 +158,7 @@ func (s *Seats) Date(earlier *Seats, now clock.Time) {
 			s.OnAirAt[i] = now
 		}
 		was := earlier.Seat[i]
-		if was.VideoMuted && !seat.VideoMuted {
+		if s.VideoUnmutes[i] != earlier.VideoUnmutes[i] {
 			s.VideoOnAt[i] = now
 		}
 		if seat.Shows() == NoVideo && was.Shows() != NoVideo {

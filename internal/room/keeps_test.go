@@ -34,3 +34,35 @@ func TestAVideoMuteLetsOutNoPictureFromUnderAnEarlierPause(t *testing.T) {
 		}
 	}
 }
+
+// Such a relay has not held back what the sender still had from under the pause, and dates that as new.
+func TestVideoThatARelayTookBeforeItHeardOfCameraOnIsKeptOnlyOnProof(t *testing.T) {
+	at := func(seconds int) clock.Time {
+		return clock.Time(1_800_000_000e9).Add(time.Duration(seconds) * time.Second)
+	}
+	var seats Seats
+	for i, op := range []Op{Join, VideoOff, CameraOn} {
+		next, _, err := seats.Apply(Change{Op: op, Speaker: Host, By: Host})
+		if err != nil {
+			t.Fatal(err)
+		}
+		next.Date(&seats, at(10*i))
+		seats = next
+	}
+	log := seats.AirNews(0)
+	for name, c := range map[string]struct {
+		earliest clock.Time
+		unmutes  uint16
+		kept     bool
+	}{
+		"from a queue":           {earliest: at(16)},
+		"of unknown age":         {},
+		"surely new":             {earliest: at(24), kept: true},
+		"from a relay that knew": {unmutes: seats.VideoUnmutes[0], kept: true},
+	} {
+		e := Evidence{Sent: at(25), Video: true, Earliest: c.earliest, Capture: at(25), Latest: at(25), Unmutes: c.unmutes}
+		if kept := log.Keeps(&log.Revocations[0], e); kept != c.kept {
+			t.Errorf("a picture that is %s: kept is %v", name, kept)
+		}
+	}
+}

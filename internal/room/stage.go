@@ -33,7 +33,7 @@ type Staging struct {
 
 	// VideoMutedByOperator are those of VideoMuted whose mute only the operator can lift.
 	VideoMutedByOperator []Speaker `json:"video_muted_by_operator,omitempty"`
-	// VideoUnmutes counts, for each seat, the times that a mute of its video has ended. A relay marks
+	// VideoUnmutes counts, for each seat, the times that [Seats.WithholdsVideo] has ended. A relay marks
 	// video with the count that it knows. So what it took because it had missed a mute shows, whatever any clock says.
 	VideoUnmutes [MaxSeats]uint16 `json:"video_unmutes,omitzero" hidden:"true"`
 	// LiveAt is when the rehearsal ended, and VideoOnAt when each seat's video was last unmuted. Whoever writes the change sets them.
@@ -119,9 +119,6 @@ func (s *Seats) applyStaging(e *Event, c *Change) {
 		if staged.Backstage != seat.Backstage || s.Rehearsal != seat.Rehearsal {
 			seat.Since = s.Version
 		}
-		if seat.VideoMuted && !staged.VideoMuted {
-			s.VideoUnmutes[i]++
-		}
 		seat.Staged, seat.Rehearsal = staged, s.Rehearsal
 		s.VideoStopped[i] = s.VideoStopped[i] && !staged.VideoMuted
 	}
@@ -130,6 +127,21 @@ func (s *Seats) applyStaging(e *Event, c *Change) {
 	}
 	if s.Rehearsal {
 		s.Messages = nil // There is no frame for them.
+	}
+}
+
+// WithholdsVideo reports whether the relays drop a seat's video. They do under a MuteVideo,
+// and under a VideoOff through which the speaker may go on sending.
+func (s *Seats) WithholdsVideo(seat int) bool {
+	return s.Seat[seat].VideoMuted || s.Seat[seat].Video == NoVideo && !s.VideoStopped[seat]
+}
+
+// countVideoUnmutes brings VideoUnmutes up to date after one change.
+func (s *Seats) countVideoUnmutes(earlier *Seats) {
+	for i := range s.Seat {
+		if s.Seat[i].Speaker == earlier.Seat[i].Speaker && earlier.WithholdsVideo(i) && !s.WithholdsVideo(i) {
+			s.VideoUnmutes[i]++
+		}
 	}
 }
 

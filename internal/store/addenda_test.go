@@ -77,6 +77,15 @@ func sent(letter byte, since uint64, at float64) addendum.Run {
 	return addendum.Run{Run: trunk.Run{Speaker: guest, Stream: trunk.NewStream(since, 7), Records: p.Append(nil)}, Arrived: second(at)}
 }
 
+// afterCameraOn marks a run's video as that of a relay which has heard of the end of the guest's first pause.
+func afterCameraOn(run addendum.Run) addendum.Run {
+	var p trunk.Packet
+	p.Read(run.Records)
+	p.Unmutes = 1
+	run.Records = p.Append(nil)
+	return run
+}
+
 func (s *show) handIn(runs ...addendum.Run) error { return s.handInWith(room.AirLog{}, runs...) }
 
 // read returns what a relay that reads the ledger at a time can attest.
@@ -136,7 +145,7 @@ func TestOnlyWhatWasOnAirIsSavedHoweverLateItIsHandedIn(t *testing.T) {
 	unmuted := s.change(room.Unmute, room.Host, 50)
 	s.change(room.VideoOff, guest, 55)
 	log := []addendum.Run{
-		sent('A', joined, 2), sent('X', joined, 5), sent('b', joined, 5), sent('C', joined, 7),
+		sent('A', joined, 2), sent('X', joined, 5), sent('b', joined, 5), afterCameraOn(sent('C', joined, 7)), sent('X', joined, 8),
 		sent('x', joined, 9.9), sent('x', joined, 11), sent('x', joined, 51), // This relay has missed the mute.
 		sent('D', unmuted, 52), sent('X', unmuted, 56), sent('e', unmuted, 56),
 	}
@@ -227,7 +236,7 @@ func TestSpeechThatARelayCouldAttestOutlastsARecovery(t *testing.T) {
 	s.recoverWith(saved)
 	log := []addendum.Run{
 		sent('a', joined, 29), sent('B', joined, 35), sent('x', joined, 39), sent('x', joined, 41),
-		sent('X', unmuted, 43), sent('c', unmuted, 43), sent('D', unmuted, 45),
+		sent('X', unmuted, 43), sent('c', unmuted, 43), afterCameraOn(sent('D', unmuted, 45)),
 		sent('X', unmuted, 48), sent('e', unmuted, 49), sent('x', unmuted, 50),
 	}
 	s.must(s.handInWith(attested, log...))
@@ -350,7 +359,7 @@ func TestARelayDoesNotAttestVideoInAPauseThatIsForgotten(t *testing.T) {
 	annex.Seats.MakeRoom(second(20))
 	s.recoverWith(saved)
 	attested := annex.Seats.AirLogUntil(second(30), second(20))
-	s.must(s.handInWith(attested, sent('A', joined, 4), sent('X', joined, 11), sent('b', joined, 11), sent('C', joined, 21)))
+	s.must(s.handInWith(attested, sent('A', joined, 4), sent('X', joined, 11), sent('b', joined, 11), afterCameraOn(sent('C', joined, 21))))
 	s.wantSaved("AbC")
 }
 

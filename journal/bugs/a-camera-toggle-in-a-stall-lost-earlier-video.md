@@ -7,7 +7,7 @@
 **Cause.** That fix dropped all video that may be from before the pause's end, and so also that from before its start.
 
 **Fix.** An edge only ever moves media later, so video that is dated before the pause is from before it, and passes.
-The same test found two cases that are still open: a relay that misses `camera_on`, and a standing queue at `video_off`. Both come from the mixer's going by times that the edge has moved.
+The same test found two more cases: [a relay that misses `camera_on`](a-queued-encoders-paused-video-was-saved.md), and [a standing queue at `video_off`](an-encoders-backlog-was-lost-at-a-mute.md). Their fixes replace this rule, which trusted timestamps that may have stood still.
 
 **Cost.** None.
 

@@ -6,12 +6,26 @@
 
 **Cause.** The edge moves late media up to the present, and its sender reports say by how much. Relays read those for a mute. A pause was judged only by mixers and stores, by the moved times.
 
-**Fix.** For such a connection the relay drops video that may be from before the end of the speaker's last pause. It takes that time from the ledger, so it holds at a relay that missed the pause, or got the room later. A pause that the encoder's own arrival ended does not count, so that its first keyframe is shown.
+**First fix.** For such a connection the relay dropped video that may be from before the end of the speaker's last pause. It takes that time from the ledger, so it holds at a relay that missed the pause, or got the room later. A pause that the encoder's own arrival ended does not count, so that its first keyframe is shown.
 
 To judge every pause by a packet's slack was weighed. That would leave out the mix and the listeners, and cost every browser its first keyframe.
 
-**Cost.** After `camera_on`, as after `unmute_video`, an RTMP encoder's picture waits for its `encoding_ms`, its queue and its next keyframe. Pictures from before the pause that are still queued at its end are dropped too.
+A second independent test broke that. A relay that missed `camera_on` knew no end of the pause, and 3 s were saved. By reading, the same held for the moment before any relay hears of it.
+In virtual time, a WHIP encoder, a Go speaker with prompt audio and a client whose encoder takes 0.9 s were not gated at all. And timestamps that stand still across `video_off` date paused video before the pause.
 
-**Not covered.** What arrives before the relay has heard of `camera_on`, which is usually a few milliseconds.
+**Fix.** A pause had a weaker mechanism than `mute_video`, and now it has the same. `Seats.WithholdsVideo` is true under either, unless the `video_off` said `stopped`. Relays drop the video meanwhile, and treat the end as an unmute.
+The end counts in `VideoUnmutes`, with which a relay marks each packet. So mixers, stores and the other relay know what was taken by a relay that had not heard of it, with no clock. The first fix is deleted.
 
-**Test.** `TestAQueuedEncodersVideoFromUnderAPauseStaysOffAir`.
+| weighed | why not |
+|---|---|
+| Gate only open pauses at the relay | A relay can miss both changes. |
+| Judge pauses by a packet's slack | Copies and restarted logs have none, and it covers neither the mix nor listeners. |
+| Only for encoders | Any client's encoder may be slow, and says so in the same `encoding_ms`. |
+
+The other changes were read for the same gap. An unmute, `on_stage` and `go_live` open a new stream, and `unmute_video` has the count, so what a relay takes before it hears of one is never judged as new.
+
+**Cost.** After `camera_on`, a sender that did not say `stopped` waits for its `encoding_ms`, 200 ms and a keyframe, which the relay asks for. So does an encoder that takes over a seat whose video was left off in that way. Our pages say `stopped`.
+Other speakers no longer get video that is off. Video from before the pause that a stall delivers after it needs [proof of its age](speech-that-a-mute-overtook-was-lost.md), and at most 3.75 MiB of it are held. No format changes.
+
+**Test.** `go test ./internal/relay -run 'APause|HadStoppedPasses'`, and `TestVideoThatARelayTookBeforeItHeardOfCameraOnIsKeptOnlyOnProof` in internal/room.
+The model relays in the tests of mixers and stores now mark video with the count, as real ones do.

@@ -233,6 +233,9 @@ func (r *rig) send(seat int, kind media.Kind, at time.Duration) {
 			Bounds: capture.Bounds{Capture: origin.Add(at), Error: 40 * ms, Sender: capture.SenderTime((at - 11*second).Milliseconds()) | 1},
 			Seq:    1<<16 - 50 + g.packets[kind], Time: 1<<32 - 8000 + g.sent[kind]*ticks,
 		}
+		if video {
+			s.Unmutes = r.seats.VideoUnmutes[seat]
+		}
 		if g.link != nil {
 			g.link(&s, r.random)
 		}
