@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/problem"
@@ -242,20 +241,19 @@ func TestAnRTMPEncodersAACMayHaveAProgramConfig(t *testing.T) {
 //e2e:cores 3
 func TestAnRTMPEncoderOfOneFrameASecondIsInTheFeed(t *testing.T) {
 	t.Parallel()
-	bug, c := knownbug.Expect(t, "An RTMP encoder that sends in bursts is left out of the feed"), planCell(t)
+	c := planCell(t)
 	startNodes(c.nodes...)
 	awaitReady(c.nodes...)
 	id := openRealRoom(c, cheapRealRoom).ID
 	key := must(c.operator.StreamKey(t.Context(), id, api.StreamKeyRequest{}))
 	startBroadcaster(t, broadcastFilm(t), key.URL+"/"+key.Key, "-c:v", "libx264", "-tune", "zerolatency", "-vf", "fps=1", "-g", "2")
-	const seconds = 12
-	eventually(t, "the feed to go on", func() bool { saved, _ := c.segments(id); return saved >= seconds })
-	if _, levels := secondsOf(c, id, seconds-4, seconds); len(slices.DeleteFunc(levels, func(l float64) bool { return l < 0.18 })) < 24 {
-		bug.Errorf("4 s of the feed lack much of their 2 s of tone")
-		eventually(t, "the host to be told that it is late", func() bool {
-			r, _ := c.operator.Room(t.Context(), id)
-			return slices.ContainsFunc(r.Problems, func(p problem.Problem) bool { return p.Reason == problem.Late })
-		})
-		eventually(t, "its track to have what the feed lacks", func() bool { return len(c.trackFiles(id, room.Host)) > 0 })
-	}
+	next := 8
+	await(t, "4 s of the feed to have their 2 s of tone", func() (_ struct{}, err error) {
+		eventually(t, "the feed to go on", func() bool { saved, _ := c.segments(id); return saved >= next+4 })
+		_, levels := secondsOf(c, id, next, next+4)
+		if next++; len(slices.DeleteFunc(slices.Clone(levels), func(l float64) bool { return l < 0.18 })) < 28 {
+			err = fmt.Errorf("the tone is %.2f", levels)
+		}
+		return struct{}{}, err
+	})
 }

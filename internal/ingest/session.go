@@ -7,9 +7,11 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/connlimit"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media/real"
@@ -22,6 +24,13 @@ import (
 
 // queuedSamples bounds those that await the speaker's next turn. When it is full, the encoder's connection is not read.
 const queuedSamples = 32
+
+const (
+	// Behind a pacer that holds samples for maxPingedHold, a ping is too slow to rule out a queue.
+	maxPingedHold = 400 * time.Millisecond
+	// lastSampleTime is for how long the speaker outlives the stream's last sample, to send it.
+	lastSampleTime = 100 * time.Millisecond
+)
 
 // Each of these is told to the encoder, so none names a node or an address.
 var (
@@ -47,7 +56,9 @@ type session struct {
 	// connected ends when the connection is to be closed, and seated as soon as the seat is no longer this session's.
 	connected, seated context.Context
 	hangUp, unseat    context.CancelCauseFunc
-	packets           chan rtmp.Packet // It is nil until the encoder is admitted.
+	packets           chan rtmp.Packet // It is nil until the encoder is admitted, and closed after its last packet.
+	readErr           error            // why it was closed
+	held              atomic.Int64     // the pacer's limit
 }
 
 func newSession(ctx context.Context, server *Server, conn *rtmp.Conn, key token.StreamKey) *session {
@@ -71,6 +82,7 @@ func (s *session) run() {
 	if setting, ok := errors.AsType[*badSetting](err); ok {
 		s.server.complain(s, setting)
 	}
+	s.hangUp(err)
 	if errors.Is(err, rtmp.ErrUnpublished) { // One whose connection broke keeps its seat, as any speaker does for a while.
 		ctx, cancel := context.WithTimeout(context.Background(), rtmp.Timeout)
 		defer cancel()
@@ -78,7 +90,6 @@ func (s *session) run() {
 		_ = s.change(ctx, room.Leave, "") // It is refused if a later client has the seat. If it fails, the seat times out.
 		return
 	}
-	s.hangUp(err)
 	s.conn.Refuse(err.Error())
 }
 
@@ -198,12 +209,13 @@ func (s *session) read(encoder *speaker.Encoder) {
 	defer connlimit.Contain(func() { s.hangUp(errFault) })
 	for {
 		// An encoder that closes its socket with a ping unread resets the connection, so it gets none without need.
-		if encoder.WantsRoundTrip() {
+		if encoder.WantsRoundTrip() && time.Duration(s.held.Load()) < maxPingedHold {
 			s.conn.Ping()
 		}
 		p, err := s.conn.Read()
 		if err != nil {
-			s.hangUp(settingBehind(err))
+			s.readErr = settingBehind(err)
+			close(s.packets)
 			return
 		}
 		select {
@@ -214,25 +226,43 @@ func (s *session) read(encoder *speaker.Encoder) {
 	}
 }
 
+// forward passes the packets on to the speaker. At the stream's end it first plays out those that it has.
 func (s *session) forward(c *converter, samples chan<- speaker.Sample, warnings <-chan string) error {
-	for {
+	send := func(sample speaker.Sample) {
+		select {
+		case samples <- sample:
+		case <-s.seated.Done():
+		}
+	}
+	var pace pacer
+	for packets := s.packets; ; pace.release(time.Now(), send) {
+		var due <-chan time.Time
+		if next, waiting := pace.next(); waiting {
+			due = time.After(time.Until(next.due))
+		} else if packets == nil {
+			clock.Sleep(s.seated, lastSampleTime)
+			return s.readErr
+		}
 		select {
 		case <-s.seated.Done():
 			return context.Cause(s.seated)
+		case <-due:
 		case warning := <-warnings:
 			_ = s.conn.Warn(warning) // If the connection has gone, its reader says so.
-		case p := <-s.packets:
+		case p, open := <-packets:
+			if !open {
+				packets = nil
+				continue
+			}
 			converted, err := c.convert(time.Now(), p)
 			if err != nil {
 				return err
 			}
 			for _, sample := range converted {
 				sample.RoundTrip = p.RoundTrip
-				select {
-				case samples <- sample:
-				case <-s.seated.Done():
-				}
+				pace.add(time.Now(), sample)
 			}
+			s.held.Store(int64(pace.limit))
 		}
 	}
 }
@@ -247,7 +277,10 @@ func (s *session) discard() error {
 	}()
 	for {
 		select {
-		case <-s.packets:
+		case _, open := <-s.packets:
+			if !open {
+				return s.readErr
+			}
 		case <-s.connected.Done():
 			return context.Cause(s.connected)
 		}
