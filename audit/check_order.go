@@ -71,10 +71,13 @@ func (s seating) apply(c change) (next seating, e event, codes string) {
 	who, by := uint64(1)<<c.Speaker, uint64(1)<<c.By
 	seat := slices.IndexFunc(s.seats[:], func(seat seatState) bool { return seat.Speaker == c.Speaker && c.Speaker != 0 })
 	device := strings.Contains(c.Op, "_")
+	kicked := c.By != 0 && c.By != host && c.By != operator && (s.invited|s.asking)&by == 0
 	switch {
-	case s.ended:
+	case s.ended && kicked && s.old:
+		return s, e, "ended not_invited"
+	case s.ended && (!kicked || isRead(c.Op)):
 		return s, e, "ended"
-	case c.By != 0 && c.By != host && c.By != operator && (s.invited|s.asking)&by == 0:
+	case kicked:
 		return s, e, "not_invited"
 	case device && c.By != c.Speaker:
 		return s, e, "forbidden"

@@ -52,7 +52,7 @@ func (s cast) forbids(c change) (codes string) {
 	is := func(ops string) bool { return slices.Contains(strings.Fields(ops), c.Op) }
 	plain := !s.inCrew(c.Speaker) && !s.inCrew(c.Speaker^1)
 	switch {
-	case s.ended:
+	case s.ended && (c.By == operator || s.known.has(c.By) || isRead(c.Op)):
 		return "ended"
 	case c.By == operator || c.By == s.host:
 	case s.bannedUsers.has(c.By/2) && isRead(c.Op):

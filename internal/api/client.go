@@ -249,6 +249,7 @@ func hedge[T any](ctx context.Context, c *Client, req request, k race[T]) (T, er
 	c = c.toward(req.room())
 	req.header = http.Header{KeyHeader: {cryptorand.Text()}}
 	var tries outcome
+	_, tries.keyless = req.body.(file)
 	k.try = func(ctx context.Context, node int32) (answer T, err error) {
 		if req.method == http.MethodGet || k.once {
 			return ask[T](ctx, c, node, req)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,7 +15,9 @@ const outcomePatience = 3 * time.Second
 
 // An outcome is what is known of all the tries of one change.
 type outcome struct {
-	open atomic.Int32 // the tries that may have taken effect
+	// keyless says that the change has no record under its key. A refusal for its caller or its room then says nothing of other tries.
+	keyless bool
+	open    atomic.Int32 // the tries that may have taken effect
 
 	mu      sync.Mutex
 	ends    []chan struct{}
@@ -22,8 +25,9 @@ type outcome struct {
 }
 
 // ofOneTry reports whether a refusal can come before the key is looked up, so that it says nothing of other tries.
-func ofOneTry(err error) bool {
-	return CodeOf(err) == Unauthorized || CodeOf(err) == RateLimited
+func (o *outcome) ofOneTry(err error) bool {
+	code := CodeOf(err)
+	return code == Unauthorized || code == RateLimited || o.keyless && slices.Contains([]Code{Forbidden, Banned, NotInvited, Ended}, code)
 }
 
 // try makes one try. Once the token is refused no more are made, and the refusal waits for those under way.
@@ -41,10 +45,10 @@ func (o *outcome) try(ctx context.Context, ask func() error) error {
 		return ctx.Err()
 	}
 	err := ask()
-	if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "dial" || ofOneTry(err) {
+	if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "dial" || o.ofOneTry(err) {
 		o.open.Add(-1)
 	}
-	if close(ended); ofOneTry(err) && !passing(err) {
+	if close(ended); o.ofOneTry(err) && !passing(err) {
 		o.awaitOthers(ctx)
 	}
 	return err
@@ -66,7 +70,7 @@ func (o *outcome) awaitOthers(ctx context.Context) {
 
 // qualify returns the last try's error, or Unavailable if that would wrongly say that nothing was changed.
 func (o *outcome) qualify(err error) error {
-	if ofOneTry(err) && o.open.Load() > 0 {
+	if o.ofOneTry(err) && o.open.Load() > 0 {
 		return Refusal(Unavailable, "an earlier try may have taken effect, and the last was refused: %v", err)
 	}
 	return err

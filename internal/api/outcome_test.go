@@ -43,6 +43,22 @@ func TestNoRefusalSaysThatNothingChangedWhileAnEarlierTryMayHave(t *testing.T) {
 	}
 }
 
+func TestAnUploadThatMayHaveTakenEffectIsNotCalledForbidden(t *testing.T) {
+	for first, want := range map[Code]Code{Unavailable: Unavailable, Forbidden: Forbidden} {
+		synctest.Test(t, func(t *testing.T) {
+			_, client := play(func(r *http.Request) (int, io.Reader) {
+				if r.Host == "a" {
+					return refusing(first)
+				}
+				return refusing(Forbidden)
+			})
+			if _, err := client.UploadImage(t.Context(), "r", []byte("an image")); CodeOf(err) != want {
+				t.Errorf("after %s: got %s (%v), want %s", first, CodeOf(err), err, want)
+			}
+		})
+	}
+}
+
 func TestATryThatWasNeverSentChangedNothing(t *testing.T) {
 	var tries outcome
 	for _, err := range []error{&net.OpError{Op: "dial", Err: io.ErrClosedPipe}, &Error{Code: Unauthorized}} {

@@ -29,6 +29,13 @@ const (
 // MaxSignal bounds the size of one signal. The largest is the state of a full room in which all text is as long as it may be, and escaped.
 const MaxSignal = 512 << 10
 
+// BookmarkComment begins a line that says where the next seats or events are in the ledger's history.
+// A client that resumes after those sends the rest of that line in BookmarkHeader.
+const (
+	BookmarkComment = ":bookmark "
+	BookmarkHeader  = "Last-Bookmark"
+)
+
 // BusyPing begins the ping of a node that is short of CPU. The number that
 // follows is how many times PingInterval its next ping may take.
 const BusyPing = ":busy "
@@ -95,8 +102,8 @@ func AppendSignal(b []byte, s Signal) []byte {
 
 // Follow calls hear with a room's signals, one at a time: first the Seats, then
 // every Event once and in order, whichever control nodes fail meanwhile. Seats
-// comes again only after a gap of more than room.Remembered changes. The
-// client adopts any Token that comes.
+// comes again only after a gap of more than room.Remembered changes, or a rollback
+// of the ledger that undid an Event. The client adopts any Token that comes.
 //
 // It returns nil after the event that ends the room or kicks the token's holder.
 // Otherwise it returns ctx's error, or a refusal that no other node would undo.
@@ -131,14 +138,15 @@ func (c *Client) follow(ctx context.Context, id room.ID, query string, hear func
 
 // A follower is what one stream hands on to the next.
 type follower struct {
-	client *Client
-	room   room.ID
-	query  string
-	hear   func(Signal)
-	resume http.Header // nil until the seats are known
-	relays uint64      // the version last heard, since another node may be behind
-	sites  uint64      // likewise
-	late   []room.Speaker
+	client   *Client
+	room     room.ID
+	query    string
+	hear     func(Signal)
+	resume   http.Header // nil until the seats are known
+	relays   uint64      // the version last heard, since another node may be behind
+	sites    uint64      // likewise
+	late     []room.Speaker
+	bookmark string // of the next seats or event
 }
 
 // listen follows one stream to its end, and reports whether it ever spoke. After a failure, the client turns to the next node.
@@ -183,6 +191,8 @@ func (f *follower) listen(parent context.Context) (heard bool, err error) {
 			}
 		case string(line) == Farewell:
 			return true, nil
+		case bytes.HasPrefix(line, []byte(BookmarkComment)):
+			f.bookmark = string(line[len(BookmarkComment):])
 		case bytes.HasPrefix(line, []byte(BusyPing)):
 			intervals, _ := strconv.ParseUint(string(line[len(BusyPing):]), 10, 4)
 			limit += time.Duration(max(intervals, 1)-1) * PingInterval
@@ -228,4 +238,7 @@ func (f *follower) receive(data []byte) error {
 
 func (f *follower) resumeAfter(version uint64) {
 	f.resume = http.Header{"Last-Event-Id": {strconv.FormatUint(version, 10)}}
+	if f.bookmark != "" {
+		f.resume.Set(BookmarkHeader, f.bookmark)
+	}
 }

@@ -43,6 +43,8 @@ type Request struct {
 	Change room.Change
 	Key    string
 	Caller Caller
+	// Maker is that of the caller's token. See [token.Holder].
+	Maker room.Speaker
 	// OwnSeat says that the change names no speaker, and so is about its caller.
 	OwnSeat bool
 	// Session is the WHIP session or the client that the change is made for, if it names one. See [update.trackSession].
@@ -297,6 +299,9 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 	if refusal := missing(u.File); refusal != nil {
 		return room.Event{}, refusal
 	}
+	if makerIsDeposed(&u.Seats, r.Maker) && !u.takesOwnSeatOff(&c, r.Maker) {
+		return room.Event{}, makerExpired()
+	}
 	decision, err := u.apply(c, r.Session)
 	next, event, refusal := decision.Seats, decision.Event, refusalOf(u.ID, err)
 	if u.Seats.Ended || c.By != room.Nobody && !u.Seats.Knows(c.By) {
@@ -361,7 +366,7 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 
 // apply returns the outcome of c.
 func (u *update) apply(c room.Change, session uint64) (room.Decision, error) {
-	if err := cmp.Or(u.checkSession(c, session), u.checkFormerGuest(&c)); err != nil {
+	if err := cmp.Or(u.checkFormerGuest(&c), u.checkSession(c, session)); err != nil {
 		return room.Decision{Seats: u.Seats}, err
 	}
 	return u.Seats.Decide(c, u.Details)

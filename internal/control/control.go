@@ -146,6 +146,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	hearing := newHearing()
 	n.Unready = func() error { return cmp.Or(s.cells.Standing(), *hearing.Load()) }
 	s.ledgerLost, s.queue.awaitWitnesses, s.queue.awaitWitnessesOfWrites = n.Ledger.Lost, n.AwaitWitnesses, n.AwaitWitnessesOfWrites
+	s.signals.timeline = func() string { return n.Ledger.Superblock().HighWaterMark.Timeline() }
 	s.farPeers = n.Mesh.Multiplexed
 	s.sendSeats, s.queue.notify = n.SendSeats, s.notify
 	s.memberStates, s.onS3, s.wall = n.MemberStates, n.S3 != "", n.Wall

@@ -133,7 +133,7 @@ func (s *server) proxy(ctx huma.Context, to ledger.Cell) *api.Error {
 		return refusal
 	}
 	header := http.Header{clientHeader: {"[" + clientAddress(r, s.config.TrustedProxies).String() + "]:0"}, api.KeyHeader: {rand.Text()}}
-	for _, name := range []string{"Authorization", "If-Match", "Last-Event-Id", api.KeyHeader} {
+	for _, name := range []string{"Authorization", "If-Match", "Last-Event-Id", api.BookmarkHeader, api.KeyHeader} {
 		if value := r.Header.Get(name); value != "" {
 			header.Set(name, value)
 		}

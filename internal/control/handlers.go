@@ -140,7 +140,7 @@ func (s *server) change(ctx context.Context, id room.ID, k Keyed, c room.Change)
 // submit has the batcher decide r, under the keys and the budget of the request's holder.
 func (s *server) submit(ctx context.Context, r *Request) (room.Event, *api.Error) {
 	id := r.Room
-	r.Caller = holder(ctx).caller()
+	r.Caller, r.Maker = holder(ctx).caller(), holder(ctx).Maker
 	r.Change.Operator, r.Change.Actor = r.Caller.Role == token.Operator, holder(ctx).User
 	if refusal := s.checkUpgraded(ctx, r); refusal != nil {
 		return room.Event{}, refusal
@@ -230,9 +230,10 @@ func (s *server) nameGuest(ctx context.Context, id room.ID, k Keyed, c room.Chan
 
 func (s *server) follow(ctx context.Context, in *struct {
 	InRoom
-	After   int64  `header:"Last-Event-ID" default:"-1" minimum:"-1" doc:"Resume after this version of the seats."`
-	Token   string `query:"access_token" doc:"The token, for a client that can set no header."`
-	Viewers bool   `query:"viewers" doc:"Also send the count of the room's viewers."`
+	After    int64           `header:"Last-Event-ID" default:"-1" minimum:"-1" doc:"Resume after this version of the seats."`
+	Bookmark ledger.Bookmark `header:"Last-Bookmark" maxLength:"64" doc:"From the last comment ':bookmark' before that version. If a rollback has undone it, the seats come afresh."`
+	Token    string          `query:"access_token" doc:"The token, for a client that can set no header."`
+	Viewers  bool            `query:"viewers" doc:"Also send the count of the room's viewers."`
 },
 ) (*huma.StreamResponse, error) {
 	if s.signals.cutOff.Load() {
@@ -240,6 +241,11 @@ func (s *server) follow(ctx context.Context, in *struct {
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout) // Only for the opening.
 	defer cancel()
+	if undone, err := in.Bookmark.Undone(ctx, s.ledger, s.signals.timeline()); err != nil {
+		return nil, reply(refusalOf(in.Room, err))
+	} else if undone {
+		in.After = -1
+	}
 	r, refusal := s.lookUp(ctx, in.Room, func(r *ledger.Room) bool { return int64(r.Seats.Version) >= in.After })
 	if refusal != nil && in.After >= 0 && r.Seats.Owes(holder(ctx).in(&r.Seats), uint64(in.After)) {
 		refusal = refusalOf(in.Room, s.mirror.WaitFor(ctx, r.SeatsRev))

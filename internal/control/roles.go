@@ -15,7 +15,7 @@ import (
 // A token says which speaker its holder is. Whether that speaker is the host, or a moderator, is for the room to say.
 // So every speaker's token passes the guard of a route that is meant for those, and the role is checked in the room's own cell.
 
-const orderedKey = "ordered"
+const orderedKey, withdrawsKey = "ordered", "withdraws"
 
 // ordered marks an operation that does nothing but submit a change. The batcher checks the caller's role at the change's place in
 // the order, and records a refusal. So every copy of the request gets the same answer, whatever becomes of the role.
@@ -24,11 +24,20 @@ func ordered(op huma.Operation) huma.Operation {
 	return op
 }
 
+// withdrawing marks an operation by which a speaker can go off the air. It leaves the check of the token's maker to the batcher.
+func withdrawing(op huma.Operation) huma.Operation {
+	op.Metadata = map[string]any{withdrawsKey: true}
+	return op
+}
+
 // requireRank is the middleware that checks the rank for any other operation.
 // A guest's is left to the handler, since one who has just been kicked must still be told of that.
 func (s *server) requireRank(least room.Rank) func(huma.Context, func(huma.Context)) {
 	return func(ctx huma.Context, next func(huma.Context)) {
-		refusal := s.checkMaker(ctx.Context())
+		var refusal *api.Error
+		if ctx.Operation().Metadata[withdrawsKey] == nil {
+			refusal = s.checkMaker(ctx.Context())
+		}
 		if refusal == nil && least > room.RankGuest && ctx.Operation().Metadata[orderedKey] == nil {
 			refusal = s.checkRank(ctx.Context(), least)
 		}
@@ -64,9 +73,20 @@ func (s *server) checkMaker(ctx context.Context) *api.Error {
 	}
 	seats, refusal := s.readRoles(ctx)
 	if refusal == nil && makerIsDeposed(seats, maker) {
-		return refuse(api.Unauthorized, "the token has expired with the role of the host who made it; ask for a new one")
+		return makerExpired()
 	}
 	return refusal
+}
+
+func makerExpired() *api.Error {
+	return refuse(api.Unauthorized, "the token has expired with the role of the host who made it; ask for a new one")
+}
+
+// takesOwnSeatOff reports whether c only takes its caller off the air, in a seat that was taken with a token of that maker.
+// A hand-over leaves such a seat's media flowing, so the token must still be able to stop that.
+func (u *update) takesOwnSeatOff(c *room.Change, maker room.Speaker) bool {
+	seat, stops := u.Seats.Find(c.By), slices.Contains([]room.Op{room.Mute, room.Leave, room.MicOff, room.VideoOff}, c.Op)
+	return stops && c.Speaker == c.By && seat >= 0 && u.Tally.Sessions[seat].Maker == maker
 }
 
 func makerIsDeposed(seats *room.Seats, maker room.Speaker) bool {
@@ -93,12 +113,16 @@ func (s *server) readRoles(ctx context.Context) (*room.Seats, *api.Error) {
 	return &file.Seats, nil
 }
 
-// checkFormerGuest refuses a kicked guest on one of the host's routes as any guest is refused there.
+// checkFormerGuest refuses a kicked guest, on one of the host's routes as any guest is refused there.
+// No record is kept of that, so it must not depend on anything that can change, such as whether the room has ended.
 func (u *update) checkFormerGuest(c *room.Change) error {
-	if kicked := !u.Seats.Ended && u.Seats.RankOf(c.By) == 0; kicked && slices.Contains(opsWithRoutes, c.Op) {
+	switch {
+	case u.Seats.RankOf(c.By) > 0 || u.Seats.EndedWith(c.By):
+		return nil
+	case slices.Contains(opsWithRoutes, c.Op):
 		return room.ErrForbidden
 	}
-	return nil
+	return room.ErrNotInvited
 }
 
 // opsWithRoutes are the changes that have a route of their own. They decide only which code a refusal has.

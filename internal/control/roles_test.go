@@ -63,7 +63,7 @@ func TestAFormerHostHasNoPowerThroughTheirOwnInvitation(t *testing.T) {
 	}
 }
 
-func TestAKickedGuestsKeyHasOneAnswerThroughABan(t *testing.T) {
+func TestAKickedGuestsKeyHasOneAnswerThroughABanAndTheEnd(t *testing.T) {
 	p := newFront(t, Config{}).panel()
 	join := func() string {
 		res, body := p.raw("POST "+p.path("/changes"), p.tokens[ben], "one key", `{"op":"join"}`)
@@ -78,6 +78,30 @@ func TestAKickedGuestsKeyHasOneAnswerThroughABan(t *testing.T) {
 	if second := join(); second != first {
 		t.Errorf("it got %s, and then %s", first, second)
 	}
+	must(p.operator.EndRoom(t.Context(), p.id))
+	if third := join(); third != first {
+		t.Errorf("it got %s, and after the end %s", first, third)
+	}
+	refused(t, api.Ended)(p.do(mo, room.Join, mo))
+}
+
+func TestAFormerHostsTokenOnlyTakesTheSeatThatItTookOffTheAir(t *testing.T) {
+	p, ctx := newFront(t, Config{Admission: "off"}).panel(), t.Context()
+	renewed, other := p.invite(api.InvitationRequest{}), p.invite(api.InvitationRequest{})
+	must(p.do(other, room.Join, other))
+	for _, who := range []room.Speaker{renewed, other} {
+		p.tokens[who] = must(p.as(ada).Token(ctx, p.id, who)).Token
+	}
+	must(p.do(renewed, room.Join, renewed))
+	refused(t, api.Seated)(p.do(other, room.Join, other))
+	must(p.do(ada, room.HandOver, renewed))
+	for _, op := range []room.Op{room.MicOff, room.VideoOff, room.Mute, room.Leave} {
+		refused(t, api.Unauthorized)(p.do(other, op, other))
+		refused(t, api.Unauthorized)(p.do(renewed, op, ben))
+		refused(t, api.Unauthorized)(p.do(renewed, room.Unmute, renewed))
+		must(p.do(renewed, op, renewed))
+	}
+	refused(t, api.Unauthorized)(p.do(renewed, room.Join, renewed))
 }
 
 func TestAHostCannotMakeTheStreamKeyOfAnotherUsersSpeaker(t *testing.T) {

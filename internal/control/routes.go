@@ -56,7 +56,7 @@ func (s *server) routes() http.Handler {
 	huma.Register(a, created(ordered(withMetadata(s.route("POST /v1/rooms/{room}/invitations", room.Invite, "Invite a guest")))), s.invite)
 	huma.Register(a, created(s.route("POST /v1/rooms/{room}/asks", room.Ask, "Ask for a seat")), s.ask)
 	huma.Register(a, created(withMetadata(s.route("POST /v1/rooms/{room}/tokens", room.SpeakFor, "Renew a token"))), s.renew)
-	huma.Register(a, s.route("POST /v1/rooms/{room}/changes", room.Attend, "Change a seat"), s.changeSeat)
+	huma.Register(a, withdrawing(s.route("POST /v1/rooms/{room}/changes", room.Attend, "Change a seat")), s.changeSeat)
 	huma.Register(a, ordered(s.route("PATCH /v1/rooms/{room}/layout", room.SetLayout, "Change the layout")), s.setLayout)
 	huma.Register(a, created(s.uploaded(s.route("POST /v1/rooms/{room}/images", room.SetLayout, "Upload an image"))), s.uploadImage)
 	huma.Register(a, withMessage(ordered(s.route("POST /v1/rooms/{room}/messages", room.SendMessage, "Send a timed message"))), s.sendMessage)
@@ -64,7 +64,7 @@ func (s *server) routes() http.Handler {
 	huma.Register(a, created(withSDP(s.route("POST /v1/rooms/{room}/whip", room.Attend, "Take a seat by WHIP"))), s.whip)
 	huma.Register(a, withSDP(s.route("PATCH /v1/rooms/{room}/whip", room.Attend, "Trickle ICE candidates by WHIP")), s.trickle)
 	huma.Register(a, s.route("GET /v1/rooms/{room}/whip", room.Attend, "Check a WHIP endpoint"), s.checkWHIP)
-	huma.Register(a, s.route("DELETE /v1/rooms/{room}/whip", room.Attend, "End a WHIP session"), s.endWHIP)
+	huma.Register(a, withdrawing(s.route("DELETE /v1/rooms/{room}/whip", room.Attend, "End a WHIP session")), s.endWHIP)
 	huma.Register(a, streamed(a, s.route("GET /v1/rooms/{room}/signals", room.Attend, "Follow a room")), s.follow)
 	s.registerRTMP(a)
 	huma.Register(a, s.route("GET /v1/nodes", room.Operate, "List the nodes"), s.listNodes)
@@ -155,7 +155,7 @@ func welcome(next http.Handler) http.Handler {
 		if r.Method == http.MethodOptions {
 			w.Header().Set("Access-Control-Allow-Methods", "GET, POST, PUT, PATCH, DELETE")
 			w.Header().Set("Access-Control-Allow-Headers",
-				"Authorization, Content-Type, If-Match, Last-Event-ID, "+api.KeyHeader+", "+api.TimeoutHeader)
+				"Authorization, Content-Type, If-Match, Last-Event-ID, "+api.BookmarkHeader+", "+api.KeyHeader+", "+api.TimeoutHeader)
 			if strings.HasSuffix(r.URL.Path, "/whip") {
 				w.Header().Set("Accept-Post", sdpType)
 			}

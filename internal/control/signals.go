@@ -46,10 +46,11 @@ const busyIntervals = 3
 // woken it sends the difference between that and the mirror. So a slow client
 // costs no memory and holds up only its own goroutine.
 type signals struct {
-	mirror  *ledger.Mirror
-	clock   *clock.Clock
-	metrics *metrics
-	closed  chan struct{}
+	mirror   *ledger.Mirror
+	clock    *clock.Clock
+	metrics  *metrics
+	closed   chan struct{}
+	timeline func() string // of the ledger
 	// A node that is cut off from the ledger stops its pings, and one that is behind closes its
 	// streams. Either way its speakers go to a node that can tell them of a kick.
 	cutOff, behind atomic.Bool
@@ -66,7 +67,7 @@ type signals struct {
 func newSignals(mirror *ledger.Mirror, clock *clock.Clock, m *metrics) *signals {
 	s := &signals{
 		mirror: mirror, clock: clock, metrics: m, closed: make(chan struct{}),
-		streams: map[room.ID][]*stream{},
+		streams: map[room.ID][]*stream{}, timeline: func() string { return "" },
 	}
 	s.updateSites()
 	return s
@@ -188,7 +189,10 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 			}
 			st.lease.renewable = !st.operator && r.Seats.Find(st.who) >= 0
 			st.sites.cell = *s.sites.Load()
-			text, last = st.news(s.clock.Now(), &r, s.presenceIn(&r))
+			told := st.seats
+			if text, last = st.news(s.clock.Now(), &r, s.presenceIn(&r)); st.seats != told {
+				text = s.withBookmark(text, r.SeatsRev)
+			}
 			if !last {
 				text = st.viewers.append(text, s.census.Totals()[st.room])
 			}
@@ -222,6 +226,16 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 		slot.Progress(trust)
 		ping.Reset(interval - time.Duration(s.clock.Now())%pingGrid)
 	}
+}
+
+// withBookmark puts the bookmark of a revision before the signals that tell of it. Signals do not wait for the stores to witness
+// a change, since a kick must be heard while those are down. So a rollback may undo one, and give its version to another.
+func (s *signals) withBookmark(text []byte, rev int64) []byte {
+	timeline := s.timeline()
+	if timeline == "" {
+		return text
+	}
+	return fmt.Appendf(nil, "%s%s\n\n%s", api.BookmarkComment, ledger.BookmarkAt(timeline, rev), text)
 }
 
 // pingsAsBusy reports whether a stream should send busyPing, given whether its last ping was that and how late this one is.

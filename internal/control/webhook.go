@@ -206,6 +206,7 @@ func (w *webhook) start(ctx context.Context, first bool) error {
 		if err = cmp.Or(err, headsErr); err != nil {
 			return err
 		}
+		var deliveries []func() delivery
 		for i, id := range ids {
 			r, live := w.mirror.Room(id)
 			eventsTold := told[i].Rev != 0 && told[i].Version >= r.Seats.Version
@@ -227,13 +228,25 @@ func (w *webhook) start(ctx context.Context, first bool) error {
 			}
 			w.inFlight[id] = true
 			if eventsTold {
-				go func() { handBack(ctx, w.done, w.deliverRecorded(ctx, r, told[i].Told, heads[id])) }()
+				deliveries = append(deliveries, func() delivery { return w.deliverRecorded(ctx, r, told[i].Told, heads[id]) })
 			} else {
-				go func() { handBack(ctx, w.done, w.deliverEvents(ctx, r, told[i].Told)) }()
+				deliveries = append(deliveries, func() delivery { return w.deliverEvents(ctx, r, told[i].Told) })
 			}
 		}
+		go w.onceWitnessed(ctx, deliveries)
 	}
 	return nil
+}
+
+// onceWitnessed starts some deliveries when no rollback of the ledger can undo what they tell.
+// Another event could otherwise get the same id, and the receiver would skip it.
+func (w *webhook) onceWitnessed(ctx context.Context, deliveries []func() delivery) {
+	if len(deliveries) == 0 || w.queue.awaitWitnesses(ctx) != nil {
+		return
+	}
+	for _, deliver := range deliveries {
+		go func() { handBack(ctx, w.done, deliver()) }()
+	}
 }
 
 // handBack gives an outcome to the loop that reads done, unless ctx has ended that.
@@ -351,6 +364,9 @@ func (w *webhook) deliverEvents(ctx context.Context, r ledger.Room, told ledger.
 		}
 	}
 	for _, e := range events {
+		if e.Version > r.Seats.Version { // The outbox was read after the stores had witnessed r.
+			break
+		}
 		messages = append(messages, w.message(r, "", e.Version, api.Delivery{Events: []room.Event{e}}))
 	}
 	return w.deliver(ctx, r.ID, told, messages)

@@ -58,7 +58,11 @@ func (u *update) trackSession(c room.Change, r *Request, a ledger.Answer) {
 	if seat < 0 {
 		return
 	}
-	switch s := &u.Tally.Sessions[seat]; {
+	s, maker := &u.Tally.Sessions[seat], r.Maker
+	if a.Code != "" && maker != s.Maker {
+		maker = room.Nobody
+	}
+	switch {
 	case c.Op == offerRefused:
 		s.Refused = s.Refused || s.Latest == r.Session
 	case c.Op == offerTaken && !s.Taken && (r.Session == s.Latest || r.Session == s.Earlier):
@@ -71,12 +75,12 @@ func (u *update) trackSession(c room.Change, r *Request, a ledger.Answer) {
 		*s = ledger.Sessions{Latest: s.Earlier, Taken: true} // That one may never have connected either.
 	case c.Op != room.Join:
 	case a.Code == "":
-		*s, u.Seats.Takeovers[seat].Left = ledger.Sessions{Latest: r.Session}, room.Devices{}
+		*s, u.Seats.Takeovers[seat].Left = ledger.Sessions{Latest: r.Session, Maker: maker}, room.Devices{}
 	case a.Code != string(api.Seated) || c.By != c.Speaker:
 	case s.Refused:
-		*s = ledger.Sessions{Latest: r.Session, Earlier: s.Earlier}
+		*s = ledger.Sessions{Latest: r.Session, Earlier: s.Earlier, Maker: maker}
 	default:
-		*s = ledger.Sessions{Latest: r.Session, Earlier: s.Latest}
+		*s = ledger.Sessions{Latest: r.Session, Earlier: s.Latest, Maker: maker}
 	}
 }
 

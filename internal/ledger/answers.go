@@ -165,6 +165,8 @@ type Sessions struct {
 	Refused bool `json:"refused,omitempty"`
 	// Taken says that the seat's [room.Takeover] is the latest's.
 	Taken bool `json:"taken,omitempty"`
+	// Maker is the host who made the token of every client that has had the seat, if one did.
+	Maker room.Speaker `json:"maker,omitempty"`
 }
 
 // A Generation is the one that a side is filling.

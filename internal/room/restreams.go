@@ -33,14 +33,14 @@ func (s *Seats) changeRestreams(c *RestreamChange, byOperator bool) error {
 		return ErrRestreams
 	case c.Remove == 0:
 		s.Restreams = append(slices.Clip(s.Restreams), s.Version)
-		if !byOperator {
-			s.HostsRestreams = append(slices.Clip(s.HostsRestreams), s.Version)
+		if byOperator {
+			s.OperatorsRestreams = append(slices.Clip(s.OperatorsRestreams), s.Version)
 		}
 	case !slices.Contains(s.Restreams, c.Remove):
 		return ErrNoRestream
 	default:
 		s.Restreams = without(s.Restreams, slices.Index(s.Restreams, c.Remove))
-		s.HostsRestreams = withoutAny(s.HostsRestreams, func(id uint64) bool { return id == c.Remove })
+		s.OperatorsRestreams = withoutAny(s.OperatorsRestreams, func(id uint64) bool { return id == c.Remove })
 	}
 	return nil
 }
@@ -48,7 +48,11 @@ func (s *Seats) changeRestreams(c *RestreamChange, byOperator bool) error {
 // removalsOfHostsRestreams returns the changes that must precede a hand-over. A former host could
 // otherwise go on getting the feed, even of a private room that has banned them.
 func (s *Seats) removalsOfHostsRestreams(handOver Change) (steps []Change) {
-	for _, id := range s.HostsRestreams {
+	for _, id := range s.Restreams {
+		since, _ := s.EventsAfter(id - 1) // Of one that 0.6.0 has stored, only its event says who added it.
+		if slices.Contains(s.OperatorsRestreams, id) || len(since) > 0 && since[0].Operator {
+			continue
+		}
 		steps = append(steps,
 			Change{Op: Restream, By: handOver.By, Operator: handOver.Operator, Actor: handOver.Actor, Restream: &RestreamChange{Remove: id}})
 	}

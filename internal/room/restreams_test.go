@@ -4,8 +4,6 @@ import (
 	"errors"
 	"slices"
 	"testing"
-
-	"kiteline.dev/kiteline/internal/knownbug"
 )
 
 func TestRestreamsAreListedByTheVersionsThatAddedThem(t *testing.T) {
@@ -47,16 +45,21 @@ func TestRestreamsAreListedByTheVersionsThatAddedThem(t *testing.T) {
 }
 
 func TestARestreamFromAnOlderBuildEndsWithAHandOver(t *testing.T) {
-	bug := knownbug.Expect(t, "A host's restream from before an upgrade outlasts a hand-over")
-	var seats Seats
-	for _, c := range []Change{{Op: Restream, By: Host, Restream: &RestreamChange{}}, {Op: Invite, By: Host}} {
-		var err error
-		if seats, _, err = seats.Apply(c); err != nil {
-			t.Fatal(err)
+	for invitations, want := range map[int][]uint64{1: {2}, Remembered: nil} {
+		var seats Seats
+		changes := []Change{{Op: Restream, By: Host, Restream: &RestreamChange{}}, {Op: Restream, By: Host, Restream: &RestreamChange{}}}
+		changes[1].Operator = true
+		changes = append(changes, slices.Repeat([]Change{{Op: Invite, By: Host}}, invitations)...)
+		for _, c := range append(changes, Change{Op: HandOver, By: Host, Speaker: 2}) {
+			next, err := seats.Decide(c, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			seats = next.Seats
+			seats.OperatorsRestreams = nil // as 0.6.0 stores them
 		}
-	}
-	seats.HostsRestreams = nil // as 0.6.0 stores them
-	if len(seats.removalsOfHostsRestreams(Change{Op: HandOver, By: Host, Speaker: 2})) == 0 {
-		bug.Errorf("the restream goes on")
+		if !slices.Equal(seats.Restreams, want) {
+			t.Errorf("after %d invitations, the restreams %v go on, and not %v", invitations, seats.Restreams, want)
+		}
 	}
 }

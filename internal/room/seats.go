@@ -103,8 +103,8 @@ type Seats struct {
 	Messages []Message `json:"messages,omitempty" hidden:"true"`
 	// Restreams are the ids of the feed's RTMP destinations, oldest first. An id is the Version at which the destination was added.
 	Restreams []uint64 `json:"restreams,omitempty" hidden:"true"`
-	// HostsRestreams are those of them that the host has added, and not the operator. They end with the host's role.
-	HostsRestreams []uint64 `json:"hosts_restreams,omitempty" hidden:"true"`
+	// OperatorsRestreams are those of them that the operator is known to have added. Any other ends with the host's role.
+	OperatorsRestreams []uint64 `json:"operators_restreams,omitempty" hidden:"true"`
 
 	Host       Speaker     `json:"host,omitempty" doc:"Who is the host. Absent until the role is first handed over, and speaker 1 has it until then."`
 	HostUser   User        `json:"host_user,omitzero" required:"false"`

@@ -20,7 +20,7 @@ The seats list the host's restreams, which a hand-over removes in its own transa
 **Not bugs.** A host's `leave` for a guest is weaker than the kick that they may make. A moderator can undo the operator's `backstage`: the manual reserves only mutes and bans to the operator.
 
 **Cost.** A hand-over waits for one write to the stores. A request with a token that a host renewed for another reads the room once more. Two optional fields, and one module for the table of confusables, which is of 2021. No media path changes, so speed was not measured.
-An older edge refuses a key that names its maker, and edges are upgraded before control nodes. Restreams, keys and tokens from before the upgrade count as the operator's.
+An older edge refuses a key that names its maker, and edges are upgraded before control nodes. Keys and tokens from before the upgrade count as the operator's, as [restreams did at first](an-older-restream-outlasted-a-hand-over.md).
 
 **Test.** In control, `TestEveryChangeTakesTheRankThatTheManualNames`, `TestEveryRouteTakesTheRankThatTheManualNames`, `TestWhatAHostMadeEndsWithTheirRole`, `TestARepeatedInvitationGetsTheSameToken` and `TestNobodyTakesTheNameUnderWhichTheHostOrAUserIsSeated`.
 In e2e, `TestAFormerHostsStreamKeyTakesNoSeat` and `TestAHandOverThatNoPartShowsOutlastsARecovery`.

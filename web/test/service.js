@@ -81,3 +81,10 @@ for (const [status, code] of [[401, "unauthorized"], [429, "rate_limited"]]) {
     await assert.rejects(new Service([refuser], operator).room("a").ban("u1"), { code });
   });
 }
+
+test("forbidden is not the answer to an upload whose earlier try may have taken effect", async (t) => {
+  const [[unsure], [refuser]] = [await node(t, () => refusal(503, "unavailable")), await node(t, () => refusal(403, "forbidden"))];
+  const image = new Blob(["an image"]);
+  await assert.rejects(new Service([unsure, refuser], operator).room("a").uploadImage(image), { code: "unavailable" });
+  await assert.rejects(new Service([refuser], operator).room("a").uploadImage(image), { code: "forbidden" });
+});

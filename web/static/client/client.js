@@ -73,7 +73,7 @@ export class Client extends EventTarget {
    * @protected @param {string} method @param {string} path @param {Blob} [body] @returns {Promise<Response>}
    */
   slowly(method, path, body) {
-    const outcome = new Outcome();
+    const outcome = new Outcome({ keyless: true });
     return this.#retry((node) => {
       const silent = new AbortController();
       const timer = setTimeout(() => silent.abort(), SLOW_MS);

@@ -224,17 +224,20 @@ export class Control extends Client {
   async follow(hear, stop) {
     /** @type {Record<string, string>} */
     const resume = {};
+    let bookmark = "";
     for (let failures = 0, failure; !stop.aborted; await backOff(failures++, failure)) {
       const node = this.nodes.present;
       try {
         for await (const line of this.lines(`${this.#path}/signals?viewers=true`, resume, stop)) {
           failures = 0;
           if (line === "event: farewell") return;
+          if (line.startsWith(":bookmark ")) bookmark = line.slice(":bookmark ".length);
           if (!line.startsWith("data: ")) continue;
           /** @type {Signal} */
           const signal = JSON.parse(line.slice("data: ".length));
           const place = signal.event ?? signal.seats;
           if (place) resume["Last-Event-ID"] = String(place.version);
+          if (place && bookmark) resume["Last-Bookmark"] = bookmark;
           if (signal.token) this.#renew(signal.token);
           else hear(signal);
         }
