@@ -18,6 +18,7 @@ import (
 	"time"
 
 	public "kiteline.dev/kiteline"
+	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	feedplayer "kiteline.dev/kiteline/player"
@@ -199,5 +200,21 @@ func TestTheGoSpeakerAndPlayerOutliveARelayAnEdgeAndAToken(t *testing.T) {
 	}
 	if !bytes.Equal(saved, whole) {
 		t.Errorf("the player's %d bytes are not the feed's %d", len(saved), len(whole))
+	}
+}
+
+func TestAGoSpeakerStopsSoonAfterAnotherClientHasTakenItsSeat(t *testing.T) {
+	c := startOpenManualCell(t, ledger.Relay)
+	config := speaker.Config{Control: c.API, Token: c.createRoom(public.NewRoom{Speakers: 1, Ladder: smallLadder}).HostToken}
+	first := must(speaker.Join(t.Context(), config))
+	time.Sleep(time.Second) // A relay tells the younger client by its age.
+	second := must(speaker.Join(t.Context(), config))
+	defer func() { _ = second.Leave(t.Context()) }()
+	select {
+	case <-first.Done():
+	case <-time.After(7 * time.Second):
+	}
+	if api.CodeOf(first.Err()) != api.Seated || second.Err() != nil {
+		t.Errorf("the first speaker has %v, and the second %v", first.Err(), second.Err())
 	}
 }

@@ -35,6 +35,7 @@ type Clock struct {
 	course  atomic.Pointer[course]
 	lag     atomic.Int64 // a time.Duration
 	setBack atomic.Bool
+	peers   peers
 }
 
 // WasSetBack reports whether the clock has stepped backward since it was set. What it dated before that may seem later than it was.

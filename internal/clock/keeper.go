@@ -169,6 +169,7 @@ func (k *Keeper) ask(ctx context.Context, peers []string) []offset {
 		all.Go(func() {
 			sent := k.Clock.Now()
 			if r, err := k.read(ctx, peer); err == nil {
+				k.Clock.peers.note(peer, r.Room)
 				trip := k.Clock.Now().Sub(sent)
 				midway := sent.Add(trip / 2)
 				offsets[i] = offset{peer, r.Machine, r.Set, r.Room.Sub(midway), r.Wall.Sub(midway), trip}

@@ -176,3 +176,22 @@ func TestAnErrorIsSlewedAwayWithoutGoingBack(t *testing.T) {
 		c.expectUTC(time.Millisecond)
 	})
 }
+
+func TestANodeKnowsHowFarItIsAheadOfASourceThatItHasLatelyRead(t *testing.T) {
+	inCell(t, func(c *cell) {
+		mixer, slow := c.boot("mixer", 0), c.boot("c", 0)
+		stop := c.run(c.boot("a", 0), c.boot("b", 0), slow, mixer)
+		slow.Clock.steer(-800*time.Millisecond, 0)
+		time.Sleep(3 * period)
+		for peer, want := range map[string]time.Duration{"a": 0, "c": 800 * time.Millisecond} {
+			if ahead, known := mixer.Clock.AheadOf(peer); !known || (ahead-want).Abs() > 10*time.Millisecond {
+				c.t.Errorf("it is %v ahead of %s (known: %v), want %v", ahead, peer, known, want)
+			}
+		}
+		stop()
+		time.Sleep(readingLife + period)
+		if _, known := mixer.Clock.AheadOf("a"); known {
+			c.t.Error("an old reading still counts")
+		}
+	})
+}

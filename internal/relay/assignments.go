@@ -39,6 +39,9 @@ func (r *relay) followLedger() error {
 			return nil
 		case <-changes.C:
 			changed := changes.Take()
+			if changed.Nodes {
+				r.measureClockError()
+			}
 			for _, id := range changed.Rooms {
 				r.update(id)
 			}
@@ -47,6 +50,7 @@ func (r *relay) followLedger() error {
 			}
 		case <-sweep.C:
 			r.resizePools()
+			r.measureClockError()
 			switch left := r.sweep(); {
 			case !r.node.IsDraining():
 				draining = time.Now()
@@ -102,7 +106,7 @@ func (r *relay) specOf(id room.ID, state ledger.Room) (spec roomSpec, ours bool)
 	}
 	spec.unknown, spec.ended = state.Placement.Relay.Vacant(), state.Seats.Ended
 	spec.site, spec.far = r.site(), r.farSourcesOf(&placement, r.site())
-	spec.soleCodecs = placement.SoleCodecs
+	spec.soleCodecs, spec.clockError = placement.SoleCodecs, time.Duration(r.clockError.Load())
 	spec.setStaging(&state.Seats)
 	spec.real = placement.Engine == room.Real
 	spec.thin = placement.Profile == feed.Thin

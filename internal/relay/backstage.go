@@ -17,6 +17,7 @@ const leastEncoding = 200 * time.Millisecond
 
 func (a *roomSpec) setStaging(seats *room.Seats) {
 	a.rehearsal, a.videoOnAt, a.videoUnmutes = seats.Rehearsal, seats.VideoOnAt, seats.VideoUnmutes
+	a.pauses, a.forgottenPauses = seats.VideoPauses, seats.ForgottenPauses
 	for i := range seats.Seat {
 		a.hearsBackstage[i] = seats.HearsBackstage(seats.Seat[i].Speaker)
 		a.seats[i].VideoMuted = seats.WithholdsVideo(i)
@@ -91,7 +92,8 @@ func (s *seat) takes(run *trunk.Run) bool {
 func (s *roomState) updateVideo(now clock.Time, i int, next room.Seat) {
 	seat := &s.seats[i]
 	lifted := seat.VideoMuted && !next.VideoMuted && next.Speaker == seat.Speaker
-	unmuted := lifted || seat.videoUnmutes != s.spec.videoUnmutes[i] // We may have missed the mute.
+	counted := seat.videoUnmutes != s.spec.videoUnmutes[i] // We may have missed the mute.
+	unmuted := lifted || counted
 	seat.videoUnmutes = s.spec.videoUnmutes[i]
 	restarts := next.Since != seat.Since && (seat.Speaks() || seat.Backstage || seat.Rehearsal)
 	switch {
@@ -103,7 +105,8 @@ func (s *roomState) updateVideo(now clock.Time, i int, next room.Seat) {
 	case next.VideoMuted:
 		seat.video = nil
 	case unmuted || restarts && next.Live():
-		seat.videoSince, seat.needsKeyframe = now.Add(leastEncoding), true
+		since := s.videoBeganBy(now, i, counted, lifted)
+		seat.videoSince, seat.needsKeyframe = since.Add(leastEncoding), true
 	case restarts:
 		seat.needsKeyframe = true
 	}

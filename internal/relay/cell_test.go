@@ -49,6 +49,8 @@ type cell struct {
 	lead   int  // which relay is the primary
 	alone  bool // it has no standby
 	apart  bool // the second relay is no standby, but the primary of a far site
+
+	clockError time.Duration // see roomSpec
 }
 
 func newCell(t testing.TB) *cell {
@@ -89,8 +91,10 @@ func (c *cell) run(d time.Duration) {
 	}
 }
 
-func (c *cell) change(op room.Op, who room.Speaker) room.Event {
-	seats, event, err := c.seats.Apply(room.Change{Op: op, Speaker: who, By: room.Host})
+func (c *cell) change(op room.Op, who room.Speaker) room.Event { return c.changeBy(room.Host, op, who) }
+
+func (c *cell) changeBy(by room.Speaker, op room.Op, who room.Speaker) room.Event {
+	seats, event, err := c.seats.Apply(room.Change{Op: op, Speaker: who, By: by})
 	if err != nil {
 		c.Fatal(err)
 	}
@@ -111,7 +115,9 @@ func (c *cell) announce() {
 		if c.apart {
 			ch = setApart(ch, i)
 		}
-		ch.setStaging(&c.seats)
+		if ch.setStaging(&c.seats); c.clockError != 0 {
+			ch.clockError, ch.onAirAt = c.clockError, c.seats.OnAirAt
+		}
 		r.core.carry(c.now, ch)
 	}
 }

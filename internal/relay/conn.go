@@ -85,6 +85,8 @@ type conn struct {
 	elsewhere bool       // the other relay has had their media since mediaAt
 	listening bool
 
+	parting *parting // nil unless it is parted
+
 	policer policer
 	backlog backlog
 
@@ -104,6 +106,7 @@ type conn struct {
 	held       hold
 	offAir     offAir
 	stragglers stragglers
+	references references
 	resumed    resumption
 	serial     uint64     // of its streams, or 0 before the first
 	agedAt     clock.Time // when a packet last came that may have been over agedAfter old
@@ -221,6 +224,7 @@ func (c *conn) authentic(now clock.Time, from netip.AddrPort) {
 
 func (c *conn) closePredecessor() {
 	if c.predecessor != nil {
+		c.partPredecessor()
 		c.core().close(c.predecessor)
 		c.predecessor = nil
 	}
@@ -266,11 +270,14 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 	}
 	if repair := receiver.Receive(now, p, func(p rtc.Packet) { c.receiveMedia(now, kind, layer, p) }); !repair {
 		c.rtpAt, c.mediaAt, c.elsewhere = now, now, false
-		if seat := &c.room.seats[c.seat]; seat.Speaks() {
+		if seat := &c.room.seats[c.seat]; seat.Speaks() && c.parting == nil {
 			seat.requests.see(now)
 		}
 	} else if receiver.Foreign(p) {
 		c.report(now, problem.Of(kind), problem.Unsupported, "the RTP comes on a second SSRC; a new stream needs a new offer")
+	}
+	if c.parting != nil {
+		return countReceived
 	}
 	c.room.scheduleNACKs(c.seat, kind, c.nackDue(kind))
 	if !c.listening {
@@ -296,7 +303,7 @@ func (c *conn) receiveMedia(now clock.Time, kind rtc.Kind, layer trunk.Layer, p 
 	if packet.Unbounded || now.Sub(packet.Latest()) > stallSign {
 		c.backlog.lateAt = now
 	}
-	c.passOn(now, &packet, p.SSRC)
+	c.take(now, &packet, p.SSRC)
 }
 
 // receiveRTCP takes only the reports of a stale datagram. It is too late to act on its feedback.
@@ -367,7 +374,7 @@ func (c *conn) receiveSenderReport(now clock.Time, m rtc.Message) {
 		if receiver.SSRC() == m.SSRC && m.SSRC != 0 {
 			// A muxed sender's reports overtake its backlog. They bound the media's age from above, and prove none.
 			if receiver.NoteReport(now, m); !c.muxed {
-				c.stragglers.noteReport(now, m.SSRC, m.Reading)
+				c.dateByReport(now, m.SSRC, m.Reading)
 			}
 		}
 	}

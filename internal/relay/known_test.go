@@ -53,25 +53,6 @@ func TestTheFirstSoundAfterAnUnmuteIsSaved(t *testing.T) {
 	}
 }
 
-func TestWhatALinkStillHoldsAtAKickIsSaved(t *testing.T) {
-	bug := knownbug.Expect(t, "Speech that a link still holds at a kick or a leave is not saved")
-	c, guests := start(t, clean, clean)
-	g, mixer, since := guests[1], c.bothSources(), c.now
-	c.run(time.Second)
-	stalled := c.now
-	g.stall(4 * time.Second)
-	c.run(3 * time.Second)
-	c.change(room.Kick, g.id)
-	kicked := c.now
-	c.run(5 * time.Second)
-	leaked, _ := mixer.share(g, false, kicked, c.now)
-	if got, _ := mixer.share(g, false, since, stalled); got < 1 || leaked > 0 {
-		t.Errorf("the mixer has %.2f from before the stall, and %.2f from after the kick", got, leaked)
-	} else if got, _ := mixer.share(g, false, stalled, kicked.Add(-time.Second)); got < 1 {
-		bug.Errorf("the mixer has %.2f of it", got)
-	}
-}
-
 func TestVideoThatIsOverItsRoomsAllowanceIsSaved(t *testing.T) {
 	bug := knownbug.Expect(t, "Video that a relay sheds is in no track")
 	c, guests := start(t, clean, clean)

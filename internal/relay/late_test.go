@@ -171,6 +171,17 @@ func TestARelayThatLosesARoomWaitsOnlyForASpeakerWhoseLinkHasStalled(t *testing.
 }
 
 func TestVideoThatFollowsALongStallIsHandedInWithItsKeyframe(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(*cell, *guest){
+		"nothing":         func(*cell, *guest) {},
+		"commits overdue": func(c *cell, _ *guest) { c.run(2 * time.Second) },
+		"a mute":          func(c *cell, g *guest) { c.change(room.Mute, g.id) },
+	} {
+		t.Run(name, func(t *testing.T) { handInAfterAStall(t, meanwhile) })
+	}
+}
+
+func handInAfterAStall(t *testing.T, meanwhile func(*cell, *guest)) {
 	c, guests := withStores(t, 1<<30)
 	g, r := guests[0], c.relays[primary]
 	mixer := r.mixer(1, c.now)
@@ -178,7 +189,9 @@ func TestVideoThatFollowsALongStallIsHandedInWithItsKeyframe(t *testing.T) {
 	stalled := c.now
 	g.keyEvery = 0
 	g.stall(12 * time.Second)
-	c.keepUp(11*time.Second, 500*ms, mixer)
+	c.keepUp(3*time.Second, 500*ms, mixer)
+	meanwhile(c, g)
+	c.keepUp(11*time.Second-c.now.Sub(stalled), 500*ms, mixer)
 	c.run(6 * time.Second)
 	r.core.store.End(testRoom, r.core.roomsByID[testRoom].log.Offsets())
 	for _, run := range r.core.store.Late(1).Logs[0].Runs {

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -16,8 +17,16 @@ const stallSign = 500 * time.Millisecond
 
 // awaitsStalledLink reports whether a room that we have lost must linger.
 func (s *roomState) awaitsStalledLink(now clock.Time, draining bool) bool {
-	if s.lostAt == 0 || s.spec.ended {
+	if s.spec.ended {
+		return s.datesParted(now)
+	}
+	if s.lostAt == 0 {
 		return false
+	}
+	for _, c := range s.parted {
+		if c.heard <= c.parting.at && !draining {
+			s.stalledAt = now
+		}
 	}
 	for i := range s.seats {
 		seat := &s.seats[i]
@@ -49,7 +58,12 @@ func (s *roomState) hasMedia(now clock.Time) bool {
 			return true
 		}
 	}
-	return false
+	return s.datesParted(now)
+}
+
+// datesParted reports whether a parted connection has just brought a backlog, of which some awaits its date.
+func (s *roomState) datesParted(now clock.Time) bool {
+	return slices.ContainsFunc(s.parted, func(c *conn) bool { return now.Sub(c.stragglers.gainedAt) < 2*room.MoveTime })
 }
 
 // onlyLingers reports whether the room needs nothing of the other relay.

@@ -65,17 +65,18 @@ type relay struct {
 	loops    []*loop
 	peers    peers
 	// farPeers are our trunks to the relays of other regions, and its lock also guards farServer.
-	farPeers  peers
-	farServer *wan.Server
-	local     netip.Addr
-	catchUp   *rate.Limiter // nil unless the relay is far
-	intake    atomic.Int64  // of all loops; see core.intake
-	store     *packetlog.Store
-	link      tariff.Pool
-	gauge     *tariff.Gauge
-	links     *linkMetrics
-	public    atomic.Pointer[[]netip.Addr] // see followPublicHosts
-	stranded  atomic.Pointer[[]room.ID]    // see heartbeat.Report
+	farPeers   peers
+	farServer  *wan.Server
+	local      netip.Addr
+	catchUp    *rate.Limiter // nil unless the relay is far
+	intake     atomic.Int64  // of all loops; see core.intake
+	store      *packetlog.Store
+	link       tariff.Pool
+	gauge      *tariff.Gauge
+	links      *linkMetrics
+	public     atomic.Pointer[[]netip.Addr] // see followPublicHosts
+	clockError atomic.Int64                 // a time.Duration; see roomSpec
+	stranded   atomic.Pointer[[]room.ID]    // see heartbeat.Report
 
 	mu    sync.Mutex
 	rooms map[room.ID]*heldRoom

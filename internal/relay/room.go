@@ -44,14 +44,18 @@ type roomSpec struct {
 	source, peerSource uint64
 	peerFrom           clock.Time // on the room clock, when the other relay was appointed
 
+	clockError time.Duration // the most by which our room clock is ahead of the ledger's dates, or 0 if we do not know
+
 	site       string                  // ours, if we are in one of the room's leaves
 	far        []farSource             // its relays in other regions
 	soleCodecs map[room.Speaker]string // see room.Placement
 
-	hearsBackstage [room.MaxSeats]bool       // see room.Seats.HearsBackstage
-	videoOnAt      [room.MaxSeats]clock.Time // on the room clock; see room.Staging
-	videoUnmutes   [room.MaxSeats]uint16
-	rehearsal      bool
+	hearsBackstage  [room.MaxSeats]bool // see room.Seats.HearsBackstage
+	pauses          []room.VideoPause
+	forgottenPauses room.ForgottenPauses
+	videoOnAt       [room.MaxSeats]clock.Time // on the room clock; see room.Staging
+	videoUnmutes    [room.MaxSeats]uint16
+	rehearsal       bool
 
 	// takeovers has the Count of each seat's [room.Takeover], unless its encoder is at this relay.
 	takeovers [room.MaxSeats]uint64
@@ -90,6 +94,7 @@ type roomState struct {
 	spec          roomSpec
 	gone          bool // the relay has let the room go
 	seats         [room.MaxSeats]seat
+	parted        []*conn // oldest first
 	admissions    admissions
 	subscriptions []*subscription
 	log           *packetlog.Log
@@ -146,7 +151,7 @@ func (s *roomState) update(now clock.Time, to roomSpec) {
 	s.reassignFar(now)
 	for i := range s.seats {
 		seat, next := &s.seats[i], to.seats[i]
-		seat.endAirings(now, next, to.videoUnmutes[i])
+		s.endAirings(now, i)
 		if next.Speaker != seat.Speaker {
 			s.core.dismiss(seat.conn)
 			s.core.closePending(seat.pending)
@@ -171,6 +176,9 @@ func (s *roomState) update(now clock.Time, to roomSpec) {
 			seat.endStreams(func(*stream) bool { return true })
 			seat.orphan = nil
 			seat.onAirSince = s.unmutedBy(now, to.onAirAt[i], next.Speaker != seat.Speaker)
+			if next.Speaks() {
+				seat.onAirSince = min(seat.onAirSince, s.happenedBy(now, to.onAirAt[i]))
+			}
 		}
 		if !next.Speaks() && seat.conn != nil {
 			seat.conn.elsewhere = false // we can no longer see where they send
@@ -294,9 +302,7 @@ func (s *roomState) hearsEncoder(now clock.Time) bool {
 func (s *roomState) receiveRun(now clock.Time, run trunk.Run) {
 	i, ok := s.seatOf(run.Speaker)
 	seat := &s.seats[i]
-	if ok && seat.conn != nil {
-		seat.conn.noteRun(now, &run)
-	}
+	s.noteRun(now, &run)
 	if !ok || !seat.takes(&run) {
 		// Either relay may be the later to hear of a change, and a mixer decides what was on air.
 		if !run.States && !run.OffAir && s.logs(run.Source) {
@@ -420,11 +426,13 @@ func (s *roomState) tidy(now clock.Time) {
 	s.readUsage(elapsed)
 	s.notePresence(now)
 	s.fetchLog()
+	s.tidyParted(now)
 	for i := range s.seats {
 		seat := &s.seats[i]
 		if seat.conn != nil {
 			seat.conn.keepContext(now)
 			seat.conn.settleStragglers(now)
+			seat.conn.askForDates(now)
 		}
 		seat.endStreams(func(st *stream) bool { return !st.tidy(now, s.mixerWants[i]) })
 		if c := seat.conn; c != nil && now.Sub(c.heard) > consentLife {

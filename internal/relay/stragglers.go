@@ -8,7 +8,6 @@ import (
 	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/relay/packetlog"
-	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -23,41 +22,15 @@ const (
 	// A link has shown a backlog once a track has gained backlogProof on the clock. One packet counts for at most maxGain,
 	// so that a jump of the timestamps shows none.
 	backlogProof, maxGain = 200 * time.Millisecond, 100 * time.Millisecond
-	// maxAirings bounds those that a seat remembers of each kind.
-	maxAirings = 32
 )
-
-// An airing is an on-air interval of a seat's audio or video that has ended. Its times are when we heard of the changes.
-type airing struct {
-	since    uint64 // see room.Seat
-	unmutes  uint16 // see room.Staging
-	from, to clock.Time
-}
-
-// endAirings notes what goes off the air with the seat's next state.
-func (s *seat) endAirings(now clock.Time, next room.Seat, videoUnmutes uint16) {
-	if next.Speaker != s.Speaker {
-		s.aired = [rtc.Kinds][]airing{}
-		return
-	}
-	over := !next.Live() || next.Since != s.Since
-	videoOver := over || next.VideoMuted || videoUnmutes != s.videoUnmutes
-	for kind, ends := range [rtc.Kinds]bool{rtc.Audio: over, rtc.Video: videoOver && !s.VideoMuted} {
-		if aired := s.aired[kind]; ends && s.Live() {
-			s.aired[kind] = append(aired[max(0, len(aired)+1-maxAirings):], airing{s.Since, s.videoUnmutes, s.since(rtc.Kind(kind)), now})
-			if s.conn != nil {
-				s.conn.endHold(now, rtc.Kind(kind))
-			}
-		}
-	}
-}
 
 // stragglers holds a connection's packets that may be such, and what has come behind them.
 type stragglers struct {
-	tracks   []*stragglingTrack
-	bytes    int
-	gainedAt clock.Time // when the link last showed a backlog, or 0
-	movedAt  clock.Time // the earliest capture among what the other relay has passed on meanwhile, or 0
+	tracks    []*stragglingTrack
+	bytes     int
+	gainedAt  clock.Time // when the link last showed a backlog, or 0
+	emptiedAt clock.Time // when a fresh report last showed that it has no more
+	movedAt   clock.Time // the earliest capture among what the other relay has passed on meanwhile, or 0
 	// Among that too, these tie the sender's clock to ours at the earliest and at the latest. Their Sender is 0 if nothing does.
 	early, late capture.Bounds
 }
@@ -108,7 +81,7 @@ func (p *straggler) size() int { return 4*trunk.RecordHeader + len(p.Payload) }
 
 // noteStraggler takes each of the connection's packets, whatever else becomes of it.
 func (c *conn) noteStraggler(now clock.Time, p *trunk.Packet, ssrc uint32, earliest clock.Time) {
-	s, ended := &c.stragglers, c.airedUntil(p)
+	s, ended := &c.stragglers, c.airings().until(kindOf(p))
 	late := p.Unbounded || p.Latest() < ended && now.Sub(p.Latest()) > promptAge
 	suspect, t := late && earliest < ended && now.Sub(ended) < consentLife, s.track(ssrc)
 	if t == nil && !suspect {
@@ -140,14 +113,6 @@ func (c *conn) endHold(now clock.Time, kind rtc.Kind) {
 	c.held.packets = slices.DeleteFunc(c.held.packets, func(p trunk.Packet) bool { return kindOf(&p) == kind })
 }
 
-// airedUntil returns when the last airing of a packet's kind ended, or 0.
-func (c *conn) airedUntil(p *trunk.Packet) clock.Time {
-	if aired := c.room.seats[c.seat].aired[kindOf(p)]; len(aired) > 0 {
-		return aired[len(aired)-1].to
-	}
-	return 0
-}
-
 // noteReport takes a sender report, which dates the last packets of a speaker who has stopped.
 func (s *stragglers) noteReport(now clock.Time, ssrc uint32, r rtc.Reading) {
 	if t := s.track(ssrc); t != nil {
@@ -160,7 +125,18 @@ func (s *stragglers) noteReport(now clock.Time, ssrc uint32, r rtc.Reading) {
 	}
 }
 
-// noteRun takes what the speaker has sent to the other relay.
+// noteRun gives what a speaker has sent to the other relay to their connections here.
+func (s *roomState) noteRun(now clock.Time, run *trunk.Run) {
+	if i, ok := s.seatOf(run.Speaker); ok && s.seats[i].conn != nil {
+		s.seats[i].conn.noteRun(now, run)
+	}
+	for _, c := range s.parted {
+		if c.airings().speaker == run.Speaker {
+			c.noteRun(now, run)
+		}
+	}
+}
+
 func (c *conn) noteRun(now clock.Time, run *trunk.Run) {
 	s := &c.stragglers
 	if len(s.tracks) == 0 || run.States || c.sendOnly() || !run.Stream.SameClient(c.streamID(0)) {
@@ -185,7 +161,7 @@ func (c *conn) noteRun(now clock.Time, run *trunk.Run) {
 }
 
 // dateBySender is for a speaker who left us before their backlog had drained. It goes by their own clock, as the other relay knows it.
-func (s *stragglers) dateBySender(encoding time.Duration) (dated bool) {
+func (s *stragglers) dateBySender(encoding [rtc.Kinds]time.Duration) (dated bool) {
 	for _, t := range s.tracks {
 		for i := range t.all {
 			// Only a report gives an upper bound. A packet's Sender is too early if its timestamps have stood still since the last.
@@ -194,15 +170,19 @@ func (s *stragglers) dateBySender(encoding time.Duration) (dated bool) {
 			case p.report && s.late.Sender != 0:
 				p.latest, dated = min(p.latest, s.late.At(p.Sender).Latest()), true
 			case !p.report && s.early.Sender != 0:
-				earliest := s.early.At(p.Sender).Earliest()
-				if p.Video {
-					earliest = earliest.Add(-encoding)
-				}
-				p.raise(earliest)
+				p.raise(s.early.At(p.Sender).Earliest().Add(-encoding[kindOf(&p.Packet)]))
 			}
 		}
 	}
 	return dated
+}
+
+// encodings returns for how long the sender may have kept each kind of media before it gave it a time.
+func (c *conn) encodings() [rtc.Kinds]time.Duration {
+	if c.muxed && !c.prompt {
+		return [rtc.Kinds]time.Duration{c.encoding, c.encoding}
+	}
+	return [rtc.Kinds]time.Duration{rtc.Video: c.encoding}
 }
 
 // raise takes a lower bound, unless that contradicts an upper one.
@@ -261,14 +241,17 @@ func (t *stragglingTrack) date(encoder bool) {
 
 // settleStragglers logs those that have proved to be from an airing, once their backlog has drained, and forgets those that cannot.
 func (c *conn) settleStragglers(now clock.Time) {
+	if now.Sub(c.references.of) > consentLife {
+		c.references = references{}
+	}
 	s := &c.stragglers
 	if len(s.tracks) == 0 {
 		return
 	}
 	// A backlog that ends in silence may have been cut short. The other relay then gets a moment to date it better.
-	drained := s.gainedAt != 0 && (c.rtpAt.Sub(s.gainedAt) >= tidyEvery || now.Sub(s.gainedAt) > 2*rtc.Patience)
+	drained := s.gainedAt != 0 && (max(c.rtpAt, s.emptiedAt).Sub(s.gainedAt) >= tidyEvery || now.Sub(s.gainedAt) > 2*rtc.Patience)
 	if now.Sub(c.rtpAt) > rtc.Patience {
-		byMove, bySender := s.dateByMove(), s.dateBySender(c.encoding)
+		byMove, bySender := s.dateByMove(), s.dateBySender(c.encodings())
 		drained = drained || byMove || bySender
 	}
 	var unseated seat // Nobody listens to its streams.
@@ -278,9 +261,11 @@ func (c *conn) settleStragglers(now clock.Time) {
 		open := t.all[:0]
 		for _, p := range t.all {
 			if in := c.airingOf(&p); in != nil && (drained || s.gainedAt == 0 && p.arrived < in.to) {
-				c.logStraggler(now, &unseated, in, p)
+				for _, p := range append(c.referencesOf(in, &p), p) {
+					c.logStraggler(now, &unseated, in, p)
+				}
 				p.Payload = nil
-			} else if min(p.earliest, p.latest) >= c.airedUntil(&p.Packet) || now.Sub(p.arrived) > consentLife {
+			} else if min(p.earliest, p.latest) >= c.airings().until(kindOf(&p.Packet)) || now.Sub(p.arrived) > consentLife {
 				p.Payload = nil
 			}
 			if p.Payload != nil || len(open) > 0 {
@@ -304,8 +289,12 @@ func (c *conn) airingOf(p *straggler) *airing {
 	// A backlog in the sender shows only in its latest. That is within an RTT of the truth, and the handshake took at least one.
 	byLatest := max(c.left(capture.Bounds{Capture: p.latest}), p.latest.Add(-max(c.secured.Sub(c.greeted), capture.DefaultRTT)))
 	earliest := min(p.earliest, byLatest)
-	aired := c.room.seats[c.seat].aired[kindOf(&p.Packet)]
-	for i, in := range aired {
+	// Mixers and stores enforce a pause by one time for each frame, and a straggler's may be seconds too late.
+	if lead := c.core().lead; p.Video && c.airings().pausedIn(earliest.Add(lead), p.latest.Add(lead)) {
+		return nil
+	}
+	aired := c.airings().ended[kindOf(&p.Packet)]
+	for i, in := range slices.Backward(aired) { // Two overlap if we heard of a mute only with its unmute.
 		if in.from <= earliest && p.latest < in.to {
 			return &aired[i]
 		}
@@ -318,7 +307,7 @@ func (c *conn) logStraggler(now clock.Time, unseated *seat, in *airing, p stragg
 	s, id := c.room, c.streamID(in.since)
 	st := unseated.find(id)
 	if st == nil {
-		st = s.announce(c.seat, packetlog.Origin{Source: s.spec.source, Speaker: s.seats[c.seat].Speaker, Stream: id, Local: true})
+		st = s.announce(c.seat, packetlog.Origin{Source: s.spec.source, Speaker: c.airings().speaker, Stream: id, Local: true})
 		st.inherit(c.stream)
 		st.encoder, unseated.streams = c.sendOnly(), append(unseated.streams, st)
 	}

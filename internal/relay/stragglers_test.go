@@ -201,6 +201,72 @@ func cutBacklogShort(t *testing.T) (rest float64) {
 	return rest
 }
 
+// answersRequests has a guest send a sender report on a connection whenever a relay asks for one.
+func (g *guest) answersRequests(e *end) {
+	g.onReportRequest = func() {
+		reading := rtc.Reading{NTP: rtc.NTPAt(g.cell.now), Time: g.audioTime()}
+		e.send(e.cipher.SealRTCP(nil, rtc.AppendSenderReport(nil, rtc.AudioSSRC, reading)))
+	}
+	g.onReportRequest()
+}
+
+func TestABacklogThatItsSpeakerLeftBehindIsDatedWithoutTheOtherRelay(t *testing.T) {
+	t.Parallel()
+	for _, mutedAgain := range []bool{false, true} {
+		c, g := withoutRTCP(t, false, clean)
+		mixer := c.bothSources()
+		c.run(3 * time.Second)
+		c.change(room.Mute, g.id)
+		muted := c.now.Add(ms)
+		c.run(time.Second)
+		c.relays[primary].dead = true
+		g.stall(8 * time.Second)
+		g.move(standby)
+		c.run(100 * ms)
+		g.answersRequests(g.active)
+		c.run(2 * time.Second)
+		c.change(room.Unmute, g.id)
+		unmuted := c.now
+		c.run(3 * time.Second)
+		until := c.now
+		if mutedAgain {
+			c.change(room.Mute, g.id)
+		}
+		c.run(time.Second)
+		g.move(primary)
+		c.run(8 * time.Second)
+		before, _ := mixer.share(g, false, muted, unmuted)
+		after, _ := mixer.share(g, false, until, c.now)
+		if got, _ := mixer.share(g, false, unmuted.Add(200*ms), until.Add(-100*ms)); got < 1 || before > 0 || mutedAgain && after > 0 {
+			t.Errorf("muted again: %v. The mixer has %.2f from on air, %.2f from before, and %.2f from after", mutedAgain, got, before, after)
+		}
+	}
+}
+
+func TestARelayThatHearsOfAnUnmuteLateSavesWhatALinkHasHeldSince(t *testing.T) {
+	t.Parallel()
+	for _, ahead := range []time.Duration{0, clockMargin} {
+		c, guests := start(t, clean, clean)
+		g, mixer := guests[1], c.bothSources()
+		c.clockError = clockMargin
+		c.change(room.Mute, g.id)
+		muted := c.now.Add(ms)
+		g.stall(8 * time.Second)
+		c.run(2 * time.Second)
+		unmuted := c.now
+		c.run(3 * time.Second)
+		c.seats.OnAirAt[c.seats.Find(g.id)] = unmuted.Add(roomLead - ahead)
+		c.change(room.Unmute, g.id)
+		c.run(6 * time.Second)
+		for _, video := range []bool{false, true} {
+			leaked, _ := mixer.share(g, video, muted, unmuted)
+			if got, _ := mixer.share(g, video, unmuted.Add(700*ms), c.now.Add(-time.Second)); got < 1 || leaked > 0 {
+				t.Errorf("with its clock %v ahead, it gives %.2f from on air, and %.2f of the mute (video: %v)", ahead, got, leaked, video)
+			}
+		}
+	}
+}
+
 // A browser answers a standby's reports only once it has moved there.
 func TestAFirstReportThatWaitedInAStallCondemnsNoSpeechAfterAnUnmute(t *testing.T) {
 	c, g, mixer := unmuteWithNoDownlink(t)
@@ -280,5 +346,29 @@ func TestAReportOfALaterVisitBackdatesNoMutedSpeechOfAnEarlierOne(t *testing.T) 
 	}
 	if leaked, _ := mixer.share(g, false, muted.Add(ms), unmuted); leaked > 0 {
 		t.Errorf("the mixer has %.2f of the muted speech", leaked)
+	}
+}
+
+func TestVideoFromUnderAPauseIsNotSavedWithABacklogThatAMuteOvertook(t *testing.T) {
+	t.Parallel()
+	c, guests := start(t, clean, clean)
+	g, mixer, paused := guests[1], c.bothSources(), c.now
+	g.stall(8 * time.Second)
+	c.run(2 * time.Second)
+	resumed := c.now
+	c.seats.VideoPauses = []room.VideoPause{{Version: 1, Speaker: g.id, From: paused.Add(roomLead), To: resumed.Add(roomLead)}}
+	c.announce()
+	c.run(4 * time.Second)
+	g.active.withheld = func(rtc.Header) bool { return true } // So the backlog seems 2 s newer than it is.
+	c.run(time.Second)
+	c.change(room.Mute, g.id)
+	c.run(5 * time.Second)
+	for _, p := range mixer.got {
+		if p.Speaker == g.id && p.Video && p.Captured > paused && p.Captured < resumed && p.capture >= resumed {
+			t.Fatalf("a frame from %v before the pause's end is dated %v after it", resumed.Sub(p.Captured), p.capture.Sub(resumed))
+		}
+	}
+	if got, _ := mixer.share(g, false, paused, resumed); got < 1 {
+		t.Errorf("the mixer has %.2f of the speech", got)
 	}
 }

@@ -88,7 +88,8 @@ type Observer interface {
 	// a relay still listens. None is skipped: a late loop shows in at less captured.
 	Sent(f Frame, captured, at time.Time)
 	// Delivered is called, for a speaker that is Traced, when the link has passed all that was first sent of a frame on to a relay.
-	Delivered(f Frame, relay string, at time.Time)
+	// The connection was offered at the first of the times.
+	Delivered(f Frame, relay string, offered, at time.Time)
 	// Played is called once for each frame of another speaker, when it is whole
 	// and decodable. Repair can put frames out of order.
 	Played(f Frame, at time.Time)
@@ -141,15 +142,15 @@ type Unobserved struct{}
 
 //revive:disable:exported The methods are Observer's.
 
-func (Unobserved) Sent(Frame, time.Time, time.Time)    {}
-func (Unobserved) Delivered(Frame, string, time.Time)  {}
-func (Unobserved) Played(Frame, time.Time)             {}
-func (Unobserved) Undecodable(Frame, time.Time)        {}
-func (Unobserved) Discarded(Frame, string, time.Time)  {}
-func (Unobserved) Told(api.Signal, time.Time)          {}
-func (Unobserved) Requested(string, time.Time)         {}
-func (Unobserved) Followed(string, time.Time)          {}
-func (Unobserved) AskedForKeyframe(time.Time)          {}
-func (Unobserved) Moved(string, time.Time)             {}
-func (Unobserved) Rebound(time.Time)                   {}
-func (Unobserved) Counted(Traffic, Traffic, time.Time) {}
+func (Unobserved) Sent(Frame, time.Time, time.Time)            {}
+func (Unobserved) Delivered(_ Frame, _ string, _, _ time.Time) {}
+func (Unobserved) Played(Frame, time.Time)                     {}
+func (Unobserved) Undecodable(Frame, time.Time)                {}
+func (Unobserved) Discarded(Frame, string, time.Time)          {}
+func (Unobserved) Told(api.Signal, time.Time)                  {}
+func (Unobserved) Requested(string, time.Time)                 {}
+func (Unobserved) Followed(string, time.Time)                  {}
+func (Unobserved) AskedForKeyframe(time.Time)                  {}
+func (Unobserved) Moved(string, time.Time)                     {}
+func (Unobserved) Rebound(time.Time)                           {}
+func (Unobserved) Counted(Traffic, Traffic, time.Time)         {}

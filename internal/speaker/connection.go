@@ -2,7 +2,6 @@ package speaker
 
 import (
 	"encoding/binary"
-	"errors"
 	"log/slog"
 	"time"
 
@@ -26,6 +25,8 @@ const (
 	// abandonAfter is the silence after which the relay is sent a new offer. It is
 	// longer than the pauses and cuts that a connection can simply outlast.
 	abandonAfter = 12 * time.Second
+	// deafAfter takes its place for a client with a name, if every relay is silent. Only an offer's refusal says that the seat is another's.
+	deafAfter = 2 * time.Second
 	// A failed offer is retried within a time that doubles between these.
 	minBackoff, maxBackoff = 500 * time.Millisecond, 8 * time.Second
 )
@@ -40,6 +41,7 @@ type connection struct {
 
 	closed    bool
 	backoff   time.Duration
+	offered   clock.Time
 	ours      rtc.Credentials
 	relay     rtc.Answer
 	answered  room.Assignment // the relay that has answered the offer
@@ -71,6 +73,7 @@ type failoverState struct {
 	turn                            time.Duration // the length of the turns by which offerAt was set, if it was
 	checkAt                         clock.Time
 	rtt                             time.Duration
+	superseded                      bool // another attempt at its relay has begun, and this one stays for what its link may hold
 	steadySince, promotedAt, leftAt clock.Time
 }
 
@@ -126,13 +129,15 @@ func (c *connection) fail(now clock.Time, err error) {
 func (c *connection) step(now clock.Time) (next clock.Time) {
 	switch {
 	case !c.bound && c.offerAt <= now:
-		c.offerAt = never
+		c.offerAt, c.offered = never, now
 		c.offer()
 		return never
 	case !c.bound:
 		return c.offerAt
-	case now.Sub(c.heard) > abandonAfter:
-		c.fail(now, errors.New("it has stopped answering"))
+	case c != c.speaker.active && !c.speaker.placed(c):
+		return never // See [speaker.mayHoldBacklog].
+	case !c.superseded && c.speaker.givesUp(c, now):
+		c.redial(now)
 		return now
 	case c.checkAt <= now:
 		c.check(now)
@@ -311,8 +316,11 @@ func (c *connection) receiveMessages(now clock.Time, messages []byte) {
 				s.studio.camera.RequestKeyframe()
 			}
 		case rtc.ReportRequest:
-			if s.Stock { // The app's reports are prompt without that.
+			if s.Stock {
 				c.sendRTCP(c.senderReports(now))
+			} else if c != s.active { // Otherwise the app's reports are prompt without that.
+				c.uplink.reportAt = now
+				c.report(now)
 			}
 		case rtc.ReceiverReport:
 			if c.uplink.learn(m.Reception); c.stock != nil {

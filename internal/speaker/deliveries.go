@@ -30,6 +30,6 @@ func (s *speaker) sent(f Frame, captured clock.Time) {
 
 func (c *connection) delivered(d *delivery) {
 	if s := c.speaker; d.port == c.port {
-		s.Observer.Delivered(d.frame, cmp.Or(c.answered, c.assignment).Node, s.loop.wall)
+		s.Observer.Delivered(d.frame, cmp.Or(c.answered, c.assignment).Node, s.loop.wallAt(c.offered), s.loop.wall)
 	}
 }

@@ -2,7 +2,6 @@ package speaker
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
@@ -57,7 +56,7 @@ func (s *speaker) rank() (ahead int) {
 
 func (s *speaker) connection(assignment room.Assignment) *connection {
 	for _, c := range s.conns {
-		if c.assignment == assignment {
+		if c.assignment == assignment && !c.superseded {
 			return c
 		}
 	}
@@ -65,21 +64,13 @@ func (s *speaker) connection(assignment room.Assignment) *connection {
 }
 
 func (s *speaker) placed(c *connection) bool {
-	return c.assignment == s.relays.Primary || c.assignment == s.relays.Standby
+	return !c.superseded && (c.assignment == s.relays.Primary || c.assignment == s.relays.Standby)
 }
 
 // chooseRelay moves to another relay if there is reason to, and returns when to
 // look again. It needs no signaling and nobody's agreement.
 func (s *speaker) chooseRelay(now clock.Time) (next clock.Time) {
-	// A relay that is no longer named serves until another can.
-	s.conns = slices.DeleteFunc(s.conns, func(c *connection) bool {
-		if s.placed(c) || c == s.active {
-			return false
-		}
-		c.close()
-		return true
-	})
-
+	s.hangUpSpare(now)
 	stranded := s.active == nil || s.silentAt() <= now || !s.placed(s.active)
 	primary, standby := s.connection(s.relays.Primary), s.connection(s.relays.Standby)
 	giveUpAt := outOfReachAt(primary, standby)

@@ -60,6 +60,7 @@ type sender struct {
 	conns  []*connection
 	// movedAt is when active was chosen.
 	movedAt, rebindAt, countAt clock.Time
+	stalledAt                  clock.Time // when active was last found silent
 	studio                     studio
 	up                         Traffic
 }

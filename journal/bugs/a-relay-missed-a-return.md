@@ -19,6 +19,10 @@
 **It is fixed in part.** The loss was the rest of the cut, however long. It is now 2 s and the slack: 3.06 s in the drill, where it had been 4.26, so the drill still fails. A page's slack is its worst packet's, so sound waits for the video's `encoding_ms` too.
 There is no slack, and so nothing is saved, in another relay's copy, after the relay's restart, or once its clock has been set back. A relay that heard of the mute and missed only its end has not logged the media at all.
 
+**A relay that hears of the return late** also dropped what a stalled link delivered afterwards: 2 s, after a pause of 3 s in the lab. It reads each control node's clock every second anyway, so it now knows by how much it is ahead of them.
+It counts the return from the ledger's date, plus that, plus 300 ms. With no reading of some control node in 30 s, it goes by when it heard, as before. The fixed 2 s would have saved nothing of that pause.
+`TestARelayThatHearsOfAnUnmuteLateSavesWhatALinkHasHeldSince` shows it.
+
 **Cost.** Two bytes for each run, and the dating of every packet, which used to stop a minute after an unmute.
 
 **Test.** `go test ./internal/store ./internal/mixer -run ItsRelayMissed`, and `go test ./internal/relay/... -run Slack`.

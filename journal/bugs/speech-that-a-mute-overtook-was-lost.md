@@ -24,6 +24,21 @@ A connection's stream now keeps its name through a silence. It used to get a new
 
 **Cost.** Up to 10 MiB for a connection, for 30 s after a mute, and only if its packets are late or have no bounds. A muted sender that fakes a burst can add to the gap in its own track.
 
-**Not covered.** `stalls.yaml` still breaks `kept` on most seeds, and more often since the leaks were closed: a backlog that is cut short is dated only up to its last report. A kick or a leave ends the connection. The mixer keeps its margin of 300 ms before the revocation.
+**The second attempt.** `stalls.yaml` still broke `kept` on four seeds of six. A copy with twice the stalling guests, and with kicks, was traced breach by breach:
 
-**Test.** `go test ./internal/relay -run 'LinkHolds|Backdated|StillAwaits|CutShort|KeepsItsName|FollowsALongStall|LaterVisit|NoOrderOf'`, and `scenarios/extra/stalls.yaml`.
+| cause | fix |
+|---|---|
+| Signaling came back with the link, and the client hung up on a relay that was no longer named, in mid-backlog. | Both clients keep such a connection for 5 s after a stall. |
+| The Go client closed its connection after 12 s of silence, and sent the rest of a stall nowhere. The lab could not see that, since nothing was delivered. | It offers afresh beside that connection, and drops the offer if the old one is back first. |
+| Only the other relay's packets could date a backlog that its speaker had left behind. | The relay asks for sender reports, behind an ICE check (`leftbehind.go`). |
+| A paused relay counted an unmute from when it heard of it. | [It goes by the ledger's date](a-relay-missed-a-return.md). |
+| Late video was handed in without its keyframe, if commits were overdue in the stall, or a mute had ended its stream. | The log stores the earlier frames again, and stragglers bring theirs (`references.go`). |
+
+Dating a backlog by the sender's clock from before the stall was weighed, and rejected. A laptop that sleeps through a mute, and wakes to a short stall that is cut short, sends the very same packets at the same times.
+One wrong guess was that a repair in the backlog broke the chain of lower bounds. A test written for it passed without the change, which was dropped.
+
+The check had a fault of its own: it blamed a restarted relay for frames that were sent on a connection to its dead process. It now goes by when the connection was offered.
+
+**Not covered.** A backlog that its sender cuts short is dated only up to its last report. The mixer keeps its margin of 300 ms before the revocation.
+
+**Test.** `go test ./internal/relay -run 'LinkHolds|Backdated|StillAwaits|CutShort|KeepsItsName|FollowsALongStall|LaterVisit|NoOrderOf|LeftBehind'`, `go test ./internal/speaker -run 'Backlog|LongStall'`, `web/test/failover.js`, and `scenarios/extra/stalls.yaml`.

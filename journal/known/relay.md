@@ -6,7 +6,7 @@
 | K2 | A feed once lacked 600 ms that its track has. | not examined | The run was starved, and was not repeated. |
 | K3 | Going on air drops about a round trip of sound. | known issue | `TestTheFirstSoundAfterAnUnmuteIsSaved`. [The larger loss after a stall](../bugs/a-swollen-rtt-condemned-speech.md) is fixed. |
 | K6 | A room's last 1.4 s may be saved nowhere. | not examined | `Keeper.End` gives them up on purpose, and docs/tracks.md still says so. |
-| K7 | Speech that reaches a relay after an exit is not saved, nor what a relay without its post forwards. | known issue | Fixed in part, [for mutes and backstage](../bugs/speech-that-a-mute-overtook-was-lost.md) and [for a lost post](../bugs/a-relay-left-a-stalled-speaker.md). `StillHoldsAtAKick` and `EndOfABacklogThatIsCutShort` show the rest. |
+| K7 | Speech that reaches a relay after an exit is not saved, nor what a relay without its post forwards. | known issue | Fixed in part, [for mutes and backstage](../bugs/speech-that-a-mute-overtook-was-lost.md) and [for a lost post](../bugs/a-relay-left-a-stalled-speaker.md), and [for kicks and leaves](../bugs/speech-that-a-kick-overtook-was-lost.md). `EndOfABacklogThatIsCutShort` shows the rest. |
 | K8 | A relay's watermark passes what it has dropped itself. | not examined | Three causes are fixed: [read errors](../bugs/a-passing-read-error-lost-speech.md), [failed syncs](../bugs/a-failed-sync-was-only-logged.md) and [bursts](../bugs/a-burst-overran-a-history.md). A log that is out of both memory and disk was not tried. |
 | K9 | Video that a relay sheds is saved nowhere. | known issue | `TestVideoThatIsOverItsRoomsAllowanceIsSaved` |
 | K15 | Speech that nothing dates after an unmute is dropped. | limit | A link that stalled under the mute delivers the same packets at the same times. `NothingDates`. The next mute no longer drops what is still held. |

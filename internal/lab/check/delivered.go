@@ -16,6 +16,21 @@ var keptDelivered = clause{"kept", "every frame on air that a stalling link deli
 // goingOnAir is how long after the answer to a join or an unmute a relay may doubt that a frame is later, beside three round trips.
 const goingOnAir = 700 * time.Millisecond
 
+// datingTime is how long a relay needs a speaker after their backlog has drained.
+const datingTime = 2 * time.Second
+
+// lastDrained returns when a speaker's link last delivered audio that had met no stall.
+func lastDrained(who *record.Speaker) (last record.Time) {
+	for _, frames := range who.Deliveries {
+		for number, at := range frames[rtc.Audio].All() {
+			if at-who.Captured[rtc.Audio].At(number) < goingOnAir {
+				last = max(last, at)
+			}
+		}
+	}
+	return last
+}
+
 // delivered returns, for each relay, what it was handed of a speaker's frames on air that the feed lacks and no listener received.
 func (s *study) delivered(index int) map[string]*debt {
 	who, tally := s.record.Speakers[index], &s.room.Speakers[index]
@@ -24,12 +39,14 @@ func (s *study) delivered(index int) map[string]*debt {
 		doubtful = append(doubtful, record.Span{From: on.From, To: on.Granted + goingOnAir + 6*(who.Link.Delay+who.Link.Jitter)})
 	}
 	due, debts := s.keptTimes(index).Without(doubtful...), map[string]*debt{}
+	// A speaker hangs up on losing their seat. If their link still has a backlog then, nothing dates the part that came.
+	drained := lastDrained(who) - datingTime
 	for relay, frames := range who.Deliveries {
 		d := &debt{Unseen: tally.Owed.Unseen}
 		for kind := range rtc.Kind(rtc.Kinds) {
 			for number, at := range frames[kind].All() {
 				captured := who.Captured[kind].At(number)
-				connected := at < tally.Seated.To // A seat's connections end with it.
+				connected := at < tally.Seated.To || at < min(drained, s.room.Closed)
 				if dark := kind == rtc.Video && tally.Dark.Has(captured); dark || !connected || !due.Has(captured) {
 					continue
 				}
@@ -37,6 +54,7 @@ func (s *study) delivered(index int) map[string]*debt {
 				if s.mixed[who.ID][kind].At(number) == record.Never && tally.Owed.Captured[kind].At(number) == record.Never {
 					d.Captured[kind].Set(number, captured)
 					d.Relayed[kind].Set(number, at)
+					d.Offered[kind].Set(number, min(captured, who.Offered[kind].At(number)))
 				}
 			}
 		}
@@ -45,8 +63,9 @@ func (s *study) delivered(index int) map[string]*debt {
 	return debts
 }
 
-// missedBy reports whether a relay was not live for a frame that was on its way in a span: the process to which it was
-// sent had ended, or a fault stood between the link and that process. It also excuses what [judgment.diedWithItsRelay] does.
+// missedBy reports whether a relay was not live for a frame, given the span from its connection's offer to its arrival: the process
+// to which it was sent had ended, or a fault stood between the link and that process.
+// It also excuses what [judgment.diedWithItsRelay] does.
 func (j *judgment) missedBy(r *roomTally, relay string, way record.Span) bool {
 	arrival := record.Span{From: way.To - j.run.ClockError, To: way.To + j.run.ClockError}
 	return slices.ContainsFunc(j.faults, func(f fault) bool {

@@ -27,6 +27,7 @@ const (
 type debt struct {
 	Captured record.Tracks
 	Relayed  record.Tracks // by when each had reached a relay
+	Offered  record.Tracks // see record.Speaker; only of frames that a link delivered
 	// Unseen is the video frames that nobody received whole, and that the feed lacks. For all we know, no relay had them.
 	Unseen record.Numbers
 }
@@ -159,7 +160,7 @@ func (j *judgment) judgeDebts(r *roomTally, who *speakerTally, kind rtc.Kind, sa
 	judge := func(c clause, d *debt, excused func(way record.Span) bool) {
 		var lost record.Numbers
 		for number, at := range d.unpaid(kind, saved) {
-			if excused(record.Span{From: at, To: d.Relayed[kind].At(number)}) {
+			if excused(record.Span{From: min(at, d.Offered[kind].At(number)), To: d.Relayed[kind].At(number)}) {
 				j.excused(c, 1)
 			} else {
 				lost.Add(number)

@@ -96,6 +96,14 @@ func TestKept(t *testing.T) {
 			s.poor.Deliveries = map[string]*record.Tracks{s.poor.Relays[0].Node: frames}
 		}
 	}
+	restarted := func(offered float64) func(*sample) {
+		return func(s *sample) {
+			s.fault(15, scenario.Kill, "relay").Undone = sec(16)
+			for number := range s.poor.Captured[rtc.Video].All() {
+				s.poor.Offered[rtc.Video].Set(number, sec(offered))
+			}
+		}
+	}
 	beforeKick := func(by float64) func(*sample) {
 		return func(s *sample) {
 			kick := s.change(room.Kick)
@@ -122,6 +130,8 @@ func TestKept(t *testing.T) {
 		{"to a dead relay", lost(17, 18, unheard, delivered(20), at(19, scenario.Kill, "relay")), nothing},
 		{"400 ms before its death", lost(17, 18, unheard, delivered(20), at(20.4, scenario.Kill, "relay")), nothing},
 		{"600 ms before its death", lost(17, 18, unheard, delivered(20), at(20.6, scenario.Kill, "relay")), keptDelivered},
+		{"on a connection from before its relay's restart", lost(17, 18, unheard, delivered(20), restarted(14)), nothing},
+		{"on one from after it", lost(17, 18, unheard, delivered(20), restarted(16.5)), keptDelivered},
 		{"beside a dead standby", lost(17, 18, unheard, delivered(20), at(19, scenario.Kill, "standby")), keptDelivered},
 		{"1.5 s before a kick", beforeKick(1.5), nothing},
 		{"1.6 s before a kick", beforeKick(1.6), keptFrames},

@@ -31,6 +31,8 @@ type Speaker struct {
 
 	// Deliveries has when each relay was handed each of its frames, if its link stalls.
 	Deliveries map[string]*Tracks
+	// Offered has, for each of those frames, when its connection was offered. Only the process that ran then has the keys.
+	Offered Tracks
 
 	Requests  []Time  // of signaling
 	Controls  []Visit // the control nodes that it listened to
@@ -105,7 +107,8 @@ func (s *Speaker) Sent(f speaker.Frame, captured, at time.Time) {
 }
 
 // Delivered records when the link passed a frame on to a relay.
-func (s *Speaker) Delivered(f speaker.Frame, relay string, at time.Time) {
+func (s *Speaker) Delivered(f speaker.Frame, relay string, offered, at time.Time) {
+	s.Offered[f.Kind].Set(f.Number, s.clock.Of(offered))
 	if s.Deliveries[relay] == nil {
 		s.Deliveries[relay] = new(Tracks)
 	}

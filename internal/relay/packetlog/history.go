@@ -102,6 +102,9 @@ func (h *History) Append(now clock.Time, p *trunk.Packet) Position {
 		}
 		h.pages = append(h.pages, page{records: h.pool.take(), slack: 1})
 	}
+	if now.Sub(h.written) > Overdue && h.saved.end >= h.end {
+		h.stored = 0 // The store has skipped or dropped the saved video in the silence, and what follows may need it to decode.
+	}
 	last := &h.pages[len(h.pages)-1]
 	at := h.position(len(h.pages)-1, len(last.records))
 	last.records = p.Append(last.records)

@@ -28,6 +28,10 @@ const PROBATION_MS = 3000;
 const DEAF_MS = 1000;
 // Such a connection that has made no progress for this long may have been made before there was a network.
 const REDIAL_MS = 1500;
+// A link that has stalled gets this long to deliver what it holds for a relay that we have left.
+const DRAIN_MS = 5000;
+// A relay forgets a connection that has been silent for this long.
+const LONGEST_STALL_MS = 30_000;
 // The longest that a joining speaker puts off the offer to the standby.
 const JOIN_SPREAD_MS = 1500;
 // A speaker who has never connected gives up their seat after so many failures at each relay.
@@ -47,6 +51,8 @@ export class Failover {
   /** @type {Connection[]} */
   #connections = [];
   #movedAt = 0;
+  /** When the relay that we send to was last found silent. */
+  #stalledAt = -Infinity;
   #site = "";
   /** The connection to the relay that was primary when we came. @type {Connection | undefined} */
   #firstChoice;
@@ -142,12 +148,16 @@ export class Failover {
     const standby = this.#connectionTo(this.#relays.standby);
     const active = this.active;
     // A relay that is no longer named serves until another can.
-    const kept = this.#connections.filter((c) => c === primary || c === standby || c === active);
+    const inUse = this.#connections.filter((c) => c === primary || c === standby || c === active);
+    const mayHoldBacklog = (/** @type {Connection} */ c) =>
+      c.ready && c.leftAt > 0 && now - c.leftAt < LONGEST_STALL_MS && now - this.#stalledAt < DRAIN_MS;
+    const kept = this.#connections.filter((c) => inUse.includes(c) || mayHoldBacklog(c));
     for (const c of this.#connections) if (!kept.includes(c)) [c, c.successor].forEach((each) => each?.close());
     this.#connections = kept;
 
     // A relay cannot know of a move before the encoder has started and its first packet has arrived.
     const silent = !active || now - Math.max(active.fedAt, this.#movedAt + SILENCE_MS + active.roundTripMs) > SILENCE_MS;
+    if (silent) this.#stalledAt = now;
     if (silent) this.#owner.stranded();
     const stranded = silent || (active !== primary && active !== standby);
     // One that we left must have been heard since: when our own link is out, moving to and fro is no use.
@@ -164,7 +174,7 @@ export class Failover {
       !this.#movedAt && c !== this.#firstChoice && !trusted(c) && unreachedMs <= SILENCE_MS + c.roundTripMs;
     if (primary && usable(primary) && (stranded || trusted(primary))) this.#move(primary);
     else if (standby && usable(standby) && stranded && !premature(standby)) this.#move(standby);
-    else if (silent && kept.every((c) => now - c.heardAt > DEAF_MS)) {
+    else if (silent && inUse.every((c) => now - c.heardAt > DEAF_MS)) {
       for (const c of [primary, standby]) if (c?.heardAt) this.#redial(c, now);
     }
   }

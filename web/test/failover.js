@@ -1,0 +1,35 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Connection } from "../static/client/connection.js";
+import { Failover } from "../static/client/failover.js";
+
+for (const stallMs of [0, 800]) {
+  test(`after a stall of ${stallMs} ms, a relay that we have left is kept only for its backlog`, async (t) => {
+    let [now, up] = [1, true];
+    /** @type {string[]} */
+    const closed = [];
+    t.mock.method(performance, "now", () => now);
+    for (const name of ["keep", "offerWithin", "send"]) t.mock.method(Connection.prototype, name, () => {});
+    t.mock.getter(Connection.prototype, "ready", () => true);
+    t.mock.method(Connection.prototype, "listen", /** @this {Connection} */ function () {
+      if (up) this.heardAt = this.fedAt = now;
+    });
+    t.mock.method(Connection.prototype, "close", /** @this {Connection} */ function () {
+      closed.push(this.post.node);
+    });
+    const failover = new Failover({ rank: () => 0, stranded() {}, moved() {} });
+    const run = async (/** @type {number} */ ms, /** @type {boolean} */ linkIsUp) => {
+      up = linkIsUp;
+      for (const end = now + ms; now < end; now += 50) await failover.check();
+    };
+    failover.place({ version: 1, primary: { node: "a" } });
+    await run(10_000, true);
+    await run(stallMs, false);
+    failover.place({ version: 2, primary: { node: "b" } });
+    await run(4000, true);
+    assert.equal(failover.active?.post.node, "b");
+    assert.deepEqual(closed, stallMs ? [] : ["a"]);
+    await run(2000, true);
+    assert.deepEqual(closed, ["a"]);
+  });
+}
