@@ -2,6 +2,7 @@ package relay
 
 import (
 	"cmp"
+	"slices"
 
 	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
@@ -44,10 +45,37 @@ func (c *conn) dateByReport(now clock.Time, ssrc uint32, r rtc.Reading) {
 	}
 	half := now.Sub(c.checkedAt) / 2
 	written := capture.Bounds{Capture: now.Add(-half), Error: half + captureError, Sender: capture.SenderTimeAt(r.NTP.Time())}
+	// The first report may open a later visit, before which the timestamps have stood still. Media would then precede the second.
+	if before := c.resumed.reportedAt; before > c.rtpAt && now.Sub(before) > maxGain || ssrc != c.receivers[rtc.Audio].SSRC() {
+		c.shareReport(ssrc, r.Time, written)
+	}
 	if len(s.tracks) > 0 {
 		s.emptiedAt, s.early = now, cmp.Or(s.early, written)
 	}
 	if !c.closed {
 		c.release(now, dating{&trunk.Packet{Bounds: written}, written.Earliest().Add(-c.encodings()[rtc.Audio])}, false)
+	}
+}
+
+// shareReport gives the sender's clock to the last undated packets of a track, which came before its first report.
+func (c *conn) shareReport(ssrc, ticks uint32, written capture.Bounds) {
+	share := func(p *trunk.Packet) (goesOn bool) {
+		if p.Sender != 0 || !p.Video && c.resumed.at != 0 && p.Seq < c.resumed.seq {
+			return false
+		}
+		p.Sender = written.After(p.Codec().Time(int64(int32(uint32(p.Time) - ticks))).Sub(0)).Sender
+		return true
+	}
+	for i := range slices.Backward(c.held.packets) {
+		if p := &c.held.packets[i]; c.offAir[kindOf(p)][p.Layer].held.ssrc == ssrc && !share(p) {
+			break
+		}
+	}
+	if t := c.stragglers.track(ssrc); t != nil {
+		for i := range slices.Backward(t.all) {
+			if p := &t.all[i]; !p.report && !share(&p.Packet) {
+				break
+			}
+		}
 	}
 }

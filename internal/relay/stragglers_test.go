@@ -207,12 +207,12 @@ func (g *guest) answersRequests(e *end) {
 		reading := rtc.Reading{NTP: rtc.NTPAt(g.cell.now), Time: g.audioTime()}
 		e.send(e.cipher.SealRTCP(nil, rtc.AppendSenderReport(nil, rtc.AudioSSRC, reading)))
 	}
-	g.onReportRequest()
 }
 
 func TestABacklogThatItsSpeakerLeftBehindIsDatedWithoutTheOtherRelay(t *testing.T) {
 	t.Parallel()
-	for _, mutedAgain := range []bool{false, true} {
+	for i := range 4 {
+		mutedAgain, reported := i&1 != 0, i&2 != 0
 		c, g := withoutRTCP(t, false, clean)
 		mixer := c.bothSources()
 		c.run(3 * time.Second)
@@ -223,7 +223,9 @@ func TestABacklogThatItsSpeakerLeftBehindIsDatedWithoutTheOtherRelay(t *testing.
 		g.stall(8 * time.Second)
 		g.move(standby)
 		c.run(100 * ms)
-		g.answersRequests(g.active)
+		if g.answersRequests(g.active); reported {
+			g.onReportRequest()
+		}
 		c.run(2 * time.Second)
 		c.change(room.Unmute, g.id)
 		unmuted := c.now
@@ -238,7 +240,7 @@ func TestABacklogThatItsSpeakerLeftBehindIsDatedWithoutTheOtherRelay(t *testing.
 		before, _ := mixer.share(g, false, muted, unmuted)
 		after, _ := mixer.share(g, false, until, c.now)
 		if got, _ := mixer.share(g, false, unmuted.Add(200*ms), until.Add(-100*ms)); got < 1 || before > 0 || mutedAgain && after > 0 {
-			t.Errorf("muted again: %v. The mixer has %.2f from on air, %.2f from before, and %.2f from after", mutedAgain, got, before, after)
+			t.Errorf("case %d: the mixer has %.2f from on air, %.2f from before, and %.2f from after", i, got, before, after)
 		}
 	}
 }
