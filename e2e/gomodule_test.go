@@ -203,6 +203,7 @@ func TestTheGoSpeakerAndPlayerOutliveARelayAnEdgeAndAToken(t *testing.T) {
 	}
 }
 
+//e2e:cores 2
 func TestAGoSpeakerStopsSoonAfterAnotherClientHasTakenItsSeat(t *testing.T) {
 	c := startOpenManualCell(t, ledger.Relay)
 	config := speaker.Config{Control: c.API, Token: c.createRoom(public.NewRoom{Speakers: 1, Ladder: smallLadder}).HostToken}
