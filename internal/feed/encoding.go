@@ -36,6 +36,7 @@ const (
 	fieldMessaged
 	fieldPolicy
 	fieldRehearsal
+	fieldDetours
 )
 
 // bundledBit marks a Ref as Bundled, in its encoded size. No pack is that large.
@@ -85,6 +86,15 @@ func (h *Head) encodeFields() []byte {
 	}
 	if h.AirLog != (Ref{}) {
 		e.field(fieldAirLog, func(e *encoder) { e.ref(h.AirLog) })
+	}
+	if len(h.Detours) > 0 {
+		e.field(fieldDetours, func(e *encoder) {
+			for _, d := range h.Detours {
+				e.number(uint64(d.From))
+				e.number(uint64(d.To))
+				e.ref(d.Checkpoint)
+			}
+		})
 	}
 	if len(h.Settled) > 0 {
 		e.field(fieldSettled, func(e *encoder) { e.bytes(h.Settled) })
@@ -167,6 +177,10 @@ func (h *Head) decodeFields(d decoder) error {
 			h.Addenda = value.refs()
 		case fieldAirLog:
 			h.AirLog = value.ref()
+		case fieldDetours:
+			for len(value.buf) > 0 {
+				h.Detours = append(h.Detours, Detour{Part(value.number()), Part(value.number()), value.ref()})
+			}
 		case fieldSettled:
 			h.Settled = value.bytes()
 		case fieldBytes:

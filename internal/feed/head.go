@@ -62,6 +62,8 @@ type Head struct {
 	Init   Ref   // the fMP4 initialization section, saved with the first part
 	Recent []Ref // the last parts, ending with Next-1
 	Index  []Ref // the index pages that lead to all the parts before Recent
+	// Detours lead round the index pages that a recovery found lost.
+	Detours []Detour
 
 	// Variants describe the renditions of a feed that has a [Ladder], best first, from its first part on. Every part has them all.
 	// Any other feed has one rendition, of H.264 and FLAC at its profile's frame rate.

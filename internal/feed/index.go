@@ -144,12 +144,41 @@ type indexEntry struct {
 	mix     MixPlace
 }
 
+// A Detour says that the parts from From up to To are located through an earlier head of their feed, which is saved in a pack.
+type Detour struct {
+	From, To   Part
+	Checkpoint Ref
+}
+
+// Locate is [Locate] through d.
+func (d Detour) Locate(part Part, read func(Ref) ([]byte, error)) (Ref, error) {
+	e, err := d.locate(part, read)
+	return e.ref, err
+}
+
+func (d Detour) locate(part Part, read func(Ref) ([]byte, error)) (indexEntry, error) {
+	data, err := read(d.Checkpoint)
+	if err != nil {
+		return indexEntry{}, fmt.Errorf("read a checkpoint: %w", err)
+	}
+	earlier, err := DecodeHead(data)
+	if err != nil {
+		return indexEntry{}, err
+	}
+	return locate(&earlier, part, read)
+}
+
 func locate(h *Head, part Part, read func(Ref) ([]byte, error)) (indexEntry, error) {
 	if part >= h.Next {
 		return indexEntry{}, ErrNotSaved
 	}
 	if first := h.Next - Part(len(h.Recent)); part >= first {
 		return indexEntry{ref: h.Recent[part-first]}, nil
+	}
+	for _, d := range h.Detours {
+		if d.From <= part && part < d.To {
+			return d.locate(part, read)
+		}
 	}
 	want := uint64(part)/pageParts + 1
 	for n, links := h.pages(), h.Index; ; n-- {

@@ -2,8 +2,9 @@
 // every control disk was lost or rolled back.
 //
 // It concludes nothing from a record's absence. A recording is what its furthest committed head in any pack says, or the head that
-// its mixer last proposed to commit. A recording counts as deleted only if a tombstone says so. Recovery adds packs and never
-// changes or removes one, and only its last step makes the ledger usable, so it can be interrupted and run again.
+// its mixer last proposed to commit. A recording counts as deleted only if a tombstone or an erased part says so.
+// Recovery adds packs and never changes or removes one, and only its last step makes the ledger usable,
+// so it can be interrupted and run again.
 // A later recovery may append to a recording that was served after an earlier one, but never changes what was served.
 //
 // A ledger that lacks only its last moment needs no command: a [Finisher] brings it up to the packs at every cold start.
@@ -287,7 +288,7 @@ func (r *recovery) takeInventory(ctx context.Context) (*inventory, error) {
 // report prints what was found, and returns whether anything is lost that should be there.
 func (r *recovery) report(inv *inventory, recordings []*recording) (losses bool) {
 	var segments uint64
-	var headless, holed, damaged []string
+	var headless, holed, cut, damaged []string
 	recordings = slices.DeleteFunc(slices.Clone(recordings), func(rec *recording) bool { return rec.head.Rehearsal && rec.head.Next == 0 })
 	for _, rec := range recordings {
 		segments += rec.head.Next.Segment()
@@ -296,6 +297,9 @@ func (r *recovery) report(inv *inventory, recordings []*recording) (losses bool)
 		}
 		if rec.lostParts > 0 {
 			holed = append(holed, fmt.Sprintf("%s (%d of %d parts)", rec.room, rec.lostParts, rec.head.Next))
+		}
+		if rec.cutParts > 0 {
+			cut = append(cut, fmt.Sprintf("%s (%d parts)", rec.room, rec.cutParts))
 		}
 	}
 	for _, id := range inv.damaged {
@@ -310,11 +314,12 @@ func (r *recovery) report(inv *inventory, recordings []*recording) (losses bool)
 	}
 	list("Rooms of an older build with no saved head. Their bytes are kept, but their recordings are empty", headless)
 	list("Recordings with parts that no store holds. Those parts are served again if a store comes back with them", holed)
+	list("Recordings whose last parts no store holds. They end earlier, until a recovery finds those", cut)
 	list("Packs that are damaged on every store. They may have held the end of a recording, or a deletion", damaged)
 	root := r.remains.Catalog.Root
 	uncataloged := root != feed.Ref{} && !inv.holds(root.Pack)
 	if uncataloged {
 		fmt.Fprintln(r.out, "The ledger has a catalog of recordings that is not among these packs. Check --store or --s3.")
 	}
-	return len(holed)+len(damaged) > 0 || uncataloged
+	return len(holed)+len(cut)+len(damaged) > 0 || uncataloged
 }

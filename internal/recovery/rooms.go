@@ -39,6 +39,12 @@ type recording struct {
 	headless bool
 	// lostParts counts the parts and addenda that head covers, and that no pack holds.
 	lostParts int
+	// erased says that the stores had begun to erase the room, which they do only after its deletion.
+	erased bool
+	// unindexed are those of the lost parts to which no index page leads, in order.
+	unindexed []feed.Part
+	// cutParts counts the parts that the ledger had after head.
+	cutParts int
 	// airLog is the air log that this recovery has rebuilt, and must save. It is empty if the room's final air log is in a pack.
 	airLog room.AirLog
 }
@@ -61,12 +67,26 @@ func (inv *inventory) recordings(ctx context.Context, known []ledger.Feed) ([]*r
 			recordings = append(recordings, &recording{room: id, head: head, headless: !found})
 		}
 	}
-	return recordings, inParallel(ctx, recordings, inv.resolve)
+	if err := inParallel(ctx, recordings, inv.resolve); err != nil {
+		return nil, err
+	}
+	for _, r := range recordings {
+		if r.erased {
+			inv.deleted[catalog.KeyOf(r.room)] = true
+		}
+	}
+	recordings = slices.DeleteFunc(recordings, func(r *recording) bool { return r.erased })
+	return recordings, inv.findDetours(ctx, recordings)
 }
 
 // resolve advances a recording to the furthest head in the packs, and checks that its parts are there.
 func (inv *inventory) resolve(ctx context.Context, r *recording) error {
 	traces := inv.rooms[r.room]
+	inLedger := r.head
+	if len(traces.checkpoints) > 0 && inv.lacksEnd(inLedger) {
+		// A recording that ends where its packs do can be played and downloaded. A later recovery appends what turns up.
+		r.head, r.headless = feed.Head{}, true
+	}
 	r.head.Epoch = knownEpoch(r.head)
 	consider := func(ref feed.Ref, decode func([]byte) (feed.Head, error)) error {
 		data, err := inv.read(ctx, ref)
@@ -106,6 +126,10 @@ func (inv *inventory) resolve(ctx context.Context, r *recording) error {
 			return fmt.Errorf("read a proposed head of room %s: %w", r.room, err)
 		}
 	}
+	if r.headless && inLedger.Next > 0 { // No checkpoint was readable.
+		r.head, r.headless = inLedger, false
+	}
+	r.cutParts, r.head.Detours = max(0, int(inLedger.Next)-int(r.head.Next)), nil
 	if err := inv.countLost(ctx, r); err != nil {
 		return err
 	}
@@ -119,34 +143,6 @@ func (inv *inventory) resolve(ctx context.Context, r *recording) error {
 		}
 	}
 	r.head.Addenda, r.head.AirLog = traces.addenda, traces.airLog
-	return nil
-}
-
-// countLost counts the parts that a recording's index points to, and that no store holds. Looking for each part's number in the packs
-// would miss some: a part whose commit was refused has the same number as the part that replaced it.
-// The init section needs no check, because it is in the same pack as the first part.
-func (inv *inventory) countLost(ctx context.Context, r *recording) error {
-	type page struct {
-		data []byte
-		err  error
-	}
-	pages := map[feed.Ref]page{}
-	read := func(ref feed.Ref) ([]byte, error) {
-		p, known := pages[ref]
-		if !known {
-			p.data, p.err = inv.read(ctx, ref)
-			pages[ref] = p
-		}
-		return p.data, p.err
-	}
-	for part := range r.head.Next {
-		switch ref, err := feed.Locate(&r.head, part, read); {
-		case errors.Is(err, errUnreadable), err == nil && !inv.holds(ref.Pack):
-			r.lostParts++
-		case err != nil:
-			return fmt.Errorf("read the index of room %s: %w", r.room, err)
-		}
-	}
 	return nil
 }
 

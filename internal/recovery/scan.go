@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math/big"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -57,6 +58,7 @@ type inventory struct {
 
 // roomTraces is what the packs hold of one room.
 type roomTraces struct {
+	parts       big.Int      // has a bit for each part's number that a table lists
 	checkpoints []pack.Entry // the furthest first
 	proposals   []pack.Entry // those that no checkpoint has passed
 	cataloged   []pack.Entry // its entries in any version of the catalog
@@ -225,6 +227,8 @@ func (t *roomTraces) note(e pack.Entry) {
 	case e.Kind == pack.Bundle && e.Part == pack.Late:
 		e.Ref.Bundled = true
 		t.addenda = append(t.addenda, e.Ref)
+	case e.Kind == pack.Part && e.Part != pack.Late:
+		t.parts.SetBit(&t.parts, int(e.Part), 1)
 	case e.Kind == pack.AirLog && e.Part == 0:
 		t.airLog, t.airNews = e.Ref, nil
 	case e.Kind == pack.AirNews && t.airLog == feed.Ref{}:
