@@ -359,8 +359,8 @@ func (s *server) awaitSilence(ctx context.Context, name string) (run uint64, _ *
 	return 0, refuse(api.Live, "%s is up; retire it first with `kiteline node drain %[1]s`, or stop its process", name)
 }
 
-var errUnrecovered = errors.New("it holds some that the last recovery did not find; start it, and run `kiteline recover` again " +
-	"with every store; if its disk is lost, start it once on an empty one")
+var errUnrecovered = errors.New("it may hold some that the last recovery did not find; start it, and if it says so, " +
+	"run `kiteline recover` again with every store; if its disk is lost, start it once on an empty one")
 
 // mayRemoveStore refuses a store that may have the only copy of a pack, or one of too few.
 func (s *server) mayRemoveStore(ctx context.Context, name string) *api.Error {

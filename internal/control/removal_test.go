@@ -10,6 +10,25 @@ import (
 	"kiteline.dev/kiteline/internal/token"
 )
 
+func TestAStoreThatDiedBeforeItsComparisonWithARecoveryIsNotRemoved(t *testing.T) {
+	t.Parallel()
+	f, ctx := newFront(t, Config{}), t.Context()
+	refused := func() bool {
+		_, body := f.raw("DELETE /v1/nodes/real", token.ForOperator(secret, time.Hour), "", "")
+		return strings.Contains(body, "kiteline recover")
+	}
+	must(0, ledger.ListStore(ctx, f.kv, "real", ""))
+	if must(0, ledger.NoteUncompared(ctx, f.kv, "real")); !refused() {
+		t.Error("it can be removed")
+	}
+	if len(must(ledger.ReadRemains(ctx, f.kv)).Unrecovered) > 0 {
+		t.Error("a recovery would end the rooms of a cell that may be sound")
+	}
+	if must(0, ledger.NoteUnrecovered(ctx, f.kv, "real", false)); refused() {
+		t.Error("it is still refused after a comparison that found nothing")
+	}
+}
+
 func TestAStoreWithAShowThatNoRecoveryFoundIsNotRemoved(t *testing.T) {
 	t.Parallel()
 	f, ctx := newFront(t, Config{}), t.Context()

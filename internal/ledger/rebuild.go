@@ -21,22 +21,31 @@ var roomPrefixes = []string{
 // unrecoveredPrefix has an empty key for each store that holds more than the ledger was rebuilt from.
 const unrecoveredPrefix = "unrecovered/"
 
+// uncomparedPrefix has one for each store that has yet to find that out. Unlike the other, it is no reason for a recovery.
+const uncomparedPrefix = "uncompared/"
+
+// NoteUncompared records that a store may hold more than the ledger was rebuilt from, until [NoteUnrecovered] says whether it does.
+func NoteUncompared(ctx context.Context, kv KV, store string) error {
+	_, err := kv.Do(ctx, Txn{Then: []Op{Put(uncomparedPrefix+store, nil)}})
+	return err
+}
+
 // NoteUnrecovered records whether a store holds more than the ledger was rebuilt from.
 func NoteUnrecovered(ctx context.Context, kv KV, store string, holdsMore bool) error {
 	step := Delete(unrecoveredPrefix + store)
 	if holdsMore {
 		step = Put(unrecoveredPrefix+store, nil)
 	}
-	if _, err := kv.Do(ctx, Txn{Then: []Op{step}}); err != nil {
+	if _, err := kv.Do(ctx, Txn{Then: []Op{step, Delete(uncomparedPrefix + store)}}); err != nil {
 		return fmt.Errorf("note what %s holds: %w", store, err)
 	}
 	return nil
 }
 
-// IsUnrecovered reports whether a store has noted that it holds more than the ledger was rebuilt from.
+// IsUnrecovered reports whether a store has noted that it holds, or may hold, more than the ledger was rebuilt from.
 func IsUnrecovered(ctx context.Context, kv KV, store string) (bool, error) {
-	e, err := read(ctx, kv, unrecoveredPrefix+store)
-	return e.Rev != 0, err
+	res, err := kv.Do(ctx, Txn{If: []Compare{Absent(unrecoveredPrefix + store), Absent(uncomparedPrefix + store)}})
+	return !res.OK, err
 }
 
 // haltKey is the objection of a recovery. No node can have that name on a command line by mistake.

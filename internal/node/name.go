@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"kiteline.dev/kiteline/internal/dial"
@@ -16,7 +17,10 @@ type Disk struct {
 	HoldsPacks bool
 }
 
-// mayReplace returns [ledger.ErrNameTaken] unless this node is the successor of the one in an earlier record of its name and role.
+// errNamesakeHeard has a store wait for control's verdict on one that it cannot reach. Only the two may be cut off from each other.
+var errNamesakeHeard = errors.New("control still hears the store of this name at another address; stop that one, or choose another --name")
+
+// mayReplace returns an error unless this node is the successor of the one in an earlier record of its name and role.
 // Nobody reads the folder of a node that has lost its record. Mixers and edges keep nothing there, so their newest run always wins.
 func (n *Node) mayReplace(ctx context.Context, earlier ledger.Node) error {
 	otherDisk := earlier.Disk != "" && earlier.Disk != n.Disk.ID
@@ -27,10 +31,13 @@ func (n *Node) mayReplace(ctx context.Context, earlier ledger.Node) error {
 		return fmt.Errorf("%w: %s is the store at %s, which has another disk; choose another --name to add these packs to the cell, "+
 			"or use an empty folder to replace that store", ledger.ErrNameTaken, n.Name, earlier.Addr)
 	}
+	replacesDisk := n.Role == ledger.Store && earlier.Disk != n.Disk.ID
 	switch other, answered := n.whoRunsAt(ctx, earlier.Addr); {
 	case other.Name == n.Name && other.Role == n.Role && other.Process != n.process,
-		!answered && n.Role == ledger.Store && earlier.Disk != n.Disk.ID && Listens(ctx, earlier.Addr): // It may be paused.
+		!answered && replacesDisk && Listens(ctx, earlier.Addr): // It may be paused.
 		return fmt.Errorf("%w: %s is running at %s; choose another --name, or stop that node first", ledger.ErrNameTaken, n.Name, earlier.Addr)
+	case !answered && replacesDisk && earlier.State != ledger.Down:
+		return errNamesakeHeard
 	}
 	return nil
 }

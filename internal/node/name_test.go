@@ -54,6 +54,15 @@ func TestOnlyItsSuccessorMayTakeTheNameOfARunningMember(t *testing.T) {
 	}
 }
 
+func TestAStoreOutOfReachIsReplacedOnlyOnceControlHasLostItToo(t *testing.T) {
+	empty := starter(t)("s", ledger.Store, Disk{ID: "new"})
+	for state, want := range map[ledger.State]error{ledger.Up: errNamesakeHeard, ledger.Draining: errNamesakeHeard, ledger.Down: nil} {
+		if err := empty.mayReplace(t.Context(), ledger.Node{Addr: "127.0.0.1:0", Disk: "own", State: state}); !errors.Is(err, want) {
+			t.Errorf("while it is %s: got %v, want %v", state, err, want)
+		}
+	}
+}
+
 func TestANodeThatWouldDisplaceAStoreIsRefused(t *testing.T) {
 	start := starter(t)
 	own, other, empty := Disk{"own", true}, Disk{"other", true}, Disk{ID: "new"}

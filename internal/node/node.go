@@ -21,6 +21,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"golang.org/x/time/rate"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/heap"
@@ -28,6 +29,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/member"
 	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/retry"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/version"
 )
@@ -306,10 +308,14 @@ func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) err
 	if n.public != nil {
 		record.URL = n.url()
 	}
+	reminders := rate.Sometimes{Interval: retry.LogInterval}
 	for {
 		registered, err := ledger.Register(ctx, n.Ledger, record, func(earlier ledger.Node) error { return n.mayReplace(ctx, earlier) })
 		if errors.Is(err, ledger.ErrNameTaken) {
 			return err
+		}
+		if errors.Is(err, errNamesakeHeard) {
+			reminders.Do(func() { n.Log.Info("waiting to join", "why", err) })
 		}
 		if err == nil {
 			n.Run = registered.Run

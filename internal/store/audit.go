@@ -44,7 +44,9 @@ type auditor struct {
 	// gapped holds the pack ranges with packs that a recovery did not find. Any store that comes up may have them.
 	gapped map[pack.Range]bool
 	// lost counts the packs of a pack range of which no store has a sound copy.
-	lost    map[pack.Range]int
+	lost map[pack.Range]int
+	// absent names a pack of which this audit has found no copy at all, though every store answered.
+	absent  atomic.Pointer[error]
 	folders folderWatch
 	last    bool // No audit follows this one.
 }
@@ -95,6 +97,7 @@ func (a *auditor) audit(ctx context.Context) error {
 		a.covers.Store(nil)
 	}
 	err, left := uncounted, 0
+	a.absent.Store(nil)
 	for _, plan := range plans {
 		missing, lost, failure := a.restoreAll(ctx, plan.wanted)
 		if delete(a.lost, plan.packRange); lost > 0 {
@@ -104,6 +107,9 @@ func (a *auditor) audit(ctx context.Context) error {
 			a.diskState.auditAgain(plan.packRange)
 		}
 		err, left = cmp.Or(err, failure), left+missing
+	}
+	if absent := a.absent.Load(); absent != nil || uncounted == nil {
+		a.lostPack.Store(absent)
 	}
 	// A ledger that is out of reach for a moment says nothing against the disk.
 	if _, unreadable := errors.AsType[*fs.PathError](uncounted); unreadable || left > 0 {
@@ -288,7 +294,11 @@ func (a *auditor) restore(ctx context.Context, id feed.PackID) error {
 		defer a.check(id)
 		return errors.Join(err, save(id, data))
 	} else if errors.Is(err, bucket.ErrNoCopy) && data == nil {
-		return fmt.Errorf("%w; bring back a disk that has it, or, if it is lost, go on without it by `kiteline recover --force`", err)
+		err = fmt.Errorf("%w; bring back a disk that has it, or, if it is lost, go on without it by `kiteline recover --force`", err)
+		if !a.diskState.isDamaged(id) && a.absent.Load() == nil && a.noPeerLists(ctx, id) {
+			a.absent.Store(&err)
+		}
+		return err
 	} else if err != nil {
 		return err
 	}
@@ -299,6 +309,16 @@ func (a *auditor) restore(ctx context.Context, id feed.PackID) error {
 	a.eraser.arrived(id)
 	a.metrics.restored.Inc()
 	return a.pace.WaitN(ctx, len(data))
+}
+
+// noPeerLists tells a pack that is gone from one whose copies are all damaged. Only the first can be given up by a recovery.
+func (a *auditor) noPeerLists(ctx context.Context, id feed.PackID) bool {
+	for _, seqs := range a.listPeers(ctx, pack.RangeOf(id)) {
+		if has(seqs, id.Seq) {
+			return false
+		}
+	}
+	return true
 }
 
 // shed deletes the copies that were made while a home was away, or before it

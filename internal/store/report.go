@@ -103,6 +103,9 @@ func (s *store) unready() error {
 	if err := s.needsRecovery(); err != nil {
 		return err
 	}
+	if lost := s.lostPack.Load(); lost != nil {
+		return *lost
+	}
 	if !s.caughtUp.Load() {
 		return errors.New("this store has yet to check or copy packs that belong on it; kiteline_store_wanting_packs counts them")
 	}

@@ -27,6 +27,7 @@ import (
 	"kiteline.dev/kiteline/internal/addendum"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/heartbeat"
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/retry"
 	"kiteline.dev/kiteline/internal/store/bucket"
@@ -140,6 +141,12 @@ func diskDuties(ctx context.Context, n *node.Node, cfg Config) (duties, error) {
 	s.eraser.publish(n.Metrics)
 	if n.Superblock().RecoveryGeneration > 1 {
 		chores = append(chores, chore(s.checkRecovery).untilDone())
+		// This comes before the store is listed, so that it cannot be removed if it dies before that check is done.
+		for n.Disk.HoldsPacks && ledger.NoteUncompared(ctx, s.kv, s.name) != nil {
+			if !clock.Sleep(ctx, ledger.ProbeInterval) {
+				return duties{}, ctx.Err()
+			}
+		}
 	}
 	return duties{chores, s.peers, s.eraser.catalog, s.report, s.drain, auditor.finish}, nil
 }

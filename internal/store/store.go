@@ -38,6 +38,7 @@ type store struct {
 	covers       atomic.Pointer[[]string] // See heartbeat.Report.
 	writeFailure atomic.Pointer[error]    // Why the disk failed the latest pack, unless it was only full.
 	caughtUp     atomic.Bool              // The last audit found or copied every pack that belongs here and that any store has.
+	lostPack     atomic.Pointer[error]    // It names a pack that belongs here, and that is on no store.
 	recoveryCheck
 
 	name   string

@@ -341,16 +341,22 @@ func TestADrainEndsWithThePacksThatAreNotSettledYet(t *testing.T) {
 	}
 }
 
-func TestAPackThatNoStoreHasDoesNotKeepAStoreUnready(t *testing.T) {
+func TestAStoreIsUnreadyWhileOneOfItsPacksIsOnNoStore(t *testing.T) {
 	c := newCell(t, 3)
 	c.save(1)
 	c.converge(three)
+	setAside := c.stores[1].dir
 	for i := range c.stores {
 		c.start(i, t.TempDir(), Config{})
 	}
 	m := c.stores[0]
-	if err := m.auditor.audit(t.Context()); err == nil || m.unready() != nil || testutil.ToFloat64(m.metrics.wanting) != 1 {
-		t.Errorf("the audit gives %v, and the store is unready: %v", err, m.unready())
+	if err := m.auditor.audit(t.Context()); err == nil || !errors.Is(m.unready(), bucket.ErrNoCopy) ||
+		testutil.ToFloat64(m.metrics.wanting) != 1 {
+		t.Errorf("the audit gives %v, and the store's readiness %v", err, m.unready())
+	}
+	c.start(1, setAside, Config{})
+	if c.converge(three); m.unready() != nil {
+		t.Errorf("with the disk back: %v", m.unready())
 	}
 }
 

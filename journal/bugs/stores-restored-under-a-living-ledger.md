@@ -8,10 +8,11 @@
 
 **Fix.** Before it calls a ledger sound, `recover` lists every pack range on every store, and looks for a kept pack that none has. With `--force` it then rebuilds the ledger. A store's log names the command.
 
-The stores still count as ready meanwhile, as `TestAPackThatNoStoreHasDoesNotKeepAStoreUnready` demands: waiting mends nothing, and one lost pack would stop every rolling restart.
+At first the stores still counted as ready meanwhile, because one lost pack would otherwise stop every rolling restart. But the runbooks give up the next disk on that word, and that may be the disk with the pack.
+So a pack's homes are now unready while no store lists it, as on S3, and `/readyz` names both ways out. A pack that is damaged on every store does not count, since nothing would end that.
 
 **Options.** The stores could note the loss in the ledger, as on S3. But each knows only its share of a range, and a note that outlived the loss would let `recover` end the rooms of a sound cell.
 
 **Cost.** `recover` on a sound cell lists each store before it declines.
 
-**Test.** `TestALedgerThatHasOutlivedSomePacksIsRebuiltByForce` in internal/recovery.
+**Test.** `TestALedgerThatHasOutlivedSomePacksIsRebuiltByForce` in internal/recovery, and `TestAStoreIsUnreadyWhileOneOfItsPacksIsOnNoStore` in internal/store, which replaces a test that demanded the opposite.
