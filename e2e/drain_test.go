@@ -92,6 +92,26 @@ func TestADrainReachesAProcessThatIsStarting(t *testing.T) {
 	edge.awaitState(ledger.Up)
 }
 
+//e2e:cores 2
+func TestOneDrainReachesAProcessThatRegistersLongAfterIt(t *testing.T) {
+	c := startManualCell(t)
+	store := c.node("store-2")
+	killNodes(store)
+	// The store answers its peers, and then waits to read its disk's id.
+	path := filepath.Join(store.dir, "disk-id")
+	id := must(os.ReadFile(path))
+	check(os.Remove(path))
+	check(syscall.Mkfifo(path, 0o600))
+	store.start()
+	pipe := must(os.OpenFile(path, os.O_WRONLY, 0))
+	if must(c.operator.Drain(t.Context(), store.name)).Confirmed {
+		t.Error("the drain of a process that has not registered is answered as confirmed")
+	}
+	must(pipe.Write(id))
+	check(pipe.Close())
+	store.awaitStop()
+}
+
 // The process is paused just after its exec, before Go has initialized its packages.
 //
 //e2e:cores 2

@@ -8,7 +8,7 @@ import (
 )
 
 //e2e:cores 3
-func TestAnEdgesDrainWaitsForItsEncoderUnlessItIsTheLastEdge(t *testing.T) {
+func TestAnEdgesDrainWaitsForItsEncoderAndTheLastEdgesIsRefused(t *testing.T) {
 	t.Parallel()
 	ctx, film, c := t.Context(), broadcastFilm(t), planCell(t)
 	startNodes(c.nodes...)
@@ -34,7 +34,11 @@ func TestAnEdgesDrainWaitsForItsEncoderUnlessItIsTheLastEdge(t *testing.T) {
 	check(encoder.cmd.Process.Kill())
 	first.awaitStop()
 
-	broadcast("at the last edge")
-	must(c.operator.DrainUntilConfirmed(ctx, second.name))
+	encoder = broadcast("at the last edge")
+	if _, err := c.operator.Drain(ctx, second.name); api.CodeOf(err) != api.Unsafe {
+		t.Fatalf("the drain of the last edge gives %v", err)
+	}
+	check(encoder.cmd.Process.Kill())
+	await(t, "its drain with no encoder", func() (api.Drain, error) { return c.operator.DrainUntilConfirmed(ctx, second.name) })
 	second.awaitStop()
 }

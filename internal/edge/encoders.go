@@ -58,11 +58,11 @@ func listenForEncoders(ctx context.Context, n *node.Node, config ingest.Config) 
 	return p, nil
 }
 
-// reporter adds to an edge's heartbeats whether control should fetch its problems.
+// reporter adds to an edge's heartbeats its encoders, and whether control should fetch its problems.
 func (p *encoderPort) reporter(report func() heartbeat.Report) func() heartbeat.Report {
 	return func() heartbeat.Report {
 		r := report()
-		r.EncoderProblems = len(p.Problems()) > 0
+		r.Encoders, r.EncoderProblems = p.Encoders(), len(p.Problems()) > 0
 		return r
 	}
 }

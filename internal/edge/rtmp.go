@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ingest"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -48,9 +47,10 @@ func (s *hls) serveRTMP(ctx context.Context, n *node.Node, config restream.Confi
 		}
 		if handOver(); encoders.listener != nil {
 			encoders.listener.Close()
-			// An encoder cannot be moved, so it is waited for, unless the cell would have no edge meanwhile.
-			for hasOtherEdge(n) && clock.Sleep(ctx, pollTick) {
-				continue
+			// An encoder cannot be moved, so it is waited for. Control drains no last edge that has one, but a SIGTERM may,
+			// and the cell would then have no edge for all of that wait.
+			if hasOtherEdge(n) {
+				<-ctx.Done()
 			}
 		}
 	})

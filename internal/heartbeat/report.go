@@ -21,6 +21,8 @@ type Report struct {
 	Busy float64 `json:"busy,omitempty"`
 	// Egress is how many bytes a second an edge has lately sent to viewers.
 	Egress int64 `json:"egress,omitempty"`
+	// Encoders is how many RTMP encoders are connected to an edge.
+	Encoders int `json:"encoders,omitempty"`
 	// EncoderProblems says that an edge has some in its presence report.
 	EncoderProblems bool `json:"encoder_problems,omitempty"`
 	// WakeDelay is how late a relay's or a mixer's timers have lately fired. On a node with little

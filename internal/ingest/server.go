@@ -94,9 +94,7 @@ func (s *seat) complains() bool {
 func (s *Server) Serve(ctx context.Context, l net.Listener) {
 	metrics := promauto.With(s.Metrics)
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "kiteline_encoders", Help: "RTMP encoders that are connected."}, func() float64 {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		return float64(s.sessions)
+		return float64(s.Encoders())
 	})
 	refused := metrics.NewCounter(prometheus.CounterOpts{
 		Name: "kiteline_encoders_refused_total", Help: "RTMP connections that had no good stream key, or came past a limit.",
@@ -119,6 +117,13 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) {
 			}
 		})
 	}
+}
+
+// Encoders returns how many are connected.
+func (s *Server) Encoders() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.sessions
 }
 
 // serve reports whether the connection had a session. Any stranger can make one fail before that, so that is not logged.

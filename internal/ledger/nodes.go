@@ -69,6 +69,10 @@ type Node struct {
 	Drain bool `json:"drain,omitempty"`
 	// DrainConfirmed says that the run has heard of that. Only the run itself sets it.
 	DrainConfirmed bool `json:"drain_confirmed,omitempty"`
+	// DrainedProcess is the Process that answered at Addr when that was asked. It may have been starting.
+	DrainedProcess string `json:"drained_process,omitempty"`
+	// Process is drawn at random by each process, and is only for [Register].
+	Process string `json:"-"`
 	// LastDrain is the latest request that marked any run of this node. Later runs keep it, so that a late copy cannot drain them.
 	LastDrain DrainRequest `json:"last_drain,omitzero"`
 	// EarlierDrains are up to keptDrains before that, the oldest first.
@@ -124,6 +128,10 @@ func (n *Node) inheritDrains(earlier Node) {
 	for _, d := range earlier.EarlierDrains {
 		d, _ = earlier.DrainOf(d.Key)
 		n.EarlierDrains = append(n.EarlierDrains, d)
+	}
+	if n.Process != "" && n.Process == earlier.DrainedProcess {
+		n.Drain, n.State, n.DrainedProcess = true, Draining, n.Process
+		n.NoteDrain(earlier.LastDrain.Key)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 
 	"kiteline.dev/kiteline/internal/dial"
 	"kiteline.dev/kiteline/internal/fetch"
@@ -32,7 +33,7 @@ func (n *Node) mayReplace(ctx context.Context, earlier ledger.Node) error {
 			"or use an empty folder to replace that store", ledger.ErrNameTaken, n.Name, earlier.Addr)
 	}
 	replacesDisk := n.Role == ledger.Store && earlier.Disk != n.Disk.ID
-	switch other, answered := n.whoRunsAt(ctx, earlier.Addr); {
+	switch other, answered := whoRunsAt(ctx, n.Mesh.HTTP, earlier.Addr); {
 	case other.Name == n.Name && other.Role == n.Role && other.Process != n.process,
 		!answered && replacesDisk && Listens(ctx, earlier.Addr): // It may be paused.
 		return fmt.Errorf("%w: %s is running at %s; choose another --name, or stop that node first", ledger.ErrNameTaken, n.Name, earlier.Addr)
@@ -50,12 +51,20 @@ func (n *Node) succeedsMember(earlier ledger.Node) bool {
 }
 
 // whoRunsAt returns the superblock of the node that answers at a mesh address, even one that is still joining.
-func (n *Node) whoRunsAt(ctx context.Context, addr string) (other servedSuperblock, answered bool) {
+func whoRunsAt(ctx context.Context, mesh *http.Client, addr string) (other servedSuperblock, answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, fetch.PeerTimeout)
 	defer cancel()
-	body, err := fetch.Get(ctx, n.Mesh.HTTP, "https://"+addr+superblockRoute)
+	body, err := fetch.Get(ctx, mesh, "https://"+addr+superblockRoute)
 	answered = err == nil && json.Unmarshal(body, &other) == nil
 	return other, answered
+}
+
+// ProcessOf returns the id of the process that answers to a record's name at its address, registered or not, or "".
+func ProcessOf(ctx context.Context, mesh *http.Client, record ledger.Node) string {
+	if found, _ := whoRunsAt(ctx, mesh, record.Addr); found.Name == record.Name && found.Role == record.Role {
+		return found.Process
+	}
+	return ""
 }
 
 // Listens reports whether a process, even a paused one, has the port at addr.

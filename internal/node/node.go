@@ -305,6 +305,7 @@ func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) err
 	record.Webhook, record.Peers, record.RTMP = n.Webhook, n.Peers, n.RTMP
 	record.Version, record.Disposable, record.Disk = version.String(), n.disposable, n.Disk.ID
 	record.Far, record.Probe = n.Far && n.Role == ledger.Relay, n.Probe
+	record.Process = n.process
 	if n.public != nil {
 		record.URL = n.url()
 	}

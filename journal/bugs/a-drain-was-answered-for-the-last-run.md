@@ -7,9 +7,10 @@
 **Cause.** A request marked only the run that was listed when it came. A record remembered one key, and none of a drain for a run that was marked already.
 
 **Fix.** The request waits up to 3 s, and marks a run that registers meanwhile, unless the first has confirmed. It waits so too if the listed run had confirmed an earlier drain and has gone. A record keeps its last 17 keys, each with its run and whether that confirmed, so a copy gets the first answer.
+A process that took longer was still missed. So the request also asks at the node's address for the random id of the process there, and records it. That process alone takes the drain over when it registers, however late.
 
-**Options.** A process that takes longer to register still gets 202 with `confirmed: false`. [It cannot be told from a dead node](a-drain-missed-a-starting-node.md#what-cannot-be-had), whose next run must not inherit the drain. An error in place of 202 would break the callers that ask again on it.
+**Options.** A process that neither answers nor registers, as when it is paused, gets 202 with `confirmed: false`. [It cannot be told from a dead node](a-drain-missed-a-starting-node.md#what-cannot-be-had), whose next run must not inherit the drain. An error in place of 202 would break the callers that ask again on it.
 
-**Cost.** The drain of a silent or stopped node is answered after 3 s, in place of 1 s or at once. A record grows by up to 1 KB.
+**Cost.** The drain of a silent or stopped node is answered after 3 s, in place of 1 s or at once. Each drain makes one more request, which takes 500 ms if the node is silent. A record grows by up to 1 KB.
 
-**Test.** `TestOneDrainReachesAProcessThatRegistersJustAfterIt` and `TestACopyOfADrainStopsNoRunAfterFurtherDrainsAndRestarts` in internal/control.
+**Test.** `TestOneDrainReachesAProcessThatRegistersJustAfterIt` and `TestACopyOfADrainStopsNoRunAfterFurtherDrainsAndRestarts` in internal/control, and `TestOneDrainReachesAProcessThatRegistersLongAfterIt` in e2e.

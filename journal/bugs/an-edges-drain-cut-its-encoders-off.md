@@ -6,10 +6,11 @@
 
 **Cause.** The drain ended encoders together with the restreams.
 
-**Fix.** A draining edge closes its RTMP port, hands its restreams and viewers over, and exits once its encoders have gone, as a relay does for WHIP. It stops waiting if no other edge is up.
+**Fix.** A draining edge closes its RTMP port, hands its restreams and viewers over, and exits once its encoders have gone, as a relay does for WHIP.
+At first it stopped waiting whenever no other edge was up, which cut encoders off at a last edge's drain, and at the death of the other. Now control refuses to drain a last edge whose heartbeats show encoders, and an edge that has begun to wait goes on.
 
 **Options.** A last edge that waited too would leave its cell with no viewers or restreams until the show's end.
 
-**Cost.** An upgrade waits for the shows on each edge, or for their encoders to be reconnected. On SIGTERM that lasts up to `--drain-timeout`. A cell's only edge still cuts its encoders off.
+**Cost.** An upgrade waits for the shows on each edge, or for their encoders to be reconnected. On SIGTERM that lasts up to `--drain-timeout`. A SIGTERM stops a last edge at once, and so does a drain within a heartbeat, 500 ms, of its first encoder's connecting.
 
-**Test.** `TestAnEdgesDrainWaitsForItsEncoderUnlessItIsTheLastEdge` in e2e.
+**Test.** `TestAnEdgesDrainWaitsForItsEncoderAndTheLastEdgesIsRefused` in e2e.
