@@ -24,3 +24,17 @@ func TestAStoreWithAShowThatNoRecoveryFoundDoesNotFinishItsDrain(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoreWithPartsOfTracksThatNoRecoveryFoundAsksForAnother(t *testing.T) {
+	c := newCell(t, 3)
+	for i, label := range []pack.Label{{Kind: pack.Bundle, Part: pack.Late}, {Kind: pack.AirLog}, {Kind: pack.Proposal}} {
+		b, m := pack.NewBuilder(feed.PackID{Writer: writer + 1}), c.stores[i]
+		label.Room = "show"
+		b.Add(label, []byte("an entry"))
+		p := b.Finish()
+		c.must(m.disk.Put(p.ID, slices.Concat(p.Chunks...)))
+		if c.must(m.checkRecovery(t.Context())); (m.needsRecovery() == nil) != (label.Kind == pack.Proposal) {
+			t.Errorf("with an entry of kind %d: %v", label.Kind, m.needsRecovery())
+		}
+	}
+}

@@ -18,13 +18,34 @@ import (
 )
 
 // A recovery from a backup, or with --force, goes on without some stores. If one turns up later, it
-// may hold segments and deletions that the rebuilt ledger lacks. It must not pass for whole then.
+// may hold segments, tracks and deletions that the rebuilt ledger lacks. It must not pass for whole then.
 // So it is with the objects that are copied to a bucket after the cell has gone on from a replica.
 
 // findings is what the packs that no recovery has read say.
 type findings struct {
-	segments map[room.ID]uint64 // how many of each room were committed
-	deleted  []catalog.Key
+	rooms   map[room.ID]roomFindings
+	deleted []catalog.Key
+}
+
+type roomFindings struct {
+	segments uint64 // how many were committed
+	addenda  []feed.Ref
+	airLogs  []feed.Ref // copies of the final one, which has the tracks' users
+}
+
+// beyond describes what a head lacks of f, or returns "".
+func (f roomFindings) beyond(head *feed.Head) string {
+	unlisted := func(ref feed.Ref) bool { return !slices.Contains(head.Addenda, ref) }
+	sameLog := func(ref feed.Ref) bool { return ref.CRC == head.AirLog.CRC }
+	switch {
+	case head.Next.Segment() < f.segments:
+		return "segments"
+	case slices.ContainsFunc(f.addenda, unlisted):
+		return "late media"
+	case len(f.airLogs) > 0 && !slices.ContainsFunc(f.airLogs, sameLog):
+		return "the air log"
+	}
+	return ""
 }
 
 // A recoveryCheck compares a disk or a bucket with a rebuilt ledger.
@@ -58,7 +79,7 @@ func (s *recoveryCheck) needsRecovery() error {
 
 // checkRecovery is the chore.
 func (s *recoveryCheck) checkRecovery(ctx context.Context) error {
-	found := findings{segments: map[room.ID]uint64{}}
+	found := findings{rooms: map[room.ID]roomFindings{}}
 	ids, err := s.packs.unread(ctx)
 	for i := 0; i < len(ids) && err == nil; i++ {
 		err = cmp.Or(ctx.Err(), s.readFindings(ctx, ids[i], &found))
@@ -71,7 +92,7 @@ func (s *recoveryCheck) checkRecovery(ctx context.Context) error {
 		err = ledger.NoteUnrecovered(ctx, s.ledger, s.storeName, lacks != "")
 	}
 	switch {
-	case err != nil && len(found.segments)+len(found.deleted) > 0:
+	case err != nil && len(found.rooms)+len(found.deleted) > 0:
 		why := fmt.Errorf("%s holds packs that the last recovery did not find, "+
 			"and cannot compare them with its catalog; start the stores that it ran with: %w", s.medium, err)
 		s.unrecovered.Store(&why)
@@ -155,15 +176,24 @@ func (b *inBucket) entry(ctx context.Context, ref feed.Ref) ([]byte, error) {
 func (s *recoveryCheck) readFindings(ctx context.Context, id feed.PackID, found *findings) error {
 	entries, err := pack.ReadTable(ctx, id, s.packs.tail)
 	for _, e := range entries {
-		switch e.Kind {
-		case pack.Checkpoint:
-			found.segments[e.Room] = max(found.segments[e.Room], e.Part.Segment())
-		case pack.Tombstone:
+		of := found.rooms[e.Room]
+		switch {
+		case e.Kind == pack.Checkpoint:
+			of.segments = max(of.segments, e.Part.Segment())
+		case e.Kind == pack.Bundle && e.Part == pack.Late:
+			e.Ref.Bundled = true
+			of.addenda = append(of.addenda, e.Ref)
+		case e.Kind == pack.AirLog && e.Part == 0:
+			of.airLogs = append(of.airLogs, e.Ref)
+		case e.Kind == pack.Tombstone:
 			data, failure := s.packs.entry(ctx, e.Ref)
 			keys, _ := catalog.DeletedKeys(e.Kind, data)
 			found.deleted, err = append(found.deleted, keys...), cmp.Or(err, failure)
+			continue
 		default:
+			continue
 		}
+		found.rooms[e.Room] = of
 	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pack.ErrDamaged) {
 		return nil
@@ -188,8 +218,8 @@ func (s *recoveryCheck) firstLacking(ctx context.Context, found findings) (strin
 		if f.Deleted {
 			deleted[catalog.KeyOf(f.Room)] = true
 		}
-		if f.Deleted || f.Next.Segment() >= found.segments[f.Room] {
-			delete(found.segments, f.Room)
+		if f.Deleted || found.rooms[f.Room].beyond(&f.Head.Head) == "" {
+			delete(found.rooms, f.Room)
 		}
 	}
 	tree := s.catalog
@@ -198,14 +228,14 @@ func (s *recoveryCheck) firstLacking(ctx context.Context, found findings) (strin
 			return "the deletion of a recording", err
 		}
 	}
-	for id, segments := range found.segments {
+	for id, of := range found.rooms {
 		gone, err := tree.Deleted(ctx, current.Root, catalog.KeyOf(id))
 		var head feed.Head
 		if err == nil {
-			head, _, err = tree.Head(ctx, current.Root, id)
+			head, _, err = tree.AnyHead(ctx, current.Root, id)
 		}
-		if err != nil || !gone && head.Next.Segment() < segments {
-			return "segments of room " + string(id), err
+		if lacks := of.beyond(&head); err != nil || !gone && lacks != "" {
+			return lacks + " of room " + string(id), err
 		}
 	}
 	return "", nil
