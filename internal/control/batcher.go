@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/time/rate"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
@@ -77,8 +78,9 @@ type Request struct {
 type Batcher struct {
 	cell      *cell.Cell
 	admission *admission.Controller
-	upgrading func() bool // Whether the cell may have nodes that know no ladders.
-	webhook   bool        // Whether events go into the webhook's outbox.
+	bulk      *rate.Limiter // See bulk.go.
+	upgrading func() bool   // Whether the cell may have nodes that know no ladders.
+	webhook   bool          // Whether events go into the webhook's outbox.
 	// Salts returns the ledger's [ledger.RoomIDSalts]. By default there are none.
 	Salts func(context.Context) (ledger.Salts, error)
 }
@@ -319,7 +321,9 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 	withdraws := err == nil && u.withdraws(c.Op, &next)
 	side, tooMany := u.afford(q.Caller, class, c, withdraws)
 	if tooMany == nil && err == nil && !withdraws {
-		tooMany = u.checkBacklog(c.Op, side)
+		if tooMany = u.checkBacklog(c.Op, side); tooMany == nil {
+			tooMany = u.checkBulk(c)
+		}
 	}
 	if tooMany != nil {
 		u.closeAccount(r, class, side, tooMany)

@@ -120,6 +120,14 @@ func (c *Controller) ledgerLimit() limit {
 // LedgerIsShort reports whether the control nodes' disks are too full for another room.
 func (c *Controller) LedgerIsShort() bool { return c.ledgerLimit().taken >= 1 }
 
+// LedgerDisk returns the size in bytes of the smallest disk of the ledger's members, or 0 if none is known.
+func (c *Controller) LedgerDisk() (least int64) {
+	for _, m := range withDisks(c.cell.Nodes(ledger.Control), inBytes) {
+		least = min(cmp.Or(least, m.Report.DiskSize), m.Report.DiskSize)
+	}
+	return least
+}
+
 // diskFill returns how far a disk is on its way to its floor, from 0 to 1, in bytes or in inodes.
 func (c *Controller) diskFill(m *cell.Node) (fill float64) {
 	used, spare := diskSize(m).Minus(diskFree(m)), c.diskSpare(m)
