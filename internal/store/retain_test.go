@@ -154,6 +154,9 @@ func TestARecordingExpiresOnTime(t *testing.T) {
 			time.Sleep(fault.down)
 			if c.restart(0); !slices.Contains(c.run(testRetention-fault.down+time.Minute), "room") {
 				bug.Errorf("after clocks that were %v ahead, and %v with no store, the recording has not expired", fault.ahead, fault.down)
+				if late := fault.ahead + fault.down; !slices.Contains(c.run(late), "room") {
+					t.Errorf("it has not expired %v later either", late)
+				}
 			}
 		})
 	}

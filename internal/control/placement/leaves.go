@@ -35,7 +35,8 @@ func Locate(c *cell.Cell, r *cell.Room, who room.Speaker, site string, now clock
 		return c.Holder(at.Relay) != nil || c.Holder(at.Standby) != nil
 	}
 	primary := bestRelay(c, view) // One that is only overdue will do, as a client that is refused does not come back.
-	if len(p.Leaves) > room.MaxLeaves || primary == nil {
+	// A draining relay that took new rooms might never be rid of them all, and the speaker can use another site.
+	if len(p.Leaves) > room.MaxLeaves || primary == nil || primary.State == ledger.Draining {
 		return false
 	}
 	at.Relay = assignment(primary, p.Version)

@@ -124,10 +124,18 @@ func TestTheOnlyRelayOfAFarSiteCanBeDrained(t *testing.T) {
 	w := controltest.NewWorld(t, controltest.Config{}, 3, 2)
 	w.LocateFar("ohio", "relay-2")
 	w.Pass(time.Second)
-	openFromOhio(w, 2)
+	ids := openFromOhio(w, 2)
 	w.Drain("relay-2")
 	w.Pass(time.Minute)
 	if n := w.Tally(byLeaf)["relay-2"]; n > 0 {
 		bug.Errorf("after a minute it still has %d rooms", n)
 	}
+	if offer(w, w.Open(1, at("ohio"))[0], "ohio") {
+		t.Error("it takes another room")
+	}
+	for _, id := range ids {
+		w.Ask(w.Changing(id, room.Leave, room.Host))
+	}
+	w.Pass(time.Second)
+	w.Want(byLeaf, controltest.Counts{"": 3})
 }
