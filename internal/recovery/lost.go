@@ -13,12 +13,24 @@ import (
 
 // A ledger may outlive packs that it has committed, as when every store is restored from a backup. The stores want those for ever.
 
-var errLost = errors.New("is on none of the cell's stores")
+var errLost = errors.New("is on none of the stores that answer")
 
 // acceptLostPacks returns nil if a ledger that is otherwise sound has lost packs, and the operator agrees to go on without them.
 func (r *recovery) acceptLostPacks(ctx context.Context) error {
-	if r.storage != ledger.OnDisks || len(r.absent) > 0 || len(r.sources) < max(1, r.latestSuperblock().Stores) {
+	mayRun := func(addr string) bool {
+		return !slices.ContainsFunc(r.remains.Stores, func(s ledger.Node) bool { return s.Addr == addr && s.State == ledger.Down })
+	}
+	if r.storage != ledger.OnDisks {
 		return errHealthy
+	}
+	if i := slices.IndexFunc(r.absent, mayRun); i >= 0 {
+		return fmt.Errorf("%w; lost packs were not looked for, since %s neither answers nor is listed as down", errHealthy, r.absent[i])
+	}
+	for _, store := range r.remains.Stores {
+		answers := slices.ContainsFunc(r.superblocks, func(s ledger.Superblock) bool { return s.Name == store.Name })
+		if !answers && store.State != ledger.Down { // It may have what the others lack.
+			return fmt.Errorf("%w; to look for lost packs, name every store that runs, as %s does", errHealthy, store.Name)
+		}
 	}
 	switch err := r.findLostPack(ctx); {
 	case err == nil:

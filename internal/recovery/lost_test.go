@@ -40,3 +40,38 @@ func TestALedgerThatHasOutlivedSomePacksIsRebuiltByForce(t *testing.T) {
 		t.Errorf("the ledger still wants what is lost: %v", err)
 	}
 }
+
+func TestLostPacksAreGivenUpWithoutAStoreThatIsDownButNotWithoutOneThatIsUp(t *testing.T) {
+	c, ctx := newCell(t), t.Context()
+	c.publish("red", "abcd.")
+	c.lose(feed.PackID{Writer: 1, Seq: 1}, 3)
+	run := func() error {
+		r := c.recovery()
+		r.force, r.absent = true, []string{"other"}
+		return r.run(ctx)
+	}
+	other := must(ledger.Register(ctx, c.kv, ledger.Node{Name: "other", Addr: "other", Role: ledger.Store}))
+	if err := run(); !errors.Is(err, errHealthy) {
+		t.Fatalf("while it is up: %v", err)
+	}
+	must(c.kv.Do(ctx, ledger.SetState(other, ledger.Down)))
+	if err := run(); err != nil {
+		t.Errorf("once it is down: %v", err)
+	}
+}
+
+func TestAForcedRecoveryLeavesNoAbsentStoresForWhichItsLedgerWouldWait(t *testing.T) {
+	c, ctx := newCell(t), t.Context()
+	c.publish("red", "abcd.")
+	c.lose(feed.PackID{Writer: 1, Seq: 1}, 3)
+	for _, name := range []string{"gone", "lost"} {
+		must(c.kv.Do(ctx, ledger.SetState(must(ledger.Register(ctx, c.kv, ledger.Node{Name: name, Role: ledger.Store})), ledger.Down)))
+	}
+	c.superblock.Name, c.superblock.Stores = "restored", 5
+	r := c.recovery()
+	r.force = true
+	check(r.run(ctx))
+	if listed := must(ledger.Nodes(ctx, c.kv, ledger.Store)); len(listed) != 1 || listed[0].Name != "restored" {
+		t.Errorf("the ledger lists %+v", listed)
+	}
+}

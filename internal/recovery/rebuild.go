@@ -101,18 +101,25 @@ func (r *recovery) listStores(ctx context.Context) error {
 // It tells them from those that are away by the latest roster, or because as many have answered as the cell last had.
 func (r *recovery) unlistStores(ctx context.Context) error {
 	latest := r.latestSuperblock()
-	for _, store := range r.remains.Stores {
+	silent := slices.DeleteFunc(slices.Clone(r.remains.Stores), func(store ledger.Node) bool {
+		return r.storage != ledger.OnDisks ||
+			slices.ContainsFunc(r.superblocks, func(s ledger.Superblock) bool { return s.Name == store.Name || s.Name == "" })
+	})
+	// The rebuilt ledger could not even start without these, so nobody could remove them. It counts on nothing that they hold.
+	givenUp := r.force && len(silent) >= ledger.WitnessQuorum && len(r.sources) >= bucket.Quorum
+	for _, store := range silent {
 		switch {
-		case r.storage != ledger.OnDisks ||
-			slices.ContainsFunc(r.superblocks, func(s ledger.Superblock) bool { return s.Name == store.Name || s.Name == "" }):
-		case !latest.Roster.Excludes(store.Name) && (latest.Stores == 0 || len(r.sources) < latest.Stores):
+		case latest.Roster.Excludes(store.Name) || latest.Stores > 0 && len(r.sources) >= latest.Stores:
+			fmt.Fprintf(r.out, "The store %s is no longer listed, since the cell had replaced it.\n", store.Name)
+		case givenUp:
+			fmt.Fprintf(r.out, "The store %s is no longer listed, since the cell would wait for it. It joins again if it is started.\n", store.Name)
+		default:
 			fmt.Fprintf(r.out, "The ledger lists %s, which has not answered. If it is gone for good, "+
 				"remove it with `kiteline node remove`, or a restart of the cell may wait for it.\n", store.Name)
-		default:
-			fmt.Fprintf(r.out, "The store %s is no longer listed, since the cell had replaced it.\n", store.Name)
-			if err := r.write(ctx, func(ctx context.Context) error { return ledger.UnlistStore(ctx, r.halt, store.Name) }); err != nil {
-				return err
-			}
+			continue
+		}
+		if err := r.write(ctx, func(ctx context.Context) error { return ledger.UnlistStore(ctx, r.halt, store.Name) }); err != nil {
+			return err
 		}
 	}
 	return nil
