@@ -32,8 +32,12 @@ const (
 	maxWrites = 8
 	// On a narrow link a pack can be overtaken by so long that the stores void it, and all behind it must be sent again.
 	// So after a void one pack is written at a time. One more is allowed for each write within quickSave, or each slowSaves others.
-	quickSave = time.Second
-	slowSaves = 4
+	quickSave     = time.Second
+	slowSaves     = 4
+	fullRestraint = (maxWrites - 1) * slowSaves
+	// For voidMemory after a void, a slow write of a pack with space left brings the limit back to one.
+	// Nor does a write start beside a slow one that has been overtaken, so that this ends before the stores give it up.
+	voidMemory = time.Minute
 	// retryAfter only keeps a job that fails at once from spinning.
 	retryAfter = 20 * time.Millisecond
 )
@@ -96,7 +100,7 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 	p.discountReads(now)
 	p.startDrains(now)
 	p.gather(now)
-	for len(p.waiting)+len(p.checkpoints) > 0 && len(p.flights) < maxFlights && flightsAt[*writeJob](p) < p.writeLimit() {
+	for len(p.waiting)+len(p.checkpoints) > 0 && len(p.flights) < maxFlights && flightsAt[*writeJob](p) < p.writeLimit(now) {
 		// As in Nagle's algorithm, only a full pack leaves while a commit is unanswered. So a slow ledger gets fewer, larger ones.
 		if len(p.waiting) < ledger.HeadsPerTxn && (flightsAt[*commitJob](p) > 0 || !due(p.sealAt)) {
 			break
@@ -163,7 +167,20 @@ func (p *Publisher) gather(now clock.Time) {
 }
 
 // writeLimit returns how many packs may be on their way to the stores.
-func (p *Publisher) writeLimit() int { return maxWrites - (p.restraint+slowSaves-1)/slowSaves }
+func (p *Publisher) writeLimit(now clock.Time) int {
+	starved := func(fl *flight) bool {
+		_, writing := fl.job.(*writeJob)
+		return writing && fl.id.Seq < p.latestSaved && now.Sub(fl.sealed) > quickSave
+	}
+	if p.voidedLately(now) && slices.ContainsFunc(p.flights, starved) {
+		return 0
+	}
+	return maxWrites - (p.restraint+slowSaves-1)/slowSaves
+}
+
+func (p *Publisher) voidedLately(now clock.Time) bool {
+	return p.voidAt != 0 && now.Sub(p.voidAt).Abs() < voidMemory
+}
 
 // flightsAt counts the flights whose next job is a J.
 func flightsAt[J Job](p *Publisher) (n int) {

@@ -93,12 +93,21 @@ func (j *writeJob) finish(p *Publisher, now clock.Time) {
 		return
 	}
 	j.flight.job, j.flight.running, p.lastSave = nil, false, now.Sub(j.flight.sealed)
+	p.latestSaved = max(p.latestSaved, j.flight.id.Seq)
 	if p.savedAt, p.restraint = now, max(0, p.restraint-1); p.lastSave < quickSave {
 		p.restraint = max(0, p.restraint-(slowSaves-1))
+	}
+	if p.lastSave > quickSave && p.voidedLately(now) && j.hadSpaceLeft() {
+		p.restraint = fullRestraint
 	}
 	for _, s := range j.flight.shares {
 		s.feed.saved = s.feed.saved || !s.stale()
 	}
+}
+
+// hadSpaceLeft reports whether the pack took every room that was waiting. A second write beside it would then only share the link.
+func (j *writeJob) hadSpaceLeft() bool {
+	return len(j.flight.shares) < ledger.HeadsPerTxn && j.pack.Size() < packFull
 }
 
 type commitJob struct {
@@ -128,7 +137,7 @@ func (j *commitJob) finish(p *Publisher, now clock.Time) {
 		p.land(j.flight, j.verdicts)
 	case errors.Is(j.err, ledger.ErrVoid):
 		p.checkpoints = append(p.checkpoints, j.flight.checkpoints...)
-		p.restraint = (maxWrites - 1) * slowSaves
+		p.restraint, p.voidAt = fullRestraint, now
 		p.land(j.flight, nil)
 	default:
 		// The commit may have applied. Only the same one again can tell.

@@ -125,11 +125,13 @@ type Publisher struct {
 
 	checkpoints []checkpoint // heads that go in the next pack, whichever rooms it holds
 
-	lastSave  time.Duration // how long the last pack took to become durable
-	savedAt   clock.Time    // and when it did
-	restraint int           // how many slow saves it takes until maxWrites are allowed again
-	outcomes  []Outcome
-	counts    Counts
+	lastSave    time.Duration // how long the last pack took to become durable
+	savedAt     clock.Time    // and when it did
+	restraint   int           // how many slow saves it takes until maxWrites are allowed again
+	voidAt      clock.Time    // when a pack was last found void
+	latestSaved uint64        // the highest number of a pack that is durable
+	outcomes    []Outcome
+	counts      Counts
 }
 
 // A feedState is one claim's hold on a room's feed.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -429,6 +430,51 @@ func TestAfterAVoidNoPackOvertakesAnother(t *testing.T) {
 	}
 	m.run(slow...)
 	m.want("red committed 2, red committed 8, red committed 16, red committed 24")
+}
+
+func TestAfterAVoidSlowWritesOfSmallPacksStayOneAtATime(t *testing.T) {
+	w, m := started(t)
+	m.add("red", "a")
+	m.run(m.poll()...)
+	m.add("red", strings.Repeat("a", 12*maxShare))
+	writers, err := ledger.Writers(t.Context(), w)
+	w.must(err)
+	w.must(ledger.Settle(t.Context(), w, writers[0], 1, 1))
+	m.run(m.poll()...)
+	for range 5 * slowSaves {
+		slow := m.poll()
+		w.now = w.now.Add(2 * quickSave)
+		if m.run(slow...); m.writeLimit(w.now) != 1 {
+			t.Fatalf("%d packs may share the link", m.writeLimit(w.now))
+		}
+	}
+	for range maxWrites {
+		m.add("red", "b")
+		m.settle()
+	}
+	if limit := m.writeLimit(w.now); limit != maxWrites {
+		t.Errorf("after quick writes the limit is %d", limit)
+	}
+}
+
+func TestAfterAVoidNoWriteStartsBesideOneThatWasOvertaken(t *testing.T) {
+	w, m := started(t)
+	m.voidAt = w.now
+	write := func(letter string) (jobs []Job) {
+		m.add("red", letter)
+		for range 8 {
+			jobs = append(jobs, slices.DeleteFunc(m.poll(), func(j Job) bool { _, is := j.(*writeJob); return !is })...)
+		}
+		return jobs
+	}
+	slow := write("a")
+	m.run(write("b")...)
+	if len(write("c")) > 0 {
+		t.Fatal("a third pack takes the link from the first")
+	}
+	if m.run(slow...); !strings.HasSuffix(m.settle(), "red committed 3") {
+		t.Error("the feed has not gone on")
+	}
 }
 
 func TestPartsBeyondTheWindowAreDropped(t *testing.T) {
