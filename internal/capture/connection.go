@@ -79,6 +79,9 @@ type Connection struct {
 	burstAt   clock.Time    // the last frame of the burst that ended it
 	burstIn   clock.Time    // and its transit
 
+	soundBehind time.Duration // see SoundBehind
+	lagMeasured bool
+
 	securedAt        clock.Time // the end of the handshake
 	promptAt         clock.Time // the last frame that was as quick as the first of a prompt track
 	receiverReportAt clock.Time // the last receiver report

@@ -63,6 +63,9 @@ func (c *Connection) LipSync(kind rtc.Kind) time.Duration {
 	return max(0, -c.videoLag)
 }
 
+// SoundBehind returns by how much an encoder's audio has always come later than the video with the same timestamps.
+func (c *Connection) SoundBehind() time.Duration { return max(0, c.soundBehind) }
+
 // measureLag finds how far an encoder's video is behind its audio. Each change makes a gap or a cut, so a small one is ignored.
 func (c *Connection) measureLag() {
 	audio, video := &c.tracks[rtc.Audio], &c.tracks[rtc.Video]
@@ -78,6 +81,9 @@ func (c *Connection) measureLag() {
 	consistent := (inVideo - inAudio - lag).Abs() <= maxJump // The two tracks' reports are by one clock.
 	if believed := audioKnown && videoKnown && credible && consistent; !believed || lag.Abs() < minSkew {
 		lag = 0
+	}
+	if !c.lagMeasured || -lag < c.soundBehind {
+		c.soundBehind, c.lagMeasured = -lag, true
 	}
 	if (lag-c.videoLag).Abs() > minSkew+minEncoding || lag != 0 && (lag-c.videoLag).Abs() > minEncoding {
 		c.videoLag = lag

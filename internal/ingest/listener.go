@@ -42,7 +42,10 @@ func (l *listener) Told(signal api.Signal, _ time.Time) {
 		s.unseat(room.ErrEnded)
 	case e.Op == room.Kick && e.Speaker == who:
 		s.unseat(room.ErrNotInvited)
-	case e.Op == room.Leave && e.Speaker == who:
+	case e.Op != room.Leave || e.Speaker != who:
+	case e.By == who && !e.Operator && e.Reason == "":
+		s.unseat(errReplaced) // Another of the speaker's clients has had the seat, though no relay has yet told us.
+	default:
 		s.unseat(errUnseated)
 	}
 }

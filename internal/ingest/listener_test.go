@@ -34,3 +34,11 @@ func TestAnEncoderHearsOnceOfItsOwnProblemsAndOfItsOwnLeave(t *testing.T) {
 		t.Errorf("after its leave: %v", err)
 	}
 }
+
+func TestAnEncoderCountsAsReplacedWhenAnotherClientGivesItsSeatUp(t *testing.T) {
+	s := newSession(t.Context(), nil, nil, token.StreamKey{Speaker: 2})
+	newListener(s).Told(api.Signal{Event: &room.Event{Version: 7, Op: room.Leave, Speaker: 2, By: 2}}, epoch)
+	if err := context.Cause(s.seated); !errors.Is(err, errReplaced) {
+		t.Errorf("it has ended with %v", err)
+	}
+}

@@ -17,6 +17,8 @@ const (
 	contestTime = 750 * time.Millisecond
 	// claimTimeout bounds one comparison.
 	claimTimeout = 2 * time.Second
+	// rivalTimeout is how long an offer to a new standby waits for the primary's word.
+	rivalTimeout = 500 * time.Millisecond
 )
 
 // contests returns a claim for each seat that has sent to both relays for contestTime, and then counts that time anew.
@@ -81,5 +83,28 @@ func (r *relay) claim(addr string, ours trunk.Claim) {
 	defer cancel()
 	if theirs, err := ours.Send(ctx, r.node.Mesh.HTTP, addr); err == nil {
 		_, _ = r.weighClaim(ctx, theirs)
+	}
+}
+
+// learnRival asks the primary who has a seat, before a new standby admits an encoder to it. The encoder
+// hears nobody, so it may have been replaced without noticing. Only the relays of that time know.
+func (r *relay) learnRival(ctx context.Context, l *loop, spec *roomSpec, o trunk.Offer) {
+	if !o.Muxed || spec.primary || spec.epoch <= firstEpoch || spec.peer == "" {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, rivalTimeout)
+	defer cancel()
+	oldest := trunk.Claim{Room: o.Room, Speaker: o.Speaker, Client: o.Client} // It displaces nobody.
+	if theirs, err := oldest.Send(ctx, r.node.Mesh.HTTP, spec.peer); err == nil {
+		l.post(func(now clock.Time) { l.core.noteRival(now, theirs) })
+	}
+}
+
+// noteRival has a seat refuse, for a while, any client that is older than the one at the other relay.
+func (c *core) noteRival(now clock.Time, theirs trunk.Claim) {
+	if s := c.roomsByID[theirs.Room]; s != nil {
+		if i, ok := s.seatOf(theirs.Speaker); ok {
+			s.seats[i].rival, s.seats[i].rivalAt = theirs, now
+		}
 	}
 }

@@ -91,26 +91,27 @@ type conn struct {
 	backlog backlog
 
 	// receivers has one for the audio, and then one for each layer of the video.
-	receivers  []*rtc.Receiver
-	inline     [1 + rtc.MaxLayers]*rtc.Receiver // the memory of receivers
-	simulcast  *rtc.Simulcast                   // nil if the video has one layer
-	colour     media.ColourTag                  // the last that RTP has told
-	ingresses  []avc.Ingress                    // one for each layer
-	arrivals   rtc.Arrivals
-	uplink     *uplink // nil unless the speaker takes a limit from us
-	capture    capture.Connection
-	lastAudio  capture.Bounds
-	encoding   time.Duration // see trunk.Offer
-	muxed      bool          // likewise
-	prompt     bool          // see rtc.Offer.PromptAudio
-	held       hold
-	offAir     offAir
-	stragglers stragglers
-	references references
-	resumed    resumption
-	serial     uint64     // of its streams, or 0 before the first
-	agedAt     clock.Time // when a packet last came that may have been over agedAfter old
-	stream     *stream    // nil before the first packet
+	receivers   []*rtc.Receiver
+	inline      [1 + rtc.MaxLayers]*rtc.Receiver // the memory of receivers
+	simulcast   *rtc.Simulcast                   // nil if the video has one layer
+	colour      media.ColourTag                  // the last that RTP has told
+	ingresses   []avc.Ingress                    // one for each layer
+	arrivals    rtc.Arrivals
+	uplink      *uplink // nil unless the speaker takes a limit from us
+	capture     capture.Connection
+	lastAudio   capture.Bounds
+	encoding    time.Duration // see trunk.Offer
+	muxed       bool          // likewise
+	prompt      bool          // see rtc.Offer.PromptAudio
+	interleaved bool          // likewise
+	held        hold
+	offAir      offAir
+	stragglers  stragglers
+	references  references
+	resumed     resumption
+	serial      uint64     // of its streams, or 0 before the first
+	agedAt      clock.Time // when a packet last came that may have been over agedAfter old
+	stream      *stream    // nil before the first packet
 	// audioLevel is the last that the speaker sent. It stands in for that of a packet that is recovered from RED.
 	audioLevel uint8
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -88,6 +89,78 @@ func TestPromptAudioGoesOnAirAtAnUnmuteUnlessItIsABacklog(t *testing.T) {
 		leaked, _ := mixer.share(talker, false, muted, due)
 		if heard, _ := mixer.share(talker, false, due.Add(200*ms), c.now.Add(-time.Second)); leaked > 0 || heard < 1 {
 			t.Errorf("%v behind, the mixer has %.2f of the muted audio, and %.2f of the rest", backlog, leaked, heard)
+		}
+	}
+}
+
+func TestSoundThatIsAlwaysBehindItsPictureGoesOnAirNoLaterForThat(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ from, behind, onAir time.Duration }{
+		"within the offer's time": {0, 1500 * ms, muxedEncoding - 1500*ms},
+		"beyond it":               {0, 3 * time.Second, muxedEncoding},
+		"only of late":            {3 * time.Second, 1500 * ms, muxedEncoding},
+	} {
+		c, g := behindAnEdge(t)
+		e, mixer := g.ends[primary], c.bothSources()
+		c.run(test.from)
+		e.withheld = func(key rtc.Header) bool {
+			if key.SSRC == rtc.AudioSSRC {
+				c.after(test.behind, func() { e.send(e.sent[key]) })
+			}
+			return key.SSRC == rtc.AudioSSRC
+		}
+		c.run(8 * time.Second)
+		muted, unmuted := c.muteFor(g, 4*time.Second)
+		c.run(2 * time.Second)
+		leaked, _ := mixer.share(g, false, muted, unmuted.Add(test.onAir-50*ms))
+		if heard, _ := mixer.share(g, false, unmuted.Add(test.onAir+200*ms), unmuted.Add(3*time.Second)); leaked > 0 || heard < 1 {
+			t.Errorf("%s: the mixer has %.2f of the audio that may be muted, and %.2f of the rest", name, leaked, heard)
+		}
+	}
+}
+
+func TestMutedSoundThatWaitsForItsPictureInAWHIPMuxerStaysOffAir(t *testing.T) {
+	c := newCell(t)
+	c.join(clean)
+	c.offer = func() *rtc.Offer { return &rtc.Offer{Formats: rtc.SpeakerFormats, Interleaved: true} }
+	g := c.join(clean)
+	g.noRTCP, c.relays[primary].core.byAddr[g.ends[primary].addr].encoding = true, time.Second
+	g.queueInside(900*ms, never)
+	mixer := c.bothSources()
+	c.run(4 * time.Second)
+	muted, unmuted := c.muteFor(g, 3*time.Second)
+	leaked, _ := mixer.share(g, false, muted, unmuted)
+	if heard, _ := mixer.share(g, false, unmuted.Add(300*ms), unmuted.Add(3*time.Second)); leaked > 0 || heard < 1 {
+		t.Errorf("the mixer has %.2f of the mute, and %.2f of what followed", leaked, heard)
+	}
+}
+
+func TestAnEncoderWhoseSourceOnceStoodStillGoesOnAirInItsUsualTime(t *testing.T) {
+	bug := knownbug.Expect(t, "An encoder that may be behind goes on air that much later")
+	c, g := behindAnEdge(t)
+	mixer := c.bothSources()
+	c.run(2 * time.Second)
+	g.slept = 1500 * ms
+	c.run(4 * time.Second)
+	muted, unmuted := c.muteFor(g, 3*time.Second)
+	usual, until := unmuted.Add(muxedEncoding+200*ms), c.now.Add(-500*ms)
+	leaked, _ := mixer.share(g, false, muted, unmuted)
+	if heard, _ := mixer.share(g, false, usual.Add(g.slept), until); leaked > 0 || heard < 1 {
+		t.Errorf("the mixer has %.2f of the mute, and %.2f of what is surely later", leaked, heard)
+	} else if heard, _ := mixer.share(g, false, usual, until); heard < 1 {
+		bug.Errorf("the mixer has %.2f of it", heard)
+	}
+}
+
+func TestANewStandbyRefusesAClientThatThePrimaryHasSeenReplaced(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	core, who := c.relays[standby].core, guests[1].id
+	core.close(core.byAddr[guests[1].ends[standby].addr])
+	core.noteRival(c.now, trunk.Claim{Room: testRoom, Speaker: who, Client: "later", Began: c.now.Add(-time.Second)})
+	for client, replaced := range map[string]bool{"earlier": true, "later": false} {
+		o := trunk.Offer{Room: testRoom, Speaker: who, Key: client, Client: client, Age: time.Minute}
+		if _, err := core.admit(c.now, o, &rtc.Offer{Formats: rtc.SpeakerFormats}, rtc.Credentials{}); (err != nil) != replaced {
+			t.Errorf("the %s client's offer gets %v", client, err)
 		}
 	}
 }

@@ -65,6 +65,8 @@ func (r *relay) answer(ctx context.Context, o trunk.Offer) (string, error) {
 	if l == nil {
 		return "", trunk.ErrNotHere
 	}
+	spec, _ := r.specOf(o.Room, state)
+	r.learnRival(ctx, l, &spec, o)
 	credentials, admitted := l.newCredentials(who), make(chan error, 1)
 	l.post(func(now clock.Time) {
 		var err error

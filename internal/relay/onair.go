@@ -219,16 +219,28 @@ func (c *conn) earliest(p *trunk.Packet, ssrc uint32) (unstalled, earliest clock
 		} else {
 			earliest = p.Capture.Add(-2 * consentLife)
 		}
-		if c.prompt && !p.Video {
-			return unstalled, min(earliest, unstalled)
-		}
-		return unstalled.Add(-c.encoding), min(earliest, unstalled).Add(-c.encoding)
+		encoding := c.muxedEncoding(p)
+		return unstalled.Add(-encoding), min(earliest, unstalled).Add(-encoding)
 	}
-	if !p.Video {
+	if !p.Video && c.interleaved {
+		return unstalled.Add(-c.encoding), earliest.Add(-c.encoding)
+	} else if !p.Video {
 		return unstalled, earliest
 	}
 	encoding, byAudio := max(c.encoding, c.capture.Encoding(rtc.Video)), c.left(p.BeforeEncoding(c.lastAudio))
 	return min(unstalled.Add(-encoding), byAudio), min(earliest.Add(-encoding), byAudio)
+}
+
+// muxedEncoding returns how long before it was due a muxed sender's packet can have been captured.
+func (c *conn) muxedEncoding(p *trunk.Packet) time.Duration {
+	switch behind := c.capture.SoundBehind(); {
+	case p.Video:
+	case c.prompt:
+		return 0
+	case behind+leastEncoding <= c.encoding: // The offer's time covers that lag, which the reports have counted already.
+		return c.encoding - behind
+	}
+	return c.encoding
 }
 
 // left returns the earliest time at which a packet can have left its sender, unless the link has stalled. A stamp alone does not say

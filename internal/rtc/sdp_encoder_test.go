@@ -20,6 +20,7 @@ func TestEncodersOffers(t *testing.T) {
 		noNACK           bool
 	}{
 		"as it is":              {answer: "a=setup:passive"},
+		"from FFmpeg":           {old: "o=-", new: "o=FFmpeg", answer: "a=setup:passive"},
 		"starts DTLS":           {old: "actpass", new: "active", answer: "a=setup:passive"},
 		"waits for DTLS":        {old: "actpass", new: "passive", answer: "a=setup:active"},
 		"would receive too":     {old: "sendonly", new: "sendrecv", answer: "a=recvonly"},
@@ -41,6 +42,9 @@ func TestEncodersOffers(t *testing.T) {
 		if err != nil {
 			t.Errorf("%s: %v", name, err)
 			continue
+		}
+		if o.Interleaved != (name == "from FFmpeg") {
+			t.Errorf("%s: its audio waits for its video: %v", name, o.Interleaved)
 		}
 		answer := o.Answer(NewCredentials(), testIdentity(t), netip.AddrPort{}, netip.AddrPort{})
 		if !strings.Contains(answer, c.answer) || o.Formats.NoVideoNACK != c.noNACK || o.Slots != [Kinds]int{} {

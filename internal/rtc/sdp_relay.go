@@ -65,6 +65,8 @@ type Offer struct {
 	Passive bool
 	// PromptAudio says that the audio never waits for the video. See [WithPromptAudio].
 	PromptAudio bool
+	// Interleaved says that it does, though the sender has not said so. FFmpeg holds each packet until the other track has caught up.
+	Interleaved bool
 	// Simulcast is nil unless the camera comes in layers.
 	Simulcast *Simulcast
 	// ParameterSets are the H.264 units that the offer gives for the camera.
@@ -97,6 +99,7 @@ func ParseOffer(text string, audio Codec) (*Offer, error) {
 	}
 	o := &Offer{Credentials: d.credentials, Fingerprint: d.fingerprint, PreferredVideo: H264, Passive: d.attribute("setup", "") == "passive"}
 	_, o.PromptAudio = d.Attribute(promptAudio)
+	o.Interleaved = d.Origin.Username == "FFmpeg"
 	for _, m := range d.MediaDescriptions {
 		if err := o.add(m, audio); err != nil {
 			return nil, err

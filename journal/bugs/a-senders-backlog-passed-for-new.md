@@ -16,6 +16,6 @@
 
 **Cost.** A sender without exact reports whose track resumes at the unmute is first heard up to 200 ms later.
 
-**Not covered.** A delay that stands, or drains at under 1.125 times real time, looks like a prompt sender. It is a known issue.
+**Not covered.** A delay that stands, or drains at under 1.125 times real time, looks like a prompt sender. It is [a limit](a-delay-inside-a-sender-let-a-mute-out.md).
 
 **Test.** `go test ./internal/relay -run SenderThatStallsAcross`.

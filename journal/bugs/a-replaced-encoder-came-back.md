@@ -1,0 +1,16 @@
+# An encoder that was replaced through another edge came back
+
+**Found by** an independent test of the clients.
+
+**How it showed.** The primary was drained 3 s after a takeover. In three runs of five, the track had 0.8 s that the replaced encoder sent 5 s after its replacement.
+And if the later encoder ended its stream, the replaced one was hung up on, so one that reconnects by itself would be on air unbidden.
+
+**Cause.** The replaced encoder learns of it only from a refused offer, up to 12 s later. Only the relays of that time knew who had the seat, so a new standby took whoever offered first. The edge took the later client's `leave` for its own.
+
+**Fix.** Before a new standby admits a muxed sender, it asks the primary who has the seat. A `leave` by another client of the same speaker counts as a replacement. The first case then held in three runs of three, and the second in its one.
+
+**Not chosen.** Control knows who joined last, but that client may never connect, and the earlier one must then outlive a failover.
+
+**Cost.** One request between relays for each such offer, which waits 500 ms for a silent primary and is then admitted. If no relay survives that saw the takeover, the earlier client is on air until the later one has reconnected.
+
+**Test.** `TestANewStandbyRefusesAClientThatThePrimaryHasSeenReplaced` in internal/relay, and `TestAnEncoderCountsAsReplacedWhenAnotherClientGivesItsSeatUp` in internal/ingest.
