@@ -24,6 +24,9 @@ import (
 const (
 	// Interval is how often a list is renewed.
 	Interval = 500 * time.Millisecond
+	// LookupLife is how long an edge may keep its own lookup of one room's bans. An ended room stays in its cell's list
+	// for longer, so the list still has any room that such a lookup found live.
+	LookupLife = 20 * time.Second
 	// maxAge is the age up to which a list is passed on. Copies keep their age, so edges cannot keep an old one going round.
 	maxAge = 3 * Interval
 	// hedgeAfter is how long a source may be silent before the next is asked too, and askTimeout how long each has in all.

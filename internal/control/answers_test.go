@@ -354,6 +354,7 @@ func TestAnEndedRoomsKeyIsSpentThoughNobodyRetiresIt(t *testing.T) {
 		first := w.Opening(Pairs)
 		timely, late := *first, *first
 		w.Ask(first)
+		w.Now = w.Now.Add(2 * room.AnswerLife)
 		w.Ask(w.Changing(first.Room, room.End, 0), &timely)
 		then(w, first.Room)
 		if w.Ask(&late); timely.Refusal != nil || CodeOf(&late) != api.KeyReused {

@@ -246,7 +246,7 @@ func usedUp(id room.ID) *api.Error {
 func (u *update) open(ask api.NewRoom, epoch ledger.KeyEpoch, searched *ledger.Catalog) (room.Placement, *api.Error) {
 	// Only a try that is still in time is given the tokens of a room that has ended.
 	deleted := u.Deleted && !u.Seats.Rehearsal // A rehearsal is deleted by its very end.
-	if u.Retired || deleted || u.Seats.Ended && u.now.Sub(u.Placement.Booking.At) > room.AnswerLife {
+	if u.Retired || deleted || u.Seats.Ended && u.now.Sub(u.Seats.EndedAt) > room.AnswerLife {
 		return room.Placement{}, usedUp(u.ID)
 	}
 	seats, details := room.Open(ask.Host, ask.Metadata)
@@ -354,10 +354,7 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 		u.paceRevocation(q.Caller, &next)
 		u.noteDepartures(&next)
 		u.enrol(&event, &next)
-		if u.webhook {
-			events, _ := decision.Details.EventsAfter(&next, u.Seats.Version)
-			u.Events = append(u.Events, events...)
-		}
+		u.queueEvents(&next, decision.Details)
 		u.Revocations = u.Revocations || next.Ended || next.Silences(&u.Seats)
 		u.Seats, u.Details, u.Reseated, a.Event = next, decision.Details, true, event
 	} else {

@@ -10,6 +10,8 @@ import (
 	"github.com/pion/turn/v5"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/bans"
+	"kiteline.dev/kiteline/internal/control/placement"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -154,6 +156,13 @@ func TestABanOutlastsItsRoom(t *testing.T) {
 	must(p.kv.Do(ctx, ledger.Retire(p.id)))
 	refused(t, api.Banned)(p.operator.AdmitViewer(ctx, p.id, api.ViewerRequest{User: person("Ben")}))
 	must(p.operator.AdmitViewer(ctx, p.id, api.ViewerRequest{User: person("Mo")}))
+}
+
+func TestAnEndedRoomsBansAreListedUntilEveryEdgeHasLookedThemUpAgain(t *testing.T) {
+	const slowestLookup = 8 * time.Second
+	if placement.EndedRetention < bans.LookupLife+slowestLookup {
+		t.Errorf("a room is retired after %v, and a lookup is kept for %v", placement.EndedRetention, bans.LookupLife)
+	}
 }
 
 func TestATURNCredentialEndsWithAKick(t *testing.T) {

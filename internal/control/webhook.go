@@ -7,10 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net/http"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -118,44 +116,6 @@ func (s *server) callWebhook(ctx context.Context) {
 	}
 }
 
-// tellOfRecovery tells of the rooms that a recovery has ended, until none is left or ctx ends.
-// A recovery restarts every node, so no more can come while this one runs.
-func (s *server) tellOfRecovery(ctx context.Context) {
-	w := s.newWebhook()
-	left, advanced := 0, time.Now()
-	for passes := 0; clock.Sleep(ctx, retry.BackoffUpTo(maxDeliveryBackoff, passes)); passes++ {
-		unsentEnds, err := ledger.WebhookOutbox(ctx, s.ledger)
-		if err == nil && len(unsentEnds) == 0 {
-			return
-		}
-		if len(unsentEnds) != left {
-			left, advanced = len(unsentEnds), time.Now()
-		}
-		for ids := range slices.Chunk(slices.Collect(maps.Keys(unsentEnds)), ledger.RoomsPerTxn) {
-			if err == nil && (s.isFirst() || time.Since(advanced) > w.standInAfter()) {
-				err = w.tellEnds(ctx, ids, unsentEnds)
-			}
-		}
-	}
-}
-
-// tellEnds tells of some rooms' ends, and strikes off those that were accepted. With no webhook, all are.
-func (w *webhook) tellEnds(ctx context.Context, ids []room.ID, strikeOff map[room.ID][]ledger.Op) error {
-	accepted := make([]ledger.Txn, len(ids))
-	var posts sync.WaitGroup
-	for i, id := range ids {
-		posts.Go(func() {
-			ended := ledger.Room{ID: id, Seats: room.Seats{Version: api.RecoveredVersion, Ended: true}}
-			if w.config.Webhook == "" || w.deliver(ctx, id, ledger.Told{}, []message{w.stateMessage(ended)}).err == nil {
-				accepted[i].Then = strikeOff[id]
-			}
-		})
-	}
-	posts.Wait()
-	_, _, err := ledger.DoEach(ctx, w.ledger, accepted)
-	return err
-}
-
 // checkTold refuses while the webhook has yet to accept an event of the rooms in the mirror, or of a recovery.
 func (s *server) checkTold(ctx context.Context) *api.Error {
 	if s.config.Webhook == "" {
@@ -230,7 +190,7 @@ func (w *webhook) start(ctx context.Context, first bool) error {
 			if eventsTold {
 				deliveries = append(deliveries, func() delivery { return w.deliverRecorded(ctx, r, told[i].Told, heads[id]) })
 			} else {
-				deliveries = append(deliveries, func() delivery { return w.deliverEvents(ctx, r, told[i].Told) })
+				deliveries = append(deliveries, func() delivery { return w.deliverEvents(ctx, r, told[i]) })
 			}
 		}
 		go w.onceWitnessed(ctx, deliveries)
@@ -348,7 +308,9 @@ func (w *webhook) stateMessage(r ledger.Room) message {
 
 // deliverEvents posts the next of what the receiver has yet to accept of a room. Each event is a message of its own: how
 // events were grouped would depend on when they were sent, and a retry could not repeat that.
-func (w *webhook) deliverEvents(ctx context.Context, r ledger.Room, told ledger.Told) delivery {
+//
+// If events are lost, the state follows all those that are not, since nothing older may come after it.
+func (w *webhook) deliverEvents(ctx context.Context, r ledger.Room, told ledger.WebhookProgress) delivery {
 	var messages []message
 	if told.Rev == 0 {
 		messages = append(messages, w.message(r, "", 0, api.Delivery{Opened: true}))
@@ -356,20 +318,29 @@ func (w *webhook) deliverEvents(ctx context.Context, r ledger.Room, told ledger.
 	events, remembered := r.Details.EventsAfter(&r.Seats, told.Version)
 	if !remembered {
 		var err error
-		if events, err = ledger.QueuedEvents(ctx, w.ledger, r.ID, told); err != nil {
+		if events, err = ledger.QueuedEvents(ctx, w.ledger, r.ID, told.Told); err != nil {
 			return delivery{room: r.ID, err: err}
 		}
-		if len(events) == 0 {
-			messages = append(messages, w.stateMessage(r))
-		}
 	}
+	reached, gap := told.Version, told.Gap
 	for _, e := range events {
-		if e.Version > r.Seats.Version { // The outbox was read after the stores had witnessed r.
-			break
+		if e.Version <= r.Seats.Version { // The outbox was read after the stores had witnessed r.
+			reached, gap = e.Version, gap || e.Version > reached+1
+			messages = append(messages, w.message(r, "", e.Version, api.Delivery{Events: []room.Event{e}}))
 		}
-		messages = append(messages, w.message(r, "", e.Version, api.Delivery{Events: []room.Event{e}}))
 	}
-	return w.deliver(ctx, r.ID, told, messages)
+	onlyLost := !remembered && reached == told.Version
+	if gap = gap || onlyLost; gap && (onlyLost || reached == r.Seats.Version) {
+		if last := len(messages) - 1; last >= 0 { // The room is not up to date until the state is accepted too.
+			messages[last].version = min(messages[last].version, r.Seats.Version-1)
+		}
+		messages = append(messages, w.stateMessage(r))
+	}
+	d := w.deliver(ctx, r.ID, told.Told, messages)
+	if gap && d.record != nil {
+		d.record.Then = append(d.record.Then, ledger.NoteGap(r.ID, d.version < r.Seats.Version))
+	}
+	return d
 }
 
 // deliver posts a room's messages in order, until one fails or it is time to record those that were accepted.

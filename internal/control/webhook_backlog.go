@@ -39,3 +39,17 @@ func (u *update) checkBacklog(op room.Op, side ledger.Side) *api.Error {
 	return refuse(api.RateLimited, "the webhook's receiver has yet to accept too many events of room %s; "+
 		"ask again when it has caught up, with the same key", u.ID)
 }
+
+// queueEvents adds to the room's outbox the events that lead to next. Before them go any that a node with no webhook,
+// or of an older build, has left out, as far as the room's history still has them.
+func (u *update) queueEvents(next *room.Seats, details room.Details) {
+	if !u.webhook {
+		return
+	}
+	if queued := u.QueuedThrough(); len(u.Events) == 0 && queued < u.Seats.Version {
+		r := u.cell.Mirrored(u.ID) // It has every user, where the file has only those whom this round concerns.
+		u.Events, _ = r.Details.EventsAfter(&r.Seats, max(queued, r.Seats.Version-min(r.Seats.Version, room.Remembered)))
+	}
+	events, _ := details.EventsAfter(next, u.Seats.Version)
+	u.Events = append(u.Events, events...)
+}

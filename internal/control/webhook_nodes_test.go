@@ -50,7 +50,7 @@ func TestANodeThatReturnsPostsNothingOfARoomThatWasRetiredMeanwhile(t *testing.T
 	tryToDeliver(t, s, id)
 	tryToDeliver(t, s, brief)
 	r, held := stale.Room(id)
-	s.newWebhook().deliverEvents(t.Context(), r, ledger.Told{}) // As if it had been paused just after its read.
+	s.newWebhook().deliverEvents(t.Context(), r, ledger.WebhookProgress{}) // As if it had been paused just after its read.
 	if !held || posts.Load() != 0 {
 		t.Errorf("a node whose mirror has the room (%v) made %d posts", held, posts.Load())
 	}

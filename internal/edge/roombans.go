@@ -9,6 +9,7 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
+	"kiteline.dev/kiteline/internal/bans"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
@@ -19,8 +20,6 @@ import (
 
 const (
 	bansPath = "/bans"
-	// A room stays in its cell's list for room.AnswerLife after its end. So the list still has any room that a lookup found live.
-	banLookupLife = room.AnswerLife * 2 / 3
 	// maxBansKept bounds the rooms and the users of the lookups that an edge keeps.
 	maxBansKept = 1 << 20
 )
@@ -42,8 +41,8 @@ func newRoomBans(s *hls) *roomBans {
 	return &roomBans{lookUp: s.lookUpBans, known: otter.Must(&otter.Options[room.ID, banLookup]{
 		MaximumWeight:     maxBansKept,
 		Weigher:           func(_ room.ID, l banLookup) uint32 { return uint32(1 + len(l.Users)) },
-		ExpiryCalculator:  otter.ExpiryWriting[room.ID, banLookup](banLookupLife),
-		RefreshCalculator: otter.RefreshWriting[room.ID, banLookup](banLookupLife / 2),
+		ExpiryCalculator:  otter.ExpiryWriting[room.ID, banLookup](bans.LookupLife),
+		RefreshCalculator: otter.RefreshWriting[room.ID, banLookup](bans.LookupLife / 2),
 		Logger:            &otter.NoopLogger{}, // Viewers are told why, if renewals fail until the lookup expires.
 	})}
 }

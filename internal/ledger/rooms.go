@@ -60,6 +60,7 @@ type File struct {
 	version    uint64          // of the seats as they were read
 	identities room.Identities // likewise
 	rehearsed  bool            // likewise
+	told       uint64          // the version that the webhook has accepted
 	// Deleted says that the room's recording has been.
 	Deleted bool
 	// Retired says that the room has ended and only its feed is left.
@@ -169,7 +170,7 @@ func decodeFile(id room.ID, own, cell []Result) (File, error) {
 		f.Room, errs[2] = decodeRoom(id, own[3:5])
 		f.version, f.identities, f.rehearsed = f.Seats.Version, f.Seats.Identities, f.Seats.Rehearsal
 		told, err := Decode[uint64](own[6].Entry())
-		f.Tally.Backlog, errs[3] = f.Tally.Backlog.after(told), err
+		f.told, f.Tally.Backlog, errs[3] = told, f.Tally.Backlog.after(told), err
 	} else {
 		f.Retired, f.CellClosed, f.KeyEpoch = head.Rev != 0, cell[1].Entry().Rev != 0, keyEpochIn(cell[2].Entry())
 		f.Catalog, errs[2] = decodeCatalog(cell[0].Entry())

@@ -62,11 +62,19 @@ func (b Backlog) with(version uint64, size int) Backlog {
 	return append(slices.Clip(b), BacklogSpan{version, size})
 }
 
+// QueuedThrough returns the latest version that the webhook has accepted, or that the room's backlog counts.
+func (f *File) QueuedThrough() uint64 {
+	if b := f.Tally.Backlog; len(b) > 0 {
+		return b[len(b)-1].Through
+	}
+	return f.told
+}
+
 // ErrToldMore says that the webhook has accepted more of a room since its [Told] was read, or that the room is retired.
 var ErrToldMore = errors.New("another control node has delivered more of the room")
 
-// QueuedEvents returns the next events in a room's outbox that follow what was told with no gap.
-// There is a gap where a control node that has no webhook made a change.
+// QueuedEvents returns the next events in a room's outbox that follow what was told, in order.
+// There is a gap where control nodes that have no webhook made more changes than a room's history holds.
 func QueuedEvents(ctx context.Context, kv KV, id room.ID, told Told) (next []room.Event, _ error) {
 	version := told.Version
 	res, err := kv.Do(ctx, Txn{
@@ -85,7 +93,7 @@ func QueuedEvents(ctx context.Context, kv KV, id room.ID, told Told) (next []roo
 			return nil, err
 		}
 		for _, e := range events {
-			if e.Version == version+1 {
+			if e.Version > version {
 				next, version = append(next, e), e.Version
 			}
 		}

@@ -11,3 +11,6 @@
 **Cost.** A receiver that hangs holds up to two connections for each room.
 
 **Test.** `TestAnyNumberOfHangingPostsLeavesAPlaceForAnotherRoom`.
+
+**After a recovery.** An independent test of the operator's tools found the same in the loop that tells of a recovery's ends: it waited for each hundred rooms, so 16 hanging posts made others 45 s late.
+That loop now starts each room by itself, and shares the other's backoff, which also obeys a 410. `TestAHangingPostDelaysNoOtherRoomsEndAfterARecovery` shows it.

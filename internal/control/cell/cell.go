@@ -269,7 +269,10 @@ func (c *Cell) countOnNodes(r *Room, sign int) {
 }
 
 // Details returns a room's details as the mirror has them. The cell need not be open.
-func (c *Cell) Details(id room.ID) room.Details {
+func (c *Cell) Details(id room.ID) room.Details { return c.Mirrored(id).Details }
+
+// Mirrored returns the mirror's copy of a room, or an empty one.
+func (c *Cell) Mirrored(id room.ID) ledger.Room {
 	r, _ := c.mirror.Room(id)
-	return r.Details
+	return r
 }
