@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -118,6 +119,13 @@ func (c *Client) Recordings(ctx context.Context, limit int) ([]Recording, error)
 		page, err := call[RecordingList](ctx, c, http.MethodGet, c.inCell(path), nil)
 		if err != nil {
 			return nil, err
+		}
+		if len(all) > 0 { // A room whose feed closed meanwhile may come again.
+			again := map[room.ID]bool{}
+			for _, r := range page.Recordings {
+				again[r.ID] = true
+			}
+			all = slices.DeleteFunc(all, func(r Recording) bool { return again[r.ID] })
 		}
 		all, after, partial = append(all, page.Recordings...), page.Next, cmp.Or(partial, page.or(nil))
 		if after == "" || len(all) >= limit {

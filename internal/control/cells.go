@@ -183,7 +183,7 @@ func (s *server) mayStop(ctx context.Context, abandonRecordings bool) *api.Error
 	case abandonRecordings:
 		return s.checkTold(ctx)
 	}
-	switch recorded, refusal := s.ownRecordings(ctx, catalog.Position{}, 1); {
+	switch recorded, refusal := s.ownRecordings(ctx, catalog.Cursor{}, 1); {
 	case refusal != nil:
 		return refusal
 	case len(recorded.Recordings) > 0:

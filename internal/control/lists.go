@@ -108,17 +108,20 @@ func (s *server) listRecordings(ctx context.Context, in *struct {
 	After string `query:"after" doc:"The next of the page before, or any recording's cursor. By default the list begins with the oldest."`
 },
 ) (*output[api.RecordingList], error) {
-	after, err := catalog.ParsePosition(in.After)
+	after, err := catalog.ParseCursor(in.After)
 	if err != nil {
 		return nil, reply(refuse(api.BadRequest, "after: %v", err))
 	}
 	own := func() (api.RecordingList, *api.Error) { return s.ownRecordings(ctx, after, in.Limit) }
-	lists, partial, refusal := gather(ctx, s, in.InCell, fmt.Sprintf("/v1/recordings?limit=%d&after=%s", in.Limit, after), own)
+	lists, partial, refusal := gather(ctx, s, in.InCell, fmt.Sprintf("/v1/recordings?limit=%d&after=%s", in.Limit, in.After), own)
 	all := api.RecordingList{Recordings: []api.Recording{}, Partial: partial}
 	for _, list := range lists {
 		all.Recordings = append(all.Recordings, list.Recordings...)
 	}
 	slices.SortFunc(all.Recordings, func(a, b api.Recording) int { return cmp.Compare(a.Cursor, b.Cursor) })
+	for i, r := range all.Recordings {
+		all.Recordings[i].Cursor = after.Advance(r.Cursor)
+	}
 	if len(all.Recordings) >= in.Limit {
 		all.Recordings, all.Next = all.Recordings[:in.Limit], all.Recordings[in.Limit-1].Cursor
 	}

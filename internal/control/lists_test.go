@@ -2,9 +2,11 @@ package control
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,7 +16,6 @@ import (
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/token"
@@ -84,21 +85,44 @@ func TestTheRecordingsArePagedToTheirEnd(t *testing.T) {
 }
 
 func TestARoomThatEndsBetweenTwoPagesIsListed(t *testing.T) {
-	bug := knownbug.Expect(t, "Paging the recordings can miss a room that ends meanwhile")
 	f := newFront(t, Config{})
-	put := func(id room.ID, head feed.Head) {
+	put := func(id room.ID, endedAt clock.Time) {
+		head := feed.Head{Profile: feed.Standard, Ended: endedAt != 0, EndedAt: endedAt}
 		must(f.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(id), head.Encode())}}))
 	}
-	for _, id := range []room.ID{"a", "b", "c"} {
-		put(id, feed.Head{Profile: feed.Standard})
+	wantAfter := func(cursor string, want ...room.ID) {
+		t.Helper()
+		var got []room.ID
+		for cursor != "" && len(got) <= len(want) {
+			var page api.RecordingList
+			_, text := f.raw("GET /v1/recordings?limit=1&after="+cursor, token.ForOperator(secret, time.Hour), "", "")
+			must(0, json.Unmarshal([]byte(text), &page))
+			if cursor = page.Next; cursor != "" {
+				got = append(got, page.Recordings[0].ID)
+			}
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("the later pages have %v, and not %v", got, want)
+		}
 	}
-	live := must(f.operator.Recordings(t.Context(), 3))
-	put(live[1].ID, feed.Head{Profile: feed.Standard, Ended: true, EndedAt: 1})
-	_, rest := f.raw("GET /v1/recordings?after="+live[0].Cursor, token.ForOperator(secret, time.Hour), "", "")
-	listed := func(r api.Recording) bool { return strings.Contains(rest, fmt.Sprintf(`"id":%q`, r.ID)) }
-	if !listed(live[2]) || len(must(f.operator.Recordings(t.Context(), 9))) != 3 {
-		t.Errorf("more is missing than the room that has ended, or for longer: %s", rest)
-	} else if !listed(live[1]) {
-		bug.Errorf("the second page is %s", rest)
+	put("old", 1)
+	for _, id := range []room.ID{"a", "b", "c"} {
+		put(id, 0)
+	}
+	live := must(f.operator.Recordings(t.Context(), 4))[1:]
+	put(live[1].ID, 2)
+	put(live[0].ID, 3)
+	wantAfter(live[0].Cursor, live[1].ID, live[2].ID)
+
+	t.Log("A feed closes after that of a room which ended later.")
+	slow, _ := f.show(0)
+	put(slow, 0)
+	must(f.operator.EndRoom(t.Context(), slow))
+	now := f.servers[0].clock.Now().Add(time.Second)
+	put(live[2].ID, now+1)
+	all := must(f.operator.Recordings(t.Context(), 9))
+	later := slices.IndexFunc(all, func(r api.Recording) bool { return r.ID == live[2].ID })
+	if put(slow, now); all[later-1].ID != slow {
+		wantAfter(all[later].Cursor, slow)
 	}
 }

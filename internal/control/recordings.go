@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/catalog"
@@ -119,8 +120,17 @@ func (s *server) deleteRecording(ctx context.Context, in *InRoom) (*output[api.D
 	return respond(api.Deletion{Deleted: recorded}, refusalOf(in.Room, err))
 }
 
-func (s *server) ownRecordings(ctx context.Context, after catalog.Position, limit int) (list api.RecordingList, _ *api.Error) {
-	feeds, err := s.catalog.List(ctx, s.ledger, after, limit)
+func (s *server) ownRecordings(ctx context.Context, after catalog.Cursor, limit int) (list api.RecordingList, _ *api.Error) {
+	if refusal := s.catchUp(ctx); refusal != nil {
+		return list, refusal
+	}
+	ends := map[room.ID]clock.Time{}
+	for _, r := range s.mirror.Rooms() {
+		if r.Seats.Ended {
+			ends[r.ID] = r.Seats.EndedAt
+		}
+	}
+	feeds, err := s.catalog.List(ctx, s.ledger, after, limit, ends)
 	if err != nil {
 		return list, refuse(api.Unavailable, "list the recordings: %v", err)
 	}

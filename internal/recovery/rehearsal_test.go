@@ -29,7 +29,7 @@ func TestARecoveryGivesARehearsalNoRecordingAndKeepsItsIDUsed(t *testing.T) {
 		}
 	}
 	for _, limit := range []int{1, 10} {
-		if list := must(tree.List(ctx, c.kv, catalog.Position{}, limit)); len(list) != 1 || list[0].Room != "live" {
+		if list := must(tree.List(ctx, c.kv, catalog.Cursor{}, limit, nil)); len(list) != 1 || list[0].Room != "live" {
 			t.Errorf("a page of %d lists %v", limit, list)
 		}
 	}

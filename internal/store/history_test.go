@@ -74,13 +74,13 @@ func BenchmarkHistory(b *testing.B) {
 		restart := c.erase()
 
 		b.Run(fmt.Sprint("page/", recordings), func(b *testing.B) {
-			var after catalog.Position
+			var after catalog.Cursor
 			for b.Loop() {
-				page, err := catalog.New(c.client.Read).List(b.Context(), c.kv, after, 1000)
+				page, err := catalog.New(c.client.Read).List(b.Context(), c.kv, after, 1000, nil)
 				if c.must(err); len(page) == 1000 {
-					after = page[999].Position
+					after.Advance(page[999].Position.String())
 				} else {
-					after = catalog.Position{}
+					after = catalog.Cursor{}
 				}
 			}
 		})

@@ -17,11 +17,13 @@ func TestACatalogOfAnOlderFormatIsListedWholeAndGetsATimeline(t *testing.T) {
 	h.check(ledger.MoveToCatalog(t.Context(), h.kv, nil, current, older, older.Pack))
 	for _, mostReads := range []int{recordings, 25} {
 		h.work = work{}
-		first, err := catalog.New(h.Read).List(t.Context(), h.kv, catalog.Position{}, 10)
+		first, err := catalog.New(h.Read).List(t.Context(), h.kv, catalog.Cursor{}, 10, nil)
 		if h.check(err); h.work.pages > mostReads {
 			t.Errorf("a page of 10 takes %d reads", h.work.pages)
 		}
-		rest, err := catalog.New(h.Read).List(t.Context(), h.kv, first[9].Position, recordings)
+		var after catalog.Cursor
+		after.Advance(first[9].Position.String())
+		rest, err := catalog.New(h.Read).List(t.Context(), h.kv, after, recordings, nil)
 		if h.check(err); len(rest) != recordings-10 || rest[0].Room != roomNumber(10) {
 			t.Errorf("%d recordings follow, from %s on", len(rest), rest[0].Room)
 		}

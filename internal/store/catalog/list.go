@@ -1,13 +1,14 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
-	"math"
 	"slices"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
 )
 
 // A Listed is a recording, with its place in the list of all.
@@ -16,9 +17,12 @@ type Listed struct {
 	Position Position
 }
 
-// List returns up to limit recordings that follow a position, wherever their heads are, in the order in which their rooms ended.
+// List returns up to limit recordings that follow a cursor, wherever their heads are, in the order in which their rooms ended.
 // Those of live rooms come last. It reads the ledger's heads, limit entries of the catalog, and about half as many pages.
-func (c *Catalog) List(ctx context.Context, kv ledger.KV, after Position, limit int) ([]Listed, error) {
+//
+// ends has the times of rooms that have ended. A feed that has yet to close is placed there, since its final position is no earlier.
+// Among the live ones, it could close behind a cursor.
+func (c *Catalog) List(ctx context.Context, kv ledger.KV, after Cursor, limit int, ends map[room.ID]clock.Time) ([]Listed, error) {
 	// The ledger is read first, so that a head that moves to the catalog meanwhile is not missed.
 	feeds, err := ledger.Feeds(ctx, kv)
 	if err != nil {
@@ -31,16 +35,17 @@ func (c *Catalog) List(ctx context.Context, kv ledger.KV, after Position, limit 
 	var list []Listed
 	inLedger := map[uint64]bool{}
 	for _, f := range feeds {
-		ended := clock.Time(math.MaxInt64)
+		ended := cmp.Or(ends[f.Room], stillLive)
 		if f.Ended {
 			ended = f.RetainedFrom()
 		}
 		p := positionOf(ended, KeyOf(f.Room))
-		if inLedger[p.room()] = true; !f.Deleted && !f.Damaged && p.compare(after) > 0 {
+		if inLedger[p.room()] = true; !f.Deleted && !f.Damaged && after.precedes(p) {
 			list = append(list, Listed{f, p})
 		}
 	}
-	cataloged, err := c.recordingsAfter(ctx, current.Root, after, limit, func(p Position) bool { return !inLedger[p.room()] })
+	wanted := func(p Position) bool { return !inLedger[p.room()] && after.precedes(p) }
+	cataloged, err := c.recordingsAfter(ctx, current.Root, after.ended, limit, wanted)
 	if err != nil {
 		return nil, err
 	}

@@ -92,12 +92,12 @@ func (l *library) archive(olderFormat bool) {
 func (l *library) wantAll(limit int, live ...room.ID) (most int64) {
 	l.Helper()
 	var got []room.ID
-	for after, full := (Position{}), true; full; {
+	for after, full := (Cursor{}), true; full; {
 		l.reads.Store(0)
-		page, err := New(l.read).List(l.Context(), l.kv, after, limit)
+		page, err := New(l.read).List(l.Context(), l.kv, after, limit, nil)
 		l.check(err)
 		for _, r := range page {
-			after, err = ParsePosition(r.Position.String())
+			after, err = ParseCursor(after.Advance(r.Position.String()))
 			got = append(got, r.Room)
 			l.check(err)
 		}

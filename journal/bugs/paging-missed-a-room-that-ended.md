@@ -1,0 +1,16 @@
+# Paging the recordings missed a room that ended meanwhile
+
+**Found by** ourselves. The manual had it as a caveat.
+
+**How it showed.** A room that was live at one page, and had ended by the next, was on neither.
+
+**Cause.** Live rooms come last, so an end moves a room backward, past a cursor among the live ones. A feed that closed late could also land behind a cursor among the ended ones.
+
+**Fix.** A cursor has a position among the ended rooms and one among the live. A room that has ended since is listed unless it was listed as live.
+A room whose feed has yet to close is placed at the time of its end, which is no later than its final place. It may then be listed twice, which the Go client and the command line hide.
+An order by the opening would need no such care, but the catalog is indexed by the end, which retention needs.
+
+**Cost.** A page takes one more read of the ledger, and a pass over the mirror's rooms. That was not timed. A cell of 0.6.0 refuses a cursor with two positions, and is then named as unreachable.
+By reading, a room can still be passed over if it ends while a page is being read and a later end is on that page. That takes two ends within one request, or within the error between two cells' clocks.
+
+**Test.** `TestARoomThatEndsBetweenTwoPagesIsListed`.
