@@ -22,7 +22,8 @@ type Caller struct {
 }
 
 func (r *Request) question() ledger.Question {
-	return ledger.Question{Room: r.Room, Caller: ledger.Caller{By: r.Change.By, ID: r.Caller.ID}, Key: xxhash.Sum64String(r.Key)}
+	caller := ledger.Caller{By: r.Change.By, ID: r.Caller.ID}
+	return ledger.Question{Room: r.Room, Caller: caller, Key: xxhash.Sum64String(r.Key), Roams: r.roams}
 }
 
 // Each answer is a write to the ledger, so callers have budgets, and are told to wait beyond them.
@@ -165,7 +166,7 @@ func (u *update) record(q ledger.Question, class string, side ledger.Side, a led
 	if a.Event.Name, a.Event.Metadata = "", ""; a.Event.Op == room.Invite || a.Event.Op == room.Ask {
 		a.Event.User.Metadata = "" // Every try brings these.
 	}
-	u.Answers[q], u.Decisions, u.altered = a, append(u.Decisions, ledger.Decision{Question: q, Answer: a, Side: side}), true
+	u.Answers[q.Filed()], u.Decisions, u.altered = a, append(u.Decisions, ledger.Decision{Question: q, Answer: a, Side: side}), true
 }
 
 // noteDepartures lists who is gone for good after a change: an asker who has left or was displaced, or someone who was kicked.

@@ -64,6 +64,7 @@ type Request struct {
 	Placement room.Placement // Of the room that was opened.
 	State     ledger.Room    // The room at the change, or later.
 
+	roams     bool       // see [ledger.Question.Roams]
 	signed    clock.Time // see [ledger.Answer.Signed]
 	heldSince clock.Time // see awaitsPosition
 	written   bool       // by the round that answered it
@@ -290,7 +291,7 @@ func (u *update) open(ask api.NewRoom, epoch ledger.KeyEpoch, searched *ledger.C
 
 func (u *update) change(r *Request) (room.Event, *api.Error) {
 	c, q, class := r.changeIn(&u.Seats), r.question(), u.classOf(r)
-	if earlier, ok := u.Answers[q]; ok {
+	if earlier, ok := u.Answers[q.Filed()]; ok {
 		r.signed = earlier.Signed
 		return outcome(earlier, r)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/token"
@@ -141,6 +142,7 @@ func (s *server) change(ctx context.Context, id room.ID, k Keyed, c room.Change)
 func (s *server) submit(ctx context.Context, r *Request) (room.Event, *api.Error) {
 	id := r.Room
 	r.Caller, r.Maker = holder(ctx).caller(), holder(ctx).Maker
+	r.roams = holder(ctx).address.IsValid() && !s.predates(format.RoamingAsks)
 	r.Change.Operator, r.Change.Actor = r.Caller.Role == token.Operator, holder(ctx).User
 	if refusal := s.checkUpgraded(ctx, r); refusal != nil {
 		return room.Event{}, refusal

@@ -45,6 +45,8 @@ const (
 	Overflow = 8
 	// StreamKeyMakers is for stream keys that name the host who made them.
 	StreamKeyMakers = 8
+	// RoamingAsks is for answers to asks that are not filed under the asker's address.
+	RoamingAsks = 8
 )
 
 // Rolling is the oldest format of a cell that this binary joins while it runs. The ledger keeps that format until every node

@@ -74,9 +74,19 @@ type Question struct {
 	Room   room.ID
 	Caller Caller
 	Key    uint64 // a hash of the idempotency key
+	// Roams says that the caller's ID is only an address, which may change between tries. The key then includes a secret of theirs.
+	Roams bool
 }
 
-func (q Question) name() string { return fmt.Sprintf("%s.%x", q.Caller.name(), q.Key) }
+// Filed returns the question under which q's answer is kept.
+func (q Question) Filed() Question {
+	if q.Roams {
+		q.Caller.ID = 0
+	}
+	return q
+}
+
+func (q Question) name() string { return fmt.Sprintf("%s.%x", q.Filed().Caller.name(), q.Key) }
 
 func (q Question) keyIn(side Side, generation int) string {
 	return generationOf(q.Room, side, generation) + q.name()
@@ -205,7 +215,7 @@ func (f *File) learn(q Question, found []Result) (err error) {
 		}
 		for _, got := range side[1:] {
 			if e := got.Entry(); e.Rev != 0 && err == nil {
-				f.Answers[q], err = Decode[Answer](e)
+				f.Answers[q.Filed()], err = Decode[Answer](e)
 			}
 		}
 	}
@@ -222,7 +232,7 @@ func (f *File) learnList(e Entry) error {
 	}](e)
 	for _, a := range list {
 		a.Asked = a.Event.Change().Digest() // The event of a refusal was the change that was asked for.
-		f.Answers[Question{f.ID, Caller{a.Event.By, a.Caller}, a.Key}], f.Tally.At = a.Answer, max(f.Tally.At, a.At)
+		f.Answers[Question{f.ID, Caller{a.Event.By, a.Caller}, a.Key, false}], f.Tally.At = a.Answer, max(f.Tally.At, a.At)
 	}
 	return err
 }

@@ -3,7 +3,7 @@
 | row | what | outcome | evidence |
 |---|---|---|---|
 | K24 | Seat histories with no order, on starved machines | not examined | The lab's model does lack the leave of a timeout, as was inferred. Those records were not checked again. |
-| K36 | Paging misses a recording; an ask repeated from another address | known issue | Paging: `TestARoomThatEndsBetweenTwoPagesIsListed`. No fix was tried, as it needs a new cursor between cells. The ask was not examined. |
+| K36 | Paging misses a recording; an ask repeated from another address | fixed | [Paging](../bugs/paging-missed-a-room-that-ended.md), and [the ask](../bugs/an-ask-from-another-address-happened-twice.md). |
 | K38 | A slow encoder behind a long uplink is mixed late | not examined | It stays in [the limits](../../docs/limits.md#capture-times), with no new attempt to refute it. |
 | K39 | A sender with no round trip is mixed late | not examined | As K38. |
 | K40 | Media that starts after a pause waits for a round trip | not examined | As K38. |
@@ -25,3 +25,15 @@
 | K66 | New keys wait for the home cell | not examined | It is an admitted choice, and ids do not wait. |
 | K67 | 20,000 rooms have never passed | not examined | It needs many machines. |
 | K87 | Announcements stopped when a former leader returned | not examined | |
+
+## Leads about the API, tokens and webhooks
+
+| what | outcome | evidence |
+|---|---|---|
+| A host names any user in an invitation or a token | fixed | [The entry](../bugs/a-host-invited-any-user.md) |
+| A guest's renewed token cannot mute them after a hand-over | fixed | [The entry](../bugs/a-hand-over-kept-a-guest-on-air.md) |
+| A repeated invitation gets a fresh token; a host seats another speaker | fixed | [The entry](../bugs/a-former-host-kept-their-powers.md). A host's `leave` is weaker than their kick. |
+| Half a surrogate pair; an empty key from the npm package | fixed | [The entry](../bugs/input-was-altered-in-silence.md) |
+| Spare fields on `mute` and `go_live`; plain text for an unknown route | no bug | The same entry says why. |
+| One id names two events after a rollback | fixed | [The entry](../bugs/a-rollback-gave-two-events-one-id.md) |
+| `forbidden` for a request whose earlier try took effect | fixed | [Only uploads had it](../bugs/a-change-that-took-effect-was-reported-as-refused.md). |
