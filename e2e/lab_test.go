@@ -63,7 +63,7 @@ func readReport(path string) (r report.Report) {
 }
 
 // machineWasLate matches the report of a run that is invalid by docs/scenarios.md, for the lab's own lag or for the host's steal.
-var machineWasLate = regexp.MustCompile(`scheduling lag|the host stole \d+% of the cores of`)
+var machineWasLate = regexp.MustCompile(`scheduling lag|between regions over \S+ late|the host stole \d+% of the cores of`)
 
 // onlyLate reports whether a run is invalid because the machine was late, and for no other reason.
 func onlyLate(code int, output string) bool {
@@ -146,6 +146,10 @@ func TestSmallOutageScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "outa
 func TestSmallStockScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "stock") }
 
 func TestSmallCellsScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "cells") }
+
+func TestSmallBackstageScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "backstage") }
+
+func TestSmallRegionsScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "regions") }
 
 func playSmall(t *testing.T, name string) {
 	dir, path := t.TempDir(), filepath.Join(t.TempDir(), "report.json")

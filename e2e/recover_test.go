@@ -246,8 +246,9 @@ func TestRecoverRebuildsTheLedgerFromTheStores(t *testing.T) {
 	before := c.announced(kicked)
 	kickedAt := kickBehindTheStores(2, stores[:2]...).Add(api.HedgeAfter) // An answer would be overdue by then.
 	announced, _ := c.segments(kicked)
-	spoken := time.Now()                               // The kick is in force, and no later part can be recovered.
-	c.awaitAttested(kicked, spoken.Add(3*time.Second)) // That outlasts the host's pauses.
+	spoken := time.Now() // The kick is in force, and no later part can be recovered.
+	attested := spoken.Add(2 * time.Second)
+	c.awaitAttested(kicked, attested)
 	killNodes(controls...)
 	signalNodes(syscall.SIGCONT, stores[:2]...)
 	eventually(t, "a whole uncommitted segment to be saved", func() bool {
@@ -268,13 +269,17 @@ func TestRecoverRebuildsTheLedgerFromTheStores(t *testing.T) {
 	awaitReady(c.nodes...)
 	kept[kicked] = c.checkRecovered(kicked, before)
 	c.checkKickHolds(kicked, announced, 2, kickedAt)
-	lastHeard := func(who room.Speaker) time.Time {
-		return slices.MaxFunc(c.keptTimes(kicked, who, media.Audio), time.Time.Compare)
+	lastKept := func(who room.Speaker, kind media.Kind) time.Time {
+		return slices.MaxFunc(c.keptTimes(kicked, who, kind), time.Time.Compare)
 	}
-	eventually(t, "the relays to hand in what was said while the stores were away", func() bool { return lastHeard(room.Host).After(spoken) })
+	eventually(t, "the relays to hand in all that they had attested", func() bool { // The host pauses, but their camera does not.
+		return attested.Sub(lastKept(room.Host, media.Video)) < 100*time.Millisecond
+	})
 	c.awaitNoBacklog()
-	if late := lastHeard(2).Sub(spoken); late > room.NoticeTime {
-		t.Errorf("the guest's track goes on for %v after their kick", late)
+	for _, kind := range []media.Kind{media.Audio, media.Video} {
+		if late := lastKept(2, kind).Sub(spoken); late > room.NoticeTime {
+			t.Errorf("the guest's track goes on for %v after their kick", late)
+		}
 	}
 	c.checkWhole(kept)
 	c.awaitUnserved(deleted)

@@ -311,11 +311,26 @@ func TestAStandbyThatCannotHearOfAKickLosesTheRoom(t *testing.T) {
 	guest := c.seatNewGuest(id)
 	var standby string
 	eventually(t, "a standby", func() bool { standby = must(c.operator.Room(t.Context(), id)).Standby; return standby != "" })
+	listener, spare := c.connectBare(id, c.seatNewGuest(id).Token, false), c.connectBareTo(standby, id, guest.Token, false)
+	go c.connectBare(id, guest.Token, false).talk(t.Context(), id, guest.Speaker)
+	eventually(t, "the guest's audio", func() bool { return listener.audio.Load() > 50 })
 	c.cutFromLedger(standby)
 	c.cutFromControl(standby)
 	must(c.operator.Change(t.Context(), id, room.Kick, guest.Speaker))
+	kicked := time.Now()
 	if r := must(c.operator.Room(t.Context(), id)); r.Standby == standby || r.Relay == standby {
 		t.Errorf("%s still has the room, with the kicked speaker seated", standby)
+	}
+
+	go spare.talk(t.Context(), id, guest.Speaker) // The guest turns to the relay that still has them seated.
+	time.Sleep(time.Second)
+	heard := listener.audio.Load()
+	c.letRun(id, 5)
+	if more := listener.audio.Load() - heard; more > 0 {
+		t.Errorf("%d packets of the guest were forwarded over a second after their kick", more)
+	}
+	if late := slices.MaxFunc(c.keptTimes(id, guest.Speaker, media.Audio), time.Time.Compare).Sub(kicked); late > room.NoticeTime {
+		t.Errorf("the guest is saved for %v after their kick", late)
 	}
 }
 

@@ -178,6 +178,15 @@ func (c *cell) firstSegmentAfter(id room.ID, at time.Time) int {
 	return int(math.Ceil(at.Sub(must(time.Parse(time.RFC3339, date))).Seconds()))
 }
 
+// expectAbsent checks that a person is in no segment from one on.
+func (c *cell) expectAbsent(id room.ID, p person, from int) {
+	for last, _ := c.segments(id); from < last; from++ {
+		if s := c.look(id, from); strings.Contains(s.seen+s.heard, p.name) {
+			c.t.Errorf("segment %d began after %s was taken off the air, and has %+v", from, p.name, s)
+		}
+	}
+}
+
 func TestThreeBrowsersHostAShowAndAFourthWatches(t *testing.T) {
 	t.Parallel()
 	c := startOpenCell(t)
@@ -230,6 +239,8 @@ func TestThreeBrowsersHostAShowAndAFourthWatches(t *testing.T) {
 
 	host.press(cyd.name, "Mute")
 	asker.until(`notice.innerText.includes("The host has muted you") && mute.innerText === "Stay off air" && onAir.hidden`)
+	muted := c.firstSegmentAfter(id, time.Now())
+	defer c.expectAbsent(id, cyd, muted) // Deferred, so that a failure below says whether it was a leak.
 	c.expectFeed(id, "AnnBob")
 
 	// The test kicks by itself, so that it knows the moment of the acknowledgement.
@@ -241,11 +252,7 @@ func TestThreeBrowsersHostAShowAndAFourthWatches(t *testing.T) {
 	host.press("", "End the show")
 	asker.until(`why.innerText.includes("has ended")`)
 	viewer.until(`badge.innerText === "ENDED"`)
-	for last, _ := c.segments(id); gone < last; gone++ {
-		if s := c.look(id, gone); strings.Contains(s.seen+s.heard, bob.name) {
-			t.Errorf("segment %d began after Bob was kicked, and has %+v", gone, s)
-		}
-	}
+	c.expectAbsent(id, bob, gone)
 	ffmpeg(t, c.file(id, "replay.m3u8"), "-f", "null")
 }
 
