@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -113,4 +114,23 @@ func TestChromiumStartsAtTheStandbyIfThePrimaryIsOutOfReach(t *testing.T) {
 		t.Error("want the standby within 1200 ms of the primary's answer")
 	}
 	c.expectSpeakers(c.demo, 5)
+}
+
+//e2e:cores 2
+func TestASpeakerWhoLeavesWhileJoiningNeverGoesOnAir(t *testing.T) {
+	c := startOpenCell(t)
+	r := c.createRoom(api.NewRoom{Engine: room.Synthetic})
+	got := eval[string](openBrowser(t, c.API[0]+"/openapi.json"), `
+		const {Control, Speaker} = await import(%q);
+		const speaker = new Speaker(new Control(%s, %q), await navigator.mediaDevices.getUserMedia({audio: true}));
+		const reach = fetch;
+		window.fetch = () => (window.fetch = reach, Promise.reject(new TypeError("the first node is dead")));
+		await Promise.all([speaker.join(), speaker.leave()]);
+		return speaker.state + " " + speaker.onAir;`, c.Edges[0]+"/static/client/kiteline.js", must(json.Marshal(c.API)), r.HostToken)
+	if got != "left false" {
+		t.Errorf("the state, and whether they are on air: %s", got)
+	}
+	if _, err := c.operator.As(r.HostToken).Change(t.Context(), r.ID, room.Join, room.Host); err != nil {
+		t.Errorf("their seat is not free: %v", err)
+	}
 }

@@ -3,9 +3,13 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
 )
 
 //e2e:cores 2
@@ -22,21 +26,64 @@ func TestAHungEdgeDoesNotStopTheFeedBehindVarnish(t *testing.T) {
 	followPastAHungEdge(c, feeds)
 }
 
-// followPastAHungEdge fetches each part through a cache as a player does, and pauses an edge meanwhile.
+//e2e:cores 2
+func TestAnEdgeThatHangsAfterTheOthersRestartDoesNotStopTheFeedBehindNginx(t *testing.T) {
+	c := startCell(t)
+	feeds, _ := c.nginx()
+	c.letRun(c.demo, 1)
+	c.kill("edge-1")
+	for range 4 { // nginx finds it dead.
+		download(t, fmt.Sprintf("%s/live/%s/index.m3u8", feeds, c.demo))
+	}
+	eventually(t, "the edge to be back", func() bool { _, ok := tryDownload(c.Edges[1] + "/readyz"); return ok })
+	followPastAHungEdge(c, feeds)
+}
+
+//e2e:cores 2
+func TestAnEdgeThatIsCutOffDoesNotSlowTheFeedBehindNginx(t *testing.T) {
+	if !inOwnNetwork(t) {
+		return
+	}
+	c := startOpenManualCell(t, ledger.Edge)
+	feeds, _ := c.nginx()
+	id := c.openShow(1)
+	followPastAFault(c.cell, feeds, id, func() { c.cutFromLedger("edge-0") })
+	refused := func() (count int) {
+		_, rest, _ := strings.Cut(string(download(t, "http://"+c.node("edge-0").debugAddr()+"/metrics")), "\nkiteline_edge_refused_total ")
+		must(fmt.Sscan(rest, &count))
+		return count
+	}
+	before := refused()
+	for range 40 {
+		download(t, fmt.Sprintf("%s/live/%s/index.m3u8", feeds, id))
+	}
+	if asked := refused() - before; asked > 1 {
+		t.Errorf("%v of 40 requests went to the edge that is cut off", asked)
+	}
+}
+
 func followPastAHungEdge(c *cell, cache string) {
-	const parts, longestHold, mostBehind = 20, 3 * time.Second, 4 * time.Second
-	c.letRun(c.demo, 3)
-	first, _ := c.segments(c.demo)
-	client, began := http.Client{Timeout: 2 * longestHold}, time.Now()
 	edge := c.pid("edge-0")
 	defer func() { check(syscall.Kill(edge, syscall.SIGCONT)) }()
+	followPastAFault(c, cache, c.demo, func() { check(syscall.Kill(edge, syscall.SIGSTOP)) })
+}
+
+// followPastAFault fetches each part through a cache as a player does, and has a fault strike meanwhile.
+func followPastAFault(c *cell, cache string, id room.ID, fault func()) {
+	const parts, longestHold, mostBehind = 20, 3 * time.Second, 4 * time.Second
+	c.letRun(id, 3)
+	first, _ := c.segments(id)
+	client, began := http.Client{Timeout: 2 * longestHold}, time.Now()
 	for n := range parts {
 		if n == 2 {
-			check(syscall.Kill(edge, syscall.SIGSTOP))
+			struck := time.Now()
+			fault()
+			skipped := time.Since(struck).Truncate(time.Second) // Making a cut can take seconds, and the viewer goes on from the live end.
+			first, began = first+int(skipped.Seconds()), began.Add(skipped)
 		}
 		asked := time.Now()
 		for _, file := range []string{"index.m3u8?_HLS_msn=%d&_HLS_part=%d", "%d.%d.m4s"} {
-			res, err := client.Get(fmt.Sprintf("%s/live/%s/"+file, cache, c.demo, first+n/2, n%2))
+			res, err := client.Get(fmt.Sprintf("%s/live/%s/"+file, cache, id, first+n/2, n%2))
 			if err != nil || res.Body.Close() != nil || res.StatusCode != http.StatusOK || time.Since(asked) > longestHold {
 				c.t.Fatalf("part %d, after %v: %v, %v", n, time.Since(asked), res, err)
 			}

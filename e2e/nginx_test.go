@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -92,5 +93,20 @@ func TestAShowRunsThroughNginx(t *testing.T) {
 	res, some := fetchWith(t, http.MethodGet, behind.file(id, "recording.mp4"), http.Header{"Range": {"bytes=100-199"}})
 	if !bytes.Equal(some, whole[100:200]) {
 		t.Errorf("a range of the download gives %s and %d bytes", res.Status, len(some))
+	}
+}
+
+//e2e:cores 2
+func TestAHungControlNodeDoesNotHoldARequestBehindNginx(t *testing.T) {
+	c := startCell(t)
+	_, control := c.nginx()
+	hung, client := c.pid("control-1"), http.Client{Timeout: 15 * time.Second}
+	check(syscall.Kill(hung, syscall.SIGSTOP))
+	defer func() { check(syscall.Kill(hung, syscall.SIGCONT)) }()
+	for range 2 * len(c.API) {
+		time.Sleep(100 * time.Millisecond) // A signal takes a moment.
+		if res, err := client.Get(control + "/healthz"); err != nil || res.Body.Close() != nil || res.StatusCode != http.StatusOK {
+			t.Fatal(res, err)
+		}
 	}
 }

@@ -59,17 +59,21 @@ func (e *edges) get(ctx context.Context, file string) ([]byte, error) {
 		body, err := e.ask(ctx, file, patience<<min(rounds, maxDoublings))
 		switch code := api.CodeOf(err); {
 		case code == api.Unauthorized && e.renew != nil && !renewed:
-			feeds, err := e.renew(ctx)
-			if err == nil {
-				err = e.use(feeds)
+			feeds, failure := e.renew(ctx)
+			if renewed = failure == nil; renewed {
+				if err := e.use(feeds); err != nil {
+					return nil, err
+				}
+				continue
 			}
-			if errors.Is(err, io.EOF) { // A dropped connection gives that, and callers would take it for the feed's end.
-				err = fmt.Errorf("%s: %w", err.Error(), io.ErrUnexpectedEOF)
+			// The failure's text alone is kept: a dropped connection gives io.EOF, which callers would take for the feed's end.
+			refused := fmt.Errorf("%w; renew the token: %s", err, failure.Error())
+			if code := api.CodeOf(failure); code != api.Unavailable && code != api.RateLimited {
+				return nil, fmt.Errorf("player: renew the token: %w", failure)
+			} else if !strings.Contains(err.Error(), "expired") {
+				return nil, refused
 			}
-			if renewed = true; err != nil {
-				return nil, fmt.Errorf("player: renew the token: %w", err)
-			}
-			continue
+			err = refused
 		case code != api.Unavailable:
 			return body, err
 		}

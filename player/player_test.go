@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/token"
 )
 
 // An edge answers in memory. With the status 0 it is silent.
@@ -102,5 +104,41 @@ func TestAFailedRenewalIsNotTheFeedsEnd(t *testing.T) {
 	}
 	if err := p.Copy(t.Context(), io.Discard); err == nil || errors.Is(err, io.EOF) {
 		t.Errorf("a copy that was cut short returns %v", err)
+	}
+}
+
+func TestAPlayerOutlastsAnOutageOfItsTokensAndStopsAtARefusal(t *testing.T) {
+	down := errors.New("the backend is down")
+	for _, c := range []struct {
+		reason, failure error
+		want            api.Code
+	}{
+		{token.ErrExpired, down, ""},
+		{token.ErrExpired, io.EOF, ""},
+		{token.ErrExpired, api.Refusal(api.RateLimited, "later"), ""},
+		{token.ErrExpired, api.Refusal(api.Forbidden, "no"), api.Forbidden},
+		{room.ErrBanned, down, api.Unauthorized},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			serve := func(r *http.Request) (int, string) {
+				if !strings.Contains(r.URL.Path, "/new/") {
+					return http.StatusUnauthorized, c.reason.Error()
+				}
+				return http.StatusOK, "#EXT-X-ENDLIST"
+			}
+			began := time.Now()
+			_, err := Open(t.Context(), Config{
+				Feeds: feeds("old"), HTTP: &http.Client{Transport: edge(serve)},
+				Renew: func(context.Context) ([]string, error) {
+					if time.Since(began) < time.Minute {
+						return nil, c.failure
+					}
+					return feeds("new"), nil
+				},
+			})
+			if api.CodeOf(err) != c.want {
+				t.Errorf("%q and then %q give %v", c.reason, c.failure, err)
+			}
+		})
 	}
 }

@@ -73,7 +73,7 @@ func (a *answer) headers(set func(name, value string)) {
 	if a.gzipped {
 		set("Content-Encoding", "gzip")
 	}
-	if a.status == http.StatusServiceUnavailable || a.status == http.StatusConflict {
+	if a.status >= http.StatusBadGateway || a.status == http.StatusConflict {
 		set("Retry-After", "1")
 	}
 	if a.status == http.StatusUnauthorized {

@@ -49,7 +49,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	}
 	parts := newCache(config.CacheMB<<20, saved.Read)
 	feeds := &hls{name: n.Name, heads: newHeads(n.Ledger, catalog.New(parts.read), n.Clock.Now), cache: parts, cell: n.Mirror}
-	feeds.heads.ledgerInReach = n.Ledger.InReach
+	feeds.notReady, feeds.heads.ledgerInReach = n.NotReady, n.Ledger.InReach
 	feeds.heads.owners = &owners{self: n.Name, cell: n.Mirror, client: n.Mesh.Multiplexed}
 	parts.owners = feeds.heads.owners
 	feeds.roomBans = newRoomBans(feeds)

@@ -39,6 +39,7 @@ var (
 // hls serves feeds as LL-HLS.
 type hls struct {
 	name      string // of this node
+	notReady  func() error
 	heads     *heads
 	cache     *cache
 	downloads *downloads

@@ -3,6 +3,7 @@ package edge
 import (
 	"context"
 	"errors"
+	"net/http"
 	"time"
 
 	"kiteline.dev/kiteline/internal/connlimit"
@@ -10,6 +11,7 @@ import (
 
 // A proxy without health checks can tell a hung edge only by a timeout, which must be far shorter than a request may block.
 // So it sends "Prefer: wait=1" (RFC 7240), and gets an answer or a 503 within promptLimit.
+// A 503 may be about one room. An edge that is not ready answers 502 in its place, so that the proxy sets it aside.
 const (
 	preferHeader, preferPrompt = "Prefer", "wait=1"
 	promptLimit                = time.Second
@@ -25,10 +27,14 @@ func (s *hls) answerPromptly(ctx context.Context, r request) answer {
 		defer connlimit.Contain(func() { answered <- refusal(errNotYet) })
 		answered <- s.answer(context.WithoutCancel(ctx), r)
 	}()
+	var a answer
 	select {
-	case a := <-answered:
-		return a
+	case a = <-answered:
 	case <-time.After(promptLimit):
-		return refusal(errNotYet)
+		a = refusal(errNotYet)
 	}
+	if a.status == http.StatusServiceUnavailable && s.notReady != nil && s.notReady() != nil {
+		a.status = http.StatusBadGateway
+	}
+	return a
 }

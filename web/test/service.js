@@ -88,3 +88,19 @@ test("forbidden is not the answer to an upload whose earlier try may have taken 
   await assert.rejects(new Service([unsure, refuser], operator).room("a").uploadImage(image), { code: "unavailable" });
   await assert.rejects(new Service([refuser], operator).room("a").uploadImage(image), { code: "forbidden" });
 });
+
+test("a download whose node falls silent ends in an error", async (t) => {
+  const server = createServer((_, response) => response.write("a start")).listen(0, "127.0.0.1");
+  t.after(() => server.close().closeAllConnections());
+  await once(server, "listening");
+  const timers = t.mock.method(globalThis, "setTimeout");
+  const response = await new Service([`http://127.0.0.1:${server.address().port}`], operator).room("a").downloadTrack("1-opus.mkv");
+  const reader = response.body.getReader();
+  assert.equal(new TextDecoder().decode((await reader.read()).value), "a start");
+  const rest = reader.read();
+  await new Promise(setImmediate);
+  const limits = timers.mock.calls.filter((call) => call.arguments[1] === 30000);
+  assert.ok(limits.length > 1, "only the headers have a limit");
+  limits.at(-1).arguments[0]();
+  await assert.rejects(rest);
+});

@@ -20,7 +20,7 @@ const BULKY_HEDGE_MS = 10000;
 const SILENCE_MS = 2500;
 // A node that is short of CPU pings with the number of seconds that its next ping may take.
 const BUSY_PING = /^:busy (\d)$/;
-// An upload, the start of a download or the deletion of a recording may take this long.
+// An upload, each piece of a download or the deletion of a recording may take this long.
 const SLOW_MS = 30000;
 
 /** Speaks to the control nodes with one token. */
@@ -74,10 +74,19 @@ export class Client extends EventTarget {
    */
   slowly(method, path, body) {
     const outcome = new Outcome({ keyless: true });
-    return this.#retry((node) => {
+    return this.#retry(async (node) => {
       const silent = new AbortController();
-      const timer = setTimeout(() => silent.abort(), SLOW_MS);
-      return outcome.note(this.#fetch(node, path, {}, { method, body, signal: silent.signal })).finally(() => clearTimeout(timer));
+      /** @type {<T>(step: Promise<T>) => Promise<T>} */
+      const inTime = (step) => {
+        const timer = setTimeout(() => silent.abort(), SLOW_MS);
+        return step.finally(() => clearTimeout(timer));
+      };
+      const response = await inTime(outcome.note(this.#fetch(node, path, {}, { method, body, signal: silent.signal })));
+      const reader = response.body?.getReader();
+      return new Response(reader && new ReadableStream({
+        pull: (stream) => inTime(reader.read()).then(({ done, value }) => (done ? stream.close() : stream.enqueue(value))),
+        cancel: (reason) => reader.cancel(reason),
+      }), response);
     }).catch(async (error) => Promise.reject(method === "GET" ? error : await outcome.qualify(error)));
   }
 

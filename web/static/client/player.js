@@ -138,7 +138,7 @@ export class Player {
     return date + 1000 * (at - segment);
   }
 
-  /** Plays until `stop`, through the death of any edge. It throws a Failure, with the code not_found or unsupported. */
+  /** Plays until `stop`, through the death of any edge. It throws a Failure, with the code not_found, unauthorized or unsupported. */
   async play() {
     const ticker = setInterval(() => this.#stayLive(), TICK_MS);
     this.#video.autoplay = true;

@@ -1,6 +1,6 @@
 // A viewer's token, which a private room wants in the path of each of its files.
 
-import { Failure } from "../errors.js";
+import { Failure, isFinal } from "../errors.js";
 
 /** @typedef {string | (() => string | Promise<string>)} TokenSource A viewer's token, or a function that gets a new one. */
 
@@ -8,6 +8,8 @@ import { Failure } from "../errors.js";
 const RENEW_AT = 0.75;
 // But no sooner than this after the last try, whatever the viewer's clock says.
 const LEAST_GAP_MS = 5000;
+// A token begins with its expiry.
+const TOKEN = /^\d+\.\S+$/;
 
 export class Access {
   #source;
@@ -33,9 +35,18 @@ export class Access {
     else if (Date.now() > this.#renewAt) this.#renew()?.catch(() => {}); // It is tried again.
   }
 
-  /** Replaces a token that an edge has refused, and reports whether there is another. @param {string} prefix The one that was refused. */
-  async replace(prefix) {
-    if (prefix === this.prefix) await this.#renew();
+  /**
+   * Replaces a token that an edge has refused, and reports whether there is another.
+   * If the token has only expired, and the source may yet give one, what it throws is no Failure.
+   * @param {string} prefix The one that was refused.
+   * @param {string} reason The edge's.
+   */
+  async replace(prefix, reason) {
+    const explain = (/** @type {Failure} */ failure) => {
+      if (!reason.includes("expired")) return;
+      throw isFinal(failure.cause) ? failure : new Error(failure.message);
+    };
+    if (prefix === this.prefix) await this.#renew()?.catch(explain);
     return prefix !== this.prefix;
   }
 
@@ -47,11 +58,13 @@ export class Access {
   async #ask(source) {
     this.#renewAt = Date.now() + LEAST_GAP_MS;
     try {
-      this.#token = await source();
+      const token = await source();
+      if (TOKEN.test(this.#token) && !TOKEN.test(token)) throw new TypeError("that is not a viewer's token");
+      this.#token = token;
     } catch (cause) {
       throw Object.assign(new Failure("unauthorized", "no token to watch with could be had"), { cause });
     }
-    const life = 1000 * parseInt(this.#token) - Date.now(); // A token begins with its expiry.
+    const life = 1000 * parseInt(this.#token) - Date.now();
     this.#renewAt = Date.now() + Math.max(LEAST_GAP_MS, RENEW_AT * life);
   }
 }

@@ -86,8 +86,9 @@ export class Edges {
           }
           if (response.status === UNAUTHORIZED) {
             const { reason } = await response.json();
-            if (++refusals <= 2 && await this.#access.replace(prefix)) continue;
-            throw new Failure("unauthorized", reason);
+            if (refusals === 2 || !await this.#access.replace(prefix, reason)) throw new Failure("unauthorized", reason);
+            refusals++;
+            continue;
           }
           return use(await read(response, (received, total) => {
             clearTimeout(timer);
