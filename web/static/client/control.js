@@ -47,7 +47,8 @@ export class Control extends Client {
 
   /**
    * Returns a token with which viewers can ask for a seat. It takes the host's.
-   * @param {User | string} [viewer] One user, or their id, which takes the operator's. They then have limits of their own, and can be banned.
+   * @param {User | string} [viewer] One user, or their id, which takes the operator's.
+   * They then have limits of their own, and can be banned.
    * @returns {Promise<string>}
    */
   async audienceToken(viewer) {
