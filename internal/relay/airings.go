@@ -11,7 +11,7 @@ import (
 // maxAirings bounds those that a seat remembers of each kind, and its pauses.
 const maxAirings = 32
 
-// An airing is an on-air interval of a seat's audio or video that has ended. Its times are when we heard of the changes.
+// An airing is an on-air interval of a seat's audio or video. Its times are when we heard of the changes.
 type airing struct {
 	since    uint64 // see room.Seat
 	unmutes  uint16 // see room.Staging
@@ -93,4 +93,10 @@ func (c *conn) airings() *airings {
 		return &c.parting.airings
 	}
 	return &c.room.seats[c.seat].aired
+}
+
+// presentAiring returns the on-air interval that the connection's media of a kind is in, if any.
+func (c *conn) presentAiring(kind rtc.Kind) (_ airing, onAir bool) {
+	s := &c.room.seats[c.seat]
+	return airing{s.Since, s.videoUnmutes, s.since(kind), never}, c.parting == nil && s.Live() && (kind == rtc.Audio || !s.VideoMuted)
 }

@@ -16,7 +16,7 @@ import (
 // askForDates does so while the connection has media that awaits its date. One that is parted has no other round trips.
 func (c *conn) askForDates(now clock.Time) {
 	idle := now.Sub(c.rtpAt)
-	if len(c.stragglers.tracks)+len(c.held.packets) == 0 || idle > deliveryLife {
+	if len(c.stragglers.tracks)+len(c.held.packets) == 0 || idle > consentLife {
 		return
 	}
 	left := idle >= capture.MaxFrameGap && !c.sendOnly()

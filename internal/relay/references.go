@@ -52,7 +52,7 @@ func (c *conn) referencesOf(in *airing, next *straggler) (needed []straggler) {
 		if s.latest = max(p.Latest(), next.latest.Add(-s.until(next))); c.muxed {
 			s.earliest = in.from // An edge's stamps hide its encoder's queue, so any pause in the airing rules them out.
 		}
-		if c.airingOf(&s) == in {
+		if its, _ := c.airingOf(&s); its == *in {
 			needed = append(needed, s)
 		}
 		return true

@@ -12,13 +12,16 @@ import (
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
-// A straggler is a packet that was captured on air, and that a stalled link delivers after a mute or a move to backstage. It is
-// only for its speaker's track. Its timestamp proves nothing, since timestamps may stand still. The packets behind it do: what
+// A straggler is a packet that was captured on air, and that a stalled link delivers after a mute or a move to backstage, or with too
+// little evidence at first that it is from after an unmute. It is only for its speaker's track.
+// Its timestamp proves nothing, since timestamps may stand still. The packets behind it do: what
 // arrives together with 3 s of later media is at least 3 s old. See journal/bugs/speech-that-a-mute-overtook-was-lost.md.
 
 const (
 	// A packet with bounds that arrives within promptAge has met no stall.
 	promptAge = 300 * time.Millisecond
+	// newsTime is how long a relay that has been cut off takes to hear of the changes, once its speakers reach it again.
+	newsTime = 3 * time.Second
 	// A link has shown a backlog once a track has gained backlogProof on the clock. One packet counts for at most maxGain,
 	// so that a jump of the timestamps shows none.
 	backlogProof, maxGain = 200 * time.Millisecond, 100 * time.Millisecond
@@ -40,6 +43,8 @@ type stragglingTrack struct {
 	all    []straggler
 	newest straggler // by its number, and without its payload
 	gained time.Duration
+	// accepted has the numbers of those that have gone on air since they were last settled.
+	accepted []int64
 }
 
 // A straggler without a payload only serves to date those before it.
@@ -81,11 +86,15 @@ func (p *straggler) size() int { return 4*trunk.RecordHeader + len(p.Payload) }
 
 // noteStraggler takes each of the connection's packets, whatever else becomes of it.
 func (c *conn) noteStraggler(now clock.Time, p *trunk.Packet, ssrc uint32, earliest clock.Time) {
-	s, ended := &c.stragglers, c.airings().until(kindOf(p))
-	late := p.Unbounded || p.Latest() < ended && now.Sub(p.Latest()) > promptAge
-	suspect, t := late && earliest < ended && now.Sub(ended) < consentLife, s.track(ssrc)
+	s, aged := &c.stragglers, !p.Unbounded && now.Sub(p.Latest()) > promptAge
+	late := aged || p.Unbounded || now.Sub(s.gainedAt) < newsTime
+	suspect, t := late && c.mayMisjudge(now, kindOf(p)), s.track(ssrc)
 	if t == nil && !suspect {
 		return
+	}
+	// No round trip rules out a backlog inside the sender, or bounds the age of a repair.
+	if repair := t != nil && p.Seq < t.newest.Seq; !aged && c.capture.Draining(ssrc) || p.Unbounded && repair {
+		earliest = min(earliest, now.Add(-consentLife))
 	}
 	next := straggler{Packet: *p, arrived: now, earliest: earliest, latest: now, resumes: !p.Video && p.Seq == c.resumed.seq}
 	next.Payload = nil
@@ -99,6 +108,27 @@ func (c *conn) noteStraggler(now clock.Time, p *trunk.Packet, ssrc uint32, earli
 		next.Payload = p.Payload
 	}
 	s.add(t, next)
+}
+
+// mayMisjudge reports whether a late packet may be from another on-air interval than the present one, or be taken for that.
+// A seat that is off air may be back without our having heard.
+func (c *conn) mayMisjudge(now clock.Time, kind rtc.Kind) bool {
+	present, onAir := c.presentAiring(kind)
+	return !onAir || now.Sub(present.from) < 2*consentLife
+}
+
+// noteAccepted takes a packet that has gone on air, and so to the log.
+func (s *stragglers) noteAccepted(p *trunk.Packet) {
+	for _, t := range s.tracks {
+		if t.newest.Video != p.Video || t.newest.Layer != p.Layer {
+			continue
+		}
+		if last := len(t.all) - 1; last >= 0 && t.all[last].Seq == p.Seq && !t.all[last].report {
+			s.bytes, t.all[last].Payload = s.bytes-len(t.all[last].Payload), nil
+		} else {
+			t.accepted = append(t.accepted, p.Seq)
+		}
+	}
 }
 
 // endHold makes stragglers of the packets that still await their date as their airing ends.
@@ -258,21 +288,27 @@ func (c *conn) settleStragglers(now clock.Time) {
 	s.bytes = 0
 	s.tracks = slices.DeleteFunc(s.tracks, func(t *stragglingTrack) bool {
 		t.date(c.sendOnly())
+		slices.Sort(t.accepted)
+		// A backlog that drains slowly shows its gains far apart.
+		drained := drained && (now.Sub(t.newest.arrived) >= capture.MaxFrameGap || !c.capture.Draining(t.ssrc))
 		open := t.all[:0]
 		for _, p := range t.all {
-			if in := c.airingOf(&p); in != nil && (drained || s.gainedAt == 0 && p.arrived < in.to) {
-				for _, p := range append(c.referencesOf(in, &p), p) {
-					c.logStraggler(now, &unseated, in, p)
+			if _, accepted := slices.BinarySearch(t.accepted, p.Seq); accepted {
+				p.Payload = nil
+			}
+			if in, ok := c.airingOf(&p); ok && (drained || s.gainedAt == 0 && p.arrived < in.to && in.to != never) {
+				for _, p := range append(c.referencesOf(&in, &p), p) {
+					c.logStraggler(now, &unseated, &in, p)
 				}
 				p.Payload = nil
-			} else if min(p.earliest, p.latest) >= c.airings().until(kindOf(&p.Packet)) || now.Sub(p.arrived) > consentLife {
+			} else if p.Payload != nil && c.hopeless(now, &p) {
 				p.Payload = nil
 			}
 			if p.Payload != nil || len(open) > 0 {
 				open, s.bytes = append(open, p), s.bytes+p.size()
 			}
 		}
-		t.all = slices.Delete(t.all, len(open), len(t.all))
+		t.all, t.accepted = slices.Delete(t.all, len(open), len(t.all)), nil
 		return len(open) == 0
 	})
 	unseated.endStreams(func(*stream) bool { return true })
@@ -281,25 +317,39 @@ func (c *conn) settleStragglers(now clock.Time) {
 	}
 }
 
-// airingOf returns the airing within which a straggler was surely captured, or nil.
-func (c *conn) airingOf(p *straggler) *airing {
+// hopeless reports whether no later evidence, and no late news of an unmute, is expected to show a straggler to be from on air.
+func (c *conn) hopeless(now clock.Time, p *straggler) bool {
+	waited, kind := now.Sub(p.arrived), kindOf(&p.Packet)
+	if min(p.earliest, p.latest) < c.airings().until(kind) {
+		return waited > consentLife
+	}
+	if present, onAir := c.presentAiring(kind); onAir && p.latest >= present.from && c.stragglers.gainedAt != 0 {
+		return waited > consentLife
+	}
+	return c.parting != nil || waited > newsTime
+}
+
+// airingOf returns the airing within which a straggler was surely captured.
+func (c *conn) airingOf(p *straggler) (_ airing, found bool) {
 	if p.Payload == nil {
-		return nil
+		return airing{}, false
 	}
 	// A backlog in the sender shows only in its latest. That is within an RTT of the truth, and the handshake took at least one.
 	byLatest := max(c.left(capture.Bounds{Capture: p.latest}), p.latest.Add(-max(c.secured.Sub(c.greeted), capture.DefaultRTT)))
 	earliest := min(p.earliest, byLatest)
 	// Mixers and stores enforce a pause by one time for each frame, and a straggler's may be seconds too late.
 	if lead := c.core().lead; p.Video && c.airings().pausedIn(earliest.Add(lead), p.latest.Add(lead)) {
-		return nil
+		return airing{}, false
 	}
-	aired := c.airings().ended[kindOf(&p.Packet)]
-	for i, in := range slices.Backward(aired) { // Two overlap if we heard of a mute only with its unmute.
+	if in, onAir := c.presentAiring(kindOf(&p.Packet)); onAir && in.from <= earliest {
+		return in, true
+	}
+	for _, in := range slices.Backward(c.airings().ended[kindOf(&p.Packet)]) { // Two overlap if we heard of a mute only with its unmute.
 		if in.from <= earliest && p.latest < in.to {
-			return &aired[i]
+			return in, true
 		}
 	}
-	return nil
+	return airing{}, false
 }
 
 // logStraggler gives the log and the subscribers one more packet of an airing's stream. Mixers and stores go by its upper bound.

@@ -247,7 +247,8 @@ func TestABacklogThatItsSpeakerLeftBehindIsDatedWithoutTheOtherRelay(t *testing.
 
 func TestARelayThatHearsOfAnUnmuteLateSavesWhatALinkHasHeldSince(t *testing.T) {
 	t.Parallel()
-	for _, ahead := range []time.Duration{0, clockMargin} {
+	for i := range time.Duration(4) {
+		ahead, late := i%2*clockMargin, (3+i/2*4)*time.Second // The later news comes after the backlog.
 		c, guests := start(t, clean, clean)
 		g, mixer := guests[1], c.bothSources()
 		c.clockError = clockMargin
@@ -256,14 +257,14 @@ func TestARelayThatHearsOfAnUnmuteLateSavesWhatALinkHasHeldSince(t *testing.T) {
 		g.stall(8 * time.Second)
 		c.run(2 * time.Second)
 		unmuted := c.now
-		c.run(3 * time.Second)
+		c.run(late)
 		c.seats.OnAirAt[c.seats.Find(g.id)] = unmuted.Add(roomLead - ahead)
 		c.change(room.Unmute, g.id)
 		c.run(6 * time.Second)
 		for _, video := range []bool{false, true} {
 			leaked, _ := mixer.share(g, video, muted, unmuted)
 			if got, _ := mixer.share(g, video, unmuted.Add(700*ms), c.now.Add(-time.Second)); got < 1 || leaked > 0 {
-				t.Errorf("with its clock %v ahead, it gives %.2f from on air, and %.2f of the mute (video: %v)", ahead, got, leaked, video)
+				t.Errorf("%v late and %v ahead, it gives %.2f from on air, and %.2f of the mute (video: %v)", late, ahead, got, leaked, video)
 			}
 		}
 	}

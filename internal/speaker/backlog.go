@@ -12,12 +12,12 @@ import (
 // A stalled link holds what we have sent, and its relay can save that for as long as it keeps the connection. So a connection
 // that may have a backlog stays open, beside any that is to replace it.
 
-// drainTime is how long a link gets to deliver its backlog once it is back, and the relay to ask for repairs and reports.
+// drainTime is how long a link gets to deliver its backlog once it is back.
 const drainTime = 5 * time.Second
 
-// mayHoldBacklog reports whether a link may still have some of what we sent on c.
+// mayHoldBacklog reports whether a link may still have some of what we sent on c, or its relay may ask for the reports that date that.
 func (s *speaker) mayHoldBacklog(c *connection, now clock.Time) bool {
-	return c == s.active || c.leftAt != 0 && now.Sub(c.leftAt) < room.LongestStall && now.Sub(s.stalledAt) < drainTime
+	return c == s.active || c.leftAt != 0 && now.Sub(c.leftAt) < room.LongestStall && c.leftAt.Sub(s.stalledAt) < drainTime
 }
 
 // givesUp reports whether it is time for a new offer to c's relay.

@@ -39,7 +39,7 @@ func TestASpeakerDoesNotHangUpOnABacklog(t *testing.T) {
 		run(stall, false)
 		s.place(s.loop.now, api.Relays{Primary: room.Assignment{Node: "b"}})
 		s.conns[1].cipher = new(rtc.Cipher)
-		if run(drainTime-time.Second, true); s.active == left || left.closed != (stall == 0) {
+		if run(room.LongestStall-time.Second, true); s.active == left || left.closed != (stall == 0) {
 			t.Errorf("after a stall of %v, it has moved: %v, and has hung up: %v", stall, s.active != left, left.closed)
 		}
 		if run(2*time.Second, true); !left.closed {

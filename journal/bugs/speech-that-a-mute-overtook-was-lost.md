@@ -28,7 +28,8 @@ A connection's stream now keeps its name through a silence. It used to get a new
 
 | cause | fix |
 |---|---|
-| Signaling came back with the link, and the client hung up on a relay that was no longer named, in mid-backlog. | Both clients keep such a connection for 5 s after a stall. |
+| Signaling came back with the link, and the client hung up on a relay that was no longer named, in mid-backlog. | Both clients keep such a connection for 30 s. With 5 s, a relay that was cut off just then could not ask for its reports. |
+| A backlog with an unmute in it was judged once, by the first round trip or by seats that were a moment old. | What is dropped then stays a straggler, and is judged again once the link has drained. |
 | The Go client closed its connection after 12 s of silence, and sent the rest of a stall nowhere. The lab could not see that, since nothing was delivered. | It offers afresh beside that connection, and drops the offer if the old one is back first. |
 | Only the other relay's packets could date a backlog that its speaker had left behind. | The relay asks for sender reports, behind an ICE check (`leftbehind.go`). |
 | A paused relay counted an unmute from when it heard of it. | [It goes by the ledger's date](a-relay-missed-a-return.md). |

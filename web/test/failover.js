@@ -26,7 +26,7 @@ for (const stallMs of [0, 800]) {
     await run(10_000, true);
     await run(stallMs, false);
     failover.place({ version: 2, primary: { node: "b" } });
-    await run(4000, true);
+    await run(29_000, true);
     assert.equal(failover.active?.post.node, "b");
     assert.deepEqual(closed, stallMs ? [] : ["a"]);
     await run(2000, true);

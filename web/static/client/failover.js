@@ -28,9 +28,9 @@ const PROBATION_MS = 3000;
 const DEAF_MS = 1000;
 // Such a connection that has made no progress for this long may have been made before there was a network.
 const REDIAL_MS = 1500;
-// A link that has stalled gets this long to deliver what it holds for a relay that we have left.
+// A link that has stalled may take this long to deliver what it holds.
 const DRAIN_MS = 5000;
-// A relay forgets a connection that has been silent for this long.
+// A relay that we leave meanwhile may ask for the reports that date that, for this long.
 const LONGEST_STALL_MS = 30_000;
 // The longest that a joining speaker puts off the offer to the standby.
 const JOIN_SPREAD_MS = 1500;
@@ -150,7 +150,7 @@ export class Failover {
     // A relay that is no longer named serves until another can.
     const inUse = this.#connections.filter((c) => c === primary || c === standby || c === active);
     const mayHoldBacklog = (/** @type {Connection} */ c) =>
-      c.ready && c.leftAt > 0 && now - c.leftAt < LONGEST_STALL_MS && now - this.#stalledAt < DRAIN_MS;
+      c.ready && c.leftAt > 0 && now - c.leftAt < LONGEST_STALL_MS && c.leftAt - this.#stalledAt < DRAIN_MS;
     const kept = this.#connections.filter((c) => inUse.includes(c) || mayHoldBacklog(c));
     for (const c of this.#connections) if (!kept.includes(c)) [c, c.successor].forEach((each) => each?.close());
     this.#connections = kept;
