@@ -53,7 +53,7 @@ func (s *speaker) hangUpSpare(now clock.Time) {
 		}
 	}
 	s.conns = slices.DeleteFunc(s.conns, func(c *connection) bool {
-		if s.placed(c) || s.mayHoldBacklog(c, now) {
+		if c.lingers = c != s.active && !s.placed(c); !c.lingers || s.mayHoldBacklog(c, now) {
 			return false
 		}
 		c.close()

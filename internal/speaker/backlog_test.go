@@ -36,11 +36,15 @@ func TestASpeakerDoesNotHangUpOnABacklog(t *testing.T) {
 	for _, stall := range []time.Duration{0, 8 * time.Second} {
 		s, run := stalling(t)
 		left := s.active
+		s.client = &listeningClient
 		run(stall, false)
 		s.place(s.loop.now, api.Relays{Primary: room.Assignment{Node: "b"}})
 		s.conns[1].cipher = new(rtc.Cipher)
 		if run(room.LongestStall-time.Second, true); s.active == left || left.closed != (stall == 0) {
 			t.Errorf("after a stall of %v, it has moved: %v, and has hung up: %v", stall, s.active != left, left.closed)
+		}
+		if s.loop.take(left, []byte{0x80, 0, 20: 0}); slices.ContainsFunc(s.loop.wheel[:], func(p []passage) bool { return p != nil }) {
+			t.Errorf("after a stall of %v, it takes media from the relay that it has left", stall)
 		}
 		if run(2*time.Second, true); !left.closed {
 			t.Errorf("after a stall of %v, it never hangs up", stall)

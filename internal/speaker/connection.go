@@ -54,6 +54,7 @@ type ends struct {
 	up, down linkPath
 	stock    *stockState // nil for the app
 	bound    bool        // once the relay has answered the offer
+	lingers  bool        // it is open only for its backlog, and takes no media
 	port     int         // among the loop's
 	cipher   *rtc.Cipher // nil until the handshake is done
 	// heard is when anything authentic last came, and fed when SRTP or SRTCP did.
@@ -134,8 +135,8 @@ func (c *connection) step(now clock.Time) (next clock.Time) {
 		return never
 	case !c.bound:
 		return c.offerAt
-	case c != c.speaker.active && !c.speaker.placed(c):
-		return never // See [speaker.mayHoldBacklog].
+	case c.lingers:
+		return never
 	case !c.superseded && c.speaker.givesUp(c, now):
 		c.redial(now)
 		return now
@@ -311,7 +312,7 @@ func (c *connection) receiveMessages(now clock.Time, messages []byte) {
 		case rtc.Nack:
 			c.retransmit(now, m)
 		case rtc.KeyframeRequest:
-			if c.uplink.firs.isNew(now, m, c.rtt) {
+			if !c.lingers && c.uplink.firs.isNew(now, m, c.rtt) {
 				s.Observer.AskedForKeyframe(s.loop.wall)
 				s.studio.camera.RequestKeyframe()
 			}

@@ -198,6 +198,9 @@ func (l *loop) turn() {
 // take puts a datagram from the relay on the connection's link. The app's media is opened now, while it and the keys
 // are in the cache, and only what it says travels on. A stock speaker needs the bytes, to decode RED and FEC.
 func (l *loop) take(c *connection, datagram []byte) {
+	if c.lingers && rtc.Classify(datagram) == rtc.RTP {
+		return
+	}
 	delays, n := c.down.Pass(l.wall, len(datagram))
 	if rtc.Classify(datagram) != rtc.RTP || c.speaker.client == &listeningClient {
 		for _, delay := range delays[:n] {
