@@ -32,8 +32,8 @@ func meshPrefix(cellID string) string { return "/edge/" + cellID }
 // otherCells serves the feeds of the service's other cells. It is to their edges what a CDN would be: it fetches
 // each file once, however many viewers ask for it. So no edge reads another cell's ledger or stores.
 type otherCells struct {
-	client *http.Client
-	known  atomic.Pointer[knownCells]
+	clients upstreamClients
+	known   atomic.Pointer[knownCells]
 	// files holds the answers that stay true. Each is used only within its lease, so a deleted recording goes too.
 	files *otter.Cache[string, answer]
 	// windows holds the first segment of the live playlist that was last fetched for each room.
@@ -47,8 +47,8 @@ type knownCells struct {
 	upstreams map[string]*upstream // by the cell's ID
 }
 
-func newOtherCells(bytes uint64, client *http.Client) *otherCells {
-	c := &otherCells{client: client, files: otter.Must(&otter.Options[string, answer]{
+func newOtherCells(bytes uint64, clients upstreamClients) *otherCells {
+	c := &otherCells{clients: clients, files: otter.Must(&otter.Options[string, answer]{
 		MaximumWeight:    bytes,
 		Weigher:          func(_ string, a answer) uint32 { return uint32(len(a.body[0])) },
 		ExpiryCalculator: otter.ExpiryWriting[string, answer](keepUnread),
@@ -70,7 +70,7 @@ func (c *otherCells) update(ctx context.Context, d ledger.Directory) {
 		case u != nil && slices.Equal(u.cell.Edges, cell.Edges):
 			next[cell.ID] = u
 		default:
-			next[cell.ID] = newUpstream(ctx, cell, c.client)
+			next[cell.ID] = newUpstream(ctx, cell, c.clients)
 		}
 	}
 	c.known.Store(&knownCells{d, next})
@@ -113,12 +113,12 @@ func (c *otherCells) find(ctx context.Context, u *upstream, p pass, r request) (
 	if !ok {
 		return answer{}, errNoFile
 	}
-	path, due := p.meshPath(r.file), time.Duration(0)
-	first, live := c.windows.GetIfPresent(r.room)
+	first, watched := c.windows.GetIfPresent(r.room)
+	req := upstreamRequest{path: p.meshPath(r.file), live: watched, bulk: f.kind == replayFile}
 	listed := func(part feed.Part) bool { return inWindow(first, part.Segment()) }
 	fetch := func() (answer, error) {
 		number := c.fetched.Add(1)
-		a, err := u.fetch(path, due, live)
+		a, err := u.fetch(req)
 		if err == nil && a.status != http.StatusOK {
 			return a, refusedUpstream{a, number}
 		} else if err == nil && f.kind == liveFile {
@@ -127,7 +127,7 @@ func (c *otherCells) find(ctx context.Context, u *upstream, p pass, r request) (
 		return a, err
 	}
 	get := func() (answer, error) {
-		return c.files.Get(ctx, path, otter.LoaderFunc[string, answer](func(context.Context, string) (answer, error) { return fetch() }))
+		return c.files.Get(ctx, req.path, otter.LoaderFunc[string, answer](func(context.Context, string) (answer, error) { return fetch() }))
 	}
 	switch {
 	case f.kind == liveFile && !f.keyframes && isReload(r.query):
@@ -135,17 +135,18 @@ func (c *otherCells) find(ctx context.Context, u *upstream, p pass, r request) (
 		if !ok {
 			return answer{}, errBadReload
 		}
-		path += fmt.Sprintf("?_HLS_msn=%d&_HLS_part=%d", part.Segment(), part%feed.PartsPerSegment)
-		due, live = feed.SegmentDuration/feed.PartsPerSegment, live && listed(part)
+		req.path += fmt.Sprintf("?_HLS_msn=%d&_HLS_part=%d", part.Segment(), part%feed.PartsPerSegment)
+		req.due, req.live = feed.SegmentDuration/feed.PartsPerSegment, watched && listed(part)
 	case f.kind == mediaFile:
-		live = live && listed(f.first)
+		req.live = watched && listed(f.first)
+		req.bulk = !req.live
 	case f.kind != initFile && f.kind != viewersFile:
-		get = func() (answer, error) { return c.playlists.get(path, fetch) }
+		get = func() (answer, error) { return c.playlists.get(req.path, fetch) }
 	}
 	for began, before := time.Now(), c.fetched.Load(); ; {
 		a, err := get()
 		if err == nil && a.lease.Before(began) {
-			c.expire(path, began)
+			c.expire(req.path, began)
 			continue
 		}
 		refused, ok := errors.AsType[refusedUpstream](err)

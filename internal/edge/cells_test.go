@@ -52,6 +52,11 @@ func (c mortalConn) Write(b []byte) (int, error) {
 
 // twoCells starts three edges in the origin's cell, and one in another cell, which it returns.
 func twoCells(o *origin) (far *hls, homes map[string]*pipeListener) {
+	return twoCellsOver(o, func(direct http.RoundTripper) http.RoundTripper { return direct })
+}
+
+// twoCellsOver is twoCells with each of the far edge's clients on a path of the caller's.
+func twoCellsOver(o *origin, path func(http.RoundTripper) http.RoundTripper) (far *hls, homes map[string]*pipeListener) {
 	homes = map[string]*pipeListener{}
 	home := ledger.Cell{ID: "1", Name: "main", State: ledger.CellActive, BareIDs: true}
 	for i := range 3 {
@@ -80,7 +85,8 @@ func twoCells(o *origin) (far *hls, homes map[string]*pipeListener) {
 	// The far edge's own ledger and stores answer nothing.
 	empty := &origin{t: o.t, cell: ledger.NewMirror()}
 	empty.ledgerCut.Store(true)
-	far = empty.start(&http.Client{Transport: transport})
+	far = empty.start(&http.Client{Transport: path(transport)})
+	far.others.clients.bulk = &http.Client{Transport: path(transport)}
 	far.others.update(o.t.Context(), ledger.Directory{Self: "2"}.Merge(home, ledger.Cell{ID: "2", Name: "b", State: ledger.CellActive}))
 	return far, homes
 }
@@ -226,6 +232,47 @@ func TestMadeUpRequestsForAnotherCellDelayNoLiveViewer(t *testing.T) {
 				t.Errorf("%s got %d after %v: %s", path, live.Code, live.took, live.Body)
 			}
 		}
+	})
+}
+
+// A narrowConnection carries one answer at a time, as HTTP/2 does when TCP is the limit.
+type narrowConnection struct {
+	http.RoundTripper
+	busy chan struct{}
+}
+
+func (c narrowConnection) RoundTrip(r *http.Request) (*http.Response, error) {
+	res, err := c.RoundTripper.RoundTrip(r)
+	c.busy <- struct{}{}
+	time.Sleep(40 * time.Millisecond)
+	<-c.busy
+	return res, err
+}
+
+func TestReplaysFromAnotherCellDelayNoLiveViewer(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		const replayed, next = 50, 140
+		far, _ := twoCellsOver(o, func(direct http.RoundTripper) http.RoundTripper {
+			return narrowConnection{direct, make(chan struct{}, 1)}
+		})
+		o.mix(next)
+		o.expect(get(far, "r/index.m3u8"), http.StatusOK, "69.1.m4s")
+		var others sync.WaitGroup
+		for segment := range replayed {
+			others.Go(func() { get(far, fmt.Sprintf("r/%d.m4s", segment)) })
+			others.Go(func() { get(far, fmt.Sprint("r/thumbnail.jpg?t=", segment)) })
+			others.Go(func() { get(far, fmt.Sprintf("ended-%d/replay.m3u8", segment)) })
+		}
+		others.Go(func() { o.mix(4) })
+		synctest.Wait()
+		if first := get(far, "r/init.mp4"); first.Code != http.StatusOK || first.took > 100*time.Millisecond {
+			t.Errorf("a new viewer got %d after %v", first.Code, first.took)
+		}
+		if longest := o.follow(far, next, 4); longest > 750*time.Millisecond {
+			t.Errorf("a viewer waited %v for a part", longest)
+		}
+		others.Wait()
+		time.Sleep(time.Minute) // Abandoned answers are still in the queue.
 	})
 }
 

@@ -55,7 +55,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	feeds.roomBans = newRoomBans(feeds)
 	feeds.serveOwned(n.Mesh.Mux)
 	feeds.downloads = newDownloads(feeds, n.Mesh.HTTP.Transport)
-	feeds.others = newOtherCells(config.CacheMB<<20, n.Mesh.Multiplexed)
+	feeds.others = newOtherCells(config.CacheMB<<20, upstreamClients{urgent: n.Mesh.Multiplexed, bulk: n.Mesh.Bulk})
 	cellID := n.Superblock().Cell
 	feeds.serveOtherCells(n.Mesh.Mux, cellID, n.NotReady)
 	feeds.keys, feeds.caches = token.NewViewerKeys(n.Secret), config.Caches

@@ -118,7 +118,7 @@ func (o *origin) start(mesh *http.Client) *hls { return o.startAs(nil, mesh) }
 func (o *origin) startAs(owners *owners, mesh *http.Client) *hls {
 	parts := newCache(1<<20, o.fetch)
 	s := &hls{heads: newHeads(o, catalog.New(parts.read), func() clock.Time { return clock.At(time.Now()) }), cache: parts, cell: o.cell}
-	s.downloads, s.others = newDownloads(s, nil), newOtherCells(1<<20, mesh)
+	s.downloads, s.others = newDownloads(s, nil), newOtherCells(1<<20, upstreamClients{mesh, mesh})
 	s.heads.owners, parts.owners, s.roomBans = owners, owners, newRoomBans(s)
 	go s.heads.follow(o.t.Context())
 	o.t.Cleanup(func() {

@@ -45,7 +45,7 @@ func TestEveryFileOfAPrivateFeedTakesATokenAtEveryEdge(t *testing.T) {
 		o.head.Private = true
 		o.ladder(4)
 		far, _ := twoCells(o)
-		far.downloads.mesh = far.others.client.Transport
+		far.downloads.mesh = far.others.clients.urgent.Transport
 		site := o.siblings(3)
 		for _, state := range []func(){func() {}, func() { o.head.Ended = true; o.commit() }, o.archive} {
 			state()

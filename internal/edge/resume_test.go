@@ -19,7 +19,7 @@ func TestADownloadFromAnotherCellOutlivesItsEdgeThere(t *testing.T) {
 	} {
 		withOrigin(t, func(o *origin) {
 			far, homes := twoCells(o)
-			far.downloads.mesh = far.others.client.Transport
+			far.downloads.mesh = far.others.clients.urgent.Transport
 			var died atomic.Bool
 			for _, home := range homes {
 				home.sick.Store(new(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

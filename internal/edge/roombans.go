@@ -68,7 +68,7 @@ func (s *hls) bannedFrom(ctx context.Context, id room.ID) ([]room.UserKey, error
 func (s *hls) lookUpBans(ctx context.Context, id room.ID) (found banLookup, _ error) {
 	found.began = time.Now()
 	if u := s.others.upstreamOf(id); u != nil {
-		switch a, err := u.fetch(bansPath+"/"+string(id), 0, true); {
+		switch a, err := u.fetch(upstreamRequest{path: bansPath + "/" + string(id), live: true}); {
 		case err != nil, a.status == http.StatusNotFound: // An edge of 0.6.0 knows no bans.
 			return found, err
 		case a.status != http.StatusOK:

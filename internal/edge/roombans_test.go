@@ -50,7 +50,7 @@ func TestABanBindsFromAnEdgesFirstRequestAndGuardsTheRecording(t *testing.T) {
 }
 
 func BenchmarkAdmittingAViewer(b *testing.B) {
-	s := &hls{keys: viewerKeys, others: newOtherCells(1<<20, nil)}
+	s := &hls{keys: viewerKeys, others: newOtherCells(1<<20, upstreamClients{})}
 	s.heads = newHeads(memory.New(), catalog.New(nil), func() clock.Time { return clock.At(time.Now()) })
 	s.roomBans = newRoomBans(s)
 	s.bans.Store(&map[string]*bans.List{"": {}})

@@ -44,7 +44,7 @@ func (d *downloads) forwardThumbnail(w http.ResponseWriter, r *http.Request, u *
 	if second < endless {
 		path += fmt.Sprint("?t=", uint64(second))
 	}
-	a, err := d.hls.others.playlists.get(path, func() (answer, error) { return u.fetch(path, 0, false) })
+	a, err := d.hls.others.playlists.get(path, func() (answer, error) { return u.fetch(upstreamRequest{path: path, bulk: true}) })
 	if err == nil && a.status == http.StatusOK {
 		a.caching = d.hls.limitCaching(p, a.caching)
 	}

@@ -38,13 +38,24 @@ var errUpstreamBusy = errors.New("this edge has too many requests waiting at the
 // leave it as a player would, but sooner: when it falls silent, answers 503, or is late.
 type upstream struct {
 	cell        ledger.Cell
-	client      *http.Client
+	clients     upstreamClients
 	live, other chan struct{} // the requests in flight
 	stop        context.CancelFunc
 
 	mu     sync.Mutex
 	routes []*route      // the one in use first
 	added  chan struct{} // closed, and replaced, when a route is added
+}
+
+// upstreamClients share no connection, so neither a live part nor a heartbeat waits behind a replay.
+type upstreamClients struct{ urgent, bulk *http.Client }
+
+// An upstreamRequest asks another cell for one file.
+type upstreamRequest struct {
+	path string        // see [pass.meshPath]
+	due  time.Duration // for how long a healthy edge may hold the answer back
+	live bool          // it is for the live end of a feed that is being watched; see maxUpstreamRequests
+	bulk bool          // the answer may be large, and no live viewer waits for it
 }
 
 // A route is an edge whose heartbeats are coming. Its context ends when they stop.
@@ -55,8 +66,8 @@ type route struct {
 }
 
 // newUpstream keeps routes to a cell until ctx ends. It deals the cell's edges out to them at random, so no two use the same.
-func newUpstream(ctx context.Context, cell ledger.Cell, client *http.Client) *upstream {
-	u := &upstream{cell: cell, client: client, added: make(chan struct{})}
+func newUpstream(ctx context.Context, cell ledger.Cell, clients upstreamClients) *upstream {
+	u := &upstream{cell: cell, clients: clients, added: make(chan struct{})}
 	u.live, u.other = make(chan struct{}, maxUpstreamRequests), make(chan struct{}, maxUpstreamRequests/2)
 	ctx, u.stop = context.WithCancel(ctx)
 	var dealt [upstreamRoutes][]string
@@ -113,7 +124,7 @@ func (u *upstream) follow(ctx context.Context, addrs []string) string {
 func (u *upstream) listen(ctx context.Context, addr string, offer func(*route) (taken bool)) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	resp, err := u.get(ctx, addr, heartbeatPath)
+	resp, err := u.get(ctx, addr, upstreamRequest{path: heartbeatPath})
 	if err != nil {
 		return
 	}
@@ -178,11 +189,11 @@ type attempt struct {
 	err    error
 }
 
-// fetch returns the cell's answer for a [pass.meshPath], which a healthy edge may hold back for up to due.
-// If the edge in use fails or is late, it asks the standby too. Whichever answers first is used from then on.
-func (u *upstream) fetch(path string, due time.Duration, live bool) (answer, error) {
+// fetch returns the cell's answer. If the edge in use fails or is late, it asks the standby too. Whichever answers first is
+// used from then on, unless the request was bulk: that may be late only because of the others on its connection.
+func (u *upstream) fetch(req upstreamRequest) (answer, error) {
 	inFlight := u.other
-	if live {
+	if req.live {
 		inFlight = u.live
 	}
 	select {
@@ -193,7 +204,7 @@ func (u *upstream) fetch(path string, due time.Duration, live bool) (answer, err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), blockLimit+fetchTimeout)
 	defer cancel()
-	late := time.NewTimer(due + upstreamSilence)
+	late := time.NewTimer(req.due + upstreamSilence)
 	defer late.Stop()
 
 	var tried []*route
@@ -211,7 +222,7 @@ func (u *upstream) fetch(path string, due time.Duration, live bool) (answer, err
 		}
 		if r != nil {
 			tried, pending = append(tried, r), pending+1
-			go u.try(ctx, r, path, attempts)
+			go u.try(ctx, r, req, attempts)
 		}
 		select {
 		case <-late.C:
@@ -219,7 +230,7 @@ func (u *upstream) fetch(path string, due time.Duration, live bool) (answer, err
 			if pending--; last.err != nil || last.answer.status == http.StatusServiceUnavailable {
 				continue
 			}
-			if last.route != tried[0] {
+			if last.route != tried[0] && !req.bulk {
 				u.prefer(last.route)
 			}
 			return last.answer, nil
@@ -230,20 +241,20 @@ func (u *upstream) fetch(path string, due time.Duration, live bool) (answer, err
 }
 
 // try makes one request, which ends with its route. It reports the outcome unless ctx ends first.
-func (u *upstream) try(ctx context.Context, r *route, path string, attempts chan<- attempt) {
+func (u *upstream) try(ctx context.Context, r *route, req upstreamRequest, attempts chan<- attempt) {
 	asking, cancel := context.WithCancel(r.ctx)
 	defer cancel()
 	defer context.AfterFunc(ctx, cancel)()
-	a, err := u.download(asking, r.addr, path)
+	a, err := u.download(asking, r.addr, req)
 	select {
 	case attempts <- attempt{r, a, err}:
 	case <-ctx.Done():
 	}
 }
 
-func (u *upstream) download(ctx context.Context, addr, path string) (answer, error) {
+func (u *upstream) download(ctx context.Context, addr string, req upstreamRequest) (answer, error) {
 	asked := time.Now()
-	resp, err := u.get(ctx, addr, path)
+	resp, err := u.get(ctx, addr, req)
 	if err != nil {
 		return answer{}, err
 	}
@@ -267,10 +278,13 @@ func (u *upstream) download(ctx context.Context, addr, path string) (answer, err
 	return a, nil
 }
 
-func (u *upstream) get(ctx context.Context, addr, path string) (*http.Response, error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+addr+meshPrefix(u.cell.ID)+path, nil)
+func (u *upstream) get(ctx context.Context, addr string, r upstreamRequest) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+addr+meshPrefix(u.cell.ID)+r.path, nil)
 	if err != nil {
 		return nil, err
 	}
-	return u.client.Do(req)
+	if r.bulk {
+		return u.clients.bulk.Do(req)
+	}
+	return u.clients.urgent.Do(req)
 }

@@ -29,6 +29,9 @@ type Mesh struct {
 	HTTP *http.Client
 	// Multiplexed is HTTP on one HTTP/2 connection to each node, for requests that are many or long.
 	Multiplexed *http.Client
+	// Bulk is Multiplexed on other connections, for large answers that can wait. On a path that is long and lossy,
+	// one TCP connection carries a few Mbit/s, and all that shares it waits in one queue.
+	Bulk *http.Client
 
 	identity *Identity
 	streams  sync.Map // protocol name to func(net.Conn)
@@ -46,17 +49,22 @@ func New(id *Identity) *Mesh {
 			IdleConnTimeout:     connlimit.IdleTimeout / 2, // The client closes first, so it never writes to a closed connection.
 			DisableCompression:  true,
 		}},
-		Multiplexed: &http.Client{Transport: &http.Transport{
-			DialContext:         dialForRequests,
-			TLSClientConfig:     id.TLS(),
-			TLSHandshakeTimeout: connlimit.HandshakeTimeout,
-			ForceAttemptHTTP2:   true,
-			HTTP2:               multiplexing(),
-			IdleConnTimeout:     connlimit.IdleTimeout / 2,
-			DisableCompression:  true,
-		}},
-		identity: id,
+		Multiplexed: newMultiplexed(id),
+		Bulk:        newMultiplexed(id),
+		identity:    id,
 	}
+}
+
+func newMultiplexed(id *Identity) *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		DialContext:         dialForRequests,
+		TLSClientConfig:     id.TLS(),
+		TLSHandshakeTimeout: connlimit.HandshakeTimeout,
+		ForceAttemptHTTP2:   true,
+		HTTP2:               multiplexing(),
+		IdleConnTimeout:     connlimit.IdleTimeout / 2,
+		DisableCompression:  true,
+	}}
 }
 
 // dialForRequests bounds a dial, which net/http lets outlive the request that began it.

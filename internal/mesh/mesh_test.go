@@ -5,9 +5,12 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"kiteline.dev/kiteline/internal/fetch"
 )
 
 func newMesh(t *testing.T, secret string) *Mesh {
@@ -81,5 +84,19 @@ func TestASecretIsMadeOnceAndNeverWeak(t *testing.T) {
 	_ = os.WriteFile(path, []byte("hunter2"), 0o600)
 	if _, err := ReadSecret(path); err == nil {
 		t.Error("took a short secret")
+	}
+}
+
+func TestBulkRequestsHaveAConnectionOfTheirOwn(t *testing.T) {
+	addr, peer := serve(t, "ours"), newMesh(t, "ours")
+	connOf := func(client *http.Client) (conn net.Conn) {
+		ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { conn = got.Conn }})
+		if _, err := fetch.Get(ctx, client, "https://"+addr); err != nil {
+			t.Fatal(err)
+		}
+		return conn
+	}
+	if bulk := connOf(peer.Bulk); bulk == connOf(peer.Multiplexed) || bulk != connOf(peer.Bulk) {
+		t.Error("bulk requests must share one connection, and with no others")
 	}
 }
