@@ -181,6 +181,32 @@ var promises = []promise{
 	{"A disposable node is forgotten, and can return", "forgotten *@scale-forgotten", "mixers and edges that die"},
 	{"Speakers reach a relay at its public addresses", "", "all of it"},
 	{"The promises hold on far relays", "*@regions*", "the delay between regions; a cut of a whole region; probes; encoders"},
+	{"Feeds resume at once after an outage", "", "all of it"},
+	{"The cell describes itself", "", "all of it"},
+	{"No cache may outlast a token", "", "all of it"},
+	{"A bad link costs only its speaker", "", "all of it"},
+	{"A relay is never silent", "", "all of it"}, // P150
+	{"A WHIP encoder outlasts a cut", "", "all of it"},
+	{"Whole tracks are whole", "", "all of it"},
+	{"A broken download is an error", "", "all of it"},
+	{"A real feed is as specified", "", "all of it"},
+	{"A webhook is retried, and delays no other room", "", "all of it"},
+	{"A receiver's wishes are heeded", "", "all of it"},
+	{"The npm package runs where it says", "", "all of it"},
+	{"A Speaker's failures are told", "", "all of it"},
+	{"Follow gives each event once", "", "all of it"},
+	{"The pages offer what a role allows", "", "all of it"}, // P160
+	{"The manual's commands work", "", "all of it"},
+	{"A flood of rooms keeps no guest out", "", "all of it"},
+	{"Another cell's feed is cheap, and changes edge quickly", "", "all of it"},
+	{"Speakers use the nearest site", "", "all of it"},
+	{"A stream crosses to a region once", "", "all of it"},
+	{"A dead region's speakers move", "", "all of it"},
+	{"What deploy/ has works", "", "all of it"},
+	{"A flag, its variable and its key mean the same", "", "all of it"},
+	{"Requests have the stated rates", "", "all of it"},
+	{"Changes have the stated rates", "", "all of it"}, // P170
+	{"Stalled downloads make way", "", "all of it"},
 }
 
 func (p promise) restsOn(check, run string) bool {

@@ -44,7 +44,10 @@ rooms: [{count: 30, may_be_refused: true, client: stock, speakers: {6: 1}, link:
 faults: [{at: 1s, do: kill, node: "relay:0"}, {at: 6s, do: starve, node: "relay:1", share: 0.9, for: 14s}]
 `), "--dir", t.TempDir(), "--report", path)
 	for _, d := range demandNoWrongAnswer(t, path, output).Groups[0].Delivery {
-		if late := float64(d.Missed+d.Excused) / float64(d.Due+d.Excused); d.Path == "good to good" && d.Kind == "video" && late > 0.2 {
+		switch late := float64(d.Missed+d.Excused) / float64(d.Due+d.Excused); {
+		case d.Kind == "audio" && late > 0.4: // The death and the starving take about a tenth.
+			t.Errorf("%.0f%% of the audio from %s was late or missing", 100*late, d.Path)
+		case d.Path == "good to good" && d.Kind == "video" && late > 0.2:
 			bug.Errorf("%.0f%% of the video was late or missing", 100*late)
 		}
 	}

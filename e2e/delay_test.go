@@ -30,6 +30,10 @@ func TestTheBrowserBenchmarkMeasuresTheDelayOfItsLinks(t *testing.T) {
 func TestChromiumsVideoIsInTimeAtFivePercentLoss(t *testing.T) {
 	bug := knownbug.ExpectByChance(t, "A browser's video misses its targets at 5% loss")
 	for _, l := range measureBrowsers(t, "--seed=21", "--for=20s").Phases[0].Listeners {
+		// The bug is in the tail. A median of "never" is zero here.
+		if min(l.MouthToEar.P50, l.GlassToGlass.P50) == 0 || max(l.MouthToEar.P50, l.GlassToGlass.P50) > 2000 {
+			t.Errorf("speaker %d had medians of %.0f ms for sound and %.0f ms for video", l.Speaker, l.MouthToEar.P50, l.GlassToGlass.P50)
+		}
 		if l.GlassToGlass.P99 > 400 || l.FrozenPerMinute > 1 {
 			bug.Errorf("speaker %d saw video %.0f ms late at p99, frozen for %.1f s a minute", l.Speaker, l.GlassToGlass.P99, l.FrozenPerMinute)
 		}

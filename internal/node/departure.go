@@ -19,7 +19,7 @@ import (
 type Departure struct {
 	// DrainTimeout lets a supervisor stop one node without a failover. It is off because the last relay or mixer of a cell waits
 	// that long for a successor. Turn it on under Kubernetes or an autoscaler. See journal/kubernetes.md.
-	DrainTimeout time.Duration `group:"Leaving the cell" placeholder:"DURATION" help:"On SIGTERM, drain for up to this long before stopping. By default, and on SIGINT, the node stops at once."`
+	DrainTimeout time.Duration `group:"Leaving the cell" placeholder:"DURATION" help:"On SIGTERM, drain for up to this long before stopping. By default, and on SIGINT, the node does not drain."`
 	// Disposable keeps departed nodes out of the list of nodes. It is off because it also ends the alert for a dead machine.
 	// Turn it on where something else replaces the nodes. See journal/kubernetes.md.
 	Disposable bool `group:"Leaving the cell" help:"Have the cell forget this node once it has drained, or has been down for three minutes."`

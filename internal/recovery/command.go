@@ -33,7 +33,7 @@ type Command struct {
 	DryRun bool `help:"Report what would be recovered, and change nothing."`
 	// Force brings a cell back without stores that are lost for good. There is no gain to measure. It is off because recordings may
 	// come back short, and deleted ones may return. Turn it on only when those stores cannot be started. See journal/recovery.md.
-	Force bool `env:"-" help:"Go on although two or more stores are absent or empty, or saved data cannot be read."`
+	Force bool `env:"-" help:"Go on although too many stores are absent or empty, or saved data cannot be read."`
 	// SameBucket lets nodes use a host of S3 that none of them can check. There is no gain to measure.
 	// It is off because what is saved to a replica is announced and cannot be served. Turn it on only for another way to the bucket itself.
 	// See journal/bugs/a-replica-passed-for-the-bucket.md.

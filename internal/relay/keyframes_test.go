@@ -247,7 +247,9 @@ func TestNoStallsBunchOneRelaysRequests(t *testing.T) {
 func TestNoStallsBunchTwoRelaysRequests(t *testing.T) {
 	t.Parallel()
 	bug := knownbug.ExpectByChance(t, "A speaker who changes relay on a queueing path can get four keyframe requests in 3 s")
-	if seeds := bunchedByStalls(t, true); len(seeds) > 0 {
+	if seeds := bunchedByStalls(t, true); len(seeds) > 5 {
+		t.Errorf("what is known to be rare came with the seeds %v", seeds)
+	} else if len(seeds) > 0 {
 		bug.Errorf("four requests came within 3 s with the seeds %v", seeds)
 	}
 }
