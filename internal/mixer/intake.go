@@ -94,21 +94,21 @@ func (in *intake) readerAt(at *relay, since clock.Time) *reader {
 	if i := slices.IndexFunc(in.readers, func(r *reader) bool { return r.relay == at }); i >= 0 {
 		return in.readers[i]
 	}
-	r := &reader{relay: at}
+	r := &reader{relay: at, trunk: at.trunkWithSpace()}
 	r.own, in.readers = in.subscribe(r, trunk.Local, since), append(in.readers, r)
 	return r
 }
 
 func (in *intake) subscribe(r *reader, scope trunk.Scope, since clock.Time) *subscription {
 	request := trunk.Request{Room: in.room, Epoch: in.epoch, Scope: scope, Since: since, Wants: in.wants, Offsets: in.offsets}
-	sub := r.relay.trunk.Mix(request, func(run trunk.Run, watermark clock.Time) {
+	sub := r.trunk.Mix(request, func(run trunk.Run, watermark clock.Time) {
 		r.relay.busy.Store(true)
 		run.Slack = run.Slack.Plus(time.Duration(r.relay.ahead.Load()))
 		if scope == trunk.Local {
-			r.speakerAt.Store(int64(r.relay.trunk.Heard()))
+			r.speakerAt.Store(int64(r.trunk.Heard()))
 		}
 		if run.Encoder {
-			r.encoderAt.Store(int64(r.relay.trunk.Heard()))
+			r.encoderAt.Store(int64(r.trunk.Heard()))
 		}
 		run.Stored, run.Far = r.fillsGap.Load(), r.relay.far
 		if in.lock.TryLock() {

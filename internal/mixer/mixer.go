@@ -162,6 +162,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		m.hearOutcomes()
 		for _, r := range m.relays {
 			r.listen()
+			r.closeUnused()
 			r.ahead.Store(int64(r.heard.Sub(n.Clock.Now())))
 		}
 		m.cutDue()

@@ -12,6 +12,7 @@ import (
 // A reader pulls one room's packets from one relay.
 type reader struct {
 	relay *relay
+	trunk *trunk.Client // one of the relay's
 	// own brings what speakers send to that relay. copies brings what it holds of the room's
 	// other sources, and is nil unless one of those cannot speak for itself.
 	own, copies *subscription

@@ -35,6 +35,10 @@ type relay struct {
 	name  string
 	run   uint64
 	trunk *trunk.Client
+	// overflow has the further trunks, for the rooms that the first has no space for. connect opens one.
+	overflow []*trunk.Client
+	connect  func() *trunk.Client
+
 	alive bool // control has not marked it as down
 	far   bool // it is in another region
 	// irreplaceable says that control has marked every relay as down, so this one's rooms have nowhere to fail over to.
@@ -48,6 +52,39 @@ type relay struct {
 	// quiet is how long the trunk has brought nothing. It is counted in rounds of the mixer's loop, and not by the clock,
 	// so that a pause of the mixer's own process does not make the relay look silent.
 	quiet time.Duration
+}
+
+// trunkLoad is how many subscriptions fill a trunk. One thread reads a trunk, and on a busy machine a thread gets a fraction of a core,
+// however many are idle. A takeover needs several times the live rate from it. See journal/bugs/a-storm-starved-the-last-rooms.md.
+const trunkLoad = 250
+
+// trunkWithSpace returns the trunk for one more room. The first is kept full, so its ticks are as late as any.
+func (r *relay) trunkWithSpace() *trunk.Client {
+	hasSpace := func(t *trunk.Client) bool { return t.Load() < trunkLoad }
+	if hasSpace(r.trunk) {
+		return r.trunk
+	}
+	if !slices.ContainsFunc(r.overflow, hasSpace) {
+		r.overflow = append(r.overflow, r.connect())
+	}
+	return r.overflow[slices.IndexFunc(r.overflow, hasSpace)]
+}
+
+// closeUnused closes the further trunks that have no room left.
+func (r *relay) closeUnused() {
+	r.overflow = slices.DeleteFunc(r.overflow, func(t *trunk.Client) bool {
+		unused := t.Load() == 0
+		if unused {
+			t.Close()
+		}
+		return unused
+	})
+}
+
+func (r *relay) close() {
+	for _, t := range append(r.overflow, r.trunk) {
+		t.Close()
+	}
 }
 
 // listen notes whether the trunk has brought anything since the last round.
@@ -72,7 +109,7 @@ type relays map[string]*relay
 func (rs relays) follow(ctx context.Context, dialer trunk.Dialer, listed []ledger.Node) (changed bool) {
 	for name, r := range rs {
 		if !slices.ContainsFunc(listed, func(n ledger.Node) bool { return n.Name == name && n.Run == r.run }) {
-			r.trunk.Close()
+			r.close()
 			delete(rs, name)
 			changed = true
 		}
@@ -80,7 +117,8 @@ func (rs relays) follow(ctx context.Context, dialer trunk.Dialer, listed []ledge
 	allDown := !slices.ContainsFunc(listed, func(n ledger.Node) bool { return n.State != ledger.Down && !n.Far })
 	for _, n := range listed {
 		if rs[n.Name] == nil {
-			rs[n.Name], changed = &relay{name: n.Name, run: n.Run, far: n.Far, trunk: trunk.Connect(ctx, dialer, n.Addr)}, true
+			connect := func() *trunk.Client { return trunk.Connect(ctx, dialer, n.Addr) }
+			rs[n.Name], changed = &relay{name: n.Name, run: n.Run, far: n.Far, trunk: connect(), connect: connect}, true
 		}
 		rs[n.Name].alive, rs[n.Name].irreplaceable = n.State != ledger.Down, allDown
 	}

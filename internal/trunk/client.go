@@ -92,6 +92,13 @@ func (c *Client) Heard() clock.Time { return clock.Time(c.heard.Load()) }
 // Gone reports whether the last dial was refused. A relay that is paused or cut off does not answer at all.
 func (c *Client) Gone() bool { return c.gone.Load() }
 
+// Load returns how many subscriptions are open.
+func (c *Client) Load() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.subs)
+}
+
 // Subscribe has deliver called with the packets of a room, from since on. All of
 // a client's deliveries come from one goroutine. A Run points into the read
 // buffer, and is valid only during the call.
