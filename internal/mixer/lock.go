@@ -25,6 +25,15 @@ func (l *roomLock) TryLock() bool {
 
 func (l *roomLock) Unlock() { l.mu.Unlock() }
 
+// held reports whether Lock would wait.
+func (l *roomLock) held() bool {
+	free := l.mu.TryLock()
+	if free {
+		l.mu.Unlock()
+	}
+	return !free
+}
+
 // leave has the lock's next holder call f.
 func (l *roomLock) leave(f func()) { l.left.add(f) }
 

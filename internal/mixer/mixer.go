@@ -46,7 +46,7 @@ type Config struct {
 	NoCodecSandbox bool `help:"Run the video codec without its sandbox, where there is none, as on macOS. Only for speakers whom you trust."`
 }
 
-// A mixer belongs to the goroutine that runs its rounds, but for its cutters, piles and latest report.
+// A mixer belongs to the goroutine that runs its rounds, but for its outbox, cutters, piles and latest report.
 type mixer struct {
 	node      *node.Node
 	bucket    bucket.Client
@@ -61,6 +61,12 @@ type mixer struct {
 	due         []*assignment
 	orders      []order
 	isolation   isolation
+	// A round waits for no cutter. These are the news of rooms that were being composed, and are tried again in the next.
+	unfollowed []room.ID
+	unheard    []publish.Outcome
+
+	outbox      outbox
+	saveLatency atomic.Int64 // a time.Duration: the publisher's, as of the last round
 
 	cutters cutters
 	// These need no bound of their own: a room has one receipt, and at most a window's worth of outcomes.
@@ -104,6 +110,7 @@ type assignment struct {
 	due            clock.Time // 0 while the room waits for something else
 	backlog, since clock.Time // see Room.backlogSince and Room.Unmixed
 	ready          clock.Time // since when its next part has waited only for a cutter, or 0
+	cleared        bool       // its next part may be cut, and nothing has changed since that was decided
 	adrift         bool       // see Room.adrift
 	catchingUp     bool       // see cut.Part
 	punctual       time.Time  // when it was last on time
@@ -197,7 +204,12 @@ func (m *mixer) follow(ctx context.Context, changes ledger.Changes) {
 			changes.Rooms = append(changes.Rooms, r.ID)
 		}
 	}
+	changes.Rooms, m.unfollowed = append(changes.Rooms, m.unfollowed...), nil
 	for _, id := range changes.Rooms {
+		if p := m.assignments[id]; p != nil && p.composing() {
+			m.unfollowed = append(m.unfollowed, id)
+			continue
+		}
 		state, _ := m.node.Mirror.Room(id)
 		m.followRoom(id, state)
 	}
@@ -229,9 +241,10 @@ func (m *mixer) followRoom(id room.ID, state ledger.Room) {
 	m.change(p, func(now clock.Time) { p.room.Seat(now, state.Seats, state.SeatsRev) })
 	if !p.bid && !state.Seats.Rehearses() {
 		p.bid = true
-		m.publisher.Claim(ledger.Bid{Room: id, Epoch: placement.Mixer.Epoch}, p.room.engine.Init(), media.Openings(p.room.engine)...)
+		init, ladder := p.room.engine.Init(), media.Openings(p.room.engine)
+		m.outbox.add(func() { m.publisher.Claim(ledger.Bid{Room: id, Epoch: placement.Mixer.Epoch}, init, ladder...) })
 	}
-	m.publisher.Seat(id, state.Seats, state.SeatsRev)
+	m.outbox.add(func() { m.publisher.Seat(id, state.Seats, state.SeatsRev) })
 }
 
 func (m *mixer) take(id room.ID, placement room.Placement, engine media.Engine) *assignment {
@@ -255,8 +268,11 @@ func (m *mixer) retire(p *assignment) {
 	p.over, p.due, p.problems = true, 0, nil
 	p.intake.close()
 	p.usage.Close()
-	m.publisher.Release(p.id)
+	m.outbox.add(func() { m.publisher.Release(p.id) })
 }
+
+// composing reports whether a cutter has the room's lock. One that has lost its core may keep it for a long time.
+func (p *assignment) composing() bool { return p.cutting.Load() && p.mu.held() }
 
 // change applies news to a room, and then sees what the room needs.
 func (m *mixer) change(p *assignment, apply func(now clock.Time)) {
@@ -264,6 +280,7 @@ func (m *mixer) change(p *assignment, apply func(now clock.Time)) {
 	defer p.mu.Unlock()
 	now := m.node.Clock.Now()
 	apply(now)
+	p.cleared = false
 	p.intake.want(p.wants())
 	if p.claimed && !p.over {
 		p.due, _ = p.room.Due(now)
@@ -284,10 +301,14 @@ func (m *mixer) change(p *assignment, apply func(now clock.Time)) {
 }
 
 func (m *mixer) hearOutcomes() {
-	for _, o := range m.outcomes.take() {
+	outcomes, postponed := append(m.unheard, m.outcomes.take()...), map[*assignment]bool{}
+	m.unheard = nil
+	for _, o := range outcomes {
 		p := m.assignments[o.Room]
 		switch {
 		case p == nil || p.placement.Mixer.Epoch != o.Epoch:
+		case postponed[p] || p.composing():
+			postponed[p], m.unheard = true, append(m.unheard, o)
 		case o.Kind == publish.Deposed || o.Head.Ended:
 			if o.Head.Ended {
 				now := m.node.Clock.Now()

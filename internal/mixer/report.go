@@ -53,7 +53,9 @@ func (m *mixer) reportProblems(context.Context) (presence.Report, error) {
 // report ends a round.
 func (m *mixer) report() {
 	now := m.node.Clock.Now()
-	r := heartbeat.Report{Real: m.engines.takesReal.Load(), Unreachable: m.bucket.Unreachable(), SaveLatency: m.publisher.SaveLatency()}
+	m.outbox.add(func() { m.saveLatency.Store(int64(m.publisher.SaveLatency())) })
+	r := heartbeat.Report{Real: m.engines.takesReal.Load(), Unreachable: m.bucket.Unreachable()}
+	r.SaveLatency = time.Duration(m.saveLatency.Load())
 	replaying, awaited := map[*relay]bool{}, map[*relay]bool{}
 	var troubled []problem.InRoom
 	var syntheticRooms, realRooms Majority

@@ -63,12 +63,17 @@ func (m *mixer) cutDue() {
 		if p.ready = 0; p.due == 0 || p.due > now || p.cutting.Load() {
 			continue
 		}
+		if p.cleared { // The later the cutters are, the more rooms wait for them. That must not slow the round as well.
+			p.ready, m.due = ready, append(m.due, p)
+			continue
+		}
 		part := cut.Part{Since: p.since, Due: p.due, CatchingUp: p.catchingUp, Isolated: isolated}
 		delivered := p.intake.delivered(now, part)
 		if from, news := p.intake.resumes(); news { // It comes before what the replay delivers.
 			m.change(p, func(clock.Time) { p.room.Replay(from) })
 		} else if delivered {
 			p.ready, m.due = ready, append(m.due, p)
+			p.cleared = !p.catchingUp && !p.adrift // Otherwise another relay may yet offer more.
 			p.pace.Begin(now)
 			p.passWatermarks()
 		} else {
@@ -88,9 +93,7 @@ func (m *mixer) cutDue() {
 // passWatermarks tells the room how far each source has delivered.
 func (p *assignment) passWatermarks() {
 	for source, upTo := range p.intake.watermarks {
-		p.mu.Lock() // Only now, so that the room has every run that came before the watermark.
-		p.room.Watermark(source, upTo)
-		p.mu.Unlock()
+		p.mu.leave(func() { p.room.Watermark(source, upTo) }) // It goes behind every run that came before the watermark.
 	}
 }
 
@@ -102,7 +105,7 @@ func (m *mixer) cut(o order) {
 		if r.cut {
 			part := draft.Encode(publish.Buffer())
 			r.took, r.saved = draft.took(), len(part.Data)
-			m.publisher.Add(part)
+			m.outbox.add(func() { m.publisher.Add(part) })
 			m.metrics.count(draft.Part, r.lag, r.report)
 		}
 		m.receipts.add(r)
