@@ -18,8 +18,8 @@ x-node: &node
     KITELINE_LISTEN: ${HOST:-127.0.0.1}
     KITELINE_JOIN: ${HOST:-127.0.0.1}:7000,${HOST:-127.0.0.1}:7100,${HOST:-127.0.0.1}:7200
 
-# A relay takes nice -10 by itself, so that forwarding goes first on shared cores. This limit permits that.
-x-relay: &relay
+# A relay takes nice -10 by itself and a mixer -5, so that they go first on shared cores. This limit permits that.
+x-urgent: &urgent
   <<: *node
   ulimits: {nice: 30}
 
@@ -33,10 +33,10 @@ services:
   control-0: {<<: *node, command: control --name control-0 --port 7000, volumes: ["secret:/secret:ro", "control-0:/data"]}
   control-1: {<<: *node, command: control --name control-1 --port 7100, volumes: ["secret:/secret:ro", "control-1:/data"]}
   control-2: {<<: *node, command: control --name control-2 --port 7200, volumes: ["secret:/secret:ro", "control-2:/data"]}
-  relay-0: {<<: *relay, command: relay --name relay-0 --port 7300, volumes: ["secret:/secret:ro", "relay-0:/data"]}
-  relay-1: {<<: *relay, command: relay --name relay-1 --port 7400, volumes: ["secret:/secret:ro", "relay-1:/data"]}
-  mixer-0: {<<: *node, command: mixer --name mixer-0 --port 7500, volumes: ["secret:/secret:ro", "mixer-0:/data"]}
-  mixer-1: {<<: *node, command: mixer --name mixer-1 --port 7600, volumes: ["secret:/secret:ro", "mixer-1:/data"]}
+  relay-0: {<<: *urgent, command: relay --name relay-0 --port 7300, volumes: ["secret:/secret:ro", "relay-0:/data"]}
+  relay-1: {<<: *urgent, command: relay --name relay-1 --port 7400, volumes: ["secret:/secret:ro", "relay-1:/data"]}
+  mixer-0: {<<: *urgent, command: mixer --name mixer-0 --port 7500, volumes: ["secret:/secret:ro", "mixer-0:/data"]}
+  mixer-1: {<<: *urgent, command: mixer --name mixer-1 --port 7600, volumes: ["secret:/secret:ro", "mixer-1:/data"]}
   store-0: {<<: *node, command: store --name store-0 --port 7700, volumes: ["secret:/secret:ro", "store-0:/data"]}
   store-1: {<<: *node, command: store --name store-1 --port 7800, volumes: ["secret:/secret:ro", "store-1:/data"]}
   store-2: {<<: *node, command: store --name store-2 --port 7900, volumes: ["secret:/secret:ro", "store-2:/data"]}

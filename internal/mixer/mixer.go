@@ -40,6 +40,8 @@ const round = 25 * time.Millisecond
 
 // Config is a mixer's own settings.
 type Config struct {
+	Nice int `default:"-5" placeholder:"N" help:"The scheduling priority to take, where the system permits it, so that on shared cores feeds go after forwarding and before other work. 0 keeps the priority that the mixer was started with."`
+
 	// NoCodecSandbox lets real rooms run where there is no seccomp. Its gain in CPU was not measured: six cameras took 0.19 cores
 	// without the sandbox and 0.23 with it, in different runs. It is off because an exploit of the decoder could then read the
 	// cell's secret. Turn it on only for speakers whom you trust. See journal/codec-sandbox.md.
@@ -141,6 +143,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		relays: relays{}, assignments: map[room.ID]*assignment{}, pools: tariff.NewPools(),
 		engines: openEngines(ctx, n.Log, config), fonts: art.NewFonts(filepath.Join(n.Dir, "fonts")),
 	}
+	n.TakePriority(config.Nice)
 	n.Benchmark(measureRoomsPerCore)
 	m.pools.Gauge = n.Gauge(benchmarkPrice, gaugeTrust, courtesy)
 	m.cutters.carryOut = m.cut

@@ -93,11 +93,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	if err != nil {
 		return err
 	}
-	if config.Nice != 0 {
-		if err := setNice(config.Nice); err != nil {
-			n.Log.Info("running at the inherited priority; if this relay shares its cores, grant it CAP_SYS_NICE or raise RLIMIT_NICE", "err", err)
-		}
-	}
+	n.TakePriority(config.Nice)
 	n.Benchmark(measureRoomsPerCore)
 	var loops sync.WaitGroup
 	ctx, stop := context.WithCancel(ctx)

@@ -12,10 +12,10 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/media/real/job"
 )
 
@@ -62,7 +62,7 @@ func startCodec(program string, args ...string) (*codec, error) {
 	if err := cmp.Or(inErr, outErr, c.cmd.Start()); err != nil {
 		return nil, fmt.Errorf("start the codec: %w", err)
 	}
-	_ = syscall.Setpriority(syscall.PRIO_PROCESS, c.cmd.Process.Pid, niceness) // it works without
+	_ = machine.SetNice(c.cmd.Process.Pid, niceness) // it works without
 	c.stdin, c.jobs, c.replies = stdin, gob.NewEncoder(stdin), bufio.NewReader(stdout)
 	// A codec whose room has gone exits by itself, and is reaped when we let go of it.
 	c.stop = reaper(c.cmd)

@@ -1,4 +1,4 @@
-package relay
+package machine
 
 import (
 	"errors"
@@ -9,13 +9,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// setNice gives the whole process a nice value. Linux keeps one for each thread, and a new thread
+// SetNice gives a whole process a nice value. Linux keeps one for each thread, and a new thread
 // inherits its creator's, so a second pass finds any thread that started during the first.
-func setNice(nice int) error {
+func SetNice(pid, nice int) error {
 	for range 2 {
-		threads, err := os.ReadDir("/proc/self/task")
+		threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
 		if err != nil {
-			return fmt.Errorf("list the relay's threads: %w", err)
+			return fmt.Errorf("list the process's threads: %w", err)
 		}
 		for _, thread := range threads {
 			id, _ := strconv.Atoi(thread.Name())
