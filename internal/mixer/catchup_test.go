@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/mixer/cut"
 )
 
@@ -129,7 +128,6 @@ func TestAFeedThatIsFarBehindWaitsForNoRelayThatNeverHadItsRoom(t *testing.T) {
 
 // The standby was starved or down for a while, so only the dead relay has said that it holds the part.
 func TestAFeedThatIsFarBehindGoesOnWithTheStandbyOfADeadRelay(t *testing.T) {
-	bug := knownbug.Expect(t, "A feed that is far behind waits a minute for a dead relay that had its only copy")
 	withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
 		r.catchingUp, r.standby.alive = true, true
 		ends[0].set(func(f *farEnd) { f.oldest = 1 })
@@ -137,10 +135,8 @@ func TestAFeedThatIsFarBehindGoesOnWithTheStandbyOfADeadRelay(t *testing.T) {
 		wait()
 		ends[0].set(func(f *farEnd) { f.cut = true })
 		r.appoint(r.standby, nil)
-		if waited := wait(); waited > cut.RestartGrace+time.Second {
+		if waited := wait(); waited > cut.ReplayGrace+time.Second {
 			t.Errorf("it waited %v for the dead relay", waited)
-		} else if waited > cut.ReplayGrace+time.Second {
-			bug.Errorf("it waited %v for the dead relay", waited)
 		}
 	})
 }

@@ -1,4 +1,4 @@
-# Feeds that are far behind wait a minute for a dead relay (open)
+# Feeds that are far behind waited a minute for a dead relay
 
 **Found by** an independent run in which a starved standby was marked down 8 s before its primary died.
 
@@ -13,4 +13,10 @@
 
 We kept neither. Numbers are contiguous and saved parts never change, so a feed can either wait for its only copy or do without it.
 
-**Test.** `TestAFeedThatIsFarBehindGoesOnWithTheStandbyOfADeadRelay`, expected to fail.
+**Fix.** The wait now depends on what it could gain. The dead relay has nothing from after its replacement, so the time from the part to then is all that is at stake.
+If that is under 30 s, the room has another primary, and a relay that had the room at the part's time has delivered, the feed waits 4 s. A minute's freeze is worse than a gap of under half that.
+The two tests above have a minute at stake, and pass unchanged. A feed still waits its minute for 30 s or more, or when both of the part's relays are away.
+
+**Cost.** Up to 30 s that only the dead relay has are then missing from the mix, even if it is back within the minute. It hands them in to the speakers' tracks.
+
+**Test.** `TestAFeedThatIsFarBehindGoesOnWithTheStandbyOfADeadRelay`.

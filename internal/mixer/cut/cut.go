@@ -27,6 +27,8 @@ const (
 	ReplayGrace = 4 * time.Second
 	// RestartGrace is how long a feed waits for the only relay that has a part's media, if the feed is far behind already.
 	RestartGrace = time.Minute
+	// worthRestart is the least media for which a show that goes on without a relay may be held that long.
+	worthRestart = RestartGrace / 2
 
 	forever = time.Duration(math.MaxInt64)
 )
@@ -157,10 +159,13 @@ func (s *Source) lagGrace(p Part, o others) time.Duration {
 // silenceGrace returns how long a source may have been silent, and still be waited for.
 func (s *Source) silenceGrace(p Part, o others) time.Duration {
 	lacking := p.CatchingUp && !o.offer
+	replaced := o.primary && s.To != 0
+	littleAtStake := replaced && s.To.Sub(p.Since) < worthRestart
+	onlyCopy := s.Offers && !littleAtStake || !o.witness
 	switch {
 	case p.Isolated && !o.heard:
 		return forever
-	case lacking && (s.Offers || !o.witness):
+	case lacking && onlyCopy:
 		return RestartGrace
 	case lacking: // Both of a room's relays keep all of it, so this one is unlikely to have more.
 		return ReplayGrace
