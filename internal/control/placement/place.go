@@ -57,8 +57,12 @@ func canTake(c *cell.Cell, m *cell.Node) bool {
 
 // bestRelay returns the relay that the room would leave least full.
 func bestRelay(c *cell.Cell, t *cell.Room) *cell.Node {
+	return bestRelayOf(c, t, c.NodesAt(t.Site, ledger.Relay))
+}
+
+func bestRelayOf(c *cell.Cell, t *cell.Room, relays []*cell.Node) *cell.Node {
 	weight := c.Capacity.Weight(t, ledger.Relay)
-	return best(c, c.NodesAt(t.Site, ledger.Relay), func(m *cell.Node) float64 { return m.Fill(m.Pending + weight) })
+	return best(c, relays, func(m *cell.Node) float64 { return m.Fill(m.Pending + weight) })
 }
 
 // bestMixer returns the mixer that the room would leave least full, of those that have its engine.

@@ -68,7 +68,12 @@ func (s *sweep) rebalanceRoom(r *cell.Room) bool {
 	if s.worthMoving(r, primary, standby) { // That needs no new connections.
 		return s.handOver(r, standby)
 	}
-	to := bestRelay(s.cell, r)
+	// A room has only its old and its new primary for the 16 s of a handover. So load passes within a zone by way of the other zones.
+	candidates := s.cell.NodesAt(r.Site, ledger.Relay)
+	if standby.Zone != primary.Zone {
+		candidates = slices.DeleteFunc(slices.Clone(candidates), func(n *cell.Node) bool { return n.Zone == primary.Zone })
+	}
+	to := bestRelayOf(s.cell, r, candidates)
 	return to != nil && s.worthMoving(r, primary, to) && s.handOver(r, to)
 }
 

@@ -2,6 +2,7 @@ package placement_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/control/controltest"
 	"kiteline.dev/kiteline/internal/control/placement"
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -94,5 +96,21 @@ func TestASuccessorThatFailsIsNotPromoted(t *testing.T) {
 	}
 	if n := w.Cell.Node("relay-0"); n.Pending != 0 || n.Standbys > 0 {
 		t.Errorf("it still stands by for %d rooms", n.Standbys)
+	}
+}
+
+func TestEveningOutTheLoadLeavesNoRoomWithBothRelaysInOneZone(t *testing.T) {
+	w := controltest.NewWorld(t, controltest.Config{}, 2, 2)
+	w.Open(60, api.NewRoom{Engine: room.Synthetic, Speakers: 2})
+	w.Start(ledger.Relay, 2, "z0")
+	for range 60 {
+		w.Pass(time.Second)
+		if pairs := w.Tally(controltest.ByPair); pairs["relay-0 relay-2"]+pairs["relay-2 relay-0"] > 0 {
+			t.Fatalf("the rooms' relays are %v", pairs)
+		}
+	}
+	rooms := slices.Sorted(maps.Values(w.Tally(controltest.ByRelay)))
+	if len(rooms) != 3 || 2*rooms[0] < rooms[2] {
+		t.Errorf("the relays carry %v rooms", rooms)
 	}
 }
