@@ -98,6 +98,7 @@ func (s *show) witnessPart(ref feed.Ref) {
 		}
 	}
 	s.parts = append(s.parts, savedPart{ref, k})
+	s.witnessTracks(ref)
 
 	for i, tiles := range k.Frames {
 		for _, t := range tiles {

@@ -28,6 +28,8 @@ type frame struct {
 	key      bool
 	mixed    bool // It is in a part that was committed.
 	mixedAt  clock.Time
+	tracked  bool // Likewise, in its speaker's track.
+	receipt  receipt
 }
 
 // A cut is what a mixer put in one part, and the truth about that.

@@ -13,6 +13,7 @@ import (
 	cutrule "kiteline.dev/kiteline/internal/mixer/cut"
 	"kiteline.dev/kiteline/internal/mixer/publish"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/trunk"
 )
 
 const mixerRound = 40 * time.Millisecond
@@ -132,6 +133,9 @@ func (m *mixerNode) cutNext() {
 		return
 	}
 	m.cutting = next
+	for _, t := range next.subscriptions {
+		m.passWatermark(next, t.source, t.upTo)
+	}
 	part := next.Cut(now).Encode(nil)
 	m.composed++
 	part.Position.Mixer, part.Position.Composed = m.self.Run, m.composed
@@ -230,7 +234,13 @@ func (m *mixerNode) hear(o publish.Outcome) {
 		}
 	}
 	p.claimed = true
-	p.Hear(m.clock(), o)
+	if resubscribe := p.Hear(m.clock(), o); resubscribe {
+		for _, t := range p.subscriptions {
+			t.closed = true
+		}
+		p.subscriptions = nil
+		m.resubscribe(p, p.Since(m.clock()))
+	}
 	if o.Kind == publish.Deposed || o.Head.Ended {
 		m.retire(p)
 	}
@@ -254,10 +264,20 @@ func (m *mixerNode) resubscribe(p *assignment, since clock.Time) {
 		t.closed = !slices.Contains(relays, t.relay)
 		return t.closed
 	})
+	receive := func(run trunk.Run, watermark clock.Time) {
+		m.passWatermark(p, run.Source, watermark)
+		p.Receive(run)
+	}
 	for _, r := range relays {
 		if r != nil && p.subscriptionAt(r) == nil {
-			p.subscriptions = append(p.subscriptions, r.subscribe(m.process, p.id, since, p.Receive))
+			p.subscriptions = append(p.subscriptions, r.subscribe(m.process, p.id, since, p.Offsets(), receive))
 		}
+	}
+}
+
+func (m *mixerNode) passWatermark(p *assignment, source uint64, upTo clock.Time) {
+	if upTo != 0 {
+		p.Watermark(source, upTo.Add(m.cell.watermarkLead))
 	}
 }
 

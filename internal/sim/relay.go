@@ -7,6 +7,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
@@ -31,6 +32,7 @@ const (
 type relay struct {
 	*process
 	cell          *cell
+	run           uint64
 	mirror        *ledger.Mirror
 	streams       []*relayedStream
 	subscriptions []*subscription
@@ -49,6 +51,7 @@ type relayedStream struct {
 	from      clock.Time     // Nothing captured earlier belongs to it.
 	coming    []arrival      // Sent, and still on the speaker's link.
 	held      []trunk.Packet // In order of arrival.
+	logged    []trunk.Run    // Its audio, which no mute ends.
 	rehearsed bool           // Its room has.
 	// As the worst case, the relay hears of a mute of the video only when it is over, at videoFrom.
 	videoFrom clock.Time
@@ -96,7 +99,8 @@ type subscription struct {
 	conn
 	relay   *relay
 	room    room.ID
-	receive func(trunk.Run)
+	source  uint64
+	receive func(_ trunk.Run, watermark clock.Time)
 	upTo    clock.Time // As far as the mixer has heard.
 	// See cut.Source.
 	quiet, waited time.Duration
@@ -106,7 +110,7 @@ type subscription struct {
 func (c *cell) bootRelay(p *process) {
 	r := &relay{process: p, cell: c, mirror: c.share(p)}
 	c.register(p, r.report, func(self ledger.Node) {
-		c.relays[self.Run] = r
+		c.relays[self.Run], r.run = r, self.Run
 		p.every(relayTick, r.wake)
 	})
 }
@@ -147,6 +151,7 @@ func (r *relay) tick() {
 		}
 		if len(s.held) > known {
 			active[s.room] = true
+			r.log(s, s.held[known:])
 		}
 		for _, t := range r.subscriptions {
 			t.forward(s, s.held[known:], false)
@@ -159,6 +164,25 @@ func (r *relay) tick() {
 	r.ticked = now
 	for _, t := range r.subscriptions {
 		t.send(func() { t.upTo, t.quiet = now, 0 })
+	}
+}
+
+// source returns the relay's ID as a source of a room.
+func (r *relay) source(id room.ID) uint64 {
+	return r.cell.shows[id].placement.SourceOf(r.host.name, r.run)
+}
+
+// log keeps the audio that a tick has taken in, for any mixer whose offset has not passed it.
+func (r *relay) log(s *relayedStream, packets []trunk.Packet) {
+	run := trunk.Run{Speaker: s.speaker, Stream: s.id, Replay: true, Source: r.source(s.room), Arrived: r.world.now}
+	for _, p := range packets {
+		if !p.Video {
+			run.Records = p.Append(run.Records)
+			lookUp(r.cell.frames, p.Payload).receipt = receipt{run.Source, s.since, run.Arrived}
+		}
+	}
+	if run.Records != nil {
+		s.logged = append(s.logged, run)
 	}
 }
 
@@ -188,17 +212,25 @@ func (t *subscription) forward(s *relayedStream, packets []trunk.Packet, replay 
 	for _, p := range packets {
 		run.Records = p.Append(run.Records)
 	}
+	run.Source = t.source
+	t.deliver(run)
+}
+
+func (t *subscription) deliver(run trunk.Run) {
 	t.send(func() {
 		if !t.closed {
-			t.receive(run)
+			t.receive(run, t.upTo)
 		}
 	})
 }
 
 // subscribe replays a room's streams, each from its last keyframe before since,
-// and then follows them.
-func (r *relay) subscribe(mixer *process, id room.ID, since clock.Time, receive func(trunk.Run)) *subscription {
-	t := &subscription{conn: conn{from: r.process, to: mixer}, relay: r, room: id, receive: receive}
+// and the audio that is past the offsets. Then it follows them.
+func (r *relay) subscribe(
+	mixer *process, id room.ID, since clock.Time, offsets feed.Offsets, receive func(trunk.Run, clock.Time),
+) *subscription {
+	t := &subscription{conn: conn{from: r.process, to: mixer}, relay: r, room: id, source: r.source(id), receive: receive}
+	offset := offsets.Of(t.source)
 	request := conn{from: mixer, to: r.process}
 	request.send(func() {
 		r.subscriptions = append(r.subscriptions, t)
@@ -211,6 +243,11 @@ func (r *relay) subscribe(mixer *process, id room.ID, since clock.Time, receive 
 				}
 			}
 			t.forward(s, slices.DeleteFunc(slices.Clone(s.held), func(p trunk.Packet) bool { return p.Capture < from }), true)
+			for _, run := range s.logged {
+				if s.room == id && run.Source == t.source && run.Arrived >= offset {
+					t.deliver(run)
+				}
+			}
 		}
 	})
 	return t

@@ -63,6 +63,7 @@ type Promise string
 // The promises that a run is judged by.
 const (
 	Saved       Promise = "saved"
+	Kept        Promise = "kept"
 	Numbers     Promise = "numbers"
 	Content     Promise = "content"
 	SeatOrder   Promise = "seat_order"
@@ -179,6 +180,9 @@ type cell struct {
 	slowLedgerTimeout time.Duration
 	hear              func(m *health.Monitor, now clock.Time, waited time.Duration, h heartbeat.Heartbeat) bool
 
+	// And here: in how far a mixer's watermarks run ahead of what it has had.
+	watermarkLead time.Duration
+
 	transcript io.Writer
 	digest     *xxhash.Digest
 	result     Result
@@ -254,6 +258,7 @@ func (c *cell) run() Result {
 	for _, s := range c.opened {
 		s.checkAnswers()
 		s.checkSaved()
+		s.checkKept()
 		s.checkProgress()
 	}
 	c.probeControl()
