@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/room"
@@ -68,6 +69,21 @@ func TestVideoThatIsOverItsRoomsAllowanceIsSaved(t *testing.T) {
 		t.Errorf("the mixer has %.2f of the speech, and %.2f of the video afterwards", speech, later)
 	} else if got, _ := mixer.share(guests[1], true, since, until); got < 1 {
 		bug.Errorf("the mixer has %.2f of it", got)
+	}
+}
+
+func TestAGoSpeakerThatStatesNoDelayIsHeardAtOnceAfterAnUnmute(t *testing.T) {
+	bug := knownbug.Expect(t, "A Go speaker that does not promise prompt audio loses the second after an unmute")
+	c, g := behindAnEdge(t)
+	c.relays[primary].core.byAddr[g.ends[primary].addr].encoding = api.DefaultEncoding
+	mixer := c.bothSources()
+	c.run(3 * time.Second)
+	muted, unmuted := c.muteFor(g, 3*time.Second)
+	leaked, _ := mixer.share(g, false, muted, unmuted)
+	if got, _ := mixer.share(g, false, unmuted.Add(api.DefaultEncoding+200*ms), c.now.Add(-time.Second)); got < 1 || leaked > 0 {
+		t.Errorf("the mixer has %.2f of the mute, and %.2f of what is a second later", leaked, got)
+	} else if got, _ := mixer.share(g, false, unmuted.Add(200*ms), unmuted.Add(time.Second)); got < 1 {
+		bug.Errorf("the mixer has %.2f of that second", got)
 	}
 }
 

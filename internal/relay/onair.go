@@ -173,7 +173,7 @@ func (c *conn) mayHaveQueued(now clock.Time, p *trunk.Packet, ssrc uint32) bool 
 }
 
 func (c *conn) accept(now clock.Time, p *trunk.Packet) {
-	c.stragglers.noteAccepted(p)
+	c.noteAccepted(p)
 	seat := &c.room.seats[c.seat]
 	if p.Unbounded || now.Sub(p.Earliest()) > agedAfter || c.sendOnly() {
 		c.agedAt = now

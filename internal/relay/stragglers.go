@@ -114,11 +114,16 @@ func (c *conn) noteStraggler(now clock.Time, p *trunk.Packet, ssrc uint32, earli
 // A seat that is off air may be back without our having heard.
 func (c *conn) mayMisjudge(now clock.Time, kind rtc.Kind) bool {
 	present, onAir := c.presentAiring(kind)
-	return !onAir || now.Sub(present.from) < 2*consentLife
+	return !onAir || c.room.lostAt != 0 || now.Sub(present.from) < 2*consentLife
 }
 
-// noteAccepted takes a packet that has gone on air, and so to the log.
-func (s *stragglers) noteAccepted(p *trunk.Packet) {
+// noteAccepted takes a packet that has gone on air, and so to the log. In a room that we have lost, it stays a straggler:
+// no cutoff names us, so a revocation just after its arrival would rule it out.
+func (c *conn) noteAccepted(p *trunk.Packet) {
+	s := &c.stragglers
+	if len(s.tracks) == 0 || c.room.lostAt != 0 {
+		return
+	}
 	for _, t := range s.tracks {
 		if t.newest.Video != p.Video || t.newest.Layer != p.Layer {
 			continue

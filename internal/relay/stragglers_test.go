@@ -270,6 +270,30 @@ func TestARelayThatHearsOfAnUnmuteLateSavesWhatALinkHasHeldSince(t *testing.T) {
 	}
 }
 
+func TestARelayThatHasLostItsRoomProvesTheAgeOfABacklogThatCameJustBeforeAMute(t *testing.T) {
+	t.Parallel()
+	c, guests := start(t, clean, clean)
+	g, proved, since := guests[1], c.relays[primary].testSubscriber(trunk.Local, c.now), c.now.Add(ms)
+	proved.deliver = func(run trunk.Run) {
+		for p := range run.Packets() {
+			if p.Straggler {
+				proved.got = append(proved.got, receivedPacket{frameTag: readFrameTag(p.Payload), capture: p.Capture.Add(-roomLead)})
+			}
+		}
+	}
+	g.stall(4 * time.Second)
+	c.relays[primary].epoch = 0
+	c.announce()
+	c.run(4200 * ms)
+	c.change(room.Mute, g.id)
+	muted := c.now
+	c.run(3 * time.Second)
+	leaked, _ := proved.share(g, false, muted, c.now)
+	if got, off := proved.share(g, false, since, since.Add(3500*ms)); got < 1 || off > 100*ms || leaked > 0 {
+		t.Errorf("it proves %.2f of the backlog, up to %v off, and %.2f of the mute", got, off, leaked)
+	}
+}
+
 // A browser answers a standby's reports only once it has moved there.
 func TestAFirstReportThatWaitedInAStallCondemnsNoSpeechAfterAnUnmute(t *testing.T) {
 	c, g, mixer := unmuteWithNoDownlink(t)

@@ -2,7 +2,7 @@
 
 | row | what | outcome | evidence |
 |---|---|---|---|
-| K1 | A relay that misses a mute and its unmute saves nothing of the next 3 s. | known issue | Unchanged, and no new fix was tried. `go test ./internal/store -run ItsRelayMissed` |
+| K1 | A relay that misses a mute and its unmute saves nothing of the next 3 s. | known issue | [Fixed for a stalled link's backlog](../bugs/a-relay-missed-a-return.md), once the relay has heard. Not for what arrives promptly while it is cut off. `go test ./internal/store -run ItsRelayMissed` |
 | K2 | A feed once lacked 600 ms that its track has. | not examined | The run was starved, and was not repeated. |
 | K3 | Going on air drops about a round trip of sound. | known issue | `TestTheFirstSoundAfterAnUnmuteIsSaved`. [The larger loss after a stall](../bugs/a-swollen-rtt-condemned-speech.md) is fixed. |
 | K6 | A room's last 1.4 s may be saved nowhere. | not examined | `Keeper.End` gives them up on purpose, and docs/tracks.md still says so. |
@@ -20,3 +20,5 @@
 | K26 | Sound runs backward if a sender's clock steps back at a move. | not examined | |
 | K33 | A queue on a first connection, or a step of a clock, mixes a speaker out of step. | not examined | Only [a second device's track](../bugs/a-second-device-was-dated-by-the-first.md) is fixed. |
 | K37 | A queue that lets ICE answers pass lets muted speech out. | known issue | Fixed if it drains. `TestAQueueThatStandsInASenderLetsOutNothingFromUnderAMute` shows one that stands. |
+| leads 1 to 3 | A full inbox, a passing read error and a failed sync lose speech. | fixed | [The inbox](../bugs/a-full-inbox-was-vouched-for.md), and the two under K8. |
+| a change of relay | One frame of audio is lost as its speaker moves. | known issue | Not traced. One run of `stalls.yaml` lost the last frame before a move, at a relay that had just lost and regained the room. |
