@@ -69,6 +69,7 @@ groups:
           ) unless (
             max by (job, role) (sum by (job, role, instance) (kiteline_control_nodes{state!="down", role!="store"})) >= 1
               or max by (job, role) (sum by (job, role, instance) (kiteline_control_nodes{state!="down", role="store"})) >= 2
+              or max by (job, role) (label_replace(kiteline_control_on_s3, "role", "store", "", "")) == 1
           )
         for: 30s
         labels: {severity: page}
@@ -124,6 +125,13 @@ groups:
 
   - name: queues
     rules:
+      - alert: KitelineWebhookFails
+        expr: |
+          sum by (job) (increase(kiteline_control_webhook_deliveries_total{accepted="false"}[10m])) > 0
+            unless sum by (job) (increase(kiteline_control_webhook_deliveries_total{accepted="true"}[10m])) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "The webhook's receiver accepts nothing. Rooms are rate-limited as their events pile up. The control nodes' logs say why."}
       - alert: KitelineQueueOverflows
         expr: |
           rate(kiteline_control_queue_overflows_total[5m]) > 0

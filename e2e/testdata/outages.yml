@@ -102,3 +102,36 @@ tests:
       - expr: count by (alertname, job) (ALERTS{alertstate="firing", severity="page"})
         eval_time: 2m
         exp_samples: [{labels: '{alertname="KitelineEdgesFail", job="ill"}', value: 1}]
+  - name: one store of two is down, on S3 and on disks
+    interval: 15s
+    input_series:
+      - {series: 'kiteline_control_on_s3{job="well", instance="a"}', values: 1+0x12}
+      - {series: 'kiteline_control_nodes{job="well", instance="a", role="store", state="down"}', values: 1+0x12}
+      - {series: 'kiteline_control_nodes{job="well", instance="a", role="store", state="up"}', values: 1+0x12}
+      - {series: 'kiteline_control_on_s3{job="ill", instance="a"}', values: 0+0x12}
+      - {series: 'kiteline_control_nodes{job="ill", instance="a", role="store", state="down"}', values: 1+0x12}
+      - {series: 'kiteline_control_nodes{job="ill", instance="a", role="store", state="up"}', values: 1+0x12}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="KitelineFeedsLackARole", job="ill"}', value: 1}]
+  - name: every mixer is down, on S3
+    interval: 15s
+    input_series:
+      - {series: 'kiteline_control_on_s3{job="ill", instance="a"}', values: 1+0x12}
+      - {series: 'kiteline_control_nodes{job="ill", instance="a", role="mixer", state="down"}', values: 2+0x12}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="KitelineFeedsLackARole", job="ill"}', value: 1}]
+  - name: the webhook's receiver is dead, and another fails now and then
+    interval: 1m
+    input_series:
+      - {series: 'kiteline_control_webhook_deliveries_total{job="well", accepted="true"}', values: 0+50x20}
+      - {series: 'kiteline_control_webhook_deliveries_total{job="well", accepted="false"}', values: 0+2x20}
+      - {series: 'kiteline_control_webhook_deliveries_total{job="ill", accepted="true"}', values: 0 900+0x19}
+      - {series: 'kiteline_control_webhook_deliveries_total{job="ill", accepted="false"}', values: 0+2x20}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing", severity="page"})
+        eval_time: 15m
+        exp_samples: [{labels: '{alertname="KitelineWebhookFails", job="ill"}', value: 1}]

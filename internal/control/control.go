@@ -150,6 +150,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	s.farPeers = n.Mesh.Multiplexed
 	s.sendSeats, s.queue.notify = n.SendSeats, s.notify
 	s.memberStates, s.onS3, s.wall = n.MemberStates, n.S3 != "", n.Wall
+	n.Metrics.MustRegister(storageGauge(s.onS3))
 	// The work outlives ctx, for the requests in flight.
 	work, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()

@@ -20,7 +20,7 @@ func newMetrics(registry prometheus.Registerer, admission *admission.Controller)
 	with := promauto.With(prometheus.WrapRegistererWithPrefix("kiteline_control_", registry))
 	counter := func(name, help string) prometheus.CounterOpts { return prometheus.CounterOpts{Name: name, Help: help} }
 	registry.MustRegister(census{admission})
-	return &metrics{
+	m := &metrics{
 		waits: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "change_seconds", Help: "How long each change, or opening of a room, took to decide.", Buckets: []float64{.01, .03, .1, .3, 1, 3},
 		}),
@@ -44,6 +44,19 @@ func newMetrics(registry prometheus.Registerer, admission *admission.Controller)
 		stuck:     with.NewCounter(counter("streams_stuck_total", "Signaling streams that were closed because their client did not read.")),
 		streams:   with.NewGauge(prometheus.GaugeOpts{Name: "streams", Help: "Open signaling streams."}),
 	}
+	// An alert sees a counter's first increase only if the counter was exported at 0.
+	m.hooks.WithLabelValues("true")
+	m.hooks.WithLabelValues("false")
+	return m
+}
+
+// storageGauge tells the alerts whether feeds depend on the stores.
+func storageGauge(onS3 bool) prometheus.Gauge {
+	g := prometheus.NewGauge(prometheus.GaugeOpts{Name: "kiteline_control_on_s3", Help: "1 if the cell saves to S3, and not to the stores."})
+	if onS3 {
+		g.Set(1)
+	}
+	return g
 }
 
 func (m *metrics) answered(refusal *api.Error) {

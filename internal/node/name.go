@@ -33,9 +33,14 @@ func (n *Node) mayReplace(ctx context.Context, earlier ledger.Node) error {
 			"or use an empty folder to replace that store", ledger.ErrNameTaken, n.Name, earlier.Addr)
 	}
 	replacesDisk := n.Role == ledger.Store && earlier.Disk != n.Disk.ID
-	switch other, answered := whoRunsAt(ctx, n.Mesh.HTTP, earlier.Addr); {
+	asking, cancel := context.WithTimeout(ctx, fetch.PeerTimeout)
+	defer cancel()
+	other, answered := whoRunsAt(asking, n.Mesh.HTTP, earlier.Addr)
+	// A program that refuses us at once is none of this cell's nodes. A store's disk is not given up on that evidence.
+	mayBePaused := !answered && (replacesDisk || errors.Is(asking.Err(), context.DeadlineExceeded))
+	switch {
 	case other.Name == n.Name && other.Role == n.Role && other.Process != n.process,
-		!answered && replacesDisk && Listens(ctx, earlier.Addr): // It may be paused.
+		mayBePaused && Listens(ctx, earlier.Addr):
 		return fmt.Errorf("%w: %s is running at %s; choose another --name, or stop that node first", ledger.ErrNameTaken, n.Name, earlier.Addr)
 	case !answered && replacesDisk && earlier.State != ledger.Down:
 		return errNamesakeHeard

@@ -84,6 +84,7 @@ func TestANodeThatWouldDisplaceAStoreIsRefused(t *testing.T) {
 		{"an empty store, while the store runs", running.Addr(), start("s", ledger.Store, empty), ledger.ErrNameTaken},
 		{"an empty store, while the store is paused", paused.Addr().String(), start("s", ledger.Store, empty), ledger.ErrNameTaken},
 		{"a copy of its disk, while the store runs", running.Addr(), start("s", ledger.Store, own), ledger.ErrNameTaken},
+		{"a copy of its disk, while the store is paused", paused.Addr().String(), start("s", ledger.Store, own), ledger.ErrNameTaken},
 		{"another store's disk, while the store is down", stranger.Addr(), swapped, ledger.ErrNameTaken},
 		{"a replacement on an empty disk", stranger.Addr(), start("s", ledger.Store, empty), nil},
 		{"its own disk at a new address", stranger.Addr(), running, nil},

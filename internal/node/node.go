@@ -325,6 +325,7 @@ func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) err
 			controls := func() []ledger.Node { return n.Mirror.Nodes(ledger.Control) }
 			go heartbeat.Send(ctx, heartbeat.NewKeys(n.Secret), registered, controls, n.withCPU(ctx, report))
 			go n.watchForDrain(ctx)
+			go n.reclaimName(ctx, hasStopped)
 			n.Log.Info("up", "role", n.Role, "zone", n.Zone, "addr", record.Addr, "run", n.Run, "version", record.Version,
 				"cores", record.Resources.Cores, "link_mbps", record.Resources.LinkMbps, "rooms_per_core", n.RoomsPerCore)
 			return nil

@@ -40,15 +40,14 @@ func (n *Node) NotReady() error {
 			return fmt.Errorf("this node's member of the ledger does not vote: %w", err)
 		}
 	}
-	registered := n.registered.Load()
-	if registered == nil {
+	if n.registered.Load() == nil {
 		return errJoining
 	}
 	if n.isRemoved() {
 		return errors.New("this node was removed from its cell; stop it, or restart it to join again")
 	}
-	if record, _ := n.Mirror.Node(n.Name); record.Run > registered.Run {
-		return fmt.Errorf("the node at %s has taken this node's name; stop one of them", record.Addr)
+	if namesake, displaced := n.displacedBy(); displaced {
+		return fmt.Errorf("the node at %s has taken this node's name; stop one of them", namesake.Addr)
 	}
 	if n.IsDraining() {
 		return errors.New("this node is draining")

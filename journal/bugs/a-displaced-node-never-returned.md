@@ -1,0 +1,15 @@
+# A displaced node stayed out after its namesake was stopped
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** Namesakes of both mixers were started by mistake, and stopped, as `/readyz` asked. 40 s later the real mixers still said "stop one of them", and the feed stood still. An edge did the same. A relay on an empty folder also took a paused relay's name, and a copy of a store's folder that of a paused store.
+
+**Cause.** A process registers once, and nothing looked at its record again. Only a store on another disk asked whether a silent namesake might be paused.
+
+**Fix.** A displaced node dials its namesake every second. Once that has been gone for 10 s, the node restarts in place, as after a recovery, and registers under the usual checks. A namesake is gone if its port refuses, or if it is silent and control lists it as down. No store, relay or control node takes the name of one that accepts a connection and then says nothing.
+
+**Options.** A displaced node could exit. A supervisor would then restart it, and two mixers would take the name in turns. It could register again without a restart, but the roles keep their run in their state. Without the 10 s, a node that was replaced on purpose would take the name whenever its successor restarts. Counting any listener as a paused node would refuse a copy of a cell under another secret, whose ledger lists the original's addresses.
+
+**Cost.** One look at the mirror each second. A node that was replaced but left running takes the name if its successor stops for over 10 s. A hung relay must be killed before its name moves to another address.
+
+**Tests.** `TestADisplacedNodeReturnsOnceItsNamesakeIsStopped` in e2e. In internal/node, `TestANodeReclaimsItsNameOnlyFromANamesakeThatStaysGone` and a row of `TestANodeThatWouldDisplaceAStoreIsRefused`.
