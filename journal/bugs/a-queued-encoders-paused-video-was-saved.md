@@ -26,6 +26,9 @@ The other changes were read for the same gap. An unmute, `on_stage` and `go_live
 
 **Cost.** After `camera_on`, a sender that did not say `stopped` waits for its `encoding_ms`, 200 ms and a keyframe, which the relay asks for. So does an encoder that takes over a seat whose video was left off in that way. Our pages say `stopped`.
 Other speakers no longer get video that is off. Video from before the pause that a stall delivers after it needs [proof of its age](speech-that-a-mute-overtook-was-lost.md), and at most 3.75 MiB of it are held. No format changes.
+`BenchmarkRoomsPerCore`, alternately on a shared machine, gave 165, 151 and 152 rooms before, and 186, 172 and 167 after. So no cost shows above the noise.
+
+**On the real programs,** stock FFmpeg had its video off from second 10.7 to 12.7 of its film, roughly. The track had 0 to 10.4 and all from about 16 on: on a clean link, through a stall of 9 s, and behind a queue of 6 s that later drained. The last lacked 0.2 s more, at second 4.4.
 
 **Test.** `go test ./internal/relay -run 'APause|HadStoppedPasses'`, and `TestVideoThatARelayTookBeforeItHeardOfCameraOnIsKeptOnlyOnProof` in internal/room.
 The model relays in the tests of mixers and stores now mark video with the count, as real ones do.
