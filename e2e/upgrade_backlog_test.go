@@ -12,9 +12,11 @@ import (
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/mixer/spool"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/speaker"
@@ -37,13 +39,7 @@ func TestABacklogOfFormat5IsRecordedAfterTheUpgrade(t *testing.T) {
 	if binary := os.Getenv("KITELINE_OLD"); binary != "" {
 		recordOldBacklog(t, binary)
 	}
-	c := planOldCell(t)
-	runTar(t, "-xzf", oldBacklog, "-C", c.dir)
-	var old backlogTestimony
-	check(json.Unmarshal(must(os.ReadFile(filepath.Join(c.dir, "testimony"))), &old))
-	seams := node.Seams{WallSkewMS: time.Until(old.Stopped.Add(time.Minute)).Milliseconds()}
-	check(os.WriteFile(filepath.Join(c.dir, "seams"), must(json.Marshal(seams)), 0o600))
-	c.AdminToken, c.operator = old.Operator, api.NewClient(c.API, old.Operator, nil)
+	c, old := planOldBacklog(t)
 	startNodes(c.nodes...)
 	awaitReady(c.nodes...)
 
@@ -63,6 +59,37 @@ func TestABacklogOfFormat5IsRecordedAfterTheUpgrade(t *testing.T) {
 		}
 	}
 	c.awaitNoBacklog()
+}
+
+func planOldBacklog(t *testing.T) (*manualCell, backlogTestimony) {
+	c := planOldCell(t)
+	runTar(t, "-xzf", oldBacklog, "-C", c.dir)
+	var old backlogTestimony
+	check(json.Unmarshal(must(os.ReadFile(filepath.Join(c.dir, "testimony"))), &old))
+	seams := node.Seams{WallSkewMS: time.Until(old.Stopped.Add(time.Minute)).Milliseconds()}
+	check(os.WriteFile(filepath.Join(c.dir, "seams"), must(json.Marshal(seams)), 0o600))
+	c.AdminToken, c.operator = old.Operator, api.NewClient(c.API, old.Operator, nil)
+	return c, old
+}
+
+//e2e:cores 2
+func TestABacklogOfFormat5IsRecordedThoughItsMixerStartsLast(t *testing.T) {
+	bug := knownbug.Expect(t, "An upgrade from format 5 skips a backlog whose mixer starts last")
+	c, old := planOldBacklog(t)
+	late := c.node("mixer-0")
+	c.add(ledger.Mixer)
+	others := slices.DeleteFunc(slices.Clone(c.nodes), func(n *manualNode) bool { return n == late })
+	startNodes(others...)
+	awaitReady(others...)
+	for id := range old.Spoken {
+		c.letRun(id, 1)
+	}
+	late.start()
+	awaitReady(late)
+	if files, _ := os.ReadDir(filepath.Join(late.dir, spool.Folder)); len(files) > 0 {
+		late.awaitLog("the spool's files are kept")
+		bug.Errorf("the feeds have gone on without the backlog")
+	}
 }
 
 func recordOldBacklog(t *testing.T, binary string) {

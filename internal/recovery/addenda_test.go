@@ -8,6 +8,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 	"kiteline.dev/kiteline/internal/room"
@@ -33,12 +34,16 @@ func TestAddendaAndAirLogsComeBackFromTheStoresAlone(t *testing.T) {
 	}
 }
 
-// airOf returns when each of the recovered room's on-air intervals ends, by speaker, and whether the log allows video.
-func (c *cell) airOf(id room.ID) (ends string, video bool) {
+func (c *cell) airLogOf(id room.ID) (air room.AirLog) {
 	head, _, err := catalog.New(c.Read).Head(c.Context(), must(ledger.ReadCatalog(c.Context(), c.kv)).Root, id)
 	check(err)
-	var air room.AirLog
 	check(json.Unmarshal(must(c.Read(c.Context(), head.AirLog)), &air))
+	return air
+}
+
+// airOf returns when each of the recovered room's on-air intervals ends, by speaker, and whether the log allows video.
+func (c *cell) airOf(id room.ID) (ends string, video bool) {
+	air := c.airLogOf(id)
 	for _, x := range air.Revocations {
 		ends, video = ends+fmt.Sprintf("%d:%d ", x.Speaker, x.Relayed), video || air.VideoOn(&x, 1)
 	}
@@ -92,5 +97,23 @@ func TestALiveRoomsAirLogComesBackUpToItsLastPart(t *testing.T) {
 			}
 			c.superblock.Identity = must(ledger.ReadIdentity(t.Context(), c.kv))
 		}
+	}
+}
+
+func TestALiveRoomsTrackKeepsItsUserThroughARecovery(t *testing.T) {
+	bug := knownbug.Expect(t, "A recovery keeps only the id of a recent track's user")
+	c, ada, seats := newCell(t), room.User{ID: "ada", Name: "Ada"}, room.Seats{Version: 1}
+	c.publish("live", "")
+	seats.Seat[0] = room.Seat{Speaker: room.Host, Since: 1, User: ada}
+	c.publisher.Seat("live", seats, 1)
+	c.publish("live", "ab")
+	c.replaceLedger(memory.New())
+	check(c.recovery().run(t.Context()))
+	switch air := c.airLogOf("live"); air.UserOf(room.Host) {
+	case ada:
+	case room.User{ID: ada.ID}:
+		bug.Errorf("the user has no name")
+	default:
+		t.Errorf("the user is %+v", air.UserOf(room.Host))
 	}
 }

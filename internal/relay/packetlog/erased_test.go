@@ -3,6 +3,8 @@ package packetlog
 import (
 	"os"
 	"testing"
+
+	"kiteline.dev/kiteline/internal/knownbug"
 )
 
 func TestARestartTellsAnErasedBlockFromOneThatTheDiskHasZeroed(t *testing.T) {
@@ -46,5 +48,23 @@ func TestAfterAStopOnlyRoomsWithUnsavedMediaAreHandedInToARecoveredCell(t *testi
 	s.End("unsaved", nil)
 	if logs := s.Late(2).Logs; len(logs) != 1 || logs[0].Room != "unsaved" || len(logs[0].Runs) != 2 || s.Counts().Dropped > 0 {
 		t.Errorf("%d bytes count as lost, and the upload is %+v", s.Counts().Dropped, logs)
+	}
+}
+
+func TestAfterAKillNothingThatIsSavedIsHandedInToARecoveredCell(t *testing.T) {
+	bug := knownbug.Expect(t, "A finished track can grow by copies after a recovery")
+	s := open(t.TempDir())
+	add(s, "saved", 1, 2)
+	s.Work()
+	s.Commit("saved", second(5), savedTo(3))
+	s.Work()
+
+	s = open(s.dir)
+	s.End("saved", nil)
+	switch logs := s.Late(1).Logs; {
+	case s.Counts().Dropped > 0 || len(logs) > 0 && len(logs[0].Runs) > 2:
+		t.Errorf("%d bytes count as lost, and the upload is %+v", s.Counts().Dropped, logs)
+	case len(logs) > 0:
+		bug.Errorf("%d saved blocks are handed in again", len(logs[0].Runs))
 	}
 }
