@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"golang.org/x/time/rate"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
@@ -79,9 +78,9 @@ type Request struct {
 type Batcher struct {
 	cell      *cell.Cell
 	admission *admission.Controller
-	bulk      *rate.Limiter // See bulk.go.
-	upgrading func() bool   // Whether the cell may have nodes that know no ladders.
-	webhook   bool          // Whether events go into the webhook's outbox.
+	bulk      bulkBudget  // See bulk.go.
+	upgrading func() bool // Whether the cell may have nodes that know no ladders.
+	webhook   bool        // Whether events go into the webhook's outbox.
 	// Salts returns the ledger's [ledger.RoomIDSalts]. By default there are none.
 	Salts func(context.Context) (ledger.Salts, error)
 }
@@ -323,7 +322,7 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 	side, tooMany := u.afford(q.Caller, class, c, withdraws)
 	if tooMany == nil && err == nil && !withdraws {
 		if tooMany = u.checkBacklog(c.Op, side); tooMany == nil {
-			tooMany = u.checkBulk(c)
+			tooMany = u.checkBulk(c, class)
 		}
 	}
 	if tooMany != nil {

@@ -8,9 +8,10 @@
 
 **Fix.** Each control node has a token bucket for the bytes of all rooms' bulky changes, sized by the smallest member's disk. Changes that withdraw anything, and those of seated speakers, are exempt.
 With twice the final rate, the same load for 70 s left the log at 32 MB and the database at 18, as they began, and rooms opened throughout.
+That first bucket served whoever came first. An independent test had four hosts get all of another room's asks refused, and about half of its bans, whose actor's metadata it counted. So half of the bucket is now kept for those within an even share, by room and class of caller, and bans are exempt.
 
 **Options.** Refusing once admission has closed comes too late, since the space does not come back. A budget for each room fails with more rooms. Defragmenting a running member stalls it, and needs the space that is lacking.
 
-**Cost.** On small disks, one room's large changes can make another's wait. A change that is not of a seat is encoded once more.
+**Cost.** On small disks, large changes beyond an even share wait while others use up the rest. A change that is not of a seat is encoded once more.
 
-**Test.** `TestHostsWhoRewriteTheLargestMetadataDoNotFillTheSmallestControlDisks` in e2e.
+**Test.** `TestHostsWhoRewriteTheLargestMetadataDoNotFillTheSmallestControlDisks` in e2e, and `TestGreedyHostsLeaveOthersTheirShareOfLargeChanges` in internal/control.
