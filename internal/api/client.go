@@ -120,7 +120,7 @@ func (c *Client) Recordings(ctx context.Context, limit int) ([]Recording, error)
 		if err != nil {
 			return nil, err
 		}
-		if len(all) > 0 { // A room whose feed closed meanwhile may come again.
+		if len(all) > 0 { // A room that has ended meanwhile may come again.
 			again := map[room.ID]bool{}
 			for _, r := range page.Recordings {
 				again[r.ID] = true

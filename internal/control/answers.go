@@ -26,6 +26,13 @@ func (r *Request) question() ledger.Question {
 	return ledger.Question{Room: r.Room, Caller: caller, Key: xxhash.Sum64String(r.Key), Roams: r.roams}
 }
 
+// questions returns those that an earlier try may have been. Before the cell's upgrade was finished, none roamed.
+func (r *Request) questions() []ledger.Question {
+	fixed := r.question()
+	fixed.Roams = false
+	return slices.Compact([]ledger.Question{r.question(), fixed})
+}
+
 // Each answer is a write to the ledger, so callers have budgets, and are told to wait beyond them.
 // No budget is shared between classes, so nobody can use up that of someone more trusted.
 const (

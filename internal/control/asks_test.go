@@ -22,6 +22,11 @@ func TestAnAskThatIsRepeatedFromAnotherAddressHappensOnce(t *testing.T) {
 		defer res.Body.Close()
 		return res.Status + string(must(io.ReadAll(res.Body)))
 	}
+	f.servers[0].upgrading.Store(true)
+	early := ask("192.0.2.3", "from before the upgrade")
+	if f.servers[0].upgrading.Store(false); ask("192.0.2.3", "from before the upgrade") != early {
+		t.Error("an ask from before the upgrade was finished happened again")
+	}
 	first := ask("192.0.2.1", "what only Ann knows")
 	if again := ask("192.0.2.2", "what only Ann knows"); again != first || !strings.HasPrefix(first, "201") {
 		t.Errorf("the ask got %s, and its repeat %s", first, again)

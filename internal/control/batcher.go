@@ -134,7 +134,7 @@ func (b *Batcher) round(ctx context.Context, kv ledger.KV, now clock.Time, ids [
 	for _, id := range ids {
 		for _, r := range byRoom[id] {
 			if r.Open == nil {
-				questions = append(questions, r.question())
+				questions = append(questions, r.questions()...)
 			}
 		}
 	}
@@ -290,9 +290,11 @@ func (u *update) open(ask api.NewRoom, epoch ledger.KeyEpoch, searched *ledger.C
 
 func (u *update) change(r *Request) (room.Event, *api.Error) {
 	c, q, class := r.changeIn(&u.Seats), r.question(), u.classOf(r)
-	if earlier, ok := u.Answers[q.Filed()]; ok {
-		r.signed = earlier.Signed
-		return outcome(earlier, r)
+	for _, asked := range r.questions() {
+		if earlier, ok := u.Answers[asked.Filed()]; ok {
+			r.signed = earlier.Signed
+			return outcome(earlier, r)
+		}
 	}
 	if u.Retired && !u.Deleted && u.TallyRev == 0 {
 		// Late media brings a head back from the catalog, but not the room's answers. So this is as for a room that is still there.

@@ -261,6 +261,7 @@ func (s *server) follow(ctx context.Context, in *struct {
 	renewed.User, renewed.Maker = holder(ctx).User, holder(ctx).Maker
 	sign := func() string { return s.signAt(renewed, s.clock.Now()) }
 	st.viewers.wanted = in.Viewers
+	st.bookmarked = !s.predates(format.Bookmarks) // An older node would not let a page send one back.
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		_, w := humago.Unwrap(ctx)
 		held := bearer(ctx, room.RankGuest)

@@ -112,7 +112,7 @@ func TestARoomThatEndsBetweenTwoPagesIsListed(t *testing.T) {
 	live := must(f.operator.Recordings(t.Context(), 4))[1:]
 	put(live[1].ID, 2)
 	put(live[0].ID, 3)
-	wantAfter(live[0].Cursor, live[1].ID, live[2].ID)
+	wantAfter(live[0].Cursor, live[1].ID, live[0].ID, live[2].ID)
 
 	t.Log("A feed closes after that of a room which ended later.")
 	slow, _ := f.show(0)

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bufio"
 	"strings"
 	"testing"
 
@@ -68,5 +69,23 @@ func TestWhatTheBuildBeforeCannotHoldWaitsForTheLastNodesUpgrade(t *testing.T) {
 	}
 	if must(ledger.ReadIdentity(ctx, f.kv)).Format != format.Version {
 		t.Error("a promotion is stored, and an old node can still join")
+	}
+}
+
+func TestClientsGetNoBookmarkThatAnOlderNodeWouldRefuse(t *testing.T) {
+	f := newFront(t, Config{})
+	s := f.servers[1]
+	s.signals.timeline = func() string { return "NOW" }
+	id, tokens := f.show(0)
+	for _, upgrading := range []bool{true, false} {
+		s.upgrading.Store(upgrading)
+		res := f.send("GET /v1/rooms/"+string(id)+"/signals", tokens[room.Host], "", "")
+		lines, bookmarked := bufio.NewScanner(res.Body), false
+		for lines.Scan() && !strings.HasPrefix(lines.Text(), "data:") {
+			bookmarked = bookmarked || strings.HasPrefix(lines.Text(), api.BookmarkComment)
+		}
+		if res.Body.Close(); bookmarked == upgrading {
+			t.Errorf("whether the cell is upgrading is %v, and so is whether a bookmark comes", upgrading)
+		}
 	}
 }

@@ -47,6 +47,8 @@ const (
 	StreamKeyMakers = 8
 	// RoamingAsks is for answers to asks that are not filed under the asker's address.
 	RoamingAsks = 8
+	// Bookmarks is for what clients send back to any node: signaling's bookmarks, and cursors with two positions.
+	Bookmarks = 8
 )
 
 // Rolling is the oldest format of a cell that this binary joins while it runs. The ledger keeps that format until every node

@@ -15,6 +15,8 @@ type Participants struct {
 	HostSince uint64  `json:"host_since,omitempty"`
 	// Verdicts say who is banned from the recording.
 	Verdicts map[UserKey]Verdict `json:"verdicts,omitempty"`
+	// AllBansAt is a version up to which Verdicts lacks no ban that stood. Any other verdict until then is void.
+	AllBansAt uint64 `json:"all_bans_at,omitempty"`
 }
 
 // A Verdict is the latest ban or unban of a user.
@@ -34,8 +36,13 @@ func (p *Participants) Merge(more Participants) {
 	if p.Verdicts == nil && len(more.Verdicts) > 0 {
 		p.Verdicts = map[UserKey]Verdict{}
 	}
+	voidTo := p.AllBansAt
+	if more.AllBansAt > p.AllBansAt {
+		p.AllBansAt, voidTo = more.AllBansAt, 0
+		maps.DeleteFunc(p.Verdicts, func(_ UserKey, v Verdict) bool { return v.Version <= p.AllBansAt })
+	}
 	for user, v := range more.Verdicts {
-		if v.Version > p.Verdicts[user].Version {
+		if v.Version > max(voidTo, p.Verdicts[user].Version) {
 			p.Verdicts[user] = v
 		}
 	}
@@ -57,7 +64,16 @@ func (s *Seats) BanNews() Participants {
 	for _, b := range s.Identities.Bans {
 		verdicts[b.Key] = Verdict{Version: b.Version}
 	}
-	return Participants{Verdicts: verdicts}
+	return Participants{Verdicts: verdicts, AllBansAt: s.Version}
+}
+
+// BanNewsAfter is [Seats.BanNews], or nothing if the bans have surely not changed after a version.
+func (s *Seats) BanNewsAfter(version uint64) Participants {
+	events, remembered := s.EventsAfter(version)
+	if remembered && !slices.ContainsFunc(events, func(e Event) bool { return e.Op == BanUser || e.Op == UnbanUser }) {
+		return Participants{}
+	}
+	return s.BanNews()
 }
 
 // AccessNews returns what e changes in who may read the room's recording or tracks, if anything.

@@ -20,3 +20,6 @@ So a stream gives a bookmark, which is the ledger's timeline and revision, and a
 A stream has about 45 more bytes for each change. A client that sends no bookmark, such as a bare `EventSource`, is mended only if it resumes before the version is used again.
 
 **Test.** `TestFollowersAndTheWebhookEndUpWithTheChangeThatOutlastsARollback` in e2e, and `TestABookmarkIsUndoneOnlyPastTheEndOfItsTimeline`.
+
+**A regression,** found by an independent test of the fix. Nodes of 0.6.0 do not allow a page that header, so in an upgrade it could not resume at them. Bookmarks now begin when the cell's upgrade is finished: `TestClientsGetNoBookmarkThatAnOlderNodeWouldRefuse`.
+A page still passes over the nodes of another cell that is not upgraded.

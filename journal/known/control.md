@@ -15,7 +15,7 @@
 | K46 | A ban recalls no viewer's token | fixed | [While the room is live](../bugs/a-ban-did-not-bind-the-edges.md). [So it does for the recording](../bugs/a-ban-did-not-guard-the-recording.md). The shared audience token names nobody, so no ban can bind it. |
 | K47 | Any node gives every cell | not examined | It is the stated threat model, and a choice. |
 | K48 | Floods are not limited by address | not examined | Only its effect on seated guests [is fixed](../bugs/viewers-used-up-the-guests-rate-limit.md). |
-| K49 | TURN credentials outlast a kick; forged addresses | known issue | A TURN server checks them without asking us: `TestATURNCredentialEndsWithAKick`. Their life of a day is a choice. Forged addresses were not examined. |
+| K49 | TURN credentials outlast a kick; forged addresses | known issue | A TURN server checks them without asking us: `TestATURNCredentialEndsWithAKick`. [Short ones were tried](../bugs/turn-credentials-outlast-a-kick.md). Forged addresses were not examined. |
 | K50 | A codec exploit sees its room | not examined | |
 | K51 | Look-alike letters pass for the host's name | fixed | `TestNobodyTakesTheNameUnderWhichTheHostOrAUserIsSeated`, for the letters that UTS #39 lists. |
 | K54 | A second election after the leader's death | known issue | [Two causes are fixed](../bugs/a-second-election-followed-a-death.md), and shown in small. No cell of 4,000 rooms has run since. |
@@ -37,3 +37,4 @@
 | Spare fields on `mute` and `go_live`; plain text for an unknown route | no bug | The same entry says why. |
 | One id names two events after a rollback | fixed | [The entry](../bugs/a-rollback-gave-two-events-one-id.md) |
 | `forbidden` for a request whose earlier try took effect | fixed | [Only uploads had it](../bugs/a-change-that-took-effect-was-reported-as-refused.md). |
+| A webhook's stand-in waits again after each batch; other nodes retry after a 410 | fixed | [The outbox](../bugs/a-burst-dropped-webhook-events.md), and `TestA410HoldsBackEveryNode` |

@@ -50,7 +50,10 @@ func (f *feedState) packAirNews(b *pack.Builder) {
 	}
 	var news room.AirLog // If a part has come before its seats, this says that nobody is known to be on air.
 	if version == f.seats.Version {
-		news, f.airPacked = f.seats.AirNews(f.airPacked), version
+		if news = f.seats.AirNews(f.airPacked); f.head.Private {
+			news.Merge(f.seats.BanNewsAfter(f.airPacked))
+		}
+		f.airPacked = version
 	}
 	text, _ := json.Marshal(news) // It has no type that can fail.
 	b.Add(pack.Label{Room: f.bid.Room, Kind: pack.AirNews, Part: feed.Part(version)}, text)

@@ -25,9 +25,10 @@ func (c Cursor) past(p Position) Cursor {
 	return Cursor{p, c.live}
 }
 
-// precedes reports whether the recording at p has yet to be read, as live or as ended.
+// precedes reports whether the recording at p has yet to be read. One that was read as live comes again when it has ended,
+// since nothing tells it from a room that was opened later.
 func (c Cursor) precedes(p Position) bool {
-	return p.compare(c.ended) > 0 && (c.live == Position{} || p.room() > c.live.room())
+	return p.compare(c.ended) > 0 && (!p.live() || p.compare(c.live) > 0)
 }
 
 // Advance moves c past a recording, given the text of its position or of any cursor at it.
