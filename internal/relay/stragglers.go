@@ -20,6 +20,8 @@ import (
 const (
 	// A packet with bounds that arrives within promptAge has met no stall.
 	promptAge = 300 * time.Millisecond
+	// A lower bound is the best of many round trips, and a busy sender may have answered one up to senderLag ahead of its media.
+	senderLag = 80 * time.Millisecond
 	// newsTime is how long a relay that has been cut off takes to hear of the changes, once its speakers reach it again.
 	newsTime = 3 * time.Second
 	// A link has shown a backlog once a track has gained backlogProof on the clock. One packet counts for at most maxGain,
@@ -341,7 +343,7 @@ func (c *conn) airingOf(p *straggler) (_ airing, found bool) {
 	}
 	// A backlog in the sender shows only in its latest. That is within an RTT of the truth, and the handshake took at least one.
 	byLatest := max(c.left(capture.Bounds{Capture: p.latest}), p.latest.Add(-max(c.secured.Sub(c.greeted), capture.DefaultRTT)))
-	earliest := min(p.earliest, byLatest)
+	earliest := min(p.earliest, byLatest).Add(-senderLag)
 	// Mixers and stores enforce a pause by one time for each frame, and a straggler's may be seconds too late.
 	if lead := c.core().lead; p.Video && c.airings().pausedIn(earliest.Add(lead), p.latest.Add(lead)) {
 		return airing{}, false
