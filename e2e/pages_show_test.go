@@ -83,8 +83,12 @@ func TestThePagesRunAPrivateShowFromItsRehearsalToAHandOver(t *testing.T) {
 		const text = (room) => JSON.stringify({...room, seats: room.occupants});
 		return text(fresh) === text(session.room);
 	})()`)
+	// This room has a track only if something came too late for the feed, so the page is told of one.
+	eval[any](guest, `const {Control} = await import("/static/client/kiteline.js");
+		Control.prototype.tracks = async () => [{name: "1.mkv", speaker: 1, from_s: 0, to_s: 9, bytes: 80}]`)
 	guest.press("", "End the show")
 	host.says("The show has ended")
+	guest.until(`aboutTracks.innerText.startsWith("These hold only what the recording left out")`)
 	guest.until(`recording.checkVisibility() && (await fetch(recording.href)).ok`)
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	cdpbrowser "github.com/chromedp/cdproto/browser"
+	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
 	"kiteline.dev/kiteline/internal/api"
@@ -82,6 +83,7 @@ func TestAHostRunsAFullRoomFromAPhoneAndEndsItAfterLeaving(t *testing.T) {
 	phone.says("The show has ended")
 	phone.reload()
 	phone.says("The show has ended")
+	phone.until(`aboutTracks.innerText.startsWith("Each speaker's own media")`)
 	if track := phone.saves("*.mkv", func() { phone.press("", "Download") }); !bytes.Contains(track, []byte("matroska")) {
 		t.Errorf("the track's %d bytes are not Matroska", len(track))
 	}
@@ -104,6 +106,13 @@ func TestAViewerRewindsReturnsToLiveAndDownloads(t *testing.T) {
 	b.press("", "Back to live")
 	b.until(`badge.innerText === "LIVE" && parseFloat(behind.innerText) < 4`)
 
+	// Without MediaSource the browser plays the feed by itself, and cannot seek in it while it is live.
+	native := openBrowser(t, c.Edges[0]+"/healthz")
+	must(chromedp.Call(native.ctx, page.AddScriptToEvaluateOnNewDocument,
+		page.AddScriptToEvaluateOnNewDocumentParams{Source: "delete window.MediaSource"}))
+	check(chromedp.Do(native.ctx, chromedp.Navigate(fmt.Sprintf("%s/watch/%s", c.Edges[0], id))))
+	native.until(`badge.innerText === "LIVE" && feed.src.endsWith("main.m3u8") && toStart.checkVisibility() && !rewind.checkVisibility()`)
+
 	c.end(id)
 	b.until("feed.ended")
 	eval[any](b, "feed.play()")
@@ -112,6 +121,13 @@ func TestAViewerRewindsReturnsToLiveAndDownloads(t *testing.T) {
 	if want := download(t, c.file(id, "recording.mp4")); !bytes.Equal(got, want) {
 		t.Errorf("the page downloads %d bytes, and the recording has %d", len(got), len(want))
 	}
+
+	native.reload()
+	native.until(`feed.src.endsWith("main-replay.m3u8") && rewind.checkVisibility()`)
+	eval[any](native, `feed.pause(); feed.currentTime = 11; feed.onseeking = () => (window.soughtTo = feed.currentTime)`)
+	native.until("!feed.seeking && feed.currentTime > 10")
+	native.press("", "Back 10 seconds")
+	native.until("window.soughtTo < 2")
 }
 
 //e2e:cores 2
