@@ -94,3 +94,42 @@ func TestViewersWhoseFetchesAlternateBetweenEdgesCountOnce(t *testing.T) {
 		t.Errorf("there are %d viewers; want 21", got)
 	}
 }
+
+// A cache may ask one edge for every segment. After the fault it asks the other, or the first again.
+func TestAnEdgesRestartOrDeathDoesNotChangeTheCount(t *testing.T) {
+	for _, fault := range []struct {
+		next string
+		dies bool
+	}{{"a", false}, {"b", false}, {"b", true}} {
+		for _, at := range []uint64{21, 22, 23} {
+			synctest.Test(t, func(t *testing.T) {
+				const viewers, last = 20, 40
+				var census Census
+				edges, serving := map[string]*Tally{"a": {}, "b": {}}, "a"
+				for segment := uint64(1); segment <= last+8; segment++ {
+					if time.Sleep(time.Second); segment <= last {
+						edges[serving].Add("r", segment, viewers)
+					}
+					if segment == at {
+						edges["a"], serving = new(Tally), fault.next
+					}
+					if segment%2 == 1 {
+						continue
+					}
+					census.Round(t.Context(), []string{"a", "b"}, func(_ context.Context, addr string) (Report, error) {
+						if addr == "a" && fault.dies && segment >= at {
+							return nil, context.DeadlineExceeded
+						}
+						return edges[addr].Report(everyRoom), nil
+					})
+					if got := census.Totals()["r"]; segment > Reach && segment <= last && got != viewers {
+						t.Errorf("after %+v at segment %d, the count at %d is %d", fault, at, segment, got)
+					}
+				}
+				if left := census.Totals(); len(left) > 0 {
+					t.Errorf("after all have left, the counts are %v", left)
+				}
+			})
+		}
+	}
+}

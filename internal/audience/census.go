@@ -11,7 +11,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/fetch"
+	"kiteline.dev/kiteline/internal/room"
 )
 
 const (
@@ -55,13 +57,25 @@ func Fetch(ctx context.Context, client *http.Client, addr, cellID string) (count
 // A Census adds up the counts of edges. The zero value is ready.
 type Census struct {
 	reports map[string]answer // by the edge's address
+	floors  map[room.ID]floor
 	totals  atomic.Pointer[Counts]
 }
 
 type answer struct {
 	report Report
+	before Report // the same edge's answer before that
 	at     time.Time
 }
+
+// A floor holds a room's count up after an edge has died or restarted. The fetches since that edge's last answer are lost,
+// and behind a cache they may be all the fetches of those segments.
+type floor struct {
+	viewers int
+	since   time.Time // the edge's last answer
+}
+
+// floorLife is the time until the next round, and then the five segments that a count needs.
+const floorLife = Interval + (Reach-1)*feed.SegmentDuration
 
 // Totals returns the outcome of the last round, which must not be changed. It may be called during a round.
 func (c *Census) Totals() Counts {
@@ -77,8 +91,9 @@ func (c *Census) Round(ctx context.Context, edges []string, ask func(ctx context
 	ctx, cancel := context.WithTimeout(ctx, Interval)
 	defer cancel()
 	if c.reports == nil {
-		c.reports = map[string]answer{}
+		c.reports, c.floors = map[string]answer{}, map[room.ID]floor{}
 	}
+	earlier := maps.Clone(c.reports)
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for _, addr := range edges {
@@ -86,16 +101,36 @@ func (c *Census) Round(ctx context.Context, edges []string, ask func(ctx context
 			if report, err := ask(ctx, addr); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
-				c.reports[addr] = answer{report, time.Now()}
+				c.reports[addr] = answer{report, earlier[addr].report, time.Now()}
 			}
 		})
 	}
 	asking.Wait()
+	for addr, last := range earlier {
+		c.holdUp(last, c.reports[addr])
+	}
+	maps.DeleteFunc(c.floors, func(_ room.ID, f floor) bool { return time.Since(f.since) >= floorLife })
 	maps.DeleteFunc(c.reports, func(_ string, r answer) bool { return time.Since(r.at) >= silence })
 	reports := make([]Report, 0, len(c.reports))
 	for _, r := range c.reports {
 		reports = append(reports, r.report)
 	}
 	totals := Count(reports...)
+	for id, f := range c.floors {
+		totals[id] = max(totals[id], f.viewers)
+	}
 	c.totals.Store(&totals)
+}
+
+// holdUp sets a floor for each room that was being watched at an edge, if that has since been silent or forgotten the fetches.
+func (c *Census) holdUp(last, latest answer) {
+	silent := latest.at.Equal(last.at)
+	for id, f := range last.report {
+		_, held := c.floors[id]
+		viewers := c.Totals()[id]
+		watched := viewers > 0 && f.Newest > last.before[id].Newest
+		if lost := silent || !latest.report[id].includes(f); lost && watched && !held {
+			c.floors[id] = floor{viewers, last.at}
+		}
+	}
 }

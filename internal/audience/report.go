@@ -39,6 +39,17 @@ func (f Fetches) plus(other Fetches) Fetches {
 	return f
 }
 
+// includes reports whether f can have grown out of earlier.
+func (f Fetches) includes(earlier Fetches) bool {
+	aligned := Fetches{Newest: f.Newest}.plus(earlier)
+	for i, n := range aligned.Behind {
+		if f.Behind[i] < n {
+			return false
+		}
+	}
+	return f.Newest >= earlier.Newest
+}
+
 // Count returns the viewers at some edges. A cache or a balancer may ask another edge for each segment, so the sum comes before the median.
 func Count(reports ...Report) Counts {
 	sum, counts := Report{}, Counts{}
