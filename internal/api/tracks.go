@@ -20,7 +20,7 @@ type Track struct {
 	Video   string       `json:"video,omitempty" enum:"H264,VP8" doc:"Absent if none of their video is in the file."`
 	From    float64      `json:"from_s" doc:"The time of its first frame, in seconds from the start of the feed."`
 	To      float64      `json:"to_s" doc:"The time of its last frame so far."`
-	Bytes   int64        `json:"bytes" doc:"Of saved media. The file is larger by the silence in its gaps."`
+	Bytes   int64        `json:"bytes" doc:"Of saved packets. The file may be smaller, or larger by the silence in its gaps."`
 	Skipped *Skipped     `json:"skipped,omitempty" doc:"Present if the feed lacks this file's time. It belongs at from_s, which to_s equals."`
 }
 
