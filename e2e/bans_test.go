@@ -43,6 +43,23 @@ func TestABanBindsAtTheEdgesOfEveryCell(t *testing.T) {
 	eventually(t, "the feed after an unban", gets(troll, http.StatusOK))
 }
 
+//e2e:cores 1
+func TestABanReachesWhatNginxHasCached(t *testing.T) {
+	c := startOpenManualCell(t, ledger.Edge)
+	cdn, _ := c.nginx()
+	id := c.createRoom(api.NewRoom{Engine: room.Synthetic, Private: true}).ID
+	troll := must(c.operator.AdmitViewer(t.Context(), id, api.ViewerRequest{User: room.User{ID: "troll"}})).Token
+	get := func() *http.Response {
+		res, _ := fetchWith(t, http.MethodGet, api.FeedURL(cdn, troll, id)+"0.m4s", http.Header{})
+		return res
+	}
+	eventually(t, "nginx to cache a segment", func() bool { return get().Header.Get("X-Cache") == "HIT" })
+	must(c.operator.ChangeUser(t.Context(), id, room.BanUser, "troll"))
+	if !within(15*time.Second, func() bool { return get().StatusCode == http.StatusUnauthorized }) {
+		t.Error("15 s after their ban, a user still gets the segment")
+	}
+}
+
 //e2e:cores 2
 func TestARestartedEdgeNeverServesABannedUser(t *testing.T) {
 	c := startOpenManualCell(t)

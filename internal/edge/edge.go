@@ -120,7 +120,7 @@ func (s *hls) routes() http.Handler {
 	for _, prefix := range []string{"", "/t/{token}"} {
 		mux.Handle("GET "+prefix+"/live/{room}/{file...}", lane{s})
 		mux.Handle("GET "+prefix+"/live/{room}/"+recordingName, s.downloads)
-		mux.Handle("GET "+prefix+"/live/{room}/"+thumbnailName, s.downloads)
+		mux.HandleFunc("GET "+prefix+"/live/{room}/"+thumbnailName, s.downloads.serveThumbnail)
 		mux.HandleFunc("OPTIONS "+prefix+"/live/", func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set("Access-Control-Allow-Origin", "*")
 			w.Header().Set("Access-Control-Allow-Methods", "GET, HEAD")

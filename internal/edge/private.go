@@ -81,6 +81,10 @@ func (p pass) meshPath(file string) string {
 	return publicFolder + string(p.room) + "/" + file
 }
 
+// privateLife is the longest that a cache keeps a file under a token, and so how much later a ban binds behind it.
+// It outlasts three segments and a failover, after which a cache still reports a segment's hits (see hitsHeader).
+const privateLife = 10 * time.Second
+
 // limitCaching returns the Cache-Control for an answer to a pass. It lets no cache keep the answer past the token in its URL.
 func (s *hls) limitCaching(p pass, caching string) string {
 	if p.expires.IsZero() || caching == never || caching == refusedForNow || caching == personal {
@@ -90,7 +94,7 @@ func (s *hls) limitCaching(p pass, caching string) string {
 	case left < time.Second:
 		return never
 	case caching == forever:
-		return "public, must-revalidate, max-age=" + strconv.Itoa(int(left/time.Second))
+		return "public, must-revalidate, max-age=" + strconv.Itoa(int(min(left, privateLife)/time.Second))
 	}
 	return caching
 }

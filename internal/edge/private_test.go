@@ -102,11 +102,13 @@ func TestNoCacheMayKeepAnAnswerPastItsToken(t *testing.T) {
 				t.Errorf("%s is answered %d with %q; want %q", file, r.Code, r.Header().Get("Cache-Control"), want)
 			}
 		}
-		expect("0.m4s", "public, must-revalidate, max-age=99")
+		expect("0.m4s", "public, must-revalidate, max-age=10") // Its user may be banned.
 		expect("index.m3u8?_HLS_msn=1", briefly)
 		expect("main.m3u8", personal)
 		o.expect(getWith(s, text, "main.m3u8"), http.StatusOK, "\nhttps://b/t/"+text+"/live/r/1/index.m3u8\n")
-		time.Sleep(99 * time.Second)
+		time.Sleep(95 * time.Second)
+		expect("0.m4s", "public, must-revalidate, max-age=4")
+		time.Sleep(4 * time.Second)
 		expect("0.m4s", never)
 		expect("index.m3u8?_HLS_msn=1", never)
 	})

@@ -19,13 +19,17 @@ const (
 
 var errNotYet = errors.New("there is no answer yet; ask again")
 
-// answerPromptly leaves a late answer's fetches running, so that the next request finds them done.
 func (s *hls) answerPromptly(ctx context.Context, r request) answer {
 	r.prompt = false
+	return s.promptly(ctx, func(ctx context.Context) answer { return s.answer(ctx, r) })
+}
+
+// promptly leaves a late answer's fetches running, so that the next request finds them done.
+func (s *hls) promptly(ctx context.Context, find func(context.Context) answer) answer {
 	answered := make(chan answer, 1)
 	go func() {
 		defer connlimit.Contain(func() { answered <- refusal(errNotYet) })
-		answered <- s.answer(context.WithoutCancel(ctx), r)
+		answered <- find(context.WithoutCancel(ctx))
 	}()
 	var a answer
 	select {

@@ -23,3 +23,18 @@ func TestABlockedReloadIsAnsweredInTime(t *testing.T) {
 		})
 	}
 }
+
+// A proxy would take the edge for hung, and set it aside.
+func TestASlowThumbnailIsAnsweredInTime(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		far, homes := twoCells(o)
+		o.mix(4)
+		o.delayAnswers(homes, thumbnailName, 3*time.Second)
+		w, r, asked := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/live/r/thumbnail.jpg", nil), time.Now()
+		r.Header.Set("Prefer", "wait=1")
+		if far.routes().ServeHTTP(w, r); w.Code != http.StatusServiceUnavailable || time.Since(asked) > time.Second {
+			t.Errorf("it gets %d after %v", w.Code, time.Since(asked))
+		}
+		time.Sleep(time.Minute) // The fetches go on.
+	})
+}

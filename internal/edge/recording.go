@@ -52,8 +52,6 @@ func (d *downloads) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		d.hls.refusal(err).writeTo(w)
 	} else if u := d.hls.others.upstreamOf(p.room); u == nil {
 		d.serveOwn(w, r, p)
-	} else if path.Base(r.URL.Path) == thumbnailName {
-		d.forwardThumbnail(w, r, u, p)
 	} else {
 		d.forward(w, r, u, p)
 	}
@@ -62,7 +60,7 @@ func (d *downloads) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (d *downloads) serveOwn(w http.ResponseWriter, r *http.Request, p pass) {
 	w.Header().Set("Access-Control-Allow-Origin", "*")
 	if path.Base(r.URL.Path) == thumbnailName {
-		d.serveThumbnail(w, r, p)
+		d.ownThumbnail(r.Context(), p, r.URL.Query()).writeTo(w)
 	} else {
 		d.serveRecording(w, r, p)
 	}
@@ -72,7 +70,7 @@ func (d *downloads) serveRecording(w http.ResponseWriter, r *http.Request, p pas
 	id := p.room
 	l, from, err := d.layoutOf(r.Context(), p, r.URL.Query())
 	if err != nil {
-		d.refuse(w, id, err)
+		d.refusal(id, err).writeTo(w)
 		return
 	}
 	// Each range costs the stores a whole part, and one header can name a thousand.
@@ -101,12 +99,12 @@ func (d *downloads) serveRecording(w http.ResponseWriter, r *http.Request, p pas
 	http.ServeContent(w, r, "", time.Time{}, io.NewSectionReader(file, 0, l.headerSize()+l.savedSize()))
 }
 
-func (d *downloads) refuse(w http.ResponseWriter, id room.ID, err error) {
+func (d *downloads) refusal(id room.ID, err error) answer {
 	a := d.hls.refusal(d.hls.others.doubt(id, err))
 	if errors.Is(err, errBadTime) {
 		a.status = http.StatusBadRequest
 	}
-	a.writeTo(w)
+	return a
 }
 
 var errBadTime = errors.New("from, to and t are seconds since the recording's start, such as 90 or 12.5, and from is before to")

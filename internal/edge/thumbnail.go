@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"strconv"
 
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/room"
 )
 
 const (
@@ -16,29 +16,44 @@ const (
 	thumbnailReach = 20
 )
 
-// serveThumbnail answers with a feed's latest thumbnail, or with its last by the second that the parameter t names.
+// serveThumbnail answers a viewer, about a room of any cell.
+func (d *downloads) serveThumbnail(w http.ResponseWriter, r *http.Request) {
+	id, token, query := room.ID(r.PathValue("room")), r.PathValue("token"), r.URL.Query()
+	find := func(ctx context.Context) answer {
+		p, err := d.hls.admit(ctx, id, token)
+		if err != nil {
+			return d.hls.refusal(err)
+		}
+		if u := d.hls.others.upstreamOf(id); u != nil {
+			return d.forwardThumbnail(ctx, u, p, query)
+		}
+		return d.ownThumbnail(ctx, p, query)
+	}
+	w.Header().Set("X-Content-Type-Options", "nosniff") // The bytes are the codec's, which is not trusted.
+	if r.Header.Get(preferHeader) == preferPrompt {
+		d.hls.promptly(r.Context(), find).writeTo(w)
+	} else {
+		find(r.Context()).writeTo(w)
+	}
+}
+
+// ownThumbnail answers with a feed's latest thumbnail, or with its last by the second that the parameter t names.
 //
 // A mixer saves a new one with each part that someone has left. So the latest shows nobody who is not in the latest part.
-func (d *downloads) serveThumbnail(w http.ResponseWriter, r *http.Request, p pass) {
-	jpeg, err := d.thumbnail(r.Context(), p, r.URL.Query())
+func (d *downloads) ownThumbnail(ctx context.Context, p pass, query url.Values) answer {
+	jpeg, err := d.thumbnail(ctx, p, query)
 	if err != nil {
-		d.refuse(w, p.room, err)
-		return
+		return d.refusal(p.room, err)
 	}
-	w.Header().Set("Content-Type", "image/jpeg")
-	w.Header().Set("X-Content-Type-Options", "nosniff") // The bytes are the codec's, which is not trusted.
-	w.Header().Set("Cache-Control", d.hls.limitCaching(p, "public, max-age=1"))
-	w.Header().Set("Content-Length", strconv.Itoa(len(jpeg)))
 	d.hls.served.Add(1)
-	_, _ = w.Write(jpeg) // The client may have gone.
+	return newAnswer("image/jpeg", d.hls.limitCaching(p, "public, max-age=1"), jpeg)
 }
 
 // forwardThumbnail answers with a thumbnail of another cell's room. A crowd shares its fetches, as it does those of a playlist.
-func (d *downloads) forwardThumbnail(w http.ResponseWriter, r *http.Request, u *upstream, p pass) {
-	second, err := secondsIn(r.URL.Query(), "t", endless)
+func (d *downloads) forwardThumbnail(ctx context.Context, u *upstream, p pass, query url.Values) answer {
+	second, err := secondsIn(query, "t", endless)
 	if err != nil {
-		d.refuse(w, p.room, err)
-		return
+		return d.refusal(p.room, err)
 	}
 	path := p.meshPath(thumbnailName)
 	if second < endless {
@@ -48,8 +63,7 @@ func (d *downloads) forwardThumbnail(w http.ResponseWriter, r *http.Request, u *
 	if err == nil && a.status == http.StatusOK {
 		a.caching = d.hls.limitCaching(p, a.caching)
 	}
-	w.Header().Set("X-Content-Type-Options", "nosniff")
-	d.hls.outcome(r.Context(), a, err).writeTo(w)
+	return d.hls.outcome(ctx, a, err)
 }
 
 func (d *downloads) thumbnail(ctx context.Context, p pass, query url.Values) ([]byte, error) {
