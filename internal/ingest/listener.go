@@ -21,11 +21,14 @@ type listener struct {
 	connected chan struct{} // It is closed once a relay takes the media.
 	once      sync.Once
 	warnings  chan string
+	offAir    chan struct{} // It gets a value when the speaker is muted or sent backstage.
 	problems  []problem.Problem
 }
 
 func newListener(s *session) *listener {
-	return &listener{session: s, connected: make(chan struct{}), warnings: make(chan string, queuedWarnings)}
+	return &listener{
+		session: s, connected: make(chan struct{}), warnings: make(chan string, queuedWarnings), offAir: make(chan struct{}, 1),
+	}
 }
 
 func (l *listener) Moved(string, time.Time) { l.once.Do(func() { close(l.connected) }) }
@@ -38,6 +41,8 @@ func (l *listener) Told(signal api.Signal, _ time.Time) {
 	case signal.Presence != nil:
 		l.warnOf(signal.Presence.Problems)
 	case e == nil || e.Version <= s.joined:
+	case (e.Op == room.Mute || e.Op == room.Backstage) && e.Speaker == who && len(l.offAir) == 0:
+		l.offAir <- struct{}{}
 	case e.Op == room.End:
 		s.unseat(room.ErrEnded)
 	case e.Op == room.Kick && e.Speaker == who:

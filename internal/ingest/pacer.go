@@ -10,8 +10,8 @@ import (
 const (
 	// A burst ends with a silence of at least minSilence. One of under minBurst of media is jitter, which a relay allows for.
 	minSilence, minBurst = 50 * time.Millisecond, 60 * time.Millisecond
-	// maxBurst is the longest for which a sample is held.
-	maxBurst = 5 * time.Second
+	// maxBurst is the longest that is paced, since what we hold when the seat or the room ends is lost. A longer one goes to the track.
+	maxBurst = 1100 * time.Millisecond
 )
 
 // A pacer plays out an encoder's bursts in real time. FFmpeg holds each kind of media until the other's next frame,
@@ -81,6 +81,9 @@ func (p *pacer) next() (first pacedSample, found bool) {
 	}
 	return first, found
 }
+
+// flush releases all at once. A relay takes media that comes after a mute only if it so proves to be a backlog.
+func (p *pacer) flush(send func(speaker.Sample)) { p.release(p.burst.began.Add(2*maxBurst), send) }
 
 // release removes the samples that are due, and hands each to send.
 func (p *pacer) release(now time.Time, send func(speaker.Sample)) {

@@ -2,10 +2,16 @@ package ingest
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/rtmp"
 	"kiteline.dev/kiteline/internal/speaker"
+	"kiteline.dev/kiteline/internal/token"
 )
 
 // paced sends 20 s of sound and pictures through a pacer, and tells sent when each leaves it. came says when each arrives.
@@ -34,7 +40,7 @@ func paced(t *testing.T, came func(dts time.Duration) time.Duration, sent func(s
 }
 
 func TestBurstsArePlayedOutAtAnEvenPace(t *testing.T) {
-	for _, burst := range []time.Duration{128 * time.Millisecond, time.Second, 4 * time.Second} {
+	for _, burst := range []time.Duration{128 * time.Millisecond, time.Second / 2, time.Second} {
 		paced(t, func(dts time.Duration) time.Duration { return dts.Truncate(burst) + burst }, func(s speaker.Sample, at time.Duration) {
 			if s.DTS >= burst && (at-s.DTS-burst).Abs() > opusTime {
 				t.Fatalf("in bursts of %v, the sample of %v is sent at %v", burst, s.DTS, at)
@@ -58,4 +64,52 @@ func TestASteadyStreamAndTheBacklogsOfItsStallsAreNotHeld(t *testing.T) {
 			t.Fatalf("%+v came at %v, and is sent at %v", s, came(s.DTS), at)
 		}
 	})
+}
+
+func TestALinkThatKeepsStallingForSecondsIsNotHeld(t *testing.T) {
+	came := func(dts time.Duration) time.Duration { return dts.Truncate(4*time.Second) + 4*time.Second }
+	paced(t, came, func(s speaker.Sample, at time.Duration) {
+		if at != came(s.DTS) {
+			t.Fatalf("%+v came at %v, and is sent at %v", s, came(s.DTS), at)
+		}
+	})
+}
+
+// heldAfter returns how many frames the speaker has not got, if a change follows two bursts of ten.
+func heldAfter(t *testing.T, op room.Op) (held int) {
+	synctest.Test(t, func(t *testing.T) {
+		const frames = 20
+		s, samples := newSession(t.Context(), nil, nil, token.StreamKey{Speaker: 2}), make(chan speaker.Sample, frames)
+		s.packets = make(chan rtmp.Packet)
+		signals := newListener(s)
+		go func() { _ = s.forward(newConverter(nil), samples, signals) }()
+		for i := range frames {
+			if i == frames/2 {
+				time.Sleep(time.Second)
+			}
+			s.packets <- rtmp.Packet{Video: true, DTS: time.Duration(i) * time.Second / 10, Data: []byte{0, 0, 0, 2, 0x41, 0x9a}}
+		}
+		synctest.Wait()
+		signals.Told(api.Signal{Event: &room.Event{Version: 1, Op: op, Speaker: 2}}, time.Now())
+		synctest.Wait()
+		held = frames - len(samples)
+	})
+	return held
+}
+
+func TestABurstIsSentAtOnceWhenItsSpeakerGoesOffAir(t *testing.T) {
+	for _, op := range []room.Op{room.Mute, room.Backstage, room.Rename} {
+		if held := heldAfter(t, op); (held > 0) != (op == room.Rename) {
+			t.Errorf("after a %s, %d frames are held", op, held)
+		}
+	}
+}
+
+func TestABurstThatIsBeingPlayedOutAtAKickIsSent(t *testing.T) {
+	bug := knownbug.Expect(t, "An RTMP encoder that sends in bursts can lose its last, and long ones are not mixed")
+	if held := heldAfter(t, room.Kick); held > 10 {
+		t.Errorf("%d frames are lost, which is more than a burst", held)
+	} else if held > 0 {
+		bug.Errorf("%d frames are lost", held)
+	}
 }

@@ -202,7 +202,7 @@ func (s *session) speak() error {
 	slog.Info("an encoder has its seat", "room", s.key.Room, "speaker", s.key.Speaker)
 	s.packets = make(chan rtmp.Packet)
 	go s.read(encoder)
-	return s.forward(newConverter(codec.Transcode), samples, signals.warnings)
+	return s.forward(newConverter(codec.Transcode), samples, signals)
 }
 
 func (s *session) read(encoder *speaker.Encoder) {
@@ -227,7 +227,7 @@ func (s *session) read(encoder *speaker.Encoder) {
 }
 
 // forward passes the packets on to the speaker. At the stream's end it first plays out those that it has.
-func (s *session) forward(c *converter, samples chan<- speaker.Sample, warnings <-chan string) error {
+func (s *session) forward(c *converter, samples chan<- speaker.Sample, signals *listener) error {
 	send := func(sample speaker.Sample) {
 		select {
 		case samples <- sample:
@@ -247,7 +247,9 @@ func (s *session) forward(c *converter, samples chan<- speaker.Sample, warnings 
 		case <-s.seated.Done():
 			return context.Cause(s.seated)
 		case <-due:
-		case warning := <-warnings:
+		case <-signals.offAir:
+			pace.flush(send)
+		case warning := <-signals.warnings:
 			_ = s.conn.Warn(warning) // If the connection has gone, its reader says so.
 		case p, open := <-packets:
 			if !open {

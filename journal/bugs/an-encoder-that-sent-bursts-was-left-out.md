@@ -20,6 +20,9 @@ With stock FFmpeg, the feed is whole from this second on, in one run each. FFmpe
 
 **Not chosen.** Moving the timestamps on by the pacer's delay would spare the timeline's 2 s. But a link that stalls regularly makes bursts too, and its delay would then not count at an unmute.
 
-**Cost.** Such an encoder is one burst later in the feed and after an unmute, and its last burst before a mute is lost, as behind any [standing queue](an-encoders-backlog-was-lost-at-a-mute.md). Every encoder frees its seat 100 ms later.
+**A regression.** At first bursts of up to 5 s were paced. An independent test showed that this lost up to 4 s of speech at a mute, a leave or the room's end, also of an ordinary encoder whose link kept stalling.
+A loss is worse than a gap in the feed, so only bursts of up to 1.1 s are now paced. At a mute or a move to backstage the rest is sent at once, which [proves its age](an-encoders-backlog-was-lost-at-a-mute.md).
 
-**Test.** `TestAnRTMPEncoderOfOneFrameASecondIsInTheFeed` in e2e, and `TestBurstsArePlayedOutAtAnEvenPace` and the one after it in internal/ingest.
+**Cost.** Such an encoder is one burst later in the feed and after an unmute, and loses up to one burst at a kick or the room's end. Every encoder frees its seat 100 ms later.
+
+**Test.** `TestAnRTMPEncoderOfOneFrameASecondIsInTheFeed` in e2e, and `TestBurstsArePlayedOutAtAnEvenPace` and those after it in internal/ingest.
