@@ -101,9 +101,29 @@ func TestABanGuardsTheRecordingOfARoomThatARecoveryEnded(t *testing.T) {
 	}
 	troll, pardoned := must(admit("troll")), must(admit("pardoned"))
 	eventually(t, "the feed", func() bool { return status(troll) == http.StatusOK })
-	must(c.operator.ChangeUser(ctx, id, room.BanUser, "troll"))
 	must(c.operator.ChangeUser(ctx, id, room.BanUser, "pardoned"))
-	must(c.operator.ChangeUser(ctx, id, room.UnbanUser, "pardoned"))
+
+	t.Log("Only the mixer can save an unban that is made while the stores are down.")
+	stores := c.ofRole(ledger.Store)
+	killNodes(stores...)
+	eventually(t, "the unban", func() bool {
+		const unban = `{"op":"unban","user":"pardoned"}`
+		singleTry{method: http.MethodPost, url: c.API[0] + "/v1/rooms/" + string(id) + "/changes", token: c.AdminToken, key: "key", body: unban}.
+			send()
+		banned, err := c.operator.Bans(ctx, id)
+		return err == nil && len(banned) == 0
+	})
+	startNodes(stores...)
+	awaitReady(stores...)
+	back := time.Now()
+	eventually(t, "the feed to go on", func() bool {
+		list, _ := c.operator.Recordings(ctx, 1)
+		return len(list) == 1 && list[0].Until.After(back)
+	})
+
+	t.Log("Only the request can save a ban that is made while the mixers are down.")
+	killNodes(c.ofRole(ledger.Mixer)...)
+	must(c.operator.ChangeUser(ctx, id, room.BanUser, "troll"))
 
 	controls, edges := c.ofRole(ledger.Control), c.ofRole(ledger.Edge)
 	killNodes(edges...)

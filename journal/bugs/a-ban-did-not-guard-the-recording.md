@@ -23,4 +23,4 @@ Rooms that ended under an earlier build have no bans on record. A ban cannot be 
 **Test.** `TestABanBindsFromAnEdgesFirstRequestAndGuardsTheRecording` in edge, `TestABanOutlastsItsRoom` in control, and `TestABanGuardsTheRecordingOfARoomThatARecoveryEnded` in e2e.
 
 **A gap in that fix,** found by an independent test of it. Only the request saved a verdict in the stores. One that was made in their outage, or by a node of 0.6.0, was missed, so a recovery dropped a ban and revived a lifted one.
-A private room's mixer now saves the whole list with its next pack whenever that has changed, and a whole list voids older verdicts. That is up to 40 KB a change. `TestAWholeListOfBansMendsMissedVerdictsInAnyOrder` shows the merging.
+A private room's mixer now saves the whole list with its next pack whenever that has changed, and a whole list voids older verdicts. That is up to 40 KB a change. `TestAWholeListOfBansMendsMissedVerdictsInAnyOrder` shows the merging, and the end-to-end test now has such an unban.
