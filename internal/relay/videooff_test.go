@@ -151,3 +151,26 @@ func TestWhatAQueueThatNeverDrainsHoldsAtAMuteIsSaved(t *testing.T) {
 		bug.Errorf("the mixer has %.2f of what was said on air", got)
 	}
 }
+
+func TestVideoAfterACameraOnThatItsRelayMissedIsSaved(t *testing.T) {
+	bug := knownbug.Expect(t, "A relay that misses a return to the air loses the first seconds after it")
+	c, g := withoutRTCP(t, true, clean)
+	mixer := c.bothSources()
+	c.run(time.Second)
+	off := g.says(room.Change{Op: room.VideoOff})
+	c.run(time.Second)
+	on := c.now
+	seats, _, _ := c.seats.Apply(room.Change{Op: room.CameraOn, Speaker: g.id, By: g.id})
+	seats.Date(&c.seats, on.Add(roomLead))
+	c.run(6 * time.Second)
+	heard := c.now
+	c.seats = seats
+	c.announce()
+	c.run(3 * time.Second)
+	leaked, _ := mixer.share(g, true, off, on)
+	if seen, _ := mixer.share(g, true, heard.Add(500*ms), c.now.Add(-time.Second)); seen < 1 || leaked > 0 {
+		t.Errorf("the mixer has %.2f of the pause, and %.2f of what followed the news", leaked, seen)
+	} else if seen, _ := mixer.share(g, true, on.Add(500*ms), heard); seen < 1 {
+		bug.Errorf("the mixer has %.2f of it", seen)
+	}
+}

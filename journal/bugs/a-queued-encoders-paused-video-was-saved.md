@@ -28,6 +28,9 @@ The other changes were read for the same gap. An unmute, `on_stage` and `go_live
 Other speakers no longer get video that is off. Video from before the pause that a stall delivers after it needs [proof of its age](speech-that-a-mute-overtook-was-lost.md), and at most 3.75 MiB of it are held. No format changes.
 `BenchmarkRoomsPerCore`, alternately on a shared machine, gave 165, 151 and 152 rooms before, and 186, 172 and 167 after. So no cost shows above the noise.
 
+A relay that hears of `video_off` and misses `camera_on` now loses the video until it does, as [after any mute](a-relay-missed-a-return.md). An independent test lost 9.3 s of a WHIP encoder's in a cut of 12 s, where the earlier build lost none.
+To log paused video and leave it to the air log would save that. It was not built: timestamps that stand still date such video before the pause, so it needs a mark of its own in the log.
+
 **On the real programs,** stock FFmpeg had its video off from second 10.7 to 12.7 of its film, roughly. The track had 0 to 10.4 and all from about 16 on: on a clean link, through a stall of 9 s, and behind a queue of 6 s that later drained. The last lacked 0.2 s more, at second 4.4.
 
 **Test.** `go test ./internal/relay -run 'APause|HadStoppedPasses'`, and `TestVideoThatARelayTookBeforeItHeardOfCameraOnIsKeptOnlyOnProof` in internal/room.
