@@ -40,6 +40,12 @@ One wrong guess was that a repair in the backlog broke the chain of lower bounds
 
 The check had a fault of its own: it blamed a restarted relay for frames that were sent on a connection to its dead process. It now goes by when the connection was offered.
 
+**It does not pass ten seeds.** With those fixes, four of ten fresh seeds passed, on four busy cores that ran three scenarios at once. The runs now deliver the backlogs of 20 s too, which the old client threw away.
+One run also saved a single frame of audio from backstage, by its count the last before `on_stage`. That was not traced. A straggler's lower bound is the best of many, so it now has a margin of 80 ms.
+One loss repeated with its seed. A relay that had lost the room took a backlog without bounds just before a mute, and no cutoff named that relay. It now sends such packets again as stragglers, and a mixer lets those replace the ones that it had no bounds for.
+Later runs still lost single frames at the instant of a fault or a move, and up to a second of video after `unmute_video` at a relay that was cut off.
+Five of some 25 runs broke `mix_complete` or `speaker_delay` by about a second of one good link's video, and none of seven runs of the old build did. The cause is unknown.
+
 **Not covered.** A backlog that its sender cuts short is dated only up to its last report. The mixer keeps its margin of 300 ms before the revocation.
 
 **Test.** `go test ./internal/relay -run 'LinkHolds|Backdated|StillAwaits|CutShort|KeepsItsName|FollowsALongStall|LaterVisit|NoOrderOf|LeftBehind'`, `go test ./internal/speaker -run 'Backlog|LongStall'`, `web/test/failover.js`, and `scenarios/extra/stalls.yaml`.

@@ -41,6 +41,7 @@ type packet struct {
 	// forgotten what the replay's unsaved frames need to decode. It takes that in again.
 	overtaken bool
 	// unproven says that it was refused only for want of a slack, which another relay's copy lacks. Its original may yet come.
+	// Or it had no bounds, and its relay may send it again as a straggler.
 	unproven bool
 }
 
@@ -88,10 +89,11 @@ func (f *flow) add(p packet, from *blocks) {
 	}
 	if found {
 		held := &f.packets[i]
-		if held.Slack != 0 || p.Slack.Earliest(&p.Packet) == 0 {
+		dates := p.Straggler && held.Unbounded && (held.unproven || held.settledIn == open && !held.mixed)
+		if !dates && (held.Slack != 0 || p.Slack.Earliest(&p.Packet) == 0) {
 			return
 		}
-		if !held.unproven {
+		if !dates && !held.unproven {
 			held.Slack = p.Slack.Plus(held.Capture.Sub(p.Capture))
 			return
 		}

@@ -52,6 +52,8 @@ func (s *settlement) settle(f *flow) {
 				}
 			}
 			chained = i + 1
+		} else if len(p.Payload) > 0 && p.Unbounded {
+			p.unproven = !s.onAir(f, i, interval)
 		} else if len(p.Payload) > 0 && p.Slack == 0 {
 			p.unproven = !s.onAir(f, i, interval) && s.onAirWith(trunk.SlackOf(0), f, i, interval)
 		}
