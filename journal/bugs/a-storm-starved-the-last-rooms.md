@@ -46,10 +46,34 @@ Several goroutines would then read a takeover. With that and all four changes, t
 
 Six more runs, with and without the extra trunks, waited 146 to 1,855 s for the host. Five collapsed, and one was stopped. So nothing shows a gain, and there is still one trunk.
 
-**Still open.** The scenario and its lab use about 25 of 32 cores before the fault, so little is left for catching up when the host takes any.
-The build that we kept has not run the whole scenario on a quiet host, and is not shown to be as good as 3298f5c.
+**After that attempt.** The scenario and its lab use about 25 of 32 cores before the fault, so little is left for catching up when the host takes any.
 In a last comparison of the mixer's death, the host wait was 124 to 284 s. 3298f5c stalled for 7.1 and 6.7 s. Its third run and all three of ours were stopped after 112 s, with no verdict.
 
 **Cost.** By calculation, up to 1.75 times the heap for a relay and 1.45 times for a mixer. Just before the death, the relays used 7.1 to 7.2 cores against 7.0 to 12.7, and the mixers 3.8 to 3.9 against 3.7 to 5.0.
 
 **Test.** `TestARoomThatIsBeingCutHoldsUpNoOtherRoomsReplay`, `TestAReplayGetsItsTurnOnATrunkThatLivePacketsKeepBusy` and `TestRoomsThatCatchUpGetAShareOfAMixerThatIsLate`. Only the scenario shows the first change.
+
+## The second attempt
+
+On a quiet host that build still held viewers for 7.4 and 12.8 s, against 1.9 and 2.0 at 3298f5c. [These are the runs](../runs/storms.md). We timed each phase of the mixer's round and read the trunks' TCP counters. We did not bisect.
+
+**Cause.** Relays and the lab run at nice -10, so each of a mixer's threads got about a quarter of a core, while four cores were idle. All that one thread does for every room then fell behind.
+Once commits were 1.6 s late, both relays wrote all media to disk, at 150 MB/s, and the machine was fuller still. 3298f5c had no such step, and smaller replays.
+
+| what we saw | now | alone |
+|---|---|---|
+| The trunk was held up by its reader for 17 and 57% of its busy time. | A further trunk for each 250 subscriptions | The first trunk is held up for at most 0.3%. One run of two still collapsed. |
+| The round ran 5 to 15 times a second, not 40. It waited for rooms that were being cut and, like every cutter, for the publisher's lock. It also judged each waiting room anew. | It postpones such a room's news, calls to the publisher go through an outbox, and a part is cleared once. | With the trunks, the ramp's end was calmer, but both runs collapsed at the death. |
+| Mixers ran behind the relays, and level with everything else. | They take nice -5. Codecs stay at 5. | Not tried alone. With the other two, all four runs on a quiet host were on time again within about 6 s. |
+
+So the priority decided it, and it is not shown that the second change is needed. We had expected the trunks to suffice, and fewer cutters to help, which was the worst of all. Twelve loops to a relay, in place of 32, did nearly as well as the priority, but would cap a relay that has a machine to itself.
+
+**Result.** Two valid runs held viewers for 2.0 and 2.4 s. Neither passed, as 3298f5c did not: openings took just over 1 s in one, and in the other two bystanders stalled and video was late at the relay's death.
+That late video, 86 breaches against 3 to 9, may be the priority's doing. [A like favour](../one-machine.md#what-we-tried) was once given up for it.
+
+**Still open.** When the host took up to a fifth of the cores, the third run collapsed, and live mixers were marked down five times. It was invalid, and **broke `kept` 15 times**. Its examples are from the last 5 s before the lab killed every node, when feeds were up to 44 s behind.
+That run took 110 s longer than the others, so the lab may have reached its limit for reading back. We have no record of it, and a loss is not ruled out.
+
+**Cost.** On shared cores, control, stores and edges now yield to mixers. A mixer's report of how long its saves take is 25 ms older. Mixers used about 4 cores before and after.
+
+**Test.** `TestAThousandRoomsGetTheirReplaysAsSoonAsAFewHundred`, `TestARoomWhoseCutterHasLostItsCoreHoldsUpNoOtherRoomsCommits`, `TestCallsToASlowPublisherHoldNobodyUpAndKeepTheirOrder` and `TestEveryThreadGetsTheNiceValue`. Only the scenario shows what the priority gains.

@@ -28,6 +28,6 @@ So under this milder starve the read does matter. Once a commit takes longer tha
 In the run of 10.7 s those took 1.3, 0.7 and 1.0 s at the median, and up to 3.0, 2.7 and 3.2. A mixer also goes on sealing small packs while a read is unanswered, which it does not for a commit, and each adds two calls.
 
 We kept neither of the safe changes, since neither reaches 3 s. The first also lets a room that catches up hold the others back for its read, which `TestARoomThatCatchesUpGathersItsPartsAndHoldsUpNoOther` forbids.
-The second slows every catch-up to the pace of the checks. Neither has been run at full size, nor has `sluggish.yaml` been run again.
+The second slows every catch-up to the pace of the checks. Neither has been run at full size. [A valid run](../runs/storms.md#starved-control) of `sluggish.yaml` has since had 12.6 s.
 
 **Test.** `TestStarvedControlNodesAnnounceEvery3s` in e2e, expected to fail by chance.

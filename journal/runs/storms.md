@@ -1,0 +1,53 @@
+# Storms and starved deaths
+
+These ran on virtual machines of 32 cores that ran nothing else, with a real disk. *Host wait* is how long all cores together waited for the host's. Times are in seconds.
+[The bug's file](../bugs/a-storm-starved-the-last-rooms.md) explains the changes. In the storms we also read the nodes' counters every 2 s, which costs them a little.
+
+## The whole of `storm.yaml`
+
+The first six ran in turn on one machine. The last three ran on another, without 3298f5c. **None passed.**
+
+| build | seed | host wait | valid | longest hold | broken |
+|---|---|---|---|---|---|
+| 3298f5c | 29570 | 61 | no | 51.4 | `capacity`, `hold`, `live`, `mix_complete`, `seat_order`; our list was cut short |
+| 3298f5c | 28442 | 4.6 | yes | 1.9 | `capacity` 34, `hold` 16, `speaker_delay` 9 |
+| 3298f5c | 5656 | 4.3 | yes | 2.0 | `capacity` 49, `hold` 130, `seat_order` 19, `speaker_delay` 3 |
+| a358c6e7 | 15626 | 3.6 | no | 22.8 | `capacity` 36, `hold` 16,539, `live` 5,164, `seat_order` 27, `speaker_delay` 1,667 |
+| a358c6e7 | 22881 | 3.4 | yes | 7.4 | `capacity` 15, `hold` 1,018, `live` 526, `seat_order` 28, `speaker_delay` 3 |
+| a358c6e7 | 499 | 7.2 | yes | 12.8 | `capacity` 97, `hold` 9,682, `live` 2,332, `seat_order` 29, `speaker_delay` 161 |
+| all three changes | 30063 | 4.5 | yes | **2.0** | `capacity` 4: answers of about 1.07 s at the ramp's end |
+| all three changes | 29603 | 3.4 | yes | **2.4** | `hold` 2: bystanders, one for 0.3 s. `speaker_delay` 86, at the relay's death |
+| all three changes | 20438 | 346 | no | 36.7 | **`kept` 15**, `capacity`, `hold`, `live`, `mix_complete`, `seat_order`; our list was cut short |
+
+`kept` held in the other five runs whose lab checks it.
+
+## Its first 68 s
+
+These were stopped some 12 s after the mixer's death, so they have no verdict, and we did not note their random seeds. The figure is the mean lag of the parts that were cut in the worst 2 s.
+
+| build | host wait | lag before the death | after it | at the stop |
+|---|---|---|---|---|
+| unchanged | 140; 8.0 | 4.4; 0.5 | 6.1; 1.4 | 5.6; 1.0 |
+| several trunks | 17; 18 | 1.2; 0.6 | 8.8; 2.2 | 8.8; 0.1 |
+| and outcomes wait for no cutter | 31; 26 | 2.2; 1.0 | 8.5; 3.2 | 8.5; 2.1 |
+| and at most ten cutters (not kept) | 17; 17 | 3.6; 3.3 | 10.8; 10.5 | 10.8; 10.5 |
+| several trunks, and no waits for locks | 24; 2.0 | 1.1; 0.2 | 6.0; 8.3 | 6.0; 8.3 |
+| those, and 12 loops to a relay (not kept) | 2.6; 1.3 | 0.2; 0.2 | 1.4; 1.4 | 0.1; 0.1 |
+| those, and mixers at nice -5 | 3.8; 1.3 | 0.1; 0.1 | 1.1; 0.9 | 0.1; 0.1 |
+
+## Deaths beside starved survivors
+
+200 thin rooms of six are on one of two relays and one of two mixers, each of one core. The other two lose 80% of their cores from 3 to 48 s. The rooms' mixer dies at 5 s, and their relay at 30 s.
+
+All ten runs were valid, and **none broke a clause that is never excused.** All broke `hold` and `live`, which we did not trace.
+
+| cores for each run | seeds | longest hold | longest stall | also broken |
+|---|---|---|---|---|
+| 8 | 5237, 19638, 14499, 5199 | 19.6, 19.2, 19.6, 28.2 | 15.4, 8.5, 14.4, 28.2 | `speaker_delay`, but for 19638 |
+| 10 | 6143, 2429, 6795, 19419, 10050, 23444 | 19.2 to 19.6 | 1.9 to 2.1 | |
+
+## Starved control
+
+`sluggish.yaml` passed with seed 31605, but with announcements 12.6 s apart. `TestStarvedControlNodesAnnounceEvery3s` had 9.6, 4.4 and 5.1 s.
+
+Nine runs of a copy with 80 rooms on four cores of a shared machine were all invalid: we had left one core for the lab and all other roles, and the lab lagged by 0.2 to 1.9 s. Five of them broke `content`, with speakers mixed out of step, and three broke `absent`, with speakers stopped late. `kept` held in all.
