@@ -50,4 +50,4 @@ All ten runs were valid, and **none broke a clause that is never excused.** All 
 
 `sluggish.yaml` passed with seed 31605, but with announcements 12.6 s apart. `TestStarvedControlNodesAnnounceEvery3s` had 9.6, 4.4 and 5.1 s.
 
-Nine runs of a copy with 80 rooms on four cores of a shared machine were all invalid: we had left one core for the lab and all other roles, and the lab lagged by 0.2 to 1.9 s. Five of them broke `content`, with speakers mixed out of step, and three broke `absent`, with speakers stopped late. `kept` held in all.
+Nine runs of a copy with 80 rooms on four cores of a shared machine were all invalid: we had left one core for the lab and all other roles, and the lab lagged by 0.2 to 1.9 s. Six of them broke `content`, with speakers mixed out of step, and three broke `absent`, with speakers stopped late. `kept` held in all.
