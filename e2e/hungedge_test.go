@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"bytes"
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
@@ -8,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -17,6 +20,25 @@ func TestAHungEdgeDoesNotStopTheFeedBehindNginx(t *testing.T) {
 	c := startCell(t)
 	feeds, _ := c.nginx()
 	followPastAHungEdge(c, feeds)
+}
+
+// No viewer's request has found the edge hung before.
+//
+//e2e:cores 1
+func TestAHungEdgeDoesNotHoldADownloadBehindNginx(t *testing.T) {
+	c := startOpenManualCell(t, ledger.Edge)
+	feeds, _ := c.nginx()
+	id, _ := c.recordShow(1)
+	want := download(t, c.file(id, "recording.mp4?from=0&to=1"))
+	signalNodes(syscall.SIGSTOP, c.node("edge-0"))
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	for range 2 * len(c.Edges) {
+		got, err := fetch.Get(ctx, http.DefaultClient, fmt.Sprintf("%s/live/%s/recording.mp4?from=0&to=1", feeds, id))
+		if err != nil || !bytes.Equal(got, want) {
+			t.Fatalf("it has %d bytes of %d: %v", len(got), len(want), err)
+		}
+	}
 }
 
 //e2e:cores 2
