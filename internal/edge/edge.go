@@ -97,6 +97,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	if err != nil {
 		return err
 	}
+	n.DefersRestart = func() bool { return encoders.Encoders() > 0 && hasOtherEdge(n) }
 	if err := n.Announce(ctx, encoders.reporter(feeds.reporter())); err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ func (n *Node) reclaimName(ctx context.Context, isGone func(context.Context, led
 	for lastHeld := time.Now(); clock.Sleep(ctx, superblockInterval) && !n.IsDraining(); {
 		if namesake, displaced := n.displacedBy(); !displaced || !isGone(ctx, namesake) {
 			lastHeld = time.Now()
-		} else if time.Since(lastHeld) >= reclaimAfter {
+		} else if time.Since(lastHeld) >= reclaimAfter && (n.DefersRestart == nil || !n.DefersRestart()) {
 			n.Log.Warn("the node that took this node's name is gone, so this one will join again", "addr", namesake.Addr)
 			n.restart(ErrRestart)
 			return

@@ -26,7 +26,8 @@ func TestANodeReclaimsItsNameOnlyFromANamesakeThatStaysGone(t *testing.T) {
 		ctx, restart := context.WithCancelCause(t.Context())
 		n := &Node{Flags: Flags{Name: "m"}, Mirror: ledger.NewMirror(), Log: slog.Default(), restart: restart}
 		n.registered.Store(register("first:1"))
-		var gone atomic.Bool
+		var gone, hasEncoder atomic.Bool
+		n.DefersRestart = hasEncoder.Load
 		go n.Mirror.FollowNodes(ctx, kv)
 		go n.reclaimName(ctx, func(context.Context, ledger.Node) bool { return gone.Load() })
 		expect := func(when string, isGone bool, wait time.Duration, want error) {
@@ -40,6 +41,10 @@ func TestANodeReclaimsItsNameOnlyFromANamesakeThatStaysGone(t *testing.T) {
 		expect("while it runs", false, time.Minute, nil)
 		expect("while it restarts", true, reclaimAfter/2, nil)
 		expect("once it is back", false, time.Minute, nil)
+		hasEncoder.Store(true)
+		expect("while an encoder sends", true, time.Minute, nil)
+		expect("once it is back again", false, time.Minute, nil)
+		hasEncoder.Store(false)
 		expect("once it has stopped", true, reclaimAfter+2*time.Second, ErrRestart)
 	})
 }

@@ -56,6 +56,8 @@ type Node struct {
 	ChildCPU func() time.Duration
 	// Unready may be set before Announce. It returns why the role cannot do its job now, or nil.
 	Unready func() error
+	// DefersRestart may be set before Announce. It reports whether the role has clients that would not return after a restart.
+	DefersRestart func() bool
 	// HoldsUnsaved may be set before Announce. It reports whether the role has left media in its folder that no store has.
 	HoldsUnsaved func() bool
 	// Webhook, Peers, RTMP and Probe may be set before Announce, for the node's record.
@@ -97,8 +99,8 @@ type Options struct {
 }
 
 // ErrRestart says that the node's process must start again, to forget all that it has read:
-// the ledger was rebuilt.
-var ErrRestart = errors.New("the ledger that this node has followed is no longer valid")
+// the ledger was rebuilt, or the node has lost its record.
+var ErrRestart = errors.New("the ledger that this node has followed, or its record there, is no longer valid")
 
 // Run joins the cell and plays a role until ctx ends or the role returns. It waits
 // for as long as it takes the ledger to have a majority, and to match the node's disk.
