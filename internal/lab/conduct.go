@@ -174,7 +174,7 @@ func judge(tallies check.Tallies, run record.Run) *report.Report {
 	return r
 }
 
-// readBackLimit, and as long as it took to write them, is how long we try to read the feeds back.
+// readBackLimit, and as long as it took to write them, is how long we try to read the feeds back while none grows.
 const readBackLimit = 30 * time.Second
 
 // watch does the faults and takes the measurements while the crew drives its load.

@@ -29,7 +29,7 @@ type assignment struct {
 type order struct {
 	News     *load.News     `json:",omitempty"`
 	Outages  []record.Spans `json:",omitempty"` // of each cell, all that are known so far
-	ReadBack time.Duration  `json:",omitempty"` // within this time
+	ReadBack time.Duration  `json:",omitempty"` // with this much patience
 }
 
 // A word is what a worker says. One field is set.
@@ -74,9 +74,7 @@ func work(ctx context.Context, parent *line) error {
 	}
 	say(word{Stopped: true})
 
-	ctx, cancel := context.WithTimeout(ctx, <-readBack)
-	defer cancel()
-	worker.ReadBack(ctx)
+	worker.ReadBack(ctx, <-readBack)
 	var tally bytes.Buffer
 	if err := worker.Save(&tally); err != nil {
 		return err

@@ -177,8 +177,10 @@ func (w *Worker) Progress() Progress {
 const readers = 16
 
 // ReadBack fetches again all that was announced of the worker's rooms, and their speakers' saved tracks.
-// What it lacks when ctx ends is lost.
-func (w *Worker) ReadBack(ctx context.Context) {
+// It gives up once no feed has grown for as long as its patience. What it lacks then is lost.
+func (w *Worker) ReadBack(ctx context.Context, patience time.Duration) {
+	ctx, grew, stop := viewer.WhileFeedsGrow(ctx, patience)
+	defer stop()
 	var reading errgroup.Group
 	reading.SetLimit(readers)
 	for _, a := range w.audiences {
@@ -191,7 +193,7 @@ func (w *Worker) ReadBack(ctx context.Context) {
 		})
 	}
 	_ = reading.Wait() // a failure to read is part of the record
-	w.readTracks(ctx)
+	w.readTracks(ctx, grew)
 }
 
 // judge takes the record of a room whose clients have stopped.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -30,7 +31,7 @@ const (
 
 // readTracks reads back the speakers' saved tracks of the worker's rooms, and what their probes missed of the feeds' ends. Rooms that
 // lack a frame are read again after handInTime, for as long as that brings any more, or one of their feeds has yet to end.
-func (w *Worker) readTracks(ctx context.Context) {
+func (w *Worker) readTracks(ctx context.Context, grew func()) {
 	lacking := map[*audience]*int{}
 	for _, a := range w.audiences {
 		if a.home {
@@ -46,7 +47,7 @@ func (w *Worker) readTracks(ctx context.Context) {
 				continue
 			}
 			reading.Go(func() error {
-				rest, ended := a.ReadRest(ctx) // First, since the tracks are whole only once the feed has ended.
+				rest, ended := a.ReadRest(ctx, grew) // First, since the tracks are whole only once the feed has ended.
 				saved := w.readRoomTracks(ctx, a)
 				addMixed(saved, feed.Profile(w.job.Scenario.Profile), rest)
 				if now := w.tallies[a.cell].Lacks(saved); *count < 0 || now < *count {
@@ -62,6 +63,9 @@ func (w *Worker) readTracks(ctx context.Context) {
 		_ = reading.Wait() // a failure to read is part of the record
 		hopeful := gained.Load() || unfinished.Load()
 		if !hopeful || !lacks.Load() || !w.clock.Reach(ctx, w.clock.Now()+handInTime) {
+			if unfinished.Load() {
+				slog.Warn("gave up on a feed that has neither grown nor ended, so what it lacks counts as lost")
+			}
 			return
 		}
 	}

@@ -26,9 +26,16 @@ func (a *Audience) noteRest(v *viewer) {
 	}
 }
 
+// WhileFeedsGrow returns a context that ends once grew has not been called for as long as the patience.
+func WhileFeedsGrow(parent context.Context, patience time.Duration) (ctx context.Context, grew, stop func()) {
+	ctx, cancel := context.WithCancel(parent)
+	timer := time.AfterFunc(patience, cancel)
+	return ctx, func() { timer.Reset(patience) }, func() { timer.Stop(); cancel() }
+}
+
 // ReadRest looks into the segments that have been announced since the probe stopped, and returns all their parts so far.
-// It reports whether the feed has been read to its end. Call it after [Audience.ReadBack].
-func (a *Audience) ReadRest(ctx context.Context) (parts []record.Part, ended bool) {
+// It calls grew after each, and reports whether the feed has been read to its end. Call it after [Audience.ReadBack].
+func (a *Audience) ReadRest(ctx context.Context, grew func()) (parts []record.Part, ended bool) {
 	rest := a.rest
 	if rest == nil {
 		return nil, true
@@ -36,13 +43,13 @@ func (a *Audience) ReadRest(ctx context.Context) (parts []record.Part, ended boo
 	if !rest.ended {
 		r := &rereader{client: a.newClient(0), lastAnswer: time.Now()}
 		defer r.hangUp()
-		rest.ended = rest.readOn(ctx, r)
+		rest.ended = rest.readOn(ctx, r, grew)
 	}
 	return rest.parts, rest.ended
 }
 
 // readOn stops at the first failure. The frames of what it could not read then count as lost.
-func (rest *rest) readOn(ctx context.Context, r *rereader) (ended bool) {
+func (rest *rest) readOn(ctx context.Context, r *rereader, grew func()) (ended bool) {
 	a := r.audience
 	fetch := func(path string) bool {
 		return r.insist(ctx, path, func(body []byte) error {
@@ -67,6 +74,7 @@ func (rest *rest) readOn(ctx context.Context, r *rereader) (ended bool) {
 			return false
 		}
 		rest.read(record.File{Segment: s.file.Segment}, s.captured, r.body, a.Clock.Now())
+		grew()
 		if rest.next = s.file.Segment + 1; s.captured.From > rest.stopped {
 			return true // An outage kept the room from being ended.
 		}

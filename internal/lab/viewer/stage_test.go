@@ -27,6 +27,7 @@ type stage struct {
 
 	outages Outages                // that the viewers are told of
 	pause   record.Span            // in which nothing is announced; what was captured meanwhile follows at its end
+	crawl   float64                // how many times slower than real time that follows, if not at once
 	hole    record.Span            // of whole seconds, which is left out of the feed
 	silent  map[string]record.Span // in which an edge takes requests and never answers
 	window  int                    // the segments in the live playlist
@@ -52,7 +53,7 @@ func (s *stage) captures(part int) record.Time {
 func (s *stage) announces(part int) record.Time {
 	at := s.captures(part) + partTime + pipeline
 	if s.pause.Has(at) {
-		return s.pause.To
+		return s.pause.To + time.Duration(s.crawl*float64(at-s.pause.From))
 	}
 	return at
 }
