@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/problem"
@@ -248,6 +249,12 @@ func TestAnRTMPEncoderOfOneFrameASecondIsInTheFeed(t *testing.T) {
 	key := must(c.operator.StreamKey(t.Context(), id, api.StreamKeyRequest{}))
 	startBroadcaster(t, broadcastFilm(t), key.URL+"/"+key.Key, "-c:v", "libx264", "-tune", "zerolatency", "-vf", "fps=1", "-g", "2")
 	next := 8
+	bug := knownbug.ExpectByChance(t, "An RTMP encoder that sends in bursts is at first only in its track")
+	eventually(t, "the feed to go on", func() bool { saved, _ := c.segments(id); return saved >= next+4 })
+	if _, levels := secondsOf(c, id, next, next+4); len(slices.DeleteFunc(levels, func(l float64) bool { return l < 0.18 })) < 24 {
+		bug.Errorf("seconds 8 to 12 of the feed lack much of their 2 s of tone")
+		eventually(t, "its track to have what the feed lacks", func() bool { return len(c.trackFiles(id, room.Host)) > 0 })
+	}
 	await(t, "4 s of the feed to have their 2 s of tone", func() (_ struct{}, err error) {
 		eventually(t, "the feed to go on", func() bool { saved, _ := c.segments(id); return saved >= next+4 })
 		_, levels := secondsOf(c, id, next, next+4)

@@ -98,3 +98,26 @@ That is dear, for a case that takes three faults at once, and proves nothing.
 DTLS has no round trip after the handshake that every peer answers. TCP's acknowledgements would give one, for those few who use TCP, though not for a queue inside the sender.
 
 **After waking.** A later sender report ties the timestamps after the sleep to the clock, and an earlier one those before. Neither says between which two packets the sleep lay. Opus has no clock of its own in its frames.
+
+## The third round
+
+Four entries were added with format 8. An independent reading weighed them on paper, and ran only the late drain.
+
+| entry | verdict |
+|---|---|
+| A queue that never drains | Stands. Its bounds of 30 s and 5 MiB are **refuted,** and a known issue. |
+| A Go speaker that does not promise prompt audio | **Refuted.** A known issue. |
+| A sender's unreported standing delay | **Refuted** for a delay that begins during the connection. A known issue again. |
+| An encoder that may be behind | Stands |
+
+**The queue.** To save a packet takes a latest time for its capture, and only its arrival, or that of a packet behind it, gives one. A ping gives an earliest time. TCP's timestamps would show a queue in the network, but none in the encoder or before a proxy.
+But a queue that drains 35 s after a `video_off` is unlike any paused source, and the relay had its media. In virtual time it lost as much as one that never drains. To hold it for longer costs only space.
+
+**The Go speaker.** The two programs make the same calls only because our own package takes times with no origin. It runs in the sender's process, on the same clock, and could take the instant of capture. That is a change of interface, and no impossibility.
+
+**The standing delay.** One that is there from the first frame looks like a late start, and to doubt that would shut out every sender without reports. One that begins later shows as a slip of the timestamps.
+Its twin is a source that stood still. But failing closed would cost that twin only the slip's length after an unmute, which is just what RTMP encoders pay. A slip while on air could also be told from that of a sender which sends nothing while muted.
+So for that case a leak was chosen over a bounded loss.
+
+**The encoder that may be behind.** RTMP's acknowledgements could stand in for a ping, but an encoder that does not read its socket sends neither. TCP's come from the kernel, ahead of the encoder's own queue.
+A slow encoder queues its input, before any socket, so no round trip tells it from one that drops frames and counts its timestamps. The service fails closed here, and the only other answer leaks.

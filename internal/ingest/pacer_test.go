@@ -49,6 +49,23 @@ func TestBurstsArePlayedOutAtAnEvenPace(t *testing.T) {
 	}
 }
 
+func TestBurstsOfTwoSecondsAreEvenedOutForTheMixer(t *testing.T) {
+	bug := knownbug.Expect(t, "An RTMP encoder that sends in bursts can lose its last, and long ones are not mixed")
+	const burst = 2 * time.Second
+	var last, longestGap time.Duration
+	paced(t, func(dts time.Duration) time.Duration { return dts.Truncate(burst) + burst }, func(s speaker.Sample, at time.Duration) {
+		if s.DTS > 2*burst {
+			longestGap = max(longestGap, at-last)
+		}
+		last = at
+	})
+	if longestGap > burst {
+		t.Errorf("nothing is sent for %v, which is longer than a burst", longestGap)
+	} else if longestGap > 2*opusTime {
+		bug.Errorf("nothing is sent for %v", longestGap)
+	}
+}
+
 func TestASteadyStreamAndTheBacklogsOfItsStallsAreNotHeld(t *testing.T) {
 	came := func(dts time.Duration) time.Duration {
 		switch second := dts / time.Second; {

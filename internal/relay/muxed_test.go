@@ -135,6 +135,23 @@ func TestMutedSoundThatWaitsForItsPictureInAWHIPMuxerStaysOffAir(t *testing.T) {
 	}
 }
 
+func TestPromptSoundFromAWHIPMuxerIsHeardAtOnceAfterAnUnmute(t *testing.T) {
+	bug, c := knownbug.Expect(t, "FFmpeg over WHIP loses up to a second of speech after an unmute"), newCell(t)
+	c.join(clean)
+	c.offer = func() *rtc.Offer { return &rtc.Offer{Formats: rtc.SpeakerFormats, Interleaved: true} }
+	g := c.join(clean)
+	g.noRTCP, c.relays[primary].core.byAddr[g.ends[primary].addr].encoding = true, time.Second
+	mixer := c.bothSources()
+	c.run(2 * time.Second)
+	muted, unmuted := c.muteFor(g, 3*time.Second)
+	leaked, _ := mixer.share(g, false, muted.Add(ms), unmuted)
+	if heard, _ := mixer.share(g, false, unmuted.Add(1200*ms), c.now.Add(-time.Second)); leaked > 0 || heard < 1 {
+		t.Errorf("the mixer has %.2f of the mute, and %.2f of what is a second later", leaked, heard)
+	} else if heard, _ := mixer.share(g, false, unmuted.Add(200*ms), unmuted.Add(time.Second)); heard < 1 {
+		bug.Errorf("the mixer has %.2f of that second", heard)
+	}
+}
+
 func TestAnEncoderWhoseSourceOnceStoodStillGoesOnAirInItsUsualTime(t *testing.T) {
 	bug := knownbug.Expect(t, "An encoder that may be behind goes on air that much later")
 	c, g := behindAnEdge(t)

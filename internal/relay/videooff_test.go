@@ -8,6 +8,7 @@ import (
 	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/trunk"
 )
 
 // says makes a change of the guest's own, and returns when.
@@ -76,10 +77,11 @@ func TestVideoThatHadStoppedPassesWithoutWaitingForCameraOn(t *testing.T) {
 
 func TestAQueuedEncodersVideoFromUnderAPauseStaysOffAir(t *testing.T) {
 	t.Parallel()
+	bug := knownbug.Expect(t, "Video that did not stop for a pause is dropped for a moment after it")
 	const queue = 6 * time.Second
 	for relay, name := range relayNames {
 		c, g := behindAnEdge(t)
-		mixer := c.bothSources()
+		both, mixer := c.bothSources(), c.relays[relay].testSubscriber(trunk.Local, c.now)
 		g.queueInside(queue, never)
 		c.run(5 * time.Second)
 		off := g.says(room.Change{Op: room.VideoOff})
@@ -88,17 +90,21 @@ func TestAQueuedEncodersVideoFromUnderAPauseStaysOffAir(t *testing.T) {
 		g.move(relay)
 		c.run(12 * time.Second)
 		until := c.now.Add(-queue - time.Second)
-		leaked, _ := mixer.share(g, true, off, on.Add(muxedEncoding))
+		leaked, _ := both.share(g, true, off, on.Add(muxedEncoding))
 		seen, _ := mixer.share(g, true, on.Add(muxedEncoding+leastEncoding+200*ms), until)
-		if heard, _ := mixer.share(g, false, off, until); leaked > 0 || seen < 1 || heard < 1 {
+		throughout, _ := both.share(g, false, off, until)
+		since, _ := mixer.share(g, false, on.Add(time.Second), until)
+		if heard := min(throughout, since); leaked > 0 || seen < 1 || heard < 1 {
 			t.Errorf("the %s gives %.2f of the paused video, %.2f of the rest, and %.2f of the audio", name, leaked, seen, heard)
+		} else if seen, _ := mixer.share(g, true, on.Add(muxedEncoding+200*ms), until); seen < 1 {
+			bug.Errorf("the %s gives %.2f of what is 200 ms beyond the encoding time", name, seen)
 		}
 	}
 }
 
 func TestAnEncodersVideoFromBeforeAPauseIsKeptThoughThePauseIsOver(t *testing.T) {
 	c, g := behindAnEdge(t)
-	mixer := c.bothSources()
+	both, mixer := c.bothSources(), c.relays[primary].testSubscriber(trunk.Local, c.now)
 	c.run(3 * time.Second)
 	began := c.now
 	g.queueInside(9*time.Second, began.Add(9*time.Second))
@@ -107,9 +113,36 @@ func TestAnEncodersVideoFromBeforeAPauseIsKeptThoughThePauseIsOver(t *testing.T)
 	c.run(time.Second)
 	on := g.says(room.Change{Op: room.CameraOn})
 	c.run(8 * time.Second)
-	leaked, _ := mixer.share(g, true, off, on)
+	leaked, _ := both.share(g, true, off, on)
 	if seen, _ := mixer.share(g, true, began, off.Add(-200*ms)); seen < 1 || leaked > 0 {
 		t.Errorf("the mixer has %.2f of the video from before the pause, and %.2f from under it", seen, leaked)
+	}
+}
+
+func TestAnEncodersVideoFromBeforeAPauseIsKeptThoughItsQueueDrainsLateOrNever(t *testing.T) {
+	t.Parallel()
+	for name, drainsAfter := range map[string]time.Duration{"late": 45 * time.Second, "never": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bug := knownbug.Expect(t, "An encoder's queue from before a mute or a pause is lost unless it drains within 30 s")
+			const queue = 4 * time.Second
+			c, g := behindAnEdge(t)
+			mixer := c.relays[primary].testSubscriber(trunk.Local, c.now)
+			c.run(2 * time.Second)
+			began := c.now
+			g.queueInside(queue, began.Add(drainsAfter))
+			c.run(2 * queue)
+			off := g.says(room.Change{Op: room.VideoOff})
+			c.run(time.Second)
+			on := g.says(room.Change{Op: room.CameraOn})
+			c.run(42 * time.Second)
+			leaked, _ := mixer.share(g, true, off, on)
+			if seen, _ := mixer.share(g, true, began, off.Add(-queue-200*ms)); seen < 1 || leaked > 0 {
+				t.Errorf("the mixer has %.2f of the video that came before the pause, and %.2f from under it", seen, leaked)
+			} else if seen, _ := mixer.share(g, true, began, off.Add(-time.Second)); seen < 1 {
+				bug.Errorf("the mixer has %.2f of the video from before the pause", seen)
+			}
+		})
 	}
 }
 

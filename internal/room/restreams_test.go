@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"testing"
+
+	"kiteline.dev/kiteline/internal/knownbug"
 )
 
 func TestRestreamsAreListedByTheVersionsThatAddedThem(t *testing.T) {
@@ -45,7 +47,8 @@ func TestRestreamsAreListedByTheVersionsThatAddedThem(t *testing.T) {
 }
 
 func TestARestreamFromAnOlderBuildEndsWithAHandOver(t *testing.T) {
-	for invitations, want := range map[int][]uint64{1: {2}, Remembered: nil} {
+	bug := knownbug.Expect(t, "An operator's restream from before an upgrade can end at a hand-over")
+	for _, invitations := range []int{1, Remembered} {
 		var seats Seats
 		changes := []Change{{Op: Restream, By: Host, Restream: &RestreamChange{}}, {Op: Restream, By: Host, Restream: &RestreamChange{}}}
 		changes[1].Operator = true
@@ -58,8 +61,10 @@ func TestARestreamFromAnOlderBuildEndsWithAHandOver(t *testing.T) {
 			seats = next.Seats
 			seats.OperatorsRestreams = nil // as 0.6.0 stores them
 		}
-		if !slices.Equal(seats.Restreams, want) {
-			t.Errorf("after %d invitations, the restreams %v go on, and not %v", invitations, seats.Restreams, want)
+		if invitations == Remembered && len(seats.Restreams) == 0 {
+			bug.Errorf("it has ended with the host's")
+		} else if !slices.Equal(seats.Restreams, []uint64{2}) {
+			t.Errorf("after %d invitations, the restreams %v go on, and not just the operator's", invitations, seats.Restreams)
 		}
 	}
 }

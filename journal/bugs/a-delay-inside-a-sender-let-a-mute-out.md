@@ -17,8 +17,8 @@
 | Taking each slip of the timestamps for a queue | A sender that counts samples, and sends none while muted, slips by the mute's length. It would lose as much after every later unmute. |
 | The delay of an answer to a keyframe request | It shows nothing of the audio, and many encoders ignore the request. |
 
-So a delay that the sender neither states nor reports remains a limit.
+So a delay that the sender neither states nor reports remains. It was called a limit, which was [partly refuted](../refuting-the-limits.md#the-third-round).
 
 **Cost.** FFmpeg over WHIP loses up to `encoding_ms` of speech after an unmute.
 
-**Test.** `TestMutedSoundThatWaitsForItsPictureInAWHIPMuxerStaysOffAir`. `TestAQueueThatStandsInASenderLetsOutNothingFromUnderAMute` shows the limit.
+**Test.** `TestMutedSoundThatWaitsForItsPictureInAWHIPMuxerStaysOffAir`. `TestAQueueThatStandsInASenderLetsOutNothingFromUnderAMute` shows what is left.

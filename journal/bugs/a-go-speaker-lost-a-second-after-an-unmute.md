@@ -16,7 +16,7 @@
 
 At first every Go speaker said so. A second independent test wrote its audio 700 ms late, and 33 muted packets got out. Only the program knows its delay, so by default the second is withheld again.
 
-No default can serve both. The time of capture counts from any moment, so a program that began 700 ms earlier and writes 700 ms late passes the same values at the same times. Comparing with its video shows only a delay that the two do not share. It is listed as a limit.
+No default can serve both. The time of capture counts from any moment, so a program that began 700 ms earlier and writes 700 ms late passes the same values at the same times. Comparing with its video shows only a delay that the two do not share. It was listed as a limit, and that was [refuted](../refuting-the-limits.md#the-third-round).
 
 **Cost.** A program that does not say so still loses that second. A relay of the last release still drops the second.
 

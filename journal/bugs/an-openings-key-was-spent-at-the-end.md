@@ -7,7 +7,7 @@
 **Cause.** The minute was counted from the opening.
 
 **Fix.** It is counted from the end. The answer is made from the room's record, so it still goes when the room is retired, after 30 s at the soonest.
-The manual now says so. No client of ours repeats for longer than that. Keeping every ended room for a minute was not tried.
+The minute is still the promise, so that is a known issue. No client of ours repeats for longer than that. Keeping every ended room for a minute was not tried.
 
 **Cost.** None.
 

@@ -9,6 +9,7 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -74,5 +75,25 @@ func TestARoomIsNotRetiredWhileItsReceiverIsCatchingUp(t *testing.T) {
 	}
 	if w.Pass(10 * time.Minute); len(w.Mirror.Rooms()) != 0 {
 		t.Error("the room is kept for a receiver that has stopped")
+	}
+}
+
+func TestAnOpeningsAnswerLastsForAMinuteAfterTheEnd(t *testing.T) {
+	bug := knownbug.Expect(t, "An opening's answer can go 30 s after its room's end")
+	w := NewWorld(t, Config{}, 1, 1)
+	first := w.Opening(Pairs)
+	early, late := *first, *first
+	w.Ask(first)
+	w.Ask(w.Changing(first.Room, room.End, 0))
+	w.Do(ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(first.Room), (&feed.Head{Ended: true}).Encode())}})
+	w.Pass(29 * time.Second)
+	if w.Ask(&early); early.Refusal != nil {
+		t.Errorf("after 29 s the key gets %v", early.Refusal)
+	}
+	w.Pass(26 * time.Second)
+	if w.Ask(&late); CodeOf(&late) == api.KeyReused {
+		bug.Errorf("after 55 s the key gets %v", late.Refusal)
+	} else if late.Refusal != nil {
+		t.Errorf("after 55 s the key gets %v", late.Refusal)
 	}
 }
