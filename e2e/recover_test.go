@@ -273,7 +273,7 @@ func TestRecoverRebuildsTheLedgerFromTheStores(t *testing.T) {
 		return slices.MaxFunc(c.keptTimes(kicked, who, kind), time.Time.Compare)
 	}
 	eventually(t, "the relays to hand in all that they had attested", func() bool { // The host pauses, but their camera does not.
-		return attested.Sub(lastKept(room.Host, media.Video)) < 100*time.Millisecond
+		return attested.Sub(lastKept(room.Host, media.Video)) < 500*time.Millisecond // A store leaves 300 ms for the relays' clocks.
 	})
 	c.awaitNoBacklog()
 	for _, kind := range []media.Kind{media.Audio, media.Video} {
