@@ -15,6 +15,7 @@ An independent reading judged each change since a358c6e7 to a test, checker or m
 
 `TestRecoverRebuildsTheLedgerFromTheStores` wanted some of the host's audio from 3 s that a relay had attested. It came to want their video to the end of 2 s.
 With 3 s and both demands, it failed in 5 of 11 runs on busy cores. The host's pauses were suspected, but with 3 s and video alone it still failed in 1 of 17.
+In 19 more runs, five tracks ended 102 to 281 ms before the attested time, with 2 s as with 3 s, where the test allowed 100 ms. It now allows for the stores' margin. The audio is demanded again, of 3.5 s.
 
 ## Looser or reversed, and left so
 
@@ -24,6 +25,7 @@ With 3 s and both demands, it failed in 5 of 11 runs on busy cores. The host's p
 | A store is unready while a pack is on no store. The last edge's drain is refused. A cache keeps a token's file for 10 s. A host names no other user. | The old tests demanded the bugs. |
 | The audit wants `not_invited` for a kicked guest after the end, and allows `ended` only from an old build | The same |
 | Model relays mark video with `Unmutes` | Real ones do. A relay that misses `camera_on` has a test that is expected to fail. |
+| The lab reads feeds back for as long as any grows, and not for a fixed time | `kept` asks whether media is saved, and not how soon. A feed that stands still gets no longer than before. |
 | A late link between regions makes a run of the lab invalid by the machine's fault | No earlier end-to-end test had regions. |
 
 ## Equal
