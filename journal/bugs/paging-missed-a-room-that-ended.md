@@ -15,3 +15,5 @@ An order by the opening would need no such care, but the catalog is indexed by t
 By reading, a room can still be passed over if it ends while a page is being read and a later end is on that page. That takes two ends within one request, or within the error between two cells' clocks.
 
 **Test.** `TestARoomThatEndsBetweenTwoPagesIsListed`.
+
+A later independent test paged across an upgrade's finish, and got every ended recording again. A cursor with one live position had been given a zero one among the ended. It now keeps its one position, which `TestACursorWithOnlyALivePositionListsNoEndedRoomAgain` shows.

@@ -37,6 +37,7 @@ func (c *Cursor) Advance(text string) string {
 	text, _, _ = strings.Cut(text, ".")
 	p, _ := ParsePosition(text) // A control node has made it.
 	switch *c = c.past(p); {
+	case c.ended.live(): // It came with one position, and knows none among the ended.
 	case p.live():
 		return text + "." + c.ended.String()
 	case c.live != Position{}:
