@@ -4,7 +4,7 @@ A reading of the tests had found some that were made easier, and runs that CI la
 
 | check | now | what we met on the way |
 |---|---|---|
-| The recovery of what relays attested | Control dies after 2 s again, and the host's video must reach to within 500 ms of the attested time. | Our first bound was 100 ms, which failed once: a store rightly leaves 300 ms for the relays' clocks. |
+| The recovery of what relays attested | Control dies after 2 s again, and the host's video must reach to within 500 ms of the attested time. The 2 s later became 3.5 s, so that their audio can be demanded too. | Our first bound was 100 ms, which failed once: a store rightly leaves 300 ms for the relays' clocks. |
 | A standby that cannot hear of a kick | The guest turns to that standby after the kick, and nothing more may be forwarded or saved. | If the guest was already talking there, the kick is answered `unavailable`, and the primary still stops forwarding them. |
 | Three browsers | No segment after the mute may have the muted guest, also when the test fails for another reason. | One run on three overloaded cores passed. |
 | Backstage, rehearsals and private rooms | `small-backstage.yaml` is in `make test`. | |
