@@ -45,11 +45,36 @@ func (c *conn) mayGet(now clock.Time, from *stream, p *trunk.Packet) bool {
 	if from.ended {
 		backstage = from.endedBackstage
 	}
-	if backstage && (!s.spec.hearsBackstage[c.seat] || p.Capture < s.seats[c.seat].letIn) {
+	if backstage && (!s.spec.hearsBackstage[c.seat] || from.mayPredate(p, s.seats[c.seat].letIn)) {
 		return false
 	}
 	offAir := from.ended || p.Video && (source.VideoMuted || p.Capture < source.videoUnmuted)
 	return !offAir || now.Sub(p.Capture) <= lastRepair
+}
+
+// A mediaGap is the span before a stream's first packet in which we had no dated media of its speaker.
+type mediaGap struct {
+	from  clock.Time // 0 if we never had any
+	until clock.Time // the first packet's arrival
+}
+
+// noteGap records the gap before a stream at its first packet, and the capture time of each packet that has bounds.
+func (s *seat) noteGap(now clock.Time, st *stream, p *trunk.Packet) {
+	if st.gap.until == 0 {
+		if st.gap.until = now; s.datedAt != 0 {
+			st.gap.from = max(s.datedAt, s.onAirSince)
+		}
+	}
+	if !p.Unbounded {
+		s.datedAt = max(s.datedAt, p.Capture)
+	}
+}
+
+// mayPredate reports whether a packet of the stream counts as captured before a time. A stream that opens with a stalled
+// link's backlog is dated by arrival until a round trip ends, so those packets may be from anywhere in the gap before it.
+func (s *stream) mayPredate(p *trunk.Packet, t clock.Time) bool {
+	inGap := p.Unbounded && s.gap.from != 0 && s.gap.from < t && t <= s.gap.until
+	return p.Capture < t || inGap && p.Capture < t.Add(consentLife) // No connection outlasts a longer stall.
 }
 
 // letBackstage has the listener's view of backstage begin at a time, and not at an older keyframe that we hold.

@@ -183,6 +183,9 @@ func (s *roomState) update(now clock.Time, to roomSpec) {
 		if !next.Speaks() && seat.conn != nil {
 			seat.conn.elsewhere = false // we can no longer see where they send
 		}
+		if next.Speaker != seat.Speaker {
+			seat.datedAt = 0
+		}
 		if to.hearsBackstage[i] && (!from.hearsBackstage[i] || next.Speaker != seat.Speaker) {
 			if seat.letIn = now; seat.conn != nil {
 				seat.conn.letBackstage(now)

@@ -9,3 +9,24 @@
 **Fix.** Backstage audio that was captured before that time is not forwarded to that listener.
 
 **Test.** `TestANewModeratorGetsNothingOfBackstageThatACutHasDelayed`.
+
+## A backlog at another relay
+
+**Found by** an independent test of the relay's recent fixes. It was no regression.
+
+**How it showed.** A backstage guest's link stalled for 2.1 s, so they moved to the standby. A listener there who was promoted near the stall's end got 0.5 s of speech from 0.6 to 1.1 s before that: 96 and 99 packets of four guests, in two runs.
+
+**Cause.** `mayGet` went by a packet's estimated capture time. A connection that has had no media dates a backlog by its arrival, and marks it as unbounded.
+
+**Fix.** Each stream remembers the gap between its speaker's last bounded packet, from any relay, and its own first packet. A listener who was let in during that gap gets none of its unbounded packets from the next 30 s, the longest stall. The gap never changes, so a repair gets the same answer as the first sending.
+
+Two other rules were rejected by reasoning, and not built:
+
+- Withholding all unbounded packets for 30 s after a listener is let in would cost the first keyframe of each join and failover, and all media of an encoder that completes no round trip.
+- Comparing a bounded packet's earliest time might refuse the very keyframe that is requested for the new listener.
+
+**Cost.** Such a listener gets that speaker only once a round trip has dated them, and their video from the next keyframe. A sender that completes none is withheld for 30 s. Each packet that a relay accepts costs two more tests and a store, which was not measured.
+
+**Still open.** A speaker of whom the relay has never had a bounded packet has no gap, and their first backlog passes: 23 frames in `TestASpeakersFirstBacklogGivesANewListenerNothingOfBackstagesPast`, which is expected to fail. By reading, so does the rest of a backlog that began to arrive just before the promotion and drains slowly. To mend these at no cost to joins, the relay would have to hold such packets for each listener until they are dated.
+
+**Test.** `TestABacklogAtAnotherRelayGivesANewListenerNothingOfBackstagesPast`. Without the fix, 28 frames got out after each of a promotion, a hand-over and a move backstage.

@@ -2,12 +2,12 @@
 
 | row | what | outcome | evidence |
 |---|---|---|---|
-| K24 | Seat histories with no order, on starved machines | not examined | The lab's model does lack the leave of a timeout, as was inferred. Those records were not checked again. |
+| K24 | Seat histories with no order, on starved machines | known issue | The lab's model does lack the leave of a timeout, as was inferred. Those records were not checked again. By reading only. It is listed, with no test. |
 | K36 | Paging misses a recording; an ask repeated from another address | fixed | [Paging](../bugs/paging-missed-a-room-that-ended.md), and [the ask](../bugs/an-ask-from-another-address-happened-twice.md). |
-| K38 | A slow encoder behind a long uplink is mixed late | not examined | It stays in [the limits](../../docs/limits.md#capture-times), with no new attempt to refute it. |
-| K39 | A sender with no round trip is mixed late | not examined | As K38. |
-| K40 | Media that starts after a pause waits for a round trip | not examined | As K38. |
-| K41 | A browser's first 40 ms after a sleep | not examined | As K38. |
+| K38 | A slow encoder behind a long uplink is mixed late | limit | It stays in [the limits](../../docs/limits.md#capture-times), with no new attempt to refute it. Its test still shows it. |
+| K39 | A sender with no round trip is mixed late | limit | As K38. Its test still shows it. |
+| K40 | Media that starts after a pause waits for a round trip | limit | As K38. Its test still shows it. |
+| K41 | A browser's first 40 ms after a sleep | limit | As K38. Its test still shows it. |
 | K42 | A store that missed a recovery lengthens a recording | limit | By reading: a pack that nobody announced looks like one that the other stores lost to a backup, and that one must be kept. |
 | K43 | A restored first cell with no `--peer` takes keys alone | limit | By reading: its disks and flags are those of a new service, which must serve. |
 | K44 | A former host's keys, restreams, tokens and moderators | fixed | [Keys, restreams and renewed tokens](../bugs/a-former-host-kept-their-powers.md). Invitations stay [a limit](../../docs/limits.md#tokens), as the guest holds the same bytes. Moderators last by choice, and the new host can demote them. |
@@ -20,11 +20,11 @@
 | K51 | Look-alike letters pass for the host's name | fixed | `TestNobodyTakesTheNameUnderWhichTheHostOrAUserIsSeated`, for the letters that UTS #39 lists. |
 | K54 | A second election after the leader's death | known issue | [Two causes are fixed](../bugs/a-second-election-followed-a-death.md), and shown in small. No cell of 4,000 rooms has run since. |
 | K55 | Nobody can be kicked while the relays are unheard | fixed | `TestAKickBindsTheFeedWhileControlDoesNotHearTheRelay` |
-| K60 | New keys wait for the operator after a forced removal | not examined | |
+| K60 | New keys wait for the operator after a forced removal | limit | By reading only. A key that the absent cell took looks like a new one, so taking it could open a second room. Only the operator can give those keys up. |
 | K65 | Two control nodes that stop together must both return | limit | By reading: the other two cannot tell whether the absent one has a write that they lack. |
-| K66 | New keys wait for the home cell | not examined | It is an admitted choice, and ids do not wait. |
+| K66 | New keys wait for the home cell | limit | It is an admitted choice, and ids do not wait. Its test still shows it. |
 | K67 | 20,000 rooms have never passed | not examined | It needs many machines. |
-| K87 | Announcements stopped when a former leader returned | not examined | |
+| K87 | Announcements stopped when a former leader returned | known issue | By reading only. It is listed, with no test. |
 
 ## Leads about the API, tokens and webhooks
 
