@@ -15,7 +15,8 @@ An independent reading judged each change since a358c6e7 to a test, checker or m
 
 `TestRecoverRebuildsTheLedgerFromTheStores` wanted some of the host's audio from 3 s that a relay had attested. It came to want their video to the end of 2 s.
 With 3 s and both demands, it failed in 5 of 11 runs on busy cores. The host's pauses were suspected, but with 3 s and video alone it still failed in 1 of 17.
-In 19 more runs, five tracks ended 102 to 281 ms before the attested time, with 2 s as with 3 s, where the test allowed 100 ms. It now allows for the stores' margin. The audio is demanded again, of 3.5 s.
+In 19 more runs, five tracks ended 102 to 281 ms before the attested time, with 2 s as with 3 s, where the test allowed 100 ms. It now allows for the stores' margin.
+Demanding the audio again took an outage of 3.5 s, since the host pauses. We undid that, because the later death of control was what had made this test easier.
 
 ## Looser or reversed, and left so
 
