@@ -399,3 +399,31 @@ func TestVideoFromUnderAPauseIsNotSavedWithABacklogThatAMuteOvertook(t *testing.
 		t.Errorf("the mixer has %.2f of the speech", got)
 	}
 }
+
+func TestJudgingABusySendersBacklogAgainSavesNothingFromBackstage(t *testing.T) {
+	t.Parallel()
+	for i := range time.Duration(12) {
+		lag, before := (90+i%3*3)*ms, (950+i/3*27)*ms
+		link := clean
+		link.delay = 30 * ms
+		c, g := withoutRTCP(t, false, link)
+		mixer := c.bothSources()
+		c.run(3 * time.Second)
+		c.change(room.Backstage, g.id)
+		left, e := c.now.Add(ms), g.active
+		c.run(time.Second)
+		g.stall(before + 80*ms)
+		e.withheld = func(key rtc.Header) bool {
+			c.after(lag, func() { e.send(e.sent[key]) })
+			return true
+		}
+		c.run(before)
+		c.change(room.OnStage, g.id)
+		returned := c.now
+		c.run(4 * time.Second)
+		leaked, _ := mixer.share(g, false, left, returned)
+		if got, _ := mixer.share(g, false, returned.Add(200*ms), c.now.Add(-time.Second)); leaked > 0 || got < 1 {
+			t.Errorf("with media %v behind the answers, the mixer has %.3f from backstage, and %.2f from on air", lag, leaked, got)
+		}
+	}
+}
