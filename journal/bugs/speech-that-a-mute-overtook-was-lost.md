@@ -46,6 +46,12 @@ One loss repeated with its seed. A relay that had lost the room took a backlog w
 Later runs still lost single frames at the instant of a fault or a move, and up to a second of video after `unmute_video` at a relay that was cut off.
 Five of some 25 runs broke `mix_complete` or `speaker_delay` by about a second of one good link's video, and none of seven runs of the old build did. The cause is unknown.
 
+**An independent test** saw no such loss in 27 runs of `small-stalls.yaml`, three at a time on seven cores, or in seeds 505 to 507 of `stalls.yaml` beside them. None of those leaked, and seeds 505 and 506 broke `kept`.
+It also ran 600 random returns from backstage in virtual time, with stalls, lagging senders and timestamps that stand still. The same audio got out with the second judgement as without it.
+Without the margin five more cases leaked a frame or two, all from senders whose media lagged their answers by about 100 ms. That is now a test, though nothing shows that it is what the lab met.
+The 50 cases that leaked either way had a delay inside the sender that no report showed, as in [the limits](../../docs/limits.md). In 45 it stood. In five it was a backlog sent at 4 to 6 ms a packet, and up to 0.83 s got out.
+One of those was traced: its draining slowed to under 1.15 times its pace for 400 ms. A wrong guess was that a keyframe had held it up. Measuring the pace afresh after a setback changed nothing, and was dropped.
+
 **Not covered.** A backlog that its sender cuts short is dated only up to its last report. The mixer keeps its margin of 300 ms before the revocation.
 
-**Test.** `go test ./internal/relay -run 'LinkHolds|Backdated|StillAwaits|CutShort|KeepsItsName|FollowsALongStall|LaterVisit|NoOrderOf|LeftBehind'`, `go test ./internal/speaker -run 'Backlog|LongStall'`, `web/test/failover.js`, and `scenarios/extra/stalls.yaml`.
+**Test.** `go test ./internal/relay -run 'LinkHolds|Backdated|StillAwaits|CutShort|KeepsItsName|FollowsALongStall|LaterVisit|NoOrderOf|LeftBehind|BusySenders'`, `go test ./internal/speaker -run 'Backlog|LongStall'`, `web/test/failover.js`, and `scenarios/extra/stalls.yaml`.
