@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ingest"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -47,10 +48,9 @@ func (s *hls) serveRTMP(ctx context.Context, n *node.Node, config restream.Confi
 		}
 		if handOver(); encoders.listener != nil {
 			encoders.listener.Close()
-			// An encoder cannot be moved, so it is waited for. Control drains no last edge that has one, but a SIGTERM may,
-			// and the cell would then have no edge for all of that wait.
-			if hasOtherEdge(n) {
-				<-ctx.Done()
+			// An encoder cannot be moved, so it is waited for, but only while another edge serves the cell's viewers.
+			for hasOtherEdge(n) && clock.Sleep(ctx, pollTick) {
+				continue
 			}
 		}
 	})

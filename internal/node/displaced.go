@@ -20,8 +20,15 @@ func (n *Node) displacedBy() (namesake ledger.Node, displaced bool) {
 	return namesake, namesake.Run > n.registered.Load().Run
 }
 
-// reclaimName restarts a displaced node once its namesake is gone, so that it registers again.
+// keepsData reports whether the node's folder may hold what no other has.
+func (n *Node) keepsData() bool { return n.Role != ledger.Mixer && n.Role != ledger.Edge }
+
+// reclaimName restarts a displaced mixer or edge once its namesake is gone, so that it registers again.
+// Any other role would shut out a namesake that is only restarting, and the data in its folder.
 func (n *Node) reclaimName(ctx context.Context, isGone func(context.Context, ledger.Node) bool) {
+	if n.keepsData() {
+		return
+	}
 	for lastHeld := time.Now(); clock.Sleep(ctx, superblockInterval) && !n.IsDraining(); {
 		if namesake, displaced := n.displacedBy(); !displaced || !isGone(ctx, namesake) {
 			lastHeld = time.Now()

@@ -14,10 +14,21 @@ import (
 )
 
 func TestANodeReclaimsItsNameOnlyFromANamesakeThatStaysGone(t *testing.T) {
+	testReclaim(t, ledger.Mixer, ErrRestart)
+	testReclaim(t, ledger.Edge, ErrRestart)
+}
+
+func TestADisplacedNodeDoesNotShutOutASuccessorThatKeepsData(t *testing.T) {
+	for _, role := range []ledger.Role{ledger.Relay, ledger.Store, ledger.Control} {
+		testReclaim(t, role, nil)
+	}
+}
+
+func testReclaim(t *testing.T, role ledger.Role, onceStopped error) {
 	synctest.Test(t, func(t *testing.T) {
 		kv := memory.New()
 		register := func(addr string) *ledger.Node {
-			record, err := ledger.Register(t.Context(), kv, ledger.Node{Name: "m", Role: ledger.Mixer, Addr: addr})
+			record, err := ledger.Register(t.Context(), kv, ledger.Node{Name: "m", Role: role, Addr: addr})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -25,6 +36,7 @@ func TestANodeReclaimsItsNameOnlyFromANamesakeThatStaysGone(t *testing.T) {
 		}
 		ctx, restart := context.WithCancelCause(t.Context())
 		n := &Node{Flags: Flags{Name: "m"}, Mirror: ledger.NewMirror(), Log: slog.Default(), restart: restart}
+		n.Role = role
 		n.registered.Store(register("first:1"))
 		var gone, hasEncoder atomic.Bool
 		n.DefersRestart = hasEncoder.Load
@@ -45,6 +57,6 @@ func TestANodeReclaimsItsNameOnlyFromANamesakeThatStaysGone(t *testing.T) {
 		expect("while an encoder sends", true, time.Minute, nil)
 		expect("once it is back again", false, time.Minute, nil)
 		hasEncoder.Store(false)
-		expect("once it has stopped", true, reclaimAfter+2*time.Second, ErrRestart)
+		expect("once it has stopped", true, reclaimAfter+2*time.Second, onceStopped)
 	})
 }

@@ -26,7 +26,7 @@ var errNamesakeHeard = errors.New("control still hears the store of this name at
 func (n *Node) mayReplace(ctx context.Context, earlier ledger.Node) error {
 	otherDisk := earlier.Disk != "" && earlier.Disk != n.Disk.ID
 	switch {
-	case earlier.Addr == n.Addr() || n.Role == ledger.Mixer || n.Role == ledger.Edge || n.succeedsMember(earlier):
+	case earlier.Addr == n.Addr() || !n.keepsData() || n.succeedsMember(earlier):
 		return nil
 	case otherDisk && n.Disk.HoldsPacks:
 		return fmt.Errorf("%w: %s is the store at %s, which has another disk; choose another --name to add these packs to the cell, "+

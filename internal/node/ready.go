@@ -47,7 +47,11 @@ func (n *Node) NotReady() error {
 		return errors.New("this node was removed from its cell; stop it, or restart it to join again")
 	}
 	if namesake, displaced := n.displacedBy(); displaced {
-		return fmt.Errorf("the node at %s has taken this node's name; stop one of them", namesake.Addr)
+		advice := "stop one of them"
+		if n.keepsData() {
+			advice = "stop this one, or stop that one and restart this one"
+		}
+		return fmt.Errorf("the node at %s has taken this node's name; %s", namesake.Addr, advice)
 	}
 	if n.IsDraining() {
 		return errors.New("this node is draining")

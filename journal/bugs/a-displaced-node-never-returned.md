@@ -10,8 +10,10 @@
 
 At first that restart hung up on an edge's RTMP encoders, as an independent test of the fix found. An edge now waits for them, as in a drain, unless the cell has no other. The last edge still hangs up on them, since the cell lists no feed until it returns.
 
+At first every role did so. A reading of the code showed that a displaced relay, left running, would take the name while its successor was stopped for over 10 s. The successor would then be refused, with any unsaved speech on its disk. Now only mixers and edges, whose newest run always wins, return by themselves. `/readyz` asks for the others to be restarted.
+
 **Options.** A displaced node could exit. A supervisor would then restart it, and two mixers would take the name in turns. It could register again without a restart, but the roles keep their run in their state. Without the 10 s, a node that was replaced on purpose would take the name whenever its successor restarts. Counting any listener as a paused node would refuse a copy of a cell under another secret, whose ledger lists the original's addresses.
 
-**Cost.** One look at the mirror each second. A node that was replaced but left running takes the name if its successor stops for over 10 s. A hung relay must be killed before its name moves to another address.
+**Cost.** One look at the mirror each second. A mixer or an edge that was replaced but left running takes the name if its successor stops for over 10 s. A hung relay must be killed before its name moves to another address.
 
-**Tests.** `TestADisplacedNodeReturnsOnceItsNamesakeIsStopped` in e2e. In internal/node, `TestANodeReclaimsItsNameOnlyFromANamesakeThatStaysGone` and a row of `TestANodeThatWouldDisplaceAStoreIsRefused`.
+**Tests.** `TestADisplacedNodeReturnsOnceItsNamesakeIsStopped` in e2e. In internal/node, `TestANodeReclaimsItsNameOnlyFromANamesakeThatStaysGone`, `TestADisplacedNodeDoesNotShutOutASuccessorThatKeepsData` and a row of `TestANodeThatWouldDisplaceAStoreIsRefused`.
