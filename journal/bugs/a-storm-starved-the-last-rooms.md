@@ -72,7 +72,7 @@ So the priority decided it, and it is not shown that the second change is needed
 That late video, 86 breaches against 3 to 9, may be the priority's doing. [A like favour](../one-machine.md#what-we-tried) was once given up for it.
 
 **Still open.** When the host took up to a fifth of the cores, the third run collapsed, and live mixers were marked down five times. It was invalid, and **broke `kept` 15 times**. Its examples are from the last 5 s before the lab killed every node, when feeds were up to 44 s behind.
-That run went on for about 160 s after the load, and the lab reads back for at most 150 s, so it probably stopped before it was through. We have no record of it, and a loss is not ruled out.
+That run went on for about 160 s after the load, and the lab reads back for at most 150 s, so it probably stopped before it was through. We have no record of it, and a loss is not ruled out. [That fault of the lab](the-lab-gave-up-on-growing-feeds.md) has since been reproduced and mended.
 
 **Cost.** On shared cores, control, stores and edges now yield to mixers. A mixer's report of how long its saves take is 25 ms older. Mixers used about 4 cores before and after.
 

@@ -1,15 +1,18 @@
 # What the fixes since 0.6.0 cost
 
-`scenarios/main.yaml` on 32 quiet cores, with 7a828323 and 996f799b in turn, each with its own lab. All six runs were valid.
+`scenarios/main.yaml` on 32 cores that ran nothing else, with 7a828323 and 9a62c176 in turn, each with its own lab.
 
-| build | verdict | cores of control, relays, mixers, stores and edges | their memory, in MB | delay at p99 of audio and video, in ms |
-|---|---|---|---|---|
-| 7a828323 | **failed** `capacity` 67 times | 1.07, 3.43, 1.83, 0.58, 0.94 | 1370, 1783, 1081, 1533, 1054 | 327, 333 |
-| 996f799b | passed | 1.03, 3.27, 1.80, 0.56, 0.92 | 1475, 2505, 1420, 1608, 1076 | 321, 322 |
-| 7a828323 | passed | 1.01, 3.17, 1.77, 0.55, 0.89 | 1389, 1734, 1073, 1650, 1057 | 322, 323 |
-| 996f799b | passed | 1.04, 3.32, 1.81, 0.57, 0.93 | 1464, 2550, 1461, 1667, 1064 | 323, 323 |
-| 7a828323 | passed | 1.05, 3.26, 1.81, 0.57, 0.93 | 1369, 1763, 1063, 1585, 1059 | 325, 325 |
-| 996f799b | passed | 1.03, 3.32, 1.81, 0.56, 0.92 | 1475, 2550, 1470, 1593, 1059 | 324, 324 |
+| build | seed | verdict | cores of control, relays, mixers, stores and edges | their memory, in MB | delay at p99 of audio and video, in ms |
+|---|---|---|---|---|---|
+| 7a828323 | 22660 | **invalid**, as the host took 29% of a relay's cores; `capacity` broke 321 times | 1.12, 3.47, 1.82, 0.61, 1.02 | 1344, 1680, 1022, 1519, 1035 | 331, 335 |
+| 9a62c176 | 31323 | passed | 1.00, 3.13, 1.78, 0.55, 0.91 | 1477, 2483, 1430, 1683, 1073 | 321, 321 |
+| 7a828323 | 31764 | passed | 1.00, 3.15, 1.79, 0.56, 0.91 | 1376, 1730, 1063, 1574, 1070 | 320, 320 |
+| 9a62c176 | 19688 | passed | 0.96, 3.06, 1.75, 0.54, 0.88 | 1458, 2470, 1423, 1685, 1071 | 321, 321 |
+| 7a828323 | 5782 | passed | 0.95, 3.01, 1.75, 0.55, 0.87 | 1392, 1738, 1065, 1561, 1088 | 320, 321 |
+| 9a62c176 | 19244 | passed | 1.10, 3.35, 1.84, 0.61, 0.99 | 1472, 2475, 1405, 1646, 1079 | 323, 323 |
 
-CPU and delay are within the old build's range. Relays take 45% more memory, mixers 36% and control nodes 8%.
+The servers took 7.36, 7.18 and 7.88 cores, against 7.39 and 7.13 in the old build's valid runs. So the median is within its range, and the worst run 7% above it. Delay is within 3 ms.
+By the medians, relays take 43% more memory, mixers 34%, stores 8% and control nodes 7%: a fifth more in all.
 We did not trace that, but [the return to Go's default `GOGC`](../bugs/a-storm-starved-the-last-rooms.md) would explain the first two.
+
+An earlier comparison, at 996f799b, gave 45% for relays, 36% for mixers and 8% for control. That build passed three valid runs of three, and 7a828323 two: the other broke `capacity` 67 times.

@@ -19,7 +19,7 @@ The first six ran in turn on one machine. The last three ran on another, without
 | all three changes | 29603 | 3.4 | yes | **2.4** | `hold` 2: bystanders, one for 0.3 s. `speaker_delay` 86, at the relay's death |
 | all three changes | 20438 | 346 | no | 36.7 | **`kept` 15**, `capacity`, `hold`, `live`, `mix_complete`, `seat_order`; our list was cut short |
 
-`kept` held in the other five runs whose lab checks it.
+`kept` held in the other five runs whose lab checks it. That lab [could report a growing feed as lost](../bugs/the-lab-gave-up-on-growing-feeds.md).
 
 ## Its first 68 s
 
