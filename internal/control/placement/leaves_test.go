@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -98,6 +99,26 @@ func TestASilentSiteKeepsTheLeavesWhoseSpeakersStay(t *testing.T) {
 	w.Want(byLeaf, controltest.Counts{"": 3, "relay-2": 1, "relay-3": 1, "relay-4": 1})
 	w.Pass(20 * time.Second)
 	w.Want(byLeaf, controltest.Counts{"": 6})
+}
+
+// A kick or a mute waits for just the relays that the placement lists.
+func TestARegionThatIsCutOffIsStillAwaitedAfterAMinute(t *testing.T) {
+	bug := knownbug.Expect(t, "A kick or a mute is acknowledged while a region that has long been cut off still hears the speaker")
+	w := ohio(t, controltest.Config{})
+	id := openFromOhio(w, 1)[0]
+	awaited := func() bool {
+		r, _ := w.Mirror.Room(id)
+		return slices.ContainsFunc(r.Placement.Relays(), func(a room.Assignment) bool { return slices.Contains(inOhio, a.Node) })
+	}
+	for _, name := range inOhio {
+		w.Node(name).Dead = true // Control cannot tell that from a cut.
+	}
+	if w.Pass(55 * time.Second); !awaited() {
+		t.Fatal("the site is given up within a minute")
+	}
+	if w.Pass(time.Minute); !awaited() {
+		bug.Errorf("no change waits for the relays that the host may still be talking to")
+	}
 }
 
 func TestEachSiteKeepsAReserveOfItsOwn(t *testing.T) {
