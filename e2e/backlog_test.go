@@ -205,8 +205,26 @@ func TestTheLastSecondOutlivesTheOnlyMixerAndRelay(t *testing.T) {
 	outlivesTheRelay(t, 300*time.Millisecond)
 }
 
-// outlivesTheRelay kills a show's only mixer, and some time later its only relay.
+//e2e:cores 2
+func TestWhatIsSaidOutlivesTheRelayThoughTheRoomEndsAtOnce(t *testing.T) {
+	bug := knownbug.ExpectByChance(t, "A room that ends just after its relay's death can lose the half second before that")
+	if missing := missingAtARelaysDeath(t, 9*time.Second, 0); missing > time.Second {
+		t.Errorf("a seat is missing for the last %v before the relay's death", missing)
+	} else if missing > 500*time.Millisecond {
+		bug.Errorf("%v are missing", missing)
+	}
+}
+
+// A feed may lack the last second before its end, so the show goes on for two after the relay's death.
 func outlivesTheRelay(t *testing.T, later time.Duration) {
+	if missing := missingAtARelaysDeath(t, later, 2*time.Second); missing > 500*time.Millisecond {
+		t.Errorf("a seat is missing for the last %v before the relay's death", missing)
+	}
+}
+
+// missingAtARelaysDeath kills a show's only mixer, and some time later its only relay. It returns the most that the feed
+// lacks of a seat just before that.
+func missingAtARelaysDeath(t *testing.T, later, goesOn time.Duration) time.Duration {
 	c, id, mixer := showOnMixers(t, 1)
 	relay := c.node("relay-0")
 	killNodes(mixer)
@@ -215,6 +233,7 @@ func outlivesTheRelay(t *testing.T, later time.Duration) {
 	killNodes(relay)
 	startNodes(relay, mixer)
 	c.awaitProgress(id, 4)
+	time.Sleep(time.Until(died.Add(goesOn)))
 	c.end(id)
 	// Nobody hears the speakers from the relay's death until they have connected again, so only the time before it counts.
 	moved := map[int]time.Time{}
@@ -229,11 +248,8 @@ func outlivesTheRelay(t *testing.T, later time.Duration) {
 			moved[input.Seat] = at.UTC()
 		}
 	})
-	for seat := range 2 {
-		if missing := died.Sub(moved[seat]); missing > 500*time.Millisecond {
-			t.Errorf("seat %d is missing for the last %v before the relay's death", seat, missing)
-		}
-	}
+	t.Logf("the seats were last seen %v and %v before the death", died.Sub(moved[0]), died.Sub(moved[1]))
+	return max(died.Sub(moved[0]), died.Sub(moved[1]))
 }
 
 //e2e:cores 2
