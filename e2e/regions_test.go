@@ -2,8 +2,11 @@ package e2e
 
 import (
 	"fmt"
+	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -52,9 +55,8 @@ func awaitConversation(t *testing.T, speakers []*traveller) {
 	}
 }
 
-//e2e:cores 2
-func TestSpeakersAtAFarSiteJoinTheRoomAndComeHomeWhenItDies(t *testing.T) {
-	t.Parallel()
+// startWithAFarSite starts a cell that has one relay at the site ohio, and opens a room.
+func startWithAFarSite(t *testing.T) (*manualCell, *manualNode, room.ID) {
 	c := planCell(t)
 	for _, control := range c.ofRole(ledger.Control) {
 		control.flags = []string{"--admission=off"}
@@ -71,7 +73,13 @@ func TestSpeakersAtAFarSiteJoinTheRoomAndComeHomeWhenItDies(t *testing.T) {
 			return err == nil && len(r.Sites) == 2 && len(r.Sites[1].Probes) == 1
 		})
 	}
+	return c, far, id
+}
 
+//e2e:cores 2
+func TestSpeakersAtAFarSiteJoinTheRoomAndComeHomeWhenItDies(t *testing.T) {
+	t.Parallel()
+	c, far, id := startWithAFarSite(t)
 	speakers := []*traveller{c.speakFrom("home", id), c.speakFrom("ohio", id), c.speakFrom("ohio", id)}
 	expectAt := func(relays ...string) {
 		for i, s := range speakers {
@@ -83,4 +91,29 @@ func TestSpeakersAtAFarSiteJoinTheRoomAndComeHomeWhenItDies(t *testing.T) {
 	expectAt("relay-0", far.name, far.name)
 	killNodes(far)
 	expectAt("relay-0", "relay-0", "relay-0")
+}
+
+//e2e:cores 2
+func TestAKickAtASilentFarSiteIsAcknowledgedOnlyOnceThatIsBack(t *testing.T) {
+	t.Parallel()
+	c, far, id := startWithAFarSite(t)
+	near, guest := c.speakFrom("home", id), c.speakFrom("ohio", id)
+	eventually(t, "the guest to send to the far relay", func() bool { return guest.relay.Load() == far.name })
+	awaitConversation(t, []*traveller{near, guest})
+
+	signalNodes(syscall.SIGSTOP, far)
+	kick := func() int {
+		url, body := fmt.Sprintf("%s/v1/rooms/%s/changes", c.API[0], id), fmt.Sprintf(`{"op": "kick", "speaker": %d}`, guest.who)
+		req := must(http.NewRequestWithContext(t.Context(), http.MethodPost, url, strings.NewReader(body)))
+		req.Header = http.Header{"Authorization": {"Bearer " + c.AdminToken}, api.KeyHeader: {"the kick"}, "Content-Type": {"application/json"}}
+		res := must(http.DefaultClient.Do(req))
+		check(res.Body.Close())
+		return res.StatusCode
+	}
+	if status := kick(); status != http.StatusServiceUnavailable {
+		t.Errorf("a kick that the far relay cannot have heard of is answered %d", status)
+	}
+	must(c.operator.Change(t.Context(), id, room.Mute, near.who))
+	signalNodes(syscall.SIGCONT, far)
+	eventually(t, "the kick to be acknowledged", func() bool { return kick() == http.StatusOK })
 }

@@ -48,8 +48,7 @@ type receipt struct {
 // A notice brings one change to the nodes of its room, whichever those are by now.
 type notice struct {
 	*server
-	op       room.Op
-	subject  room.Speaker
+	event    room.Event
 	state    ledger.Room
 	progress map[recipient]*progress
 	receipts chan receipt
@@ -76,7 +75,7 @@ func (s *server) notify(ctx context.Context, r *Request) *api.Error {
 	if r.Open != nil || !concernsNodes(r.Event) || r.State.SeatsRev == 0 {
 		return nil
 	}
-	n := &notice{s, r.Event.Op, r.Event.Speaker, r.State, map[recipient]*progress{}, make(chan receipt)}
+	n := &notice{s, r.Event, r.State, map[recipient]*progress{}, make(chan receipt)}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	began, tick := time.Now(), time.NewTicker(noticeInterval)
@@ -96,9 +95,7 @@ func (s *server) notify(ctx context.Context, r *Request) *api.Error {
 			}
 		case <-ctx.Done():
 			if node, _ := n.awaited(); node != "" || n.beforeCutoff(began) {
-				node = cmp.Or(node, "a former relay")
-				return refuse(api.Unavailable, "the change to room %s is made, but %s has not heard of it; ask again with the same %s",
-					r.Room, node, api.KeyHeader)
+				return n.unheardBy(cmp.Or(node, "a former relay"))
 			}
 			return nil
 		}
@@ -106,24 +103,66 @@ func (s *server) notify(ctx context.Context, r *Request) *api.Error {
 	return nil
 }
 
+// unheardBy returns the answer to a change that has waited for a node in vain.
+func (n *notice) unheardBy(node string) *api.Error {
+	advice := "ask again with the same " + api.KeyHeader
+	if slices.ContainsFunc(n.lostRelays(), func(a room.Assignment) bool { return a.Node == node }) {
+		advice += ", after `kiteline node remove " + node + "` if that relay is dead"
+	}
+	return refuse(api.Unavailable, "the change to room %s is made, but %s has not heard of it; %s", n.state.ID, node, advice)
+}
+
 // assignments returns those whose holders must have the change. A revocation fences the mixer's commits, so that is only sent it.
 func (n *notice) assignments() []room.Assignment {
 	p := &n.state.Placement
 	switch {
-	case slices.Contains(revocationOps, n.op):
-		return p.Relays()
-	case n.op == room.Join: // It forbids nothing, so it waits for no other region.
+	case slices.Contains(revocationOps, n.event.Op):
+		return append(p.Relays(), n.lostRelays()...)
+	case n.event.Op == room.Join: // It forbids nothing, so it waits for no other region.
 		return []room.Assignment{p.Relay, p.Standby, p.Mixer}
 	}
-	return append(p.Relays(), p.Mixer)
+	return n.recipients()
+}
+
+// recipients returns the assignments of all nodes that are sent the change.
+func (n *notice) recipients() []room.Assignment {
+	p := &n.state.Placement
+	return append(append(p.Relays(), p.Mixer), n.lostRelays()...)
+}
+
+// lostRelays returns the relays of the lost leaves that may be forwarding what the change forbids.
+func (n *notice) lostRelays() (relays []room.Assignment) {
+	for _, leaf := range n.state.Placement.Lost {
+		if slices.ContainsFunc(leaf.Speakers, func(who room.Speaker) bool { return n.restricts(who) && leaf.MayForward(who, &n.state.Seats) }) {
+			relays = append(relays, leaf.Relay, leaf.Standby)
+		}
+	}
+	return relays
+}
+
+// restricts reports whether the change may take from a speaker some right to send or to listen.
+func (n *notice) restricts(who room.Speaker) bool {
+	e, seats := &n.event, &n.state.Seats
+	switch e.Op {
+	case room.BanUser, room.Demote:
+		forgotten := seats.Version-e.Version >= room.Remembered-room.MaxPerUser && !seats.Knows(who)
+		return who == e.Speaker || seats.IsUser(who, e.User.ID) || forgotten
+	case room.HandOver:
+		return who == e.By
+	case room.MicOff, room.VideoOff:
+		return who == e.Speaker
+	default:
+		return who == e.Speaker && slices.Contains(revocationOps, e.Op)
+	}
 }
 
 // bypasses reports whether the change is in force without a relay, because that is in a leaf
 // and gets the change's one speaker only from other relays.
 func (n *notice) bypasses(assignment room.Assignment) bool {
-	p := &n.state.Placement
-	site, aboutOne := p.SiteOfRelay(assignment.Node), n.subject != room.Nobody && n.op != room.HandOver && n.op != room.BanUser
-	return site != "" && aboutOne && !slices.Contains(p.Leaves[p.LeafAt(site)].Speakers, n.subject)
+	p, e := &n.state.Placement, &n.event
+	site, aboutOne := p.SiteOfRelay(assignment.Node), e.Speaker != room.Nobody && e.Op != room.HandOver && e.Op != room.BanUser
+	stranger := site != "" && aboutOne && !slices.Contains(p.Leaves[p.LeafAt(site)].Speakers, e.Speaker)
+	return stranger && !slices.Contains(n.lostRelays(), assignment)
 }
 
 func (n *notice) progressOf(assignment room.Assignment) *progress {
@@ -144,7 +183,7 @@ func (n *notice) send(ctx context.Context) {
 		n.state.Placement, n.state.PlacementRev = now.Placement, now.PlacementRev
 	}
 	state, p := n.state, &n.state.Placement
-	for _, assignment := range append(p.Relays(), p.Mixer) {
+	for _, assignment := range n.recipients() {
 		to := n.progressOf(assignment)
 		if to.sending || !n.unconfirmed(assignment) {
 			continue
@@ -179,7 +218,7 @@ func (n *notice) awaited() (name string, dispensable bool) {
 		case node == nil:
 		case !n.unconfirmed(assignment) || node.Report.Rev >= n.state.SeatsRev:
 			primaryHasIt = primaryHasIt || assignment == p.Relay
-		case node.Missing() && (n.op == room.End || n.progressOf(assignment).refused || n.bypasses(assignment)):
+		case node.Missing() && (n.event.Op == room.End || n.progressOf(assignment).refused || n.bypasses(assignment)):
 		default:
 			cutOff := node.Missing() || node.State == ledger.Degraded || node.Report.LedgerLost > standbyPatience
 			return assignment.Node, assignment == p.Standby && primaryHasIt && cutOff && !node.Report.SoleRelayOf.Has(n.state.ID)
@@ -191,7 +230,7 @@ func (n *notice) awaited() (name string, dispensable bool) {
 // beforeCutoff reports whether a relay that has not confirmed the change may still take packets which a revocation's [room.Cutoff] covers.
 // Earlier revocations count too, since a kick of someone who has just been muted has none of its own.
 func (n *notice) beforeCutoff(began time.Time) bool {
-	if !slices.Contains(revocationOps, n.op) {
+	if !slices.Contains(revocationOps, n.event.Op) {
 		return false
 	}
 	p, now := &n.state.Placement, n.monotonic.Now()

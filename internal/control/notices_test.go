@@ -106,7 +106,7 @@ func TestARevocationThatARelayHasMissedIsAcknowledgedOnlyAfterItsCutoff(t *testi
 	}
 	p.Relay.Run++ // No heartbeat says how far the clock of this run has got.
 	p.Sources = []room.Source{{ID: cutoff.Sources[0], Node: p.Relay.Node, Run: p.Relay.Run}}
-	confirmed := notice{server: s, op: room.Kick, state: r.State, progress: map[recipient]*progress{}}
+	confirmed := notice{server: s, event: r.Event, state: r.State, progress: map[recipient]*progress{}}
 	confirmed.progressOf(p.Relay).arrived, confirmed.progressOf(p.Standby).arrived = true, true
 	if confirmed.beforeCutoff(time.Now()) {
 		t.Error("a kick waits although its relays have confirmed it")

@@ -101,7 +101,7 @@ func (s *server) recordAnswer(ctx context.Context, id room.ID, o api.Offer) *api
 		changed := recordCodec(r, who, o.SDP)
 		s.cell.Open()
 		defer s.cell.Close()
-		return placement.NoteMove(s.cell, r, who) || changed
+		return placement.NoteMove(s.cell, r, who, o.Site) || changed
 	})
 }
 

@@ -2,8 +2,10 @@ package control
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"testing"
 
 	"kiteline.dev/kiteline/internal/api"
@@ -90,7 +92,7 @@ func TestARefusedOfferLeavesItsSpeakerAtTheirSite(t *testing.T) {
 	_, err := guest.SendOffer(t.Context(), id, api.Offer{SDP: "v=0", Relay: "none"})
 	f.catchUp()
 	r, _ := f.servers[0].mirror.Room(id)
-	kick := &notice{op: room.Kick, subject: 2, state: r}
+	kick := &notice{event: room.Event{Op: room.Kick, Speaker: 2}, state: r}
 	if far := r.Placement.At("ohio").Relay; far.Vacant() || kick.bypasses(far) {
 		t.Errorf("after an offer that got %q, a kick need not reach the relay that has the guest", api.CodeOf(err))
 	}
@@ -101,4 +103,46 @@ func TestTheSitesAreAListWhenTheLastFarRelayHasGone(t *testing.T) {
 	if text := news.append(nil, 1, &room.Placement{}); bytes.Contains(text, []byte("null")) {
 		t.Errorf("signaling sends %s", text)
 	}
+}
+
+func TestOnlyWhatALostLeafCouldDisobeyWaitsForIt(t *testing.T) {
+	t.Parallel()
+	const stayed, moved, near = room.Speaker(2), room.Speaker(3), room.Speaker(4)
+	seats, details := room.Open(room.User{}, "")
+	change := func(c room.Change) room.Decision {
+		c.By, c.Operator = cmp.Or(c.By, room.Host), c.By == room.Nobody
+		return must(seats.Decide(c, details))
+	}
+	for i, user := range []string{"stayed", "moved", "near"} {
+		for _, c := range []room.Change{{Op: room.Invite, User: room.User{ID: user}}, {Op: room.Join, Speaker: stayed + room.Speaker(i)}} {
+			d := change(c)
+			seats, details = d.Seats, d.Details
+		}
+	}
+	far := room.Assignment{Node: "relay-far"}
+	lost := []room.Leaf{{Site: "ohio", Relay: far, Speakers: []room.Speaker{stayed, moved}, Elsewhere: []room.Speaker{moved}}}
+	expect := func(waits bool, changes ...room.Change) {
+		t.Helper()
+		for _, c := range changes {
+			d := change(c)
+			n := notice{event: d.Event, state: ledger.Room{Seats: d.Seats, Placement: room.Placement{Lost: lost}}}
+			if got := slices.Contains(n.assignments(), far) && !n.bypasses(far); got != waits {
+				t.Errorf("the %s of speaker %d, user %q waits: %v", c.Op, c.Speaker, c.User.ID, got)
+			}
+		}
+	}
+	for _, op := range []room.Op{room.Kick, room.Mute, room.Backstage, room.MuteVideo} {
+		expect(true, room.Change{Op: op, Speaker: stayed}, room.Change{Op: op, Speaker: moved})
+		expect(false, room.Change{Op: op, Speaker: near})
+	}
+	ban := func(user string) room.Change { return room.Change{Op: room.BanUser, User: room.User{ID: user}} }
+	expect(true, ban("stayed"), room.Change{Op: room.VideoOff, Speaker: stayed, By: stayed})
+	expect(false, ban("near"), ban("a viewer"), room.Change{Op: room.Spotlight, Speaker: stayed}, room.Change{Op: room.End})
+	expect(false, room.Change{Op: room.HandOver, Speaker: near})
+
+	seats = change(room.Change{Op: room.Leave, Speaker: stayed, By: stayed}).Seats
+	expect(true, room.Change{Op: room.Kick, Speaker: stayed}, ban("stayed"))
+	expect(false, room.Change{Op: room.Mute, Speaker: moved})
+	seats = change(room.Change{Op: room.HandOver, Speaker: stayed}).Seats
+	expect(true, room.Change{Op: room.HandOver, Speaker: near, By: stayed})
 }

@@ -119,7 +119,7 @@ func (d *Dispatcher) set(now clock.Time, e Event) {
 func (d *Dispatcher) place(now clock.Time, id room.ID) {
 	p, _ := Decode[room.Placement](d.entries[PlaceKey(id)]) // A mirror, too, takes what it cannot read for absent.
 	holders := []string{p.Relay.Node, p.Standby.Node, p.Mixer.Node}
-	for _, leaf := range p.Leaves {
+	for _, leaf := range slices.Concat(p.Leaves, p.Lost) {
 		holders = append(holders, leaf.Relay.Node, leaf.Standby.Node)
 	}
 	for node, until := range d.followers[id] {

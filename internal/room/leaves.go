@@ -24,6 +24,19 @@ type Leaf struct {
 	Speakers []Speaker `json:"speakers,omitempty"`
 	// Moved are those of them whom a relay elsewhere has answered while the site was down. The leaf is not kept for their sake.
 	Moved []Speaker `json:"moved,omitempty"`
+	// Elsewhere are those of them whose latest answer was from outside the leaf, whether or not the site was down.
+	Elsewhere []Speaker `json:"elsewhere,omitempty"`
+}
+
+// Staying returns the speakers who are not known to have connected outside the leaf since they last did at it.
+func (l *Leaf) Staying() []Speaker {
+	return withoutAny(l.Speakers, func(who Speaker) bool { return slices.Contains(l.Moved, who) || slices.Contains(l.Elsewhere, who) })
+}
+
+// MayForward reports whether a leaf that is cut off may be forwarding to or from a speaker. One who has connected
+// elsewhere may have left another client there, which counts for as long as somebody who has stayed has a seat.
+func (l *Leaf) MayForward(who Speaker, seats *Seats) bool {
+	return slices.Contains(l.Speakers, who) && slices.ContainsFunc(l.Staying(), func(s Speaker) bool { return s == who || seats.Find(s) >= 0 })
 }
 
 // Serves reports whether a speaker has connected at the leaf's site, and is not known to have moved.
@@ -68,7 +81,8 @@ func (p *Placement) SetAt(site string, at *Placement) {
 		p.Leaves = slices.Delete(p.Leaves, i, i+1)
 		return
 	}
-	p.Leaves[i] = Leaf{site, at.Relay, at.Standby, at.Since, at.Turn, at.ConnectBy, at.Successor, p.Leaves[i].Speakers, p.Leaves[i].Moved}
+	l := &p.Leaves[i]
+	l.Relay, l.Standby, l.Since, l.Turn, l.ConnectBy, l.Successor = at.Relay, at.Standby, at.Since, at.Turn, at.ConnectBy, at.Successor
 }
 
 // Relays returns the primary and the standby, and then those of each leaf. Any may be vacant.

@@ -52,6 +52,8 @@ type Placement struct {
 	Mixer   Assignment  `json:"mixer,omitzero"`
 	// Leaves are its parts in other regions. Copies of a placement share the list.
 	Leaves []Leaf `json:"leaves,omitempty"`
+	// Lost are former leaves whose relays have not heard of that, and so may still be forwarding the room.
+	Lost []Leaf `json:"lost,omitempty"`
 	// SoleCodecs has the speakers who can decode only one video codec.
 	// It is kept only in a cell with far relays, where no relay sees every offer.
 	SoleCodecs map[Speaker]string `json:"sole_codecs,omitempty"`

@@ -106,6 +106,12 @@ type Binding struct {
 // HasUser reports whether who is one of the application's users, and is known to the room or named in its history.
 func (s *Seats) HasUser(who Speaker) bool { return s.binding(who) >= 0 }
 
+// IsUser reports whether who is the user with that id, and is known to the room or named in its history.
+func (s *Seats) IsUser(who Speaker, id string) bool {
+	i := s.binding(who)
+	return i >= 0 && s.Identities.Bindings[i].Key == KeyOf(id)
+}
+
 // HasJoined reports whether who is a user who has had a seat.
 func (s *Seats) HasJoined(who Speaker) bool {
 	i := s.binding(who)

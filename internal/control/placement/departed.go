@@ -28,7 +28,7 @@ func (p *Planner) departures(now clock.Time) (actions []Action) {
 			if !seen {
 				since = now
 			}
-			if downSince[n.Run] = since; now.Sub(since) >= ForgetAfter && n.Rooms+n.Standbys == 0 {
+			if downSince[n.Run] = since; now.Sub(since) >= ForgetAfter && n.Rooms+n.Standbys == 0 && !isInLostLeaf(p.cell, n) {
 				actions = append(actions, Action{Forgotten, n.Name, "it is disposable, and has not come back", ledger.RemoveNode(n.Node)})
 			}
 		}

@@ -92,7 +92,7 @@ func TestASilentSiteKeepsTheLeavesWhoseSpeakersStay(t *testing.T) {
 	for _, id := range ids[:3] {
 		r, _ := w.Mirror.Room(id)
 		next := cell.NewRoom(r)
-		placement.NoteMove(w.Cell, next, room.Host)
+		placement.NoteMove(w.Cell, next, room.Host, "")
 		w.Do(ledger.Place(id, r.PlacementRev, next.Placement))
 	}
 	w.Pass(30 * time.Second)
@@ -101,23 +101,88 @@ func TestASilentSiteKeepsTheLeavesWhoseSpeakersStay(t *testing.T) {
 	w.Want(byLeaf, controltest.Counts{"": 6})
 }
 
-// A kick or a mute waits for just the relays that the placement lists.
-func TestARegionThatIsCutOffIsStillAwaitedAfterAMinute(t *testing.T) {
-	bug := knownbug.Expect(t, "A kick or a mute is acknowledged while a region that has long been cut off still hears the speaker")
+// awaitsOhio reports whether a kick or a mute of the host waits for a relay there.
+func awaitsOhio(w *controltest.World, id room.ID) bool {
+	r, _ := w.Mirror.Room(id)
+	return slices.ContainsFunc(slices.Concat(r.Placement.Leaves, r.Placement.Lost), func(leaf room.Leaf) bool {
+		return slices.Contains(inOhio, leaf.Relay.Node) && leaf.MayForward(room.Host, &r.Seats)
+	})
+}
+
+func silenceOhio(w *controltest.World, silent bool) {
+	for _, name := range inOhio {
+		w.Node(name).Dead = silent // Control cannot tell that from a cut.
+	}
+}
+
+func answerAtHome(w *controltest.World, id room.ID) {
+	r, _ := w.Mirror.Room(id)
+	next := cell.NewRoom(r)
+	placement.NoteMove(w.Cell, next, room.Host, "")
+	w.Do(ledger.Place(id, r.PlacementRev, next.Placement))
+}
+
+func TestARegionThatIsCutOffIsAwaitedUntilItCannotBeForwarding(t *testing.T) {
+	for name, proof := range map[string]func(*controltest.World, room.ID){
+		"the speaker comes home": answerAtHome,
+		"its relays restart":     func(w *controltest.World, _ room.ID) { w.LocateFar("ohio", inOhio...) },
+		"its relays catch up": func(w *controltest.World, _ room.ID) {
+			for range 3 {
+				silenceOhio(w, false)
+				for _, name := range inOhio {
+					w.Node(name).Report.Rev = w.Mirror.Rev()
+				}
+				w.Pass(time.Second)
+			}
+		},
+		"its relays are removed": func(w *controltest.World, _ room.ID) {
+			for _, name := range inOhio {
+				if n, listed := w.Mirror.Node(name); listed {
+					w.Do(ledger.RemoveNode(n))
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := ohio(t, controltest.Config{})
+			for _, name := range inOhio {
+				w.Node(name).Disposable = true
+			}
+			w.LocateFar("ohio", inOhio...)
+			w.Pass(time.Second)
+			id := openFromOhio(w, 1)[0]
+			silenceOhio(w, true)
+			for passed := time.Second; passed < placement.ForgetAfter+time.Minute; passed += time.Second {
+				if w.Pass(time.Second); !awaitsOhio(w, id) {
+					t.Fatalf("after %v no change waits for the relays that the host may still be talking to", passed)
+				}
+			}
+			proof(w, id)
+			if w.Pass(time.Second); awaitsOhio(w, id) {
+				t.Error("the site is still awaited")
+			}
+		})
+	}
+}
+
+func TestARegionThatIsCutOffIsAwaitedThoughItsLastSpeakerHasLostTheSeat(t *testing.T) {
 	w := ohio(t, controltest.Config{})
 	id := openFromOhio(w, 1)[0]
-	awaited := func() bool {
-		r, _ := w.Mirror.Room(id)
-		return slices.ContainsFunc(r.Placement.Relays(), func(a room.Assignment) bool { return slices.Contains(inOhio, a.Node) })
+	silenceOhio(w, true)
+	w.Ask(w.Changing(id, room.Leave, room.Host))
+	if w.Pass(5 * time.Second); !awaitsOhio(w, id) {
+		t.Error("the leave does not wait for the relays that have not heard of it")
 	}
-	for _, name := range inOhio {
-		w.Node(name).Dead = true // Control cannot tell that from a cut.
-	}
-	if w.Pass(55 * time.Second); !awaited() {
-		t.Fatal("the site is given up within a minute")
-	}
-	if w.Pass(time.Minute); !awaited() {
-		bug.Errorf("no change waits for the relays that the host may still be talking to")
+}
+
+func TestASpeakerWhoLeftARegionBeforeItDiedIsNotAwaitedThere(t *testing.T) {
+	w := ohio(t, controltest.Config{})
+	id := openFromOhio(w, 1)[0]
+	answerAtHome(w, id)
+	silenceOhio(w, true)
+	if w.Pass(65 * time.Second); awaitsOhio(w, id) {
+		t.Error("the host's mutes wait for the dead site")
 	}
 }
 

@@ -79,7 +79,7 @@ func (s *sweep) reconcile(r *cell.Room) bool {
 		p.Relay, p.Standby = room.Assignment{}, room.Assignment{}
 		return true
 	case r.Ended || primary == nil:
-	case s.returnToEncoder(r):
+	case s.returnToEncoder(r), s.forgetLostLeaves(r):
 		return true
 	case standby == nil:
 		return s.settled(r, 0) && s.fillStandby(r) || mixerMoved
