@@ -54,6 +54,8 @@ func (s cast) forbids(c change) (codes string) {
 	switch {
 	case s.ended && (c.By == operator || s.known.has(c.By) || isRead(c.Op)):
 		return "ended"
+	case s.ended:
+		return "not_invited"
 	case c.By == operator || c.By == s.host:
 	case s.bannedUsers.has(c.By/2) && isRead(c.Op):
 		return "banned"

@@ -82,10 +82,12 @@ func received(room *roomRecord, s stretch) (sound, pictures []moment) {
 }
 
 // diedWithRelay reports whether a relay may have taken the only copy of what was captured at a moment: it was killed before it could write
-// that, which takes 20 ms on an idle machine and an old build 2 s, or it lost its folder before that could be handed in.
-// A pause, a cut, a drain or SIGTERM excuses nothing.
+// that, which takes 20 ms on an idle machine and an old build 2 s, or lost power in the 200 ms more that a sync may wait,
+// or it lost its folder before that could be handed in. A pause, a cut, a drain or SIGTERM excuses nothing.
 func (r *record) diedWithRelay(at moment) bool {
-	exposed := map[string]time.Duration{"kill": 150 * time.Millisecond, "wipe": 15 * time.Second, "rewind": 15 * time.Second}
+	exposed := map[string]time.Duration{
+		"kill": 150 * time.Millisecond, "power": 350 * time.Millisecond, "wipe": 15 * time.Second, "rewind": 15 * time.Second,
+	}
 	if at < r.Upgraded {
 		exposed["kill"] = 2 * time.Second
 	}

@@ -121,23 +121,25 @@ func bare(s *trial) error {
 }
 
 // tail kills every node at once, again and again, and leaves the relays their folders.
-// Each time only their write-ahead logs have the last second.
-func tail(s *trial) error {
-	s.open(4, "standard", (*room).direct)
-	s.talk(2)
-	for _, r := range s.rooms {
-		r.log.Whole = false
-	}
-	for until := now() + *duration; now() < until && s.ctx.Err() == nil; s.wait(8 + 6*s.rng.Float64()) {
-		undo := s.hit("kill", true, s.nodes...)
-		s.wait(pickFrom(s, 0.0, 1, 3, 10))
-		if undo(); s.rng.IntN(2) == 0 { // They die again while they take those up.
-			s.wait(s.rng.Float64())
-			s.hit("kill", true, s.role("relay")...)()
+// Each time only their write-ahead logs have the last second. The blow is "kill", or "power" for a loss of power.
+func tail(blow string) func(*trial) error {
+	return func(s *trial) error {
+		s.open(4, "standard", (*room).direct)
+		s.talk(2)
+		for _, r := range s.rooms {
+			r.log.Whole = false
 		}
-		s.well()
+		for until := now() + *duration; now() < until && s.ctx.Err() == nil; s.wait(8 + 6*s.rng.Float64()) {
+			undo := s.hit(blow, true, s.nodes...)
+			s.wait(pickFrom(s, 0.0, 1, 3, 10))
+			if undo(); s.rng.IntN(2) == 0 { // They die again while they take those up.
+				s.wait(s.rng.Float64())
+				s.hit(blow, true, s.role("relay")...)()
+			}
+			s.well()
+		}
+		return nil
 	}
-	return nil
 }
 
 // rotting rots one store again and again, while recordings are deleted and the others are killed and paused.

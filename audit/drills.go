@@ -100,7 +100,8 @@ var drills = map[string]drill{
 	// Disks.
 	"cold":       {run: cold},
 	"bare":       {run: bare},
-	"tail":       {run: tail},
+	"tail":       {run: tail("kill")},
+	"tail-power": {run: tail("power"), setup: setup{mounts: "ext4"}},
 	"disks":      {run: disks},
 	"rot":        {run: rotting},
 	"full":       {run: full, setup: setup{mounts: "tmpfs"}},

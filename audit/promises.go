@@ -143,7 +143,7 @@ var promises = []promise{
 	{"A thumbnail obeys exits", "all_absent renditions", "the thumbnail while the room is live"},
 	{"Clips, and the word that a recording is complete", "clips completed", "a clip's index"}, // P115
 	{"All renditions are one feed", "renditions all_absent", "other ladders; their live playlists"},
-	{"A relay's last seconds outlast its process", "preserved@tail", "a loss of power"},
+	{"A relay's last seconds outlast its process", "preserved@tail preserved@tail-power", ""},
 	{"An edge that asks an owner is as fresh as one", "fresh forward undenied unserved", "the load on the ledger; sites"},
 	{"HTTP/2 gives the same answers", "", "all of it"},
 	{"A recovery keeps late media, and fences late PUTs", "preserved@recover-un* track_absent@recover-un*", "the late PUTs"}, // P120

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -53,6 +54,7 @@ func (r *room) readTracks() (tracks []savedTrack, err error) {
 	}
 	list, err := r.askTracks("")
 	for _, listed := range decode[trackList](list).Tracks {
+		r.track = cmp.Or(r.track, listed.Name)
 		file, err := r.askTracks("/" + listed.Name)
 		if err != nil {
 			return nil, err
@@ -128,12 +130,12 @@ func isSilence(frame []byte) bool {
 	return len(celt) > 0 && 2*bytes.Count(celt, []byte{0xff, 0xfe}) == len(celt)
 }
 
-// tryTracks asks for the list and for the host's file with each kind of token.
+// tryTracks asks for the list and for a file with each kind of token.
 func (r *room) tryTracks(deleted bool, more map[string]string) {
 	more["the host"], more["the operator"], more["the audience"], more["nobody"] =
 		r.request(r.lastHost(), "", "", "").token, r.admin, r.audience, ""
 	for bearer, token := range more {
-		for _, path := range []string{"/rooms/" + r.log.ID + "/tracks", "/rooms/" + r.log.ID + "/tracks/" + hostsTrack} {
+		for _, path := range []string{"/rooms/" + r.log.ID + "/tracks", "/rooms/" + r.log.ID + "/tracks/" + cmp.Or(r.track, hostsTrack)} {
 			resp := r.settle(request{method: "GET", path: path, token: token}, rand.IntN(6))
 			note(&r.rec.TrackAsks, trackAsk{bearer, path, deleted, resp.status})
 		}

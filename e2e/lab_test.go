@@ -151,8 +151,19 @@ func TestSmallBackstageScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "b
 
 func TestSmallRegionsScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "regions") }
 
-func playSmall(t *testing.T, name string) {
-	dir, path := t.TempDir(), filepath.Join(t.TempDir(), "report.json")
+// The other tests have a tmpfs each, on which a sync takes no time. These runs take turns on the disk of the checkout.
+func TestSmallScenariosKeepEveryPromiseOnARealDisk(t *testing.T) {
+	dir := must(filepath.Abs(must(os.MkdirTemp(filepath.Dir(kitelab), "disk"))))
+	t.Cleanup(func() { check(os.RemoveAll(dir)) })
+	for _, name := range []string{"disks", "failover", "zombies"} {
+		t.Run(name, func(t *testing.T) { playSmallIn(t, dir, name) })
+	}
+}
+
+func playSmall(t *testing.T, name string) { playSmallIn(t, t.TempDir(), name) }
+
+func playSmallIn(t *testing.T, dir, name string) {
+	path := filepath.Join(t.TempDir(), "report.json")
 	args := []string{"run", "../scenarios/extra/small-" + name + ".yaml", "--dir", dir, "--report", path}
 	code, output := runLab(t, args...)
 	if onlyLate(code, output) { // docs/scenarios.md has an invalid run repeated.

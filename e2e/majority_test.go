@@ -57,6 +57,29 @@ func TestTwoControlNodesServeWhileTheThirdIsDead(t *testing.T) {
 	s.kickNext()
 }
 
+// The leader dies last, so it may have begun to take a vote away. One of the three comes back with an empty disk.
+//
+//e2e:cores 3
+func TestThreeControlNodesThatDieAMomentApartLoseNothing(t *testing.T) {
+	s := startManualCell(t).openAuditedShow(5)
+	for i, gap := range []time.Duration{2 * time.Millisecond, 20 * time.Millisecond, 200 * time.Millisecond, 900 * time.Millisecond} {
+		s.kickNext()
+		leader := s.leader()
+		dying := append(slices.DeleteFunc(s.ofRole(ledger.Control), func(n *manualNode) bool { return n == leader }), leader)
+		for _, n := range dying {
+			signalAndWait(syscall.SIGKILL, []*manualNode{n})
+			time.Sleep(gap)
+		}
+		wipeNodes(dying[i%len(dying)])
+		startNodes(dying...)
+		if !s.takesChange(20 * time.Second) {
+			t.Fatalf("after deaths %v apart, all are up again, and no seat changes", gap)
+		}
+		s.audit("deaths " + gap.String() + " apart")
+		awaitReady(dying...)
+	}
+}
+
 // A control node restarts, and the leader dies before the first has its vote back.
 //
 //e2e:cores 3

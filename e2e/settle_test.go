@@ -35,12 +35,13 @@ func (c *manualCell) unknownTo(url string) error {
 }
 
 // createRoom opens a room for a test that is not about admission. A cell rightly refuses rooms
-// for a moment after its start, and whenever a busy machine has made its relays or mixers late.
+// for a moment after its start, and whenever a busy machine has made its relays or mixers late. That may last 15 s.
 func (c *cell) createRoom(terms api.NewRoom) api.CreatedRoom {
 	c.t.Helper()
+	began := time.Now()
 	return await(c.t, "a room to be admitted", func() (api.CreatedRoom, error) {
 		r, err := c.operator.CreateRoom(c.t.Context(), terms)
-		if err != nil && api.CodeOf(err) != api.AtCapacity {
+		if err != nil && (api.CodeOf(err) != api.AtCapacity || time.Since(began) > 15*time.Second) {
 			c.t.Fatalf("open a room: %v", err)
 		}
 		return r, err

@@ -32,6 +32,9 @@ import (
 // timeout bounds one test.
 const timeout = 8 * time.Minute
 
+// mostLate is how many tests may skip their time limits because the machine was late.
+const mostLate = 5
+
 type result struct {
 	test
 	cpus      []string
@@ -116,10 +119,27 @@ func runAll(tests []test) (done []result, _ error) {
 		}
 	}
 	fmt.Printf("%d passed, %d failed, %d skipped\n", tally["PASS"], tally["FAIL"], tally["SKIP"])
-	if tally["FAIL"] > 0 {
-		return done, fmt.Errorf("%d of %d tests failed", tally["FAIL"], len(tests))
+	return done, judge(done)
+}
+
+// judge returns an error if a test failed, or if too many could not judge time.
+// The servers share their cores with the lab, so they may be what has made it late.
+func judge(results []result) error {
+	failed, late := 0, 0
+	for _, r := range results {
+		if r.err != nil {
+			failed++
+		} else if strings.Contains(r.output, "too busy to judge") {
+			late++
+		}
 	}
-	return done, nil
+	if failed > 0 {
+		return fmt.Errorf("%d of %d tests failed", failed, len(results))
+	}
+	if late > mostLate {
+		return fmt.Errorf("%d tests found the machine too busy to judge any delay, and at most %d may", late, mostLate)
+	}
+	return nil
 }
 
 func allowedCPUs() (cpus []string, _ error) {

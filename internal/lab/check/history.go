@@ -58,7 +58,7 @@ func (h *history) settle(told record.Signal) {
 		sameText := (c.User.ID == "" || c.User == event.User) && c.Metadata == event.Metadata
 		sameSpeaker := c.Speaker == event.Speaker || c.Op == room.Invite || c.Op == room.End
 		aboutSame := sameText && event.Reason != room.Banned && sameSpeaker
-		sameChange := c.Op == event.Op && (c.By == event.By || c.Operator) && aboutSame
+		sameChange := c.Op == event.Op && (c.By == event.By || c.Operator && event.Operator) && aboutSame
 		if c.Outcome == record.Unknown && sameChange && c.Asked <= told.At {
 			h.requests[i].Outcome, h.requests[i].Event, h.requests[i].Answered = record.Done, event, told.At
 			return
