@@ -80,7 +80,9 @@ func (s *subscription) exportClosed(to *subscriber) {
 // exportLog sends the other relay some of what the store had when it asked, and reports whether that has all been sent.
 func (s *subscription) exportLog(to *subscriber) bool {
 	lead := s.room.core.lead
-	span := packetlog.Span{Since: s.room.log.Safe().Add(lead), Until: s.began.Add(lead), ArrivedSince: s.since.Add(lead)}
+	span := packetlog.Span{
+		Since: s.room.log.Safe().Add(lead), Until: s.began.Add(lead), ArrivedSince: s.since.Add(lead), Peer: s.room.spec.peerSource,
+	}
 	return s.stored.Step(span, func(run trunk.Run) {
 		run.Stored = true
 		to.say(trunk.Message{Kind: trunk.Packets, ID: s.id, Run: run})

@@ -21,6 +21,8 @@ type block struct {
 	serial uint64
 	// born is when the first of its unsaved packets came into this process's histories, or 0 if they never did.
 	born clock.Time
+	// fetchedFrom is the source that the room's other relay was when this process fetched the block from it, or 0.
+	fetchedFrom uint64
 
 	data      []byte // nil unless it is in memory; never written to
 	audioOnly bool   // data has lost its video
@@ -44,8 +46,9 @@ type summary struct {
 // A draft is a block that is being made.
 type draft struct {
 	summary
-	born clock.Time
-	data []byte
+	born        clock.Time
+	fetchedFrom uint64
+	data        []byte
 }
 
 // drafts keeps the memory in which blocks are made, so that each is allocated once, at its size.

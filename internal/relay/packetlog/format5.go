@@ -46,7 +46,7 @@ func (s *Store) convertFile(id room.ID, path string) error {
 		if feed.Checksum(frames[:size]) == le.Uint32(frames[size:]) {
 			// The times of arrival were not kept. The latest time of its capture places a packet as well among the revocations.
 			for p := range m.Run.Packets() {
-				log.Restore(trunk.Run{Speaker: m.Run.Speaker, Stream: m.Run.Stream, Arrived: p.Latest(), Records: p.Append(nil)})
+				log.Restore(0, trunk.Run{Speaker: m.Run.Speaker, Stream: m.Run.Stream, Arrived: p.Latest(), Records: p.Append(nil)})
 			}
 		}
 		frames = frames[size+checksumSize:]

@@ -105,10 +105,11 @@ func (l *Log) Copy(now clock.Time, run trunk.Run) {
 	h.Checkpoint(now, run.Arrived)
 }
 
-// Restore keeps a run that the other relay has read from its store. Its capture times are on the room clock.
-func (l *Log) Restore(run trunk.Run) {
-	if n := len(l.fetched); n == 0 || l.fetched[n-1].Source != run.Source || l.fetched[n-1].full() {
-		l.fetched = append(l.fetched, draft{})
+// Restore keeps a run that the other relay, which is the source peer, has read from its store. Its capture times are on the room clock.
+func (l *Log) Restore(peer uint64, run trunk.Run) {
+	takes := func(d *draft) bool { return d.Source == run.Source && d.fetchedFrom == peer && !d.full() }
+	if n := len(l.fetched); n == 0 || !takes(&l.fetched[n-1]) {
+		l.fetched = append(l.fetched, draft{fetchedFrom: peer})
 	}
 	l.fetched[len(l.fetched)-1].add(run, 0)
 }

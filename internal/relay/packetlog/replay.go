@@ -46,6 +46,9 @@ type Span struct {
 	HeldSince clock.Time
 	// What had reached its source before ArrivedSince is left out.
 	ArrivedSince clock.Time
+	// Peer, unless 0, is the source that the reader is. What was fetched from it is left out: two relays that fetch each other's
+	// logs would otherwise pass the same packets to and fro without end.
+	Peer uint64
 }
 
 // Replay returns one that has read nothing yet, of the sources for which covers is true. The store may be nil.
@@ -76,7 +79,8 @@ func (r *Replay) refresh(span Span) {
 
 func (r *Replay) needs(span Span, b *block) bool {
 	since := min(span.Since, cmp.Or(r.unsaved[b.Source], never))
-	return !b.released && b.Arrived >= span.ArrivedSince && (b.Last.Add(Reach) >= since || b.room.owes(b))
+	readerHas := b.Arrived < span.ArrivedSince || span.Peer != 0 && b.fetchedFrom == span.Peer
+	return !b.released && !readerHas && (b.Last.Add(Reach) >= since || b.room.owes(b))
 }
 
 // FirstSince returns the capture time of the first packet from a time on, or of somewhat before that, and whether there is any.
