@@ -11,6 +11,7 @@ import (
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/mixer/spool"
 	"kiteline.dev/kiteline/internal/room"
@@ -207,24 +208,28 @@ func TestTheLastSecondOutlivesTheOnlyMixerAndRelay(t *testing.T) {
 
 //e2e:cores 2
 func TestWhatIsSaidOutlivesTheRelayThoughTheRoomEndsAtOnce(t *testing.T) {
-	bug := knownbug.ExpectByChance(t, "A room that ends just after its relay's death can lose the half second before that")
-	if missing := missingAtARelaysDeath(t, 9*time.Second, 0); missing > time.Second {
-		t.Errorf("a seat is missing for the last %v before the relay's death", missing)
-	} else if missing > 500*time.Millisecond {
-		bug.Errorf("%v are missing", missing)
+	c, id, died := showThroughARelaysDeath(t, 9*time.Second, 0)
+	if missing := c.missingBefore(id, died); missing > time.Second {
+		t.Errorf("the feed lacks a seat for the last %v before the relay's death", missing)
+	}
+	for _, who := range []room.Speaker{room.Host, room.Host + 1} {
+		kept := slices.DeleteFunc(c.keptTimes(id, who, media.Video), died.Before)
+		if missing := died.Sub(slices.MaxFunc(kept, time.Time.Compare)); missing > 500*time.Millisecond {
+			t.Errorf("speaker %d is in neither the feed nor their track for the last %v before the relay's death", who, missing)
+		}
 	}
 }
 
 // A feed may lack the last second before its end, so the show goes on for two after the relay's death.
 func outlivesTheRelay(t *testing.T, later time.Duration) {
-	if missing := missingAtARelaysDeath(t, later, 2*time.Second); missing > 500*time.Millisecond {
+	c, id, died := showThroughARelaysDeath(t, later, 2*time.Second)
+	if missing := c.missingBefore(id, died); missing > 500*time.Millisecond {
 		t.Errorf("a seat is missing for the last %v before the relay's death", missing)
 	}
 }
 
-// missingAtARelaysDeath kills a show's only mixer, and some time later its only relay. It returns the most that the feed
-// lacks of a seat just before that.
-func missingAtARelaysDeath(t *testing.T, later, goesOn time.Duration) time.Duration {
+// showThroughARelaysDeath kills a show's only mixer, and some time later its only relay. It restarts both, and ends the show.
+func showThroughARelaysDeath(t *testing.T, later, goesOn time.Duration) (*manualCell, room.ID, time.Time) {
 	c, id, mixer := showOnMixers(t, 1)
 	relay := c.node("relay-0")
 	killNodes(mixer)
@@ -235,7 +240,13 @@ func missingAtARelaysDeath(t *testing.T, later, goesOn time.Duration) time.Durat
 	c.awaitProgress(id, 4)
 	time.Sleep(time.Until(died.Add(goesOn)))
 	c.end(id)
-	// Nobody hears the speakers from the relay's death until they have connected again, so only the time before it counts.
+	return c, id, died
+}
+
+// missingBefore returns the most that the feed lacks of a seat just before its relay died.
+// Nobody hears the speakers from then until they have connected again, so the time after it does not count.
+func (c *manualCell) missingBefore(id room.ID, died time.Time) time.Duration {
+	t := c.t
 	moved := map[int]time.Time{}
 	c.eachFrame(id, string(download(t, c.file(id, "replay.m3u8"))), func(at clock.Time, inputs []synthetic.Input) {
 		for _, input := range inputs {

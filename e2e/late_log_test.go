@@ -161,3 +161,25 @@ func TestWhatIsMixedFromARestartedRelaysLogIsNotInTheTracksToo(t *testing.T) {
 		t.Errorf("the track has %d of the 200 packets of 4 s", len(saved))
 	}
 }
+
+// The speaker takes 300 ms to notice the stop.
+//
+//e2e:cores 2
+func TestWhatIsSentToARelayAsItStopsIsKept(t *testing.T) {
+	t.Parallel()
+	c := startOpenManualCell(t, ledger.Relay)
+	r, guest := c.openWholeShow()
+	relay, stopped := c.node(must(c.operator.Room(t.Context(), r.ID)).Relay), time.Now()
+	stopNodes(relay)
+	relay.start()
+	awaitReady(relay)
+	c.awaitSaved(r.ID, guest.Speaker, time.Now())
+	c.end(r.ID)
+	c.awaitNoBacklog()
+	sounds := c.savedFrameTags(r.ID, guest.Speaker)[media.Audio]
+	for i, s := range sounds[1:] {
+		if after := time.Unix(0, s.Captured).Sub(stopped); after > 0 && s.Index != sounds[i].Index+1 {
+			t.Errorf("%v after the stop, the sound goes from packet %d to %d", after, sounds[i].Index, s.Index)
+		}
+	}
+}

@@ -9,7 +9,7 @@ These are the faults that the documents admitted at 7a828323, by the owner's num
 | K3 | Going on air drops about a round trip of sound. | known issue | `TestTheFirstSoundAfterAnUnmuteIsSaved`. [The larger loss after a stall](bugs/a-swollen-rtt-condemned-speech.md) is fixed. |
 | K4 | Frames saved nowhere under overload at 20,000 rooms | open | `kept` held in [eleven overloaded runs](bugs/the-lab-did-not-read-late-feeds.md) of up to 2,200 rooms, and in [15 of 16 later ones](runs/storms.md). The other was invalid, and is not traced. |
 | K5 | Speech never announced after 70 s without the ledger | not examined | The lab now reads such a feed to its end. |
-| K6 | A room's last 1.4 s may be saved nowhere. | known issue | `Keeper.End` gives them up on purpose, and docs/tracks.md still says so. By reading only. It is listed, with no test. |
+| K6 | A room's last 1.4 s may be saved nowhere. | fixed | [The commit that ends a feed saves them](bugs/a-rooms-last-second-was-in-no-track.md). |
 | K7 | Speech that reaches a relay after an exit is not saved, nor what a relay without its post forwards. | known issue | Fixed in part, [for mutes and backstage](bugs/speech-that-a-mute-overtook-was-lost.md) and [for a lost post](bugs/a-relay-left-a-stalled-speaker.md), and [for kicks and leaves](bugs/speech-that-a-kick-overtook-was-lost.md). `EndOfABacklogThatIsCutShort` shows the rest. |
 | K8 | A relay's watermark passes what it has dropped itself. | not examined | Three causes are fixed: [read errors](bugs/a-passing-read-error-lost-speech.md), [failed syncs](bugs/a-failed-sync-was-only-logged.md) and [bursts](bugs/a-burst-overran-a-history.md). A log that is out of both memory and disk was not tried. |
 | K9 | Video that a relay sheds is saved nowhere. | known issue | [One fix was tried, and taken back](bugs/shed-video-is-in-no-track.md). |
@@ -151,4 +151,4 @@ These are the faults that the documents admitted at 7a828323, by the owner's num
 | A rehearsal has no tombstone, or its end is not posted | [Fixed](bugs/a-rehearsals-end-had-no-record.md). |
 | No alert fires with every control node down | [Fixed](bugs/an-outage-paged-nobody.md). |
 | A rotation replaces the secret's link | [Fixed](bugs/a-rotation-replaced-the-secrets-link.md). |
-| A track lacks 140 to 300 ms at the stop of a relay that was not drained | Not traced. |
+| A track lacks 140 to 300 ms at the stop of a relay that was not drained | [Fixed](bugs/a-relays-stop-lost-speech.md). |

@@ -18,7 +18,7 @@ A frame that has queued for longer than that is not, and if its connection has m
 
 A relay used to confirm seats once its mirror had them. It now does so once its loop can read no more packets under the old ones.
 
-An end dropped whatever was stamped within 1.3 s of its position. It now drops only what is *sure* to be from its last 1.4 s, and the relays hand in the rest. To hand in everything would end each room with an upload.
+An end dropped whatever was stamped within 1.3 s of its position. It now drops only what is *sure* to be from its last 1.4 s, and the relays hand in the rest. To hand in everything would end each room with an upload. [The mixer has since come to save it all](bugs/a-rooms-last-second-was-in-no-track.md).
 
 ## What went wrong on the way
 

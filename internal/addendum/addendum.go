@@ -43,6 +43,8 @@ type Log struct {
 	Sent clock.Time
 	// Vouched is who was on air until the relay last read the room's seats. It counts if a recovery has cut the room's own log short.
 	Vouched room.AirLog // The name is on the wire: gob sends it.
+	// OffsetsApply says that no offset has passed any of the runs without saving it. One may have, if a replay could not read the run.
+	OffsetsApply bool
 }
 
 // AllowForClock widens the slack of the runs by how far their relay's clock is ahead of the store's, which reads now.

@@ -16,6 +16,7 @@ func Handler(save func(context.Context, []Log) error) http.HandlerFunc {
 		for _, log := range sent {
 			if i := slices.IndexFunc(logs, func(l Log) bool { return l.Room == log.Room }); i >= 0 {
 				logs[i].Runs = append(logs[i].Runs, log.Runs...)
+				logs[i].OffsetsApply = logs[i].OffsetsApply && log.OffsetsApply
 			} else if logs = append(logs, log); len(logs) > MaxRooms {
 				err = fmt.Errorf("an upload has at most %d rooms", MaxRooms)
 				break

@@ -46,7 +46,18 @@ func placeRevocations(seats *room.Seats, after uint64, p *room.Placement, at roo
 	for _, assignment := range p.Relays() {
 		sources = append(sources, p.SourceOf(assignment.Node, assignment.Run))
 	}
+	sources[1] = cmp.Or(sources[1], justDismissed(p, at.Relayed)) // A failover leaves the standby's place vacant.
 	cutoff := room.Cutoff{At: now.Add(room.NoticeTime), Sources: [2]uint64(sources), Estimated: estimated}
 	copy(cutoff.Leaves[:], sources[2:])
 	seats.SetCutoff(after, cutoff)
+}
+
+// justDismissed returns the source of a former primary that may have taken packets too close to a position for that to cover them, or 0.
+func justDismissed(p *room.Placement, relayed clock.Time) uint64 {
+	for _, s := range p.Sources {
+		if formerPrimary := s.Led && s.Site == "" && s.To != 0; formerPrimary && relayed.Sub(s.To).Abs() < room.NoticeTime {
+			return s.ID
+		}
+	}
+	return 0
 }

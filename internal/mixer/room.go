@@ -242,7 +242,16 @@ func (r *Room) Due(now clock.Time) (clock.Time, bool) {
 		// There is nothing more to wait for.
 		return min(now, cmp.Or(r.replayedFrom, now).Add(3*feed.SegmentDuration)).Add(-feed.SegmentDuration), true
 	}
-	return r.start(t.next + 1).Add(Deadline), true
+	due := r.start(t.next + 1).Add(Deadline)
+	if latest := r.seats.Revocations.Latest; len(latest) > 0 && r.closes(now) { // The tracks go on to the last cutoff.
+		due = max(due, min(latest[len(latest)-1].Cutoff.At, due.Add(room.NoticeTime)))
+	}
+	return due, true
+}
+
+// closes reports whether the feed ends before its next part.
+func (r *Room) closes(now clock.Time) bool {
+	return r.seats.Ended && r.turn.next.Index() == 0 && r.turn.next > 0 && !r.owesFeed(now)
 }
 
 // awaitsSeats reports whether the next part must wait, because packets show a join or an unmute that the room's seats lack.
@@ -274,11 +283,14 @@ type Draft struct {
 // Encode returns the part, encoded onto buf. It touches nothing of the room's, which
 // may be told things meanwhile, but must not be cut again until Encode has returned.
 func (d Draft) Encode(buf []byte) publish.Part {
-	if !d.Last {
-		d.Data = d.encoder.Encode(buf, d.composition)
-		d.setOffsets()
-		d.bundle()
+	if d.Last {
+		d.Data, d.Offsets = buf, d.leftovers.Offsets
+		d.addChunks()
+		return d.Part
 	}
+	d.Data = d.encoder.Encode(buf, d.composition)
+	d.setOffsets()
+	d.bundle()
 	return d.Part
 }
 
@@ -291,9 +303,9 @@ func (r *Room) Cut(now clock.Time) Draft {
 	}
 	opens := t.next.Index() == 0
 	p.Messaged = t.messaged
-	if r.seats.Ended && opens && t.next > 0 && !r.owesFeed(now) {
+	if r.closes(now) {
 		t.number, p.Last, p.EndedAt = 0, true, r.seats.EndedAt
-		p.Offsets = r.tracks.End(now, r.passed())
+		r.addLastTracks(now, &p)
 		return p
 	}
 	if !opens && r.postdated(now) { // Only a segment can jump, and the aligner would drop all that it holds as stale.

@@ -82,6 +82,13 @@ func (r *Room) addTracks(now clock.Time, d *Draft) {
 	}
 }
 
+// addLastTracks completes the draft that ends the feed, with all that was on air and is in no part.
+func (r *Room) addLastTracks(now clock.Time, d *Draft) {
+	d.leftovers = r.tracks.Cut(leftover.Cut{
+		Part: d.Number, Now: now, Passed: min(now, r.passed()), Unshown: r.aligner.Unshown(), Unheard: r.aligner.Unheard(), Last: true,
+	})
+}
+
 // setOffsets says how far the part has saved its sources' packets. That is known only once it has been encoded.
 func (d *Draft) setOffsets() {
 	unshown := slices.ContainsFunc(d.composition.Frames, func(tiles []media.Tile) bool {
@@ -99,11 +106,15 @@ func (d *Draft) bundle() {
 		d.Table = slices.Grow(feed.Bundle(nil), len(d.leftovers.Chunks)+2)
 		d.Table.Add(feed.Rendition, 0, "", d.Data)
 	}
-	for _, c := range d.leftovers.Chunks {
-		d.Data = c.AddTo(&d.Table, d.Data)
-	}
+	d.addChunks()
 	if d.summary != nil {
 		d.Table.Add(feed.TrackSummary, 0, "", d.summary)
 		d.Data = append(d.Data, d.summary...)
+	}
+}
+
+func (d *Draft) addChunks() {
+	for _, c := range d.leftovers.Chunks {
+		d.Data = c.AddTo(&d.Table, d.Data)
 	}
 }

@@ -181,6 +181,7 @@ func (s *taping) run(d time.Duration) {
 func (s *taping) commit() {
 	for _, p := range s.pending {
 		if s.head.Offsets, s.head.Ended = p.Offsets, p.Last; p.Last {
+			s.readTracks(p)
 			break
 		}
 		if p.Anchor != 0 {
@@ -191,15 +192,19 @@ func (s *taping) commit() {
 		if p.Table != nil {
 			s.bundled = append(s.bundled, p.Number)
 		}
-		for _, row := range p.Table {
-			if row.Kind == feed.SpeakerMedia {
-				s.readChunk(p.Data[:row.Ref.Size])
-			}
-			p.Data = p.Data[row.Ref.Size:]
-		}
+		s.readTracks(p)
 	}
 	s.pending = nil
 	s.room.Hear(s.now, publish.Outcome{Kind: publish.Committed, Head: s.head})
+}
+
+func (s *taping) readTracks(p publish.Part) {
+	for _, row := range p.Table {
+		if row.Kind == feed.SpeakerMedia {
+			s.readChunk(p.Data[:row.Ref.Size])
+		}
+		p.Data = p.Data[row.Ref.Size:]
+	}
 }
 
 func (s *taping) readMix(data []byte) {
@@ -357,6 +362,28 @@ func TestAnOrdinaryEndLeavesTheRelayNothingToHandIn(t *testing.T) {
 		s.change(room.End)
 		if s.run(3 * time.Second); !s.head.Ended || s.head.Offsets.Of(1) < ended {
 			t.Errorf("the feed has ended: %v, with its offset %v before the end", s.head.Ended, ended.Sub(s.head.Offsets.Of(1)))
+		}
+	}
+}
+
+func TestAFeedEndsWithAllThatCameBeforeTheCutoffMixedOrSaved(t *testing.T) {
+	t.Parallel()
+	for wait := range 20 {
+		s := newTaping(t, wait%3 == 0)
+		s.run(3*time.Second + time.Duration(wait)*60*time.Millisecond)
+		s.cutoff = room.Cutoff{At: s.now.Add(room.NoticeTime), Sources: [2]uint64{1}}
+		if s.change(room.End); wait%2 == 0 {
+			for !slices.ContainsFunc(s.pending, func(p publish.Part) bool { return p.Last }) {
+				s.step()
+			}
+			[]func(){s.refuse, s.takeOver}[wait/2%2]()
+		}
+		s.run(3 * time.Second)
+		for _, p := range s.log {
+			kept := s.isSaved(p) || !s.whole && s.mixed[frameName{p.Video, p.Capture}]
+			if kept != (p.arrived <= s.cutoff.At) {
+				t.Fatalf("%v that came %v after the cutoff is kept: %v", p.Codec(), p.arrived.Sub(s.cutoff.At), kept)
+			}
 		}
 	}
 }

@@ -122,7 +122,7 @@ func ask[T any](ctx context.Context, l *loop, f func(now clock.Time, c *core) T)
 
 func (l *loop) run(ctx context.Context) {
 	now := l.clock.Now
-	defer func() { l.core.flushLogs(now()) }()
+	defer l.stop()
 	var busy load
 	for began, reported, sampled, trimmed := now(), now(), now(), now(); ctx.Err() == nil; {
 		var waited time.Duration

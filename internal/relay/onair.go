@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -89,7 +90,7 @@ func (r *relay) enforceSeats(ctx context.Context, id room.ID) (err error) {
 	if l := r.update(id); l != nil && l.reading.Load() { // Otherwise it opens its mailbox before it reads again.
 		_, err = ask(ctx, l, func(clock.Time, *core) bool { return true })
 	}
-	return err
+	return cmp.Or(err, r.ctx.Err()) // A loop that stops still reads its socket, and no longer its mailbox.
 }
 
 // unmutedBy returns a seat's onAirSince, given when the ledger says that it went on air, and whether its speaker is new to us.

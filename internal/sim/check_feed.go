@@ -61,6 +61,13 @@ func (s *show) witnessHead(h feed.Head) {
 			c.breach(Saved, "room %s: part %d has changed, or follows a gap", s.id, n)
 		}
 	}
+	for _, ref := range h.Addenda {
+		if _, err := c.read(ref); err != nil {
+			c.breach(Saved, "room %s: its last tracks are not durable: %v", s.id, err)
+		} else {
+			s.witnessTracks(ref)
+		}
+	}
 }
 
 // readMix returns what viewers get of a part.

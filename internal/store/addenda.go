@@ -78,7 +78,7 @@ func (in *intake) add(ctx context.Context, logs []addendum.Log) error {
 		return err
 	}
 	for i, d := range drafts {
-		if undecided := d.judge(logs[i].Runs); len(undecided) > 0 {
+		if undecided := d.judge(logs[i].Unsaved(d.Head.Offsets)); len(undecided) > 0 {
 			in.log.Warn("late media stays out of the tracks until a relay shows that it was on air", "room", d.Room)
 			d.hold(undecided)
 		}

@@ -187,6 +187,21 @@ func TestWhatARoomsOwnRelayTookBeforeTheCutoffIsSaved(t *testing.T) {
 	}
 }
 
+func TestWhatTheHeadsOffsetsHavePassedIsNotSavedAgain(t *testing.T) {
+	t.Parallel()
+	s := newShow(t)
+	joined := s.change(room.Join, guest, 1)
+	head := feed.Head{Profile: feed.Thin, Offsets: feed.Offsets{{Source: 2, Before: second(5)}}}
+	_, err := s.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(showID), head.Encode())}})
+	s.must(err)
+	s.recover(30)
+	log := addendum.Log{Room: showID, Sent: second(40), OffsetsApply: true}
+	log.Runs = []addendum.Run{sent('x', joined, 3), sent('a', joined, 4), sent('b', joined, 6)}
+	log.Runs[0].Source, log.Runs[1].Source, log.Runs[2].Source = 2, 1, 2
+	s.must(addendum.Upload(t.Context(), s.server.Client(), s.server.Listener.Addr().String(), []addendum.Log{log}))
+	s.wantSaved("ab")
+}
+
 // recover leaves the room as a recovery does: ended, with no seats or annex, and with the air log that its mixer had saved by a time.
 func (s *show) recover(at float64) { s.recoverWith(s.savedUntil(at)) }
 

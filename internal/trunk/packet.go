@@ -275,3 +275,15 @@ func (r Run) Packets() iter.Seq[Packet] {
 }
 
 var le = binary.LittleEndian
+
+// Filter returns the run with only some of its packets.
+func (r Run) Filter(keep func(*Packet) bool) Run {
+	var records []byte
+	for p := range r.Packets() {
+		if keep(&p) {
+			records = p.Append(records)
+		}
+	}
+	r.Records = records
+	return r
+}

@@ -10,3 +10,14 @@ In a variant of the test that forces the case, copies came in both runs that had
 We weighed having a download prefer the mixer's copy. The listed size and length would still change.
 
 **Test.** `TestAfterAStopOnlyRoomsWithUnsavedMediaAreHandedInToARecoveredCell`.
+
+## After a kill
+
+We had been wrong about the head. It keeps its offsets through a recovery, but is then in the catalog, which no relay reads. So the same befell any relay that came back after its room had moved there.
+
+**Fix.** The store, which reads the head wherever it is, leaves out what its offsets have passed, but for the context of later video. It does not if a replay had to skip one of the blocks, or if the relay's clock has been set back.
+To write the offsets to the relay's disk would not do, since commits go on after the kill.
+
+**Cost.** The copies are still uploaded. An upload has one more field, which an older store ignores.
+
+**Test.** `TestAfterAKillNothingThatIsSavedIsSavedAgainInARecoveredCell` and `TestWhatTheHeadsOffsetsHavePassedIsNotSavedAgain`.

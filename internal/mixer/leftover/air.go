@@ -41,9 +41,6 @@ func (in *interval) beganAfter(f *flow, i int) bool {
 	return f.implied(i, &f.packets[len(f.packets)-1]).Latest() < min(in.OnAirAt, p.Earliest())
 }
 
-// ended returns when its revocation was decided.
-func (in *interval) ended() clock.Time { return max(in.Relayed, in.Cutoff.At.Add(-room.NoticeTime)) }
-
 func (a *air) update(now clock.Time, seats *room.Seats) {
 	if missed := seats.ForgottenPauses; missed.Version > a.version {
 		a.missed, a.missed.To = missed, min(now, missed.To)

@@ -12,7 +12,6 @@ package leftover
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -33,8 +32,6 @@ const (
 	recentParts, spareBytes = 6, 2 << 20
 	// memory is how long a flow, a pause of a camera, or a stream that no seat explains, is remembered after its time.
 	memory = time.Minute
-	// lastInstant is how much of a room's end may be lost. The promise allows 1.5 s, of which the rest is for encoding.
-	lastInstant = 1400 * time.Millisecond
 )
 
 // A Flow is the packets that share a numbering: a stream's audio, or one layer of its video.
@@ -196,6 +193,9 @@ type Cut struct {
 	Unshown []room.Speaker
 	// Unheard says that it could not encode any audio.
 	Unheard bool
+	// Last says that the feed ends here, with no mix. Every packet is then settled, as far as MaxPartBytes allows.
+	// Any others hold their offsets back, and the relays hand them in.
+	Last bool
 }
 
 // A Result is what goes into a part beside the mix.
@@ -279,27 +279,6 @@ func (k *Keeper) advanceOffsets() {
 	}
 	slices.SortFunc(next, func(a, b feed.Offset) int { return cmp.Compare(a.Source, b.Source) })
 	k.offsets = next.Latest(room.MaxSources)
-}
-
-// End returns the offsets of a feed that ends without another part. What is sure to be from the last instant is not saved,
-// or every room would end with an upload. All else that was on air and is still open holds its offset back, and the relay hands it in.
-func (k *Keeper) End(now, passed clock.Time) feed.Offsets {
-	k.sort(now)
-	for _, f := range k.flows {
-		for i := range f.packets {
-			p := &f.packets[i]
-			sent := p.SentBy(p.Latest())
-			interval := k.air.intervalOf(f, p, p.Slack, sent, new(k.air.interval(f.sender.id, f.Stream)))
-			ageKnown := !p.Unbounded && !f.sender.encoder // An encoder may keep a frame for seconds, and no stamp shows that.
-			last := ageKnown && sent >= passed && interval.ended().Sub(p.Earliest()) <= lastInstant
-			if len(p.Payload) == 0 || last || !interval.has(p, sent) {
-				p.settledIn = inherited
-			}
-		}
-	}
-	k.advanceOffsets()
-	k.forgotten = math.MaxInt64
-	return k.offsets
 }
 
 // Commit takes the word that the parts before a number are committed.

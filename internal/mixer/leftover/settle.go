@@ -64,8 +64,11 @@ func (s *settlement) settle(f *flow) {
 // due reports whether it is time to settle a packet that the mix has not used, and that was captured by some time.
 //
 // The ledger may accept a part for its time alone, though its mixer had not heard of a later revocation. So a part
-// saves nothing that is newer than itself.
+// saves nothing that is newer than itself. After the room's end there is no later revocation.
 func (s *settlement) due(latest clock.Time, interval *interval) bool {
+	if s.Last {
+		return true
+	}
 	if interval.unknown {
 		return s.Passed.Sub(latest).Abs() > memory
 	}

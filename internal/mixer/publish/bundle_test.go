@@ -57,3 +57,24 @@ func TestTheLargestPartsMakeNoPackThatTheStoresRefuse(t *testing.T) {
 		}
 	}
 }
+
+func TestTheTracksThatEndAFeedAreCommittedAsItsAddendum(t *testing.T) {
+	w, m := started(t)
+	part := m.next["red"]
+	for i, mix := range []string{"a", "b"} {
+		part.Number, part.Anchor, part.Data = feed.Part(i), clock.Time(1-i), []byte(mix)
+		m.Add(part)
+	}
+	last := Part{Room: "red", Turn: part.Turn, Number: 2, Last: true, Data: []byte("goodbye"), Offsets: feed.Offsets{{Source: 1, Before: 9}}}
+	last.Table.Add(feed.SpeakerMedia, 1, "", last.Data)
+	m.Add(last)
+	m.settle()
+	h := w.wantFeed("red", "^ab")
+	if !h.Ended || h.Next != 2 || len(h.Addenda) != 1 || h.Offsets.Of(1) != 9 {
+		t.Fatalf("the head is %+v", h)
+	}
+	read := func(ref feed.Ref) ([]byte, error) { return w.packs[ref.Pack][ref.Offset:][:ref.Size], nil }
+	if tracks, err := feed.Tracks(h.Addenda[0], read); err != nil || len(tracks) != 1 || !tracks[0].Ref.Proves([]byte("goodbye")) {
+		t.Errorf("the addendum has %+v: %v", tracks, err)
+	}
+}

@@ -245,9 +245,12 @@ func (f *feedState) pack(b *pack.Builder) share {
 	fits := func() bool { return len(s.refs) == 0 || b.Size()+len(f.parts[f.packed].Data) < 2*packFull }
 	for ; len(s.refs) < f.shareLimit() && f.packable() && fits(); f.packed++ {
 		part := &f.parts[f.packed]
-		if label := (pack.Label{Room: f.bid.Room, Kind: pack.Part, Part: part.Number}); part.Table == nil {
+		switch label := (pack.Label{Room: f.bid.Room, Kind: pack.Part, Part: part.Number}); {
+		case part.Table == nil:
 			s.refs = append(s.refs, b.Add(label, part.Data))
-		} else {
+		case part.isAddendum():
+			s.refs = append(s.refs, b.AddBundle(pack.Label{Room: f.bid.Room, Part: pack.Late}, part.Table, part.Data))
+		default:
 			s.refs = append(s.refs, b.AddBundle(label, part.Table, part.Data))
 		}
 	}
@@ -291,7 +294,10 @@ func (s share) extend(h feed.Head, parts []Part) feed.Head {
 	}
 	for i, ref := range s.refs {
 		part := parts[i]
-		if h.Ended, h.EndedAt = part.Last, part.EndedAt; ref.Size > 0 {
+		if h.Ended, h.EndedAt = part.Last, part.EndedAt; part.isAddendum() {
+			h.AddAddenda(ref)
+			h.Offsets = part.Offsets
+		} else if ref.Size > 0 {
 			h.Bytes = h.Size() + uint64(ref.Size)
 			for _, t := range part.Table {
 				h.Bytes += uint64(t.Ref.Size)
@@ -351,7 +357,9 @@ func (f *feedState) reachedBy(h ledger.Head) bool {
 func (p *Publisher) committed(s share, n int) {
 	f := s.feed
 	for _, part := range f.parts[:n] {
-		f.samples.add(&part)
+		if !part.Last {
+			f.samples.add(&part)
+		}
 		if !part.lent {
 			recycle(part.Data)
 		}

@@ -39,8 +39,7 @@ type Part struct {
 	SeatsVersion uint64
 	// Position is when the part was due, and its place among those that its mixer has composed.
 	Position room.Position
-	// Data passes to the publisher, and is best taken from [Buffer]. With no
-	// Data and Last set, the feed ends before Number.
+	// Data passes to the publisher, and is best taken from [Buffer].
 	Data []byte
 	// Table, unless nil, lists the tracks that lie end to end in Data, the mix first.
 	Table feed.Bundle
@@ -51,13 +50,15 @@ type Part struct {
 	Cursors, Settled []byte
 	Offsets          feed.Offsets
 	Messaged         uint64
-	// Last ends the feed, of a room that ended at EndedAt.
+	// Last ends the feed before Number, of a room that ended at EndedAt. There is then no mix, and any tracks become an addendum.
 	Last    bool
 	EndedAt clock.Time
 
 	lent  bool  // an abandoned pack or the spool may still be reading Data
 	place place // of Data, once that has been spilled
 }
+
+func (part *Part) isAddendum() bool { return part.Last && part.Table != nil }
 
 // Mix returns the bytes that viewers get of the part.
 func (part *Part) Mix() []byte {

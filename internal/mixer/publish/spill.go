@@ -49,7 +49,7 @@ type spooling struct {
 // UseSpool has the publisher spill long backlogs to s.
 func (p *Publisher) UseSpool(s Spool) { p.spooling.spool = s }
 
-func (part *Part) spilled() bool { return len(part.Data) == 0 && !part.Last }
+func (part *Part) spilled() bool { return len(part.Data) == 0 && (!part.Last || part.isAddendum()) }
 
 // checksum returns that of the part's Ref.
 func (part *Part) checksum() uint32 {

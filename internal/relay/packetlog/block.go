@@ -112,22 +112,10 @@ func (b *block) savedUpTo(offsets feed.Offsets) clock.Time {
 	return offsets.Of(b.Source)
 }
 
-// filter returns a run with only some of its packets.
-func filter(run trunk.Run, keep func(*trunk.Packet) bool) trunk.Run {
-	var records []byte
-	for p := range run.Packets() {
-		if keep(&p) {
-			records = p.Append(records)
-		}
-	}
-	run.Records = records
-	return run
-}
-
 // withoutVideo returns the data of a block with only its audio.
 func withoutVideo(data []byte) (audio []byte) {
 	for run := range runsOf(data) {
-		if run = filter(run, func(p *trunk.Packet) bool { return !p.Video }); run.Records != nil {
+		if run = run.Filter(func(p *trunk.Packet) bool { return !p.Video }); run.Records != nil {
 			audio = appendRun(audio, run)
 		}
 	}

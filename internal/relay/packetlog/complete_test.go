@@ -86,7 +86,7 @@ func TestWhatAReplayCouldNotReadIsHandedInThoughTheOffsetPassesIt(t *testing.T) 
 		t.Fatal(err)
 	}
 	s.End("red", feed.Offsets{{Source: 1, Before: never}})
-	if u := s.Late(1); u == nil || len(u.Logs) != 1 || len(u.Logs[0].Runs) != 2 {
+	if u := s.Late(1); u == nil || len(u.Logs) != 1 || len(u.Logs[0].Runs) != 2 || u.Logs[0].OffsetsApply {
 		t.Errorf("once the file can be read, the upload is %+v", u)
 	}
 }

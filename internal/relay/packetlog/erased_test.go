@@ -3,8 +3,6 @@ package packetlog
 import (
 	"os"
 	"testing"
-
-	"kiteline.dev/kiteline/internal/knownbug"
 )
 
 func TestARestartTellsAnErasedBlockFromOneThatTheDiskHasZeroed(t *testing.T) {
@@ -51,20 +49,21 @@ func TestAfterAStopOnlyRoomsWithUnsavedMediaAreHandedInToARecoveredCell(t *testi
 	}
 }
 
-func TestAfterAKillNothingThatIsSavedIsHandedInToARecoveredCell(t *testing.T) {
-	bug := knownbug.Expect(t, "A finished track can grow by copies after a recovery")
+func TestAfterAKillNothingThatIsSavedIsSavedAgainInARecoveredCell(t *testing.T) {
 	s := open(t.TempDir())
-	add(s, "saved", 1, 2)
+	add(s, "red", 1, 2, 4)
 	s.Work()
-	s.Commit("saved", second(5), savedTo(3))
+	s.Commit("red", second(5), savedTo(3))
 	s.Work()
 
 	s = open(s.dir)
-	s.End("saved", nil)
-	switch logs := s.Late(1).Logs; {
-	case s.Counts().Dropped > 0 || len(logs) > 0 && len(logs[0].Runs) > 2:
-		t.Errorf("%d bytes count as lost, and the upload is %+v", s.Counts().Dropped, logs)
-	case len(logs) > 0:
-		bug.Errorf("%d saved blocks are handed in again", len(logs[0].Runs))
+	s.End("red", nil)
+	log := s.Late(1).Logs[0]
+	if runs := log.Unsaved(savedTo(3)); len(runs) != 3 {
+		t.Errorf("from a relay whose clock was set back, a store takes only %+v", runs)
+	}
+	log.Sent = second(9)
+	if runs := log.Unsaved(savedTo(3)); len(runs) != 1 || runs[0].Arrived != second(4) || s.Counts().Dropped > 0 {
+		t.Errorf("%d bytes count as lost, and a store takes %+v", s.Counts().Dropped, runs)
 	}
 }

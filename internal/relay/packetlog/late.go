@@ -23,6 +23,7 @@ type share struct {
 	saved    map[*block]clock.Time // see block.savedUpTo
 	blocks   []*block
 	attested room.AirLog
+	skipped  bool // one of the blocks was
 }
 
 // Late returns the next upload, of at most so many rooms, or nil if nothing is late. It may wait for the disk.
@@ -43,8 +44,8 @@ func (s *Store) Late(rooms int) *Upload {
 			u.shares = append(u.shares, sh)
 		}
 		slices.SortStableFunc(runs, func(a, b trunk.Run) int { return cmp.Compare(a.Arrived, b.Arrived) })
-		if unsaved := withContext(runs); len(unsaved) > 0 {
-			u.Logs = append(u.Logs, addendum.Log{Room: sh.room.id, Runs: unsaved, Vouched: sh.attested})
+		if unsaved := addendum.WithContext(runs); len(unsaved) > 0 {
+			u.Logs = append(u.Logs, addendum.Log{Room: sh.room.id, Runs: unsaved, Vouched: sh.attested, OffsetsApply: !sh.skipped})
 		}
 	}
 	if len(u.shares) == 0 {
@@ -65,6 +66,7 @@ func (s *Store) lateShares(rooms int) (shares []share) {
 				break
 			}
 			sh.blocks, sh.saved[b] = append(sh.blocks, b), b.savedUpTo(r.offsets)
+			sh.skipped = sh.skipped || b.skipped
 		}
 		if len(sh.blocks) > 0 {
 			shares = append(shares, sh)
@@ -94,44 +96,6 @@ func (r *roomLog) late() (blocks []*block) {
 	}
 	slices.SortStableFunc(blocks, byFirst)
 	return blocks
-}
-
-// withContext returns the runs that are not saved, and the saved video that is needed to decode them.
-func withContext(runs []trunk.Run) (kept []addendum.Run) {
-	// For each layer, these are the number of its first packet that is not saved, and the last keyframe up to there.
-	first, keyframes := map[trunk.Source]int64{}, map[trunk.Source]trunk.Packet{}
-	layerOf := func(run trunk.Run, p *trunk.Packet) trunk.Source {
-		return trunk.Source{Stream: run.Stream, Layer: p.Layer}
-	}
-	for _, run := range runs {
-		for p := range run.Packets() {
-			if seq, ok := first[layerOf(run, &p)]; p.Video && !run.Saved && (!ok || p.Seq < seq) {
-				first[layerOf(run, &p)] = p.Seq
-			}
-		}
-	}
-	for _, run := range runs {
-		for p := range run.Packets() {
-			layer := layerOf(run, &p)
-			if seq, ok := first[layer]; ok && p.Key && p.Seq <= seq {
-				if last, ok := keyframes[layer]; !ok || p.Seq > last.Seq {
-					keyframes[layer] = p
-				}
-			}
-		}
-	}
-	for _, run := range runs {
-		if run.Saved {
-			run = filter(run, func(p *trunk.Packet) bool {
-				key, ok := keyframes[layerOf(run, p)]
-				return ok && p.Video && (p.Seq >= key.Seq || p.Time == key.Time)
-			})
-		}
-		if run.Saved = false; run.Records != nil {
-			kept = append(kept, addendum.Run{Run: run, Arrived: run.Arrived})
-		}
-	}
-	return kept
 }
 
 // HandedIn lets go of an upload that a store has taken.

@@ -210,7 +210,7 @@ func (s *Store) Commit(id room.ID, safe clock.Time, offsets feed.Offsets) {
 func (s *Store) End(id room.ID, offsets feed.Offsets) { s.commit(id, never, offsets, false) }
 
 // ReleaseSaved lets go of each room whose feed has passed and saved all its blocks. It is for a relay that stops. The files
-// have no offsets, nor has a head that a recovery has rebuilt, so the next process might hand those blocks in again.
+// have no offsets, so the next process would upload those blocks if the head had left the ledger by then.
 func (s *Store) ReleaseSaved() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
