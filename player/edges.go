@@ -23,6 +23,8 @@ const (
 	patience     = 3 * feed.SegmentDuration / 2
 	maxDoublings = 3
 	maxFile      = 64 << 20 // bytes
+	// renewalPatience is how long a token's renewal has at first. It doubles whenever that was not enough.
+	renewalPatience = 10 * time.Second
 )
 
 // edges fetches a feed's files. It stays with the edge that last answered.
@@ -31,6 +33,8 @@ type edges struct {
 	renew   func(context.Context) ([]string, error)
 	folders []string
 	current int
+	// lateRenewals counts those that have timed out since one last did not.
+	lateRenewals int
 }
 
 // use takes the URLs of a playlist. An error does not repeat one, since it may have a token.
@@ -59,7 +63,7 @@ func (e *edges) get(ctx context.Context, file string) ([]byte, error) {
 		body, err := e.ask(ctx, file, patience<<min(rounds, maxDoublings))
 		switch code := api.CodeOf(err); {
 		case code == api.Unauthorized && e.renew != nil && !renewed:
-			feeds, failure := e.renew(ctx)
+			feeds, failure := e.renewInTime(ctx)
 			if renewed = failure == nil; renewed {
 				if err := e.use(feeds); err != nil {
 					return nil, err
@@ -85,6 +89,19 @@ func (e *edges) get(ctx context.Context, file string) ([]byte, error) {
 			return nil, fmt.Errorf("player: fetch %s: %w; the last try: %s", file, ctx.Err(), err.Error())
 		}
 	}
+}
+
+// renewInTime gives up on a renewal that hangs, as it does on a dead connection.
+func (e *edges) renewInTime(ctx context.Context) ([]string, error) {
+	limited, cancel := context.WithTimeout(ctx, renewalPatience<<e.lateRenewals)
+	defer cancel()
+	feeds, err := e.renew(limited)
+	if limited.Err() == nil {
+		e.lateRenewals = 0
+	} else if ctx.Err() == nil {
+		e.lateRenewals++
+	}
+	return feeds, err
 }
 
 // ask makes one request.

@@ -23,6 +23,7 @@ type Config struct {
 	Feeds []string
 	// Renew, if set, is called when the token in those has expired, and returns the Feeds of a new one.
 	// It is called again if it fails, unless that is with a *kiteline.Error that another try would not change.
+	// Its context ends after 10 s, and that of each further try lasts twice as long.
 	Renew func(context.Context) ([]string, error)
 	// FromStart begins with the feed's first segment, and not at its live end. A feed that has ended always does.
 	FromStart bool

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/token"
 )
@@ -141,4 +142,29 @@ func TestAPlayerOutlastsAnOutageOfItsTokensAndStopsAtARefusal(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARenewalThatHangsIsTriedAgainWithMoreTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		serve := func(r *http.Request) (int, string) {
+			if !strings.Contains(r.URL.Path, "/new/") {
+				return http.StatusUnauthorized, token.ErrExpired.Error()
+			}
+			return http.StatusOK, "#EXT-X-ENDLIST"
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		defer cancel()
+		takes := time.Hour
+		_, err := Open(ctx, Config{
+			Feeds: feeds("old"), HTTP: &http.Client{Transport: edge(serve)},
+			Renew: func(ctx context.Context) ([]string, error) {
+				clock.Sleep(ctx, takes)
+				takes = 2 * time.Minute
+				return feeds("new"), ctx.Err()
+			},
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	})
 }

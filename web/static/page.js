@@ -84,10 +84,19 @@ export async function copy(text, what, field) {
   }
 }
 
+const EDGE_PATIENCE_MS = 10000;
+
+/** Asks an edge for a playlist. One that hangs must not leave a button dead. @param {string | URL} url */
+export function lookAt(url) {
+  return fetch(url, { cache: "no-store", signal: AbortSignal.timeout(EDGE_PATIENCE_MS) }).catch((cause) => {
+    throw new Error("the feed cannot be reached just now", { cause });
+  });
+}
+
 /** Makes a link download a recording. One that is gone is said to be, and the page stays. @param {HTMLAnchorElement} anchor */
 export function downloadsRecording(anchor) {
   anchor.onclick = singly(async () => {
-    const response = await fetch(new URL("main.m3u8", anchor.href), { cache: "no-store" });
+    const response = await lookAt(new URL("main.m3u8", anchor.href));
     if (response.status === 404) throw new Error("the recording has been deleted");
     if (response.status === 401) throw new Error("this link no longer works. Ask for a new one");
     if (!response.ok) throw new Error("the recording cannot be reached just now");

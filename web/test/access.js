@@ -39,3 +39,41 @@ test("an error's text does not replace a token that is still good", async (t) =>
   await new Promise(setImmediate);
   assert.equal(access.prefix, `/t/${OLD}`);
 });
+
+const never = new Promise(() => {});
+
+// Lets fake time pass, in steps between which promises settle.
+async function pass(t, seconds) {
+  for (let i = 0; i < seconds; i++) {
+    await new Promise(setImmediate);
+    t.mock.timers.tick(1000);
+  }
+}
+
+test("a token function that does not answer is called again", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const access = new Access(inTurn(never, OLD, never, never, NEW));
+  access.ready();
+  await pass(t, 15);
+  assert.equal(access.prefix, `/t/${OLD}`);
+  access.replace(access.prefix, EXPIRED);
+  await pass(t, 35);
+  assert.equal(access.prefix, `/t/${NEW}`);
+});
+
+test("a token function may take as long as it needs", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const access = new Access(() => new Promise((resolve) => setTimeout(resolve, 200000, NEW)));
+  access.ready();
+  await pass(t, 205);
+  assert.equal(access.prefix, `/t/${NEW}`);
+});
+
+test("a player that is stopped waits for no token, and asks for no more", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const [stop, source, ended] = [new AbortController(), t.mock.fn(() => never), t.mock.fn()];
+  new Access(source, stop.signal).ready().catch(ended);
+  stop.abort();
+  await pass(t, 100);
+  assert.deepEqual([ended.mock.callCount(), source.mock.callCount()], [1, 1]);
+});

@@ -78,7 +78,7 @@ export class Player {
     const { signal } = this.#stop;
     this.#video = video;
     this.timeline = new Timeline(video);
-    this.#edges = new Edges(edges, room, new Access(token), signal);
+    this.#edges = new Edges(edges, room, new Access(token, signal), signal);
     this.#rewound = replay;
     for (const event of ["timeupdate", "play"]) video.addEventListener(event, () => this.#wake(), { signal });
     video.addEventListener("error", () => this.#interrupt(), { signal });
@@ -146,7 +146,9 @@ export class Player {
       const listed = Player.supported ? this.#edges.get("main.m3u8", asText(parseRenditions)) : [];
       const [renditions, playlist] = await Promise.all([listed, this.#getPlaylist("")]);
       [this.#adapter, this.playlist, this.#began] = [new Adapter(renditions, now()), playlist, performance.now()];
-      await Promise.all([this.#followPlaylist(), renditions.length ? this.#keepPlaying() : this.#leaveToBrowser()]);
+      this.#stop.signal.throwIfAborted();
+      const playing = Promise.all([this.#followPlaylist(), renditions.length ? this.#keepPlaying() : this.#leaveToBrowser()]);
+      await Promise.race([playing, once(this.#stop.signal, "abort")]); // A MediaSource that was let go of fires no more events.
     } catch (error) {
       if (!this.#stopped) throw error;
     } finally {

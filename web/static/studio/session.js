@@ -1,7 +1,7 @@
 // What the studio's parts share.
 
 import { Control, Failure, HOST, Room } from "../client/kiteline.js";
-import { cell, link, remembered } from "../page.js";
+import { cell, link, lookAt, remembered } from "../page.js";
 
 export const session = {
   control: undefined,
@@ -35,7 +35,7 @@ export async function viewersLinks() {
   const [{ control }, [edge]] = [session, cell.edges];
   const open = { watch: `${edge}/watch/${control.room}`, feed: `${edge}/live/${control.room}/main.m3u8` };
   if (session.private === undefined) {
-    const { status } = await fetch(open.feed);
+    const { status } = await lookAt(open.feed);
     if (status === 404) throw new Failure("not_found", "there is no recording");
     if (status < 500) session.private = status === 401;
   }

@@ -8,18 +8,22 @@ import { Failure, isFinal } from "../errors.js";
 const RENEW_AT = 0.75;
 // But no sooner than this after the last try, whatever the viewer's clock says.
 const LEAST_GAP_MS = 5000;
+// A source that has not answered is called again after a time that doubles between these.
+const [LEAST_PATIENCE_MS, MOST_PATIENCE_MS] = [10000, 40000];
 // A token begins with its expiry.
 const TOKEN = /^\d+\.\S+$/;
 
 export class Access {
   #source;
+  #stop;
   #token = "";
   #renewAt = 0;
   /** @type {Promise<void> | undefined} */
   #renewing;
 
-  /** @param {TokenSource} [source] */
-  constructor(source = "") {
+  /** @param {TokenSource} [source] @param {AbortSignal} [stop] Ends every wait for it. */
+  constructor(source = "", stop = new AbortController().signal) {
+    this.#stop = stop;
     if (typeof source === "string") this.#token = source;
     else this.#source = source;
   }
@@ -58,7 +62,7 @@ export class Access {
   async #ask(source) {
     this.#renewAt = Date.now() + LEAST_GAP_MS;
     try {
-      const token = await source();
+      const token = await firstAnswer(source, this.#stop);
       if (TOKEN.test(this.#token) && !TOKEN.test(token)) throw new TypeError("that is not a viewer's token");
       this.#token = token;
     } catch (cause) {
@@ -67,4 +71,25 @@ export class Access {
     const life = 1000 * parseInt(this.#token) - Date.now();
     this.#renewAt = Date.now() + Math.max(LEAST_GAP_MS, RENEW_AT * life);
   }
+}
+
+/**
+ * Calls a function again and again while no call has settled, and returns the first outcome. A call may hang, or only be slow.
+ * @param {() => string | Promise<string>} source @param {AbortSignal} stop @returns {Promise<string>}
+ */
+function firstAnswer(source, stop) {
+  const answered = new AbortController();
+  let timer = 0;
+  return new Promise((resolve, reject) => {
+    const call = (/** @type {number} */ patience) => {
+      timer = setTimeout(call, patience, Math.min(2 * patience, MOST_PATIENCE_MS));
+      (async () => source())().then(resolve, reject);
+    };
+    stop.throwIfAborted();
+    stop.addEventListener("abort", () => reject(stop.reason), { signal: answered.signal });
+    call(LEAST_PATIENCE_MS);
+  }).finally(() => {
+    clearTimeout(timer);
+    answered.abort();
+  });
 }
