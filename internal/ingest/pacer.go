@@ -56,7 +56,9 @@ func (p *pacer) add(now time.Time, s speaker.Sample) {
 	if s.RoundTrip > 0 {
 		s.RoundTrip += p.limit // We are one more queue between the encoder and its speaker, which no ping rules out.
 	}
-	p.waiting[s.Kind] = append(p.waiting[s.Kind], pacedSample{s, b.began.Add(min(s.DTS-b.origin, p.limit))})
+	due := b.began.Add(min(s.DTS-b.origin, p.limit))
+	s.Paced = due.After(now) && s.DTS-b.origin <= p.limit
+	p.waiting[s.Kind] = append(p.waiting[s.Kind], pacedSample{s, due})
 }
 
 func (p *pacer) endBurst() {

@@ -110,23 +110,27 @@ func heldAfter(t *testing.T, op room.Op) (held int) {
 		signals.Told(api.Signal{Event: &room.Event{Version: 1, Op: op, Speaker: 2}}, time.Now())
 		synctest.Wait()
 		held = frames - len(samples)
+		s.hangUp(nil)
+		time.Sleep(2 * lastSampleTime)
 	})
 	return held
 }
 
 func TestABurstIsSentAtOnceWhenItsSpeakerGoesOffAir(t *testing.T) {
-	for _, op := range []room.Op{room.Mute, room.Backstage, room.Rename} {
+	for _, op := range []room.Op{room.Mute, room.Backstage, room.Kick, room.Leave, room.End, room.Rename} {
 		if held := heldAfter(t, op); (held > 0) != (op == room.Rename) {
 			t.Errorf("after a %s, %d frames are held", op, held)
 		}
 	}
 }
 
-func TestABurstThatIsBeingPlayedOutAtAKickIsSent(t *testing.T) {
+func TestVideoThatIsBeingPlayedOutAsItIsTurnedOffIsSent(t *testing.T) {
 	bug := knownbug.Expect(t, "An RTMP encoder that sends in bursts can lose its last, and long ones are not mixed")
-	if held := heldAfter(t, room.Kick); held > 10 {
-		t.Errorf("%d frames are lost, which is more than a burst", held)
-	} else if held > 0 {
-		bug.Errorf("%d frames are lost", held)
+	for _, op := range []room.Op{room.VideoOff, room.MuteVideo} {
+		if held := heldAfter(t, op); held > 10 {
+			t.Errorf("a %s loses %d frames, which is more than a burst", op, held)
+		} else if held > 0 {
+			bug.Errorf("a %s loses %d frames", op, held)
+		}
 	}
 }

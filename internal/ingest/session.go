@@ -28,7 +28,7 @@ const queuedSamples = 32
 const (
 	// Behind a pacer that holds samples for maxPingedHold, a ping is too slow to rule out a queue.
 	maxPingedHold = 400 * time.Millisecond
-	// lastSampleTime is for how long the speaker outlives the stream's last sample, to send it.
+	// lastSampleTime is for how long the speaker outlives the stream or the seat, to send the last samples.
 	lastSampleTime = 100 * time.Millisecond
 )
 
@@ -176,12 +176,17 @@ func (s *session) speak() error {
 	var speaking sync.WaitGroup
 	defer speaking.Wait()
 	defer s.unseat(nil)
+	forwarded := make(chan struct{})
+	defer close(forwarded)
+	encoder.Finish = func(err error) {
+		s.unseat(s.refusal(err))
+		<-forwarded
+	}
 	speaking.Go(func() {
-		err := pool.Speak(s.seated, speaker.Config{
+		_ = pool.Speak(s.seated, speaker.Config{ // Finish gets the error.
 			Control: s.server.Control, HTTP: s.server.HTTP, Token: s.token, Room: s.key.Room, Speaker: s.key.Speaker, Profile: feed.Thin,
 			Encoder: encoder, Observer: signals,
 		})
-		s.unseat(s.refusal(err))
 	})
 	// The encoder starts only now, since its next keyframe may be seconds after its first.
 	select {
@@ -227,11 +232,15 @@ func (s *session) read(encoder *speaker.Encoder) {
 }
 
 // forward passes the packets on to the speaker. At the stream's end it first plays out those that it has.
+// At the seat's end it sends them at once, and the relay saves those that prove to be from before.
 func (s *session) forward(c *converter, samples chan<- speaker.Sample, signals *listener) error {
+	sending, stop := context.WithCancel(context.WithoutCancel(s.seated))
+	defer stop()
+	defer context.AfterFunc(s.seated, func() { time.AfterFunc(lastSampleTime, stop) })()
 	send := func(sample speaker.Sample) {
 		select {
 		case samples <- sample:
-		case <-s.seated.Done():
+		case <-sending.Done():
 		}
 	}
 	var pace pacer
@@ -245,6 +254,8 @@ func (s *session) forward(c *converter, samples chan<- speaker.Sample, signals *
 		}
 		select {
 		case <-s.seated.Done():
+			pace.flush(send)
+			<-sending.Done()
 			return context.Cause(s.seated)
 		case <-due:
 		case <-signals.offAir:

@@ -25,6 +25,8 @@ type Encoder struct {
 	PromptAudio bool
 	// Counted says that the timestamps may only count frames, and so stand still while the source does.
 	Counted bool
+	// Finish, if set, is given what [Pool.Speak] is about to return. Samples are still sent until it returns.
+	Finish func(error)
 
 	timeline  timeline
 	pauses    time.Duration // for how long the source is known to have stood still
@@ -43,7 +45,7 @@ func (e *Encoder) take(now clock.Time, sample Sample) (at time.Duration, moved b
 	if !e.Counted {
 		return at, false
 	}
-	moved = e.timeline.catchUp(now, at)
+	moved = e.timeline.catchUp(now, at, sample.Paced)
 	if sample.RoundTrip > 0 {
 		pause := e.timeline.ruleOutQueue(now, sample.RoundTrip)
 		e.pauses, moved = e.pauses+pause, moved || pause > 0
@@ -59,6 +61,8 @@ type Sample struct {
 	Payloads [][]byte
 	// Key marks a keyframe of an encoder that cannot be asked for one.
 	Key bool
+	// Paced says that the sample was held until its turn, so that later ones will be as late.
+	Paced bool
 	// RoundTrip is that of a question which the encoder answered just ahead of this sample, or 0.
 	RoundTrip time.Duration
 }

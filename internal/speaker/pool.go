@@ -93,12 +93,17 @@ func (p *Pool) Speak(ctx context.Context, cfg Config) error {
 		<-running.Done()
 	}
 	end(cmp.Or(err, errStopped))
-	l.call(func() { l.remove(s) })
+	defer l.call(func() { l.remove(s) })
 
-	if err = context.Cause(running); ctx.Err() != nil || errors.Is(err, errStopped) {
-		return nil
+	err = fmt.Errorf("speaker %d of room %s: %w", cfg.Speaker, cfg.Room, context.Cause(running))
+	if ctx.Err() != nil || errors.Is(err, errStopped) {
+		err = nil
 	}
-	return fmt.Errorf("speaker %d of room %s: %w", cfg.Speaker, cfg.Room, err)
+	if cfg.Encoder != nil && cfg.Encoder.Finish != nil {
+		l.call(func() {}) // The observer hears the last signal first.
+		cfg.Encoder.Finish(err)
+	}
+	return err
 }
 
 var errStopped = errors.New("stopped")

@@ -88,7 +88,7 @@ func (t *timeline) place(now clock.Time, kind rtc.Kind, dts time.Duration) time.
 }
 
 // catchUp takes the media time of the sample that has just come. It reports whether it has moved later ones up to the present.
-func (t *timeline) catchUp(now clock.Time, at time.Duration) bool {
+func (t *timeline) catchUp(now clock.Time, at time.Duration, paced bool) bool {
 	lag, run := now.Sub(t.epoch)-at, &t.late
 	switch {
 	case lag <= maxJitter:
@@ -97,7 +97,9 @@ func (t *timeline) catchUp(now clock.Time, at time.Duration) bool {
 	case run.since == 0 || lag < run.first-maxJitter:
 		*run = lateRun{since: now, from: at, first: lag, least: lag}
 	}
-	if run.least = min(run.least, lag); min(now.Sub(run.since), at-run.from) < standingTime {
+	// A pacer's delay will stand. That is believed only once, or uneven bursts would each move the timestamps.
+	stands := paced && t.levelAt == 0
+	if run.least = min(run.least, lag); !stands && min(now.Sub(run.since), at-run.from) < standingTime {
 		return false
 	}
 	for kind := range t.tracks {

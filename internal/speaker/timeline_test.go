@@ -40,7 +40,7 @@ func TestAnEncoderIsOnTimeAgainAndNeverSeemsYoungerThanItIs(t *testing.T) {
 			if lag := now.Sub(line.epoch) - at; came > event+c.stall+c.queue+3*s && lag > splice {
 				t.Fatalf("%s: at %v it is still %v late", name, came, lag)
 			}
-			line.catchUp(now, at)
+			line.catchUp(now, at, false)
 			last = at
 		}
 		if (line.queue - c.wantQueue).Abs() > splice {
@@ -83,5 +83,19 @@ func TestARoundTripTellsAPauseFromAQueue(t *testing.T) {
 		if c.pause && (age > idle || e.WantsRoundTrip()) {
 			t.Errorf("%s: fresh samples are still reported as %v old", name, age)
 		}
+	}
+}
+
+func TestAPacersDelayIsMadeUpAtOnceAndCountsAsAQueue(t *testing.T) {
+	const burst = time.Second
+	e, began := &Encoder{Counted: true}, clock.Time(time.Hour)
+	for dts := time.Duration(0); dts <= burst; dts += splice {
+		e.take(began, Sample{DTS: dts})
+	}
+	now, dts := began.Add(burst+splice), burst+splice
+	e.take(now, Sample{DTS: dts, Paced: true})
+	at, _ := e.take(now.Add(splice), Sample{DTS: dts + splice, Paced: true})
+	if age := e.timeline.reading(now.Add(splice)) - at; (at-dts-burst).Abs() > 2*splice || (age-burst).Abs() > splice {
+		t.Errorf("the sample of %v is at %v, and reports show it to be %v old", dts, at, age)
 	}
 }
