@@ -13,13 +13,19 @@ func TestADisplacedNodeReturnsOnceItsNamesakeIsStopped(t *testing.T) {
 	displaced := c.ofRole(ledger.Mixer, ledger.Edge)
 	var namesakes []*manualNode
 	for _, n := range displaced {
-		namesake := c.add(n.role)
-		namesake.name, namesakes = n.name, append(namesakes, namesake)
-		namesake.start()
-		awaitReady(namesake)
-		eventually(t, n.name+" to lose its name", func() bool { _, ready := tryDownload("http://" + n.debugAddr() + "/readyz"); return !ready })
+		namesakes = append(namesakes, c.displace(n))
 	}
 	stopNodes(namesakes...)
 	awaitReady(displaced...)
 	c.awaitProgress(id, 2)
+}
+
+// displace starts a node that takes another's name.
+func (c *manualCell) displace(n *manualNode) (namesake *manualNode) {
+	namesake = c.add(n.role)
+	namesake.name = n.name
+	namesake.start()
+	awaitReady(namesake)
+	eventually(c.t, n.name+" to lose its name", func() bool { _, ready := tryDownload("http://" + n.debugAddr() + "/readyz"); return !ready })
+	return namesake
 }

@@ -97,12 +97,12 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	if err != nil {
 		return err
 	}
-	n.DefersRestart = func() bool { return encoders.Encoders() > 0 && hasOtherEdge(n) }
 	if err := n.Announce(ctx, encoders.reporter(feeds.reporter())); err != nil {
 		return err
 	}
-	defer feeds.serveRTMP(ctx, n, config.Out, encoders)()
-	n.ServePublic(ctx, feeds.routes())
+	drained, wait := feeds.serveRTMP(ctx, n, config.Out, encoders)
+	defer wait()
+	n.ServePublicUntil(ctx, drained, feeds.routes())
 	return nil
 }
 

@@ -23,38 +23,43 @@ type RTMPConfig struct {
 	Out restream.Config `embed:""`
 }
 
-// serveRTMP serves an announced edge's restreams and encoders until ctx ends or the node is drained.
-// wait returns when the restreams have been handed over, and the encoders have gone.
-func (s *hls) serveRTMP(ctx context.Context, n *node.Node, config restream.Config, encoders *encoderPort) (wait func()) {
-	ctx, hangUp := context.WithCancel(ctx)
-	restreaming, handOver := context.WithCancel(ctx)
+// serveRTMP serves an announced edge's restreams and encoders until ctx ends or a drain finds no encoder left.
+// It then closes drained, and wait returns when the restreams have been handed over.
+func (s *hls) serveRTMP(
+	ctx context.Context, n *node.Node, config restream.Config, encoders *encoderPort,
+) (drained <-chan struct{}, wait func()) {
+	serving, stop := context.WithCancel(ctx)
 	restreams := &restream.Service{
-		Config: config, Edge: n.Name, Run: n.Run, Secret: n.Secret, Ledger: n.Ledger, Nodes: n.Mirror,
+		Config: config, Edge: n.Name, Run: n.CurrentRun, Secret: n.Secret, Ledger: n.Ledger, Nodes: n.Mirror,
 		Feeds: committed{s}, Now: n.Clock.Now, Hosts: s.serviceHosts, Metrics: n.Metrics,
 	}
 	var running sync.WaitGroup
-	running.Go(func() { restreams.Serve(restreaming) })
+	running.Go(func() { restreams.Serve(serving) })
 	if encoders.listener != nil {
-		running.Go(func() {
-			defer hangUp()
-			encoders.Serve(ctx, encoders.listener)
-		})
+		running.Go(func() { encoders.Serve(serving, encoders.listener) })
 	}
 	running.Go(func() {
-		defer hangUp()
+		defer stop()
 		select {
 		case <-ctx.Done():
 		case <-n.Draining():
-		}
-		if handOver(); encoders.listener != nil {
-			encoders.listener.Close()
-			// An encoder cannot be moved, so it is waited for, but only while another edge serves the cell's viewers.
-			for hasOtherEdge(n) && clock.Sleep(ctx, pollTick) {
-				continue
-			}
+			encoders.drain(ctx, n)
 		}
 	})
-	return running.Wait
+	return serving.Done(), running.Wait
+}
+
+// drain closes the port, and waits for the encoders, which cannot be moved. Meanwhile the cell must not be left without an edge.
+func (p *encoderPort) drain(ctx context.Context, n *node.Node) {
+	if p.listener == nil {
+		return
+	}
+	for p.listener.Close(); p.Encoders() > 0 && clock.Sleep(ctx, pollTick); {
+		if !hasOtherEdge(n) {
+			n.StandIn(ctx)
+		}
+	}
+	n.ResumeDrain(ctx)
 }
 
 func hasOtherEdge(n *node.Node) bool {

@@ -100,8 +100,8 @@ func (n *Node) holdsUnsaved() bool { return n.HoldsUnsaved != nil && n.HoldsUnsa
 
 // markOwnDrain writes the drain in the node's record, for as long as it takes the ledger to accept that.
 func (n *Node) markOwnDrain(ctx context.Context) {
-	for again := true; again && !n.IsDraining(); again = clock.Sleep(ctx, ledger.ProbeInterval) {
-		if self, _ := n.Mirror.Node(n.Name); self.Run == n.Run && !self.Drain {
+	for again := true; again && !n.runDrains(); again = clock.Sleep(ctx, ledger.ProbeInterval) {
+		if self, _ := n.Mirror.Node(n.Name); self.Run == n.CurrentRun() && !self.Drain {
 			_, _ = n.Ledger.Do(ctx, ledger.SetState(self, ledger.Draining)) // The mirror shows whether it took effect.
 		}
 	}
@@ -131,7 +131,7 @@ func (n *Node) deregister(ctx context.Context) {
 	defer cancel()
 	for again := true; again; again = clock.Sleep(ctx, ledger.ProbeInterval) {
 		self, _ := n.Mirror.Node(n.Name)
-		if self.Run != n.Run {
+		if self.Run != n.CurrentRun() {
 			return
 		}
 		if res, err := n.Ledger.Do(ctx, ledger.RemoveNode(self)); err == nil && res.OK {

@@ -23,7 +23,7 @@ func (n *Node) displacedBy() (namesake ledger.Node, displaced bool) {
 // keepsData reports whether the node's folder may hold what no other has.
 func (n *Node) keepsData() bool { return n.Role != ledger.Mixer && n.Role != ledger.Edge }
 
-// reclaimName restarts a displaced mixer or edge once its namesake is gone, so that it registers again.
+// reclaimName has a displaced mixer or edge register again once its namesake is gone. A mixer restarts for that.
 // Any other role would shut out a namesake that is only restarting, and the data in its folder.
 func (n *Node) reclaimName(ctx context.Context, isGone func(context.Context, ledger.Node) bool) {
 	if n.keepsData() {
@@ -32,10 +32,13 @@ func (n *Node) reclaimName(ctx context.Context, isGone func(context.Context, led
 	for lastHeld := time.Now(); clock.Sleep(ctx, superblockInterval) && !n.IsDraining(); {
 		if namesake, displaced := n.displacedBy(); !displaced || !isGone(ctx, namesake) {
 			lastHeld = time.Now()
-		} else if time.Since(lastHeld) >= reclaimAfter && (n.DefersRestart == nil || !n.DefersRestart()) {
+		} else if time.Since(lastHeld) >= reclaimAfter {
 			n.Log.Warn("the node that took this node's name is gone, so this one will join again", "addr", namesake.Addr)
-			n.restart(ErrRestart)
-			return
+			if n.Role == ledger.Mixer || n.register(ctx) != nil {
+				n.restart(ErrRestart)
+				return
+			}
+			lastHeld = time.Now()
 		}
 	}
 }

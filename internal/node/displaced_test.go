@@ -15,7 +15,6 @@ import (
 
 func TestANodeReclaimsItsNameOnlyFromANamesakeThatStaysGone(t *testing.T) {
 	testReclaim(t, ledger.Mixer, ErrRestart)
-	testReclaim(t, ledger.Edge, ErrRestart)
 }
 
 func TestADisplacedNodeDoesNotShutOutASuccessorThatKeepsData(t *testing.T) {
@@ -38,8 +37,7 @@ func testReclaim(t *testing.T, role ledger.Role, onceStopped error) {
 		n := &Node{Flags: Flags{Name: "m"}, Mirror: ledger.NewMirror(), Log: slog.Default(), restart: restart}
 		n.Role = role
 		n.registered.Store(register("first:1"))
-		var gone, hasEncoder atomic.Bool
-		n.DefersRestart = hasEncoder.Load
+		var gone atomic.Bool
 		go n.Mirror.FollowNodes(ctx, kv)
 		go n.reclaimName(ctx, func(context.Context, ledger.Node) bool { return gone.Load() })
 		expect := func(when string, isGone bool, wait time.Duration, want error) {
@@ -53,10 +51,6 @@ func testReclaim(t *testing.T, role ledger.Role, onceStopped error) {
 		expect("while it runs", false, time.Minute, nil)
 		expect("while it restarts", true, reclaimAfter/2, nil)
 		expect("once it is back", false, time.Minute, nil)
-		hasEncoder.Store(true)
-		expect("while an encoder sends", true, time.Minute, nil)
-		expect("once it is back again", false, time.Minute, nil)
-		hasEncoder.Store(false)
 		expect("once it has stopped", true, reclaimAfter+2*time.Second, onceStopped)
 	})
 }

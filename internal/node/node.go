@@ -21,17 +21,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"golang.org/x/time/rate"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/heap"
-	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/member"
 	"kiteline.dev/kiteline/internal/mesh"
-	"kiteline.dev/kiteline/internal/retry"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/version"
 )
 
 // A Node is one running process of a cell.
@@ -39,7 +35,7 @@ type Node struct {
 	Flags
 	speed
 	Role ledger.Role
-	// Run names this life of the process. Announce sets it.
+	// Run names this life of the process. Announce sets it. An edge can have several: see [Node.CurrentRun].
 	Run uint64
 	// EnforceSeats, if set before Announce, returns once the node obeys the seats that its mirror has for a room.
 	EnforceSeats func(context.Context, room.ID) error
@@ -56,8 +52,6 @@ type Node struct {
 	ChildCPU func() time.Duration
 	// Unready may be set before Announce. It returns why the role cannot do its job now, or nil.
 	Unready func() error
-	// DefersRestart may be set before Announce. It reports whether the role has clients that would not return after a restart.
-	DefersRestart func() bool
 	// HoldsUnsaved may be set before Announce. It reports whether the role has left media in its folder that no store has.
 	HoldsUnsaved func() bool
 	// Webhook, Peers, RTMP and Probe may be set before Announce, for the node's record.
@@ -85,6 +79,8 @@ type Node struct {
 	ledgerSeen     atomic.Pointer[time.Time] // when a write was last known to succeed
 	draining       chan struct{}
 	drainOnce      sync.Once
+	standsIn       atomic.Bool // see StandIn
+	registration   registration
 	disposable     bool // see Departure
 }
 
@@ -298,42 +294,4 @@ func (n *Node) catchUp(ctx, runtime context.Context) error {
 	}
 	go keeper.Keep(runtime)
 	return nil
-}
-
-// Announce enters the node in the ledger, sets Run, and sends heartbeats with what report
-// returns until ctx ends. report is called from another goroutine. It fails if the node's name is another's.
-func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) error {
-	record := ledger.Node{Name: n.Name, Role: n.Role, Zone: n.Zone, Site: n.Site, Addr: n.Addr(), Resources: n.resources()}
-	record.Webhook, record.Peers, record.RTMP = n.Webhook, n.Peers, n.RTMP
-	record.Version, record.Disposable, record.Disk = version.String(), n.disposable, n.Disk.ID
-	record.Far, record.Probe = n.Far && n.Role == ledger.Relay, n.Probe
-	record.Process = n.process
-	if n.public != nil {
-		record.URL = n.url()
-	}
-	reminders := rate.Sometimes{Interval: retry.LogInterval}
-	for {
-		registered, err := ledger.Register(ctx, n.Ledger, record, func(earlier ledger.Node) error { return n.mayReplace(ctx, earlier) })
-		if errors.Is(err, ledger.ErrNameTaken) {
-			return err
-		}
-		if errors.Is(err, errNamesakeHeard) {
-			reminders.Do(func() { n.Log.Info("waiting to join", "why", err) })
-		}
-		if err == nil {
-			n.Run = registered.Run
-			n.ledgerSeen.Store(new(time.Now()))
-			n.registered.Store(&registered)
-			controls := func() []ledger.Node { return n.Mirror.Nodes(ledger.Control) }
-			go heartbeat.Send(ctx, heartbeat.NewKeys(n.Secret), registered, controls, n.withCPU(ctx, report))
-			go n.watchForDrain(ctx)
-			go n.reclaimName(ctx, hasStopped)
-			n.Log.Info("up", "role", n.Role, "zone", n.Zone, "addr", record.Addr, "run", n.Run, "version", record.Version,
-				"cores", record.Resources.Cores, "link_mbps", record.Resources.LinkMbps, "rooms_per_core", n.RoomsPerCore)
-			return nil
-		}
-		if !clock.Sleep(ctx, 100*time.Millisecond) {
-			return ctx.Err()
-		}
-	}
 }

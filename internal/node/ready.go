@@ -53,7 +53,7 @@ func (n *Node) NotReady() error {
 		}
 		return fmt.Errorf("the node at %s has taken this node's name; %s", namesake.Addr, advice)
 	}
-	if n.IsDraining() {
+	if n.runDrains() {
 		return errors.New("this node is draining")
 	}
 	// A relay forwards its rooms without the ledger. Every other role needs it.

@@ -40,7 +40,26 @@ func (n *Node) IsDraining() bool {
 	}
 }
 
+// StandIn has a draining edge listed as up again, unless it is so or has lost its record. [Node.ResumeDrain] ends that.
+func (n *Node) StandIn(ctx context.Context) {
+	if self, _ := n.Mirror.Node(n.Name); self.Run == n.CurrentRun() && self.DrainConfirmed {
+		n.Log.Warn("no other edge is up, so this one serves until its encoders have gone")
+		_ = n.register(ctx) // The caller tries again.
+	}
+}
+
+// ResumeDrain records that an edge which has stood in is about to stop.
+func (n *Node) ResumeDrain(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, ledger.MaxElection)
+	defer cancel()
+	n.markOwnDrain(ctx)
+}
+
+// runDrains reports whether the current run has confirmed a drain.
+func (n *Node) runDrains() bool { return n.IsDraining() && !n.standsIn.Load() }
+
 func (n *Node) startDraining() {
+	n.standsIn.Store(false)
 	n.drainOnce.Do(func() {
 		n.Log.Info("draining")
 		close(n.draining)
@@ -52,7 +71,7 @@ func (n *Node) watchForDrain(ctx context.Context) {
 	defer changes.Close()
 	for ctx.Err() == nil {
 		switch self, _ := n.Mirror.Node(n.Name); {
-		case self.Run != n.Run || !self.Drain:
+		case self.Run != n.CurrentRun() || !self.Drain:
 			select {
 			case <-ctx.Done():
 			case <-changes.C:

@@ -157,10 +157,15 @@ func (n *Node) exportConnections() {
 // ServePublic answers on the public port of a control node or an edge until ctx
 // ends or the node is drained, and then gives requests in flight a moment.
 func (n *Node) ServePublic(ctx context.Context, handler http.Handler) {
+	n.ServePublicUntil(ctx, n.draining, handler)
+}
+
+// ServePublicUntil is [Node.ServePublic] for a role that goes on serving in its drain, until drained is closed.
+func (n *Node) ServePublicUntil(ctx context.Context, drained <-chan struct{}, handler http.Handler) {
 	n.gate.handler.Store(&handler)
 	select {
 	case <-ctx.Done():
-	case <-n.draining:
+	case <-drained:
 	}
 	grace, cancel := context.WithTimeout(context.Background(), stopGrace)
 	defer cancel()

@@ -83,10 +83,10 @@ func (s *sender) run() error {
 
 func (s *sender) claim(ctx context.Context) error {
 	return s.rewrite(ctx, func(r *ledger.Restream) bool {
-		if r.State == api.RestreamEnded || r.Run != s.service.Run && HasSender(r, s.service.Nodes) {
+		if r.State == api.RestreamEnded || r.Run != s.service.Run() && HasSender(r, s.service.Nodes) {
 			return false
 		}
-		r.Edge, r.Run, r.State, s.resume = s.service.Edge, s.service.Run, api.RestreamConnecting, r.Resume
+		r.Edge, r.Run, r.State, s.resume = s.service.Edge, s.service.Run(), api.RestreamConnecting, r.Resume
 		return true
 	})
 }
@@ -201,7 +201,7 @@ func (s *sender) await(ctx context.Context, part feed.Part) (*feed.Head, error) 
 func (s *sender) verify(ctx context.Context) error {
 	asked := time.Now()
 	e, err := insist(ctx, func(ctx context.Context) (ledger.Entry, error) { return s.service.read(ctx, s.key) })
-	if r, _ := ledger.Decode[ledger.Restream](e); err == nil && r.Run != s.service.Run {
+	if r, _ := ledger.Decode[ledger.Restream](e); err == nil && r.Run != s.service.Run() {
 		return errLost
 	}
 	if err == nil {
@@ -221,7 +221,7 @@ func (s *sender) holdLease(ctx context.Context) (err error) {
 // update changes the record, or returns errLost if that no longer names this edge.
 func (s *sender) update(ctx context.Context, change func(*ledger.Restream)) error {
 	return s.rewrite(ctx, func(r *ledger.Restream) bool {
-		ours := r.Run == s.service.Run
+		ours := r.Run == s.service.Run()
 		change(r)
 		return ours
 	})

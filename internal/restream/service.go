@@ -61,7 +61,7 @@ const (
 type Service struct {
 	Config
 	Edge   string
-	Run    uint64
+	Run    func() uint64 // It changes if the edge registers again.
 	Secret mesh.Secret
 	Ledger ledger.Ledger
 	Nodes  *ledger.Mirror
@@ -156,15 +156,15 @@ func (s *Service) assign(work, serving context.Context) (started []*sender) {
 	now, edges := time.Now(), sync.OnceValue(func() []ledger.Node { return s.Nodes.Nodes(ledger.Edge) })
 	self, _ := s.Nodes.Node(s.Edge)
 	for key, r := range s.records {
-		if s.senders[key] != nil || r.Run != s.Run && HasSender(&r.Restream, s.Nodes) {
+		if s.senders[key] != nil || r.Run != s.Run() && HasSender(&r.Restream, s.Nodes) {
 			r.orphaned = time.Time{}
 			continue
 		}
 		if r.orphaned.IsZero() {
 			r.orphaned = now
 		}
-		fit := self.Run == s.Run && self.State == ledger.Up && len(s.senders) < s.MaxRestreams && now.After(r.shunned)
-		if r.Run == s.Run || fit && now.Sub(r.orphaned) >= turn*time.Duration(rank(s.Edge, edges(), r.Room)) {
+		fit := self.Run == s.Run() && self.State == ledger.Up && len(s.senders) < s.MaxRestreams && now.After(r.shunned)
+		if r.Run == s.Run() || fit && now.Sub(r.orphaned) >= turn*time.Duration(rank(s.Edge, edges(), r.Room)) {
 			s.senders[key] = newSender(work, serving, s, r.Restream)
 			started = append(started, s.senders[key])
 		}

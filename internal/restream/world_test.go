@@ -94,7 +94,8 @@ func (w *world) commit() {
 func (w *world) startEdge(name string) {
 	e := &testEdge{world: w, node: must(ledger.Register(w.Context(), w.kv, ledger.Node{Name: name, Role: ledger.Edge}))}
 	s := &Service{
-		Config: Config{MaxRestreams: 2}, Edge: name, Run: e.node.Run, Secret: secret, Ledger: e, Nodes: ledger.NewMirror(), Feeds: e,
+		Config: Config{MaxRestreams: 2}, Edge: name, Secret: secret, Ledger: e, Nodes: ledger.NewMirror(), Feeds: e,
+		Run: func() uint64 { return e.node.Run },
 		Now: func() clock.Time { return clock.At(time.Now()) },
 	}
 	s.dial = func(ctx context.Context, to Destination) (*rtmp.Conn, error) {

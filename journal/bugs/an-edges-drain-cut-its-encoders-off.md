@@ -6,12 +6,14 @@
 
 **Cause.** The drain ended encoders together with the restreams.
 
-**Fix.** A draining edge closes its RTMP port, hands its restreams and viewers over, and exits once its encoders have gone, as a relay does for WHIP.
+**Fix.** A draining edge closes its RTMP port. Once its encoders have gone it hands its restreams and viewers over and exits, as a relay does for WHIP.
 At first it stopped waiting whenever no other edge was up, which cut encoders off at a last edge's drain, and at the death of the other. Now control refuses to drain a last edge whose heartbeats show encoders.
-For a while an edge that had begun to wait also went on after the other's death. An independent test found that the cell then served no viewer, for all of the 40 s that it watched. So the edge again stops once no other is up.
+For a while an edge that had begun to wait also went on after the other's death. An independent test found that the cell then served no viewer, for all of the 40 s that it watched. So the edge again stopped once no other was up, and cut its encoders off.
 
-**Options.** A last edge that waited too would leave its cell with no viewers or restreams until the show's end. One that served viewers again while it waited would keep both, but its public port closes as the drain begins. That was not built.
+Now it keeps its public port and its restreams while it waits. If no other edge is up, it registers a new run in the same process, which is up and has no RTMP address. When its last encoder has gone it marks that run as draining, and exits. The first version of that run inherited its process's drain, and so registered without end.
 
-**Cost.** An upgrade waits for the shows on each edge, or for their encoders to be reconnected. On SIGTERM that lasts up to `--drain-timeout`. A SIGTERM stops a last edge at once, and so does a drain within a heartbeat, 500 ms, of its first encoder's connecting. A draining edge cuts its encoders off if the last other edge is listed as down or draining, however briefly.
+**Options.** Control could list draining edges when none is up. But readiness, admission and restreams also go by a node's state, and each would need the same exception. Cancelling the drain would break what its confirmation promised.
 
-**Test.** `TestAnEdgesDrainWaitsForItsEncoderAndTheLastEdgesIsRefused` and `TestADrainingEdgeStopsWaitingForItsEncoderOnceItIsTheLast` in e2e.
+**Cost.** An upgrade waits for the shows on each edge, or for their encoders to be reconnected. On SIGTERM that lasts up to `--drain-timeout`, at a last edge too. An edge's own restreams reconnect once when it registers again.
+
+**Test.** `TestAnEdgesDrainWaitsForItsEncoderAndTheLastEdgesIsRefused` and `TestADrainingEdgeThatBecomesTheLastKeepsItsEncoderAndServesViewers` in e2e.
