@@ -90,7 +90,8 @@ type record struct {
 	shunned  time.Time // until when this edge leaves it to the others
 }
 
-// Serve sends until ctx ends. It then hands its restreams over between two segments, which takes about a second.
+// Serve sends until ctx ends. It then hands its restreams over between two segments, which takes about a second,
+// and as much longer as a destination is behind.
 func (s *Service) Serve(ctx context.Context) {
 	s.records, s.senders, s.reads = map[string]*record{}, map[string]*sender{}, make(chan recordRead)
 	if s.dial == nil {
@@ -108,7 +109,7 @@ func (s *Service) Serve(ctx context.Context) {
 			senders.Go(func() { s.forget(sender, sender.run()) })
 		}
 	}
-	defer time.AfterFunc(patience, stop).Stop()
+	defer time.AfterFunc(rtmp.Timeout+patience, stop).Stop()
 	senders.Wait()
 }
 

@@ -17,6 +17,8 @@ const (
 	catchUp = 2
 	// maxBehind is how far a stream may be behind the committed feed. Past that it skips to the feed's end.
 	maxBehind = 10 * time.Second
+	// lastDelivery is how long a destination has to read the end of a feed. No successor waits for that.
+	lastDelivery = 30 * time.Second
 )
 
 // nextSegment returns the first part from one on that opens a segment, and so with a keyframe.
@@ -74,14 +76,23 @@ func (s *sender) stream(conn *rtmp.Conn, key string) error {
 		defer close(batches)
 		readErr = s.readParts(ctx, format, first, batches)
 	}()
-	if err := s.writeParts(ctx, conn, format, batches); err != nil {
+	if err := s.writeParts(ctx, conn, format, batches); errors.Is(err, errHandOver) {
+		deliver(ctx, conn, rtmp.Timeout)
+		return err
+	} else if err != nil {
 		stop(err)
 		return context.Cause(ctx)
 	}
 	if errors.Is(readErr, errEnded) && conn.Unpublish(key) == nil {
-		clock.Sleep(ctx, feed.SegmentDuration) // The destination hangs up once it has read everything.
+		deliver(ctx, conn, lastDelivery)
 	}
 	return readErr
+}
+
+// deliver waits for the destination to read all that was written. It then hangs up, which ends ctx.
+func deliver(ctx context.Context, conn *rtmp.Conn, limit time.Duration) {
+	go conn.CloseWrite() // With TLS that is a write, which may wait.
+	clock.Sleep(ctx, limit)
 }
 
 func (s *sender) readParts(ctx context.Context, format *format, part feed.Part, batches chan<- batch) error {

@@ -46,6 +46,7 @@ type world struct {
 	readTime atomic.Int64
 	refusing atomic.Bool
 	dials    atomic.Int64
+	queueing atomic.Bool // It gives new connections a send queue.
 
 	mu       sync.Mutex
 	received []*reception
@@ -102,6 +103,9 @@ func (w *world) startEdge(name string) {
 		ours, theirs := net.Pipe()
 		w.dials.Add(1)
 		w.running.Go(func() { w.receive(newAnswering(theirs)) })
+		if w.queueing.Load() {
+			ours = w.newQueued(ours)
+		}
 		return s.publish(ctx, ours, to)
 	}
 	ctx, stop := context.WithCancel(w.Context())

@@ -101,6 +101,15 @@ func (c *Conn) Close() {
 	c.net.Close()
 }
 
+// CloseWrite sends the end of the connection behind all that was written. The peer hangs up once it has read that.
+func (c *Conn) CloseWrite() {
+	if half, ok := c.net.(interface{ CloseWrite() error }); ok {
+		_ = half.CloseWrite() // If it fails, so does the reader, or the caller's patience ends.
+	} else {
+		c.Close()
+	}
+}
+
 func (c *Conn) write(chunks byte, kind message.Type, stream uint32, at time.Duration, body []byte) error {
 	c.writing.Lock()
 	defer c.writing.Unlock()
@@ -165,7 +174,7 @@ func (c *Conn) obey(kind message.Type, body []byte) error {
 		c.window = max(value, maxCommand)
 	case message.TypeUserControl:
 		if len(body) == 6 {
-			return c.obeyUser(message.UserControlType(value>>16), binary.BigEndian.Uint32(body[2:]))
+			c.obeyUser(message.UserControlType(value>>16), binary.BigEndian.Uint32(body[2:]))
 		}
 	}
 	return nil

@@ -30,12 +30,11 @@ func (c *Conn) userControl(event message.UserControlType, value uint32) error {
 }
 
 // obeyUser acts on a user control message that has one value.
-func (c *Conn) obeyUser(event message.UserControlType, value uint32) error {
+func (c *Conn) obeyUser(event message.UserControlType, value uint32) {
 	switch {
 	case event == message.UserControlTypePingRequest:
-		return c.userControl(message.UserControlTypePingResponse, value)
+		_ = c.userControl(message.UserControlTypePingResponse, value) // It fails after CloseWrite, when there is still more to read.
 	case event == message.UserControlTypePingResponse && c.ping.pending && value == c.ping.number:
 		c.ping.pending, c.ping.took = false, time.Since(c.ping.sent)
 	}
-	return nil
 }

@@ -1,0 +1,97 @@
+package restream
+
+import (
+	"errors"
+	"net"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/rtmp"
+)
+
+// A queued connection has a send queue, which is lost if it is closed.
+type queued struct {
+	net.Conn
+	queue chan []byte // nil is its end
+}
+
+func (w *world) newQueued(conn net.Conn) queued {
+	q := queued{conn, make(chan []byte, 1000)}
+	go func() {
+		defer conn.Close()
+		for {
+			select {
+			case <-w.Context().Done():
+				return
+			case data := <-q.queue:
+				if data == nil {
+					return
+				}
+				_, _ = conn.Write(data)
+			}
+		}
+	}()
+	return q
+}
+
+func (q queued) Write(p []byte) (int, error) { q.queue <- slices.Clone(p); return len(p), nil }
+func (q queued) CloseWrite() error           { q.queue <- nil; return nil }
+
+func TestADestinationThatIsBehindGetsEveryFrameAtAHandOverAndAtTheEnd(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.queueing.Store(true)
+		sender := w.goLive()
+		inPause := func(event func()) {
+			w.readTime.Store(int64(8 * time.Second))
+			time.Sleep(time.Second)
+			w.readTime.Store(0)
+			event()
+			time.Sleep(30 * time.Second)
+		}
+		inPause(func() { sender.mark(ledger.Draining); sender.stop() })
+		w.expectLive(2)
+		inPause(func() { w.ended.Store(true) })
+		if all, step := w.frames(); step > frameTime || w.saved()-slices.Max(all) > frameTime+time.Millisecond {
+			w.Errorf("the stream jumps by %v, and ends at %v of %v", step, slices.Max(all), w.saved())
+		}
+	})
+}
+
+func TestASocketHidesLittleOfADestinationsLagAndDeliversNothingOnceClosed(t *testing.T) {
+	if t.Parallel(); runtime.GOOS != "linux" {
+		t.Skip("the socket's options are Linux's")
+	}
+	const size, total, mostQueued = 16 << 10, 2 << 20, 512 << 10
+	var written atomic.Int64
+	ended := make(chan error)
+	port := listen(t, func(conn net.Conn) {
+		_ = conn.(*net.TCPConn).SetReadBuffer(64 << 10)
+		c, _, err := rtmp.Accept(conn)
+		if err == nil {
+			err = c.Admit()
+		}
+		for read := int64(0); err == nil; read += size {
+			time.Sleep(time.Millisecond)
+			if _, err = c.Read(); written.Load()-read > mostQueued {
+				err = errors.New("too much is queued")
+			}
+		}
+		conn.Close()
+		ended <- err
+	})
+	s := &Service{Config: Config{RestreamAllow: prefixes("127.0.0.1/32")}, Hosts: func() []string { return nil }}
+	conn := must(s.connect(t.Context(), must(ParseDestination("rtmp://127.0.0.1:"+port+"/app", "key"))))
+	go conn.Wait() //nolint:errcheck // It reads the destination's messages, which would reset the connection by themselves.
+	for written.Load() < total && conn.Write(rtmp.Packet{Video: true, Data: make([]byte, size)}) == nil {
+		written.Add(size)
+	}
+	conn.Close()
+	if err := <-ended; !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the destination's stream ends with %q, and no reset", err)
+	}
+}

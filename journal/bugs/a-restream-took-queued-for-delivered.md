@@ -1,0 +1,16 @@
+# A restream took what its socket had queued for delivered
+
+**Found by** an independent test of the clients and connectors.
+
+**How it showed.** FFmpeg, paused for 6 s across its edge's SIGTERM or the room's end, never got the last 2.3 to 2.5 s.
+A destination that read at half speed was 25 to 49 s behind, and listed as `live`. When it was at last called slow, the old connection went on beside the new, and timestamps stepped back by 49.6 s.
+
+**Cause.** Linux grew the send buffer to megabytes, so no write waited. The edge then closed the socket with that queued. The kernel either discarded it at the destination's next acknowledgement, or delivered it long after.
+
+**Fix.** The socket takes no more while 16 KB are unsent, so the sender sees the lag. At a hand-over and at the end, the sender closes only its own half, and waits for the destination to hang up. Any other close resets the connection, also that of a killed edge.
+
+**Not chosen.** A successor could resume from what `SIOCOUTQ` shows as taken. But it can begin only at a keyframe, and would repeat or skip the rest of a segment.
+
+**Cost.** An edge takes up to 15 s to stop, and not 5. A destination that ignores the end of its input delays a hand-over by 10 s. A lag in the destination's own buffers is still not seen.
+
+**Test.** internal/restream/backlog_test.go.
