@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/lab/record"
-	"kiteline.dev/kiteline/internal/lab/scenario"
 	"kiteline.dev/kiteline/internal/rtc"
 )
 
@@ -42,7 +41,7 @@ func (s *study) delivered(index int) map[string]*debt {
 	// A speaker hangs up on losing their seat. If their link still has a backlog then, nothing dates the part that came.
 	drained := lastDrained(who) - datingTime
 	for relay, frames := range who.Deliveries {
-		d := &debt{Unseen: tally.Owed.Unseen}
+		d := &debt{Unseen: tally.Owed.Unseen, Stalls: stallsOf(who, s.judged.To)}
 		for kind := range rtc.Kind(rtc.Kinds) {
 			for number, at := range frames[kind].All() {
 				captured := who.Captured[kind].At(number)
@@ -54,7 +53,7 @@ func (s *study) delivered(index int) map[string]*debt {
 				if s.mixed[who.ID][kind].At(number) == record.Never && tally.Owed.Captured[kind].At(number) == record.Never {
 					d.Captured[kind].Set(number, captured)
 					d.Relayed[kind].Set(number, at)
-					d.Offered[kind].Set(number, min(captured, who.Offered[kind].At(number)))
+					d.Offered[kind].Set(number, who.Offered[kind].At(number))
 				}
 			}
 		}
@@ -63,19 +62,41 @@ func (s *study) delivered(index int) map[string]*debt {
 	return debts
 }
 
-// missedBy reports whether a relay was not live for a frame, given the span from its connection's offer to its arrival: the process
-// to which it was sent had ended, or a fault stood between the link and that process.
+// stallsOf returns the stalls of a speaker's link that begin before a time, each with the time that the speaker has to be back.
+func stallsOf(who *record.Speaker, until record.Time) []record.Span {
+	stalls := comebackTimes(who, record.Span{To: until + who.Link.Break().For})
+	for i := range stalls {
+		stalls[i].From -= who.Link.Break().For
+	}
+	return stalls
+}
+
+// missedBy reports whether a fault of a relay excuses a frame, given the span from its capture to its arrival there, and when its
+// connection was offered. Only the process that ran at the offer has the keys.
 // It also excuses what [judgment.diedWithItsRelay] does.
-func (j *judgment) missedBy(r *roomTally, relay string, way record.Span) bool {
+func (j *judgment) missedBy(r *roomTally, relay string, way record.Span, offered record.Time, stalls []record.Span) bool {
 	arrival := record.Span{From: way.To - j.run.ClockError, To: way.To + j.run.ClockError}
 	return slices.ContainsFunc(j.faults, func(f fault) bool {
-		switch {
-		case !slices.Contains(f.Nodes, relay):
+		if !slices.Contains(f.Nodes, relay) || !f.excuses() {
 			return false
-		case f.Do.Kills():
-			return f.lasts().Touches(way) || j.tookAlong(r, f, relay, arrival)
 		}
-		reachable := len(f.From) > 0 && !slices.Contains(f.From, string(scenario.AllSpeakers))
-		return !reachable && f.lasts().Touches(arrival)
+		// While no other relay can be had, a speaker has nowhere else to send.
+		unavoidable := way.From <= leftBy(f, stalls)+j.run.ClockError || j.outages.Has(way.From)
+		if f.Do.Kills() {
+			return unavoidable && f.lasts().Touches(record.Span{From: offered, To: way.To}) || j.tookAlong(r, f, relay, arrival)
+		}
+		return unavoidable && !f.sparesSpeakers() && f.lasts().Touches(arrival)
 	})
+}
+
+// leftBy returns when a speaker must have left a relay that failed. If their link stalls first, they cannot until it is back.
+func leftBy(f fault, stalls []record.Span) record.Time {
+	move := record.Span{From: f.onset(), To: f.frames().To}
+	due := move.To
+	for _, stall := range stalls {
+		if stall.Touches(move) {
+			due = max(due, stall.To)
+		}
+	}
+	return due
 }

@@ -49,6 +49,11 @@ func (f fault) tolerated(node string) bool {
 // starves reports whether the fault takes so much CPU from one of its nodes that the node counts as down.
 func (f fault) starves(node string) bool { return f.Do == scenario.Starve && !f.tolerated(node) }
 
+// sparesSpeakers reports whether speakers still reach the fault's nodes.
+func (f fault) sparesSpeakers() bool {
+	return f.Do == scenario.Degrade || len(f.From) > 0 && !slices.Contains(f.From, string(scenario.AllSpeakers))
+}
+
 // onset returns the moment from which the fault's excuse counts.
 func (f fault) onset() record.Time { return f.At + f.late }
 
@@ -144,10 +149,7 @@ func (e excuses) failed(visits []record.Visit, span record.Span) bool {
 
 // relayDied reports whether, at some moment of span, the relay that was being visited was lost to its speakers.
 func (e excuses) relayDied(visits []record.Visit, span record.Span) bool {
-	spares := func(f fault) bool {
-		return f.Do == scenario.Degrade || len(f.From) > 0 && !slices.Contains(f.From, string(scenario.AllSpeakers))
-	}
-	e.faults = slices.DeleteFunc(slices.Clone(e.faults), spares)
+	e.faults = slices.DeleteFunc(slices.Clone(e.faults), fault.sparesSpeakers)
 	return e.failed(visits, span)
 }
 

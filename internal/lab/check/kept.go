@@ -28,6 +28,7 @@ type debt struct {
 	Captured record.Tracks
 	Relayed  record.Tracks // by when each had reached a relay
 	Offered  record.Tracks // see record.Speaker; only of frames that a link delivered
+	Stalls   []record.Span // of that link, in order, each with the time that its speaker has to be back
 	// Unseen is the video frames that nobody received whole, and that the feed lacks. For all we know, no relay had them.
 	Unseen record.Numbers
 }
@@ -157,10 +158,10 @@ func (j *judgment) kept() {
 
 // judgeDebts reports each run of lost frames as one breach.
 func (j *judgment) judgeDebts(r *roomTally, who *speakerTally, kind rtc.Kind, saved *record.SavedTrack) {
-	judge := func(c clause, d *debt, excused func(way record.Span) bool) {
+	judge := func(c clause, d *debt, excused func(number uint32, way record.Span) bool) {
 		var lost record.Numbers
 		for number, at := range d.unpaid(kind, saved) {
-			if excused(record.Span{From: min(at, d.Offered[kind].At(number)), To: d.Relayed[kind].At(number)}) {
+			if excused(number, record.Span{From: at, To: d.Relayed[kind].At(number)}) {
 				j.excused(c, 1)
 			} else {
 				lost.Add(number)
@@ -176,9 +177,12 @@ func (j *judgment) judgeDebts(r *roomTally, who *speakerTally, kind rtc.Kind, sa
 				kind, run.First, run.Last, who.ID, brief(from), brief(to), visitedIn(who.Relays, record.Span{From: from, To: to}), fate)
 		}
 	}
-	judge(keptFrames, &who.Owed, func(way record.Span) bool { return j.diedWithItsRelay(r, who, way) })
+	judge(keptFrames, &who.Owed, func(_ uint32, way record.Span) bool { return j.diedWithItsRelay(r, who, way) })
 	for _, relay := range slices.Sorted(maps.Keys(who.Delivered)) {
-		judge(keptDelivered, who.Delivered[relay], func(way record.Span) bool { return j.missedBy(r, relay, way) })
+		d := who.Delivered[relay]
+		judge(keptDelivered, d, func(number uint32, way record.Span) bool {
+			return j.missedBy(r, relay, way, d.Offered[kind].At(number), d.Stalls)
+		})
 	}
 }
 

@@ -91,6 +91,7 @@ func TestKept(t *testing.T) {
 			for number, captured := range s.poor.Captured[rtc.Video].All() {
 				if s.saves.span.Has(captured) {
 					frames[rtc.Video].Set(number, sec(at))
+					s.poor.Offered[rtc.Video].Set(number, sec(1))
 				}
 			}
 			s.poor.Deliveries = map[string]*record.Tracks{s.poor.Relays[0].Node: frames}
@@ -102,6 +103,12 @@ func TestKept(t *testing.T) {
 			for number := range s.poor.Captured[rtc.Video].All() {
 				s.poor.Offered[rtc.Video].Set(number, sec(offered))
 			}
+		}
+	}
+	stalled := func(from, to float64) func(*sample) {
+		return func(s *sample) {
+			s.poor.FirstOutage, s.poor.Link.Outage = sec(from), scenario.Outage{}
+			s.poor.Link.Stall = scenario.Outage{Every: sec(1000), For: sec(to - from)}
 		}
 	}
 	beforeKick := func(by float64) func(*sample) {
@@ -132,6 +139,16 @@ func TestKept(t *testing.T) {
 		{"600 ms before its death", lost(17, 18, unheard, delivered(20), at(20.6, scenario.Kill, "relay")), keptDelivered},
 		{"on a connection from before its relay's restart", lost(17, 18, unheard, delivered(20), restarted(14)), nothing},
 		{"on one from after it", lost(17, 18, unheard, delivered(20), restarted(16.5)), keptDelivered},
+		{"still on the old one 3 s after the death", lost(18.1, 19, unheard, delivered(20), restarted(14)), keptDelivered},
+		{"since its link stalled before it could move", lost(18.1, 22.9, unheard, delivered(23), restarted(14), stalled(17, 20)), nothing},
+		{"and 3 s after that stall", lost(23.1, 24, unheard, delivered(24), restarted(14), stalled(17, 20)), keptDelivered},
+		{"or in a stall that began too late", lost(19, 20, unheard, delivered(21), restarted(14), stalled(18.5, 21)), keptDelivered},
+		{"captured before the death, and sent on a new one", lost(14, 15, unheard, delivered(20), restarted(16.5)), keptDelivered},
+		{"to a relay that is long dead", lost(17, 18, unheard, delivered(20), at(13, scenario.Kill, "relay")), keptDelivered},
+		{"to a paused relay", lost(17, 18, unheard, delivered(20), at(19, scenario.Pause, "relay")), nothing},
+		{"to one that is long paused", lost(17, 18, unheard, delivered(20), at(13, scenario.Pause, "relay")), keptDelivered},
+		{"to one that drains", lost(17, 18, unheard, delivered(20), at(19, scenario.Drain, "relay")), keptDelivered},
+		{"to one with a slow disk", lost(17, 18, unheard, delivered(20), at(19, scenario.SlowDisk, "relay")), keptDelivered},
 		{"beside a dead standby", lost(17, 18, unheard, delivered(20), at(19, scenario.Kill, "standby")), keptDelivered},
 		{"1.5 s before a kick", beforeKick(1.5), nothing},
 		{"1.6 s before a kick", beforeKick(1.6), keptFrames},
