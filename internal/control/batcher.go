@@ -203,7 +203,7 @@ func (b *Batcher) decide(
 		}
 		if u.altered {
 			amendments, size = append(amendments, u.Amendment), size+u.Size()
-			wishes = wishes || u.Admits && b.admission.Contended(&u.Placement)
+			wishes = wishes || u.Admits && b.admission.Contended(before, &u.Placement)
 		} else {
 			answer(byRoom[file.ID], &file.Room)
 		}

@@ -35,6 +35,24 @@ These were stopped some 12 s after the mixer's death, so they have no verdict, a
 | those, and 12 loops to a relay (not kept) | 2.6; 1.3 | 0.2; 0.2 | 1.4; 1.4 | 0.1; 0.1 |
 | those, and mixers at nice -5 | 3.8; 1.3 | 0.1; 0.1 | 1.1; 0.9 | 0.1; 0.1 |
 
+## On a busy host
+
+These have the whole load and ramp, the deaths at 10 and 26 s, and end at 36 s. Each pack and each poll of an edge was timed. "New" lets [rooms that name a node open side by side](../bugs/openings-that-named-a-node-raced.md). **All six were invalid.**
+
+| build | setting | seed | host wait | the lab's lag, ms | hold at the mixer's death | `capacity` broken | `speaker_delay` broken |
+|---|---|---|---|---|---|---|---|
+| old | none | 957 | 45 | 87 | 6.1 | 324 | 47,337 |
+| new | none | 457 | 10 | 25 | 4.6 | 0 | 4,651 |
+| old | control, stores and edges at nice -5 | 27285 | 119 | 141 | 5.8 | 39 | 49,129 |
+| new | the same | 8286 | 281 | 306 | 8.7 | 104 | 49,967 |
+| old | and 10 loops to a relay | 28120 | 195 | 86 | 4.3 | 0 | 44,413 |
+| new | the same | 18748 | 106 | 48 | 5.8 | 125 | 47,148 |
+
+Seed 28120 also **broke `kept` once.** Our list was cut short before that line.
+
+In the calmest run, 457, a pack was saved in 70 ms and committed in 60 before the death. Three seconds after it, those took up to 1,090 and 900 ms, bystanders' parts were cut up to 0.9 s late, and they then waited up to 2.7 s for a pack. Two or three cores were idle.
+So bystanders are held by every step that they share with the displaced rooms, and by no single one. Giving the other roles the mixers' priority showed no gain, though the host's noise would hide one. Ten loops were too few: half or more of the video was late.
+
 ## Deaths beside starved survivors
 
 200 thin rooms of six are on one of two relays and one of two mixers, each of one core. The other two lose 80% of their cores from 3 to 48 s. The rooms' mixer dies at 5 s, and their relay at 30 s.

@@ -119,28 +119,51 @@ func (c *Controller) overfilled(r *cell.Room, now usage, margin float64) string 
 }
 
 // A Snapshot is what was booked at some moment.
-type Snapshot struct{ booked usage }
-
-// Snapshot returns what is booked now.
-func (c *Controller) Snapshot() Snapshot { return Snapshot{c.booked} }
-
-// concurrentShare is the share of a limit that all the lanes together may book without seeing each other's admissions.
-const concurrentShare = 0.25
-
-// Contended reports whether a room's admission must see all others, even in a roomy cell. That is so if it named a
-// node. A site reserves nothing, and may be overfilled a little, except where that would break the operator's cap.
-func (c *Controller) Contended(p *room.Placement) bool {
-	relay := c.cell.Node(p.Relay.Node)
-	nearCap := c.config.NodeRooms > 0 && relay != nil && relay.Fill(0) > 1-concurrentShare
-	return p.Booking.Relay != "" || p.Booking.Mixer != "" || p.Booking.Site != "" && nearCap
+type Snapshot struct {
+	booked usage
+	fills  map[*cell.Node]float64 // of the relays and the mixers
 }
 
-// Roomy reports whether what has been booked since before fits whatever other control nodes admit
-// meanwhile. It does if it is within one lane's share of every limit, and leaves as much for all the lanes.
+// Snapshot returns what is booked now.
+func (c *Controller) Snapshot() Snapshot {
+	s := Snapshot{c.booked, map[*cell.Node]float64{}}
+	for _, n := range slices.Concat(c.cell.Nodes(ledger.Relay), c.cell.Nodes(ledger.Mixer)) {
+		s.fills[n] = n.Fill(0)
+	}
+	return s
+}
+
+const (
+	// concurrentShare is the share of a limit that all the lanes together may book without seeing each other's admissions.
+	concurrentShare = 0.25
+	// namedShare is the same for a node that rooms ask for. It is smaller, since such a node is often filled to the top.
+	namedShare = 0.08
+)
+
+// Contended reports whether a room's admission must see all others, even in a roomy cell. Control nodes then race for each
+// write, and one may lose many times running. That is so if admissions in other lanes could overfill a node that the room named.
+// A site reserves nothing, and may be overfilled a little, except where that would break the operator's cap.
+func (c *Controller) Contended(before Snapshot, p *room.Placement) bool {
+	for _, name := range []string{p.Booking.Relay, p.Booking.Mixer} {
+		if n := c.cell.Node(name); n != nil && !fitsEveryLane(before.fills[n], n.Fill(0), namedShare) {
+			return true
+		}
+	}
+	relay := c.cell.Node(p.Relay.Node)
+	nearCap := c.config.NodeRooms > 0 && relay != nil && relay.Fill(0) > 1-concurrentShare
+	return p.Booking.Site != "" && nearCap
+}
+
+// Roomy reports whether what has been booked since before fits the cell whatever other control nodes admit meanwhile.
 func (c *Controller) Roomy(before Snapshot) bool {
-	const share = concurrentShare / ledger.Lanes
 	now := c.usage()
 	return !slices.ContainsFunc(c.limits(), func(l limit) bool {
-		return l.fill(c.booked)-l.fill(before.booked) > share || l.fill(now)+share*ledger.Lanes > 1
+		added := l.fill(c.booked) - l.fill(before.booked)
+		return !fitsEveryLane(l.fill(now)-added, l.fill(now), concurrentShare)
 	})
+}
+
+// fitsEveryLane reports whether a rise in a fill is within one lane's part of a share, and leaves the whole share free.
+func fitsEveryLane(from, to, share float64) bool {
+	return to-from <= share/ledger.Lanes && to+share <= 1
 }

@@ -279,15 +279,33 @@ func TestBatchersThatRaceCannotOvershoot(t *testing.T) {
 }
 
 func TestBatchersRaceFreelyUntilTheCellIsNearlyFull(t *testing.T) {
-	const batchers, space = 6, 400
-	w := NewWorld(t, Config{NodeRooms: space}, 2, 2)
+	const space = 400
+	if admitted := race(t, NewWorld(t, Config{NodeRooms: space}, 2, 2), 200, Pairs); admitted != space {
+		t.Errorf("%d rooms were admitted, and there is space for %d", admitted, space)
+	}
+}
+
+func TestRoomsThatNameTheirNodesOpenSideBySideAndOverfillNone(t *testing.T) {
+	t.Parallel()
+	const space = 400
+	w, ask := NewWorld(t, Config{NodeRooms: space}, 4, 4), Pairs
+	ask.Relay, ask.Mixer = "relay-0", "mixer-0"
+	race(t, w, 100, ask)
+	w.Pass(PlanInterval)
+	if got := w.Tally(ByMixer)["mixer-0"]; got != space {
+		t.Errorf("the mixer has %d rooms, and space for %d", got, space)
+	}
+}
+
+// race has several batchers ask for rooms at once, for some rounds, and returns how many were admitted.
+func race(t *testing.T, w *World, rounds int, ask api.NewRoom) (admitted int) {
+	const batchers = 6
 	mirrors, racers := make([]*ledger.Mirror, batchers), make([]*control.Batcher, batchers)
 	for i := range racers {
 		mirrors[i] = ledger.NewMirror()
 		racers[i] = w.OtherBatcher(mirrors[i])
 	}
-	admitted := 0
-	for round := range 200 {
+	for round := range rounds {
 		// All decide by the same view, but for one that hears very seldom.
 		for i, m := range mirrors {
 			if i > 0 || round%25 == 0 {
@@ -295,7 +313,7 @@ func TestBatchersRaceFreelyUntilTheCellIsNearlyFull(t *testing.T) {
 			}
 		}
 		for _, batcher := range racers {
-			requests := []*control.Request{w.Opening(Pairs), w.Opening(Pairs), w.Opening(Pairs)}
+			requests := []*control.Request{w.Opening(ask), w.Opening(ask), w.Opening(ask)}
 			if err := batcher.Decide(t.Context(), w.KV, w.Now, requests); err != nil {
 				t.Fatal(err)
 			}
@@ -305,9 +323,7 @@ func TestBatchersRaceFreelyUntilTheCellIsNearlyFull(t *testing.T) {
 			t.Errorf("in an empty cell, %d batchers opened %d rooms in ten rounds; one alone opens 30", batchers, admitted)
 		}
 	}
-	if admitted != space {
-		t.Errorf("%d rooms were admitted, and there is space for %d", admitted, space)
-	}
+	return admitted
 }
 
 // flood asks for n rooms, which is more than fit, and then seats guests in them until none does.

@@ -83,11 +83,14 @@ func TestRoomsReturnToTheirSite(t *testing.T) {
 	}
 }
 
-// A control node whose view lacks another's admission can still admit a room to a site, but not to a named relay.
+// A control node whose view lacks another's admission can still admit a room to a site, but to a named relay only while that is far from full.
 func TestASiteDoesNotSerializeAdmission(t *testing.T) {
-	admitted := func(ask api.NewRoom) (n int) {
+	admitted := func(ask api.NewRoom, fill float64) (n int) {
 		for i := range 16 {
 			w := oslo(t)
+			for w.Cell.Node("relay-0").Fill(0) < fill {
+				w.Open(1, ask)
+			}
 			w.Now = w.Now.Add(time.Duration(i) * time.Microsecond)
 			stale := ledger.NewMirror()
 			stale.Apply(w.KV.Since(ledger.StatePrefix, 0))
@@ -103,8 +106,10 @@ func TestASiteDoesNotSerializeAdmission(t *testing.T) {
 		}
 		return n
 	}
-	if site, relay := admitted(at("oslo")), admitted(api.NewRoom{Engine: room.Synthetic, Relay: "relay-0"}); site != 14 || relay != 0 {
-		t.Errorf("of 16 stale views, %d admitted to a site and %d to a relay; want 14 (seven lanes of eight) and 0", site, relay)
+	named := api.NewRoom{Engine: room.Synthetic, Relay: "relay-0"}
+	if site, empty, full := admitted(at("oslo"), 0), admitted(named, 0), admitted(named, 0.92); site != 14 || empty != 14 || full != 0 {
+		t.Errorf("of 16 stale views, %d admitted to a site, %d to an empty relay and %d to a nearly full one; "+
+			"want 14 (seven lanes of eight), 14 and 0", site, empty, full)
 	}
 }
 
