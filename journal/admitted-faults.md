@@ -5,7 +5,7 @@ These are the faults that the documents admitted at 7a828323, by the owner's num
 | row | what | outcome | evidence |
 |---|---|---|---|
 | K1 | A relay that misses a mute and its unmute saves nothing of the next 3 s. | known issue | [Fixed for a stalled link's backlog](bugs/a-relay-missed-a-return.md), once the relay has heard. Not for what arrives promptly while it is cut off. `go test ./internal/store -run ItsRelayMissed` |
-| K2 | A feed once lacked 600 ms that its track has. | known issue | The run was starved, and was not repeated. By reading only. It is listed, with no test. |
+| K2 | A feed once lacked 600 ms that its track has. | known issue | The run was starved, and was not repeated. `TestWhatALateStandbyHasIsInTheFeed` shows one way to it. |
 | K3 | Going on air drops about a round trip of sound. | known issue | `TestTheFirstSoundAfterAnUnmuteIsSaved`. [The larger loss after a stall](bugs/a-swollen-rtt-condemned-speech.md) is fixed. |
 | K4 | Frames saved nowhere under overload at 20,000 rooms | open | `kept` held in [eleven overloaded runs](bugs/the-lab-did-not-read-late-feeds.md) of up to 2,200 rooms, and in [15 of 16 later ones](runs/storms.md). The other was invalid, and is not traced. |
 | K5 | Speech never announced after 70 s without the ledger | not examined | The lab now reads such a feed to its end. |
@@ -29,7 +29,7 @@ These are the faults that the documents admitted at 7a828323, by the owner's num
 | K23 | A late mute through a control node with a bad link | known issue | No new attempt. |
 | K24 | Seat histories with no order, on starved machines | known issue | The lab's model does lack the leave of a timeout, as was inferred. Those records were not checked again. By reading only. It is listed, with no test. |
 | K25 | One picture ran backward. | known issue | By reading only. It is listed, with no test. |
-| K26 | Sound runs backward if a sender's clock steps back at a move. | known issue | By reading only. It is listed, with no test. |
+| K26 | Sound runs backward if a sender's clock steps back at a move. | known issue | [Only if the relay's dates are early too](bugs/two-wrong-clocks-run-a-speaker-backward.md). |
 | K27 | Tracks out of step on starved machines | not examined | |
 | K28 | A drain just after a restart is for the earlier process | fixed | [For a process that answers its peers, or registers within 3 s](bugs/a-drain-was-answered-for-the-last-run.md). Any other gets 202 with `confirmed: false`, since it cannot be told from a dead node. |
 | K29 | A late copy of a drain stops a run after a second drain | fixed | `TestACopyOfADrainStopsNoRunAfterFurtherDrainsAndRestarts`. A record keeps 17 keys. |
@@ -85,7 +85,7 @@ These are the faults that the documents admitted at 7a828323, by the owner's num
 | K79 | The 400 ms hold only on links of up to 40 ms. | limit, and known issue | No server can undo a link's own delay, so some bound is forced. That it must be as low as 40 ms is not shown: see K80 and K96. |
 | K80 | Browsers miss 400 ms across an ocean. | known issue | No test. |
 | K81 | Far trunks have no congestion control, a cut region's seats time out, and nobody returns to a revived site. | known issue, and limit | No test. The timeout is the limit: control cannot tell a speaker behind a cut from one who has gone. |
-| K82 | A queue or a long round trip keeps a speaker out of the feed. | limit, and known issue | A queue at a join [looks like a late start](../docs/limits.md#capture-times). The bounds of 520 and 550 ms have no such proof, and no test. |
+| K82 | A queue or a long round trip keeps a speaker out of the feed. | limit, and known issue | A queue at a join [looks like a late start](../docs/limits.md#capture-times). The bounds of 520 and 550 ms have no such proof. `TestALongPathThatLooksLikeAQueueIsMixed` is expected to fail. |
 | K83 | Stock hls.js stays behind, and keeps its edge while offline. | limit | The player chooses its position, its rate and when it asks. docs/viewers.md names the setting. |
 | K84 | The watch page is 6 s behind on a narrow link and busy cores. | known issue | No test that is expected to fail. |
 | K85 | A death of a WHIP encoder's relay stalls viewers, and an edge's leaves a gap of 3 s in restreams. | limit | By reading only. The stall is [a wait for a relay that may be paused](bugs/a-short-pause-left-an-encoder-out.md), within a failover's 3 s. A successor cannot know what a dead edge has sent, and must not step back. [A SIGTERM](bugs/a-sigterm-cut-a-restream.md) and [a pause](bugs/a-paused-edge-restreamed-old-frames.md) are mended. |

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mixer/cut"
 	"kiteline.dev/kiteline/internal/room"
@@ -570,4 +571,24 @@ func TestNoCopiesAreFetchedForAStandbyThatHasYetToLearnOfItsAssignment(t *testin
 			})
 		}
 	})
+}
+
+func TestWhatALateStandbyHasIsInTheFeed(t *testing.T) {
+	bug := knownbug.Expect(t, "What a standby delivers over 1.1 s late is only in the tracks")
+	const lag = cut.LiveGrace + 600*time.Millisecond
+	var waited time.Duration
+	withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
+		r.primary.alive, r.standby.alive = true, true
+		ends[1].set(func(f *farEnd) { f.talking = true })
+		wait()
+		ends[0].set(func(f *farEnd) { f.linked = clock.At(time.Now()) - 1 })
+		ends[1].set(func(f *farEnd) { f.cut = true })
+		defer time.AfterFunc(lag, func() { ends[1].set(func(f *farEnd) { f.cut = false }) }).Stop()
+		waited = wait()
+	})
+	if waited < cut.LiveGrace {
+		t.Errorf("the feed waited only %v", waited)
+	} else if waited < lag {
+		bug.Errorf("the feed went on after %v", waited)
+	}
 }

@@ -43,7 +43,7 @@ func (a *Aligner) sortArena() {
 			prefetch.Slice(runs[i+1].Records) // Its payloads will be read too, before the part is done.
 		}
 		from := a.speaker(run.Speaker)
-		s := from.stream(run.Stream, a.engine)
+		s := from.stream(run.Stream, a.engine, a.composition.At)
 		a.report.Bytes += len(run.Records)
 		for p := range run.Packets() {
 			a.report.Packets++

@@ -276,3 +276,26 @@ func TestALongPathThatLosesLittleIsMixedThroughAMove(t *testing.T) {
 		}
 	})
 }
+
+func TestALongPathThatLooksLikeAQueueIsMixed(t *testing.T) {
+	t.Parallel()
+	grows := episodes{{from: 5 * second, to: 2 * showLength, depth: 400 * ms}}
+	for name, s := range map[string]*sender{
+		"it loses 10%": {
+			answers: true, farUp: 350 * ms, farDown: 350 * ms, dropEvery: 10, moves: []time.Duration{6 * second}, takeOverAt: 14 * second,
+		},
+		"it grows": {answers: true, delay: 40 * ms, up: grows, down: grows},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bug := knownbug.Expect(t, "A long path that looks like a queue keeps its speaker out of the feed")
+			if s.playAlone(t, 1); s.worst > maxShift {
+				t.Errorf("it was mixed %v from its capture", s.worst)
+			}
+			if share := 100 * s.mixed[media.Audio] / s.sent[media.Audio]; share < 50 {
+				t.Errorf("the feed has only %d%% of the audio", share)
+			} else if share < 90 {
+				bug.Errorf("the feed has %d%% of the audio", share)
+			}
+		})
+	}
+}

@@ -8,6 +8,9 @@ import (
 
 	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/trunk"
 )
 
 // A trip is a speaker who begins to send, soon moves to the other relay, and may come back.
@@ -15,6 +18,7 @@ type trip struct {
 	start, first, away time.Duration
 	transit            time.Duration
 	takeOvers          bool
+	backward           func(time.Duration) // see guest
 }
 
 func trips(transits ...time.Duration) (all []trip) {
@@ -22,7 +26,7 @@ func trips(transits ...time.Duration) (all []trip) {
 		for _, first := range []time.Duration{30 * ms, 90 * ms, 170 * ms, 215 * ms, 260 * ms, 310 * ms, 560 * ms} {
 			for _, away := range []time.Duration{340 * ms, 410 * ms, 490 * ms, 700 * ms, time.Hour} {
 				for _, transit := range transits {
-					all = append(all, trip{start, first, away, transit, len(all)%3 == 0})
+					all = append(all, trip{start, first, away, transit, len(all)%3 == 0, nil})
 				}
 			}
 		}
@@ -38,7 +42,7 @@ func (tr trip) String() string {
 func (tr trip) run(t *testing.T, off time.Duration, alter func(s *sending, moved, away bool)) *guest {
 	left := tr.start + tr.first
 	away := between(left, left+tr.away)
-	g := &guest{phase: tr.start, link: func(s *sending, random *rand.Rand) {
+	g := &guest{phase: tr.start, backward: tr.backward, link: func(s *sending, random *rand.Rand) {
 		s.arrives = s.truth.At + tr.transit
 		moves(away, off)(s, random)
 		alter(s, s.truth.At >= left, away(s.truth.At))
@@ -133,4 +137,55 @@ func TestARelayThatIsNeverSureRunsNothingBackward(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Each connection is a stream, as each unmute is, and a replay brings them all before the first is mixed.
+func TestAFeedThatIsBehindHasAllOfASpeakerWithManyStreams(t *testing.T) {
+	t.Parallel()
+	g := &guest{link: func(s *sending, _ *rand.Rand) {
+		s.truth.Key, s.Key = true, s.Video && !s.Marker
+		s.Payload = s.truth.encode()
+		s.stream += trunk.Stream(s.truth.At/(800*ms)) * room.MaxSeats
+	}}
+	r := newRig(t, feed.Standard, g)
+	r.advance(10 * second)
+	r.runTo(12 * second)
+	if audio, video := g.missed(); audio+video > 0 || g.lastMixed < 11*second {
+		t.Errorf("it left out %d packets and %d frames, and all after %v", audio, video, g.lastMixed)
+	}
+	if streams := len(r.aligner.speaker(room.Host).streams); streams > maxStreams {
+		t.Errorf("it holds %d streams once it has caught up", streams)
+	}
+}
+
+// tripWithAStep sets the sender's clock back as they move, and has the other relay's dates be early too.
+func tripWithAStep(t *testing.T, tr trip, step, early time.Duration) *guest {
+	return tr.run(t, -early, func(s *sending, moved, _ bool) {
+		if moved {
+			s.Sender -= capture.SenderTime(step / ms)
+		}
+	})
+}
+
+func TestAClockThatStepsBackBeforeAQuickReturnRunsNothingBackward(t *testing.T) {
+	t.Parallel()
+	for away := 60 * ms; away <= 500*ms; away += 55 * ms {
+		for step := 31 * ms; step < 400*ms; step += 22 * ms {
+			tripWithAStep(t, trip{start: second, first: second, away: away, transit: 40 * ms}, step, 0)
+		}
+	}
+}
+
+func TestASenderAndARelayWhoseClocksAreBothBehindRunNothingBackward(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "A speaker can run backward if two clocks are wrong alike at a brief change of relay")
+	const wrong = 285 * ms
+	tr := trip{start: 1275 * ms, first: 211 * ms, away: 656 * ms, transit: 145 * ms}
+	tr.backward = func(by time.Duration) {
+		if by > wrong {
+			t.Errorf("the speaker goes back by %v", by)
+		}
+		bug.Errorf("the speaker goes back by %v", by)
+	}
+	tripWithAStep(t, tr, wrong, wrong)
 }

@@ -100,6 +100,8 @@ type guest struct {
 	stalls func(at time.Duration) bool
 	// link is called for each packet.
 	link func(s *sending, random *rand.Rand)
+	// backward, if set, is told by how much the guest runs backward in the feed. Otherwise that fails the test.
+	backward func(by time.Duration)
 
 	made, packets, sent, mixed [media.Kinds]int64
 	last                       [media.Kinds]truth
@@ -288,7 +290,9 @@ func (r *rig) check(c *media.Composition) {
 func (r *rig) count(seat int, kind media.Kind, t truth, at time.Duration) {
 	r.t.Helper()
 	g := r.guests[seat]
-	if t.Index <= g.last[kind].Index {
+	if t.Index < g.last[kind].Index && g.backward != nil {
+		g.backward(g.last[kind].At - t.At)
+	} else if t.Index <= g.last[kind].Index {
 		r.t.Fatalf("at %v, seat %d's %v goes from %d to %d", at, seat, kind, g.last[kind].Index, t.Index)
 	}
 	if !r.seats.Seat[seat].Live() {

@@ -33,7 +33,9 @@ const (
 	maxHold = 3 * time.Second
 
 	// maxStreams is a connection to each relay, and the two that those replaced.
-	maxStreams = 4
+	// Further ones are kept only while they have packets for a later part, and up to maxWaitingStreams. Each unmute opens
+	// a stream too, and a feed that is behind may owe a speaker 50 on-air intervals.
+	maxStreams, maxWaitingStreams = 4, 128
 	// A speaker earns credit to have 64 frames a second decoded in each layer, and may save up for
 	// a replay from an old keyframe. Frames beyond that are dropped.
 	creditPerPart, maxCredit = 32, 512
@@ -109,13 +111,16 @@ func (s *speaker) find(id trunk.Stream) *stream {
 	return nil
 }
 
-func (s *speaker) stream(id trunk.Stream, engine media.Engine) *stream {
+// stream returns one of the speaker's, which may be new. The last part was composed for a time.
+func (s *speaker) stream(id trunk.Stream, engine media.Engine, composed clock.Time) *stream {
 	if st := s.find(id); st != nil {
 		return st
 	}
-	if len(s.streams) == maxStreams {
+	if len(s.streams) >= maxStreams {
 		slices.SortStableFunc(s.streams, func(a, b *stream) int { return cmp.Compare(b.latest, a.latest) })
-		s.streams = s.streams[:maxStreams-1]
+		older := s.streams[maxStreams-1 : min(len(s.streams), maxWaitingStreams-1)]
+		older = slices.DeleteFunc(older, func(st *stream) bool { return st.earliest(composed) == notDue })
+		s.streams = s.streams[:maxStreams-1+len(older)]
 	}
 	s.streams = append(s.streams, newStream(id, engine))
 	return s.streams[len(s.streams)-1]
@@ -137,10 +142,7 @@ func (s *speaker) firstOf(since uint64) clock.Time {
 func (s *speaker) earliest(after clock.Time) clock.Time {
 	first := notDue
 	for _, st := range s.streams {
-		first = firstAfter(st.audio.packets, after, first)
-		for _, l := range st.layers {
-			first = firstAfter(l.packets, after, first)
-		}
+		first = min(first, st.earliest(after))
 	}
 	return firstAfter(s.audio, after, firstAfter(s.frames, after, first))
 }

@@ -142,6 +142,15 @@ func (s *stream) layer(id trunk.Layer) *layer {
 	return nil
 }
 
+// earliest returns the first capture time after a given one among the packets that await decoding, or notDue.
+func (s *stream) earliest(after clock.Time) clock.Time {
+	first := firstAfter(s.audio.packets, after, notDue)
+	for _, l := range s.layers {
+		first = firstAfter(l.packets, after, first)
+	}
+	return first
+}
+
 func (s *stream) receive(from *speaker, p *trunk.Packet, engine media.Engine, composed clock.Time) (dropped int) {
 	if len(p.Payload) > 0 {
 		s.first, s.latest = min(s.first, p.Capture), p.Capture
