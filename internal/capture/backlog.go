@@ -10,23 +10,29 @@ import (
 // such a backlog. Its pace does: each frame has waited less than the one before.
 
 // paceProof is how much media must come without gaining over rttJitter on the clock, to show that no backlog is draining.
-// A track that has gained more must keep its pace for longer, up to maxPaceProof, since a keyframe can hold up the draining.
-const paceProof, maxPaceProof = 200 * time.Millisecond, 400 * time.Millisecond
+// A keyframe or a busy moment can hold up the draining, and for longer the slower that is. So a track that has gained more must
+// keep its pace for as long, up to maxPaceProof, and up to holdUp times as long as it took to gain that.
+const (
+	paceProof, maxPaceProof = 200 * time.Millisecond, time.Second
+	holdUp                  = 4
+)
 
 // A pace follows by how much a track's frames gain on the clock.
 type pace struct {
 	transit, media clock.Time    // of the last frame that gained
 	gained         time.Duration // in all
-	begun, even    bool
+	begun          clock.Time    // the first frame's arrival
+	even           bool
 }
 
 func (p *pace) take(transit, media clock.Time) {
-	if gain := p.transit.Sub(transit); !p.begun {
-		*p = pace{transit: transit, media: media, begun: true}
+	if gain := p.transit.Sub(transit); p.begun == 0 {
+		*p = pace{transit: transit, media: media, begun: transit + media}
 	} else if gain > rttJitter {
 		p.transit, p.media, p.gained, p.even = transit, media, p.gained+gain, false
 	}
-	p.even = p.even || media.Sub(p.media) >= min(max(paceProof, p.gained), maxPaceProof)
+	took := (p.transit + p.media).Sub(p.begun)
+	p.even = p.even || media.Sub(p.media) >= max(paceProof, min(p.gained, holdUp*took, maxPaceProof))
 }
 
 // Draining reports whether a track's latest frames may be from a backlog in their sender, and so be older than any round trip says.

@@ -82,6 +82,9 @@ type Connection struct {
 	soundBehind time.Duration // see SoundBehind
 	lagMeasured bool
 
+	mutes    [rtc.Kinds]interval // the last of each kind: see SetMuted
+	probedAt clock.Time          // whatever arrives now has left the sender since
+
 	securedAt        clock.Time // the end of the handshake
 	promptAt         clock.Time // the last frame that was as quick as the first of a prompt track
 	receiverReportAt clock.Time // the last receiver report

@@ -53,6 +53,7 @@ func (c *Connection) WantsCheck(now clock.Time) bool {
 func (c *Connection) Answered(now clock.Time, rtt time.Duration) {
 	c.Heard(now)
 	c.measurePath(rtt)
+	c.probedAt = max(c.probedAt, now.Add(-rtt))
 	if c.answeredAt = now; c.expectsExact {
 		return
 	}
@@ -107,7 +108,7 @@ func (c *Connection) RTCP(now clock.Time, reports []Report, answer *ReceiverRepo
 		if c.receiverReportAt, c.ignored = now, 0; len(reports) > 0 {
 			c.exactAt = now
 		}
-		sent = interval{now.Add(-rtt), now}
+		sent, c.probedAt = interval{now.Add(-rtt), now}, max(c.probedAt, now.Add(-rtt))
 		for t := range c.all() {
 			t.window.addRoundTrip(rtt)
 		}
@@ -153,4 +154,5 @@ func (c *Connection) report(now clock.Time, t *track, r Report, sent interval) {
 	}
 	t.reported, t.exact = r.NTP != 0, exact
 	t.reading.take(now-media, t.toSender)
+	t.slip.report(interval{c.probedAt, now}, media, t.toSender)
 }

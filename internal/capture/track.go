@@ -49,6 +49,7 @@ type track struct {
 	level  clock.Time // the first one's
 	window window
 	pace   pace
+	slip   slip
 }
 
 // A window is the frames of a steady run that have not yet been paired with a round trip.
@@ -78,6 +79,9 @@ func (t *track) drift(now clock.Time) {
 	if by := now.Sub(t.updated) / driftDivisor; by > 0 {
 		if t.proven >= t.offset.hi { // Otherwise a queue that stands for long would come to pass for drift.
 			t.proven = min(unknown, t.proven.Add(by))
+		}
+		if t.offset.hi.Sub(t.slip.byFrames) <= rttJitter {
+			t.slip.byFrames = t.slip.byFrames.Add(by)
 		}
 		t.offset, t.updated = interval{max(-unknown, t.offset.lo.Add(-by)), min(unknown, t.offset.hi.Add(by))}, now
 	}

@@ -5,6 +5,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -52,29 +53,26 @@ func (c *conn) mayGet(now clock.Time, from *stream, p *trunk.Packet) bool {
 	return !offAir || now.Sub(p.Capture) <= lastRepair
 }
 
-// A mediaGap is the span before a stream's first packet in which we had no dated media of its speaker.
-type mediaGap struct {
-	from  clock.Time // 0 if we never had any
-	until clock.Time // the first packet's arrival
+// mayPredate reports whether a packet from backstage may have been captured before a listener was let in.
+// Nothing that its speaker has sent is secret from one who was there first.
+func (s *stream) mayPredate(p *trunk.Packet, letIn clock.Time) bool {
+	return p.Capture < letIn || letIn > s.seatedAt && p.BackstageDate() < letIn
 }
 
-// noteGap records the gap before a stream at its first packet, and the capture time of each packet that has bounds.
-func (s *seat) noteGap(now clock.Time, st *stream, p *trunk.Packet) {
-	if st.gap.until == 0 {
-		if st.gap.until = now; s.datedAt != 0 {
-			st.gap.from = max(s.datedAt, s.onAirSince)
+// videoOf returns the stream that fills one of the listener's video slots, or nil.
+// A keyframe would be asked for in vain while its frames may be from before the listener was let in.
+func (c *conn) videoOf(now clock.Time, slot int) *stream {
+	source, video := c.sourceOf(slot), &c.downlink.videos[slot]
+	if video.from == nil && source.video != nil && source.Backstage {
+		var newest trunk.Packet
+		if l := source.video.layerFor(video.target); l.get(l.newest, &newest) && !c.mayGet(now, source.video, &newest) {
+			if now.Sub(newest.Capture) < rtc.Patience { // A still screen sends no more until it is asked.
+				video.suspend(max(video.notBefore, newest.Capture+1))
+				return nil
+			}
 		}
 	}
-	if !p.Unbounded {
-		s.datedAt = max(s.datedAt, p.Capture)
-	}
-}
-
-// mayPredate reports whether a packet of the stream counts as captured before a time. A stream that opens with a stalled
-// link's backlog is dated by arrival until a round trip ends, so those packets may be from anywhere in the gap before it.
-func (s *stream) mayPredate(p *trunk.Packet, t clock.Time) bool {
-	inGap := p.Unbounded && s.gap.from != 0 && s.gap.from < t && t <= s.gap.until
-	return p.Capture < t || inGap && p.Capture < t.Add(consentLife) // No connection outlasts a longer stall.
+	return source.video
 }
 
 // letBackstage has the listener's view of backstage begin at a time, and not at an older keyframe that we hold.

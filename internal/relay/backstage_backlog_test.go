@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -50,7 +49,6 @@ func TestABacklogAtAnotherRelayGivesANewListenerNothingOfBackstagesPast(t *testi
 
 func TestASpeakersFirstBacklogGivesANewListenerNothingOfBackstagesPast(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "A new moderator can get a backlog from backstage that nothing dates")
 	c, guests := start(t, clean, clean)
 	listener, speaker := guests[1], c.join(clean)
 	for _, op := range []room.Op{room.Leave, room.Backstage, room.Join} {
@@ -65,7 +63,7 @@ func TestASpeakersFirstBacklogGivesANewListenerNothingOfBackstagesPast(t *testin
 	promoted := c.now
 	c.run(4 * time.Second)
 	if n := listener.framesTouched(speaker, stalled, promoted.Add(-clean.delay)); n > 0 {
-		bug.Errorf("the moderator got %d frames of the stall from before their promotion", n)
+		t.Errorf("the moderator got %d frames of the stall from before their promotion", n)
 	}
 	c.expectAll(promoted.Add(2*time.Second), 400*ms, listener, speaker)
 }

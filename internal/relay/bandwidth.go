@@ -152,7 +152,7 @@ func (c *conn) deliverPaced(now clock.Time, tick time.Duration) (sent int) {
 	for _, leftovers := range [...]bool{false, true} {
 		for n := range d.slots[rtc.Video] {
 			i := (first + n) % d.slots[rtc.Video]
-			slot, source := &d.videos[i], c.sourceOf(i).video
+			slot, source := &d.videos[i], c.videoOf(now, i)
 			if !leftovers {
 				slot.limitLag(source, d.bandwidth.Congested())
 			}

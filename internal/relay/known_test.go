@@ -22,7 +22,7 @@ func (c *cell) muteFor(g *guest, d time.Duration) (muted, unmuted clock.Time) {
 }
 
 func TestAQueueThatStandsInASenderLetsOutNothingFromUnderAMute(t *testing.T) {
-	bug := knownbug.Expect(t, "A delay that stands inside a sender, and that it does not report, lets the end of a mute out")
+	bug := knownbug.Expect(t, "A delay inside a sender that looks like a late start lets the end of a mute out")
 	const queue = time.Second
 	c, g := withoutRTCP(t, false, clean)
 	e, mixer := g.ends[primary], c.bothSources()

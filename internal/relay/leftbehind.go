@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"cmp"
 	"slices"
 
 	"kiteline.dev/kiteline/internal/capture"
@@ -50,7 +49,8 @@ func (c *conn) dateByReport(now clock.Time, ssrc uint32, r rtc.Reading) {
 		c.shareReport(ssrc, r.Time, written)
 	}
 	if len(s.tracks) > 0 {
-		s.emptiedAt, s.early = now, cmp.Or(s.early, written)
+		s.emptiedAt = now
+		s.tieEarly(written)
 	}
 	if !c.closed {
 		c.release(now, dating{&trunk.Packet{Bounds: written}, written.Earliest().Add(-c.encodings()[rtc.Audio])}, false)

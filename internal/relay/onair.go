@@ -35,8 +35,8 @@ type hold struct {
 
 // offAir has the last packet of each track that was dropped as muted, the last that was held, and the first that went on air.
 type offAir [rtc.Kinds][trunk.Layers]struct {
-	muted, held highest
-	first       firstOnAir
+	muted, held, newest highest
+	first               firstOnAir
 }
 
 // A firstOnAir is the first packet of a track that went on air after an unmute.
@@ -121,13 +121,24 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 	c.noteStraggler(now, &straggler, ssrc, earliest)
 	// This is for an unmute that we may miss, after which no round trip will have ruled out a queue.
 	queued := unstalled.Add(-min(c.capture.Assumed(ssrc), consentLife))
+	if !p.Unbounded && !c.muxed {
+		queued = min(queued, earliest)
+	}
 	last := &c.offAir[kindOf(p)][p.Layer]
 	unmuted := seat.since(kindOf(p))
 	// A sender that has been on air for a while, here or at the other relay, has no backlog from before.
 	caughtUp := last.first.unmuted == unmuted && now.Sub(last.first.at) > rtc.Patience || seat.remoteAt > unmuted
-	if !caughtUp && c.capture.Draining(ssrc) {
-		earliest = p.Capture.Add(-consentLife)
+	surely := earliest
+	if (!caughtUp || seat.Backstage) && c.capture.Draining(ssrc) {
+		if surely = p.Capture.Add(-consentLife); !caughtUp {
+			earliest = surely
+		}
 	}
+	overtaken := last.newest.follows(p, ssrc) // No round trip bounds its age, so it dates no other packet.
+	if overtaken {
+		surely = p.Capture.Add(-consentLife)
+	}
+	last.newest.advance(p, ssrc)
 	// No later evidence can show the packet to be newer than this.
 	atBest := unstalled
 	if c.looselyDated(p) && !c.muxed {
@@ -152,6 +163,8 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 	case !seat.admits(p, atWorst) || last.held.follows(p, ssrc):
 		last.held.advance(p, ssrc)
 		c.hold(p)
+	case overtaken:
+		c.accept(now, p, surely)
 	default:
 		if last.first.unmuted != unmuted {
 			media := p.Codec().Time(p.Time)
@@ -160,7 +173,7 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 		last.first.refine(dating{p, earliest})
 		c.releaseOrphan(now, dating{p, earliest})
 		c.release(now, dating{p, earliest}, true)
-		c.accept(now, p)
+		c.accept(now, p, surely)
 	}
 }
 
@@ -173,13 +186,15 @@ func (c *conn) mayHaveQueued(now clock.Time, p *trunk.Packet, ssrc uint32) bool 
 	return known && now.Sub(due) > promptAge
 }
 
-func (c *conn) accept(now clock.Time, p *trunk.Packet) {
+func (c *conn) accept(now clock.Time, p *trunk.Packet, earliest clock.Time) {
 	c.noteAccepted(p)
 	seat := &c.room.seats[c.seat]
 	if p.Unbounded || now.Sub(p.Earliest()) > agedAfter || c.sendOnly() {
 		c.agedAt = now
 	}
-	if p.Video {
+	if seat.Backstage {
+		p.DateBackstage(earliest)
+	} else if p.Video {
 		p.Unmutes = seat.videoUnmutes
 	}
 	if c.stream == nil || c.stream.ended {
@@ -224,6 +239,7 @@ func (c *conn) earliest(p *trunk.Packet, ssrc uint32) (unstalled, earliest clock
 		encoding := c.muxedEncoding(p)
 		return unstalled.Add(-encoding), min(earliest, unstalled).Add(-encoding)
 	}
+	earliest = min(earliest, left.Add(-c.capture.Queued(ssrc)))
 	if !p.Video && c.interleaved {
 		return unstalled.Add(-c.encoding), earliest.Add(-c.encoding)
 	} else if !p.Video {
@@ -327,7 +343,7 @@ func (c *conn) release(now clock.Time, by dating, ours bool) {
 		case parted && p.Sender != 0 && now.Sub(c.resumed.at) < deliveryLife:
 			return false // A report may yet come.
 		case datable && seat.admits(&p, earliest):
-			c.accept(now, &p)
+			c.accept(now, &p, earliest)
 		case datable && loose:
 			return false // The round trip may have waited in a stalled link, and the next may be quicker.
 		default:

@@ -22,8 +22,10 @@ type parting struct {
 }
 
 // behind reports whether the connection's link may hold some media, or has brought some that awaits its date.
+// An edge may hold a burst that its link to us never shows.
 func (c *conn) behind(now clock.Time) bool {
-	return now.Sub(c.rtpAt) > promptAge || now.Sub(c.backlog.lateAt) < promptAge || len(c.stragglers.tracks)+len(c.held.packets) > 0
+	late := now.Sub(c.rtpAt) > promptAge || now.Sub(c.backlog.lateAt) < promptAge
+	return late || c.muxed || len(c.stragglers.tracks)+len(c.held.packets) > 0
 }
 
 // part is for a seat's connection, if it has one, that is about to be closed. It does nothing if the speaker's link is up to date.

@@ -89,6 +89,7 @@ type roomState struct {
 	inherited clock.Time
 	// lostAt is when we lost our assignment, or 0, and stalledAt when a speaker's link last seemed stalled since then.
 	lostAt, stalledAt clock.Time
+	letIn             clock.Time // the latest of the seats'
 
 	core          *core
 	spec          roomSpec
@@ -184,15 +185,18 @@ func (s *roomState) update(now clock.Time, to roomSpec) {
 			seat.conn.elsewhere = false // we can no longer see where they send
 		}
 		if next.Speaker != seat.Speaker {
-			seat.datedAt = 0
+			seat.seatedAt = now
 		}
 		if to.hearsBackstage[i] && (!from.hearsBackstage[i] || next.Speaker != seat.Speaker) {
-			if seat.letIn = now; seat.conn != nil {
+			if seat.letIn, s.letIn = now, now; seat.conn != nil {
 				seat.conn.letBackstage(now)
 			}
 		}
 		s.updateVideo(now, i, next)
-		seat.Seat = next
+		if seat.Seat = next; seat.conn != nil {
+			seat.conn.capture.SetMuted(now, rtc.Audio, !next.Speaks())
+			seat.conn.capture.SetMuted(now, rtc.Video, !next.Speaks() || next.VideoMuted)
+		}
 		for _, st := range seat.streams {
 			if st.local {
 				st.setSource(to.source) // An encoder's stream may outlast a source.
@@ -225,7 +229,7 @@ func (s *roomState) openAs(i int, id trunk.Stream, local, logged bool) *stream {
 	}
 	origin := packetlog.Origin{Source: s.spec.source, Speaker: seat.Speaker, Stream: id, Local: local, OffAir: !seat.Live() || !logged}
 	st := s.announce(i, origin)
-	seat.streams = append(seat.streams, st)
+	st.seatedAt, seat.streams = seat.seatedAt, append(seat.streams, st)
 	return st
 }
 

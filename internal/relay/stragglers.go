@@ -186,14 +186,21 @@ func (c *conn) noteRun(now clock.Time, run *trunk.Run) {
 		if s.movedAt = min(cmp.Or(s.movedAt, never), p.Capture); p.Unbounded && !p.Straggler || p.Sender == 0 {
 			continue
 		}
-		if !p.Unbounded && (s.early.Sender == 0 || p.Earliest() < s.early.At(p.Sender).Earliest()) {
-			s.early = p.Bounds
+		if !p.Unbounded {
+			s.tieEarly(p.Bounds)
 		}
 		if s.late.Sender == 0 || p.Sender.Sub(s.late.Sender) > 0 {
 			if s.late = p.Bounds; !p.Straggler { // Its own upper bound is too early if its timestamps have stood still.
 				s.late = capture.Bounds{Capture: now, Sender: p.Sender}
 			}
 		}
+	}
+}
+
+// tieEarly keeps whichever bounds put the sender's clock earliest on ours. A queue inside the sender makes a packet's too late.
+func (s *stragglers) tieEarly(b capture.Bounds) {
+	if s.early.Sender == 0 || b.Earliest() < s.early.At(b.Sender).Earliest() {
+		s.early = b
 	}
 }
 

@@ -31,7 +31,7 @@ type stream struct {
 	revision uint32
 	// videoPackets counts those that have come, in all layers.
 	videoPackets uint32
-	gap          mediaGap
+	seatedAt     clock.Time // see seat
 
 	// history holds what every subscriber gets: the audio, and the video too unless that is simulcast.
 	history packetlog.History

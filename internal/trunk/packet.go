@@ -84,7 +84,7 @@ type Packet struct {
 	Colour    media.ColourTag // of video, as RTP has told it
 	Seq       int64           // the sequence number, widened so that it never wraps
 	Time      int64           // the RTP timestamp, widened likewise, in the codec's own ticks
-	// Unmutes is, for video, its seat's [room.Staging.VideoUnmutes] as the relay knew it.
+	// Unmutes is, for video, its seat's [room.Staging.VideoUnmutes] as the relay knew it. See also [Packet.DateBackstage].
 	Unmutes uint16
 	Slack   Slack // not in its record, but in its Run
 	capture.Bounds

@@ -36,6 +36,17 @@ func (s Slack) Earliest(p *Packet) clock.Time {
 	return p.Capture.Add(-time.Duration(s) * time.Millisecond)
 }
 
+// DateBackstage notes the earliest time at which a packet from backstage can have been captured, for the relays of its listeners.
+// No mixer gets such a packet, so its record has a Slack in place of its Unmutes.
+func (p *Packet) DateBackstage(earliest clock.Time) {
+	p.Unmutes = uint16(SlackOf(min(p.Capture.Sub(earliest), time.Minute)))
+}
+
+// BackstageDate returns what [Packet.DateBackstage] has noted.
+func (p *Packet) BackstageDate() clock.Time {
+	return p.Capture.Add(-time.Duration(p.Unmutes) * time.Millisecond)
+}
+
 // MissedReturn is for a packet that was captured no earlier than a time, and is in the stream only because its relay has missed
 // changes. It returns the end of the last on-air interval that its speaker had begun by then without leaving their seat, or nil.
 func (s Stream) MissedReturn(log *room.AirLog, who room.Speaker, earliest clock.Time) (last *room.Revocation) {

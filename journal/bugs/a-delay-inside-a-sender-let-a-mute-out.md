@@ -22,3 +22,33 @@ So a delay that the sender neither states nor reports remains. It was called a l
 **Cost.** FFmpeg over WHIP loses up to `encoding_ms` of speech after an unmute.
 
 **Test.** `TestMutedSoundThatWaitsForItsPictureInAWHIPMuxerStaysOffAir`. `TestAQueueThatStandsInASenderLetsOutNothingFromUnderAMute` shows what is left.
+
+## A delay that begins in mid-connection
+
+**Found by** that refutation, and measured by a random test in virtual time (`shows_test.go`). Its guest is one of four kinds of sender, with stalls, moves, mutes, promotions, and queues of up to 2.5 s that stand, or drain at 1.05 times their pace or faster. 74 of its first 200 shows leaked.
+
+**Cause.** Frames that come later while round trips stay quick were taken for timestamps that had slipped. That is right for the mix, and was also used at an unmute. Even sender reports that showed no slip were forgotten at the discontinuity.
+
+**Fix** (`internal/capture/slip.go`). Each track keeps a second offset, which outlasts discontinuities and rises only on evidence. Its packets are held until they are on air by that one too. The evidence is:
+
+| evidence | for whom |
+|---|---|
+| Sender reports | Clients that receive media |
+| Reports that show a gradual slip, of up to 150 ms or 5% | Encoders too. One that paces itself by sleeping would otherwise come to lose 30 s after each unmute. |
+| A silence whose ends are within 1 s of a mute's, or in which the other relay had the speaker, or of over 30 s | All |
+
+A new track has no such history. Its pace must now be even for up to 1 s, and not 400 ms, if its backlog drained slowly. After a burst, 200 ms are enough.
+
+| what still leaked | shows | mended by |
+|---|---|---|
+| A link's stall that matched a mute passed for obedience, and each report in a stall raised the offset by 25 ms. | 14 of 600 | Only round trips measure a believed slip, and what was queued before it still counts. A report moves the offset only by what it says. |
+| Reports that a burst had reordered passed for a slow clock. | 17 of 1,500 | One that was overtaken is ignored. |
+| The other relay's packets tied the sender's clock to ours too late, as they had queued too. | 1 of 2,000 | The earliest tie counts, a fresh report's included. |
+| A reordered packet from before a discontinuity has only its arrival for a date. It dated a held repair from under the mute half a second too late. | 1 of 2,000 | Such a packet dates no other. |
+
+The last needs only a queue that drains, and lets out a packet or two from well inside a mute. That fits [the two packets that a track once held](../an-unmute-fails-closed.md), whose record cannot prove it.
+To take back a believed slip as the link's backlog drained was tried first. The head of the backlog had gone on air by then.
+
+**Cost.** A WHIP encoder whose timestamps stood still goes on air that much later after each unmute, and so does a sender without reports whose clock is slow. Of all that was said on air, 200 shows lost 7.7% before, and 2,000 lost 7.0% after.
+
+**Test.** `go test ./internal/relay -run 'QueueThatForms|StandStillInEachMute|SlowClockGoes'`, and `go test ./internal/relay -run NoRandomShow -shows 2000`.

@@ -27,6 +27,19 @@ Two other rules were rejected by reasoning, and not built:
 
 **Cost.** Such a listener gets that speaker only once a round trip has dated them, and their video from the next keyframe. A sender that completes none is withheld for 30 s. Each packet that a relay accepts costs two more tests and a store, which was not measured.
 
-**Still open.** A speaker of whom the relay has never had a bounded packet has no gap, and their first backlog passes: 23 frames in `TestASpeakersFirstBacklogGivesANewListenerNothingOfBackstagesPast`, which is expected to fail. By reading, so does the rest of a backlog that began to arrive just before the promotion and drains slowly. To mend these at no cost to joins, the relay would have to hold such packets for each listener until they are dated.
+**What that left.** A speaker of whom the relay has never had a bounded packet has no gap, and their first backlog passes: 23 frames in `TestASpeakersFirstBacklogGivesANewListenerNothingOfBackstagesPast`. By reading, so does the rest of a backlog that began to arrive just before the promotion and drains slowly. To mend these at no cost to joins, the relay would have to hold such packets for each listener until they are dated.
 
 **Test.** `TestABacklogAtAnotherRelayGivesANewListenerNothingOfBackstagesPast`. Without the fix, 28 frames got out after each of a promotion, a hand-over and a move backstage.
+
+## Any backlog
+
+**Found by** `TestNoRandomShowLetsOutWhatWasCapturedOffAir`, which also showed the slow drain.
+
+**Cause.** Listeners were judged by a packet's estimate, while an unmute is judged by the earliest time at which it can have been captured. Only the speaker's own relay knew that time.
+
+**Fix.** Each packet from backstage carries it, in 16 bits of its record that only mixers had a use for, so every relay and every repair gets the same answer. A relay checks its backstage speakers when a listener is let in, as after an unmute. The gap's rule is gone.
+The two objections above were met so. A listener who was there before the speaker took their seat is not restricted, so joins cost nothing. And no keyframe is asked for until the newest frame may be sent, so it is not refused.
+
+**Cost.** A new listener gets backstage's video `encoding_ms` later. For 30 s after being let in, they miss the first 200 ms of a backstage track that changes relay, and wait for its next keyframe. While a cell is upgraded, packets from an older relay are judged by their estimate.
+
+**Test.** That one, and `TestASpeakersFirstBacklogGivesANewListenerNothingOfBackstagesPast`.

@@ -1,0 +1,126 @@
+package capture
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+// A track's frames may begin to come later while round trips stay quick. Either its timestamps have slipped, or a queue has formed
+// inside its sender. Its bounds take that for a slip, so that the speaker is mixed. But what is on air must hold in both cases.
+// See journal/bugs/a-delay-inside-a-sender-let-a-mute-out.md.
+
+const (
+	// maxQueue is the longest that a sender is taken to keep any media.
+	maxQueue = 30 * time.Second
+	// A sender that obeys a mute stops and starts within obeyTime of the changes.
+	obeyTime = time.Second
+	// A sender that paces itself by sleeping may lose one part in slowClock of its time.
+	slowClock = 20
+)
+
+// A slip is what a track's offset would be if none of its delay were a slip that nothing proves. It outlasts discontinuities.
+type slip struct {
+	byFrames clock.Time    // the quickest transit, raised by each slip that is believed
+	transit  clock.Time    // of the last frame
+	queued   time.Duration // likewise
+
+	silence  interval      // the last that ended with a late frame, until its slip has been measured
+	stood    time.Duration // what was queued before it
+	believed bool          // that the timestamps stood still in it
+
+	byReports  clock.Time // the transit of a frame that is as quick as the sender reports
+	toSender   clock.Time // see track
+	counted    clock.Time // that, as of its last change of over rttJitter
+	reported   clock.Time // the last report's time on the sender's clock
+	reportedAt clock.Time // its arrival, or 0
+}
+
+// Queued returns for how long a track's frames may wait inside their sender, beyond what their bounds say.
+func (c *Connection) Queued(ssrc uint32) time.Duration {
+	t := c.trackOf(ssrc)
+	prompt := t.slip.byFrames
+	switch {
+	case t.slip.reportedAt == 0:
+	case c.sendOnly: // Most encoders date their reports by the sending, so they report a queue as a slip.
+		prompt = min(prompt, t.slip.byReports)
+	default:
+		prompt = t.slip.byReports
+	}
+	return t.behind(prompt)
+}
+
+// SetMuted notes whether the sender has been told to stop a kind of media.
+func (c *Connection) SetMuted(now clock.Time, kind rtc.Kind, muted bool) {
+	switch mute := &c.mutes[kind]; {
+	case muted && mute.hi != unknown:
+		*mute = interval{now, unknown}
+	case !muted && mute.hi == unknown:
+		mute.hi = now
+	}
+}
+
+// noteSlip takes in a new frame of a track.
+func (c *Connection) noteSlip(now clock.Time, t *track, transit clock.Time) {
+	s, mute := &t.slip, c.mutes[rtc.Video]
+	if t == &c.tracks[rtc.Audio] {
+		mute = c.mutes[rtc.Audio]
+	}
+	if late := transit.Sub(s.transit); t.heard == 0 {
+		s.byFrames = transit
+	} else if late > maxJump {
+		away := c.awayAt > t.heard && !c.sendOnly
+		if !s.believed {
+			s.stood = s.queued
+		}
+		s.silence, s.believed = interval{t.heard, now}, s.believed || away || late > maxQueue
+	}
+	// The link may have stalled too, so only round trips show how much of the delay is the slip.
+	if s.believed = s.believed || s.silence.hi != 0 && s.silence.matches(mute); s.believed {
+		inLink := now.Sub(c.probedAt)
+		if c.probedAt >= s.silence.hi {
+			s.silence, s.believed, inLink = interval{}, false, max(0, inLink-c.minRTT-steadyJitter)
+		}
+		s.byFrames = max(s.byFrames, transit.Add(-inLink-s.stood))
+	}
+	s.byFrames, s.transit = min(s.byFrames, transit), transit
+	if s.queued = transit.Sub(s.byFrames); s.queued <= maxJump {
+		s.queued = t.behind(s.byFrames)
+	}
+}
+
+// behind returns by how much the track's offset exceeds a prompt transit, unless that is only jitter.
+func (t *track) behind(prompt clock.Time) time.Duration {
+	if queued := t.offset.hi.Sub(prompt); queued > rttJitter {
+		return min(queued, maxQueue)
+	}
+	return 0
+}
+
+// matches reports whether a silence is that of a sender which has obeyed a mute.
+func (i interval) matches(mute interval) bool {
+	return max(i.lo.Sub(mute.lo).Abs(), i.hi.Sub(mute.hi).Abs()) <= min(obeyTime, mute.width()/2)
+}
+
+// report takes in a sender report for a media time, which was written within an interval of room time.
+func (s *slip) report(written interval, media, toSender clock.Time) {
+	since := (media + toSender).Sub(s.reported)
+	if overtaken := since <= 0 && written.hi.Sub(s.reportedAt) < MaxFrameGap; overtaken {
+		return
+	}
+	since = min(max(0, since), maxQueue)
+	if slipped := toSender.Sub(s.counted); slipped.Abs() > rttJitter {
+		gradual := s.reportedAt != 0 && slipped <= max(maxJump, since/slowClock)
+		if s.counted = toSender; gradual && slipped > 0 {
+			s.byFrames = s.byFrames.Add(slipped)
+		}
+	}
+	// A report that has waited in the link raises nothing. One that follows a round trip shows a sender's clock that has stood still.
+	expected := written.hi - media
+	if slipped := toSender.Sub(s.toSender); s.reportedAt != 0 && -maxJump < slipped && slipped < maxQueue {
+		expected = s.byReports.Add(slipped + since/driftDivisor)
+	}
+	s.byReports = min(max(expected, written.lo-media), written.hi-media)
+	s.toSender, s.reported, s.reportedAt = toSender, media+toSender, written.hi
+}

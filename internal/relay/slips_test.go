@@ -1,0 +1,61 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/rtc"
+)
+
+func TestAQueueThatFormsInASenderLetsOutNothingFromUnderAMute(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"WHIP", "a client"} {
+		c, g := senders[name](t)
+		mixer := c.bothSources()
+		c.run(2 * time.Second)
+		g.queueInside(1500*ms, never)
+		c.run(5 * time.Second)
+		muted, unmuted := c.muteFor(g, 3*time.Second)
+		for _, video := range []bool{false, true} {
+			leaked, _ := mixer.share(g, video, muted.Add(ms), unmuted)
+			if got, _ := mixer.share(g, video, unmuted.Add(200*ms), c.now.Add(-2*time.Second)); leaked > 0 || got < 1 {
+				t.Errorf("of %s, the mixer has %.2f of the mute, and %.2f of what followed (video: %v)", name, leaked, got, video)
+			}
+		}
+	}
+}
+
+func TestASenderWhoseTimestampsStandStillInEachMuteIsHeardAfterIt(t *testing.T) {
+	t.Parallel()
+	for name, wait := range map[string]time.Duration{"WHIP": 400 * ms, "a client": 200 * ms} {
+		c, g := senders[name](t)
+		mixer := c.bothSources()
+		c.run(2 * time.Second)
+		for _, obeys := range []time.Duration{3 * time.Second, 3 * time.Second, 0} {
+			c.after(100*ms, func() { g.silent = true })
+			c.after(100*ms+obeys, func() { g.silent, g.slept = false, g.slept+obeys })
+			_, unmuted := c.muteFor(g, 3*time.Second)
+			heard := c.guests[0].share(g, false, unmuted.Add(wait), c.now.Add(-time.Second), 400*ms)
+			if got, _ := mixer.share(g, false, unmuted.Add(wait), c.now.Add(-time.Second)); got < 1 || heard < 1 {
+				t.Errorf("after %s was silent for %v, the mixer has %.2f, and a listener %.2f", name, obeys, got, heard)
+			}
+		}
+	}
+}
+
+func TestAnEncoderWithASlowClockGoesOnAirInItsUsualTime(t *testing.T) {
+	t.Parallel()
+	c, g := senders["WHIP"](t)
+	mixer := c.bothSources()
+	for range 40 {
+		c.run(time.Second)
+		g.slept += 30 * ms
+		reading := rtc.Reading{NTP: rtc.NTPAt(c.now), Time: g.audioTime()}
+		g.active.send(g.active.cipher.SealRTCP(nil, rtc.AppendSenderReport(nil, rtc.AudioSSRC, reading)))
+	}
+	muted, unmuted := c.muteFor(g, time.Second)
+	leaked, _ := mixer.share(g, false, muted.Add(ms), unmuted)
+	if got, _ := mixer.share(g, false, unmuted.Add(250*ms), c.now.Add(-time.Second)); got < 1 || leaked > 0 {
+		t.Errorf("the mixer has %.2f of the mute, and %.2f of what followed", leaked, got)
+	}
+}
