@@ -41,6 +41,8 @@ const (
 	KeysAtHome = 7
 	// WitnessedMarks is for another node's high-water mark in a superblock.
 	WitnessedMarks = 7
+	// ForgottenPauses is for relying on the seats to say whose video pauses they have dropped.
+	ForgottenPauses = 8
 	// Overflow is for packs that share a file on a store's disk.
 	Overflow = 8
 	// StreamKeyMakers is for stream keys that name the host who made them.

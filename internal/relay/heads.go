@@ -100,7 +100,8 @@ func (r *relay) followHead(id room.ID, head *ledger.Head) {
 // attest reads the seats of the rooms whose commits are late. The mirror would not do, since nothing says how far behind that is.
 func (r *relay) attest() {
 	for clock.Sleep(r.ctx, headsEvery) {
-		logs, _ := ledger.ReadAirLogs(r.ctx, r.node.Ledger, r.store.Owing(), r.node.Clock.Now()) // Without the ledger the last word stands.
+		// Without the ledger the last word stands.
+		logs, _ := ledger.ReadAirLogs(r.ctx, r.node.Ledger, r.store.Owing(), r.node.Clock.Now(), r.node.Ledger.Superblock().Format)
 		r.store.Attest(logs)
 	}
 }

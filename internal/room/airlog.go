@@ -56,10 +56,15 @@ func (s Seats) AirNews(version uint64) AirLog {
 
 // AirLogUntil returns what seats prove that were read from the ledger after a time: any revocation that they lack came later.
 // They may have forgotten pauses before the time to which the feed was saved, so they prove nothing of the video there.
-func (s *Seats) AirLogUntil(asked, saved clock.Time) AirLog {
+// If every node keeps their [ForgottenPauses], that holds only for the speakers whom those name.
+func (s *Seats) AirLogUntil(asked, saved clock.Time, forgottenKnown bool) AirLog {
 	l := s.AirNews(0)
 	l.Close(s.Version, asked)
-	l.hideVideoBefore(saved.Add(-pauseMemory))
+	for _, x := range l.Revocations {
+		if !forgottenKnown || s.ForgottenPauses.Until(x.Speaker) != 0 {
+			l.hideVideoBefore(x.Speaker, saved.Add(-pauseMemory))
+		}
+	}
 	return l
 }
 
@@ -86,14 +91,14 @@ func (l *AirLog) Close(version uint64, at clock.Time) {
 // HideVideo takes every speaker's video to have been off, for a log that may lack a pause.
 func (l *AirLog) HideVideo() {
 	l.Pauses = nil
-	l.hideVideoBefore(never)
+	for _, x := range l.Revocations {
+		l.hideVideoBefore(x.Speaker, never)
+	}
 }
 
-func (l *AirLog) hideVideoBefore(to clock.Time) {
-	for _, x := range l.Revocations {
-		if pause := (VideoPause{Speaker: x.Speaker, To: to}); !slices.Contains(l.Pauses, pause) {
-			l.Pauses = append(l.Pauses, pause)
-		}
+func (l *AirLog) hideVideoBefore(who Speaker, to clock.Time) {
+	if pause := (VideoPause{Speaker: who, To: to}); !slices.Contains(l.Pauses, pause) {
+		l.Pauses = append(l.Pauses, pause)
 	}
 }
 

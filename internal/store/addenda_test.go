@@ -13,6 +13,7 @@ import (
 	"kiteline.dev/kiteline/internal/addendum"
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
@@ -90,7 +91,7 @@ func (s *show) handIn(runs ...addendum.Run) error { return s.handInWith(room.Air
 
 // read returns what a relay that reads the ledger at a time can attest.
 func (s *show) read(at float64) room.AirLog {
-	logs, err := ledger.ReadAirLogs(s.t.Context(), s.kv, []room.ID{"unknown", showID}, second(at))
+	logs, err := ledger.ReadAirLogs(s.t.Context(), s.kv, []room.ID{"unknown", showID}, second(at), format.Version)
 	s.must(err)
 	return logs[showID]
 }
@@ -373,9 +374,27 @@ func TestARelayDoesNotAttestVideoInAPauseThatIsForgotten(t *testing.T) {
 	s.must(err)
 	annex.Seats.MakeRoom(second(20))
 	s.recoverWith(saved)
-	attested := annex.Seats.AirLogUntil(second(30), second(20))
+	attested := annex.Seats.AirLogUntil(second(30), second(20), true)
 	s.must(s.handInWith(attested, sent('A', joined, 4), sent('X', joined, 11), sent('b', joined, 11), afterCameraOn(sent('C', joined, 21))))
 	s.wantSaved("AbC")
+}
+
+// A stall of the link leaves a frame with no lower bound, so it might be from a pause before the feed's end. But there was none.
+func TestARelayAttestsDelayedVideoOfASpeakerWhoNeverPausedIt(t *testing.T) {
+	t.Parallel()
+	for forgottenKnown, want := range map[bool]string{true: "aB", false: "a"} {
+		s := newShow(t)
+		joined := s.change(room.Join, guest, 1)
+		annex, err := ledger.ReadAnnex(t.Context(), s.kv, showID)
+		s.must(err)
+		s.recover(20)
+		delayed, p := sent('B', joined, 20.5), trunk.Packet{}
+		p.Read(delayed.Records)
+		p.Unbounded = true
+		delayed.Records = p.Append(nil)
+		s.must(s.handInWith(annex.Seats.AirLogUntil(second(30), second(20), forgottenKnown), sent('a', joined, 20.5), delayed))
+		s.wantSaved(want)
+	}
 }
 
 // In one history the guest is kicked as the ledger is lost, and this relay and the stores do not hear of it. In the other nothing happens.

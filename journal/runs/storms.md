@@ -57,12 +57,22 @@ So bystanders are held by every step that they share with the displaced rooms, a
 
 200 thin rooms of six are on one of two relays and one of two mixers, each of one core. The other two lose 80% of their cores from 3 to 48 s. The rooms' mixer dies at 5 s, and their relay at 30 s.
 
-All ten runs were valid, and **none broke a clause that is never excused.** All broke `hold` and `live`, which we did not trace.
+All ten runs were valid, and **none broke a clause that is never excused.** All broke `hold` and `live`.
 
 | cores for each run | seeds | longest hold | longest stall | also broken |
 |---|---|---|---|---|
 | 8 | 5237, 19638, 14499, 5199 | 19.6, 19.2, 19.6, 28.2 | 15.4, 8.5, 14.4, 28.2 | `speaker_delay`, but for 19638 |
 | 10 | 6143, 2429, 6795, 19419, 10050, 23444 | 19.2 to 19.6 | 1.9 to 2.1 | |
+
+We later took the two survivors apart, in one smaller run each on four cores, with admission off.
+
+| starved | rooms | longest hold | longest stall | announcements apart | furthest behind |
+|---|---|---|---|---|---|
+| the mixer, to 0.10 of the 0.14 cores that it needs | 80 | 1.7 | 1.7 | 3.8 | 26.6 |
+| the relay, to 0.07 of 0.20 | 70 | 18.2 | 1.0 | 1.8 | 5.0 |
+
+So the hold of 19 s is the time from the relay's death to the starving's end, in which the only relay left [sheds video](../falling-behind.md) to keep the sound. The feed goes on. The stalls of up to 28 s on eight cores did not recur, and are not traced.
+The starved mixer spent 83% of its time in cutting, and was live again about 10 s after the starving.
 
 ## Starved control
 
