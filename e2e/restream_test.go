@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -33,11 +34,12 @@ var cheapRealRoom = api.NewRoom{Speakers: 2, Ladder: feed.Ladder{{Width: 320, He
 type platform struct {
 	t        *testing.T
 	url, dir string
+	process  atomic.Pointer[os.Process]
 }
 
 func startPlatform(c *manualCell) *platform {
 	address := net.JoinHostPort("127.0.0.1", strconv.Itoa(c.port+portsPerNode*len(c.nodes)))
-	p := &platform{c.t, "rtmp://" + address + "/app", c.t.TempDir()}
+	p := &platform{t: c.t, url: "rtmp://" + address + "/app", dir: c.t.TempDir()}
 	ctx, stop := context.WithCancel(c.t.Context())
 	var running sync.WaitGroup
 	c.t.Cleanup(func() { stop(); running.Wait() })
@@ -47,7 +49,10 @@ func startPlatform(c *manualCell) *platform {
 				"1", "-probesize", "32", "-f", "data", "-i", p.url+"/"+platformKey,
 				"-map", "0", "-c", "copy", "-flush_packets", "1", "-f", "data", filepath.Join(p.dir, fmt.Sprintf("%04d.flv", n)))
 			server.SysProcAttr = up.ChildAttributes()
-			_ = server.Run() // A connection that is cut is an error to it.
+			if server.Start() == nil {
+				p.process.Store(server.Process)
+				_ = server.Wait() // A connection that is cut is an error to it.
+			}
 		}
 	})
 	return p
@@ -245,6 +250,17 @@ func expectSteps(t *testing.T, kind string, timestamps []int, step int) {
 //e2e:cores 2
 func TestASignalledEdgeHandsItsRestreamOverWithoutLosingAFrame(t *testing.T) {
 	t.Parallel()
+	testHandOverAtASignal(t, 0)
+}
+
+//e2e:cores 2
+func TestASignalledEdgeWaitsForADestinationThatIsBehind(t *testing.T) {
+	t.Parallel()
+	testHandOverAtASignal(t, 4*time.Second)
+}
+
+// testHandOverAtASignal has the destination pause from the signal on.
+func testHandOverAtASignal(t *testing.T, pause time.Duration) {
 	c := planCell(t)
 	c.add(ledger.Edge)
 	for _, edge := range c.ofRole(ledger.Edge) {
@@ -256,6 +272,10 @@ func TestASignalledEdgeHandsItsRestreamOverWithoutLosingAFrame(t *testing.T) {
 	began, restream := feedBegan(c, id), must(c.operator.AddRestream(t.Context(), id, api.NewRestream{URL: server.url, Key: platformKey})).ID
 	server.awaitMedia(began, "its start")
 	sender := c.node(awaitRestream(c, id, restream, "live", restreamIsLive).Edge)
+	if destination := server.process.Load(); pause > 0 {
+		check(destination.Signal(syscall.SIGSTOP))
+		time.AfterFunc(pause, func() { _ = destination.Signal(syscall.SIGCONT) })
+	}
 	check(sender.cmd.Process.Signal(syscall.SIGTERM))
 	sender.awaitStop()
 	server.awaitMedia(began, "its edge's stop")

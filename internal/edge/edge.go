@@ -97,9 +97,12 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	if err != nil {
 		return err
 	}
-	if err := n.Announce(ctx, encoders.reporter(feeds.reporter())); err != nil {
+	// The heartbeats outlive ctx too. If we were declared down during a hand-over, the successor would not know where to resume.
+	announced := context.AfterFunc(ctx, stopFollowing)
+	if err := n.Announce(following, encoders.reporter(feeds.reporter())); err != nil {
 		return err
 	}
+	announced()
 	drained, wait := feeds.serveRTMP(ctx, n, config.Out, encoders)
 	defer wait()
 	n.ServePublicUntil(ctx, drained, feeds.routes())

@@ -9,8 +9,10 @@ A destination that read at half speed was 25 to 49 s behind, and listed as `live
 
 **Fix.** The socket takes no more while 16 KB are unsent, so the sender sees the lag. At a hand-over and at the end, the sender closes only its own half, and waits for the destination to hang up. Any other close resets the connection, also that of a killed edge.
 
+That alone still lost 4 s at a SIGTERM. The heartbeats stopped at the signal, so the edge was declared down while it waited, and its successor began at the live end. They now go on until the hand-over is done.
+
 **Not chosen.** A successor could resume from what `SIOCOUTQ` shows as taken. But it can begin only at a keyframe, and would repeat or skip the rest of a segment.
 
-**Cost.** An edge takes up to 15 s to stop, and not 5. A destination that ignores the end of its input delays a hand-over by 10 s. A lag in the destination's own buffers is still not seen.
+**Cost.** An edge takes up to 15 s to stop, and not 5, and without a drain it is listed meanwhile. A destination that ignores the end of its input delays a hand-over by 10 s. A lag in the destination's own buffers is still not seen.
 
-**Test.** internal/restream/backlog_test.go.
+**Test.** internal/restream/backlog_test.go, and `TestASignalledEdgeWaitsForADestinationThatIsBehind` in e2e.
