@@ -2,13 +2,16 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/space"
 )
 
@@ -40,4 +43,41 @@ func TestHostsWhoRewriteTheLargestMetadataDoNotFillTheSmallestControlDisks(t *te
 	if await(t, "a room after the rewrites", c.openWithoutID); taken.Load() < 80 {
 		t.Errorf("only %d changes were taken", taken.Load())
 	}
+}
+
+//e2e:cores 2
+func TestRoomsWithAThousandBansDoNotFillTheSmallestControlDisks(t *testing.T) {
+	t.Parallel()
+	c := planCell(t)
+	c.flagControl("--seat-timeout=0", "--node-rooms=100")
+	onSmallDisks(t, space.Amount{Bytes: 256 << 20, Inodes: 20_000}, c.ofRole(ledger.Control))
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	const rooms, moderators = 3, 12
+	var banning sync.WaitGroup
+	var taken atomic.Int64
+	for via := range rooms {
+		r := await(t, "a room", c.openWithoutID)
+		var users atomic.Int64
+		callers := []*api.Client{c.operator, c.operator.As(r.HostToken)}
+		for range moderators {
+			callers = append(callers, c.operator.As(must(c.operator.InviteAs(t.Context(), r.ID, api.InvitationRequest{Moderator: true})).Token))
+		}
+		for _, caller := range callers {
+			banning.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second)
+				defer cancel()
+				for ctx.Err() == nil {
+					if _, err := caller.Via(via).ChangeUser(ctx, r.ID, room.BanUser, fmt.Sprint("troll ", users.Add(1)%room.MaxBans)); err == nil {
+						taken.Add(1)
+					}
+				}
+			})
+		}
+	}
+	banning.Wait()
+	if _, err := c.openWithoutID(); err != nil || taken.Load() < room.MaxBans {
+		t.Errorf("after %d bans, an opening gets %v", taken.Load(), err)
+	}
+	t.Log(taken.Load(), " bans were taken")
 }

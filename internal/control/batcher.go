@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/time/rate"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
@@ -63,10 +64,12 @@ type Request struct {
 	Placement room.Placement // Of the room that was opened.
 	State     ledger.Room    // The room at the change, or later.
 
-	roams     bool       // see [ledger.Question.Roams]
-	signed    clock.Time // see [ledger.Answer.Signed]
-	heldSince clock.Time // see awaitsPosition
-	written   bool       // by the round that answered it
+	roams         bool       // see [ledger.Question.Roams]
+	signed        clock.Time // see [ledger.Answer.Signed]
+	heldSince     clock.Time // see awaitsPosition
+	bulkPaid      bool       // for its next write
+	gatheredSince clock.Time // see gathers
+	written       bool       // by the round that answered it
 }
 
 // A Batcher decides requests, many rooms to a transaction.
@@ -76,11 +79,12 @@ type Request struct {
 // are written like changes. So every answer has one place in its room's order,
 // and is the only answer that its key ever gets.
 type Batcher struct {
-	cell      *cell.Cell
-	admission *admission.Controller
-	bulk      bulkBudget  // See bulk.go.
-	upgrading func() bool // Whether the cell may have nodes that know no ladders.
-	webhook   bool        // Whether events go into the webhook's outbox.
+	cell       *cell.Cell
+	admission  *admission.Controller
+	bulk       bulkBudget    // See bulk.go.
+	largeSeats *rate.Limiter // See largeseats.go.
+	upgrading  func() bool   // Whether the cell may have nodes that know no ladders.
+	webhook    bool          // Whether events go into the webhook's outbox.
 	// Salts returns the ledger's [ledger.RoomIDSalts]. By default there are none.
 	Salts func(context.Context) (ledger.Salts, error)
 }
@@ -169,6 +173,9 @@ func (b *Batcher) round(ctx context.Context, kv ledger.KV, now clock.Time, ids [
 				r.written = true
 			}
 		}
+		for _, r := range byRoom[amendments[i].ID] {
+			r.bulkPaid = false // A write that has lost to another is in the ledger's log all the same.
+		}
 	}
 	return err
 }
@@ -187,6 +194,10 @@ func (b *Batcher) decide(
 	b.cell.Open()
 	defer b.cell.Close()
 	before, wishes, size := b.admission.Snapshot(), false, 0
+	inRound := 0
+	for _, requests := range byRoom {
+		inRound += len(requests)
+	}
 	for _, file := range files {
 		if size > roundBytes {
 			break // The rest wait for the next round.
@@ -195,7 +206,7 @@ func (b *Batcher) decide(
 		u.Seats.MakeRoom(file.SavedTo())
 		u.Seats.Messages = file.UnsavedMessages()
 		byRoom[file.ID] = u.take(byRoom[file.ID])
-		if u.Revocations && u.awaitsPosition(byRoom[file.ID][0]) {
+		if u.Revocations && u.awaitsPosition(byRoom[file.ID][0]) || u.altered && u.gathers(byRoom[file.ID][0], inRound) {
 			continue
 		}
 		if u.Revocations {
@@ -323,8 +334,9 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 	withdraws := err == nil && u.withdraws(c.Op, &next)
 	side, tooMany := u.afford(q.Caller, class, c, withdraws)
 	if tooMany == nil && err == nil && !withdraws {
-		if tooMany = u.checkBacklog(c.Op, side); tooMany == nil {
+		if tooMany = u.checkBacklog(c.Op, side, &next); tooMany == nil && !r.bulkPaid {
 			tooMany = u.checkBulk(c, class)
+			r.bulkPaid = tooMany == nil
 		}
 	}
 	if tooMany != nil {

@@ -12,8 +12,8 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 )
 
-// The budgets count changes, but one may write 24 KB. A member of the ledger keeps each write in its log for up to 10,000 more,
-// which in a quiet cell take a quarter of an hour. Its database grows to hold the busiest 10 s, and does not shrink while it runs.
+// The budgets count changes, but one may write 24 KB. A member of the ledger keeps each write in its log for half a minute
+// or more, and its database grows to hold the busiest 10 s.
 // So each control node lets the bulky changes of all rooms write only a share of a member's disk.
 const (
 	// bulkyBytes is more than the JSON of any change that brings only names.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 
 	"kiteline.dev/kiteline/internal/api"
@@ -14,6 +15,8 @@ const (
 	outboxBytes = 2 << 20
 	// allOutboxesBytes is divided among the rooms, if that gives each less. It is half of etcd's default quota.
 	allOutboxesBytes = 1 << 30
+	// outboxesPerDisk bounds that to a part of a member's disk, on which the database and its reserves take about seven times as much.
+	outboxesPerDisk = 32
 	// leastOutboxBytes is a room's share while the ledger's disks are nearly full.
 	leastOutboxBytes = 16 << 10
 )
@@ -25,19 +28,34 @@ var seatOps = []room.Op{
 
 // checkBacklog refuses a change for which the room's outbox has no space, and leaves its key open.
 // The audience may fill a quarter of the room's share, and the second half is kept for seatOps.
-func (u *update) checkBacklog(op room.Op, side ledger.Side) *api.Error {
+func (u *update) checkBacklog(op room.Op, side ledger.Side, next *room.Seats) *api.Error {
+	if !u.webhook || u.protects(op, next) {
+		return nil
+	}
 	used := u.Tally.Backlog.Bytes()
 	if side == ledger.Viewers {
 		used *= 4
 	} else if !slices.Contains(seatOps, op) {
 		used *= 2
 	}
-	share := min(outboxBytes, allOutboxesBytes/max(1, len(u.cell.Rooms())))
-	if !u.webhook || used < leastOutboxBytes || used < share && !u.admission.LedgerIsShort() {
+	if used < leastOutboxBytes || used < u.outboxShare() && !u.admission.LedgerIsShort() {
 		return nil
 	}
 	return refuse(api.RateLimited, "the webhook's receiver has yet to accept too many events of room %s; "+
 		"ask again when it has caught up, with the same key", u.ID)
+}
+
+// outboxShare returns how many bytes a room's outbox may have.
+func (u *update) outboxShare() int {
+	all := min(allOutboxesBytes, cmp.Or(u.admission.LedgerDisk()/outboxesPerDisk, allOutboxesBytes))
+	return min(outboxBytes, int(all)/max(1, len(u.cell.Rooms())))
+}
+
+// protects reports whether a change that leads to next bans another user, turns a device off or ends a restream.
+// Those never wait for the receiver. They stay bounded, as the changes that undo them do wait.
+func (u *update) protects(op room.Op, next *room.Seats) bool {
+	turnsOff := (op == room.MicOff || op == room.VideoOff) && next.Seat != u.Seats.Seat
+	return turnsOff || len(next.Identities.Bans) > len(u.Seats.Identities.Bans) || len(next.Restreams) < len(u.Seats.Restreams)
 }
 
 // queueEvents adds to the room's outbox the events that lead to next. Before them go any that a node with no webhook,

@@ -203,15 +203,56 @@ func TestChangesWaitForAReceiverThatIsTooFarBehindButTheShowGoesOn(t *testing.T)
 
 func TestAnOutboxStaysSmallWhileTheLedgersDisksAreNearlyFull(t *testing.T) {
 	p, ctx := newFront(t, Config{Webhook: "http://unused"}).panel(), t.Context()
-	s, member := p.servers[0], must(ledger.Register(ctx, p.kv, ledger.Node{Name: "control", Role: ledger.Control}))
-	p.catchUp()
-	s.health.Hear(0, 0, heartbeat.Heartbeat{
-		Node: member.Name, Run: member.Run, Sent: time.Duration(s.monotonic.Now()), Report: heartbeat.Report{DiskSize: 1e9, DiskFree: 1e6},
-	})
+	s := p.servers[0]
+	p.reportLedgerDisk(1e9, 1e6)
 	first, second := s.queue.submit(ctx, largestChange(p.id, 1)), s.queue.submit(ctx, largestChange(p.id, 2))
 	if first != nil || second == nil || second.Code != api.RateLimited {
 		t.Errorf("two large changes get %v and %v", first, second)
 	}
+}
+
+func TestAFullOutboxHoldsUpNoBanAndNoDeviceThatGoesOff(t *testing.T) {
+	t.Parallel()
+	p, ctx := newFront(t, Config{Webhook: "http://unused"}).panel(), t.Context()
+	p.reportLedgerDisk(1e9, 1e6)
+	if refusal := p.servers[0].queue.submit(ctx, largestChange(p.id, 1)); refusal != nil {
+		t.Fatal(refusal)
+	}
+	ban := room.Change{Op: room.BanUser, By: ada, User: room.User{ID: "troll"}}
+	for _, c := range []room.Change{ban, {Op: room.MicOff, By: ben, Speaker: ben}, {Op: room.VideoOff, By: ben, Speaker: ben}} {
+		first := p.servers[0].queue.submit(ctx, &Request{Room: p.id, Key: string(c.Op), Change: c})
+		idle := p.servers[0].queue.submit(ctx, &Request{Room: p.id, Key: string(c.Op) + " again", Change: c})
+		if first != nil || idle == nil || idle.Code != api.RateLimited {
+			t.Errorf("a %s gets %v, and one that changes nothing gets %v", c.Op, first, idle)
+		}
+	}
+}
+
+func TestTheOutboxesOfAllRoomsFitASmallDisk(t *testing.T) {
+	t.Parallel()
+	const rooms, disk = 30, 256 << 20
+	f := newFront(t, Config{Webhook: "http://unused", Admission: "off"})
+	p := f.panel()
+	for range rooms - 1 {
+		f.show(0)
+	}
+	f.reportLedgerDisk(disk, disk/4)
+	for key := 0; f.servers[0].queue.submit(t.Context(), largestChange(p.id, key)) == nil; key++ {
+		if size := must(ledger.ReadFiles(t.Context(), f.kv, []room.ID{p.id}))[0].Tally.Backlog.Bytes(); rooms*size > disk/outboxesPerDisk {
+			t.Fatalf("each of %d rooms may queue %d bytes", rooms, size)
+		}
+	}
+}
+
+// reportLedgerDisk tells the first node of a member's disk.
+func (f *front) reportLedgerDisk(size, free int64) {
+	s, member := f.servers[0], must(ledger.Register(f.Context(), f.kv, ledger.Node{Name: "control", Role: ledger.Control}))
+	f.catchUp()
+	s.cell.Open() // The monitor hears only the nodes that the cell has listed.
+	s.cell.Close()
+	s.health.Hear(0, 0, heartbeat.Heartbeat{
+		Node: member.Name, Run: member.Run, Sent: time.Duration(s.monotonic.Now()), Report: heartbeat.Report{DiskSize: size, DiskFree: free},
+	})
 }
 
 func BenchmarkTheOutbox(b *testing.B) {
