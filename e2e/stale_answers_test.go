@@ -51,7 +51,12 @@ func TestAStreamAtANodeThatWasAwayDoesNotGoBackToVersionZero(t *testing.T) {
 		must(operator.EndRoom(t.Context(), r.ID))
 	}
 	eventually(t, "the rooms to be retired", func() bool {
-		return openSmallRoom(c, c.API[0]+"/v1/rooms", fmt.Sprint("show-", rooms-1)).Code == api.KeyReused
+		last := opened[rooms-1] // Until then, a client that resumes is told of the end.
+		resume := must(http.NewRequest(http.MethodGet, c.API[0]+"/v1/rooms/"+string(last.ID)+"/signals?access_token="+last.HostToken, nil))
+		resume.Header.Set("Last-Event-ID", "1")
+		res := must(http.DefaultClient.Do(resume))
+		check(res.Body.Close())
+		return res.StatusCode == http.StatusGone
 	})
 	time.Sleep(time.Second)
 	signalNodes(syscall.SIGCONT, away...)
@@ -166,7 +171,7 @@ func TestANodeThatIsReadyServesItsPublicPort(t *testing.T) {
 	}
 }
 
-// An ended room is retired 30 s after its end, whichever control nodes restart. Its key is key_reused from then on.
+// An ended room is retired 30 s after its end, whichever control nodes restart. Its key is key_reused after a minute.
 //
 //e2e:cores 3
 func TestRestartsDoNotKeepAnEndedRoom(t *testing.T) {

@@ -256,17 +256,19 @@ func usedUp(id room.ID) *api.Error {
 
 func (u *update) open(ask api.NewRoom, epoch ledger.KeyEpoch, searched *ledger.Catalog) (room.Placement, *api.Error) {
 	// Only a try that is still in time is given the tokens of a room that has ended.
-	deleted := u.Deleted && !u.Seats.Rehearsal // A rehearsal is deleted by its very end.
-	if u.Retired || deleted || u.Seats.Ended && u.now.Sub(u.Seats.EndedAt) > room.AnswerLife {
+	opened, ended := u.Opening()
+	late := (u.Retired || u.Seats.Ended) && (opened == nil || u.now.Sub(ended) > room.AnswerLife)
+	deleted := u.Deleted && (opened == nil || !opened.Rehearsal) // A rehearsal is deleted by its very end.
+	if cataloged := opened != nil && u.Placement.Version == 0 && !u.Retired; late || deleted || cataloged {
 		return room.Placement{}, usedUp(u.ID)
 	}
 	seats, details := room.Open(ask.Host, ask.Metadata)
-	if p := u.Placement; p.Version > 0 {
-		asked := terms(ask)
+	if opened != nil {
+		p, asked := opened.Placement, terms(ask)
 		asked.Booking.At = p.Booking.At
 		sameLadder := slices.Equal(asked.Ladder, p.Ladder) || p.Ladder == nil // A room from before format 6 has none.
 		sameMedia := asked.Profile == p.Profile && asked.Engine == p.Engine && sameLadder
-		if !sameMedia || asked.Booking != p.Booking || seats.Identities.Opening != u.Seats.Identities.Opening {
+		if !sameMedia || asked.Booking != p.Booking || seats.Identities.Opening != opened.Digest {
 			return p, refuse(api.KeyReused, "that id or idempotency key opened room %s, on other terms; use a new one", u.ID)
 		}
 		return p, nil

@@ -6,9 +6,9 @@
 
 **Cause.** The minute was counted from the opening.
 
-**Fix.** It is counted from the end. The answer is made from the room's record, so it still goes when the room is retired, after 30 s at the soonest.
-The minute is still the promise, so that is a known issue. No client of ours repeats for longer than that. Keeping every ended room for a minute was not tried.
+**Fix.** It is counted from the end. The answer is made from the room's record, so at first it still went when the room was retired, after 30 s.
+The retirement now leaves the opening's terms under the room's key for refusals, which is forgotten a minute after the end. Keeping every ended room for a minute would have doubled those that each mirror and sweep holds, and delayed a cell's removal.
 
-**Cost.** None.
+**Cost.** One more key for each ended room, for 30 s.
 
-**Test.** `TestAnEndedRoomsKeyIsSpentThoughNobodyRetiresIt`, whose show now lasts two minutes.
+**Test.** `TestAnEndedRoomsKeyIsSpentThoughNobodyRetiresIt`, whose show now lasts two minutes, and `TestAnOpeningsAnswerLastsForAMinuteAfterTheEnd`.

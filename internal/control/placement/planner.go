@@ -209,7 +209,12 @@ func (p *Planner) retirements(now clock.Time) (actions []Action) {
 			if p.webhook && e.awaitsWebhook(now) {
 				only = append(only, ledger.IsTold(r.ID, ledger.RecordedVersion(r.SeatsVersion)))
 			}
-			actions, e.due = append(actions, Action{Retired, string(r.ID), "it has ended", ledger.Retire(r.ID, only...)}), now.Add(EndedRetention)
+			retire := ledger.Retire(r.ID, only...)
+			if now.Sub(e.at) < room.AnswerLife {
+				retire.If = append(retire.If, ledger.Present(ledger.SeatsKey(r.ID)))
+				retire.Then = append(retire.Then, ledger.KeepOpening(p.cell.Mirrored(r.ID)))
+			}
+			actions, e.due = append(actions, Action{Retired, string(r.ID), "it has ended", retire}), now.Add(EndedRetention)
 		}
 		ended[r.ID] = e
 	}

@@ -392,7 +392,7 @@ func TestAnEndedRoomIsRetiredOnceItsFeedHasEnded(t *testing.T) {
 		t.Fatalf("%d rooms are left, want only the one whose mixer has not finished", len(rooms))
 	}
 	change, reopen := w.Changing(ids[0], room.Invite, 0), &control.Request{Room: ids[0], Open: &Pairs}
-	if w.Ask(change, reopen); CodeOf(change) != api.Ended || CodeOf(reopen) != api.KeyReused {
+	if w.Ask(change, reopen); CodeOf(change) != api.Ended || reopen.Refusal != nil || len(w.Mirror.Rooms()) != 1 {
 		t.Errorf("a retired room answers a change with %q and its own opening with %q", CodeOf(change), CodeOf(reopen))
 	}
 	if w.Ask(&again); again.Refusal != nil || again.Event != end.Event {

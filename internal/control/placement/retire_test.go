@@ -9,7 +9,6 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 
 	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -79,10 +78,9 @@ func TestARoomIsNotRetiredWhileItsReceiverIsCatchingUp(t *testing.T) {
 }
 
 func TestAnOpeningsAnswerLastsForAMinuteAfterTheEnd(t *testing.T) {
-	bug := knownbug.Expect(t, "An opening's answer can go 30 s after its room's end")
 	w := NewWorld(t, Config{}, 1, 1)
 	first := w.Opening(Pairs)
-	early, late := *first, *first
+	early, late, other, tooLate := *first, *first, *first, *first
 	w.Ask(first)
 	w.Ask(w.Changing(first.Room, room.End, 0))
 	w.Do(ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(first.Room), (&feed.Head{Ended: true}).Encode())}})
@@ -91,9 +89,15 @@ func TestAnOpeningsAnswerLastsForAMinuteAfterTheEnd(t *testing.T) {
 		t.Errorf("after 29 s the key gets %v", early.Refusal)
 	}
 	w.Pass(26 * time.Second)
-	if w.Ask(&late); CodeOf(&late) == api.KeyReused {
-		bug.Errorf("after 55 s the key gets %v", late.Refusal)
-	} else if late.Refusal != nil {
-		t.Errorf("after 55 s the key gets %v", late.Refusal)
+	if w.Ask(&late); late.Refusal != nil || late.Placement.Booking != first.Placement.Booking || len(w.Mirror.Rooms()) != 0 {
+		t.Errorf("after 55 s the key gets %+v (%v), and %d rooms have state", late.Placement, late.Refusal, len(w.Mirror.Rooms()))
+	}
+	other.Open = &api.NewRoom{Engine: room.Synthetic, Speakers: 2, Metadata: "other"}
+	if w.Ask(&other); CodeOf(&other) != api.KeyReused {
+		t.Errorf("on other terms it gets %v", other.Refusal)
+	}
+	w.Pass(6 * time.Second)
+	if w.Ask(&tooLate); CodeOf(&tooLate) != api.KeyReused {
+		t.Errorf("after 61 s it gets %v", tooLate.Refusal)
 	}
 }
