@@ -93,6 +93,12 @@ type whipOffer struct {
 	RawBody    []byte `contentType:"application/sdp"`
 }
 
+// AtSession is the URL of a WHIP session.
+type AtSession struct {
+	InRoom
+	Session uint64 `query:"session" doc:"From the session's Location. A DELETE then frees the seat only if that session still has it."`
+}
+
 type whipSession struct {
 	Location    string   `header:"Location"`
 	ContentType string   `header:"Content-Type"`
@@ -187,7 +193,7 @@ func (e encoder) takeOver(ctx context.Context, at room.Assignment) *api.Error {
 // trickle accepts an encoder's later ICE candidates, and discards them: a relay is ICE-lite, and
 // learns the encoder's address from its checks.
 func (s *server) trickle(ctx context.Context, in *struct {
-	InRoom
+	AtSession
 	IfMatch string `header:"If-Match" doc:"An asterisk asks for an ICE restart, which is refused."`
 	RawBody []byte `contentType:"application/trickle-ice-sdpfrag"`
 },
@@ -207,7 +213,7 @@ func (s *server) trickle(ctx context.Context, in *struct {
 }
 
 // checkWHIP answers with no content, as the RFC requires of a GET.
-func (s *server) checkWHIP(ctx context.Context, in *InRoom) (*struct{}, error) {
+func (s *server) checkWHIP(ctx context.Context, in *AtSession) (*struct{}, error) {
 	if _, refusal := s.lookUp(ctx, in.Room, nothing); refusal != nil {
 		return nil, reply(refusal)
 	}
@@ -215,9 +221,8 @@ func (s *server) checkWHIP(ctx context.Context, in *InRoom) (*struct{}, error) {
 }
 
 func (s *server) endWHIP(ctx context.Context, in *struct {
-	InRoom
+	AtSession
 	Keyed
-	Session uint64 `query:"session" doc:"From the session's Location. The seat is then freed only if that session still has it."`
 },
 ) (*output[room.Event], error) {
 	who := holder(ctx).Speaker

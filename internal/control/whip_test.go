@@ -252,3 +252,11 @@ func TestTheEndsOfTwoSessionsThatNeverConnectedFreeNoSeat(t *testing.T) {
 	s.expect(http.StatusConflict, "DELETE "+first, "", "")
 	s.expectSeated(true)
 }
+
+func TestASessionsLocationTakesCandidatesAndChecks(t *testing.T) {
+	t.Parallel()
+	s := newStudio(t)
+	session := s.post(http.StatusCreated, "key", goodOffer)
+	s.expect(http.StatusNoContent, "PATCH "+session, "", "a=end-of-candidates\r\n")
+	s.expect(http.StatusNoContent, "GET "+session, "", "")
+}
