@@ -15,7 +15,7 @@ import (
 const (
 	// largeSeatsEntries is how many bans and invitations make about 5 KB.
 	largeSeatsEntries = 100
-	// The bucket has the size of [bulkAtOnce], and fills in largeSeatsRefill. On a disk of 256 MB that is 256 KB a second.
+	// The bucket is half of [bulkAtOnce], and fills in largeSeatsRefill. On a disk of 256 MB that is 128 KB a second.
 	largeSeatsRefill = 8 * time.Second
 	// longestGathering ends before a client would ask another node as well.
 	longestGathering = api.HedgeAfter * 3 / 4
@@ -27,7 +27,7 @@ func (u *update) gathers(first *Request, inRound int) bool {
 	if !u.Reseated || len(u.Seats.Invited)+len(u.Seats.Identities.Bans) < largeSeatsEntries {
 		return false
 	}
-	size, now := int(float64(u.admission.LedgerDisk())*bulkAtOnce), u.now.UTC()
+	size, now := int(float64(u.admission.LedgerDisk())*bulkAtOnce/2), u.now.UTC()
 	if size == 0 || u.Revocations || inRound > ledger.RoomsPerTxn/2 {
 		return false
 	}

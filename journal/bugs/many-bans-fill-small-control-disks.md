@@ -20,7 +20,8 @@ And the space never came back: etcd frees its log every 10,000 entries, whatever
 | A key for each ban | It needs a new format and leaves the invitations, and the space of any other burst would still not come back. |
 
 With three such rooms at once on disks of 256 MB, 11,873 bans were taken in 150 s. The log stayed between 32 and 81 MB, and the database between 9 and 36. Of 19 openings, one every 10 s, one was refused, just after a minute's new budgets.
-Before the fix, the same load had left no byte free after 4,572 bans and 25 s. The parts were not measured apart.
+Before the fix, the same load had left no byte free after 4,572 bans and 25 s.
+The bucket was then halved. With it alone, four runs took about 3,000 bans in 25 s, and left the log at 32 MB and the database at 18, as they began.
 
 **Cost.** On small disks, up to 300 ms for a change in such a room. Five defragmentations held their member for 48 to 180 ms. A disk with space to spare does neither, and other rooms' changes take one more comparison.
 Each such room may still write three times a second at each node, so dozens of them at full rate need more than the smallest disk.
