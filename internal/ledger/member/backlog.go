@@ -35,12 +35,13 @@ var testHookApply = func(*etcdserver.EtcdServer) {}
 type applyGuard struct {
 	cindex.ConsistentIndexer
 	server *etcdserver.EtcdServer
+	wal    *walTrimmer
 }
 
 // dropBacklogAtStop has a server that has not started yet apply no further entry once it is stopping.
 func dropBacklogAtStop(server *etcdserver.EtcdServer) {
 	index := unexported[cindex.ConsistentIndexer](server, "consistIndex")
-	*index = applyGuard{*index, server}
+	*index = applyGuard{*index, server, new(walTrimmer)}
 }
 
 // SetConsistentApplyingIndex ends the goroutine that applies entries, if etcd is stopping. It is then between two entries and holds
@@ -50,6 +51,7 @@ func (g applyGuard) SetConsistentApplyingIndex(index, term uint64) {
 	if closed(g.server.StoppingNotify()) && !snapshotFollows(g.server.Cfg.SnapDir(), index) {
 		runtime.Goexit()
 	}
+	g.wal.trim(g.server)
 	g.ConsistentIndexer.SetConsistentApplyingIndex(index, term)
 }
 

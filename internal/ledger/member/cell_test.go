@@ -18,6 +18,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -49,6 +50,7 @@ func TestMain(m *testing.M) {
 		stop()
 	}()
 	starveOnSignal()
+	testHookDiskIsShort = strings.Contains(cfg.Dir, "ShortDisk") // The folder is named after its test.
 	member, err := Start(cfg)
 	if err != nil {
 		panic(err)

@@ -147,6 +147,7 @@ func (m *Member) start(cfg config.ServerConfig) (_ *etcd, err error) {
 	// it has closed would panic. It closes it only after its attached goroutines have ended.
 	server.GoAttach(func() { <-e.unused })
 	server.GoAttach(e.scrub)
+	server.GoAttach(func() { m.shrinkDatabase(e) })
 	return e, nil
 }
 
