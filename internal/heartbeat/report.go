@@ -65,6 +65,7 @@ type Report struct {
 	// every pack that is its to keep without them.
 	Covers []string `json:"covers,omitempty"`
 	// Unreachable names the stores that do not answer a mixer, and the relays whose trunks are silent or delayed.
+	// A relay names those of other regions that are silent.
 	Unreachable []string `json:"unreachable,omitempty"`
 	// Delayed names the relays whose trunks bring a mixer packets, but old ones. Unlike Unreachable, it counts the delay of a replay.
 	Delayed []string `json:"delayed,omitempty"`

@@ -76,7 +76,8 @@ type relay struct {
 	links      *linkMetrics
 	public     atomic.Pointer[[]netip.Addr] // see followPublicHosts
 	clockError atomic.Int64                 // a time.Duration; see roomSpec
-	stranded   atomic.Pointer[[]room.ID]    // see heartbeat.Report
+	farSilence silenceWatch
+	stranded   atomic.Pointer[[]room.ID] // see heartbeat.Report
 
 	mu    sync.Mutex
 	rooms map[room.ID]*heldRoom
@@ -151,7 +152,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 }
 
 func (r *relay) report() (report heartbeat.Report) {
-	report.Relayed = r.node.Clock.Now()
+	report.Relayed, report.Unreachable = r.node.Clock.Now(), r.silentFarPeers()
 	if rooms := r.stranded.Load(); rooms != nil {
 		report.Stranded = *rooms
 	}

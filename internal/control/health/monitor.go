@@ -54,8 +54,9 @@ type track struct {
 	transit, delay time.Duration
 	loss           lossMeter
 
-	afterOutage   bool                  // see observeBacklogs
-	troubledUntil map[int]time.Duration // by signal; see observeSignal
+	afterOutage   bool                     // see observeBacklogs
+	troubledUntil map[int]time.Duration    // by signal; see observeSignal
+	silentPeers   map[string]time.Duration // see noteSilentPeers
 	observed      observation
 	status        Status
 }
@@ -107,6 +108,7 @@ func (m *Monitor) Hear(now clock.Time, waited time.Duration, h heartbeat.Heartbe
 	t.heard, t.at, t.sent, t.report, t.delay = true, m.now, h.Sent, h.Report, transit-t.transit
 	t.arrived = arrived
 	m.noteNews(arrived, t)
+	t.noteSilentPeers(m.now)
 	// The hysteresis must see the reports even while the planner waits for the ledger.
 	if m.now-m.judged >= heartbeat.Interval(ledger.Mixer)/2 {
 		m.judge()
@@ -117,7 +119,7 @@ func (m *Monitor) Hear(now clock.Time, waited time.Duration, h heartbeat.Heartbe
 func (m *Monitor) track(id incarnation) *track {
 	t := m.tracks[id]
 	if t == nil {
-		t = &track{at: m.now, troubledUntil: map[int]time.Duration{}}
+		t = &track{at: m.now, troubledUntil: map[int]time.Duration{}, silentPeers: map[string]time.Duration{}}
 		m.tracks[id] = t
 	}
 	return t

@@ -66,6 +66,7 @@ var signals = []signal{
 	{role: ledger.Mixer, symptom: "it cuts its parts late", level: (*survey).lateness, wavers: true, ofCPU: true},
 	{role: ledger.Mixer, symptom: "its packs take long to save", level: (*survey).saveLatency, wavers: true},
 	{role: ledger.Relay, symptom: "it cannot reach the ledger", level: (*survey).ledgerLost, cutOff: true, wavers: true},
+	{role: ledger.Relay, symptom: "its trunks to another region are silent", level: (*survey).farLinksLost},
 	{role: ledger.Relay, symptom: "its network delays its heartbeats", level: (*survey).delay},
 	{role: ledger.Relay, symptom: "its network loses its heartbeats", level: (*survey).loss},
 	{role: ledger.Relay, symptom: "its loops run late", level: (*survey).lateness, wavers: true, ofCPU: true},
