@@ -22,9 +22,15 @@ type smallDisk string
 
 func newSmallDisk(t *testing.T, size space.Amount) smallDisk {
 	t.Helper()
+	mount := fmt.Sprintf(`mount -t tmpfs -o size=%d,nr_inodes=%d tmpfs "$0"`, size.Bytes, size.Inodes)
+	return smallDisk(holdMount(t, "user namespaces", mount, "", "--user", "--map-root-user"))
+}
+
+// holdMount has a shell mount something at "$0" in a namespace of its own, and returns the way there. It runs last when the test is over.
+func holdMount(t *testing.T, needs, mount, last string, namespaces ...string) string {
+	t.Helper()
 	dir := t.TempDir()
-	mount := fmt.Sprintf(`mount -t tmpfs -o size=%d,nr_inodes=%d tmpfs "$0" && echo mounted && exec cat`, size.Bytes, size.Inodes)
-	holder := exec.Command("unshare", "--user", "--map-root-user", "--mount", "sh", "-c", mount, dir)
+	holder := exec.Command("unshare", append(namespaces, "--mount", "sh", "-c", mount+" && echo mounted && cat; "+last, dir)...)
 	stdin, stdout := must(holder.StdinPipe()), must(holder.StdoutPipe())
 	holder.Stderr = holder.Stdout
 	err := holder.Start()
@@ -34,9 +40,9 @@ func newSmallDisk(t *testing.T, size space.Amount) smallDisk {
 		said, err = bufio.NewReader(stdout).ReadString('\n')
 	}
 	if said != "mounted\n" {
-		t.Skipf("this test fills a tmpfs, for which it needs Linux, unshare and user namespaces: %s %v", said, err)
+		t.Skipf("this test mounts a disk, for which it needs Linux, unshare and %s: %s %v", needs, said, err)
 	}
-	return smallDisk(fmt.Sprintf("/proc/%d/root%s", holder.Process.Pid, dir))
+	return fmt.Sprintf("/proc/%d/root%s", holder.Process.Pid, dir)
 }
 
 // onSmallDisks gives each of the nodes a disk of its own.

@@ -2,8 +2,6 @@ package member
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -103,7 +101,7 @@ func (m *Member) measureLatency(ctx context.Context) {
 	for ctx.Err() == nil {
 		start, in := time.Now(), m.current.Load()
 		// etcd will say what is wrong with a disk that cannot sync, which may only be full.
-		if in == nil || in.etcd == nil || m.syncOneByte() != nil {
+		if m.probe.syncOneByte() != nil || in == nil || in.etcd == nil {
 			clock.Sleep(ctx, sampleInterval)
 			continue
 		}
@@ -129,18 +127,6 @@ func (m *Member) measureLatency(ctx context.Context) {
 			samples = nil
 		}
 	}
-}
-
-func (m *Member) syncOneByte() error {
-	f, err := os.OpenFile(filepath.Join(m.cfg.Dir, "pace"), os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = f.Close() }()
-	if _, err := f.Write([]byte{byte(time.Now().Nanosecond())}); err != nil {
-		return err
-	}
-	return f.Sync()
 }
 
 // stepAside has a far quicker member lead, and reports whether there was one.

@@ -104,6 +104,7 @@ type Member struct {
 	tls        *tls.Config
 	clientTLS  *tls.Config
 	disk       disk
+	probe      diskProbe
 	reserves   *reserves
 	peerServer *http.Server
 	peerClient *http.Client
@@ -129,6 +130,7 @@ func Start(cfg Config) (*Member, error) {
 		cfg.Superblock = func() ledger.Superblock { return ledger.Superblock{} }
 	}
 	m := &Member{cfg: cfg, started: time.Now(), disk: disk{dir: cfg.Dir, log: cfg.Log}, reserves: newReserves(cfg.Dir), streams: newStreams()}
+	m.probe.dir = cfg.Dir
 	m.latency.Store(&latency{})
 	if err := m.open(); err != nil {
 		return nil, fmt.Errorf("start the ledger's member: %w", err)
@@ -208,7 +210,7 @@ func (m *Member) listenAddr(offset int) string {
 }
 
 // Leads reports whether this member is the leader.
-func (m *Member) Leads() bool { return m.current.Load().leads() }
+func (m *Member) Leads() bool { return m.current.Load().leads() && m.probe.hung() == nil }
 
 // Voting reports whether this member has caught up, votes and answers clients.
 // A rolling restart should wait for that before it stops the next member.
@@ -216,6 +218,9 @@ func (m *Member) Voting() bool { return m.current.Load().voting() }
 
 // NotVoting returns why the member does not vote and what to do about it, or nil if it votes.
 func (m *Member) NotVoting() error {
+	if err := m.probe.hung(); err != nil {
+		return err
+	}
 	switch in := m.current.Load(); {
 	case in.voting() && in.cutOff:
 		return errors.New("it cannot reach the leader that the others follow; check the links between the control nodes' ports P+3")

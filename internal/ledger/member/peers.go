@@ -60,6 +60,8 @@ func newPeerClient(config *tls.Config) *http.Client {
 
 func (m *Member) servePeer(w http.ResponseWriter, r *http.Request) {
 	switch in := m.current.Load(); {
+	case r.URL.Path == statusPath && m.probe.hung() != nil:
+		http.Error(w, "this member's disk hangs", http.StatusServiceUnavailable)
 	case r.Method == http.MethodPost && r.URL.Path == forcePath:
 		m.serveForce(w, r)
 	case r.URL.Path == PromisePath || r.URL.Path == logPath:
@@ -250,6 +252,9 @@ type Health struct {
 // States asks each member of list, and the node that is joining them, what it is doing now.
 func (m *Member) States(ctx context.Context, list ledger.Members) map[string]Health {
 	p, states := m.pollBy(list, func(addr string) status { return m.ask(ctx, addr) }), map[string]Health{}
+	if m.probe.hung() != nil {
+		delete(p.of, m.cfg.Self)
+	}
 	for _, addr := range list.WithJoining() {
 		states[addr] = Health{p.state(addr), p.of[addr].Unreached}
 	}

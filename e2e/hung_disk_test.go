@@ -1,0 +1,73 @@
+package e2e
+
+import (
+	"net/http"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/ledger"
+)
+
+// A freezableDisk is the root of an ext4 in a file. While it is frozen, every write to it hangs.
+type freezableDisk string
+
+func newFreezableDisk(t *testing.T) freezableDisk {
+	t.Helper()
+	const mount = `mkfs.ext4 -q "$0/image" 1G >/dev/null && mount -o loop "$0/image" "$0"`
+	return freezableDisk(holdMount(t, "root, loop devices and ext4", mount, `fsfreeze -u "$0"`))
+}
+
+func (d freezableDisk) freeze(t *testing.T) (thaw func()) {
+	check(exec.Command("fsfreeze", "-f", string(d)).Run())
+	thaw = func() { _ = exec.Command("fsfreeze", "-u", string(d)).Run() } // It may have been thawed.
+	t.Cleanup(thaw)                                                       // No signal ends a process that waits for it.
+	return thaw
+}
+
+//e2e:cores 2
+func TestTheLedgerDoesWithoutALeaderWhoseDiskHangs(t *testing.T) { hangAControlDisk(t, true) }
+
+//e2e:cores 2
+func TestTheLedgerDoesWithoutAFollowerWhoseDiskHangs(t *testing.T) { hangAControlDisk(t, false) }
+
+func hangAControlDisk(t *testing.T, leads bool) {
+	c, disks := planCell(t), map[*manualNode]freezableDisk{}
+	controls := c.ofRole(ledger.Control)
+	for _, n := range controls {
+		disks[n] = newFreezableDisk(t)
+		n.dir = filepath.Join(string(disks[n]), n.name)
+	}
+	s := startUnlimited(c).openAuditedShow(3)
+	leader := s.leader()
+	sick := controls[slices.IndexFunc(controls, func(n *manualNode) bool { return (n == leader) == leads })]
+	other := controls[slices.IndexFunc(controls, func(n *manualNode) bool { return n != leader && n != sick })]
+
+	thaw := disks[sick].freeze(t)
+	for i := range controls {
+		eventually(t, "each node to list the member as silent", func() bool {
+			list, _ := s.operator.Via(i).Members(t.Context())
+			return slices.Contains(list.Members, api.Member{Name: sick.name, Addr: sick.addr(), State: "silent"})
+		})
+	}
+	if _, why := request(t, http.MethodGet, "http://"+sick.debugAddr()+"/readyz", "", ""); !strings.Contains(string(why), "its disk hangs") {
+		t.Errorf("its /readyz says %q", why)
+	}
+	s.expectVerb("node drain "+other.name, "would stop the ledger", true)
+	s.kickNext()
+
+	s.letRun(s.id, 6) // It has lost its vote by now.
+	killNodes(other)
+	other.start()
+	if !s.takesChange(20 * time.Second) {
+		t.Fatal("two sound control nodes are up, and no seat changes")
+	}
+	s.kickNext()
+	thaw()
+	awaitReady(controls...)
+	s.audit("the disk's return")
+}

@@ -1,0 +1,43 @@
+package member
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+)
+
+// hungAfter is how long a write may be pending before the member falls silent. No commit that waited for it would be in time.
+const hungAfter = 3 * time.Second
+
+// A diskProbe writes to the member's disk, to time it and to notice that it hangs.
+//
+// Raft stands still in a write that hangs, so the vote and the lead that the member has in memory never change. If it went on
+// reporting them, the others would count on it and wait for it. Silence is always safe, and they know how to do without it.
+type diskProbe struct {
+	dir   string
+	began atomic.Pointer[time.Time] // of the write that is pending, if any
+}
+
+func (p *diskProbe) syncOneByte() error {
+	p.began.Store(new(time.Now()))
+	defer p.began.Store(nil)
+	f, err := os.OpenFile(filepath.Join(p.dir, "pace"), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = f.Close() }()
+	if _, err := f.Write([]byte{byte(time.Now().Nanosecond())}); err != nil {
+		return err
+	}
+	return f.Sync()
+}
+
+// hung returns an error while a write has long been pending.
+func (p *diskProbe) hung() error {
+	if began := p.began.Load(); began != nil && time.Since(*began) > hungAfter {
+		return fmt.Errorf("its disk hangs: a write in %s has taken over %v; mend or replace that disk", p.dir, hungAfter)
+	}
+	return nil
+}
