@@ -214,6 +214,7 @@ type server struct {
 	register       func(context.Context, room.ID, *feed.Head) error // See [catalog.Registrar].
 	registerAccess func(context.Context, room.ID, room.Participants) error
 	upgrading      atomic.Bool // The ledger has an older format. See upgrade.go.
+	sawOlderNode   atomic.Bool // The list of nodes has had one since awaitUpgrade last looked.
 	ledgerFormat   func() int
 	lastCatalog    atomic.Pointer[ledger.Catalog] // that the batcher has seen
 

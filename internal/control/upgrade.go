@@ -2,12 +2,15 @@ package control
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"time"
 
 	"golang.org/x/time/rate"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/control/placement"
 	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/retry"
@@ -58,9 +61,12 @@ func (s *server) finishUpgrade(ctx context.Context) *api.Error {
 		return nil
 	}
 	switch name, err := ledger.FinishUpgrade(ctx, s.ledger); {
+	case errors.Is(err, ledger.ErrMayReturn):
+		return refuse(api.Unavailable, "that waits for the cell's upgrade to finish, within %v: %v", placement.ForgetAfter, err)
 	case err != nil:
 		return api.AsRefusal(err)
 	case name != "":
+		s.sawOlderNode.Store(true)
 		return refuse(api.Unavailable, "that needs a newer kiteline on %s; upgrade that node, or remove it if it is gone, and ask again", name)
 	}
 	s.upgrading.Store(false)
@@ -68,9 +74,15 @@ func (s *server) finishUpgrade(ctx context.Context) *api.Error {
 }
 
 // awaitUpgrade finishes the upgrade soon after the last older node has gone, though no request may need that.
+// It gives one that is not listed as long to come back as a disposable node that is down has.
 func (s *server) awaitUpgrade(ctx context.Context) {
-	reminders := rate.Sometimes{Interval: retry.LogInterval}
+	reminders, listed := rate.Sometimes{Interval: retry.LogInterval}, time.Now()
 	for waiting := s.finishUpgrade(ctx); waiting != nil && clock.Sleep(ctx, ledger.MaxElection/2); waiting = s.finishUpgrade(ctx) {
 		reminders.Do(func() { slog.Warn("new features wait until the cell's upgrade is finished", "why", waiting.Reason) })
+		if s.sawOlderNode.Swap(false) {
+			listed = time.Now()
+		} else if time.Since(listed) > placement.ForgetAfter {
+			_, _ = s.ledger.Do(ctx, ledger.StopAwaiting()) // The next round tries again.
+		}
 	}
 }

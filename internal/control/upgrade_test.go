@@ -4,10 +4,13 @@ import (
 	"bufio"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/ledger/memory"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -88,4 +91,28 @@ func TestClientsGetNoBookmarkThatAnOlderNodeWouldRefuse(t *testing.T) {
 			t.Errorf("whether the cell is upgrading is %v, and so is whether a bookmark comes", upgrading)
 		}
 	}
+}
+
+func TestAnUpgradeFinishesThreeMinutesAfterItsLastOlderNodeLeftTheList(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, kv := t.Context(), memory.New()
+		old := ledger.Node{Name: "edge-0", Role: ledger.Edge, Disposable: true, Run: 1}
+		must(kv.Do(ctx, ledger.Txn{Then: []ledger.Op{
+			ledger.PutJSON(ledger.NodeKey(old.Name), old), ledger.PutIdentity(ledger.Identity{Format: format.Rolling}),
+		}}))
+		s := &server{}
+		s.ledger = kv
+		s.upgrading.Store(true)
+		go s.awaitUpgrade(ctx)
+		time.Sleep(time.Hour)
+		must(kv.Do(ctx, ledger.Txn{Then: ledger.Deregister(old).Then}))
+		for _, step := range []struct {
+			after time.Duration
+			want  int
+		}{{175 * time.Second, format.Rolling}, {10 * time.Second, format.Version}} {
+			if time.Sleep(step.after); must(ledger.ReadIdentity(ctx, kv)).Format != step.want {
+				t.Errorf("%v later, the format is not %d", step.after, step.want)
+			}
+		}
+	})
 }

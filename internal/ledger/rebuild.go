@@ -9,6 +9,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -262,6 +263,9 @@ func (h *Halt) Rebuild(ctx context.Context, from Remains, to Rebuilt) error {
 			PutJSON(uptimeKey, Uptime{}), // It may not cover the recordings that were found.
 		},
 		Else: []Op{Get(catalogKey)},
+	}
+	if to.Identity.Format < format.Version {
+		t.Then = append(t.Then, Put(awaitedKey(nodesOfALostLedger), nil))
 	}
 	if len(to.BucketHosts) > 0 {
 		t.Then = append(t.Then, PutJSON(bucketHostsKey, to.BucketHosts))

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"strconv"
+	"strings"
 
 	"kiteline.dev/kiteline/internal/format"
 )
@@ -24,11 +25,27 @@ func BuildKey(name string) string { return buildsPrefix + name }
 
 func putBuild(name string) Op { return Put(BuildKey(name), []byte(strconv.Itoa(format.Version))) }
 
-// FinishUpgrade gives the ledger this binary's format, unless a node runs an older build. It then returns that node's name.
+// awaitedPrefix has a key for each node of an older build that may be missing from the list of nodes, and yet come back.
+// A disposable node takes itself off that list at every stop, and a recovery leaves only the stores on it.
+const awaitedPrefix = "awaited/"
+
+func awaitedKey(name string) string { return awaitedPrefix + name }
+
+// nodesOfALostLedger stands for the names that a recovery cannot know.
+const nodesOfALostLedger = "a node from before the recovery"
+
+// ErrMayReturn says that every listed node runs this build, and an older one that is not listed may come back.
+var ErrMayReturn = errors.New("may yet come back with an older kiteline")
+
+// StopAwaiting is the transaction after which the upgrade waits only for listed nodes.
+func StopAwaiting() Txn { return Txn{Then: []Op{deleteAll(awaitedPrefix)}} }
+
+// FinishUpgrade gives the ledger this binary's format, unless a listed node runs an older build. It then returns that node's name.
 // It may be called again, by any number of nodes.
 func FinishUpgrade(ctx context.Context, kv KV) (outdated string, _ error) {
 	res, err := kv.Do(ctx, Txn{Then: []Op{
 		Get(IdentityKey), Get(runKey), Get(directoryKey), GetPrefix(NodesPrefix), GetPrefix(buildsPrefix), Get(MembersKey),
+		GetPrefix(awaitedPrefix),
 	}})
 	if err != nil {
 		return "", fmt.Errorf("read the nodes' builds: %w", err)
@@ -38,8 +55,18 @@ func FinishUpgrade(ctx context.Context, kv KV) (outdated string, _ error) {
 	if err != nil || identity.Format >= format.Version {
 		return "", err
 	}
-	if outdated, err = firstOutdated(res.Ops[3].Entries, res.Ops[4].Entries, res.Ops[5].Entry()); outdated != "" || err != nil {
-		return outdated, err
+	nodes, awaited := res.Ops[3].Entries, res.Ops[6].Entries
+	older, err := outdatedNodes(nodes, res.Ops[4].Entries, res.Ops[5].Entry())
+	if err != nil {
+		return "", err
+	}
+	if len(older) > 0 {
+		return older[0].Name, awaitDisposable(ctx, kv, older, awaited)
+	}
+	for _, e := range awaited {
+		if name := strings.TrimPrefix(e.Key, awaitedPrefix); !hasKey(nodes, NodeKey(name)) {
+			return "", fmt.Errorf("%s %w", name, ErrMayReturn)
+		}
 	}
 	var steps []Op
 	if identity.Format < format.KeysAtHome { // A second time, it would give up the keys of cells that were removed since.
@@ -50,7 +77,7 @@ func FinishUpgrade(ctx context.Context, kv KV) (outdated string, _ error) {
 	identity.Format = format.Version
 	res, err = kv.Do(ctx, Txn{
 		If:   []Compare{Unchanged(IdentityKey, stored.Rev), Unchanged(runKey, run.Rev), Unchanged(directoryKey, directory.Rev)},
-		Then: append(steps, PutIdentity(identity)),
+		Then: append(steps, PutIdentity(identity), deleteAll(awaitedPrefix)),
 	})
 	switch {
 	case err != nil:
@@ -62,11 +89,11 @@ func FinishUpgrade(ctx context.Context, kv KV) (outdated string, _ error) {
 	return "", nil
 }
 
-// firstOutdated returns a node that may run an older build. After a recovery, so may each store and member that has yet to register.
-func firstOutdated(nodes, builds []Entry, memberList Entry) (string, error) {
+// outdatedNodes returns the nodes that may run an older build. After a recovery, so may each store and member that has yet to register.
+func outdatedNodes(nodes, builds []Entry, memberList Entry) (older []Node, _ error) {
 	members, err := Decode[Members](memberList)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	unregistered := members.Addrs
 	upgradedRuns := map[string]uint64{}
@@ -77,15 +104,36 @@ func firstOutdated(nodes, builds []Entry, memberList Entry) (string, error) {
 	}
 	for _, e := range nodes {
 		n, err := DecodeNode(e)
-		if err != nil || n.Run == 0 || n.Run > upgradedRuns[BuildKey(n.Name)] {
-			return n.Name, err
+		if err != nil {
+			return nil, err
+		}
+		if n.Run == 0 || n.Run > upgradedRuns[BuildKey(n.Name)] {
+			older = append(older, n)
 		}
 		unregistered = slices.DeleteFunc(unregistered, func(addr string) bool { return addr == n.Addr })
 	}
-	if len(unregistered) > 0 {
-		return unregistered[0], nil
+	for _, addr := range unregistered {
+		older = append(older, Node{Name: addr})
 	}
-	return "", nil
+	return older, nil
+}
+
+// awaitDisposable notes those of the older nodes that will take themselves off the list.
+func awaitDisposable(ctx context.Context, kv KV, older []Node, awaited []Entry) error {
+	for _, n := range older {
+		if !n.Disposable || hasKey(awaited, awaitedKey(n.Name)) {
+			continue
+		}
+		note := Txn{If: []Compare{Unchanged(NodeKey(n.Name), n.Rev)}, Then: []Op{Put(awaitedKey(n.Name), nil)}}
+		if _, err := kv.Do(ctx, note); err != nil {
+			return fmt.Errorf("note that %s has an older build: %w", n.Name, err)
+		}
+	}
+	return nil
+}
+
+func hasKey(entries []Entry, key string) bool {
+	return slices.ContainsFunc(entries, func(e Entry) bool { return e.Key == key })
 }
 
 // followUpgrade binds the fence to a ledger's identity, if that is what [FinishUpgrade] makes of the one in an

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -43,6 +44,28 @@ func TestTheFormatRisesOnlyOnceEveryNodeRunsThisBuild(t *testing.T) {
 	startNew("a")
 	expectUpgrade(t, kv, "", format.Version)
 	expectUpgrade(t, kv, "", format.Version)
+}
+
+func TestAnUpgradeWaitsForAnOlderNodeThatTookItselfOffTheList(t *testing.T) {
+	for name, end := range map[string]func(ledger.KV, ledger.Node) error{
+		"it comes back upgraded": func(kv ledger.KV, n ledger.Node) error { _, err := ledger.Register(t.Context(), kv, n); return err },
+		"its time is up":         func(kv ledger.KV, _ ledger.Node) error { _, err := kv.Do(t.Context(), ledger.StopAwaiting()); return err },
+		"the operator removes it": func(kv ledger.KV, n ledger.Node) error {
+			_, err := kv.Do(t.Context(), ledger.Txn{Then: ledger.RemoveNode(n).Then})
+			return err
+		},
+	} {
+		t.Log(name)
+		kv, edge := memory.New(), ledger.Node{Name: "edge", Role: ledger.Edge, Disposable: true, Run: 1}
+		write(t, kv, ledger.PutIdentity(rolling), ledger.PutJSON(ledger.NodeKey(edge.Name), edge))
+		expectUpgrade(t, kv, edge.Name, format.Rolling)
+		write(t, kv, ledger.Deregister(edge).Then...)
+		if _, err := ledger.FinishUpgrade(t.Context(), kv); !errors.Is(err, ledger.ErrMayReturn) {
+			t.Errorf("while the edge restarts, finishing the upgrade gives %v", err)
+		}
+		must(t, end(kv, edge))
+		expectUpgrade(t, kv, "", format.Version)
+	}
 }
 
 func TestANodeFollowsARiseToAFormatBelowItsOwn(t *testing.T) {

@@ -134,7 +134,7 @@ func (n *Node) deregister(ctx context.Context) {
 		if self.Run != n.CurrentRun() {
 			return
 		}
-		if res, err := n.Ledger.Do(ctx, ledger.RemoveNode(self)); err == nil && res.OK {
+		if res, err := n.Ledger.Do(ctx, ledger.Deregister(self)); err == nil && res.OK {
 			return
 		}
 	}

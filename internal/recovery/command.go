@@ -127,7 +127,7 @@ func (c *Command) awaitRestarts(ctx context.Context, r *recovery, m *mesh.Mesh) 
 		asking.Go(func() {
 			_, err := await(ctx, c.Wait, func(ctx context.Context) (ledger.Superblock, error) {
 				superblock, err := node.FetchSuperblock(ctx, m.HTTP, addr)
-				if err == nil && superblock.Identity != r.rebuilt {
+				if superblock.Format = r.rebuilt.Format; err == nil && superblock.Identity != r.rebuilt { // An upgrade may have finished since.
 					err = errors.New("see its log")
 				}
 				return superblock, err

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"errors"
 	"testing"
 
 	"kiteline.dev/kiteline/internal/format"
@@ -19,5 +20,17 @@ func TestARecoveryDoesNotEndARollingUpgrade(t *testing.T) {
 		if got := must(ledger.ReadIdentity(t.Context(), c.kv)).Format; got != want {
 			t.Errorf("a cell of format %d comes back with %d, want %d", had, got, want)
 		}
+	}
+}
+
+func TestAfterARecoveryAnUpgradeWaitsForNodesThatTheLostLedgerListed(t *testing.T) {
+	c := newCell(t)
+	c.superblock.Format = format.Rolling
+	c.publish("show", "ab.")
+	c.replaceLedger(memory.New())
+	check(c.recovery().run(t.Context()))
+	c.do(ledger.DeleteRange(ledger.NodesPrefix, ledger.PrefixEnd(ledger.NodesPrefix))) // No listed node holds it up.
+	if _, err := ledger.FinishUpgrade(t.Context(), c.kv); !errors.Is(err, ledger.ErrMayReturn) {
+		t.Errorf("finishing the upgrade gives %v", err)
 	}
 }

@@ -147,7 +147,7 @@ func (s *Socket) writeApart(d Datagram) (dropped int) {
 		if d.Segment > 0 {
 			n = min(n, d.Segment)
 		}
-		if unix.Sendmsg(s.fd, data[:n], sourceControl(d.Local), to, 0) != nil {
+		if unix.Sendmsg(s.fd, data[:n], SourceControl(d.Local), to, 0) != nil {
 			dropped++
 		}
 		data = data[n:]

@@ -107,8 +107,8 @@ func (s *Socket) reportLocal() error {
 	return unix.SetsockoptInt(s.fd, unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1)
 }
 
-// sourceControl returns the control message that has a datagram leave from an address, if that is valid.
-func sourceControl(local netip.Addr) []byte {
+// SourceControl returns the control message that has a datagram leave from an address, if that is valid.
+func SourceControl(local netip.Addr) []byte {
 	switch {
 	case local.Is4():
 		return unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: local.As4()})

@@ -23,7 +23,8 @@ func (*Socket) SetGRO(bool) {}
 
 func (native) reportLocal() error { return nil }
 
-func sourceControl(netip.Addr) []byte { return nil }
+// SourceControl returns nothing, so the kernel picks the address from which a datagram leaves.
+func SourceControl(netip.Addr) []byte { return nil }
 
 // ListenEverywhere is not to be had on this system.
 func ListenEverywhere() (*Socket, error) { return nil, errors.ErrUnsupported }

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -176,8 +177,11 @@ func (s *Server) Serve(stream net.Conn, serve func(net.Conn)) error {
 	session, c := s.last, &relayConn{Conn: stream, acked: make(chan struct{}, 1)}
 	sealer, err := sealerOf(stream, session)
 	if err == nil {
+		// The subscriber takes datagrams only from the address that it dialed, which the kernel may not pick for a wildcard socket.
+		dialed, _ := netip.ParseAddrPort(stream.LocalAddr().String()) // Without one, the kernel picks.
+		source := rtc.SourceControl(dialed.Addr())
 		// A datagram that the socket refuses is one more that is lost.
-		c.sender = newSender(sealer, func(datagram []byte) { _, _ = s.socket.WriteToUDPAddrPort(datagram, c.to) })
+		c.sender = newSender(sealer, func(datagram []byte) { _, _, _ = s.socket.WriteMsgUDPAddrPort(datagram, source, c.to) })
 		s.sessions[session] = c
 	}
 	s.mu.Unlock()

@@ -1,0 +1,19 @@
+# A control node whose disk hung kept its vote
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** One control disk was frozen, and the cell served on. `kiteline node members` still had that node as a voter, or as a second leader.
+So the drain of a sound member was accepted, and every feed stopped. A restart did not help, and `force-quorum` refused, until the disk came back.
+
+**Cause.** A member answers polls from memory. Its Raft loop stood in a write, so what it said of its vote and its lead never changed. Only a silent member is evicted, or left out of a cold start.
+
+**Fix.** Each member already syncs a byte five times a second, to time its disk. While that write has been pending for 3 s, it answers no poll. It now does so while it waits to join, too.
+
+| option | why not |
+|---|---|
+| A new state in the member's status | Eviction, cold starts, drains and `force-quorum` would each need a rule, and older builds would ignore it. All of them handle silence already. |
+| Exit | A process that waits for a frozen disk cannot be reaped. It also serves the API well enough from the others' ledger. |
+
+**Cost.** A member whose every sync takes over 3 s is listed as silent for part of the time. A drain in a hang's first 3 s is still accepted, as is one just before a death.
+
+**Test.** `TestTheLedgerDoesWithoutALeaderWhoseDiskHangs`, and the same of a follower. Without the fix neither is listed as silent within a minute.
