@@ -49,7 +49,10 @@ func TestTheFormatRisesOnlyOnceEveryNodeRunsThisBuild(t *testing.T) {
 func TestAnUpgradeWaitsForAnOlderNodeThatTookItselfOffTheList(t *testing.T) {
 	for name, end := range map[string]func(ledger.KV, ledger.Node) error{
 		"it comes back upgraded": func(kv ledger.KV, n ledger.Node) error { _, err := ledger.Register(t.Context(), kv, n); return err },
-		"its time is up":         func(kv ledger.KV, _ ledger.Node) error { _, err := kv.Do(t.Context(), ledger.StopAwaiting()); return err },
+		"its time is up": func(kv ledger.KV, _ ledger.Node) error {
+			_, err := kv.Do(t.Context(), ledger.StopAwaiting())
+			return err
+		},
 		"the operator removes it": func(kv ledger.KV, n ledger.Node) error {
 			_, err := kv.Do(t.Context(), ledger.Txn{Then: ledger.RemoveNode(n).Then})
 			return err
