@@ -102,7 +102,7 @@ func (s *server) applyTimeouts(ctx context.Context, expired []presence.Expiry) e
 				return fmt.Errorf("apply a timeout to room %s: %w", e.Room.ID, err)
 			}
 		}
-		if seats.Ended {
+		if seats.Date(&e.Room.Seats, now); seats.Ended {
 			seats.EndedAt = now
 		}
 		placeRevocations(&seats, e.Room.Seats.Version, &e.Room.Placement, positions[e.Room.ID], now)

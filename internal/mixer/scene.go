@@ -32,7 +32,7 @@ func (r *Room) compose(now, start clock.Time) *media.Composition {
 	end := r.start(r.turn.next + 1)
 	var scene *media.Scene
 	if _, draws := r.engine.(media.Layout); draws {
-		scene = &media.Scene{Layout: r.seats.Layout, Cast: r.aligner.Cast(end), Renderer: r.renderer}
+		scene = &media.Scene{Layout: r.aligner.Layout(end), Cast: r.aligner.Cast(end), Renderer: r.renderer}
 		// Only the end's own revocations may be in the room's last thumbnail.
 		scene.Closing = r.seats.Ended && !slices.ContainsFunc(r.seats.Revocations.Latest, func(x room.Revocation) bool {
 			return x.Version < r.seats.Version && x.Relayed > start.Add(-2*end.Sub(start))

@@ -9,7 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/layout"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -119,5 +122,50 @@ func TestALastMessageIsInTheFeedThoughNoMixerRanForLong(t *testing.T) {
 	}
 	if len(got) != 1 || !s.head.Ended {
 		t.Errorf("the feed has the messages %q, and has ended: %v", got, s.head.Ended)
+	}
+}
+
+func TestABacklogIsDrawnAsTheRoomLookedAtItsTime(t *testing.T) {
+	t.Parallel()
+	s := started(t)
+	type look struct {
+		guest      layout.Member
+		namesShown bool
+	}
+	var want []look
+	for _, c := range []room.Change{
+		{Op: room.Rename, Speaker: 2, By: 2, Name: "Ben"},
+		{Op: room.ScreenOn, Speaker: 2, By: 2},
+		{Op: room.SetLayout, By: room.Host, Layout: &room.LayoutChange{HideNames: new(true)}},
+		{Op: room.VideoOff, Speaker: 2, By: 2},
+		{Op: room.ScreenOn, Speaker: 2, By: 2},
+		{Op: room.Leave, Speaker: 2, By: 2},
+	} {
+		seat := s.seats.Seat[1]
+		guest := layout.Member{Seat: 1, Speaker: 2, Name: seat.Name, Featured: s.seats.Featured() == 2, Screen: seat.Shows() == room.Screen}
+		want = append(want, look{guest, !s.seats.Layout.HideNames})
+		s.wait(900 * time.Millisecond)
+		next, _, err := s.seats.Apply(c)
+		if err != nil {
+			t.Fatal(err)
+		}
+		next.Date(&s.seats, s.now)
+		next.PlaceRevocations(s.seats.Version, room.Position{Relayed: s.now})
+		s.seats = next
+	}
+
+	s.room = NewRoom("show", feed.Thin, drawingEngine{synthetic.NewEngine(feed.Thin)})
+	s.room.Seat(s.now, s.seats, int64(s.seats.Version))
+	s.refuse()
+	var got []look
+	for due, _ := s.room.Due(s.now); due <= s.now; due, _ = s.room.Due(s.now) {
+		scene := s.room.Cut(s.now).composition.Scene
+		got = append(got, look{scene.Cast[1], !scene.Layout.HideNames})
+	}
+	if got = slices.Compact(got); !slices.Equal(got, want) {
+		t.Errorf("the parts look like\n%+v, want\n%+v", got, want)
+	}
+	if s.seats.MakeRoom(s.now + 1); s.seats.Looks != nil {
+		t.Errorf("once all is saved, the seats still have %+v", s.seats.Looks)
 	}
 }

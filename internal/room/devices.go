@@ -147,6 +147,7 @@ func (s Seat) resumesVideoIn(later Seat) bool {
 
 // Date notes the time for each seat that has gone on air since earlier, or whose video has been turned off or on, and for a new message.
 func (s *Seats) Date(earlier *Seats, now clock.Time) {
+	s.noteLook(earlier, now)
 	for i := range s.MessagesAfter(earlier.Version) {
 		s.Messages[len(s.Messages)-1-i].At = now // Apply has copied the list.
 	}

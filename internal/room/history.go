@@ -71,7 +71,7 @@ func (h History) with(e Event) History {
 func (s Seats) Public() Seats {
 	s.upgradeMutes()
 	s.History, s.Revocations, s.Witnesses, s.EndedAt, s.Asking = nil, Revocations{}, nil, 0, slices.Clone(s.Asking)
-	s.Takeovers, s.VideoPauses, s.Messages = [MaxSeats]Takeover{}, nil, nil
+	s.Takeovers, s.VideoPauses, s.Messages, s.Looks = [MaxSeats]Takeover{}, nil, nil, nil
 	s.Identities, s.Restreams, s.OperatorsRestreams = Identities{}, nil, nil
 	s.LiveAt, s.ForgottenPauses = 0, ForgottenPauses{}
 	clear(s.VideoOnAt[:])

@@ -73,8 +73,9 @@ func (x *Revocations) forget(i int) {
 	x.Latest, x.Forgotten = without(x.Latest, i), max(x.Forgotten, x.Latest[i].Version)
 }
 
-// MakeRoom forgets the revocations and video pauses that the feed has passed, which is saved up to a time.
+// MakeRoom forgets the revocations, video pauses and looks that the feed has passed, which is saved up to a time.
 func (s *Seats) MakeRoom(saved clock.Time) {
+	s.Looks = s.Looks.From(saved)
 	for x, i := &s.Revocations, 0; i < len(x.Latest) && len(x.Latest) > recentRevocations; {
 		if x.Latest[i].Relayed <= saved {
 			x.forget(i)

@@ -48,7 +48,7 @@ func (s *show) witnessSeats(seats room.Seats) {
 		}
 	}
 	// These times follow from no event. The check of absence catches a revocation that is placed too late.
-	s.seats().Revocations, s.seats().EndedAt = seats.Revocations, seats.EndedAt
+	s.seats().Revocations, s.seats().EndedAt, s.seats().Looks = seats.Revocations, seats.EndedAt, seats.Looks
 	s.seats().OnAirAt, s.seats().VideoOffAt, s.seats().VideoPauses = seats.OnAirAt, seats.VideoOffAt, seats.VideoPauses
 	s.seats().LiveAt, s.seats().VideoOnAt, s.seats().ForgottenPauses = seats.LiveAt, seats.VideoOnAt, seats.ForgottenPauses
 	if !reflect.DeepEqual(s.seats().Seats, seats) {

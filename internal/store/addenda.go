@@ -123,6 +123,9 @@ func (in *intake) rejudge(ctx context.Context, log *addendum.Log) error {
 // draft begins an addendum to a log's room, with all that says who was on air there.
 func (in *intake) draft(ctx context.Context, log *addendum.Log) (*draft, error) {
 	annex, err := in.annex(ctx, log.Room)
+	if err == nil && annex.Room == "" && !log.Vouched.Empty() {
+		annex, err = in.annexOfUnknown(ctx, log.Room)
+	}
 	d := &draft{Annex: annex}
 	if err != nil || !d.needsAttestations(log) {
 		return d, err
@@ -182,7 +185,7 @@ func (in *intake) commit(ctx context.Context, drafts ...*draft) error {
 	return ledger.CommitAddenda(ctx, in.kv, p.ID, addenda)
 }
 
-// annex returns a room's annex with its whole air log, wherever its head is. It names no room if the recording has been deleted.
+// annex returns a room's annex with its whole air log, wherever its head is. It names no room if the cell has no such recording.
 func (in *intake) annex(ctx context.Context, id room.ID) (ledger.Annex, error) {
 	a, err := ledger.ReadAnnex(ctx, in.kv, id)
 	recorded := !a.Head.Deleted
@@ -199,6 +202,22 @@ func (in *intake) annex(ctx context.Context, id room.ID) (ledger.Annex, error) {
 			return ledger.Annex{}, fmt.Errorf("read the air log of room %s: %w", id, err)
 		}
 	}
+	return a, nil
+}
+
+// annexOfUnknown begins a recording with no feed, for a room that a relay has seen in the ledger and of which the cell has no record.
+// That is so after a recovery from an older backup. It names no room if the recording has been deleted.
+func (in *intake) annexOfUnknown(ctx context.Context, id room.ID) (ledger.Annex, error) {
+	a, err := ledger.ReadAnnex(ctx, in.kv, id)
+	if err != nil || a.Head.Deleted {
+		return ledger.Annex{}, err
+	}
+	if known, err := in.catalog.Knows(ctx, a.Catalog.Root, id); err != nil {
+		return ledger.Annex{}, err
+	} else if known || a.Head.Rev != 0 {
+		return in.annex(ctx, id) // Another store may just have begun it.
+	}
+	a.Head.Head = feed.Head{Policy: feed.Policy{Private: true}, Profile: feed.Standard, Ended: true, EndedAt: in.now()}
 	return a, nil
 }
 

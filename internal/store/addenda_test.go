@@ -397,6 +397,26 @@ func TestARelayAttestsDelayedVideoOfASpeakerWhoNeverPausedIt(t *testing.T) {
 	}
 }
 
+// The cell has been recovered from a backup that is older than the room.
+func TestAttestedSpeechOfARoomThatTheCellHasLostIsSavedUntilItIsDeleted(t *testing.T) {
+	t.Parallel()
+	lost := newShow(t)
+	joined := lost.change(room.Join, guest, 1)
+	lost.stalled = 2
+	lost.change(room.Kick, room.Host, 10)
+	attested, log := lost.read(20), []addendum.Run{sent('a', joined, 3), sent('b', joined, 9), sent('x', joined, 11)}
+
+	s := newShow(t)
+	_, err := s.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Delete(ledger.SeatsKey(showID)), ledger.Delete(ledger.HeadKey(showID))}})
+	s.must(err)
+	s.must(s.handInWith(attested, log...))
+	s.must(s.archiver(s.kv).archive(t.Context()))
+	s.wantSaved("ab")
+	s.delete(showID)
+	s.must(s.handInWith(attested, log...))
+	s.wantSaved("")
+}
+
 // In one history the guest is kicked as the ledger is lost, and this relay and the stores do not hear of it. In the other nothing happens.
 func TestSpeechThatNobodyCanAttestOutlastsTheLedger(t *testing.T) {
 	bug := knownbug.Expect(t, "Speech after a relay last heard from the ledger is lost with the ledger")

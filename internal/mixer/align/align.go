@@ -45,6 +45,7 @@ type Aligner struct {
 	featured  room.Speaker
 	layout    room.Layout
 	names     map[room.Speaker]string
+	looks     room.Looks
 	video     [room.MaxSeats]videoState
 	unmutes   [room.MaxSeats]uint16 // see room.Staging
 	speakers  []*speaker
@@ -144,7 +145,7 @@ func (a *Aligner) Seat(now clock.Time, seats *room.Seats) {
 			a.pauses = append(a.pauses, pause)
 		}
 	}
-	a.noteLooks(seats)
+	a.noteLooks(now, seats)
 	a.unmutes = seats.VideoUnmutes
 	if a.version = seats.Version; !seats.Ended {
 		a.featured = seats.Featured()
@@ -293,14 +294,14 @@ func (a *Aligner) Compose(now clock.Time, part feed.Part, at clock.Time) *media.
 		s.decode(g, &a.report)
 		a.dropMuted(s, seat, onAirInterval.since)
 		end := at.Add(g.length())
-		video, from := state.at(end), a.videoFrom(s, end)
+		video, from := a.sourceAt(seat, state, end), a.videoFrom(s, end)
 		if video == room.NoVideo && state.stopped {
 			video, from = room.Camera, max(from, state.shownUntil.Add(maxShift+room.StopTime))
 		}
 		if video == room.NoVideo {
 			cur.showing = false // The last frame is not held, as it is for video that may only be late.
 		} else {
-			s.show(c, media.Tile{Seat: seat, Spotlit: s.id == a.featured, Usage: &s.usage}, video, from, cur, g)
+			s.show(c, media.Tile{Seat: seat, Spotlit: s.id == a.featuredAt(end), Usage: &s.usage}, video, from, cur, g)
 		}
 		ahead, _ := a.intervalAt(seat, end.Add(g.lookaheadTime()))
 		s.play(c, seat, cur, g, ahead.since == onAirInterval.since)

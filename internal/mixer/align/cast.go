@@ -12,8 +12,9 @@ import (
 )
 
 // noteLooks keeps the layout, and the names of those who are seated, and of those who have left but may still be in a part.
-func (a *Aligner) noteLooks(seats *room.Seats) {
-	a.layout = seats.Layout
+func (a *Aligner) noteLooks(now clock.Time, seats *room.Seats) {
+	misdated := func(l room.Look) bool { return l.Until > now.Add(clock.MaxOffset) }
+	a.layout, a.looks = seats.Layout, slices.DeleteFunc(slices.Clone(seats.Looks), misdated)
 	maps.DeleteFunc(a.names, func(who room.Speaker, _ string) bool {
 		return !slices.ContainsFunc(a.ended, func(e endedInterval) bool { return e.speaker == who })
 	})
@@ -28,13 +29,35 @@ func (a *Aligner) noteLooks(seats *room.Seats) {
 	}
 }
 
+// looksFrom returns the look of the part that ends at a time, and the later ones. It returns none if the part has the present look.
+func (a *Aligner) looksFrom(end clock.Time) room.Looks { return a.looks.From(end.Add(maxShift)) }
+
+// Layout returns that of the part that ends at a time.
+func (a *Aligner) Layout(end clock.Time) room.Layout { return a.looksFrom(end).Layout(a.layout) }
+
+func (a *Aligner) featuredAt(end clock.Time) room.Speaker {
+	if looks := a.looksFrom(end); looks != nil {
+		return looks[0].Featured
+	}
+	return a.featured
+}
+
+// sourceAt returns the source of a seat's video in the part that ends at a time.
+func (a *Aligner) sourceAt(seat int, video videoState, end clock.Time) room.VideoSource {
+	if looks := a.looksFrom(end); looks != nil && video.at(end) != room.NoVideo {
+		return looks[0].Source(seat)
+	}
+	return video.at(end)
+}
+
 // Cast returns those who are on air in the part that ends at a time. They are those whose media
 // [Aligner.Compose] takes, so a name leaves the feed with its speaker's sound and picture.
 func (a *Aligner) Cast(end clock.Time) (cast []layout.Member) {
 	for seat := range a.intervals {
 		if s, video := a.intervalAt(seat, end); s.since != 0 {
 			cast = append(cast, layout.Member{
-				Seat: seat, Speaker: s.speaker, Name: a.names[s.speaker], Featured: s.speaker == a.featured, Screen: video.at(end) == room.Screen,
+				Seat: seat, Speaker: s.speaker, Name: a.looksFrom(end).Name(s.speaker, a.names[s.speaker]),
+				Featured: s.speaker == a.featuredAt(end), Screen: a.sourceAt(seat, video, end) == room.Screen,
 			})
 		}
 	}

@@ -1,0 +1,16 @@
+# A recovery from a backup had the relays erase the only copy of some speech
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** The stores went down in a show, and 15 s later the ledger was lost. The cell was recovered from a backup that was older than the show, and again when the stores turned up. The feed came back, but 12.4 s of each speaker were in no track.
+
+**Cause.** A store treated a room of which it had no record like one that was deleted. It acknowledged the upload and saved nothing, and the relay let go.
+
+**Fix.** If the relay brings an attestation, and no deletion is on record, the store begins a recording that has ended and has no feed. Its tracks have what the attestation proves. A later recovery joins them to the feed.
+The room's own policy is not known, so the recording is private, and has the stores' retention.
+
+To refuse the upload would keep the speech too. But if the stores never turned up, no relay could drain, and nobody could fetch or delete it.
+
+**Cost.** Such a room's id is used, and it is listed among the recordings. A relay that has no attestation, since it had no overdue media or was cut off from the ledger, still lets go unless another has handed in first.
+
+**Test.** `TestAttestedSpeechOfARoomThatTheCellHasLostIsSavedUntilItIsDeleted`.
