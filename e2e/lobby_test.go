@@ -73,6 +73,30 @@ func TestAGuestKeepsTheirNameAndSwitchesAndCanUseANewLink(t *testing.T) {
 }
 
 //e2e:cores 2
+func TestADeviceThatIsTurnedOffWhileItOpensStaysOff(t *testing.T) {
+	c := startOpenManualCell(t)
+	r, _ := c.emptyRoom()
+	b := c.openStudio(r.HostToken)
+	b.enter("Ann")
+	eval[any](b, `
+		const [open, slow] = [navigator.mediaDevices.getUserMedia.bind(navigator.mediaDevices), Promise.withResolvers()];
+		[window.opened, window.letOpen] = [{}, slow.resolve];
+		navigator.mediaDevices.getUserMedia = async (wanted) => {
+			await slow.promise;
+			return opened[wanted.video ? "camera" : "microphone"] = await open(wanted);
+		};
+		for (const list of [audioinput, videoinput]) list.dispatchEvent(new Event("change"));
+		for (const source of ["microphone", "camera"]) document.querySelector("[data-source=" + source + "]").click();
+		letOpen();`)
+	b.until("opened.microphone && opened.camera")
+	if !eval[bool](b, `return !opened.camera.active && lobby.querySelectorAll("[data-source].off").length === 2`) {
+		t.Fatal("a device has come on")
+	}
+	b.until(`(await (await import("/static/studio/session.js")).session.control.show()).state.seats
+		.some((s) => s.mic_off && s.video === "off")`)
+}
+
+//e2e:cores 2
 func TestAHostCanDemoteAModeratorWhoHasNoSeat(t *testing.T) {
 	c := startOpenManualCell(t)
 	r, host := c.emptyRoom()

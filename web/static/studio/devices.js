@@ -21,6 +21,10 @@ const LEVEL_MS = 80;
 
 const tracks = {}; // by source
 const isOn = (source) => tracks[source]?.readyState === "live" && !kept[`${source}Off`];
+/** How many devices are opening in place of one that was on. Its switch stays on meanwhile, so that a press turns it off. */
+const replacements = { microphone: 0, camera: 0, screen: 0 };
+/** @param {import("../client/devices.js").Source} source @returns {boolean} */
+const showsOn = (source) => isOn(source) || (replacements[source] > 0 && !kept[`${source}Off`]);
 
 export const hasOpenedAny = () => Boolean(tracks.microphone || tracks.camera);
 export const ownMedia = () => new MediaStream(Object.keys(LISTS).filter(isOn).map((source) => tracks[source]));
@@ -58,14 +62,18 @@ export function useLoudspeaker(video) {
 async function turnOn(source) {
   const chosen = kept[LISTS[source]?.id];
   const open = (more) => openDevice(source, { ...CONSTRAINTS[source], ...more });
+  const replacing = Number(showsOn(source));
+  replacements[source] += replacing;
   tracks[source]?.stop(); // Some phones open only one camera at a time.
   try {
     const track = await open(chosen && { deviceId: { exact: chosen } })
       .catch((error) => (chosen && error.code === "no_device" ? open() : Promise.reject(error)));
     tracks[source]?.stop(); // Another may have been opened meanwhile.
     tracks[source] = Object.assign(track, { onended: drawSwitches });
-    if (ui.lobby.hidden && session.speaker?.state !== "seated") track.stop();
+    const turnedOff = source !== "microphone" && kept[`${source}Off`];
+    if (turnedOff || (ui.lobby.hidden && session.speaker?.state !== "seated")) track.stop();
   } finally {
+    replacements[source] -= replacing;
     useDevice(source);
     listDevices();
   }
@@ -84,7 +92,7 @@ async function listDevices() {
 
 /** A camera is stopped, so that its light goes out. A microphone stays open, so that no first word is lost. */
 async function toggle(source) {
-  const on = !isOn(source);
+  const on = !showsOn(source);
   kept[`${source}Off`] = leftOff[source] = !on;
   if (source !== "microphone") tracks[source]?.stop();
   if (on && !isOn(source)) await turnOn(source);
@@ -101,8 +109,8 @@ function drawSwitches() {
   ui.noCamera.hidden = isOn("camera");
   for (const button of document.querySelectorAll("[data-source]")) {
     const { source } = button.dataset;
-    label(button, SWITCHES[source][Number(isOn(source))]);
-    button.classList.toggle(source === "screen" ? "main" : "off", isOn(source) === (source === "screen"));
+    label(button, SWITCHES[source][Number(showsOn(source))]);
+    button.classList.toggle(source === "screen" ? "main" : "off", showsOn(source) === (source === "screen"));
   }
 }
 
@@ -125,5 +133,9 @@ choose(ui.audioinput, () => turnOn("microphone"));
 choose(ui.audiooutput, () => document.querySelectorAll(".tile video").forEach(useLoudspeaker));
 navigator.mediaDevices?.addEventListener("devicechange", listDevices);
 if (!navigator.mediaDevices?.getDisplayMedia) document.querySelector("[data-source=screen]")?.remove();
-for (const button of document.querySelectorAll("[data-source]")) button.onclick = singly(() => toggle(button.dataset.source));
+for (const button of document.querySelectorAll("[data-source]")) {
+  const press = () => toggle(button.dataset.source);
+  const [off, on] = [trying(press), singly(press)]; // No press to turn a device off is ignored.
+  button.onclick = (event) => (showsOn(button.dataset.source) ? off : on)(event);
+}
 drawSwitches();
