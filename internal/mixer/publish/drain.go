@@ -37,6 +37,15 @@ func (f *feedState) shareLimit() int {
 // backlogged reports whether the room has more to save than one pack takes, and must wait for its turn.
 func (f *feedState) backlogged() bool { return !f.draining && len(f.parts)-f.packed > maxShare }
 
+// pacedByLedger reports whether commits take so long that no room could drain faster than drainSpeed. Rooms then take no turns.
+// One that waited for its turn would miss a commit, and a short turn would save less than the room gains meanwhile.
+func (p *Publisher) pacedByLedger() bool { return p.steadyCommit > timeFor(maxShare) }
+
+// timeFor returns how long so many parts take at drainSpeed.
+func timeFor(parts int) time.Duration {
+	return time.Duration(parts) * feed.SegmentDuration / feed.PartsPerSegment / drainSpeed
+}
+
 // startDrains lets the backlogged rooms whose turn has come into the next pack.
 func (p *Publisher) startDrains(now clock.Time) {
 	// Unused time is saved up for one pack, no longer. The upper bound is for a clock that has stepped back.
@@ -44,9 +53,6 @@ func (p *Publisher) startDrains(now clock.Time) {
 	for len(p.backlogged) > 0 && p.drainAt <= now {
 		f := p.backlogged[0]
 		p.backlogged, p.waiting, f.draining = p.backlogged[1:], append(p.waiting, f), true
-		timeFor := func(parts int) time.Duration {
-			return time.Duration(parts) * feed.SegmentDuration / feed.PartsPerSegment / drainSpeed
-		}
 		round := min(timeFor(len(f.parts)), maxDrainTime-timeFor(maxShare))
 		if f.drainTurns++; f.inShortTurn() {
 			round = timeFor(f.shareLimit())

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -109,7 +110,7 @@ func (p *Publisher) Poll(now clock.Time) (jobs []Job, wake clock.Time) {
 	}
 	for _, fl := range p.flights {
 		if fl.job == nil && !slices.ContainsFunc(fl.shares, share.blocked) {
-			fl.job = fl.commit()
+			fl.job = fl.commit(now, p.lastCommit)
 		}
 		if fl.job != nil && !fl.running && due(fl.retryAt) {
 			fl.running = true
@@ -158,12 +159,17 @@ func (p *Publisher) enqueue(f *feedState) {
 // would fall ever further behind once a commit took longer than a part lasts.
 func (p *Publisher) gather(now clock.Time) {
 	p.gathering = slices.DeleteFunc(p.gathering, func(f *feedState) bool {
-		if f.packed > 0 && (f.saved || f.committing || now.Sub(f.packedAt).Abs() < gatherTime) {
+		if f.packed > 0 && (f.awaitsLedger() || now.Sub(f.packedAt).Abs() < gatherTime) {
 			return false
 		}
 		p.waiting = append(p.waiting, f)
 		return true
 	})
+}
+
+// awaitsLedger reports whether a pack of the room waits for its commit, or for the read before its write.
+func (f *feedState) awaitsLedger() bool {
+	return f.saved || f.committing || f.reading != nil && f.reading.Load()
 }
 
 // writeLimit returns how many packs may be on their way to the stores.
@@ -196,15 +202,15 @@ func flightsAt[J Job](p *Publisher) (n int) {
 func (p *Publisher) seal(now clock.Time) {
 	fl := &flight{id: feed.PackID{Writer: p.writer, Seq: p.nextSeq}, sealed: now}
 	b := pack.NewBuilder(fl.id)
-	job := &writeJob{flight: fl, builder: b}
+	job := &writeJob{flight: fl, builder: b, reading: new(atomic.Bool)}
 	for len(p.waiting) > 0 && len(fl.shares) < ledger.HeadsPerTxn && b.Size() < packFull {
 		f := p.waiting[0]
-		if p.waiting = p.waiting[1:]; f.backlogged() {
+		if p.waiting = p.waiting[1:]; f.backlogged() && !p.pacedByLedger() {
 			p.backlogged = append(p.backlogged, f)
 			continue
 		}
 		if f.packable() {
-			fl.shares, f.packedAt = append(fl.shares, f.pack(b)), now
+			fl.shares, f.packedAt = append(fl.shares, f.pack(b, p.shareOf(f))), now
 			job.propose(fl.shares[len(fl.shares)-1])
 		}
 		f.queued = false
@@ -222,8 +228,8 @@ func (p *Publisher) seal(now clock.Time) {
 	p.counts.Packs++
 }
 
-// pack puts the room's next parts into b, with whatever else its head needs saved.
-func (f *feedState) pack(b *pack.Builder) share {
+// pack puts up to limit of the room's next parts into b, with whatever else its head needs saved.
+func (f *feedState) pack(b *pack.Builder, limit int) share {
 	s := share{feed: f, packing: f.packing, first: f.head.Next + feed.Part(f.packed), checkpoint: f.head.Next}
 	f.checkpoint().packAs(pack.Checkpoint, b)
 	if f.head.Init.Size == 0 && !f.initPacked {
@@ -243,7 +249,7 @@ func (f *feedState) pack(b *pack.Builder) share {
 		}
 	}
 	fits := func() bool { return len(s.refs) == 0 || b.Size()+len(f.parts[f.packed].Data) < 2*packFull }
-	for ; len(s.refs) < f.shareLimit() && f.packable() && fits(); f.packed++ {
+	for ; len(s.refs) < limit && f.packable() && fits(); f.packed++ {
 		part := &f.parts[f.packed]
 		switch label := (pack.Label{Room: f.bid.Room, Kind: pack.Part, Part: part.Number}); {
 		case part.Table == nil:
@@ -270,11 +276,12 @@ func (fl *flight) pointless() bool {
 
 // commit returns the job that commits a durable pack whose rooms have nothing
 // earlier under way.
-func (fl *flight) commit() Job {
+func (fl *flight) commit(now clock.Time, previous time.Duration) Job {
 	fl.shares = slices.DeleteFunc(fl.shares, share.stale)
-	job := &commitJob{flight: fl, id: fl.id, keep: len(fl.checkpoints) > 0}
+	job := &commitJob{flight: fl, id: fl.id, keep: len(fl.checkpoints) > 0, began: now, previous: previous}
 	for _, s := range fl.shares {
 		job.advances, s.feed.committing = append(job.advances, s.advance()), true
+		job.checks = append(job.checks, check{s.feed, s.feed.turn, s.feed.next()})
 	}
 	return job
 }

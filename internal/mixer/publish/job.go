@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
@@ -66,7 +67,7 @@ type writeJob struct {
 	builder  *pack.Builder
 	unproven []proposal
 	pack     pack.Pack
-	reading  atomic.Bool // it awaits the ledger, and not yet the stores
+	reading  *atomic.Bool // it awaits the ledger, and not yet the stores
 
 	err error
 }
@@ -114,7 +115,10 @@ type commitJob struct {
 	flight   *flight
 	id       feed.PackID
 	advances []ledger.Advance
-	keep     bool // the pack is needed even if every advance is refused
+	keep     bool    // the pack is needed even if every advance is refused
+	checks   []check // what each advance also clears
+	began    clock.Time
+	previous time.Duration // the publisher's lastCommit at that time
 
 	tries    int
 	verdicts []ledger.Verdict
@@ -134,7 +138,10 @@ func (j *commitJob) Run(ctx context.Context, kv ledger.KV, _ bucket.Bucket) erro
 func (j *commitJob) finish(p *Publisher, now clock.Time) {
 	switch {
 	case j.err == nil:
+		p.lastCommit = now.Sub(j.began)
+		p.steadyCommit = min(j.previous, p.lastCommit)
 		p.land(j.flight, j.verdicts)
+		j.clearLaterParts()
 	case errors.Is(j.err, ledger.ErrVoid):
 		p.checkpoints = append(p.checkpoints, j.flight.checkpoints...)
 		p.restraint, p.voidAt = fullRestraint, now

@@ -26,6 +26,9 @@ import (
 // unknownSeats is later than any revision.
 const unknownSeats = math.MaxInt64
 
+// slowCommit is a part's length. Once commits take longer, each room has several parts for each pack.
+const slowCommit = feed.SegmentDuration / feed.PartsPerSegment
+
 // A proposal is the head that a commit will ask for, and its fence.
 type proposal struct {
 	checkpoint
@@ -49,6 +52,15 @@ func (f *feedState) proposable() int {
 	return n
 }
 
+// shareOf returns how many of a room's parts the next pack may take. A slow ledger would need as long for the read as for the commit.
+// So the pack then takes only what needs no read, and its commit clears the rest for the next.
+func (p *Publisher) shareOf(f *feedState) int {
+	if proven := f.proposable() - f.packed; p.lastCommit > slowCommit && proven > 0 {
+		return min(proven, f.shareLimit())
+	}
+	return f.shareLimit()
+}
+
 // propose adds to the job the head that a room will have after its share, which is the last that it has packed.
 func (j *writeJob) propose(s share) {
 	f := s.feed
@@ -59,7 +71,7 @@ func (j *writeJob) propose(s share) {
 	if p := (proposal{checkpoint{room: f.bid.Room, head: f.proposed}, s.fence}); f.packed <= f.proposable() {
 		p.pack(j.builder)
 	} else {
-		j.unproven = append(j.unproven, p)
+		j.unproven, f.reading = append(j.unproven, p), j.reading
 		j.reading.Store(true)
 	}
 }

@@ -15,6 +15,7 @@ package publish
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
@@ -122,6 +123,10 @@ type Publisher struct {
 	checkedAt clock.Time // when the last seat check began
 	checking  bool
 
+	// lastCommit is how long the last commit took. steadyCommit is the lesser of that and of one that ended before it began,
+	// so an outage does not raise it.
+	lastCommit, steadyCommit time.Duration
+
 	spooling spooling
 
 	checkpoints []checkpoint // heads that go in the next pack, whichever rooms it holds
@@ -162,11 +167,12 @@ type feedState struct {
 	// packing changes whenever the room's flights are abandoned.
 	packing    uint64
 	packedAt   clock.Time
-	draining   bool // it has had its turn among the backlogged, and has not caught up yet
-	drainTurns int  // that its present backlog has had
-	queued     bool // it is in the publisher's gathering, waiting or backlogged
-	saved      bool // a pack of it is durable, and has not been committed
-	committing bool // a commit has been sent, and its outcome is not known
+	draining   bool         // it has had its turn among the backlogged, and has not caught up yet
+	drainTurns int          // that its present backlog has had
+	queued     bool         // it is in the publisher's gathering, waiting or backlogged
+	saved      bool         // a pack of it is durable, and has not been committed
+	committing bool         // a commit has been sent, and its outcome is not known
+	reading    *atomic.Bool // that of the last write that had to read its revocations
 	initPacked bool
 	pagePacked bool
 	airPacked  uint64 // the version of the seats up to which the packs have the air log

@@ -577,3 +577,50 @@ func TestPartsShareOnePackWhileACommitIsUnanswered(t *testing.T) {
 		t.Errorf("the parts took %d packs, want 2", packs)
 	}
 }
+
+func TestASlowLedgerIsAskedOnlyOnceForEachAnnouncement(t *testing.T) {
+	for _, callTicks := range []int{7, 13, 25} {
+		m := newWorld(t).mixer(1, 1, "red", "blue")
+		m.settle()
+		red, atLedger := m.feeds["red"], map[int][]Job{}
+		var announced, longest, waiting int
+		for tick := range 1200 {
+			if tick%5 == 0 {
+				m.add("red", "x")
+			} else if tick%5 == 2 {
+				m.add("blue", "x")
+			}
+			before := red.head.Next
+			if m.run(atLedger[tick]...); red.head.Next > before {
+				announced = tick
+			}
+			if tick > 600 {
+				longest, waiting = max(longest, tick-announced), max(waiting, len(red.parts))
+			}
+			for _, job := range m.poll() {
+				if write, ok := job.(*writeJob); ok && len(write.unproven) == 0 {
+					m.run(job)
+				} else {
+					atLedger[tick+callTicks] = append(atLedger[tick+callTicks], job)
+				}
+			}
+		}
+		if round := callTicks + 1; longest > round || 5*waiting > 3*round+5 {
+			t.Errorf("with calls of %d ms, announcements were %d ms apart, and %d parts waited", 100*callTicks, 100*longest, waiting)
+		}
+	}
+}
+
+func TestACommitClearsOnlyThePartsThatWaitedBehindItWhenItBegan(t *testing.T) {
+	w, m := started(t)
+	m.add("red", "a")
+	m.run(m.poll()...)
+	m.add("red", "b")
+	commit := m.poll()[0]
+	w.must(commit.Run(t.Context(), w, w))
+	w.kick("red")
+	m.add("red", "c")
+	m.Finish(w.now, commit)
+	m.settle()
+	w.wantFeed("red", "^ab")
+}

@@ -101,6 +101,16 @@ func (j *checkJob) finish(p *Publisher, _ clock.Time) {
 	}
 }
 
+// clearLaterParts takes a commit as a seat check of the parts that were waiting behind it when it began. Their seats are
+// no older than its fence. A commit of cleared parts alone has compared no seats, and so proves nothing.
+func (j *commitJob) clearLaterParts() {
+	for i, c := range j.checks {
+		if v := &j.verdicts[i]; v.Committed && j.advances[i].SeatsRev != ledger.AnySeats && c.turn == c.feed.turn {
+			c.feed.clear(c.before, &v.Revocation)
+		}
+	}
+}
+
 // clear clears the parts numbered under before, up to the first that does not precede every revocation. It reports whether
 // it cleared them all. The revocation must have been read after those parts were composed.
 func (f *feedState) clear(before feed.Part, revocation *ledger.LastRevocation) bool {
