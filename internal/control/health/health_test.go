@@ -300,7 +300,7 @@ func TestAStarvedNodeStaysDegradedUntilItsCPUIsBack(t *testing.T) {
 	r.want(Recovery+400*ms, "relay-0 up")
 }
 
-func TestNodesOnTheSameCoresAreNoEvidenceAgainstALateOne(t *testing.T) {
+func onOneMachine(t *testing.T) *rig {
 	r := newRig(t, 3, 3, 3)
 	for i := range r.records {
 		r.records[i].Resources.Machine, r.records[i].Rev = "one", 2
@@ -308,8 +308,25 @@ func TestNodesOnTheSameCoresAreNoEvidenceAgainstALateOne(t *testing.T) {
 	for _, o := range r.observers {
 		o.SetNodes(r.records)
 	}
+	return r
+}
+
+func TestNodesOnTheSameCoresAreNoEvidenceAgainstALateOne(t *testing.T) {
+	r := onOneMachine(t)
 	r.reports["relay-0"].Lateness = time.Second
 	r.want(10 * time.Second)
+}
+
+func TestAStarvedMixerLosesNoRoomsToOthersOnItsCores(t *testing.T) {
+	for _, report := range []heartbeat.Report{{SaveLatency: time.Second}, {Delayed: []string{"relay-0"}}} {
+		r := onOneMachine(t)
+		r.reports["mixer-1"].SaveLatency, r.reports["mixer-2"].SaveLatency = 5*ms, 5*ms
+		*r.reports["mixer-0"] = report
+		r.reports["mixer-0"].Lateness = time.Second
+		r.want(10 * time.Second)
+		r.reports["mixer-0"].Lateness = 0
+		r.want(time.Second, "mixer-0 degraded")
+	}
 }
 
 func TestAMixerThatIsUnwellTestifiesAgainstNoRelay(t *testing.T) {

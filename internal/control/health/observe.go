@@ -54,6 +54,8 @@ type signal struct {
 	wavers bool
 	// ofCPU says that it measures a lack of CPU.
 	ofCPU bool
+	// needsCPU says that a mixer which is late for lack of CPU raises it too, with nothing else wrong.
+	needsCPU bool
 }
 
 // signals lists the mixers' first, since only a mixer that is well may testify against a relay.
@@ -62,9 +64,9 @@ var signals = []signal{
 	{role: ledger.Mixer, symptom: "its trunks from the relays are silent or delayed", level: (*survey).trunksLost, cutOff: true},
 	{role: ledger.Mixer, symptom: "it cannot reach the ledger", level: (*survey).ledgerLost, cutOff: true, wavers: true},
 	{role: ledger.Mixer, symptom: "its network delays its heartbeats", level: (*survey).delay},
-	{role: ledger.Mixer, symptom: "its link is too narrow for its trunks", level: (*survey).trunkQueued, wavers: true},
+	{role: ledger.Mixer, symptom: "its link is too narrow for its trunks", level: (*survey).trunkQueued, wavers: true, needsCPU: true},
 	{role: ledger.Mixer, symptom: "it cuts its parts late", level: (*survey).lateness, wavers: true, ofCPU: true},
-	{role: ledger.Mixer, symptom: "its packs take long to save", level: (*survey).saveLatency, wavers: true},
+	{role: ledger.Mixer, symptom: "its packs take long to save", level: (*survey).saveLatency, wavers: true, needsCPU: true},
 	{role: ledger.Relay, symptom: "it cannot reach the ledger", level: (*survey).ledgerLost, cutOff: true, wavers: true},
 	{role: ledger.Relay, symptom: "its trunks to another region are silent", level: (*survey).farLinksLost},
 	{role: ledger.Relay, symptom: "its network delays its heartbeats", level: (*survey).delay},
@@ -219,7 +221,8 @@ func (s *survey) observeSignal(i int, sig signal) {
 	}
 	for _, t := range high {
 		// Moving rooms between nodes on the same cores would free no CPU.
-		better := slices.DeleteFunc(slices.Clone(low), func(other *track) bool { return sig.ofCPU && sameCores(t.Resources, other.Resources) })
+		lacksCPU := sig.ofCPU || sig.needsCPU && t.report.Lateness > maxFeedDelay
+		better := slices.DeleteFunc(slices.Clone(low), func(other *track) bool { return lacksCPU && sameCores(t.Resources, other.Resources) })
 		o := &t.observed
 		if o.strained = true; o.symptom == "" && 2*len(better) >= max(1, others) {
 			o.symptom, o.cutOff, o.ofCPU = sig.symptom, sig.cutOff, sig.ofCPU
