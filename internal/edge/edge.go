@@ -113,7 +113,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 func (s *hls) reporter() func() heartbeat.Report {
 	since, sent := time.Now(), int64(0)
 	return func() heartbeat.Report {
-		elapsed, bytes := time.Since(since), s.servedBytes.Load()-sent
+		elapsed, bytes := time.Since(since), s.servedBytes.Load()+s.restreamedBytes.Load()-sent
 		since, sent = since.Add(elapsed), sent+bytes
 		return heartbeat.Report{Egress: int64(float64(bytes) / max(elapsed, heartbeat.Interval(ledger.Edge)).Seconds())}
 	}

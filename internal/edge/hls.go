@@ -53,7 +53,7 @@ type hls struct {
 	caches    []netip.Prefix
 	// served and refused count answers. blocked counts the requests that wait.
 	served, refused, failed, blocked atomic.Int64
-	servedBytes                      atomic.Int64
+	servedBytes, restreamedBytes     atomic.Int64
 }
 
 // answer answers a viewer.

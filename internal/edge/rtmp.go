@@ -31,7 +31,7 @@ func (s *hls) serveRTMP(
 	serving, stop := context.WithCancel(ctx)
 	restreams := &restream.Service{
 		Config: config, Edge: n.Name, Run: n.CurrentRun, Secret: n.Secret, Ledger: n.Ledger, Nodes: n.Mirror,
-		Feeds: committed{s}, Now: n.Clock.Now, Hosts: s.serviceHosts, Metrics: n.Metrics,
+		Feeds: committed{s}, Now: n.Clock.Now, Hosts: s.serviceHosts, Metrics: n.Metrics, Sent: &s.restreamedBytes,
 	}
 	var running sync.WaitGroup
 	running.Go(func() { restreams.Serve(serving) })

@@ -19,7 +19,7 @@ type Report struct {
 	View *View `json:"view,omitempty"`
 	// Busy is how many cores the node has kept busy lately.
 	Busy float64 `json:"busy,omitempty"`
-	// Egress is how many bytes a second an edge has lately sent to viewers.
+	// Egress is how many bytes a second an edge has lately sent to viewers and to restreams.
 	Egress int64 `json:"egress,omitempty"`
 	// Encoders is how many RTMP encoders are connected to an edge.
 	Encoders int `json:"encoders,omitempty"`

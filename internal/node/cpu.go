@@ -25,13 +25,14 @@ func (n *Node) withCPU(ctx context.Context, report func() heartbeat.Report) func
 		steal = recentSteal()
 	}
 	var speed tariff.Speed
+	var stolen machine.StealMeter
 	cores, late := n.resources().Cores, false
 	return func() heartbeat.Report {
 		r := report()
 		late = late || n.gauge != nil && r.Lateness > n.punctual
 		if elapsed := time.Since(since); elapsed >= feed.SegmentDuration { // A feed's work repeats with each segment.
 			now := n.cpuTime()
-			speed, late = n.readGauge(now-used, time.Duration(cores*float64(elapsed)), late), false
+			speed, late = n.readGauge(now-used, time.Duration(cores*float64(elapsed)), stolen.Read(), late), false
 			since, used, busy = since.Add(elapsed), now, float64(now-used)/float64(elapsed)
 		}
 		r.Speed = speed

@@ -76,10 +76,11 @@ func (n *Node) Gauge(benchmarked tariff.Cost, trust float64, punctual time.Durat
 	return n.gauge
 }
 
-func (n *Node) readGauge(used, available time.Duration, late bool) tariff.Speed {
+func (n *Node) readGauge(used, available time.Duration, stolen float64, late bool) tariff.Speed {
 	if n.gauge == nil {
 		return tariff.Speed{}
 	}
+	n.gauge.Stolen(stolen)
 	speed := n.gauge.Read(used, available, late)
 	n.Log.Debug("gauged", "rooms_per_core", speed.Now, "best", speed.Best, "busy", float64(used)/float64(available), "late", late)
 	if result := *n.result.Load(); speed.Best > max(result.Best, result.RoomsPerCore) {

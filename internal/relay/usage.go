@@ -101,14 +101,12 @@ func (s *roomState) readUsage(elapsed time.Duration) {
 		}
 	}
 	price := s.spec.tariff().Relay(max(1, speakers))
-	booked := price.CPU
 	if s.stock && !s.spec.real {
-		booked += int64(tariff.BookedStockSurcharge * float64(price.CPU))
 		price.CPU += int64(tariff.StockSurcharge * float64(price.CPU))
 	}
 	u, elapsed := &s.usage, min(elapsed, deliveryLife)
 	if s.spec.primary {
-		s.core.pools.Gauge.Credit(booked+u.excess.CPU, elapsed, u.cpu, usualUse)
+		s.core.pools.Gauge.Credit(price.CPU+u.excess.CPU, elapsed, u.cpu, usualUse)
 	}
 	s.excuseBacklogs(elapsed)
 	repair := min(float64(u.repairs), excusedLoss*float64(u.packets)) * float64(retransmitTime)

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -70,13 +71,13 @@ type Service struct {
 	// Hosts returns the names or addresses of the service's own nodes.
 	Hosts   func() []string
 	Metrics prometheus.Registerer
+	Sent    *atomic.Int64 // counts the bytes of media
 
 	roots    *x509.CertPool // nil for the system's
 	dial     func(context.Context, Destination) (*rtmp.Conn, error)
 	own      ownAddresses
 	reads    chan recordRead
 	failures *prometheus.CounterVec
-	sent     prometheus.Counter
 
 	mu      sync.Mutex
 	records map[string]*record // by key
@@ -115,8 +116,9 @@ func (s *Service) Serve(ctx context.Context) {
 
 func (s *Service) register() {
 	metrics := promauto.With(s.Metrics)
-	s.sent = metrics.NewCounter(
-		prometheus.CounterOpts{Name: "kiteline_restream_bytes_total", Help: "Bytes of media sent to RTMP destinations."})
+	metrics.NewCounterFunc(
+		prometheus.CounterOpts{Name: "kiteline_restream_bytes_total", Help: "Bytes of media sent to RTMP destinations."},
+		func() float64 { return float64(s.Sent.Load()) })
 	s.failures = metrics.NewCounterVec(
 		prometheus.CounterOpts{Name: "kiteline_restream_failures_total", Help: "Failed connections to destinations."}, []string{"code"})
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "kiteline_restreams", Help: "This edge's RTMP destinations."}, func() float64 {

@@ -185,3 +185,13 @@ func TestASenderThatWasHeldUpSendsNothingStale(t *testing.T) {
 		})
 	}
 }
+
+func TestAllThatIsSentIsCounted(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.goLive()
+		before := w.sent.Load()
+		if time.Sleep(5 * time.Second); before == 0 || w.sent.Load() <= before {
+			w.Errorf("the count went from %d to %d", before, w.sent.Load())
+		}
+	})
+}

@@ -157,7 +157,7 @@ func (s *sender) writeParts(ctx context.Context, conn *rtmp.Conn, format *format
 				return streamFailure(err)
 			}
 			pace.blocked += time.Since(began)
-			s.service.sent.Add(float64(len(p.Data)))
+			s.service.Sent.Add(int64(len(p.Data)))
 		}
 	}
 	return nil

@@ -36,6 +36,7 @@ func must[T any](v T, err error) T {
 // A world is two edges, one room's feed and one destination, in virtual time.
 type world struct {
 	*testing.T
+	sent    atomic.Int64
 	kv      *memory.Ledger
 	edges   map[string]*testEdge
 	running sync.WaitGroup
@@ -96,8 +97,9 @@ func (w *world) startEdge(name string) {
 	e := &testEdge{world: w, node: must(ledger.Register(w.Context(), w.kv, ledger.Node{Name: name, Role: ledger.Edge}))}
 	s := &Service{
 		Config: Config{MaxRestreams: 2}, Edge: name, Secret: secret, Ledger: e, Nodes: ledger.NewMirror(), Feeds: e,
-		Run: func() uint64 { return e.node.Run },
-		Now: func() clock.Time { return clock.At(time.Now()) },
+		Sent: &w.sent,
+		Run:  func() uint64 { return e.node.Run },
+		Now:  func() clock.Time { return clock.At(time.Now()) },
 	}
 	s.dial = func(ctx context.Context, to Destination) (*rtmp.Conn, error) {
 		ours, theirs := net.Pipe()

@@ -19,6 +19,10 @@ const (
 	leastSpeed = 0.25
 	// speedStep is the least change of a speed that is reported. Control works out its limits anew for each.
 	speedStep = 0.015
+	// stealReadings is over how many readings steal is averaged, and usualSteal the share that admission's slack allows for.
+	// A host that takes more for so long has slowed the node, though its CPU time does not show that.
+	stealReadings = 30
+	usualSteal    = 0.1
 )
 
 // A Speed says how many standard rooms of six one core of a relay or a mixer counts for. It is zero until that has been gauged.
@@ -47,6 +51,7 @@ type Gauge struct {
 	work, excluded atomic.Int64 // in nanoseconds of a typical core and of ours, since the last reading
 	readings       [gaugeReadings]gaugeReading
 	unsteadiness   float64 // the mean relative change of speed from one reading to the next
+	steal          float64
 }
 
 type gaugeReading struct{ work, cpu, available float64 }
@@ -66,6 +71,9 @@ func (g *Gauge) Exclude(cpu time.Duration) {
 		g.excluded.Add(int64(cpu))
 	}
 }
+
+// Stolen takes the share of the machine's cores that its host has taken since the last reading. Call it before each Read.
+func (g *Gauge) Stolen(share float64) { g.steal += (share - g.steal) / stealReadings }
 
 // Read takes the CPU time that the node has used since the last reading, and how much its cores had. A node that is late
 // leaves work undone, and so shows nothing.
@@ -90,7 +98,8 @@ func (g *Gauge) Read(used, available time.Duration, late bool) Speed {
 	if sum.cpu >= loadedShare*sum.available {
 		believed = max(leastSpeed*believed, min(believed, readingBias*measured))
 	}
-	if now := max(believed, measured); now == g.Benchmark || math.Abs(now-g.Speed.Now) > speedStep*now {
+	left := min(1, (1-g.steal)/(1-usualSteal))
+	if now := left * max(believed, measured); now == g.Benchmark || math.Abs(now-g.Speed.Now) > speedStep*now {
 		g.Speed.Now = math.Ceil(now)
 	}
 	g.Speed.Best = max(g.Speed.Best, g.Speed.Now, g.Benchmark)

@@ -95,3 +95,20 @@ func TestAnUnsteadyHostCountsForLessThanItsMean(t *testing.T) {
 		t.Errorf("%.0f rooms a core, and %.0f when steady", h.Speed.Now, steady)
 	}
 }
+
+func TestLastingStealLowersTheSpeedForNewRoomsAlone(t *testing.T) {
+	h := newHost(200, 200)
+	steal := func(seconds int, share float64) Speed {
+		for range seconds {
+			h.Stolen(share)
+			h.serve(1, 0, 1, false)
+		}
+		return h.Speed
+	}
+	if s := steal(3, 0.5); s.Now != 200 {
+		t.Errorf("after a burst of steal the speed is %+v", s)
+	}
+	wantNear(t, "with 40% stolen", steal(120, 0.4).Now, 133)
+	wantNear(t, "for guests meanwhile", h.Speed.Best, 200)
+	wantNear(t, "afterwards", steal(60, 0).Now, 200)
+}

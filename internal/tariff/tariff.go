@@ -36,13 +36,13 @@ var (
 
 // StockSurcharge is how much more a synthetic room costs a relay if it has stock clients, who need a short tick,
 // downlink FEC and transport-cc. journal/admission.md has the measurement.
-const StockSurcharge = 0.4
-
-// BookedStockSurcharge is the part of that which admission books. The relays' slack covers the rest until a [Gauge] has shown it.
-const BookedStockSurcharge = 0.25
+const StockSurcharge = 0.5
 
 // Handshake is a relay's CPU time for one connection, from the offer to the keys, on a core of typical speed.
 const Handshake = 1700 * time.Microsecond
+
+// Reconnect is that time for one of the many connections of a failover. Their turns are paced by it.
+const Reconnect = time.Millisecond
 
 // Copies is how many stores keep each pack.
 const Copies = 3

@@ -19,3 +19,15 @@ Nor do relays whose cores are shared with other roles, or small control nodes. A
 **Cost.** Such a failover may take about half of control's cores for a second.
 
 **Test.** `TestLargeRelaysConnectDisplacedSpeakersAsFastAsControlCanPassTheirOffers` in internal/control/placement. `TestAllSpeakersOfALargeFailoverWithNoStandbyAreBackInThreeSeconds` is expected to fail.
+
+## A limit on speakers
+
+Admission now has that limit. After the worst loss of relays, the displaced speakers' turns must fit 1.5 s on the surviving relays' cores, and on control's. Guests may take that to 1.7 s.
+
+In virtual time, a fast relay of one core used to admit over 3,600 speakers of thin rooms, whose turns took 4.0 s. We had feared for `cold.yaml` and `storm.yaml`, but the limit counts cores and not shares of them, and takes the rooms to be spread evenly. So it refuses none of theirs.
+
+**That is also what is left.** On shared cores the turns go by a relay's share, and take 7.4 s for a full core that eight nodes share. Counting shares in admission would refuse rooms whose speakers all have standbys. Rooms that ask for one relay can also put more speakers on it than the limit assumes.
+
+**Cost.** Rooms, where a lone relay is fast and they are thin, or where control has less than a core for each 1,500 speakers of the largest relay, machine or zone. Neither was measured on real nodes.
+
+**Test.** `TestAllSpeakersOfALargeFailoverWithNoStandbyAreBackInThreeSeconds` now has admission on, and passes. `TestSpeakersOfALargeFailoverOnSharedCoresAreBackInThreeSeconds` is expected to fail.

@@ -23,3 +23,5 @@ Both rows include two loops' idle cost, which a full relay would spread. The rat
 and `squeeze.yaml` failed at 0.68 of each. So a lower surcharge would admit rooms that a death and a starve then degrade, which the brief forbids, and we left it. Only a cheaper relay would admit all 400 on every host.
 
 **Test.** `TestEightCoresOfRelaysAdmitFourHundredRoomsOfStockClients` in internal/control/admission, expected to fail.
+
+**Since then** [the whole surcharge is booked](admission-counted-too-little.md), so all 400 need cores of 214.

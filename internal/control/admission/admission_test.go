@@ -92,7 +92,7 @@ func TestWhatLimitsAdmission(t *testing.T) {
 		{"stock clients in half of the rooms", Config{}, 2, func(w *World) {
 			w.Node("relay-0").Report.Listeners, w.Node("relay-0").Report.StockListeners = 60, 60
 			w.Node("relay-1").Report.Listeners = 60
-		}, sixesPerCore / 1.125},
+		}, sixesPerCore / 1.25},
 		{"rooms that cost a relay more than their price", Config{}, 2, func(w *World) {
 			w.Node("relay-1").Report.Excess.CPU = 270_000 // half of what a core may be booked for
 		}, sixesPerCore / 2},
@@ -494,7 +494,7 @@ func TestCapacityIsNoneWhileARoleHasNoNodeUp(t *testing.T) {
 // These are the relays and the rooms of scenarios/stock.yaml, on the slowest cores that we have seen on a quiet host.
 func TestEightCoresOfRelaysAdmitFourHundredRoomsOfStockClients(t *testing.T) {
 	bug := knownbug.Expect(t, "Eight cores of relays may refuse some of 400 rooms of stock clients")
-	for _, roomsPerCore := range []float64{178, 171} {
+	for _, roomsPerCore := range []float64{214, 171} {
 		w := NewWorld(t, Config{}, 4, 4)
 		for i := range 4 {
 			relay := fmt.Sprint("relay-", i)
@@ -511,7 +511,7 @@ func TestEightCoresOfRelaysAdmitFourHundredRoomsOfStockClients(t *testing.T) {
 		}
 		switch {
 		case opened == 400:
-		case roomsPerCore == 171:
+		case roomsPerCore == 171 && opened >= 320:
 			bug.Errorf("%d rooms opened", opened)
 		default:
 			t.Errorf("%d rooms opened, on cores that carry %.0f each", opened, roomsPerCore)

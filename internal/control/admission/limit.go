@@ -88,6 +88,12 @@ func (c *Controller) NodesChanged() {
 	}
 
 	c.roomLimits, c.guestLimits = c.capLimits(), nil
+	c.roomLimits = append(c.roomLimits, c.reconnectLimits(size, c.present)...)
+	for _, rooms := range c.reconnectLimits(plannedSize, func(role ledger.Role) []*cell.Node { return c.cell.NodesAt("", role) }) {
+		most := rooms
+		most.size *= reconnectBand.most / reconnectBand.rooms
+		c.guestLimits = append(c.guestLimits, guestLimit{rooms.name, rooms, most})
+	}
 	for _, p := range pools {
 		if p.nodes = where(p.nodes, func(n *cell.Node) bool { return !n.Far }); len(p.nodes) == 0 {
 			continue // See AdmitAtSite.
@@ -187,7 +193,7 @@ func (c *Controller) surcharged(u usage) usage {
 	for _, n := range c.cell.Available(ledger.Relay) {
 		listeners, stock = listeners+n.Report.Listeners, stock+n.Report.StockListeners
 	}
-	u[relayCPU] += int64(tariff.BookedStockSurcharge * float64(u[syntheticCPU]) * float64(stock) / float64(max(1, listeners)))
+	u[relayCPU] += int64(tariff.StockSurcharge * float64(u[syntheticCPU]) * float64(stock) / float64(max(1, listeners)))
 	return u
 }
 

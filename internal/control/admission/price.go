@@ -33,6 +33,7 @@ const (
 	feedBytes // Bytes a second, of one copy of the feeds.
 	commits   // Commits of heads in a second.
 	roomCount
+	speakerCount
 	terms
 )
 
@@ -63,7 +64,7 @@ func price(p *room.Placement, speakers int) (u usage) {
 	stores := t.Stores(speakers)
 	u[storeCPU], u[storeBytes] = stores.CPU, copies*stores.Bytes
 	u[edgeBytes], u[feedBytes], u[roomCount] = t.Feed, stores.Bytes, 1
-	u[commits] = feed.PartsPerSegment
+	u[commits], u[speakerCount] = feed.PartsPerSegment, int64(speakers)
 	return u
 }
 

@@ -6,6 +6,7 @@ import (
 	"kiteline.dev/kiteline/internal/control/cell"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/tariff"
 )
 
 // Giving a room a new relay is one write. But each of its speakers must then connect to that relay, which costs control, the
@@ -14,7 +15,7 @@ import (
 
 const (
 	// connectCost is a relay's CPU time for one connection, from the offer to the keys.
-	connectCost = time.Millisecond
+	connectCost = tariff.Reconnect
 	// On cores that a relay shares, a connection is taken to cost sharedCost times connectCost. That allows for control's
 	// work on it, for the media that then flows, and for other programs.
 	sharedCost = 4

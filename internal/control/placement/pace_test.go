@@ -15,6 +15,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/tariff"
 )
 
 // openSeated opens rooms of two, with both speakers seated.
@@ -177,24 +178,51 @@ func TestDisplacedSpeakersAreConnectedOnTheIdlePartOfSharedCores(t *testing.T) {
 }
 
 func TestAllSpeakersOfALargeFailoverWithNoStandbyAreBackInThreeSeconds(t *testing.T) {
+	t.Parallel()
+	for name, cores := range map[string][2]float64{"a fast relay": {1, 8}, "a small control node": {1.2, 0.5}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := NewWorld(t, Config{}, 1, 3)
+			w.Equip(machine.Resources{Cores: cores[1]}, "control-0")
+			took, speakers := restartAFullRelay(w, machine.Resources{Cores: cores[0], RoomsPerCore: 400})
+			if offers := time.Duration(float64(speakers) / cores[1] * float64(tariff.Reconnect)); max(took, offers) > longestTurns {
+				t.Errorf("the turns of %d speakers take %v, and control has time for them in %v", speakers, took, offers)
+			}
+		})
+	}
+}
+
+func TestSpeakersOfALargeFailoverOnSharedCoresAreBackInThreeSeconds(t *testing.T) {
+	t.Parallel()
 	bug := knownbug.Expect(t, "A large failover with no standby misses its 3 s")
-	w := NewWorld(t, Config{Off: true}, 1, 3)
+	w, shared := NewWorld(t, Config{}, 1, 3), machine.Resources{Machine: "one", Cores: 1, RoomsPerCore: 400}
+	for _, n := range slices.Clone(w.Nodes) {
+		w.Equip(shared, n.Name)
+	}
+	if took, speakers := restartAFullRelay(w, shared); took > 5*longestTurns {
+		t.Errorf("the turns of %d speakers take %v", speakers, took)
+	} else if took > longestTurns {
+		bug.Errorf("the turns of %d speakers take %v", speakers, took)
+	}
+}
+
+// longestTurns leaves 0.9 s of a failover's 3 s to notice the death, and the rest for the last handshake.
+const longestTurns = 1750 * time.Millisecond
+
+// restartAFullRelay fills the only relay with thin rooms of six, restarts it, and returns how long all turns to connect take.
+func restartAFullRelay(w *World, relay machine.Resources) (turns time.Duration, speakers int) {
+	w.Equip(relay, "relay-0")
+	w.Pass(time.Second)
 	ids := w.Open(600, api.NewRoom{Engine: room.Synthetic, Profile: feed.Thin, Speakers: 6})
 	for _, id := range ids {
-		for range 6 {
-			w.Seat(id)
-		}
+		w.Seat(id)
 	}
-	died := w.Now
 	w.Start(ledger.Relay, 0, "z0")
-	w.Equip(machine.Resources{Cores: 1}, "relay-0")
+	w.Equip(relay, "relay-0")
 	w.Pass(time.Second)
-	var last clock.Time
 	for _, id := range ids {
 		r, _ := w.Mirror.Room(id)
-		last = max(last, r.Placement.ConnectBy)
+		turns, speakers = max(turns, r.Placement.ConnectBy.Sub(r.Placement.Since)), speakers+r.Seats.Taken()
 	}
-	if took := last.Sub(died); took > 3*time.Second {
-		bug.Errorf("the last speaker's turn to connect ends %v after the death", took)
-	}
+	return turns, speakers
 }

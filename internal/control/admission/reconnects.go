@@ -1,0 +1,44 @@
+package admission
+
+import (
+	"kiteline.dev/kiteline/internal/control/cell"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/tariff"
+)
+
+// reconnectBand is how many of a failover's 3 s may go into the turns of speakers who had no standby. The rest is for
+// noticing the death, and for the last speaker's handshake and keyframe.
+var reconnectBand = band{1.5, 1.7}
+
+// reconnectLimits limits the speakers to those who could connect again in time after the worst loss of relays, if none had a standby.
+// That is so after any relay's restart or drain, and always with one relay. Control's cores bound the pace too, as it passes each offer on.
+func (c *Controller) reconnectLimits(size sizes, nodes func(ledger.Role) []*cell.Node) []limit {
+	relays, control := nodes(ledger.Relay), nodes(ledger.Control)
+	if !c.forecasts() || len(relays) == 0 || len(control) == 0 {
+		return nil
+	}
+	left, reserve := size.survivors(ledger.Relay, relays)
+	surviving := left / size.total(relays)
+	displaced := 1 - surviving
+	if len(relays) == 1 {
+		displaced = 1
+	}
+	on := func(name string, cores float64, shortage string) limit {
+		l := limit{name: name, size: cores * reconnectBand.rooms, reserve: reserve, shortage: shortage}
+		l.rates[speakerCount] = displaced * tariff.Reconnect.Seconds()
+		return l
+	}
+	const tooMany = "more speakers could not all connect again within 3 s of a relay's death; "
+	return []limit{
+		on("relay", surviving*coresOf(relays), tooMany+"add relays"),
+		on("cores", coresOf(control), tooMany+"give the control nodes more cores"),
+	}
+}
+
+// coresOf counts the cores of some nodes, and those that they share only once.
+func coresOf(nodes []*cell.Node) (cores float64) {
+	for _, sharing := range groupBy(nodes, (*cell.Node).CoreSet) {
+		cores += sharing[0].Cores()
+	}
+	return cores
+}
