@@ -3,8 +3,8 @@
 // The other nodes are understudies
 // that carry no media: they mirror, claim, commit and read heads through
 // the real client and the real publisher, at the rates of scenarios/peak.yaml.
-// It fails if a room does not open, or stops committing after the leader's death. It judges no
-// other promise, and its figures are no substitute for a run.
+// It fails if a room does not open, or stops committing after the leader's death, or if a second election follows that.
+// It judges no other promise, and its figures are no substitute for a run.
 //
 //	make build && go test ./e2e/rehearsal -bench Control -benchtime 1x -rooms 8000
 //
@@ -40,6 +40,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/member"
 	"kiteline.dev/kiteline/internal/mesh"
@@ -309,7 +310,9 @@ func (s *stage) measureSteadyState() {
 	commits := s.commits.take()
 	s.ReportMetric(float64(len(commits))/duration.Seconds(), "parts/s")
 	s.report("commit", commits)
-	s.report("change", s.changes.take())
+	changes := s.changes.take()
+	s.report("change", changes)
+	s.judgeChanges(changes)
 	s.report("reach", s.reach.take())
 	s.ReportMetric(s.metric(leader, "process_resident_memory_bytes")/1e6, "leader-MB")
 	s.ReportMetric(s.metric(leader, "etcd_mvcc_db_total_size_in_bytes")/1e6, "db-MB")
@@ -318,6 +321,16 @@ func (s *stage) measureSteadyState() {
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	s.ReportMetric(float64(memory.HeapAlloc)/1e6, "understudy-heap-MB")
+}
+
+// judgeChanges holds the times of the steady state's seat changes, which must be sorted, to their target.
+func (s *stage) judgeChanges(took []time.Duration) {
+	bug := knownbug.ExpectByChance(s, "In a cell of 4,000 rooms, calls that use the ledger miss 50 ms")
+	if p99 := took[(len(took)-1)*99/100]; p99 > time.Second {
+		s.Errorf("a seat change took %v at p99, where 1 s is promised", p99)
+	} else if p99 > 50*time.Millisecond {
+		bug.Errorf("a seat change took %v at p99", p99)
+	}
 }
 
 // profileLeader waits for some time, and saves a profile of it if one is wanted.
@@ -347,6 +360,8 @@ func (s *stage) measureLeaderLoss(shows []show) {
 	leader := s.leader()
 	s.changes.take()
 	s.reach.take()
+	elections := func() float64 { return s.metric((leader+1)%3, "etcd_server_leader_changes_seen_total") }
+	earlier := elections()
 	_ = s.controls[leader].Process.Signal(syscall.SIGSTOP)
 	time.Sleep(5 * time.Second)
 	s.Logf("the leader died at %s", time.Now().Add(-5*time.Second).UTC().Format(time.TimeOnly))
@@ -375,6 +390,9 @@ func (s *stage) measureLeaderLoss(shows []show) {
 		s.Errorf("%d rooms committed nothing between 5 and 10 s after the leader's death", stalled)
 	}
 	time.Sleep(5 * time.Second) // The other cells may still be counting our rooms.
+	if n := elections() - earlier; n != 1 {
+		s.Errorf("%.0f leaders were elected in the 15 s after the death", n)
+	}
 }
 
 func (s *stage) reportWorst(name string) {
