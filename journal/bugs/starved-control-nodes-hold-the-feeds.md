@@ -31,3 +31,33 @@ We kept neither of the safe changes, since neither reaches 3 s. The first also l
 The second slows every catch-up to the pace of the checks. Neither has been run at full size. [A valid run](../runs/storms.md#starved-control) of `sluggish.yaml` has since had 12.6 s.
 
 **Test.** `TestStarvedControlNodesAnnounceEvery3s` in e2e, expected to fail by chance.
+
+## One call for each announcement
+
+We then traced the publisher in virtual time, with a ledger that takes a fixed time over every call. It showed three causes.
+
+| cause | now |
+|---|---|
+| Each pack had several parts, and so needed the read as well as its commit. | A commit that compares the seats is itself a seat check of the parts that waited behind it. After a slow commit, the next pack takes only what needs no read. |
+| While a read was unanswered, a room sealed further packs of one part each. That chain never grew shorter, so each part waited for up to four commits. | A room waits for its own read, as it does for its commit. Other rooms do not. |
+| With over eight parts waiting, a room took turns as after an outage. It then missed every other commit, and saved two parts in its first. | Rooms take no turns while two commits in a row are slower than the turns would be. |
+
+| a call takes | announcements apart, before | now | parts waiting, before | now |
+|---|---|---|---|---|
+| 0.7 s | 1.3 | 0.7 | 6 | 4 |
+| 1.3 s | 2.6 | 1.3 | 13 | 7 |
+| 2.5 s | 5.2 | 2.5 | 39 | 16 at most |
+
+On real nodes the gain is less clear. This is the small copy again, on four cores of a busy machine, with seeds 51 to 53. All runs were valid.
+
+| build | announcements apart, s |
+|---|---|
+| before | 4.3, 5.7, 7.2 |
+| the first and the third change | 2.9, 3.8, 10.0 |
+| all three | 4.4, 5.1, 3.6 |
+
+**So the 3 s are still missed.** What is left is the commit itself and the edge's read.
+
+**Cost.** While commits take over 0.5 s, a part that comes during one may wait for two more. A healthy ledger sees the same calls as before.
+
+**Test.** `TestASlowLedgerIsAskedOnlyOnceForEachAnnouncement` and `TestACommitClearsOnlyThePartsThatWaitedBehindItWhenItBegan` in internal/mixer/publish.
