@@ -83,7 +83,8 @@ func TestRoomsReturnToTheirSite(t *testing.T) {
 	}
 }
 
-// A control node whose view lacks another's admission can still admit a room to a site, but to a named relay only while that is far from full.
+// A control node whose view lacks another's admission can still admit a room to a site,
+// but to a named relay only while that is far from full.
 func TestASiteDoesNotSerializeAdmission(t *testing.T) {
 	admitted := func(ask api.NewRoom, fill float64) (n int) {
 		for i := range 16 {

@@ -585,9 +585,10 @@ func TestASlowLedgerIsAskedOnlyOnceForEachAnnouncement(t *testing.T) {
 		red, atLedger := m.feeds["red"], map[int][]Job{}
 		var announced, longest, waiting int
 		for tick := range 1200 {
-			if tick%5 == 0 {
+			switch tick % 5 {
+			case 0:
 				m.add("red", "x")
-			} else if tick%5 == 2 {
+			case 2:
 				m.add("blue", "x")
 			}
 			before := red.head.Next
