@@ -65,6 +65,10 @@ type Node struct {
 	// became of the node's disk, and no two nodes of a cell ever share one.
 	Run   uint64 `json:"run"`
 	State State  `json:"state"`
+	// FirstRun is a relay's first run on its present folder, so it has no log of an earlier one. It is 0 if that is not known.
+	FirstRun uint64 `json:"first_run,omitempty"`
+	// NewFolder says that a relay has started on an empty folder, and is only for [Register].
+	NewFolder bool `json:"-"`
 	// Drain says that the operator has asked this run to stop. Whenever it is not down, it is draining.
 	Drain bool `json:"drain,omitempty"`
 	// DrainConfirmed says that the run has heard of that. Only the run itself sets it.
@@ -173,6 +177,9 @@ func Register(ctx context.Context, kv KV, n Node, guards ...func(earlier Node) e
 		return Node{}, fmt.Errorf("register %s: %w", n.Name, err)
 	}
 	n.Run, n.State = uint64(res.Rev), Up
+	if n.FirstRun = earlier.FirstRun; n.NewFolder {
+		n.FirstRun = n.Run
+	}
 	n.inheritDrains(earlier)
 	// The compare keeps a try that timed out from landing after a later one.
 	res, err = kv.Do(ctx, Txn{

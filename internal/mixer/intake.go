@@ -250,7 +250,7 @@ func (in *intake) describe(now clock.Time, part cut.Part, s *source) cut.Source 
 		return cut.Source{Source: s.Source, Removed: true}
 	}
 	facts := cut.Source{
-		Source: s.Source, Watermark: r.sentTo(), Quiet: r.relay.quiet, Late: s.waited,
+		Source: s.Source, Watermark: r.sentTo(), Quiet: r.relay.quiet, Late: s.waited, Wiped: s.Run < r.relay.firstRun,
 		Offers: r.offers(in.progress.since.Add(progressStep + feed.SegmentDuration)),
 	}
 	if !part.CatchingUp {

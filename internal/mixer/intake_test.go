@@ -284,6 +284,24 @@ func TestAFeedThatIsFarBehindWaitsForAnOnlyArchiveThatNobodyHears(t *testing.T) 
 	}
 }
 
+func TestAStandbyThatIsBackOnAnEmptyFolderDoesNotEndTheWaitForThePrimary(t *testing.T) {
+	for _, wiped := range []bool{true, false} {
+		withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
+			r.catchingUp = true
+			ends[0].set(func(f *farEnd) { f.cut = true })
+			ends[1].set(func(f *farEnd) {
+				if f.unknown, f.linked, f.relay.run = true, 1, 9; wiped {
+					f.relay.firstRun = 9
+				}
+			})
+			defer time.AfterFunc(30*time.Second, func() { ends[0].set(func(f *farEnd) { f.cut = false }) }).Stop()
+			if waited := wait(); wiped && waited < 30*time.Second || !wiped && waited > cut.ReplayGrace+cut.Silence {
+				t.Errorf("it waited %v, and the standby was wiped: %v", waited, wiped)
+			}
+		})
+	}
+}
+
 func TestAfterACutATrunkGetsTimeToFollowTheLedger(t *testing.T) {
 	withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
 		for _, end := range ends {

@@ -39,6 +39,8 @@ type relay struct {
 	overflow []*trunk.Client
 	connect  func() *trunk.Client
 
+	firstRun uint64 // see ledger.Node
+
 	alive bool // control has not marked it as down
 	far   bool // it is in another region
 	// irreplaceable says that control has marked every relay as down, so this one's rooms have nowhere to fail over to.
@@ -118,7 +120,7 @@ func (rs relays) follow(ctx context.Context, dialer trunk.Dialer, listed []ledge
 	for _, n := range listed {
 		if rs[n.Name] == nil {
 			connect := func() *trunk.Client { return trunk.Connect(ctx, dialer, n.Addr) }
-			rs[n.Name], changed = &relay{name: n.Name, run: n.Run, far: n.Far, trunk: connect(), connect: connect}, true
+			rs[n.Name], changed = &relay{name: n.Name, run: n.Run, firstRun: n.FirstRun, far: n.Far, trunk: connect(), connect: connect}, true
 		}
 		rs[n.Name].alive, rs[n.Name].irreplaceable = n.State != ledger.Down, allDown
 	}

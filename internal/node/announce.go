@@ -30,7 +30,7 @@ func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) err
 	record.Webhook, record.Peers, record.RTMP = n.Webhook, n.Peers, n.RTMP
 	record.Version, record.Disposable, record.Disk = version.String(), n.disposable, n.Disk.ID
 	record.Far, record.Probe = n.Far && n.Role == ledger.Relay, n.Probe
-	record.Process = n.process
+	record.Process, record.NewFolder = n.process, n.Role == ledger.Relay && n.folder.isNew
 	if n.public != nil {
 		record.URL = n.url()
 	}

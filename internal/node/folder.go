@@ -55,6 +55,7 @@ func (s slot) encode() []byte {
 type folder struct {
 	folderLock
 	saved atomic.Pointer[slot]
+	isNew bool // it had no superblock when it was opened
 
 	updating sync.Mutex
 	failed   bool // the last save did
@@ -81,7 +82,7 @@ func (f *folder) load(blank ledger.Superblock) error {
 	saved, err := readSlots(f.superblockPath())
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		saved.Superblock = blank
+		saved.Superblock, f.isNew = blank, true
 	case err != nil:
 		return err
 	case saved.Role != blank.Role:

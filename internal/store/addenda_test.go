@@ -407,7 +407,8 @@ func TestAttestedSpeechOfARoomThatTheCellHasLostIsSavedUntilItIsDeleted(t *testi
 	attested, log := lost.read(20), []addendum.Run{sent('a', joined, 3), sent('b', joined, 9), sent('x', joined, 11)}
 
 	s := newShow(t)
-	_, err := s.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Delete(ledger.SeatsKey(showID)), ledger.Delete(ledger.HeadKey(showID))}})
+	forget := []ledger.Op{ledger.Delete(ledger.SeatsKey(showID)), ledger.Delete(ledger.HeadKey(showID))}
+	_, err := s.kv.Do(t.Context(), ledger.Txn{Then: forget})
 	s.must(err)
 	s.must(s.handInWith(attested, log...))
 	s.must(s.archiver(s.kv).archive(t.Context()))

@@ -64,6 +64,8 @@ type Source struct {
 	Alive bool
 	// Removed says that the operator has given its relay up.
 	Removed bool
+	// Wiped says that its relay has since started on an empty folder, and so cannot tell what the source had.
+	Wiped bool
 	// Quiet is for how long its relay's trunk has brought nothing.
 	Quiet time.Duration
 	// Late is how long the feed has been delayed by waiting for this source.
@@ -113,7 +115,7 @@ func othersOf(s *Source, p Part, sources []Source) (o others) {
 			o.primary = o.primary || other.Primary
 			o.inUse = o.inUse || other.InUse
 			o.offer = o.offer || other.Offers
-			o.witness = o.witness || other.Watermark >= p.Due && other.From <= max(s.From, p.Since)
+			o.witness = o.witness || !other.Wiped && other.Watermark >= p.Due && other.From <= max(s.From, p.Since)
 		}
 	}
 	return o
