@@ -180,3 +180,12 @@ func TestAGuestInChromiumComesThroughBackstageIntoARealShow(t *testing.T) {
 	expectOnly(change(room.Backstage), "Ann", "Ann")
 	talk()
 }
+
+func TestARelaysDrainEndsWhileARoomThatItCarriedRehearses(t *testing.T) {
+	c := startOpenManualCell(t, ledger.Relay, ledger.Relay)
+	id := c.createRoom(api.NewRoom{Engine: room.Synthetic, Rehearsal: true}).ID
+	c.talkAs(id, c.seatNewGuest(id))
+	drained := c.node(must(c.operator.Room(t.Context(), id)).Relay)
+	must(c.operator.Drain(t.Context(), drained.name))
+	eventually(t, "the drained relay to exit", func() bool { return !drained.running() })
+}

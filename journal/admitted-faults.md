@@ -4,7 +4,7 @@ These are the faults that the documents admitted at 7a828323, by the owner's num
 
 | row | what | outcome | evidence |
 |---|---|---|---|
-| K1 | A relay that misses a mute and its unmute saves nothing of the next 3 s. | known issue | [Fixed for a stalled link's backlog](bugs/a-relay-missed-a-return.md), once the relay has heard. Not for what arrives promptly while it is cut off. `go test ./internal/store -run ItsRelayMissed` |
+| K1 | A relay that misses a mute and its unmute saves nothing of the next 3 s. | known issue | [Fixed for a stalled link's backlog](bugs/a-relay-missed-a-return.md), once the relay has heard. So is what arrives promptly, if it missed only the return. `go test ./internal/store -run ItsRelayMissed` |
 | K2 | A feed once lacked 600 ms that its track has. | known issue | The run was starved, and was not repeated. `TestWhatALateStandbyHasIsInTheFeed` shows one way to it. |
 | K3 | Going on air drops about a round trip of sound. | known issue | `TestTheFirstSoundAfterAnUnmuteIsSaved`. [The larger loss after a stall](bugs/a-swollen-rtt-condemned-speech.md) is fixed. |
 | K4 | Frames saved nowhere under overload at 20,000 rooms | open | `kept` held in [eleven overloaded runs](bugs/the-lab-did-not-read-late-feeds.md) of up to 2,200 rooms, and in [15 of 16 later ones](runs/storms.md). The other was invalid, and is not traced. |
@@ -20,7 +20,7 @@ These are the faults that the documents admitted at 7a828323, by the owner's num
 | K14 | A dying relay loses its last instant. | limit | What only a dead process held is nowhere. The length of that instant is a choice. `go test ./internal/relay -run TestTheLastInstant` shows it. |
 | K15 | Speech that nothing dates after an unmute is dropped. | limit | A link that stalled under the mute delivers the same packets at the same times. `NothingDates`. The next mute no longer drops what is still held. |
 | K16 | A lost ledger takes its last seconds of speech. | limit | The disks that survive are the same with and without a last kick. `go test ./internal/store -run OutlastsTheLedger` shows it. |
-| K17 | Two muted packets were saved, behind queues of seconds. | known issue | Not repeated. [A sender's backlog](bugs/a-senders-backlog-passed-for-new.md) would explain it, by inference alone. By reading only. It is listed, with no test. |
+| K17 | Two muted packets were saved, behind queues of seconds. | fixed | A random test found [a cause that fits](bugs/a-delay-inside-a-sender-let-a-mute-out.md): a reordered packet dated a held repair too late. The old run's record cannot prove that it was that one. |
 | K18 | 4,000 rooms broke `absent` and `content` on one machine. | known issue | It needs many machines. By reading only. It is listed, with no test. |
 | K19 | A sender that stalls across an unmute is heard from under it. | fixed | [Its pace now shows the backlog](bugs/a-senders-backlog-passed-for-new.md). |
 | K20 | An encoder that is slower than it states shows video from under a mute. | limit | [Nothing else shows its delay](bugs/a-delay-inside-a-sender-let-a-mute-out.md). A stated one now holds for `video_off` too. |
@@ -104,7 +104,7 @@ These are the faults that the documents admitted at 7a828323, by the owner's num
 | K98 | A busy camera is slow to follow a link. | known issue | As K96. |
 | K99 | Four keyframe requests in 3 s | known issue | No new attempt. |
 | K100 | A second keyframe request waits | known issue | No new attempt. |
-| K101 | Speech lost just before a move | known issue | No new attempt. |
+| K101 | Speech lost just before a move | fixed | [Any burst of up to a second is repaired](bugs/last-packet-lost-at-a-move.md). |
 | K102 | Leaving a dead region | known issue | No new attempt. |
 | K103 | New viewers 4.4 s behind | known issue | No new attempt. |
 | K104 | New keys are `unavailable` while several cells upgrade. | known issue | Only from format 6. No test that is expected to fail. |

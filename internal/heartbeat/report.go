@@ -60,6 +60,7 @@ type Report struct {
 	InodesFree int64 `json:"inodes_free,omitempty"`
 	Inodes     int64 `json:"inodes,omitempty"`
 	// DiskFull says that a store refuses media, or that a member cannot start etcd, for lack of space.
+	// A relay says so also if its disk has failed or hangs.
 	DiskFull bool `json:"disk_full,omitempty"`
 	// Covers names the stores that have been down for a while, once this store holds
 	// every pack that is its to keep without them.

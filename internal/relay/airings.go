@@ -44,7 +44,8 @@ func (s *seat) airingsAfter(now clock.Time, next room.Seat, videoUnmutes uint16)
 func (s *roomState) endAirings(now clock.Time, i int) {
 	seat, next := &s.seats[i], s.spec.seats[i]
 	if next.Speaker != seat.Speaker {
-		seat.conn.part(now)
+		s.unseatParted(now, i)
+		seat.conn.part(now, false)
 		seat.aired = airings{}
 	} else {
 		seat.aired = seat.airingsAfter(now, next, s.spec.videoUnmutes[i])
@@ -87,9 +88,12 @@ func (a *airings) pausedIn(from, to clock.Time) bool {
 	return slices.ContainsFunc(a.pauses, func(p room.VideoPause) bool { return p.From <= to && from < p.To })
 }
 
+// seated reports whether the connection's client has its seat.
+func (c *conn) seated() bool { return c.parting == nil || c.parting.seated }
+
 // airings returns those of the connection's speaker, who may have left the seat.
 func (c *conn) airings() *airings {
-	if c.parting != nil {
+	if !c.seated() {
 		return &c.parting.airings
 	}
 	return &c.room.seats[c.seat].aired
@@ -98,5 +102,5 @@ func (c *conn) airings() *airings {
 // presentAiring returns the on-air interval that the connection's media of a kind is in, if any.
 func (c *conn) presentAiring(kind rtc.Kind) (_ airing, onAir bool) {
 	s := &c.room.seats[c.seat]
-	return airing{s.Since, s.videoUnmutes, s.since(kind), never}, c.parting == nil && s.Live() && (kind == rtc.Audio || !s.VideoMuted)
+	return airing{s.Since, s.videoUnmutes, s.since(kind), never}, c.seated() && s.Live() && (kind == rtc.Audio || !s.VideoMuted)
 }

@@ -21,6 +21,8 @@ type heldRoom struct {
 	told    toldSeats
 	// logOnly says that the room has ended or is no longer ours. We keep only its log, until the feed has passed expires.
 	logOnly bool
+	// rehearses says that we have only known it in its rehearsal, and so have no log.
+	rehearses bool
 }
 
 // longestStranding is how long the relay goes on with a room that it has lost, while the room's encoder still sends to it. Control
@@ -51,6 +53,7 @@ func (r *relay) followLedger() error {
 		case <-sweep.C:
 			r.resizePools()
 			r.measureClockError()
+			r.noteContact()
 			switch left := r.sweep(); {
 			case !r.node.IsDraining():
 				draining = time.Now()
@@ -83,8 +86,9 @@ func (r *relay) update(id room.ID) *loop {
 		return nil
 	case p == nil:
 		p = &heldRoom{loop: r.loopFor(primary), told: toldSeats{mixer: state.Placement.Mixer, layout: layoutOf(&state.Seats)}}
-		r.rooms[id] = p
+		p.rehearses, r.rooms[id] = true, p
 	}
+	p.rehearses = p.rehearses && (spec.rehearsal || spec.unknown)
 	p.weigh(primary, weightOf(state))
 	r.tellMixer(&p.told, state)
 	p.loop.post(func(now clock.Time) { p.loop.core.carry(now, spec) })

@@ -14,11 +14,10 @@ const (
 	maxAudioGap = 50
 	// audioLeadIn is how many packets a slot's first may have overtaken.
 	audioLeadIn = 3
-	// maxTail is the most packets that a stream's end may lack at a move, for them to be repaired. The first of more would
-	// be heard over 400 ms late, and a longer gap is more likely a pause in speech.
 	// usualPacket is a packet's length where the stream does not show it.
-	maxTail     = 10
 	usualPacket = 20 * time.Millisecond
+	// An Opus packet of at most dtxSize bytes opens a pause, in which no more are sent.
+	dtxSize = 2
 	// maxLead is how far a slot's timestamps may run ahead of the clock. They do if a stream's first packet was older than it seemed.
 	maxLead = 400 * time.Millisecond
 	// sentAudioSize is how many of a slot's audio packets have a record: over a second of 20 ms packets.
@@ -95,17 +94,19 @@ func (s *audioSlot) forward(now clock.Time, from *stream, p *trunk.Packet) (rtc.
 // missingTail returns how many packets were captured between one of the stream's and p, which opens the speaker's next after a move.
 func (s *stream) missingTail(seq int64, p *trunk.Packet) int {
 	var last, before trunk.Packet
-	if !s.audio.get(seq, &last) {
+	if !s.audio.get(seq, &last) || len(last.Payload) <= dtxSize {
 		return 0
 	}
 	gap, length := p.Capture.Sub(last.Capture), usualPacket
 	if p.Sender != 0 && last.Sender != 0 {
 		gap = p.Sender.Sub(last.Sender)
+	} else if p.Unbounded { // Its estimate only assumes an RTT. The path is more likely as long as the last.
+		gap = p.Latest().Sub(last.Latest())
 	}
 	if s.audio.get(seq-1, &before) {
 		length = max(audioFrameCost, time.Duration(last.Time-before.Time)*time.Second/time.Duration(last.AudioRate()))
 	}
-	if n := gap.Round(length)/length - 1; n > 0 && n <= maxTail {
+	if n := gap.Round(length)/length - 1; n > 0 && n < maxAudioGap {
 		return int(n)
 	}
 	return 0

@@ -67,3 +67,18 @@ func TestASpeakersFirstBacklogGivesANewListenerNothingOfBackstagesPast(t *testin
 	}
 	c.expectAll(promoted.Add(2*time.Second), 400*ms, listener, speaker)
 }
+
+func TestANewListenerMissesNothingOfABackstageSpeakersMove(t *testing.T) {
+	t.Parallel()
+	c, speaker := withoutRTCP(t, false, wire{delay: 20 * ms})
+	listener := c.join(wire{delay: 20 * ms})
+	speaker.keyEvery = 0
+	c.change(room.Backstage, speaker.id)
+	c.run(3 * time.Second)
+	c.change(room.Promote, listener.id)
+	c.run(1200 * ms)
+	since := c.now.Add(-500 * ms)
+	speaker.move(standby)
+	c.run(3 * time.Second)
+	c.expectAll(since, 400*ms, listener, speaker)
+}

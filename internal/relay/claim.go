@@ -59,7 +59,8 @@ func (c *core) weighClaim(now clock.Time, theirs trunk.Claim) (ours trunk.Claim)
 	switch conn := seat.conn; {
 	case !ok || !conn.alive(now) || conn.clientName() == theirs.Client:
 	case conn.clientBegan < theirs.Began:
-		conn.part(now)
+		s.unseatParted(now, i)
+		conn.part(now, false)
 		c.close(conn)
 		seat.rival, seat.rivalAt = theirs, now
 	default:

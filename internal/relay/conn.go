@@ -106,7 +106,9 @@ type conn struct {
 	interleaved bool          // likewise
 	held        hold
 	offAir      offAir
+	unjudged    unjudged
 	stragglers  stragglers
+	tie         capture.Bounds // see noteTie
 	references  references
 	resumed     resumption
 	serial      uint64     // of its streams, or 0 before the first

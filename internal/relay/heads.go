@@ -74,7 +74,7 @@ func (r *relay) followHead(id room.ID, head *ledger.Head) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	over, p := head.Ended || head.Rev == 0, r.rooms[id]
-	if p != nil && p.logOnly && (over || head.End() > p.expires.Add(tidyEvery)) {
+	if p != nil && p.logOnly && (over || p.rehearses && head.Rehearsal || head.End() > p.expires.Add(tidyEvery)) {
 		l := p.loop
 		l.post(func(now clock.Time) { l.core.drop(now, id) })
 		delete(r.rooms, id)

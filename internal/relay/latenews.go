@@ -27,6 +27,20 @@ func (r *relay) measureClockError() {
 	r.clockError.Store(int64(worst))
 }
 
+// noteContact tells the loops whether news from the ledger may be overdue. That holds until newsTime after a cut has healed.
+func (r *relay) noteContact() {
+	now := r.node.Clock.Now()
+	if !r.node.Clock.ReadWithin(2 * time.Second) {
+		r.cutOffAt = now
+	}
+	if outOfTouch := now.Sub(r.cutOffAt).Abs() < newsTime; outOfTouch != r.outOfTouch {
+		r.outOfTouch = outOfTouch
+		for _, l := range r.loops {
+			l.post(func(clock.Time) { l.core.outOfTouch = outOfTouch })
+		}
+	}
+}
+
 // happenedBy returns a time by which a change had been decided, given the ledger's date for it, or 0, and that we hear of it now.
 func (s *roomState) happenedBy(now, dated clock.Time) clock.Time {
 	if dated == 0 || s.spec.clockError == 0 {

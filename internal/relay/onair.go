@@ -35,8 +35,9 @@ type hold struct {
 
 // offAir has the last packet of each track that was dropped as muted, the last that was held, and the first that went on air.
 type offAir [rtc.Kinds][trunk.Layers]struct {
-	muted, held, newest highest
-	first               firstOnAir
+	muted, held highest
+	newest      newestDated
+	first       firstOnAir
 }
 
 // A firstOnAir is the first packet of a track that went on air after an unmute.
@@ -61,6 +62,26 @@ func (f *firstOnAir) bound(p *trunk.Packet, ssrc uint32, captured, offset clock.
 		return min(captured, offset+p.Codec().Time(p.Time))
 	}
 	return captured
+}
+
+// A newestDated is the newest packet of a track.
+type newestDated struct {
+	highest
+	offset clock.Time // its earliest capture time, less its media time
+}
+
+// bound takes each packet and its earliest capture time. It returns that time, or an earlier one if n has overtaken the packet.
+func (n *newestDated) bound(p *trunk.Packet, ssrc uint32, earliest clock.Time) clock.Time {
+	switch {
+	case !n.follows(p, ssrc):
+		if n.advance(p, ssrc); p.Unbounded {
+			n.offset = earliest - p.Codec().Time(p.Time)
+		}
+		return earliest
+	case p.Error == 0: // A discontinuity lies between them.
+		return p.Capture.Add(-consentLife)
+	}
+	return min(earliest, n.offset+p.Codec().Time(p.Time))
 }
 
 type highest struct {
@@ -129,16 +150,17 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 	// A sender that has been on air for a while, here or at the other relay, has no backlog from before.
 	caughtUp := last.first.unmuted == unmuted && now.Sub(last.first.at) > rtc.Patience || seat.remoteAt > unmuted
 	surely := earliest
-	if (!caughtUp || seat.Backstage) && c.capture.Draining(ssrc) {
+	_, onAir := c.presentAiring(kindOf(p))
+	draining := (!caughtUp || !onAir) && c.capture.Draining(ssrc)
+	if draining {
 		if surely = p.Capture.Add(-consentLife); !caughtUp {
 			earliest = surely
 		}
 	}
 	overtaken := last.newest.follows(p, ssrc) // No round trip bounds its age, so it dates no other packet.
-	if overtaken {
-		surely = p.Capture.Add(-consentLife)
-	}
-	last.newest.advance(p, ssrc)
+	surely = last.newest.bound(p, ssrc, surely)
+	// A listener who is new to backstage would be refused it, and would then have to wait for a keyframe.
+	mayPredateListener := seat.Backstage && draining && max(surely, seat.seatedAt) < c.room.letIn
 	// No later evidence can show the packet to be newer than this.
 	atBest := unstalled
 	if c.looselyDated(p) && !c.muxed {
@@ -152,6 +174,9 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 		p.Capture, p.Postponed = p.Capture.Add(delay), trunk.PostponedBy(delay)
 	}
 	p.Slack = trunk.SlackOf(p.Capture.Sub(queued))
+	if !onAir {
+		c.keepUnjudged(now, p, surely)
+	}
 	// A round trip rules out a stall only for what was sent after it, which a repaired packet was not.
 	atBest, atWorst := last.first.bound(p, ssrc, atBest, last.first.limit), last.first.bound(p, ssrc, earliest, last.first.offset)
 	switch {
@@ -160,7 +185,7 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 		c.core().counts[countMuted]++
 	case !p.Video && !c.admitAudio(now):
 		c.core().counts[countFlood]++
-	case !seat.admits(p, atWorst) || last.held.follows(p, ssrc):
+	case !seat.admits(p, atWorst) || last.held.follows(p, ssrc) || mayPredateListener:
 		last.held.advance(p, ssrc)
 		c.hold(p)
 	case overtaken:

@@ -19,6 +19,19 @@ const maxParted = room.MaxSeats
 type parting struct {
 	at      clock.Time
 	airings airings
+	// seated says that its own client has replaced it, and still has the seat. Its media is then on air when the seat is.
+	seated bool
+}
+
+func (p *parting) keepsSeat() bool { return p != nil && p.seated }
+
+// unseatParted is for a seat that goes to another client or speaker, before which its parted connections' airings end.
+func (s *roomState) unseatParted(now clock.Time, seat int) {
+	for _, c := range s.parted {
+		if c.seat == seat && c.parting.seated {
+			c.parting.airings, c.parting.seated = s.seats[seat].airingsAfter(now, room.Seat{}, 0), false
+		}
+	}
 }
 
 // behind reports whether the connection's link may hold some media, or has brought some that awaits its date.
@@ -29,7 +42,8 @@ func (c *conn) behind(now clock.Time) bool {
 }
 
 // part is for a seat's connection, if it has one, that is about to be closed. It does nothing if the speaker's link is up to date.
-func (c *conn) part(now clock.Time) {
+// seated says that its own client goes on with another.
+func (c *conn) part(now clock.Time, seated bool) {
 	if c == nil {
 		return
 	}
@@ -39,7 +53,7 @@ func (c *conn) part(now clock.Time) {
 	if !c.behind(now) || now.Sub(aired.until(rtc.Audio)) > consentLife {
 		return
 	}
-	c.parting = &parting{now, aired}
+	c.parting = &parting{now, aired, seated}
 	if s.parted = append(s.parted, c); len(s.parted) > maxParted {
 		oldest := s.parted[0]
 		s.forgetParted(func(c *conn) bool { return c == oldest })
@@ -49,7 +63,7 @@ func (c *conn) part(now clock.Time) {
 // partPredecessor parts the connection that this one has replaced, as of its last packet, unless this one has ended too.
 func (c *conn) partPredecessor() {
 	if !c.closed {
-		c.predecessor.part(max(c.heard, c.predecessor.heard))
+		c.predecessor.part(max(c.heard, c.predecessor.heard), true)
 	}
 }
 
@@ -89,7 +103,9 @@ func (s *roomState) tidyParted(now clock.Time) {
 		c.settleStragglers(now)
 		c.askForDates(now)
 		caughtUp := c.rtpAt.Sub(max(c.parting.at, c.backlog.lateAt)) > rtc.Patience
-		return caughtUp && len(c.stragglers.tracks) == 0 || now.Sub(c.parting.at) > consentLife
+		age, settled := now.Sub(c.parting.at), len(c.stragglers.tracks) == 0
+		stillComing := c.parting.seated && !settled && now.Sub(c.rtpAt) < newsTime
+		return caughtUp && settled || age > consentLife && !stillComing || age > 2*consentLife
 	})
 }
 

@@ -58,3 +58,55 @@ func TestWhatALinkStillHoldsWhenItsConnectionIsReplacedIsSaved(t *testing.T) {
 		t.Errorf("the mixer has %.2f from before, and %.2f from after", got, leaked)
 	}
 }
+
+func TestWhatFollowsABacklogOnAConnectionThatItsOwnClientReplacesIsSaved(t *testing.T) {
+	t.Parallel()
+	replaceBehindABacklog(t, "a page")
+	replaceBehindABacklog(t, "")
+}
+
+func TestABacklogThatCameJustBeforeARoomsEndIsLoggedAtOnce(t *testing.T) {
+	t.Parallel()
+	c, guests := start(t, clean, clean)
+	g, mixer, since := guests[1], c.bothSources(), c.now
+	g.stall(4 * time.Second)
+	c.run(2 * time.Second)
+	c.change(room.Backstage, g.id)
+	left := c.now
+	c.run(2100 * ms)
+	g.up.loss = 1
+	core := c.relays[primary].core
+	ended := core.roomsByID[testRoom].spec
+	ended.ended, ended.seats = true, [room.MaxSeats]room.Seat{}
+	core.carry(c.now, ended)
+	c.run(700 * ms)
+	leaked, _ := mixer.share(g, false, left.Add(ms), c.now)
+	if got, _ := mixer.share(g, false, since, left.Add(-100*ms)); got < 1 || leaked > 0 {
+		t.Errorf("the log has %.2f from on air, and %.2f from backstage", got, leaked)
+	}
+}
+
+func replaceBehindABacklog(t *testing.T, client string) {
+	c, guests := start(t, clean, clean)
+	g, mixer, since := guests[1], c.bothSources(), c.now
+	c.relays[primary].core.byAddr[g.active.addr].client = client
+	g.stall(4 * time.Second)
+	c.run(4100 * ms)
+	g.client, g.port = client, 100
+	g.connect(primary)
+	old := g.active
+	g.move(primary)
+	c.run(500 * ms)
+	g.active = old // These stand for packets that the new connection's first have overtaken.
+	c.run(100 * ms)
+	g.move(primary)
+	c.run(time.Second)
+	g.active = old
+	c.change(room.Kick, g.id)
+	kicked := c.now
+	c.run(3 * time.Second)
+	leaked, _ := mixer.share(g, false, kicked.Add(ms), c.now)
+	if got, _ := mixer.share(g, false, since, kicked.Add(-100*ms)); got < 1 || leaked > 0 {
+		t.Errorf("the mixer has %.3f from on air, and %.2f from after the kick", got, leaked)
+	}
+}

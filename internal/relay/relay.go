@@ -31,6 +31,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/node"
@@ -77,6 +78,9 @@ type relay struct {
 	public     atomic.Pointer[[]netip.Addr] // see followPublicHosts
 	clockError atomic.Int64                 // a time.Duration; see roomSpec
 	farSilence silenceWatch
+	disk       *packetlog.DiskWatch
+	cutOffAt   clock.Time // see noteContact, which alone uses these
+	outOfTouch bool
 	stranded   atomic.Pointer[[]room.ID] // see heartbeat.Report
 
 	mu    sync.Mutex
@@ -104,7 +108,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	store, stopStore := openStore(n, config.SyncMbps)
 	defer stopStore()
 	r.offers, r.store, r.gauge = map[seated]tokenBucket{}, store, n.Gauge(benchmarkPrice, gaugeTrust, maxLateness)
-	r.links = newLinkMetrics(n.Metrics)
+	r.links, r.disk = newLinkMetrics(n.Metrics), store.WatchDisk(ctx)
 	r.peers.clients = map[string]*trunk.Client{}
 	r.peers.connect = func(addr string) *trunk.Client { return trunk.Connect(ctx, n.Mesh, addr) }
 	if n.Far {
@@ -153,6 +157,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 
 func (r *relay) report() (report heartbeat.Report) {
 	report.Relayed, report.Unreachable = r.node.Clock.Now(), r.silentFarPeers()
+	report.SetDisk(r.disk.State())
 	if rooms := r.stranded.Load(); rooms != nil {
 		report.Stranded = *rooms
 	}

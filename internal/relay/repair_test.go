@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 )
@@ -234,8 +233,8 @@ func TestAPacketThatIsLostJustBeforeAMoveIsRepaired(t *testing.T) {
 
 // loseBeforeAMove has a speaker lose some of their last audio packets before a move.
 // It returns the listener, and the share of the audio that they heard in time.
-func loseBeforeAMove(t *testing.T, lost ...bool) (*guest, float64) {
-	c, guests := start(t, clean, clean)
+func loseBeforeAMove(t *testing.T, link wire, lost ...bool) (*guest, float64) {
+	c, guests := start(t, clean, link)
 	g, since := guests[1], c.now
 	for _, lose := range lost {
 		if g.up.loss = 0; lose {
@@ -252,16 +251,32 @@ func loseBeforeAMove(t *testing.T, lost ...bool) (*guest, float64) {
 }
 
 func TestABurstThatIsLostJustBeforeAMoveIsRepaired(t *testing.T) {
-	bug := knownbug.Expect(t, "Speech that is lost just before a move may not reach the other speakers")
-	if _, share := loseBeforeAMove(t, slices.Repeat([]bool{true}, maxTail+1)...); share != 1 {
-		bug.Errorf("%.0f%% of the audio was heard in time", 100*share)
+	for _, n := range []int{11, 30} {
+		listener, _ := loseBeforeAMove(t, clean, slices.Repeat([]bool{true}, n)...)
+		c := listener.cell
+		g, moved := c.guests[1], c.now.Add(-time.Second)
+		// At this RTT, what is older than the last ten is 400 ms old before any repair can come.
+		all := listener.share(g, false, moved.Add(-time.Second), moved, time.Minute)
+		inTime := listener.share(g, false, moved.Add(-190*ms), moved, 400*ms)
+		if all < 1 || inTime < 1 {
+			t.Errorf("with %d lost, the listener got %.2f, and %.2f of the last ten in time", n, all, inTime)
+		}
+	}
+}
+
+func TestAMoveOnAShortPathLosesNoSpeech(t *testing.T) {
+	t.Parallel()
+	for _, lost := range [][]bool{{}, {true}, {true, true, true}} {
+		if _, share := loseBeforeAMove(t, wire{delay: 5 * ms}, lost...); share != 1 {
+			t.Errorf("with %v lost, %.0f%% of the audio was heard in time", lost, 100*share)
+		}
 	}
 }
 
 func TestAMoveLeavesNoGapInASlotAndLosesNoneOfItsLastPackets(t *testing.T) {
-	burst := slices.Repeat([]bool{true}, maxTail)
+	burst := slices.Repeat([]bool{true}, 10)
 	for _, lost := range [][]bool{{}, {true, true}, {true, false}, {true, false, true}, burst[:5], burst} {
-		listener, share := loseBeforeAMove(t, lost...)
+		listener, share := loseBeforeAMove(t, clean, lost...)
 		if share != 1 {
 			t.Errorf("with %v lost, %.0f%% of the audio was heard in time", lost, 100*share)
 		}

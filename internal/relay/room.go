@@ -165,6 +165,7 @@ func (s *roomState) update(now clock.Time, to roomSpec) {
 				s.core.close(seat.conn)
 			}
 			s.core.closePending(seat.pending)
+			s.unseatParted(now, i)
 			seat.takenOver = now
 		}
 		if s.inherited == now {
@@ -196,6 +197,7 @@ func (s *roomState) update(now clock.Time, to roomSpec) {
 		if seat.Seat = next; seat.conn != nil {
 			seat.conn.capture.SetMuted(now, rtc.Audio, !next.Speaks())
 			seat.conn.capture.SetMuted(now, rtc.Video, !next.Speaks() || next.VideoMuted)
+			seat.conn.judgeAgain(now)
 		}
 		for _, st := range seat.streams {
 			if st.local {
@@ -438,6 +440,7 @@ func (s *roomState) tidy(now clock.Time) {
 		seat := &s.seats[i]
 		if seat.conn != nil {
 			seat.conn.keepContext(now)
+			seat.conn.trimUnjudged(now)
 			seat.conn.settleStragglers(now)
 			seat.conn.askForDates(now)
 		}

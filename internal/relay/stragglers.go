@@ -89,7 +89,10 @@ func (p *straggler) size() int { return 4*trunk.RecordHeader + len(p.Payload) }
 // noteStraggler takes each of the connection's packets, whatever else becomes of it.
 func (c *conn) noteStraggler(now clock.Time, p *trunk.Packet, ssrc uint32, earliest clock.Time) {
 	s, aged := &c.stragglers, !p.Unbounded && now.Sub(p.Latest()) > promptAge
-	late := aged || p.Unbounded || now.Sub(s.gainedAt) < newsTime
+	if s.gainedAt != 0 && now.Sub(c.rtpAt) > capture.MaxFrameGap {
+		s.gainedAt = now // More of the backlog may follow, which will date it better.
+	}
+	late := aged || p.Unbounded || now.Sub(s.gainedAt) < newsTime || c.parting.keepsSeat()
 	suspect, t := late && c.mayMisjudge(now, kindOf(p)), s.track(ssrc)
 	if t == nil && !suspect {
 		return
@@ -116,7 +119,7 @@ func (c *conn) noteStraggler(now clock.Time, p *trunk.Packet, ssrc uint32, earli
 // A seat that is off air may be back without our having heard.
 func (c *conn) mayMisjudge(now clock.Time, kind rtc.Kind) bool {
 	present, onAir := c.presentAiring(kind)
-	return !onAir || c.room.lostAt != 0 || now.Sub(present.from) < 2*consentLife
+	return !onAir || c.parting != nil || c.room.lostAt != 0 || now.Sub(present.from) < 2*consentLife
 }
 
 // noteAccepted takes a packet that has gone on air, and so to the log. In a room that we have lost, it stays a straggler:
@@ -155,6 +158,9 @@ func (s *stragglers) noteReport(now clock.Time, ssrc uint32, r rtc.Reading) {
 	if t := s.track(ssrc); t != nil {
 		report := straggler{Packet: t.newest.Packet, arrived: now, latest: now, report: true}
 		report.Time += int64(int32(r.Time - uint32(report.Time)))
+		if report.until(&t.newest) >= capture.MaxFrameGap {
+			return // A burst has overtaken it.
+		}
 		if report.Sender = 0; r.NTP != 0 {
 			report.Sender = capture.SenderTimeAt(r.NTP.Time())
 		}
@@ -176,7 +182,12 @@ func (s *roomState) noteRun(now clock.Time, run *trunk.Run) {
 
 func (c *conn) noteRun(now clock.Time, run *trunk.Run) {
 	s := &c.stragglers
-	if len(s.tracks) == 0 || run.States || c.sendOnly() || !run.Stream.SameClient(c.streamID(0)) {
+	idle := len(s.tracks) == 0
+	if idle && now.Sub(c.tie.Capture) < rtc.Patience || run.States || c.sendOnly() || !run.Stream.SameClient(c.streamID(0)) {
+		return
+	}
+	if idle {
+		c.noteTie(run)
 		return
 	}
 	for p := range run.Packets() {
@@ -193,6 +204,16 @@ func (c *conn) noteRun(now clock.Time, run *trunk.Run) {
 			if s.late = p.Bounds; !p.Straggler { // Its own upper bound is too early if its timestamps have stood still.
 				s.late = capture.Bounds{Capture: now, Sender: p.Sender}
 			}
+		}
+	}
+}
+
+// noteTie remembers how the sender's clock stood to ours before any stall. It may stand still later, so that gives only lower bounds.
+func (c *conn) noteTie(run *trunk.Run) {
+	for p := range run.Packets() {
+		if !p.Video && !p.Unbounded && p.Sender != 0 {
+			c.tie = p.Bounds
+			return
 		}
 	}
 }
@@ -293,8 +314,15 @@ func (c *conn) settleStragglers(now clock.Time) {
 		return
 	}
 	// A backlog that ends in silence may have been cut short. The other relay then gets a moment to date it better.
-	drained := s.gainedAt != 0 && (max(c.rtpAt, s.emptiedAt).Sub(s.gainedAt) >= tidyEvery || now.Sub(s.gainedAt) > 2*rtc.Patience)
-	if now.Sub(c.rtpAt) > rtc.Patience {
+	moment := 2 * rtc.Patience
+	if c.room.spec.ended { // It gets nothing more, and the cell may be stopped.
+		moment = tidyEvery
+	}
+	drained := s.gainedAt != 0 && (max(c.rtpAt, s.emptiedAt).Sub(s.gainedAt) >= tidyEvery || now.Sub(s.gainedAt) > moment)
+	if now.Sub(c.rtpAt) > min(moment, rtc.Patience) {
+		if now.Sub(c.tie.Capture) < consentLife {
+			s.early = cmp.Or(s.early, c.tie) // The speaker has hung up, or has stalled again.
+		}
 		byMove, bySender := s.dateByMove(), s.dateBySender(c.encodings())
 		drained = drained || byMove || bySender
 	}
@@ -310,7 +338,9 @@ func (c *conn) settleStragglers(now clock.Time) {
 			if _, accepted := slices.BinarySearch(t.accepted, p.Seq); accepted {
 				p.Payload = nil
 			}
-			if in, ok := c.airingOf(&p); ok && (drained || s.gainedAt == 0 && p.arrived < in.to && in.to != never) {
+			in, ok := c.airingOf(&p)
+			mayYetAir := in.to == never && c.parting == nil
+			if byArrival := s.gainedAt == 0 && p.arrived < in.to && !mayYetAir; ok && (drained || byArrival) {
 				for _, p := range append(c.referencesOf(&in, &p), p) {
 					c.logStraggler(now, &unseated, &in, p)
 				}

@@ -427,3 +427,52 @@ func TestJudgingABusySendersBacklogAgainSavesNothingFromBackstage(t *testing.T) 
 		}
 	}
 }
+
+func TestABacklogThatComesInTwoBurstsIsDatedByBoth(t *testing.T) {
+	t.Parallel()
+	for pause := 600 * ms; pause < 600*ms+tidyEvery; pause += 25 * ms {
+		c, g := joinDeafEncoder(t, clean)
+		mixer := c.bothSources()
+		c.run(3 * time.Second)
+		since, e := c.now.Add(ms), g.active
+		first, second := since.Add(4*time.Second), since.Add(4*time.Second+pause)
+		e.withheld = func(key rtc.Header) bool {
+			leaves := first
+			if age := c.now.Sub(since); age > 500*ms {
+				leaves = second.Add((age - 500*ms) / 4)
+			}
+			c.after(max(0, leaves.Sub(c.now)), func() { e.send(e.sent[key]) })
+			return true
+		}
+		c.run(3900 * ms)
+		c.change(room.Mute, g.id)
+		c.run(5 * time.Second)
+		if got, off := mixer.share(g, false, since, since.Add(500*ms)); got < 1 || off > 100*ms {
+			t.Errorf("with %v between them, the mixer has %.2f of the first, up to %v off", pause, got, off)
+		}
+	}
+}
+
+func TestABacklogWithAReturnInItIsSavedThoughItsSpeakerHangsUp(t *testing.T) {
+	t.Parallel()
+	s := newShow(t, 1)
+	g := s.guest
+	g.up, g.down = clean, clean
+	s.play(2 * time.Second)
+	g.stall(8 * time.Second)
+	s.play(300 * ms)
+	g.move(standby)
+	s.change(room.Backstage, g.id)
+	left := s.now.Add(ms)
+	s.play(3 * time.Second)
+	s.change(room.OnStage, g.id)
+	returned := s.now
+	s.play(4 * time.Second)
+	hungUp := s.now
+	g.up.loss = 1
+	s.play(5 * time.Second)
+	leaked, _ := s.mixer.share(g, false, left, returned)
+	if got, _ := s.mixer.share(g, false, returned.Add(300*ms), hungUp); got < 1 || leaked > 0 {
+		t.Errorf("the mixer has %.2f from on air, and %.2f from backstage", got, leaked)
+	}
+}

@@ -191,6 +191,7 @@ func TestVideoAfterACameraOnThatItsRelayMissedIsSaved(t *testing.T) {
 	mixer := c.bothSources()
 	c.run(time.Second)
 	off := g.says(room.Change{Op: room.VideoOff})
+	c.loseTouch()
 	c.run(time.Second)
 	on := c.now
 	seats, _, _ := c.seats.Apply(room.Change{Op: room.CameraOn, Speaker: g.id, By: g.id})
@@ -201,9 +202,9 @@ func TestVideoAfterACameraOnThatItsRelayMissedIsSaved(t *testing.T) {
 	c.announce()
 	c.run(3 * time.Second)
 	leaked, _ := mixer.share(g, true, off, on)
-	if seen, _ := mixer.share(g, true, heard.Add(500*ms), c.now.Add(-time.Second)); seen < 1 || leaked > 0 {
-		t.Errorf("the mixer has %.2f of the pause, and %.2f of what followed the news", leaked, seen)
-	} else if seen, _ := mixer.share(g, true, on.Add(500*ms), heard); seen < 1 {
+	if seen, _ := mixer.share(g, true, on.Add(600*ms), c.now.Add(-time.Second)); seen < 1 || leaked > 0 {
+		t.Errorf("the mixer has %.2f of the pause, and %.2f of what followed its margins", leaked, seen)
+	} else if seen, _ := mixer.share(g, true, on.Add(300*ms), heard); seen < 1 {
 		bug.Errorf("the mixer has %.2f of it", seen)
 	}
 }

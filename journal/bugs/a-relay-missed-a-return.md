@@ -26,3 +26,19 @@ It counts the return from the ledger's date, plus that, plus 300 ms. With no rea
 **Cost.** Two bytes for each run, and the dating of every packet, which used to stop a minute after an unmute.
 
 **Test.** `go test ./internal/store ./internal/mixer -run ItsRelayMissed`, and `go test ./internal/relay/... -run Slack`.
+
+## A relay that missed only the return
+
+**Cause.** It dropped all that it took for off air. Since relays enforce `video_off`, that included the video after a missed `camera_on`, which 0.6.0 saved.
+
+**Fix** (`internal/relay/missed.go`). A relay that has read no control node's clock for 2 s keeps such packets in memory, each with its earliest capture time, until 3 s after the cut. When the news comes, those that are surely later than its date go on air. An encoder's last 3 s are always kept, since it has no standby to move to while the cut is noticed.
+
+| weighed | why not |
+|---|---|
+| To log them, and let the store judge | Muted speech would be on disk and at the mixer. |
+| To make stragglers of them | Each muted sender would count as stalled, and hold up drains. |
+| To keep 30 s of everyone always | Gigabytes, in a full cell whose clients send through their mutes. |
+
+**Cost.** A copy of each packet of a muted encoder, and up to 64 MiB for each loop in a cut. The first 0.5 s are still lost, and all is if the relay dies, the room ends first, or no clock was read for 30 s.
+
+**Test.** `TestARelayThatMissesOnlyAReturnToTheAirSavesWhatFollowedOnceItHears`.

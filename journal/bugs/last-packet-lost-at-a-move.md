@@ -31,3 +31,14 @@ That is too much for 200 ms of speech at a move.
 
 What those steps missed is that the old relay need not guess. It gets the speaker's first packet at the new relay by the trunk, and its capture time says how many are missing. So it NACKs just those, once, and only at a move.
 With that, a burst of 10 is all heard in time. Of 11, none is: the limit is there because the first of them would be over 400 ms late on a good link.
+
+## Any burst, and short paths
+
+That limit threw away ten packets that could be in time for one that could not. A slot now keeps up to 49 numbers free, as for a gap within a stream, unless the last packet was Opus's DTX.
+
+A new test also lost the *first* packet after a move, with no loss on the link. Until a round trip ends, a packet's estimate assumes an RTT of 100 ms. On a path of 40 ms it thus seemed older than the last one at the other relay, and was dropped as late.
+The same error made the gap one or two packets too short. Both now go by the packet's upper bound.
+
+**Cost.** After a move that ends an outage of up to a second, listeners NACK its packets, often in vain. Not measured with browsers.
+
+**Test.** `TestABurstThatIsLostJustBeforeAMoveIsRepaired` and `TestAMoveOnAShortPathLosesNoSpeech`.

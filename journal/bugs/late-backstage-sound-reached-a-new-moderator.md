@@ -40,6 +40,6 @@ Two other rules were rejected by reasoning, and not built:
 **Fix.** Each packet from backstage carries it, in 16 bits of its record that only mixers had a use for, so every relay and every repair gets the same answer. A relay checks its backstage speakers when a listener is let in, as after an unmute. The gap's rule is gone.
 The two objections above were met so. A listener who was there before the speaker took their seat is not restricted, so joins cost nothing. And no keyframe is asked for until the newest frame may be sent, so it is not refused.
 
-**Cost.** A new listener gets backstage's video `encoding_ms` later. For 30 s after being let in, they miss the first 200 ms of a backstage track that changes relay, and wait for its next keyframe. While a cell is upgraded, packets from an older relay are judged by their estimate.
+**Cost.** A new listener gets backstage's video `encoding_ms` later. For 30 s after that, a backstage track that changes relay is held for its first 200 ms, as after an unmute. The first version refused those packets to the listener, keyframe and all, and so broke the lab's `speaker_delay`. While a cell is upgraded, packets from an older relay are judged by their estimate.
 
 **Test.** That one, and `TestASpeakersFirstBacklogGivesANewListenerNothingOfBackstagesPast`.

@@ -55,3 +55,16 @@ One of those was traced: its draining slowed to under 1.15 times its pace for 40
 **Not covered.** A backlog that its sender cuts short is dated only up to its last report. The mixer keeps its margin of 300 ms before the revocation.
 
 **Test.** `go test ./internal/relay -run 'LinkHolds|Backdated|StillAwaits|CutShort|KeepsItsName|FollowsALongStall|LaterVisit|NoOrderOf|LeftBehind|BusySenders'`, `go test ./internal/speaker -run 'Backlog|LongStall'`, `web/test/failover.js`, and `scenarios/extra/stalls.yaml`.
+
+## The third attempt
+
+Each breach of eleven more runs was traced, most with a build that logged every packet's fate. Some runs had three times as many stalls of 20 s.
+
+| cause | fix |
+|---|---|
+| A client replaced its connection just after a stall. The old one's on-air interval ended then, so its last three packets, or a later visit, were lost. | A connection that its own client has replaced goes by the seat's intervals, until another client or speaker has that. |
+| A backlog came in two bursts. The second's first packet passed for the end of the draining, so the first burst was dated 1.35 s too late, within the mixer's margin before a revocation. | The wait begins anew after each silence. |
+| The speaker hung up just behind a backlog with a return in it, so no round trip gave a lower bound. | The sender's clock from before the stall gives one. That was rejected above for upper bounds, but a clock that has stood still only makes a lower one looser. |
+| The cell was killed 1.3 s after a backlog, while the relay still waited for the other's word on a room that had ended. | It waits for none in such a room. |
+
+**Test.** `go test ./internal/relay -run 'OwnClientReplaces|TwoBursts|ThoughItsSpeakerHangsUp|BeforeARoomsEnd'`.
