@@ -16,7 +16,7 @@ type Block struct {
 
 var freeBlocks = sync.Pool{New: func() any { return &Block{data: make([]byte, 0, trunk.MaxRun)} }}
 
-// A Copy is a run whose records lie in a block. They last until the keeper's next Cut or End, or for as long as the block is pinned.
+// A Copy is a run whose records lie in a block. They last until the keeper's next Cut or Receive, or while the block is pinned.
 type Copy struct {
 	trunk.Run
 	Block *Block // nil if the records have memory of their own

@@ -56,6 +56,7 @@ type Keeper struct {
 	blocks blocks
 	runs   []heldRun // not sorted into flows yet
 	flows  []*flow
+	now    clock.Time // as last told, or the arrival of a later run
 
 	watermarks feed.Offsets
 	offsets    feed.Offsets // of the last part that was cut
@@ -81,7 +82,10 @@ type origin struct {
 }
 
 // Seat takes the room's seats, which were learned just now.
-func (k *Keeper) Seat(now clock.Time, seats *room.Seats) { k.air.update(now, seats) }
+func (k *Keeper) Seat(now clock.Time, seats *room.Seats) {
+	k.now = now
+	k.air.update(now, seats)
+}
 
 // Watermark takes the word that each packet past a source's offset has been received, if it reached that relay before a time.
 func (k *Keeper) Watermark(source uint64, upTo clock.Time) {
@@ -97,6 +101,9 @@ func (k *Keeper) Watermark(source uint64, upTo clock.Time) {
 // Receive keeps a copy of a run, and shares it.
 func (k *Keeper) Receive(run trunk.Run) Copy {
 	if k.blocks.bytes() > maxHeld {
+		k.sort() // That drops the duplicates, and a long replay may have each packet four times.
+	}
+	if k.blocks.bytes() > maxHeld {
 		k.clear()
 		k.overflowed = true
 	}
@@ -106,7 +113,7 @@ func (k *Keeper) Receive(run trunk.Run) Copy {
 	}
 	held := heldRun{run, origin{source: run.Source, after: k.watermarks.Of(run.Source), arrived: run.Arrived}}
 	held.Records, held.block = k.blocks.put(run.Records)
-	k.runs = append(k.runs, held)
+	k.runs, k.now = append(k.runs, held), max(k.now, run.Arrived)
 	return Copy{held.Run, held.block}
 }
 
@@ -123,7 +130,7 @@ func (k *Keeper) clear() {
 }
 
 // sort puts each packet that has come in its flow. As in package align, that is cheaper for a part's packets at once.
-func (k *Keeper) sort(now clock.Time) {
+func (k *Keeper) sort() {
 	for _, run := range k.runs {
 		var f *flow
 		settledIn := int64(open)
@@ -138,7 +145,7 @@ func (k *Keeper) sort(now clock.Time) {
 			}
 			p.Slack = run.Slack
 			overtaken := run.Far && run.Replay && p.Video
-			f.add(packet{Packet: p, origin: run.origin, seen: now, settledIn: settledIn, savedIn: open, overtaken: overtaken}, &k.blocks)
+			f.add(packet{Packet: p, origin: run.origin, seen: k.now, settledIn: settledIn, savedIn: open, overtaken: overtaken}, &k.blocks)
 		}
 		k.blocks.release(run.block)
 	}
@@ -210,7 +217,8 @@ type Result struct {
 
 // Cut settles all the packets that the part has mixed, and those that no later one can.
 func (k *Keeper) Cut(c Cut) Result {
-	k.sort(c.Now)
+	k.now = c.Now
+	k.sort()
 	part := int64(c.Part)
 	for _, f := range k.flows {
 		unshown := f.Video && f.sender != nil && slices.Contains(c.Unshown, f.sender.id)

@@ -185,6 +185,19 @@ func TestAKeeperThatOverflowsMovesNoOffsetUntilItsPacketsComeAgain(t *testing.T)
 	r.want(Cut{}, "-1 -2 -3")
 }
 
+// After a restart of both relays, each replays its own log and the other's.
+func TestCopiesOfAReplayDoNotOverflowAKeeper(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.blocks.inUse += maxHeld/trunk.MaxRun - 6
+	for range 4 {
+		r.film(0, trunk.MaxRun*2/3, 0, 1, 2, 3)
+	}
+	if r.want(Cut{}, "-0 -1 -2 -3"); r.Overflowed() {
+		t.Error("it has dropped its packets")
+	}
+}
+
 func TestAKeeperHoldsLittleHoweverLongTheShow(t *testing.T) {
 	r := newRig(t)
 	for n := range int64(280) {
