@@ -68,12 +68,23 @@ func (s *Seats) BanNews() Participants {
 }
 
 // BanNewsAfter is [Seats.BanNews], or nothing if the bans have surely not changed after a version.
+//
+// A rollback may yet undo the latest changes, and give their versions to new bans. So the list voids only what an unban may have lifted.
 func (s *Seats) BanNewsAfter(version uint64) Participants {
-	events, remembered := s.EventsAfter(version)
-	if remembered && !slices.ContainsFunc(events, func(e Event) bool { return e.Op == BanUser || e.Op == UnbanUser }) {
+	forgotten := s.Version - uint64(len(s.History.split()))
+	events, _ := s.EventsAfter(forgotten)
+	changed, liftedTo := version < forgotten, forgotten
+	for _, e := range events {
+		if changed = changed || e.Version > version && (e.Op == BanUser || e.Op == UnbanUser); e.Op == UnbanUser {
+			liftedTo = e.Version - 1
+		}
+	}
+	if !changed && version <= s.Version {
 		return Participants{}
 	}
-	return s.BanNews()
+	news := s.BanNews()
+	news.AllBansAt = liftedTo
+	return news
 }
 
 // AccessNews returns what e changes in who may read the room's recording or tracks, if anything.

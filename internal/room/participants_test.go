@@ -35,3 +35,25 @@ func TestAWholeListOfBansMendsMissedVerdictsInAnyOrder(t *testing.T) {
 		slices.Reverse(saved)
 	}
 }
+
+// A mixer saves the bans as of a change that is never acknowledged. A rollback undoes that, and a ban gets its version.
+func TestAListOfBansThatARollbackUndidVoidsNoLaterBan(t *testing.T) {
+	decide := func(op Op, user string) Decision {
+		d, err := Seats{}.Decide(Change{Op: op, By: Host, User: User{ID: user}}, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return d
+	}
+	for _, op := range []Op{BanUser, UnbanUser} {
+		undone, lasting := decide(op, "other"), decide(BanUser, "troll")
+		verdict, _ := lasting.Event.AccessNews(true)
+		for _, saved := range [][]Participants{{undone.Seats.BanNewsAfter(0), verdict}, {verdict, undone.Seats.BanNewsAfter(0)}} {
+			var all Participants
+			all.Merge(saved[0])
+			if all.Merge(saved[1]); !slices.Contains(all.Banned(), KeyOf("troll")) {
+				t.Errorf("after a %s that was undone, the verdicts are %v", op, all.Verdicts)
+			}
+		}
+	}
+}
