@@ -150,6 +150,9 @@ func (s *server) submit(ctx context.Context, r *Request) (room.Event, *api.Error
 	if refusal := s.queue.submit(ctx, r); refusal != nil {
 		return room.Event{}, cmp.Or(s.forgotten(ctx, id, refusal), s.recall(ctx, id, refusal))
 	}
+	if r.Event.Op == room.Join && r.Event.User.Metadata != "" && r.written {
+		go s.saveUser(context.WithoutCancel(ctx), id, r.Event.Speaker, r.Event.User)
+	}
 	// A recovery would otherwise give the tracks back to a former host, or the recording to a banned user.
 	if news, changes := r.Event.AccessNews(r.State.Placement.Booking.Private); changes {
 		if err := s.registerAccess(ctx, id, news); err != nil {

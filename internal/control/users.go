@@ -5,10 +5,12 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/token"
@@ -148,4 +150,22 @@ func (u *update) enrol(e *room.Event, next *room.Seats) {
 	text, _ := json.Marshal(user) // It has only strings.
 	u.Tally.ParticipantBytes += len(text)
 	u.Participants.Merge(room.Participants{Users: map[room.Speaker]room.User{e.Speaker: user}})
+}
+
+const (
+	// userSaveInterval is how often a node saves users' metadata, so that all of that time share a pack.
+	userSaveInterval = time.Second
+	// userSavePatience is how long it tries for.
+	userSavePatience = time.Minute
+)
+
+// saveUser gives the stores the metadata of a user who has taken a seat, so that their track has it after a recovery. No join waits for that.
+func (s *server) saveUser(ctx context.Context, id room.ID, who room.Speaker, user room.User) {
+	ctx, cancel := context.WithTimeout(ctx, userSavePatience)
+	defer cancel()
+	for clock.Sleep(ctx, time.Until(time.Now().Truncate(userSaveInterval).Add(userSaveInterval))) {
+		if s.registerAccess(ctx, id, room.Participants{Users: map[room.Speaker]room.User{who: user}}) == nil {
+			return
+		}
+	}
 }

@@ -2,6 +2,7 @@ package control
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -375,5 +376,27 @@ func TestMetadataIsWrittenOnceAndLeavesWithItsLastMention(t *testing.T) {
 	must(p.kv.Do(ctx, ledger.Retire(p.id)))
 	if keys := stored(0); keys != nil {
 		t.Errorf("a retired room has left %v", keys)
+	}
+}
+
+func TestASeatedUsersMetadataReachesTheStoresThoughTheyWereDownAtTheJoin(t *testing.T) {
+	t.Parallel()
+	f, saved := newFront(t, Config{}), make(chan room.User, 2)
+	var back atomic.Bool
+	f.servers[0].registerAccess = func(_ context.Context, _ room.ID, news room.Participants) error {
+		if !back.Swap(true) {
+			return context.DeadlineExceeded
+		}
+		saved <- cmp.Or(news.Users[ada], news.Users[ben])
+		return nil
+	}
+	f.panel()
+	for want := map[room.User]bool{person("Ada"): true, person("Ben"): true}; len(want) > 0; {
+		select {
+		case user := <-saved:
+			delete(want, user)
+		case <-time.After(userSavePatience):
+			t.Fatalf("the stores lack %v", want)
+		}
 	}
 }

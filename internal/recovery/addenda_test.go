@@ -8,7 +8,6 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 	"kiteline.dev/kiteline/internal/room"
@@ -101,7 +100,6 @@ func TestALiveRoomsAirLogComesBackUpToItsLastPart(t *testing.T) {
 }
 
 func TestALiveRoomsTrackKeepsItsUserThroughARecovery(t *testing.T) {
-	bug := knownbug.Expect(t, "A recovery keeps only the id of a recent track's user")
 	c, ada, seats := newCell(t), room.User{ID: "ada", Name: "Ada"}, room.Seats{Version: 1}
 	c.publish("live", "")
 	seats.Seat[0] = room.Seat{Speaker: room.Host, Since: 1, User: ada}
@@ -109,11 +107,7 @@ func TestALiveRoomsTrackKeepsItsUserThroughARecovery(t *testing.T) {
 	c.publish("live", "ab")
 	c.replaceLedger(memory.New())
 	check(c.recovery().run(t.Context()))
-	switch air := c.airLogOf("live"); air.UserOf(room.Host) {
-	case ada:
-	case room.User{ID: ada.ID}:
-		bug.Errorf("the user has no name")
-	default:
+	if air := c.airLogOf("live"); air.UserOf(room.Host) != ada {
 		t.Errorf("the user is %+v", air.UserOf(room.Host))
 	}
 }

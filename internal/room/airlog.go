@@ -51,6 +51,7 @@ func (s Seats) AirNews(version uint64) AirLog {
 	emptied.PlaceRevocations(s.Version, Position{Relayed: never})
 	news := emptied.AirLogAfter(version)
 	news.Participants = s.HostNews()
+	news.Merge(s.seatedUsers())
 	return news
 }
 

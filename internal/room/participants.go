@@ -30,7 +30,12 @@ func (p *Participants) Merge(more Participants) {
 	if p.Users == nil && len(more.Users) > 0 {
 		p.Users = map[Speaker]User{}
 	}
-	if maps.Copy(p.Users, more.Users); more.HostSince > p.HostSince {
+	for who, user := range more.Users {
+		if p.Users[who].Brief() != user { // A mixer knows nobody's metadata.
+			p.Users[who] = user
+		}
+	}
+	if more.HostSince > p.HostSince {
 		p.Host, p.HostSince = more.Host, more.HostSince
 	}
 	if p.Verdicts == nil && len(more.Verdicts) > 0 {
@@ -109,7 +114,17 @@ func (s *Seats) HostNews() Participants {
 	return Participants{Host: s.Host, HostSince: s.Version}
 }
 
-// UserOf returns the user of a speaker who has been on air. A log that a recovery has rebuilt has only their id.
+// seatedUsers returns a list of participants that has the users who have a seat.
+func (s *Seats) seatedUsers() (seated Participants) {
+	for _, seat := range s.Seat {
+		if seat.User.ID != "" {
+			seated.Merge(Participants{Users: map[Speaker]User{seat.Speaker: seat.User}})
+		}
+	}
+	return seated
+}
+
+// UserOf returns the user of a speaker who has been on air. Of one who is not listed, it has at most the id.
 func (l *AirLog) UserOf(who Speaker) User {
 	if u, listed := l.Users[who]; listed {
 		return u

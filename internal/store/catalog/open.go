@@ -51,7 +51,7 @@ func (r *Registrar) Register(ctx context.Context, id room.ID, first *feed.Head) 
 	return r.add(ctx, pack.Label{Room: id, Kind: pack.Checkpoint}, first.Encode())
 }
 
-// RegisterAccess saves a room's new host, or a ban. It says nothing of who is on air, so it has the version 0.
+// RegisterAccess saves a room's new host, a user or a ban. It says nothing of who is on air, so it has the version 0.
 func (r *Registrar) RegisterAccess(ctx context.Context, id room.ID, access room.Participants) error {
 	news, _ := json.Marshal(room.AirLog{Participants: access}) // It has no type that can fail.
 	return r.add(ctx, pack.Label{Room: id, Kind: pack.AirNews}, news)
