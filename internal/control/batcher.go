@@ -67,6 +67,7 @@ type Request struct {
 	roams         bool       // see [ledger.Question.Roams]
 	signed        clock.Time // see [ledger.Answer.Signed]
 	heldSince     clock.Time // see awaitsPosition
+	namesAnother  bool       // than the user whom the caller may name
 	bulkPaid      bool       // for its next write
 	gatheredSince clock.Time // see gathers
 	written       bool       // by the round that answered it
@@ -319,7 +320,7 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 	if makerIsDeposed(&u.Seats, r.Maker) && !u.takesOwnSeatOff(&c, r.Maker) {
 		return room.Event{}, makerExpired()
 	}
-	decision, err := u.apply(c, r.Session)
+	decision, err := u.apply(c, r)
 	next, event, refusal := decision.Seats, decision.Event, refusalOf(u.ID, err)
 	if u.Seats.Ended || c.By != room.Nobody && !u.Seats.Knows(c.By) {
 		// This refusal stands for good, so it needs no record. A kicked guest writes nothing.
@@ -382,8 +383,11 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 }
 
 // apply returns the outcome of c.
-func (u *update) apply(c room.Change, session uint64) (room.Decision, error) {
-	if err := cmp.Or(u.checkFormerGuest(&c), u.checkSession(c, session)); err != nil {
+func (u *update) apply(c room.Change, r *Request) (room.Decision, error) {
+	if r.namesAnother { // A node of 0.6.0 allows that, so only the key's record can give all tries one answer.
+		return room.Decision{Seats: u.Seats}, room.ErrAnotherUser
+	}
+	if err := cmp.Or(u.checkFormerGuest(&c), u.checkSession(c, r.Session)); err != nil {
 		return room.Decision{Seats: u.Seats}, err
 	}
 	return u.Seats.Decide(c, u.Details)

@@ -191,7 +191,7 @@ func (s *server) changeSeat(ctx context.Context, in *keyedBody[api.SeatChange]) 
 
 func (s *server) invite(ctx context.Context, in *keyedBody[*api.InvitationRequest]) (*output[api.Invitation], error) {
 	guest := cmp.Or(in.Body, &api.InvitationRequest{})
-	if refusal := cmp.Or(badInput(guest.User.Validate()), holder(ctx).name(guest.User)); refusal != nil {
+	if refusal := badInput(guest.User.Validate()); refusal != nil {
 		return nil, reply(refusal)
 	}
 	c := room.Change{Op: room.Invite, By: holder(ctx).Speaker, User: guest.User, Moderator: guest.Moderator, Backstage: guest.Backstage}
@@ -224,6 +224,7 @@ func (s *server) ask(ctx context.Context, in *keyedBody[api.SeatRequest]) (*outp
 
 func (s *server) nameGuest(ctx context.Context, id room.ID, k Keyed, c room.Change) (*output[api.Invitation], error) {
 	r := &Request{Room: id, Key: k.key(), Change: c}
+	r.namesAnother = c.Op == room.Invite && holder(ctx).name(c.User) != nil
 	event, refusal := s.submit(ctx, r)
 	if refusal != nil {
 		return nil, reply(refusal)

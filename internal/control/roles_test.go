@@ -16,6 +16,7 @@ import (
 	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/token"
 )
 
 func TestAHostCannotMakeTheTokenOfAnotherUsersSpeaker(t *testing.T) {
@@ -188,5 +189,24 @@ func TestAStreamEndsWithTheRoleOfTheHostWhoMadeItsToken(t *testing.T) {
 	})
 	if api.CodeOf(err) != api.Unauthorized {
 		t.Errorf("the stream ended with %v", err)
+	}
+}
+
+func TestAHostsInvitationOfAnotherUserHasOneAnswerAtOldAndNewNodes(t *testing.T) {
+	t.Parallel()
+	p := newFront(t, Config{}).panel()
+	atOld := func(key string) bool {
+		invite := room.Change{Op: room.Invite, By: ada, User: room.User{ID: "star"}}
+		return p.servers[0].queue.submit(t.Context(), &Request{Room: p.id, Key: key, Caller: Caller{Role: token.Host}, Change: invite}) == nil
+	}
+	atNew := func(key string) int {
+		res, _ := p.raw("POST "+p.path("/invitations"), p.tokens[ada], key, `{"user":{"id":"star"}}`)
+		return res.StatusCode
+	}
+	if made, again := atOld("old first"), atNew("old first"); !made || again != http.StatusCreated {
+		t.Errorf("an invitation that was made (%v) is answered %d when it is repeated", made, again)
+	}
+	if first, made := atNew("new first"), atOld("new first"); first != http.StatusForbidden || made {
+		t.Errorf("an invitation that was answered %d is made when it is repeated: %v", first, made)
 	}
 }
