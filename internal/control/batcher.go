@@ -64,13 +64,14 @@ type Request struct {
 	Placement room.Placement // Of the room that was opened.
 	State     ledger.Room    // The room at the change, or later.
 
-	roams         bool       // see [ledger.Question.Roams]
-	signed        clock.Time // see [ledger.Answer.Signed]
-	heldSince     clock.Time // see awaitsPosition
-	namesAnother  bool       // than the user whom the caller may name
-	bulkPaid      bool       // for its next write
-	gatheredSince clock.Time // see gathers
-	written       bool       // by the round that answered it
+	roams              bool       // see [ledger.Question.Roams]
+	signed             clock.Time // see [ledger.Answer.Signed]
+	heldSince          clock.Time // see awaitsPosition
+	namesAnother       bool       // than the user whom the caller may name
+	operatorsRestreams []uint64   // see findOperatorsRestreams
+	bulkPaid           bool       // for its next write
+	gatheredSince      clock.Time // see gathers
+	written            bool       // by the round that answered it
 }
 
 // A Batcher decides requests, many rooms to a transaction.
@@ -390,6 +391,7 @@ func (u *update) apply(c room.Change, r *Request) (room.Decision, error) {
 	if err := cmp.Or(u.checkFormerGuest(&c), u.checkSession(c, r.Session)); err != nil {
 		return room.Decision{Seats: u.Seats}, err
 	}
+	u.Seats.ListAsOperators(r.operatorsRestreams)
 	return u.Seats.Decide(c, u.Details)
 }
 

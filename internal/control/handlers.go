@@ -144,7 +144,7 @@ func (s *server) submit(ctx context.Context, r *Request) (room.Event, *api.Error
 	r.Caller, r.Maker = holder(ctx).caller(), holder(ctx).Maker
 	r.roams = holder(ctx).address.IsValid() && !s.predates(format.RoamingAsks)
 	r.Change.Operator, r.Change.Actor = r.Caller.Role == token.Operator, holder(ctx).User
-	if refusal := s.checkUpgraded(ctx, r); refusal != nil {
+	if refusal := cmp.Or(s.checkUpgraded(ctx, r), s.findOperatorsRestreams(ctx, r)); refusal != nil {
 		return room.Event{}, refusal
 	}
 	if refusal := s.queue.submit(ctx, r); refusal != nil {

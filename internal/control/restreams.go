@@ -109,3 +109,15 @@ func (u *update) noteRestreams(r *Request, next *room.Seats) {
 		u.Restreams[added.ID] = &added
 	}
 }
+
+// findOperatorsRestreams tells a hand-over which restreams outlast it, if the seats may not say. Those that 0.6.0 has written do not.
+func (s *server) findOperatorsRestreams(ctx context.Context, r *Request) *api.Error {
+	if r.Change.Op != room.HandOver {
+		return nil
+	}
+	f, err := ledger.ReadRoom(ctx, s.ledger, r.Room)
+	if byHost := r.changeIn(&f.Seats).By == f.Seats.HostNow(); byHost && len(f.Seats.Restreams) > len(f.Seats.OperatorsRestreams) {
+		r.operatorsRestreams, err = ledger.OperatorsRestreams(ctx, s.ledger, r.Room)
+	}
+	return refusalOf(r.Room, err)
+}

@@ -210,3 +210,23 @@ func TestAHostsInvitationOfAnotherUserHasOneAnswerAtOldAndNewNodes(t *testing.T)
 		t.Errorf("an invitation that was answered %d is made when it is repeated: %v", first, made)
 	}
 }
+
+func TestOfTheRestreamsFromAnOlderBuildOnlyTheHostsEndWithAHandOver(t *testing.T) {
+	t.Parallel()
+	for _, invitations := range []int{1, room.Remembered} {
+		p, ctx := newFront(t, Config{}).panel(), t.Context()
+		to := api.NewRestream{URL: "rtmp://example.com/live", Key: "key"}
+		must(p.as(ada).AddRestream(ctx, p.id, to))
+		operators := must(p.operator.AddRestream(ctx, p.id, to))
+		for range invitations {
+			must(p.operator.Invite(ctx, p.id))
+		}
+		seats := must(ledger.ReadRoom(ctx, p.kv, p.id)).Seats
+		seats.OperatorsRestreams = nil // as 0.6.0 stores them
+		must(p.kv.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.PutJSON(ledger.SeatsKey(p.id), seats)}}))
+		must(p.do(ada, room.HandOver, ben))
+		if left := must(ledger.ReadRoom(ctx, p.kv, p.id)).Seats.Restreams; len(left) != 1 || left[0] != operators.ID {
+			t.Errorf("after %d invitations, the restreams %v go on, and not just the operator's", invitations, left)
+		}
+	}
+}

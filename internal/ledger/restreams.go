@@ -69,3 +69,17 @@ func (c RestreamChanges) steps(id room.ID) (steps []Op) {
 	}
 	return bundle(steps)
 }
+
+// OperatorsRestreams returns the versions at which the operator has added or removed a restream, going by the room's answers.
+func OperatorsRestreams(ctx context.Context, kv KV, id room.ID) (versions []uint64, err error) {
+	for generation := 0; generation < 2 && err == nil; generation++ {
+		err = scan(ctx, kv, generationOf(id, Hosts, generation), func(e Entry) error {
+			a, err := Decode[Answer](e)
+			if a.Event.Op == room.Restream && a.Event.Operator {
+				versions = append(versions, a.Event.Version)
+			}
+			return err
+		})
+	}
+	return versions, err
+}

@@ -45,12 +45,20 @@ func (s *Seats) changeRestreams(c *RestreamChange, byOperator bool) error {
 	return nil
 }
 
+// ListAsOperators notes that the operator has added those of the room's restreams that are among ids.
+func (s *Seats) ListAsOperators(ids []uint64) {
+	for _, id := range ids {
+		if slices.Contains(s.Restreams, id) && !slices.Contains(s.OperatorsRestreams, id) {
+			s.OperatorsRestreams = append(slices.Clip(s.OperatorsRestreams), id)
+		}
+	}
+}
+
 // removalsOfHostsRestreams returns the changes that must precede a hand-over. A former host could
 // otherwise go on getting the feed, even of a private room that has banned them.
 func (s *Seats) removalsOfHostsRestreams(handOver Change) (steps []Change) {
 	for _, id := range s.Restreams {
-		since, _ := s.EventsAfter(id - 1) // Of one that 0.6.0 has stored, only its event says who added it.
-		if slices.Contains(s.OperatorsRestreams, id) || len(since) > 0 && since[0].Operator {
+		if slices.Contains(s.OperatorsRestreams, id) {
 			continue
 		}
 		steps = append(steps,

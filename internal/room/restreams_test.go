@@ -4,8 +4,6 @@ import (
 	"errors"
 	"slices"
 	"testing"
-
-	"kiteline.dev/kiteline/internal/knownbug"
 )
 
 func TestRestreamsAreListedByTheVersionsThatAddedThem(t *testing.T) {
@@ -43,28 +41,5 @@ func TestRestreamsAreListedByTheVersionsThatAddedThem(t *testing.T) {
 	}
 	if events, _ := seats.EventsAfter(0); follower.Version != seats.Version || events[0].Op != Restream {
 		t.Errorf("a follower is at version %d of %d, and the first event is %+v", follower.Version, seats.Version, events[0])
-	}
-}
-
-func TestARestreamFromAnOlderBuildEndsWithAHandOver(t *testing.T) {
-	bug := knownbug.Expect(t, "An operator's restream from before an upgrade can end at a hand-over")
-	for _, invitations := range []int{1, Remembered} {
-		var seats Seats
-		changes := []Change{{Op: Restream, By: Host, Restream: &RestreamChange{}}, {Op: Restream, By: Host, Restream: &RestreamChange{}}}
-		changes[1].Operator = true
-		changes = append(changes, slices.Repeat([]Change{{Op: Invite, By: Host}}, invitations)...)
-		for _, c := range append(changes, Change{Op: HandOver, By: Host, Speaker: 2}) {
-			next, err := seats.Decide(c, nil)
-			if err != nil {
-				t.Fatal(err)
-			}
-			seats = next.Seats
-			seats.OperatorsRestreams = nil // as 0.6.0 stores them
-		}
-		if invitations == Remembered && len(seats.Restreams) == 0 {
-			bug.Errorf("it has ended with the host's")
-		} else if !slices.Equal(seats.Restreams, []uint64{2}) {
-			t.Errorf("after %d invitations, the restreams %v go on, and not just the operator's", invitations, seats.Restreams)
-		}
 	}
 }

@@ -6,8 +6,9 @@
 
 **Cause.** The room listed the host's restreams, and 0.6.0 keeps no such list. So doubt counted as the operator's.
 
-**Fix.** It lists the operator's. One that is not listed goes at a hand-over, unless its event is among the last 64 and names the operator.
+**Fix.** It lists the operator's. One that is not listed goes at a hand-over, unless the room's answers show that the operator added it. A room forgets none of those.
+At first only the last 64 events were consulted, so an operator's older restream ended too.
 
-**Cost.** An operator's restream from before the upgrade can end at a hand-over. That has an event, and it can be added again. A leak could not be undone.
+**Cost.** One more read for each hand-over. If the host has a restream, also one for each 1,000 answers that the host and the operator have had.
 
-**Test.** `TestARestreamFromAnOlderBuildEndsWithAHandOver`.
+**Test.** `TestOfTheRestreamsFromAnOlderBuildOnlyTheHostsEndWithAHandOver` in control.
