@@ -105,6 +105,7 @@ func (s *server) deleteRecording(ctx context.Context, in *InRoom) (*output[api.D
 			return nil, reply(refuse(api.Forbidden, "room %s may be of cell %s, which was removed from the service with its recordings; "+
 				"delete it at that cell's own control nodes, or `kiteline cell add` the cell first", in.Room, c.Name))
 		}
+		status, err = s.deleteIfItMayTurnUp(ctx, in.Room)
 	}
 	recorded := status == catalog.Recorded
 	unfinished := recorded
@@ -118,6 +119,23 @@ func (s *server) deleteRecording(ctx context.Context, in *InRoom) (*output[api.D
 		err = cmp.Or(s.queue.awaitWitnesses(ctx), ledger.AwaitLeases(ctx, deleted))
 	}
 	return respond(api.Deletion{Deleted: recorded}, refusalOf(in.Room, err))
+}
+
+// deleteIfItMayTurnUp begins to delete a room that the cell does not know, and returns its status. It does so only after a recovery,
+// which may have gone by a backup or a replica that lacked the room. The next would bring it back.
+func (s *server) deleteIfItMayTurnUp(ctx context.Context, id room.ID) (catalog.Status, error) {
+	identity, err := ledger.ReadIdentity(ctx, s.ledger)
+	if err != nil || identity.RecoveryGeneration == 0 {
+		return catalog.Unknown, err
+	}
+	searched, err := ledger.ReadCatalog(ctx, s.ledger)
+	if err != nil {
+		return catalog.Unknown, err
+	}
+	if status, err := s.statusOf(ctx, id); err != nil || status != catalog.Unknown {
+		return status, err
+	}
+	return catalog.Deleted, ledger.BeginUnknownDeletion(ctx, s.ledger, id, searched)
 }
 
 func (s *server) ownRecordings(ctx context.Context, after catalog.Cursor, limit int) (list api.RecordingList, _ *api.Error) {

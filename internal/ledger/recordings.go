@@ -135,6 +135,22 @@ func BeginDeletions(ctx context.Context, kv KV, writer uint64, ids []room.ID) er
 	return nil
 }
 
+// BeginUnknownDeletion begins to delete a room that a catalog does not list, and keeps its id from being opened.
+// It fails if the room has been opened since, or may have been.
+func BeginUnknownDeletion(ctx context.Context, kv KV, id room.ID, searched Catalog) error {
+	res, err := kv.Do(ctx, Txn{
+		If:   []Compare{Absent(HeadKey(id)), Unchanged(catalogKey, searched.Rev)},
+		Then: []Op{Put(HeadKey(id), nil), beginDeletion(id)},
+	})
+	if err == nil && !res.OK {
+		err = errors.New("the recordings have changed meanwhile")
+	}
+	if err != nil {
+		return fmt.Errorf("begin to delete room %s: %w", id, err)
+	}
+	return nil
+}
+
 func beginDeletion(id room.ID) Op { return Put(deletingPrefix+string(id), nil) }
 
 // DeletionBegun reports whether a room is among the [BegunDeletions].

@@ -1,0 +1,29 @@
+package control
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+func TestTheDeletionOfARoomThatARecoveryDidNotFindIsSavedForTheNext(t *testing.T) {
+	t.Parallel()
+	f, ctx := newFront(t, Config{}), t.Context()
+	var tombstones atomic.Int32
+	f.servers[0].deleter = catalog.NewDeleter(f.kv, func(context.Context, pack.Pack) error { tombstones.Add(1); return nil })
+	const id = "5k3d656a3ciz4des"
+	if must(f.operator.DeleteRecording(ctx, id)); tombstones.Load() != 0 {
+		t.Error("a cell that knows all of its rooms has recorded the deletion of another")
+	}
+	identity := must(ledger.ReadIdentity(ctx, f.kv))
+	identity.RecoveryGeneration++
+	must(f.kv.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.PutIdentity(identity)}}))
+	must(f.operator.DeleteRecording(ctx, id))
+	if status := must(f.servers[0].statusOf(ctx, id)); tombstones.Load() != 1 || status != catalog.Deleted {
+		t.Errorf("the deletion has saved %d tombstones, and the room's status is %v", tombstones.Load(), status)
+	}
+}
