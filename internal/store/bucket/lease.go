@@ -33,14 +33,14 @@ func newWriteLease(kv ledger.KV) *writeLease {
 // hold returns nil once the lease is valid. It renews one that is a third over in the background, so a busy writer never waits.
 func (l *writeLease) hold(ctx context.Context) error {
 	for time.Since(*l.began.Load()) > WriteLease/3 {
-		renewal := l.renewals.DoChan("", l.renew)
+		renewal := l.renewals.DoChan("", func() (any, error) { return nil, l.renew() })
 		if time.Since(*l.began.Load()) < WriteLease {
 			break
 		}
 		select {
 		case r := <-renewal:
 			if r.Err != nil {
-				return fmt.Errorf("this node's ledger does not answer, and a recovery may have replaced it: %w", r.Err)
+				return r.Err
 			}
 		case <-ctx.Done():
 			return ctx.Err()
@@ -49,15 +49,15 @@ func (l *writeLease) hold(ctx context.Context) error {
 	return nil
 }
 
-func (l *writeLease) renew() (any, error) {
+func (l *writeLease) renew() error {
 	ctx, cancel := context.WithTimeout(context.Background(), WriteLease)
 	defer cancel()
 	began := time.Now()
-	_, err := ledger.ReadIdentity(ctx, l.kv)
-	if err == nil {
-		l.began.Store(&began)
+	if _, err := ledger.ReadIdentity(ctx, l.kv); err != nil {
+		return fmt.Errorf("this node's ledger does not answer, and a recovery may have replaced it: %w", err)
 	}
-	return nil, err
+	l.began.Store(&began)
+	return nil
 }
 
 // A leasedBody gives its last bytes only under the lease. S3 drops an upload that is cut short.

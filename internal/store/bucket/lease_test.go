@@ -10,8 +10,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
+	"kiteline.dev/kiteline/internal/store/bucket/s3test"
+	"kiteline.dev/kiteline/internal/store/pack"
 )
 
 // A haltable is a ledger that takes 100 ms to answer, until a recovery halts it.
@@ -49,4 +52,30 @@ func TestAnUploadThatIsPausedThroughARecoveryIsNotFinished(t *testing.T) {
 			t.Errorf("the last %d bytes are sent: %v", len(rest), err)
 		}
 	})
+}
+
+func TestAWriterWhoseClockStoodStillThroughARecoveryOpensNoWindow(t *testing.T) {
+	t.Parallel()
+	s3, err := OpenS3(s3test.Start(t).Node())
+	if err != nil {
+		t.Fatal(err)
+	}
+	kv := &haltable{KV: memory.New()}
+	s3.WriteUnder(kv)
+	s3.holdLease = func(context.Context) error { return nil } // It never runs out.
+	write := func(seq uint64) error {
+		b := pack.NewBuilder(feed.PackID{Writer: 1, Seq: seq})
+		b.Add(pack.Label{Room: "live", Kind: pack.Proposal}, []byte("head"))
+		return s3.Write(t.Context(), b.Finish())
+	}
+	if err := write(0); err != nil {
+		t.Fatal(err)
+	}
+	kv.halted.Store(true)
+	if _, err := s3.Fence(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if within, beyond := write(1), write(windowSize); !errors.Is(within, ErrFenced) || beyond == nil {
+		t.Errorf("a pack in the fenced window gets %v, and one beyond it %v", within, beyond)
+	}
 }

@@ -61,7 +61,10 @@ func OpenS3(n *node.Node) (*S3, error) {
 }
 
 // WriteUnder has s write packs only while a ledger answers: see [WriteLease]. It must be called before s is used.
-func (s *S3) WriteUnder(kv ledger.KV) { s.holdLease, s.windows = newWriteLease(kv).hold, newWindows(s) }
+func (s *S3) WriteUnder(kv ledger.KV) {
+	lease := newWriteLease(kv)
+	s.holdLease, s.windows = lease.hold, newWindows(s, lease.renew)
+}
 
 func dialS3(n *node.Node) (*S3, error) {
 	u, err := url.Parse(n.S3)

@@ -24,6 +24,8 @@ import (
 // takes every name that may have a PUT on its way, with an empty object: a fence.
 //
 // A writer says beforehand which names those are. It has an object under "open/" for each window of names that it is using.
+// It uses a window only once its ledger has answered after that PUT. A recovery halts the ledger before it lists
+// the windows, so it misses none, even of a writer whose clock has stood still.
 
 // windowSize is how many names a window has. Each costs its writer a PUT and a DELETE, and a recovery a PUT for each free name.
 const windowSize = 64
@@ -38,6 +40,8 @@ var (
 // windows are those that a node has open.
 type windows struct {
 	s3 *S3
+	// confirm returns nil if the node's own ledger answers a read that begins now.
+	confirm func() error
 	// unconditional says that the service has answered a condition with "not implemented".
 	unconditional atomic.Bool
 
@@ -54,7 +58,9 @@ type window struct {
 	unanswered map[uint64]bool
 }
 
-func newWindows(s *S3) *windows { return &windows{s3: s, open: map[feed.PackID]*window{}} }
+func newWindows(s *S3, confirm func() error) *windows {
+	return &windows{s3: s, confirm: confirm, open: map[feed.PackID]*window{}}
+}
 
 func (s *S3) windowPrefix() string { return path.Join(s.prefix, "open") + "/" }
 
@@ -97,7 +103,11 @@ func (ws *windows) opened(first feed.PackID) *window {
 	ws.open[first] = w
 	go func() {
 		defer close(w.saved)
-		if w.err = ws.s3.putInsisting(context.Background(), w.key, []byte("open")); w.err != nil {
+		if w.err = ws.s3.putInsisting(context.Background(), w.key, []byte("open")); w.err == nil {
+			w.err = ws.confirm()
+		}
+		if w.err != nil {
+			go ws.remove(w)
 			ws.mu.Lock()
 			defer ws.mu.Unlock()
 			if ws.open[first] == w {
@@ -115,12 +125,14 @@ func (ws *windows) closeBefore(current feed.PackID) {
 			continue
 		}
 		delete(ws.open, first)
-		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), s3Timeout)
-			defer cancel()
-			_ = ws.s3.client.RemoveObject(ctx, ws.s3.bucket, w.key, minio.RemoveObjectOptions{}) // One that stays costs a recovery a listing.
-		}()
+		go ws.remove(w)
 	}
+}
+
+func (ws *windows) remove(w *window) {
+	ctx, cancel := context.WithTimeout(context.Background(), s3Timeout)
+	defer cancel()
+	_ = ws.s3.client.RemoveObject(ctx, ws.s3.bucket, w.key, minio.RemoveObjectOptions{}) // One that stays costs a recovery a listing.
 }
 
 // putIfFree puts an object unless its name is taken.
@@ -155,7 +167,7 @@ func (s *S3) putUnlessFenced(ctx context.Context, id feed.PackID, data []byte) e
 }
 
 // Fence takes the free names in all open windows, and returns the packs that have the others.
-// The writers must have lost their [WriteLease], so that they use no further window.
+// The ledger must have been halted, so that the writers use no further window.
 func (s *S3) Fence(ctx context.Context) (stored []feed.PackID, _ error) {
 	var keys []string
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.windowPrefix(), Recursive: true}) {
