@@ -125,7 +125,7 @@ func (s *server) deleteRecording(ctx context.Context, in *InRoom) (*output[api.D
 // which may have gone by a backup or a replica that lacked the room. The next would bring it back.
 func (s *server) deleteIfItMayTurnUp(ctx context.Context, id room.ID) (catalog.Status, error) {
 	identity, err := ledger.ReadIdentity(ctx, s.ledger)
-	if err != nil || identity.RecoveryGeneration == 0 {
+	if err != nil || identity.RecoveryGeneration <= 1 {
 		return catalog.Unknown, err
 	}
 	searched, err := ledger.ReadCatalog(ctx, s.ledger)

@@ -2,7 +2,6 @@ package control
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -387,7 +386,9 @@ func TestASeatedUsersMetadataReachesTheStoresThoughTheyWereDownAtTheJoin(t *test
 		if !back.Swap(true) {
 			return context.DeadlineExceeded
 		}
-		saved <- cmp.Or(news.Users[ada], news.Users[ben])
+		for _, user := range news.Users {
+			saved <- user
+		}
 		return nil
 	}
 	f.panel()
