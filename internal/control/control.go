@@ -218,6 +218,7 @@ type server struct {
 	ledgerFormat   func() int
 	lastCatalog    atomic.Pointer[ledger.Catalog] // that the batcher has seen
 
+	endsSeen     sync.Map // See endSeen.
 	sendSeats    func(ctx context.Context, via string, to room.Assignment, r *ledger.Room) error
 	memberStates func(context.Context, ledger.Members) map[string]ledgermember.Health
 	onS3         bool
@@ -275,6 +276,7 @@ func (s *server) work(ctx context.Context) {
 	wg.Go(func() { s.followTakeovers(ctx) })
 	wg.Go(func() { s.countViewers(ctx) })
 	wg.Go(func() { s.publishBans(ctx) })
+	wg.Go(func() { s.noteEnds(ctx) })
 	wg.Go(func() { _, _ = s.roomIDSalts(ctx) }) // Saves it before any rotation. After a failure, the next opening does.
 	if s.config.Webhook != "" {
 		wg.Go(func() { s.callWebhook(ctx) })

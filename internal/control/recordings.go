@@ -142,10 +142,10 @@ func (s *server) ownRecordings(ctx context.Context, after catalog.Cursor, limit 
 	if refusal := s.catchUp(ctx); refusal != nil {
 		return list, refusal
 	}
-	ends := map[room.ID]clock.Time{}
+	ends := map[room.ID]catalog.End{}
 	for _, r := range s.mirror.Rooms() {
 		if r.Seats.Ended {
-			ends[r.ID] = r.Seats.EndedAt
+			ends[r.ID] = catalog.End{Decided: r.Seats.EndedAt, Written: s.endSeen(r.ID)}
 		}
 	}
 	feeds, err := s.catalog.List(ctx, s.ledger, after, limit, ends)
@@ -167,4 +167,30 @@ func (s *server) ownRecordings(ctx context.Context, after catalog.Cursor, limit 
 		list.Recordings = append(list.Recordings, r)
 	}
 	return list, nil
+}
+
+// endSeen returns when this node first saw that a room has ended.
+func (s *server) endSeen(id room.ID) clock.Time {
+	at, _ := s.endsSeen.LoadOrStore(id, s.clock.Now())
+	return at.(clock.Time)
+}
+
+// noteEnds keeps endSeen prompt, and forgets the rooms that are retired, until ctx ends.
+func (s *server) noteEnds(ctx context.Context) {
+	changes := s.mirror.Subscribe()
+	defer changes.Close()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-changes.C:
+		}
+		for _, id := range changes.Take().Rooms {
+			if r, _ := s.mirror.Room(id); r.Seats.Ended {
+				s.endSeen(id)
+			} else {
+				s.endsSeen.Delete(id)
+			}
+		}
+	}
 }

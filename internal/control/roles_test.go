@@ -215,6 +215,10 @@ func TestOfTheRestreamsFromAnOlderBuildOnlyTheHostsEndWithAHandOver(t *testing.T
 	t.Parallel()
 	for _, invitations := range []int{1, room.Remembered} {
 		p, ctx := newFront(t, Config{}).panel(), t.Context()
+		r := must(ledger.ReadRoom(ctx, p.kv, p.id))
+		r.Placement.Engine, r.Placement.Ladder = room.Real, feed.DefaultLadder(feed.Standard, false) // The front's mixer would take no such room.
+		must(p.kv.Do(ctx, ledger.Place(p.id, r.PlacementRev, r.Placement)))
+		p.catchUp()
 		to := api.NewRestream{URL: "rtmp://example.com/live", Key: "key"}
 		must(p.as(ada).AddRestream(ctx, p.id, to))
 		operators := must(p.operator.AddRestream(ctx, p.id, to))

@@ -159,7 +159,8 @@ const (
 	userSavePatience = time.Minute
 )
 
-// saveUser gives the stores the metadata of a user who has taken a seat, so that their track has it after a recovery. No join waits for that.
+// saveUser gives the stores the metadata of a user who has taken a seat, so that their track has it after a recovery.
+// No join waits for that.
 func (s *server) saveUser(ctx context.Context, id room.ID, who room.Speaker, user room.User) {
 	ctx, cancel := context.WithTimeout(ctx, userSavePatience)
 	defer cancel()

@@ -17,3 +17,7 @@ By reading, a room can still be passed over if it ends while a page is being rea
 **Test.** `TestARoomThatEndsBetweenTwoPagesIsListed`.
 
 A later independent test paged across an upgrade's finish, and got every ended recording again. A cursor with one live position had been given a zero one among the ended. It now keeps its one position, which `TestACursorWithOnlyALivePositionListsNoEndedRoomAgain` shows.
+
+An independent test of the core then cut a control node off for 0.8 s while an end went through it. That end was written behind the cursor, and 12 of 12 listings lacked its room.
+Each node now notes when it first saw an end. An unclosed feed whose place the cursor has passed comes at that time instead, which costs more of the repeats above.
+Fencing ends by the pages that were read would have let a listing delay an end. The test is `TestARoomWhoseEndIsWrittenAfterALaterOneIsListed`.

@@ -55,7 +55,6 @@ func TestAnUploadThatIsPausedThroughARecoveryIsNotFinished(t *testing.T) {
 }
 
 func TestAWriterWhoseClockStoodStillThroughARecoveryOpensNoWindow(t *testing.T) {
-	t.Parallel()
 	s3, err := OpenS3(s3test.Start(t).Node())
 	if err != nil {
 		t.Fatal(err)

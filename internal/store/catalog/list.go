@@ -17,12 +17,15 @@ type Listed struct {
 	Position Position
 }
 
+// An End is when a room's end was decided, and a time by which it had been written.
+type End struct{ Decided, Written clock.Time }
+
 // List returns up to limit recordings that follow a cursor, wherever their heads are, in the order in which their rooms ended.
 // Those of live rooms come last. It reads the ledger's heads, limit entries of the catalog, and about half as many pages.
 //
 // ends has the times of rooms that have ended. A feed that has yet to close is placed there, since its final position is no earlier.
-// Among the live ones, it could close behind a cursor.
-func (c *Catalog) List(ctx context.Context, kv ledger.KV, after Cursor, limit int, ends map[room.ID]clock.Time) ([]Listed, error) {
+// Among the live ones, it could close behind a cursor. If the cursor may have passed that place before the end was written, it comes then.
+func (c *Catalog) List(ctx context.Context, kv ledger.KV, after Cursor, limit int, ends map[room.ID]End) ([]Listed, error) {
 	// The ledger is read first, so that a head that moves to the catalog meanwhile is not missed.
 	feeds, err := ledger.Feeds(ctx, kv)
 	if err != nil {
@@ -35,9 +38,11 @@ func (c *Catalog) List(ctx context.Context, kv ledger.KV, after Cursor, limit in
 	var list []Listed
 	inLedger := map[uint64]bool{}
 	for _, f := range feeds {
-		ended := cmp.Or(ends[f.Room], stillLive)
+		ended := cmp.Or(ends[f.Room].Decided, stillLive)
 		if f.Ended {
 			ended = f.RetainedFrom()
+		} else if ended != stillLive && positionOf(ended, KeyOf(f.Room)).compare(after.ended) < 0 {
+			ended = ends[f.Room].Written
 		}
 		p := positionOf(ended, KeyOf(f.Room))
 		if inLedger[p.room()] = true; !f.Deleted && !f.Damaged && after.precedes(p) {
