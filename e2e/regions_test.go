@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -12,6 +14,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/room"
@@ -116,4 +119,76 @@ func TestAKickAtASilentFarSiteIsAcknowledgedOnlyOnceThatIsBack(t *testing.T) {
 	must(c.operator.Change(t.Context(), id, room.Mute, near.who))
 	signalNodes(syscall.SIGCONT, far)
 	eventually(t, "the kick to be acknowledged", func() bool { return kick() == http.StatusOK })
+}
+
+//e2e:cores 2
+func TestASpeakerLeavesASilentRegionWithinThreeSecondsAndReturnsToIt(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "Leaving a dead region takes over 3 s, and nobody returns to it")
+	c, far, id := startWithAFarSite(t)
+	speakers := []*traveller{c.speakFrom("home", id), c.speakFrom("ohio", id)}
+	abroad := func() bool { return speakers[1].relay.Load() == far.name }
+	eventually(t, "the guest to send to the far relay", abroad)
+	awaitConversation(t, speakers)
+
+	signalNodes(syscall.SIGSTOP, far)
+	began := time.Now()
+	if !within(15*time.Second, func() bool { return !abroad() }) {
+		t.Error("the guest has not left after 15 s")
+	} else if took := time.Since(began); took > 3*time.Second {
+		bug.Errorf("the guest left after %v", took)
+	}
+	awaitConversation(t, speakers)
+	t.Logf("each heard and saw the other after %v", time.Since(began))
+	signalNodes(syscall.SIGCONT, far)
+	if !within(6*time.Second, abroad) {
+		bug.Errorf("the guest stays away from their site")
+	}
+}
+
+// A countedUplink counts the connections that are tried while it is cut.
+type countedUplink struct {
+	uplink
+	tries atomic.Int64
+}
+
+func (l *countedUplink) DialSignaling(ctx context.Context, network, address string) (net.Conn, error) {
+	if l.cut.Load() {
+		l.tries.Add(1)
+	}
+	return l.uplink.DialSignaling(ctx, network, address)
+}
+
+//e2e:cores 2
+func TestASpeakerWhoIsCutOffAsksAtMostFiveTimes(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.ExpectByChance(t, "A speaker who is cut off retries more than five times")
+	c, link := startUnlimited(planCell(t)), &countedUplink{uplink: uplink{t: t}}
+	r, pool := c.createRoom(api.NewRoom{Engine: room.Synthetic, Profile: feed.Thin}), must(speaker.NewPool(feed.Thin, 1))
+	must(c.operator.As(r.HostToken).Change(t.Context(), r.ID, room.Join, room.Host))
+	config := speaker.Config{Control: c.API, Token: r.HostToken, Room: r.ID, Speaker: room.Host, Profile: feed.Thin, Link: link}
+	var speaking sync.WaitGroup
+	t.Cleanup(func() { speaking.Wait(); pool.Close() })
+	speaking.Go(func() { _ = pool.Speak(t.Context(), config) })
+	c.awaitMoving(r.ID, 1)
+	link.cut.Store(true)
+	time.Sleep(15 * time.Second)
+	if tries := link.tries.Load(); tries > 150 {
+		t.Errorf("it has tried %d times in 15 s", tries)
+	} else if tries > 5 {
+		bug.Errorf("it has tried %d times in 15 s", tries)
+	}
+}
+
+//e2e:cores 4
+func TestABrowsersVideoIsInTimeAcrossAnOcean(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.ExpectByChance(t, "A browser's video takes over 400 ms across an ocean")
+	for _, l := range measureBrowsers(t, "--ocean=70ms", "--camera=640x360@30", "--for=10s").Phases[0].Listeners {
+		if median := l.GlassToGlass.P50; median == 0 || median > 2000 { // Zero is for "never".
+			t.Errorf("speaker %d had a median of %.0f ms", l.Speaker, median)
+		} else if l.GlassToGlass.P99 > 400 {
+			bug.Errorf("speaker %d saw video %.0f ms late at p99", l.Speaker, l.GlassToGlass.P99)
+		}
+	}
 }

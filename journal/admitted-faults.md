@@ -84,7 +84,7 @@ These are the faults that the documents admitted at 7a828323, by the owner's num
 | K78 | What admission does not count | not examined | |
 | K79 | The 400 ms hold only on links of up to 40 ms. | limit, and known issue | No server can undo a link's own delay, so some bound is forced. That it must be as low as 40 ms is not shown: see K80 and K96. |
 | K80 | Browsers miss 400 ms across an ocean. | known issue | No test. |
-| K81 | Far trunks have no congestion control, a cut region's seats time out, and nobody returns to a revived site. | known issue, and limit | No test. The timeout is the limit: control cannot tell a speaker behind a cut from one who has gone. |
+| K81 | Far trunks have no congestion control, a cut region's seats time out, and nobody returns to a revived site. | known issue, and limit | `go test ./internal/trunk/wan -run CongestedPath`, `go run ./scripts/e2e -run LeavesASilentRegion`. The timeout is the limit: control cannot tell a speaker behind a cut from one who has gone. |
 | K82 | A queue or a long round trip keeps a speaker out of the feed. | limit, and known issue | A queue at a join [looks like a late start](../docs/limits.md#capture-times). The bounds of 520 and 550 ms have no such proof. `TestALongPathThatLooksLikeAQueueIsMixed` is expected to fail. |
 | K83 | Stock hls.js stays behind, and keeps its edge while offline. | limit | The player chooses its position, its rate and when it asks. docs/viewers.md names the setting. |
 | K84 | The watch page is 6 s behind on a narrow link and busy cores. | known issue | No test that is expected to fail. |
@@ -105,9 +105,9 @@ These are the faults that the documents admitted at 7a828323, by the owner's num
 | K99 | Four keyframe requests in 3 s | known issue | No new attempt. |
 | K100 | A second keyframe request waits | known issue | No new attempt. |
 | K101 | Speech lost just before a move | fixed | [Any burst of up to a second is repaired](bugs/last-packet-lost-at-a-move.md). |
-| K102 | Leaving a dead region | known issue | No new attempt. |
+| K102 | Leaving a dead region | known issue | No new attempt. `go run ./scripts/e2e -run LeavesASilentRegion` |
 | K103 | New viewers 4.4 s behind | known issue | No new attempt. |
-| K104 | New keys are `unavailable` while several cells upgrade. | known issue | Only from format 6. No test that is expected to fail. |
+| K104 | New keys are `unavailable` while several cells upgrade. | known issue | Only from format 6. `go test ./internal/control/federation -run NewKeyOpensARoomWhile` |
 | K105 | No rolling upgrade from format 6 before bb0b5e49 | limit | Those builds' messages differ under one wire number. The manual now sends them through the upgrade with a stop, which was not run from them. |
 | K106 | A relay does not drain while a WHIP encoder sends to it | limit | WHIP has no way to move a session, so the other way is to take the encoder off the air. |
 | K107 | A control machine resumed from a memory snapshot skips verification | limit | A resumed process cannot tell a snapshot from a pause. Every other node compares its own high-water mark in each transaction, so it refuses such a ledger, and two objections stop that. Until then a read may be stale. It was not run, as that takes virtual machines. |

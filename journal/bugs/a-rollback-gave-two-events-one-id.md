@@ -23,3 +23,6 @@ A stream has about 45 more bytes for each change. A client that sends no bookmar
 
 **A regression,** found by an independent test of the fix. Nodes of 0.6.0 do not allow a page that header, so in an upgrade it could not resume at them. Bookmarks now begin when the cell's upgrade is finished: `TestClientsGetNoBookmarkThatAnOlderNodeWouldRefuse`.
 A page still passes over the nodes of another cell that is not upgraded.
+
+**A second look at clients with no bookmark.** A room could note the version that followed a cold start, and send the seats only to those who resume within 64 events after it. That was not built.
+The ledger cannot tell a restore from a plain restart, and the client sends the same request in both. After the restart it is promised its events and no seats, which the audit checks.

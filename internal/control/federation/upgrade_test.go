@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/knownbug"
 )
 
 func TestNoKeyIsNewWhileAnyCellMayHaveOlderControlNodes(t *testing.T) {
@@ -36,4 +37,19 @@ func TestATryThatAnOlderNodePlannedFindsItsRoomAndOpensNone(t *testing.T) {
 			t.Errorf("the %s key gets %v", key, err)
 		}
 	}
+}
+
+func TestANewKeyOpensARoomWhileAnotherCellIsUpgraded(t *testing.T) {
+	bug := knownbug.Expect(t, "New idempotency keys are refused while several cells of format 6 are upgraded")
+	s := newTestService(t, 3)
+	s.recoverLedger(s.cells["c0"])
+	s.cells["c2"].config.Upgrading = func() bool { return true }
+	s.connect()
+	if err := s.tryAnyhow(s.cells["c1"], "new", ""); err != nil {
+		bug.Errorf("it gets %v", err)
+		s.expect("c1", "new", api.Unavailable)
+	}
+	s.cells["c2"].config.Upgrading = nil
+	s.connect()
+	s.open(1, "new", "c1")
 }
