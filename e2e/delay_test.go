@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"kiteline.dev/kiteline/internal/knownbug"
@@ -41,10 +42,15 @@ func TestChromiumsVideoIsInTimeAtFivePercentLoss(t *testing.T) {
 }
 
 // measureBrowsers runs the benchmark of two Chromiums.
-func measureBrowsers(t *testing.T, flags ...string) (report browsers.Report) {
+func measureBrowsers(t *testing.T, flags ...string) browsers.Report {
+	return measureBrowsersUnder(t, nil, flags...)
+}
+
+func measureBrowsersUnder(t *testing.T, wrapper []string, flags ...string) (report browsers.Report) {
 	path := filepath.Join(t.TempDir(), "report.json")
+	command := slices.Concat(wrapper, []string{kitelab, "browsers", "two", "--report", path}, flags)
 	// A busy machine makes the run invalid and the command fail, but the report is still written.
-	output, _ := exec.CommandContext(t.Context(), kitelab, append([]string{"browsers", "two", "--report", path}, flags...)...).CombinedOutput()
+	output, _ := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput()
 	t.Logf("%s", output)
 	if err := json.Unmarshal(must(os.ReadFile(path)), &report); err != nil {
 		t.Fatal(err)

@@ -76,9 +76,6 @@ func TestABanAndAHandOverHoldInTheTracksAndThroughARecovery(t *testing.T) {
 	startNodes(controls...)
 	must(c.recover())
 	awaitReady(controls...)
-	for who, user := range users {
-		users[who] = room.User{ID: user.ID}
-	}
 	checkTracks("after a recovery")
 }
 
