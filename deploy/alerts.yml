@@ -64,8 +64,8 @@ groups:
       - alert: KitelineFeedsLackARole
         expr: |
           (
-            max by (job, role) (kiteline_control_nodes{state="down"}) > 0
-              or max by (job, role) (max_over_time(kiteline_control_nodes{role!="store"}[1d])) > 0 and on (job) kiteline_control_nodes
+            max by (job, role) (kiteline_control_nodes{state="down", role!="far_relay"}) > 0
+              or max by (job, role) (max_over_time(kiteline_control_nodes{role!~"store|far_relay"}[1d])) > 0 and on (job) kiteline_control_nodes
           ) unless (
             max by (job, role) (sum by (job, role, instance) (kiteline_control_nodes{state!="down", role!="store"})) >= 1
               or max by (job, role) (sum by (job, role, instance) (kiteline_control_nodes{state!="down", role="store"})) >= 2

@@ -246,7 +246,7 @@ func newServer(
 	monitor := health.NewMonitor(name)
 	model := cell.New(mirror, monitor)
 	admitter := admission.New(model, admission.Config{NodeRooms: config.NodeRooms, Off: config.Admission == "off"})
-	metrics := newMetrics(registry, admitter)
+	metrics := newMetrics(registry, census{admitter, mirror})
 	s := &server{
 		config: config, name: name, secret: secret, ledger: l, mirror: mirror, clock: roomClock, peers: peers,
 		cells: federation.New(federation.Config{}), tokens: token.NewKey(secret),

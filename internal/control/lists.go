@@ -132,11 +132,19 @@ func (s *server) listRecordings(ctx context.Context, in *struct {
 }
 
 // exposedRooms counts, for each relay, its rooms whose speakers may have no connection to a standby.
+// The only relay of a far site has none, since its rooms can never get one.
 func (s *server) exposedRooms() map[string]int {
 	exposed, now := map[string]int{}, s.clock.Now()
+	relaysAt := map[string]int{"": 0}
+	for _, n := range s.mirror.Nodes(ledger.Relay) {
+		relaysAt[n.FarSite()]++
+	}
 	for _, r := range s.mirror.Rooms() {
-		if p := &r.Placement; !r.Seats.Ended && (p.Standby.Vacant() || p.ConnectBy > now) {
-			exposed[p.Relay.Node]++
+		for site, relays := range relaysAt {
+			p, counts := r.Placement.At(site), !r.Seats.Ended && (site == "" || relays > 1)
+			if counts && !p.Relay.Vacant() && (p.Standby.Vacant() || p.ConnectBy > now) {
+				exposed[p.Relay.Node]++
+			}
 		}
 	}
 	return exposed

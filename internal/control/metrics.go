@@ -6,6 +6,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/control/admission"
+	"kiteline.dev/kiteline/internal/ledger"
 )
 
 type metrics struct {
@@ -16,10 +17,10 @@ type metrics struct {
 	streams                   prometheus.Gauge
 }
 
-func newMetrics(registry prometheus.Registerer, admission *admission.Controller) *metrics {
+func newMetrics(registry prometheus.Registerer, cell census) *metrics {
 	with := promauto.With(prometheus.WrapRegistererWithPrefix("kiteline_control_", registry))
 	counter := func(name, help string) prometheus.CounterOpts { return prometheus.CounterOpts{Name: name, Help: help} }
-	registry.MustRegister(census{admission})
+	registry.MustRegister(cell)
 	m := &metrics{
 		waits: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "change_seconds", Help: "How long each change, or opening of a room, took to decide.", Buckets: []float64{.01, .03, .1, .3, 1, 3},
@@ -68,15 +69,19 @@ func (m *metrics) answered(refusal *api.Error) {
 }
 
 // census reads the cell's capacity and nodes when it is scraped.
-type census struct{ admission *admission.Controller }
+type census struct {
+	admission *admission.Controller
+	mirror    *ledger.Mirror
+}
 
 var (
 	roomsDesc = prometheus.NewDesc("kiteline_control_rooms", "The cell's live rooms.", nil, nil)
 	leftDesc  = prometheus.NewDesc("kiteline_control_rooms_left",
 		"How many more default rooms would be admitted, or -1 for any number.", nil, nil)
 	kindDesc  = prometheus.NewDesc("kiteline_control_kind_rooms_left", "The same for each kind of room.", []string{"engine", "profile"}, nil)
-	nodesDesc = prometheus.NewDesc("kiteline_control_nodes", "The cell's nodes.", []string{"role", "state"}, nil)
-	diskDesc  = prometheus.NewDesc("kiteline_control_disk_fill", "How full a store's or a control node's disk is, "+
+	nodesDesc = prometheus.NewDesc("kiteline_control_nodes", "The cell's nodes. A far site's have the role far_relay.",
+		[]string{"role", "state"}, nil)
+	diskDesc = prometheus.NewDesc("kiteline_control_disk_fill", "How full a store's or a control node's disk is, "+
 		"in bytes or in inodes. At 1 it no longer counts for admission.", []string{"node", "role"}, nil)
 	fullDesc = prometheus.NewDesc("kiteline_control_disk_full",
 		"1 if a store refuses media, or a member of the ledger cannot start, for lack of space.", []string{"node", "role"}, nil)
@@ -106,6 +111,9 @@ func (r census) Collect(out chan<- prometheus.Metric) {
 	}
 	nodes := map[[2]string]float64{}
 	for _, n := range r.admission.Nodes() {
+		if record, _ := r.mirror.Node(n.Name); record.Far {
+			n.Role = "far_relay" // No feed can use it in place of the cell's own.
+		}
 		nodes[[2]string{n.Role, n.State}]++
 		if n.Disk != nil {
 			full := map[bool]float64{true: 1}[n.Disk.State == api.DiskFull]

@@ -6,7 +6,10 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -145,4 +148,36 @@ func TestOnlyWhatALostLeafCouldDisobeyWaitsForIt(t *testing.T) {
 	expect(false, room.Change{Op: room.Mute, Speaker: moved})
 	seats = change(room.Change{Op: room.HandOver, Speaker: stayed}).Seats
 	expect(true, room.Change{Op: room.HandOver, Speaker: near, By: stayed})
+}
+
+func TestAFarRelaysRoomsAreExposedOnceTheyCouldHaveAStandby(t *testing.T) {
+	t.Parallel()
+	f := newFront(t, Config{})
+	f.addFarRelay()
+	id, tokens := f.show(1)
+	must(f.operator.As(tokens[2]).SendOffer(t.Context(), id, api.Offer{SDP: "v=0", Site: "ohio"}))
+	alone := f.servers[0].exposedRooms()["relay-far"]
+	must(ledger.Register(t.Context(), f.kv, ledger.Node{Name: "relay-other", Role: ledger.Relay, Site: "ohio", Far: true}))
+	f.catchUp()
+	if exposed := f.servers[0].exposedRooms(); alone != 0 || exposed["relay-far"] != 1 || exposed["relay-0"] != 1 {
+		t.Errorf("the site's only relay had %d exposed rooms, and beside another the counts are %v", alone, exposed)
+	}
+}
+
+func TestTheMetricsCountFarRelaysApart(t *testing.T) {
+	t.Parallel()
+	f, registry := newFront(t, Config{}), prometheus.NewRegistry()
+	f.addFarRelay()
+	registry.MustRegister(census{f.servers[0].admission, f.servers[0].mirror})
+	roles := map[string]float64{}
+	for _, family := range must(registry.Gather()) {
+		for _, m := range family.GetMetric() {
+			if strings.HasSuffix(family.GetName(), "_nodes") {
+				roles[m.GetLabel()[0].GetValue()] += m.GetGauge().GetValue()
+			}
+		}
+	}
+	if roles["relay"] != 1 || roles["far_relay"] != 1 {
+		t.Errorf("the nodes are counted as %v", roles)
+	}
 }
