@@ -22,6 +22,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"kiteline.dev/kiteline/internal/cork"
+	"kiteline.dev/kiteline/internal/knownbug"
 )
 
 const testStreams = 4
@@ -295,6 +296,25 @@ func TestASlowClientThatGivesUpAFileIsSentLittleMoreOfIt(t *testing.T) {
 		synctest.Wait()
 		c.expect(t, dataSize, "")
 	})
+}
+
+func TestAClientThatWasFastAndGivesUpAFileIsSentLittleMoreOfIt(t *testing.T) {
+	bug := knownbug.Expect(t, "A viewer over HTTP/2 stalls for longer when their link collapses")
+	var data int
+	withRawClient(t, func(_ *testing.T, c *rawClient) {
+		_ = c.WriteWindowUpdate(0, 1<<30)
+		id := c.get("/unsized?60000")
+		_, _ = c.ReadFrame()
+		synctest.Wait()
+		_ = c.WriteRSTStream(id, http2.ErrCodeCancel)
+		synctest.Wait()
+		data, _ = c.read()
+	})
+	if data > batchFrames*dataSize {
+		t.Errorf("it gets %d bytes, which is more than a batch", data)
+	} else if data > dataSize {
+		bug.Errorf("it gets %d bytes", data)
+	}
 }
 
 func TestADrainedConnectionAnswersWhatItHasAndRefusesMore(t *testing.T) {

@@ -18,6 +18,8 @@ At first every Go speaker said so. A second independent test wrote its audio 700
 
 No default can serve both. The time of capture counts from any moment, so a program that began 700 ms earlier and writes 700 ms late passes the same values at the same times. Comparing with its video shows only a delay that the two do not share. It was listed as a limit, and that was [refuted](../refuting-the-limits.md#the-third-round).
 
+The times at which each frame was written, and at which the unmute was heard, were weighed too. They are the same for both programs, and a write bounds a capture only from above. A gap in the writes proves nothing either, since a program may gate its frames behind its delay. Only a new interface, which takes the instant of capture, would do.
+
 **Cost.** A program that does not say so still loses that second. A relay of the last release still drops the second.
 
 **Test.** `TestPromptAudioGoesOnAirAtAnUnmuteUnlessItIsABacklog` and `TestAnEncodersOfferSaysWhetherItsAudioIsPrompt`.

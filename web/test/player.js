@@ -2,6 +2,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { Player } from "../static/client/player.js";
+import { Access } from "../static/client/player/access.js";
+import { Adapter, Download } from "../static/client/player/adapt.js";
+import { Edges } from "../static/client/player/edges.js";
 
 const FILES = {
   "main.m3u8": '#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1000,AVERAGE-BANDWIDTH=1000,CODECS="mp4a.40.2"\nindex.m3u8\n',
@@ -15,6 +18,15 @@ function hiddenVideo() {
   return Object.assign(new EventTarget(), { textTracks, removeAttribute: nothing, load: nothing });
 }
 
+// Its edge holds every blocking reload.
+function playerOf(t, video, files) {
+  t.mock.timers.enable({ apis: ["setInterval", "setTimeout"] });
+  [Player.supported, globalThis.MediaSource] = [true, Object.assign(class extends EventTarget {}, { isTypeSupported: () => true })];
+  const held = new Promise(() => {});
+  t.mock.method(globalThis, "fetch", async (url) => (url.includes("?") ? held : new Response(files[url.split("/").pop()])));
+  return new Player(video, ["http://edge"], "room");
+}
+
 test("play returns at a stop, though the token function never answers", async (t) => {
   t.mock.timers.enable({ apis: ["setInterval", "setTimeout"] });
   const player = new Player(hiddenVideo(), ["http://edge"], "room", { token: () => new Promise(() => {}) });
@@ -24,11 +36,46 @@ test("play returns at a stop, though the token function never answers", async (t
 });
 
 test("play returns at a stop, though the browser never takes the recording", async (t) => {
-  t.mock.timers.enable({ apis: ["setInterval", "setTimeout"] });
-  [Player.supported, globalThis.MediaSource] = [true, Object.assign(class extends EventTarget {}, { isTypeSupported: () => true })];
-  t.mock.method(globalThis, "fetch", async (url) => new Response(FILES[url.split("/").pop()]));
-  const player = new Player(hiddenVideo(), ["http://edge"], "room");
+  const player = playerOf(t, hiddenVideo(), FILES);
   const attach = t.mock.method(URL, "createObjectURL", () => void setImmediate(() => player.stop()));
   await player.play();
   assert.equal(attach.mock.callCount(), 1);
+});
+
+test("a video that a new source has paused does not pass for one that the viewer has", async (t) => {
+  const video = Object.assign(hiddenVideo(), { paused: true, played: { length: 1 } }); // as Chromium has it after a seek
+  const player = playerOf(t, video, { ...FILES, "index.m3u8": FILES["index.m3u8"].replace("#EXT-X-ENDLIST\n", "") });
+  video.dispatchEvent(new Event("play"));
+  const attached = new Promise((resolve) => t.mock.method(URL, "createObjectURL", resolve));
+  player.play();
+  await attached;
+  assert.notEqual(player.state, "paused");
+  video.dispatchEvent(new Event("play"));
+  assert.equal(player.state, "paused");
+  player.stop();
+});
+
+test("an answer that waits behind those that were given up is waited for in the end", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  t.mock.method(globalThis, "fetch", (_, { signal }) => new Promise((resolve, reject) => {
+    setTimeout(resolve, 4000, new Response("ok"));
+    signal.onabort = reject;
+  }));
+  const got = t.mock.fn();
+  new Edges(["http://a", "http://b"], "room", new Access(), new AbortController().signal).get("0.m4s", got);
+  for (let ms = 0; ms < 20000; ms += 100) {
+    await new Promise(setImmediate);
+    t.mock.timers.tick(100);
+  }
+  assert.equal(got.mock.callCount(), 1);
+});
+
+test("a player that has run dry gives the smallest video up for sound, but only on a link that is too narrow for it", () => {
+  for (const [rate, waited, video] of [[150e3, 3, false], [150e3, 1, true], [1e6, 3, true]]) {
+    const [adapter, download] = [new Adapter([{ bandwidth: 75e3, video: false }, { bandwidth: 400e3, video: true }], 0), new Download()];
+    download.note(0, 0, rate / 8);
+    download.note(1, rate / 8, rate / 8);
+    adapter.learn(download, 1, 1);
+    assert.deepEqual([adapter.givesUpPicture(waited, 1 + waited), adapter.rendition.video], [!video, video]);
+  }
 });

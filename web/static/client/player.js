@@ -49,6 +49,8 @@ export class Player {
   #edges;
   /** Whether the viewer has chosen to be behind the live end. */
   #rewound;
+  /** Whether the video's present source has been played. Until then it is paused by nobody's choice. */
+  #started = false;
   /** Where the video was before any seek that is under way. */
   #position = 0;
   #began = 0;
@@ -81,6 +83,7 @@ export class Player {
     this.#edges = new Edges(edges, room, new Access(token, signal), signal);
     this.#rewound = replay;
     for (const event of ["timeupdate", "play"]) video.addEventListener(event, () => this.#wake(), { signal });
+    video.addEventListener("play", () => (this.#started = true), { signal });
     video.addEventListener("error", () => this.#interrupt(), { signal });
     video.addEventListener("seeking", () => this.#followSeek(), { signal });
   }
@@ -93,7 +96,7 @@ export class Player {
     const recent = (/** @type {number} */ ms) => now() - ms / 1000 <= LONGEST_HOLD_S + 0.5; // A playlist grows twice a second.
     if (!this.playlist) return this.#edges.early ? "early" : "connecting";
     if (this.playlist.ended) return "ended";
-    if (this.#video.paused && this.#video.played.length) return "paused";
+    if (this.#video.paused && this.#started) return "paused";
     if (this.#rewound) return "rewound";
     if (recent(this.grewAt)) return "live";
     return recent(this.#began) ? "connecting" : "waiting";
@@ -159,7 +162,7 @@ export class Player {
 
   async #leaveToBrowser() {
     if (!this.#video.canPlayType("application/vnd.apple.mpegurl")) throw new Failure("unsupported", "this browser cannot play the feed");
-    this.#native = true;
+    [this.#native, this.#started] = [true, false];
     this.#video.src = this.url(this.#rewound || this.playlist.ended ? "main-replay.m3u8" : "main.m3u8");
     await once(this.#stop.signal, "abort");
   }
@@ -216,6 +219,7 @@ export class Player {
    */
   async #fill(from) {
     const [video, source, first] = [this.#video, new MediaSource(), this.#adapter.rendition];
+    this.#started = false;
     video.src = URL.createObjectURL(source);
     await once(source, "sourceopen");
     URL.revokeObjectURL(video.src);
@@ -235,8 +239,7 @@ export class Player {
       if (buffer.buffered.length && buffer.buffered.start(0) < video.currentTime - 2 * BEHIND_S) {
         buffer.remove(0, video.currentTime - BEHIND_S);
       } else if (next && this.#next.segment < Math.max(from, video.currentTime) + AHEAD_S) {
-        const starved = !video.paused && video.readyState < video.HAVE_FUTURE_DATA;
-        const chosen = this.#adapter.choose(this.#buffered, starved, now());
+        const chosen = this.#adapter.choose(this.#buffered, this.#starved, now());
         // Only a segment's first part opens with a keyframe. A move up can wait for the next, and a move down cannot.
         const begun = this.#next.part ? this.rendition : undefined;
         if (begun && chosen.bandwidth < begun.bandwidth) this.#moveTo(this.#next.segment);
@@ -271,8 +274,10 @@ export class Player {
    */
   async #load(buffer, rendition, { file, length, after, listed }) {
     const [download, { signal }] = [new Download(), (this.#loading = new AbortController())];
+    const asked = now();
     const judge = setInterval(() => {
-      if (this.#adapter.abandons(download, this.#buffered, now())) this.#moveTo(this.#next.segment);
+      const hopeless = this.#starved && this.#adapter.givesUpPicture(now() - asked, now());
+      if (hopeless || this.#adapter.abandons(download, this.#buffered, now())) this.#moveTo(this.#next.segment);
     }, TICK_MS);
     try {
       const progress = (/** @type {number} */ received, /** @type {number} */ total) => download.note(now(), received, total);
@@ -349,6 +354,11 @@ export class Player {
     this.#wake();
   }
 
+  /** @returns {boolean} Whether the video waits for media. */
+  get #starved() {
+    return !this.#video.paused && this.#video.readyState < this.#video.HAVE_FUTURE_DATA;
+  }
+
   /** The seconds that can be played without another download. */
   get #buffered() {
     return this.#bufferedUntil(this.#video.currentTime) - this.#video.currentTime;
@@ -381,7 +391,7 @@ export class Player {
     }
     const late = this.#late;
     const unheardRewind = video.currentTime < this.#position - LEAST_SEEK_S;
-    if (video.paused && video.played.length && late > LONGEST_HOLD_S) this.#rewound = true; // A viewer who has paused goes on from there.
+    if (video.paused && this.#started && late > LONGEST_HOLD_S) this.#rewound = true; // A viewer who has paused goes on from there.
     if (unheardRewind || (video.paused && video.readyState > video.HAVE_METADATA)) return;
     this.#paced = true;
     const catchingUp = now() - this.#jumpedAt < CATCH_UP_S;

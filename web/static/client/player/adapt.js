@@ -15,6 +15,8 @@ const FIRST_PROBE_S = 4;
 const LAST_PROBE_S = 20;
 // After a move down, the next move up waits for so long.
 const SETTLE_S = 5;
+// A download that only meets a dead edge is over within this.
+const FAILOVER_S = 2;
 
 // On a fast link the player keeps LEAST_CUSHION_S behind the live end, which hides a mixer's failover. A link that needs a good share of
 // each second has little to spare when it falters, so it gets up to MOST_CUSHION_S, which is under 4 s behind capture.
@@ -141,6 +143,15 @@ export class Adapter {
     [this.#bits, this.#seconds] = [forecast.rate * WINDOW_S, WINDOW_S];
     this.choose(buffered, false, now);
     return true;
+  }
+
+  /**
+   * Reports whether a player that has run dry is to drop its download of video, and go on with the sound, which it then chooses.
+   * @param {number} waited The seconds since the download was asked for.
+   * @param {number} now
+   */
+  givesUpPicture(waited, now) {
+    return waited > FAILOVER_S && this.rendition.video && !this.choose(0, true, now).video;
   }
 
   /**

@@ -7,6 +7,8 @@ import { Failure } from "../errors.js";
 const HEDGE_MS = 850;
 // A request is made anew when nothing has come for so long, before its headers or within its body.
 const SILENCE_MS = 1500;
+// Over HTTP/2 the next answer waits behind the one that was given up. So each silence doubles that time, up to this.
+const MOST_SILENCE_MS = 6000;
 // Every edge would give these refusals alike.
 const [UNAUTHORIZED, NOT_LIVE] = [401, 409];
 
@@ -70,12 +72,12 @@ export class Edges {
    */
   async get(file, use, { signal = this.#stop, progress } = {}) {
     const patience = 2 * this.#origins.length;
-    let [failures, refusals] = [0, 0];
+    let [failures, refusals, silence] = [0, 0, SILENCE_MS];
     try {
       for (;;) {
         await this.#access.ready();
         const [asked, prefix, silent] = [this.#inUse, this.#access.prefix, new AbortController()];
-        let timer = setTimeout(() => silent.abort(), SILENCE_MS);
+        let timer = setTimeout(() => silent.abort(), silence);
         try {
           const response = await this.#ask(file, AbortSignal.any([silent.signal, signal, this.#stop]));
           this.early = response.status === NOT_LIVE;
@@ -92,7 +94,7 @@ export class Edges {
           }
           return use(await read(response, (received, total) => {
             clearTimeout(timer);
-            timer = setTimeout(() => silent.abort(), SILENCE_MS);
+            timer = setTimeout(() => silent.abort(), silence);
             progress?.(received, total);
           }));
         } catch (error) {
@@ -104,7 +106,9 @@ export class Edges {
         }
         this.early = false;
         if (this.#inUse === asked) this.#inUse = (asked + 1) % this.#origins.length;
-        if (++failures === patience) this.#failing++;
+        const weight = silent.signal.aborted ? silence / SILENCE_MS : 1;
+        if (failures < patience && (failures += weight) >= patience) this.#failing++;
+        if (silent.signal.aborted) silence = Math.min(2 * silence, MOST_SILENCE_MS);
         if (failures >= patience) await sleep(500 + 500 * Math.random());
       }
     } finally {
