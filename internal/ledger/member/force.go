@@ -12,6 +12,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/fetch"
@@ -122,18 +124,24 @@ func (f *ForcedQuorum) askAll(ctx context.Context, addrs []string) map[string]st
 	return askAll(addrs, func(addr string) status { s, _ := askStatus(ctx, f.client, addr, ""); return s })
 }
 
-// Apply gives the new list to its members, and returns once the ledger serves again.
-func (f *ForcedQuorum) Apply(ctx context.Context) error {
+// Apply gives the new list to its members, and returns once the ledger serves again. If it fails, it takes the list back.
+func (f *ForcedQuorum) Apply(ctx context.Context) (err error) {
 	body, err := json.Marshal(f.list)
 	if err != nil {
 		return err
 	}
+	defer func() {
+		if err != nil {
+			f.tellAll(context.WithoutCancel(ctx), http.MethodDelete)
+		}
+	}()
 	for _, addr := range f.Kept {
-		if err := f.send(ctx, addr, body); err != nil {
+		if err := f.send(ctx, http.MethodPost, addr, body); err != nil {
 			return fmt.Errorf("force the new list on %s: %w", addr, err)
 		}
 	}
 	for {
+		f.tellAll(ctx, http.MethodPatch)
 		p := poll{f.list, f.askAll(ctx, f.Kept)}
 		if len(p.where(func(s status) bool { return s.Voting && s.Members.Version >= f.list.Version })) >= f.list.Majority() {
 			return nil
@@ -144,8 +152,13 @@ func (f *ForcedQuorum) Apply(ctx context.Context) error {
 	}
 }
 
-func (f *ForcedQuorum) send(ctx context.Context, addr string, list []byte) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, urls(addr, peerPortOffset).String()+forcePath, bytes.NewReader(list))
+// tellAll renews the list or takes it back. At a member that does not hear of it, the list lapses.
+func (f *ForcedQuorum) tellAll(ctx context.Context, method string) {
+	askAll(f.Kept, func(addr string) status { _ = f.send(ctx, method, addr, nil); return status{} })
+}
+
+func (f *ForcedQuorum) send(ctx context.Context, method, addr string, list []byte) error {
+	request, err := http.NewRequestWithContext(ctx, method, urls(addr, peerPortOffset).String()+forcePath, bytes.NewReader(list))
 	if err != nil {
 		return err
 	}
@@ -169,5 +182,38 @@ func (m *Member) serveForce(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	m.cfg.Log.Warn("the operator forces a new member list", "members", list.Addrs)
-	m.forced.Store(&list)
+	m.forced.set(&list)
+}
+
+// A forcedList is the list that the operator has forced, until there is a leader or their command has ceased to wait for one.
+type forcedList struct {
+	mu    sync.Mutex
+	list  *ledger.Members
+	asked time.Time
+}
+
+// forcedTTL outlasts a round of the command in which a member is silent.
+const forcedTTL = 2*answerTTL + time.Second
+
+func (f *forcedList) set(list *ledger.Members) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.list, f.asked = list, time.Now()
+}
+
+func (f *forcedList) renew() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if time.Since(f.asked) <= forcedTTL {
+		f.asked = time.Now()
+	}
+}
+
+func (f *forcedList) get() *ledger.Members {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if time.Since(f.asked) > forcedTTL {
+		return nil
+	}
+	return f.list
 }

@@ -88,7 +88,7 @@ func (m *Member) incarnate(ctx context.Context) {
 
 	e, list, err := m.wait(ctx, in)
 	if err == nil {
-		m.forced.Store(nil)
+		m.forced.set(nil)
 		m.disk.keepOnly(in.disk.freshest, e.Cfg.DataDir)
 		m.disk.written = []string{e.Cfg.DataDir}
 		if in.disk.unbroken {
@@ -113,7 +113,7 @@ func (m *Member) wait(ctx context.Context, in incarnation) (*etcd, ledger.Member
 	var removed bool
 	report := obstacleLog{log: m.cfg.Log}
 	for list := in.list; ctx.Err() == nil; clock.Sleep(ctx, pollInterval) {
-		forced := m.forced.Load()
+		forced := m.forced.get()
 		if forced != nil {
 			list = *forced
 		}
@@ -276,7 +276,7 @@ func (m *Member) run(ctx context.Context, in incarnation) error {
 			return errCorrupt
 		case e.CommittedIndex() > committed:
 			led, committed = time.Now(), e.CommittedIndex()
-			m.forced.Store(nil)
+			m.forced.set(nil)
 		case time.Since(led) > ledger.MaxElection/2:
 			p := m.pollWidely(ctx, in.list)
 			// Voters that have just found each other again elect a leader sooner than they could start cold.
@@ -293,9 +293,9 @@ func (m *Member) run(ctx context.Context, in incarnation) error {
 			hopeless := func() bool { return p.stranded(m.cfg.Self) || !returning && p.blocksColdStart(m.cfg.Self, e) }
 			if leader, invited := p.invitation(m.cfg.Self); invited && leader.EtcdCluster != uint64(e.Cluster().ID()) {
 				return errors.New("the ledger has started anew while this member was joining it")
-			} else if invited && m.forced.Load() == nil {
+			} else if invited && m.forced.get() == nil {
 				led = time.Now()
-			} else if overdue && (hopeless() || m.forced.Load() != nil) {
+			} else if overdue && (hopeless() || m.forced.get() != nil) {
 				return fmt.Errorf("it has had no leader for %v, and will get none", time.Since(led).Round(time.Millisecond))
 			}
 		}

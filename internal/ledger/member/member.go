@@ -113,8 +113,8 @@ type Member struct {
 	promises   *promises
 	heldPort   io.Closer // The clients' port, while it is closed.
 
-	current  atomic.Pointer[incarnation]    // It is nil until the disk has been read.
-	forced   atomic.Pointer[ledger.Members] // The list that the operator has forced, until there is a leader.
+	current  atomic.Pointer[incarnation] // It is nil until the disk has been read.
+	forced   forcedList
 	latency  atomic.Pointer[latency]
 	lateness atomic.Int64 // A time.Duration.
 	synced   atomic.Int64 // Another: how long the last fsync took.

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
@@ -388,6 +389,47 @@ func TestTheLastMemberIsForcedToGoOnAlone(t *testing.T) {
 	c.start(0, 1, 2)
 	c.verify(leader)
 	c.expectSilence(second, third)
+}
+
+func TestAForcedQuorumThatFailedHasNoLaterEffect(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	c.write(10)
+	c.kill(0, 1, 2)
+	c.start(0, 1)
+	var plan *ForcedQuorum
+	c.eventually("two members answer", func() bool {
+		plan, _ = PlanForcedQuorum(c.Context(), c.configs[0].Seeds, c.identity.TLS())
+		return plan != nil && len(plan.Kept) == 2
+	})
+	second := slices.IndexFunc(c.configs, func(cfg Config) bool { return cfg.Self == plan.Kept[1] })
+	c.kill(second)
+	if plan.Apply(c.Context()) == nil {
+		t.Fatal("the quorum was forced on a dead member")
+	}
+	c.start(second)
+	c.expectSilence(0, 1)
+	c.start(2)
+	c.awaitVoting(0, 1, 2)
+	c.verify(0, 1, 2)
+}
+
+func TestAForcedListLastsOnlyWhileItsCommandWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var f forcedList
+		f.set(&ledger.Members{})
+		for range 60 {
+			time.Sleep(time.Second)
+			f.renew()
+		}
+		if f.get() == nil {
+			t.Error("the list is gone while the command waits")
+		}
+		time.Sleep(6 * time.Second)
+		if f.renew(); f.get() != nil {
+			t.Error("the list outlasts a command that was killed")
+		}
+	})
 }
 
 func TestAPortInUseIsReportedAtOnce(t *testing.T) {

@@ -64,6 +64,10 @@ func (m *Member) servePeer(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "this member's disk hangs", http.StatusServiceUnavailable)
 	case r.Method == http.MethodPost && r.URL.Path == forcePath:
 		m.serveForce(w, r)
+	case r.Method == http.MethodPatch && r.URL.Path == forcePath:
+		m.forced.renew()
+	case r.Method == http.MethodDelete && r.URL.Path == forcePath:
+		m.forced.set(nil)
 	case r.URL.Path == PromisePath || r.URL.Path == logPath:
 		m.serveColdStart(w, r, in)
 	case in != nil && r.URL.Path == statusPath:
