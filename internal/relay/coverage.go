@@ -101,6 +101,12 @@ func (s *roomState) coverEarlierRuns(name string, sources []room.Source) {
 	}
 }
 
+// hasOriginalOf reports whether a run came to this relay first, in this process or in an earlier one whose log is whole.
+func (s *roomState) hasOriginalOf(run trunk.Run) bool {
+	stored := func(c coverage) bool { return c.source == run.Source && c.storedTo != 0 && run.Arrived <= c.storedTo }
+	return run.Source == s.spec.source || slices.ContainsFunc(s.coverage, stored) && s.core.store.LostUpTo() == 0
+}
+
 // cover brings the coverage up to date.
 func (s *roomState) cover(now clock.Time) {
 	if c, l := s.peerCoverage(), cmp.Or(s.link, s.backupLink); c != nil && l != nil {

@@ -3,20 +3,23 @@ package relay
 import (
 	"testing"
 	"time"
+
+	"kiteline.dev/kiteline/internal/room"
 )
 
-func TestTwoRelaysThatFetchEachOthersBacklogGetItOnce(t *testing.T) {
-	t.Parallel()
+// restartWithABacklog restarts both relays of a room that has had no mixer for a minute, and has each fetch the other's log.
+// It calls started before they get the room again, and returns the bytes on their disks before and after.
+func restartWithABacklog(t *testing.T, started func(*cell)) (before, after [2]int64) {
 	c, guests := withStores(t, 1<<30)
 	since := c.now
 	c.run(time.Minute)
 	until := c.now.Add(-600 * ms)
-	var both int64
-	for _, r := range c.relays {
+	for i, r := range c.relays {
 		r.epoch++
 		r.restart()
-		both += bytesIn(r.dir)
+		before[i] = bytesIn(r.dir)
 	}
+	started(c)
 	for i, r := range c.relays {
 		r.core.carry(c.now, roomSpec{
 			room: testRoom, primary: i == primary, epoch: r.epoch, source: uint64(3 + i), peer: relayNames[1-i], peerSource: uint64(4 - i),
@@ -24,11 +27,32 @@ func TestTwoRelaysThatFetchEachOthersBacklogGetItOnce(t *testing.T) {
 	}
 	c.run(10 * time.Second)
 	for i, r := range c.relays {
-		if has := bytesIn(r.dir); has > both*11/10 || has < both*9/10 || r.core.roomsByID[testRoom].fetch != nil {
-			t.Fatalf("the %s holds %d bytes, where the two logs had %d, or still fetches", relayNames[i], has, both)
+		if after[i] = bytesIn(r.dir); r.core.roomsByID[testRoom].fetch != nil {
+			t.Fatalf("the %s still fetches, with %d bytes", relayNames[i], after[i])
 		}
 		mixer := r.mixer(2, since)
 		mixer.catchUp()
 		mixer.expectAll(since, until, guests...)
+	}
+	return before, after
+}
+
+func TestTwoRelaysThatFetchEachOthersBacklogGetItOnce(t *testing.T) {
+	t.Parallel()
+	before, after := restartWithABacklog(t, func(*cell) {})
+	for i, has := range after {
+		if both := before[primary] + before[standby]; has > both*11/10 || has < both*9/10 {
+			t.Errorf("the %s holds %d bytes, where the two logs had %d", relayNames[i], has, both)
+		}
+	}
+}
+
+func TestARestartedRelayKeepsNoSecondCopyOfItsOwnLog(t *testing.T) {
+	t.Parallel()
+	before, after := restartWithABacklog(t, func(c *cell) {
+		c.relays[primary].core.roomsByID[testRoom].coverEarlierRuns("primary", []room.Source{{ID: 1, Node: "primary"}})
+	})
+	if after[primary] > before[primary]*11/10 {
+		t.Errorf("its log has grown from %d bytes to %d", before[primary], after[primary])
 	}
 }

@@ -12,6 +12,7 @@ Three seeds passed, with no frame missing and no stall; before, two runs of two 
 
 Against [the stall that is left](../../docs/known-issues.md#a-mixer-on-a-narrow-link-can-stall-viewers-for-a-moment), we then tried giving a mixer one room a second for a minute after it was degraded. It was degraded again all the same, within 1 to 3 s.
 Announcements were at most 2,056 and 2,086 ms apart in two runs, against 2,121 and 2,262 without. That is within the noise, and does nothing for the moment at which the link first narrows. So we undid it.
+One later run on four cores had no stall, with announcements at most 1,685 ms apart. Nothing had been changed for it.
 
 **Cost.** Rooms still go back to such a mixer and leave again, at longer and longer intervals. The run at full size, on 12 cores, was not repeated.
 

@@ -13,11 +13,12 @@ We had suspected trunks that time out on a starved mixer, and a relay's word tha
 
 **Fix.** A block remembers the source from which it was fetched, and is not sent back there.
 To send only the blocks that were stored when the replay began would also end the exchange, but the relay that asks second would still get its own log back.
+A restarted relay also takes no copy of what its earlier process logged, unless its disk has lost something. Each restart of both would otherwise double the backlog.
 The mixer also counted duplicates against its 256 MB until the next part, and now drops them first. By calculation, nine speakers at 5 Mbit/s would otherwise still overflow it after a restart of both relays.
 
 **Result.** 8 runs of 8 held `kept`, one to a core beside other tests. Each was read to its end within 9 s of the starving's end, and no mixer subscribed anew.
 Eight more ran two to a core, as at first. All held `kept`, and the lab gave up on no feed. Each still failed on limits of time, on such cores. The storm was not run again.
 
-**Cost.** Eight bytes for each block in memory. After a restart of both, each relay still holds the backlog twice: its own, and the other's.
+**Cost.** Eight bytes for each block in memory. Each restart of a standby still adds one copy of the primary's backlog to its disk.
 
-**Test.** `TestCopiesOfAReplayDoNotOverflowAKeeper` and `TestTwoRelaysThatFetchEachOthersBacklogGetItOnce`. Without the fix, logs of 16 MB together grew to 58 MB each in 10 s.
+**Test.** `TestCopiesOfAReplayDoNotOverflowAKeeper`, `TestARestartedRelayKeepsNoSecondCopyOfItsOwnLog` and `TestTwoRelaysThatFetchEachOthersBacklogGetItOnce`. Without the fix, logs of 16 MB together grew to 58 MB each in 10 s.
