@@ -2,6 +2,9 @@ package feed
 
 import "time"
 
+// MaxRetention is the longest that a room may ask for: 100 years.
+const MaxRetention = 36525 * 24 * time.Hour
+
 // A Policy says who may watch a feed, and for how long it is kept. It is set when the room opens, and every head
 // of the feed has it. Parts can be found only through a head, so no copy of a recording is without its policy.
 type Policy struct {

@@ -101,7 +101,9 @@ func ReadAirLogs(ctx context.Context, kv KV, ids []room.ID, asked clock.Time, ce
 			seats, seatsErr := Decode[*room.Seats](res.Ops[2*i].Entry())
 			head, headErr := decodeHead(res.Ops[2*i+1].Entry())
 			if seats != nil && seatsErr == nil && headErr == nil {
-				logs[id] = seats.AirLogUntil(asked, savedTo(&head), cellFormat >= format.ForgottenPauses)
+				air := seats.AirLogUntil(asked, savedTo(&head), cellFormat >= format.ForgottenPauses)
+				air.RetentionKnown, air.Retention = head.Rev != 0, head.Retention
+				logs[id] = air
 			}
 		}
 	}

@@ -19,6 +19,9 @@ type AirLog struct {
 	Revocations []Revocation `json:"exits,omitempty"`
 	Pauses      []VideoPause `json:"pauses,omitempty"`
 	Participants
+	// Only a relay's attestation has these. Retention is the room's own, or 0 for the stores'.
+	RetentionKnown bool          `json:"retention_known,omitempty"`
+	Retention      time.Duration `json:"retention,omitempty"`
 }
 
 // Empty reports whether the log says nothing.

@@ -124,7 +124,7 @@ func (in *intake) rejudge(ctx context.Context, log *addendum.Log) error {
 func (in *intake) draft(ctx context.Context, log *addendum.Log) (*draft, error) {
 	annex, err := in.annex(ctx, log.Room)
 	if err == nil && annex.Room == "" && !log.Vouched.Empty() {
-		annex, err = in.annexOfUnknown(ctx, log.Room)
+		annex, err = in.annexOfUnknown(ctx, log.Room, &log.Vouched)
 	}
 	d := &draft{Annex: annex}
 	if err != nil || !d.needsAttestations(log) {
@@ -207,7 +207,7 @@ func (in *intake) annex(ctx context.Context, id room.ID) (ledger.Annex, error) {
 
 // annexOfUnknown begins a recording with no feed, for a room that a relay has seen in the ledger and of which the cell has no record.
 // That is so after a recovery from an older backup. It names no room if the recording has been deleted.
-func (in *intake) annexOfUnknown(ctx context.Context, id room.ID) (ledger.Annex, error) {
+func (in *intake) annexOfUnknown(ctx context.Context, id room.ID, attested *room.AirLog) (ledger.Annex, error) {
 	a, err := ledger.ReadAnnex(ctx, in.kv, id)
 	if err != nil || a.Head.Deleted {
 		return ledger.Annex{}, err
@@ -217,7 +217,11 @@ func (in *intake) annexOfUnknown(ctx context.Context, id room.ID) (ledger.Annex,
 	} else if known || a.Head.Rev != 0 {
 		return in.annex(ctx, id) // Another store may just have begun it.
 	}
-	a.Head.Head = feed.Head{Policy: feed.Policy{Private: true}, Profile: feed.Standard, Ended: true, EndedAt: in.now()}
+	policy := feed.Policy{Private: true, Retention: attested.Retention}
+	if !attested.RetentionKnown { // Its expiry would also delete the room's feed, if the stores that have that turn up.
+		policy.Retention = feed.MaxRetention
+	}
+	a.Head.Head = feed.Head{Policy: policy, Profile: feed.Standard, Ended: true, EndedAt: in.now()}
 	return a, nil
 }
 

@@ -397,7 +397,33 @@ func TestARelayAttestsDelayedVideoOfASpeakerWhoNeverPausedIt(t *testing.T) {
 	}
 }
 
-// The cell has been recovered from a backup that is older than the room.
+// newCellWithoutTheShow returns one that has been recovered from a backup that is older than the room.
+func newCellWithoutTheShow(t *testing.T) *show {
+	s := newShow(t)
+	forget := []ledger.Op{ledger.Delete(ledger.SeatsKey(showID)), ledger.Delete(ledger.HeadKey(showID))}
+	_, err := s.kv.Do(t.Context(), ledger.Txn{Then: forget})
+	s.must(err)
+	return s
+}
+
+func TestARoomThatTheCellHasLostExpiresNoSoonerThanItsOwnRetention(t *testing.T) {
+	t.Parallel()
+	lost := newShow(t)
+	joined, head := lost.change(room.Join, guest, 1), feed.Head{Profile: feed.Thin, Policy: feed.Policy{Retention: time.Hour}}
+	_, err := lost.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey(showID), head.Encode())}})
+	lost.must(err)
+	attested := lost.read(20)
+	ofAnOlderRelay := room.AirLog{Revocations: attested.Revocations}
+	for want, air := range map[time.Duration]room.AirLog{time.Hour: attested, feed.MaxRetention: ofAnOlderRelay} {
+		s := newCellWithoutTheShow(t)
+		s.must(s.handInWith(air, sent('a', joined, 3)))
+		annex, err := s.intake.annex(t.Context(), showID)
+		if s.must(err); annex.Head.Policy != (feed.Policy{Private: true, Retention: want}) {
+			t.Errorf("its policy is %+v, want a retention of %v", annex.Head.Policy, want)
+		}
+	}
+}
+
 func TestAttestedSpeechOfARoomThatTheCellHasLostIsSavedUntilItIsDeleted(t *testing.T) {
 	t.Parallel()
 	lost := newShow(t)
@@ -406,10 +432,7 @@ func TestAttestedSpeechOfARoomThatTheCellHasLostIsSavedUntilItIsDeleted(t *testi
 	lost.change(room.Kick, room.Host, 10)
 	attested, log := lost.read(20), []addendum.Run{sent('a', joined, 3), sent('b', joined, 9), sent('x', joined, 11)}
 
-	s := newShow(t)
-	forget := []ledger.Op{ledger.Delete(ledger.SeatsKey(showID)), ledger.Delete(ledger.HeadKey(showID))}
-	_, err := s.kv.Do(t.Context(), ledger.Txn{Then: forget})
-	s.must(err)
+	s := newCellWithoutTheShow(t)
 	s.must(s.handInWith(attested, log...))
 	s.must(s.archiver(s.kv).archive(t.Context()))
 	s.wantSaved("ab")
