@@ -90,7 +90,7 @@ These are the faults that the documents admitted at 7a828323, by the owner's num
 | K84 | The watch page is 6 s behind on a narrow link and busy cores. | known issue | No test that is expected to fail. |
 | K85 | A death of a WHIP encoder's relay stalls viewers, and an edge's leaves a gap of 3 s in restreams. | limit | By reading only. The stall is [a wait for a relay that may be paused](bugs/a-short-pause-left-an-encoder-out.md), within a failover's 3 s. A successor cannot know what a dead edge has sent, and must not step back. [A SIGTERM](bugs/a-sigterm-cut-a-restream.md) and [a pause](bugs/a-paused-edge-restreamed-old-frames.md) are mended. |
 | K86 | Changes in a full cell miss 50 ms at p99. | known issue | By reading only, and with no test. docs/control.md has the figures. |
-| K87 | Announcements stopped when a former leader returned | known issue | By reading only. It is listed, with no test. |
+| K87 | Announcements stopped when a former leader returned | not reproduced | [Twenty returns on one machine](bugs/two-stalls-that-did-not-recur.md) held no feed. Two sites were not tried again. |
 | K88 | A failover that needs a cold start | known issue | No new attempt. |
 | K89 | A dead control node and a slow disk | known issue | No new attempt. |
 | K90 | Starved control nodes hold feeds | known issue | No new attempt. Letting a commit stand for the seat check would save one read, and [the test fails even without that read](bugs/starved-control-nodes-hold-the-feeds.md). |
