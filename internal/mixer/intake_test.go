@@ -284,21 +284,31 @@ func TestAFeedThatIsFarBehindWaitsForAnOnlyArchiveThatNobodyHears(t *testing.T) 
 	}
 }
 
+// waitBesideARestartedStandby returns for how long a feed that is far behind waits for a primary that is silent for 30 s.
+// The standby is back as run 9, with nothing of the room.
+func waitBesideARestartedStandby(t *testing.T, firstRun uint64) (waited time.Duration) {
+	withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
+		r.catchingUp = true
+		ends[0].set(func(f *farEnd) { f.cut = true })
+		ends[1].set(func(f *farEnd) { f.unknown, f.linked, f.relay.run, f.relay.firstRun = true, 1, 9, firstRun })
+		defer time.AfterFunc(30*time.Second, func() { ends[0].set(func(f *farEnd) { f.cut = false }) }).Stop()
+		waited = wait()
+	})
+	return waited
+}
+
 func TestAStandbyThatIsBackOnAnEmptyFolderDoesNotEndTheWaitForThePrimary(t *testing.T) {
-	for _, wiped := range []bool{true, false} {
-		withRig(t, func(ends [2]*farEnd, r *rig, wait func() time.Duration) {
-			r.catchingUp = true
-			ends[0].set(func(f *farEnd) { f.cut = true })
-			ends[1].set(func(f *farEnd) {
-				if f.unknown, f.linked, f.relay.run = true, 1, 9; wiped {
-					f.relay.firstRun = 9
-				}
-			})
-			defer time.AfterFunc(30*time.Second, func() { ends[0].set(func(f *farEnd) { f.cut = false }) }).Stop()
-			if waited := wait(); wiped && waited < 30*time.Second || !wiped && waited > cut.ReplayGrace+cut.Silence {
-				t.Errorf("it waited %v, and the standby was wiped: %v", waited, wiped)
-			}
-		})
+	if waited := waitBesideARestartedStandby(t, 9); waited < 30*time.Second {
+		t.Errorf("after %v it went on without the primary", waited)
+	}
+}
+
+func TestAStandbyThatIsBackOnAnOldFolderDoesNotEndTheWaitForThePrimary(t *testing.T) {
+	bug := knownbug.Expect(t, "A relay on an old copy of its folder can have a feed skip an outage")
+	if waited := waitBesideARestartedStandby(t, 1); (waited - cut.ReplayGrace).Abs() <= cut.Silence {
+		bug.Errorf("after %v it went on without the primary", waited)
+	} else if waited < 30*time.Second {
+		t.Errorf("it waited %v", waited)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -54,5 +55,16 @@ func TestARestartedRelayKeepsNoSecondCopyOfItsOwnLog(t *testing.T) {
 	})
 	if after[primary] > before[primary]*11/10 {
 		t.Errorf("its log has grown from %d bytes to %d", before[primary], after[primary])
+	}
+}
+
+func TestARestartedRelayKeepsNoSecondCopyOfTheOthersLog(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "Each restart in an outage adds a copy of the other relay's backlog")
+	before, after := restartWithABacklog(t, func(*cell) {})
+	if grown := float64(after[standby]) / float64(before[standby]); grown > 2.2 {
+		t.Errorf("the standby's log has grown %.1f-fold", grown)
+	} else if grown > 1.1 {
+		bug.Errorf("the standby's log has grown %.1f-fold", grown)
 	}
 }

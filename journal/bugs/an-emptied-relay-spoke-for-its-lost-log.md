@@ -12,3 +12,8 @@ To distrust every restarted relay needs no field. But after a power cut, a relay
 **Cost.** If one relay is emptied and the other never returns, a feed that is far behind now waits a minute, unless the operator removes that relay.
 
 **Test.** `TestAStandbyThatIsBackOnAnEmptyFolderDoesNotEndTheWaitForThePrimary` and `TestARelaysRecordNamesItsFirstRunOnItsFolder`.
+
+## Still open
+
+An independent test of the fix restarted the standby on a copy of its folder from before the outage, and the feed skipped 40 s in both of two runs. Nothing records when a run was last alive, so that copy looks like the folder of a relay that died then.
+Only the distrust of every restarted relay would cover it, at the cost above. `TestAStandbyThatIsBackOnAnOldFolderDoesNotEndTheWaitForThePrimary` is expected to fail.

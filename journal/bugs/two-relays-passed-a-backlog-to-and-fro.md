@@ -22,3 +22,8 @@ Eight more ran two to a core, as at first. All held `kept`, and the lab gave up 
 **Cost.** Eight bytes for each block in memory. Each restart of a standby still adds one copy of the primary's backlog to its disk.
 
 **Test.** `TestCopiesOfAReplayDoNotOverflowAKeeper`, `TestARestartedRelayKeepsNoSecondCopyOfItsOwnLog` and `TestTwoRelaysThatFetchEachOthersBacklogGetItOnce`. Without the fix, logs of 16 MB together grew to 58 MB each in 10 s.
+
+## Still open
+
+An independent test restarted a room's two relays in turn, 6 s apart, with no mixer. Before a relay knew its own log, it had 21 MB for 6 MB of speech after three restarts. Now the two have 13 and 21 MB for about 9 MB after six.
+A relay would have to keep on disk how far its copy of the other's log is whole. `TestARestartedRelayKeepsNoSecondCopyOfTheOthersLog` is expected to fail.
