@@ -100,8 +100,9 @@ func (n *Node) holdsUnsaved() bool { return n.HoldsUnsaved != nil && n.HoldsUnsa
 
 // markOwnDrain writes the drain in the node's record, for as long as it takes the ledger to accept that.
 func (n *Node) markOwnDrain(ctx context.Context) {
-	for again := true; again && !n.runDrains(); again = clock.Sleep(ctx, ledger.ProbeInterval) {
-		if self, _ := n.Mirror.Node(n.Name); self.Run == n.CurrentRun() && !self.Drain {
+	run := n.CurrentRun() // A later one stands in, and must stay up.
+	for again := true; again && n.CurrentRun() == run && !n.runDrains(); again = clock.Sleep(ctx, ledger.ProbeInterval) {
+		if self, _ := n.Mirror.Node(n.Name); self.Run == run && !self.Drain {
 			_, _ = n.Ledger.Do(ctx, ledger.SetState(self, ledger.Draining)) // The mirror shows whether it took effect.
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
@@ -19,4 +20,17 @@ func TestARelayThatIsTerminatedBeforeItJoinsReportsAnUnfinishedDrain(t *testing.
 			t.Errorf("the %s ends with %v, want %v", role, err, want)
 		}
 	}
+}
+
+func TestASignalDrainsOnlyTheRunThatGotIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &Node{Mirror: ledger.NewMirror()}
+		n.registered.Store(&ledger.Node{Run: 1})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		time.AfterFunc(time.Second, func() { n.registered.Store(&ledger.Node{Run: 2}) })
+		if n.markOwnDrain(ctx); ctx.Err() != nil {
+			t.Error("the drain goes on for the run that stands in")
+		}
+	})
 }

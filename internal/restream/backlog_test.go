@@ -29,10 +29,11 @@ func (w *world) newQueued(conn net.Conn) queued {
 			case <-w.Context().Done():
 				return
 			case data := <-q.queue:
-				if data == nil {
+				if data != nil {
+					_, _ = conn.Write(data)
+				} else if !w.ignoresEnd.Load() {
 					return
 				}
-				_, _ = conn.Write(data)
 			}
 		}
 	}()
@@ -94,4 +95,19 @@ func TestASocketHidesLittleOfADestinationsLagAndDeliversNothingOnceClosed(t *tes
 	if err := <-ended; !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("the destination's stream ends with %q, and no reset", err)
 	}
+}
+
+func TestADestinationThatNeverHangsUpLosesNoFrameAtAHandOver(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.queueing.Store(true)
+		w.ignoresEnd.Store(true)
+		sender := w.goLive()
+		sender.mark(ledger.Draining)
+		sender.stop()
+		time.Sleep(30 * time.Second)
+		if _, step := w.frames(); step > frameTime {
+			w.Errorf("the stream jumps by %v", step)
+		}
+		w.expectLive(2)
+	})
 }

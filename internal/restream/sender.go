@@ -86,7 +86,7 @@ func (s *sender) claim(ctx context.Context) error {
 		if r.State == api.RestreamEnded || r.Run != s.service.Run() && HasSender(r, s.service.Nodes) {
 			return false
 		}
-		r.Edge, r.Run, r.State, s.resume = s.service.Edge, s.service.Run(), api.RestreamConnecting, r.Resume
+		r.Edge, r.Run, r.State, s.resume = s.service.Edge, s.service.recordRun(), api.RestreamConnecting, r.Resume
 		return true
 	})
 }
@@ -201,13 +201,26 @@ func (s *sender) await(ctx context.Context, part feed.Part) (*feed.Head, error) 
 func (s *sender) verify(ctx context.Context) error {
 	asked := time.Now()
 	e, err := insist(ctx, func(ctx context.Context) (ledger.Entry, error) { return s.service.read(ctx, s.key) })
-	if r, _ := ledger.Decode[ledger.Restream](e); err == nil && r.Run != s.service.Run() {
+	if err != nil {
+		return err
+	}
+	r, _ := ledger.Decode[ledger.Restream](e)
+	if !s.service.owns(&r) {
 		return errLost
 	}
-	if err == nil {
-		s.verified.Store(&asked)
+	if r.Run != s.service.Run() { // The edge has registered again. If this fails, the next call repeats it.
+		r.Run = s.service.recordRun()
+		s.swap(ctx, e.Rev, r)
 	}
-	return err
+	s.verified.Store(&asked)
+	return nil
+}
+
+// swap replaces the record if that still has a revision, and reports whether it is known to have.
+func (s *sender) swap(ctx context.Context, rev int64, r ledger.Restream) bool {
+	swap := ledger.Txn{If: []ledger.Compare{ledger.Unchanged(s.key, rev)}, Then: []ledger.Op{ledger.PutJSON(s.key, r)}}
+	res, err := s.service.Ledger.Do(ctx, swap)
+	return err == nil && res.OK
 }
 
 // holdLease returns once the sender may write. After a pause, the parts in its hands may be older than what a successor has sent.
@@ -221,7 +234,7 @@ func (s *sender) holdLease(ctx context.Context) (err error) {
 // update changes the record, or returns errLost if that no longer names this edge.
 func (s *sender) update(ctx context.Context, change func(*ledger.Restream)) error {
 	return s.rewrite(ctx, func(r *ledger.Restream) bool {
-		ours := r.Run == s.service.Run()
+		ours := s.service.owns(r)
 		change(r)
 		return ours
 	})
@@ -236,8 +249,7 @@ func (s *sender) rewrite(ctx context.Context, change func(*ledger.Restream) bool
 			return false, err
 		}
 		r.Changed = s.service.Now()
-		swap := ledger.Txn{If: []ledger.Compare{ledger.Unchanged(s.key, e.Rev)}, Then: []ledger.Op{ledger.PutJSON(s.key, r)}}
-		if res, err := s.service.Ledger.Do(ctx, swap); err != nil || !res.OK {
+		if !s.swap(ctx, e.Rev, r) {
 			return false, errNoLedger
 		}
 		s.State, s.Failure = r.State, r.Failure

@@ -76,6 +76,7 @@ type Service struct {
 	roots    *x509.CertPool // nil for the system's
 	dial     func(context.Context, Destination) (*rtmp.Conn, error)
 	own      ownAddresses
+	runs     sync.Map // Its keys are those of this edge that a record may name.
 	reads    chan recordRead
 	failures *prometheus.CounterVec
 
@@ -194,6 +195,19 @@ func rank(name string, edges []ledger.Node, id room.ID) (before int) {
 		}
 	}
 	return before
+}
+
+// recordRun returns the edge's run, for a record that is to name it.
+func (s *Service) recordRun() uint64 {
+	run := s.Run()
+	s.runs.Store(run, nil)
+	return run
+}
+
+// owns reports whether a record names this process, under any of its runs.
+func (s *Service) owns(r *ledger.Restream) bool {
+	_, ours := s.runs.Load(r.Run)
+	return ours
 }
 
 // HasSender reports whether the edge that a record names is alive, as far as a mirror knows.

@@ -195,3 +195,19 @@ func TestAllThatIsSentIsCounted(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEdgeThatRegistersAgainKeepsItsConnections(t *testing.T) {
+	inWorld(t, func(w *world) {
+		sender := w.goLive()
+		for _, other := range w.edges {
+			if other != sender {
+				other.mark(ledger.Down)
+			}
+		}
+		sender.run.Store(must(ledger.Register(w.Context(), w.kv, sender.node)).Run)
+		if time.Sleep(5 * time.Second); w.record(1).Run != sender.run.Load() {
+			w.Errorf("the record is %+v", w.record(1))
+		}
+		w.expectLive(1)
+	})
+}

@@ -17,6 +17,8 @@ const (
 	catchUp = 2
 	// maxBehind is how far a stream may be behind the committed feed. Past that it skips to the feed's end.
 	maxBehind = 10 * time.Second
+	// handOverDelivery is how long a destination has to read what we have sent. The successor must still be within maxBehind then.
+	handOverDelivery = maxBehind - 3*time.Second
 	// lastDelivery is how long a destination has to read the end of a feed. No successor waits for that.
 	lastDelivery = 30 * time.Second
 )
@@ -77,7 +79,7 @@ func (s *sender) stream(conn *rtmp.Conn, key string) error {
 		readErr = s.readParts(ctx, format, first, batches)
 	}()
 	if err := s.writeParts(ctx, conn, format, batches); errors.Is(err, errHandOver) {
-		deliver(ctx, conn, rtmp.Timeout)
+		deliver(ctx, conn, handOverDelivery)
 		return err
 	} else if err != nil {
 		stop(err)

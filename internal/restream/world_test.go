@@ -44,10 +44,11 @@ type world struct {
 	next        atomic.Uint64 // the feed's
 	held, ended atomic.Bool
 	// readTime is how long the destination takes over each packet, and refusing has it refuse every key.
-	readTime atomic.Int64
-	refusing atomic.Bool
-	dials    atomic.Int64
-	queueing atomic.Bool // It gives new connections a send queue.
+	readTime   atomic.Int64
+	refusing   atomic.Bool
+	dials      atomic.Int64
+	queueing   atomic.Bool // It gives new connections a send queue.
+	ignoresEnd atomic.Bool // The destination does not hang up at the end of that.
 
 	mu       sync.Mutex
 	received []*reception
@@ -64,6 +65,7 @@ type reception struct {
 type testEdge struct {
 	*world
 	node                 ledger.Node
+	run                  atomic.Uint64
 	stop                 context.CancelFunc
 	cut, deaf, storeless atomic.Bool
 }
@@ -95,10 +97,11 @@ func (w *world) commit() {
 
 func (w *world) startEdge(name string) {
 	e := &testEdge{world: w, node: must(ledger.Register(w.Context(), w.kv, ledger.Node{Name: name, Role: ledger.Edge}))}
+	e.run.Store(e.node.Run)
 	s := &Service{
 		Config: Config{MaxRestreams: 2}, Edge: name, Secret: secret, Ledger: e, Nodes: ledger.NewMirror(), Feeds: e,
 		Sent: &w.sent,
-		Run:  func() uint64 { return e.node.Run },
+		Run:  e.run.Load,
 		Now:  func() clock.Time { return clock.At(time.Now()) },
 	}
 	s.dial = func(ctx context.Context, to Destination) (*rtmp.Conn, error) {

@@ -8,7 +8,7 @@
 
 **Fix.** A displaced node dials its namesake every second. Once that has been gone for 10 s, the node restarts in place, as after a recovery, and registers under the usual checks. A namesake is gone if its port refuses, or if it is silent and control lists it as down. No store, relay or control node takes the name of one that accepts a connection and then says nothing.
 
-At first that restart hung up on an edge's RTMP encoders, as an independent test of the fix found. Waiting for them did not serve a cell's only edge, since no feed is listed until that returns. So an edge now registers again without a restart. Only its restreams go by its run, and they reconnect.
+At first that restart hung up on an edge's RTMP encoders, as an independent test of the fix found. Waiting for them did not serve a cell's only edge, since no feed is listed until that returns. So an edge now registers again without a restart. Only its restreams go by its run, and they move to the new one.
 
 At first every role did so. A reading of the code showed that a displaced relay, left running, would take the name while its successor was stopped for over 10 s. The successor would then be refused, with any unsaved speech on its disk. Now only mixers and edges, whose newest run always wins, return by themselves. `/readyz` asks for the others to be restarted.
 

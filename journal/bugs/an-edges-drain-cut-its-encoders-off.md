@@ -12,8 +12,11 @@ For a while an edge that had begun to wait also went on after the other's death.
 
 Now it keeps its public port and its restreams while it waits. If no other edge is up, it registers a new run in the same process, which is up and has no RTMP address. When its last encoder has gone it marks that run as draining, and exits. The first version of that run inherited its process's drain, and so registered without end.
 
+An independent test then found two regressions. A SIGTERM's drain marked each new run too, so a last edge registered 195 times in 20 s, and its restreams sent nothing. It now marks only the run that got the signal.
+Each new run also reset the edge's restreams, which lost a second. A sender now moves its record to the new run, and keeps its connection.
+
 **Options.** Control could list draining edges when none is up. But readiness, admission and restreams also go by a node's state, and each would need the same exception. Cancelling the drain would break what its confirmation promised.
 
-**Cost.** An upgrade waits for the shows on each edge, or for their encoders to be reconnected. On SIGTERM that lasts up to `--drain-timeout`, at a last edge too. An edge's own restreams reconnect once when it registers again.
+**Cost.** An upgrade waits for the shows on each edge, or for their encoders to be reconnected. On SIGTERM that lasts up to `--drain-timeout`, at a last edge too. An edge that stands in is listed as up until it exits, also once another is back.
 
-**Test.** `TestAnEdgesDrainWaitsForItsEncoderAndTheLastEdgesIsRefused` and `TestADrainingEdgeThatBecomesTheLastKeepsItsEncoderAndServesViewers` in e2e.
+**Test.** `TestAnEdgesDrainWaitsForItsEncoderAndTheLastEdgesIsRefused` and `TestADrainingEdgeThatBecomesTheLastKeepsItsEncoderAndServesViewers` in e2e. `TestASignalDrainsOnlyTheRunThatGotIt` in internal/node, and `TestAnEdgeThatRegistersAgainKeepsItsConnections` in internal/restream.
