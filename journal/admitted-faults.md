@@ -30,7 +30,7 @@ These are the faults that the documents admitted at 7a828323, by the owner's num
 | K24 | Seat histories with no order, on starved machines | known issue | The lab's model does lack the leave of a timeout, as was inferred. Those records were not checked again. By reading only. It is listed, with no test. |
 | K25 | One picture ran backward. | known issue | By reading only. It is listed, with no test. |
 | K26 | Sound runs backward if a sender's clock steps back at a move. | known issue | [Only if the relay's dates are early too](bugs/two-wrong-clocks-run-a-speaker-backward.md). |
-| K27 | Tracks out of step on starved machines | not examined | |
+| K27 | Tracks out of step on starved machines | known issue | [Its senders were starved too](bugs/two-relays-sound-was-shuffled-in-a-track.md), so this is a delay inside a sender. The shuffled sound is fixed. |
 | K28 | A drain just after a restart is for the earlier process | fixed | [For a process that answers its peers, or registers within 3 s](bugs/a-drain-was-answered-for-the-last-run.md). Any other gets 202 with `confirmed: false`, since it cannot be told from a dead node. |
 | K29 | A late copy of a drain stops a run after a second drain | fixed | `TestACopyOfADrainStopsNoRunAfterFurtherDrainsAndRestarts`. A record keeps 17 keys. |
 | K30 | A killed relay hands in saved media again after a recovery | known issue | `TestAfterAKillNothingThatIsSavedIsHandedInToARecoveredCell`. Offsets on the relay's disk would end it, but would also withhold what a recovery from a backup lacks. That was not built. |

@@ -109,10 +109,19 @@ func (q *queue) groupEnd() (end clock.Time) {
 // continues reports whether the queue's next frame depends on the one before.
 func (q *queue) continues() bool { return len(q.packets) > 0 && !q.packets[0].Key }
 
+// endsSoonAfter reports whether q, which may be nil, has sound left, but none from over a second after another queue's next.
+func (q *queue) endsSoonAfter(other *queue) bool {
+	if q == nil || q == other || len(q.packets) == 0 || len(other.packets) == 0 || other.Codec.Kind() != media.Audio {
+		return false
+	}
+	return q.packets[len(q.packets)-1].Capture.Sub(other.at()) < time.Second
+}
+
 // A merger puts one speaker's flows in one order.
 type merger struct {
 	queues  []*queue
 	bytes   int
+	audio   *queue     // of the last sound
 	video   *queue     // of the last video frame
 	shownTo clock.Time // when that was captured
 }
@@ -156,10 +165,11 @@ func (q *queue) makeRoom(i int) {
 
 // next returns the queue whose turn it is, or nil if all are empty. That is the earliest. But a decoder follows one
 // flow from keyframe to keyframe, so another's video waits while the present one goes on.
+// And two relays may date sound differently, so another's waits for the present one's last second. Shuffled, neither could be understood.
 func (m *merger) next() (earliest *queue) {
 	bound := m.video != nil && m.video.continues() && m.video.at().Sub(m.shownTo) < time.Second
 	for _, q := range m.queues {
-		waits := bound && q != m.video && q.Codec.Kind() == media.Video
+		waits := bound && q != m.video && q.Codec.Kind() == media.Video || m.audio.endsSoonAfter(q)
 		if len(q.packets) > 0 && !waits && (earliest == nil || q.precedes(earliest)) {
 			earliest = q
 		}
@@ -207,6 +217,8 @@ func (m *merger) take(q *queue) []Packet {
 	}
 	if video {
 		m.video, m.shownTo = q, frame[0].Capture
+	} else {
+		m.audio = q
 	}
 	return fromKey(frame)
 }

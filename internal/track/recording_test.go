@@ -198,6 +198,25 @@ func TestEachFrameIsReadOnceAndInItsPlaceHoweverItsPacketsWereSaved(t *testing.T
 	}
 }
 
+func TestSoundStaysInOrderThoughTheNextRelayDatesItEarlier(t *testing.T) {
+	for _, early := range []time.Duration{30 * time.Millisecond, 300 * time.Millisecond, 900 * time.Millisecond} {
+		packets := slices.DeleteFunc(speak(1, 0, 6*time.Second), func(p sent) bool { return p.Video })
+		for i := range packets[150:] {
+			p := &packets[150+i]
+			p.stream, p.Capture = 2, p.Capture.Add(-early)
+		}
+		s := newShow(t)
+		s.addPart(chunksOf(1, packets))
+		var order []uint32
+		for _, f := range parse(t, s.download("1-pcmu.mkv")) {
+			order = append(order, stampOf(t, f).Index)
+		}
+		if len(order) != 300 || !slices.IsSorted(order) {
+			t.Errorf("with the second half dated %v early, the file has frames %v", early, order)
+		}
+	}
+}
+
 func TestAFrameThatLacksAPacketIsLeftOutAndThoseAfterItAreNot(t *testing.T) {
 	packets := slices.DeleteFunc(speak(1, 0, 3*time.Second), func(p sent) bool { return !p.Video })
 	second := slices.IndexFunc(packets, func(p sent) bool { return p.Key && p.Seq > 0 })

@@ -1,0 +1,16 @@
+# Sound from two relays was shuffled in a track
+
+**Found by** the audit's drill `stores`, with two drills on three cores.
+
+**How it showed.** `in_step` failed in 5 of 22 such runs. In one, 340 ms of a speaker's words alternated frame by frame with the next 340 ms, so that neither could be understood.
+
+**Cause.** The speaker had stalled for 0.8 s, and their packets came in two flows that were dated 320 ms apart. A track merges flows by their dates.
+
+**Fix.** If the present flow's sound ends within a second, another's waits for it. The later frames then overlap in time, as any that have no room do, but are in order.
+
+**Still open.** The dates themselves. In three other runs, between one frame and 3 s lay 0.3 to 0.9 s late, each just when listeners got that speaker 0.5 to 1.2 s late.
+The audit's speakers send no reports, so we take that for [a delay inside a sender](a-delay-inside-a-sender-let-a-mute-out.md). We did not trace it further.
+
+**Cost.** One comparison for each frame and flow of a download.
+
+**Test.** `TestSoundStaysInOrderThoughTheNextRelayDatesItEarlier`.
