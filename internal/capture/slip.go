@@ -51,6 +51,13 @@ func (c *Connection) Queued(ssrc uint32) time.Duration {
 	return t.behind(prompt)
 }
 
+// Outran reports whether a track's frames are much quicker than its last report allows. That was then written while its sender was
+// behind, and their times on the sender's clock are too late.
+func (c *Connection) Outran(ssrc uint32) bool {
+	t := c.trackOf(ssrc)
+	return t.converged && t.slip.reportedAt != 0 && t.slip.byReports.Sub(t.offset.hi) > maxJump
+}
+
 // SetMuted notes whether the sender has been told to stop a kind of media.
 func (c *Connection) SetMuted(now clock.Time, kind rtc.Kind, muted bool) {
 	switch mute := &c.mutes[kind]; {

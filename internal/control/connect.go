@@ -96,6 +96,9 @@ func (s *server) connect(ctx context.Context, id room.ID, k Keyed, o api.Offer) 
 	if offer.Encoding, offer.Muxed = api.DefaultEncoding, o.Muxed; o.EncodingMS != nil {
 		offer.Encoding = time.Duration(*o.EncodingMS) * time.Millisecond
 	}
+	if err := s.yieldToLatestClient(ctx, r.Placement.At(o.Site), &offer); err != nil {
+		return api.Answer{}, refusalOf(id, err)
+	}
 	sdp, err := offer.Send(ctx, s.clientFor(&relay), relay.Addr)
 	if err == nil {
 		refusal = s.recordAnswer(ctx, id, o)

@@ -32,6 +32,10 @@ const (
 	offerUnused  room.Op = "offer_unused"
 )
 
+func hasSeat(s ledger.Sessions, session uint64) bool {
+	return session == s.Latest || session == s.Earlier && s.Refused
+}
+
 // checkSession refuses the leave of a session that no longer has the seat, and what it says of its devices or its name.
 func (u *update) checkSession(c room.Change, session uint64) error {
 	if c.Op == offerRefused || c.Op == offerTaken || c.Op == offerUnused {
@@ -42,7 +46,7 @@ func (u *update) checkSession(c room.Change, session uint64) error {
 		return nil
 	}
 	switch s := u.Tally.Sessions[seat]; {
-	case session == s.Latest || session == s.Earlier && s.Refused:
+	case hasSeat(s, session):
 	case c.Op == room.Leave:
 		return errReplaced
 	case c.Op.SwitchesDevice() || c.Op == room.Rename:

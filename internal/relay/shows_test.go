@@ -30,6 +30,7 @@ type senderKind struct {
 var senderKinds = []senderKind{
 	{name: "client"},
 	{name: "browser", reports: true, sleeps: true},
+	{name: "stock", reports: true, bySending: true},
 	{name: "encoder", encoder: true},
 	{name: "pion", encoder: true, reports: true, bySending: true},
 }
@@ -157,6 +158,9 @@ func (s *show) act() {
 			s.delay, s.queuedAt = s.between(200*ms, 2500*ms), s.now
 			s.drainAt = s.now.Add(s.delay + time.Duration(s.random.IntN(2))*s.between(0, 8*time.Second))
 			s.drain = []time.Duration{ms / 20, ms / 10, ms / 2, 3 * ms, time.Minute}[s.random.IntN(5)]
+			if s.kind.bySending && !s.kind.encoder { // Its reports would pass a standing queue off as a slip.
+				s.drainAt, s.drain = s.now.Add(s.delay), max(s.drain, 3*ms)
+			}
 			s.note("queue", s.delay, "until", s.drainAt.Sub(epoch), "draining by", s.drain)
 		}
 	case 7:
@@ -254,7 +258,11 @@ func TestNoRandomShowLetsOutWhatWasCapturedOffAir(t *testing.T) {
 			t.Error("that is over 4%")
 		}
 	})
+	seeds := []uint64{621} // It has leaked.
 	for seed := range *showSeeds {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(senderKinds[seed%uint64(len(senderKinds))].name, seed), func(t *testing.T) {
 			t.Parallel()
 			s := newShow(t, seed)

@@ -37,7 +37,8 @@ type stragglers struct {
 	emptiedAt clock.Time // when a fresh report last showed that it has no more
 	movedAt   clock.Time // the earliest capture among what the other relay has passed on meanwhile, or 0
 	// Among that too, these tie the sender's clock to ours at the earliest and at the latest. Their Sender is 0 if nothing does.
-	early, late capture.Bounds
+	early capture.Bounds
+	late  lateTie
 }
 
 type stragglingTrack struct {
@@ -102,7 +103,9 @@ func (c *conn) noteStraggler(now clock.Time, p *trunk.Packet, ssrc uint32, earli
 		earliest = min(earliest, now.Add(-consentLife))
 	}
 	next := straggler{Packet: *p, arrived: now, earliest: earliest, latest: now, resumes: !p.Video && p.Seq == c.resumed.seq}
-	next.Payload = nil
+	if next.Payload = nil; c.capture.Outran(ssrc) {
+		next.Sender = 0
+	}
 	if t = s.open(ssrc, next); p.Seq > t.newest.Seq {
 		if t.gained = max(0, t.gained+min(t.newest.until(&next), maxGain)-now.Sub(t.newest.arrived)); t.gained >= backlogProof {
 			t.gained, s.gainedAt = 0, now
@@ -119,14 +122,17 @@ func (c *conn) noteStraggler(now clock.Time, p *trunk.Packet, ssrc uint32, earli
 // A seat that is off air may be back without our having heard.
 func (c *conn) mayMisjudge(now clock.Time, kind rtc.Kind) bool {
 	present, onAir := c.presentAiring(kind)
-	return !onAir || c.parting != nil || c.room.lostAt != 0 || now.Sub(present.from) < 2*consentLife
+	return !onAir || c.parting != nil || c.room.mayBeLost() || now.Sub(present.from) < 2*consentLife
 }
+
+// mayBeLost reports whether we have lost the room, or would not have heard of that.
+func (s *roomState) mayBeLost() bool { return s.lostAt != 0 || s.core.outOfTouch }
 
 // noteAccepted takes a packet that has gone on air, and so to the log. In a room that we have lost, it stays a straggler:
 // no cutoff names us, so a revocation just after its arrival would rule it out.
 func (c *conn) noteAccepted(p *trunk.Packet) {
 	s := &c.stragglers
-	if len(s.tracks) == 0 || c.room.lostAt != 0 {
+	if len(s.tracks) == 0 || c.room.mayBeLost() {
 		return
 	}
 	for _, t := range s.tracks {
@@ -200,11 +206,7 @@ func (c *conn) noteRun(now clock.Time, run *trunk.Run) {
 		if !p.Unbounded {
 			s.tieEarly(p.Bounds)
 		}
-		if s.late.Sender == 0 || p.Sender.Sub(s.late.Sender) > 0 {
-			if s.late = p.Bounds; !p.Straggler { // Its own upper bound is too early if its timestamps have stood still.
-				s.late = capture.Bounds{Capture: now, Sender: p.Sender}
-			}
-		}
+		s.late.take(now, &p)
 	}
 }
 
@@ -227,13 +229,14 @@ func (s *stragglers) tieEarly(b capture.Bounds) {
 
 // dateBySender is for a speaker who left us before their backlog had drained. It goes by their own clock, as the other relay knows it.
 func (s *stragglers) dateBySender(encoding [rtc.Kinds]time.Duration) (dated bool) {
+	late := s.late.bounds()
 	for _, t := range s.tracks {
 		for i := range t.all {
 			// Only a report gives an upper bound. A packet's Sender is too early if its timestamps have stood still since the last.
 			switch p := &t.all[i]; {
 			case p.Sender == 0:
-			case p.report && s.late.Sender != 0:
-				p.latest, dated = min(p.latest, s.late.At(p.Sender).Latest()), true
+			case p.report && late.Sender != 0:
+				p.latest, dated = min(p.latest, late.At(p.Sender).Latest()), true
 			case !p.report && s.early.Sender != 0:
 				p.raise(s.early.At(p.Sender).Earliest().Add(-encoding[kindOf(&p.Packet)]))
 			}
@@ -260,6 +263,9 @@ func (p *straggler) raise(earliest clock.Time) {
 // dateByMove is for a speaker who left us in the stall, so that nothing has come behind their last packets. If those
 // end, by their own bounds, just where the other relay's begin, then their timestamps have not stood still.
 func (s *stragglers) dateByMove() (dated bool) {
+	if slices.ContainsFunc(s.tracks, func(t *stragglingTrack) bool { return t.newest.Capture.Sub(s.movedAt) > capture.MaxFrameGap }) {
+		return false // They have come back, and another track's end may match by chance.
+	}
 	for _, t := range s.tracks {
 		if t.newest.Capture.Sub(s.movedAt).Abs() > capture.MaxFrameGap {
 			continue
@@ -315,7 +321,7 @@ func (c *conn) settleStragglers(now clock.Time) {
 	}
 	// A backlog that ends in silence may have been cut short. The other relay then gets a moment to date it better.
 	moment := 2 * rtc.Patience
-	if c.room.spec.ended { // It gets nothing more, and the cell may be stopped.
+	if c.room.spec.ended || c.room.spec.logOnly { // It gets nothing more, and the cell may be stopped.
 		moment = tidyEvery
 	}
 	drained := s.gainedAt != 0 && (max(c.rtpAt, s.emptiedAt).Sub(s.gainedAt) >= tidyEvery || now.Sub(s.gainedAt) > moment)

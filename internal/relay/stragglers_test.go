@@ -272,6 +272,11 @@ func TestARelayThatHearsOfAnUnmuteLateSavesWhatALinkHasHeldSince(t *testing.T) {
 
 func TestARelayThatHasLostItsRoomProvesTheAgeOfABacklogThatCameJustBeforeAMute(t *testing.T) {
 	t.Parallel()
+	proveBacklogBeforeAMute(t, func(c *cell) { c.relays[primary].epoch = 0 })
+	proveBacklogBeforeAMute(t, (*cell).loseTouch)
+}
+
+func proveBacklogBeforeAMute(t *testing.T, lose func(*cell)) {
 	c, guests := start(t, clean, clean)
 	g, proved, since := guests[1], c.relays[primary].testSubscriber(trunk.Local, c.now), c.now.Add(ms)
 	proved.deliver = func(run trunk.Run) {
@@ -282,7 +287,7 @@ func TestARelayThatHasLostItsRoomProvesTheAgeOfABacklogThatCameJustBeforeAMute(t
 		}
 	}
 	g.stall(4 * time.Second)
-	c.relays[primary].epoch = 0
+	lose(c)
 	c.announce()
 	c.run(4200 * ms)
 	c.change(room.Mute, g.id)
@@ -474,5 +479,35 @@ func TestABacklogWithAReturnInItIsSavedThoughItsSpeakerHangsUp(t *testing.T) {
 	leaked, _ := s.mixer.share(g, false, left, returned)
 	if got, _ := s.mixer.share(g, false, returned.Add(300*ms), hungUp); got < 1 || leaked > 0 {
 		t.Errorf("the mixer has %.2f from on air, and %.2f from backstage", got, leaked)
+	}
+}
+
+// pion dates its reports by the sending. One that it writes while it is starved makes its next second of packets seem later than they are.
+func TestAStarvedSendersReportToTheOtherRelayBackdatesNoMutedSpeech(t *testing.T) {
+	t.Parallel()
+	c, g := withoutRTCP(t, false, clean)
+	mixer := c.bothSources()
+	report := func(behind time.Duration) {
+		reading := rtc.Reading{NTP: rtc.NTPAt(c.now), Time: g.audioTime() - uint32(behind/ms*8)}
+		g.active.send(g.active.cipher.SealRTCP(nil, rtc.AppendSenderReport(nil, rtc.AudioSSRC, reading)))
+	}
+	c.run(3 * time.Second)
+	g.stall(time.Second)
+	g.move(standby)
+	c.run(500 * ms)
+	c.change(room.Mute, g.id)
+	muted := c.now.Add(ms)
+	c.run(500 * ms)
+	report(0)
+	c.change(room.Unmute, g.id)
+	unmuted := c.now
+	g.move(primary)
+	c.run(500 * ms)
+	for _, behind := range []time.Duration{800 * ms, 0, 0, 0} {
+		report(behind)
+		c.run(time.Second)
+	}
+	if leaked, _ := mixer.share(g, false, muted, unmuted); leaked > 0 {
+		t.Errorf("the mixer has %.2f of the muted speech", leaked)
 	}
 }

@@ -11,6 +11,16 @@ And if the later encoder ended its stream, the replaced one was hung up on, so o
 
 **Not chosen.** Control knows who joined last, but that client may never connect, and the earlier one must then outlive a failover.
 
-**Cost.** One request between relays for each such offer, which waits 500 ms for a silent primary and is then admitted. If no relay survives that saw the takeover, the earlier client is on air until the later one has reconnected.
+**Cost.** One request between relays for each such offer, which waits 500 ms for a silent primary and is then admitted.
 
 **Test.** `TestANewStandbyRefusesAClientThatThePrimaryHasSeenReplaced` in internal/relay, and `TestAnEncoderCountsAsReplacedWhenAnotherClientGivesItsSeatUp` in internal/ingest.
+
+## When no relay survives
+
+The earlier client was then on air until the later one had reconnected.
+
+**Fix** (`internal/control/successor.go`). For 5 s after all of a room's relays are new, control passes on only the offers of the client that joined last. The others are told to try again, and the relay then refuses them. If the latest never connects, an earlier one gets in after those 5 s.
+
+**Cost.** One read of the ledger, of at most 300 ms, for each offer of a named client in a failover with no standby. That was not measured at scale. If the read fails, or the latest client takes over 5 s, the first offer wins until it has connected.
+
+**Test.** `TestTheLatestClientOfASpeakerIsFirstAtARelayThatKnowsNeither` in e2e. It replaces an expected failure of the relay alone, which cannot know.

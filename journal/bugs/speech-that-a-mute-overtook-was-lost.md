@@ -58,7 +58,7 @@ One of those was traced: its draining slowed to under 1.15 times its pace for 40
 
 ## The third attempt
 
-Each breach of eleven more runs was traced, most with a build that logged every packet's fate. Some runs had three times as many stalls of 20 s.
+Each breach of 26 more runs was traced, most with a build that logged every packet's fate. Some runs had three times as many stalls of 20 s.
 
 | cause | fix |
 |---|---|
@@ -66,5 +66,12 @@ Each breach of eleven more runs was traced, most with a build that logged every 
 | A backlog came in two bursts. The second's first packet passed for the end of the draining, so the first burst was dated 1.35 s too late, within the mixer's margin before a revocation. | The wait begins anew after each silence. |
 | The speaker hung up just behind a backlog with a return in it, so no round trip gave a lower bound. | The sender's clock from before the stall gives one. That was rejected above for upper bounds, but a clock that has stood still only makes a lower one looser. |
 | The cell was killed 1.3 s after a backlog, while the relay still waited for the other's word on a room that had ended. | It waits for none in such a room. |
+| A relay that was cut off, and did not know yet that it had lost the room, took a backlog just before a mute. | Being cut off counts as having lost it. |
+
+Ten seeds of `stalls.yaml` ran before that last fix, and six passed. One failed by its cause. In two, the relay was killed within 1.3 s of the backlog. In one, a second of video after an `unmute_video` in a stall was missing, by inference up to the next keyframe, which nobody could ask for.
+Among the runs with longer stalls, one lost a backlog whose speaker hung up in its midst, one a frame at the instant of a cut, and one 6 s of video that its relay had logged just before the room ended. That last was not traced beyond the relay.
+
+None of these 26 runs leaked, and seed 505 ran three times. The frame from backstage fits the causes that [the random shows](a-delay-inside-a-sender-let-a-mute-out.md) found, but that run cannot be traced.
+None lost a good link's video either, but for one `speaker_delay` that a fresh change had caused. So the five earlier cases stay unexplained. They ran three scenarios at once on four cores, and these ran one or two.
 
 **Test.** `go test ./internal/relay -run 'OwnClientReplaces|TwoBursts|ThoughItsSpeakerHangsUp|BeforeARoomsEnd'`.

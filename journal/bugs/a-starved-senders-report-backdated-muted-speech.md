@@ -1,0 +1,16 @@
+# A starved sender's report backdated muted speech
+
+**Found by** the audit's drill `freeze`, on a machine that starved every process for up to 0.8 s.
+
+**How it showed.** A track had nine frames from just after a mute, dated 0.79 s too early. The run's record does not show the cause. The one below was found by reading, and leaks in the same way in virtual time.
+
+**Cause.** pion ties its clock to its timestamps by the last packet that it has sent. After a report that it wrote while 0.8 s behind, its prompt packets seem 0.8 s later on its clock than they are.
+A relay that dated a backlog by the other relay's packets believed the newest of those, and so took all of the backlog for 0.8 s older.
+
+**Fix** (`internal/relay/latetie.go`). It takes the quickest packet under each report, and the latest of those ties, once it has had packets for 1.25 s. A straggler has no time on the sender's clock if its own bounds contradict its report.
+
+The random shows then found one more leak, in one of 1,500, from a browser that changed relay three times in one stall. Its audio's timestamps, which had stood still, ended by chance where the other relay's packets began. That rule no longer holds if any track goes on past that point.
+
+**Cost.** A backlog whose sender has hung up on its relay is dated up to 1.25 s later. A sender that writes such reports less often than that could still mislead.
+
+**Test.** `TestAStarvedSendersReportToTheOtherRelayBackdatesNoMutedSpeech`, and show 621 of `TestNoRandomShowLetsOutWhatWasCapturedOffAir`.
