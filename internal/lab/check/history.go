@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/room"
@@ -37,6 +38,9 @@ func newHistory(r *record.Room) history {
 	}
 	for _, version := range slices.Sorted(maps.Keys(h.told)) {
 		h.settle(h.told[version])
+		if c, ok := timedOut(r, h.told[version]); ok {
+			h.requests = append(h.requests, c)
+		}
 	}
 	for _, c := range h.requests {
 		if c.Outcome == record.Done {
@@ -64,6 +68,27 @@ func (h *history) settle(told record.Signal) {
 			return
 		}
 	}
+}
+
+// seatTimeout is for how long control lets a speaker be disconnected, by default.
+const seatTimeout = time.Minute
+
+// timedOut returns the change by which control freed a disconnected speaker's seat, if a signal tells of one, and
+// nobody had heard that speaker for the timeout. The telling may have taken as long as any change may.
+func timedOut(r *record.Room, told record.Signal) (record.Change, bool) {
+	event, asked := *told.Event, told.At-changeFailover
+	silence := record.Span{From: told.At - seatTimeout + poorDelay, To: asked}
+	heardThem := func(listener *record.Speaker) bool {
+		frames := listener.Heard[event.Speaker]
+		return frames != nil && arrivedIn(frames, silence)
+	}
+	if event.Op != room.Leave || event.Reason != room.Disconnected || slices.ContainsFunc(r.Speakers, heardThem) {
+		return record.Change{}, false
+	}
+	return record.Change{
+		Request: record.Request{Asked: asked, Answered: told.At, Outcome: record.Done},
+		Change:  room.Change{Op: room.Leave, Speaker: event.Speaker, Timeout: room.Disconnected}, Event: event,
+	}, true
 }
 
 // version returns the change that has the given place in the order.

@@ -6,6 +6,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
 )
 
 func TestAPictureThatOutlivesAMuteDoesNotShowARacingUnmute(t *testing.T) {
@@ -25,6 +26,24 @@ func TestAPictureThatOutlivesAMuteDoesNotShowARacingUnmute(t *testing.T) {
 		unmute.Asked, unmute.Answered = test.asked, test.answered
 		if got := h.showsFrom(unmute, muted); got != test.want {
 			t.Errorf("%s: got %v, want %v", test.name, got, test.want)
+		}
+	}
+}
+
+func TestOnlyASpeakerWhomNobodyHeardMayLoseTheirSeatToATimeout(t *testing.T) {
+	for lastHeard, want := range map[float64]bool{10: true, 30: false} {
+		join := record.Change{Change: room.Change{Op: room.Join, Speaker: room.Host, By: room.Host}}
+		freed := room.Event{Version: 2, Op: room.Leave, Speaker: room.Host, Reason: room.Disconnected}
+		listener := &record.Speaker{
+			Heard: map[room.Speaker]*record.Tracks{room.Host: {}}, Signals: []record.Signal{{At: sec(71), Event: &freed}},
+		}
+		listener.Heard[room.Host][rtc.Audio].Set(0, sec(lastHeard))
+		r := &record.Room{Speakers: []*record.Speaker{listener}}
+		seated, _ := newSeats(r).apply(join.Change)
+		h := newHistory(r)
+		leave, known := h.version(freed.Version)
+		if explained, after := seated.step(leave); known != want || known && (!explained || after.seatOf(room.Host) >= 0) {
+			t.Errorf("last heard at %v s: the leave is known: %v, and explained: %v", lastHeard, known, explained)
 		}
 	}
 }

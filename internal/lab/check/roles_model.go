@@ -97,7 +97,7 @@ func (s *seats) applyToRoles(c room.Change, e *room.Event) {
 	if c.Operator {
 		e.Actor = room.User{}
 	}
-	if c.Banned {
+	if e.Reason = c.Timeout; c.Banned {
 		e.Reason = room.Banned
 	}
 	if (c.Op == room.Promote || c.Moderator) && !s.isModerator(e.Speaker) {

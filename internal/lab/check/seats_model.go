@@ -73,7 +73,9 @@ func (s seats) seatOf(who room.Speaker) int {
 
 // objections returns every reason for which the change may be refused. Without one, it must succeed.
 func (s seats) objections(c room.Change) (reasons []record.Outcome) {
-	c.By = s.author(c)
+	if c.By = s.author(c); c.Timeout != "" {
+		c.By = c.Speaker // It may happen whenever they could leave.
+	}
 	object := func(applies bool, reason record.Outcome) {
 		if applies {
 			reasons = append(reasons, reason)
