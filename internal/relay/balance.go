@@ -39,11 +39,14 @@ const (
 	loopWeight = 2000
 )
 
-// loopFor returns the loop for one more of a primary's rooms.
+// loopFor returns the loop for one more of a primary's rooms. The loops in use go by the rooms of all primaries,
+// since a death makes this relay forward those that it stands by for, beside its own.
 func (r *relay) loopFor(primary string) *loop {
 	total := 0
 	for _, l := range r.loops {
-		total += l.booked[primary]
+		for _, weight := range l.booked {
+			total += weight
+		}
 	}
 	inUse := r.loops[:min(len(r.loops), max(firstLoops, 1+total/loopWeight))]
 	return slices.MinFunc(inUse, func(a, b *loop) int { return a.booked[primary] - b.booked[primary] })
