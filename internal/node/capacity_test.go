@@ -3,6 +3,7 @@ package node
 import (
 	"testing"
 
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/tariff"
@@ -26,5 +27,20 @@ func TestPeersSplitWhatTheyShare(t *testing.T) {
 		if got != tt.want || link != got.Bytes {
 			t.Errorf("with a peer %s: %+v, want %+v", name, got, tt.want)
 		}
+	}
+}
+
+func TestARelayAndAMixerOnTheSameCoresLendNoMoreThanThoseHave(t *testing.T) {
+	bug := knownbug.Expect(t, "A relay and a mixer on the same cores both lend them")
+	var cores float64
+	for role, share := range map[ledger.Role]float64{ledger.Relay: tariff.RelayShare, ledger.Mixer: tariff.MixerShare} {
+		self := ledger.Node{Name: string(role), Role: role, Resources: machine.Resources{Machine: "a", Cores: 1, RoomsPerCore: 1000}}
+		size, _ := capacity(self, []ledger.Node{self}, share, tariff.Cost{CPU: 1000, Bytes: 1}) // A node's peers are of its own role.
+		cores += float64(size.CPU) / 1e6
+	}
+	if cores > 1.6 {
+		t.Errorf("their rooms may have %.2f cores of one", cores)
+	} else if cores > 1 {
+		bug.Errorf("their rooms may have %.2f cores of one", cores)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/heartbeat"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
@@ -465,4 +466,16 @@ func TestAHostThatStealsExcusesAShortDelayOfHeartbeatsButNoLongOne(t *testing.T)
 	r.want(1500*ms, "relay-1 degraded")
 	r.reports["relay-0"].Steal = 5
 	r.want(time.Second, "relay-0 degraded")
+}
+
+func TestARelayKeepsItsRoomsWhileItsHostStealsOneCoreOfMany(t *testing.T) {
+	bug := knownbug.Expect(t, "A relay under light steal can be evacuated though it works")
+	r := newRig(t, 6, 3, 3)
+	r.reports["relay-0"].Steal = 5
+	r.delay(15*ms, "relay-0", "control")
+	if r.pass(2 * time.Second); slices.Equal(r.changes, []string{"relay-0 degraded"}) {
+		bug.Errorf("it was degraded for heartbeats that were 15 ms late")
+	} else if len(r.changes) > 0 {
+		t.Errorf("the changes were %q", r.changes)
+	}
 }
