@@ -71,17 +71,17 @@ These are the faults that the documents admitted at 7a828323, by the owner's num
 | K65 | Two control nodes that stop together must both return | limit | By reading: the other two cannot tell whether the absent one has a write that they lack. |
 | K66 | New keys wait for the home cell | limit | It is an admitted choice, and ids do not wait. Its test still shows it. |
 | K67 | 20,000 rooms have never passed | not examined | It needs many machines. |
-| K68 | A mixer's death with 2,000 rooms stalls players | fixed on a quiet host, and a known issue on a busy one | [Holds of 2.0 and 2.4 s](bugs/a-storm-starved-the-last-rooms.md#the-second-attempt). Both runs missed other limits. |
+| K68 | A mixer's death with 2,000 rooms stalls players | known issue | [Holds of 2.7 to 3.7 s](runs/storms.md#the-whole-storm-again) in the latest valid runs, after [several fixes](bugs/a-storm-starved-the-last-rooms.md). |
 | K69 | Rooms not well after their relays' starvation | not examined | It may share K68's causes. |
 | K70 | `hold` broken on a shared disk | not examined | |
-| K71 | A working relay evacuated under steal | not examined | |
-| K72 | A starved mixer taken for a faulty one | seen again, not fixed | In K68's last collapsed run, live mixers were marked down five times for missing heartbeats, and once blamed for their link. |
+| K71 | A working relay evacuated under steal | known issue | [No fix was built](bugs/what-the-large-runs-left-open.md). |
+| K72 | A starved mixer taken for a faulty one | fixed in part | [It is not blamed for its link or its saves](bugs/a-starved-mixer-was-blamed-for-its-link.md), but can still be taken for dead. |
 | K73 | Both relays in one zone | fixed, but for a room's site | [Rebalancing did it](bugs/balancing-put-both-relays-in-one-zone.md). |
 | K74 | A feed frozen after a cell's pause | not examined | It may share K68's causes. |
 | K75 | Longer holds after outages | not examined | It may share K68's causes. |
-| K76 | Fewer rooms admitted | not examined | |
-| K77 | Stock clients underpriced | not examined | |
-| K78 | What admission does not count | not examined | |
+| K76 | Fewer rooms admitted | not fixed | [A refusal is the safer error](bugs/admission-counted-too-little.md). |
+| K77 | Stock clients underpriced | fixed in part | [Stock clients and lasting steal are counted](bugs/admission-counted-too-little.md). Links that turn lossy later are not. |
+| K78 | What admission does not count | fixed in part | [Restreams are counted](bugs/admission-counted-too-little.md). Lending on shared cores is a known issue. |
 | K79 | The 400 ms hold only on links of up to 40 ms. | limit, and known issue | No server can undo a link's own delay, so some bound is forced. That it must be as low as 40 ms is not shown: see K80 and K96. |
 | K80 | Browsers miss 400 ms across an ocean. | known issue | No test. |
 | K81 | Far trunks have no congestion control, a cut region's seats time out, and nobody returns to a revived site. | known issue, and limit | `go test ./internal/trunk/wan -run CongestedPath`, `go run ./scripts/e2e -run LeavesASilentRegion`. The timeout is the limit: control cannot tell a speaker behind a cut from one who has gone. |
@@ -96,9 +96,9 @@ These are the faults that the documents admitted at 7a828323, by the owner's num
 | K90 | Starved control nodes hold feeds | known issue | No new attempt. Letting a commit stand for the seat check would save one read, and [the test fails even without that read](bugs/starved-control-nodes-hold-the-feeds.md). |
 | K91 | A feed far behind is slow to be live | known issue | It now has a share of the cutting, but still mixes all that it missed. |
 | K92 | A mixer on a narrow link | known issue | No new attempt. |
-| K93 | A large failover with no standby | known issue | No new attempt. |
+| K93 | A large failover with no standby | fixed in part | [Admission limits speakers](bugs/a-large-failover-with-no-standby.md#a-limit-on-speakers). Shared cores stay a known issue. |
 | K94 | A full cell on a slow host | known issue | No new attempt. |
-| K95 | Stock rooms refused on eight cores | known issue | No new attempt. |
+| K95 | Stock rooms refused on eight cores | known issue | [More are refused now](bugs/admission-counted-too-little.md). |
 | K96 | A browser's video misses 400 ms at 5% loss. | known issue | Already listed, with a test that was not run again. |
 | K97 | A narrowing downlink loses 0.3 s of audio. | known issue | Already listed. `go test ./internal/relay -run TestADownlinkThatNarrows` shows it. |
 | K98 | A busy camera is slow to follow a link. | known issue | As K96. |
@@ -106,7 +106,7 @@ These are the faults that the documents admitted at 7a828323, by the owner's num
 | K100 | A second keyframe request waits | known issue | No new attempt. |
 | K101 | Speech lost just before a move | fixed | [Any burst of up to a second is repaired](bugs/last-packet-lost-at-a-move.md). |
 | K102 | Leaving a dead region | known issue | No new attempt. `go run ./scripts/e2e -run LeavesASilentRegion` |
-| K103 | New viewers 4.4 s behind | known issue | No new attempt. |
+| K103 | New viewers 4.4 s behind | not reproduced | [Two runs passed](bugs/what-the-large-runs-left-open.md). |
 | K104 | New keys are `unavailable` while several cells upgrade. | known issue | Only from format 6. `go test ./internal/control/federation -run NewKeyOpensARoomWhile` |
 | K105 | No rolling upgrade from format 6 before bb0b5e49 | limit | Those builds' messages differ under one wire number. The manual now sends them through the upgrade with a stop, which was not run from them. |
 | K106 | A relay does not drain while a WHIP encoder sends to it | limit | WHIP has no way to move a session, so the other way is to take the encoder off the air. |

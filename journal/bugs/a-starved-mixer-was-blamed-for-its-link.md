@@ -10,6 +10,6 @@
 
 **Cost.** A mixer that is both starved and on a narrow link keeps its rooms, if the only others share its cores.
 
-**What is left.** A mixer that gets no core for 450 ms is still taken for dead, as a paused one must be. The storm was not run with this.
+**What is left.** A mixer that gets no core for 450 ms is still taken for dead, as a paused one must be.
 
 **Test.** `TestAStarvedMixerLosesNoRoomsToOthersOnItsCores` in internal/control/health.

@@ -9,7 +9,7 @@
 **Fix.** A named node follows the cell's own rule: control nodes admit side by side while all that they could book unseen still fits it. That is up to 92% of the node.
 
 **Runs.** [Three of each build](../runs/storms.md#on-a-busy-host), all invalid on a busy host. Repeats were 5,232, 1,958 and 1,524 before, and 951, 1,271 and 2,150 after. `capacity` held in one run of each.
-So this removes one cause, and **is not shown to be enough.** Near the top of a node or a cell, control nodes still race.
+It then held in two of [three valid runs](../runs/storms.md#the-whole-storm-again). So this removes one cause, and **is not shown to be enough.** Near the top of a node or a cell, control nodes still race.
 
 **Cost.** Each round notes the fill of each relay and mixer.
 

@@ -56,7 +56,9 @@ On real nodes the gain is less clear. This is the small copy again, on four core
 | the first and the third change | 2.9, 3.8, 10.0 |
 | all three | 4.4, 5.1, 3.6 |
 
-**So the 3 s are still missed.** What is left is the commit itself and the edge's read.
+At full size, one valid run of `sluggish.yaml` with each build had 10.4 s before (seed 21548) and 9.4 s after (18820). Both failed `capacity`, 40 and 1,294 times, as the relays were booked up on that slow host. The end-to-end test had 8.1 s.
+
+**So the 3 s are still missed, and no gain is shown at full size.** We did not trace what is left.
 
 **Cost.** While commits take over 0.5 s, a part that comes during one may wait for two more. A healthy ledger sees the same calls as before.
 

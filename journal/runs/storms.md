@@ -53,6 +53,17 @@ Seed 28120 also **broke `kept` once.** Our list was cut short before that line.
 In the calmest run, 457, a pack was saved in 70 ms and committed in 60 before the death. Three seconds after it, those took up to 1,090 and 900 ms, bystanders' parts were cut up to 0.9 s late, and they then waited up to 2.7 s for a pack. Two or three cores were idle.
 So bystanders are held by every step that they share with the displaced rooms, and by no single one. Giving the other roles the mixers' priority showed no gain, though the host's noise would hide one. Ten loops were too few: half or more of the video was late.
 
+## The whole storm again
+
+These have [one call to a slow ledger](../bugs/starved-control-nodes-hold-the-feeds.md#one-call-for-each-announcement), and the same timing of packs. The last two also [spread a relay's rooms over more loops](../bugs/a-failover-overloaded-a-relays-first-loops.md). **None passed.** `kept` held in all.
+
+| seed | host wait | valid | hold at the mixer's death | at the relay's | openings at p99, ms | broken |
+|---|---|---|---|---|---|---|
+| 16340 | 28 | just | 3.2 | 0.8 | 707 | `hold` 487, `mix_complete` 262, `seat_order` 45, `speaker_delay` 4,167 |
+| 3595 | 19 | just | 2.7 | 1.2 | 492 | `hold` 580, `mix_complete` 1, `seat_order` 11, `speaker_delay` 1,821 |
+| 676 | 13 | no | 5.7 | 7.2 | 762 | It collapsed at the mixer's death, and **broke `absent` 14 times.** We have no record of which clause. |
+| 15418 | 12 | just | 3.7 | 0.1 | 1,010 | `capacity` 24, `hold` 162, `live` 1, `seat_order` 128, `speaker_delay` 1 |
+
 ## Deaths beside starved survivors
 
 200 thin rooms of six are on one of two relays and one of two mixers, each of one core. The other two lose 80% of their cores from 3 to 48 s. The rooms' mixer dies at 5 s, and their relay at 30 s.
