@@ -47,7 +47,8 @@ func WithContext(runs []trunk.Run) (kept []Run) {
 		if run.Saved {
 			run = run.Filter(func(p *trunk.Packet) bool {
 				key, ok := keyframes[layerOf(run, p)]
-				return ok && p.Video && (p.Seq >= key.Seq || p.Time == key.Time)
+				_, needed := first[layerOf(run, p)] // With no keyframe here, the upload before has it.
+				return needed && p.Video && (!ok || p.Seq >= key.Seq || p.Time == key.Time)
 			})
 		}
 		if run.Saved = false; run.Records != nil {

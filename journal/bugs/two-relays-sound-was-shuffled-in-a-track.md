@@ -2,7 +2,7 @@
 
 **Found by** the audit's drill `stores`, with two drills on three cores.
 
-**How it showed.** `in_step` failed in 5 of 22 such runs. In one, 340 ms of a speaker's words alternated frame by frame with the next 340 ms, so that neither could be understood.
+**How it showed.** `in_step` failed in 5 of 21 such runs. In one, 340 ms of a speaker's words alternated frame by frame with the next 340 ms, so that neither could be understood.
 
 **Cause.** The speaker had stalled for 0.8 s, and their packets came in two flows that were dated 320 ms apart. A track merges flows by their dates.
 

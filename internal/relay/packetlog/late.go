@@ -24,6 +24,7 @@ type share struct {
 	blocks   []*block
 	attested room.AirLog
 	skipped  bool // one of the blocks was
+	cut      bool // the next upload goes on with the room
 }
 
 // Late returns the next upload, of at most so many rooms, or nil if nothing is late. It may wait for the disk.
@@ -44,14 +45,33 @@ func (s *Store) Late(rooms int) *Upload {
 			u.shares = append(u.shares, sh)
 		}
 		slices.SortStableFunc(runs, func(a, b trunk.Run) int { return cmp.Compare(a.Arrived, b.Arrived) })
+		leadsIn := sh.cut && unsaveLastPictures(runs)
+		offsetsApply := !leadsIn && !sh.skipped
 		if unsaved := addendum.WithContext(runs); len(unsaved) > 0 {
-			u.Logs = append(u.Logs, addendum.Log{Room: sh.room.id, Runs: unsaved, Vouched: sh.attested, OffsetsApply: !sh.skipped})
+			u.Logs = append(u.Logs, addendum.Log{Room: sh.room.id, Runs: unsaved, Vouched: sh.attested, OffsetsApply: offsetsApply})
 		}
 	}
 	if len(u.shares) == 0 {
 		return nil
 	}
 	return u
+}
+
+// unsaveLastPictures has the last run of each layer count as unsaved, and reports whether any was saved.
+// They then bring the frames back to their keyframes, on which the next upload's may depend.
+func unsaveLastPictures(runs []trunk.Run) (changed bool) {
+	last := map[trunk.Source]*trunk.Run{}
+	for i, run := range runs {
+		for p := range run.Packets() {
+			if p.Video {
+				last[trunk.Source{Stream: run.Stream, Layer: p.Layer}] = &runs[i]
+			}
+		}
+	}
+	for _, run := range last {
+		changed, run.Saved = changed || run.Saved, false
+	}
+	return changed
 }
 
 // lateShares takes the rooms in no fixed order, so that none holds up the others.
@@ -63,6 +83,7 @@ func (s *Store) lateShares(rooms int) (shares []share) {
 		sh := share{room: r, saved: map[*block]clock.Time{}, attested: r.attested}
 		for _, b := range r.late() {
 			if left -= max(len(b.data), int(b.Size)); left < 0 {
+				sh.cut = true
 				break
 			}
 			sh.blocks, sh.saved[b] = append(sh.blocks, b), b.savedUpTo(r.offsets)

@@ -179,6 +179,37 @@ func TestALateLogIsKeptUntilAStoreHasTakenItInBoundedUploads(t *testing.T) {
 	}
 }
 
+func TestLateVideoBringsItsKeyframeThoughThatTakesSeveralUploads(t *testing.T) {
+	const frames, unsaved = 200, 10
+	for _, key := range []int{0, 30, 100, 150} {
+		s := open(t.TempDir())
+		at := func(n int) clock.Time { return second(0).Add(time.Duration(n) * 30 * time.Millisecond) }
+		for n := range frames {
+			p, d := trunk.Packet{Video: true, Key: n == 0 || n == key, Seq: int64(n), Time: int64(n), Payload: make([]byte, 60_000)}, draft{}
+			p.Capture = at(n)
+			d.add(trunk.Run{Source: 1, Arrived: at(n), Records: p.Append(nil)}, 0)
+			s.add("red", &d)
+		}
+		offsets := feed.Offsets{{Source: 1, Before: at(frames - 1 - unsaved)}}
+		s.End("red", offsets)
+		var kept []int
+		for u := s.Late(1); u != nil; u = s.Late(1) {
+			for _, log := range u.Logs {
+				log.Sent = second(9)
+				for _, run := range log.Unsaved(offsets) {
+					for p := range run.Packets() {
+						kept = append(kept, int(p.Seq))
+					}
+				}
+			}
+			s.HandedIn(u)
+		}
+		if i := slices.Index(kept, key); i < 0 || len(kept)-i != frames-key {
+			t.Errorf("with a keyframe at %d, a store keeps the frames %v", key, kept)
+		}
+	}
+}
+
 func TestAStoreThatStopsWritesWhatIsLeft(t *testing.T) {
 	s := open(t.TempDir())
 	ctx, stop := context.WithCancel(t.Context())
