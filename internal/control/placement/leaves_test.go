@@ -225,3 +225,19 @@ func TestTheOnlyRelayOfAFarSiteCanBeDrained(t *testing.T) {
 	w.Pass(time.Second)
 	w.Want(byLeaf, controltest.Counts{"": 3})
 }
+
+func TestAnEncoderIsNotLeftOnARelayThatAnotherRegionCannotHear(t *testing.T) {
+	bug := knownbug.Expect(t, "A WHIP encoder on a relay that is cut from another region is unheard there")
+	w := ohio(t, controltest.Config{})
+	id := openFromOhio(w, 1)[0]
+	r, _ := w.Mirror.Room(id)
+	cut := w.Node(byLeaf(r.Placement))
+	cut.Report.SoleRelayOf.Add(id)
+	cut.Report.Unreachable = []string{"relay-0", "relay-1"}
+	w.Pass(20 * time.Second)
+	if r, _ = w.Mirror.Room(id); byLeaf(r.Placement) == cut.Name {
+		t.Error("the room's other speakers stay on that relay too")
+	} else if r.Placement.At("ohio").Standby.Node == cut.Name {
+		bug.Errorf("after 20 s the encoder still has only %s", cut.Name)
+	}
+}
