@@ -64,6 +64,7 @@ func (s *server) finishUpgrade(ctx context.Context) *api.Error {
 	case errors.Is(err, ledger.ErrMayReturn):
 		return refuse(api.Unavailable, "that waits for the cell's upgrade to finish, within %v: %v", placement.ForgetAfter, err)
 	case err != nil:
+		s.sawOlderNode.Store(true) // One may be listed, for all that this node knows.
 		return api.AsRefusal(err)
 	case name != "":
 		s.sawOlderNode.Store(true)

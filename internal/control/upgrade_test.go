@@ -2,6 +2,7 @@ package control
 
 import (
 	"bufio"
+	"context"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -112,6 +113,40 @@ func TestAnUpgradeFinishesThreeMinutesAfterItsLastOlderNodeLeftTheList(t *testin
 		}{{175 * time.Second, format.Rolling}, {10 * time.Second, format.Version}} {
 			if time.Sleep(step.after); must(ledger.ReadIdentity(ctx, kv)).Format != step.want {
 				t.Errorf("%v later, the format is not %d", step.after, step.want)
+			}
+		}
+	})
+}
+
+// A cutLedger answers nothing between two times.
+type cutLedger struct {
+	ledger.Ledger
+	from, to time.Time
+}
+
+func (c cutLedger) Do(ctx context.Context, txn ledger.Txn) (ledger.Result, error) {
+	if now := time.Now(); now.After(c.from) && now.Before(c.to) {
+		return ledger.Result{}, context.DeadlineExceeded
+	}
+	return c.Ledger.Do(ctx, txn)
+}
+
+func TestTimeWithoutTheLedgerUsesUpNoOlderNodesThreeMinutes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, kv := t.Context(), memory.New()
+		old := ledger.Node{Name: "edge-0", Role: ledger.Edge, Disposable: true, Run: 1}
+		must(kv.Do(ctx, ledger.Txn{Then: []ledger.Op{
+			ledger.PutJSON(ledger.NodeKey(old.Name), old), ledger.PutIdentity(ledger.Identity{Format: format.Rolling}),
+		}}))
+		s := &server{}
+		s.ledger = cutLedger{kv, time.Now(), time.Now().Add(4 * time.Minute)}
+		s.upgrading.Store(true)
+		go s.awaitUpgrade(ctx)
+		time.Sleep(4*time.Minute - time.Second)
+		must(kv.Do(ctx, ledger.Txn{Then: ledger.Deregister(old).Then}))
+		for _, want := range []int{format.Rolling, format.Version} {
+			if time.Sleep(175 * time.Second); must(ledger.ReadIdentity(ctx, kv)).Format != want {
+				t.Errorf("the format is not %d", want)
 			}
 		}
 	})

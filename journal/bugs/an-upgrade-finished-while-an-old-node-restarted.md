@@ -18,3 +18,6 @@ So it did when the ledger was recovered while the old edge was paused. `kiteline
 **Cost.** If the last old node is replaced by one of another name, or the ledger is recovered before the upgrade is finished, what needs the new format is `unavailable` for three minutes more. A node that stays away for longer is still shut out.
 
 **Test.** `TestAnUpgradeWaitsForAnOlderNodeThatTookItselfOffTheList`, `TestAfterARecoveryAnUpgradeWaitsForNodesThatTheLostLedgerListed` and `TestAnUpgradeFinishesThreeMinutesAfterItsLastOlderNodeLeftTheList`.
+
+An independent test of the fix cut a control node off for 187 s. It returned during a 12 s restart of the old edge, and finished the upgrade, as the cut had counted towards the three minutes.
+A read that fails now starts them anew, which can delay the finish by as much: `TestTimeWithoutTheLedgerUsesUpNoOlderNodesThreeMinutes`.
