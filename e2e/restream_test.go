@@ -276,7 +276,13 @@ func testHandOverAtASignal(t *testing.T, pause time.Duration) {
 		check(destination.Signal(syscall.SIGSTOP))
 		time.AfterFunc(pause, func() { _ = destination.Signal(syscall.SIGCONT) })
 	}
+	signalled := time.Now()
 	check(sender.cmd.Process.Signal(syscall.SIGTERM))
+	time.Sleep(pause / 4)
+	_, served := tryDownload(fmt.Sprint("http://", sender.at(1), "/live/", id, "/index.m3u8"))
+	if !served && time.Since(signalled) < pause/2 {
+		t.Error("the edge refuses viewers while it waits")
+	}
 	sender.awaitStop()
 	server.awaitMedia(began, "its edge's stop")
 	var video []int

@@ -50,10 +50,10 @@ These are the faults that the documents admitted at 7a828323, by the owner's num
 | K44 | A former host's keys, restreams, tokens and moderators | fixed | [Keys, restreams and renewed tokens](bugs/a-former-host-kept-their-powers.md). Invitations stay [a limit](../docs/limits.md#tokens), as the guest holds the same bytes. Moderators last by choice, and the new host can demote them. |
 | K45 | After a recovery, tracks go to a former host | fixed | `TestAHandOverThatNoPartShowsOutlastsARecovery` |
 | K46 | A ban recalls no viewer's token | fixed | [While the room is live](bugs/a-ban-did-not-bind-the-edges.md). [So it does for the recording](bugs/a-ban-did-not-guard-the-recording.md). The shared audience token names nobody, so no ban can bind it. |
-| K47 | Any node gives every cell | not examined | It is the stated threat model, and a choice. |
-| K48 | Floods are not limited by address | not examined | Only its effect on seated guests [is fixed](bugs/viewers-used-up-the-guests-rate-limit.md). |
+| K47 | Any node gives every cell | a choice | By reading, it loses nothing and answers nothing wrongly. Every role signs with the one secret, so narrower keys would be a new design. |
+| K48 | Floods are not limited by address | a choice | By reading, a flood causes refusals, and no wrong answer. Its effect on seated guests [is fixed](bugs/viewers-used-up-the-guests-rate-limit.md). A flood of the UDP port was not tried. |
 | K49 | TURN credentials outlast a kick; forged addresses | known issue | A TURN server checks them without asking us: `TestATURNCredentialEndsWithAKick`. [Short ones were tried](bugs/turn-credentials-outlast-a-kick.md). Forged addresses were not examined. |
-| K50 | A codec exploit sees its room | not examined | |
+| K50 | A codec exploit sees its room | a choice | By reading, a room has one process that decodes and composes, so it must see the pictures. It takes an exploit of libavcodec. A process for each speaker would be a new design. |
 | K51 | Look-alike letters pass for the host's name | fixed | `TestNobodyTakesTheNameUnderWhichTheHostOrAUserIsSeated`, for the letters that UTS #39 lists. |
 | K52 | Deleted recordings return with a backup, or stay in a cache; erasure on S3 is slow | limit | No disk that a recovery from a backup reads has heard of a later deletion, and a cache is not ours to purge. The speed was not examined. |
 | K53 | A recording can outlive its retention | known issue | `TestARecordingExpiresOnTime`, which bounds the delay by the clocks' error and the stores' absence. [Three other causes](bugs/full-disks-stayed-full.md) are fixed. |
@@ -112,7 +112,7 @@ These are the faults that the documents admitted at 7a828323, by the owner's num
 | K106 | A relay does not drain while a WHIP encoder sends to it | limit | WHIP has no way to move a session, so the other way is to take the encoder off the air. |
 | K107 | A control machine resumed from a memory snapshot skips verification | limit | A resumed process cannot tell a snapshot from a pause. Every other node compares its own high-water mark in each transaction, so it refuses such a ledger, and two objections stop that. Until then a read may be stale. It was not run, as that takes virtual machines. |
 | K108 | Shaka misplaces the segments of formats 1 to 5. | limit | [The cause is in their bytes](bugs/shaka-showed-no-live-frame.md), and a saved segment never changes. |
-| K109 | No run shows that a drain on SIGTERM keeps the time limits. | not examined | Reading cannot settle it: it needs a run of `scale-in` that is not starved. |
+| K109 | No run shows that a drain on SIGTERM keeps the time limits. | settled | `scale-in` passed with seeds 1 and 2, on three cores. The first was not starved: its slowest packet took 225 ms, and no viewer stalled. The second, with 338 ms, was just over the audit's limit of lag. |
 | K110 | `tls: bad record MAC` as stores' writes time out. | no bug | A plain Go server whose write deadline has passed gives its client this error, in three requests of three: TLS has counted a record that was never sent, so its closing alert does not verify. The write fails either way. It was not traced in a cell. |
 
 ## Leads
@@ -135,7 +135,7 @@ These are the faults that the documents admitted at 7a828323, by the owner's num
 | An encoder that falls behind once, or whose clock is slow, leaves the feed. | Fixed. [It is moved up to the present](bugs/an-encoder-never-returned-to-the-feed.md). The slow clock is by reading. |
 | Several PPS, many slices, short NAL lengths, odd chunks, and panics in a reader. | Fixed. [Legal RTMP is carried](bugs/legal-rtmp-was-dropped.md). |
 | A restream can reach the service's public addresses. | Fixed. `TestTheServicesOwnHostsIncludeItsPublicOnes` |
-| Video that is stamped 3 s ahead of its sound freezes in the feed. | Not examined. With 2 s, its track was whole in one run. The feed was not read. |
+| Video that is stamped 3 s ahead of its sound freezes in the feed. | Not reproduced. A steady RTMP publisher's picture did not freeze in 11 s of the feed, in one run each at 1, 3 and 6 s ahead and 3 s behind. |
 | A full inbox, a passing read error and a failed sync lose speech. | Fixed. [The inbox](bugs/a-full-inbox-was-vouched-for.md), and the two under K8. |
 | One frame of audio is lost as its speaker moves. | Known issue. Not traced. One run of `stalls.yaml` lost the last frame before a move, at a relay that had just lost and regained the room. |
 | A read error of `overflow.zip` fails a whole disk | No bug. Packs with files are still served. Listings fail, as for an unreadable folder, so the store is unready, and does not start. Taking the file for empty would overwrite it after a passing error. |

@@ -12,6 +12,7 @@ package edge
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/netip"
@@ -41,8 +42,11 @@ type Config struct {
 	RTMPConfig
 }
 
-// Run serves viewers until ctx ends or the node is drained.
-func Run(ctx context.Context, n *node.Node, config Config) error {
+// Run serves viewers until stopping ends or the node is drained, and then until its restreams are handed over.
+func Run(stopping context.Context, n *node.Node, config Config) error {
+	ctx, stop := context.WithCancel(context.WithoutCancel(stopping))
+	defer stop()
+	started := context.AfterFunc(stopping, stop)
 	saved, err := bucket.Open(n)
 	if err != nil {
 		return err
@@ -97,14 +101,18 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	if err != nil {
 		return err
 	}
-	// The heartbeats outlive ctx too. If we were declared down during a hand-over, the successor would not know where to resume.
-	announced := context.AfterFunc(ctx, stopFollowing)
-	if err := n.Announce(following, encoders.reporter(feeds.reporter())); err != nil {
+	if err := n.Announce(ctx, encoders.reporter(feeds.reporter())); err != nil {
 		return err
 	}
-	announced()
-	drained, wait := feeds.serveRTMP(ctx, n, config.Out, encoders)
-	defer wait()
+	// If we were declared down during a hand-over, the successor would not know where to resume.
+	started()
+	defer context.AfterFunc(stopping, func() {
+		if errors.Is(context.Cause(stopping), node.ErrRestart) { // What we have read is no longer valid.
+			stop()
+		}
+	})()
+	drained := feeds.serveRTMP(stopping, n, config.Out, encoders)
+	defer func() { <-drained }()
 	n.ServePublicUntil(ctx, drained, feeds.routes())
 	return nil
 }

@@ -24,10 +24,10 @@ type RTMPConfig struct {
 }
 
 // serveRTMP serves an announced edge's restreams and encoders until ctx ends or a drain finds no encoder left.
-// It then closes drained, and wait returns when the restreams have been handed over.
+// It then hands the restreams over, and closes drained.
 func (s *hls) serveRTMP(
 	ctx context.Context, n *node.Node, config restream.Config, encoders *encoderPort,
-) (drained <-chan struct{}, wait func()) {
+) (drained <-chan struct{}) {
 	serving, stop := context.WithCancel(ctx)
 	restreams := &restream.Service{
 		Config: config, Edge: n.Name, Run: n.CurrentRun, Secret: n.Secret, Ledger: n.Ledger, Nodes: n.Mirror,
@@ -46,7 +46,9 @@ func (s *hls) serveRTMP(
 			encoders.drain(ctx, n)
 		}
 	})
-	return serving.Done(), running.Wait
+	done := make(chan struct{})
+	go func() { running.Wait(); close(done) }()
+	return done
 }
 
 // drain closes the port, and waits for the encoders, which cannot be moved. Meanwhile the cell must not be left without an edge.

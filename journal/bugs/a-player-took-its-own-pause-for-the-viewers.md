@@ -6,7 +6,7 @@
 
 **Cause.** A video counted as paused by its viewer if it had played anything. A new source pauses it, and Chromium counts the seek that follows as played.
 
-**Fix.** It counts so only once the present source has fired `play`. The same case then ended 1.8 s behind, in one run.
+**Fix.** It counts so only once the present source has fired `play` or `playing`. With `play` alone, an independent test found a pause missed on a page that had called `video.play()` first. The same case then ended 1.8 s behind, in one run.
 
 **Cost.** None.
 

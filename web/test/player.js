@@ -50,7 +50,7 @@ test("a video that a new source has paused does not pass for one that the viewer
   player.play();
   await attached;
   assert.notEqual(player.state, "paused");
-  video.dispatchEvent(new Event("play"));
+  video.dispatchEvent(new Event("playing")); // No "play" comes if the page has called play() before there was a source.
   assert.equal(player.state, "paused");
   player.stop();
 });

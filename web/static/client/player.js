@@ -83,7 +83,7 @@ export class Player {
     this.#edges = new Edges(edges, room, new Access(token, signal), signal);
     this.#rewound = replay;
     for (const event of ["timeupdate", "play"]) video.addEventListener(event, () => this.#wake(), { signal });
-    video.addEventListener("play", () => (this.#started = true), { signal });
+    for (const event of ["play", "playing"]) video.addEventListener(event, () => (this.#started = true), { signal });
     video.addEventListener("error", () => this.#interrupt(), { signal });
     video.addEventListener("seeking", () => this.#followSeek(), { signal });
   }
