@@ -186,10 +186,12 @@ func (m *Member) serveForce(w http.ResponseWriter, r *http.Request) {
 }
 
 // A forcedList is the list that the operator has forced, until there is a leader or their command has ceased to wait for one.
+// It counts from its first renewal, since a member that was paused may read it long after that command has failed.
 type forcedList struct {
-	mu    sync.Mutex
-	list  *ledger.Members
-	asked time.Time
+	mu      sync.Mutex
+	list    *ledger.Members
+	asked   time.Time
+	renewed bool
 }
 
 // forcedTTL outlasts a round of the command in which a member is silent.
@@ -198,21 +200,21 @@ const forcedTTL = 2*answerTTL + time.Second
 func (f *forcedList) set(list *ledger.Members) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.list, f.asked = list, time.Now()
+	f.list, f.asked, f.renewed = list, time.Now(), false
 }
 
 func (f *forcedList) renew() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if time.Since(f.asked) <= forcedTTL {
-		f.asked = time.Now()
+		f.asked, f.renewed = time.Now(), true
 	}
 }
 
 func (f *forcedList) get() *ledger.Members {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if time.Since(f.asked) > forcedTTL {
+	if !f.renewed || time.Since(f.asked) > forcedTTL {
 		return nil
 	}
 	return f.list

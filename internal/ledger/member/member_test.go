@@ -417,7 +417,9 @@ func TestAForcedQuorumThatFailedHasNoLaterEffect(t *testing.T) {
 func TestAForcedListLastsOnlyWhileItsCommandWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var f forcedList
-		f.set(&ledger.Members{})
+		if f.set(&ledger.Members{}); f.get() != nil {
+			t.Error("the list counts though its command may have failed long ago")
+		}
 		for range 60 {
 			time.Sleep(time.Second)
 			f.renew()
