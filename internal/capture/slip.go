@@ -16,8 +16,8 @@ const (
 	maxQueue = 30 * time.Second
 	// A sender that obeys a mute stops and starts within obeyTime of the changes.
 	obeyTime = time.Second
-	// A sender that paces itself by sleeping may lose one part in slowClock of its time.
-	slowClock = 20
+	// A longer silence than maxStall is taken for a pause of the source, and no longer queue is suspected without a report.
+	maxStall = 3 * time.Second
 )
 
 // A slip is what a track's offset would be if none of its delay were a slip that nothing proves. It outlasts discontinuities.
@@ -28,11 +28,11 @@ type slip struct {
 
 	silence  interval      // the last that ended with a late frame, until its slip has been measured
 	stood    time.Duration // what was queued before it
+	resumed  clock.Time    // its end
 	believed bool          // that the timestamps stood still in it
 
 	byReports  clock.Time // the transit of a frame that is as quick as the sender reports
 	toSender   clock.Time // see track
-	counted    clock.Time // that, as of its last change of over rttJitter
 	reported   clock.Time // the last report's time on the sender's clock
 	reportedAt clock.Time // its arrival, or 0
 }
@@ -40,15 +40,11 @@ type slip struct {
 // Queued returns for how long a track's frames may wait inside their sender, beyond what their bounds say.
 func (c *Connection) Queued(ssrc uint32) time.Duration {
 	t := c.trackOf(ssrc)
-	prompt := t.slip.byFrames
-	switch {
-	case t.slip.reportedAt == 0:
-	case c.sendOnly: // Most encoders date their reports by the sending, so they report a queue as a slip.
-		prompt = min(prompt, t.slip.byReports)
-	default:
-		prompt = t.slip.byReports
+	// An encoder is not asked for reports, so its next may be seconds away.
+	if s := &t.slip; s.reportedAt == 0 || c.sendOnly && s.reportedAt < s.resumed {
+		return min(t.behind(s.byFrames), maxStall)
 	}
-	return t.behind(prompt)
+	return t.behind(t.slip.byReports)
 }
 
 // Outran reports whether a track's frames are much quicker than its last report allows. That was then written while its sender was
@@ -78,10 +74,11 @@ func (c *Connection) noteSlip(now clock.Time, t *track, transit clock.Time) {
 		s.byFrames = transit
 	} else if late > maxJump {
 		away := c.awayAt > t.heard && !c.sendOnly
+		paused := c.probedAt.Sub(t.heard) > maxStall || late > maxQueue // A stalled link completes no round trip.
 		if !s.believed {
 			s.stood = s.queued
 		}
-		s.silence, s.believed = interval{t.heard, now}, s.believed || away || late > maxQueue
+		s.silence, s.resumed, s.believed = interval{t.heard, now}, now, s.believed || away || paused
 	}
 	// The link may have stalled too, so only round trips show how much of the delay is the slip.
 	if s.believed = s.believed || s.silence.hi != 0 && s.silence.matches(mute); s.believed {
@@ -117,17 +114,12 @@ func (s *slip) report(written interval, media, toSender clock.Time) {
 		return
 	}
 	since = min(max(0, since), maxQueue)
-	if slipped := toSender.Sub(s.counted); slipped.Abs() > rttJitter {
-		gradual := s.reportedAt != 0 && slipped <= max(maxJump, since/slowClock)
-		if s.counted = toSender; gradual && slipped > 0 {
-			s.byFrames = s.byFrames.Add(slipped)
-		}
-	}
 	// A report that has waited in the link raises nothing. One that follows a round trip shows a sender's clock that has stood still.
 	expected := written.hi - media
 	if slipped := toSender.Sub(s.toSender); s.reportedAt != 0 && -maxJump < slipped && slipped < maxQueue {
 		expected = s.byReports.Add(slipped + since/driftDivisor)
 	}
 	s.byReports = min(max(expected, written.lo-media), written.hi-media)
+	s.byFrames = max(s.byFrames, s.byReports)
 	s.toSender, s.reported, s.reportedAt = toSender, media+toSender, written.hi
 }

@@ -158,7 +158,7 @@ func (s *show) act() {
 			s.delay, s.queuedAt = s.between(200*ms, 2500*ms), s.now
 			s.drainAt = s.now.Add(s.delay + time.Duration(s.random.IntN(2))*s.between(0, 8*time.Second))
 			s.drain = []time.Duration{ms / 20, ms / 10, ms / 2, 3 * ms, time.Minute}[s.random.IntN(5)]
-			if s.kind.bySending && !s.kind.encoder { // Its reports would pass a standing queue off as a slip.
+			if s.kind.bySending { // Its reports would pass a standing queue off as a slip.
 				s.drainAt, s.drain = s.now.Add(s.delay), max(s.drain, 3*ms)
 			}
 			s.note("queue", s.delay, "until", s.drainAt.Sub(epoch), "draining by", s.drain)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 )
 
@@ -57,5 +58,32 @@ func TestAnEncoderWithASlowClockGoesOnAirInItsUsualTime(t *testing.T) {
 	leaked, _ := mixer.share(g, false, muted.Add(ms), unmuted)
 	if got, _ := mixer.share(g, false, unmuted.Add(250*ms), c.now.Add(-time.Second)); got < 1 || leaked > 0 {
 		t.Errorf("the mixer has %.2f of the mute, and %.2f of what followed", leaked, got)
+	}
+}
+
+func TestAnEncoderThatWasIdleGoesOnAirInItsUsualTime(t *testing.T) {
+	t.Parallel()
+	for idle, reports := range map[time.Duration]bool{2 * time.Second: true, 11 * time.Second: true, 12 * time.Second: false} {
+		c, g := senders["WHIP"](t)
+		mixer := c.bothSources()
+		talk := func() {
+			if c.run(time.Second); reports {
+				reading := rtc.Reading{NTP: rtc.NTPAt(c.now), Time: g.audioTime()}
+				g.active.send(g.active.cipher.SealRTCP(nil, rtc.AppendSenderReport(nil, rtc.AudioSSRC, reading)))
+			}
+			c.run(time.Second)
+		}
+		c.change(room.Backstage, g.id)
+		talk()
+		g.silent = true
+		c.run(idle)
+		g.silent, g.slept = false, idle
+		talk()
+		c.change(room.OnStage, g.id)
+		since := c.now
+		c.run(3 * time.Second)
+		if got, _ := mixer.share(g, false, since.Add(200*ms), c.now.Add(-time.Second)); got < 1 {
+			t.Errorf("after %v, the mixer has %.2f of what was said on stage", idle, got)
+		}
 	}
 }

@@ -52,3 +52,15 @@ To take back a believed slip as the link's backlog drained was tried first. The 
 **Cost.** A WHIP encoder whose timestamps stood still goes on air that much later after each unmute, and so does a sender without reports whose clock is slow. Of all that was said on air, 200 shows lost 7.7% before, and 2,000 lost 7.0% after.
 
 **Test.** `go test ./internal/relay -run 'QueueThatForms|StandStillInEachMute|SlowClockGoes'`, and `go test ./internal/relay -run NoRandomShow -shows 2000`.
+
+## Part of that was undone
+
+**Found by** an independent test of the fix.
+
+**How it showed.** A browser that published by WHIP, and had its microphone off for 12 s in a rehearsal, lost the show's first 12 s. A pion sender that was idle after its sound check was never heard. To doubt an encoder's reports cost far more in plain use than we had guessed.
+
+**Fix.** Every sender's reports are believed, so the rule for gradual slips is gone. Without a report, a silence in which the sender answers for over 3 s is a pause, and no more than 3 s are doubted. Without those answers, 3 of 300 shows leaked.
+
+**Cost.** A standing or slowly draining queue in an encoder that dates its reports by the sending leaks again, as in 0.6.0. It sends just what an idle one does. The random shows now give such a sender only queues that drain quickly.
+
+**Test.** `TestAnEncoderThatWasIdleGoesOnAirInItsUsualTime`.
