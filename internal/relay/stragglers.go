@@ -39,6 +39,8 @@ type stragglers struct {
 	// Among that too, these tie the sender's clock to ours at the earliest and at the latest. Their Sender is 0 if nothing does.
 	early capture.Bounds
 	late  lateTie
+	// reported ties it at the latest too, by the arrival of the newest report on this connection.
+	reported capture.Bounds
 }
 
 type stragglingTrack struct {
@@ -56,6 +58,7 @@ type straggler struct {
 	arrived          clock.Time
 	earliest, latest clock.Time // bound its capture
 	report           bool       // it stands for a sender report, so only its Seq, Time and Sender are meant
+	floor            clock.Time // a report's date by the bounds of the packet before it, if that has any
 	resumes          bool       // see resumption
 }
 
@@ -167,8 +170,12 @@ func (s *stragglers) noteReport(now clock.Time, ssrc uint32, r rtc.Reading) {
 		if report.until(&t.newest) >= capture.MaxFrameGap {
 			return // A burst has overtaken it.
 		}
+		if !t.newest.Unbounded {
+			report.floor = t.newest.Latest().Add(t.newest.until(&report))
+		}
 		if report.Sender = 0; r.NTP != 0 {
 			report.Sender = capture.SenderTimeAt(r.NTP.Time())
+			s.reported = capture.Bounds{Capture: now, Sender: report.Sender}
 		}
 		s.add(t, report)
 	}
@@ -227,16 +234,27 @@ func (s *stragglers) tieEarly(b capture.Bounds) {
 	}
 }
 
-// dateBySender is for a speaker who left us before their backlog had drained. It goes by their own clock, as the other relay knows it.
-func (s *stragglers) dateBySender(encoding [rtc.Kinds]time.Duration) (dated bool) {
-	late := s.late.bounds()
+// bestTie returns what ties the clock of a speaker who has left us to ours at the latest. The other relay's packets are the last resort:
+// some senders date media by when they sent it, so a report made while they lagged makes that tie too early by the lag.
+func (s *stragglers) bestTie(leftAt clock.Time, waited bool) capture.Bounds {
+	switch late := s.late.bounds(); {
+	case late.Sender != 0 && s.emptiedAt > leftAt:
+		return s.reported
+	case waited:
+		return late
+	}
+	return capture.Bounds{}
+}
+
+// dateBySender is for a speaker who left us before their backlog had drained. It goes by their own clock.
+func (s *stragglers) dateBySender(late capture.Bounds, encoding [rtc.Kinds]time.Duration) (dated bool) {
 	for _, t := range s.tracks {
 		for i := range t.all {
 			// Only a report gives an upper bound. A packet's Sender is too early if its timestamps have stood still since the last.
 			switch p := &t.all[i]; {
 			case p.Sender == 0:
 			case p.report && late.Sender != 0:
-				p.latest, dated = min(p.latest, late.At(p.Sender).Latest()), true
+				p.latest, dated = min(p.latest, max(p.floor, late.At(p.Sender).Latest())), true
 			case !p.report && s.early.Sender != 0:
 				p.raise(s.early.At(p.Sender).Earliest().Add(-encoding[kindOf(&p.Packet)]))
 			}
@@ -329,7 +347,8 @@ func (c *conn) settleStragglers(now clock.Time) {
 		if now.Sub(c.tie.Capture) < consentLife {
 			s.early = cmp.Or(s.early, c.tie) // The speaker has hung up, or has stalled again.
 		}
-		byMove, bySender := s.dateByMove(), s.dateBySender(c.encodings())
+		waited := now.Sub(c.rtpAt) > moment-tidyEvery // That is no later than a backlog that was cut short counts as drained.
+		byMove, bySender := s.dateByMove(), s.dateBySender(s.bestTie(c.rtpAt, waited), c.encodings())
 		drained = drained || byMove || bySender
 	}
 	var unseated seat // Nobody listens to its streams.

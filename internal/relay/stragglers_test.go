@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -509,5 +510,51 @@ func TestAStarvedSendersReportToTheOtherRelayBackdatesNoMutedSpeech(t *testing.T
 	}
 	if leaked, _ := mixer.share(g, false, muted, unmuted); leaked > 0 {
 		t.Errorf("the mixer has %.2f of the muted speech", leaked)
+	}
+}
+
+// No true report follows the one that was made in the lag, as when a sender reports seldom.
+func TestALaggingSendersReportToTheOtherRelayBackdatesNoMutedSpeech(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "A lagging sender that hangs up on one relay can have the start of a mute saved")
+	for _, sender := range []struct{ bounded, goesOnReporting bool }{{bounded: true}, {goesOnReporting: true}, {}} {
+		c, g := withoutRTCP(t, false, clean)
+		mixer := c.bothSources()
+		report := func(relay int, lag time.Duration) {
+			e, reading := g.ends[relay], rtc.Reading{NTP: rtc.NTPAt(c.now), Time: g.audioTime() - uint32(8*lag/ms)}
+			e.send(e.cipher.SealRTCP(nil, rtc.AppendSenderReport(nil, rtc.AudioSSRC, reading)))
+		}
+		if c.run(3 * time.Second); !sender.bounded {
+			g.down.loss = 1
+		}
+		g.move(standby)
+		since := c.now
+		c.run(2 * time.Second)
+		g.stall(900 * ms)
+		c.run(500 * ms)
+		c.change(room.Mute, g.id)
+		muted := c.now
+		c.run(400 * ms)
+		report(standby, 0)
+		g.move(primary)
+		left := c.now
+		g.down.loss = 0
+		c.run(100 * ms)
+		c.change(room.Unmute, g.id)
+		unmuted := c.now
+		report(primary, 800*ms)
+		for range 5 {
+			if c.run(900 * ms); sender.goesOnReporting {
+				report(standby, 0)
+			}
+		}
+		leaked, _ := mixer.share(g, false, muted.Add(ms), unmuted)
+		if !sender.bounded && !sender.goesOnReporting && leaked > 0 {
+			bug.Errorf("the mixer has %.2f of the muted speech", leaked)
+			leaked, _ = mixer.share(g, false, left.Add(ms), unmuted)
+		}
+		if got, _ := mixer.share(g, false, since.Add(ms), muted.Add(-100*ms)); leaked > 0 || got < 1 {
+			t.Errorf("%+v: the mixer has %.2f of the muted speech, and %.2f from on air", sender, leaked, got)
+		}
 	}
 }

@@ -14,3 +14,19 @@ The random shows then found one more leak, in one of 1,500, from a browser that 
 **Cost.** A backlog whose sender has hung up on its relay is dated up to 1.25 s later. A sender that writes such reports less often than that could still mislead.
 
 **Test.** `TestAStarvedSendersReportToTheOtherRelayBackdatesNoMutedSpeech`, and show 621 of `TestNoRandomShowLetsOutWhatWasCapturedOffAir`.
+
+## When no true report follows
+
+That fix relies on a second report within 1.25 s. With none, as when it is lost or a sender reports less often, 0.4 s of a mute still leaked in virtual time.
+So the other relay's packets are now the last resort (`bestTie`):
+
+- They never date a report earlier than the bounds that its own connection has proved.
+- Once a fresh report has come on that connection, its arrival is the tie. That needs no timestamps. The relay waits 1.75 s for one.
+
+Ignoring every packet from before the report was tried, and lost two thirds of a backlog that an existing test demands. Seven tries with the lagging report before the visit, as a kick would need, leaked nothing even without either fix.
+
+**Still open.** A connection without bounds that falls silent for good has neither kind of evidence. Nor has the one in `TestABacklogThatIsCutShortAfterAMuteIsDatedByTheSendersClock`, whose speech must be saved.
+
+**Cost.** Such a backlog is saved up to 0.75 s later. A straggler takes 8 more bytes. Other packets meet no new code, so nothing was timed.
+
+**Test.** `TestALaggingSendersReportToTheOtherRelayBackdatesNoMutedSpeech`.
