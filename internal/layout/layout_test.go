@@ -168,3 +168,11 @@ func BenchmarkPaint(b *testing.B) {
 		})
 	}
 }
+
+func TestAnImageThatGetsNoPixelsIsNotRendered(t *testing.T) {
+	l := &room.Layout{Logo: room.Logo{Image: "logo"}, Avatars: map[room.Speaker]room.ImageID{1: "avatar"}}
+	p := Plan{Layout: l, Size: image.Pt(64, 36), Tiles: []Tile{{Member: Member{Speaker: 1}, Place: image.Rect(0, 0, 64, 2)}}}
+	if arts := p.Arts(); len(arts) > 0 {
+		t.Errorf("the plan asks for %v", arts)
+	}
+}

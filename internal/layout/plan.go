@@ -87,7 +87,7 @@ func (p *Plan) Arts() (arts []Art) {
 }
 
 func imageArt(kind ArtKind, id room.ImageID, size image.Point) Art {
-	if id == "" {
+	if id == "" || size.X <= 0 || size.Y <= 0 {
 		return Art{}
 	}
 	return Art{Kind: kind, Size: size, Image: id}

@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"image"
 	"image/color"
+	"image/gif"
 	"image/png"
 	"log/slog"
 	"os"
@@ -56,6 +57,25 @@ func TestImagesAsPeopleSaveThemAreTaken(t *testing.T) {
 		picture := must(place(saved, layout.Art{Kind: layout.Logo, Size: image.Pt(128, 128)}))
 		if l, r := colourName(picture.At(32, 32)), colourName(picture.At(96, 32)); l != "red" || r != right {
 			t.Errorf("%s is drawn in %s and %s", name, l, r)
+		}
+	}
+}
+
+func TestAGIFKeepsItsCanvasAroundASmallerFirstFrame(t *testing.T) {
+	frame := image.NewPaletted(image.Rect(10, 20, 30, 40), color.Palette{color.White})
+	var upload bytes.Buffer
+	file := gif.GIF{Image: []*image.Paletted{frame}, Delay: []int{0}, Config: image.Config{Width: 100, Height: 50}}
+	if err := gif.EncodeAll(&upload, &file); err != nil {
+		t.Fatal(err)
+	}
+	saved, size, err := Normalize(t.Context(), upload.Bytes())
+	if err != nil || size != image.Pt(100, 50) {
+		t.Fatalf("it is saved at %v: %v", size, err)
+	}
+	picture := must(png.Decode(bytes.NewReader(saved)))
+	for _, at := range []image.Point{{9, 19}, {10, 20}, {29, 39}, {30, 40}} {
+		if _, _, _, alpha := picture.At(at.X, at.Y).RGBA(); alpha > 0 != at.In(frame.Rect) {
+			t.Errorf("the pixel at %v has the opacity %d", at, alpha)
 		}
 	}
 }

@@ -48,6 +48,9 @@ func Normalize(ctx context.Context, upload []byte) (saved []byte, size image.Poi
 	if format == "webp" {
 		expandRange(decoded)
 	}
+	if canvas := image.Rect(0, 0, config.Width, config.Height); format == "gif" && decoded.Bounds() != canvas {
+		decoded = imaging.Paste(image.NewNRGBA(canvas), decoded, decoded.Bounds().Min) // Browsers leave the rest transparent.
+	}
 	picture := imaging.Fit(decoded, maxSide, maxSide, imaging.Box)
 	if picture.Rect.Empty() {
 		return nil, size, fmt.Errorf("%w: it is too narrow", ErrBadImage)
