@@ -164,6 +164,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [The tests of format 6](the-tests-of-format-6.md): which had become weaker, and what restoring them found.
 - [The tests since the ladder](the-tests-of-the-ladder.md): the same for the ladder, the holes and the tail.
 - [The tests of format 8](the-tests-of-format-8.md): the same for its fixes, and for the manual.
+- [The tests after format 8](the-tests-after-format-8.md): the same again, with the faults that the manual had dropped.
 - [Tests that fail by chance](failures-by-chance.md): a cut that leaked, what 1,826 runs found, and the thinnest margins.
 - [Amplifying rare races](amplifying-races.md) with pauses and sleeps, and why each test has a tmpfs.
 - [Races in the tests](races-in-the-tests.md): what reading them and delaying their goroutines found, and why hls.js holds at the death of its edge.

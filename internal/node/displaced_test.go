@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -15,6 +16,7 @@ import (
 
 func TestANodeReclaimsItsNameOnlyFromANamesakeThatStaysGone(t *testing.T) {
 	testReclaim(t, ledger.Mixer, ErrRestart)
+	testReclaim(t, ledger.Edge, errRegisters)
 }
 
 func TestADisplacedNodeDoesNotShutOutASuccessorThatKeepsData(t *testing.T) {
@@ -23,7 +25,20 @@ func TestADisplacedNodeDoesNotShutOutASuccessorThatKeepsData(t *testing.T) {
 	}
 }
 
+var errRegisters = errors.New("it registers again with no restart")
+
+// A registrationLog stops an edge as it says that it registers again, which takes a real ledger.
+type registrationLog context.CancelCauseFunc
+
+func (stop registrationLog) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("will join again")) {
+		stop(errRegisters)
+	}
+	return len(line), nil
+}
+
 func testReclaim(t *testing.T, role ledger.Role, onceStopped error) {
+	client := closedLedger(t)
 	synctest.Test(t, func(t *testing.T) {
 		kv := memory.New()
 		register := func(addr string) *ledger.Node {
@@ -35,7 +50,9 @@ func testReclaim(t *testing.T, role ledger.Role, onceStopped error) {
 		}
 		ctx, restart := context.WithCancelCause(t.Context())
 		n := &Node{Flags: Flags{Name: "m"}, Mirror: ledger.NewMirror(), Log: slog.Default(), restart: restart}
-		n.Role = role
+		if n.Role = role; role == ledger.Edge {
+			n.Ledger, n.Log = client, slog.New(slog.NewTextHandler(registrationLog(restart), nil))
+		}
 		n.registered.Store(register("first:1"))
 		var gone atomic.Bool
 		go n.Mirror.FollowNodes(ctx, kv)

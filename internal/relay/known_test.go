@@ -93,3 +93,48 @@ func TestTheEndOfABacklogThatIsCutShortAfterAMuteIsSaved(t *testing.T) {
 		bug.Errorf("the mixer has %.2f of what followed the last sender report", rest)
 	}
 }
+
+func TestAWHIPSenderWhoseTimestampsStoodStillOnAirLosesNothingAtAnUnmute(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "A sender whose timestamps stood still loses as much after each unmute")
+	const stood = 1500 * ms
+	c, g := senders["WHIP"](t)
+	mixer := c.bothSources()
+	c.run(2 * time.Second)
+	g.silent = true
+	c.run(stood)
+	g.silent, g.slept = false, stood
+	c.run(4 * time.Second)
+	muted, unmuted := c.muteFor(g, 3*time.Second)
+	usual, until := unmuted.Add(400*ms), c.now.Add(-time.Second)
+	leaked, _ := mixer.share(g, false, muted.Add(ms), unmuted)
+	if heard, _ := mixer.share(g, false, usual.Add(stood), until); leaked > 0 || heard < 1 {
+		t.Errorf("the mixer has %.2f of the mute, and %.2f of what is surely later", leaked, heard)
+	} else if heard, _ := mixer.share(g, false, usual, until); heard < 1 {
+		bug.Errorf("the mixer has %.2f of it", heard)
+	}
+}
+
+func TestAQueueThatAnEncodersReportsShowAsAPauseLetsOutNothingFromUnderAMute(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "A delay inside a sender that looks like a late start lets the end of a mute out")
+	const queue = time.Second
+	c, g := senders["WHIP"](t)
+	mixer := c.bothSources()
+	talk := func(behind time.Duration) {
+		for range 4 {
+			c.run(time.Second)
+			reading := rtc.Reading{NTP: rtc.NTPAt(c.now), Time: uint32(rtc.SpeakerFormats.Codec(rtc.Audio).Ticks(c.now.Add(-behind)))}
+			g.active.send(g.active.cipher.SealRTCP(nil, rtc.AppendSenderReport(nil, rtc.AudioSSRC, reading)))
+		}
+	}
+	talk(0)
+	g.queueInside(queue, never)
+	talk(queue)
+	muted, unmuted := c.muteFor(g, 3*time.Second)
+	if leaked, _ := mixer.share(g, false, muted.Add(ms), unmuted.Add(-queue)); leaked > 0 {
+		t.Errorf("the mixer has %.2f of what was sent under the mute", leaked)
+	} else if leaked, _ := mixer.share(g, false, muted.Add(ms), unmuted); leaked > 0 {
+		bug.Errorf("the mixer has %.2f of the mute", leaked)
+	}
+}

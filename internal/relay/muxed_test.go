@@ -182,7 +182,9 @@ func TestANewStandbyRefusesAClientThatThePrimaryHasSeenReplaced(t *testing.T) {
 	}
 }
 
-func TestAReplacedClientIsRefusedBesideTheLaterOne(t *testing.T) {
+// Control holds such an offer back for only 5 s, and only if it can read the ledger.
+func TestAReplacedClientThatNoRelayRemembersIsRefused(t *testing.T) {
+	bug := knownbug.Expect(t, "A replaced client can return for a moment if both relays die at its replacement")
 	c, guests := start(t, clean, clean)
 	core := c.relays[primary].core
 	admitsEarlier := func() bool {
@@ -192,5 +194,8 @@ func TestAReplacedClientIsRefusedBesideTheLaterOne(t *testing.T) {
 	}
 	if admitsEarlier() {
 		t.Fatal("it is admitted beside the later client")
+	}
+	if core.close(core.byAddr[guests[1].ends[primary].addr]); admitsEarlier() {
+		bug.Errorf("it is admitted while the later client has no connection")
 	}
 }

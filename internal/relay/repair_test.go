@@ -266,7 +266,7 @@ func TestABurstThatIsLostJustBeforeAMoveIsRepaired(t *testing.T) {
 
 func TestAMoveOnAShortPathLosesNoSpeech(t *testing.T) {
 	t.Parallel()
-	for _, lost := range [][]bool{{}, {true}, {true, true, true}} {
+	for _, lost := range [][]bool{{}, {true}, {true, true, true}, slices.Repeat([]bool{true}, 11)} {
 		if _, share := loseBeforeAMove(t, wire{delay: 5 * ms}, lost...); share != 1 {
 			t.Errorf("with %v lost, %.0f%% of the audio was heard in time", lost, 100*share)
 		}

@@ -186,12 +186,18 @@ func TestWhatAQueueThatNeverDrainsHoldsAtAMuteIsSaved(t *testing.T) {
 }
 
 func TestVideoAfterACameraOnThatItsRelayMissedIsSaved(t *testing.T) {
+	t.Run("cut off", func(t *testing.T) { missCameraOn(t, (*cell).loseTouch, 600*ms) })
+	t.Run("behind the ledger", func(t *testing.T) { missCameraOn(t, func(*cell) {}, 6500*ms) })
+}
+
+// missCameraOn has the relays hear of a camera_on 6 s late. They may lose the video for mostLost after it.
+func missCameraOn(t *testing.T, fault func(*cell), mostLost time.Duration) {
 	bug := knownbug.Expect(t, "A relay that misses a return to the air loses the first seconds after it")
 	c, g := withoutRTCP(t, true, clean)
 	mixer := c.bothSources()
 	c.run(time.Second)
 	off := g.says(room.Change{Op: room.VideoOff})
-	c.loseTouch()
+	fault(c)
 	c.run(time.Second)
 	on := c.now
 	seats, _, _ := c.seats.Apply(room.Change{Op: room.CameraOn, Speaker: g.id, By: g.id})
@@ -202,7 +208,7 @@ func TestVideoAfterACameraOnThatItsRelayMissedIsSaved(t *testing.T) {
 	c.announce()
 	c.run(3 * time.Second)
 	leaked, _ := mixer.share(g, true, off, on)
-	if seen, _ := mixer.share(g, true, on.Add(600*ms), c.now.Add(-time.Second)); seen < 1 || leaked > 0 {
+	if seen, _ := mixer.share(g, true, on.Add(mostLost), c.now.Add(-time.Second)); seen < 1 || leaked > 0 {
 		t.Errorf("the mixer has %.2f of the pause, and %.2f of what followed its margins", leaked, seen)
 	} else if seen, _ := mixer.share(g, true, on.Add(300*ms), heard); seen < 1 {
 		bug.Errorf("the mixer has %.2f of it", seen)

@@ -3,6 +3,8 @@ package room
 import (
 	"slices"
 	"testing"
+
+	"kiteline.dev/kiteline/internal/knownbug"
 )
 
 func TestAWholeListOfBansMendsMissedVerdictsInAnyOrder(t *testing.T) {
@@ -55,5 +57,28 @@ func TestAListOfBansThatARollbackUndidVoidsNoLaterBan(t *testing.T) {
 				t.Errorf("after a %s that was undone, the verdicts are %v", op, all.Verdicts)
 			}
 		}
+	}
+}
+
+func TestTwoChangesThatARollbackUndidVoidNoLaterBan(t *testing.T) {
+	bug := knownbug.Expect(t, "A rollback that undoes an unban can void a later ban from the recording")
+	decide := func(s Seats, op Op, user string) Decision {
+		d, err := s.Decide(Change{Op: op, By: Host, User: User{ID: user}}, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return d
+	}
+	before := decide(Seats{}, BanUser, "earlier").Seats
+	undone := decide(decide(before, BanUser, "other").Seats, UnbanUser, "other").Seats
+	lasting := decide(before, BanUser, "troll")
+	verdict, _ := lasting.Event.AccessNews(true)
+	var all Participants
+	all.Merge(undone.BanNewsAfter(0))
+	all.Merge(verdict)
+	if all.Merge(lasting.Seats.BanNewsAfter(0)); !slices.Contains(all.Banned(), KeyOf("earlier")) {
+		t.Errorf("a ban from before the undone changes is void: %v", all.Verdicts)
+	} else if !slices.Contains(all.Banned(), KeyOf("troll")) {
+		bug.Errorf("the ban that has the first one's version is void")
 	}
 }

@@ -292,8 +292,8 @@ func TestRoomsThatNameTheirNodesOpenSideBySideAndOverfillNone(t *testing.T) {
 	ask.Relay, ask.Mixer = "relay-0", "mixer-0"
 	race(t, w, 100, ask)
 	w.Pass(PlanInterval)
-	if got := w.Tally(ByMixer)["mixer-0"]; got != space {
-		t.Errorf("the mixer has %d rooms, and space for %d", got, space)
+	if relay, mixer := w.Tally(ByRelay)["relay-0"], w.Tally(ByMixer)["mixer-0"]; relay != space || mixer != space {
+		t.Errorf("the relay has %d rooms and the mixer %d, and each has space for %d", relay, mixer, space)
 	}
 }
 
@@ -494,7 +494,7 @@ func TestCapacityIsNoneWhileARoleHasNoNodeUp(t *testing.T) {
 // These are the relays and the rooms of scenarios/stock.yaml, on the slowest cores that we have seen on a quiet host.
 func TestEightCoresOfRelaysAdmitFourHundredRoomsOfStockClients(t *testing.T) {
 	bug := knownbug.Expect(t, "Eight cores of relays may refuse some of 400 rooms of stock clients")
-	for _, roomsPerCore := range []float64{214, 171} {
+	for roomsPerCore, fewest := range map[float64]int{214: 400, 178: 339, 171: 320} {
 		w := NewWorld(t, Config{}, 4, 4)
 		for i := range 4 {
 			relay := fmt.Sprint("relay-", i)
@@ -511,8 +511,8 @@ func TestEightCoresOfRelaysAdmitFourHundredRoomsOfStockClients(t *testing.T) {
 		}
 		switch {
 		case opened == 400:
-		case roomsPerCore == 171 && opened >= 320:
-			bug.Errorf("%d rooms opened", opened)
+		case opened >= fewest:
+			bug.Errorf("%d rooms opened, on cores that carry %.0f each", opened, roomsPerCore)
 		default:
 			t.Errorf("%d rooms opened, on cores that carry %.0f each", opened, roomsPerCore)
 		}

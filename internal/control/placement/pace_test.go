@@ -206,6 +206,32 @@ func TestSpeakersOfALargeFailoverOnSharedCoresAreBackInThreeSeconds(t *testing.T
 	}
 }
 
+func TestSpeakersOfALargeFailoverWithAdmissionOffAreBackInThreeSeconds(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "A large failover with no standby misses its 3 s")
+	w := NewWorld(t, Config{Off: true}, 1, 3)
+	ids := w.Open(600, api.NewRoom{Engine: room.Synthetic, Profile: feed.Thin, Speakers: 6})
+	for _, id := range ids {
+		for range 6 {
+			w.Seat(id)
+		}
+	}
+	died := w.Now
+	w.Start(ledger.Relay, 0, "z0")
+	w.Equip(machine.Resources{Cores: 1}, "relay-0")
+	w.Pass(time.Second)
+	var last clock.Time
+	for _, id := range ids {
+		r, _ := w.Mirror.Room(id)
+		last = max(last, r.Placement.ConnectBy)
+	}
+	if took := last.Sub(died); took > 6*time.Second {
+		t.Errorf("the last speaker's turn to connect ends %v after the death", took)
+	} else if took > 3*time.Second {
+		bug.Errorf("the last speaker's turn to connect ends %v after the death", took)
+	}
+}
+
 // longestTurns leaves 0.9 s of a failover's 3 s to notice the death, and the rest for the last handshake.
 const longestTurns = 1750 * time.Millisecond
 

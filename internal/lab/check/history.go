@@ -74,15 +74,19 @@ func (h *history) settle(told record.Signal) {
 const seatTimeout = time.Minute
 
 // timedOut returns the change by which control freed a disconnected speaker's seat, if a signal tells of one, and
-// nobody had heard that speaker for the timeout. The telling may have taken as long as any change may.
+// that speaker had neither heard nor been heard for the timeout. The telling may have taken as long as any change may.
 func timedOut(r *record.Room, told record.Signal) (record.Change, bool) {
 	event, asked := *told.Event, told.At-changeFailover
 	silence := record.Span{From: told.At - seatTimeout + poorDelay, To: asked}
-	heardThem := func(listener *record.Speaker) bool {
-		frames := listener.Heard[event.Speaker]
-		return frames != nil && arrivedIn(frames, silence)
+	showsThem := func(listener *record.Speaker) bool {
+		for from, frames := range listener.Heard {
+			if (from == event.Speaker || listener.ID == event.Speaker) && arrivedIn(frames, silence) {
+				return true
+			}
+		}
+		return false
 	}
-	if event.Op != room.Leave || event.Reason != room.Disconnected || slices.ContainsFunc(r.Speakers, heardThem) {
+	if event.Op != room.Leave || event.Reason != room.Disconnected || slices.ContainsFunc(r.Speakers, showsThem) {
 		return record.Change{}, false
 	}
 	return record.Change{

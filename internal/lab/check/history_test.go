@@ -47,3 +47,15 @@ func TestOnlyASpeakerWhomNobodyHeardMayLoseTheirSeatToATimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestASpeakerWhoOnlyListensLosesNoSeatToATimeout(t *testing.T) {
+	freed := room.Event{Version: 2, Op: room.Leave, Speaker: 2, Reason: room.Disconnected}
+	muted := &record.Speaker{
+		ID: freed.Speaker, Heard: map[room.Speaker]*record.Tracks{room.Host: {}}, Signals: []record.Signal{{At: sec(71), Event: &freed}},
+	}
+	muted.Heard[room.Host][rtc.Audio].Set(0, sec(30))
+	h := newHistory(&record.Room{Speakers: []*record.Speaker{muted}})
+	if _, known := h.version(freed.Version); known {
+		t.Error("the leave is accepted")
+	}
+}
