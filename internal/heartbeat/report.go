@@ -62,6 +62,8 @@ type Report struct {
 	// DiskFull says that a store refuses media, or that a member cannot start etcd, for lack of space.
 	// A relay says so also if its disk has failed or hangs.
 	DiskFull bool `json:"disk_full,omitempty"`
+	// DiskFails says that a store's disk has failed or hangs. Unlike a full one, it is no sign that the others will follow.
+	DiskFails bool `json:"disk_fails,omitempty"`
 	// Covers names the stores that have been down for a while, once this store holds
 	// every pack that is its to keep without them.
 	Covers []string `json:"covers,omitempty"`

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
@@ -58,7 +59,8 @@ type folder struct {
 	isNew bool // it had no superblock when it was opened
 
 	updating sync.Mutex
-	failed   bool // the last save did
+	failed   atomic.Bool               // the last save did
+	busyFrom atomic.Pointer[time.Time] // when the update that is under way began
 }
 
 // openFolder locks a folder and reads its superblock, which is blank if it has none. It refuses,
@@ -128,11 +130,26 @@ func (f *folder) superblock() ledger.Superblock { return f.saved.Load().Superblo
 func (f *folder) update(latest func() ledger.Superblock) (err error) {
 	f.updating.Lock()
 	defer f.updating.Unlock()
-	if superblock := latest(); f.failed || superblock != f.superblock() {
+	if superblock := latest(); f.failed.Load() || superblock != f.superblock() {
+		f.busyFrom.Store(new(time.Now()))
 		err = f.save(superblock)
-		f.failed = err != nil
+		f.busyFrom.Store(nil)
+		f.failed.Store(err != nil)
 	}
 	return err
+}
+
+// busyFor returns for how long an update has been waiting for the disk, or 0.
+func (f *folder) busyFor() time.Duration {
+	if from := f.busyFrom.Load(); from != nil {
+		return time.Since(*from)
+	}
+	return 0
+}
+
+// DiskFails reports whether the superblock, which is saved every second, shows the node's disk to refuse writes or to hang.
+func (n *Node) DiskFails() bool {
+	return n.folder != nil && (n.folder.failed.Load() || n.folder.busyFor() > ledgerLostAfter)
 }
 
 // save makes a superblock durable. After an error, superblock returns the new one all the same.

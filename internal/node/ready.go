@@ -58,6 +58,9 @@ func (n *Node) NotReady() error {
 	}
 	// A relay forwards its rooms without the ledger. Every other role needs it.
 	if lost := time.Since(*n.ledgerSeen.Load()); lost > ledgerLostAfter && n.Role != ledger.Relay {
+		if waited := n.folder.busyFor(); waited > superblockInterval { // The next renewal waits for that.
+			return fmt.Errorf("this node's disk has not finished a write to %s for %v", n.folder.path, waited.Round(time.Second))
+		}
 		return fmt.Errorf("this node has been unable to write to the ledger for %v", lost.Round(time.Second))
 	}
 	if n.Unready != nil {

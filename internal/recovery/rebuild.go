@@ -59,14 +59,24 @@ func (r *recovery) fence(ctx context.Context, inv *inventory) (complete bool, _ 
 }
 
 // save writes a pack to every source. The stores drop the copies that they do not need once they are running.
+// One that has failed a write may hang, so it is asked again only if the others are too few. Its audit copies the rest.
 func (r *recovery) save(ctx context.Context, p pack.Pack) error {
 	var failures []error
-	for _, s := range r.sources {
-		if err := s.Write(ctx, p); err != nil {
-			failures = append(failures, err)
+	needed, failedBefore := min(bucket.Quorum, len(r.sources)), r.failedWrite
+	r.failedWrite = map[int]bool{}
+	maps.Copy(r.failedWrite, failedBefore)
+	for _, lastResort := range []bool{false, true} {
+		for i, s := range r.sources {
+			if failedBefore[i] != lastResort || lastResort && needed <= 0 {
+				continue
+			}
+			err := s.Write(ctx, p)
+			if r.failedWrite[i], failures = err != nil, append(failures, err); err == nil {
+				needed--
+			}
 		}
 	}
-	if len(r.sources)-len(failures) < min(bucket.Quorum, len(r.sources)) {
+	if needed > 0 {
 		return errors.Join(failures...)
 	}
 	return nil

@@ -61,6 +61,8 @@ type recovery struct {
 	force, dryRun bool
 	out           io.Writer
 
+	// failedWrite says, by a source's index, whether its latest write has failed.
+	failedWrite map[int]bool
 	// surveyedAgain says that the packs have been read once more, behind the fence.
 	surveyedAgain bool
 	// unsentEnds are the rooms whose end the webhook is to be told of.

@@ -83,7 +83,7 @@ func (s *store) report() heartbeat.Report {
 	r := s.gauge.read(time.Now())
 	free, size := s.disk.Space()
 	r.SetDisk(free, size, s.disk.Full() != nil)
-	r.Unreachable = s.peers.Unreachable()
+	r.DiskFails, r.Unreachable = s.diskFails(), s.peers.Unreachable()
 	if covers := s.covers.Load(); covers != nil {
 		r.Covers = *covers
 	}

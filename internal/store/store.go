@@ -49,6 +49,7 @@ type store struct {
 	peers  *bucket.Disks
 	// holdFolder returns nil if no other process can use the folder.
 	holdFolder func() error
+	diskFails  func() bool
 	// refusal returns why the node does not obey the ledger that it reaches, or nil.
 	refusal    func() error
 	generation uint64 // of the ledger that it does obey
@@ -73,7 +74,7 @@ func open(ctx context.Context, n *node.Node, kv ledger.KV, cfg Config) (*store, 
 	d.Format = func() int { return n.Superblock().Format }
 	s := &store{
 		name: n.Name, log: n.Log, kv: kv, mirror: n.Mirror, disk: d, peers: bucket.OpenDisks(n), refusal: n.Refusal, holdFolder: n.HoldFolder,
-		ctx: ctx, unsynced: semaphore.NewWeighted(maxUnsynced), metrics: newMetrics(n.Metrics),
+		ctx: ctx, unsynced: semaphore.NewWeighted(maxUnsynced), metrics: newMetrics(n.Metrics), diskFails: n.DiskFails,
 		fresh: freshPacks{buffers: map[feed.PackID]*disk.Buffer{}}, warnings: rate.Sometimes{Interval: retry.LogInterval},
 	}
 	s.generation = s.peers.RecoveryGeneration()

@@ -160,7 +160,7 @@ func (c *Controller) describeDisk(m *cell.Node) *api.Disk {
 	if m.Report.Inodes == 0 || m.Report.Inodes >= space.Unlimited {
 		d.FreeInodes = -1
 	}
-	if m.Report.DiskFull {
+	if m.Report.DiskFull || m.Report.DiskFails {
 		d.State = api.DiskFull
 	} else if d.Fill >= 1 {
 		d.State = api.DiskLow

@@ -63,7 +63,7 @@ func Open(dir string, keepFree float64) (*Disk, error) {
 	err := d.makeFolders()
 	unfinished, _ := os.ReadDir(d.incoming) // If this fails, so will every write.
 	for _, e := range unfinished {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(d.incoming, e.Name())))
+		err = errors.Join(err, unlessReadOnly(os.RemoveAll(filepath.Join(d.incoming, e.Name()))))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("prepare %s for packs: %w", dir, err)

@@ -5,14 +5,27 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"kiteline.dev/kiteline/internal/space"
 )
 
 func (d *Disk) dir() string { return filepath.Dir(d.packs) }
 
+// syncFolders is a variable for tests, which cannot mount a file system.
+var syncFolders = space.Sync
+
+// unlessReadOnly drops the error of a file system that has gone read-only. That takes no pack, but can serve those that it has.
+func unlessReadOnly(err error) error {
+	if errors.Is(err, syscall.EROFS) {
+		return nil
+	}
+	return err
+}
+
 func (d *Disk) makeFolders() error {
-	err := errors.Join(os.MkdirAll(d.incoming, 0o700), os.MkdirAll(d.packs, 0o700), space.Sync(d.dir()), space.Sync(filepath.Dir(d.dir())))
+	err := errors.Join(os.MkdirAll(d.incoming, 0o700), os.MkdirAll(d.packs, 0o700),
+		unlessReadOnly(syncFolders(d.dir(), filepath.Dir(d.dir()))))
 	if err != nil {
 		return err
 	}
