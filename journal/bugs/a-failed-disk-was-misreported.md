@@ -7,7 +7,7 @@
 | A read-only store was listed as `ok`. | Its heartbeat told only of space. | It also tells whether the superblock's save fails or hangs. That is listed as `full`, as a relay's is, and so it pages. |
 | It could not restart. | Opening syncs the folders, and deletes unfinished packs. | Those steps ignore `EROFS`, and no other error. |
 | A mixer whose disk hung was "unable to write to the ledger". | The next renewal waits for the last one's save. | `/readyz` names the disk while a save is under way. |
-| `recover` took 113 s for eight packs. | Each new pack waited for the hung store. | A store that has failed a write is asked again only for a quorum. |
+| `recover` took 113 s for eight packs. | Each new pack waited for the hung store. | A store that has failed a write is asked again only for a quorum. The case now takes 53 s, with one timed-out write and the wait for that store to rejoin. |
 
 Setting `DiskFull` was weighed. With three stores, one bad disk would then refuse every new room, which a dead store does not.
 
