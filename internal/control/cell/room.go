@@ -40,8 +40,8 @@ func NewRoom(from ledger.Room) *Room {
 		}
 		r.Seated, r.Booked = from.Seats.Taken(), from.Seats.Taken()
 		switch expected := from.Placement.Booking.Speakers; {
-		case from.Seats.Peak < expected:
-			r.Booked = expected
+		case from.Seats.Peak < expected || from.Seats.Rehearsal:
+			r.Booked = max(r.Seated, expected)
 		case r.Seated < expected && !r.Seats(from.Seats.HostNow()):
 			r.Booked++
 		}
