@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -78,6 +79,7 @@ func (b *browser) seesMoving(count int) {
 // A sighting is who is in one segment of a feed.
 type sighting struct {
 	seen, heard string
+	levels      [3]int // of each one's note
 	largest     string // whose colour covers the most
 }
 
@@ -100,7 +102,7 @@ func (c *cell) look(id room.ID, segment int) (s sighting) {
 		if area > most {
 			most, s.largest = area, p.name
 		}
-		if loudness(sound, p.hertz) > 100 {
+		if s.levels[channel] = int(math.Ceil(loudness(sound, p.hertz))); s.levels[channel] > 100 {
 			s.heard += p.name
 		}
 	}
@@ -111,8 +113,9 @@ func (c *cell) look(id room.ID, segment int) (s sighting) {
 //
 // A gap in a louder note clicks, and a click has some of every frequency, less with the distance from that note.
 // So a window counts only if it has more of this note than of those 100 Hz below and above.
+// Several clicks can add up to such a peak, but only to a faint and broad one.
 func loudness(sound []byte, hertz int) (most float64) {
-	const window = 400
+	const window, loudestClicks = 400, 400
 	for samples := range slices.Chunk(sound, 2*window) {
 		amplitude := func(hertz int) float64 {
 			var re, im float64
@@ -124,7 +127,8 @@ func loudness(sound []byte, hertz int) (most float64) {
 			}
 			return 2 * math.Hypot(re, im) / window
 		}
-		if a := amplitude(hertz); a > max(amplitude(hertz-100), amplitude(hertz+100)) {
+		a, beside := amplitude(hertz), max(amplitude(hertz-100), amplitude(hertz+100))
+		if a > beside && a > loudestClicks || a > 10*beside {
 			most = max(most, a)
 		}
 	}
@@ -154,6 +158,41 @@ func TestAClickIsNotTakenForANote(t *testing.T) {
 			if loudness(leak, bob.hertz) <= 100 {
 				t.Fatalf("a packet of Bob's at sample %d, or a whisper, is not heard", at)
 			}
+		}
+	}
+}
+
+//e2e:cores 1
+func TestTwoPeoplesClicksAreNotTakenForAThird(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	// hum adds a note at any phase, in a packet that begins anywhere or else in all but that.
+	hum := func(samples []float64, p person, level float64, inPacket bool) {
+		from, phase := random.IntN(400), 2*math.Pi*random.Float64()
+		for i := range samples {
+			if (i >= from && i < from+160) == inPacket {
+				samples[i] += level * math.Sin(phase+2*math.Pi*float64(p.hertz*i)/8000)
+			}
+		}
+	}
+	cydIn := func(samples []float64) float64 {
+		var sound []byte
+		for _, v := range samples {
+			sound = binary.LittleEndian.AppendUint16(sound, uint16(int16(v)))
+		}
+		return loudness(sound, cyd.hertz)
+	}
+	for range 2000 {
+		samples := make([]float64, 800)
+		hum(samples, ann, 16000, false)
+		hum(samples, bob, 16000, false)
+		if got := cydIn(samples); got > 100 {
+			t.Fatalf("a gap in each of two notes is heard as Cyd, at %.0f", got)
+		}
+		for i := range samples {
+			samples[i] *= 0.8 // That leaves room for a third.
+		}
+		if hum(samples, cyd, 5000, true); cydIn(samples) <= 100 {
+			t.Fatal("a quiet packet of Cyd's is not heard beside those")
 		}
 	}
 }

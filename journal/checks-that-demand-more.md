@@ -20,3 +20,10 @@ A reading of the tests had found some that were made easier, and runs that CI la
 | Format 8 | An archive of a cell of 0dc617b3 must be served unchanged. | |
 
 Still as it was: the watch page's excuse on a late machine.
+
+## A muted guest who seemed to be heard
+
+Once, the test of three browsers heard the muted guest's note in one segment after the mute. It kept no sound and logged no level, so **we cannot prove what that was.**
+In 22 more mutes of a real browser, the note was at most 3 in the first segment after each, against 15,000 before, and 21 times it was gone from the segment before that too.
+But a lost packet in each of the two other notes was heard as the third, at 214 against a threshold of 100. So a peak of under 400 now counts only if it is narrow, as a steady whisper's is.
+That misses a lone packet at under a twentieth of the usual level, which the old rule might have heard. A failure now gives the levels.
