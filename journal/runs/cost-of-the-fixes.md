@@ -16,3 +16,24 @@ By the medians, relays take 43% more memory, mixers 34%, stores 8% and control n
 We did not trace that, but [the return to Go's default `GOGC`](../bugs/a-storm-starved-the-last-rooms.md) would explain the first two.
 
 An earlier comparison, at 996f799b, gave 45% for relays, 36% for mixers and 8% for control. That build passed three valid runs of three, and 7a828323 two: the other broke `capacity` 67 times.
+
+## Again, at 48913569
+
+The method is the same, on an EPYC. *Host wait* is how long all cores together waited for the host's, in seconds. **The new build passed none of its three runs.**
+
+| build | seed | host wait | verdict | cores | memory, in MB | delay at p99, in ms |
+|---|---|---|---|---|---|---|
+| 7a828323 | 7129 | 604 | **invalid**, with 45% stolen and the lab late; `capacity` 146, `hold` 956, `live` 24; our list was cut short | 1.02, 3.63, 1.90, 0.65, 1.01 | 1469, 2209, 1285, 1983, 1050 | 389, 10,000 |
+| 48913569 | 9071 | 121 | **failed**: `speaker_delay` 57 | 1.04, 3.32, 1.82, 0.60, 0.96 | 1475, 2555, 1461, 1670, 1094 | 326, 328 |
+| 7a828323 | 14708 | 21 | passed | 1.00, 3.16, 1.79, 0.56, 0.90 | 1373, 1751, 1057, 1558, 1053 | 322, 322 |
+| 48913569 | 8959 | 164 | **invalid**, with 33% stolen; `capacity` 23, `speaker_delay` 47 | 1.06, 3.30, 1.82, 0.60, 0.98 | 1494, 2483, 1460, 1653, 1118 | 325, 324 |
+| 7a828323 | 17887 | 4.5 | passed | 1.01, 3.17, 1.78, 0.56, 0.91 | 1361, 1718, 1065, 1589, 1063 | 322, 322 |
+| 48913569 | 18322 | 23 | **failed**: `speaker_delay` 45 | 1.07, 3.35, 1.82, 0.59, 0.95 | 1465, 2559, 1463, 1678, 1098 | 324, 324 |
+
+In the valid runs the servers took 7.74 and 7.78 cores against 7.41 and 7.42, which is 5% more, and 8.3 GB against 6.8, which is 22% more. Relays take 47% more memory, and mixers 38%.
+Delay between good links is 2 to 6 ms longer. Openings took 303 and 165 ms at p99, against 117 and 110. The host was busier in the new build's runs, so some of this may be the host's.
+
+**Listeners on poor links lost their video.** All but one of the breaches of `speaker_delay` were of "to and from a poor link, 80% of audio and 50% of video arrive within 1 s". Every example that we saw was a listener, who got 0.08 to 12% of the video in time, with gaps of up to 70 s.
+The other, with seed 9071, was a sender on a good link with 94% in time.
+
+9a62c176 passed, so a later fix did this. We suspect e2ea0b8a, which [takes a run of NACKs for a full queue](../bugs/trials-of-video-cut-a-listeners-audio.md): these links lose 15% in bursts of four. That is from reading the change, and we did not run without it.
