@@ -88,9 +88,10 @@ func (r *Recording) readSome(ctx context.Context, stops []stop) ([][]Packet, err
 // A queue holds one flow's packets in the order of their numbers.
 type queue struct {
 	Flow
-	packets []Packet
-	area    int  // of its last keyframe, in pixels
-	passed  bool // another simulcast layer has the pictures up to its next keyframe
+	packets  []Packet
+	playedAt clock.Time // when the last sound that was taken from it was captured
+	area     int        // of its last keyframe, in pixels
+	passed   bool       // another simulcast layer has the pictures up to its next keyframe
 }
 
 func (q *queue) at() clock.Time { return q.packets[0].Capture }
@@ -109,12 +110,21 @@ func (q *queue) groupEnd() (end clock.Time) {
 // continues reports whether the queue's next frame depends on the one before.
 func (q *queue) continues() bool { return len(q.packets) > 0 && !q.packets[0].Key }
 
-// endsSoonAfter reports whether q, which may be nil, has sound left, but none from over a second after another queue's next.
+// endsSoonAfter reports whether the sound of q, which may be nil, runs on unbroken, but for under a second beyond another queue's next.
 func (q *queue) endsSoonAfter(other *queue) bool {
-	if q == nil || q == other || len(q.packets) == 0 || len(other.packets) == 0 || other.Codec.Kind() != media.Audio {
+	if q == nil || q == other || len(other.packets) == 0 || other.Codec.Kind() != media.Audio {
 		return false
 	}
-	return q.packets[len(q.packets)-1].Capture.Sub(other.at()) < time.Second
+	last := q.playedAt
+	for i, p := range q.packets {
+		if p.Capture.Sub(last) > 2*(Frame{Codec: p.Codec, Data: p.Payload}).Duration()+audioEarly {
+			return i > 0
+		}
+		if last = p.Capture; last.Sub(other.at()) >= time.Second {
+			return false
+		}
+	}
+	return len(q.packets) > 0
 }
 
 // A merger puts one speaker's flows in one order.
@@ -218,7 +228,7 @@ func (m *merger) take(q *queue) []Packet {
 	if video {
 		m.video, m.shownTo = q, frame[0].Capture
 	} else {
-		m.audio = q
+		m.audio, q.playedAt = q, frame[0].Capture
 	}
 	return fromKey(frame)
 }

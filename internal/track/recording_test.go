@@ -198,12 +198,16 @@ func TestEachFrameIsReadOnceAndInItsPlaceHoweverItsPacketsWereSaved(t *testing.T
 	}
 }
 
-func TestSoundStaysInOrderThoughTheNextRelayDatesItEarlier(t *testing.T) {
-	for _, early := range []time.Duration{30 * time.Millisecond, 300 * time.Millisecond, 900 * time.Millisecond} {
-		packets := slices.DeleteFunc(speak(1, 0, 6*time.Second), func(p sent) bool { return p.Video })
-		for i := range packets[150:] {
-			p := &packets[150+i]
-			p.stream, p.Capture = 2, p.Capture.Add(-early)
+func TestSoundStaysInOrderThoughTheOtherRelayDatesItEarlier(t *testing.T) {
+	// The other relay has the frames from 150 until back. From there on, all are dated so many milliseconds earlier.
+	for _, c := range []struct{ back, end, early int }{
+		{300, 300, 30}, {300, 300, 300}, {300, 300, 900}, {250, 300, 400}, {250, 300, 800}, {165, 190, 0}, {153, 190, 0},
+	} {
+		packets := slices.DeleteFunc(speak(1, 0, 6*time.Second), func(p sent) bool { return p.Video })[:c.end]
+		for i := 150; i < c.end; i++ {
+			if packets[i].Capture = packets[i].Capture.Add(-time.Duration(c.early) * time.Millisecond); i < c.back {
+				packets[i].stream = 2
+			}
 		}
 		s := newShow(t)
 		s.addPart(chunksOf(1, packets))
@@ -211,8 +215,8 @@ func TestSoundStaysInOrderThoughTheNextRelayDatesItEarlier(t *testing.T) {
 		for _, f := range parse(t, s.download("1-pcmu.mkv")) {
 			order = append(order, stampOf(t, f).Index)
 		}
-		if len(order) != 300 || !slices.IsSorted(order) {
-			t.Errorf("with the second half dated %v early, the file has frames %v", early, order)
+		if len(order) != c.end || !slices.IsSorted(order) {
+			t.Errorf("%+v: the file has frames %v", c, order)
 		}
 	}
 }

@@ -6,11 +6,12 @@
 
 **Cause.** The speaker had stalled for 0.8 s, and their packets came in two flows that were dated 320 ms apart. A track merges flows by their dates.
 
-**Fix.** If the present flow's sound ends within a second, another's waits for it. The later frames then overlap in time, as any that have no room do, but are in order.
+**Fix.** If the present flow's unbroken sound ends within a second, another's waits for it. The later frames then overlap in time, as any that have no room do, but are in order.
+We first went by the end of the whole flow. An independent test showed that a speaker who returns to the first relay goes on in its flow, so that sound was still shuffled, and a brief visit to the standby came after later words.
 
 **Still open.** The dates themselves. In three other runs, between one frame and 3 s lay 0.3 to 0.9 s late, each just when listeners got that speaker 0.5 to 1.2 s late.
 The audit's speakers send no reports, so we take that for [a delay inside a sender](a-delay-inside-a-sender-let-a-mute-out.md). We did not trace it further.
 
 **Cost.** One comparison for each frame and flow of a download.
 
-**Test.** `TestSoundStaysInOrderThoughTheNextRelayDatesItEarlier`.
+**Test.** `TestSoundStaysInOrderThoughTheOtherRelayDatesItEarlier`.
