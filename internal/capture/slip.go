@@ -28,7 +28,8 @@ type slip struct {
 
 	silence  interval      // the last that ended with a late frame, until its slip has been measured
 	stood    time.Duration // what was queued before it
-	resumed  clock.Time    // its end
+	shown    time.Duration // what the last report showed to be queued, before the first silence since
+	resumed  clock.Time    // the silence's end
 	believed bool          // that the timestamps stood still in it
 
 	byReports  clock.Time // the transit of a frame that is as quick as the sender reports
@@ -42,7 +43,8 @@ func (c *Connection) Queued(ssrc uint32) time.Duration {
 	t := c.trackOf(ssrc)
 	// An encoder is not asked for reports, so its next may be seconds away.
 	if s := &t.slip; s.reportedAt == 0 || c.sendOnly && s.reportedAt < s.resumed {
-		return min(t.behind(s.byFrames), maxStall)
+		seen := min(t.behind(s.byFrames), maxStall)
+		return max(seen, min(s.shown+seen, t.behind(s.byReports)))
 	}
 	return t.behind(t.slip.byReports)
 }
@@ -77,6 +79,9 @@ func (c *Connection) noteSlip(now clock.Time, t *track, transit clock.Time) {
 		paused := c.probedAt.Sub(t.heard) > maxStall || late > maxQueue // A stalled link completes no round trip.
 		if !s.believed {
 			s.stood = s.queued
+		}
+		if s.reportedAt != 0 && s.reportedAt >= s.resumed {
+			s.shown = t.behind(s.byReports)
 		}
 		s.silence, s.resumed, s.believed = interval{t.heard, now}, now, s.believed || away || paused
 	}

@@ -138,3 +138,36 @@ func TestAQueueThatAnEncodersReportsShowAsAPauseLetsOutNothingFromUnderAMute(t *
 		bug.Errorf("the mixer has %.2f of the mute", leaked)
 	}
 }
+
+func TestTheFirstWordsAfterAPauseThatSpansAnUnmuteAreSaved(t *testing.T) {
+	t.Parallel()
+	for name, stumble := range map[string]time.Duration{"WHIP": 0, "a client": 400 * ms} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bug := knownbug.Expect(t, "A sender that counts its timestamps can lose its first words after a pause")
+			const firstReport = 950 * ms
+			c, g := senders[name](t)
+			mixer := c.bothSources()
+			for i := range time.Duration(17) {
+				c.after(i*time.Second+firstReport, func() { g.reportAudio(g.audioTime()) })
+			}
+			c.run(2 * time.Second)
+			g.silent = true
+			c.run(2 * time.Second)
+			c.muteFor(g, 3*time.Second)
+			g.silent, g.slept = false, 10*time.Second
+			resumed := c.now
+			c.run(400 * ms)
+			g.silent = true
+			c.run(stumble)
+			g.silent, g.slept = false, g.slept+stumble
+			c.run(4 * time.Second)
+			until := c.now.Add(-time.Second)
+			if got, _ := mixer.share(g, false, resumed.Add(firstReport+200*ms), until); got < 1 {
+				t.Errorf("the mixer has %.2f of what followed the first report", got)
+			} else if got, _ := mixer.share(g, false, resumed, until); got < 1 {
+				bug.Errorf("the mixer has %.2f of what followed the pause", got)
+			}
+		})
+	}
+}

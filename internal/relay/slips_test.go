@@ -51,8 +51,7 @@ func TestAnEncoderWithASlowClockGoesOnAirInItsUsualTime(t *testing.T) {
 	for range 40 {
 		c.run(time.Second)
 		g.slept += 30 * ms
-		reading := rtc.Reading{NTP: rtc.NTPAt(c.now), Time: g.audioTime()}
-		g.active.send(g.active.cipher.SealRTCP(nil, rtc.AppendSenderReport(nil, rtc.AudioSSRC, reading)))
+		g.reportAudio(g.audioTime())
 	}
 	muted, unmuted := c.muteFor(g, time.Second)
 	leaked, _ := mixer.share(g, false, muted.Add(ms), unmuted)
@@ -68,8 +67,7 @@ func TestAnEncoderThatWasIdleGoesOnAirInItsUsualTime(t *testing.T) {
 		mixer := c.bothSources()
 		talk := func() {
 			if c.run(time.Second); reports {
-				reading := rtc.Reading{NTP: rtc.NTPAt(c.now), Time: g.audioTime()}
-				g.active.send(g.active.cipher.SealRTCP(nil, rtc.AppendSenderReport(nil, rtc.AudioSSRC, reading)))
+				g.reportAudio(g.audioTime())
 			}
 			c.run(time.Second)
 		}
@@ -84,6 +82,41 @@ func TestAnEncoderThatWasIdleGoesOnAirInItsUsualTime(t *testing.T) {
 		c.run(3 * time.Second)
 		if got, _ := mixer.share(g, false, since.Add(200*ms), c.now.Add(-time.Second)); got < 1 {
 			t.Errorf("after %v, the mixer has %.2f of what was said on stage", idle, got)
+		}
+	}
+}
+
+// reportAudio sends a sender report that ties a timestamp of the audio to the present.
+func (g *guest) reportAudio(timestamp uint32) {
+	reading := rtc.Reading{NTP: rtc.NTPAt(g.cell.now), Time: timestamp}
+	g.active.send(g.active.cipher.SealRTCP(nil, rtc.AppendSenderReport(nil, rtc.AudioSSRC, reading)))
+}
+
+func TestADelayThatAnEncodersReportsShowOutlastsAHiccup(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ delay, growth time.Duration }{{2 * time.Second, 0}, {4 * time.Second, 0}, {2 * time.Second, 600 * ms}} {
+		c, g := senders["WHIP"](t)
+		e, mixer, delay := g.ends[primary], c.bothSources(), test.delay
+		stalledUntil := c.now
+		e.withheld = func(key rtc.Header) bool {
+			data := e.sent[key]
+			c.after(delay, func() { c.after(max(0, stalledUntil.Sub(c.now)), func() { e.send(data) }) })
+			return true
+		}
+		for range 8 {
+			c.run(time.Second)
+			g.reportAudio(g.audioTime())
+		}
+		c.after(time.Second, func() { delay += test.growth })
+		for _, at := range []time.Duration{5600 * ms, 6600 * ms} {
+			c.after(at, func() { stalledUntil = c.now.Add(250 * ms) })
+		}
+		muted, unmuted := c.muteFor(g, 6*time.Second)
+		until := c.now
+		c.run(delay + time.Second)
+		leaked, _ := mixer.share(g, false, muted.Add(ms), unmuted)
+		if got, _ := mixer.share(g, false, unmuted.Add(400*ms), until); leaked > 0 || got < 1 {
+			t.Errorf("with a delay of %v, the mixer has %.2f of the mute, and %.2f of what followed", delay, leaked, got)
 		}
 	}
 }

@@ -64,3 +64,31 @@ To take back a believed slip as the link's backlog drained was tried first. The 
 **Cost.** A standing or slowly draining queue in an encoder that dates its reports by the sending leaks again, as in 0.6.0. It sends just what an idle one does. The random shows now give such a sender only queues that drain quickly.
 
 **Test.** `TestAnEncoderThatWasIdleGoesOnAirInItsUsualTime`.
+
+## A hiccup made the relay forget a reported delay
+
+**Found by** an independent test of that undoing.
+
+**How it showed.** A WHIP sender had a steady delay of 2 or 4 s, and reports that were dated by capture. With its uplink held for 250 ms near an unmute, 8 of 8 runs saved 0.4 to 3.9 s of the mute.
+
+**Cause.** Any frame that was 150 ms late counted as the end of a pause, and the reports were set aside until the next. The frames alone show no delay that was there from the start.
+
+**Fix.** What the last report showed before the silence still counts, plus any queue that the frames have shown. For an idle sender it is 0.
+
+**Cost.** A few comparisons for each packet of an encoder that awaits a report, or of a sender without any. It was not measured.
+
+**Test.** `TestADelayThatAnEncodersReportsShowOutlastsAHiccup`.
+
+## Still open: the first words after a pause
+
+**Found by** the same test. A pion sender whose timestamps stood still across an unmute lost 0.15 to 1.05 s, up to its next report.
+
+**Cause.** A WHIP encoder's last reports show no slip, so `pair` keeps its offset, and its packets are dropped as muted. That is old. Another client's packets are now held for `Queued`. If it slips again before the report, `release` dates them after their own arrival, and drops them. That came with `slip.go`.
+
+| weighed | why not |
+|---|---|
+| Dating such a held packet by its arrival | Muted speech that had waited in a link would pass whenever the timestamps slipped after it. |
+| Holding the encoder's packets until its report | A later packet would date them across the slip, and so too late if they had really queued. |
+| Setting a client's reports aside after a move, as an encoder's are after a pause | A queue that formed while it was away would leak until its next report. |
+
+**Test.** `TestTheFirstWordsAfterAPauseThatSpansAnUnmuteAreSaved` is expected to fail.
