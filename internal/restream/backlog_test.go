@@ -111,3 +111,27 @@ func TestADestinationThatNeverHangsUpLosesNoFrameAtAHandOver(t *testing.T) {
 		w.expectLive(2)
 	})
 }
+
+func TestABlockedDestinationCostsTheOthersNoFrameWhenTheOnlyEdgeRestarts(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.edges["edge-1"].mark(ledger.Down)
+		w.edges["edge-1"].stop()
+		only := w.goLive()
+		w.add(2)
+		time.Sleep(5 * time.Second)
+		w.mu.Lock()
+		w.received[1].blocked, w.received = true, w.received[:1]
+		w.mu.Unlock()
+		time.Sleep(2 * frameTime)
+		only.stop()
+		<-only.exited
+		must(w.kv.Do(w.Context(), ledger.Txn{Then: []ledger.Op{ledger.Delete(new(w.record(2)).Key())}}))
+		time.Sleep(time.Second) // A supervisor takes that long.
+		w.startEdge("edge-0")
+		time.Sleep(30 * time.Second)
+		if _, step := w.frames(); step > frameTime {
+			w.Errorf("the stream jumps by %v", step)
+		}
+		w.expectLive(2)
+	})
+}

@@ -93,7 +93,7 @@ type record struct {
 }
 
 // Serve sends until ctx ends. It then hands its restreams over between two segments, which takes about a second,
-// and as much longer as a destination is behind.
+// and as much longer as a destination is behind, up to handOverLimit.
 func (s *Service) Serve(ctx context.Context) {
 	s.records, s.senders, s.reads = map[string]*record{}, map[string]*sender{}, make(chan recordRead)
 	if s.dial == nil {

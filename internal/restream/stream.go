@@ -17,8 +17,9 @@ const (
 	catchUp = 2
 	// maxBehind is how far a stream may be behind the committed feed. Past that it skips to the feed's end.
 	maxBehind = 10 * time.Second
-	// handOverDelivery is how long a destination has to read what we have sent. The successor must still be within maxBehind then.
-	handOverDelivery = maxBehind - 3*time.Second
+	// handOverLimit is how long a connection may last once its edge is to stop. Every successor must still be within maxBehind then,
+	// and that may be the edge's next process, which waits for the slowest destination.
+	handOverLimit = maxBehind - 2500*time.Millisecond
 	// lastDelivery is how long a destination has to read the end of a feed. No successor waits for that.
 	lastDelivery = 30 * time.Second
 )
@@ -56,6 +57,11 @@ func (s *sender) stream(conn *rtmp.Conn, key string) error {
 	defer stop(nil)
 	context.AfterFunc(ctx, conn.Close)
 	go func() { stop(streamFailure(conn.Wait())) }()
+	defer context.AfterFunc(s.serving, func() {
+		if clock.Sleep(ctx, handOverLimit) {
+			stop(errHandOver)
+		}
+	})()
 
 	head, err := s.head(ctx)
 	if err != nil {
@@ -79,7 +85,7 @@ func (s *sender) stream(conn *rtmp.Conn, key string) error {
 		readErr = s.readParts(ctx, format, first, batches)
 	}()
 	if err := s.writeParts(ctx, conn, format, batches); errors.Is(err, errHandOver) {
-		deliver(ctx, conn, handOverDelivery)
+		deliver(ctx, conn, handOverLimit)
 		return err
 	} else if err != nil {
 		stop(err)

@@ -56,9 +56,10 @@ type world struct {
 
 // A reception is what one connection has brought the destination.
 type reception struct {
-	frames []time.Duration // the video's timestamps
-	at     []time.Time
-	end    error
+	frames  []time.Duration // the video's timestamps
+	at      []time.Time
+	end     error
+	blocked bool // The destination reads no more.
 }
 
 // A testEdge reaches the world unless it is cut off. While it is deaf, its watches bring nothing.
@@ -67,6 +68,7 @@ type testEdge struct {
 	node                 ledger.Node
 	run                  atomic.Uint64
 	stop                 context.CancelFunc
+	exited               chan struct{}
 	cut, deaf, storeless atomic.Bool
 }
 
@@ -114,9 +116,9 @@ func (w *world) startEdge(name string) {
 		return s.publish(ctx, ours, to)
 	}
 	ctx, stop := context.WithCancel(w.Context())
-	w.edges[name], e.stop = e, stop
+	w.edges[name], e.stop, e.exited = e, stop, make(chan struct{})
 	w.running.Go(func() { s.Nodes.FollowNodes(w.Context(), e) })
-	w.running.Go(func() { s.Serve(ctx) })
+	w.running.Go(func() { s.Serve(ctx); close(e.exited) })
 }
 
 // An answering connection never waits to write, as a socket does not for a few commands.
@@ -165,7 +167,11 @@ func (w *world) receive(conn answering) {
 			}
 			r.frames, r.at = append(r.frames, p.DTS), append(r.at, time.Now())
 		}
+		blocked := r.blocked
 		w.mu.Unlock()
+		if blocked {
+			<-w.Context().Done()
+		}
 	}
 }
 
