@@ -7,7 +7,7 @@ So the drain of a sound member was accepted, and every feed stopped. A restart d
 
 **Cause.** A member answers polls from memory. Its Raft loop stood in a write, so what it said of its vote and its lead never changed. Only a silent member is evicted, or left out of a cold start.
 
-**Fix.** Each member already syncs a byte five times a second, to time its disk. While that write has been pending for 3 s, it answers no poll. It now does so while it waits to join, too.
+**Fix.** Each member already syncs a byte five times a second, to time its disk. While that write has been pending for 3 s, it answers no poll. It now syncs while it waits to join too, but only on a disk that it has itself run on: at first it touched a disk that was mounted by mistake.
 
 | option | why not |
 |---|---|
