@@ -13,7 +13,7 @@ A reading of the tests had found some that were made easier, and runs that CI la
 | Chromium at 5% loss | It fails on a median of over 2 s. | |
 | Bunched keyframe requests | It fails if over 5 of its 30 seeds show them. | None did in 33 runs. |
 | Drills of the audit | `power`, `handin-pause`, `shows` and the new `tail-power` are in `make test`, each on three or four cores. In the last, the relays' ext4 loses what was not synced. | `shows` first failed on a 404 for the host's file. Their video had been muted all along, so the file had another name. The audit now asks for one that is listed. |
-| A real disk | The small `disks`, `failover` and `zombies` also run in turn on the checkout's disk. | |
+| A real disk | The small `disks`, `failover` and `zombies` run in turn on the checkout's disk. Only `failover` still runs on a tmpfs too. | |
 | Deaths a moment apart | Three control nodes die 2 to 900 ms apart, the leader last, and one returns empty. | We first wanted two of them to serve alone, which [no design can prove safe](../docs/limits.md#two-control-nodes-that-stop-at-the-same-moment-must-both-come-back). |
 | A test's wait for admission | 15 s, and not a minute. | |
 | Tests that find the machine late | The run fails if there are over five. | |

@@ -15,8 +15,6 @@ const (
 	// A stall at either end looks the same for a moment, so the signs must last for signWindows times a Window.
 	// They are timed and not counted, because a full queue drops most of our sender reports too.
 	signWindows = 6
-	// Random loss of up to a quarter causes fewer NACKs than there are packets. A run of excessNacks more shows a full queue.
-	excessNacks = 12
 
 	// A trial lasts trialIntervals times probeInterval: a wait for keyframes, and as long again for a queue to build.
 	trialIntervals = 3
@@ -37,28 +35,16 @@ type reports struct {
 	sentBefore      int64 // bytes
 	packets, nacked int
 
-	excess int     // NACKs beyond the packets sent, in their latest run
 	proven float64 // the estimate to go back to if the trial fails
 }
 
 func (r *reports) lossy() bool { return r.nacked*lostShare > r.packets }
 
 // Forwarded notes media packets that were sent for the first time.
-func (e *Estimator) Forwarded(packets int) {
-	r := &e.reports
-	r.packets, r.excess = r.packets+packets, max(0, r.excess-packets)
-}
+func (e *Estimator) Forwarded(packets int) { e.reports.packets += packets }
 
-// Nacked notes that the listener asked for a packet, and reports whether that shows new congestion.
-// A full queue drops the sender reports that would show it, so a run of NACKs stands for one that does.
-func (e *Estimator) Nacked(now clock.Time) (cut bool) {
-	r := &e.reports
-	r.nacked++
-	if r.excess = min(r.excess+1, excessNacks); r.excess < excessNacks {
-		return false
-	}
-	return e.Report(now, 2*fullQueue)
-}
+// Nacked notes that the listener asked for a packet.
+func (e *Estimator) Nacked() { e.reports.nacked++ }
 
 // WantsReports reports whether the RTT should be sampled in every Window. Many NACKs call for
 // that too: the queue that they may come of would drop most of the few reports that could show it.
@@ -109,7 +95,6 @@ func (e *Estimator) tryMore(now clock.Time) {
 			e.rate *= 2 // The last trial passed.
 		}
 		e.rate, e.idle = max(e.rate, e.demand.next)*trialMargin, now
-		e.reports.excess = 0
 		e.probeStart, e.nextProbe = now, now.Add(trialIntervals*probeInterval)
 	}
 }

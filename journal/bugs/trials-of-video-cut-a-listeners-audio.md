@@ -6,7 +6,7 @@
 
 **Cause.** The relay learns whether such a link has widened by sending video. It ended that trial, or noticed the first overload, only on the echo of a sender report. The full queue drops nearly all of those.
 
-**Fix.** NACKs come up the other way, which is free. A run of twelve more NACKs than packets now counts as a report that shows a full queue.
+**A fix that we undid.** NACKs come up the other way, which is free. In e2ea0b8a, a run of twelve more NACKs than packets counted as a report that shows a full queue.
 
 | in virtual time | audio in time at 130, 150, 200 and 300 kbit/s | video after the link widens, at 15% random loss |
 |---|---|---|
@@ -18,8 +18,8 @@
 
 We had blamed the trials alone. The second row showed that the first overload could go unnoticed for 18 s.
 
-**Still open.** A trial fills the queue before its first NACK can return, and costs up to 0.5 s. A probe short enough to cost nothing cannot be timed by reports that come five times a second.
+With the last row, real processes lost 2.5 s in place of 10 to 14. But **`main.yaml` then failed in three runs of three:** listeners whose links lose 15% in bursts got almost no video.
+Eight such listeners in virtual time had shown nothing, and nor did 24 in the lab for 20 s. It shows with 60 rooms of `main.yaml` that each have a poor link.
+Asking that the NACKs go on for 1.2 s with no clean report between did not help: 74 breaches against 78, in invalid runs. That harm was worse than the bug, so **the bug is open.**
 
-**Cost.** A counter for each listener.
-
-**Test.** `TestTrialsOfVideoCostAListenerWithoutTransportCCNoAudio` fails below 96%, and is expected to fail above that. `TestVideoReturnsToALossyListenerWhoseLinkWidens` guards the third row.
+**Test.** `TestTrialsOfVideoCostAListenerWithoutTransportCCNoAudio` is expected to fail, down to half of the audio. `TestVideoReturnsToALossyListenerWhoseLinkWidens` guards the third row.

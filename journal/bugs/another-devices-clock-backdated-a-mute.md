@@ -1,0 +1,10 @@
+# Another device's clock backdated muted speech into a track
+
+**Found by** an independent record of clients under faults, at 6be346b7. Of 8,642 requests in 86 rooms through 57 faults, it found one picture from after a leave in a track, and nine frames of audio that were 0.5 to 3.9 s out of place. All else held.
+
+**How it showed.** A speaker whose offers name no `client` is muted before their connection has been dated. They send on, leave, and rejoin from a device whose clock is 5 s ahead, which moves to the standby.
+In 10 of 10 such cases, up to 1.2 s from under the mute was saved. With one clock, or a connection that was 7 s old, nothing was.
+
+**Cause, by reading.** Clients with no name count as one. So `noteRun` gives the second device's packets to the first one's parted connection, which dates its own by that clock.
+
+**Not fixed.** No fix has been tried, and there is no test yet. A connection that has lost its seat should take no packets from a later join.
