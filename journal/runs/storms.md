@@ -64,6 +64,25 @@ These have [one call to a slow ledger](../bugs/starved-control-nodes-hold-the-fe
 | 676 | 13 | no | 5.7 | 7.2 | 762 | It collapsed at the mixer's death, and **broke `absent` 14 times.** We have no record of which clause. |
 | 15418 | 12 | just | 3.7 | 0.1 | 1,010 | `capacity` 24, `hold` 162, `live` 1, `seat_order` 128, `speaker_delay` 1 |
 
+## 0dc617b3 against 1e0847dc
+
+The builds took turns, each with its own lab and nothing else timed. We had no time for the new build's third run. **None passed, and these runs show no gain.** In its one valid run, the new build broke `speaker_delay` and `seat_order` more often than the old in its two.
+
+| build | seed | host wait | valid | hold at the mixer's death | at the relay's | longest | broken |
+|---|---|---|---|---|---|---|---|
+| 0dc617b3 | 24648 | 291 | no | 7.1 | 9.0 | 39.6 | **`absent` 1, `kept` 2**, `capacity` 362, `hold` 68,112, `live` 5,499, `mix_complete` 16,222, `seat_order` 5,646, `speaker_delay` 52,037 |
+| 1e0847dc | 11347 | 13 | just | 5.2 | 0.0 | 5.2 | `capacity` 15, `hold` 2,072, `live` 520, `seat_order` 275, `speaker_delay` 2,386 |
+| 0dc617b3 | 6421 | 2.9 | yes | 2.0 | 0 | 2.0 | `capacity` 10, `hold` 1, `speaker_delay` 90 |
+| 1e0847dc | 23162 | 54 | no | 6.0 | 0.4 | 6.8 | `capacity` 69, `hold` 2,796, `live` 1,296, `seat_order` 255, `speaker_delay` 9,629 |
+| 0dc617b3 | 23874 | 7.5 | just | 5.9 | 0.8 | 7.4 | `capacity` 33, `hold` 7,443, `live` 3,797, `seat_order` 38, `speaker_delay` 549 |
+
+Only seed 24648 broke clauses that are never excused:
+
+- `absent`, once: "no saved track holds a frame that was captured after a kick or under a mute". At 54.3 s in bystanders-40, "that of speaker 4 has video frames 425 to 425, and frame 425 was the first after their mute".
+- `kept`, twice: "every frame on air that another speaker received is in the feed or its speaker's saved track". In displaced-804, "audio frames 563 to 563 of speaker 1, captured from 10.887s to 10.887s and sent to [relay-0], are in neither".
+
+We traced neither. No run of the new build met so busy a host, so these runs do not show that it is free of them.
+
 ## Deaths beside starved survivors
 
 200 thin rooms of six are on one of two relays and one of two mixers, each of one core. The other two lose 80% of their cores from 3 to 48 s. The rooms' mixer dies at 5 s, and their relay at 30 s.
