@@ -20,6 +20,6 @@ We had blamed the trials alone. The second row showed that the first overload co
 
 With the last row, real processes lost 2.5 s in place of 10 to 14. But **`main.yaml` then failed in three runs of three:** listeners whose links lose 15% in bursts got almost no video.
 Eight such listeners in virtual time had shown nothing, and nor did 24 in the lab for 20 s. It shows with 60 rooms of `main.yaml` that each have a poor link.
-Asking that the NACKs go on for 1.2 s with no clean report between did not help: 74 breaches against 78, in invalid runs. That harm was worse than the bug, so **the bug is open.**
+Asking that the NACKs go on for 1.2 s with no clean report between did not help: 74 breaches against 78, in invalid runs. In valid runs of that load, it failed with the change and passed without. That harm was worse than the bug, so **the bug is open.**
 
 **Test.** `TestTrialsOfVideoCostAListenerWithoutTransportCCNoAudio` is expected to fail, down to half of the audio. `TestVideoReturnsToALossyListenerWhoseLinkWidens` guards the third row.
