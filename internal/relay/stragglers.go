@@ -183,11 +183,13 @@ func (s *stragglers) noteReport(now clock.Time, ssrc uint32, r rtc.Reading) {
 
 // noteRun gives what a speaker has sent to the other relay to their connections here.
 func (s *roomState) noteRun(now clock.Time, run *trunk.Run) {
-	if i, ok := s.seatOf(run.Speaker); ok && s.seats[i].conn != nil {
+	i, seated := s.seatOf(run.Speaker)
+	if seated && s.seats[i].conn != nil {
 		s.seats[i].conn.noteRun(now, run)
 	}
 	for _, c := range s.parted {
-		if c.airings().speaker == run.Speaker {
+		mayBeAnotherDevice := seated && !c.parting.seated && c.clientName() == "" // They have joined again, perhaps with another clock.
+		if c.airings().speaker == run.Speaker && !mayBeAnotherDevice {
 			c.noteRun(now, run)
 		}
 	}

@@ -5,6 +5,10 @@
 **How it showed.** A speaker whose offers name no `client` is muted before their connection has been dated. They send on, leave, and rejoin from a device whose clock is 5 s ahead, which moves to the standby.
 In 10 of 10 such cases, up to 1.2 s from under the mute was saved. With one clock, or a connection that was 7 s old, nothing was.
 
-**Cause, by reading.** Clients with no name count as one. So `noteRun` gives the second device's packets to the first one's parted connection, which dates its own by that clock.
+**Cause.** Clients with no name count as one. So `noteRun` gives the second device's packets to the first one's parted connection, which dates its own by that clock.
 
-**Not fixed.** No fix has been tried, and there is no test yet. A connection that has lost its seat should take no packets from a later join.
+**Fix.** A connection with no name that has lost its seat takes no packets while its speaker is seated again. None of the 14 cases then leaked.
+
+**Cost.** If the same device does rejoin at once, its earlier backlog has one proof of age fewer, and may be lost.
+
+**Test.** `TestTheClockOfADeviceThatRejoinsBackdatesNothingOfTheFirst`. Without the fix it fails on the cause, and not on a leak.
