@@ -131,6 +131,10 @@ func TestSmallSteadyScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "stea
 //e2e:quick
 func TestSmallFailoverScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "failover") }
 
+func TestSmallZombiesScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "zombies") }
+
+func TestSmallDisksScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "disks") }
+
 func TestSmallLossyScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "lossy") }
 
 func TestSmallStallsScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "stalls") }

@@ -116,7 +116,8 @@ func (c *cell) look(id room.ID, segment int) (s sighting) {
 // Several clicks can add up to such a peak, but only to a faint and broad one.
 func loudness(sound []byte, hertz int) (most float64) {
 	const window, loudestClicks = 400, 400
-	for samples := range slices.Chunk(sound, 2*window) {
+	for from := 0; 2*from < len(sound); from += window / 20 { // They overlap, so that one has any packet in its middle.
+		samples := sound[2*from : min(len(sound), 2*(from+window))]
 		amplitude := func(hertz int) float64 {
 			var re, im float64
 			for i := 0; i+1 < len(samples); i += 2 {
@@ -128,7 +129,7 @@ func loudness(sound []byte, hertz int) (most float64) {
 			return 2 * math.Hypot(re, im) / window
 		}
 		a, beside := amplitude(hertz), max(amplitude(hertz-100), amplitude(hertz+100))
-		if a > beside && a > loudestClicks || a > 10*beside {
+		if from%window == 0 && a > max(beside, loudestClicks) || a > 10*beside {
 			most = max(most, a)
 		}
 	}
@@ -167,7 +168,7 @@ func TestTwoPeoplesClicksAreNotTakenForAThird(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	// hum adds a note at any phase, in a packet that begins anywhere or else in all but that.
 	hum := func(samples []float64, p person, level float64, inPacket bool) {
-		from, phase := random.IntN(400), 2*math.Pi*random.Float64()
+		from, phase := 120+random.IntN(400), 2*math.Pi*random.Float64()
 		for i := range samples {
 			if (i >= from && i < from+160) == inPacket {
 				samples[i] += level * math.Sin(phase+2*math.Pi*float64(p.hertz*i)/8000)
@@ -193,6 +194,12 @@ func TestTwoPeoplesClicksAreNotTakenForAThird(t *testing.T) {
 		}
 		if hum(samples, cyd, 15000, true); cydIn(samples) <= 100 {
 			t.Fatal("a packet of Cyd's is not heard beside those")
+		}
+		for i := range samples {
+			samples[i] = 15000 * (math.Sin(2*math.Pi*float64(ann.hertz*i)/8000) + math.Sin(2*math.Pi*float64(bob.hertz*i)/8000))
+		}
+		if hum(samples, cyd, 200, true); cydIn(samples) <= 100 {
+			t.Fatal("a faint packet of Cyd's is not heard beside two steady notes")
 		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 func TestTrialsOfVideoCostAListenerWithoutTransportCCNoAudio(t *testing.T) {
 	t.Parallel()
 	bug := knownbug.Expect(t, "A listener without transport-cc loses speech on a narrow link")
-	for _, kbps := range []int{130, 150, 200, 300} {
+	for kbps, least := range map[int]float64{130: 0.7, 150: 0.6, 200: 0.92, 300: 0.98} {
 		c, guests := start(t, clean, clean)
 		listener, talker := guests[0], guests[1]
 		listener.down.kbps = kbps
@@ -18,7 +18,7 @@ func TestTrialsOfVideoCostAListenerWithoutTransportCCNoAudio(t *testing.T) {
 		since := c.now
 		c.run(91 * time.Second)
 		switch got := listener.share(talker, false, since, c.now.Add(-time.Second), 400*ms); {
-		case got < 0.5:
+		case got < least:
 			t.Errorf("at %d kbit/s, only %.1f%% of the audio came within 400 ms", kbps, 100*got)
 		case got < 1:
 			bug.Errorf("at %d kbit/s, %.1f%% of the audio came within 400 ms", kbps, 100*got)

@@ -9,6 +9,8 @@ In 10 of 10 such cases, up to 1.2 s from under the mute was saved. With one cloc
 
 **Fix.** A connection with no name that has lost its seat takes no packets while its speaker is seated again. None of the 14 cases then leaked.
 
+**Still open, by an independent reading.** The guard lapses once the second device leaves too, and does not cover an unnamed device that takes the seat over with no leave.
+
 **Cost.** If the same device does rejoin at once, its earlier backlog has one proof of age fewer, and may be lost.
 
 **Test.** `TestTheClockOfADeviceThatRejoinsBackdatesNothingOfTheFirst`. Without the fix it fails on the cause, and not on a leak.

@@ -22,4 +22,4 @@ With the last row, real processes lost 2.5 s in place of 10 to 14. But **`main.y
 Eight such listeners in virtual time had shown nothing, and nor did 24 in the lab for 20 s. It shows with 60 rooms of `main.yaml` that each have a poor link.
 Asking that the NACKs go on for 1.2 s with no clean report between did not help: 74 breaches against 78, in invalid runs. In valid runs of that load, it failed with the change and passed without. That harm was worse than the bug, so **the bug is open.**
 
-**Test.** `TestTrialsOfVideoCostAListenerWithoutTransportCCNoAudio` is expected to fail, down to half of the audio. `TestVideoReturnsToALossyListenerWhoseLinkWidens` guards the third row.
+**Test.** `TestTrialsOfVideoCostAListenerWithoutTransportCCNoAudio` is expected to fail, by no more than the first row. `TestVideoReturnsToALossyListenerWhoseLinkWidens` guards the third row.

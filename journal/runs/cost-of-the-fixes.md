@@ -37,3 +37,16 @@ Delay between good links is 2 to 6 ms longer. Openings took 303 and 165 ms at p9
 The other, with seed 9071, was a sender on a good link with 94% in time.
 
 9a62c176 passed, so a later fix did this. We suspect e2ea0b8a, which [takes a run of NACKs for a full queue](../bugs/trials-of-video-cut-a-listeners-audio.md): these links lose 15% in bursts of four. That is from reading the change, and we did not run without it.
+
+## Without that change, at 1c0b4523
+
+These have the scenario's own seed. The CPU time is that of the servers and the lab together.
+
+| build | host wait | CPU, in s | verdict |
+|---|---|---|---|
+| 7a828323 | 13 | 1,485 | **failed**: `capacity` 16 |
+| 1c0b4523 | 1.3 | 1,372 | passed |
+| 7a828323 | 1.3 | 1,362 | passed |
+| 1c0b4523 | 69 | 1,561 | passed |
+| 7a828323 | 1.7 | 1,400 | passed |
+| 1c0b4523 | 36 | 1,509 | **failed**: `capacity` 2 |

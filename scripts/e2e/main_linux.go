@@ -123,13 +123,13 @@ func runAll(tests []test) (done []result, _ error) {
 }
 
 // judge returns an error if a test failed, or if too many could not judge time.
-// The servers share their cores with the lab, so they may be what has made it late.
+// The servers share their cores with the lab, so they may be what has made it late. They cannot be what a host steals.
 func judge(results []result) error {
 	failed, late := 0, 0
 	for _, r := range results {
 		if r.err != nil {
 			failed++
-		} else if strings.Contains(r.output, "too busy to judge") {
+		} else if strings.Contains(r.output, "too busy to judge") && !strings.Contains(r.output, "the host stole") {
 			late++
 		}
 	}

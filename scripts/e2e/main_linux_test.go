@@ -14,6 +14,7 @@ func TestARunFailsOnOneFailureOrOnManyTestsThatCouldNotJudgeTime(t *testing.T) {
 	}{
 		"a pass and five late": {append([]result{{}}, late[:5]...), false},
 		"six late":             {late, true},
+		"one more by steal":    {append([]result{{output: late[0].output + "the host stole 40%"}}, late[:5]...), false},
 		"a failure":            {[]result{{}, {err: errors.New("exit status 1")}}, true},
 	} {
 		if err := judge(c.results); (err != nil) != c.fails {
