@@ -162,13 +162,16 @@ func TestSmallScenariosKeepEveryPromiseOnARealDisk(t *testing.T) {
 
 func playSmall(t *testing.T, name string) { playSmallIn(t, t.TempDir(), name) }
 
-func playSmallIn(t *testing.T, dir, name string) {
-	path := filepath.Join(t.TempDir(), "report.json")
-	args := []string{"run", "../scenarios/extra/small-" + name + ".yaml", "--dir", dir, "--report", path}
-	code, output := runLab(t, args...)
+func playSmallIn(t *testing.T, parent, name string) {
+	dir, path := "", filepath.Join(t.TempDir(), "report.json")
+	run := func() (int, string) {
+		dir = must(os.MkdirTemp(parent, "")) // An invalid run leaves its logs.
+		return runLab(t, "run", "../scenarios/extra/small-"+name+".yaml", "--dir", dir, "--report", path)
+	}
+	code, output := run()
 	if onlyLate(code, output) { // docs/scenarios.md has an invalid run repeated.
 		t.Log(output)
-		code, output = runLab(t, args...)
+		code, output = run()
 	}
 	if code == 2 {
 		skipIfUnsupported(t, output)
