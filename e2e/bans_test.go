@@ -103,7 +103,7 @@ func TestABanGuardsTheRecordingOfARoomThatARecoveryEnded(t *testing.T) {
 	eventually(t, "the feed", func() bool { return status(troll) == http.StatusOK })
 	must(c.operator.ChangeUser(ctx, id, room.BanUser, "pardoned"))
 
-	t.Log("Only the mixer can save an unban that is made while the stores are down.")
+	t.Log("No request can save an unban that is made while the stores are down.")
 	stores := c.ofRole(ledger.Store)
 	killNodes(stores...)
 	eventually(t, "the unban", func() bool {

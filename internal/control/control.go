@@ -276,6 +276,7 @@ func (s *server) work(ctx context.Context) {
 	wg.Go(func() { s.followTakeovers(ctx) })
 	wg.Go(func() { s.countViewers(ctx) })
 	wg.Go(func() { s.publishBans(ctx) })
+	wg.Go(func() { s.followAccess(ctx) })
 	wg.Go(func() { s.noteEnds(ctx) })
 	wg.Go(func() { _, _ = s.roomIDSalts(ctx) }) // Saves it before any rotation. After a failure, the next opening does.
 	if s.config.Webhook != "" {

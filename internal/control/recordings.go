@@ -177,15 +177,8 @@ func (s *server) endSeen(id room.ID) clock.Time {
 
 // noteEnds keeps endSeen prompt, and forgets the rooms that are retired, until ctx ends.
 func (s *server) noteEnds(ctx context.Context) {
-	changes := s.mirror.Subscribe()
-	defer changes.Close()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-changes.C:
-		}
-		for _, id := range changes.Take().Rooms {
+	for changed := range s.mirror.Changes(ctx) {
+		for _, id := range changed.Rooms {
 			if r, _ := s.mirror.Room(id); r.Seats.Ended {
 				s.endSeen(id)
 			} else {

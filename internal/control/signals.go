@@ -95,15 +95,7 @@ func (s *signals) isClosed() bool {
 
 // follow wakes the streams of each room that changes, until ctx ends.
 func (s *signals) follow(ctx context.Context) {
-	changes := s.mirror.Subscribe()
-	defer changes.Close()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-changes.C:
-		}
-		changed := changes.Take()
+	for changed := range s.mirror.Changes(ctx) {
 		if changed.Nodes {
 			s.updateSites()
 		}

@@ -23,17 +23,11 @@ const (
 
 // followTakeovers runs awaitEncoder for each takeover that has a device to turn on, until ctx ends.
 func (s *server) followTakeovers(ctx context.Context) {
-	changes, seen := s.mirror.Subscribe(), map[room.ID][room.MaxSeats]room.Takeover{}
-	defer changes.Close()
+	seen := map[room.ID][room.MaxSeats]room.Takeover{}
 	var waiting sync.WaitGroup
 	defer waiting.Wait()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-changes.C:
-		}
-		for _, id := range changes.Take().Rooms {
+	for changed := range s.mirror.Changes(ctx) {
+		for _, id := range changed.Rooms {
 			r, _ := s.mirror.Room(id)
 			for seat, t := range r.Seats.Takeovers {
 				if t.Left != (room.Devices{}) && t.Count != seen[id][seat].Count {

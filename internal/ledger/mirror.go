@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"fmt"
+	"iter"
 	"log/slog"
 	"maps"
 	"slices"
@@ -288,6 +289,21 @@ func (m *Mirror) Subscribe() *Subscription {
 	s.markAll()
 	m.subs[s] = struct{}{}
 	return s
+}
+
+// Changes yields all that the mirror holds, and then what has changed since the last yield, until ctx ends.
+func (m *Mirror) Changes(ctx context.Context) iter.Seq[Changes] {
+	return func(yield func(Changes) bool) {
+		s := m.Subscribe()
+		defer s.Close()
+		for more := true; more; more = yield(s.Take()) {
+			select {
+			case <-ctx.Done():
+				return
+			case <-s.C:
+			}
+		}
+	}
 }
 
 // Take returns what has changed since the last call. It does not wait.

@@ -53,8 +53,7 @@ func (s Seats) AirNews(version uint64) AirLog {
 	emptied.noteRevocations(&s)
 	emptied.PlaceRevocations(s.Version, Position{Relayed: never})
 	news := emptied.AirLogAfter(version)
-	news.Participants = s.HostNews()
-	news.Merge(s.seatedUsers())
+	news.Participants = s.seatedUsers()
 	return news
 }
 

@@ -72,24 +72,31 @@ func (s *Seats) BanNews() Participants {
 	return Participants{Verdicts: verdicts, AllBansAt: s.Version}
 }
 
-// BanNewsAfter is [Seats.BanNews], or nothing if the bans have surely not changed after a version.
-//
-// A rollback may yet undo the latest changes, and give their versions to new bans. So the list voids only what an unban may have lifted.
+// BanNewsAfter returns the room's bans, or nothing if surely none was made after a version.
+// It voids no verdict, so it may be saved while a rollback can still give its versions to new bans.
 func (s *Seats) BanNewsAfter(version uint64) Participants {
-	forgotten := s.Version - uint64(len(s.History.split()))
-	events, _ := s.EventsAfter(forgotten)
-	changed, liftedTo := version < forgotten, forgotten
-	for _, e := range events {
-		if changed = changed || e.Version > version && (e.Op == BanUser || e.Op == UnbanUser); e.Op == UnbanUser {
-			liftedTo = e.Version - 1
-		}
-	}
-	if !changed && version <= s.Version {
+	if !s.mayHaveHad(BanUser, version) {
 		return Participants{}
 	}
-	news := s.BanNews()
-	news.AllBansAt = liftedTo
-	return news
+	return Participants{Verdicts: s.BanNews().Verdicts}
+}
+
+// AccessAfter returns the room's bans if it may have had an unban after a version, and likewise its host for a hand-over.
+// That outranks all earlier versions, so it must be saved only once no rollback can undo s.
+func (s *Seats) AccessAfter(version uint64, private bool) (news Participants, changes bool) {
+	if private && s.mayHaveHad(UnbanUser, version) {
+		news = s.BanNews()
+	}
+	if s.Host != Nobody && s.mayHaveHad(HandOver, version) {
+		news.Merge(s.HostNews())
+	}
+	return news, news.AllBansAt+news.HostSince > 0
+}
+
+// mayHaveHad is false only if the history shows that no change after a version was an op.
+func (s *Seats) mayHaveHad(op Op, version uint64) bool {
+	events, all := s.EventsAfter(version)
+	return !all || slices.ContainsFunc(events, func(e Event) bool { return e.Op == op })
 }
 
 // AccessNews returns what e changes in who may read the room's recording or tracks, if anything.

@@ -3,8 +3,6 @@ package room
 import (
 	"slices"
 	"testing"
-
-	"kiteline.dev/kiteline/internal/knownbug"
 )
 
 func TestAWholeListOfBansMendsMissedVerdictsInAnyOrder(t *testing.T) {
@@ -23,7 +21,8 @@ func TestAWholeListOfBansMendsMissedVerdictsInAnyOrder(t *testing.T) {
 		case 0, 3:
 			saved = append(saved, news)
 		case 2:
-			saved = append(saved, seats.BanNewsAfter(1))
+			whole, _ := seats.AccessAfter(1, true)
+			saved = append(saved, whole)
 		}
 	}
 	for range 2 {
@@ -61,7 +60,6 @@ func TestAListOfBansThatARollbackUndidVoidsNoLaterBan(t *testing.T) {
 }
 
 func TestTwoChangesThatARollbackUndidVoidNoLaterBan(t *testing.T) {
-	bug := knownbug.Expect(t, "A rollback that undoes an unban can void a later ban from the recording")
 	decide := func(s Seats, op Op, user string) Decision {
 		d, err := s.Decide(Change{Op: op, By: Host, User: User{ID: user}}, nil)
 		if err != nil {
@@ -79,6 +77,23 @@ func TestTwoChangesThatARollbackUndidVoidNoLaterBan(t *testing.T) {
 	if all.Merge(lasting.Seats.BanNewsAfter(0)); !slices.Contains(all.Banned(), KeyOf("earlier")) {
 		t.Errorf("a ban from before the undone changes is void: %v", all.Verdicts)
 	} else if !slices.Contains(all.Banned(), KeyOf("troll")) {
-		bug.Errorf("the ban that has the first one's version is void")
+		t.Error("the ban that has the first one's version is void")
+	}
+}
+
+func TestAHostThatAMixerSavedOutranksNoHandOverAfterARollback(t *testing.T) {
+	after := func(s Seats, op Op, who Speaker) Decision {
+		d, err := s.Decide(Change{Op: op, By: Host, Operator: true, Speaker: who}, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return d
+	}
+	before := after(after(Seats{}, Invite, Nobody).Seats, HandOver, 2).Seats
+	undone := after(after(before, Invite, Nobody).Seats, Invite, Nobody).Seats
+	lasting := after(before, HandOver, Host)
+	all, _ := lasting.Event.AccessNews(false)
+	if all.Merge(undone.AirNews(0).Participants); all.LastHost() != Host {
+		t.Errorf("the tracks go to speaker %d", all.LastHost())
 	}
 }
