@@ -114,6 +114,12 @@ func (s *Seats) handOver(to Speaker, u User) error {
 	return nil
 }
 
+// noteHostsSeat updates [Identities.HostLacksSeat] after one change.
+func (s *Seats) noteHostsSeat(earlier *Seats) {
+	noneWasLeft := earlier.Identities.HostLacksSeat || earlier.Find(earlier.HostNow()) >= 0
+	s.Identities.HostLacksSeat = noneWasLeft && s.Find(s.HostNow()) < 0 && s.Taken() >= earlier.Taken()
+}
+
 // creditMutes names the present host in the MutedBy of each seat that the host's or the operator's side has muted.
 func (s *Seats) creditMutes() {
 	for i := range s.Seat {

@@ -198,6 +198,7 @@ func (s Seats) Apply(c Change) (Seats, Event, error) {
 	next.noteRemark(&e)
 	next.noteRevocations(&s)
 	next.noteFirstSince(&s)
+	next.noteHostsSeat(&s)
 	next.countVideoUnmutes(&s)
 	next.Peak, next.History = max(s.Peak, next.Taken()), s.History.with(e)
 	return next, e, nil

@@ -93,6 +93,8 @@ type Identities struct {
 	Opening uint64 `json:"opening,omitempty"`
 	// HostName is the last that the host has chosen. It stays theirs while they have no seat.
 	HostName string `json:"host_name,omitempty"`
+	// HostLacksSeat says that the host got the role with no seat, from one who kept theirs, and that no seat has been freed since.
+	HostLacksSeat bool `json:"host_lacks_seat,omitempty"`
 }
 
 // A Binding says which user a speaker is. It is kept for as long as the room knows the speaker, or its history names them.

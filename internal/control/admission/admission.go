@@ -58,16 +58,16 @@ func fullest(limits []limit, u usage) (l *limit, fill float64) {
 
 // AdmitGuest decides whether a room may go from its seats to next, and if so
 // assumes that it has. It reports whether that takes capacity.
-// The first host is never refused, and nor is a successor for whom the room grows no larger than it has been.
+// A host is never refused, unless a hand-over alone would give the room another speaker.
 func (c *Controller) AdmitGuest(r ledger.Room, next room.Seats) (takes bool, _ *api.Error) {
-	before, outgrows := cell.NewRoom(r), next.Peak > r.Seats.Peak
+	before, lacksSeat := cell.NewRoom(r), r.Seats.Identities.HostLacksSeat
 	r.Seats = next
 	after := cell.NewRoom(r)
 	if !c.forecasts() || after.Booked <= before.Booked {
 		return false, nil
 	}
 	c.cell.Assume(after)
-	if host := next.HostNow(); after.Seats(host) && !before.Seats(host) && (host == room.Host || !outgrows) {
+	if host := next.HostNow(); after.Seats(host) && !before.Seats(host) && !lacksSeat {
 		return true, nil
 	}
 	if resource := c.lacking(after); resource != "" {

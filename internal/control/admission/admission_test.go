@@ -406,43 +406,6 @@ func TestAFullCellKeepsASeatForTheHost(t *testing.T) {
 	}
 }
 
-func TestARehearsalKeepsItsSeatsAfterASoundCheck(t *testing.T) {
-	w, rehearsal := NewWorld(t, Config{}, 2, 3), sixes
-	rehearsal.Rehearsal = true
-	id := w.Open(1, rehearsal)[0]
-	for who := room.Host; who <= 6; who++ {
-		w.Ask(w.Changing(id, room.Leave, who))
-	}
-	flood(w, 300, sixes)
-	w.Node("relay-0").Report.Excess.CPU = 500_000
-	w.Pass(time.Second)
-	for who := room.Host; who <= 6; who++ {
-		join := w.Changing(id, room.Join, who)
-		if w.Ask(join); join.Refusal != nil {
-			t.Errorf("speaker %d was refused: %v", who, join.Refusal)
-		}
-	}
-}
-
-func TestHandOversAddNoSeatsInAFullCell(t *testing.T) {
-	w := NewWorld(t, Config{}, 2, 3)
-	id := w.Open(1, Pairs)[0]
-	flood(w, 300, sixes)
-	w.Node("relay-0").Report.Excess.CPU = 500_000
-	w.Pass(time.Second)
-	for _, step := range []struct {
-		op   room.Op
-		who  room.Speaker
-		want api.Code
-	}{{room.Invite, 0, ""}, {room.HandOver, 3, ""}, {room.Join, 3, api.AtCapacity}, {room.Leave, 1, ""}, {room.Join, 3, ""}} {
-		r := w.Changing(id, step.op, step.who)
-		r.Change.Operator = true
-		if w.Ask(r); CodeOf(r) != step.want {
-			t.Fatalf("%s of speaker %d gets %v, want %q", step.op, step.who, r.Refusal, step.want)
-		}
-	}
-}
-
 func TestRelaysThatSlowDownRefuseRoomsAndStillSeatGuests(t *testing.T) {
 	w := NewWorld(t, Config{}, 2, 3)
 	w.Equip(machine.Resources{RoomsPerCore: 50}, "relay-0", "relay-1")

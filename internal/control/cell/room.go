@@ -39,8 +39,9 @@ func NewRoom(from ledger.Room) *Room {
 			r.Speakers[i] = from.Seats.Seat[i].Speaker
 		}
 		r.Seated, r.Booked = from.Seats.Taken(), from.Seats.Taken()
+		rehearsed := from.Seats.Rehearsal || from.Seats.LiveAt != 0 // Those who have come may have done so only for a sound check.
 		switch expected := from.Placement.Booking.Speakers; {
-		case from.Seats.Peak < expected || from.Seats.Rehearsal:
+		case from.Seats.Peak < expected || rehearsed:
 			r.Booked = max(r.Seated, expected)
 		case r.Seated < expected && !r.Seats(from.Seats.HostNow()):
 			r.Booked++
