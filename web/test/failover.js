@@ -33,3 +33,19 @@ for (const stallMs of [0, 800]) {
     assert.deepEqual(closed, ["a"]);
   });
 }
+
+for (const primary of [undefined, { node: "dead" }]) {
+  test(`a speaker whose room has ${primary ? "a dead" : "no"} relay gives up after 20 s`, async (t) => {
+    let [now, gaveUp] = [0, ""];
+    t.mock.method(performance, "now", () => now);
+    for (const name of ["keep", "offerWithin", "listen"]) t.mock.method(Connection.prototype, name, () => {});
+    const failed = (/** @type {{code: string}} */ { code }) => {
+      if (failover.hopeless) gaveUp += `${code} at ${now}`;
+      failover.close();
+    };
+    const failover = new Failover({ rank: () => 0, stranded() {}, failed });
+    failover.place({ version: 1, primary });
+    for (; now < 30_000; now += 50) await failover.check();
+    assert.equal(gaveUp, "unavailable at 20000");
+  });
+}

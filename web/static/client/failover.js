@@ -1,10 +1,10 @@
 // A speaker's connections to the room's two relays, and the move from one to the other.
 
 import { Connection } from "./connection.js";
+import { Failure } from "./errors.js";
 import { ANY_RELAY } from "./sites.js";
 
 /** @import { Post, Relays } from "./api.js" */
-/** @import { Failure } from "./errors.js" */
 /** @import { Gate } from "./gate.js" */
 
 /**
@@ -34,8 +34,9 @@ const DRAIN_MS = 5000;
 const LONGEST_STALL_MS = 30_000;
 // The longest that a joining speaker puts off the offer to the standby.
 const JOIN_SPREAD_MS = 1500;
-// A speaker who has never connected gives up their seat after so many failures at each relay.
+// A speaker who has never connected gives up their seat after so many failures at each relay, or after so long.
 const STRIKES = 2;
+const FIRST_CONNECTION_MS = 20_000;
 
 export class Failover {
   /** The connection that we send on. @type {Connection | undefined} */
@@ -51,6 +52,8 @@ export class Failover {
   /** @type {Connection[]} */
   #connections = [];
   #movedAt = 0;
+  /** When we first looked for a connection. @type {number | undefined} */
+  #begunAt;
   /** When the relay that we send to was last found silent. */
   #stalledAt = -Infinity;
   #site = "";
@@ -80,20 +83,30 @@ export class Failover {
 
   /** A speaker who has been connected keeps trying, as the outage may be a tunnel. The cell frees their seat in the end. */
   get hopeless() {
-    return !this.everConnected && this.#connections.every((c) => c.strikes >= STRIKES);
+    return this.#overdue || (!this.everConnected && this.#connections.every((c) => c.strikes >= STRIKES));
+  }
+
+  /** With its relays dead, a room has no connections that could fail, or only refusals that might pass. */
+  get #overdue() {
+    return !this.everConnected && performance.now() - (this.#begunAt ?? Infinity) >= FIRST_CONNECTION_MS;
   }
 
   /** Reads each connection's counters, and moves if there is reason to. */
   async check() {
     const asked = performance.now();
+    this.#begunAt ??= asked;
     await Promise.all(this.#connections.map((c) => c.listen()));
     this.#chooseRelay(asked);
+    if (!this.#overdue) return;
+    const failure = this.#connections.find((c) => c.failure)?.failure;
+    this.#owner.failed(failure ?? new Failure("unavailable", "none of the room's media servers has answered; join again later"));
   }
 
   close() {
     for (const c of this.#connections) [c, c.successor].forEach((each) => each?.close());
     [this.#connections, this.active] = [[], undefined];
     this.#relays = { version: Infinity };
+    this.#begunAt = Infinity;
   }
 
   /**
