@@ -397,8 +397,10 @@ func (u *update) apply(c room.Change, r *Request) (room.Decision, error) {
 
 // missing refuses a request for a room that has no state.
 func missing(f ledger.File) *api.Error {
+	opened, _ := f.Opening()
+	onlyTombstone := f.Deleted && f.TallyRev == 0 && opened == nil // It may never have been a room.
 	switch {
-	case f.Retired:
+	case f.Retired && !onlyTombstone:
 		return refusalOf(f.ID, room.ErrEnded)
 	case f.SeatsRev == 0:
 		return noSuchRoom(f.ID)

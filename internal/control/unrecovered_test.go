@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/store/catalog"
 	"kiteline.dev/kiteline/internal/store/pack"
@@ -19,11 +20,27 @@ func TestTheDeletionOfARoomThatARecoveryDidNotFindIsSavedForTheNext(t *testing.T
 	if must(f.operator.DeleteRecording(ctx, id)); tombstones.Load() != 0 {
 		t.Error("a cell that knows all of its rooms has recorded the deletion of another")
 	}
-	identity := must(ledger.ReadIdentity(ctx, f.kv))
-	identity.RecoveryGeneration++
-	must(f.kv.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.PutIdentity(identity)}}))
+	f.noteRecovery()
 	must(f.operator.DeleteRecording(ctx, id))
 	if status := must(f.servers[0].statusOf(ctx, id)); tombstones.Load() != 1 || status != catalog.Deleted {
 		t.Errorf("the deletion has saved %d tombstones, and the room's status is %v", tombstones.Load(), status)
 	}
+}
+
+func TestARoomThatNeverExistedHasNotEndedByItsDeletion(t *testing.T) {
+	t.Parallel()
+	f, ctx := newFront(t, Config{}), t.Context()
+	const id = "5k3d656a3ciz4des"
+	f.noteRecovery()
+	must(f.operator.DeleteRecording(ctx, id))
+	_, read := f.operator.Room(ctx, id)
+	if _, changed := f.operator.EndRoom(ctx, id); api.CodeOf(read) != api.NotFound || api.CodeOf(changed) != api.NotFound {
+		t.Errorf("a read gets %v, and a change %v", read, changed)
+	}
+}
+
+func (f *front) noteRecovery() {
+	identity := must(ledger.ReadIdentity(f.Context(), f.kv))
+	identity.RecoveryGeneration++
+	must(f.kv.Do(f.Context(), ledger.Txn{Then: []ledger.Op{ledger.PutIdentity(identity)}}))
 }

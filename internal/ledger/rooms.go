@@ -83,8 +83,15 @@ func ReadRoom(ctx context.Context, kv KV, id room.ID) (f File, _ error) {
 		return File{}, fmt.Errorf("read room %s: %w", id, err)
 	}
 	f.Room, err = decodeRoom(id, res.Ops)
-	f.Retired = f.SeatsRev == 0 && res.Ops[2].Entry().Rev != 0
-	return f, err
+	if retired := f.SeatsRev == 0 && res.Ops[2].Entry().Rev != 0; !retired || len(res.Ops[2].Entry().Value) > 0 {
+		f.Retired = retired
+		return f, err
+	}
+	files, err := ReadFiles(ctx, kv, []room.ID{id}) // Only the whole file tells whether a deleted id was a room.
+	if err != nil {
+		return File{}, err
+	}
+	return files[0], nil
 }
 
 func decodeRoom(id room.ID, found []Result) (Room, error) {
