@@ -229,6 +229,9 @@ func printNodes(w io.Writer, nodes []api.Node) {
 	for _, n := range nodes {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%.0f%%\t%s\t%s\t%d\t%s\n",
 			n.Name, n.Role, n.Zone, n.State, n.Rooms, n.Standbys, 100*n.Fill, describeDisk(n.Disk), n.Cell, n.Exposed, cmp.Or(n.Version, "-"))
+		if n.Alone > 0 {
+			fmt.Fprintf(os.Stderr, "%s is its site's only relay, so %d rooms have no standby there.\n", n.Name, n.Alone)
+		}
 	}
 }
 

@@ -192,6 +192,7 @@ type Node struct {
 	Rooms        int     `json:"rooms" doc:"The rooms placed on a relay or a mixer."`
 	Standbys     int     `json:"standbys" doc:"The rooms for which a relay stands by."`
 	Exposed      int     `json:"exposed" doc:"Those of a relay's rooms that have no standby, or one to which their speakers are still connecting. The relay's death would keep these off the air for longer."`
+	Alone        int     `json:"alone,omitempty" doc:"The rooms of a far site's only relay. They have no standby either, but are not counted as exposed, since no wait gives them one."`
 	Fill         float64 `json:"fill" doc:"The share of what the node can carry that is spoken for."`
 	Machine      string  `json:"machine,omitempty" doc:"The same for all nodes that share a machine."`
 	Cores        float64 `json:"cores" doc:"The most cores that the node can keep busy."`

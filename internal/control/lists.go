@@ -132,22 +132,25 @@ func (s *server) listRecordings(ctx context.Context, in *struct {
 }
 
 // exposedRooms counts, for each relay, its rooms whose speakers may have no connection to a standby.
-// The only relay of a far site has none, since its rooms can never get one.
-func (s *server) exposedRooms() map[string]int {
-	exposed, now := map[string]int{}, s.clock.Now()
+// Those of a far site's only relay are alone instead, since operators wait for no room to be exposed.
+func (s *server) exposedRooms() (exposed, alone map[string]int) {
+	exposed, alone, now := map[string]int{}, map[string]int{}, s.clock.Now()
 	relaysAt := map[string]int{"": 0}
 	for _, n := range s.mirror.Nodes(ledger.Relay) {
 		relaysAt[n.FarSite()]++
 	}
 	for _, r := range s.mirror.Rooms() {
 		for site, relays := range relaysAt {
-			p, counts := r.Placement.At(site), !r.Seats.Ended && (site == "" || relays > 1)
-			if counts && !p.Relay.Vacant() && (p.Standby.Vacant() || p.ConnectBy > now) {
+			switch p := r.Placement.At(site); {
+			case r.Seats.Ended || p.Relay.Vacant():
+			case site != "" && relays == 1:
+				alone[p.Relay.Node]++
+			case p.Standby.Vacant() || p.ConnectBy > now:
 				exposed[p.Relay.Node]++
 			}
 		}
 	}
-	return exposed
+	return exposed, alone
 }
 
 func (s *server) listNodes(ctx context.Context, in *InCell) (*output[api.NodeList], error) {
@@ -155,9 +158,10 @@ func (s *server) listNodes(ctx context.Context, in *InCell) (*output[api.NodeLis
 		if refusal := s.catchUp(ctx); refusal != nil {
 			return api.NodeList{}, refusal
 		}
-		nodes, exposed := s.admission.Nodes(), s.exposedRooms()
+		nodes := s.admission.Nodes()
+		exposed, alone := s.exposedRooms()
 		for i := range nodes {
-			nodes[i].Cell, nodes[i].Exposed = s.cells.Name(), exposed[nodes[i].Name]
+			nodes[i].Cell, nodes[i].Exposed, nodes[i].Alone = s.cells.Name(), exposed[nodes[i].Name], alone[nodes[i].Name]
 		}
 		return api.NodeList{Nodes: nodes}, nil
 	})

@@ -156,11 +156,14 @@ func TestAFarRelaysRoomsAreExposedOnceTheyCouldHaveAStandby(t *testing.T) {
 	f.addFarRelay()
 	id, tokens := f.show(1)
 	must(f.operator.As(tokens[2]).SendOffer(t.Context(), id, api.Offer{SDP: "v=0", Site: "ohio"}))
-	alone := f.servers[0].exposedRooms()["relay-far"]
+	before, alone := f.servers[0].exposedRooms()
+	if alone["relay-far"] != 1 {
+		t.Errorf("the rooms that are listed as alone are %v", alone)
+	}
 	must(ledger.Register(t.Context(), f.kv, ledger.Node{Name: "relay-other", Role: ledger.Relay, Site: "ohio", Far: true}))
 	f.catchUp()
-	if exposed := f.servers[0].exposedRooms(); alone != 0 || exposed["relay-far"] != 1 || exposed["relay-0"] != 1 {
-		t.Errorf("the site's only relay had %d exposed rooms, and beside another the counts are %v", alone, exposed)
+	if exposed, _ := f.servers[0].exposedRooms(); before["relay-far"] != 0 || exposed["relay-far"] != 1 || exposed["relay-0"] != 1 {
+		t.Errorf("the site's only relay had %d exposed rooms, and beside another the counts are %v", before["relay-far"], exposed)
 	}
 }
 
