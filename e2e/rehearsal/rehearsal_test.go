@@ -54,6 +54,7 @@ var (
 	duration = flag.Duration("duration", 20*time.Second, "how long to measure the steady state")
 	profile  = flag.String("profile", "", "a file for a CPU profile of the leader; that of the ramp gets the suffix .ramp")
 	relays   = flag.Int("relays", 0, "how many relays there are, if not in proportion to the rooms")
+	streams  = flag.Int("streams", 0, "how many signaling streams follow each room, up to 8; each takes a file descriptor")
 	whole    = flag.Bool("whole-mirrors", false, "relays and mixers follow every room, as they do with an etcd that is not ours")
 	kiteline = flag.String("kiteline", "../../bin/kiteline", "the servers' binary")
 
@@ -252,6 +253,9 @@ func (s *stage) openRoom(i int) show {
 		if guest, err := sh.host.Invite(ctx, sh.id); err == nil {
 			s.change(sh, room.Join, guest.Speaker)
 		}
+	}
+	for range *streams {
+		go sh.host.ViaAny(rand.IntN).Follow(ctx, sh.id, func(api.Signal) {}) //nolint:errcheck // It ends with the rehearsal.
 	}
 	for _, u := range s.cast {
 		u.opened(i, sh.id)
