@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -35,15 +36,44 @@ func TestTheLedgerDoesWithoutALeaderWhoseDiskHangs(t *testing.T) { hangAControlD
 //e2e:cores 2
 func TestTheLedgerDoesWithoutAFollowerWhoseDiskHangs(t *testing.T) { hangAControlDisk(t, false) }
 
-func hangAControlDisk(t *testing.T, leads bool) {
+//e2e:cores 2
+func TestAColdStartDoesWithoutAMemberWhoseDiskHangsAsItWaits(t *testing.T) {
+	s, disks := startOnFreezableDisks(t)
+	sick := s.leader()
+	sound := s.otherControls(sick)
+	killNodes(sound[0])
+	s.kickNext()
+	s.letRun(s.id, 3) // It has lost its vote by now.
+	signalNodes(syscall.SIGSTOP, sound[1])
+	s.takesChange(300 * time.Millisecond) // It gives the leader the freshest log.
+	killNodes(sick)
+	sick.start()
+	eventually(t, "the member to wait", func() bool {
+		return strings.Contains(singleTry{method: http.MethodGet, url: "http://" + sick.debugAddr() + "/readyz"}.send().text, "no answer from")
+	})
+	thaw := disks[sick].freeze(t)
+	sound[0].start()
+	signalNodes(syscall.SIGCONT, sound[1])
+	if !s.takesChange(30 * time.Second) {
+		t.Fatal("two sound control nodes are up, and no seat changes")
+	}
+	thaw()
+	awaitReady(s.ofRole(ledger.Control)...)
+	s.audit("the disk's return")
+}
+
+func startOnFreezableDisks(t *testing.T) (*auditedShow, map[*manualNode]freezableDisk) {
 	c, disks := planCell(t), map[*manualNode]freezableDisk{}
-	controls := c.ofRole(ledger.Control)
-	for _, n := range controls {
+	for _, n := range c.ofRole(ledger.Control) {
 		disks[n] = newFreezableDisk(t)
 		n.dir = filepath.Join(string(disks[n]), n.name)
 	}
-	s := startUnlimited(c).openAuditedShow(3)
-	leader := s.leader()
+	return startUnlimited(c).openAuditedShow(3), disks
+}
+
+func hangAControlDisk(t *testing.T, leads bool) {
+	s, disks := startOnFreezableDisks(t)
+	controls, leader := s.ofRole(ledger.Control), s.leader()
 	sick := controls[slices.IndexFunc(controls, func(n *manualNode) bool { return (n == leader) == leads })]
 	other := controls[slices.IndexFunc(controls, func(n *manualNode) bool { return n != leader && n != sick })]
 

@@ -43,6 +43,20 @@ func TestASlowControlDiskAndADeathHoldNoFeedForOver3s(t *testing.T) {
 	expectOnly(t, bug, r, "seat_order", "live", "hold")
 }
 
+//e2e:cores 3
+func TestAColdStartOnSlowDisksHoldsNoFeedForOver3s(t *testing.T) {
+	bug := knownbug.ExpectByChance(t, "A cold start takes as long as some 130 syncs of a control disk")
+	r := runWithSlowControl(t, `faults:
+  - {at: 1s, do: slow_disk, node: ["control:0", "control:1", "control:2"], by: 50ms, for: 26s}
+  - {at: 2s, do: kill, node: ["control:0", "control:1", "control:2"], for: 1s}
+`)
+	if t.Logf("announcements were up to %.0f ms apart", r.AnnounceGapMax); r.Valid && r.AnnounceGapMax > 20_000 {
+		t.Error("the feeds held for over twice as long as the syncs explain")
+	} else if r.AnnounceGapMax > 1000+3000 {
+		bug.Errorf("announcements were up to %.0f ms apart, of which the nodes were down for 1,000", r.AnnounceGapMax)
+	}
+}
+
 // It starves a small cell harder than scenarios/sluggish.yaml does a large one.
 //
 //e2e:cores 4

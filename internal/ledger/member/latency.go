@@ -101,8 +101,8 @@ func (m *Member) measureLatency(ctx context.Context) {
 	for ctx.Err() == nil {
 		start, in := time.Now(), m.current.Load()
 		// etcd will say what is wrong with a disk that cannot sync, which may only be full.
-		own := in != nil && (in.etcd != nil || in.disk.unbroken) // Any other disk may be the wrong one, and stays as it is.
-		if !own || m.probe.syncOneByte() != nil || in.etcd == nil {
+		own := in != nil && (in.etcd != nil || in.disk.unbroken)
+		if m.probe.syncOneByte(own) != nil || !own || in.etcd == nil {
 			clock.Sleep(ctx, sampleInterval)
 			continue
 		}

@@ -1,6 +1,8 @@
 package member
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -61,7 +63,7 @@ func newPeerClient(config *tls.Config) *http.Client {
 func (m *Member) servePeer(w http.ResponseWriter, r *http.Request) {
 	switch in := m.current.Load(); {
 	case r.URL.Path == statusPath && m.probe.hung() != nil:
-		http.Error(w, "this member's disk hangs", http.StatusServiceUnavailable)
+		http.Error(w, errHung.Error(), http.StatusServiceUnavailable)
 	case r.Method == http.MethodPost && r.URL.Path == forcePath:
 		m.serveForce(w, r)
 	case r.Method == http.MethodPatch && r.URL.Path == forcePath:
@@ -96,13 +98,19 @@ func (m *Member) serveColdStart(w http.ResponseWriter, r *http.Request, in *inca
 	}
 }
 
+// errHung is what a member whose disk hangs gives in place of its status.
+var errHung = errors.New("this member's disk hangs")
+
 // askStatus returns the status of the member at addr. from is the asker's own address, if it has one.
-func askStatus(ctx context.Context, client *http.Client, addr, from string) (s status, closed bool) {
+func askStatus(ctx context.Context, client *http.Client, addr, from string) (s status, _ error) {
 	body, err := fetch.Get(ctx, client, urls(addr, peerPortOffset).String()+statusPath+"?from="+url.QueryEscape(from))
-	if err != nil || json.Unmarshal(body, &s) != nil {
-		return status{}, errors.Is(err, syscall.ECONNREFUSED)
+	if bytes.HasPrefix(body, []byte(errHung.Error())) {
+		return status{}, errHung
 	}
-	return s, false
+	if err = cmp.Or(err, json.Unmarshal(body, &s)); err != nil {
+		return status{}, err
+	}
+	return s, nil
 }
 
 func (m *Member) ask(ctx context.Context, addr string) status {
@@ -113,10 +121,11 @@ func (m *Member) ask(ctx context.Context, addr string) status {
 	ctx, cancel := context.WithTimeout(ctx, fetch.PeerTimeout+wakeupsPerCommit*time.Duration(m.lateness.Load()))
 	defer cancel()
 	start := time.Now()
-	s, closed := askStatus(ctx, m.peerClient, addr, m.cfg.Self)
+	s, err := askStatus(ctx, m.peerClient, addr, m.cfg.Self)
 	s.rtt = time.Since(start)
 	m.contacts.heard(addr, s)
-	m.streams.setClosed(addr, closed)
+	m.streams.setClosed(addr, errors.Is(err, syscall.ECONNREFUSED))
+	m.streams.setHung(addr, errors.Is(err, errHung))
 	m.streams.hear(time.Now(), addr, s.ID)
 	return s
 }

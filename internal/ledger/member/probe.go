@@ -20,15 +20,25 @@ type diskProbe struct {
 	began atomic.Pointer[time.Time] // of the write that is pending, if any
 }
 
-func (p *diskProbe) syncOneByte() error {
+// syncOneByte times one write. A disk on which the member has not run may be the wrong one, so it only has its byte written back.
+func (p *diskProbe) syncOneByte(own bool) error {
 	p.began.Store(new(time.Now()))
 	defer p.began.Store(nil)
-	f, err := os.OpenFile(filepath.Join(p.dir, "pace"), os.O_WRONLY|os.O_CREATE, 0o600)
+	flags, b := os.O_RDWR, []byte{byte(time.Now().Nanosecond())}
+	if own {
+		flags |= os.O_CREATE
+	}
+	f, err := os.OpenFile(filepath.Join(p.dir, "pace"), flags, 0o600)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = f.Close() }()
-	if _, err := f.Write([]byte{byte(time.Now().Nanosecond())}); err != nil {
+	if !own {
+		if _, err := f.ReadAt(b, 0); err != nil {
+			return err
+		}
+	}
+	if _, err := f.WriteAt(b, 0); err != nil {
 		return err
 	}
 	return f.Sync()

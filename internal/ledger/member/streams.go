@@ -28,6 +28,7 @@ type streams struct {
 	open   map[peerConn]stream
 	silent map[string]time.Time // Since when each address has not answered.
 	closed map[string]bool      // Whether it refused the last connection.
+	hung   map[string]bool      // Whether it last said that its disk hangs.
 }
 
 type stream struct {
@@ -37,7 +38,7 @@ type stream struct {
 }
 
 func newStreams() *streams {
-	return &streams{open: map[peerConn]stream{}, silent: map[string]time.Time{}, closed: map[string]bool{}}
+	return &streams{open: map[peerConn]stream{}, silent: map[string]time.Time{}, closed: map[string]bool{}, hung: map[string]bool{}}
 }
 
 // add notes a request if it opens a stream, until remove is called.
@@ -87,6 +88,13 @@ func (s *streams) setClosed(addr string, closed bool) {
 	s.closed[addr] = closed
 }
 
+// setHung takes note of whether the member at addr has said that its disk hangs.
+func (s *streams) setHung(addr string, hung bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hung[addr] = hung
+}
+
 // silence returns for how long addr has not answered, and whether its port is closed.
 func (s *streams) silence(addr string) (_ time.Duration, closed bool) {
 	s.mu.Lock()
@@ -108,6 +116,11 @@ func (s *streams) unreached(addrs []string) []string {
 // gone reports whether the member at addr should lose its vote, as far as this one can tell.
 func (s *streams) gone(addr string) bool {
 	silence, closed := s.silence(addr)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.hung[addr] { // It stopped taking part in Raft this long before it fell silent.
+		silence += hungAfter
+	}
 	return closed || silence >= evictAfter
 }
 
