@@ -37,7 +37,8 @@ func (s *server) followAccess(ctx context.Context) {
 			}
 		}
 		for ids := range slices.Chunk(due, ledger.RoomsPerTxn) {
-			for s.saveAccess(ctx, ids) != nil && clock.Sleep(ctx, accessPause) {
+			for s.saveAccess(ctx, ids) != nil && ctx.Err() == nil {
+				clock.Sleep(ctx, accessPause)
 			}
 		}
 	}
