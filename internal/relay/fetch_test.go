@@ -4,15 +4,17 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 )
 
 // restartWithABacklog restarts both relays of a room that has had no mixer for a minute, and has each fetch the other's log.
 // It calls started before they get the room again, and returns the bytes on their disks before and after.
-func restartWithABacklog(t *testing.T, started func(*cell)) (before, after [2]int64) {
+func restartWithABacklog(t *testing.T, started func(*cell), midway ...func(*cell)) (before, after [2]int64) {
 	c, guests := withStores(t, 1<<30)
 	since := c.now
+	for _, fault := range midway {
+		c.after(30*time.Second, func() { fault(c) })
+	}
 	c.run(time.Minute)
 	until := c.now.Add(-600 * ms)
 	for i, r := range c.relays {
@@ -42,8 +44,8 @@ func TestTwoRelaysThatFetchEachOthersBacklogGetItOnce(t *testing.T) {
 	t.Parallel()
 	before, after := restartWithABacklog(t, func(*cell) {})
 	for i, has := range after {
-		if both := before[primary] + before[standby]; has > both*11/10 || has < both*9/10 {
-			t.Errorf("the %s holds %d bytes, where the two logs had %d", relayNames[i], has, both)
+		if once := max(before[primary], before[standby]); has > once*11/10 || has < once*9/10 {
+			t.Errorf("the %s holds %d bytes, where the larger log had %d", relayNames[i], has, once)
 		}
 	}
 }
@@ -60,11 +62,17 @@ func TestARestartedRelayKeepsNoSecondCopyOfItsOwnLog(t *testing.T) {
 
 func TestARestartedRelayKeepsNoSecondCopyOfTheOthersLog(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "Each restart in an outage adds a copy of the other relay's backlog")
 	before, after := restartWithABacklog(t, func(*cell) {})
-	if grown := float64(after[standby]) / float64(before[standby]); grown > 2.2 {
+	if grown := float64(after[standby]) / float64(before[standby]); grown > 1.1 {
 		t.Errorf("the standby's log has grown %.1f-fold", grown)
-	} else if grown > 1.1 {
-		bug.Errorf("the standby's log has grown %.1f-fold", grown)
+	}
+}
+
+func TestARestartedRelayFetchesWhatItsCopyOfTheOthersLogLacks(t *testing.T) {
+	t.Parallel()
+	toggleDisk := func(c *cell) { c.relays[standby].diskHangs = !c.relays[standby].diskHangs }
+	before, after := restartWithABacklog(t, toggleDisk, toggleDisk)
+	if before[standby] > before[primary]*2/3 || after[standby] > before[primary]*5/4 {
+		t.Errorf("the logs have gone from %v bytes to %v", before, after)
 	}
 }

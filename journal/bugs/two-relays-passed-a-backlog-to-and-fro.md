@@ -19,11 +19,16 @@ The mixer also counted duplicates against its 256 MB until the next part, and no
 **Result.** 8 runs of 8 held `kept`, one to a core beside other tests. Each was read to its end within 9 s of the starving's end, and no mixer subscribed anew.
 Eight more ran two to a core, as at first. All held `kept`, and the lab gave up on no feed. Each still failed on limits of time, on such cores. The storm was not run again.
 
-**Cost.** Eight bytes for each block in memory. Each restart of a standby still adds one copy of the primary's backlog to its disk.
+**Cost.** Eight bytes for each block in memory.
 
 **Test.** `TestCopiesOfAReplayDoNotOverflowAKeeper`, `TestARestartedRelayKeepsNoSecondCopyOfItsOwnLog` and `TestTwoRelaysThatFetchEachOthersBacklogGetItOnce`. Without the fix, logs of 16 MB together grew to 58 MB each in 10 s.
 
-## Still open
+## A copy for each restart
 
 An independent test restarted a room's two relays in turn, 6 s apart, with no mixer. Before a relay knew its own log, it had 21 MB for 6 MB of speech after three restarts. Now the two have 13 and 21 MB for about 9 MB after six.
-A relay would have to keep on disk how far its copy of the other's log is whole. `TestARestartedRelayKeepsNoSecondCopyOfTheOthersLog` is expected to fail.
+
+**Fix** (`internal/relay/packetlog/refetched.go`). The store's writer drops a fetched block if it reads every packet of it back from what an earlier process left. A mark of how far the copy is whole would have needed a new format, and would not notice damage.
+
+**Cost.** The backlog still crosses the network, and the writer reads as much from the disk. A block of up to 1 MB that has one new packet is kept whole, once.
+
+**Test.** `TestARestartedRelayKeepsNoSecondCopyOfTheOthersLog` and `TestARestartedRelayFetchesWhatItsCopyOfTheOthersLogLacks`. `TestTwoRelaysThatFetchEachOthersBacklogGetItOnce` demanded two copies, and now demands one.

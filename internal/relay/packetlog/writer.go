@@ -117,6 +117,7 @@ func (s *Store) writeBatch() (more bool, _ error) {
 		return false, errFull
 	}
 	writes, more := s.nextWrites()
+	writes = slices.DeleteFunc(writes, s.dropRefetched)
 	var short error
 	if !video {
 		for i := range writes {
