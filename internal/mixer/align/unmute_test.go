@@ -78,3 +78,39 @@ func TestASlowEncoderWithoutReportsShowsNothingFromBeforeAnUnmute(t *testing.T) 
 		t.Errorf("it is shown from %v before the unmute", early)
 	}
 }
+
+// The feed leaves out entryMargin after an unmute, and up to a second before a mute. So a shorter time on air is only in the track.
+func TestTheFeedLacksOnlyTheMarginsOfATimeOnAir(t *testing.T) {
+	const unmuted = 5*second + 70*ms
+	for _, length := range []time.Duration{100 * ms, 400 * ms, 1500 * ms, 3 * second} {
+		r := newRig(t, feed.Standard, &guest{})
+		mixed := map[time.Duration]bool{}
+		changeAt := func(at time.Duration, op room.Op) {
+			for ; r.profile.Start(r.next+1)+deadline <= at; r.next++ {
+				r.advance(r.profile.Start(r.next+1) + deadline)
+				for _, s := range r.aligner.Compose(origin.Add(r.now), r.next, origin.Add(r.profile.Start(r.next))).Spans {
+					mixed[s.Sound.Origin.(truth).At] = true
+				}
+			}
+			r.advance(at)
+			before := r.seats
+			r.seats, _, _ = r.seats.Apply(room.Change{Op: op, Speaker: room.Host, By: room.Host})
+			r.seats.Date(&before, origin.Add(at))
+			r.aligner.Seat(origin.Add(at), &r.seats)
+		}
+		changeAt(2*second, room.Mute)
+		changeAt(unmuted, room.Unmute)
+		changeAt(unmuted+length, room.Mute)
+		changeAt(12*second, room.Unmute)
+		var heard time.Duration
+		for at := 2 * second; at < 12*second; at += 20 * ms {
+			onAir, owed := at > unmuted && at < unmuted+length, at > unmuted+entryMargin && at < unmuted+length-second
+			if mixed[at] && !onAir || !mixed[at] && owed {
+				t.Errorf("on air for %v, what was said %v after the unmute is mixed: %v", length, at-unmuted, mixed[at])
+			} else if mixed[at] {
+				heard += 20 * ms
+			}
+		}
+		t.Logf("the feed has %v of %v", heard, length)
+	}
+}
