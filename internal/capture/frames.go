@@ -59,7 +59,11 @@ func (c *Connection) DatedPacket(now clock.Time, kind rtc.Kind, h rtc.Header, re
 	if !t.reported && t.toDate != 0 {
 		t.toSender = t.toDate
 	}
-	return ticks, c.bounds(now, t, media)
+	bounds := c.bounds(now, t, media)
+	if h.Seq < t.slippedAfter && bounds.Sender != 0 {
+		bounds.Sender = SenderTimeAt(media + t.toSenderThen)
+	}
+	return ticks, bounds
 }
 
 // layer returns the track of a further simulcast layer, which it adds if it is new.
@@ -75,7 +79,7 @@ func (c *Connection) start(now clock.Time, t *track, h rtc.Header) {
 	if c.awayAt != 0 && c.uplink.provenAt == 0 {
 		c.uplink.provenAt = now.Add(lossProbation) // The speaker was sending elsewhere while the path was measured.
 	}
-	t.started, t.ssrc, t.ticks, t.seq = true, h.SSRC, int64(h.Time), -unknown
+	t.started, t.ssrc, t.ticks, t.seq, t.slippedAfter = true, h.SSRC, int64(h.Time), -unknown, -unknown
 	t.resume(now)
 	t.prompt = now.Sub(c.securedAt) <= promptStart
 	for _, r := range c.early {
@@ -136,10 +140,12 @@ func (c *Connection) frame(now clock.Time, t *track, transit clock.Time) {
 func (c *Connection) pair(t *track, transit clock.Time) {
 	w := &t.window
 	b := interval{w.floor.Add(-w.rtt), w.floor}
+	// A first report has no other to differ from, and shows a slip only by being as late as the frames.
+	slipReported := t.toSender.Sub(t.pairedToSender).Abs() > steadyJitter || t.slip.byReports.Sub(t.offset.hi) > maxJump
 	switch {
 	case b.lo <= t.offset.hi:
 		t.pairedToSender = t.toSender
-	case t.reported && t.toSender.Sub(t.pairedToSender).Abs() <= steadyJitter:
+	case t.reported && !slipReported:
 		// The sender reports show no slip. A browser's pacer holds up video, and lets RTCP pass.
 		b.lo = t.offset.hi.Add(-w.rtt)
 	case w.frames < steadyFrames:

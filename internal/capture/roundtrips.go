@@ -149,6 +149,9 @@ func (c *Connection) report(now clock.Time, t *track, r Report, sent interval) {
 		t.bound(interval{sent.lo - media, sent.hi - media})
 		c.converge(now, t)
 	}
+	if t.reported && (r.NTP.Time()-media).Sub(t.toSender) > maxJump {
+		t.slippedAfter, t.toSenderThen = t.seq, t.toSender
+	}
 	if t.toSender = r.NTP.Time() - media; !t.reported {
 		t.pairedToSender = t.toSender
 	}

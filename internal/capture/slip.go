@@ -28,7 +28,7 @@ type slip struct {
 
 	silence  interval      // the last that ended with a late frame, until its slip has been measured
 	stood    time.Duration // what was queued before it
-	shown    time.Duration // what the last report showed to be queued, before the first silence since
+	shown    time.Duration // what only the last report showed to be queued, before the first silence since
 	resumed  clock.Time    // the silence's end
 	believed bool          // that the timestamps stood still in it
 
@@ -43,10 +43,16 @@ func (c *Connection) Queued(ssrc uint32) time.Duration {
 	t := c.trackOf(ssrc)
 	// An encoder is not asked for reports, so its next may be seconds away.
 	if s := &t.slip; s.reportedAt == 0 || c.sendOnly && s.reportedAt < s.resumed {
-		seen := min(t.behind(s.byFrames), maxStall)
-		return max(seen, min(s.shown+seen, t.behind(s.byReports)))
+		return c.QueuedByFrames(ssrc)
 	}
-	return t.behind(t.slip.byReports)
+	return behind(t.offset.hi, t.slip.byReports)
+}
+
+// QueuedByFrames is [Connection.Queued] if a silence since the last report is judged as in a sender without reports.
+func (c *Connection) QueuedByFrames(ssrc uint32) time.Duration {
+	t := c.trackOf(ssrc)
+	seen := t.slip.seen(t.offset.hi)
+	return max(seen, min(t.slip.shown+seen, behind(t.offset.hi, t.slip.byReports)))
 }
 
 // Outran reports whether a track's frames are much quicker than its last report allows. That was then written while its sender was
@@ -81,7 +87,8 @@ func (c *Connection) noteSlip(now clock.Time, t *track, transit clock.Time) {
 			s.stood = s.queued
 		}
 		if s.reportedAt != 0 && s.reportedAt >= s.resumed {
-			s.shown = t.behind(s.byReports)
+			before := min(t.offset.hi, s.transit) // The silence may have restarted the offset.
+			s.shown = max(0, behind(before, s.byReports)-s.seen(before))
 		}
 		s.silence, s.resumed, s.believed = interval{t.heard, now}, now, s.believed || away || paused
 	}
@@ -95,13 +102,18 @@ func (c *Connection) noteSlip(now clock.Time, t *track, transit clock.Time) {
 	}
 	s.byFrames, s.transit = min(s.byFrames, transit), transit
 	if s.queued = transit.Sub(s.byFrames); s.queued <= maxJump {
-		s.queued = t.behind(s.byFrames)
+		s.queued = behind(t.offset.hi, s.byFrames)
 	}
 }
 
-// behind returns by how much the track's offset exceeds a prompt transit, unless that is only jitter.
-func (t *track) behind(prompt clock.Time) time.Duration {
-	if queued := t.offset.hi.Sub(prompt); queued > rttJitter {
+// seen returns how much of an offset the frames alone have shown to be a queue.
+func (s *slip) seen(offset clock.Time) time.Duration {
+	return min(behind(offset, s.byFrames), maxStall)
+}
+
+// behind returns by how much a track's offset exceeds a prompt transit, unless that is only jitter.
+func behind(offset, prompt clock.Time) time.Duration {
+	if queued := offset.Sub(prompt); queued > rttJitter {
 		return min(queued, maxQueue)
 	}
 	return 0

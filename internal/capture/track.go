@@ -45,6 +45,10 @@ type track struct {
 	toDate         clock.Time // from media time to the date of the last packet that had one, or 0
 	senderBefore   interval   // senderOffset, as it was known before the last discontinuity
 
+	// These are seq and toSender from before the last report that showed a slip. Repairs of earlier packets go by them.
+	slippedAfter rtc.Seq
+	toSenderThen clock.Time
+
 	run    int        // how many frames in a row have had a transit near level
 	level  clock.Time // the first one's
 	window window

@@ -108,6 +108,7 @@ type conn struct {
 	offAir      offAir
 	unjudged    unjudged
 	stragglers  stragglers
+	clock       senderClock
 	tie         capture.Bounds // see noteTie
 	references  references
 	resumed     resumption

@@ -29,6 +29,9 @@ func (s *subscription) export(now clock.Time, to *subscriber, replay bool) {
 		c := &s.cursors[i]
 		run := trunk.Run{Speaker: c.stream.speaker, Stream: c.stream.id, Replay: replay, Spare: s.scope == trunk.Backup || !c.stream.local}
 		run.Encoder, run.OffAir = (s.epoch != 0 || s.scope == trunk.Far) && c.stream.encoder, c.stream.history.OffAir
+		if s.scope.Forwarded() || s.scope == trunk.Backup {
+			run.Clock = c.stream.clock.export(now)
+		}
 		s.send(to, run, &c.stream.history, &c.at)
 		if c.stream.simulcast() {
 			s.exportLayers(now, to, run, c)

@@ -144,7 +144,10 @@ func TestTheFirstWordsAfterAPauseThatSpansAnUnmuteAreSaved(t *testing.T) {
 	for name, stumble := range map[string]time.Duration{"WHIP": 0, "a client": 400 * ms} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			bug := knownbug.Expect(t, "A sender that counts its timestamps can lose its first words after a pause")
+			lost := t.Errorf
+			if name == "WHIP" {
+				lost = knownbug.Expect(t, "A sender that counts its timestamps can lose its first words after a pause").Errorf
+			}
 			const firstReport = 950 * ms
 			c, g := senders[name](t)
 			mixer := c.bothSources()
@@ -166,7 +169,7 @@ func TestTheFirstWordsAfterAPauseThatSpansAnUnmuteAreSaved(t *testing.T) {
 			if got, _ := mixer.share(g, false, resumed.Add(firstReport+200*ms), until); got < 1 {
 				t.Errorf("the mixer has %.2f of what followed the first report", got)
 			} else if got, _ := mixer.share(g, false, resumed, until); got < 1 {
-				bug.Errorf("the mixer has %.2f of what followed the pause", got)
+				lost("the mixer has %.2f of what followed the pause", got)
 			}
 		})
 	}

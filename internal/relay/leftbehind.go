@@ -37,7 +37,9 @@ func (c *conn) askForDates(now clock.Time) {
 // dateByReport takes any sender report. One that follows a round trip which no media has followed was in no backlog.
 func (c *conn) dateByReport(now clock.Time, ssrc uint32, r rtc.Reading) {
 	s := &c.stragglers
-	s.noteReport(now, ssrc, r)
+	if s.noteReport(now, ssrc, r); r.NTP != 0 {
+		c.clock.reported, c.clock.reportedAt = capture.SenderTimeAt(r.NTP.Time()), now
+	}
 	fresh := c.checkedAt.Sub(c.rtpAt) >= capture.MaxFrameGap && now.Sub(c.checkedAt) <= promptAge
 	if !fresh || r.NTP == 0 || c.sendOnly() {
 		return

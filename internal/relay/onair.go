@@ -31,6 +31,8 @@ type hold struct {
 	since   uint64 // see room.Seat
 	// judged has, for each track, when a loosely dated packet last dated its packets.
 	judged [rtc.Kinds][trunk.Layers]clock.Time
+	// presumed has, by their numbers, the earliest capture of the audio packets that lack only a sender report. See [conn.presume].
+	presumed map[int64]clock.Time
 }
 
 // offAir has the last packet of each track that was dropped as muted, the last that was held, and the first that went on air.
@@ -187,7 +189,9 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 		c.core().counts[countFlood]++
 	case !seat.admits(p, atWorst) || last.held.follows(p, ssrc) || mayPredateListener:
 		last.held.advance(p, ssrc)
-		c.hold(p)
+		if c.hold(p); !p.Video && !p.Unbounded && !draining {
+			c.presume(p, ssrc)
+		}
 	case overtaken:
 		c.accept(now, p, surely)
 	default:
@@ -229,7 +233,7 @@ func (c *conn) accept(now clock.Time, p *trunk.Packet, earliest clock.Time) {
 			c.stream.reach = encoderReach
 		}
 	}
-	if c.stream.encoder = c.sendOnly(); seat.accept(now, c.stream, p, false) {
+	if c.stream.encoder, c.stream.clock = c.sendOnly(), c.clock; seat.accept(now, c.stream, p, false) {
 		c.room.hurry()
 	}
 }
@@ -247,6 +251,11 @@ func (c *conn) streamID(since uint64) trunk.Stream {
 // earliest returns the earliest time at which a packet can have been captured if its link has not stalled, and the earliest in any case.
 // They differ for a packet without bounds. Only a round trip rules out a stall before it: see [conn.probeOnAir].
 func (c *conn) earliest(p *trunk.Packet, ssrc uint32) (unstalled, earliest clock.Time) {
+	return c.earliestBehind(p, ssrc, c.capture.Queued(ssrc))
+}
+
+// earliestBehind is [conn.earliest] for a given queue inside the sender.
+func (c *conn) earliestBehind(p *trunk.Packet, ssrc uint32, queued time.Duration) (unstalled, earliest clock.Time) {
 	left := c.left(p.Bounds)
 	stalled := left.Add(-min(c.capture.Assumed(ssrc), consentLife))
 	if p.Unbounded {
@@ -264,7 +273,7 @@ func (c *conn) earliest(p *trunk.Packet, ssrc uint32) (unstalled, earliest clock
 		encoding := c.muxedEncoding(p)
 		return unstalled.Add(-encoding), min(earliest, unstalled).Add(-encoding)
 	}
-	earliest = min(earliest, left.Add(-c.capture.Queued(ssrc)))
+	earliest = min(earliest, left.Add(-queued))
 	if !p.Video && c.interleaved {
 		return unstalled.Add(-c.encoding), earliest.Add(-c.encoding)
 	} else if !p.Video {
@@ -364,6 +373,9 @@ func (c *conn) release(now clock.Time, by dating, ours bool) {
 		// A date that is after the packet's own arrival shows that a clock has jumped since.
 		earliest := track.of(&p)
 		parted := c.resumed.parts(&p, track.Packet)
+		if presumed, ok := c.held.presumed[p.Seq]; ok && !p.Video && (parted || earliest > p.Latest()) {
+			earliest, parted = min(earliest, presumed), parted && !seat.admits(&p, min(earliest, presumed))
+		}
 		switch datable := c.held.since == seat.Since && earliest <= p.Latest() && !parted; {
 		case parted && p.Sender != 0 && now.Sub(c.resumed.at) < deliveryLife:
 			return false // A report may yet come.
@@ -377,11 +389,14 @@ func (c *conn) release(now clock.Time, by dating, ours bool) {
 		c.held.bytes -= trunk.RecordHeader + len(p.Payload)
 		return true
 	})
+	if len(c.held.packets) == 0 {
+		c.held.presumed = nil
+	}
 }
 
 // releaseBy dates the held packets of a speaker who has moved on, by what they send to the other relay.
 func (c *conn) releaseBy(now clock.Time, run trunk.Run) {
-	if len(c.held.packets) == 0 && c.room.seats[c.seat].orphan == nil || !run.Stream.SameClient(c.streamID(0)) {
+	if len(c.held.packets) == 0 && c.room.seats[c.seat].orphan == nil || !c.clock.times(&run) {
 		return
 	}
 	for p := range run.Packets() {

@@ -66,6 +66,7 @@ func TestWhatFollowsAnUnmuteBehindADeadDownlinkReachesTheMixerOnceItIsDated(t *t
 
 func TestHeldPacketsAreDatedByWhatTheirSpeakerSendsToTheOtherRelay(t *testing.T) {
 	c, talker, mixer := unmuteWithNoDownlink(t)
+	talker.nameClient("a page")
 	moved := c.now
 	report := func() {
 		c.run(time.Second)

@@ -58,3 +58,25 @@ func (c *conn) shareSender(by *trunk.Packet) {
 		}
 	}
 }
+
+// presume notes how a held audio packet dates those before it, if the next sender report shows no queue.
+// The timestamps may stand still again before that comes, and no later packet could then date these.
+func (c *conn) presume(by *trunk.Packet, ssrc uint32) {
+	if by.Seq != c.resumed.newest || c.sendOnly() {
+		return
+	}
+	if c.held.presumed == nil {
+		c.held.presumed = map[int64]clock.Time{}
+	}
+	_, earliest := c.earliestBehind(by, ssrc, c.capture.QueuedByFrames(ssrc))
+	for i := len(c.held.packets) - 1; i >= 0; i-- {
+		if p := &c.held.packets[i]; !p.Video {
+			if _, done := c.held.presumed[p.Seq]; done || c.resumed.at != 0 && p.Seq < c.resumed.seq {
+				return
+			}
+			if presumed := (dating{by, earliest}).of(p); presumed <= p.Latest() {
+				c.held.presumed[p.Seq] = presumed
+			}
+		}
+	}
+}

@@ -263,18 +263,21 @@ func TestNoRandomShowLetsOutWhatWasCapturedOffAir(t *testing.T) {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {
-		t.Run(fmt.Sprint(senderKinds[seed%uint64(len(senderKinds))].name, seed), func(t *testing.T) {
-			t.Parallel()
-			s := newShow(t, seed)
-			for range 50 {
-				s.act()
-				s.play(s.between(20*ms, time.Second))
-			}
-			s.drainAt, s.drain = 0, max(s.drain, 3*ms)
-			s.play(8 * time.Second)
-			a, l := s.judge()
-			aired.Add(a)
-			lost.Add(l)
-		})
+		for _, client := range []string{"", "named"} {
+			t.Run(fmt.Sprint(senderKinds[seed%uint64(len(senderKinds))].name, seed, client), func(t *testing.T) {
+				t.Parallel()
+				s := newShow(t, seed)
+				s.guest.nameClient(client)
+				for range 50 {
+					s.act()
+					s.play(s.between(20*ms, time.Second))
+				}
+				s.drainAt, s.drain = 0, max(s.drain, 3*ms)
+				s.play(8 * time.Second)
+				a, l := s.judge()
+				aired.Add(a)
+				lost.Add(l)
+			})
+		}
 	}
 }

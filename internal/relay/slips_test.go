@@ -120,3 +120,58 @@ func TestADelayThatAnEncodersReportsShowOutlastsAHiccup(t *testing.T) {
 		}
 	}
 }
+
+// Its frames show the queue, and so do its reports, which have no wall clock.
+// Its timestamps stand still while it obeys the mute, and no report follows that.
+func TestAQueueThatAnEncoderShowsInTwoWaysCountsOnce(t *testing.T) {
+	t.Parallel()
+	c, g := senders["WHIP"](t)
+	mixer := c.bothSources()
+	c.run(2 * time.Second)
+	g.queueInside(700*ms, never)
+	for range 4 {
+		c.run(time.Second)
+		g.active.send(g.active.cipher.SealRTCP(nil, rtc.AppendSenderReport(nil, rtc.AudioSSRC, rtc.Reading{Time: g.audioTime()})))
+	}
+	c.run(100 * ms)
+	g.silent = true
+	c.after(3*time.Second, func() { g.silent, g.slept = false, 3*time.Second })
+	_, unmuted := c.muteFor(g, 3*time.Second)
+	if got, _ := mixer.share(g, false, unmuted.Add(400*ms), c.now.Add(-time.Second)); got < 1 {
+		t.Errorf("the mixer has %.2f of what followed the mute", got)
+	}
+}
+
+// Like pion, it counts its timestamps and reports once a second. It falls behind between a move and its next report.
+func TestASenderThatStumblesAfterAMoveLosesNothingThenOrAtAnUnmute(t *testing.T) {
+	t.Parallel()
+	for _, visits := range []int{1, 3} {
+		c, g := senders["a client"](t)
+		mixer := c.bothSources()
+		for i := range time.Duration(30) {
+			c.after(i*time.Second+950*ms, func() { g.reportAudio(g.audioTime()) })
+		}
+		var slept [2]time.Duration
+		for i := range visits {
+			c.after(time.Second, func() { c.change(room.Mute, g.id) })
+			c.after(2*time.Second, func() { c.change(room.Unmute, g.id) })
+			c.run(3 * time.Second)
+			to := 1 - i%2
+			slept[to] += 3 * time.Second
+			g.slept = slept[to]
+			g.move(to)
+		}
+		moved := c.now.Add(ms)
+		c.run(400 * ms)
+		g.silent = true
+		c.run(400 * ms)
+		g.silent, g.slept = false, g.slept+400*ms
+		c.run(3 * time.Second)
+		muted, unmuted := c.muteFor(g, 3*time.Second)
+		before, _ := mixer.share(g, false, moved, muted.Add(-100*ms))
+		leaked, _ := mixer.share(g, false, muted.Add(ms), unmuted)
+		if after, off := mixer.share(g, false, unmuted.Add(200*ms), c.now.Add(-time.Second)); before+after < 2 || leaked > 0 || off > 50*ms {
+			t.Errorf("after %d moves, the mixer has %.2f before the mute, %.2f of it, and %.2f after it, %v off", visits, before, leaked, after, off)
+		}
+	}
+}

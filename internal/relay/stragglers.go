@@ -37,8 +37,7 @@ type stragglers struct {
 	emptiedAt clock.Time // when a fresh report last showed that it has no more
 	movedAt   clock.Time // the earliest capture among what the other relay has passed on meanwhile, or 0
 	// Among that too, these tie the sender's clock to ours at the earliest and at the latest. Their Sender is 0 if nothing does.
-	early capture.Bounds
-	late  lateTie
+	early, late capture.Bounds
 	// reported ties it at the latest too, by the arrival of the newest report on this connection.
 	reported capture.Bounds
 }
@@ -188,34 +187,37 @@ func (s *roomState) noteRun(now clock.Time, run *trunk.Run) {
 		s.seats[i].conn.noteRun(now, run)
 	}
 	for _, c := range s.parted {
-		mayBeAnotherDevice := seated && !c.parting.seated && c.clientName() == "" // They have joined again, perhaps with another clock.
-		if c.airings().speaker == run.Speaker && !mayBeAnotherDevice {
+		if c.airings().speaker == run.Speaker {
 			c.noteRun(now, run)
 		}
 	}
 }
 
 func (c *conn) noteRun(now clock.Time, run *trunk.Run) {
-	s := &c.stragglers
-	idle := len(s.tracks) == 0
-	if idle && now.Sub(c.tie.Capture) < rtc.Patience || run.States || c.sendOnly() || !run.Stream.SameClient(c.streamID(0)) {
+	s, sameClock := &c.stragglers, c.clock.times(run)
+	mayBeOurs := sameClock || run.Clock.Client == 0 && run.Stream.SameClient(c.streamID(0))
+	if run.States || c.sendOnly() || !mayBeOurs {
 		return
 	}
-	if idle {
-		c.noteTie(run)
+	if len(s.tracks) == 0 {
+		if sameClock && now.Sub(c.tie.Capture) >= rtc.Patience {
+			c.noteTie(run)
+		}
 		return
 	}
 	for p := range run.Packets() {
 		if run.Replay && !p.Held {
 			continue // The sender's clock may have stood still since.
 		}
-		if s.movedAt = min(cmp.Or(s.movedAt, never), p.Capture); p.Unbounded && !p.Straggler || p.Sender == 0 {
-			continue
+		if hadSeat := c.parting == nil || c.parting.seated || p.Capture < c.parting.at; sameClock || hadSeat {
+			s.movedAt = min(cmp.Or(s.movedAt, never), p.Capture)
 		}
-		if !p.Unbounded {
+		if sameClock && !p.Unbounded && p.Sender != 0 {
 			s.tieEarly(p.Bounds)
 		}
-		s.late.take(now, &p)
+	}
+	if sameClock && run.Clock.Reported != 0 {
+		s.tieLate(capture.Bounds{Capture: now.Add(-run.Clock.Age), Sender: run.Clock.Reported})
 	}
 }
 
@@ -236,14 +238,21 @@ func (s *stragglers) tieEarly(b capture.Bounds) {
 	}
 }
 
-// bestTie returns what ties the clock of a speaker who has left us to ours at the latest. The other relay's packets are the last resort:
-// some senders date media by when they sent it, so a report made while they lagged makes that tie too early by the lag.
+// tieLate takes the arrival of a report at the other relay, and keeps the quickest of those that were written after all of ours.
+func (s *stragglers) tieLate(b capture.Bounds) {
+	if s.late.Sender == 0 || s.late.Sender.Sub(s.reported.Sender) < 0 || b.Latest() < s.late.At(b.Sender).Latest() {
+		s.late = b
+	}
+}
+
+// bestTie returns what ties the clock of a speaker who has left us to ours at the latest.
+// The other relay's first reports may have waited in the same stall, so they count only after a wait.
 func (s *stragglers) bestTie(leftAt clock.Time, waited bool) capture.Bounds {
-	switch late := s.late.bounds(); {
-	case late.Sender != 0 && s.emptiedAt > leftAt:
+	switch {
+	case s.emptiedAt > leftAt:
 		return s.reported
 	case waited:
-		return late
+		return s.late
 	}
 	return capture.Bounds{}
 }
@@ -255,7 +264,7 @@ func (s *stragglers) dateBySender(late capture.Bounds, encoding [rtc.Kinds]time.
 			// Only a report gives an upper bound. A packet's Sender is too early if its timestamps have stood still since the last.
 			switch p := &t.all[i]; {
 			case p.Sender == 0:
-			case p.report && late.Sender != 0:
+			case p.report && late.Sender != 0 && late.Sender.Sub(p.Sender) >= 0: // After the tie, the clock may have stood still.
 				p.latest, dated = min(p.latest, max(p.floor, late.At(p.Sender).Latest())), true
 			case !p.report && s.early.Sender != 0:
 				p.raise(s.early.At(p.Sender).Earliest().Add(-encoding[kindOf(&p.Packet)]))
@@ -438,6 +447,6 @@ func (c *conn) logStraggler(now clock.Time, unseated *seat, in *airing, p stragg
 	if p.Held, p.Straggler, p.Slack = true, true, 0; p.Video {
 		p.Unmutes = in.unmutes
 	}
-	c.agedAt = now
+	c.agedAt, st.clock = now, c.clock
 	unseated.accept(now, st, &p.Packet, true)
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -171,6 +170,7 @@ func TestABacklogThatIsCutShortAfterAMuteIsDatedByTheSendersClock(t *testing.T) 
 // cutBacklogShort demands all of the backlog up to its last sender report, and returns the share that the mixer has of the rest.
 func cutBacklogShort(t *testing.T) (rest float64) {
 	c, g := withoutRTCP(t, false, clean)
+	g.nameClient("a page")
 	mixer := c.bothSources()
 	talk := func(d time.Duration) {
 		c.run(100 * ms)
@@ -464,6 +464,7 @@ func TestABacklogWithAReturnInItIsSavedThoughItsSpeakerHangsUp(t *testing.T) {
 	s := newShow(t, 1)
 	g := s.guest
 	g.up, g.down = clean, clean
+	g.nameClient("a page")
 	s.play(2 * time.Second)
 	g.stall(8 * time.Second)
 	s.play(300 * ms)
@@ -516,9 +517,9 @@ func TestAStarvedSendersReportToTheOtherRelayBackdatesNoMutedSpeech(t *testing.T
 // No true report follows the one that was made in the lag, as when a sender reports seldom.
 func TestALaggingSendersReportToTheOtherRelayBackdatesNoMutedSpeech(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "A lagging sender that hangs up on one relay can have the start of a mute saved")
 	for _, sender := range []struct{ bounded, goesOnReporting bool }{{bounded: true}, {goesOnReporting: true}, {}} {
 		c, g := withoutRTCP(t, false, clean)
+		g.nameClient("a page")
 		mixer := c.bothSources()
 		report := func(relay int, lag time.Duration) {
 			e, reading := g.ends[relay], rtc.Reading{NTP: rtc.NTPAt(c.now), Time: g.audioTime() - uint32(8*lag/ms)}
@@ -537,7 +538,6 @@ func TestALaggingSendersReportToTheOtherRelayBackdatesNoMutedSpeech(t *testing.T
 		c.run(400 * ms)
 		report(standby, 0)
 		g.move(primary)
-		left := c.now
 		g.down.loss = 0
 		c.run(100 * ms)
 		c.change(room.Unmute, g.id)
@@ -549,10 +549,6 @@ func TestALaggingSendersReportToTheOtherRelayBackdatesNoMutedSpeech(t *testing.T
 			}
 		}
 		leaked, _ := mixer.share(g, false, muted.Add(ms), unmuted)
-		if !sender.bounded && !sender.goesOnReporting && leaked > 0 {
-			bug.Errorf("the mixer has %.2f of the muted speech", leaked)
-			leaked, _ = mixer.share(g, false, left.Add(ms), unmuted)
-		}
 		if got, _ := mixer.share(g, false, since.Add(ms), muted.Add(-100*ms)); leaked > 0 || got < 1 {
 			t.Errorf("%+v: the mixer has %.2f of the muted speech, and %.2f from on air", sender, leaked, got)
 		}

@@ -31,7 +31,8 @@ type stream struct {
 	revision uint32
 	// videoPackets counts those that have come, in all layers.
 	videoPackets uint32
-	seatedAt     clock.Time // see seat
+	seatedAt     clock.Time  // see seat
+	clock        senderClock // its connection's, at its last packet
 
 	// history holds what every subscriber gets: the audio, and the video too unless that is simulcast.
 	history packetlog.History

@@ -49,6 +49,7 @@ func SerialOf(client string, count uint64) uint64 {
 }
 
 // SameClient reports whether two streams of a speaker may be from one client, and so share a sender's clock.
+// Only a [SenderClock] proves that they are.
 func (s Stream) SameClient(t Stream) bool { return (s^t)%(1<<serialBits)>>countBits == 0 }
 
 // Within reports whether the stream began with the join or unmute at version since. A relay that has missed
@@ -256,8 +257,9 @@ type Run struct {
 	OffAir  bool   // from backstage or a rehearsal: only for the other relay's listeners
 	// Arrived is a time by which all of them had reached their source. For the other relay, it is also a watermark that covers them.
 	Arrived clock.Time
-	Slack   Slack  // holds for each of them
-	Records []byte // see Packet.Append
+	Slack   Slack       // holds for each of them
+	Clock   SenderClock // only for the other relay
+	Records []byte      // see Packet.Append
 }
 
 // Packets yields the run's packets. Their payloads point into Records.

@@ -22,3 +22,11 @@ func TestFieldsThatShareABytePassTheWireApart(t *testing.T) {
 		}
 	}
 }
+
+func TestARunsSenderClockPassesTheWire(t *testing.T) {
+	sent := Message{Kind: Packets, Run: Run{Source: 2, Clock: SenderClock{1<<63 + 5, 1<<31 + 7, time.Second}, Records: []byte("media")}}
+	var got Message
+	if _, err := got.Read(sent.Append(nil)); err != nil || !reflect.DeepEqual(got, sent) {
+		t.Errorf("%+v arrives as %+v: %v", sent, got, err)
+	}
+}

@@ -150,6 +150,8 @@ const (
 	logSize = sourceSize + 9
 	// slackSize takes its place if the run's Slack follows those.
 	slackSize = logSize + 2
+	// clockSize takes its place if the run's Clock follows that.
+	clockSize = slackSize + senderClockSize
 
 	savedBit  = 0x01
 	storedBit = 0x02
@@ -202,25 +204,30 @@ func (m Message) Append(b []byte) []byte {
 	if m.Run.OffAir {
 		logBits |= offAirBit
 	}
-	logged := logBits != 0 || m.Run.Arrived != 0 || m.Run.Slack != 0
 	switch {
+	case m.Kind != Packets:
+	case m.Run.Clock.Client != 0:
+		m.Loop = clockSize
 	case m.Run.Slack != 0:
 		m.Loop = slackSize
-	case logged:
+	case logBits != 0 || m.Run.Arrived != 0:
 		m.Loop = logSize
-	case m.Kind == Packets:
+	default:
 		m.Loop = sourceSize
 	}
 	b = le.AppendUint16(append(b, kind, m.Loop), uint16(len(m.Run.Records)))
 	b = le.AppendUint32(le.AppendUint32(b, m.ID), subject)
-	if b = le.AppendUint64(b, value); m.Kind == Packets {
-		b = le.AppendUint64(b, m.Run.Source)
+	if b = le.AppendUint64(b, value); m.Kind != Packets {
+		return b
 	}
-	if logged {
+	if b = le.AppendUint64(b, m.Run.Source); m.Loop >= logSize {
 		b = append(le.AppendUint64(b, uint64(m.Run.Arrived)), logBits)
 	}
-	if m.Run.Slack != 0 {
+	if m.Loop >= slackSize {
 		b = le.AppendUint16(b, uint16(m.Run.Slack))
+	}
+	if m.Loop >= clockSize {
+		b = m.Run.Clock.append(b)
 	}
 	return append(b, m.Run.Records...)
 }
@@ -256,6 +263,9 @@ func (m *Message) Read(b []byte) (int, error) {
 		}
 		if b[1] >= slackSize {
 			m.Run.Slack = Slack(le.Uint16(b[messageHeader+logSize:]))
+		}
+		if b[1] >= clockSize {
+			m.Run.Clock = readSenderClock(b[messageHeader+slackSize:])
 		}
 	case Current, Unknown, Tick, Resumes, Reached, Copied, Covered:
 		m.Source, m.UpTo = uint64(le.Uint32(b[8:])), clock.Time(value)

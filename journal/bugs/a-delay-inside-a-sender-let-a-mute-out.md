@@ -91,4 +91,15 @@ To take back a believed slip as the link's backlog drained was tried first. The 
 | Holding the encoder's packets until its report | A later packet would date them across the slip, and so too late if they had really queued. |
 | Setting a client's reports aside after a move, as an encoder's are after a pause | A queue that formed while it was away would leak until its next report. |
 
-**Test.** `TestTheFirstWordsAfterAPauseThatSpansAnUnmuteAreSaved` is expected to fail.
+**Test.** `TestTheFirstWordsAfterAPauseThatSpansAnUnmuteAreSaved` is expected to fail for a WHIP encoder. [Other clients are mended](a-lagging-sender-lost-speech-after-a-move.md).
+
+## What is left cannot fail closed
+
+Each remaining case sends the same packets, at the same times, as an ordinary sender. To doubt one is to doubt the other.
+
+| the delay | its ordinary twin | which would lose, at each unmute |
+|---|---|---|
+| is there from the first frame | a sender that connects before it captures | the time between the two |
+| begins with a silence of over 3 s, or with a mute or a move | one that counts its timestamps and pauses | the pause |
+| has reports that are dated by the sending | pion after an idle time | that time, as in the fix that was undone |
+| grows past 3 s, with no reports | one with a slow clock, or many short pauses | ever more |

@@ -7,10 +7,19 @@ In 10 of 10 such cases, up to 1.2 s from under the mute was saved. With one cloc
 
 **Cause.** Clients with no name count as one. So `noteRun` gives the second device's packets to the first one's parted connection, which dates its own by that clock.
 
-**Fix.** A connection with no name that has lost its seat takes no packets while its speaker is seated again. None of the 14 cases then leaked.
+**A first fix** gave a parted connection with no name no packets while its speaker was seated again. None of the 14 cases then leaked. An independent reading found three ways round it:
+the second device leaves too, it takes the seat over with no leave, or two names share the 8 bits that a stream's id has of them. In virtual time each saved all of a mute of 0.4 s.
 
-**Still open, by an independent reading.** The guard lapses once the second device leaves too, and does not cover an unnamed device that takes the seat over with no leave.
+**Fix** (`internal/relay/senderclock.go`). Each run for the other relay has a 64-bit hash of its client's name. A connection goes by a run's clock only if it has the same name, and so never if it has none.
+The time at which a nameless speaker began at the other relay still confirms a connection's own bounds, if it had the seat then. That uses no sender's clock.
 
-**Cost.** If the same device does rejoin at once, its earlier backlog has one proof of age fewer, and may be lost.
+| weighed | why not |
+|---|---|
+| More bits of the stream's id | They would come out of the 36 that keep two relays' streams apart. |
+| The DTLS certificate, for clients with no name | Browsers and pion make one for each connection, and a program may use one for several devices. |
+| Nothing at all from the other relay, without a name | A plain stall with a move and a mute then lost its last 0.3 s. |
 
-**Test.** `TestTheClockOfADeviceThatRejoinsBackdatesNothingOfTheFirst`. Without the fix it fails on the cause, and not on a leak.
+**Cost.** Up to 25 bytes for each run between relays. A client with no name has one proof of age fewer: 1,000 random shows lost 2.0% of their speech, against 1.6% before, and 1.5% with a name.
+So has any client while its other relay is of an older build, which skips the new bytes and sends none.
+
+**Test.** `TestAnotherDevicesClockBackdatesNoMutedSpeech`, in which five of six cases leaked. Four tests that rest on the other relay's clock now name their client, and the random shows run both ways.
