@@ -47,6 +47,7 @@ func keysUnder(w *World, prefix string) int {
 }
 
 func TestACopyOfARequestChangesNothingHoweverLateItComes(t *testing.T) {
+	t.Parallel()
 	w := NewWorld(t, Config{}, 1, 1)
 	id := w.Open(1, Pairs)[0]
 	unmute := w.Changing(id, room.Unmute, 2)
@@ -65,6 +66,7 @@ func TestACopyOfARequestChangesNothingHoweverLateItComes(t *testing.T) {
 }
 
 func TestACopyOfARequestChangesNothingAfterAnyNumberOfOthers(t *testing.T) {
+	t.Parallel()
 	w := NewWorld(t, Config{}, 1, 1)
 	id := w.Open(1, Pairs)[0]
 	unmute := w.Changing(id, room.Unmute, 2)
@@ -86,6 +88,7 @@ func by(who room.Speaker, r *control.Request) *control.Request {
 }
 
 func TestAViewersRequestWhoseAnswerWasForgottenDoesNotHappenAgain(t *testing.T) {
+	t.Parallel()
 	w := NewWorld(t, Config{}, 1, 1)
 	id := w.Open(1, Pairs)[0]
 	asking := func(key string) *control.Request {
@@ -124,6 +127,7 @@ func keysInFirstShard(caller string, n int) (keys []string) {
 }
 
 func TestAskersCannotGetAGuestsNewKeyRefused(t *testing.T) {
+	t.Parallel()
 	w := NewWorld(t, Config{}, 1, 1)
 	id := w.Open(1, Pairs)[0]
 	crowdAsks(w, id, 2*ledger.AnswersKept)
@@ -151,6 +155,7 @@ func TestAskersCannotGetAGuestsNewKeyRefused(t *testing.T) {
 }
 
 func TestACallerWhoHasFilledTheirQuotaIsRefusedAloneAndNeverARevocation(t *testing.T) {
+	t.Parallel()
 	w := NewWorld(t, Config{}, 1, 1)
 	id := w.Open(1, api.NewRoom{Engine: room.Synthetic, Speakers: 4})[0]
 	fill := func(request func() *control.Request, perMinute, most int) {
@@ -192,6 +197,7 @@ func TestACallerWhoHasFilledTheirQuotaIsRefusedAloneAndNeverARevocation(t *testi
 }
 
 func TestARoomsAnswersAreBoundedAndLeaveWithIt(t *testing.T) {
+	t.Parallel()
 	w := NewWorld(t, Config{}, 1, 1)
 	id := w.Open(1, Pairs)[0]
 	crowdAsks(w, id, 5*ledger.AnswersKept-500)
@@ -364,6 +370,7 @@ func TestAnEndedRoomsKeyIsSpentThoughNobodyRetiresIt(t *testing.T) {
 }
 
 func TestViewersCannotGetAnothersNewKeyRefused(t *testing.T) {
+	t.Parallel()
 	w := NewWorld(t, Config{}, 1, 1)
 	id := w.Open(1, Pairs)[0]
 	crowdAsks(w, id, 2*ledger.AnswersKept)
@@ -401,6 +408,7 @@ func TestAViewersShardOfTheFilterDependsOnTheSalts(t *testing.T) {
 }
 
 func TestAHostWhoHasFilledTheirQuotaCanDeclineAnAsker(t *testing.T) {
+	t.Parallel()
 	w := NewWorld(t, Config{}, 1, 1)
 	id := w.Open(1, Pairs)[0]
 	for made := 0; made < 8*ledger.AnswersKept; made += 100 {

@@ -72,6 +72,7 @@ var careers = []struct {
 }
 
 func TestEveryChangeTakesTheRankThatTheManualNames(t *testing.T) {
+	t.Parallel()
 	documented := documentedRanks("change")
 	field, _ := reflect.TypeFor[api.SeatChange]().FieldByName("Op")
 	for op := range strings.SplitSeq(field.Tag.Get("enum"), ",") {

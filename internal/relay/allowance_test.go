@@ -139,6 +139,7 @@ func TestOnlyTheCostliestSpeakerLosesTheirVideoAndOnlyWhileItIsCostly(t *testing
 }
 
 func TestAFloodByWayOfAnIdleStandbyIsHeldToTheAllowanceToo(t *testing.T) {
+	t.Parallel()
 	c := newCell(t).idle()
 	c.relays[primary].core.pools = tariff.Pools{}
 	for range room.MaxSeats {
@@ -169,6 +170,7 @@ func joinEncoder(c *cell) *camera {
 }
 
 func TestAnEncoderKeepsWhatItHasBorrowedWhenOthersTurnHostile(t *testing.T) {
+	t.Parallel()
 	pools := poolsOf(tariff.Cost{CPU: 14_000, Bytes: 5e6})
 	cells := []*cell{newCell(t), newCell(t), newCell(t)}
 	for _, c := range cells {

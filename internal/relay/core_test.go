@@ -100,6 +100,7 @@ func TestAFirstWordThatIsResentIsPassedOn(t *testing.T) {
 
 // Nothing shows a listener that the earliest packet is missing.
 func TestAFirstWordThatIsResentSeldomGetsLostOnTheWayDown(t *testing.T) {
+	t.Parallel()
 	lost := 0
 	for seed := range uint64(300) {
 		c := newCell(t)
@@ -671,6 +672,7 @@ func TestResendsAreNotTakenForAStalledCapture(t *testing.T) {
 }
 
 func TestANarrowLinkKeepsSoundAndTheTalker(t *testing.T) {
+	t.Parallel()
 	c, guests := start(t, clean, clean, clean, clean, clean)
 	listener, talker := guests[0], guests[3]
 	for _, g := range guests {

@@ -173,6 +173,7 @@ func TestACopysWatermarkStopsWhereItsLinkDid(t *testing.T) {
 
 // The primary may only be cut off from the mixer, with all of its log.
 func TestARelayThatHasDroppedSomeOfItsCopyDoesNotSpeakForTheOther(t *testing.T) {
+	t.Parallel()
 	for free, complete := range map[int64]bool{1 << 40: true, 0: false} {
 		c, _ := withStores(t, 1<<20)
 		r, since := c.relays[standby], c.now

@@ -87,6 +87,7 @@ func TestAnOutageLeavesNoHoles(t *testing.T) {
 }
 
 func TestNoHoleIsFilledAfterAMuteOrAKick(t *testing.T) {
+	t.Parallel()
 	for _, op := range []room.Op{room.Mute, room.Kick} {
 		for wait := 200 * ms; wait < 500*ms; wait += 5 * ms { // The packet comes long after the change, or in the same tick.
 			c, guests := startStock(t, rtc.StockFormats, clean, clean)

@@ -51,6 +51,7 @@ func TestTheLinkMetricsShowEachSpeakersLinkOnce(t *testing.T) {
 }
 
 func TestTheLinkMetricsShowALossyAndANarrowDownlink(t *testing.T) {
+	t.Parallel()
 	c, _, _ := startCameras(t, 1, wire{delay: 40 * ms, loss: 0.05}, chromiumIDs)
 	wantLinks(t, c, map[string]linkFigure{"downlink_loss_ratio": {1, 0.025, 0.075}})
 

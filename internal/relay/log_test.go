@@ -148,6 +148,7 @@ func TestBothRelaysKeepWhatNoMixerHasCalledSafe(t *testing.T) {
 }
 
 func TestTheStoreHoldsNothingThatIsSaved(t *testing.T) {
+	t.Parallel()
 	c, _ := withStores(t, 1<<30)
 	c.run(20 * time.Second)
 	r := c.relays[primary]
@@ -356,6 +357,7 @@ func TestAMixerWhoseTrunkStallsMissesNothing(t *testing.T) {
 }
 
 func TestAStandbyFetchesTheLogThatItHasMissed(t *testing.T) {
+	t.Parallel()
 	for name, miss := range map[string]func(*cell, *testRelay){
 		"before it was appointed": func(c *cell, r *testRelay) {
 			c.run(30 * time.Second)

@@ -32,6 +32,7 @@ func runOnLink(cells []*cell, costly int, d time.Duration) []float64 {
 }
 
 func TestAFullLinkBearsRoomsAtJustUnderTwiceTheirPrice(t *testing.T) {
+	t.Parallel()
 	const rooms, speakers = 4, 6
 	price := tariff.Of(&room.Placement{}).Relay(speakers).Bytes
 	pools := poolsOf(tariff.Cost{CPU: 1e6, Bytes: rooms * price})

@@ -58,6 +58,7 @@ func TestEachOfFourLayersReachesAListenerAtEitherRelay(t *testing.T) {
 }
 
 func TestASlotChangesLayerAtAKeyframeAndNeverBreaks(t *testing.T) {
+	t.Parallel()
 	for _, tt := range []struct {
 		link           wire
 		within, freeze time.Duration
@@ -85,6 +86,7 @@ func TestASlotChangesLayerAtAKeyframeAndNeverBreaks(t *testing.T) {
 }
 
 func TestRandomTargetsStopsAndMutesBreakNoFrameAndStayCalm(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		c, cam, listener := startSimulcast(t, lossy, seed)
 		cam.perLayer = seed%2 == 1

@@ -9,6 +9,7 @@ import (
 )
 
 func TestNoPacketIsOlderThanItsSlackSaysAndOnAPlainLinkThatIsLittle(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		join            func(*testing.T) (*cell, *guest)
 		queue, encoding time.Duration

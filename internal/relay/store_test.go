@@ -112,6 +112,7 @@ func TestALongTimeWithoutAMixerTakesNoMoreMemoryAndLosesNoVideo(t *testing.T) {
 
 // In an outage the mixer goes on, and commits nothing.
 func TestTheLogIsWrittenOnlyWhileCommitsAreOverdue(t *testing.T) {
+	t.Parallel()
 	for which := range relayNames {
 		c, guests := withStores(t, 2<<20)
 		r := c.relays[which]
@@ -145,6 +146,7 @@ func missedAfterDeaths(t *testing.T, later, before time.Duration) int {
 }
 
 func TestWhatHadArrivedTwoSecondsBeforeARelaysDeathIsOnItsDisk(t *testing.T) {
+	t.Parallel()
 	for later := 2 * time.Second; later < 4*time.Second; later += 130 * ms {
 		if missed := missedAfterDeaths(t, later, 1800*ms); missed > 0 {
 			t.Errorf("a death after %v loses %d audio frames", later, missed)
@@ -160,6 +162,7 @@ func TestTheLastInstantOutlivesTheMixerAndEveryRelay(t *testing.T) {
 }
 
 func TestTheLastSecondOutlivesTheMixerAndEveryRelay(t *testing.T) {
+	t.Parallel()
 	for later := 100 * ms; later < 2*time.Second; later += 135 * ms {
 		c, guests := withStores(t, 1<<30)
 		r, since := c.relays[primary], c.now
@@ -340,6 +343,7 @@ func TestADiskThatHangsOrIsFullHoldsUpNobodyAndIsCaughtUpWith(t *testing.T) {
 }
 
 func TestADiskThatFillsKeepsTakingAudio(t *testing.T) {
+	t.Parallel()
 	c, guests := withStores(t, 1<<20)
 	r, since := c.relays[primary], c.now
 	const spare = 12 << 20

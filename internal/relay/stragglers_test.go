@@ -317,6 +317,7 @@ func TestAFirstReportThatWaitedInAStallCondemnsNoSpeechAfterAnUnmute(t *testing.
 
 // In every other run the audio's timestamps stand still on the connection that is not in use, as a browser's do.
 func TestNoOrderOfStallsMovesAndMutesLetsMutedSpeechOut(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		c, g := withoutRTCP(t, false, clean)
 		mixer, random := c.bothSources(), rand.New(rand.NewPCG(seed, 0))
