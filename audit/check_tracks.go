@@ -81,10 +81,18 @@ func received(room *roomRecord, s stretch) (sound, pictures []moment) {
 	return slices.Sorted(maps.Keys(heard)), slices.Sorted(maps.Keys(seen))
 }
 
+// sending returns when a speaker sent what they captured at a moment. No relay can have had it earlier.
+func (v *voice) sending(at moment) moment {
+	if i := slices.IndexFunc(v.Late, func(s span) bool { return s.From.Milliseconds() == at.Milliseconds() }); i >= 0 {
+		return v.Late[i].To
+	}
+	return at
+}
+
 // diedWithRelay reports whether a relay may have taken the only copy of what was captured at a moment: it was killed before it could write
 // that, which takes 20 ms on an idle machine and an old build 2 s, or lost power in the 200 ms more that a sync may wait,
 // or it lost its folder before that could be handed in. A pause, a cut, a drain or SIGTERM excuses nothing.
-func (r *record) diedWithRelay(at moment) bool {
+func (r *record) diedWithRelay(who *voice, at moment) bool {
 	exposed := map[string]time.Duration{
 		"kill": 150 * time.Millisecond, "power": 350 * time.Millisecond, "wipe": 15 * time.Second, "rewind": 15 * time.Second,
 	}
@@ -94,7 +102,7 @@ func (r *record) diedWithRelay(at moment) bool {
 	return slices.ContainsFunc(r.Faults, func(f fault) bool {
 		return slices.ContainsFunc(f.Blows, func(b blow) bool {
 			d, fatal := exposed[b.Do]
-			return fatal && b.Role == "relay" && f.From-d <= at && at <= f.From+100*time.Millisecond
+			return fatal && b.Role == "relay" && at <= f.From+100*time.Millisecond && f.From-d <= who.sending(at)
 		})
 	})
 }
@@ -112,7 +120,7 @@ func checkPreserved(rec *record, room *roomRecord, v *result) {
 		var hole, longest time.Duration
 		var until moment
 		for _, at := range heard {
-			if hole += packetLength; sound[at] || mixed[at/frameLength] || at < rec.Upgraded || rec.diedWithRelay(at) {
+			if hole += packetLength; sound[at] || mixed[at/frameLength] || at < rec.Upgraded || rec.diedWithRelay(s.voice, at) {
 				hole = 0
 			} else if hole > longest {
 				longest, until = hole, at
@@ -125,7 +133,7 @@ func checkPreserved(rec *record, room *roomRecord, v *result) {
 			continue
 		}
 		whole := func(kind string, got []moment, saved map[moment]bool) {
-			lost := slices.DeleteFunc(got, func(at moment) bool { return saved[at] || rec.diedWithRelay(at) })
+			lost := slices.DeleteFunc(got, func(at moment) bool { return saved[at] || rec.diedWithRelay(s.voice, at) })
 			v.require(len(lost) == 0, "the whole track of speaker %d lacks %d %s that another got, from %v to %v (%s)",
 				s.Speaker, len(lost), kind, lost[:min(1, len(lost))], lost[max(0, len(lost)-1):], room.Note)
 		}

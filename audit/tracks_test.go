@@ -21,3 +21,15 @@ func TestOnlySilenceIsLeftOutOfATrack(t *testing.T) {
 		}
 	}
 }
+
+func TestARelaysDeathExcusesOnlyWhatWasSentJustBefore(t *testing.T) {
+	rec := &record{Faults: failover("kill", "relay")}
+	death := rec.Faults[0].From
+	captured := death - second
+	for sent, want := range map[moment]bool{death - second/10: true, death - second/6: false} {
+		who := &voice{Late: []span{{captured, sent}}}
+		if rec.diedWithRelay(who, captured) != want || rec.diedWithRelay(who, captured-packetLength) {
+			t.Errorf("a packet that was sent %v before the death must be excused: %v, and the prompt one before it never", death-sent, want)
+		}
+	}
+}

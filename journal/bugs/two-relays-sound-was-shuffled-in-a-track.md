@@ -10,7 +10,7 @@
 We first went by the end of the whole flow. An independent test showed that a speaker who returns to the first relay goes on in its flow, so that sound was still shuffled, and a brief visit to the standby came after later words.
 
 **Still open.** The dates themselves. In three other runs, between one frame and 3 s lay 0.3 to 0.9 s late, each just when listeners got that speaker 0.5 to 1.2 s late.
-The audit's speakers send no reports, so we take that for [a delay inside a sender](a-delay-inside-a-sender-let-a-mute-out.md). We did not trace it further.
+That is [a delay inside a sender](a-delay-inside-a-sender-let-a-mute-out.md). We first thought that the audit's speakers send no reports. They sent Pion's, and [a planted lag shows the same](../checks-that-demand-more.md#the-audits-speakers-on-a-starved-machine).
 
 **Cost.** One comparison for each frame and flow of a download.
 
