@@ -132,50 +132,51 @@ func (c *manualCell) addSecureEdge() string {
 
 // A ride is what the watch page has done since its first 10 s.
 type ride struct {
-	Seconds, Played, Slowed float64
-	// How far it has been behind capture: at most, and at most outside the 15 s after its link's fall.
-	MostBehind, SteadilyBehind float64
-	Stalls, Seeks              int
-	Heights                    []int // of the picture, in turn
+	Seconds, Played, MostBehind, Slowed float64
+	Stalls, Seeks                       int
+	Heights                             []int // of the picture, in turn
 }
 
 func (b *browser) noteRide() {
 	eval[any](b, `
-		const r = window.ride = {Seconds: 0, Played: 0, MostBehind: 0, SteadilyBehind: 0, Slowed: 0, Stalls: 0, Seeks: 0, Heights: []};
+		const r = window.ride = {Seconds: 0, Played: 0, MostBehind: 0, Slowed: 0, Stalls: 0, Seeks: 0, Heights: []};
 		setTimeout(() => {
 			const [began, from] = [performance.now(), feed.currentTime];
 			feed.addEventListener("waiting", () => r.Stalls++);
 			feed.addEventListener("seeking", () => r.Seeks++);
 			setInterval(() => {
 				[r.Seconds, r.Played] = [(performance.now() - began) / 1000, feed.currentTime - from];
-				const late = parseFloat(behind.textContent) || 99;
-				r.MostBehind = Math.max(r.MostBehind, late);
-				if (!(r.Seconds < window.fellAt + 15)) r.SteadilyBehind = Math.max(r.SteadilyBehind, late);
+				r.MostBehind = Math.max(r.MostBehind, parseFloat(behind.textContent) || 99);
 				if (feed.playbackRate < 0.8) r.Slowed += 0.1;
 				if (r.Heights.at(-1) !== feed.videoHeight) r.Heights.push(feed.videoHeight);
 			}, 100);
 		}, 10000 - performance.now());`)
 }
 
-// watchLateness returns a way to get the longest that the machine has kept this process waiting for a timer, from now on.
-func watchLateness(t *testing.T) func() time.Duration {
+// holdups are the times that the machine has kept this process waiting 100 ms or more for a timer.
+type holdups struct{ count, milliseconds atomic.Int64 }
+
+func watchHoldups(t *testing.T) *holdups {
 	const period = 10 * time.Millisecond
-	var worst atomic.Int64
+	var h holdups
 	go func() {
 		for t.Context().Err() == nil {
 			began := time.Now()
 			time.Sleep(period)
-			worst.Store(max(worst.Load(), int64(time.Since(began)-period)))
+			if late := time.Since(began) - period; late >= 100*time.Millisecond {
+				h.count.Add(1)
+				h.milliseconds.Add(late.Milliseconds())
+			}
 		}
 	}()
-	return func() time.Duration { return time.Duration(worst.Load()) }
+	return &h
 }
 
 // The camera sends noise, so each rendition takes all of its bit rate. The link that falls has HTTP/2, where a
 // download that is given up cannot take its connection, and all that is queued there, with it.
 //
-// A fall leaves the player about 0.3 s to spare, both in its buffer and under the 4 s. So stalls and delay are judged only if the
-// machine was on time, and the delay just after the fall depends on its speed too. `scripts/bench viewers` always judges all of them.
+// A fall leaves the player about 0.3 s to spare, both in its buffer and under the 4 s. So each holdup of the machine
+// excuses one stall and its own length, and a run that needs that counts as late. `scripts/bench viewers` excuses nothing.
 //
 //e2e:cores 8
 func TestTheWatchPagePlaysTwoMinutesOnOneMegabitAndThroughAFallFromFive(t *testing.T) {
@@ -196,23 +197,25 @@ func TestTheWatchPagePlaysTwoMinutesOnOneMegabitAndThroughAFallFromFive(t *testi
 		viewers[name] = open()
 		viewers[name].noteRide()
 	}
-	lateness, isBenchmark := watchLateness(t), os.Getenv("KITELINE_BENCH") != ""
-	viewers["5 to 0.7 Mbit/s"].until("ride.Seconds > 20 && feed.videoHeight === 720 && (window.fellAt = ride.Seconds)")
+	held, excused := watchHoldups(t), false
+	viewers["5 to 0.7 Mbit/s"].until("ride.Seconds > 20 && feed.videoHeight === 720")
 	falling.setRate(0.7)
 	for name, b := range viewers {
 		for _, seconds := range []int{30, 70, 110} { // Each wait is bounded by a minute, and one browser may have started much later.
 			b.until("ride.Seconds > %d", seconds)
 		}
 		r := eval[ride](b, "return ride")
-		t.Logf("%s: %+v; the machine was up to %v late", name, r, lateness())
-		if r.Seeks > 0 || r.Played < r.Seconds-2 || r.Heights[len(r.Heights)-1] != 360 {
-			t.Errorf("on %s the page did not play on in 360p", name)
+		times, seconds := int(held.count.Load()), float64(held.milliseconds.Load())/1000
+		t.Logf("%s: %+v; the machine was held up %d times, for %.1f s in all", name, r, times, seconds)
+		if os.Getenv("KITELINE_BENCH") != "" {
+			times, seconds = 0, 0
 		}
-		if onTime := lateness() < 100*time.Millisecond; (onTime || isBenchmark) && (r.Stalls > 0 || r.SteadilyBehind > 4) {
-			t.Errorf("on %s the page stalled, or stayed over 4 s behind", name)
+		if r.Stalls > times || r.Seeks > 0 || r.MostBehind > 4+seconds || r.Played < r.Seconds-2 || r.Heights[len(r.Heights)-1] != 360 {
+			t.Errorf("on %s the page did not play straight through, in 360p and within 4 s of live", name)
 		}
-		if isBenchmark && r.MostBehind > 4 {
-			t.Errorf("on %s the page was over 4 s behind", name)
-		}
+		excused = excused || r.Stalls > 0 || r.MostBehind > 4
+	}
+	if excused && !t.Failed() {
+		t.Skip("this machine is too busy to judge any delay")
 	}
 }
