@@ -19,7 +19,30 @@ A reading of the tests had found some that were made easier, and runs that CI la
 | Tests that find the machine late | The run fails if there are over five, other than by the host's steal. | A repeat that passed was blamed for the logs that the invalid run had left. Each run now has its own folder. |
 | Format 8 | An archive of a cell of 0dc617b3 must be served unchanged. | |
 
-Still as it was: the watch page's excuse on a late machine.
+## Changes that had lacked a reader
+
+Each was read by someone who had not written it. Every fault that was planted for that made a test fail.
+
+| change | verdict | planted |
+|---|---|---|
+| mix_complete.go: a speaker with no video, and a mute of it | As strict. Only the muted time is excused, and only if they sent sound. No test had that case, and now one has. | The mute excuses all. |
+| mix_complete.go: links that stall | Stricter: the return to the feed is judged as after an outage. It too has a case now. | A stall ends the check. |
+| mix_complete.go: `findMixed` | The same rule, moved. | A packet counts with one sample missing. |
+| Control's upgrade_test.go | Four new tests and a shared helper. No assertion changed. | Nothing waits for an old node; the wait is 10 s shorter; time without the ledger counts. |
+| The mixer's pace_test.go | Only names changed. | A wrong majority; no limit to the warm-up. |
+| `loudness` | Stricter on real sound, as shown below. Its own test had been eased, from a packet of 5,000 beside two clicks to one of 15,000. | Packets of six levels |
+| Steal, in the cap on late tests | **Looser than meant, and mended.** The words "the host stole" anywhere in a test's output exempted it, so steal in one run excused the lag of its repeat, or of another scenario. Now each skipped run must itself be invalid by steal. | Steal in the runs before and after |
+| The watch page on a late machine | **An easing, now restored and bounded.** The 4 s hold again in the 15 s after the link's fall. One timer that was 100 ms late had turned the checks off, and the test passed. Now each such holdup excuses one stall and its own length, and a run that needs that counts against the cap. | None. On four shared cores, with no holdup, falls left the page 3.5 to 3.7 s behind. |
+
+## The audit's speakers on a starved machine
+
+The drills failed now and then when the audit itself was late. Two causes were in the audit.
+
+- **Its speakers misdated their sound.** Pion dates a sender report by the last sending, so a speaker who lagged told the relay one capture time, and `in_step` held it to another. With a lag of up to 1.2 s planted, 12 tracks of 48 were out of step, and both runs saved frames from off air.
+  Reports are now dated by capture. Then 3 of 48 were, each of a new guest, who we think had connected during the lag, and nothing was saved from off air. What a relay makes of either is [a known issue](../docs/known-issues.md#a-delay-inside-a-sender-that-looks-like-a-late-start-lets-the-end-of-a-mute-out), with tests of its own.
+- **`preserved` counted a relay's 150 ms from a packet's capture.** After a pause of the audit, it demanded 820 ms that were sent just as the relay was killed. A packet that leaves over 20 ms late now counts from its sending.
+
+Neither changes a run that is on time. Drills that share their cores still fail: at a lag of 180 to 320 ms we also saw `kept`, `recorded` and `slots` broken, and did not trace those.
 
 ## A muted guest who seemed to be heard
 
@@ -27,3 +50,11 @@ Once, the test of three browsers heard the muted guest's note in one segment aft
 In 22 more mutes of a real browser, the note was at most 3 in the first segment after each, against 15,000 before, and 21 times it was gone from the segment before that too.
 But a lost packet in each of the two other notes was heard as the third, at 214 against a threshold of 100. So a peak of under 400 now counts only if it is narrow, as a steady whisper's is.
 An independent reading showed that this missed a fairly loud packet between two windows. So the windows overlap, and a packet of 200 is heard anywhere, where the first rule needed up to 2,060. Beside a click it must still be loud. A failure now gives the levels.
+
+We have since tried both explanations on real cells and browsers, on busy cores.
+
+- **The old rule hears her where she cannot be.** In a room that she never joined, with the relays paused every second or two, it heard her in 1 segment of 160, at 127. The present rule heard her in none.
+- **No mute let anything out.** With her alone in the room, no detector is needed. After each of 36 mutes, half of them just after a relay or the mixer was killed or paused, every sample from the answer to the unmute was zero. Her last sound lay at least 0.5 s before the answer, and 30 times within 1.5 s of it.
+- **The present rule misses less.** Of 1,000 packets planted in those segments at each of 150, 300, 600 and 1,500, it heard 960, 979, 992 and 999, and the old one 161, 563, 778 and 945. Both heard all from 5,000.
+
+So we take it for a fault of the old rule, and no leak. That one segment itself is gone.

@@ -123,13 +123,12 @@ func runAll(tests []test) (done []result, _ error) {
 }
 
 // judge returns an error if a test failed, or if too many could not judge time.
-// The servers share their cores with the lab, so they may be what has made it late. They cannot be what a host steals.
 func judge(results []result) error {
 	failed, late := 0, 0
 	for _, r := range results {
 		if r.err != nil {
 			failed++
-		} else if strings.Contains(r.output, "too busy to judge") && !strings.Contains(r.output, "the host stole") {
+		} else if r.lagged() {
 			late++
 		}
 	}
@@ -140,6 +139,13 @@ func judge(results []result) error {
 		return fmt.Errorf("%d tests found the machine too busy to judge any delay, and at most %d may", late, mostLate)
 	}
 	return nil
+}
+
+// lagged reports whether a test skipped its time limits in a run that the host's steal did not make invalid.
+// The servers share their cores with the lab, so they may be what has made it late. They cannot be what a host steals.
+func (r result) lagged() bool {
+	skips := regexp.MustCompile(`too busy to judge.*(\n {8}.*)*`).FindAllString(r.output, -1) // A message's further lines are indented.
+	return slices.ContainsFunc(skips, func(skip string) bool { return !strings.Contains(skip, "The run is invalid: the host stole") })
 }
 
 func allowedCPUs() (cpus []string, _ error) {

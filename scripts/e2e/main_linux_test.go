@@ -7,14 +7,21 @@ import (
 )
 
 func TestARunFailsOnOneFailureOrOnManyTestsThatCouldNotJudgeTime(t *testing.T) {
-	late := slices.Repeat([]result{{output: "lab_test.go:86: this machine is too busy to judge any delay:\n--- SKIP"}}, 6)
+	const (
+		skip   = "    lab_test.go:86: this machine is too busy to judge any delay:\n        \n"
+		logged = "    lab_test.go:173: another run\n"
+		steal  = "        The run is invalid: the host stole 40%\n"
+	)
+	late := slices.Repeat([]result{{output: skip}}, 6)
+	sixth := func(output string) []result { return append([]result{{output: output}}, late[:5]...) }
 	for name, c := range map[string]struct {
 		results []result
 		fails   bool
 	}{
 		"a pass and five late": {append([]result{{}}, late[:5]...), false},
 		"six late":             {late, true},
-		"one more by steal":    {append([]result{{output: late[0].output + "the host stole 40%"}}, late[:5]...), false},
+		"one more by steal":    {sixth(skip + steal), false},
+		"steal in other runs":  {sixth(logged + steal + skip + logged + steal), true},
 		"a failure":            {[]result{{}, {err: errors.New("exit status 1")}}, true},
 	} {
 		if err := judge(c.results); (err != nil) != c.fails {

@@ -29,6 +29,11 @@ func TestBackstage(t *testing.T) {
 			ignores(room.MuteVideo)(s)
 			unmix(s.quiet, rtc.Audio, during(20, 30), s.good[1])
 		}, mixFloor},
+		{"a mute of video excuses no camera that never started", func(s *sample) {
+			ignores(room.MuteVideo)(s)
+			unmix(s.quiet, rtc.Video, always, s.good[1])
+			s.good[1].Captured[rtc.Video] = record.Tracks{}[rtc.Video]
+		}, mixJoined},
 		{"a rehearsal is mixed", ignores(room.GoLive), absentStaged},
 		{"a feed starts with its rehearsal", ignores(room.GoLive), liveStarts},
 	})

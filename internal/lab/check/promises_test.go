@@ -275,6 +275,12 @@ func TestMixComplete(t *testing.T) {
 			unmix(s.tunnel, rtc.Audio, during(10, 30), s.tunnel.Speakers[1])
 			unmix(s.tunnel, rtc.Video, during(10, 30), s.tunnel.Speakers[1])
 		}, mixBack},
+		{"not back after a stall", func(s *sample) {
+			who := s.tunnel.Speakers[1]
+			who.Link.Stall, who.Link.Outage = who.Link.Outage, scenario.Outage{}
+			unmix(s.tunnel, rtc.Audio, during(10, 30), who)
+			unmix(s.tunnel, rtc.Video, during(10, 30), who)
+		}, mixBack},
 	})
 }
 
