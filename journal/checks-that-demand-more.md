@@ -32,7 +32,7 @@ Each was read by someone who had not written it. Every fault that was planted fo
 | The mixer's pace_test.go | Only names changed. | A wrong majority; no limit to the warm-up. |
 | `loudness` | Stricter on real sound, as shown below. Its own test had been eased, from a packet of 5,000 beside two clicks to one of 15,000. | Packets of six levels |
 | Steal, in the cap on late tests | **Looser than meant, and mended.** The words "the host stole" anywhere in a test's output exempted it, so steal in one run excused the lag of its repeat, or of another scenario. Now each skipped run must itself be invalid by steal. | Steal in the runs before and after |
-| The watch page on a late machine | **An easing, now restored and bounded.** The 4 s hold again in the 15 s after the link's fall. One timer that was 100 ms late had turned the checks off, and the test passed. Now each such holdup excuses one stall and its own length, and a run that needs that counts against the cap. | None. On four shared cores, with no holdup, falls left the page 3.5 to 3.7 s behind. |
+| The watch page on a late machine | **An easing, now restored and bounded.** The 4 s hold again in the 15 s after the link's fall. One timer that was 100 ms late had turned the checks off, and the test passed. Now each such holdup excuses one stall and its own length, and a run that needs that counts against the cap. | None. On four shared cores, with no holdup, five falls left the page 3.5 to 3.7 s behind. Two runs on full cores were 12 and 38 s behind on both links, which the eased test refused too. |
 
 ## The audit's speakers on a starved machine
 
