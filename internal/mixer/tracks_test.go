@@ -91,6 +91,7 @@ func (s *taping) change(op room.Op) {
 		s.seats.VideoOffAt[0] = s.now
 	case room.CameraOn:
 		s.seats.VideoPauses = []room.VideoPause{{Version: s.seats.Version, Speaker: room.Host, From: before.VideoOffAt[0], To: s.now}}
+		s.seats.VideoPauses[0].Unmutes = s.seats.VideoUnmutes[0]
 	default:
 	}
 	s.room.Seat(s.now, s.seats, int64(s.seats.Version))
@@ -135,7 +136,11 @@ func (s *taping) replay() {
 const tapingSlack = 50 // ms
 
 func (s *taping) deliver(p logged) {
-	s.room.Receive(trunk.Run{Speaker: room.Host, Stream: p.stream, Source: 1, Arrived: p.arrived, Slack: tapingSlack, Records: p.Append(nil)})
+	run := trunk.Run{Speaker: room.Host, Stream: p.stream, Source: 1, Arrived: p.arrived, Records: p.Append(nil)}
+	if !p.Straggler {
+		run.Slack = tapingSlack
+	}
+	s.room.Receive(run)
 }
 
 func (s *taping) send(p trunk.Packet, captured clock.Time) {
@@ -447,5 +452,92 @@ func TestAPictureThatMayPrecedeTheCamerasReturnIsNeitherMixedNorSaved(t *testing
 		if p.Video && p.Earliest() < on && p.Capture >= on && (s.isSaved(p) || s.mixed[frameName{true, p.Capture}]) {
 			t.Fatalf("a picture is kept that may be from %v before", on.Sub(p.Earliest()))
 		}
+	}
+}
+
+func TestStalledVideoFromJustAfterAPauseIsSavedUnlessItsRelayMissedThePause(t *testing.T) {
+	t.Parallel()
+	for _, missed := range []bool{false, true} {
+		s := newTaping(t, false)
+		s.run(3 * time.Second)
+		s.delay = func(*trunk.Packet, time.Duration) time.Duration { return -1 }
+		s.change(room.VideoOff)
+		s.run(2 * time.Second)
+		s.change(room.CameraOn)
+		s.run(200 * time.Millisecond)
+		s.delay = func(p *trunk.Packet, _ time.Duration) time.Duration {
+			if p.Straggler = true; missed {
+				p.Unmutes = 0
+			}
+			return 5 * time.Second
+		}
+		s.run(10 * time.Second)
+		for _, p := range s.log {
+			if settled := s.now.Sub(p.arrived) > time.Second; p.Video && p.Straggler && settled && s.isSaved(p) == missed {
+				t.Fatalf("the picture of %v is saved: %v", p.Capture.Sub(opening), missed)
+			}
+		}
+	}
+}
+
+// replaySaved has the relay send packets again that the offset has passed.
+func (s *taping) replaySaved(packets []logged) {
+	for _, p := range packets {
+		s.room.Receive(trunk.Run{Speaker: room.Host, Stream: p.stream, Source: 1, Saved: true, Records: p.Append(nil)})
+	}
+}
+
+// proveAgain has the relay log a packet once more, as a straggler that was captured at a time.
+func (s *taping) proveAgain(p logged, captured clock.Time) {
+	p.Bounds, p.Straggler, p.arrived = capture.Bounds{Capture: captured}, true, s.now
+	s.deliver(p)
+}
+
+func TestABacklogThatMissedTheCutoffIsSavedOnceItsRelayProvesItsAge(t *testing.T) {
+	t.Parallel()
+	for _, wait := range []time.Duration{-1, 0, 2 * time.Second} { // since a replay, if there is one
+		s := newTaping(t, false)
+		s.run(2 * time.Second)
+		from, drained, captured := len(s.log), s.now.Add(5*time.Second), map[packetName]clock.Time{}
+		s.delay = func(p *trunk.Packet, _ time.Duration) time.Duration {
+			captured[packetName{p.Video, p.Seq}], p.Bounds = p.Capture, capture.Bounds{Capture: drained, Unbounded: true}
+			return drained.Sub(s.now)
+		}
+		s.run(3 * time.Second)
+		s.delay = func(*trunk.Packet, time.Duration) time.Duration { return -1 }
+		s.run(time.Second)
+		s.change(room.Mute)
+		s.run(3 * time.Second)
+		backlog := slices.DeleteFunc(slices.Clone(s.log[from:]), func(p logged) bool { return !p.Unbounded })
+		if wait >= 0 {
+			s.replaySaved(backlog)
+			s.run(wait)
+		}
+		for _, p := range backlog {
+			s.proveAgain(p, captured[packetName{p.Video, p.Seq}])
+		}
+		s.run(2 * time.Second)
+		if lost := slices.DeleteFunc(backlog, s.isSaved); len(lost) > 0 {
+			t.Errorf("after %v, %d packets are lost, the first of the %v", wait, len(lost), lost[0].Codec())
+		}
+	}
+}
+
+func TestAStragglerIsSavedWithTheFramesBeforeItThoughASuccessorHasDroppedSomeOfThose(t *testing.T) {
+	t.Parallel()
+	s := newTaping(t, false)
+	s.run(3500 * time.Millisecond)
+	s.delay = func(*trunk.Packet, time.Duration) time.Duration { return time.Hour }
+	s.run(3 * time.Second)
+	chain := slices.DeleteFunc(slices.Concat(s.log, s.onTheWay), func(p logged) bool { return !p.Video || p.Time/6000/30 != 1 })
+	s.takeOverUnserved()
+	s.replaySaved(chain[len(chain)/3 : len(chain)/2]) // The relay had only these left of a stream that has ended.
+	s.run(2 * time.Second)
+	for _, p := range chain {
+		s.proveAgain(p, p.Capture)
+	}
+	s.run(2 * time.Second)
+	if all, lost := len(chain), slices.DeleteFunc(chain, s.isSaved); len(lost) > 0 {
+		t.Errorf("the track lacks %d of the %d packets since the keyframe", len(lost), all)
 	}
 }

@@ -219,6 +219,30 @@ func TestAStandbyThatHearsOfANewRoomLateDoesNotCallItsCopyWhole(t *testing.T) {
 	}
 }
 
+func TestANewStandbysCopyHasTheLastWordsBeforeAMute(t *testing.T) {
+	t.Parallel()
+	for _, off := range []room.Op{room.Mute, room.Backstage, room.Kick} {
+		c, guests := start(t, clean, clean)
+		r, g, since := c.relays[standby], guests[1], c.now
+		c.run(time.Second)
+		c.change(off, g.id)
+		muted := c.now
+		c.run(100 * ms)
+		r.core.drop(c.now, testRoom)
+		c.announce()
+		offsets := feed.Offsets{{Source: 1, Before: since.Add(r.core.lead)}}
+		mixer := r.subscribe(trunk.Request{Epoch: 1, Scope: trunk.Copies, Offsets: offsets}, since)
+		c.run(time.Second)
+		for _, video := range []bool{false, true} {
+			leaked, _ := mixer.share(g, video, muted, c.now)
+			if got, _ := mixer.share(g, video, since, muted.Add(-100*ms)); got < 1 || leaked > 0 || mixer.copied < muted {
+				t.Errorf("its copy is called whole up to %v after the %s, with %.2f from before and %.2f from after (video: %v)",
+					mixer.copied.Sub(muted), off, got, leaked, video)
+			}
+		}
+	}
+}
+
 func TestWhatAClockThatWasAheadHasTimedIsNotReplayed(t *testing.T) {
 	const ahead = 30 * time.Second
 	c, _ := withStores(t, 1<<30)

@@ -59,10 +59,10 @@ func (s *subscription) exportStored(now clock.Time, to *subscriber) bool {
 	})
 }
 
-// exportClosed sends a mixer what it has not had of the histories that are no stream's.
-// Only mixers know up to when each speaker was on air, so a relay in another region gets them as a spare copy, to pass on.
+// exportClosed sends a subscriber what it has not had of the histories that are no stream's.
+// Only mixers know up to when each speaker was on air, so another relay gets them as a spare copy, to pass on.
 func (s *subscription) exportClosed(to *subscriber) {
-	sent, spare := map[*packetlog.History]packetlog.Position{}, s.scope == trunk.Copies || s.scope == trunk.Far
+	sent, spare := map[*packetlog.History]packetlog.Position{}, s.scope != trunk.Local
 	for h := range s.room.log.Closed() {
 		if !s.coversSource(h.Source) {
 			continue

@@ -33,6 +33,7 @@ const (
 type stragglers struct {
 	tracks    []*stragglingTrack
 	bytes     int
+	wokeAt    clock.Time // when a silence of the link last ended, or 0
 	gainedAt  clock.Time // when the link last showed a backlog, or 0
 	emptiedAt clock.Time // when a fresh report last showed that it has no more
 	movedAt   clock.Time // the earliest capture among what the other relay has passed on meanwhile, or 0
@@ -59,6 +60,8 @@ type straggler struct {
 	report           bool       // it stands for a sender report, so only its Seq, Time and Sender are meant
 	floor            clock.Time // a report's date by the bounds of the packet before it, if that has any
 	resumes          bool       // see resumption
+	aired            bool       // it has gone on air
+	stalled          bool       // it has no bounds, and came soon after a silence
 }
 
 func (s *stragglers) track(ssrc uint32) *stragglingTrack {
@@ -95,8 +98,12 @@ func (c *conn) noteStraggler(now clock.Time, p *trunk.Packet, ssrc uint32, earli
 	if s.gainedAt != 0 && now.Sub(c.rtpAt) > capture.MaxFrameGap {
 		s.gainedAt = now // More of the backlog may follow, which will date it better.
 	}
+	if now.Sub(c.rtpAt) > rtc.Patience {
+		s.wokeAt = now
+	}
+	stalled := p.Unbounded && now.Sub(s.wokeAt) < newsTime
 	late := aged || p.Unbounded || now.Sub(s.gainedAt) < newsTime || c.parting.keepsSeat()
-	suspect, t := late && c.mayMisjudge(now, kindOf(p)), s.track(ssrc)
+	suspect, t := stalled || late && c.mayMisjudge(now, kindOf(p)), s.track(ssrc)
 	if t == nil && !suspect {
 		return
 	}
@@ -105,7 +112,7 @@ func (c *conn) noteStraggler(now clock.Time, p *trunk.Packet, ssrc uint32, earli
 		earliest = min(earliest, now.Add(-consentLife))
 	}
 	next := straggler{Packet: *p, arrived: now, earliest: earliest, latest: now, resumes: !p.Video && p.Seq == c.resumed.seq}
-	if next.Payload = nil; c.capture.Outran(ssrc) {
+	if next.Payload, next.stalled = nil, stalled; c.capture.Outran(ssrc) {
 		next.Sender = 0
 	}
 	if t = s.open(ssrc, next); p.Seq > t.newest.Seq {
@@ -131,7 +138,7 @@ func (c *conn) mayMisjudge(now clock.Time, kind rtc.Kind) bool {
 func (s *roomState) mayBeLost() bool { return s.lostAt != 0 || s.core.outOfTouch }
 
 // noteAccepted takes a packet that has gone on air, and so to the log. In a room that we have lost, it stays a straggler:
-// no cutoff names us, so a revocation just after its arrival would rule it out.
+// no cutoff names us, so a revocation just after its arrival would rule it out. See also [conn.mayMissCutoff].
 func (c *conn) noteAccepted(p *trunk.Packet) {
 	s := &c.stragglers
 	if len(s.tracks) == 0 || c.room.mayBeLost() {
@@ -141,7 +148,7 @@ func (c *conn) noteAccepted(p *trunk.Packet) {
 		if t.newest.Video != p.Video || t.newest.Layer != p.Layer {
 			continue
 		}
-		if last := len(t.all) - 1; last >= 0 && t.all[last].Seq == p.Seq && !t.all[last].report {
+		if last := len(t.all) - 1; last >= 0 && t.all[last].Seq == p.Seq && !t.all[last].report && !t.all[last].stalled {
 			s.bytes, t.all[last].Payload = s.bytes-len(t.all[last].Payload), nil
 		} else {
 			t.accepted = append(t.accepted, p.Seq)
@@ -371,10 +378,12 @@ func (c *conn) settleStragglers(now clock.Time) {
 		drained := drained && (now.Sub(t.newest.arrived) >= capture.MaxFrameGap || !c.capture.Draining(t.ssrc))
 		open := t.all[:0]
 		for _, p := range t.all {
-			if _, accepted := slices.BinarySearch(t.accepted, p.Seq); accepted {
+			_, accepted := slices.BinarySearch(t.accepted, p.Seq)
+			if p.aired = p.aired || accepted; p.aired && !c.mayMissCutoff(now, &p) {
 				p.Payload = nil
 			}
 			in, ok := c.airingOf(&p)
+			ok = ok && (!p.aired || drained && in.to != never)
 			mayYetAir := in.to == never && c.parting == nil
 			if byArrival := s.gainedAt == 0 && p.arrived < in.to && !mayYetAir; ok && (drained || byArrival) {
 				for _, p := range append(c.referencesOf(&in, &p), p) {
@@ -395,6 +404,15 @@ func (c *conn) settleStragglers(now clock.Time) {
 	if len(s.tracks) == 0 {
 		*s = stragglers{}
 	}
+}
+
+// mayMissCutoff reports whether a straggler that has gone on air may have to be logged again, with the proof of its age.
+// The news of a revocation can be so slow that a backlog comes ahead of it, and yet after its cutoff.
+func (c *conn) mayMissCutoff(now clock.Time, p *straggler) bool {
+	if c.stragglers.gainedAt == 0 {
+		return p.stalled && now.Sub(p.arrived) < promptAge
+	}
+	return p.stalled && (now.Sub(p.arrived) < newsTime || p.arrived < c.airings().until(kindOf(&p.Packet)))
 }
 
 // hopeless reports whether no later evidence, and no late news of an unmute, is expected to show a straggler to be from on air.

@@ -277,9 +277,46 @@ func TestARelayThatHasLostItsRoomProvesTheAgeOfABacklogThatCameJustBeforeAMute(t
 	proveBacklogBeforeAMute(t, (*cell).loseTouch)
 }
 
-func proveBacklogBeforeAMute(t *testing.T, lose func(*cell)) {
+// The mute may have been on its way for so long that the backlog came after its cutoff.
+func TestARelayProvesTheAgeOfABacklogThatCameJustBeforeItHeardOfAMute(t *testing.T) {
+	t.Parallel()
+	for _, before := range []time.Duration{200 * ms, 2 * time.Second} {
+		c, guests := start(t, clean, clean)
+		g, proved := guests[1], c.stragglersAt(standby)
+		g.stall(4 * time.Second)
+		c.run(300 * ms)
+		g.move(standby)
+		since := c.now.Add(ms)
+		c.run(3700*ms + before)
+		c.change(room.Mute, g.id)
+		muted := c.now
+		c.run(3 * time.Second)
+		for _, video := range []bool{false, true} {
+			leaked, _ := proved.share(g, video, muted, c.now)
+			if got, off := proved.share(g, video, since, since.Add(3*time.Second)); got < 1 || off > 100*ms || leaked > 0 {
+				t.Errorf("%v before, it proves %.2f, up to %v off, and %.2f of the mute (video: %v)", before, got, off, leaked, video)
+			}
+		}
+	}
+}
+
+func TestABacklogThatNoMuteFollowsSoonIsLoggedOnce(t *testing.T) {
+	t.Parallel()
 	c, guests := start(t, clean, clean)
-	g, proved, since := guests[1], c.relays[primary].testSubscriber(trunk.Local, c.now), c.now.Add(ms)
+	g, again := guests[1], c.stragglersAt(standby)
+	g.stall(4 * time.Second)
+	c.run(300 * ms)
+	g.move(standby)
+	c.run(5*time.Second + newsTime)
+	c.change(room.Mute, g.id)
+	if c.run(3 * time.Second); len(again.got) > 0 {
+		t.Errorf("%d packets are logged again", len(again.got))
+	}
+}
+
+// stragglersAt returns a mixer's subscription to a relay, which notes only the stragglers.
+func (c *cell) stragglersAt(relay int) *testSubscriber {
+	proved := c.relays[relay].testSubscriber(trunk.Local, c.now)
 	proved.deliver = func(run trunk.Run) {
 		for p := range run.Packets() {
 			if p.Straggler {
@@ -287,6 +324,12 @@ func proveBacklogBeforeAMute(t *testing.T, lose func(*cell)) {
 			}
 		}
 	}
+	return proved
+}
+
+func proveBacklogBeforeAMute(t *testing.T, lose func(*cell)) {
+	c, guests := start(t, clean, clean)
+	g, proved, since := guests[1], c.stragglersAt(primary), c.now.Add(ms)
 	g.stall(4 * time.Second)
 	lose(c)
 	c.announce()

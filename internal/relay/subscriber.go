@@ -348,7 +348,7 @@ func (c *core) replay(now clock.Time, s *subscriber) {
 				return false
 			}
 			sub.exportClosed(s)
-		case sub.scope == trunk.Far:
+		case sub.scope >= trunk.Peer:
 			sub.exportClosed(s)
 		}
 		sub.export(now, s, true)

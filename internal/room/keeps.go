@@ -22,6 +22,7 @@ type Evidence struct {
 	Error                     time.Duration // of that estimate
 	Unbounded                 bool          // it may have been captured long before Capture
 	Unmutes                   uint16        // the seat's [Staging.VideoUnmutes], as its relay knew them
+	Straggler                 bool          // its relay has proved it to be from after the last of those
 }
 
 // Keeps reports whether a speaker's track may have a packet of the interval that x ends. Mixers and stores both go by it.
@@ -35,7 +36,7 @@ func (l *AirLog) Keeps(x *Revocation, e Evidence) bool {
 // shows reports whether a frame of the interval that x ends was surely captured with its speaker's video on.
 func (l *AirLog) shows(x *Revocation, e Evidence) bool {
 	on := l.VideoOn(x, SurelyFrom(e.Capture, e.Error)) && l.VideoOn(x, e.Capture) && l.VideoOn(x, e.Latest)
-	mayBeOlder := e.Unbounded && !l.VideoOn(x, e.Capture.Add(-UnboundedAge))
+	mayBeOlder := e.Unbounded && !e.Straggler && !l.VideoOn(x, e.Capture.Add(-UnboundedAge))
 	return on && !mayBeOlder && !l.MissedVideoMute(x, e.Earliest, e.Latest, e.Unmutes)
 }
 

@@ -111,3 +111,17 @@ func TestWhatArrivedAfterAMuteIsSavedOnlyIfItsRelayHasProvedItOlder(t *testing.T
 	s.handInAt(storeClock(), late('a', 7, true), late('x', 8, false), late('y', 11, true))
 	s.wantSaved("a")
 }
+
+func TestStalledVideoFromJustAfterAnUnmuteIsSavedUnlessItsRelayMissedTheMute(t *testing.T) {
+	s, joined := offAirFrom10To20(t, room.MuteVideo, room.UnmuteVideo)
+	proved := func(letter byte, captured float64, unmutes uint16) addendum.Run {
+		run := sent(letter, joined, captured)
+		for p := range run.Packets() {
+			p.Straggler, p.Unmutes = true, unmutes
+			run.Records, run.Arrived = p.Append(nil), second(30)
+		}
+		return run
+	}
+	s.handInAt(storeClock(), proved('X', 19, 1), proved('A', 21, 1), proved('Y', 22, 0))
+	s.wantSaved("A")
+}

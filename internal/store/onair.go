@@ -60,7 +60,7 @@ func (p proof) keeps(run *addendum.Run, packet *trunk.Packet) bool {
 		sent = packet.Latest()
 	}
 	return p.Keeps(p.revocation, room.Evidence{
-		Source: run.Source, Arrived: run.Arrived, Sent: sent, Video: packet.Video, Unmutes: packet.Unmutes,
+		Source: run.Source, Arrived: run.Arrived, Sent: sent, Video: packet.Video, Unmutes: packet.Unmutes, Straggler: packet.Straggler,
 		Earliest: run.Slack.Earliest(packet), Capture: packet.Capture, Latest: packet.Latest(), Unbounded: packet.Unbounded, Error: packet.Error,
 	})
 }

@@ -37,11 +37,11 @@ type packet struct {
 	seen               clock.Time // by when we had it
 	settledIn, savedIn int64
 	mixed              bool
-	// overtaken says that it is video from a far relay's replay. Later keyframes may have come first, so that the flow has
-	// forgotten what the replay's unsaved frames need to decode. It takes that in again.
+	// overtaken says that it is video from a far relay's replay, or a straggler. The flow may
+	// have forgotten what the unsaved frames among those need to decode. It takes that in again.
 	overtaken bool
 	// unproven says that it was refused only for want of a slack, which another relay's copy lacks. Its original may yet come.
-	// Or it had no bounds, and its relay may send it again as a straggler.
+	// Or it had no bounds, and its relay may send it again as a straggler. One that an offset has passed may have been refused too.
 	unproven bool
 }
 

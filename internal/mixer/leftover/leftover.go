@@ -144,8 +144,10 @@ func (k *Keeper) sort() {
 				f.sender.encoder = f.sender.encoder || run.Encoder
 			}
 			p.Slack = run.Slack
-			overtaken := run.Far && run.Replay && p.Video
-			f.add(packet{Packet: p, origin: run.origin, seen: k.now, settledIn: settledIn, savedIn: open, overtaken: overtaken}, &k.blocks)
+			f.add(packet{
+				Packet: p, origin: run.origin, seen: k.now, settledIn: settledIn, savedIn: open,
+				overtaken: p.Video && (p.Straggler || run.Far && run.Replay), unproven: run.Saved && p.Unbounded && !p.Straggler,
+			}, &k.blocks)
 		}
 		k.blocks.release(run.block)
 	}

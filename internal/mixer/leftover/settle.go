@@ -125,7 +125,7 @@ func (s *settlement) onAirWith(slack trunk.Slack, f *flow, i int, interval *inte
 			return false
 		}
 		e.Earliest, e.Capture, e.Latest, e.Unbounded = slack.Earliest(&p.Packet), placed.Capture, latest, placed.Unbounded
-		e.Error = placed.Error
+		e.Error, e.Straggler = placed.Error, p.Straggler
 	}
 	return s.air.Keeps(&interval.Revocation, e) && !interval.beganAfter(f, i)
 }
