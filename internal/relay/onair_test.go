@@ -65,8 +65,12 @@ func TestWhatFollowsAnUnmuteBehindADeadDownlinkReachesTheMixerOnceItIsDated(t *t
 }
 
 func TestHeldPacketsAreDatedByWhatTheirSpeakerSendsToTheOtherRelay(t *testing.T) {
+	leaveHeldPacketsBehind(t, "a page", t.Errorf)
+}
+
+func leaveHeldPacketsBehind(t *testing.T, client string, lost complaint) {
 	c, talker, mixer := unmuteWithNoDownlink(t)
-	talker.nameClient("a page")
+	talker.nameClient(client)
 	moved := c.now
 	report := func() {
 		c.run(time.Second)
@@ -79,7 +83,7 @@ func TestHeldPacketsAreDatedByWhatTheirSpeakerSendsToTheOtherRelay(t *testing.T)
 	talker.move(primary)
 	report()
 	if got, _ := mixer.share(talker, false, moved, left); got < 1 {
-		t.Errorf("the mixer has %.0f%%", 100*got)
+		lost("the mixer has %.0f%%", 100*got)
 	}
 }
 

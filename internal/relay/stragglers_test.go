@@ -165,12 +165,14 @@ func TestSpeechThatStillAwaitsItsDateAtTheNextMuteReachesTheMixer(t *testing.T) 
 	}
 }
 
-func TestABacklogThatIsCutShortAfterAMuteIsDatedByTheSendersClock(t *testing.T) { cutBacklogShort(t) }
+func TestABacklogThatIsCutShortAfterAMuteIsDatedByTheSendersClock(t *testing.T) {
+	cutBacklogShort(t, "a page", t.Errorf)
+}
 
 // cutBacklogShort demands all of the backlog up to its last sender report, and returns the share that the mixer has of the rest.
-func cutBacklogShort(t *testing.T) (rest float64) {
+func cutBacklogShort(t *testing.T, client string, lost complaint) (rest float64) {
 	c, g := withoutRTCP(t, false, clean)
-	g.nameClient("a page")
+	g.nameClient(client)
 	mixer := c.bothSources()
 	talk := func(d time.Duration) {
 		c.run(100 * ms)
@@ -194,9 +196,11 @@ func cutBacklogShort(t *testing.T) (rest float64) {
 	c.run(2600 * ms)
 	g.move(primary)
 	talk(4 * time.Second)
-	leaked, _ := mixer.share(g, false, cut.Add(ms), c.now)
-	if got, off := mixer.share(g, false, since, reported); leaked > 0 || got < 1 || off > 100*ms {
-		t.Errorf("the mixer has %.2f from on air, up to %v off, and %.2f from later", got, off, leaked)
+	if leaked, _ := mixer.share(g, false, cut.Add(ms), c.now); leaked > 0 {
+		t.Errorf("the mixer has %.2f from after the cut", leaked)
+	}
+	if got, off := mixer.share(g, false, since, reported); got < 1 || off > 100*ms {
+		lost("the mixer has %.2f from on air, up to %v off", got, off)
 	}
 	rest, _ = mixer.share(g, false, reported, cut)
 	return rest
@@ -505,10 +509,14 @@ func TestABacklogThatComesInTwoBurstsIsDatedByBoth(t *testing.T) {
 
 func TestABacklogWithAReturnInItIsSavedThoughItsSpeakerHangsUp(t *testing.T) {
 	t.Parallel()
+	hangUpAfterAReturn(t, "a page", t.Errorf)
+}
+
+func hangUpAfterAReturn(t *testing.T, client string, lost complaint) {
 	s := newShow(t, 1)
 	g := s.guest
 	g.up, g.down = clean, clean
-	g.nameClient("a page")
+	g.nameClient(client)
 	s.play(2 * time.Second)
 	g.stall(8 * time.Second)
 	s.play(300 * ms)
@@ -522,9 +530,11 @@ func TestABacklogWithAReturnInItIsSavedThoughItsSpeakerHangsUp(t *testing.T) {
 	hungUp := s.now
 	g.up.loss = 1
 	s.play(5 * time.Second)
-	leaked, _ := s.mixer.share(g, false, left, returned)
-	if got, _ := s.mixer.share(g, false, returned.Add(300*ms), hungUp); got < 1 || leaked > 0 {
-		t.Errorf("the mixer has %.2f from on air, and %.2f from backstage", got, leaked)
+	if leaked, _ := s.mixer.share(g, false, left, returned); leaked > 0 {
+		t.Errorf("the mixer has %.2f from backstage", leaked)
+	}
+	if got, _ := s.mixer.share(g, false, returned.Add(300*ms), hungUp); got < 1 {
+		lost("the mixer has %.2f from on air", got)
 	}
 }
 
@@ -561,9 +571,14 @@ func TestAStarvedSendersReportToTheOtherRelayBackdatesNoMutedSpeech(t *testing.T
 // No true report follows the one that was made in the lag, as when a sender reports seldom.
 func TestALaggingSendersReportToTheOtherRelayBackdatesNoMutedSpeech(t *testing.T) {
 	t.Parallel()
+	reportInALag(t, "a page")
+	reportInALag(t, "")
+}
+
+func reportInALag(t *testing.T, client string) {
 	for _, sender := range []struct{ bounded, goesOnReporting bool }{{bounded: true}, {goesOnReporting: true}, {}} {
 		c, g := withoutRTCP(t, false, clean)
-		g.nameClient("a page")
+		g.nameClient(client)
 		mixer := c.bothSources()
 		report := func(relay int, lag time.Duration) {
 			e, reading := g.ends[relay], rtc.Reading{NTP: rtc.NTPAt(c.now), Time: g.audioTime() - uint32(8*lag/ms)}
