@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -84,6 +85,12 @@ func TestADrainingEdgeThatBecomesTheLastKeepsItsEncoderAndServesViewers(t *testi
 		return len(r.Feeds) == 1 && strings.HasPrefix(r.Feeds[0], s.file(s.id, ""))
 	})
 	s.expectUnbroken("after the other edge's death")
+	second.start()
+	eventually(t, "the edge that stood in to be listed as draining again", func() bool {
+		nodes, _ := s.operator.Nodes(t.Context())
+		return slices.ContainsFunc(nodes, func(n api.Node) bool { return n.Name == s.edge.name && n.State == "draining" })
+	})
+	s.expectUnbroken("after the other edge's return")
 	check(s.encoder.cmd.Process.Kill())
 	s.edge.awaitStop()
 }

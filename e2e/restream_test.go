@@ -283,6 +283,10 @@ func testHandOverAtASignal(t *testing.T, pause time.Duration) {
 	if !served && time.Since(signalled) < pause/2 {
 		t.Error("the edge refuses viewers while it waits")
 	}
+	time.Sleep(pause / 4)
+	if _, ready := tryDownload(sender.url() + "/readyz"); ready && pause > 0 {
+		t.Error("the edge says that it is ready while it stops")
+	}
 	sender.awaitStop()
 	server.awaitMedia(began, "its edge's stop")
 	var video []int

@@ -42,6 +42,8 @@ type Config struct {
 	RTMPConfig
 }
 
+var errStopping = errors.New("this node is stopping")
+
 // Run serves viewers until stopping ends or the node is drained, and then until its restreams are handed over.
 func Run(stopping context.Context, n *node.Node, config Config) error {
 	ctx, stop := context.WithCancel(context.WithoutCancel(stopping))
@@ -61,7 +63,12 @@ func Run(stopping context.Context, n *node.Node, config Config) error {
 	feeds.downloads = newDownloads(feeds, n.Mesh.HTTP.Transport)
 	feeds.others = newOtherCells(config.CacheMB<<20, upstreamClients{urgent: n.Mesh.Multiplexed, bulk: n.Mesh.Bulk})
 	cellID := n.Superblock().Cell
-	feeds.serveOtherCells(n.Mesh.Mux, cellID, n.NotReady)
+	feeds.serveOtherCells(n.Mesh.Mux, cellID, func() error {
+		if err := n.NotReady(); !errors.Is(err, errStopping) { // Another cell may have no other edge to turn to.
+			return err
+		}
+		return nil
+	})
 	feeds.keys, feeds.caches = token.NewViewerKeys(n.Secret), config.Caches
 	feeds.totals.fetch = func() (audience.Counts, error) { return fetchTotals(ctx, n.Mirror, n.Mesh.HTTP) }
 	feeds.serveCounts(n.Mesh.Mux, cellID)
@@ -88,7 +95,13 @@ func Run(stopping context.Context, n *node.Node, config Config) error {
 	for !n.HasStorage() && clock.Sleep(ctx, pollTick) {
 		continue
 	}
-	n.Unready = func() error { return bucket.Lacking(n, saved, 1) }
+	n.Unready = func() error {
+		err := bucket.Lacking(n, saved, 1)
+		if err == nil && stopping.Err() != nil {
+			return errStopping
+		}
+		return err
+	}
 	n.Metrics.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "kiteline_edge_ready", Help: "1 while this edge reaches the ledger and a store, and is not draining."},
 		func() float64 {

@@ -57,15 +57,25 @@ func (p *encoderPort) drain(ctx context.Context, n *node.Node) {
 		return
 	}
 	for p.listener.Close(); p.Encoders() > 0 && clock.Sleep(ctx, pollTick); {
-		if !hasOtherEdge(n) {
+		self, _ := n.Mirror.Node(n.Name)
+		if others := otherEdges(n); len(others) == 0 {
 			n.StandIn(ctx)
+		} else if isRelieved(self, others) {
+			n.ResumeDrain(ctx)
 		}
 	}
 	n.ResumeDrain(ctx)
 }
 
-func hasOtherEdge(n *node.Node) bool {
-	return slices.ContainsFunc(n.Mirror.Nodes(ledger.Edge), func(e ledger.Node) bool { return e.Name != n.Name && e.State == ledger.Up })
+// otherEdges returns those that are up.
+func otherEdges(n *node.Node) []ledger.Node {
+	return slices.DeleteFunc(n.Mirror.Nodes(ledger.Edge), func(e ledger.Node) bool { return e.Name == n.Name || e.State != ledger.Up })
+}
+
+// isRelieved reports whether an edge that stands in may leave the cell to others. One with no RTMP address may be standing in too,
+// and two must not give way to each other, so of those only one that came up later counts.
+func isRelieved(self ledger.Node, others []ledger.Node) bool {
+	return slices.ContainsFunc(others, func(e ledger.Node) bool { return e.RTMP != "" || e.Rev > self.Rev })
 }
 
 // serviceHosts returns the hosts of this cell's nodes, and of those that the directory has of other cells.

@@ -39,8 +39,9 @@ type Config struct {
 const (
 	// maxStrangers bounds the connections that have shown no good key. One more evicts the oldest of the busiest address.
 	maxStrangers = 256
-	// perSeat bounds one seat's connections, so that no key can fill an edge: the latest, and the one that it has replaced.
-	perSeat = 2
+	// perSeat bounds one seat's connections: the latest, and those that it has replaced, which have no codec and may be broken.
+	// One more is refused. If a replaced encoder were evicted for it, that would connect again and take the seat.
+	perSeat = 5
 	// A seat may connect startBurst times at once, and then once in startInterval. Each start costs a process and two handshakes.
 	startBurst, startInterval = 5, 2 * time.Second
 	// complaintLife is how long a room shows why its encoder was refused.
@@ -51,7 +52,7 @@ var (
 	errFull     = errors.New("this server has as many encoders as it takes; try another of the stream key's urls")
 	errTooOften = errors.New("this stream key has connected too often; wait a few seconds")
 	errStopping = errors.New("this server is stopping; connect again, or to another of the stream key's urls")
-	errCrowded  = errors.New("two later connections have used this seat's stream key")
+	errCrowded  = errors.New("too many encoders are connected for this seat; stop the others, and connect again")
 )
 
 // A Server takes one edge's encoders.
@@ -169,13 +170,21 @@ func (s *Server) enter(added *session) error {
 	switch {
 	case owed > startBurst*startInterval:
 		return errTooOften
-	case s.sessions >= s.MaxEncoders && len(seat.sessions) == 0: // An encoder may come back before its last connection has timed out.
+	case len(seat.sessions) == 0 && s.seatsInUse() >= s.MaxEncoders:
 		return errFull
 	case len(seat.sessions) >= perSeat:
-		seat.sessions[len(seat.sessions)-perSeat].hangUp(errCrowded)
+		return errCrowded
 	}
 	s.sessions, seat.sessions, seat.paidUntil, seat.complaint = s.sessions+1, append(seat.sessions, added), time.Now().Add(owed), nil
 	return nil
+}
+
+// seatsInUse counts a seat once however many connections it has, so that no key can fill an edge.
+func (s *Server) seatsInUse() (n int) {
+	for _, seat := range s.seats {
+		n += min(1, len(seat.sessions))
+	}
+	return n
 }
 
 // supersede tells the sessions that came before one that it has their seat.

@@ -17,7 +17,7 @@ import (
 
 func TestNoKeyCanFillAnEdge(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &Server{Config: Config{MaxEncoders: 3}}
+		s := &Server{Config: Config{MaxEncoders: 2}}
 		var sessions []*session
 		connect := func(who room.Speaker, want error) {
 			t.Helper()
@@ -27,10 +27,6 @@ func TestNoKeyCanFillAnEdge(t *testing.T) {
 			} else if err == nil {
 				sessions = append(sessions, added)
 			}
-			if errors.Is(context.Cause(sessions[0].connected), errCrowded) {
-				s.exit(sessions[0])
-				sessions = sessions[1:]
-			}
 		}
 		for range startBurst {
 			connect(1, nil)
@@ -39,6 +35,9 @@ func TestNoKeyCanFillAnEdge(t *testing.T) {
 		connect(2, nil)
 		connect(3, errFull)
 		time.Sleep(startInterval)
+		connect(1, errCrowded)
+		s.exit(sessions[0])
+		sessions = sessions[1:]
 		connect(1, nil)
 
 		s.complain(sessions[0], errTooFast)
@@ -50,6 +49,24 @@ func TestNoKeyCanFillAnEdge(t *testing.T) {
 		}
 		if time.Sleep(time.Nanosecond); len(s.Problems())+len(s.seats)+s.sessions > 0 {
 			t.Errorf("an idle edge remembers %v", s.seats)
+		}
+	})
+}
+
+// It would connect again, and so take the seat from a later one.
+func TestNoFurtherConnectionMakesAnEdgeHangUpOnAReplacedEncoder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &Server{Config: Config{MaxEncoders: 16}}
+		replaced := newSession(t.Context(), s, nil, token.StreamKey{})
+		if err := s.enter(replaced); err != nil {
+			t.Fatal(err)
+		}
+		for range 2 * perSeat {
+			time.Sleep(startInterval)
+			_ = s.enter(newSession(t.Context(), s, nil, token.StreamKey{}))
+		}
+		if err := context.Cause(replaced.connected); err != nil {
+			t.Errorf("it is told that %v", err)
 		}
 	})
 }

@@ -48,7 +48,7 @@ func (n *Node) StandIn(ctx context.Context) {
 	}
 }
 
-// ResumeDrain records that an edge which has stood in is about to stop.
+// ResumeDrain has an edge that stands in listed as draining again.
 func (n *Node) ResumeDrain(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, ledger.MaxElection)
 	defer cancel()

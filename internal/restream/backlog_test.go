@@ -135,3 +135,43 @@ func TestABlockedDestinationCostsTheOthersNoFrameWhenTheOnlyEdgeRestarts(t *test
 		w.expectLive(2)
 	})
 }
+
+func TestAStreamThatIsBehindLosesNoFrameToTheLongestRestartOfTheOnlyEdge(t *testing.T) {
+	for _, behind := range []time.Duration{3 * time.Second, 9 * time.Second} {
+		inWorld(t, func(w *world) {
+			w.restartOnlyEdge(behind, handOverLimit+time.Second)
+			time.Sleep(30 * time.Second)
+			if _, step := w.frames(); step > frameTime {
+				w.Errorf("a stream that was %v behind jumps by %v", behind, step)
+			}
+			w.expectLive(2)
+			// Once it has caught up, the usual bound holds again.
+			w.readTime.Store(int64(2 * frameTime))
+			if time.Sleep(25 * time.Second); w.record(1).Failure.Code != "slow" {
+				w.Errorf("at half speed, the record is %+v", w.record(1))
+			}
+		})
+	}
+}
+
+func TestAStreamSkipsALongAbsenceOfTheOnlyEdge(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.restartOnlyEdge(0, 25*time.Second)
+		time.Sleep(3 * time.Second)
+		w.expectLive(2)
+	})
+}
+
+// restartOnlyEdge stops a lone edge whose stream is behind, and starts it again some time after that signal.
+func (w *world) restartOnlyEdge(behind, after time.Duration) {
+	w.edges["edge-1"].mark(ledger.Down)
+	w.edges["edge-1"].stop()
+	only := w.goLive()
+	w.held.Store(true)
+	time.Sleep(behind)
+	w.held.Store(false)
+	only.stop()
+	time.Sleep(after)
+	<-only.exited
+	w.startEdge("edge-0")
+}

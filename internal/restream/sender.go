@@ -42,6 +42,8 @@ type sender struct {
 	serving context.Context // It ends when the sender is to hand over.
 	// resume is what the record's Resume is to be while no connection is live.
 	resume *feed.Part
+	// grace is how many nanoseconds beyond maxBehind the stream may be. A hand-over sets it, and it shrinks as the stream catches up.
+	grace atomic.Int64
 	// verified is when the last read began that found this edge in the record.
 	verified atomic.Pointer[time.Time]
 }
@@ -85,6 +87,9 @@ func (s *sender) claim(ctx context.Context) error {
 	return s.rewrite(ctx, func(r *ledger.Restream) bool {
 		if r.State == api.RestreamEnded || r.Run != s.service.Run() && HasSender(r, s.service.Nodes) {
 			return false
+		}
+		if handedOver := r.State == "" && r.Resume != nil; handedOver {
+			s.grace.Store(int64(handOverGrace))
 		}
 		r.Edge, r.Run, r.State, s.resume = s.service.Edge, s.service.recordRun(), api.RestreamConnecting, r.Resume
 		return true
@@ -146,7 +151,7 @@ func (s *sender) connectAndSend(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if head.Ended && startOf(head, s.resume) >= head.Next {
+	if head.Ended && s.startOf(head) >= head.Next {
 		return errEnded
 	}
 	if err := s.verify(ctx); err != nil { // A second connection could cost the successor its own.

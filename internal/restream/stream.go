@@ -17,9 +17,11 @@ const (
 	catchUp = 2
 	// maxBehind is how far a stream may be behind the committed feed. Past that it skips to the feed's end.
 	maxBehind = 10 * time.Second
-	// handOverLimit is how long a connection may last once its edge is to stop. Every successor must still be within maxBehind then,
+	// handOverGrace is how much further behind a hand-over may leave a stream.
+	handOverGrace = 10 * time.Second
+	// handOverLimit is how long a connection may last once its edge is to stop. Every successor must start within handOverGrace,
 	// and that may be the edge's next process, which waits for the slowest destination.
-	handOverLimit = maxBehind - 2500*time.Millisecond
+	handOverLimit = handOverGrace - 2500*time.Millisecond
 	// lastDelivery is how long a destination has to read the end of a feed. No successor waits for that.
 	lastDelivery = 30 * time.Second
 )
@@ -29,14 +31,19 @@ func nextSegment(from feed.Part) feed.Part {
 	return feed.FirstPart((from + feed.PartsPerSegment - 1).Segment())
 }
 
-func tooFarBehind(head *feed.Head, part feed.Part) bool {
-	return head.Profile.Start(head.Next)-head.Profile.Start(part) > maxBehind
+// backlog returns for how long the committed feed plays from a part on.
+func backlog(head *feed.Head, from feed.Part) time.Duration {
+	return head.Profile.Start(head.Next) - head.Profile.Start(from)
+}
+
+func (s *sender) tooFarBehind(head *feed.Head, part feed.Part) bool {
+	return backlog(head, part) > maxBehind+time.Duration(s.grace.Load())
 }
 
 // startOf returns the part with which a connection opens. If resume is nil, any part of the head may have been sent already.
-func startOf(head *feed.Head, resume *feed.Part) feed.Part {
-	if resume != nil && !tooFarBehind(head, *resume) {
-		return *resume
+func (s *sender) startOf(head *feed.Head) feed.Part {
+	if s.resume != nil && !s.tooFarBehind(head, *s.resume) {
+		return *s.resume
 	}
 	return nextSegment(head.Next)
 }
@@ -67,7 +74,7 @@ func (s *sender) stream(conn *rtmp.Conn, key string) error {
 	if err != nil {
 		return err
 	}
-	first := startOf(head, s.resume)
+	first := s.startOf(head)
 	s.resume = &first
 	format, err := insist(ctx, func(ctx context.Context) (*format, error) {
 		section, err := s.service.Feeds.Init(ctx, s.Room, head, s.Rendition)
@@ -109,10 +116,11 @@ func (s *sender) readParts(ctx context.Context, format *format, part feed.Part, 
 		if err != nil {
 			return err
 		}
-		if tooFarBehind(head, part) {
+		if s.tooFarBehind(head, part) {
 			part, skipped = nextSegment(head.Next), true
 			continue
 		}
+		s.grace.Store(min(s.grace.Load(), int64(backlog(head, part+1))))
 		b := batch{part: part, skipped: skipped}
 		b.packets, err = insist(ctx, func(ctx context.Context) ([]rtmp.Packet, error) {
 			data, err := s.service.Feeds.Part(ctx, s.Room, head, s.Rendition, part)

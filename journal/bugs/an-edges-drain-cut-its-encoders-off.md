@@ -17,6 +17,6 @@ Each new run also reset the edge's restreams, which lost a second. A sender now 
 
 **Options.** Control could list draining edges when none is up. But readiness, admission and restreams also go by a node's state, and each would need the same exception. Cancelling the drain would break what its confirmation promised.
 
-**Cost.** An upgrade waits for the shows on each edge, or for their encoders to be reconnected. On SIGTERM that lasts up to `--drain-timeout`, at a last edge too. An edge that stands in is listed as up until it exits, also once another is back.
+**Cost.** An upgrade waits for the shows on each edge, or for their encoders to be reconnected. On SIGTERM that lasts up to `--drain-timeout`, at a last edge too. An edge that stood in [at first stayed listed as up](an-edge-that-stood-in-stayed-up.md).
 
 **Test.** `TestAnEdgesDrainWaitsForItsEncoderAndTheLastEdgesIsRefused` and `TestADrainingEdgeThatBecomesTheLastKeepsItsEncoderAndServesViewers` in e2e. `TestASignalDrainsOnlyTheRunThatGotIt` in internal/node, and `TestAnEdgeThatRegistersAgainKeepsItsConnections` in internal/restream.
