@@ -1,16 +1,21 @@
 package e2e
 
 import (
+	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 )
 
 //e2e:cores 1
 func TestTheLatestClientOfASpeakerIsFirstAtARelayThatKnowsNeither(t *testing.T) {
+	bug := knownbug.ExpectByChance(t, "A replaced client can return for a moment if both relays die at its replacement")
 	c := startOpenManualCell(t)
 	id := c.openRoomOfThree(room.Synthetic).ID
 	guest, identity := c.operator.As(must(c.operator.Invite(t.Context(), id)).Token), must(rtc.NewIdentity())
@@ -36,6 +41,12 @@ func TestTheLatestClientOfASpeakerIsFirstAtARelayThatKnowsNeither(t *testing.T) 
 		eventually(t, "the "+client+" client's offer to be answered again", func() bool { return admits(client) })
 	}
 	if took := time.Since(killed); took < 5*time.Second {
-		t.Errorf("the earlier client was admitted %v after the relay's death", took)
+		fail := t.Errorf
+		for _, control := range c.ofRole(ledger.Control) {
+			if strings.Contains(string(must(os.ReadFile(control.logFile()))), "cannot read which client of a speaker is the latest") {
+				fail = bug.Errorf
+			}
+		}
+		fail("the earlier client was admitted %v after the relay's death", took)
 	}
 }

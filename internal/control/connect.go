@@ -91,6 +91,7 @@ func (s *server) connect(ctx context.Context, id room.ID, k Keyed, o api.Offer) 
 	defer slots.Release(1)
 	relay, _ := s.mirror.Node(assignment.Node)
 	offer := trunk.Offer{Room: id, Speaker: who, Key: k.key(), Client: o.Client, Revision: max(r.SeatsRev, r.PlacementRev), SDP: o.SDP}
+	offer.Run = assignment.Run
 	seat := r.Seats.Find(who)
 	offer.Age, offer.Since, offer.Takeovers = time.Duration(o.AgeMS)*time.Millisecond, r.Seats.Seat[seat].Since, r.Seats.Takeovers[seat].Count
 	if offer.Encoding, offer.Muxed = api.DefaultEncoding, o.Muxed; o.EncodingMS != nil {

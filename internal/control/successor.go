@@ -3,10 +3,14 @@ package control
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/retry"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -21,6 +25,8 @@ const (
 	sessionsTimeout = 300 * time.Millisecond
 )
 
+var unreadSessions = rate.Sometimes{Interval: retry.LogInterval}
+
 // yieldToLatestClient returns an error for an offer that must wait out that head start.
 func (s *server) yieldToLatestClient(ctx context.Context, p room.Placement, o *trunk.Offer) error {
 	if o.Client == "" || !relaysAreNew(&p, s.clock.Now().Add(-min(o.Age, headStart))) {
@@ -28,7 +34,12 @@ func (s *server) yieldToLatestClient(ctx context.Context, p room.Placement, o *t
 	}
 	ctx, cancel := context.WithTimeout(ctx, sessionsTimeout)
 	defer cancel()
-	files, _ := ledger.ReadFiles(ctx, s.ledger, []room.ID{o.Room}) // Speakers must reconnect without the ledger too.
+	files, err := ledger.ReadFiles(ctx, s.ledger, []room.ID{o.Room})
+	if err != nil { // Speakers must reconnect without the ledger too.
+		unreadSessions.Do(func() {
+			slog.Warn("cannot read which client of a speaker is the latest, so any may reconnect", "room", o.Room, "err", err)
+		})
+	}
 	for i := range files {
 		seat := files[i].Seats.Find(o.Speaker)
 		if seat < 0 {

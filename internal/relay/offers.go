@@ -39,6 +39,9 @@ func (r *relay) awaitSeat(ctx context.Context, o trunk.Offer) error {
 
 // answer admits a speaker's offer, and returns the SDP with which they can connect.
 func (r *relay) answer(ctx context.Context, o trunk.Offer) (string, error) {
+	if o.Run != 0 && o.Run != r.node.Run {
+		return "", trunk.ErrNotHere
+	}
 	who := seated{o.Room, o.Speaker}
 	if !r.allowOffer(who) {
 		r.counters[countOfferRefused].Inc()

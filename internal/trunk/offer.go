@@ -43,6 +43,8 @@ type Offer struct {
 	// Takeovers is the Count of the seat's [room.Takeover]. A relay closes a seat's connections when it learns of a takeover,
 	// so it must have seen this many before it answers. Otherwise an earlier takeover would close the new connection.
 	Takeovers uint64 `json:"takeovers,omitempty"`
+	// Run is that of the relay for which control has judged the offer. Its next process has the same address. An older build sends none.
+	Run uint64 `json:"run,omitempty"`
 	// Revision is the ledger's revision at which control read the seat and the placement, and Since is the seat's [room.Seat.Since].
 	// A relay whose mirror lacks the room, or has an older state of the seat, first waits for the mirror to reach Revision.
 	Revision int64  `json:"revision"`
