@@ -121,3 +121,26 @@ So for that case a leak was chosen over a bounded loss.
 
 **The encoder that may be behind.** RTMP's acknowledgements could stand in for a ping, but an encoder that does not read its socket sends neither. TCP's come from the kernel, ahead of the encoder's own queue.
 A slow encoder queues its input, before any socket, so no round trip tells it from one that drops frames and counts its timestamps. The service fails closed here, and the only other answer leaks.
+
+## The fourth round
+
+A reader who had written none of the fifteen entries weighed each on paper. The question was also whether the service could make the two histories differ, by something that it does or asks for.
+Five entries fell, and are known issues with the tests that they had. None of their remedies was built.
+
+| entry | verdict |
+|---|---|
+| A former host acts as their successor | **Refuted.** The bytes are the same only because an invitation stays good after its first use. If the guest exchanged it for a token of their own, the copy would be worthless. A host who used it first would lock the guest out, who would know. But every client of 0.6.0 keeps its invitation, and shares it between devices. The test now has the successor join first. |
+| An encoder that may be behind | **Refuted.** The doubt ends with a reconnect, and the edge could cause one during the mute, or believe a stream key that rules a queue out. The first stops an FFmpeg for good, and the second is a new setting. |
+| A new key waits for the home cell | **Refuted** by its own text. A consensus of three cells mends it, and we once had one. |
+| A first cell restored from before its service | **Refuted.** It looks new only because a service founds itself. If that took a command, a restored cell would wait. Deployments that follow the manual of 0.6.0 would then not start. |
+| Two control nodes that stop together | **Refuted.** A and B cannot tell, but the stores witness every change before it is acknowledged, and survive too. [The reasons against asking them](#two-of-three) are costs. |
+| A packet that no disk has | Stands. Any packet is first only in memory. The lengths are choices, as before. |
+| Speech that nothing dates | Stands. The relay can ask nothing over a dead downlink. |
+| A queue that never drains | Stands. A forced reconnect would discard the queue, and not date it. |
+| Speech after the ledger's last word | Stands. A kick that reached no survivor may still have been told to speakers. |
+| A store that missed a recovery | Stands. The operator could be asked whether backups were used, but a wrong answer would lose announced parts, and no server could check it. |
+| A slow encoder behind a long uplink | Stands. No round trip gives one direction. |
+| A round trip that overtakes the first frames | Stands. The queue has no bound that could be waited out, so failing closed would never admit a sender without reports. |
+| A sender with no round trip | Stands. Nothing that the relay sends is answered. |
+| Media that begins after a pause | Stands, for the same reason. |
+| A browser's first 40 ms after a sleep | Stands. Holding the two packets for longer brings nothing that places them. |

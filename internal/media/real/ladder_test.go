@@ -12,6 +12,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/media"
 )
 
@@ -169,7 +170,8 @@ func TestEachRenditionIsAsItsOpeningSays(t *testing.T) {
 	}
 }
 
-func TestNoTwoSecondsExceedTheirRenditionsPeak(t *testing.T) {
+func TestNoSegmentsExceedTheirRenditionsPeak(t *testing.T) {
+	bug := knownbug.Expect(t, "A segment can exceed its playlist's BANDWIDTH")
 	// A still room bursts into noise and motion in mid-segment, calms down, and does so again.
 	const source = "testsrc2=640x360:r=30,noise=alls=12:allf=t,drawbox=c=gray:t=fill:enable='lt(mod(n,100),40)'"
 	s := newShowOf(record(t, source, "baseline", "-frames", "100"))
@@ -189,6 +191,13 @@ func TestNoTwoSecondsExceedTheirRenditionsPeak(t *testing.T) {
 		}
 		if t.Log(opening.Peak, rates); slices.Max(rates) > opening.Peak || !opening.AudioOnly() && slices.Max(rates) < opening.Average*3/4 {
 			t.Errorf("rendition %d takes %v bits a second, and is declared as %+v", id, rates, opening.Variant)
+		}
+		for i := 1; i < len(sizes[id]); i++ {
+			if percent := 800 * (sizes[id][i] - sizes[id][i-1]) / opening.Peak; percent > 160 {
+				t.Errorf("a segment of rendition %d takes %d%% of its peak", id, percent)
+			} else if percent > 100 {
+				bug.Errorf("a segment of rendition %d takes %d%% of its peak", id, percent)
+			}
 		}
 	}
 }
