@@ -55,6 +55,7 @@ func TestAColdStartOnSlowDisksHoldsNoFeedForOver3s(t *testing.T) {
 	} else if r.AnnounceGapMax > 1000+3000 {
 		bug.Errorf("announcements were up to %.0f ms apart, of which the nodes were down for 1,000", r.AnnounceGapMax)
 	}
+	expectOnly(t, bug, r, "seat_order", "live", "hold")
 }
 
 // It starves a small cell harder than scenarios/sluggish.yaml does a large one.

@@ -199,7 +199,9 @@ func cutBacklogShort(t *testing.T, client string, lost complaint) (rest float64)
 	if leaked, _ := mixer.share(g, false, cut.Add(ms), c.now); leaked > 0 {
 		t.Errorf("the mixer has %.2f from after the cut", leaked)
 	}
-	if got, off := mixer.share(g, false, since, reported); got < 1 || off > 100*ms {
+	if got, off := mixer.share(g, false, since, reported); got < 0.3 || off > 3200*ms {
+		t.Errorf("the mixer has only %.2f from on air, up to %v off", got, off)
+	} else if got < 1 || off > 100*ms {
 		lost("the mixer has %.2f from on air, up to %v off", got, off)
 	}
 	rest, _ = mixer.share(g, false, reported, cut)
