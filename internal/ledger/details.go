@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -137,4 +138,30 @@ func Participants(ctx context.Context, kv KV, id room.ID) (participants room.Par
 		participants.Merge(added)
 	}
 	return participants, nil
+}
+
+// readAccess returns all rooms' bans and hosts. It passes over a damaged record, which must not stop a recovery.
+func readAccess(ctx context.Context, kv KV) (map[room.ID]room.Participants, error) {
+	rooms := map[room.ID]room.Participants{}
+	merge := func(id room.ID, more room.Participants) {
+		all := rooms[id]
+		more.Users = nil
+		all.Merge(more)
+		rooms[id] = all
+	}
+	seatsErr := scan(ctx, kv, SeatsPrefix, func(e Entry) error {
+		if seats, err := Decode[room.Seats](e); err == nil {
+			id := room.ID(strings.TrimPrefix(e.Key, SeatsPrefix))
+			merge(id, seats.BanNews())
+			merge(id, seats.HostNews())
+		}
+		return nil
+	})
+	return rooms, errors.Join(seatsErr, scan(ctx, kv, annexPrefix, func(e Entry) error {
+		if more, err := Decode[room.Participants](e); err == nil {
+			id, _, _ := strings.Cut(strings.TrimPrefix(e.Key, annexPrefix), "/")
+			merge(room.ID(id), more)
+		}
+		return nil
+	}))
 }

@@ -124,6 +124,8 @@ type Remains struct {
 	Writers  []Writer
 	Feeds    []Feed // of live rooms too
 	Catalog  Catalog
+	// Access has the bans and the host of each room that is not in the catalog yet.
+	Access map[room.ID]room.Participants
 	// Disputed says that no node obeys the ledger, because some have objected to it.
 	Disputed bool
 	// Unrecovered names the stores that have turned up with more than the last recovery found.
@@ -161,7 +163,7 @@ func ReadRemains(ctx context.Context, kv KV) (r Remains, err error) {
 		return Remains{}, fmt.Errorf("read the ledger's identity: %w", err)
 	}
 	r.rev = res.Rev
-	var errs [8]error
+	var errs [9]error
 	r.Identity, errs[0] = Decode[Identity](res.Ops[0].Entry())
 	r.Stores, errs[1] = Nodes(ctx, kv, Store)
 	r.Writers, errs[2] = Writers(ctx, kv)
@@ -176,6 +178,7 @@ func ReadRemains(ctx context.Context, kv KV) (r Remains, err error) {
 	r.Directory, errs[6] = Decode[Directory](res.Ops[5].Entry())
 	r.Storage, r.Lacking = string(res.Ops[6].Entry().Value), len(res.Ops[8].Entries) > 0
 	r.BucketHosts, errs[7] = Decode[BucketHosts](res.Ops[7].Entry())
+	r.Access, errs[8] = readAccess(ctx, kv)
 	r.Disputed, r.Halted, r.Salts = unverified.Disputed, res.Ops[4].Entry().Rev != 0, SaltsOf(res.Ops[2].Entry().Value)
 	for _, e := range res.Ops[3].Entries {
 		r.Unrecovered = append(r.Unrecovered, strings.TrimPrefix(e.Key, unrecoveredPrefix))

@@ -46,14 +46,27 @@ func (inv *inventory) rebuildAirLog(ctx context.Context, r *recording, entries [
 	return nil
 }
 
+// keepAccess adds to the rebuilt logs what a ledger that has outlived some packs knows of the bans and the hosts.
+func keepAccess(recordings []*recording, inLedger map[room.ID]room.Participants) {
+	for _, r := range recordings {
+		if access := inLedger[r.room]; r.head.AirLog == (feed.Ref{}) && r.airLog.LacksAccess(access) {
+			r.airLog.Merge(access)
+			r.access = &access
+		}
+	}
+}
+
 // saveAirLogs saves the rebuilt logs, and names each in its room's head.
 func saveAirLogs(ctx context.Context, recordings []*recording, generation uint64, save catalog.Saver) (err error) {
-	rest := slices.DeleteFunc(slices.Clone(recordings), func(r *recording) bool { return r.airLog.Empty() })
+	rest := slices.DeleteFunc(slices.Clone(recordings), func(r *recording) bool { return r.airLog.Empty() && r.access == nil })
 	for len(rest) > 0 && err == nil {
 		err = save(ctx, func(b *pack.Builder) error {
 			for ; len(rest) > 0 && b.Size() < airLogsPerPack; rest = rest[1:] {
-				text, _ := json.Marshal(rest[0].airLog) // It has no type that can fail.
-				rest[0].head.AirLog = b.Add(pack.Label{Room: rest[0].room, Kind: pack.AirLog, Part: feed.Part(generation)}, text)
+				r := rest[0]
+				r.head.AirLog = catalog.AddAirLog(b, pack.Label{Room: r.room, Kind: pack.AirLog, Part: feed.Part(generation)}, r.airLog)
+				if r.access != nil { // The next recovery rebuilds the log afresh.
+					catalog.AddAccess(b, r.room, *r.access)
+				}
 			}
 			return nil
 		})

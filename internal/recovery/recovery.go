@@ -147,6 +147,7 @@ func (r *recovery) survey(ctx context.Context, generation uint64) (inv *inventor
 	}
 	recordings, err := inv.recordings(ctx, r.remains.Feeds)
 	if err == nil {
+		keepAccess(recordings, r.remains.Access)
 		r.namings, err = inv.readNamings(ctx)
 	}
 	if err == nil && r.report(inv, recordings) {

@@ -47,6 +47,8 @@ type recording struct {
 	cutParts int
 	// airLog is the air log that this recovery has rebuilt, and must save. It is empty if the room's final air log is in a pack.
 	airLog room.AirLog
+	// access is what the ledger knew of the bans and the host, if the packs say otherwise.
+	access *room.Participants
 }
 
 // recordings merges what the ledger still knows into the inventory, and finds each room's furthest head.

@@ -62,7 +62,7 @@ func (s Seats) AirNews(version uint64) AirLog {
 // If every node keeps their [ForgottenPauses], that holds only for the speakers whom those name.
 func (s *Seats) AirLogUntil(asked, saved clock.Time, forgottenKnown bool) AirLog {
 	l := s.AirNews(0)
-	l.Users = nil
+	l.Participants = s.HostNews()
 	l.Close(s.Version, asked)
 	for _, x := range l.Revocations {
 		if !forgottenKnown || s.ForgottenPauses.Until(x.Speaker) != 0 {

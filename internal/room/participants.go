@@ -63,6 +63,16 @@ func (p *Participants) Banned() (users []UserKey) {
 	return users
 }
 
+// LacksAccess reports whether merging more would change the host, or who is banned.
+func (p *Participants) LacksAccess(more Participants) bool {
+	var all Participants
+	all.Merge(*p)
+	all.Merge(more)
+	was, now := p.Banned(), all.Banned()
+	return all.LastHost() != p.LastHost() || len(now) != len(was) ||
+		slices.ContainsFunc(now, func(user UserKey) bool { return !slices.Contains(was, user) })
+}
+
 // BanNews returns a list of participants that has the room's bans.
 func (s *Seats) BanNews() Participants {
 	verdicts := map[UserKey]Verdict{}

@@ -166,6 +166,9 @@ func (in *intake) commit(ctx context.Context, drafts ...*draft) error {
 	var addenda []ledger.Addendum
 	for _, d := range drafts {
 		in.bytes.WithLabelValues("true").Add(float64(d.kept))
+		if d.laterHost {
+			d.packHost(b)
+		}
 		if len(d.table) > 0 {
 			ref := b.AddBundle(pack.Label{Room: d.Room, Part: pack.Late}, d.table, d.data)
 			addenda = append(addenda, ledger.Addendum{Annex: d.Annex, Ref: ref})
@@ -244,8 +247,7 @@ func foldAnnexes(ctx context.Context, kv ledger.KV, feeds []ledger.Feed, b *pack
 		}
 		feeds[i].AddAddenda(a.Addenda...)
 		if !a.AirLog.Empty() {
-			text, _ := json.Marshal(a.AirLog) // It has no type that can fail.
-			feeds[i].AirLog = b.Add(pack.Label{Room: a.Room, Kind: pack.AirLog}, text)
+			feeds[i].AirLog = catalog.AddAirLog(b, pack.Label{Room: a.Room, Kind: pack.AirLog}, a.AirLog)
 		}
 	}
 	return feeds, nil

@@ -10,6 +10,8 @@ import (
 	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/store/pack"
 	"kiteline.dev/kiteline/internal/track"
 	"kiteline.dev/kiteline/internal/trunk"
 )
@@ -24,6 +26,7 @@ type draft struct {
 	earlier      feed.Bundle // the tracks of the room's addenda, if it needs attestations
 	attestations []room.AirLog
 	sum          uint32 // of the attestations' checksums, which stands for the set of them
+	laterHost    bool   // An attestation has given the air log a host that the recovery did not find.
 
 	table         feed.Bundle
 	data          []byte
@@ -123,7 +126,15 @@ func (d *draft) addAttestation(air room.AirLog) {
 	text, _ := json.Marshal(air) // It has no type that can fail.
 	if !air.Empty() && d.addOnce(feed.Attestation, 0, text) {
 		d.trust(air, feed.Checksum(text))
+		d.laterHost = air.HostSince > d.AirLog.HostSince
+		d.AirLog.Merge(room.Participants{Host: air.Host, HostSince: air.HostSince})
 	}
+}
+
+// packHost saves the air log with its later host, and that news for the next recovery.
+func (d *draft) packHost(b *pack.Builder) {
+	d.Head.AirLog = catalog.AddAirLog(b, pack.Label{Room: d.Room, Kind: pack.AirLog, Part: pack.Late}, d.AirLog)
+	catalog.AddAccess(b, d.Room, room.Participants{Host: d.AirLog.Host, HostSince: d.AirLog.HostSince})
 }
 
 // judge adds the packets that were on air to the speakers' tracks. It returns the runs that only another attestation could decide.

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -28,24 +29,31 @@ type findings struct {
 }
 
 type roomFindings struct {
-	segments uint64 // how many were committed
+	segments uint64 // how many were committed, or proposed and perhaps announced
 	addenda  []feed.Ref
 	airLogs  []feed.Ref // copies of the final one, which has the tracks' users
+	access   room.Participants
 }
 
 // beyond describes what a head lacks of f, or returns "".
-func (f roomFindings) beyond(head *feed.Head) string {
+func (s *recoveryCheck) beyond(ctx context.Context, f roomFindings, head *feed.Head) (string, error) {
 	unlisted := func(ref feed.Ref) bool { return !slices.Contains(head.Addenda, ref) }
 	sameLog := func(ref feed.Ref) bool { return ref.CRC == head.AirLog.CRC }
 	switch {
 	case head.Next.Segment() < f.segments:
-		return "segments"
+		return "segments", nil
 	case slices.ContainsFunc(f.addenda, unlisted):
-		return "late media"
+		return "late media", nil
 	case len(f.airLogs) > 0 && !slices.ContainsFunc(f.airLogs, sameLog):
-		return "the air log"
+		return "the air log", nil
+	case len(f.airLogs) > 0 || len(f.access.Verdicts) == 0 && f.access.HostSince+f.access.AllBansAt == 0:
+		return "", nil
 	}
-	return ""
+	known, err := s.catalog.Participants(ctx, head)
+	if err != nil || !known.LacksAccess(f.access) {
+		return "", err
+	}
+	return "a ban, an unban or a hand-over", nil
 }
 
 // A recoveryCheck compares a disk or a bucket with a rebuilt ledger.
@@ -178,13 +186,20 @@ func (s *recoveryCheck) readFindings(ctx context.Context, id feed.PackID, found 
 	for _, e := range entries {
 		of := found.rooms[e.Room]
 		switch {
-		case e.Kind == pack.Checkpoint:
+		case e.Kind == pack.Checkpoint || e.Kind == pack.Proposal:
 			of.segments = max(of.segments, e.Part.Segment())
 		case e.Kind == pack.Bundle && e.Part == pack.Late:
 			e.Ref.Bundled = true
 			of.addenda = append(of.addenda, e.Ref)
 		case e.Kind == pack.AirLog && e.Part == 0:
 			of.airLogs = append(of.airLogs, e.Ref)
+		case e.Kind == pack.AirNews:
+			var news room.Participants
+			text, failure := s.packs.entry(ctx, e.Ref)
+			if err = cmp.Or(err, failure); json.Unmarshal(text, &news) == nil {
+				news.Users = nil
+				of.access.Merge(news)
+			}
 		case e.Kind == pack.Tombstone:
 			data, failure := s.packs.entry(ctx, e.Ref)
 			keys, _ := catalog.DeletedKeys(e.Kind, data)
@@ -218,7 +233,11 @@ func (s *recoveryCheck) firstLacking(ctx context.Context, found findings) (strin
 		if f.Deleted {
 			deleted[catalog.KeyOf(f.Room)] = true
 		}
-		if f.Deleted || found.rooms[f.Room].beyond(&f.Head.Head) == "" {
+		lacks, err := s.beyond(ctx, found.rooms[f.Room], &f.Head.Head)
+		if err != nil {
+			return "", err
+		}
+		if f.Deleted || lacks == "" {
 			delete(found.rooms, f.Room)
 		}
 	}
@@ -234,7 +253,11 @@ func (s *recoveryCheck) firstLacking(ctx context.Context, found findings) (strin
 		if err == nil {
 			head, _, err = tree.AnyHead(ctx, current.Root, id)
 		}
-		if lacks := of.beyond(&head); err != nil || !gone && lacks != "" {
+		var lacks string
+		if err == nil {
+			lacks, err = s.beyond(ctx, of, &head)
+		}
+		if err != nil || !gone && lacks != "" {
 			return lacks + " of room " + string(id), err
 		}
 	}

@@ -1,0 +1,52 @@
+package store
+
+import (
+	"encoding/json"
+	"slices"
+	"testing"
+
+	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/store/pack"
+)
+
+func TestAStoreWithALastSegmentABanOrAHostThatNoRecoveryFoundAsksForAnother(t *testing.T) {
+	news := pack.Label{Room: "show", Kind: pack.AirNews}
+	for name, test := range map[string]struct {
+		pack.Label
+		room.Participants
+		asks bool
+	}{
+		"a further segment": {Label: pack.Label{Room: "show", Kind: pack.Proposal, Part: 2}, asks: true},
+		"a ban":             {news, room.Participants{Verdicts: map[room.UserKey]room.Verdict{room.KeyOf("troll"): {Version: 3}}}, true},
+		"another host":      {news, room.Participants{Host: 2, HostSince: 3}, true},
+		"the same host":     {news, room.Participants{Host: room.Host, HostSince: 3}, false},
+	} {
+		c, b := newCell(t, 3), pack.NewBuilder(feed.PackID{Writer: writer + 1})
+		_, err := c.kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.NewFeed("show", &feed.Head{Profile: feed.Standard, Ended: true})}})
+		c.must(err)
+		text, _ := json.Marshal(test.Participants)
+		b.Add(test.Label, text)
+		p, m := b.Finish(), c.stores[0]
+		c.must(m.disk.Put(p.ID, slices.Concat(p.Chunks...)))
+		if c.must(m.checkRecovery(t.Context())); (m.needsRecovery() != nil) != test.asks {
+			t.Errorf("with %s: %v", name, m.needsRecovery())
+		}
+	}
+}
+
+func TestARelaysAttestationGivesARecordingTheHostThatItsBackupLacked(t *testing.T) {
+	s := newShow(t)
+	joined := s.change(room.Join, guest, 1)
+	saved := s.savedUntil(30)
+	s.change(room.HandOver, room.Host, 38)
+	attested := s.read(50)
+	s.recoverWith(saved)
+	for _, cell := range []*show{s, newCellWithoutTheShow(t)} {
+		cell.must(cell.handInWith(attested, sent('a', joined, 40)))
+		if annex, err := cell.intake.annex(t.Context(), showID); err != nil || annex.AirLog.LastHost() != guest {
+			t.Errorf("the recording has %+v, %v", annex.AirLog.Participants, err)
+		}
+	}
+}
