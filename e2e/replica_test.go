@@ -134,7 +134,11 @@ func TestACellStartsAfterARecoveryThroughItsMixersHost(t *testing.T) {
 func TestACellStartsAfterARecoveryThroughAHostThatNoNodeUses(t *testing.T) {
 	c, s3 := startOnS3(t)
 	id, announced := c.recordShow(1)
+	elsewhere := s3.replicate(t, "")
 	c.loseLedger()
+	if out, err := c.recoverOnBucket(elsewhere.URL); err == nil || !strings.Contains(out, "no control node has this bucket") {
+		t.Fatalf("a recovery on another bucket that is not forced says: %s (%v)", out, err)
+	}
 	must(c.recoverOnBucket(s3.alias(t)))
 	awaitReady(c.nodes...)
 	c.wantServed(id, announced)

@@ -9,8 +9,10 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -90,7 +92,7 @@ func (s *server) recordingOf(ctx context.Context, id room.ID) (*track.Recording,
 		return nil, tracksUnreadable(id, err)
 	case found:
 		head.AddAddenda(addenda...)
-		return &track.Recording{Head: &head, Addenda: head.Addenda, Read: s.tracks.read}, nil
+		return &track.Recording{Head: &head, Addenda: head.Addenda, Read: s.tracks.read, GivenUp: s.givenUp(ctx)}, nil
 	}
 	// A room has no head until a mixer claims it.
 	if refusal := s.catchUp(ctx); refusal != nil {
@@ -99,6 +101,19 @@ func (s *server) recordingOf(ctx context.Context, id room.ID) (*track.Recording,
 		return &track.Recording{Head: new(feed.Head)}, nil
 	}
 	return nil, s.recall(ctx, id, refuse(api.NotFound, "there is no recording of room %q; it was deleted, or the room was never opened", id))
+}
+
+// givenUp returns a [track.Recording.GivenUp] that reads the ledger once, if it is called. That may be after ctx, in a download.
+func (s *server) givenUp(ctx context.Context) func(feed.PackID) bool {
+	writers := sync.OnceValue(func() []ledger.Writer {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+		defer cancel()
+		all, _ := ledger.Writers(ctx, s.ledger) // Without them, the read that has failed stays an error.
+		return all
+	})
+	return func(id feed.PackID) bool {
+		return slices.ContainsFunc(writers(), func(w ledger.Writer) bool { return w.ID == id.Writer && w.Misses(id.Seq) })
+	}
 }
 
 // airLogOf returns as much of a live or ended room's air log as says who took part.

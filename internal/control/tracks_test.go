@@ -3,6 +3,7 @@ package control
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -87,5 +88,33 @@ func TestOverHTTP10ADownloadIsWholeOrAnError(t *testing.T) {
 	time.Sleep(ledger.HeadLease)
 	if n, err := io.Copy(io.Discard, broken.Body); err == nil {
 		t.Errorf("the download ended cleanly, after %d of %d bytes", n, len(want))
+	}
+}
+
+func TestAPartThatARecoveryGaveUpLeavesAGapInTheTracks(t *testing.T) {
+	t.Parallel()
+	f, ctx := newFront(t, Config{}), t.Context()
+	f.recordTrack("show")
+	head := must(ledger.Heads(ctx, f.kv, []room.ID{"show"}))[0].Head
+	lost := head.Recent[0]
+	lost.Pack.Seq++
+	head.Recent, head.Next = append(head.Recent, lost), head.Next+1
+	must(f.kv.Do(ctx, ledger.Txn{Then: []ledger.Op{ledger.Put(ledger.HeadKey("show"), head.Encode())}}))
+	f.servers[0].tracks.fetch = func(ctx context.Context, ref feed.Ref) ([]byte, error) {
+		if ref.Pack == lost.Pack {
+			return nil, io.ErrUnexpectedEOF
+		}
+		return f.read(ctx, ref)
+	}
+	for _, missing := range [][]ledger.Span{nil, {{From: 1, To: 2}}} {
+		must(0, ledger.CloseWriter(ctx, f.kv, ledger.Writer{Settled: 2, Missing: missing}))
+		recording, _ := f.servers[0].recordingOf(ctx, "show")
+		files, err := recording.Files(ctx)
+		if (err == nil) != (missing != nil) || len(files) != len(missing) {
+			t.Fatalf("with the packs %v given up, the tracks are %v, %v", missing, files, err)
+		}
+		for _, file := range files {
+			must(0, recording.Write(ctx, io.Discard, file))
+		}
 	}
 }

@@ -141,7 +141,8 @@ func (c *Command) awaitRestarts(ctx context.Context, r *recovery, m *mesh.Mesh) 
 }
 
 // probeControls finds the hosts at which the control nodes reach the very bucket that is read.
-func (c *Command) probeControls(ctx context.Context, r *recovery, m *mesh.Mesh, s3 node.SuperblockBucket) {
+// If each has another, it may be another cell's, whose mixers the recovery would fence off.
+func (c *Command) probeControls(ctx context.Context, r *recovery, m *mesh.Mesh, s3 node.SuperblockBucket) error {
 	hosts, errs := make([]string, len(c.Join)), make([]error, len(c.Join))
 	var asking sync.WaitGroup
 	for i, addr := range c.Join {
@@ -155,6 +156,11 @@ func (c *Command) probeControls(ctx context.Context, r *recovery, m *mesh.Mesh, 
 			fmt.Fprintf(r.out, "The control node at %s is not known to have this bucket: %v\n", addr, errs[i])
 		}
 	}
+	missed := slices.ContainsFunc(errs, func(err error) bool { return errors.Is(err, node.ErrProbeMissed) })
+	if missed && len(r.controlsHosts) == 0 && !c.Force {
+		return errors.New("no control node has this bucket, so nothing was changed; check --s3 and --join, or pass --force to go on from a replica")
+	}
+	return nil
 }
 
 func (c *Command) openBucket(ctx context.Context, r *recovery, flags node.Flags, m *mesh.Mesh) error {
@@ -165,7 +171,7 @@ func (c *Command) openBucket(ctx context.Context, r *recovery, flags node.Flags,
 	superblock, err := await(ctx, c.Wait, s3.Superblock)
 	r.sources, r.superblocks = []source{s3Source{s3}}, []ledger.Superblock{superblock}
 	if err == nil && !c.DryRun {
-		c.probeControls(ctx, r, m, s3)
+		err = c.probeControls(ctx, r, m, s3)
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package track
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -33,6 +34,8 @@ type Recording struct {
 	Addenda []feed.Ref // bundles of the chunks that are in no part
 	// Read returns the bytes that a Ref proves. It is called from several goroutines.
 	Read func(context.Context, feed.Ref) ([]byte, error)
+	// GivenUp reports whether a recovery has gone on without a pack. A part that cannot be read for that is a gap. It may be nil.
+	GivenUp func(feed.PackID) bool
 
 	pages sync.Map // from the Ref of an index page to the function that reads it once
 }
@@ -264,9 +267,17 @@ func (r *Recording) addenda(ctx context.Context) ([]piece, error) {
 	return piecesOf(slices.Concat(tables...))
 }
 
+var errGivenUp = errors.New("a recovery has gone on without the pack")
+
 // tables returns the tracks of the parts from first up to end.
 func (r *Recording) tables(ctx context.Context, first, end feed.Part) ([]feed.Bundle, error) {
-	read := func(ref feed.Ref) ([]byte, error) { return r.Read(ctx, ref) }
+	read := func(ref feed.Ref) ([]byte, error) {
+		data, err := r.Read(ctx, ref)
+		if err != nil && ctx.Err() == nil && r.GivenUp != nil && r.GivenUp(ref.Pack) {
+			return nil, errGivenUp
+		}
+		return data, err
+	}
 	readPage := func(ref feed.Ref) ([]byte, error) {
 		once, _ := r.pages.LoadOrStore(ref, sync.OnceValues(func() ([]byte, error) { return read(ref) }))
 		return once.(func() ([]byte, error))()
@@ -278,6 +289,9 @@ func (r *Recording) tables(ctx context.Context, first, end feed.Part) ([]feed.Bu
 			ref, err := feed.Locate(r.Head, first+feed.Part(i), readPage)
 			if err == nil {
 				tables[i], err = feed.Tracks(ref, read)
+			}
+			if errors.Is(err, errGivenUp) {
+				return nil
 			}
 			return err
 		})

@@ -1,0 +1,13 @@
+# One part that a backup lacked made all of a room's tracks unavailable
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** Five stores were backed up in turn during a show, and restored. `recover --force` reported one part of 22 as lacking. The list of tracks and every download were then 503 for good.
+
+**Cause.** A track is read from every part's table, and any failure was taken to be passing.
+
+**Fix.** A part that cannot be read is a gap if the ledger lists its pack as one that the recovery did not find. Any other failure is still an error.
+
+**Cost.** Such a file does not say that it has a gap, though the recovery has. On S3 the ledger has no such list, so a hole in a bucket still gives 503. `recording.mp4` still breaks off at a gap.
+
+**Test.** `TestAPartThatARecoveryGaveUpLeavesAGapInTheTracks` in control.
