@@ -26,6 +26,7 @@ import (
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/shed"
+	"kiteline.dev/kiteline/internal/store/bucket"
 	"kiteline.dev/kiteline/internal/store/catalog"
 	"kiteline.dev/kiteline/internal/track"
 )
@@ -42,10 +43,12 @@ type trackReaders struct {
 	fetch     func(context.Context, feed.Ref) ([]byte, error)
 	reads     *semaphore.Weighted
 	downloads *connlimit.Pool
+	// s3 is the cell's bucket, or nil. It records what a recovery has given up, in place of the ledger.
+	s3 *bucket.S3
 }
 
 func newTrackReaders(fetch func(context.Context, feed.Ref) ([]byte, error)) *trackReaders {
-	return &trackReaders{fetch, semaphore.NewWeighted(maxTrackReads), connlimit.NewPool(maxTrackDownloads)}
+	return &trackReaders{fetch: fetch, reads: semaphore.NewWeighted(maxTrackReads), downloads: connlimit.NewPool(maxTrackDownloads)}
 }
 
 func (t *trackReaders) read(ctx context.Context, ref feed.Ref) ([]byte, error) {
@@ -105,6 +108,13 @@ func (s *server) recordingOf(ctx context.Context, id room.ID) (*track.Recording,
 
 // givenUp returns a [track.Recording.GivenUp] that reads the ledger once, if it is called. That may be after ctx, in a download.
 func (s *server) givenUp(ctx context.Context) func(feed.PackID) bool {
+	if s3 := s.tracks.s3; s3 != nil {
+		return func(id feed.PackID) bool {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+			defer cancel()
+			return s3.IsAbsent(ctx, id)
+		}
+	}
 	writers := sync.OnceValue(func() []ledger.Writer {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
 		defer cancel()

@@ -6,8 +6,8 @@
 
 **Cause.** A track is read from every part's table, and any failure was taken to be passing.
 
-**Fix.** A part that cannot be read is a gap if the ledger lists its pack as one that the recovery did not find. Any other failure is still an error.
+**Fix.** A part that cannot be read is a gap if the ledger, or on S3 the bucket, lists its pack as one that the recovery did not find. Any other failure is still an error.
 
-**Cost.** Such a file does not say that it has a gap, though the recovery has. On S3 the ledger has no such list, so a hole in a bucket still gives 503. `recording.mp4` still breaks off at a gap.
+**Cost.** Such a file does not say that it has a gap, though the recovery has. `recording.mp4` still breaks off at a gap.
 
 **Test.** `TestAPartThatARecoveryGaveUpLeavesAGapInTheTracks` in control.
