@@ -158,7 +158,7 @@ func (c *Command) probeControls(ctx context.Context, r *recovery, m *mesh.Mesh, 
 	}
 	missed := slices.ContainsFunc(errs, func(err error) bool { return errors.Is(err, node.ErrProbeMissed) })
 	if missed && len(r.controlsHosts) == 0 && !c.Force {
-		return errors.New("no control node has this bucket, so nothing was changed; check --s3 and --join, or pass --force to go on from a replica")
+		return errors.New("no control node has this bucket, so nothing was changed; check --s3 and --join, or pass --force for a replica")
 	}
 	return nil
 }
