@@ -19,11 +19,11 @@ func (c *conn) keepReferences(now clock.Time) {
 	if c.stream == nil || c.stream.ended || !c.behind(now) {
 		return
 	}
-	kept, since := references{of: now}, c.room.seats[c.seat].videoUnmuted
+	kept, seat := references{of: now}, &c.room.seats[c.seat]
 	for _, l := range c.stream.layers {
 		var p trunk.Packet
 		var chain []trunk.Packet // newest first
-		for seq := l.newest; l.get(seq, &p) && !p.Unbounded && p.Capture >= since; seq-- {
+		for seq := l.newest; l.get(seq, &p) && p.Unmutes == seat.videoUnmutes && p.Capture >= seat.videoUnmuted; seq-- {
 			if n := len(chain); n > 0 && chain[n-1].Key && p.Time != chain[n-1].Time {
 				break
 			}
@@ -51,8 +51,10 @@ func (c *conn) referencesOf(in *airing, next *straggler) (needed []straggler) {
 		s := straggler{Packet: p, earliest: max(in.from, p.Earliest().Add(-c.encoding))}
 		if s.latest = max(p.Latest(), next.latest.Add(-s.until(next))); c.muxed {
 			s.earliest = in.from // An edge's stamps hide its encoder's queue, so any pause in the airing rules them out.
+		} else if p.Unbounded {
+			s.earliest = in.from.Add(senderLag) // Likewise. It went on air, so it is no older than that.
 		}
-		if its, _ := c.airingOf(&s); its == *in {
+		if its, _ := c.airingOf(&s); its == *in && (!p.Unbounded || p.Seq < next.Seq) { // A later one may yet be dated better.
 			needed = append(needed, s)
 		}
 		return true

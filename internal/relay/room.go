@@ -359,7 +359,9 @@ func (s *roomState) remote(seat int, run trunk.Run) *stream {
 	if st == nil {
 		st = s.openAs(seat, run.Stream, false, s.logs(run.Source))
 	}
-	st.setSource(run.Source)
+	if !run.States { // Those name none.
+		st.setSource(run.Source)
+	}
 	return st
 }
 

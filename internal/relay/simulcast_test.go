@@ -356,3 +356,19 @@ func TestAnIndexThatGrowsTakesNoSequenceNumberTwice(t *testing.T) {
 		}
 	}
 }
+
+// No offset would pass a copy with no source, so it would be handed in.
+func TestACopyOfSimulcastKeepsItsSourceWhenItsLayersAreReported(t *testing.T) {
+	t.Parallel()
+	c, _, _ := startSimulcast(t, clean, 1)
+	s := c.relays[standby].core.rooms[0]
+	s.needLink(c.now, c.now)
+	c.run(time.Second)
+	copied := s.seats[0].streams[0]
+	s.receiveRun(c.now, trunk.Run{Speaker: copied.speaker, Stream: copied.id, States: true, Records: copied.appendStates(nil)})
+	for h := range copied.histories {
+		if h.Source != s.spec.peerSource {
+			t.Errorf("a history is of source %d, want %d", h.Source, s.spec.peerSource)
+		}
+	}
+}

@@ -615,3 +615,20 @@ func reportInALag(t *testing.T, client string) {
 		}
 	}
 }
+
+func TestStragglersBringTheKeyframeWithWhichTheirSpeakerMoved(t *testing.T) {
+	t.Parallel()
+	c, guests := start(t, clean, clean)
+	g, proved, keyed := guests[1], c.stragglersAt(standby), c.now.Add(50*ms)
+	g.move(standby)
+	c.run(700 * ms)
+	g.stall(5 * time.Second)
+	c.run(3 * time.Second)
+	c.change(room.Mute, g.id)
+	muted := c.now
+	c.run(5 * time.Second)
+	leaked, _ := proved.share(g, true, muted, c.now)
+	if got, _ := proved.share(g, true, keyed, muted.Add(-100*ms)); got < 1 || leaked > 0 {
+		t.Errorf("the stragglers have %.2f of the video since the keyframe, and %.2f of the mute", got, leaked)
+	}
+}

@@ -16,6 +16,7 @@ import (
 	"github.com/pion/rtp/codecs"
 
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/track"
 	"kiteline.dev/kiteline/internal/trunk"
 )
 
@@ -168,6 +169,23 @@ func TestBFramesAreShownInTheirOrder(t *testing.T) {
 	s, source := newShow(t), film(t, "160x96", encoders["h264"]+" -bf 2 -b_strategy 0")
 	s.addPart(chunksOf(1, send(t, source, 1, 0, time.Second)))
 	wantPictures(t, s.download("1-h264.mkv"), seen(t, source, time.Second))
+}
+
+func TestALayerWithNoKeyframeIsNotSplicedIntoAnotherThatHasItsPictures(t *testing.T) {
+	t.Parallel()
+	s, small, large := newShow(t), film(t, "160x96", encoders["vp8"]), film(t, "320x180", encoders["vp8"])
+	stray := slices.DeleteFunc(send(t, small, 1, 1, time.Second), func(p sent) bool {
+		return (p.Capture.Sub(opening) - 1400*time.Millisecond).Abs() > 250*time.Millisecond
+	})
+	s.addPart(chunksOf(1, slices.Concat(stray, send(t, large, 1, 2, time.Second))))
+	file := s.download("1-vp8.mkv")
+	if wantPictures(t, file, seen(t, large, time.Second)); countPictures(t, file) != countPictures(t, large) {
+		t.Errorf("the file has %d pictures, want %d", countPictures(t, file), countPictures(t, large))
+	}
+}
+
+func countPictures(t *testing.T, file []byte) int {
+	return len(slices.DeleteFunc(parse(t, file), func(f track.Frame) bool { return f.Codec.Kind() != media.Video }))
 }
 
 func TestOfTwoSimulcastLayersTheLargerIsShownAndTheOtherFillsItsGaps(t *testing.T) {

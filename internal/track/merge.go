@@ -204,10 +204,11 @@ func area(key *Packet) int {
 func (m *merger) take(q *queue) []Packet {
 	first, n := &q.packets[0], 1
 	video := q.Codec.Kind() == media.Video && len(first.Payload) > 0
-	if first.Key {
+	if sibling := m.video != nil && m.video != q && m.video.Stream == q.Stream; first.Key {
 		q.area = area(first)
-		sibling := m.video != nil && m.video != q && m.video.Stream == q.Stream
 		q.passed = sibling && q.area <= m.video.area && q.groupEnd() <= m.shownTo.Add(capture.SameInstant)
+	} else if sibling && video {
+		q.passed = true // A decoder that follows the sibling could make nothing of it.
 	}
 	for video && n < len(q.packets) && !q.packets[n-1].Marker {
 		if p := &q.packets[n]; p.Time != first.Time && len(p.Payload) > 0 {
