@@ -6,6 +6,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/relay/packetlog"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -385,5 +386,28 @@ func TestAStandbyFetchesTheLogThatItHasMissed(t *testing.T) {
 			mixer.catchUp()
 			mixer.expectAll(since, until, guests...)
 		})
+	}
+}
+
+func TestANewMixerGetsTheKeyframeOfVideoThatALongStallHeld(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "Video that a long stall held may not decode if the mixer changed meanwhile")
+	c, guests := withStores(t, 1<<30)
+	g, first := guests[1], c.relays[standby].subscribe(trunk.Request{Epoch: 1}, c.now)
+	g.move(standby)
+	c.keepUp(time.Second, 0, first)
+	stalled := c.now
+	g.stall(10 * time.Second)
+	c.keepUp(500*ms, 0, first)
+	left := c.now
+	g.move(primary)
+	c.keepUp(9*time.Second, 0, first)
+	first.Close()
+	second := c.relays[standby].mixer(2, c.now)
+	c.run(3 * time.Second)
+	if got, _ := second.share(g, true, stalled, left); got < 1 {
+		t.Errorf("it gets %.2f of the stalled video", got)
+	} else if before, _ := second.share(g, true, stalled.Add(-500*ms), stalled.Add(-100*ms)); before < 1 {
+		bug.Errorf("it gets %.2f of the frames that lead to it", before)
 	}
 }

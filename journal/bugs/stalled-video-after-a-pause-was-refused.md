@@ -12,4 +12,6 @@
 
 **Cost.** A mixer keeps a flow's video for 10 s after a straggler.
 
+**Still open.** With no mute, no frames are kept for the stragglers, and a relay that the speaker has left in the stall forgets their keyframe after 8 s. The mixer has it, but a new one does not. That showed three times, for 0.2 to 0.4 s of video. We had no time to try a fix. `TestANewMixerGetsTheKeyframeOfVideoThatALongStallHeld` is expected to fail.
+
 **Test.** `go test ./internal/mixer ./internal/store ./internal/relay -run 'StalledVideoFromJustAfter|ASuccessorHasDropped|BringTheKeyframe'`.

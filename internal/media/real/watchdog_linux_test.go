@@ -17,15 +17,9 @@ func TestACodecThatIsStarvedIsNotTakenForHung(t *testing.T) {
 	s.run(1)
 	codec := s.encoder.codec
 
-	var allowed, one unix.CPUSet
-	must(0, unix.SchedGetaffinity(0, &allowed))
-	for core := 0; one.Count() == 0; core++ {
-		if allowed.IsSet(core) {
-			one.Set(core)
-		}
-	}
+	one := oneCore()
 	for range 8 {
-		hog := exec.Command("sh", "-c", "while :; do :; done")
+		hog := exec.Command("sh", "-c", spin)
 		must(0, hog.Start())
 		must(0, unix.SchedSetaffinity(hog.Process.Pid, &one))
 		time.AfterFunc(5*time.Second, func() { _ = hog.Process.Kill() })
