@@ -57,21 +57,36 @@ func (c *Connection) Due(ssrc uint32, ticks int64) (_ clock.Time, known bool) {
 
 // LipSync returns what to add to the Capture of an encoder's quicker track, for it to be mixed with what the slower one captured then.
 func (c *Connection) LipSync(kind rtc.Kind) time.Duration {
+	if !c.sendOnly {
+		return 0
+	}
 	if kind == rtc.Audio {
 		return max(0, c.videoLag)
 	}
 	return max(0, -c.videoLag)
 }
 
+// SlowVideo returns what to take off the Capture of a speaker's video, whose reports and audio both show it to have waited in its encoder.
+// Their sound is part of a conversation, so unlike an encoder's it cannot wait for the picture.
+func (c *Connection) SlowVideo(ssrc uint32) time.Duration {
+	if c.sendOnly || c.videoLag <= 0 {
+		return 0
+	}
+	if lag, known := c.trackOf(ssrc).encoding(); known && lag >= minSkew {
+		return lag
+	}
+	return 0
+}
+
 // SoundBehind returns by how much an encoder's audio has always come later than the video with the same timestamps.
 func (c *Connection) SoundBehind() time.Duration { return max(0, c.soundBehind) }
 
-// measureLag finds how far an encoder's video is behind its audio. Each change makes a gap or a cut, so a small one is ignored.
+// measureLag finds how far a sender's video is behind its audio. Each change makes a gap or a cut, so a small one is ignored.
 func (c *Connection) measureLag() {
 	audio, video := &c.tracks[rtc.Audio], &c.tracks[rtc.Video]
 	unconverged := !audio.converged || !video.converged
 	unreported := !audio.reported || !video.reported
-	if !c.sendOnly || unconverged || unreported {
+	if video.exact || unconverged || unreported {
 		return
 	}
 	inAudio, audioKnown := audio.encoding()
@@ -82,7 +97,7 @@ func (c *Connection) measureLag() {
 	if believed := audioKnown && videoKnown && credible && consistent; !believed || lag.Abs() < minSkew {
 		lag = 0
 	}
-	if !c.lagMeasured || -lag < c.soundBehind {
+	if c.sendOnly && (!c.lagMeasured || -lag < c.soundBehind) {
 		c.soundBehind, c.lagMeasured = -lag, true
 	}
 	if (lag-c.videoLag).Abs() > minSkew+minEncoding || lag != 0 && (lag-c.videoLag).Abs() > minEncoding {

@@ -61,3 +61,32 @@ func TestAMixerIsToldWhichPacketsAreAnEncoders(t *testing.T) {
 		t.Errorf("the marks are %v, and the encoder is %d", marked, guests[1].id)
 	}
 }
+
+// Its sender reports come apart from its receiver reports, as a browser's do.
+func TestASpeakersSlowVideoIsDatedByItsCapture(t *testing.T) {
+	t.Parallel()
+	for _, encoding := range []time.Duration{0, 200 * ms, 900 * ms} {
+		c, g := senders["a client"](t)
+		g.encoding, c.relays[primary].core.byAddr[g.ends[primary].addr].encoding = encoding, time.Second
+		g.noRTCP = false
+		mixer := c.bothSources()
+		for i := range time.Duration(14) {
+			c.after(i*time.Second+500*ms, func() {
+				g.reportAudio(g.audioTime())
+				g.active.report(c.now)
+			})
+		}
+		c.run(2 * time.Second)
+		since := c.now
+		c.run(3 * time.Second)
+		muted, unmuted := c.muteFor(g, 3*time.Second)
+		for _, video := range []bool{false, true} {
+			_, off := mixer.share(g, video, since, c.now)
+			leaked, _ := mixer.share(g, video, muted.Add(ms), unmuted)
+			got, _ := mixer.share(g, video, unmuted.Add(1200*ms), c.now.Add(-1200*ms))
+			if got < 1 || leaked > 0 || off > 30*ms {
+				t.Errorf("with %v to encode, the mixer has %.2f of a mute and %.2f after it, %v off (video: %v)", encoding, leaked, got, off, video)
+			}
+		}
+	}
+}

@@ -174,6 +174,8 @@ func (c *conn) passOn(now clock.Time, p *trunk.Packet, ssrc uint32) {
 	p.MayBeFresh = !p.Video && c.capture.MayBeFresh(now, p.Time, p.Bounds) // It is on air either way.
 	if delay := c.capture.LipSync(kindOf(p)); delay > 0 {
 		p.Capture, p.Postponed = p.Capture.Add(delay), trunk.PostponedBy(delay)
+	} else if p.Video && !c.muxed {
+		p.Capture = p.Capture.Add(-min(c.capture.SlowVideo(ssrc), c.encoding))
 	}
 	p.Slack = trunk.SlackOf(p.Capture.Sub(queued))
 	if !onAir {
