@@ -66,6 +66,7 @@ type Speaker struct {
 }
 
 // Join takes a seat, in place of any other client with the same token, and returns once a relay is connected. The ctx bounds only that.
+// If it ends first, the other client stays on air.
 func Join(ctx context.Context, config Config) (*Speaker, error) {
 	urls, err := api.ControlURLs(config.Control)
 	if err != nil {
@@ -84,7 +85,7 @@ func Join(ctx context.Context, config Config) (*Speaker, error) {
 	if err != nil {
 		return nil, err
 	}
-	joined, err := s.join(ctx, config.Name)
+	joined, taken, err := s.join(ctx, config.Name)
 	if err != nil {
 		pool.Close()
 		return nil, err
@@ -114,19 +115,22 @@ func Join(ctx context.Context, config Config) (*Speaker, error) {
 	case <-s.done:
 		return nil, s.Err()
 	case <-ctx.Done():
-		go s.Leave(context.WithoutCancel(ctx)) //nolint:errcheck // The seat's timeout frees it otherwise.
+		s.unseat(ErrLeft)
+		if !taken { // A seat that was taken may have an earlier client on air. If it has not, it times out.
+			go s.Leave(context.WithoutCancel(ctx)) //nolint:errcheck // The seat's timeout frees it otherwise.
+		}
 		return nil, fmt.Errorf("speaker: reach a relay over UDP: %w", ctx.Err())
 	}
 }
 
-// join returns a version of the room at which the speaker had a seat.
-func (s *Speaker) join(ctx context.Context, name string) (version uint64, _ error) {
+// join returns a version of the room at which the speaker had a seat, and whether they had it already.
+func (s *Speaker) join(ctx context.Context, name string) (version uint64, taken bool, _ error) {
 	event, err := s.change(ctx, kiteline.SeatChange{Op: kiteline.Join, Name: name})
 	if api.CodeOf(err) != api.Seated {
-		return event.Version, err
+		return event.Version, false, err
 	}
 	r, err := s.control.Load().Room(ctx, s.holder.Room)
-	return r.State.Version, err
+	return r.State.Version, true, err
 }
 
 func (s *Speaker) change(ctx context.Context, change kiteline.SeatChange) (kiteline.Event, error) {
