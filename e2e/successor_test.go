@@ -20,7 +20,9 @@ func TestTheLatestClientOfASpeakerIsFirstAtARelayThatKnowsNeither(t *testing.T) 
 	id := c.openRoomOfThree(room.Synthetic).ID
 	guest, identity := c.operator.As(must(c.operator.Invite(t.Context(), id)).Token), must(rtc.NewIdentity())
 	joined := map[string]time.Time{}
+	var offered time.Time
 	admits := func(client string) bool {
+		offered = time.Now()
 		sdp := rtc.SpeakerFormats.Offer(rtc.NewCredentials(), identity)
 		_, err := guest.SendOffer(t.Context(), id, api.Offer{SDP: sdp, Client: client, AgeMS: time.Since(joined[client]).Milliseconds()})
 		return err == nil
@@ -41,9 +43,9 @@ func TestTheLatestClientOfASpeakerIsFirstAtARelayThatKnowsNeither(t *testing.T) 
 		eventually(t, "the "+client+" client's offer to be answered again", func() bool { return admits(client) })
 	}
 	if took := time.Since(killed); took < 5*time.Second {
-		fail := t.Errorf
+		fail, slow := t.Errorf, time.Since(offered) >= 300*time.Millisecond // Only a read that timed out is excused.
 		for _, control := range c.ofRole(ledger.Control) {
-			if strings.Contains(string(must(os.ReadFile(control.logFile()))), "cannot read which client of a speaker is the latest") {
+			if slow && strings.Contains(string(must(os.ReadFile(control.logFile()))), "cannot read which client of a speaker is the latest") {
 				fail = bug.Errorf
 			}
 		}

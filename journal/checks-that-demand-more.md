@@ -58,3 +58,19 @@ We have since tried both explanations on real cells and browsers, on busy cores.
 - **The present rule misses less.** Of 1,000 packets planted in those segments at each of 150, 300, 600 and 1,500, it heard 960, 979, 992 and 999, and the old one 161, 563, 778 and 945. Both heard all from 5,000.
 
 So we take it for a fault of the old rule, and no leak. That one segment itself is gone.
+
+## The tests after d4ab82c9
+
+Someone who had written none of them read each later change of a test, each new expected failure, and each change of the manual. The changes of the audit, the runner and the watch page's test that are described above are that reader's own.
+
+| eased | what it no longer asked | now |
+|---|---|---|
+| Four of the relay's tests named their client. | The same of a client with no name. Three such cases had passed, and [a fix of a leak](bugs/another-devices-clock-backdated-a-mute.md) broke them. Two lose 3 and 3.7 s of speech. One keeps a third, and dates some of that 3.1 s late. | All four run both ways. The three are expected to fail, and may let nothing out. |
+| `TestTheLatestClientOfASpeaker...` became an expected failure. | Its 5 s, if any control node had ever logged a failed read | The offer that got in must also have taken the 300 ms. That is still looser than before, by just the known issue. |
+| `TestAColdStartOnSlowDisks...` is new. | Any time limit but its own | Only `seat_order`, `live` and `hold` may break. |
+
+- **Reversed with the product, and as exact.** `TestNoKeyCanFillAnEdge` wants a refusal where it wanted an eviction. Control, and not a mixer, saves the whole list in `TestAWholeListOfBans...`.
+- **Stricter.** In e2e: edgedrain, replica and restream. In the relay: fetch_test.go, the client's case in known_test.go, and senderclock_test.go, which replaces rejoin_test.go. In control: sites and roles. The room's `TestTwoChangesThatARollback...`, the store's audit_s3_test.go, and ladder_test.go, whose new expected failure is bounded at 160% and shows 142%.
+- **Equal.** Two of admission's tests have moved to keptseats_test.go. Others share a helper or run in parallel. The mixer's tracks_test.go has a rig that follows the product. The random shows run twice, under one bound.
+- **Wider limits.** A hung disk now counts among two control nodes that stop together. A restream may be 10 s further behind after a hand-over. A track may have a gap after a forced recovery, and its file does not say so.
+- **Lines that left "Seen, with no test yet".** Each has a fix or a test. The snippets between a WHIP sender's mutes are explained only by a test of the aligner, and the real case was not run again.
