@@ -37,3 +37,15 @@ The storm's one picture after a mute did not recur. By reading, the lab may have
 ## `content`
 
 Every breach was of the 80 ms between good links, and none of the 300 ms or of the order. They came only in runs that stopped processes for over a second, and we did not trace them.
+
+## `stalls.yaml` after the fixes
+
+Seeds 505 to 514 ran unchanged, up to three at a time on five cores. Seven passed, and three broke `kept` by 0.9 to 1.3 s. These were not traced, so the causes are from their records.
+
+| seed | what happened |
+|---|---|
+| 505 | The relay was killed 0.6 s after the backlog. |
+| 506 | The relay was cut off through an unmute and the next mute. |
+| 512 | In a stall, the speaker moved to a relay that had just lost the room, and the backlog came 2 s after that loss. That is the open case above, with no overload. |
+
+A seed does not repeat a run: a second run of 506 kept everything, and one of 512 lost another stretch. The old build kept everything in one run of each.
