@@ -109,6 +109,15 @@ func TestTheMultivariantPlaylistStartsEveryViewerEquallyFarBehind(t *testing.T) 
 	})
 }
 
+// FFmpeg 9 reads no variant after that tag.
+func TestTheMultivariantPlaylistEndsWithItsStart(t *testing.T) {
+	const start, variant = "#EXT-X-START:TIME-OFFSET=-2\n", variantTag + "BANDWIDTH=1\n"
+	got := withBackups([]byte("#EXTM3U\n"+start+variant+"index.m3u8\n"), request{room: "r"}, []string{"https://b"})
+	if want := "#EXTM3U\n" + variant + "index.m3u8\n" + variant + "https://b/live/r/index.m3u8\n" + start; string(got) != want {
+		t.Errorf("it is:\n%s", got)
+	}
+}
+
 func TestEachRenditionHasItsOwnFilesAtAnyCellsEdge(t *testing.T) {
 	withOrigin(t, func(o *origin) {
 		far, _ := twoCells(o)

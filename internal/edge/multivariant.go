@@ -29,7 +29,7 @@ const (
 	// it the buffer that the hold-back is meant to. It is never told to start nearer to the end than three parts (journal/viewer-delay.md).
 	aimedDelay, nearestStart = 2500 * time.Millisecond, 1600 * time.Millisecond
 
-	variantTag = "#EXT-X-STREAM-INF:"
+	variantTag, startTag = "#EXT-X-STREAM-INF:", "#EXT-X-START:"
 )
 
 // multivariant answers with the playlist of a feed's renditions, whose own playlists have a name: the live one's or the replay's.
@@ -49,7 +49,7 @@ func (s *hls) multivariant(ctx context.Context, p pass, name string) (answer, er
 	b := []byte("#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-INDEPENDENT-SEGMENTS\n")
 	// In a pause the rendition's own playlist says where to start, and this would overrule it.
 	if behind := s.behind(v); name == liveName && !v.Ended && behind <= pausedAt {
-		b = fmt.Appendf(b, "#EXT-X-START:TIME-OFFSET=-%.2f,PRECISE=YES\n", min(max(aimedDelay-behind, nearestStart), holdBack).Seconds())
+		b = fmt.Appendf(b, startTag+"TIME-OFFSET=-%.2f,PRECISE=YES\n", min(max(aimedDelay-behind, nearestStart), holdBack).Seconds())
 	}
 	return playlist(&text{plain: appendVariants(b, variants, name)}, never), nil
 }
@@ -150,8 +150,16 @@ func (s *hls) backups() (urls []string) {
 }
 
 // withBackups repeats a multivariant playlist's variants for each of some edges. A player turns to those when its own fail.
+// It moves the start tag behind them all, since FFmpeg 9 reads no variant after that.
 func withBackups(playlist []byte, r request, edges []string) []byte {
-	b := slices.Clone(playlist)
+	var b, start []byte
+	for line := range bytes.Lines(playlist) {
+		if bytes.HasPrefix(line, []byte(startTag)) {
+			start = line
+		} else {
+			b = append(b, line...)
+		}
+	}
 	for _, edge := range edges {
 		var tag []byte
 		for line := range bytes.Lines(playlist) {
@@ -161,5 +169,5 @@ func withBackups(playlist []byte, r request, edges []string) []byte {
 			tag = line
 		}
 	}
-	return b
+	return append(b, start...)
 }

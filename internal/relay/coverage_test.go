@@ -6,6 +6,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/relay/packetlog"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -184,6 +185,30 @@ func TestARelayThatHasDroppedSomeOfItsCopyDoesNotSpeakForTheOther(t *testing.T) 
 		if later := since.Add(time.Second); mixer.copied > later != complete || mixer.covered > later != complete {
 			t.Errorf("with %d bytes free, it has copied %v and covers %v", free, mixer.copied.Sub(since), mixer.covered.Sub(since))
 		}
+	}
+}
+
+// The mixer hears only the primary after an outage, and the standby has copied all of that.
+func TestWhatARelayHasDroppedIsHandedInFromTheOthersCopy(t *testing.T) {
+	bug := knownbug.Expect(t, "What a full relay dropped in an outage is lost if the mixer does not hear the other")
+	c, guests := withStores(t, 1<<20)
+	since, intact := c.now, c.relays[standby].core.store
+	c.relays[primary].core.store.Space = withFree(0)
+	c.run(30 * time.Second)
+	mixer := c.relays[primary].mixer(1, since)
+	mixer.catchUp()
+	if intact.LostUpTo() != 0 {
+		t.Fatal("the standby has dropped some of its copy")
+	}
+	early, lead := since.Add(5*time.Second), c.relays[primary].core.lead
+	if lost := mixer.missed(guests[0], false, since, early); lost > 0 {
+		t.Errorf("the replay lacks %d frames of speech", lost)
+	}
+	intact.End(testRoom, feed.Offsets{{Source: 1, Before: mixer.reached.Add(lead)}})
+	u := intact.Late(1)
+	handedIn := u != nil && len(u.Logs) > 0 && u.Logs[0].Runs[0].Arrived < early.Add(lead)
+	if dropped := mixer.missed(guests[0], true, since, early); dropped > 0 && !handedIn {
+		bug.Errorf("%d frames of a speaker's video are in neither the replay nor what the standby hands in", dropped)
 	}
 }
 

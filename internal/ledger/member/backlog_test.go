@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
+
+	"kiteline.dev/kiteline/internal/knownbug"
 )
 
 // slowApply is how long a starved member takes over an entry.
@@ -62,5 +64,15 @@ func TestAStarvedMemberAndAnotherGoOnAfterTheThirdHasDied(t *testing.T) {
 		c.write(1)
 	}
 	c.start(other)
+	bug := knownbug.ExpectByChance(t, "A control node that returns beside a starved one stops the ledger for seconds")
+	var pause time.Duration
+	for deadline := time.Now().Add(*patience); !c.allVote([]int{0, 1, 2}) && time.Now().Before(deadline); {
+		began := time.Now()
+		c.write(1)
+		pause = max(pause, time.Since(began))
+	}
+	if pause > time.Second {
+		bug.Errorf("a write took %v", pause)
+	}
 	c.verify(0, 1, 2)
 }
