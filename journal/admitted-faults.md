@@ -8,13 +8,13 @@ These are the faults that the documents admitted at 7a828323, by the owner's num
 | K2 | A feed once lacked 600 ms that its track has. | known issue | The run was starved, and was not repeated. `TestWhatALateStandbyHasIsInTheFeed` shows one way to it. |
 | K3 | Going on air drops about a round trip of sound. | known issue | `TestTheFirstSoundAfterAnUnmuteIsSaved`. [The larger loss after a stall](bugs/a-swollen-rtt-condemned-speech.md) is fixed. |
 | K4 | Frames saved nowhere under overload at 20,000 rooms | open | `kept` held in [eleven overloaded runs](bugs/the-lab-did-not-read-late-feeds.md) of up to 2,200 rooms, and in [15 of 16 later ones](runs/storms.md). The other was invalid, and is not traced. |
-| K5 | Speech never announced after 70 s without the ledger | not examined | The lab now reads such a feed to its end. |
+| K5 | Speech never announced after 70 s without the ledger | no loss in a small cell, and a known issue | With 60 rooms, all control nodes were killed for 70 s. `kept` held in 775,878 checks, and so did `saved` and `absent`. The run was starved on three cores, and so invalid for its limits of time, of which it broke many, as [a feed that is far behind](../docs/known-issues.md#a-feed-that-has-fallen-far-behind-takes-as-long-again-to-be-live) does. |
 | K6 | A room's last 1.4 s may be saved nowhere. | fixed | [The commit that ends a feed saves them](bugs/a-rooms-last-second-was-in-no-track.md). |
 | K7 | Speech that reaches a relay after an exit is not saved, nor what a relay without its post forwards. | known issue | Fixed in part, [for mutes and backstage](bugs/speech-that-a-mute-overtook-was-lost.md) and [for a lost post](bugs/a-relay-left-a-stalled-speaker.md), and [for kicks and leaves](bugs/speech-that-a-kick-overtook-was-lost.md). `EndOfABacklogThatIsCutShort` shows the rest. |
-| K8 | A relay's watermark passes what it has dropped itself. | not examined | Three causes are fixed: [read errors](bugs/a-passing-read-error-lost-speech.md), [failed syncs](bugs/a-failed-sync-was-only-logged.md) and [bursts](bugs/a-burst-overran-a-history.md). A log that is out of both memory and disk was not tried. |
+| K8 | A relay's watermark passes what it has dropped itself. | known issue | Three causes are fixed: [read errors](bugs/a-passing-read-error-lost-speech.md), [failed syncs](bugs/a-failed-sync-was-only-logged.md) and [bursts](bugs/a-burst-overran-a-history.md). `TestWhatARelayHasDroppedIsHandedInFromTheOthersCopy` shows it for a log that is out of both memory and disk. No fix for that was tried. |
 | K9 | Video that a relay sheds is saved nowhere. | known issue | [One fix was tried, and taken back](bugs/shed-video-is-in-no-track.md). |
 | K10 | A recovery loses undelivered events, sends no `recorded`, and can strip a track's user | known issue, and limit | `TestALiveRoomsTrackKeepsItsUserThroughARecovery`. No fix was tried: mixers are not sent users' metadata, so control would have to save a pack for each. Undelivered events were only in the ledger that was lost. The ended `state` that is posted instead is documented, and comes when the playlists are final. |
-| K11 | Bounds of the air log and of users; a track's video without its keyframe | known issue, and limit | `TestAnAirLogKeepsARoomsFirstRevocation`. No fix was tried. The 2 MB of users are a documented quota. A keyframe from off air must not be saved. One that is over 30 s old was not examined. |
+| K11 | Bounds of the air log and of users; a track's video without its keyframe | known issue, and limit | `TestAnAirLogKeepsARoomsFirstRevocation`. No fix was tried. The 2 MB of users are a documented quota. A keyframe from off air must not be saved. One that is over 30 s old is still open, with no test. |
 | K12 | Backups of over three stores, taken in turn, restore live rooms with gaps | limit | A pack that is saved between two stores' copies is in neither, if its homes were all copied before. The recovery lists such recordings, and needs `--force`. [Such a gap no longer hides other parts](bugs/a-lost-index-page-hid-sound-parts.md). |
 | K13 | An upgrade from format 5 skips the spool if relays start early | known issue | `TestABacklogOfFormat5IsRecordedThoughItsMixerStartsLast`. Control cannot tell a late mixer from a lost one. No fix was tried, nor a reader for the spools of formats 2 and 3. |
 | K14 | A dying relay loses its last instant. | limit | What only a dead process held is nowhere. The length of that instant is a choice. `go test ./internal/relay -run TestTheLastInstant` shows it. |
@@ -36,9 +36,9 @@ These are the faults that the documents admitted at 7a828323, by the owner's num
 | K30 | A killed relay hands in saved media again after a recovery | known issue | `TestAfterAKillNothingThatIsSavedIsHandedInToARecoveredCell`. Offsets on the relay's disk would end it, but would also withhold what a recovery from a backup lacks. That was not built. |
 | K31 | A node obeys an operator's etcd that was restored by 10 s | no bug any more | Since 02ce2796, a node whose connection to that etcd has broken has it verified again, however short the break. `TestAnEtcdOfTheOperatorsIsInDoubtAfterEvenAQuickRestart`. |
 | K32 | A recording that fa404fdb catalogued is 404 | fixed | [The page is read](bugs/an-early-catalog-was-misread.md). The test encodes that layout, and no disk of that build was tried. |
-| K33 | A queue on a first connection, or a step of a clock, mixes a speaker out of step. | not examined | Only [a second device's track](bugs/a-second-device-was-dated-by-the-first.md) is fixed. |
+| K33 | A queue on a first connection, or a step of a clock, mixes a speaker out of step. | limit, and known issue | A queue on a first connection is [a limit](../docs/limits.md#capture-times). `TestAClockThatStepsAtAMoveMisplacesNothingBeyondThePromise` bounds a step of the sender's clock, and K26 is that with a relay's wrong clock. [A second device's track](bugs/a-second-device-was-dated-by-the-first.md) is fixed. No cell was run for this. |
 | K34 | An edge that is cut off serves stale playlists. | no bug | It answers 503: `TestAnEdgeThatHasLostItsSourcesSaysSoAtOnce`. The sentence in docs/operating.md was wrong. |
-| K35 | A key opens a second room after `cell forget`, or a late backup | limit | `cell forget` is the operator's word that the only record of those keys is given up. The late backup was not examined. |
+| K35 | A key opens a second room after `cell forget`, or a late backup | limit | `cell forget` is the operator's word that the only record of those keys is given up. A key that was used after a backup is on no disk that is restored from it. That was not run. |
 | K36 | Paging misses a recording; an ask repeated from another address | fixed | [Paging](bugs/paging-missed-a-room-that-ended.md), and [the ask](bugs/an-ask-from-another-address-happened-twice.md). |
 | K37 | A queue that lets ICE answers pass lets muted speech out. | limit | Fixed if it drains, and [for FFmpeg's interleaving](bugs/a-delay-inside-a-sender-let-a-mute-out.md). `TestAQueueThatStandsInASenderLetsOutNothingFromUnderAMute` shows the rest. |
 | K38 | A slow encoder behind a long uplink is mixed late | limit | It stays in [the limits](../docs/limits.md#capture-times), with no new attempt to refute it. Its test still shows it. |
@@ -46,7 +46,7 @@ These are the faults that the documents admitted at 7a828323, by the owner's num
 | K40 | Media that starts after a pause waits for a round trip | limit | As K38. Its test still shows it. |
 | K41 | A browser's first 40 ms after a sleep | limit | As K38. Its test still shows it. |
 | K42 | A store that missed a recovery lengthens a recording | limit | By reading: a pack that nobody announced looks like one that the other stores lost to a backup, and that one must be kept. |
-| K43 | A restored first cell with no `--peer` takes keys alone | limit | By reading: its disks and flags are those of a new service, which must serve. |
+| K43 | A restored first cell with no `--peer` takes keys alone | known issue | [Refuted as a limit](refuting-the-limits.md#the-fourth-round). Its test still shows it. |
 | K44 | A former host's keys, restreams, tokens and moderators | fixed | [Keys, restreams and renewed tokens](bugs/a-former-host-kept-their-powers.md). Invitations are [a known issue](../docs/known-issues.md#a-former-host-can-act-as-a-successor-whom-they-invited-themselves). Moderators last by choice, and the new host can demote them. |
 | K45 | After a recovery, tracks go to a former host | fixed | `TestAHandOverThatNoPartShowsOutlastsARecovery` |
 | K46 | A ban recalls no viewer's token | fixed | [While the room is live](bugs/a-ban-did-not-bind-the-edges.md). [So it does for the recording](bugs/a-ban-did-not-guard-the-recording.md). The shared audience token names nobody, so no ban can bind it. |
@@ -60,7 +60,7 @@ These are the faults that the documents admitted at 7a828323, by the owner's num
 | K54 | A second election after the leader's death | known issue | [Two causes are fixed](bugs/a-second-election-followed-a-death.md), and shown in small. No cell of 4,000 rooms has run since. |
 | K55 | Nobody can be kicked while the relays are unheard | fixed | `TestAKickBindsTheFeedWhileControlDoesNotHearTheRelay` |
 | K56 | An unreadable block holds up its relay's drain | limit | The block may be the only copy of speech, and a drain that ends says that all is saved. |
-| K57 | A returning member silences a starved one | not examined | |
+| K57 | A returning member silences a starved one | known issue | `TestAStarvedMemberAndAnotherGoOnAfterTheThirdHasDied`. In six runs a write waited for 3.3 to 3.5 s, and in three with no starved member for 4 to 5 ms. To put the admission off would leave the ledger with no spare member for as long. That was not tried. |
 | K58 | A node on a clone's disk holds up a cold start | limit | Its superblock looks like that of the one disk that has seen a later ledger. |
 | K59 | A cell of two stores announces nothing while one is down | limit | The other way is to announce with one copy: [two-stores.md](two-stores.md). |
 | K60 | New keys wait for the operator after a forced removal | limit | By reading only. A key that the absent cell took looks like a new one, so taking it could open a second room. Only the operator can give those keys up. |
@@ -68,18 +68,18 @@ These are the faults that the documents admitted at 7a828323, by the owner's num
 | K62 | The tutorial's viewer once showed no current picture. | known issue | No test, and no known cause. |
 | K63 | A drain waits for another relay's encoder | fixed | `TestADrainDoesNotWaitForAnotherRelaysEncoder`, of the planner. Not run with real encoders. |
 | K64 | A far site's only relay drains only as its speakers leave | known issue | `TestTheOnlyRelayOfAFarSiteCanBeDrained`, which wants it empty 1 s after they have left. [It takes no new rooms](bugs/a-far-sites-last-relay-never-drained.md). |
-| K65 | Two control nodes that stop together must both return | limit | By reading: the other two cannot tell whether the absent one has a write that they lack. |
-| K66 | New keys wait for the home cell | limit | It is an admitted choice, and ids do not wait. Its test still shows it. |
-| K67 | 20,000 rooms have never passed | not examined | It needs many machines. |
+| K65 | Two control nodes that stop together must both return | known issue | [Refuted as a limit](refuting-the-limits.md#the-fourth-round). Its test still shows it. |
+| K66 | New keys wait for the home cell | known issue | [Refuted as a limit](refuting-the-limits.md#the-fourth-round). Its test still shows it. |
+| K67 | 20,000 rooms have never passed | open | It takes many machines, and was not run again. The README says so. K18, K54, K68, K71 and K86 are the parts of it that are known. |
 | K68 | A mixer's death with 2,000 rooms stalls players | known issue | [Holds of 2.7 to 3.7 s](runs/storms.md#the-whole-storm-again) in the latest valid runs, after [several fixes](bugs/a-storm-starved-the-last-rooms.md). |
-| K69 | Rooms not well after their relays' starvation | not examined | It may share K68's causes. |
-| K70 | `hold` broken on a shared disk | not examined | |
+| K69 | Rooms not well after their relays' starvation | open | `squeeze.yaml` pins ten cores, and was not run again. It may be [a feed that is far behind](../docs/known-issues.md#a-feed-that-has-fallen-far-behind-takes-as-long-again-to-be-live), which is not shown. |
+| K70 | `hold` broken on a shared disk | not reproduced | `zombies.yaml` passed on a real, shared disk with the seed that had failed, though with 24 rooms and not 120. That does not show the old cause. What a stalled disk does to feeds is [a known issue](../docs/known-issues.md#a-slow-ledger). |
 | K71 | A working relay evacuated under steal | known issue | [No fix was built](bugs/what-the-large-runs-left-open.md). |
 | K72 | A starved mixer taken for a faulty one | fixed in part | [It is not blamed for its link or its saves](bugs/a-starved-mixer-was-blamed-for-its-link.md), but can still be taken for dead. |
 | K73 | Both relays in one zone | fixed, but for a room's site | [Rebalancing did it](bugs/balancing-put-both-relays-in-one-zone.md). |
-| K74 | A feed frozen after a cell's pause | not examined | It may share K68's causes. |
-| K75 | Longer holds after outages | not examined | It may share K68's causes. |
-| K76 | Fewer rooms admitted | not fixed | [A refusal is the safer error](bugs/admission-counted-too-little.md). |
+| K74 | A feed frozen after a cell's pause | open | With 24 rooms and only the pause, a valid run had no breach later than 2.7 s after it. But until then viewers of the other cells were held too, and a few changes and first pictures were late. All three cells shared three cores, so we suspect the catch-up of [a feed that is far behind](../docs/known-issues.md#a-feed-that-has-fallen-far-behind-takes-as-long-again-to-be-live). A smaller run does not clear the larger. |
+| K75 | Longer holds after outages | not reproduced | With 30 rooms on three cores, the 20 s without control and two stores kept every promise. 3298f5c was not run beside it, so the 1 to 1.8 s are not explained. On busy cores it is [a feed that is far behind](../docs/known-issues.md#a-feed-that-has-fallen-far-behind-takes-as-long-again-to-be-live). |
+| K76 | Fewer rooms admitted | known issue | [A refusal is the safer error](bugs/admission-counted-too-little.md). `go test ./internal/control/admission -run FourHundredRoomsOfStockClients` shows it for stock rooms. The other figures are of speed, and were not measured again. |
 | K77 | Stock clients underpriced | fixed in part | [Stock clients and lasting steal are counted](bugs/admission-counted-too-little.md). Links that turn lossy later are not. |
 | K78 | What admission does not count | fixed in part | [Restreams are counted](bugs/admission-counted-too-little.md). Lending on shared cores is a known issue. |
 | K79 | The 400 ms hold only on links of up to 40 ms. | limit, and known issue | No server can undo a link's own delay, so some bound is forced. That it must be as low as 40 ms is not shown: see K80 and K96. |
