@@ -73,6 +73,7 @@ type Connection struct {
 	videoLag  time.Duration // see LipSync
 	deaf      bool          // it has reported on that media without naming a report of ours, so it does not read them
 	reportDue clock.Time    // no first receiver report is overdue before this
+	frameAt   clock.Time    // the last frame of any track
 	idleAt    clock.Time    // when the sender was first heard in the latest silence of their audio
 	awayAt    clock.Time    // when they were first known to send to the other relay in that silence
 	resumedAt clock.Time    // when that silence ended

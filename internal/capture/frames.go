@@ -92,6 +92,7 @@ func (c *Connection) start(now clock.Time, t *track, h rtc.Header) {
 
 // frame takes in a new frame. Its transit is its arrival time less its media time.
 func (c *Connection) frame(now clock.Time, t *track, transit clock.Time) {
+	c.endSilence(now)
 	if t.drift(now); t == &c.tracks[rtc.Audio] && now.Sub(t.heard) > maxJump {
 		c.resumedAt, c.burstAt, c.burstIn = now, now, transit
 	} else if t == &c.tracks[rtc.Audio] && c.burstIn.Sub(transit) > now.Sub(c.burstAt) {

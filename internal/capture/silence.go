@@ -42,6 +42,17 @@ func (c *Connection) Away(now clock.Time) {
 	}
 }
 
+// endSilence takes each frame, and forgets the round trips of a silence before it, unless that was as short as under DTX.
+// The frames on both sides may have met the same queue, as on two visits to a standby, and the path have had none between them.
+func (c *Connection) endSilence(now clock.Time) {
+	if now.Sub(c.frameAt) > 2*MaxFrameGap && c.tracks[rtc.Audio].started { // Video alone may have few frames.
+		for t := range c.all() {
+			t.window.answered, t.window.answeredAt = false, 0
+		}
+	}
+	c.frameAt = now
+}
+
 // paused reports whether the audio's timestamps have fallen behind in a silence, given the media time of the packet
 // that ends it. A browser's stand still while it sends to the other relay, or make up for only part of that time.
 // A stalled path looks alike, but lets nothing else through, and holds nothing that was captured after the sender left it.
