@@ -74,3 +74,4 @@ Someone who had written none of them read each later change of a test, each new 
 - **Equal.** Two of admission's tests have moved to keptseats_test.go. Others share a helper or run in parallel. The mixer's tracks_test.go has a rig that follows the product. The random shows run twice, under one bound.
 - **Wider limits.** A hung disk now counts among two control nodes that stop together. A restream may be 10 s further behind after a hand-over. A track may have a gap after a forced recovery, and its file does not say so.
 - **Lines that left "Seen, with no test yet".** Each has a fix or a test. The snippets between a WHIP sender's mutes are explained only by a test of the aligner, and the real case was not run again.
+- **Looser, and left so.** `TestAStarvedMemberAndAnother...` now writes while it waits for the returning member, before its old wait. Only the test's patience bounds its new expected failure.
