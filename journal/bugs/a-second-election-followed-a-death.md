@@ -19,3 +19,6 @@ While the leader answers and no other could be elected without it, Raft's clock 
 **The run of 4,000 rooms was not repeated.** Browsers still all begin at the first node of their list.
 
 **Test.** `TestADeadNodesClientsSpreadOverTheOthers` in api, a case in `web/test/service.js`, and `TestTheLastTwoMembersKeepTheirLeaderThroughAPause` in the ledger's member.
+
+**With signaling streams.** `e2e/rehearsal -rooms 4000 -streams 4` had one election in each of five runs on 32 cores, and commits were at most 436 to 689 ms late. A sixth run was cut off by a time limit, with no output.
+That is still no proof: it has 16,000 streams where the large run had 24,000, its leader is frozen and not killed, and no build from before the fix was run so.
