@@ -436,6 +436,34 @@ func TestAnEndLeavesWhatMayBeOldToBeHandedIn(t *testing.T) {
 	}
 }
 
+func TestABacklogFromTheLastSecondBeforeARoomsEndIsSavedWithItsVideo(t *testing.T) {
+	t.Parallel()
+	for _, proved := range []bool{false, true} {
+		for _, before := range []time.Duration{20 * time.Millisecond, 900 * time.Millisecond} {
+			s := newTaping(t, false)
+			s.run(3500 * time.Millisecond)
+			drained := s.now.Add(6 * time.Second)
+			s.delay = func(p *trunk.Packet, _ time.Duration) time.Duration {
+				if p.Straggler = proved; !proved {
+					p.Bounds = capture.Bounds{Capture: drained, Unbounded: true}
+				}
+				return drained.Sub(s.now)
+			}
+			s.run(drained.Sub(s.now))
+			s.delay = promptly
+			s.run(before)
+			s.cutoff = room.Cutoff{At: s.now.Add(room.NoticeTime), Sources: [2]uint64{1}}
+			s.change(room.End)
+			s.run(3 * time.Second)
+			for _, p := range s.log {
+				if p.arrived <= s.cutoff.At && !s.isSaved(p) && !s.mixed[frameName{p.Video, p.Capture}] {
+					t.Fatalf("packet %d of the %v is lost, of a backlog from %v before the end", p.Seq, p.Codec(), before)
+				}
+			}
+		}
+	}
+}
+
 func TestAPictureThatMayPrecedeTheCamerasReturnIsNeitherMixedNorSaved(t *testing.T) {
 	s := newTaping(t, false)
 	s.delay = func(p *trunk.Packet, _ time.Duration) time.Duration {

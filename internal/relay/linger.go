@@ -41,7 +41,17 @@ func (s *roomState) awaitsStalledLink(now clock.Time, draining bool) bool {
 			s.stalledAt = now
 		}
 	}
-	return now.Sub(s.stalledAt) < room.MoveTime || s.stalledAt != 0 && s.hasMedia(now)
+	return now.Sub(s.stalledAt) < room.MoveTime || s.stalledAt != 0 && s.hasMedia(now) || s.takesBacklog(now)
+}
+
+// takesBacklog reports whether late media is still coming. A stall that ends as we lose the room shows by no silence.
+func (s *roomState) takesBacklog(now clock.Time) bool {
+	for i := range s.seats {
+		if c := s.seats[i].conn; c != nil && now.Sub(min(c.rtpAt, c.backlog.lateAt)) < stallSign {
+			return true
+		}
+	}
+	return false
 }
 
 // keepContext keeps the last video of a connection that has fallen silent in mid-stream, until what follows it may be in the store.
