@@ -58,6 +58,20 @@ func TestAColdStartOnSlowDisksHoldsNoFeedForOver3s(t *testing.T) {
 	expectOnly(t, bug, r, "seat_order", "live", "hold")
 }
 
+//e2e:cores 3
+func TestARestartBesideACrawlingDiskHoldsNoFeedForOver3s(t *testing.T) {
+	bug := knownbug.ExpectByChance(t, "A restart beside a crawling control disk stops the ledger until that is mended")
+	r := runWithSlowControl(t, `faults:
+  - {at: 1s, do: slow_disk, node: "control:1", by: 2500ms, for: 19s}
+  - {at: 10s, do: kill, node: "control:2", for: 1s}
+`)
+	if t.Logf("announcements were up to %.0f ms apart", r.AnnounceGapMax); r.Valid && r.AnnounceGapMax > 22_000 {
+		t.Error("the feeds held for over 12 s after the disk was mended")
+	} else if r.AnnounceGapMax > 1000+3000 {
+		bug.Errorf("announcements were up to %.0f ms apart, of which the node was down for 1,000", r.AnnounceGapMax)
+	}
+}
+
 // It starves a small cell harder than scenarios/sluggish.yaml does a large one.
 //
 //e2e:cores 4

@@ -18,12 +18,14 @@ const hungAfter = 3 * time.Second
 type diskProbe struct {
 	dir   string
 	began atomic.Pointer[time.Time] // of the write that is pending, if any
+	// overran says that the last write took over hungAfter. A disk whose every write does must not answer between them.
+	overran atomic.Bool
 }
 
 // syncOneByte times one write. A disk on which the member has not run may be the wrong one, so it only has its byte written back.
 func (p *diskProbe) syncOneByte(own bool) error {
 	p.began.Store(new(time.Now()))
-	defer p.began.Store(nil)
+	defer p.finish()
 	flags, b := os.O_RDWR, []byte{byte(time.Now().Nanosecond())}
 	if own {
 		flags |= os.O_CREATE
@@ -44,9 +46,14 @@ func (p *diskProbe) syncOneByte(own bool) error {
 	return f.Sync()
 }
 
-// hung returns an error while a write has long been pending.
+func (p *diskProbe) finish() {
+	p.overran.Store(time.Since(*p.began.Load()) > hungAfter)
+	p.began.Store(nil)
+}
+
+// hung returns an error from when a write has long been pending until one ends in time.
 func (p *diskProbe) hung() error {
-	if began := p.began.Load(); began != nil && time.Since(*began) > hungAfter {
+	if began := p.began.Load(); p.overran.Load() || began != nil && time.Since(*began) > hungAfter {
 		return fmt.Errorf("its disk hangs: a write in %s has taken over %v; mend or replace that disk", p.dir, hungAfter)
 	}
 	return nil

@@ -30,3 +30,13 @@ func TestAMemberWhoseDiskHangsLosesItsVoteAsSoonAsASilentOne(t *testing.T) {
 		}
 	}
 }
+
+func TestADiskWhoseWritesAllHangIsSilentBetweenThem(t *testing.T) {
+	var p diskProbe
+	for _, took := range []time.Duration{hungAfter + time.Second, 0} {
+		p.began.Store(new(time.Now().Add(-took)))
+		if p.finish(); (p.hung() != nil) != (took > 0) {
+			t.Errorf("after a write of %v: %v", took, p.hung())
+		}
+	}
+}
