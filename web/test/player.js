@@ -79,3 +79,102 @@ test("a player that has run dry gives the smallest video up for sound, but only 
     assert.deepEqual([adapter.givesUpPicture(waited, 1 + waited), adapter.rendition.video], [!video, video]);
   }
 });
+
+/** A video that, like a browser's, is paused and rewound by a new source, and then obeys `autoplay`. */
+class Video extends EventTarget {
+  textTracks = hiddenVideo().textTracks;
+  buffered = { length: 0 };
+  paused = true;
+  autoplay = false;
+  currentTime = 0;
+  /** @type {{message: string} | undefined} */
+  error;
+  /** @type {string[]} */
+  sources = [];
+  canPlayType = () => "maybe";
+  removeAttribute() {}
+  load() {}
+
+  get src() {
+    return this.sources.at(-1) ?? "";
+  }
+
+  set src(url) {
+    this.sources.push(url);
+    [this.paused, this.currentTime, this.error] = [true, 0, undefined];
+    setImmediate(() => {
+      this.dispatchEvent(new Event("loadedmetadata"));
+      if (this.autoplay) this.turn("play");
+    });
+  }
+
+  /** @param {"play" | "pause"} event */
+  turn(event) {
+    this.paused = event === "pause";
+    this.dispatchEvent(new Event(event));
+  }
+}
+
+/** @param {import("node:test").TestContext} t @param {number} seconds */
+async function pass(t, seconds) {
+  for (let ms = 0; ms < 1000 * seconds; ms += 100) {
+    await new Promise(setImmediate);
+    t.mock.timers.tick(100);
+  }
+}
+
+for (const byViewer of [true, false]) {
+  test(byViewer ? "a viewer's pause outlasts a change of source" : "the pause that comes with an error does not last", async (t) => {
+    const video = new Video();
+    const player = playerOf(t, video, FILES);
+    const attach = t.mock.method(URL, "createObjectURL", () => "blob:feed");
+    t.mock.method(console, "warn", () => {});
+    player.play();
+    await pass(t, 1);
+    if (!byViewer) video.error = { message: "cannot decode" };
+    video.turn("pause");
+    attach.mock.calls[0].arguments[0].dispatchEvent(new Event("sourceopen")); // It takes no buffer, and so is replaced.
+    await pass(t, 2);
+    assert.deepEqual([video.sources.length, video.paused], [2, byViewer]);
+    player.stop();
+  });
+}
+
+/**
+ * Plays without Media Source Extensions, with tokens that last 20 s.
+ * @param {import("node:test").TestContext} t @param {string} playlist @param {number} [aheadS] The error of the viewer's clock.
+ */
+function playNatively(t, playlist, aheadS = 0) {
+  t.mock.timers.enable({ apis: ["setInterval", "setTimeout", "Date"], now: 1e9 });
+  const [video, trueTime] = [new Video(), () => Math.floor(Date.now() / 1000) - aheadS];
+  const expiredFor = (/** @type {string} */ url) => trueTime() - parseInt(url.split("/t/")[1]);
+  t.mock.method(globalThis, "fetch", async (/** @type {string} */ url) => (
+    expiredFor(url) < 0 ? new Response(playlist) : Response.json({ reason: "expired" }, { status: 401 })));
+  Player.supported = false;
+  const player = new Player(video, ["http://edge"], "room", { token: () => `${trueTime() + 20}.token` });
+  player.play();
+  t.after(() => player.stop());
+  return { video, expiredFor };
+}
+
+for (const [feed, playlist] of [["recording", FILES["index.m3u8"]], ["live feed", FILES["index.m3u8"].replace("#EXT-X-ENDLIST\n", "")]]) {
+  test(`a browser that plays a ${feed} by itself gets each token in time, and keeps its place and its pause`, async (t) => {
+    const { video, expiredFor } = playNatively(t, playlist);
+    await pass(t, 1);
+    video.currentTime = 7;
+    for (const event of /** @type {const} */ (["pause", "play"])) {
+      video.turn(event);
+      for (let second = 0; second < 25; second++) {
+        await pass(t, 1);
+        assert.ok(expiredFor(video.src) < 0);
+      }
+      assert.deepEqual([video.paused, video.currentTime], [event === "pause", feed === "recording" ? 7 : 0]);
+    }
+  });
+}
+
+test("a wrong clock does not have such a browser load the feed anew every few seconds", async (t) => {
+  const { video, expiredFor } = playNatively(t, FILES["index.m3u8"], 3600);
+  await pass(t, 30);
+  assert.deepEqual([video.sources.length, expiredFor(video.src) < 0], [2, true]);
+});

@@ -24,6 +24,8 @@ const TICK_MS = 50;
 const PROBE_MS = 700;
 // A seek by less than this is the player's own, as when it changes tracks, and not the viewer's.
 const LEAST_SEEK_S = 0.5;
+// The token of a browser that plays by itself is looked at this often.
+const TOKEN_CHECK_MS = 1000;
 
 const now = () => performance.now() / 1000;
 /** @type {(target: EventTarget, event: string) => Promise<unknown>} */
@@ -46,11 +48,14 @@ export class Player {
   timeline;
 
   #video;
+  #access;
   #edges;
   /** Whether the viewer has chosen to be behind the live end. */
   #rewound;
-  /** Whether the video's present source has been played. Until then it is paused by nobody's choice. */
+  /** Whether the video's present source has been played, or has inherited a pause. Until then it is paused by nobody's choice. */
   #started = false;
+  /** Whether the video has had a source from this player. */
+  #attached = false;
   /** Where the video was before any seek that is under way. */
   #position = 0;
   #began = 0;
@@ -58,6 +63,8 @@ export class Player {
   #paced = false;
   /** Whether the browser plays the feed by itself. Its video then has a timeline of its own. */
   #native = false;
+  /** Where such a browser is to go on, once it has opened its new source. */
+  #resumeAt = 0;
   #adapter = new Adapter([], 0);
   /** @type {Map<Rendition, Promise<Uint8Array<ArrayBuffer>>>} */
   #inits = new Map();
@@ -80,11 +87,14 @@ export class Player {
     const { signal } = this.#stop;
     this.#video = video;
     this.timeline = new Timeline(video);
-    this.#edges = new Edges(edges, room, new Access(token, signal), signal);
+    this.#access = new Access(token, signal);
+    this.#edges = new Edges(edges, room, this.#access, signal);
     this.#rewound = replay;
     for (const event of ["timeupdate", "play"]) video.addEventListener(event, () => this.#wake(), { signal });
     for (const event of ["play", "playing"]) video.addEventListener(event, () => (this.#started = true), { signal });
+    for (const event of ["play", "pause"]) video.addEventListener(event, () => this.#notePause(), { signal });
     video.addEventListener("error", () => this.#interrupt(), { signal });
+    video.addEventListener("loadedmetadata", () => this.#resume(), { signal });
     video.addEventListener("seeking", () => this.#followSeek(), { signal });
   }
 
@@ -115,7 +125,7 @@ export class Player {
   /** Returns to the live end, after a rewind or a pause. */
   goLive() {
     this.#rewound = false;
-    if (this.#native) this.#leaveToBrowser();
+    if (this.#native) this.#attachPlaylist();
     else if (this.#late > 0) this.#video.currentTime += this.#late;
     this.#video.play().catch(() => {}); // A browser may want a click first, and then shows its button.
   }
@@ -162,9 +172,49 @@ export class Player {
 
   async #leaveToBrowser() {
     if (!this.#video.canPlayType("application/vnd.apple.mpegurl")) throw new Failure("unsupported", "this browser cannot play the feed");
-    [this.#native, this.#started] = [true, false];
-    this.#video.src = this.url(this.#rewound || this.playlist.ended ? "main-replay.m3u8" : "main.m3u8");
-    await once(this.#stop.signal, "abort");
+    this.#native = true;
+    this.#attachPlaylist();
+    await (this.#access.renewable ? this.#passTokensOn() : once(this.#stop.signal, "abort"));
+  }
+
+  /** Has the browser play by itself. @param {number} from Where to start, in a replay. */
+  #attachPlaylist(from = 0) {
+    this.#resumeAt = from;
+    this.#attach(this.url(this.#rewound || this.playlist.ended ? "main-replay.m3u8" : "main.m3u8"));
+  }
+
+  /** A browser that plays by itself takes the token from its source's URL, so each new token needs a new source. */
+  async #passTokensOn() {
+    const [video, access, { signal }] = [this.#video, this.#access, this.#stop];
+    for (;;) {
+      await sleep(TOKEN_CHECK_MS);
+      signal.throwIfAborted();
+      if (this.playlist.ended) await this.#getPlaylist(""); // Only a request renews the token.
+      if (video.src.includes(`${access.prefix}/`)) continue;
+      // A clock that is far ahead has tokens renewed every few seconds. The source then stays for as long as it is served.
+      if (access.life < 0 && await fetch(video.src, { signal }).then(({ ok }) => ok, () => false)) continue;
+      signal.throwIfAborted();
+      const replay = video.src.endsWith("replay.m3u8");
+      if (!replay && this.playlist.ended && !video.paused) continue; // It plays the show's last seconds.
+      this.#attachPlaylist(replay ? this.#resumeAt || video.currentTime : 0);
+    }
+  }
+
+  #resume() {
+    if (this.#resumeAt) [this.#video.currentTime, this.#resumeAt] = [this.#resumeAt, 0];
+  }
+
+  /** Gives the video a new source, which plays unless the viewer has paused the last. @param {string} url */
+  #attach(url) {
+    this.#notePause(); // A new source discards the events that are on their way.
+    [this.#attached, this.#started] = [true, !this.#video.autoplay];
+    this.#video.src = url;
+  }
+
+  /** Keeps the viewer's choice in `autoplay`, which outlasts a source. A pause that comes with an error is the browser's. */
+  #notePause() {
+    const video = this.#video;
+    if (this.#attached && !(video.paused && video.error)) video.autoplay = !(video.paused && this.#started);
   }
 
   get #stopped() {
@@ -219,8 +269,7 @@ export class Player {
    */
   async #fill(from) {
     const [video, source, first] = [this.#video, new MediaSource(), this.#adapter.rendition];
-    this.#started = false;
-    video.src = URL.createObjectURL(source);
+    this.#attach(URL.createObjectURL(source));
     await once(source, "sourceopen");
     URL.revokeObjectURL(video.src);
     const buffer = source.addSourceBuffer(first.type);
@@ -392,7 +441,8 @@ export class Player {
     const late = this.#late;
     const unheardRewind = video.currentTime < this.#position - LEAST_SEEK_S;
     if (video.paused && this.#started && late > LONGEST_HOLD_S) this.#rewound = true; // A viewer who has paused goes on from there.
-    if (unheardRewind || (video.paused && video.readyState > video.HAVE_METADATA)) return;
+    const opening = !this.#started && video.readyState <= video.HAVE_METADATA;
+    if (unheardRewind || (video.paused && !opening)) return;
     this.#paced = true;
     const catchingUp = now() - this.#jumpedAt < CATCH_UP_S;
     // A jump is let land before the next, or a viewer on a slow link would never see a picture.

@@ -33,6 +33,16 @@ export class Access {
     return this.#token && `/t/${encodeURIComponent(this.#token)}`;
   }
 
+  /** Whether there is a function that gets new tokens. */
+  get renewable() {
+    return Boolean(this.#source);
+  }
+
+  /** The milliseconds until the token expires, by the viewer's clock, which may be wrong. */
+  get life() {
+    return 1000 * parseInt(this.#token) - Date.now();
+  }
+
   /** Waits for the first token. A later one comes in the background, while the last is still good. */
   async ready() {
     if (!this.#token) await this.#renew();
@@ -68,8 +78,7 @@ export class Access {
     } catch (cause) {
       throw Object.assign(new Failure("unauthorized", "no token to watch with could be had"), { cause });
     }
-    const life = 1000 * parseInt(this.#token) - Date.now();
-    this.#renewAt = Date.now() + Math.max(LEAST_GAP_MS, RENEW_AT * life);
+    this.#renewAt = Date.now() + Math.max(LEAST_GAP_MS, RENEW_AT * this.life);
   }
 }
 
