@@ -18,8 +18,8 @@ import (
 // A refusal is an [*Error]. A list that lacks a cell is returned with a [*PartialError].
 type Client struct{ api *api.Client }
 
-// NewClient returns a client of the control nodes at some URLs. A nil hc is [http.DefaultClient].
-// Any other must have no timeout, since [Client.Follow] is one long response.
+// NewClient returns a client of the control nodes at some URLs. A nil hc is a copy of [http.DefaultClient] that closes dead connections.
+// Any other must have no timeout, since [Client.Follow] is one long response, and for HTTP/2 should set [http.HTTP2Config.SendPingTimeout].
 func NewClient(control []string, token string, hc *http.Client) (*Client, error) {
 	urls, err := api.ControlURLs(control)
 	if err != nil {

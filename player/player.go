@@ -29,7 +29,8 @@ type Config struct {
 	FromStart bool
 	// Rendition is 0 for the best. A real room's last has only audio.
 	Rendition int
-	// HTTP is [http.DefaultClient] by default.
+	// HTTP is by default a copy of [http.DefaultClient] that closes dead connections.
+	// Any other that speaks HTTP/2 should set [http.HTTP2Config.SendPingTimeout].
 	HTTP *http.Client
 }
 
@@ -61,7 +62,7 @@ type Player struct {
 // Open waits for a feed to begin. Like [Player.Next], it outlasts any failure until ctx ends, but returns
 // an edge's refusal as a *kiteline.Error: Unauthorized for want of a good token, and NotFound if there is no such feed.
 func Open(ctx context.Context, config Config) (*Player, error) {
-	p := &Player{edges: edges{client: cmp.Or(config.HTTP, http.DefaultClient), renew: config.Renew}}
+	p := &Player{edges: edges{client: cmp.Or(config.HTTP, api.DefaultHTTP()), renew: config.Renew}}
 	if err := p.edges.use(config.Feeds); err != nil {
 		return nil, err
 	}

@@ -45,6 +45,8 @@ type Client struct {
 	cell  string        // See In.
 	homes *sync.Map     // From the name of a cell to its *home.
 	node  *atomic.Int32 // the index in urls to try first
+	// downloads makes the requests that cannot be repeated cheaply, and so wait out a longer silence than a ping would.
+	downloads *http.Client
 	// homeFirst says that urls begins with the nodes of one room's cell. See toward.
 	homeFirst bool
 	// backward reverses the order in which nodes are tried. See ViaAny.
@@ -54,10 +56,10 @@ type Client struct {
 }
 
 // NewClient returns a client of the control nodes at urls, of which there must
-// be at least one. It starts at a random one. A nil hc is http.DefaultClient;
+// be at least one. It starts at a random one. A nil hc is [DefaultHTTP];
 // any other must have no timeout, since signaling is one long response.
 func NewClient(urls []string, token string, hc *http.Client) *Client {
-	c := &Client{urls: urls, http: cmp.Or(hc, http.DefaultClient)}
+	c := &Client{urls: urls, http: cmp.Or(hc, DefaultHTTP()), downloads: cmp.Or(hc, http.DefaultClient)}
 	return c.As(token).ViaAny(rand.IntN)
 }
 
@@ -244,6 +246,7 @@ type request struct {
 	method, path string
 	body         any
 	header       http.Header
+	download     bool
 }
 
 func call[T any](ctx context.Context, c *Client, method, path string, body any) (T, error) {
@@ -309,7 +312,11 @@ func (c *Client) open(ctx context.Context, node int32, req request) (io.ReadClos
 	SetTimeout(ctx, r.Header)
 	r.Header.Set("Authorization", "Bearer "+*c.token.Load())
 	r.Header.Set("Content-Type", "application/json")
-	res, err := c.http.Do(r)
+	via := c.http
+	if req.download {
+		via, r.Close = c.downloads, true // Nothing would find the connection dead, so it is not used again.
+	}
+	res, err := via.Do(r)
 	if err != nil {
 		return nil, err
 	}

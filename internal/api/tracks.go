@@ -53,7 +53,7 @@ var errDownloadSilent = fmt.Errorf("the download brought nothing for %v", downlo
 // OpenTrack starts to download a file that Tracks has named. If the download breaks off, or brings nothing for 30 s,
 // reading it gives an error.
 func (c *Client) OpenTrack(ctx context.Context, id room.ID, name string) (io.ReadCloser, error) {
-	c, req := c.toward(id), request{method: http.MethodGet, path: roomPath(id) + "/tracks/" + url.PathEscape(name)}
+	c, req := c.toward(id), request{method: http.MethodGet, path: roomPath(id) + "/tracks/" + url.PathEscape(name), download: true}
 	ctx, cancel := context.WithCancelCause(ctx)
 	watchdog := time.AfterFunc(downloadSilence, func() { cancel(errDownloadSilent) })
 	defer watchdog.Stop()

@@ -70,7 +70,7 @@ type backoff struct {
 }
 
 func (s *server) newWebhook() *webhook {
-	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport := api.WithPings(http.DefaultTransport.(*http.Transport))
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = deliveriesPerTick, deliveriesPerTick
 	// A redirect would turn the POST into a GET, whose success would mean nothing.
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
