@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,6 +20,7 @@ import (
 
 	public "kiteline.dev/kiteline"
 	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	feedplayer "kiteline.dev/kiteline/player"
@@ -217,5 +219,37 @@ func TestAGoSpeakerStopsSoonAfterAnotherClientHasTakenItsSeat(t *testing.T) {
 	}
 	if api.CodeOf(first.Err()) != api.Seated || second.Err() != nil {
 		t.Errorf("the first speaker has %v, and the second %v", first.Err(), second.Err())
+	}
+}
+
+// withoutOffers carries the requests of a client that gives up at its first offer.
+type withoutOffers struct{ giveUp context.CancelFunc }
+
+func (w withoutOffers) RoundTrip(r *http.Request) (*http.Response, error) {
+	if strings.HasSuffix(r.URL.Path, "/offers") {
+		w.giveUp()
+		return nil, context.Canceled
+	}
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+//e2e:cores 2
+func TestAGoSpeakersLeaveFreesItsSeatAfterAnotherClientsFailedJoin(t *testing.T) {
+	c := startOpenManualCell(t, ledger.Relay)
+	bug := knownbug.Expect(t, "After another client's failed join, a speaker's seat is freed only by its timeout")
+	r := c.createRoom(public.NewRoom{Speakers: 1, Ladder: smallLadder})
+	first := must(speaker.Join(t.Context(), speaker.Config{Control: c.API, Token: r.HostToken}))
+	joining, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	blocked := speaker.Config{Control: c.API, Token: r.HostToken, HTTP: &http.Client{Transport: withoutOffers{giveUp}}}
+	if _, err := speaker.Join(joining, blocked); !errors.Is(err, context.Canceled) {
+		t.Fatalf("the second join returned %v", err)
+	}
+	if err := errors.Join(first.Err(), first.Leave(t.Context())); err != nil {
+		t.Fatal(err)
+	}
+	if state := must(c.operator.Room(t.Context(), r.ID)).State; state.Find(room.Host) >= 0 {
+		bug.Errorf("the speaker has left, and still has a seat")
+		must(api.NewClient(c.API, r.HostToken, nil).Change(t.Context(), r.ID, room.Leave, room.Nobody))
 	}
 }
