@@ -133,6 +133,7 @@ for (const byViewer of [true, false]) {
     await pass(t, 1);
     if (!byViewer) video.error = { message: "cannot decode" };
     video.turn("pause");
+    assert.ok(video.autoplay); // A browser needs it to resume what it has paused out of view.
     attach.mock.calls[0].arguments[0].dispatchEvent(new Event("sourceopen")); // It takes no buffer, and so is replaced.
     await pass(t, 2);
     assert.deepEqual([video.sources.length, video.paused], [2, byViewer]);

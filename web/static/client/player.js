@@ -56,6 +56,8 @@ export class Player {
   #started = false;
   /** Whether the video has had a source from this player. */
   #attached = false;
+  /** Whether the viewer has paused. It outlasts a source. */
+  #paused = false;
   /** Where the video was before any seek that is under way. */
   #position = 0;
   #began = 0;
@@ -207,14 +209,15 @@ export class Player {
   /** Gives the video a new source, which plays unless the viewer has paused the last. @param {string} url */
   #attach(url) {
     this.#notePause(); // A new source discards the events that are on their way.
-    [this.#attached, this.#started] = [true, !this.#video.autoplay];
+    [this.#attached, this.#started] = [true, this.#paused];
+    this.#video.autoplay = !this.#paused; // No sooner: a browser that pauses a video out of view resumes it only with autoplay.
     this.#video.src = url;
   }
 
-  /** Keeps the viewer's choice in `autoplay`, which outlasts a source. A pause that comes with an error is the browser's. */
+  /** A pause that comes with an error is the browser's, and not the viewer's. */
   #notePause() {
     const video = this.#video;
-    if (this.#attached && !(video.paused && video.error)) video.autoplay = !(video.paused && this.#started);
+    if (this.#attached && !(video.paused && video.error)) this.#paused = video.paused && this.#started;
   }
 
   get #stopped() {
