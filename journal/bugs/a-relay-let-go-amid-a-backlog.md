@@ -37,8 +37,9 @@ These had the links of `stalls.yaml`, no mutes, and three drains among four rela
 
 | build | rooms | the lab's lag at p99 | `kept` broken |
 |---|---|---|---|
-| old | 40 | not noted | 2 |
+| old | 40 | 4 ms | 2 |
 | old, two runs at once | 72 | 1.1 and 1.8 s | 13 and 55, in stretches of up to 18 s |
-| new | 40 | 28 ms, so invalid | 0 |
+| new | 40 | 28 ms | 0 |
+| new, the same two in turn | 72 | 42 and 14 ms | 0 and 0 |
 
-The long losses were mostly sent to relays that drained. We did not trace them one by one, nor repeat that overload on the new build.
+The long losses were mostly sent to relays that drained. We did not trace them one by one. The new build met far less overload, so its runs do not show that they are gone.
