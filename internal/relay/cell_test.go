@@ -278,7 +278,9 @@ type wire struct {
 	free          clock.Time
 	run           float64 // the mean length of a run of losses, if that is over 1
 	losing        bool
-	stalledTo     clock.Time // it holds all until then
+	stalledTo     clock.Time    // it holds all until then
+	gap           time.Duration // between two packets, which queue without limit
+	sentAt        clock.Time
 }
 
 var (
@@ -301,7 +303,12 @@ func (w *wire) carry(c *cell, data []byte, arrive func([]byte)) {
 		w.free = c.now.Add(queue + time.Duration(len(data))*8*ms/time.Duration(w.kbps))
 	}
 	data = slices.Clone(data)
-	c.after(max(0, w.stalledTo.Sub(c.now))+queue+w.delay+time.Duration(c.random.Float64()*float64(w.jitter)), func() { arrive(data) })
+	held := max(0, w.stalledTo.Sub(c.now))
+	if w.gap > 0 {
+		w.sentAt = max(c.now.Add(held), w.sentAt.Add(w.gap))
+		held = w.sentAt.Sub(c.now)
+	}
+	c.after(held+queue+w.delay+time.Duration(c.random.Float64()*float64(w.jitter)), func() { arrive(data) })
 }
 
 // A frameTag opens every payload of a test guest.

@@ -14,8 +14,9 @@ import (
 func (g *guest) nameClient(name string) {
 	g.client = name
 	for _, e := range g.ends {
-		conn := e.relay.core.byAddr[e.addr]
-		conn.client, conn.clock.client = name, newSenderClock(name).client
+		if conn := e.relay.core.byAddr[e.addr]; name != "" {
+			conn.client, conn.clock = name, newSenderClock(name)
+		}
 	}
 }
 

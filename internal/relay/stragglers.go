@@ -191,6 +191,7 @@ func (s *stragglers) noteReport(now clock.Time, ssrc uint32, r rtc.Reading) {
 func (s *roomState) noteRun(now clock.Time, run *trunk.Run) {
 	i, seated := s.seatOf(run.Speaker)
 	if seated && s.seats[i].conn != nil {
+		s.seats[i].conn.adopt(run)
 		s.seats[i].conn.noteRun(now, run)
 	}
 	for _, c := range s.parted {
@@ -202,7 +203,7 @@ func (s *roomState) noteRun(now clock.Time, run *trunk.Run) {
 
 func (c *conn) noteRun(now clock.Time, run *trunk.Run) {
 	s, sameClock := &c.stragglers, c.clock.times(run)
-	mayBeOurs := sameClock || run.Clock.Client == 0 && run.Stream.SameClient(c.streamID(0))
+	mayBeOurs := sameClock || (c.clock.nameless || run.Clock.Client == 0) && run.Stream.SameClient(c.streamID(0))
 	if run.States || c.sendOnly() || !mayBeOurs {
 		return
 	}

@@ -10,7 +10,7 @@ import (
 // A SenderClock tells the other relay whose clock a run's packets are timed by, and how that clock stands.
 // That relay may still have media of the same client to date. It is never logged.
 type SenderClock struct {
-	// Client is a hash of [Offer.Client]. It is 0 if the offer named none, and the clock may then be any device's.
+	// Client is a hash of [Offer.Client]. If the offer named none, it is one of the client's IP address, or 0 for an encoder.
 	Client uint64
 	// Reported is the time in the client's last RTCP sender report, or 0. That report arrived at least Age ago.
 	Reported capture.SenderTime
