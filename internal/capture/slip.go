@@ -33,6 +33,7 @@ type slip struct {
 	believed bool          // that the timestamps stood still in it
 
 	byReports  clock.Time // the transit of a frame that is as quick as the sender reports
+	least      clock.Time // the offset if the last report was written as soon as the round trip before it began
 	toSender   clock.Time // see track
 	reported   clock.Time // the last report's time on the sender's clock
 	reportedAt clock.Time // its arrival, or 0
@@ -53,6 +54,16 @@ func (c *Connection) QueuedByFrames(ssrc uint32) time.Duration {
 	t := c.trackOf(ssrc)
 	seen := t.slip.seen(t.offset.hi)
 	return max(seen, min(t.slip.shown+seen, behind(t.offset.hi, t.slip.byReports)))
+}
+
+// NotBefore returns the lower bound that a track's last sender report puts on a capture time, or 0. Unlike [Connection.Queued] it
+// needs no RTT taken off, so a queue in the link does not count twice.
+func (c *Connection) NotBefore(ssrc uint32, ticks int64) clock.Time {
+	t := c.trackOf(ssrc)
+	if !t.reported || c.sendOnly {
+		return 0
+	}
+	return (t.codec.Time(ticks) + t.slip.least).Add(-t.heard.Sub(t.slip.reportedAt).Abs() / driftDivisor)
 }
 
 // Outran reports whether a track's frames are much quicker than its last report allows. That was then written while its sender was
@@ -137,6 +148,6 @@ func (s *slip) report(written interval, media, toSender clock.Time) {
 		expected = s.byReports.Add(slipped + since/driftDivisor)
 	}
 	s.byReports = min(max(expected, written.lo-media), written.hi-media)
-	s.byFrames = max(s.byFrames, s.byReports)
+	s.byFrames, s.least = max(s.byFrames, s.byReports), written.lo-media
 	s.toSender, s.reported, s.reportedAt = toSender, media+toSender, written.hi
 }

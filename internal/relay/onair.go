@@ -275,7 +275,11 @@ func (c *conn) earliestBehind(p *trunk.Packet, ssrc uint32, queued time.Duration
 		encoding := c.muxedEncoding(p)
 		return unstalled.Add(-encoding), min(earliest, unstalled).Add(-encoding)
 	}
-	earliest = min(earliest, left.Add(-queued))
+	beforeQueue := left.Add(-queued)
+	if p.Unbounded {
+		beforeQueue = max(beforeQueue, c.capture.NotBefore(ssrc, p.Time).Add(-senderLag))
+	}
+	earliest = min(earliest, beforeQueue)
 	if !p.Video && c.interleaved {
 		return unstalled.Add(-c.encoding), earliest.Add(-c.encoding)
 	} else if !p.Video {

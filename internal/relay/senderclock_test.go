@@ -2,9 +2,11 @@ package relay
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/trunk"
@@ -34,44 +36,61 @@ func TestAnotherDevicesClockBackdatesNoMutedSpeech(t *testing.T) {
 	t.Parallel()
 	for first, second := range map[string]string{"": "", "a page": collidingName("a page")} {
 		for _, how := range []string{"takes over", "rejoins", "rejoins and leaves"} {
-			c, g := withoutRTCP(t, false, clean)
-			g.nameClient(first)
-			mixer := c.bothSources()
-			c.run(3 * time.Second)
-			g.down.loss = 1
-			g.move(standby)
-			c.run(2 * time.Second)
-			g.stall(900 * ms)
-			c.run(500 * ms)
-			c.change(room.Mute, g.id)
-			muted := c.now.Add(ms)
-			c.run(400 * ms)
-			g.reportAudio(g.audioTime())
-			hungUp := c.now
-			g.active = nil
-			if c.run(100 * ms); how != "takes over" {
-				c.changeBy(g.id, room.Leave, g.id)
-				c.change(room.Join, g.id)
-			}
-			c.change(room.Unmute, g.id)
-			g.client, g.port, g.down.loss = second, 100, 0
-			delete(c.relays[standby].ends, g.ends[standby].addr)
-			g.connect(primary)
-			g.move(primary)
-			for i := range 20 {
-				c.run(200 * ms)
-				reading := rtc.Reading{NTP: rtc.NTPAt(c.now.Add(time.Second)), Time: g.audioTime()}
-				g.active.send(g.active.cipher.SealRTCP(nil, rtc.AppendSenderReport(nil, rtc.AudioSSRC, reading)))
-				if i == 7 && how == "rejoins and leaves" {
-					g.stall(time.Second)
-				} else if i == 10 && how == "rejoins and leaves" {
-					c.changeBy(g.id, room.Leave, g.id)
-				}
-			}
-			c.run(3 * time.Second)
-			if leaked, _ := mixer.share(g, false, muted, hungUp); leaked > 0 {
+			if leaked := leakedByASecondDevice(t, first, second, how); leaked > 0 {
 				t.Errorf("if %q %s after %q, the mixer has %.2f of the mute", second, how, first, leaked)
 			}
 		}
 	}
+}
+
+// One guest stands for both devices, with one clock on each connection.
+func TestNamelessDevicesOnOneRelayEachBackdateNoMutedSpeech(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "Two nameless devices at one address, each on one relay, can have the start of a mute saved")
+	if leaked := leakedByASecondDevice(t, "", "", "was there first"); leaked > 0 {
+		bug.Errorf("the mixer has %.2f of the mute", leaked)
+	}
+}
+
+// leakedByASecondDevice returns the share that the mixer has of the 0.4 s for which the first device sends under a mute.
+func leakedByASecondDevice(t *testing.T, first, second, how string) float64 {
+	c, g := withoutRTCP(t, false, clean)
+	g.nameClient(first)
+	mixer := c.bothSources()
+	c.run(3 * time.Second)
+	g.down.loss = 1
+	g.move(standby)
+	c.run(2 * time.Second)
+	g.stall(900 * ms)
+	c.run(500 * ms)
+	c.change(room.Mute, g.id)
+	muted := c.now.Add(ms)
+	c.run(400 * ms)
+	g.reportAudio(g.audioTime())
+	hungUp := c.now
+	g.active = nil
+	if c.run(100 * ms); strings.HasPrefix(how, "rejoins") {
+		c.changeBy(g.id, room.Leave, g.id)
+		c.change(room.Join, g.id)
+	}
+	c.change(room.Unmute, g.id)
+	g.client, g.port, g.down.loss = second, 100, 0
+	delete(c.relays[standby].ends, g.ends[standby].addr)
+	if how != "was there first" {
+		g.connect(primary)
+	}
+	g.move(primary)
+	for i := range 20 {
+		c.run(200 * ms)
+		reading := rtc.Reading{NTP: rtc.NTPAt(c.now.Add(time.Second)), Time: g.audioTime()}
+		g.active.send(g.active.cipher.SealRTCP(nil, rtc.AppendSenderReport(nil, rtc.AudioSSRC, reading)))
+		if i == 7 && how == "rejoins and leaves" {
+			g.stall(time.Second)
+		} else if i == 10 && how == "rejoins and leaves" {
+			c.changeBy(g.id, room.Leave, g.id)
+		}
+	}
+	c.run(3 * time.Second)
+	leaked, _ := mixer.share(g, false, muted, hungUp)
+	return leaked
 }

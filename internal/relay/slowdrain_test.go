@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 )
 
@@ -76,5 +77,54 @@ func TestALinkThatDrainsSlowlyAcrossAnUnmuteLetsOutNothingFromBeforeIt(t *testin
 				t.Errorf("the mixer misses %.2f of the speech after %v", 1-got, d.unmuted.Sub(epoch))
 			}
 		})
+	}
+}
+
+func TestAQueueInTheLinkCountsOnceAfterAReturnFromTheStandby(t *testing.T) {
+	t.Parallel()
+	c, guests := start(t, clean, clean)
+	g, mixer := guests[1], c.bothSources()
+	for i := range time.Duration(20) {
+		c.after(i*time.Second, func() { g.reportAudio(g.audioTime()) })
+	}
+	c.run(2 * time.Second)
+	g.move(standby)
+	c.run(time.Second)
+	c.change(room.Mute, g.id)
+	muted := c.now
+	g.up.delay = 1500 * ms
+	c.run(2 * time.Second)
+	c.change(room.Unmute, g.id)
+	unmuted := c.now
+	g.move(primary)
+	c.run(10 * time.Second)
+	leaked, _ := mixer.share(g, false, muted.Add(ms), unmuted)
+	if got, _ := mixer.share(g, false, unmuted.Add(400*ms), c.now.Add(-2*time.Second)); got < 1 || leaked > 0 {
+		t.Errorf("the mixer has %.2f of the mute, and %.2f of what followed", leaked, got)
+	}
+}
+
+// Its audio's timestamps stand still on the connection that is not in use, as a browser's do, and its packets have no dates.
+func TestSpeechAfterAReturnAtTheEndOfAStallLiesInItsPlace(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "Speech just after a return from the standby can lie early")
+	const away = 1800 * ms
+	c, g := senders["a client"](t)
+	mixer := c.bothSources()
+	g.onReportRequest = func() { g.reportAudio(g.audioTime()) }
+	c.run(3 * time.Second)
+	g.stall(2 * time.Second)
+	c.run(300 * ms)
+	g.move(standby)
+	c.run(away)
+	g.move(primary)
+	g.slept = away
+	returned := c.now.Add(ms)
+	c.run(5 * time.Second)
+	got, off := mixer.share(g, false, returned, c.now.Add(-time.Second))
+	if _, later := mixer.share(g, false, returned.Add(600*ms), c.now); got < 1 || off > away+50*ms || later > 100*ms {
+		t.Errorf("the mixer has %.2f of it, %v off at first and %v later", got, off, later)
+	} else if off > 50*ms {
+		bug.Errorf("its start is %v off", off)
 	}
 }

@@ -10,7 +10,7 @@ In 10 of 10 such cases, up to 1.2 s from under the mute was saved. With one cloc
 **A first fix** gave a parted connection with no name no packets while its speaker was seated again. None of the 14 cases then leaked. An independent reading found three ways round it:
 the second device leaves too, it takes the seat over with no leave, or two names share the 8 bits that a stream's id has of them. In virtual time each saved all of a mute of 0.4 s.
 
-**Fix** (`internal/relay/senderclock.go`). Each run for the other relay has a 64-bit hash of its client's name. A connection goes by a run's clock only if it has the same name, and so never if it has none.
+**Fix** (`internal/relay/senderclock.go`). Each run for the other relay has a 64-bit hash of its client's name. A connection goes by a run's clock only if it has the same name.
 The time at which a nameless speaker began at the other relay still confirms a connection's own bounds, if it had the seat then. That uses no sender's clock.
 
 | weighed | why not |
@@ -23,3 +23,13 @@ The time at which a nameless speaker began at the other relay still confirms a c
 So has any client while its other relay is of an older build, which skips the new bytes and sends none.
 
 **Test.** `TestAnotherDevicesClockBackdatesNoMutedSpeech`, in which five of six cases leaked. Four tests that rest on the other relay's clock now name their client, and the random shows run both ways.
+
+## Clients with no name
+
+At first they had no use of the other relay's clock at all. An independent check of the changed tests showed that they then lost 3 s and more of speech that had been saved before.
+
+**Fix.** A nameless standby that has had no media, and has displaced no connection, adopts the first connection that sends from its own IP address to the other relay. It goes by no other, so a takeover or a rejoin still dates nothing.
+
+**Still open.** Two nameless devices at one address that each connect to only one relay are just such a pair. `TestNamelessDevicesOnOneRelayEachBackdateNoMutedSpeech` is expected to fail. A nameless primary has no use of its standby's clock.
+
+**Test.** `go test ./internal/relay -run ClientWithNoName`.
