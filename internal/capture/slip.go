@@ -49,6 +49,16 @@ func (c *Connection) Queued(ssrc uint32) time.Duration {
 	return behind(t.offset.hi, t.slip.byReports)
 }
 
+// MostQueued returns the longest [Connection.Queued] of any track.
+func (c *Connection) MostQueued() (most time.Duration) {
+	for t := range c.all() {
+		if t.started {
+			most = max(most, c.Queued(t.ssrc))
+		}
+	}
+	return most
+}
+
 // QueuedByFrames is [Connection.Queued] if a silence since the last report is judged as in a sender without reports.
 func (c *Connection) QueuedByFrames(ssrc uint32) time.Duration {
 	t := c.trackOf(ssrc)

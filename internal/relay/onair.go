@@ -407,8 +407,9 @@ func (c *conn) releaseBy(now clock.Time, run trunk.Run) {
 	}
 	for p := range run.Packets() {
 		if !p.Unbounded && p.Sender != 0 {
-			c.releaseOrphan(now, dating{&p, p.Earliest()})
-			c.release(now, dating{&p, p.Earliest()}, false)
+			by := dating{&p, p.Earliest().Add(-c.capture.MostQueued())} // Its bounds take a queue inside the sender for a slip.
+			c.releaseOrphan(now, by)
+			c.release(now, by, false)
 			return
 		}
 	}

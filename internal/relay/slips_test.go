@@ -175,3 +175,42 @@ func TestASenderThatStumblesAfterAMoveLosesNothingThenOrAtAnUnmute(t *testing.T)
 		}
 	}
 }
+
+func TestAMoveJustAfterAnUnmuteLetsOutNothingThatALaggingSenderQueuedUnderIt(t *testing.T) {
+	t.Parallel()
+	const queue = time.Second
+	for _, after := range []time.Duration{300 * ms, 600 * ms, 900 * ms} {
+		c, g := senders["a client"](t)
+		g.nameClient("a page")
+		mixer := c.bothSources()
+		c.run(2 * time.Second)
+		for _, e := range g.ends {
+			e.withheld = func(key rtc.Header) bool {
+				c.after(queue, func() {
+					if e == g.active {
+						e.send(e.sent[key])
+					}
+				})
+				return true
+			}
+		}
+		for i := range time.Duration(28) {
+			c.after(i*500*ms, func() { g.reportAudio(g.audioTime()) })
+		}
+		c.run(4 * time.Second)
+		c.change(room.Mute, g.id)
+		muted := c.now
+		c.run(3 * time.Second)
+		c.change(room.Unmute, g.id)
+		unmuted := c.now
+		c.run(after)
+		g.move(standby)
+		c.run(6 * time.Second)
+		for _, video := range []bool{false, true} {
+			leaked, _ := mixer.share(g, video, muted.Add(ms), unmuted)
+			if got, _ := mixer.share(g, video, unmuted.Add(3*time.Second), c.now.Add(-2*queue)); leaked > 0 || got < 1 {
+				t.Errorf("moved after %v: the mixer has %.2f of the mute, and %.2f of what followed (video: %v)", after, leaked, got, video)
+			}
+		}
+	}
+}

@@ -1,0 +1,35 @@
+# Every check, after the fixes
+
+## Four large scenarios
+
+7a828323 and d4ab82c9 ran in turn, each with its own lab, on 32 cores of an EPYC that ran nothing else, and on its disk. `overload` and `squeeze` ran side by side, on 16 cores each. Times are in ms.
+
+| scenario | build | seed | verdict | most rooms | announcements apart | stall | a speaker's gap |
+|---|---|---|---|---|---|---|---|
+| cold | 7a828323 | 28960 | **invalid**: `capacity` 3, `hold` 3,191, `live` 114, `mix_complete` 745, `speaker_delay` 12,590 | 2,000 | 4,216 | 3,929 | 10,689 |
+| | | 17727 | **invalid**: `hold` 1,637, `mix_complete` 67, `speaker_delay` 167 | 2,000 | 4,822 | 3,957 | 7,899 |
+| | | 20820 | **invalid**: `hold` 3,389, `live` 561, `mix_complete` 305, `speaker_delay` 844 | 2,000 | 6,533 | 4,992 | 7,918 |
+| | d4ab82c9 | 25870 | **invalid**: `capacity` 19, `hold` 4,139, `live` 2,408, `mix_complete` 1, `seat_order` 14, `speaker_delay` 1,014 | 2,000 | 7,378 | 5,994 | 9,780 |
+| | | 21812 | **invalid**: `hold` 225, `speaker_delay` 8 | 2,000 | 5,048 | 3,083 | 5,635 |
+| | | 8588 | **invalid**: `hold` 2,283, `live` 22, `mix_complete` 63, `speaker_delay` 1,303 | 2,000 | 5,409 | 4,490 | 8,859 |
+| exposed | 7a828323 | 22626 | **failed**: `capacity` 174, `hold` 4,136, `live` 141, `mix_complete` 2, `seat_order` 954, `speaker_delay` 7,392 | 2,000 | 2,430 | 1,554 | 5,724 |
+| | | 26436 | **failed**: `mix_complete` 1, `speaker_delay` 18 | 2,000 | 1,767 | 0 | 3,312 |
+| | | 24818 | **failed**: `speaker_delay` 167 | 2,000 | 1,900 | 0 | 5,032 |
+| | d4ab82c9 | 4984 | passed | 2,000 | 1,882 | 0 | 1,667 |
+| | | 30495 | passed | 2,000 | 2,392 | 204 | 1,347 |
+| | | 11603 | passed | 2,000 | 2,031 | 0 | 1,569 |
+| overload | 7a828323 | 16153 | passed | 238 | 1,082 | 0 | 988 |
+| | | 17543 | passed | 224 | 1,048 | 0 | 956 |
+| | | 15705 | passed | 228 | 965 | 0 | 952 |
+| | d4ab82c9 | 12298 | passed | 243 | 1,000 | 0 | 936 |
+| | | 7213 | passed | 241 | 1,001 | 0 | 931 |
+| | | 14170 | passed | 242 | 1,041 | 0 | 935 |
+| squeeze | 7a828323 | 7053 | passed | 258 | 6,961 | 11,882 | 16,198 |
+| | | 1967 | **failed**: `hold` 4 | 232 | 6,079 | 12,775 | 18,509 |
+| | | 8357 | passed | 214 | 2,521 | 4,353 | 20,947 |
+| | d4ab82c9 | 4923 | passed | 256 | 1,762 | 95 | 12,524 |
+| | | 17628 | passed | 255 | 1,966 | 65 | 12,396 |
+| | | 9315 | passed | 230 | 1,477 | 0 | 11,834 |
+
+`cold` fills the machine, and its lab lagged 23 to 37 ms in all six runs. No run broke `saved`, `numbers`, `content`, `absent` or `kept`.
+`seat_order` has clauses of time as well as of order, and we did not keep which of them broke.
