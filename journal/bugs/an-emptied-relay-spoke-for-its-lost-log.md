@@ -17,3 +17,5 @@ To distrust every restarted relay needs no field. But after a power cut, a relay
 
 An independent test of the fix restarted the standby on a copy of its folder from before the outage, and the feed skipped 40 s in both of two runs. Nothing records when a run was last alive, so that copy looks like the folder of a relay that died then.
 Only the distrust of every restarted relay would cover it, at the cost above. `TestAStandbyThatIsBackOnAnOldFolderDoesNotEndTheWaitForThePrimary` is expected to fail.
+
+We built that distrust, and the test passed with it. We left it out. After any power cut of over 30 s, a relay that stayed down would hold its rooms' feeds for a minute. That is an ordinary fault, while a relay on a snapshot is an operator's slip, and the tracks keep that speech.

@@ -1,5 +1,15 @@
 # Every check, after the fixes
 
+The checks ran on different builds, so each row names its own. In order, they are d4ab82c9, f26e3f6f and 193e7b20.
+
+| check | build | outcome |
+|---|---|---|
+| the 73 scripts that showed the bugs of 7a828323 | d4ab82c9, f26e3f6f | all passed, once on each |
+| `make upgrade`, on two cores | f26e3f6f | **Failed**, and was stopped after three drills. `rolling` was starved, and broke `kept` 18 times of 82 and many limits of time, none of them traced. `rolling-back` broke nothing. In `rolling-cameras` new viewers began 4.1 s behind. |
+| its drill `rolling`, from 7a828323, on seven cores | 193e7b20 | passed |
+| `stalls.yaml` | [see there](traced-overloads.md) | **broke `kept`** on three seeds of ten |
+| `go run ./audit --runs all`, `make mutants` | | **Not run whole** on any of these. `make test` has four drills, and checks that each mutant still applies. |
+
 ## Four large scenarios
 
 7a828323 and d4ab82c9 ran in turn, each with its own lab, on 32 cores of an EPYC that ran nothing else, and on its disk. `overload` and `squeeze` ran side by side, on 16 cores each. Times are in ms.
