@@ -89,7 +89,7 @@ func TestAGoSpeakerThatStatesNoDelayIsHeardAtOnceAfterAnUnmute(t *testing.T) {
 
 func TestTheEndOfABacklogThatIsCutShortAfterAMuteIsSaved(t *testing.T) {
 	bug := knownbug.Expect(t, "Speech that a mute overtakes is lost if nothing proves its age")
-	if rest := cutBacklogShort(t, "a page", t.Errorf); rest < 1 {
+	if rest := cutBacklogShort(t, "a page"); rest < 1 {
 		bug.Errorf("the mixer has %.2f of what followed the last sender report", rest)
 	}
 }

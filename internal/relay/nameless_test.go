@@ -1,20 +1,15 @@
 package relay
 
-import (
-	"testing"
-)
-
-// A complaint is the Errorf of a test or of a known bug.
-type complaint func(format string, args ...any)
+import "testing"
 
 func TestABacklogOfAClientWithNoNameIsSavedThoughItIsCutShort(t *testing.T) {
-	cutBacklogShort(t, "", t.Errorf)
+	cutBacklogShort(t, "")
 }
 
 func TestABacklogOfAClientWithNoNameIsSavedThoughItHangsUp(t *testing.T) {
-	hangUpAfterAReturn(t, "", t.Errorf)
+	hangUpAfterAReturn(t, "")
 }
 
 func TestHeldPacketsOfAClientWithNoNameAreSavedOnceItHasMoved(t *testing.T) {
-	leaveHeldPacketsBehind(t, "", t.Errorf)
+	leaveHeldPacketsBehind(t, "")
 }

@@ -65,10 +65,10 @@ func TestWhatFollowsAnUnmuteBehindADeadDownlinkReachesTheMixerOnceItIsDated(t *t
 }
 
 func TestHeldPacketsAreDatedByWhatTheirSpeakerSendsToTheOtherRelay(t *testing.T) {
-	leaveHeldPacketsBehind(t, "a page", t.Errorf)
+	leaveHeldPacketsBehind(t, "a page")
 }
 
-func leaveHeldPacketsBehind(t *testing.T, client string, lost complaint) {
+func leaveHeldPacketsBehind(t *testing.T, client string) {
 	c, talker, mixer := unmuteWithNoDownlink(t)
 	talker.nameClient(client)
 	moved := c.now
@@ -83,7 +83,7 @@ func leaveHeldPacketsBehind(t *testing.T, client string, lost complaint) {
 	talker.move(primary)
 	report()
 	if got, _ := mixer.share(talker, false, moved, left); got < 1 {
-		lost("the mixer has %.0f%%", 100*got)
+		t.Errorf("the mixer has %.0f%%", 100*got)
 	}
 }
 

@@ -166,11 +166,11 @@ func TestSpeechThatStillAwaitsItsDateAtTheNextMuteReachesTheMixer(t *testing.T) 
 }
 
 func TestABacklogThatIsCutShortAfterAMuteIsDatedByTheSendersClock(t *testing.T) {
-	cutBacklogShort(t, "a page", t.Errorf)
+	cutBacklogShort(t, "a page")
 }
 
 // cutBacklogShort demands all of the backlog up to its last sender report, and returns the share that the mixer has of the rest.
-func cutBacklogShort(t *testing.T, client string, lost complaint) (rest float64) {
+func cutBacklogShort(t *testing.T, client string) (rest float64) {
 	c, g := withoutRTCP(t, false, clean)
 	g.nameClient(client)
 	mixer := c.bothSources()
@@ -199,10 +199,8 @@ func cutBacklogShort(t *testing.T, client string, lost complaint) (rest float64)
 	if leaked, _ := mixer.share(g, false, cut.Add(ms), c.now); leaked > 0 {
 		t.Errorf("the mixer has %.2f from after the cut", leaked)
 	}
-	if got, off := mixer.share(g, false, since, reported); got < 0.3 || off > 3200*ms {
-		t.Errorf("the mixer has only %.2f from on air, up to %v off", got, off)
-	} else if got < 1 || off > 100*ms {
-		lost("the mixer has %.2f from on air, up to %v off", got, off)
+	if got, off := mixer.share(g, false, since, reported); got < 1 || off > 100*ms {
+		t.Errorf("the mixer has %.2f from on air, up to %v off", got, off)
 	}
 	rest, _ = mixer.share(g, false, reported, cut)
 	return rest
@@ -511,10 +509,10 @@ func TestABacklogThatComesInTwoBurstsIsDatedByBoth(t *testing.T) {
 
 func TestABacklogWithAReturnInItIsSavedThoughItsSpeakerHangsUp(t *testing.T) {
 	t.Parallel()
-	hangUpAfterAReturn(t, "a page", t.Errorf)
+	hangUpAfterAReturn(t, "a page")
 }
 
-func hangUpAfterAReturn(t *testing.T, client string, lost complaint) {
+func hangUpAfterAReturn(t *testing.T, client string) {
 	s := newShow(t, 1)
 	g := s.guest
 	g.up, g.down = clean, clean
@@ -536,7 +534,7 @@ func hangUpAfterAReturn(t *testing.T, client string, lost complaint) {
 		t.Errorf("the mixer has %.2f from backstage", leaked)
 	}
 	if got, _ := s.mixer.share(g, false, returned.Add(300*ms), hungUp); got < 1 {
-		lost("the mixer has %.2f from on air", got)
+		t.Errorf("the mixer has %.2f from on air", got)
 	}
 }
 
