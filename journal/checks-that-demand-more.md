@@ -74,4 +74,24 @@ Someone who had written none of them read each later change of a test, each new 
 - **Equal.** Two of admission's tests have moved to keptseats_test.go. Others share a helper or run in parallel. The mixer's tracks_test.go has a rig that follows the product. The random shows run twice, under one bound.
 - **Wider limits.** A hung disk now counts among two control nodes that stop together. A restream may be 10 s further behind after a hand-over. A track may have a gap after a forced recovery, and its file does not say so.
 - **Lines that left "Seen, with no test yet".** Each has a fix or a test. The snippets between a WHIP sender's mutes are explained only by a test of the aligner, and the real case was not run again.
-- **Looser, and left so.** `TestAStarvedMemberAndAnother...` now writes while it waits for the returning member, before its old wait. Only the test's patience bounds its new expected failure.
+- **Looser.** `TestAStarvedMemberAndAnother...` now writes while it waits for the returning member, before its old wait. It has since been bounded, as below.
+
+## That reader's changes, and those after 193e7b20
+
+A second reader, who had written none of them, read these.
+
+| change | verdict |
+|---|---|
+| The watch page on a narrow link | Stricter. On time, it has the 4 s through the fall too. When late, it has a bound where it had none. |
+| The runner's excuse for steal, and its test | Stricter. The case "one more by steal" now has the lab's real words. |
+| `TestTheLatestClientOfASpeaker...` | Stricter. Its 300 ms are the read's own timeout. |
+| `TestBackstage`, `TestMixComplete` | One more case each |
+| The audit's `preserved` | It excuses more, but only packets that were sent late, and within the same 150 ms of a death. The old rule was wrong, since no relay can save what it has not been sent. |
+| The audit's sender reports | No check changed, but **a run in which the audit lags is easier.** For `in_step` the old speakers were wrong: they stated one capture time and were held to another. The frames from off air, though, are a real and open bug, which the audit no longer provokes. `TestAQueueThatAnEncodersReportsShowAsAPause...` shows it in every run, up to the queue's length. So pion's reports were not put back. |
+| The relay's three tests of a client with no name | Stricter: they must pass. Their helpers' unused allowance is now deleted. |
+| `TestAnotherDevicesClockBackdatesNoMutedSpeech` | Equal: the same six cases, in a helper. With any clock trusted, as a planted fault, all six fail. |
+| The relay's `nameClient` | As strict. A nameless guest keeps the clock that the relay gave it. |
+| The relay's `wire` | Equal, unless a test sets the new `gap` |
+| `TestAStarvedMemberAndAnother...` | Stricter. All must vote within the first wait, and no write may take over 30 s. |
+
+This reader changed one rig: the edge's `origin` now answers a read of a lost pack with an error, where it panicked.

@@ -99,7 +99,10 @@ func (o *origin) Do(ctx context.Context, t ledger.Txn) (ledger.Result, error) {
 
 func (o *origin) fetch(ctx context.Context, ref feed.Ref) ([]byte, error) {
 	n := o.fetches.Add(1)
-	data, _ := o.saved.Load(ref)
+	data, ok := o.saved.Load(ref)
+	if !ok {
+		return nil, fmt.Errorf("no store has pack %v", ref.Pack)
+	}
 	time.Sleep(time.Duration(o.storeDelay.Load() + n*o.storeGap.Load()))
 	return data.([]byte), travel(ctx, &o.storesCut)
 }

@@ -8,6 +8,6 @@
 
 **Fix.** A part that cannot be read is a gap if the ledger, or on S3 the bucket, lists its pack as one that the recovery did not find. Any other failure is still an error.
 
-**Cost.** Such a file does not say that it has a gap, though the recovery has. `recording.mp4` still breaks off at a gap.
+**Cost.** Such a file does not say that it has a gap, though the recovery has. `recording.mp4` still breaks off at a gap, or is a 503 if its index needs the part. No fix was tried, and `TestADownloadGoesOnPastAPartThatARecoveryGaveUp` in edge is expected to fail.
 
 **Test.** `TestAPartThatARecoveryGaveUpLeavesAGapInTheTracks` in control.
