@@ -93,5 +93,6 @@ A second reader, who had written none of them, read these.
 | The relay's `nameClient` | As strict. A nameless guest keeps the clock that the relay gave it. |
 | The relay's `wire` | Equal, unless a test sets the new `gap` |
 | `TestAStarvedMemberAndAnother...` | Stricter. All must vote within the first wait, and no write may take over 30 s. |
+| The fingerprints of format 8 | Rightly updated. Two JSON fields are optional, and 0.6.0 skips the longer trunk header by its stated size. |
 
 This reader changed one rig: the edge's `origin` now answers a read of a lost pack with an error, where it panicked.
