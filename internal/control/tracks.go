@@ -122,7 +122,7 @@ func (s *server) givenUp(ctx context.Context) func(feed.PackID) bool {
 		return all
 	})
 	return func(id feed.PackID) bool {
-		return slices.ContainsFunc(writers(), func(w ledger.Writer) bool { return w.ID == id.Writer && w.Misses(id.Seq) })
+		return slices.ContainsFunc(writers(), func(w ledger.Writer) bool { return w.ID == id.Writer && w.SurelyMisses(id.Seq) })
 	}
 }
 

@@ -106,6 +106,11 @@ func TestAPartThatARecoveryGaveUpLeavesAGapInTheTracks(t *testing.T) {
 		}
 		return f.read(ctx, ref)
 	}
+	must(0, ledger.CloseWriter(ctx, f.kv, ledger.Writer{Settled: 2, Missing: []ledger.Span{{From: 0, To: 2, Merged: true}}}))
+	doubtful, _ := f.servers[0].recordingOf(ctx, "show")
+	if files, err := doubtful.Files(ctx); err == nil {
+		t.Errorf("a pack that may exist was left out of %v", files)
+	}
 	for _, missing := range [][]ledger.Span{nil, {{From: 1, To: 2}}} {
 		must(0, ledger.CloseWriter(ctx, f.kv, ledger.Writer{Settled: 2, Missing: missing}))
 		recording, _ := f.servers[0].recordingOf(ctx, "show")

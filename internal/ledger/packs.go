@@ -104,11 +104,22 @@ func (w Writer) Committed(seq uint64) bool {
 }
 
 // A Span is the packs of one writer in [From, To).
-type Span struct{ From, To uint64 }
+type Span struct {
+	From, To uint64
+	// Merged says that it stands for more spans than fit in the ledger, and so includes the packs between them.
+	Merged bool `json:",omitempty"`
+}
+
+func (s Span) has(seq uint64) bool { return s.From <= seq && seq < s.To }
+
+// SurelyMisses reports whether the recovery is known not to have found a pack.
+func (w Writer) SurelyMisses(seq uint64) bool {
+	return slices.ContainsFunc(w.Missing, func(s Span) bool { return !s.Merged && s.has(seq) })
+}
 
 // Misses reports whether a pack is in w.Missing.
 func (w Writer) Misses(seq uint64) bool {
-	return slices.ContainsFunc(w.Missing, func(s Span) bool { return s.From <= seq && seq < s.To })
+	return slices.ContainsFunc(w.Missing, func(s Span) bool { return s.has(seq) })
 }
 
 // Reach returns one past the highest of w's packs that the ledger has heard of.

@@ -148,7 +148,7 @@ func (r *recovery) closeWriters(ctx context.Context, inv *inventory) error {
 			w.Missing = nil // In S3 they may be absent by the million, and only stores with disks look for them.
 		} else if n := len(w.Missing); n > maxSpans {
 			// A pack that is listed in vain is kept and copied all the same.
-			w.Missing = []ledger.Span{{From: w.Missing[0].From, To: w.Missing[n-1].To}}
+			w.Missing = []ledger.Span{{From: w.Missing[0].From, To: w.Missing[n-1].To, Merged: true}}
 		}
 		if err := r.write(ctx, func(ctx context.Context) error { return ledger.CloseWriter(ctx, r.halt, *w) }); err != nil {
 			return err
