@@ -96,3 +96,7 @@ A second reader, who had written none of them, read these.
 | The fingerprints of format 8 | Rightly updated. Two JSON fields are optional, and 0.6.0 skips the longer trunk header by its stated size. |
 
 This reader changed one rig: the edge's `origin` now answers a read of a lost pack with an error, where it panicked.
+
+## The audit's speakers are stock again
+
+The second reading found that reports dated by capture made the drills easier: a lagging audit no longer met an open leak. So its speakers send pion's own reports again, and a drill whose audit lags can break `in_step` or `track_absent`.
