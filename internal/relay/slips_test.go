@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 )
@@ -176,31 +178,38 @@ func TestASenderThatStumblesAfterAMoveLosesNothingThenOrAtAnUnmute(t *testing.T)
 	}
 }
 
+// laggingUnderAMute returns a guest who has been muted for 3 s, and since when. Their media waits for a time that their reports show,
+// and what is waiting for a relay that they leave is discarded.
+func laggingUnderAMute(t *testing.T, queue time.Duration) (*cell, *guest, *testSubscriber, clock.Time) {
+	c, g := senders["a client"](t)
+	g.nameClient("a page")
+	mixer := c.bothSources()
+	c.run(2 * time.Second)
+	for _, e := range g.ends {
+		e.withheld = func(key rtc.Header) bool {
+			c.after(queue, func() {
+				if e == g.active {
+					e.send(e.sent[key])
+				}
+			})
+			return true
+		}
+	}
+	for i := range time.Duration(28) {
+		c.after(i*500*ms, func() { g.reportAudio(g.audioTime()) })
+	}
+	c.run(4 * time.Second)
+	c.change(room.Mute, g.id)
+	muted := c.now
+	c.run(3 * time.Second)
+	return c, g, mixer, muted
+}
+
 func TestAMoveJustAfterAnUnmuteLetsOutNothingThatALaggingSenderQueuedUnderIt(t *testing.T) {
 	t.Parallel()
 	const queue = time.Second
 	for _, after := range []time.Duration{300 * ms, 600 * ms, 900 * ms} {
-		c, g := senders["a client"](t)
-		g.nameClient("a page")
-		mixer := c.bothSources()
-		c.run(2 * time.Second)
-		for _, e := range g.ends {
-			e.withheld = func(key rtc.Header) bool {
-				c.after(queue, func() {
-					if e == g.active {
-						e.send(e.sent[key])
-					}
-				})
-				return true
-			}
-		}
-		for i := range time.Duration(28) {
-			c.after(i*500*ms, func() { g.reportAudio(g.audioTime()) })
-		}
-		c.run(4 * time.Second)
-		c.change(room.Mute, g.id)
-		muted := c.now
-		c.run(3 * time.Second)
+		c, g, mixer, muted := laggingUnderAMute(t, queue)
 		c.change(room.Unmute, g.id)
 		unmuted := c.now
 		c.run(after)
@@ -212,5 +221,26 @@ func TestAMoveJustAfterAnUnmuteLetsOutNothingThatALaggingSenderQueuedUnderIt(t *
 				t.Errorf("moved after %v: the mixer has %.2f of the mute, and %.2f of what followed (video: %v)", after, leaked, got, video)
 			}
 		}
+	}
+}
+
+func TestAStandbyLetsOutNothingThatALaggingSenderQueuedUnderAMute(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "A lagging sender that moves at an unmute takes the end of the mute to the standby")
+	const queue = time.Second
+	c, g, mixer, muted := laggingUnderAMute(t, queue)
+	g.stall(1800 * ms)
+	g.up.gap = 7 * ms
+	c.run(300 * ms)
+	g.move(standby)
+	c.run(100 * ms)
+	c.change(room.Unmute, g.id)
+	unmuted := c.now
+	c.run(6 * time.Second)
+	older, _ := mixer.share(g, false, muted.Add(ms), unmuted.Add(-queue))
+	if got, _ := mixer.share(g, false, unmuted.Add(3*time.Second), c.now.Add(-2*queue)); older > 0 || got < 1 {
+		t.Errorf("the mixer has %.2f of what is older than the queue, and %.2f of what followed", older, got)
+	} else if leaked, _ := mixer.share(g, false, muted.Add(ms), unmuted); leaked > 0 {
+		bug.Errorf("the mixer has %.2f of the mute", leaked)
 	}
 }

@@ -13,3 +13,8 @@
 **Not done.** Stragglers are dated by the earliest of several ties, and by the other relay's bounds if there is no other. We did not try whether that lets anything into a track.
 
 **Test.** `TestAMoveJustAfterAnUnmuteLetsOutNothingThatALaggingSenderQueuedUnderIt`. Without the fix the mixer has 8 to 28% of the mute's sound. Its first form passed either way, because its client had no name.
+
+## Still open
+
+An independent test of this fix stalled such a sender's link across the unmute, so that its queue went to the standby. Up to 0.6 s of the mute was saved in 9 of 20 rooms, and in 12 of 16 before the fix.
+The likely cause is that the standby's first reports wait in the stall too, and the other relay does not tell it of the delay. No fix was tried. `TestAStandbyLetsOutNothingThatALaggingSenderQueuedUnderAMute` is expected to fail.

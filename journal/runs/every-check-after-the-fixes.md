@@ -10,6 +10,14 @@ The checks ran on different builds, so each row names its own. In order, they ar
 | `stalls.yaml` | [see there](traced-overloads.md) | **broke `kept`** on three seeds of ten |
 | `go run ./audit --runs all`, `make mutants` | | **Not run whole** on any of these. `make test` has four drills, and checks that each mutant still applies. |
 
+## An independent record
+
+It ran 647bc1ac, after which only [one small fix](../bugs/one-lost-part-hid-every-track.md) changed the servers.
+
+- 70 rooms with 26 faults gave 7,435 timed requests and 234,496 mixed frames. **T5 broke:** seven pictures in one room's tracks lay 0.8 to 1 s off, 4 s after both relays had restarted. That was not repeated or traced.
+  B3, B7, B9 to B11, D5, D9, D15, F1 to F4, F7, F9, F11, F13, K1, K3, K5, L5, O26, S1 to S7, S11 to S14, S17, T1 to T4, U9, U10, U12, V2, V8, W1 and W2 held.
+- Its own WebRTC speakers showed no breach in 418,821 frames with 40 faults. A directed case found [a leak](../bugs/a-move-let-a-lagging-senders-mute-out.md#still-open).
+
 ## Four large scenarios
 
 7a828323 and d4ab82c9 ran in turn, each with its own lab, on 32 cores of an EPYC that ran nothing else, and on its disk. `overload` and `squeeze` ran side by side, on 16 cores each. Times are in ms.
