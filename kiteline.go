@@ -9,7 +9,7 @@ import (
 	"io"
 	"net/http"
 
-	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // A Client calls a service's API with one token. It is safe for concurrent use.

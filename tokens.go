@@ -7,9 +7,9 @@ import (
 	"net/http"
 	"time"
 
-	"kiteline.dev/kiteline/internal/mesh"
-	"kiteline.dev/kiteline/internal/token"
-	"kiteline.dev/kiteline/internal/webhook"
+	"kiteline.dev/kiteline/internal/wire/mesh"
+	"kiteline.dev/kiteline/internal/wire/token"
+	"kiteline.dev/kiteline/internal/wire/webhook"
 )
 
 // A Secret is a service's own, from which all its keys follow. Whoever has it can do anything, so

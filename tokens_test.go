@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/mesh"
-	"kiteline.dev/kiteline/internal/token"
-	"kiteline.dev/kiteline/internal/webhook"
+	"kiteline.dev/kiteline/internal/wire/mesh"
+	"kiteline.dev/kiteline/internal/wire/token"
+	"kiteline.dev/kiteline/internal/wire/webhook"
 )
 
 func TestOnlyAFreshDeliveryUnderTheSecretIsRead(t *testing.T) {

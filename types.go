@@ -1,11 +1,11 @@
 package kiteline
 
 import (
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/problem"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/token"
+	"kiteline.dev/kiteline/internal/wire/api"
+	"kiteline.dev/kiteline/internal/wire/problem"
+	"kiteline.dev/kiteline/internal/wire/token"
 )
 
 // The types are the servers' own, so they cannot differ from the API. GET /openapi.json describes every field.

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // A namedCell is a cell whose nodes know each other by name. Each sees a hosts file of the test's in place of the machine's.

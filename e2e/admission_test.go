@@ -4,9 +4,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 func TestNodesOnOneMachineFillItsLinkTogether(t *testing.T) {

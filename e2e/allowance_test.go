@@ -8,12 +8,12 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/real/hostile"
-	"kiteline.dev/kiteline/internal/problem"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/wire/api"
+	"kiteline.dev/kiteline/internal/wire/problem"
 )
 
 // fill opens rooms until the cell has no place for another, and returns them in two halves.

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/lab/scenario"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // noisyCamera makes the page's `media` a 360p camera whose two layers use all the bits that they are allowed.

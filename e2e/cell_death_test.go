@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/media/synthetic"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/sys/fetch"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // Every process of the service's home is killed, amid shows, viewers, openings and seat changes in all three cells.

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // join seats a Chromium, which plays every other seat. The page's `speaker` is

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // VP8 cannot say its colour, so Chromium says it in a header extension. The samples below are RGB 40, 200, 40 in each colour.

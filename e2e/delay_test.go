@@ -8,8 +8,8 @@ import (
 	"slices"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/knownbug"
 	"kiteline.dev/kiteline/internal/lab/browsers"
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 )
 
 // The benchmark must find the delay that its links add, in what two Chromiums really play. How much they add to that

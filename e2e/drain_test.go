@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // awaitState waits until control lists a node in some state.

@@ -5,9 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // An encodedShow is a cell with one room, whose guest is an RTMP encoder. It began at edge, which was then the only one.

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // startEncoder runs testdata/whip.py, with Ann's colour and note, and returns as it posts its offer.

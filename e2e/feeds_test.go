@@ -7,8 +7,8 @@ import (
 	"net/http"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // fetchWith makes a request with some headers, and returns the whole answer.

@@ -18,9 +18,9 @@ import (
 	"github.com/pion/webrtc/v4"
 	pionmedia "github.com/pion/webrtc/v4/pkg/media"
 
-	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/node/up"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/up"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // greyFilm has x264 encode one GOP of so many frames of a moving test pattern, at 30 frames/s and 2 Mbit/s.

@@ -19,10 +19,10 @@ import (
 	"time"
 
 	public "kiteline.dev/kiteline"
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 	feedplayer "kiteline.dev/kiteline/player"
 	"kiteline.dev/kiteline/speaker"
 )

@@ -10,9 +10,9 @@ import (
 
 	"github.com/pion/webrtc/v4"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // A host unmutes a guest with our own client. The control node is paused just then, so the client asks the next, gets

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // A freezableDisk is the root of an ext4 in a file. While it is frozen, every write to it hangs.

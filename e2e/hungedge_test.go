@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/fetch"
 )
 
 //e2e:cores 2

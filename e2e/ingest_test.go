@@ -15,13 +15,13 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/mesh"
-	"kiteline.dev/kiteline/internal/problem"
+	"kiteline.dev/kiteline/internal/node/up"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/up"
+	"kiteline.dev/kiteline/internal/wire/api"
+	"kiteline.dev/kiteline/internal/wire/mesh"
+	"kiteline.dev/kiteline/internal/wire/problem"
 )
 
 // broadcastFilm encodes 4 s with an encoder's usual settings: the High profile, B-frames, a keyframe every 2 s, and stereo at 44.1 kHz.

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	public "kiteline.dev/kiteline"
-	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/wire/api"
 	"kiteline.dev/kiteline/speaker"
 )
 

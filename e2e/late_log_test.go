@@ -10,7 +10,7 @@ import (
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/speaker"
+	"kiteline.dev/kiteline/internal/rtc/speaker"
 )
 
 // keptTimes returns when each of a speaker's frames was captured that is in the feed or in their saved track, in order.

@@ -4,7 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 )
 
 // The speakers of a control node whose link turns bad must leave it before its news is stale.

@@ -14,10 +14,10 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/layout/art"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/media/layout/art"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // sketch names the colour in the middle of each quarter of a picture or of a video's last frame, row by row.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // The encoder keeps each frame for a second. It starts blue and silent, and has sent its first reports by the time of its cue.

@@ -11,11 +11,11 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/node/up"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/up"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // machines is a cell whose control nodes each have a network namespace, and a cable to a bridge.

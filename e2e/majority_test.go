@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/space"
+	"kiteline.dev/kiteline/internal/sys/space"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // takesChange reports whether a seat change is acknowledged within some time.

@@ -12,11 +12,11 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/lab/link"
 	"kiteline.dev/kiteline/internal/lab/scenario"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 func TestChromiumJoinsOverTCPWhenUDPIsBlocked(t *testing.T) {

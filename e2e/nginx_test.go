@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/up"
+	"kiteline.dev/kiteline/internal/node/up"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // nginx puts a stock nginx before the cell, with the config that we ship. Its two servers differ by port here, and not by name.

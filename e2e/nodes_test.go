@@ -20,15 +20,15 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/node/up"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/speaker"
-	"kiteline.dev/kiteline/internal/token"
-	"kiteline.dev/kiteline/internal/up"
+	"kiteline.dev/kiteline/internal/rtc/speaker"
+	"kiteline.dev/kiteline/internal/sys/fetch"
+	"kiteline.dev/kiteline/internal/wire/api"
+	"kiteline.dev/kiteline/internal/wire/mesh"
+	"kiteline.dev/kiteline/internal/wire/token"
 )
 
 // portsPerNode leaves a relay one UDP port for each core. The last is the debug port.

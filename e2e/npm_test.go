@@ -13,9 +13,9 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"kiteline.dev/kiteline/internal/control"
-	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/node/up"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/up"
+	"kiteline.dev/kiteline/internal/wire/mesh"
 )
 
 // runIn runs a command in a folder, and fails the test with its output unless it succeeds.

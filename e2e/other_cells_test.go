@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // A cell that has yet to join its service knows that it cannot answer for the others' rooms. It must not deny them.

@@ -10,12 +10,12 @@ import (
 	"github.com/pion/rtp"
 	"github.com/pion/webrtc/v4"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/synthetic"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/speaker"
+	"kiteline.dev/kiteline/internal/rtc/speaker"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // A stock PeerConnection, with pion's default codecs and interceptors, sits in a

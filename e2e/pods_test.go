@@ -18,7 +18,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"kiteline.dev/kiteline/internal/up"
+	"kiteline.dev/kiteline/internal/node/up"
 )
 
 // This file stands in for Kubernetes. It reads what Helm has rendered, and runs each pod's command in a network namespace

@@ -22,13 +22,13 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/pion/webrtc/v4"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media/synthetic"
+	"kiteline.dev/kiteline/internal/node/up"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/speaker"
-	"kiteline.dev/kiteline/internal/up"
+	"kiteline.dev/kiteline/internal/rtc/speaker"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // shownGoneWithin is how soon after vanishing a speaker must be shown as gone.

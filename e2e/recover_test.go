@@ -18,17 +18,17 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/synthetic"
-	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/recording/pack"
 	"kiteline.dev/kiteline/internal/relay/packetlog"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/store/disk"
-	"kiteline.dev/kiteline/internal/store/pack"
+	"kiteline.dev/kiteline/internal/wire/api"
+	"kiteline.dev/kiteline/internal/wire/mesh"
 )
 
 // runRecover runs `kiteline recover`, and returns all that it printed.

@@ -12,9 +12,9 @@ import (
 	"github.com/pion/rtp"
 	"github.com/pion/webrtc/v4"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/avc/avctest"
+	"kiteline.dev/kiteline/internal/media/avc/avctest"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // seatStream seats a stock PeerConnection that sends a stream once, and like OBS ignores requests for keyframes.

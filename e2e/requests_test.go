@@ -16,10 +16,10 @@ import (
 
 	"github.com/pion/webrtc/v4"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 const smallRoom = `{"engine": "synthetic", "profile": "thin", "speakers": 1}`

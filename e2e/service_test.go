@@ -17,9 +17,9 @@ import (
 
 	"github.com/pion/webrtc/v4"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // twoCellsPort begins 2,400 ports below those of freePorts.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // settle waits until each control node of a new cell has every node as up.

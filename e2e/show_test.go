@@ -23,11 +23,11 @@ import (
 	"github.com/pion/webrtc/v4"
 	"github.com/pion/webrtc/v4/pkg/media/oggwriter"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/lab/scenario"
+	"kiteline.dev/kiteline/internal/node/up"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/up"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // A word is a note that swells and fades. Each voice has a hundred, and no two words of a show have one pitch.

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // stripedCamera makes the page's `media` a 720p camera. Its stripes are so fine that halving the picture blurs them to

@@ -4,7 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/lab/report"
 )
 

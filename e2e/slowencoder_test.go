@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/synthetic"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
-	"kiteline.dev/kiteline/internal/speaker"
+	"kiteline.dev/kiteline/internal/rtc/speaker"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // filmSlowly sends synthetic keyframes until ctx ends, each so long after its capture.

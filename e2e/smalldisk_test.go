@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/space"
+	"kiteline.dev/kiteline/internal/sys/space"
 )
 
 // A smallDisk is the root of a tmpfs with few bytes and inodes.

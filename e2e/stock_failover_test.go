@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // stockPlayers has, for each player, its script, and the body of a function that has it play url in video with its defaults.

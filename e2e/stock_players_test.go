@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // expectShakaToPlay has Shaka Player, with its default settings, play five seconds of a live feed in one piece.

@@ -12,11 +12,11 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/space"
 	"kiteline.dev/kiteline/internal/store/disk"
+	"kiteline.dev/kiteline/internal/sys/space"
+	"kiteline.dev/kiteline/internal/wire/mesh"
 )
 
 // packsIn counts the packs in a store's folder.

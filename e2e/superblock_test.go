@@ -14,13 +14,13 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/member"
-	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/fetch"
+	"kiteline.dev/kiteline/internal/wire/mesh"
 )
 
 // announced returns every segment of a room that the first edge lists.

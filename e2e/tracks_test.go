@@ -15,14 +15,14 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/lab/scenario"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/synthetic"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/recording/track"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/track"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // downloadTracks downloads a speaker's saved track as the operator would. A change of codecs, or a skip, adds a file.

@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // A viewer has the audience's links of six rooms in cell b. They follow those rooms through a control node of

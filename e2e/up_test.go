@@ -16,9 +16,9 @@ import (
 	"syscall"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 func alive(pid int) bool { return syscall.Kill(pid, 0) == nil }

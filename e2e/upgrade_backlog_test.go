@@ -9,18 +9,18 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media/synthetic"
-	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/mixer/spool"
 	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/speaker"
-	"kiteline.dev/kiteline/internal/token"
+	"kiteline.dev/kiteline/internal/rtc/speaker"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/api"
+	"kiteline.dev/kiteline/internal/wire/mesh"
+	"kiteline.dev/kiteline/internal/wire/token"
 )
 
 // oldBacklog holds the folders of a cell of format 5 that was stopped in an outage of the stores. One room's speech is only

@@ -3,7 +3,7 @@
 **The rule.** A speaker's absence counts only while every relay of the room keeps reporting it, the ledger is available, and nothing
 suggests that speakers cannot reach us. After any break the count starts from zero. A minute of it frees the seat, and five minutes
 with nobody connected end the room. Apart from that, the mixer removes any picture that it has held for 3 s.
-The code is [`internal/presence`](../internal/presence).
+The code is [`internal/wire/presence`](../internal/wire/presence).
 
 ## The problem
 

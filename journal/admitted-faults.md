@@ -84,7 +84,7 @@ These are the faults that the documents admitted at 7a828323, by the owner's num
 | K78 | What admission does not count | fixed in part | [Restreams are counted](bugs/admission-counted-too-little.md). Lending on shared cores is a known issue. |
 | K79 | The 400 ms hold only on links of up to 40 ms. | limit, and known issue | No server can undo a link's own delay, so some bound is forced. That it must be as low as 40 ms is not shown: see K80 and K96. |
 | K80 | Browsers miss 400 ms across an ocean. | known issue | No test. |
-| K81 | Far trunks have no congestion control, a cut region's seats time out, and nobody returns to a revived site. | known issue, and limit | `go test ./internal/trunk/wan -run CongestedPath`, `go run ./scripts/e2e -run LeavesASilentRegion`. The timeout is the limit: control cannot tell a speaker behind a cut from one who has gone. |
+| K81 | Far trunks have no congestion control, a cut region's seats time out, and nobody returns to a revived site. | known issue, and limit | `go test ./internal/wire/trunk/wan -run CongestedPath`, `go run ./scripts/e2e -run LeavesASilentRegion`. The timeout is the limit: control cannot tell a speaker behind a cut from one who has gone. |
 | K82 | A queue or a long round trip keeps a speaker out of the feed. | limit, and known issue | A queue at a join [looks like a late start](../docs/limits.md#capture-times). The bounds of 520 and 550 ms have no such proof. `TestALongPathThatLooksLikeAQueueIsMixed` is expected to fail. |
 | K83 | Stock hls.js stays behind, and keeps its edge while offline. | limit | The player chooses its position, its rate and when it asks. docs/viewers.md names the setting. |
 | K84 | The watch page is 6 s behind on a narrow link and busy cores. | known issue | No test that is expected to fail. |

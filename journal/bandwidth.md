@@ -2,7 +2,7 @@
 
 **The rule.** A link is unlimited until every packet of 200 ms has waited in a queue, or until bursts lose their tails. The rate that it delivered meanwhile is the estimate.
 Video is paced to that, and padding probes for a quarter more. Audio gets its share first, then every camera its lowest layer, then a shared screen, then whoever talks.
-A listener without transport-cc has the same pacer and allocator, behind a detector that reads receiver reports. [`internal/bwe`](../internal/bwe) has the thresholds.
+A listener without transport-cc has the same pacer and allocator, behind a detector that reads receiver reports. [`internal/rtc/bwe`](../internal/rtc/bwe) has the thresholds.
 
 **The problem.** The relay only counted pictures, and halved them after 1.5 s of a long RTT. With four speakers, a Chromium behind 1 or 1.5 Mbit/s had every picture frozen
 and up to 38% of its audio concealed. Our links also lose 5 to 15% at random and reorder by 20 to 80 ms, and none of that may cost quality.
@@ -37,7 +37,7 @@ We took two ideas from LiveKit: to assume no limit until congestion shows, and t
 
 ## In virtual time
 
-Three speakers with layers of 150, 450 and 1,200 kbit/s, and 240 kbit/s of audio. The cap lasts 35 s. Eight fresh seeds, median and worst. `internal/bwe/sim_test.go` is the model.
+Three speakers with layers of 150, 450 and 1,200 kbit/s, and 240 kbit/s of audio. The cap lasts 35 s. Eight fresh seeds, median and worst. `internal/rtc/bwe/sim_test.go` is the model.
 
 | link | cap and queue | estimate, least to most | audio queued at p99, ms | audio lost at the onset, s | full quality after, s |
 |---|---|---|---|---|---|

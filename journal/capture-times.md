@@ -1,6 +1,6 @@
 # When was a frame captured?
 
-**The rule.** A relay only reports bounds (`internal/capture/connection.go`). A packet was captured before it arrived, and an RTCP packet that echoes our
+**The rule.** A relay only reports bounds (`internal/rtc/capture/connection.go`). A packet was captured before it arrived, and an RTCP packet that echoes our
 sender report left the sender after our report left us. Each packet carries the interval that those facts allow, widened by 1 ms a second for drift, and its time
 on the sender's own clock. On the mixer, one estimator for each speaker (`estimator.go`) intersects the intervals of all their tracks and connections through that clock,
 and places each frame in the middle. It is rebuilt after a takeover from the replay and the committed cursor.

@@ -2,7 +2,7 @@
 
 **The rule.** Nobody. A newcomer evicts the connection with the highest score: its time since it last completed a request, times
 a weight for what it has shown (1,024 for nothing, 32 for a whole request, 1 for an admitted speaker's signaling), times the
-logarithm of the connections that its address holds. All ports of a process share one [pool](../internal/connlimit), of nine tenths
+logarithm of the connections that its address holds. All ports of a process share one [pool](../internal/sys/connlimit), of nine tenths
 of its open files. A connection leaves the pool once it has proved to be a node of the cell.
 
 ## The problem

@@ -1,7 +1,7 @@
 # Counting viewers
 
 **The rule:** a room's viewers are the requests for one of its recent segments. Each edge keeps six counters for each watched room. Every 2 s each control
-node asks every edge of the service for its counts of that cell's rooms, and adds them up. The code is [`internal/audience`](../internal/audience).
+node asks every edge of the service for its counts of that cell's rooms, and adds them up. The code is [`internal/wire/audience`](../internal/wire/audience).
 
 ## The problem
 

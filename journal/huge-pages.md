@@ -24,7 +24,7 @@ So half of a miss is the walk through two sets of page tables. The machine grant
 ## Asking
 
 The heap's mappings are made as it grows, and a new mapping has no mark. We could mark them again on a timer, and leave
-what was touched meanwhile to the kernel's slow background merging. Instead `internal/heap` allocates 4 GB at the start
+what was touched meanwhile to the kernel's slow background merging. Instead `internal/sys/heap` allocates 4 GB at the start
 without touching it, marks that, and frees it. The runtime keeps the mappings and grows into them. A test fails if a
 later runtime stops doing so.
 

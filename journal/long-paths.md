@@ -1,7 +1,7 @@
 # A long path is a path
 
 **The rule.** A connection's path is its quickest round trip, the DTLS handshake included, which ends before any media can queue. Its length counts as known once
-six round trips in a row have been within 100 ms of that, while the relay's loop was not late (`internal/capture/path.go`). Bounds on a capture time that are no wider than
+six round trips in a row have been within 100 ms of that, while the relay's loop was not late (`internal/rtc/capture/path.go`). Bounds on a capture time that are no wider than
 such a path count at once, up to a round trip of 1 s, and their stamp says so. Wider bounds still mean a queue.
 
 The mixer takes such a path to be as long both ways (`internal/mixer/align/longpath.go`). It mixes a frame 240 ms before its quickest arrival, but never before the middle of its

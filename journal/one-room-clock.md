@@ -24,7 +24,7 @@ These were compared on paper. Only the third was built.
    that compares anywhere. The cost is three small requests a second for each node,
    whatever the number of rooms.
 
-We chose the third. `internal/clock` is the only code that knows that nodes have
+We chose the third. `internal/sys/clock` is the only code that knows that nodes have
 different clocks.
 
 ## What it had to get right
@@ -37,7 +37,7 @@ different clocks.
 - **Following a median drifts**, because nothing ties it to UTC. The control nodes lean
   towards their median wall clock by at most 100 µs a second.
 
-In virtual time (`internal/clock/keeper_test.go`): with one control node an hour off and
+In virtual time (`internal/sys/clock/keeper_test.go`): with one control node an hour off and
 a mixer 90 s off, all agree with UTC within 1 ms; a step of 30 s on all three control
 nodes moves the room clock by under 7 ms in a minute; an error of 50 ms is slewed away
 within 30 s, and time never runs backward.

@@ -1,7 +1,7 @@
 # Every keyframe stands alone
 
 **The rule.** A speaker's relay makes each H.264 keyframe open with a packet that has all that a new decoder needs, and gives every frame a
-capture time that rises with its sequence number. Nothing after that point knows how the sender refreshes its picture (`internal/avc`).
+capture time that rises with its sequence number. Nothing after that point knows how the sender refreshes its picture (`internal/media/avc`).
 
 ## The problem
 

@@ -29,7 +29,7 @@ An edge's death therefore leaves a gap: 2.5 to 3.4 s in five runs, of which 2.25
 | question | options | chosen |
 |---|---|---|
 | Which role? | A relay's death would cut the encoder off. Control holds the ledger. Mixers have no public port. | an edge |
-| How to the relay? | By WHIP it has no standby. `internal/speaker` already moves between two relays. | the speaker, with real samples |
+| How to the relay? | By WHIP it has no standby. `internal/rtc/speaker` already moves between two relays. | the speaker, with real samples |
 | Transcode the video? | That would remove B-frames and give keyframes on request. It was not built: a decoder and an encoder for each would be about a real room's cost, on a node that admission does not count. | No. B-frames are reported, as for WHIP |
 
 Two things that a WHIP encoder does not have:

@@ -1,7 +1,7 @@
 # Who controls a browser's rate? The relay, by REMB
 
 **The rule.** A sender that offers `goog-remb` and abs-send-time gets no transport-cc on its uplink. The relay times each packet, and tells the sender a limit for its video.
-The code is `internal/bwe/uplink.go` and `internal/relay/uplink.go`.
+The code is `internal/rtc/bwe/uplink.go` and `internal/relay/uplink.go`.
 
 ## Two problems with one cause
 

@@ -63,7 +63,7 @@ var mutants = []mutant{
 	{
 		// A mixer commits once one store has the pack. The other two copies are still made, a moment later.
 		name: "one-copy", scenario: "lost-disk.yaml", breaks: "saved",
-		file: "internal/store/bucket/disks.go",
+		file: "internal/recording/bucket/disks.go",
 		old:  "need := min(Quorum, len(line))",
 		new:  "need := 1",
 	},

@@ -11,7 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // A network carries the connections of http.DefaultTransport to one server of HTTP/2, in memory.

@@ -12,9 +12,9 @@ import (
 	"io"
 	"net/http"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // Config says what to read.

@@ -5,7 +5,7 @@ import (
 
 	"kiteline.dev/kiteline"
 	"kiteline.dev/kiteline/internal/rtc"
-	core "kiteline.dev/kiteline/internal/speaker"
+	core "kiteline.dev/kiteline/internal/rtc/speaker"
 )
 
 // A Codec is what a frame holds.

@@ -16,12 +16,12 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline"
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/avc"
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/media/avc"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/rtc"
-	core "kiteline.dev/kiteline/internal/speaker"
-	"kiteline.dev/kiteline/internal/token"
+	core "kiteline.dev/kiteline/internal/rtc/speaker"
+	"kiteline.dev/kiteline/internal/wire/api"
+	"kiteline.dev/kiteline/internal/wire/token"
 )
 
 // Config says who joins, and how.

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline"
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/mesh"
-	"kiteline.dev/kiteline/internal/token"
+	"kiteline.dev/kiteline/internal/wire/api"
+	"kiteline.dev/kiteline/internal/wire/mesh"
+	"kiteline.dev/kiteline/internal/wire/token"
 )
 
 func TestAJoinThatNeverConnectsFreesOnlyASeatThatItFoundEmpty(t *testing.T) {

@@ -15,8 +15,8 @@ import (
 
 	"kiteline.dev/kiteline/internal/media/real/codec"
 	"kiteline.dev/kiteline/internal/media/real/job"
-	"kiteline.dev/kiteline/internal/sandbox"
-	"kiteline.dev/kiteline/internal/version"
+	"kiteline.dev/kiteline/internal/sys/sandbox"
+	"kiteline.dev/kiteline/internal/sys/version"
 )
 
 // maxMemory is about twice what nine cameras at the mixer's limits need.

@@ -15,7 +15,7 @@ import (
 	"kiteline.dev/kiteline/internal/lab"
 	"kiteline.dev/kiteline/internal/lab/fleet"
 	"kiteline.dev/kiteline/internal/lab/scenario"
-	"kiteline.dev/kiteline/internal/textfile"
+	"kiteline.dev/kiteline/internal/sys/textfile"
 )
 
 type measureCmd struct {

@@ -14,7 +14,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"kiteline.dev/kiteline/internal/lab"
-	"kiteline.dev/kiteline/internal/version"
+	"kiteline.dev/kiteline/internal/sys/version"
 )
 
 type cli struct {

@@ -12,7 +12,7 @@ import (
 	"kiteline.dev/kiteline/internal/lab/cluster"
 	"kiteline.dev/kiteline/internal/lab/fleet"
 	"kiteline.dev/kiteline/internal/lab/report"
-	"kiteline.dev/kiteline/internal/textfile"
+	"kiteline.dev/kiteline/internal/sys/textfile"
 )
 
 // shardFlags turn a run into one machine's share of the load on a cluster that is running already.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io"
 
-	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 type cellCmd struct {

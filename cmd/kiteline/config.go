@@ -11,7 +11,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"kiteline.dev/kiteline/internal/textfile"
+	"kiteline.dev/kiteline/internal/sys/textfile"
 )
 
 // configFlag is the path of a JSON file of flags.

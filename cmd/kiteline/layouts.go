@@ -9,10 +9,10 @@ import (
 	"io"
 	"os"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/layout/art"
+	"kiteline.dev/kiteline/internal/media/layout/art"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/textfile"
+	"kiteline.dev/kiteline/internal/sys/textfile"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 type roomLayoutCmd struct {

@@ -16,8 +16,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"kiteline.dev/kiteline/internal/up"
-	"kiteline.dev/kiteline/internal/version"
+	"kiteline.dev/kiteline/internal/node/up"
+	"kiteline.dev/kiteline/internal/sys/version"
 )
 
 type cli struct {

@@ -6,7 +6,7 @@ import (
 	"io"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 type roomRecordingsCmd struct {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"strings"
 
-	"kiteline.dev/kiteline/internal/recovery"
-	"kiteline.dev/kiteline/internal/up"
+	"kiteline.dev/kiteline/internal/node/up"
+	"kiteline.dev/kiteline/internal/recording/recovery"
 )
 
 type recoverCmd struct {

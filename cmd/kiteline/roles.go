@@ -11,13 +11,13 @@ import (
 	"kiteline.dev/kiteline/internal/control"
 	"kiteline.dev/kiteline/internal/edge"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/mixer"
 	"kiteline.dev/kiteline/internal/node"
-	"kiteline.dev/kiteline/internal/recovery"
+	"kiteline.dev/kiteline/internal/recording/bucket"
+	"kiteline.dev/kiteline/internal/recording/recovery"
 	"kiteline.dev/kiteline/internal/relay"
 	"kiteline.dev/kiteline/internal/store"
-	"kiteline.dev/kiteline/internal/store/bucket"
+	"kiteline.dev/kiteline/internal/wire/mesh"
 )
 
 // play runs this process as one node, in a role with settings of type C.

@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 type trackCmd struct {

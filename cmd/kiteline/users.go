@@ -7,8 +7,8 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // userFlags is a [room.User].

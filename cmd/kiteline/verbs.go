@@ -13,11 +13,11 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/node/up"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/textfile"
-	"kiteline.dev/kiteline/internal/up"
+	"kiteline.dev/kiteline/internal/sys/textfile"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // operator holds the flags that all the operator's verbs share.

@@ -19,16 +19,16 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/lab/cluster"
 	"kiteline.dev/kiteline/internal/lab/hog"
 	"kiteline.dev/kiteline/internal/lab/network"
 	"kiteline.dev/kiteline/internal/lab/proc"
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/scenario"
-	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/api"
+	"kiteline.dev/kiteline/internal/wire/mesh"
 )
 
 var segment *network.Network

@@ -4,9 +4,9 @@ import (
 	"sync"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // measureCalls times an application's other calls in the full cell. Ten short shows a second make each of them once.

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 func TestAnotherNodesUnbanAndHandOverAreSavedOnceNoRollbackCanUndoThem(t *testing.T) {

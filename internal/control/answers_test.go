@@ -10,13 +10,13 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/control"
 	. "kiteline.dev/kiteline/internal/control/controltest"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/token"
+	"kiteline.dev/kiteline/internal/wire/api"
+	"kiteline.dev/kiteline/internal/wire/token"
 )
 
 type kvFunc func(context.Context, ledger.Txn) (ledger.Result, error)

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 func TestAnAskThatIsRepeatedFromAnotherAddressHappensOnce(t *testing.T) {

@@ -3,10 +3,10 @@ package control_test
 import (
 	"testing"
 
-	"kiteline.dev/kiteline/internal/api"
 	. "kiteline.dev/kiteline/internal/control/controltest"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 var rehearsal = api.NewRoom{Engine: room.Synthetic, Speakers: 3, Rehearsal: true}

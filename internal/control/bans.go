@@ -4,8 +4,8 @@ import (
 	"context"
 	"maps"
 
-	"kiteline.dev/kiteline/internal/bans"
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/bans"
 )
 
 // publishBans keeps the list that the edges ask for, until ctx ends. While this node's mirror may be behind, it lets the list go stale.

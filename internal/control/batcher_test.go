@@ -12,10 +12,10 @@ import (
 
 	"pgregory.net/rapid"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // A fickle ledger loses writes, loses their answers, and lets them land late.

@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // The budgets count changes, but one may write 24 KB. A member of the ledger keeps each write in its log for half a minute

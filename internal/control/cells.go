@@ -8,10 +8,10 @@ import (
 	"net/http"
 	"slices"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/control/federation"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/recording/catalog"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // This file has the operator's routes for whole cells. A cell changes its own state, so that the change is

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 func TestARevocationJustAfterARelaysRestartKeepsAllThatItsLastProcessTook(t *testing.T) {

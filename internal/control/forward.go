@@ -12,11 +12,11 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/connlimit"
 	"kiteline.dev/kiteline/internal/control/federation"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/connlimit"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // A request that belongs to another cell passes this node's queue and guard, and is then forwarded over the mesh.

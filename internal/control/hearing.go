@@ -8,10 +8,10 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/heartbeat"
 )
 
 // newHearing returns the place for the verdicts of watchHearing.

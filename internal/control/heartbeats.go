@@ -5,10 +5,10 @@ import (
 	"log/slog"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/control/health"
-	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/heartbeat"
 )
 
 // hear takes one heartbeat. It must wait for nothing, since the next is not read until it returns.

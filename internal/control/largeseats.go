@@ -6,8 +6,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // Each change rewrites its room's seats, which a thousand bans or invitations make 50 KB. That is no reason to refuse one. Instead such

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // A lease is how long a signaling stream may last, which is as long as its client's newest token.

@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/recording/catalog"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // This file has the operator's lists. Each covers every cell of the service, and names those that could not be asked.

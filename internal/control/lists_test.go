@@ -13,12 +13,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/token"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/api"
+	"kiteline.dev/kiteline/internal/wire/token"
 )
 
 // One node's mirror stops. It may refuse, but must answer no read from what it knew before.

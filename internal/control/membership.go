@@ -11,15 +11,15 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/control/cell"
-	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	ledgermember "kiteline.dev/kiteline/internal/ledger/member"
 	"kiteline.dev/kiteline/internal/node"
-	"kiteline.dev/kiteline/internal/retry"
-	"kiteline.dev/kiteline/internal/store/bucket"
+	"kiteline.dev/kiteline/internal/recording/bucket"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/sys/retry"
+	"kiteline.dev/kiteline/internal/wire/api"
+	"kiteline.dev/kiteline/internal/wire/heartbeat"
 )
 
 // NamedNode is the part of a request that names a node.

@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // A change to a seat is in force only where it is known: a relay forwards, and a mixer records, by the seats that it

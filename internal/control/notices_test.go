@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/presence"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
+	"kiteline.dev/kiteline/internal/wire/presence"
 )
 
 func TestAChangeIsAcknowledgedOnlyOnceTheNodesThatNeedItHaveIt(t *testing.T) {

@@ -9,12 +9,12 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/presence"
-	"kiteline.dev/kiteline/internal/problem"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/api"
+	"kiteline.dev/kiteline/internal/wire/presence"
+	"kiteline.dev/kiteline/internal/wire/problem"
 )
 
 // presenceInterval is how often the relays and mixers are asked for their reports. Three or

@@ -10,10 +10,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/shed"
+	"kiteline.dev/kiteline/internal/sys/shed"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // requestTimeout is the deadline of a request that names no shorter one. It outlasts an election.

@@ -9,11 +9,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/control/federation"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/shed"
+	"kiteline.dev/kiteline/internal/sys/shed"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 func TestRequestsAreRankedByTheirURLs(t *testing.T) {

@@ -10,10 +10,10 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/problem"
-	"kiteline.dev/kiteline/internal/retry"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/retry"
+	"kiteline.dev/kiteline/internal/wire/api"
+	"kiteline.dev/kiteline/internal/wire/problem"
 )
 
 // A problemDelivery is the latest list of one room's problems, on its way to the webhook. There is no queue:

@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/presence"
-	"kiteline.dev/kiteline/internal/problem"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
+	"kiteline.dev/kiteline/internal/wire/presence"
+	"kiteline.dev/kiteline/internal/wire/problem"
 )
 
 var shedding = problem.Problem{Speaker: room.Nobody, Media: problem.Video, Reason: problem.Shed}

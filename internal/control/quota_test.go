@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/control"
 	. "kiteline.dev/kiteline/internal/control/controltest"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 func TestARefusalPastAQuotaOutlastsItsCallersRole(t *testing.T) {

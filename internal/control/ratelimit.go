@@ -11,10 +11,10 @@ import (
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/time/rate"
 
-	"kiteline.dev/kiteline/internal/connlimit"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/token"
+	"kiteline.dev/kiteline/internal/sys/connlimit"
+	"kiteline.dev/kiteline/internal/wire/token"
 )
 
 type rateLimit struct {

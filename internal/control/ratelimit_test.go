@@ -6,9 +6,9 @@ import (
 	"net/netip"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/token"
+	"kiteline.dev/kiteline/internal/wire/api"
+	"kiteline.dev/kiteline/internal/wire/token"
 )
 
 func TestOnlyATrustedProxyCanNameTheClient(t *testing.T) {

@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // After a recovery a room's head is in the catalog, until a relay hands in late media. That brings it back to the ledger.

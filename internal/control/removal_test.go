@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/token"
+	"kiteline.dev/kiteline/internal/wire/token"
 )
 
 func TestAStoreThatDiedBeforeItsComparisonWithARecoveryIsNotRemoved(t *testing.T) {

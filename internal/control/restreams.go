@@ -7,10 +7,10 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/restream"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtmp/restream"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // noRestream reaches a client as not_found. From the batcher, that would say that there is no such room.

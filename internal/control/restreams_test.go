@@ -7,10 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // makeReal gives a room the terms of a real one, which the front's mixer could not be given.

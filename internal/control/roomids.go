@@ -6,10 +6,10 @@ import (
 	"encoding/json"
 	"net/http"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/control/federation"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // A client takes a signed id that names a cell, and then opens it. Every try of the opening goes to that cell, whose

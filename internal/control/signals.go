@@ -11,14 +11,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/audience"
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/connlimit"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/presence"
-	"kiteline.dev/kiteline/internal/problem"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/sys/connlimit"
+	"kiteline.dev/kiteline/internal/wire/api"
+	"kiteline.dev/kiteline/internal/wire/audience"
+	"kiteline.dev/kiteline/internal/wire/presence"
+	"kiteline.dev/kiteline/internal/wire/problem"
 )
 
 const (

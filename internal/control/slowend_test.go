@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/recording/catalog"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 func TestARoomWhoseEndIsWrittenAfterALaterOneIsListed(t *testing.T) {

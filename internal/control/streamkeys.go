@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/token"
+	"kiteline.dev/kiteline/internal/wire/api"
+	"kiteline.dev/kiteline/internal/wire/token"
 )
 
 // defaultRTMPEncoding covers x264's default preset, which keeps a frame for about 2 s.

@@ -8,11 +8,11 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/retry"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/sys/retry"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // Only a room's relays know which of a speaker's clients has connected last. If all of them are new, the one that joined last

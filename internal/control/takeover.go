@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/token"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/token"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // An encoder says nothing of its devices, so control turns on those that an earlier client in the seat has left off. That client may

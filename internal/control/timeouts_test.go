@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/presence"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/presence"
 )
 
 func TestAnswersAreKeptForAMinuteAfterATimeoutEndsTheRoom(t *testing.T) {

@@ -3,9 +3,9 @@ package control
 import (
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // Every revocation makes the room's mixer do its latest work again, so guests who went off the air and on again faster

@@ -19,16 +19,16 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 	"golang.org/x/sync/semaphore"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/connlimit"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/recording/bucket"
+	"kiteline.dev/kiteline/internal/recording/catalog"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/recording/track"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/shed"
-	"kiteline.dev/kiteline/internal/store/bucket"
-	"kiteline.dev/kiteline/internal/store/catalog"
-	"kiteline.dev/kiteline/internal/track"
+	"kiteline.dev/kiteline/internal/sys/connlimit"
+	"kiteline.dev/kiteline/internal/sys/shed"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 const (

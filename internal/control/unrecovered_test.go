@@ -5,10 +5,10 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/store/catalog"
-	"kiteline.dev/kiteline/internal/store/pack"
+	"kiteline.dev/kiteline/internal/recording/catalog"
+	"kiteline.dev/kiteline/internal/recording/pack"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 func TestTheDeletionOfARoomThatARecoveryDidNotFindIsSavedForTheNext(t *testing.T) {

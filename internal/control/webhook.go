@@ -12,11 +12,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/retry"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/sys/retry"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 const (

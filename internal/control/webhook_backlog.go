@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // No event that the webhook is owed is dropped. So its outbox is bounded by making changes wait for the receiver.

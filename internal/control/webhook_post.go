@@ -10,9 +10,9 @@ import (
 	"strconv"
 	"time"
 
-	"kiteline.dev/kiteline/internal/mesh"
-	"kiteline.dev/kiteline/internal/shed"
-	signing "kiteline.dev/kiteline/internal/webhook"
+	"kiteline.dev/kiteline/internal/sys/shed"
+	"kiteline.dev/kiteline/internal/wire/mesh"
+	signing "kiteline.dev/kiteline/internal/wire/webhook"
 )
 
 // This file is the wire of Standard Webhooks: one signed POST, and what the receiver's answer asks for.

@@ -5,10 +5,10 @@ import (
 	"log/slog"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/retry"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/retry"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // tellOfRecovery tells of the rooms that a recovery has ended, until none is left or ctx ends.

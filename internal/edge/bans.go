@@ -6,9 +6,9 @@ import (
 	"math/rand/v2"
 	"net/http"
 
-	"kiteline.dev/kiteline/internal/bans"
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/bans"
 )
 
 // followBans keeps a list of bans for each cell of the directory, until ctx ends. That of this cell is own.

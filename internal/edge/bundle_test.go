@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/store/pack"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/recording/pack"
 )
 
 func TestViewersGetOnlyTheMixOfABundledPart(t *testing.T) {

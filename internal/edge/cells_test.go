@@ -13,8 +13,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 // A pipeListener accepts connections that are made in memory.

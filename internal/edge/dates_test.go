@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 func TestDatesRunBackwardOnlyAtADiscontinuity(t *testing.T) {

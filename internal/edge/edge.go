@@ -20,16 +20,16 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"kiteline.dev/kiteline/internal/audience"
-	"kiteline.dev/kiteline/internal/bans"
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/recording/bucket"
+	"kiteline.dev/kiteline/internal/recording/catalog"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/store/bucket"
-	"kiteline.dev/kiteline/internal/store/catalog"
-	"kiteline.dev/kiteline/internal/token"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/audience"
+	"kiteline.dev/kiteline/internal/wire/bans"
+	"kiteline.dev/kiteline/internal/wire/heartbeat"
+	"kiteline.dev/kiteline/internal/wire/token"
 	"kiteline.dev/kiteline/web"
 )
 

@@ -9,14 +9,14 @@ import (
 	"net/http"
 	"slices"
 
-	"kiteline.dev/kiteline/internal/fetch"
-	"kiteline.dev/kiteline/internal/heartbeat"
-	"kiteline.dev/kiteline/internal/ingest"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media/real"
 	"kiteline.dev/kiteline/internal/node"
-	"kiteline.dev/kiteline/internal/presence"
-	"kiteline.dev/kiteline/internal/problem"
+	"kiteline.dev/kiteline/internal/rtmp/ingest"
+	"kiteline.dev/kiteline/internal/sys/fetch"
+	"kiteline.dev/kiteline/internal/wire/heartbeat"
+	"kiteline.dev/kiteline/internal/wire/presence"
+	"kiteline.dev/kiteline/internal/wire/problem"
 )
 
 // An encoderPort is where an edge takes RTMP encoders. It has no listener if the edge takes none.

@@ -8,8 +8,8 @@ import (
 	"path"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/connlimit"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/sys/connlimit"
 )
 
 // downloadSilence is how long a download may wait for an edge whose heartbeats have stopped. Another is then asked for the rest.

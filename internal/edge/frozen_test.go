@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 // The deletion's wait passes on no clock of the edge's, and the edge hears nothing meanwhile.

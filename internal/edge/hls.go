@@ -10,13 +10,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kiteline.dev/kiteline/internal/audience"
-	"kiteline.dev/kiteline/internal/bans"
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/token"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/audience"
+	"kiteline.dev/kiteline/internal/wire/bans"
+	"kiteline.dev/kiteline/internal/wire/token"
 )
 
 // mostAhead is how many parts are fetched before they are asked for: a little more than the hold-back.

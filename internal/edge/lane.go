@@ -12,9 +12,9 @@ import (
 	"strings"
 	"time"
 
-	"kiteline.dev/kiteline/internal/connlimit"
-	"kiteline.dev/kiteline/internal/cork"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/connlimit"
+	"kiteline.dev/kiteline/internal/sys/cork"
 )
 
 // requestSize holds a browser's request. A longer one goes back to net/http.

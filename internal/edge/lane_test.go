@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 func TestAConnectionMayPassInAndOutOfTheLane(t *testing.T) {

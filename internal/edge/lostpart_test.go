@@ -6,9 +6,9 @@ import (
 	"net/http"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 // giveUp loses the pack of a recorded part, and lists it as a forced recovery does.

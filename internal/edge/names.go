@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"strings"
 
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 // The files of a feed, beside its segments, N.m4s, and its parts, N.P.m4s. The best rendition's lie at the top, and

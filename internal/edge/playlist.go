@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"time"
 
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"strconv"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/token"
+	"kiteline.dev/kiteline/internal/wire/api"
+	"kiteline.dev/kiteline/internal/wire/token"
 )
 
 // A private feed is guarded in two steps (journal/private-rooms.md). The edge that a viewer asks checks their token and

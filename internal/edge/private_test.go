@@ -13,12 +13,12 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/audience"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/token"
+	"kiteline.dev/kiteline/internal/wire/api"
+	"kiteline.dev/kiteline/internal/wire/audience"
+	"kiteline.dev/kiteline/internal/wire/mesh"
+	"kiteline.dev/kiteline/internal/wire/token"
 )
 
 var viewerKeys = token.NewViewerKeys(mesh.Secret("the secret of a cell under test"))

@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"time"
 
-	"kiteline.dev/kiteline/internal/connlimit"
+	"kiteline.dev/kiteline/internal/sys/connlimit"
 )
 
 // A proxy without health checks can tell a hung edge only by a timeout, which must be far shorter than a request may block.

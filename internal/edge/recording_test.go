@@ -10,9 +10,9 @@ import (
 
 	"github.com/abema/go-mp4"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/synthetic"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 // textFragment returns a part whose samples spell their track and frame.

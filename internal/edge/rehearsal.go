@@ -5,7 +5,7 @@ import (
 	"errors"
 	"net/http"
 
-	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 var errNotLive = errors.New("the show has not started yet; ask again in a second")

@@ -9,10 +9,10 @@ import (
 
 	"github.com/maypok86/otter/v2"
 
-	"kiteline.dev/kiteline/internal/bans"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/bans"
 )
 
 // An edge admits no token before it has looked up the room's bans. They come by the same way as the room's head,

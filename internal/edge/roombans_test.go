@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/bans"
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
+	"kiteline.dev/kiteline/internal/recording/catalog"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/bans"
 )
 
 func TestABanBindsFromAnEdgesFirstRequestAndGuardsTheRecording(t *testing.T) {

@@ -8,13 +8,13 @@ import (
 	"slices"
 	"sync"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/ingest"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
-	"kiteline.dev/kiteline/internal/restream"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtmp/ingest"
+	"kiteline.dev/kiteline/internal/rtmp/restream"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // RTMPConfig holds an edge's flags for RTMP.

@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 func TestAFetchIsAbandonedEarlyOnlyIfNoOtherSucceeds(t *testing.T) {

@@ -12,10 +12,10 @@ import (
 	"sync"
 	"time"
 
-	"kiteline.dev/kiteline/internal/audience"
-	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/fetch"
+	"kiteline.dev/kiteline/internal/wire/audience"
 )
 
 // hitsHeader is how a cache, as it fetches a segment, says how often it has served one of the last few by itself.

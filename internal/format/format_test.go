@@ -22,9 +22,9 @@ var update = flag.Bool("update", false, "record the declarations as they are now
 
 // packages are those under internal/ that say what nodes store, or send to each other.
 var packages = []string{
-	"clock", "control/federation", "feed", "heartbeat", "ledger", "ledger/member", "mesh", "mixer/align", "mixer/publish",
-	"node", "presence", "relay/packetlog", "room", "store/bucket", "store/catalog", "store/disk", "store/pack", "tariff", "token", "trunk",
-	"mixer/leftover", "track", "media", "store",
+	"control/federation", "ledger", "ledger/member", "media", "mixer/align", "mixer/leftover", "mixer/publish", "node", "node/tariff",
+	"recording/bucket", "recording/catalog", "recording/feed", "recording/pack", "recording/track", "relay/packetlog", "room",
+	"store", "store/disk", "sys/clock", "wire/heartbeat", "wire/mesh", "wire/presence", "wire/token", "wire/trunk",
 }
 
 var (
@@ -37,8 +37,10 @@ var (
 		"ledger/member.status", "ledger/member.promise", "ledger/member.checksum",
 		"relay/packetlog.entry", "relay/packetlog.summary", "relay/packetlog.extent",
 		"relay/packetlog.Tail.say", "relay/packetlog.Tail.commit",
-		"room.ops", "feed.untaggedHead", "feed.Bundle.Encode", "feed.Head.Encode", "feed.Head.WithSampleTables", "media.VideoTrack",
-		"track.flowField", "track.spanField", "track.Builder.Add", "track.Spans.Encode", "track.Summary.Encode",
+		"room.ops", "media.VideoTrack",
+		"recording/feed.untaggedHead", "recording/feed.Bundle.Encode", "recording/feed.Head.Encode", "recording/feed.Head.WithSampleTables",
+		"recording/track.flowField", "recording/track.spanField", "recording/track.Builder.Add",
+		"recording/track.Spans.Encode", "recording/track.Summary.Encode",
 	}
 )
 
@@ -47,6 +49,9 @@ func declarations(t *testing.T) map[string]string {
 	found := map[string]string{}
 	for _, pkg := range packages {
 		paths, _ := filepath.Glob(filepath.Join("..", pkg, "*.go"))
+		if len(paths) == 0 {
+			t.Fatalf("internal/%s is gone; name the package that has taken its place", pkg)
+		}
 		for _, path := range slices.DeleteFunc(paths, func(path string) bool { return strings.HasSuffix(path, "_test.go") }) {
 			file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.SkipObjectResolution)
 			if err != nil {

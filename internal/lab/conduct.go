@@ -13,7 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"kiteline.dev/kiteline/internal/heap"
 	"kiteline.dev/kiteline/internal/lab/check"
 	"kiteline.dev/kiteline/internal/lab/cluster"
 	"kiteline.dev/kiteline/internal/lab/load"
@@ -21,6 +20,7 @@ import (
 	"kiteline.dev/kiteline/internal/lab/proc"
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/report"
+	"kiteline.dev/kiteline/internal/sys/heap"
 )
 
 // A brief is what a conductor is given.

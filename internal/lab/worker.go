@@ -11,10 +11,10 @@ import (
 	"runtime/pprof"
 	"time"
 
-	"kiteline.dev/kiteline/internal/heap"
 	"kiteline.dev/kiteline/internal/lab/load"
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/viewer"
+	"kiteline.dev/kiteline/internal/sys/heap"
 )
 
 // An assignment is the first thing that a worker is told.

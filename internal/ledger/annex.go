@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"slices"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/format"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // Only its mixer writes a live room's head. So until the room is retired, what others add to its recording is kept beside

@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/retry"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/retry"
 )
 
 // HeadsPerTxn is how many rooms one claim or commit may hold. It leaves room

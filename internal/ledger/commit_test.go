@@ -3,9 +3,9 @@ package ledger_test
 import (
 	"testing"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 func TestADamagedHeadIsLeftAloneAndHoldsUpNoOtherRoom(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"sync"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // followAfterLoss is how long a node still hears of a room in which it has lost its assignment. A relay

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 // A bucket may lack packs that it has acknowledged, as when its host name fails over to a replica. So it is audited against the ledger.

@@ -20,8 +20,8 @@ import (
 	"kiteline.dev/kiteline/internal/ledger/member"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 	"kiteline.dev/kiteline/internal/ledger/testaddr"
-	"kiteline.dev/kiteline/internal/mesh"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/mesh"
 )
 
 // startEtcd returns a client of a new cluster of one member, once that answers.

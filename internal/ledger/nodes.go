@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"kiteline.dev/kiteline/internal/machine"
+	"kiteline.dev/kiteline/internal/sys/machine"
 )
 
 // Role is the job that a node does.

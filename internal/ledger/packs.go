@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strconv"
 
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 // Every pack ends up kept, because a commit may point into it, or void, because

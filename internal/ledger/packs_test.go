@@ -7,9 +7,9 @@ import (
 
 	"pgregory.net/rapid"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 // Commits race with collectors that act on old readings and with any bounds.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // A key under plansPrefix holds a [Plan], in the service's home. It is forgotten like a refusal, and leaves

@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"strings"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/format"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // roomPrefixes cover every key that belongs to a room. A rebuilt ledger has none of them.

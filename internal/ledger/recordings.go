@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
 )
 

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // A room that was refused has only a key under refusalsPrefix, which keeps another try

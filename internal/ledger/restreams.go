@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // RestreamsPrefix begins the key of each [Restream]. Only edges follow these, so a stream key is in no mirror, signal or webhook.

@@ -9,8 +9,8 @@ import (
 	"strconv"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // RoomsPerTxn is how many rooms one read or write of their state may hold. It

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // A feed closes only once its last parts are saved, which full disks prevent until a retention has made space.

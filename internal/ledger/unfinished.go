@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 // finishTimeout bounds one try of a [Finisher]. It takes well under a second, unless a store falls silent.

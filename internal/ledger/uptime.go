@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // The room clock is set afresh when a whole cell restarts, and nothing tells a correction of the wall clocks

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 // emptiedPrefix has a key for each store with a disk. It holds a revision up to which that store

@@ -9,7 +9,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // errHistoryLost says that a member can no longer tell what a watch has missed.

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // postponedKey holds the time before which no node posts anything of a room. It follows the keys of the outbox, and goes with them.

@@ -3,7 +3,7 @@ package media
 import (
 	"slices"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // A Codec is what a stream's RTP payloads hold.

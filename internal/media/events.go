@@ -6,7 +6,7 @@ import (
 	"encoding/json"
 	"math"
 
-	"kiteline.dev/kiteline/internal/layout"
+	"kiteline.dev/kiteline/internal/media/layout"
 	"kiteline.dev/kiteline/internal/room"
 )
 

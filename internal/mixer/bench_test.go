@@ -3,7 +3,7 @@ package mixer
 import (
 	"testing"
 
-	"kiteline.dev/kiteline/internal/machine"
+	"kiteline.dev/kiteline/internal/sys/machine"
 )
 
 // BenchmarkRooms mixes a core's worth of rooms of six, since one room alone would

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/mixer/cut"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // fallBehind makes the present the time of the next part, and lets a minute pass.

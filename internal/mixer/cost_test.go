@@ -14,12 +14,12 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/real"
 	"kiteline.dev/kiteline/internal/mixer/publish"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // showSeconds is how much of the footage is mixed. Neither side is charged for the first second, in which it starts up.

@@ -3,8 +3,8 @@ package mixer
 import (
 	"testing"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // A room can lose its turn, or begin to wait for its seats, between an order and its cutter.

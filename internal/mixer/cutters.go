@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/mixer/align"
-	"kiteline.dev/kiteline/internal/problem"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/problem"
 )
 
 // roomsPerCutter keeps a round from waking every core for a room or two each.

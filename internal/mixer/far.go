@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/mixer/cut"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // A source in another region is read through the copies of the room's primary, which has its streams anyway. Only while those

@@ -16,7 +16,7 @@ import (
 	"github.com/pion/webrtc/v4/pkg/media/ivfreader"
 	"github.com/pion/webrtc/v4/pkg/media/oggreader"
 
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // The footage of BenchmarkARoomOfSix is in Debian's packages python3-imageio and forensics-samples-files. scripts/bench unpacks them.

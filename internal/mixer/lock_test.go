@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 func TestARoomThatIsBeingCutHoldsUpNoOtherRoomsReplay(t *testing.T) {

@@ -3,7 +3,7 @@ package mixer
 import (
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // progressStep is how much of a room's media lies between two reports to its relays.

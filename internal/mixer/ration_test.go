@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/mixer/align"
+	"kiteline.dev/kiteline/internal/node/tariff"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/tariff"
 )
 
 var realTariff = tariff.Of(&room.Placement{Engine: room.Real})

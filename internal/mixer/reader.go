@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // A reader pulls one room's packets from one relay.

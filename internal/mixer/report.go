@@ -5,13 +5,13 @@ import (
 	"context"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/mixer/cut"
-	"kiteline.dev/kiteline/internal/presence"
-	"kiteline.dev/kiteline/internal/problem"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/heartbeat"
+	"kiteline.dev/kiteline/internal/wire/presence"
+	"kiteline.dev/kiteline/internal/wire/problem"
 )
 
 // HasBacklog reports whether the room has seconds of uncommitted parts, which another mixer would have to compose again.

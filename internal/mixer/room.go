@@ -6,16 +6,16 @@ import (
 	"math"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/layout"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/media/layout"
 	"kiteline.dev/kiteline/internal/mixer/align"
 	"kiteline.dev/kiteline/internal/mixer/leftover"
 	"kiteline.dev/kiteline/internal/mixer/publish"
-	"kiteline.dev/kiteline/internal/problem"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/problem"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 const (

@@ -6,14 +6,14 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/capture"
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/mixer/publish"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/rtc/capture"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 const opening = clock.Time(1_800_000_000e9)

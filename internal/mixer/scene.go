@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/layout"
-	"kiteline.dev/kiteline/internal/layout/art"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/media/layout"
+	"kiteline.dev/kiteline/internal/media/layout/art"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // renderer returns what draws a room's names and images.

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/layout"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/media/layout"
 	"kiteline.dev/kiteline/internal/media/synthetic"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
 )
 

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media/synthetic"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // toASeam runs a taping until its head ends a segment, in the middle of an audio packet.

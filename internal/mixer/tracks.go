@@ -3,13 +3,13 @@ package mixer
 import (
 	"slices"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/mixer/align"
 	"kiteline.dev/kiteline/internal/mixer/leftover"
 	"kiteline.dev/kiteline/internal/mixer/publish"
-	"kiteline.dev/kiteline/internal/track"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/recording/track"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // maxSummary is how many spans a summary may have before the next starts afresh. It is about 4 KB.

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"path/filepath"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/mixer/spool"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // commitOldBacklog returns once what a mixer of format 5 left in our folder is in the feeds. We must be given no room before that.

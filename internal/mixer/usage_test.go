@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/mixer/align"
+	"kiteline.dev/kiteline/internal/node/tariff"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/tariff"
 )
 
 func TestOnlyACostlyRoomHasAnExcess(t *testing.T) {

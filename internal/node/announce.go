@@ -8,11 +8,11 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/retry"
-	"kiteline.dev/kiteline/internal/version"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/sys/retry"
+	"kiteline.dev/kiteline/internal/sys/version"
+	"kiteline.dev/kiteline/internal/wire/heartbeat"
 )
 
 // A registration is what a node needs to begin another run in the same process.

@@ -14,9 +14,9 @@ import (
 	"path/filepath"
 	"slices"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/sys/fetch"
 )
 
 const (

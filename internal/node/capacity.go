@@ -4,7 +4,7 @@ import (
 	"cmp"
 
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/tariff"
+	"kiteline.dev/kiteline/internal/node/tariff"
 )
 
 // Capacity returns how much the rooms of a relay or a mixer may book, given the share of its cores that they

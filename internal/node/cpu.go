@@ -7,11 +7,11 @@ import (
 	"syscall"
 	"time"
 
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/machine"
-	"kiteline.dev/kiteline/internal/tariff"
+	"kiteline.dev/kiteline/internal/node/tariff"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/sys/machine"
+	"kiteline.dev/kiteline/internal/wire/heartbeat"
 )
 
 // withCPU adds to each of a role's reports how many cores the process has kept busy

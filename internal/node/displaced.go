@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/dial"
-	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/sys/dial"
+	"kiteline.dev/kiteline/internal/sys/fetch"
 )
 
 // reclaimAfter is how long a namesake must be gone before the node that it displaced takes the name back.

@@ -11,8 +11,8 @@ import (
 	"strconv"
 	"strings"
 
-	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/sys/fetch"
 )
 
 // Flags are the settings that every role has.

@@ -16,7 +16,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/space"
+	"kiteline.dev/kiteline/internal/sys/space"
 )
 
 // SuperblockFile is the file in a node's folder that holds its [ledger.Superblock].

@@ -10,8 +10,8 @@ import (
 
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/member"
-	"kiteline.dev/kiteline/internal/mesh"
-	"kiteline.dev/kiteline/internal/textfile"
+	"kiteline.dev/kiteline/internal/sys/textfile"
+	"kiteline.dev/kiteline/internal/wire/mesh"
 )
 
 // EtcdFlags name an etcd that the operator runs, in place of the embedded one.

@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"net/http"
 
-	"kiteline.dev/kiteline/internal/dial"
-	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/sys/dial"
+	"kiteline.dev/kiteline/internal/sys/fetch"
 )
 
 // A Disk describes the folder of a store.

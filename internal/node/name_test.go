@@ -8,7 +8,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
-	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/wire/mesh"
 )
 
 // starter returns a function that starts the mesh of a node of one cell.

@@ -3,7 +3,7 @@ package node
 import (
 	"os"
 
-	"kiteline.dev/kiteline/internal/machine"
+	"kiteline.dev/kiteline/internal/sys/machine"
 )
 
 // TakePriority gives the process a nice value, if the system permits that. 0 keeps the one that it was started with.

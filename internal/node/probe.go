@@ -9,9 +9,9 @@ import (
 	"net/url"
 	"slices"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/sys/fetch"
 )
 
 // A recovery lists only the host at which it has read the bucket. A control node with another then has nobody to

@@ -12,8 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kiteline.dev/kiteline/internal/machine"
-	"kiteline.dev/kiteline/internal/tariff"
+	"kiteline.dev/kiteline/internal/node/tariff"
+	"kiteline.dev/kiteline/internal/sys/machine"
 )
 
 // benchmarkFile is the file in a relay's or a mixer's folder that remembers its benchmark.

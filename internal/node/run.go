@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"net/http"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/sys/fetch"
 )
 
 // runRoute is where a node tells its peers its run. It is empty until the node has registered.

@@ -17,13 +17,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/connlimit"
-	"kiteline.dev/kiteline/internal/cork"
-	"kiteline.dev/kiteline/internal/h2"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/member"
-	"kiteline.dev/kiteline/internal/shed"
+	"kiteline.dev/kiteline/internal/sys/connlimit"
+	"kiteline.dev/kiteline/internal/sys/cork"
+	"kiteline.dev/kiteline/internal/sys/h2"
+	"kiteline.dev/kiteline/internal/sys/shed"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/heartbeat"
-	"kiteline.dev/kiteline/internal/space"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/sys/space"
+	"kiteline.dev/kiteline/internal/wire/heartbeat"
 )
 
 // AwaitSpace runs a step of the node's start, and repeats it for as long as it fails because

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // Some object stores allow one write a second to a name. So the bucket's shared superblock has one writer at a time,

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kiteline.dev/kiteline/internal/textfile"
+	"kiteline.dev/kiteline/internal/sys/textfile"
 )
 
 // renewalCheck is how often the certificate's files are read again.

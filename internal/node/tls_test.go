@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/wire/mesh"
 )
 
 func TestThePublicPortSpeaksTLSAndSaysWhenItIsNotReady(t *testing.T) {

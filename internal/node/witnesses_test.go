@@ -8,10 +8,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
-	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/mesh"
 )
 
 // delays is a mesh on which each host answers after its own delay.

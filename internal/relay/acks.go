@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // A browser's NACKs are a poor sign of loss. It sends one as soon as a packet is overtaken, so on a link with jitter

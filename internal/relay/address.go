@@ -8,8 +8,8 @@ import (
 	"net/netip"
 	"slices"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/dial"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/sys/dial"
 )
 
 // publicHosts are the names or addresses at which speakers reach the relay. An ICE candidate cannot be a name, so

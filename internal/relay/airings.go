@@ -3,9 +3,9 @@ package relay
 import (
 	"slices"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // maxAirings bounds those that a seat remembers of each kind, and its pauses.

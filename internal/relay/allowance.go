@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/problem"
+	"kiteline.dev/kiteline/internal/node/tariff"
 	"kiteline.dev/kiteline/internal/rtc"
-	"kiteline.dev/kiteline/internal/tariff"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/problem"
 )
 
 // A cutback is what the relay drops while a room is over its allowance. Each level includes those before it.

@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/problem"
+	"kiteline.dev/kiteline/internal/node/tariff"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
-	"kiteline.dev/kiteline/internal/tariff"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/wire/problem"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // A test cell's relays have nothing to lend, unless a test gives them something.

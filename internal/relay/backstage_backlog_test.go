@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // framesTouched counts the frames that a speaker captured in a span, and of which the guest has any packet.

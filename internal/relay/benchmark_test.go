@@ -3,7 +3,7 @@ package relay
 import (
 	"testing"
 
-	"kiteline.dev/kiteline/internal/machine"
+	"kiteline.dev/kiteline/internal/sys/machine"
 )
 
 // If the core dropped the benchmark's packets, the relay would look faster than it is.

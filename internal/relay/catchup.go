@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // After a cut, a far relay sends its backlog to the mixers and the stores over TCP. Unpaced, that fills the path

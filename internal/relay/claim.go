@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // Two clients with one token may each reach only one of a room's relays. The standby sees that, since it gets a copy of

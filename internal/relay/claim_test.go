@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 func TestOnlyAnEncoderThatFallsSilentAtATakeoverIsClosed(t *testing.T) {

@@ -6,13 +6,13 @@ import (
 	"net/netip"
 	"time"
 
-	"kiteline.dev/kiteline/internal/avc"
-	"kiteline.dev/kiteline/internal/capture"
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/media"
-	"kiteline.dev/kiteline/internal/problem"
+	"kiteline.dev/kiteline/internal/media/avc"
 	"kiteline.dev/kiteline/internal/rtc"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/rtc/capture"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/problem"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 const (

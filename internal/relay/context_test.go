@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // The head ends just after a keyframe, and its offset just before. The successor may have to save those last frames in the track.

@@ -3,9 +3,9 @@ package relay
 import (
 	"slices"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/relay/packetlog"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // A cursor is how far one subscription has got in one stream.

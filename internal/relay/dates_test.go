@@ -7,11 +7,11 @@ import (
 	"github.com/pion/rtp"
 	"github.com/pion/srtp/v3"
 
-	"kiteline.dev/kiteline/internal/capture"
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/rtc/capture"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 const captureTimeExtension = 9

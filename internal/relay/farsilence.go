@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 const (

@@ -4,10 +4,10 @@ import (
 	"net"
 	"net/netip"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/trunk"
-	"kiteline.dev/kiteline/internal/trunk/wan"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/trunk"
+	"kiteline.dev/kiteline/internal/wire/trunk/wan"
 )
 
 // listenFar opens the UDP port of the trunks to other regions, which follows those of the loops.

@@ -7,7 +7,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // withoutRTCP returns a cell and its second guest, who only answers ICE checks.

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 const (

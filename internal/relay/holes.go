@@ -3,10 +3,10 @@ package relay
 import (
 	"time"
 
-	"kiteline.dev/kiteline/internal/avc"
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/media/avc"
 	"kiteline.dev/kiteline/internal/rtc"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // A retransmission takes a third of the promised 400 ms, so there is time for one on either hop, but not for one after

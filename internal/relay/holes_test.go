@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/avc"
+	"kiteline.dev/kiteline/internal/media/avc"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // withhold has the relays receive none of some video packets of a guest's for a time, however often they are sent.

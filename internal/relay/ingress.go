@@ -1,11 +1,11 @@
 package relay
 
 import (
-	"kiteline.dev/kiteline/internal/avc"
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/problem"
+	"kiteline.dev/kiteline/internal/media/avc"
 	"kiteline.dev/kiteline/internal/rtc"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/problem"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // newIngresses returns one for each of an offer's layers.

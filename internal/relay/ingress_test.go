@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/avc/avctest"
+	"kiteline.dev/kiteline/internal/media/avc/avctest"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 func TestAnEncodersLastKeyframeIsKeptThroughALongGOP(t *testing.T) {

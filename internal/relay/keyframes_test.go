@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // seeded returns a cell and its second guest, who makes keyframes only on request and at a move.

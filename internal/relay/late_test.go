@@ -7,7 +7,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // stall has the guest's link hold all packets for some time, and then deliver them in order.

@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // A latenessMeter measures how late one loop is, for the relay's heartbeat. The loop writes it, and any goroutine may

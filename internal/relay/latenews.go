@@ -3,8 +3,8 @@ package relay
 import (
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // A relay that was paused or cut off hears of an unmute late, and a stalled link may still hold what was said in between.

@@ -3,7 +3,7 @@ package relay
 import (
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // These are one connection's rate limits, each as the time that one item takes from a token bucket. The excess

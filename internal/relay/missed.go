@@ -3,8 +3,8 @@ package relay
 import (
 	"slices"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // A relay that is cut off from control may miss a speaker's return to the air. So it keeps what they send while it takes them to be

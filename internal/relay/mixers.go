@@ -3,9 +3,9 @@ package relay
 import (
 	"context"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // A mixer that has not heard of a revocation composes parts that the ledger will refuse, and with them goes the speech of all the

@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 const muxedEncoding = 2 * time.Second

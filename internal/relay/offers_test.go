@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"kiteline.dev/kiteline/internal/node"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // Control has judged such an offer as one for a relay that knows the speaker's clients.

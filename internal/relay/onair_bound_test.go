@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/rtc"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/rtc/capture"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // A feed that starts at go_live has no margin of its own, so it relies on this. So does the simulation's model of a relay.

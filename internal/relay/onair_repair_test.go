@@ -6,7 +6,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // The last packet of a mute is lost. A queue then drains at once, which looks like a jump of the timestamps, so the repair has no bounds.

@@ -5,8 +5,8 @@ import (
 	"net/netip"
 	"slices"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 const (

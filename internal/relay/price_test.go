@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/rtc"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/sys/machine"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // BenchmarkRoom measures the CPU, kernel included, and the traffic of one room on a busy loop at 5% loss. Admission prices

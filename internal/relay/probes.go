@@ -3,8 +3,8 @@ package relay
 import (
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // Anybody may send a probe, under any address. So a loop answers at most 5,000 a second, and none in a cell without far relays.

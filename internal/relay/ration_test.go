@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/node/tariff"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
-	"kiteline.dev/kiteline/internal/tariff"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // runOnLink runs some cells side by side, of which the first so many send more video. It returns the bytes a second of each.

@@ -3,8 +3,8 @@ package relay
 import (
 	"slices"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // references has the video since each layer's last keyframe, as of the end of an airing whose link was stalled. Its stream ends

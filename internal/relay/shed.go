@@ -3,8 +3,8 @@ package relay
 import (
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // A loop that lacks CPU gives up work in a fixed order, and always keeps audio:

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 func TestNoPacketIsOlderThanItsSlackSaysAndOnAPlainLinkThatIsLittle(t *testing.T) {

@@ -3,8 +3,8 @@ package relay
 import (
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // A numbering is the sequence numbers and timestamps of one slot's SSRC, which stay continuous whichever

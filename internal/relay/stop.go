@@ -3,7 +3,7 @@ package relay
 import (
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // longestStop is how long a relay that stops goes on logging media. Speakers leave a silent relay after 300 to 450 ms.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/relay/packetlog"
+	"kiteline.dev/kiteline/internal/sys/machine"
 )
 
 // storeDivisor sets the part of the machine's memory that the overdue logs may take.

@@ -6,13 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/addendum"
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/lab/knownbug"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/relay/packetlog"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/space"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/sys/space"
+	"kiteline.dev/kiteline/internal/wire/addendum"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 func withFree(bytes int64) func(string) (space.Amount, space.Amount, error) {

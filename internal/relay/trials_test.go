@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 )
 
 func TestTrialsOfVideoCostAListenerWithoutTransportCCNoAudio(t *testing.T) {

@@ -3,9 +3,9 @@ package relay
 import (
 	"time"
 
-	"kiteline.dev/kiteline/internal/bwe"
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/rtc/bwe"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // limitCopies is how many times a new limit is sent, arrivalsEvery apart, in case of loss. After that it goes with the receiver reports.

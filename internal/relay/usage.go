@@ -3,10 +3,10 @@ package relay
 import (
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/node/tariff"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/tariff"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // A room's work is counted, and not timed. Time would also show a starved machine, and the short tick of an idle loop.

@@ -1,8 +1,8 @@
 package relay
 
 import (
-	"kiteline.dev/kiteline/internal/prefetch"
 	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/sys/prefetch"
 )
 
 // A busy loop comes back to a speaker every few milliseconds, and by then has pushed

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // airMargin allows for the difference between one relay's clock and those that dated a revocation.

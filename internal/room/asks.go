@@ -3,7 +3,7 @@ package room
 import (
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // AnswerLife is how long an answer is remembered under its idempotency key if its room has ended, or

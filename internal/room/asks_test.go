@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 func TestWhoGivesWayInTheQueueOfAsks(t *testing.T) {

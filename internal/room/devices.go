@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // Devices is what a speaker has said of their own microphone and video. The zero value is a

@@ -3,7 +3,7 @@ package room
 import (
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // UnboundedAge is how much older than its estimate a frame is taken to be, at most, if nothing bounds its age.

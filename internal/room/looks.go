@@ -3,7 +3,7 @@ package room
 import (
 	"slices"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // The seats remember at most maxLooks earlier looks, of which maxPastLayouts have a layout. Any further time gets a later look.

@@ -3,8 +3,8 @@ package room
 import (
 	"testing"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/lab/knownbug"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 func TestAFeedThatIsBehindHasEachLayoutAtItsTime(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"unicode/utf8"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // SendMessage is the change that puts one of the application's messages into the feed.

@@ -3,8 +3,8 @@ package room
 import (
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // MoveTime is how long speakers are given to follow a change of their room's relays. Control makes

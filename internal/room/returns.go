@@ -1,6 +1,6 @@
 package room
 
-import "kiteline.dev/kiteline/internal/clock"
+import "kiteline.dev/kiteline/internal/sys/clock"
 
 // A relay that misses both a mute and its unmute goes on with the stream from before, so only
 // clocks can say which of its packets are from after the return. See journal/bugs/a-relay-missed-a-return.md.

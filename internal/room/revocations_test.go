@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // A writer changes seats as control does, a second apart.

@@ -3,7 +3,7 @@ package room
 import (
 	"slices"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // MaxSources bounds a room's list of sources. Beyond it the feed does without some that have been dismissed.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 func TestARelayThatIsAppointedAgainStaysOneSource(t *testing.T) {

@@ -3,7 +3,7 @@ package room
 import (
 	"slices"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // A speaker is on air while they are seated, unmuted and on stage, in a room that is live. Going backstage is

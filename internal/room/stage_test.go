@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // A production is a room whose changes are made as control makes them, a second apart. Its relays are half a second behind.

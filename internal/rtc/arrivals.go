@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 const (

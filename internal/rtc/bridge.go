@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"kiteline.dev/kiteline/internal/connlimit"
+	"kiteline.dev/kiteline/internal/sys/connlimit"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // cadence predicts when a stream's next frame will arrive, much as TCP predicts

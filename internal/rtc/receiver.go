@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // A Receiver is the receiving end of one RTP stream. It hands up each packet

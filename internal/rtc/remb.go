@@ -4,7 +4,7 @@ import (
 	"math/bits"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 
 	"github.com/pion/rtcp"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 func TestPionReadsOurREMB(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"iter"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // RTCP's packet types, and the formats of its feedback (RFC 3550, 4585, 5104, 6051).

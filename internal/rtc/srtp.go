@@ -5,7 +5,7 @@ import (
 	"crypto/cipher"
 	"slices"
 
-	"kiteline.dev/kiteline/internal/prefetch"
+	"kiteline.dev/kiteline/internal/sys/prefetch"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"sort"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // maxUnseen bounds the runs of missing packets that are remembered. It is 30 s of the most that a speaker may send, at 10% loss.

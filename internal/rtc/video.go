@@ -6,7 +6,7 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
-	"kiteline.dev/kiteline/internal/avc"
+	"kiteline.dev/kiteline/internal/media/avc"
 )
 
 // VideoCodecs are the video codecs that a relay forwards.

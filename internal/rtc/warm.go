@@ -1,6 +1,6 @@
 package rtc
 
-import "kiteline.dev/kiteline/internal/prefetch"
+import "kiteline.dev/kiteline/internal/sys/prefetch"
 
 // WarmToOpen prefetches the key that opens a protocol's datagrams.
 func (c *Cipher) WarmToOpen(p Protocol) {

@@ -4,12 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/control"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	savedtrack "kiteline.dev/kiteline/internal/recording/track"
 	"kiteline.dev/kiteline/internal/room"
-	savedtrack "kiteline.dev/kiteline/internal/track"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // A real relay keeps each packet until a committed offset passes it, and hands in what none does. The model has no log. So

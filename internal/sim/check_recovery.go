@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/control"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // promptly is the limit that the scenarios set for a seat change, and for the answer to an opening.

@@ -5,8 +5,8 @@ import (
 	"reflect"
 	"slices"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // A version is one state of a room's seats, as the ledger came to hold it.

@@ -4,10 +4,10 @@ import (
 	"strconv"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/control"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/retry"
+	"kiteline.dev/kiteline/internal/sys/retry"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // hedgeReserve is the reserve of a client's retry budget, as in package api.

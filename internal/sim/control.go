@@ -4,14 +4,14 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/control"
 	"kiteline.dev/kiteline/internal/control/admission"
 	model "kiteline.dev/kiteline/internal/control/cell"
 	"kiteline.dev/kiteline/internal/control/health"
 	"kiteline.dev/kiteline/internal/control/placement"
-	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/wire/api"
+	"kiteline.dev/kiteline/internal/wire/heartbeat"
 )
 
 // planInterval is longer than the real one, which only makes takeovers a little later.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
-	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
+	"kiteline.dev/kiteline/internal/wire/heartbeat"
 )
 
 // etcd is the ledger as one more host. Pausing it is an election: what was sent

@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/control"
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/retry"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/sys/retry"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // A show is one room: the people in it, what they asked and were told, and what

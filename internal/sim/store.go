@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/store/pack"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/recording/pack"
+	"kiteline.dev/kiteline/internal/wire/heartbeat"
 )
 
 const (

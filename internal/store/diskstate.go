@@ -7,9 +7,9 @@ import (
 	"slices"
 	"sync"
 
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/recording/pack"
 	"kiteline.dev/kiteline/internal/store/disk"
-	"kiteline.dev/kiteline/internal/store/pack"
 )
 
 // diskState is what the chores remember of the disk. None of it outlives the

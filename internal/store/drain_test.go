@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/store/pack"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/recording/pack"
 )
 
 func TestAStoreWithAShowThatNoRecoveryFoundDoesNotFinishItsDrain(t *testing.T) {

@@ -8,10 +8,10 @@ import (
 	"io/fs"
 	"slices"
 
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/catalog"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/recording/pack"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/store/catalog"
-	"kiteline.dev/kiteline/internal/store/pack"
 )
 
 // A rangeVisit is an eraser's work in one pack range. It leaves the range's summary true, whichever step fails.

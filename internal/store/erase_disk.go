@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/recording/pack"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/store/pack"
 )
 
 // diskLimits leave a disk most of its time.

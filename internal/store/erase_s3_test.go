@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/recording/catalog"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/recording/pack"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/store/catalog"
-	"kiteline.dev/kiteline/internal/store/pack"
 )
 
 func (c *s3Cell) delete(id room.ID) {

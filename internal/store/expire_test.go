@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/recording/bucket"
+	"kiteline.dev/kiteline/internal/recording/catalog"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/recording/pack"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/store/bucket"
-	"kiteline.dev/kiteline/internal/store/catalog"
 	"kiteline.dev/kiteline/internal/store/disk"
-	"kiteline.dev/kiteline/internal/store/pack"
 )
 
 func (c *skewedCell) endWith(id room.ID, retention time.Duration) {

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/store/disk"
 )
 

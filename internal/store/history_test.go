@@ -8,10 +8,10 @@ import (
 	"syscall"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/store/catalog"
-	"kiteline.dev/kiteline/internal/store/pack"
+	"kiteline.dev/kiteline/internal/recording/catalog"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/recording/pack"
 )
 
 // inherit gives every store a history's packs, and the ledger its catalog.

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
+	"kiteline.dev/kiteline/internal/recording/catalog"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // retain deletes the recordings that have outlived the retention, until ctx ends.

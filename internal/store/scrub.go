@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/store/pack"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/recording/pack"
 )
 
 // Rot comes in company, so the scrubber strolls until it or a read meets some,

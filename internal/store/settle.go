@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // graceRounds is how long a pack may stay uncommitted, at least, before it is

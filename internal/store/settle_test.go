@@ -4,9 +4,9 @@ import (
 	"context"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 // countedWrites counts the transactions that go through the ledger's log.

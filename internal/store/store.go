@@ -16,14 +16,14 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node"
-	"kiteline.dev/kiteline/internal/retry"
-	"kiteline.dev/kiteline/internal/store/bucket"
-	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/recording/bucket"
+	"kiteline.dev/kiteline/internal/recording/catalog"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/recording/pack"
 	"kiteline.dev/kiteline/internal/store/disk"
-	"kiteline.dev/kiteline/internal/store/pack"
+	"kiteline.dev/kiteline/internal/sys/retry"
 )
 
 // maxUnsynced bounds the bytes that wait for the disk, at about three seconds of

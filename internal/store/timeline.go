@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/store/catalog"
-	"kiteline.dev/kiteline/internal/store/pack"
+	"kiteline.dev/kiteline/internal/recording/catalog"
+	"kiteline.dev/kiteline/internal/recording/pack"
 )
 
 // addTimeline gives a catalog of format 5 or before its order by time. If another store amends it meanwhile, the work is done again.

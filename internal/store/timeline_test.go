@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/recording/catalog"
 )
 
 func TestACatalogOfAnOlderFormatIsListedWholeAndGetsATimeline(t *testing.T) {

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/recording/pack"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/store/pack"
 )
 
 func TestAStoreWithALastSegmentABanOrAHostThatNoRecoveryFoundAsksForAnother(t *testing.T) {

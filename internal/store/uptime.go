@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/recording/catalog"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // stepTolerance is how far the room clock may seem to have stepped although it has not. A store sees another's write up to a round late.

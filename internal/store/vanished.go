@@ -1,8 +1,8 @@
 package store
 
 import (
+	"kiteline.dev/kiteline/internal/recording/pack"
 	"kiteline.dev/kiteline/internal/store/disk"
-	"kiteline.dev/kiteline/internal/store/pack"
 )
 
 // watchedPerAudit covers four million packs, for a stat of each range. A larger disk takes several audits.

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/store/bucket"
-	"kiteline.dev/kiteline/internal/store/pack"
+	"kiteline.dev/kiteline/internal/recording/bucket"
+	"kiteline.dev/kiteline/internal/recording/pack"
 )
 
 // forgetEvery lets many void packs share the syncs that it takes to forget them.

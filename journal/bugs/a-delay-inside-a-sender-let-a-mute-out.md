@@ -29,7 +29,7 @@ So a delay that the sender neither states nor reports remains. It was called a l
 
 **Cause.** Frames that come later while round trips stay quick were taken for timestamps that had slipped. That is right for the mix, and was also used at an unmute. Even sender reports that showed no slip were forgotten at the discontinuity.
 
-**Fix** (`internal/capture/slip.go`). Each track keeps a second offset, which outlasts discontinuities and rises only on evidence. Its packets are held until they are on air by that one too. The evidence is:
+**Fix** (`internal/rtc/capture/slip.go`). Each track keeps a second offset, which outlasts discontinuities and rises only on evidence. Its packets are held until they are on air by that one too. The evidence is:
 
 | evidence | for whom |
 |---|---|

@@ -12,4 +12,4 @@ At first only control knew that there was a webhook, so a store, which deletes f
 **Cost.** The id of such a room stays in the stores for good, though nothing of its recording does. A cell with no webhook keeps none.
 Format: one more kind of entry, and a flag in a control node's record.
 
-**Test.** `TestTheWebhookIsToldOfARoomThatWasDeletedBeforeItHadHeard` and `TestTheWebhookIsToldOfARoomThatTheRetentionDeleted` in `internal/recovery`.
+**Test.** `TestTheWebhookIsToldOfARoomThatWasDeletedBeforeItHadHeard` and `TestTheWebhookIsToldOfARoomThatTheRetentionDeleted` in `internal/recording/recovery`.

@@ -10,4 +10,4 @@
 
 **Cost.** The encoder stays on a draining relay for that much longer.
 
-**Test.** `TestAnEncodersPlannedMoveWaitsForItsKeyframe` in internal/speaker.
+**Test.** `TestAnEncodersPlannedMoveWaitsForItsKeyframe` in internal/rtc/speaker.

@@ -10,4 +10,4 @@
 
 **Cost.** Two more copies of such a GIF at its upload.
 
-**Test.** `go test ./internal/layout/... -run 'GIFKeepsItsCanvas|GetsNoPixels'`.
+**Test.** `go test ./internal/media/layout/... -run 'GIFKeepsItsCanvas|GetsNoPixels'`.

@@ -12,4 +12,4 @@
 
 **Cost.** One bit of memory for each part during a recovery.
 
-**Test.** `TestARoomThatABackupHasHalfErasedStaysDeleted` and `TestARecordingWithAnEmptiedPackDoesNotPassForWhole` in internal/recovery.
+**Test.** `TestARoomThatABackupHasHalfErasedStaysDeleted` and `TestARecordingWithAnEmptiedPackDoesNotPassForWhole` in internal/recording/recovery.

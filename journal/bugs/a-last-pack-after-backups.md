@@ -10,7 +10,7 @@
 
 **Cost.** A pack that a paused mixer saves after a recovery can lengthen a recording in the next one, as it could before any head was final. The stores then hold just what real ones would after backups, and lost data is the worse of the two.
 
-**Test.** `TestTheRealStoresBringBackALastPackThatAllBackupsLack` in `internal/recovery`.
+**Test.** `TestTheRealStoresBringBackALastPackThatAllBackupsLack` in `internal/recording/recovery`.
 
 ## What is left
 

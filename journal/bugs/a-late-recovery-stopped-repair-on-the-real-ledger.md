@@ -11,4 +11,4 @@ saved afterwards was ever copied, and replacing the stores' disks in turn lost 1
 
 **Cost.** None.
 
-**Test.** `TestARecoveryThatOutlastsItsLedgerChangesNothing` in `internal/recovery`.
+**Test.** `TestARecoveryThatOutlastsItsLedgerChangesNothing` in `internal/recording/recovery`.

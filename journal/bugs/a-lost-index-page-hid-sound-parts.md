@@ -15,4 +15,4 @@
 
 **Cost.** A recovery that finds a lost page reads all tables twice. A part behind a detour takes one more read, which edges cache.
 
-**Test.** `TestAShowThatWentOnAfterTheBackupKeepsWhatTheBackupHas` and `TestALostIndexPageCostsNoPartOfAnotherPack` in internal/recovery.
+**Test.** `TestAShowThatWentOnAfterTheBackupKeepsWhatTheBackupHas` and `TestALostIndexPageCostsNoPartOfAnotherPack` in internal/recording/recovery.

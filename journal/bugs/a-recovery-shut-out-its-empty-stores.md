@@ -12,4 +12,4 @@
 
 **Cost.** One read and at most one write of the ledger for each store.
 
-**Test.** `TestAStoreThatARecoveryHasReadKeepsItsNameOnANewMachine` in internal/recovery.
+**Test.** `TestAStoreThatARecoveryHasReadKeepsItsNameOnANewMachine` in internal/recording/recovery.

@@ -13,7 +13,7 @@ And if the later encoder ended its stream, the replaced one was hung up on, so o
 
 **Cost.** One request between relays for each such offer, which waits 500 ms for a silent primary and is then admitted.
 
-**Test.** `TestANewStandbyRefusesAClientThatThePrimaryHasSeenReplaced` in internal/relay, and `TestAnEncoderCountsAsReplacedWhenAnotherClientGivesItsSeatUp` in internal/ingest.
+**Test.** `TestANewStandbyRefusesAClientThatThePrimaryHasSeenReplaced` in internal/relay, and `TestAnEncoderCountsAsReplacedWhenAnotherClientGivesItsSeatUp` in internal/rtmp/ingest.
 
 ## When no relay survives
 

@@ -12,7 +12,7 @@
 
 **Cost.** After a lone edge's absence of 10 to 20 s, a stream sends what it missed, and takes as long again to be live. It used to skip.
 
-**Test.** `TestAStreamThatIsBehindLosesNoFrameToTheLongestRestartOfTheOnlyEdge` and `TestAStreamSkipsALongAbsenceOfTheOnlyEdge` in internal/restream.
+**Test.** `TestAStreamThatIsBehindLosesNoFrameToTheLongestRestartOfTheOnlyEdge` and `TestAStreamSkipsALongAbsenceOfTheOnlyEdge` in internal/rtmp/restream.
 
 ## The end-to-end test that failed once
 

@@ -15,5 +15,5 @@ That alone still lost 4 s at a SIGTERM. The heartbeats stopped at the signal, so
 
 **Cost.** A destination can keep an edge from stopping for 7.5 s, and not 5. It serves viewers meanwhile. At first it did not, and one stalled destination kept a lone edge's viewers out for 11 s at a restart. A destination that ignores the end of its input delays a hand-over by as long. At first that was 10 s, after which the successor skipped 11 s to live, as an independent test found. A lag in the destination's own buffers is still not seen.
 
-**Test.** internal/restream/backlog_test.go, and `TestASignalledEdgeWaitsForADestinationThatIsBehind` in e2e.
+**Test.** internal/rtmp/restream/backlog_test.go, and `TestASignalledEdgeWaitsForADestinationThatIsBehind` in e2e.
 With twelve cells on three cores, that failed one run of four. Its FFmpeg listens again only after a restart, the successor's retries reached it 6.4 s later, and the stream was then over 10 s behind and skipped.

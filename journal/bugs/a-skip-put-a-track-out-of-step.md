@@ -23,4 +23,4 @@ An hour's show with one skip and one late chunk lists in 151 reads.
 **A wrong guess.** The audit's `track_absent` and `tracks_last` broke in another run, with 432 frames of one stamp, which looked like the pile at 0.
 It was the audit, which read the Opus silence of a track without sound as PCMU.
 
-**Test.** `TestMediaFromTimeThatTheFeedLacksPlaysAtItsOwnPaceAndMovesNothing`, and the others in `internal/track/skip_test.go`.
+**Test.** `TestMediaFromTimeThatTheFeedLacksPlaysAtItsOwnPaceAndMovesNothing`, and the others in `internal/recording/track/skip_test.go`.

@@ -21,7 +21,7 @@ And a sender of exact reports was sent just one check, which might be lost.
 
 **Fix.** That client answers checks, as ICE requires. A relay repeats a new connection's check every 400 ms until one is answered, for 3 s. The same 12 rooms then let nothing out.
 
-**Test.** `TestASpeakerAnswersItsRelaysChecks` in internal/speaker, and `TestANewConnectionIsCheckedUntilItAnswers` in internal/relay.
+**Test.** `TestASpeakerAnswersItsRelaysChecks` in internal/rtc/speaker, and `TestANewConnectionIsCheckedUntilItAnswers` in internal/relay.
 
 ## What is left
 

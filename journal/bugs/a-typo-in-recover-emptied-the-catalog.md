@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestARecoveryFromTheWrongPacksChangesNothing` in `internal/recovery`.
+**Test.** `TestARecoveryFromTheWrongPacksChangesNothing` in `internal/recording/recovery`.

@@ -13,4 +13,4 @@
 **What is left.** A host that slows after its rooms are in [still sheds video](a-full-cell-left-too-little-slack.md), and so may a flood that a lucky benchmark let in. A link whose speed the system does not report has no limit until `--link-mbps` gives one.
 We did not make the gauge ignore a ramp's handshakes, which a review had proposed to steady the count of rooms. A flood on a slow host would then never be corrected, and a refusal is the safer error.
 
-**Test.** `TestWhatLimitsAdmission`, `TestLastingStealLowersTheSpeedForNewRoomsAlone`, `TestAllThatIsSentIsCounted` in internal/restream and `TestAnEdgeReportsItsRestreamsWithItsViewers`.
+**Test.** `TestWhatLimitsAdmission`, `TestLastingStealLowersTheSpeedForNewRoomsAlone`, `TestAllThatIsSentIsCounted` in internal/rtmp/restream and `TestAnEdgeReportsItsRestreamsWithItsViewers`.

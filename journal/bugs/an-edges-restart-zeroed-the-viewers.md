@@ -12,4 +12,4 @@
 
 **Cost.** A control node keeps two reports for each edge. Viewers who leave at an edge's restart are counted for up to 7 s more.
 
-**Test.** `TestAnEdgesRestartOrDeathDoesNotChangeTheCount` in internal/audience.
+**Test.** `TestAnEdgesRestartOrDeathDoesNotChangeTheCount` in internal/wire/audience.

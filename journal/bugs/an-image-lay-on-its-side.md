@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestEveryFormatIsTurnedAsItsEXIFSays` in internal/layout/art.
+**Test.** `TestEveryFormatIsTurnedAsItsEXIFSays` in internal/media/layout/art.

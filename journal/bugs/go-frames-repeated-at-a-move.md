@@ -6,7 +6,7 @@
 
 **Cause.** A relay begins a listener with its cached keyframe and recent audio. The listener began afresh at each move, with no memory of what it had given out.
 
-**Fix** (`internal/speaker/overlap.go`). Each slot keeps its time and the digests of its latest frames across moves. Video that repeats the frames since the last keyframe is skipped, and goes on without a new keyframe. Other frames that are not later by their timestamps are left out.
+**Fix** (`internal/rtc/speaker/overlap.go`). Each slot keeps its time and the digests of its latest frames across moves. Video that repeats the frames since the last keyframe is skipped, and goes on without a new keyframe. Other frames that are not later by their timestamps are left out.
 
 Timestamps alone would not do: each relay sets a slot's by its own estimate of capture time. Content alone would not either, since packets of silence are alike.
 

@@ -8,9 +8,9 @@
 gortmplib refuses long chunk stream ids, dates and long strings, mistimes a bare chunk after a full one, and needs the extended timestamp in every chunk.
 Besides, the RTMP reader and the viewers' lane ran outside any `recover`.
 
-**Fix.** internal/rtmp reads chunks, aggregates and AMF0 itself, and takes H.264 and AAC in enhanced RTMP. internal/avc splits frames and aggregates units, for `Speaker.WriteVideo` too, and repeats all sets in force with each keyframe.
+**Fix.** internal/rtmp reads chunks, aggregates and AMF0 itself, and takes H.264 and AAC in enhanced RTMP. internal/media/avc splits frames and aggregates units, for `Speaker.WriteVideo` too, and repeats all sets in force with each keyframe.
 The program config opens each ADTS frame. Broken framing shows as a problem. A panic in either goroutine ends only its connection; no input that causes one is known.
 
 **Cost.** About 350 lines of parsers. A peer may use 1,024 chunk streams. AAC other than LC and HE, or with frames of 960 samples, is refused as `unsupported`.
 
-**Test.** `TestAnyLegalFramingIsRead` and `TestACommandMayHaveAnyTypeOfValue` in internal/rtmp, `TestEveryUnitOfLegalH264IsCarried` and `TestAPanicInAReaderEndsOnlyItsSession` in internal/ingest, `TestAPanicInTheLaneEndsOnlyItsConnection` in internal/edge, and `TestAnRTMPEncodersAACMayHaveAProgramConfig` in e2e.
+**Test.** `TestAnyLegalFramingIsRead` and `TestACommandMayHaveAnyTypeOfValue` in internal/rtmp, `TestEveryUnitOfLegalH264IsCarried` and `TestAPanicInAReaderEndsOnlyItsSession` in internal/rtmp/ingest, `TestAPanicInTheLaneEndsOnlyItsConnection` in internal/edge, and `TestAnRTMPEncodersAACMayHaveAProgramConfig` in e2e.

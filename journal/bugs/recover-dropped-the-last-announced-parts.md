@@ -20,6 +20,6 @@ We first held such parts back until a seat check had cleared them. That broke th
 takes two calls for each commit where it took one. With 60 rooms and one control node starved of 92% of its core, announcements were at most 2.1 and 2.8 s apart in two runs, and 1.6 s in one run before. Starved of 95%, it was 7.5 s
 where it had been 4.4. Letting each commit clear the parts for the next, in place of the read, was worse: 3.5 and 5.4 s at 92%.
 
-**Test.** `TestEveryAnnouncedPartIsRecoveredWheneverTheLedgerIsLost`, which replaces the test that could not fail, `TestNoPartThatStartsAfterAKickIsRecovered` and `TestTheProposalOfTheLastMixerIsRecovered` in `internal/recovery`.
+**Test.** `TestEveryAnnouncedPartIsRecoveredWheneverTheLedgerIsLost`, which replaces the test that could not fail, `TestNoPartThatStartsAfterAKickIsRecovered` and `TestTheProposalOfTheLastMixerIsRecovered` in `internal/recording/recovery`.
 `TestARecoveryKeepsTheLastSegmentAndTheNewestRoom` in `e2e`. Two older tests there allowed a loss of two segments, and no segment beyond those announced. They now allow no loss, and read the recording to
 check that the guest is in no part that starts after the kick.

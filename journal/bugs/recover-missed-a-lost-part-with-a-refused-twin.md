@@ -10,4 +10,4 @@
 
 **Cost.** One more read for every 8 parts (not measured).
 
-**Test.** `TestALostPartIsReportedThoughARefusedOneHasItsNumber` in `internal/recovery`.
+**Test.** `TestALostPartIsReportedThoughARefusedOneHasItsNumber` in `internal/recording/recovery`.

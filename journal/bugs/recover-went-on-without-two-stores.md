@@ -12,4 +12,4 @@ A writer's list of missing packs is bounded, so such a recovery cannot pass etcd
 
 **Cost.** None.
 
-**Test.** `TestARecoveryWithoutTwoStoresNeedsForce` in `e2e`, and `TestTheBackupsOfALargerCellMustCoverItsPacks` in `internal/recovery`.
+**Test.** `TestARecoveryWithoutTwoStoresNeedsForce` in `e2e`, and `TestTheBackupsOfALargerCellMustCoverItsPacks` in `internal/recording/recovery`.

@@ -25,7 +25,7 @@ import (
 
 // notServers lists the directories that hold clients, tests and tools.
 var notServers = []string{
-	"internal/lab", "internal/sim", "internal/speaker", "internal/up", "cmd/kitelab", "audit", "e2e", "mutants", "scripts",
+	"internal/lab", "internal/sim", "internal/rtc/speaker", "internal/node/up", "cmd/kitelab", "audit", "e2e", "mutants", "scripts",
 }
 
 // A listing is what `go list` says of a package.

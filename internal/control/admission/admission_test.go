@@ -10,14 +10,14 @@ import (
 	"kiteline.dev/kiteline/internal/control"
 	"kiteline.dev/kiteline/internal/control/admission"
 	. "kiteline.dev/kiteline/internal/control/controltest"
-	"kiteline.dev/kiteline/internal/heartbeat"
+	"kiteline.dev/kiteline/internal/wire/heartbeat"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/machine"
+	"kiteline.dev/kiteline/internal/node/tariff"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/tariff"
+	"kiteline.dev/kiteline/internal/sys/machine"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 var (

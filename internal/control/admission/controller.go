@@ -13,9 +13,9 @@
 package admission
 
 import (
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/control/cell"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // Config is the operator's say in admission.

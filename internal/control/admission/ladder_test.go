@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	. "kiteline.dev/kiteline/internal/control/controltest"
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/machine"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/sys/machine"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 var fullHD = feed.Ladder{{Width: 1920, Height: 1080, FrameRate: 30, BitRate: 6e6}, {Width: 1280, Height: 720, FrameRate: 30, BitRate: 2e6}}

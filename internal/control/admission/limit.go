@@ -7,7 +7,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/control/cell"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/tariff"
+	"kiteline.dev/kiteline/internal/node/tariff"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 
 	"kiteline.dev/kiteline/internal/control/cell"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/machine"
-	"kiteline.dev/kiteline/internal/tariff"
+	"kiteline.dev/kiteline/internal/node/tariff"
+	"kiteline.dev/kiteline/internal/sys/machine"
 )
 
 // A band is the share of a resource that may be booked in a cell that has lost a node. Rooms are

@@ -2,10 +2,10 @@ package admission
 
 import (
 	"kiteline.dev/kiteline/internal/control/cell"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/node/tariff"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/tariff"
 )
 
 // A usage is an amount of each thing that can run out.

@@ -3,7 +3,7 @@ package admission
 import (
 	"kiteline.dev/kiteline/internal/control/cell"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/tariff"
+	"kiteline.dev/kiteline/internal/node/tariff"
 )
 
 // reconnectBand is how many of a failover's 3 s may go into the turns of speakers who had no standby. The rest is for

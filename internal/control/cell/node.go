@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"kiteline.dev/kiteline/internal/control/health"
-	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/wire/heartbeat"
 )
 
 // Roles lists every role, in the order in which the API shows nodes.

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 func member(name string, rooms, left int) Member {

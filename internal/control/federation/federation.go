@@ -20,11 +20,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/recording/catalog"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 const (

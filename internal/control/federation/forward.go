@@ -7,8 +7,8 @@ import (
 	"net/http"
 	"slices"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // Prefix begins the paths on a control node's mesh port that other cells use.

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // A plan lists the cells that every try of one idempotency key asks. The home cell keeps the first plan that it is offered for a key.

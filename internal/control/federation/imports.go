@@ -10,11 +10,11 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/retry"
-	"kiteline.dev/kiteline/internal/store/catalog"
+	"kiteline.dev/kiteline/internal/recording/catalog"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/sys/retry"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // A home knows the keys that it has recorded itself. One that is new, or was recovered, lacks the earlier ones, and any home lacks those

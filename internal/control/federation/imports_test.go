@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // tryAnyhow is try at a cell that may be alone.

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"slices"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // An idempotency key names no cell, and must open one room though its tries reach nodes with different news of the cells.

@@ -11,8 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // A polledService is one node that polls cells of three nodes each, whose addresses are CELL.NODE.

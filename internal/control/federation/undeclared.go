@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // A cell that had rooms while it was alone may be restored from a backup of that time. Only --peer then tells it that

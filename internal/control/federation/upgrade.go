@@ -1,6 +1,6 @@
 package federation
 
-import "kiteline.dev/kiteline/internal/api"
+import "kiteline.dev/kiteline/internal/wire/api"
 
 // Builds of format 6 may record idempotency keys in a quorum of cells, of which the home knows nothing. So in a rolling upgrade:
 //

@@ -4,8 +4,8 @@ import (
 	"net/http"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/lab/knownbug"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 func TestNoKeyIsNewWhileAnyCellMayHaveOlderControlNodes(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/heartbeat"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/machine"
+	"kiteline.dev/kiteline/internal/sys/machine"
+	"kiteline.dev/kiteline/internal/wire/heartbeat"
 )
 
 // A node is silent after this many of its intervals without a heartbeat: 450 ms for a mixer.

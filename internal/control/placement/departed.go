@@ -4,9 +4,9 @@ import (
 	"maps"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/control/cell"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // ForgetAfter is how long a disposable node stays listed once it is down. A mixer stops waiting for a relay that is

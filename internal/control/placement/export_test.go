@@ -3,9 +3,9 @@ package placement
 import (
 	"context"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 const (

@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	. "kiteline.dev/kiteline/internal/control/controltest"
 	"kiteline.dev/kiteline/internal/control/placement"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 const ms = time.Millisecond

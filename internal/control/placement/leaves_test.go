@@ -8,7 +8,7 @@ import (
 	"kiteline.dev/kiteline/internal/control/cell"
 	"kiteline.dev/kiteline/internal/control/controltest"
 	"kiteline.dev/kiteline/internal/control/placement"
-	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 )

@@ -5,8 +5,8 @@ import (
 
 	"kiteline.dev/kiteline/internal/control/cell"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/node/tariff"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/tariff"
 )
 
 // Giving a room a new relay is one write. But each of its speakers must then connect to that relay, which costs control, the

@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/control/controltest"
 	"kiteline.dev/kiteline/internal/control/placement"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/machine"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // sixSites returns a cell of six relays, each at its own site, and three mixers, all of four cores. It has

@@ -5,12 +5,12 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/control"
 	"kiteline.dev/kiteline/internal/control/controltest"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/machine"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 func at(site string) api.NewRoom { return api.NewRoom{Engine: room.Synthetic, Speakers: 2, Site: site} }

@@ -4,10 +4,10 @@ import (
 	"context"
 	"slices"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/control/cell"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // sourcesOf returns a room's sources. A room from format 5 has no list, and gets one of the relays in its assignments.

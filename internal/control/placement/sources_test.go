@@ -8,10 +8,10 @@ import (
 
 	. "kiteline.dev/kiteline/internal/control/controltest"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // bySources names a room's sources, those that have been dismissed in brackets.

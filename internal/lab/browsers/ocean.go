@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // An ocean lies between one browser and the nodes of the other region. Signaling does not cross it, so a join's time says nothing.

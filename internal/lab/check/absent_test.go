@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/report"
 	"kiteline.dev/kiteline/internal/room"

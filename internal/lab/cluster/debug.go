@@ -15,9 +15,9 @@ import (
 	"sync"
 	"time"
 
-	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/lab/network"
 	"kiteline.dev/kiteline/internal/lab/proc"
+	"kiteline.dev/kiteline/internal/sys/fetch"
 )
 
 // clientAt returns a client whose connections start at a host.

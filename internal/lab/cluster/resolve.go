@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/lab/scenario"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // resolveLimit is how long a fault may be put off while we find its nodes. It outlasts an election.

@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/lab"
 	"kiteline.dev/kiteline/internal/lab/cluster"
 	"kiteline.dev/kiteline/internal/lab/scenario"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // pickAhead is how long before a fault each machine decides whether it has the leader, or the busiest node. All must

@@ -14,13 +14,13 @@ import (
 	"syscall"
 	"time"
 
-	"kiteline.dev/kiteline/internal/heap"
 	"kiteline.dev/kiteline/internal/lab"
 	"kiteline.dev/kiteline/internal/lab/cluster"
 	"kiteline.dev/kiteline/internal/lab/load"
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/scenario"
-	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/sys/heap"
+	"kiteline.dev/kiteline/internal/wire/mesh"
 )
 
 // Options say how one machine plays its part.

@@ -12,8 +12,8 @@ import (
 	"syscall"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/fetch"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/sys/fetch"
 )
 
 // A stage is how far a machine has got after the judged time. These steps take no fixed time, so they can't go by the clock.

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // stop gives up a run that is bound to be invalid, unless it is to be played out. The other machines learn of that from this one's status.

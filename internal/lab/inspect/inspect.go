@@ -17,9 +17,9 @@ import (
 
 	"github.com/bluenviron/gohlslib/v2/pkg/playlist"
 
-	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/fetch"
 )
 
 const patience = 10 * time.Second

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"testing/fstest"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/synthetic"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 func part(t *testing.T) []byte {

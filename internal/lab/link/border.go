@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/lab/scenario"
-	"kiteline.dev/kiteline/internal/speaker"
+	"kiteline.dev/kiteline/internal/rtc/speaker"
 )
 
 // Between returns one direction between two regions. The seed fixes its losses and delays. Its outages fall at the same

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/lab/scenario"
-	"kiteline.dev/kiteline/internal/speaker"
+	"kiteline.dev/kiteline/internal/rtc/speaker"
 )
 
 // A Link is one client's network. Its directions lose and delay on their own,

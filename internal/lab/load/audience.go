@@ -6,12 +6,12 @@ import (
 	"strings"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/scenario"
 	"kiteline.dev/kiteline/internal/lab/viewer"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // News is that a room has opened or ended.

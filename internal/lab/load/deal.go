@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/lab/scenario"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // A Share is part Index of Of, counting from 0. The zero Share is the whole.

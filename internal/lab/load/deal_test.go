@@ -5,7 +5,7 @@ import (
 	"math"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/api"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 func TestEachNumberGoesToOneWorkerAndEachShardGetsItsWeightAllAlong(t *testing.T) {

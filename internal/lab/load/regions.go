@@ -6,7 +6,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/lab/link"
 	"kiteline.dev/kiteline/internal/lab/record"
-	"kiteline.dev/kiteline/internal/speaker"
+	"kiteline.dev/kiteline/internal/rtc/speaker"
 )
 
 // locate draws a speaker's region, if the scenario has any, and puts its link there. Only the link and the record learn of it.

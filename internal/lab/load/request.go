@@ -10,10 +10,10 @@ import (
 	"sync"
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/lab/cluster"
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/lab/scenario"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // newOperator returns the client for the API. Its calls cross no emulated link: they stand for a platform's servers,

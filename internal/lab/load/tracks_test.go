@@ -6,14 +6,14 @@ import (
 
 	"github.com/pion/rtp/codecs"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/synthetic"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/recording/track"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
-	"kiteline.dev/kiteline/internal/speaker"
-	"kiteline.dev/kiteline/internal/track"
+	"kiteline.dev/kiteline/internal/rtc/speaker"
 )
 
 // hostsFile returns 40 pictures, of which 0 and 30 are keyframes, and then 5 packets of sound.

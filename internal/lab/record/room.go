@@ -3,8 +3,8 @@ package record
 import (
 	"sync"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // A Room is the record of one attempt to open a room and, if it was admitted, of its speakers and its feed.

@@ -3,13 +3,13 @@ package record
 import (
 	"time"
 
-	"kiteline.dev/kiteline/internal/api"
 	"kiteline.dev/kiteline/internal/lab/link"
 	"kiteline.dev/kiteline/internal/lab/scenario"
-	"kiteline.dev/kiteline/internal/prefetch"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
-	"kiteline.dev/kiteline/internal/speaker"
+	"kiteline.dev/kiteline/internal/rtc/speaker"
+	"kiteline.dev/kiteline/internal/sys/prefetch"
+	"kiteline.dev/kiteline/internal/wire/api"
 )
 
 // A Speaker is the record of one client, from its start until it stops. A guest who leaves does not come back.

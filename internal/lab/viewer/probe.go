@@ -10,7 +10,7 @@ import (
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/speaker"
+	"kiteline.dev/kiteline/internal/rtc/speaker"
 )
 
 // workSample is how many parts there are to each that has the work of one of its frames verified. That takes a

@@ -6,7 +6,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/lab/record"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/speaker"
+	"kiteline.dev/kiteline/internal/rtc/speaker"
 )
 
 // A rest is the end of a feed that was still behind when its probe had to stop.

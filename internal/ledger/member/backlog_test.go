@@ -10,7 +10,7 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
-	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 )
 
 // slowApply is how long a starved member takes over an entry.

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // carry commits two heads a second for each of so many rooms, as mixers do, until

@@ -27,7 +27,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/testaddr"
-	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/wire/mesh"
 )
 
 // configVariable turns the test binary into a member, so that the tests can

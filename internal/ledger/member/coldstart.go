@@ -12,9 +12,9 @@ import (
 	"slices"
 	"strings"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/space"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/sys/space"
 )
 
 // errWithdrawn and errNewerList end a bootstrap whose log is sound, but may not be used.

@@ -29,7 +29,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/space"
+	"kiteline.dev/kiteline/internal/sys/space"
 )
 
 const (

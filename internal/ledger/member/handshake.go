@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
 
-	"kiteline.dev/kiteline/internal/connlimit"
+	"kiteline.dev/kiteline/internal/sys/connlimit"
 )
 
 // Anyone can open a connection to etcd's two ports. Until its TLS handshake has shown it

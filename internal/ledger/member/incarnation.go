@@ -10,10 +10,10 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/retry"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/sys/fetch"
+	"kiteline.dev/kiteline/internal/sys/retry"
 )
 
 const (

@@ -39,10 +39,10 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
-	"kiteline.dev/kiteline/internal/connlimit"
-	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/sys/connlimit"
+	"kiteline.dev/kiteline/internal/sys/fetch"
+	"kiteline.dev/kiteline/internal/wire/mesh"
 )
 
 // A member's ports follow its mesh port.

@@ -17,7 +17,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/testaddr"
-	"kiteline.dev/kiteline/internal/mesh"
+	"kiteline.dev/kiteline/internal/wire/mesh"
 )
 
 var (

@@ -19,8 +19,8 @@ import (
 	"syscall"
 	"time"
 
-	"kiteline.dev/kiteline/internal/fetch"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/sys/fetch"
 )
 
 const (

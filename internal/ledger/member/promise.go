@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/space"
+	"kiteline.dev/kiteline/internal/sys/space"
 )
 
 // Each cold start begins an era, whose Raft terms are above those of all earlier eras. As in the first phase of Paxos, every member

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc"
 
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/shed"
+	"kiteline.dev/kiteline/internal/sys/shed"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 
-	"kiteline.dev/kiteline/internal/connlimit"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/sys/connlimit"
 )
 
 func TestOnlyTheStreamsOfAPeerThatWasLongSilentOrHasOpenedOthersAreReset(t *testing.T) {

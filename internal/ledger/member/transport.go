@@ -15,7 +15,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"kiteline.dev/kiteline/internal/fetch"
+	"kiteline.dev/kiteline/internal/sys/fetch"
 )
 
 const (

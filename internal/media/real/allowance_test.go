@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/real/hostile"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 // spare lends up to so much.

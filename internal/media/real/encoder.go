@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/real/job"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	"github.com/mewkiz/flac/frame"
 	"github.com/mewkiz/flac/meta"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/real/job"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 // blockSize is the samples in a FLAC frame. It divides a video frame's time in both profiles.

@@ -5,9 +5,9 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/real/job"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 // An output is what a codec has made of a job.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 
-	"kiteline.dev/kiteline/internal/avc"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/media/avc"
 	"kiteline.dev/kiteline/internal/media/real/job"
 )
 

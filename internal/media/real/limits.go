@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/real/job"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 // Ten bytes of video can ask for a whole picture, so a bitrate does not bound the work of decoding.

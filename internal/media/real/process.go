@@ -14,9 +14,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/machine"
 	"kiteline.dev/kiteline/internal/media/real/job"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/sys/machine"
 )
 
 const (

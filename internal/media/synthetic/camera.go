@@ -3,7 +3,7 @@ package synthetic
 import (
 	"encoding/binary"
 
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 // maxPayload leaves, of the profiles' 1,200 bytes, one for appendSEI's rounding and

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 func TestEveryByteOfACamerasFrameCounts(t *testing.T) {

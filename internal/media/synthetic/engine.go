@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // A studio composes parts by hand, with no mixer. Its speakers hold, skip frames

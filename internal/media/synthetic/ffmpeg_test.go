@@ -12,8 +12,8 @@ import (
 
 	"github.com/pion/rtp/codecs"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 // These tests are what lets a Reader verify a feed by encoding it again: a decoder

@@ -6,7 +6,7 @@ import (
 	"math/bits"
 	"sync"
 
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 // A Microphone hums one speaker's tune in G.711 µ-law.

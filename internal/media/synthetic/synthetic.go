@@ -12,7 +12,7 @@ package synthetic
 import (
 	"time"
 
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 // A FrameTag says which frame of which camera or microphone this is. The zero

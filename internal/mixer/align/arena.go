@@ -3,10 +3,10 @@ package align
 import (
 	"slices"
 
-	"kiteline.dev/kiteline/internal/capture"
 	"kiteline.dev/kiteline/internal/mixer/leftover"
-	"kiteline.dev/kiteline/internal/prefetch"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/rtc/capture"
+	"kiteline.dev/kiteline/internal/sys/prefetch"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // maxUnsorted is how many bytes an arena takes before it is sorted, part or no part. It is three seconds of a full room.

@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"time"
 
-	"kiteline.dev/kiteline/internal/capture"
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/rtc/capture"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // maxSkew is how far two connections' capture times may be out of step without harm to the order of frames,

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 // deafMove has a browser that dates no packet move at these times. Its downlink is dead for 5 s from just before the last.

@@ -3,8 +3,8 @@ package align
 import (
 	"time"
 
-	"kiteline.dev/kiteline/internal/capture"
-	"kiteline.dev/kiteline/internal/clock"
+	"kiteline.dev/kiteline/internal/rtc/capture"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // A frame that has crossed a long path may arrive after the part of its capture was cut. So it is mixed

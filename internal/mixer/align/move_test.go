@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/capture"
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/knownbug"
+	"kiteline.dev/kiteline/internal/lab/knownbug"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/rtc/capture"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // A trip is a speaker who begins to send, soon moves to the other relay, and may come back.

@@ -4,8 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 // A browser holds its video for 900 ms, and lets its audio pass.

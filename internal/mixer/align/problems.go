@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
-	"kiteline.dev/kiteline/internal/problem"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/problem"
 )
 
 const (

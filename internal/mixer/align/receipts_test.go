@@ -5,8 +5,8 @@ import (
 
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/mixer/leftover"
+	"kiteline.dev/kiteline/internal/recording/track"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/track"
 )
 
 // keepTracks has the rig save what the mix leaves out, as a room does. The seats must not change afterwards.

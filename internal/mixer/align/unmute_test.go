@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/capture"
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/rtc/capture"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // mutedVideo returns how long before an unmute the first frame after it in the feed was captured. The sender goes on

@@ -10,8 +10,8 @@ import (
 	"math"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // The mixer's tests have the single cases, over real trunks. These have what must hold in every state.

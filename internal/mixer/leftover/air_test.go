@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/capture"
+	"kiteline.dev/kiteline/internal/recording/track"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/track"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/rtc/capture"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // unmutedAt returns a rig whose stream began with an unmute at the time of a frame.

@@ -3,7 +3,7 @@ package leftover
 import (
 	"sync"
 
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // A Block holds runs of packets, end to end. It is a room's only copy of them: the mix decodes them where they lie.

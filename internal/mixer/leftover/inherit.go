@@ -3,8 +3,8 @@ package leftover
 import (
 	"encoding/binary"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // An offset trails the mix by about a part, so a successor is sent packets that its predecessor has settled. To save those

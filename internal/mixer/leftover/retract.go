@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 // Receipts are given when a part is composed, and its encoder may yet leave media out. The next Cut saves that, but this mixer

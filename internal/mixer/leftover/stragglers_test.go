@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 func TestAPacketThatSeemedToFollowAMuteIsSavedOnceItsRelayProvesItsAge(t *testing.T) {

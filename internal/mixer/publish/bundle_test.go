@@ -4,10 +4,10 @@ import (
 	"slices"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/mixer/leftover"
-	"kiteline.dev/kiteline/internal/store/pack"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/recording/pack"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 func TestABacklogOfTheLargestBundlesFitsItsPacksAndMovesTheOffsets(t *testing.T) {

@@ -3,9 +3,9 @@ package publish
 import (
 	"encoding/json"
 
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/recording/pack"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/store/pack"
 )
 
 // A checkpoint is a copy of a committed head, saved in a pack. `kiteline recover`

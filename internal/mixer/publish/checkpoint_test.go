@@ -3,10 +3,10 @@ package publish
 import (
 	"testing"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/recording/pack"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/store/pack"
 )
 
 // wantCheckpoint collects every pack that can be, and checks the furthest checkpoint that is left of a room.

@@ -3,8 +3,8 @@ package publish
 import (
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // When an outage ends, every room has a backlog. Saved all at once, the backlogs fill the

@@ -1,8 +1,8 @@
 package publish
 
 import (
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 // sampleTables holds the sample tables of a room's last committed parts, until they go into an index page.

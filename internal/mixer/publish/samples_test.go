@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 func TestIndexPagesHoldTheSampleTablesOfTheirMixersParts(t *testing.T) {

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/recording/bucket"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/store/bucket"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // A part may hold a speaker only if it was captured before their kick or mute. The

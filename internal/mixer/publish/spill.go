@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"slices"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/store/bucket"
+	"kiteline.dev/kiteline/internal/recording/bucket"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // In a long outage only the first of a room's uncommitted parts stay in memory. A later one is spilled: the publisher keeps

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/mixer/publish"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
 )
 

@@ -12,7 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"kiteline.dev/kiteline/internal/space"
+	"kiteline.dev/kiteline/internal/sys/space"
 )
 
 // Folder is the spool's, within its mixer's.

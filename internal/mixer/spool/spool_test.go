@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/space"
+	"kiteline.dev/kiteline/internal/sys/space"
 )
 
 func TestMain(m *testing.M) {

@@ -10,12 +10,12 @@ import (
 	"os"
 	"slices"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mixer/publish"
+	"kiteline.dev/kiteline/internal/recording/bucket"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/store/bucket"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // partsAtOnce is how many of a room's parts an upgrade has in memory.

@@ -9,9 +9,9 @@ import (
 	"path/filepath"
 	"slices"
 
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/space"
+	"kiteline.dev/kiteline/internal/sys/space"
 )
 
 // Late media is saved only if something shows that it was on air. The ledger's record of that may be lost

@@ -1,8 +1,8 @@
 package packetlog
 
 import (
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
 // A source's offset makes every relay let go of that source's packets. So a copy may move the offset only where it is complete.

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/space"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/sys/space"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 func TestALateBlockThatCannotBeReadForAWhileIsHandedInAfterwards(t *testing.T) {

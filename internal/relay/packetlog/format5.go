@@ -8,9 +8,9 @@ import (
 	"path/filepath"
 	"strings"
 
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // Format 5 had files for each room, named by a serial number, two capture times and the room. Such a file is trunk

@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/space"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/sys/space"
 )
 
 // The store needs its disk only in an outage, which is too late to learn that it takes nothing. So the disk is tried now and then.

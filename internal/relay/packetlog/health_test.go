@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"kiteline.dev/kiteline/internal/space"
+	"kiteline.dev/kiteline/internal/sys/space"
 )
 
 func TestADiskThatWouldTakeNoSpeechShowsBeforeAnyOutage(t *testing.T) {

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"slices"
 
-	"kiteline.dev/kiteline/internal/addendum"
-	"kiteline.dev/kiteline/internal/clock"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/addendum"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // An Upload is packets that the feed has passed without saving them. No mixer will take those any more.

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // A restarted relay does not know how far its copy of the other relay's log is whole, and fetches all of it again.

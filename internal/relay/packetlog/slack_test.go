@@ -3,7 +3,7 @@ package packetlog
 import (
 	"testing"
 
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 func TestOnlyTheProcessThatDatedARunHandsItInWithItsSlack(t *testing.T) {

@@ -11,12 +11,12 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/addendum"
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/space"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/sys/space"
+	"kiteline.dev/kiteline/internal/wire/addendum"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 func second(n int) clock.Time { return clock.Time(1_800_000_000e9).Add(time.Duration(n) * time.Second) }

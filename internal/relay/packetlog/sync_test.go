@@ -6,8 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 func TestWhatAFailedSyncLostIsWrittenAgain(t *testing.T) {

@@ -3,11 +3,11 @@ package packetlog
 import (
 	"time"
 
-	"kiteline.dev/kiteline/internal/clock"
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/prefetch"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
-	"kiteline.dev/kiteline/internal/trunk"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/sys/prefetch"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // The tail is a write-ahead log of the last seconds of all that speakers have sent to this relay. It covers a packet

@@ -1,6 +1,6 @@
 package packetlog
 
-import "kiteline.dev/kiteline/internal/prefetch"
+import "kiteline.dev/kiteline/internal/sys/prefetch"
 
 // Nothing in this file changes any result. See package prefetch.
 

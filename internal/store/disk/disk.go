@@ -30,10 +30,10 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"kiteline.dev/kiteline/internal/feed"
 	"kiteline.dev/kiteline/internal/format"
-	"kiteline.dev/kiteline/internal/space"
-	"kiteline.dev/kiteline/internal/store/pack"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/recording/pack"
+	"kiteline.dev/kiteline/internal/sys/space"
 )
 
 // A Disk is safe for concurrent use.

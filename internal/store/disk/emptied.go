@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/store/pack"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/recording/pack"
 )
 
 // The ledger goes on counting a pack after all of its recordings are deleted, so a store must

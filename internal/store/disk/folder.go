@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"kiteline.dev/kiteline/internal/space"
+	"kiteline.dev/kiteline/internal/sys/space"
 )
 
 func (d *Disk) dir() string { return filepath.Dir(d.packs) }

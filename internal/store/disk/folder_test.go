@@ -5,7 +5,7 @@ import (
 	"syscall"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/space"
+	"kiteline.dev/kiteline/internal/sys/space"
 )
 
 func TestADiskThatHasGoneReadOnlyOpens(t *testing.T) {

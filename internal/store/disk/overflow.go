@@ -12,8 +12,8 @@ import (
 	"path/filepath"
 	"sync"
 
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/space"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/sys/space"
 )
 
 // Each deletion leaves a pack for good, while a pack of media gives back its inode only once all of its rooms are deleted.

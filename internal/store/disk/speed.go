@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"kiteline.dev/kiteline/internal/space"
+	"kiteline.dev/kiteline/internal/sys/space"
 )
 
 // The trial is shaped like a busy store's work, and is short enough not to hold

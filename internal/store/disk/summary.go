@@ -4,7 +4,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"kiteline.dev/kiteline/internal/store/pack"
+	"kiteline.dev/kiteline/internal/recording/pack"
 )
 
 const summaryName = "summary"

@@ -4,7 +4,7 @@ import (
 	"os"
 	"time"
 
-	"kiteline.dev/kiteline/internal/store/pack"
+	"kiteline.dev/kiteline/internal/recording/pack"
 )
 
 // timeGrain is the coarsest tick of a file system's times. Two changes within it may get the same time.

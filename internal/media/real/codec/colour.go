@@ -4,8 +4,8 @@ import (
 	"image"
 	"math"
 
-	"kiteline.dev/kiteline/internal/layout"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/media/layout"
 )
 
 // feedColour is BT.709 throughout, in limited range.

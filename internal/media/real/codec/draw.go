@@ -6,7 +6,7 @@ import (
 	"image"
 	"image/jpeg"
 
-	"kiteline.dev/kiteline/internal/layout"
+	"kiteline.dev/kiteline/internal/media/layout"
 	"kiteline.dev/kiteline/internal/media/real/job"
 )
 

@@ -3,8 +3,8 @@ package codec
 import (
 	"image"
 
-	"kiteline.dev/kiteline/internal/avc"
-	"kiteline.dev/kiteline/internal/layout"
+	"kiteline.dev/kiteline/internal/media/avc"
+	"kiteline.dev/kiteline/internal/media/layout"
 	"kiteline.dev/kiteline/internal/media/real/job"
 )
 

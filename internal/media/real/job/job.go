@@ -7,10 +7,10 @@ import (
 	"image"
 	"time"
 
-	"kiteline.dev/kiteline/internal/avc"
-	"kiteline.dev/kiteline/internal/feed"
-	"kiteline.dev/kiteline/internal/layout"
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/media/avc"
+	"kiteline.dev/kiteline/internal/media/layout"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 // IdleLife is how long a codec waits for a job before it exits. A room sends two

@@ -6,7 +6,7 @@ import (
 	"io"
 	"time"
 
-	"kiteline.dev/kiteline/internal/feed"
+	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
 // A Reply is one step of a job. The mixer must not trust it, since a speaker's frame may have taken

@@ -1,0 +1,75 @@
+package recovery
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+
+	"kiteline.dev/kiteline/internal/recording/catalog"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/recording/pack"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
+)
+
+// airLogsPerPack is the size, in bytes, that closes a pack of air logs. A store that is full still takes one.
+const airLogsPerPack = 256 << 10
+
+// rebuildAirLog gives an air log to a room that was not in the catalog, from the news that its mixers saved with its parts.
+//
+// A part is proposed only if it starts before every revocation that its seats lack, and its pack or an earlier one has the news of
+// those seats. So whoever the latest news has on air was so until the last part began. Nothing shows that of any later time.
+func (inv *inventory) rebuildAirLog(ctx context.Context, r *recording, entries []pack.Entry) error {
+	complete, version := r.lostParts == 0, uint64(0)
+	for _, e := range entries {
+		var news room.AirLog
+		text, err := inv.read(ctx, e.Ref)
+		if errors.Is(err, errUnreadable) {
+			complete, err = false, nil
+		} else if err == nil {
+			err = json.Unmarshal(text, &news)
+		}
+		if err != nil {
+			return err
+		}
+		r.airLog.Add(news)
+		version = max(version, uint64(e.Part))
+	}
+	var until clock.Time
+	if complete && r.head.Next > 0 {
+		until = r.head.CapturedAt(r.head.Next - 1)
+	}
+	if r.airLog.Close(version, until); !complete { // Revocations and pauses may be missing.
+		r.airLog.HideVideo()
+	}
+	return nil
+}
+
+// keepAccess adds to the rebuilt logs what a ledger that has outlived some packs knows of the bans and the hosts.
+func keepAccess(recordings []*recording, inLedger map[room.ID]room.Participants) {
+	for _, r := range recordings {
+		if access := inLedger[r.room]; r.head.AirLog == (feed.Ref{}) && r.airLog.LacksAccess(access) {
+			r.airLog.Merge(access)
+			r.access = &access
+		}
+	}
+}
+
+// saveAirLogs saves the rebuilt logs, and names each in its room's head.
+func saveAirLogs(ctx context.Context, recordings []*recording, generation uint64, save catalog.Saver) (err error) {
+	rest := slices.DeleteFunc(slices.Clone(recordings), func(r *recording) bool { return r.airLog.Empty() && r.access == nil })
+	for len(rest) > 0 && err == nil {
+		err = save(ctx, func(b *pack.Builder) error {
+			for ; len(rest) > 0 && b.Size() < airLogsPerPack; rest = rest[1:] {
+				r := rest[0]
+				r.head.AirLog = catalog.AddAirLog(b, pack.Label{Room: r.room, Kind: pack.AirLog, Part: feed.Part(generation)}, r.airLog)
+				if r.access != nil { // The next recovery rebuilds the log afresh.
+					catalog.AddAccess(b, r.room, *r.access)
+				}
+			}
+			return nil
+		})
+	}
+	return err
+}

@@ -1,0 +1,107 @@
+package recovery
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/ledger/memory"
+	"kiteline.dev/kiteline/internal/recording/catalog"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/recording/pack"
+	"kiteline.dev/kiteline/internal/room"
+)
+
+const longShow = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQR"
+
+func TestAShowThatWentOnAfterTheBackupKeepsWhatTheBackupHas(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	c.publish("show", longShow[:20])
+	backedUp := c.written
+	c.publish("show", longShow[20:]+".")
+	for seq := backedUp; seq < c.written; seq++ {
+		c.lose(feed.PackID{Writer: 1, Seq: uint64(seq)}, 3)
+	}
+	r := c.recovery()
+	r.force = true
+	check(r.run(t.Context()))
+	if got := c.feeds("show"); got != "show="+longShow[:20] {
+		t.Errorf("recovered %s", got)
+	}
+}
+
+func TestALostIndexPageCostsNoPartOfAnotherPack(t *testing.T) {
+	t.Parallel()
+	c, ctx := newCell(t), t.Context()
+	c.publish("show", longShow+".")
+	want, pages := []byte(longShow), 0
+	for seq := range uint64(c.written) {
+		id := feed.PackID{Writer: 1, Seq: seq}
+		entries := must(newInventory(c.sources).table(ctx, id))
+		if !slices.ContainsFunc(entries, func(e pack.Entry) bool { return e.Kind == pack.IndexPage }) {
+			continue
+		}
+		if pages++; pages%2 == 0 { // These lead to other pages.
+			c.lose(id, 3)
+			want[entries[slices.IndexFunc(entries, func(e pack.Entry) bool { return e.Kind == pack.Part })].Part] = '-'
+		}
+	}
+	for range 2 { // The second recovery starts from the head that the first has made.
+		c.replaceLedger(memory.New())
+		r, report := c.recovery(), new(strings.Builder)
+		r.force, r.out = true, report
+		check(r.run(ctx))
+		c.superblock.Identity = r.rebuilt
+		head, _, err := catalog.New(c.Read).Head(ctx, must(ledger.ReadCatalog(ctx, c.kv)).Root, "show")
+		check(err)
+		read, got := func(ref feed.Ref) ([]byte, error) { return c.Read(ctx, ref) }, []byte(strings.Repeat("-", int(head.Next)))
+		for part := range head.Next {
+			ref, _ := feed.Locate(&head, part, read)
+			data, _ := read(ref)
+			copy(got[part:], data)
+		}
+		if string(got) != string(want) || !strings.Contains(report.String(), "show (2 of 44 parts)") {
+			t.Errorf("recovered %s\nwant      %s\n%s", got, want, report)
+		}
+	}
+}
+
+// halfErased returns a backup in which the middle of room red is erased, and that lacks the tombstone.
+func halfErased(t *testing.T, gone func(room.ID) bool) *cell {
+	c := newCell(t)
+	c.publish("red", "abcdef.")
+	c.publish("green", "gh.")
+	id := feed.PackID{Writer: 1, Seq: 2}
+	for _, d := range c.disks {
+		if data, err := os.ReadFile(d.Path(id)); err == nil {
+			b := pack.NewBuilder(id)
+			for _, e := range must(pack.Contents(id, data)) {
+				b.Add(e.Label, pack.Slice(data, e.Ref))
+			}
+			b.Add(pack.Label{Room: "green", Kind: pack.Image}, []byte("shares the pack"))
+			erased, _, err := pack.Erase(id, slices.Concat(b.Finish().Chunks...), gone)
+			check(err)
+			check(d.Replace(id, erased))
+		}
+	}
+	c.replaceLedger(memory.New())
+	return c
+}
+
+func TestARoomThatABackupHasHalfErasedStaysDeleted(t *testing.T) {
+	c := halfErased(t, func(id room.ID) bool { return id == "red" })
+	check(c.recovery().run(t.Context()))
+	if got := c.feeds("red", "green"); got != "red=deleted green=gh" {
+		t.Errorf("recovered %s", got)
+	}
+}
+
+func TestARecordingWithAnEmptiedPackDoesNotPassForWhole(t *testing.T) {
+	r, report := halfErased(t, func(room.ID) bool { return true }).recovery(), new(strings.Builder)
+	if r.out = report; r.run(t.Context()) == nil || !strings.Contains(report.String(), "red (1 of 6 parts)") {
+		t.Errorf("the recovery went on, or did not name the room:\n%s", report)
+	}
+}

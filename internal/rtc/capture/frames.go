@@ -1,0 +1,201 @@
+package capture
+
+import (
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/sys/clock"
+)
+
+// Assumed returns how much older than their bounds say a track's packets may be. In a sender
+// that has to be believed, a standing queue is taken for timestamps that have slipped.
+func (c *Connection) Assumed(ssrc uint32) time.Duration {
+	t := c.trackOf(ssrc)
+	return max(0, t.offset.hi.Sub(t.proven))
+}
+
+// Packet returns an RTP packet's timestamp, widened so that it never wraps, and its bounds.
+// Each SSRC is a track, so the caller must bound their number.
+func (c *Connection) Packet(now clock.Time, kind rtc.Kind, h rtc.Header, retransmitted bool) (int64, Bounds) {
+	return c.DatedPacket(now, kind, h, retransmitted, 0)
+}
+
+// DatedPacket is [Connection.Packet] for one that may say when it was captured, on the clock of its sender's reports.
+// Chromium says so in a track's first packet, in the first after its timestamps have slipped, and once a second.
+//
+// The date stands in for a sender report until one comes, which takes seconds if our request for it is lost.
+func (c *Connection) DatedPacket(now clock.Time, kind rtc.Kind, h rtc.Header, retransmitted bool, date rtc.NTP) (int64, Bounds) {
+	t := &c.tracks[kind]
+	if t.started && t.ssrc != h.SSRC {
+		t = c.layer(t.codec, h.SSRC)
+	}
+	first := !t.started
+	if first {
+		c.start(now, t, h)
+	}
+	ticks := t.widen(h.Time)
+	media := t.codec.Time(ticks)
+	dated := date != 0 && !c.sendOnly && h.Seq > t.seq // An encoder may pass on the dates of another's clock.
+	if !first && t == &c.tracks[rtc.Audio] && h.Seq > t.seq && !retransmitted {
+		if slipped := dated && t.toDate != 0 && (date.Time()-media).Sub(t.toDate) > maxJump; slipped || c.paused(now, media) {
+			t.resume(now)
+		}
+	}
+	if h.Seq <= max(t.jumpedAfter, t.pausedAfter) {
+		return ticks, Bounds{Capture: now, Unbounded: true} // its timestamp is from before a discontinuity
+	}
+	// Only a frame's first packet shows the path's delay. Later ones are paced, and a retransmission may be of any age.
+	if first || h.Seq > t.seq && ticks != t.ticks && !retransmitted {
+		t.seq = h.Seq - 1
+		c.frame(now, t, now-media)
+		t.seq, t.ticks = h.Seq, ticks
+	} else if now-media < t.offset.hi {
+		t.bound(interval{-unknown, now - media})
+	}
+	if dated {
+		t.toDate = date.Time() - media
+	}
+	if !t.reported && t.toDate != 0 {
+		t.toSender = t.toDate
+	}
+	bounds := c.bounds(now, t, media)
+	if h.Seq < t.slippedAfter && bounds.Sender != 0 {
+		bounds.Sender = SenderTimeAt(media + t.toSenderThen)
+	}
+	return ticks, bounds
+}
+
+// layer returns the track of a further simulcast layer, which it adds if it is new.
+func (c *Connection) layer(codec rtc.Codec, ssrc uint32) *track {
+	if i := slices.IndexFunc(c.layers, func(t track) bool { return t.ssrc == ssrc }); i >= 0 {
+		return &c.layers[i]
+	}
+	c.layers = append(c.layers, track{codec: codec})
+	return &c.layers[len(c.layers)-1]
+}
+
+func (c *Connection) start(now clock.Time, t *track, h rtc.Header) {
+	if c.awayAt != 0 && c.uplink.provenAt == 0 {
+		c.uplink.provenAt = now.Add(lossProbation) // The speaker was sending elsewhere while the path was measured.
+	}
+	t.started, t.ssrc, t.ticks, t.seq, t.slippedAfter = true, h.SSRC, int64(h.Time), -unknown, -unknown
+	t.resume(now)
+	t.prompt = now.Sub(c.securedAt) <= promptStart
+	for _, r := range c.early {
+		if r.SSRC == h.SSRC && r.at != 0 {
+			t.updated = r.at
+			c.report(r.at, t, r.Report, r.sent)
+		}
+	}
+}
+
+// frame takes in a new frame. Its transit is its arrival time less its media time.
+func (c *Connection) frame(now clock.Time, t *track, transit clock.Time) {
+	c.endSilence(now)
+	if t.drift(now); t == &c.tracks[rtc.Audio] && now.Sub(t.heard) > maxJump {
+		c.resumedAt, c.burstAt, c.burstIn = now, now, transit
+	} else if t == &c.tracks[rtc.Audio] && c.burstIn.Sub(transit) > now.Sub(c.burstAt) {
+		c.burstAt, c.burstIn = now, transit // It has come at over twice the pace of speech.
+	}
+	// Behind a queue, timestamps that jump forward stay within the bounds. But a queue drains by degrees.
+	if t.run >= steadyFrames && t.level.Sub(transit) > maxJump && now.Sub(t.heard) < MaxFrameGap {
+		t.restart()
+	}
+	t.bound(interval{-unknown, transit})
+	t.pace.take(transit, now-transit)
+	c.noteSlip(now, t, transit)
+	if t.run > 0 && transit.Sub(t.level).Abs() > steadyJitter {
+		c.steady, t.run = 0, 0
+	}
+	w := &t.window
+	if t.run == 0 {
+		t.level, *w = transit, window{floor: transit}
+	}
+	c.steady, t.run, t.heard = c.steady+1, t.run+1, now
+	w.floor, w.frames = min(w.floor, transit), w.frames+1
+	// A frame that comes within the jitter after an answer may have been sent before it.
+	if w.answeredAt != 0 && now.Sub(w.answeredAt) > steadyJitter {
+		c.measure(w.answer)
+		w.addRoundTrip(w.answer)
+		w.answeredAt = 0
+	}
+	if t.prompt && transit.Sub(t.offset.hi) <= rttJitter {
+		c.promptAt = now
+	}
+	if (w.frames >= believedFrames || t.offset.width() > longRTT) && (c.believed(now) || c.provenByHandshake(now)) {
+		w.addRoundTrip(c.minRTT)
+	}
+	if w.answered && !t.exact && c.steady >= steadyFrames {
+		c.pair(t, transit)
+	}
+	if t.proven = min(t.proven, t.offset.hi); !c.believed(now) {
+		t.proven = t.offset.hi
+	}
+	c.converge(now, t)
+	c.measureLag()
+}
+
+// pair bounds a track by its window: on a steady path, the quickest frame took no longer than the window's RTT.
+// If it did, either the timestamps have slipped back or the frames were held up in the sender.
+func (c *Connection) pair(t *track, transit clock.Time) {
+	w := &t.window
+	b := interval{w.floor.Add(-w.rtt), w.floor}
+	// A first report has no other to differ from, and shows a slip only by being as late as the frames.
+	slipReported := t.toSender.Sub(t.pairedToSender).Abs() > steadyJitter || t.slip.byReports.Sub(t.offset.hi) > maxJump
+	switch {
+	case b.lo <= t.offset.hi:
+		t.pairedToSender = t.toSender
+	case t.reported && !slipReported:
+		// The sender reports show no slip. A browser's pacer holds up video, and lets RTCP pass.
+		b.lo = t.offset.hi.Add(-w.rtt)
+	case w.frames < steadyFrames:
+		return // so few may just have been slow to encode
+	}
+	t.bound(b)
+	*w = window{floor: transit, frames: 1}
+}
+
+// converge decides whether a track's bounds are fit to pass on.
+func (c *Connection) converge(now clock.Time, t *track) {
+	width, waited := t.offset.width(), now.Sub(t.wideAt)
+	unqueued, short := width <= c.minRTT+rttJitter, width <= longRTT+2*rttJitter
+	switch {
+	case c.path.explains(width) && !c.mayHideQueue(now, width):
+		t.converged = true
+	case width > maxWidth || c.path.long() && c.mayHideQueue(now, width):
+		t.converged, t.wideAt = false, now
+	case unqueued && (short || waited >= settleTime), waited >= 2*settleTime:
+		t.converged = true
+	}
+}
+
+// width returns how far apart the bounds of a track's packets are, and whether that is the length of a long path.
+func (c *Connection) width(now clock.Time, t *track) (width time.Duration, longPath bool) {
+	switch width = t.offset.width(); {
+	case t.converged && c.path.explains(width):
+		return max(width, c.path.least), true
+	case !t.converged && c.path.long() && c.path.least > safeWidth:
+		return c.path.least, false // for the speaker's own track
+	case !t.converged:
+		width = min(c.minRTT, longRTT)
+	case !t.exact:
+		width = max(width, c.minRTT) // the frames around a round trip were not the quickest ever
+	}
+	if now.Sub(t.wideAt) < settleTime && (!t.converged || !c.path.long()) {
+		width = min(width, longRTT) // what is over may yet be a queue, which is more often on the way down
+	}
+	return width, false
+}
+
+func (c *Connection) bounds(now clock.Time, t *track, media clock.Time) Bounds {
+	width, longPath := c.width(now, t)
+	s := Bounds{Capture: (media + t.offset.hi).Add(-width / 2), Error: width / 2, Unbounded: !t.converged, LongPath: longPath}
+	if width < 0 || s.Capture > now {
+		return Bounds{Capture: now, Unbounded: true} // Timestamps that are centuries ahead overflow the bounds.
+	}
+	if (t.reported || t.toDate != 0) && (t.converged || t.keptSenderClock()) {
+		s.Sender = SenderTimeAt(media + t.toSender)
+	}
+	return s
+}

@@ -1,0 +1,161 @@
+package capture
+
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/sys/clock"
+)
+
+// A ReceiverReport is an RTCP report block that answers one of our sender reports. Its LSR and DLSR fields give the RTT (RFC 3550).
+type ReceiverReport struct {
+	RTT  time.Duration
+	Held time.Duration // by the sender, before they answered
+}
+
+// A Report is an RTCP sender report.
+type Report struct {
+	SSRC uint32
+	rtc.Reading
+}
+
+// An earlyReport came before any packet had shown which track its SSRC is.
+type earlyReport struct {
+	Report
+	sent interval
+	at   clock.Time
+}
+
+// SentReport notes that we have sent a sender report, and whether the speaker has media to
+// receive. A browser answers only then.
+func (c *Connection) SentReport(receives bool) { c.ignored, c.receives = c.ignored+1, receives }
+
+// WantsReceiverReport reports whether extra sender reports would help, because a running track is still Unbounded.
+func (c *Connection) WantsReceiverReport(now clock.Time) bool {
+	for t := range c.all() {
+		if !t.converged && now.Sub(t.heard) < MaxFrameGap {
+			return !c.believed(now)
+		}
+	}
+	return false
+}
+
+// WantsCheck reports whether to send an ICE check with a sender report, since the report may not be answered soon enough.
+// A sender of exact reports needs none, and only those show a queue inside it.
+func (c *Connection) WantsCheck(now clock.Time) bool {
+	overdue := now.Sub(c.receiverReportAt) > receiverReportGap && now.Sub(c.answeredAt) > checkGap
+	return now.Sub(c.exactAt) > settleTime && (overdue || c.WantsReceiverReport(now))
+}
+
+// Answered takes in the answer to an ICE check. Unlike RTCP, such an answer may be sent after the last frame, and then says nothing
+// about the frames' path. So it counts as a round trip only once a steady frame has followed it: see frame. It may also overtake
+// queued frames, which does no harm to an exact report. So if exact reports are expected, the answer is not used for bounds.
+func (c *Connection) Answered(now clock.Time, rtt time.Duration) {
+	c.Heard(now)
+	c.measurePath(rtt)
+	c.probedAt = max(c.probedAt, now.Add(-rtt))
+	if c.answeredAt = now; c.expectsExact {
+		return
+	}
+	c.ignored = 0
+	for t := range c.all() {
+		if w := &t.window; w.answeredAt == 0 {
+			w.answeredAt, w.answer = now, rtt
+		}
+	}
+}
+
+// WantsReport reports whether to ask for a track's sender report. Until one comes, the track's packets have
+// no time on the sender's clock, so the mixer cannot place them by what it learned before a move.
+func (c *Connection) WantsReport(now clock.Time, ssrc uint32) bool {
+	t := c.trackOf(ssrc)
+	if t == nil || c.sendOnly {
+		return false
+	}
+	running := now.Sub(t.heard) < MaxFrameGap
+	return !t.reported && !t.converged && running && !c.believed(now)
+}
+
+func (c *Connection) believed(now clock.Time) bool {
+	return now > c.reportDue && (c.ignored >= ignoredByReceiver || c.ignored >= ignoredReports && !c.mayYetAnswer())
+}
+
+// provenByHandshake reports whether a sender that has completed no other round trip is still as quick as it was just after its handshake.
+func (c *Connection) provenByHandshake(now clock.Time) bool {
+	return !c.answered && c.answeredAt == 0 && c.ignored >= ignoredReports && now.Sub(c.promptAt) < MaxFrameGap
+}
+
+// mayYetAnswer reports whether a queue could explain why a sender has not answered. Our reports travel with
+// our media, so no queue explains a sender that has reported on the media and has never named a report.
+func (c *Connection) mayYetAnswer() bool {
+	return c.answeredAt != 0 || c.receives && (c.answered || !c.deaf)
+}
+
+// ReportWithoutRTT notes a reception report on our media that names none of our sender reports.
+func (c *Connection) ReportWithoutRTT() { c.deaf = true }
+
+// RTCP takes in what one datagram held: any sender reports, and a receiver report or nil.
+func (c *Connection) RTCP(now clock.Time, reports []Report, answer *ReceiverReport) {
+	c.Heard(now)
+	if answered, reported := answer != nil && !c.sendOnly, len(reports) > 0; answered != reported {
+		c.expectsExact = answered && !c.tracks[rtc.Audio].started && !c.tracks[rtc.Video].started
+	}
+	sent := interval{-unknown, unknown}
+	if answer != nil && !c.sendOnly {
+		rtt := answer.RTT + answer.Held/driftDivisor // the sender measured Held by their own clock
+		c.measure(rtt)
+		c.measurePath(rtt)
+		if c.receiverReportAt, c.ignored = now, 0; len(reports) > 0 {
+			c.exactAt = now
+		}
+		sent, c.probedAt = interval{now.Add(-rtt), now}, max(c.probedAt, now.Add(-rtt))
+		for t := range c.all() {
+			t.window.addRoundTrip(rtt)
+		}
+	}
+	for _, r := range reports {
+		if t := c.trackOf(r.SSRC); t != nil {
+			c.report(now, t, r, sent)
+			continue
+		}
+		c.keepEarly(earlyReport{r, sent, now})
+	}
+}
+
+func (c *Connection) measure(rtt time.Duration) {
+	if c.minRTT += c.minRTT / rttCreep; !c.answered || rtt < c.minRTT {
+		c.minRTT = rtt
+	}
+	c.answered = true
+}
+
+// keepEarly remembers a report for a track that has not started. A recent one with a shorter RTT stays instead:
+// it has lowered minRTT, and the track would not converge until another round trip happened to be as quick.
+func (c *Connection) keepEarly(r earlyReport) {
+	if c.early[0].SSRC != r.SSRC {
+		c.early[0], c.early[1] = c.early[1], c.early[0]
+	}
+	if old := &c.early[0]; old.SSRC != r.SSRC || r.sent.width() <= old.sent.width() || r.at.Sub(old.at) > settleTime {
+		*old = r
+	}
+}
+
+// report takes in a sender report that was written within an interval of room time.
+func (c *Connection) report(now clock.Time, t *track, r Report, sent interval) {
+	media := t.codec.Time(t.widen(r.Time))
+	exact := sent.hi != unknown
+	if exact {
+		t.drift(now)
+		t.bound(interval{sent.lo - media, sent.hi - media})
+		c.converge(now, t)
+	}
+	if t.reported && (r.NTP.Time()-media).Sub(t.toSender) > maxJump {
+		t.slippedAfter, t.toSenderThen = t.seq, t.toSender
+	}
+	if t.toSender = r.NTP.Time() - media; !t.reported {
+		t.pairedToSender = t.toSender
+	}
+	t.reported, t.exact = r.NTP != 0, exact
+	t.reading.take(now-media, t.toSender)
+	t.slip.report(interval{c.probedAt, now}, media, t.toSender)
+}

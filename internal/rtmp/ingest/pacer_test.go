@@ -1,0 +1,136 @@
+package ingest
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"kiteline.dev/kiteline/internal/lab/knownbug"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/rtc/speaker"
+	"kiteline.dev/kiteline/internal/rtmp"
+	"kiteline.dev/kiteline/internal/wire/api"
+	"kiteline.dev/kiteline/internal/wire/token"
+)
+
+// paced sends 20 s of sound and pictures through a pacer, and tells sent when each leaves it. came says when each arrives.
+func paced(t *testing.T, came func(dts time.Duration) time.Duration, sent func(s speaker.Sample, at time.Duration)) {
+	const length = 20 * time.Second
+	var p pacer
+	var dts time.Duration
+	var next [rtc.Kinds]time.Duration
+	for now := time.Duration(0); now < 2*length; now += time.Millisecond {
+		for ; dts < length && came(dts) <= now; dts += opusTime {
+			for kind := range rtc.Kind(rtc.Kinds) {
+				p.add(time.Unix(0, int64(now)), speaker.Sample{Kind: kind, DTS: dts, RoundTrip: time.Millisecond})
+			}
+		}
+		p.release(time.Unix(0, int64(now)), func(s speaker.Sample) {
+			if s.DTS != next[s.Kind] || s.RoundTrip < now-came(s.DTS) {
+				t.Fatalf("at %v comes %+v, where %v is next", now, s, next[s.Kind])
+			}
+			next[s.Kind] += opusTime
+			sent(s, now)
+		})
+	}
+	if next != [rtc.Kinds]time.Duration{length, length} {
+		t.Errorf("the media ends at %v", next)
+	}
+}
+
+func TestBurstsArePlayedOutAtAnEvenPace(t *testing.T) {
+	for _, burst := range []time.Duration{128 * time.Millisecond, time.Second / 2, time.Second} {
+		paced(t, func(dts time.Duration) time.Duration { return dts.Truncate(burst) + burst }, func(s speaker.Sample, at time.Duration) {
+			if s.DTS >= burst && (at-s.DTS-burst).Abs() > opusTime {
+				t.Fatalf("in bursts of %v, the sample of %v is sent at %v", burst, s.DTS, at)
+			}
+		})
+	}
+}
+
+func TestBurstsOfTwoSecondsAreEvenedOutForTheMixer(t *testing.T) {
+	bug := knownbug.Expect(t, "An RTMP encoder that sends in bursts can lose its last, and long ones are not mixed")
+	const burst = 2 * time.Second
+	var last, longestGap time.Duration
+	paced(t, func(dts time.Duration) time.Duration { return dts.Truncate(burst) + burst }, func(s speaker.Sample, at time.Duration) {
+		if s.DTS > 2*burst {
+			longestGap = max(longestGap, at-last)
+		}
+		last = at
+	})
+	if longestGap > burst {
+		t.Errorf("nothing is sent for %v, which is longer than a burst", longestGap)
+	} else if longestGap > 2*opusTime {
+		bug.Errorf("nothing is sent for %v", longestGap)
+	}
+}
+
+func TestASteadyStreamAndTheBacklogsOfItsStallsAreNotHeld(t *testing.T) {
+	came := func(dts time.Duration) time.Duration {
+		switch second := dts / time.Second; {
+		case second < 3:
+			return (second + 1) * time.Second
+		case second%4 >= 2 && second > 8:
+			return dts.Truncate(4*time.Second) + 4*time.Second
+		}
+		return dts + 100*time.Millisecond
+	}
+	paced(t, came, func(s speaker.Sample, at time.Duration) {
+		if s.DTS > 5*time.Second && (at != came(s.DTS) || s.RoundTrip != time.Millisecond) {
+			t.Fatalf("%+v came at %v, and is sent at %v", s, came(s.DTS), at)
+		}
+	})
+}
+
+func TestALinkThatKeepsStallingForSecondsIsNotHeld(t *testing.T) {
+	came := func(dts time.Duration) time.Duration { return dts.Truncate(4*time.Second) + 4*time.Second }
+	paced(t, came, func(s speaker.Sample, at time.Duration) {
+		if at != came(s.DTS) {
+			t.Fatalf("%+v came at %v, and is sent at %v", s, came(s.DTS), at)
+		}
+	})
+}
+
+// heldAfter returns how many frames the speaker has not got, if a change follows two bursts of ten.
+func heldAfter(t *testing.T, op room.Op) (held int) {
+	synctest.Test(t, func(t *testing.T) {
+		const frames = 20
+		s, samples := newSession(t.Context(), nil, nil, token.StreamKey{Speaker: 2}), make(chan speaker.Sample, frames)
+		s.packets = make(chan rtmp.Packet)
+		signals := newListener(s)
+		go func() { _ = s.forward(newConverter(nil), samples, signals) }()
+		for i := range frames {
+			if i == frames/2 {
+				time.Sleep(time.Second)
+			}
+			s.packets <- rtmp.Packet{Video: true, DTS: time.Duration(i) * time.Second / 10, Data: []byte{0, 0, 0, 2, 0x41, 0x9a}}
+		}
+		synctest.Wait()
+		signals.Told(api.Signal{Event: &room.Event{Version: 1, Op: op, Speaker: 2}}, time.Now())
+		synctest.Wait()
+		held = frames - len(samples)
+		s.hangUp(nil)
+		time.Sleep(2 * lastSampleTime)
+	})
+	return held
+}
+
+func TestABurstIsSentAtOnceWhenItsSpeakerGoesOffAir(t *testing.T) {
+	for _, op := range []room.Op{room.Mute, room.Backstage, room.Kick, room.Leave, room.End, room.Rename} {
+		if held := heldAfter(t, op); (held > 0) != (op == room.Rename) {
+			t.Errorf("after a %s, %d frames are held", op, held)
+		}
+	}
+}
+
+func TestVideoThatIsBeingPlayedOutAsItIsTurnedOffIsSent(t *testing.T) {
+	bug := knownbug.Expect(t, "An RTMP encoder that sends in bursts can lose its last, and long ones are not mixed")
+	for _, op := range []room.Op{room.VideoOff, room.MuteVideo} {
+		if held := heldAfter(t, op); held > 10 {
+			t.Errorf("a %s loses %d frames, which is more than a burst", op, held)
+		} else if held > 0 {
+			bug.Errorf("a %s loses %d frames", op, held)
+		}
+	}
+}
