@@ -29,9 +29,10 @@ import "fmt"
 //	   Placements list their sources.
 //	7  The layout of format 6, with fields that every node must enforce: ladders, layouts, users, backstage and private rooms.
 //	8  A store's overflow file. Fields that say who made a key, a token or a restream, and which disk a store has.
+//	9  A room's quarantine: its streams in packet logs, and its tracks in bundles and addenda.
 //
 // Each node marks its own disk with the format of the ledger.
-const Version = 8
+const Version = 9
 
 // These are the formats from which a cell may use what an older node would misread.
 const (
@@ -51,6 +52,8 @@ const (
 	RoamingAsks = 8
 	// Bookmarks is for what clients send back to any node: signaling's bookmarks, and cursors with two positions.
 	Bookmarks = 8
+	// Quarantine is for streams and tracks of unverified media, which an older relay could forward and an older mixer would drop.
+	Quarantine = 9
 )
 
 // Rolling is the oldest format of a cell that this binary joins while it runs. The ledger keeps that format until every node
