@@ -1,7 +1,6 @@
 package room
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -10,8 +9,6 @@ import (
 
 // airMargin allows for the difference between one relay's clock and those that dated a revocation.
 const airMargin = 300 * time.Millisecond
-
-const never = clock.Time(math.MaxInt64)
 
 // An AirLog says when each of a room's on-air intervals ended, and when video was off in them. The seats
 // forget that once the feed has passed it. The log lasts as long as the recording, for media that turns up later.
@@ -51,7 +48,7 @@ func (s Seats) AirNews(version uint64) AirLog {
 	emptied := s
 	emptied.Version, emptied.Seat = s.Version+1, [MaxSeats]Seat{}
 	emptied.noteRevocations(&s)
-	emptied.PlaceRevocations(s.Version, Position{Relayed: never})
+	emptied.PlaceRevocations(s.Version, Position{Relayed: Never})
 	news := emptied.AirLogAfter(version)
 	news.Participants = s.seatedUsers()
 	return news
@@ -77,7 +74,7 @@ func (s *Seats) AirLogUntil(asked, saved clock.Time, forgottenKnown bool) AirLog
 func (l *AirLog) Close(version uint64, at clock.Time) {
 	var ended, open []Revocation
 	for _, x := range l.Revocations {
-		if x.Relayed != never {
+		if x.Relayed != Never {
 			ended = append(ended, x)
 		} else if x.Version == version+1 {
 			x.Relayed = at
@@ -96,7 +93,7 @@ func (l *AirLog) Close(version uint64, at clock.Time) {
 func (l *AirLog) HideVideo() {
 	l.Pauses = nil
 	for _, x := range l.Revocations {
-		l.hideVideoBefore(x.Speaker, never)
+		l.hideVideoBefore(x.Speaker, Never)
 	}
 }
 
@@ -167,7 +164,7 @@ func (l *AirLog) beforeVideoMute(x *Revocation, e Evidence) bool {
 // VideoOn reports whether the speaker's video was on when they captured a frame, in the interval that x ends.
 func (l *AirLog) VideoOn(x *Revocation, captured clock.Time) bool {
 	hides := func(p VideoPause) bool { return p.hides(x.Speaker, captured) }
-	last := VideoPause{Speaker: x.Speaker, From: x.VideoOffAt, To: never}
+	last := VideoPause{Speaker: x.Speaker, From: x.VideoOffAt, To: Never}
 	if x.VideoStopped {
 		last.To = last.From.Add(StopTime)
 	}

@@ -15,7 +15,7 @@ func TestAVideoMuteLetsOutNoPictureFromUnderAnEarlierPause(t *testing.T) {
 		{Version: 3, Speaker: Host, From: at(-5000), To: at(1000)},
 		{Version: 5, Speaker: Host, From: at(1350), To: at(2000), Unmutes: 1},
 	}}
-	leave := Revocation{Version: 6, Speaker: Host, Since: 1, Position: Position{Relayed: never}}
+	leave := Revocation{Version: 6, Speaker: Host, Since: 1, Position: Position{Relayed: Never}}
 	for name, c := range map[string]struct {
 		captured, off   int
 		unbounded, kept bool

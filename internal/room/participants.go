@@ -14,13 +14,13 @@ type Participants struct {
 	Host      Speaker `json:"host,omitempty"`
 	HostSince uint64  `json:"host_since,omitempty"`
 	// Verdicts say who is banned from the recording.
-	Verdicts map[UserKey]Verdict `json:"verdicts,omitempty"`
+	Verdicts map[UserKey]Ruling `json:"verdicts,omitempty"`
 	// AllBansAt is a version up to which Verdicts lacks no ban that stood. Any other verdict until then is void.
 	AllBansAt uint64 `json:"all_bans_at,omitempty"`
 }
 
-// A Verdict is the latest ban or unban of a user.
-type Verdict struct {
+// A Ruling is the latest ban or unban of a user.
+type Ruling struct {
 	Version uint64 `json:"v"`
 	Lifted  bool   `json:"lifted,omitempty"`
 }
@@ -39,12 +39,12 @@ func (p *Participants) Merge(more Participants) {
 		p.Host, p.HostSince = more.Host, more.HostSince
 	}
 	if p.Verdicts == nil && len(more.Verdicts) > 0 {
-		p.Verdicts = map[UserKey]Verdict{}
+		p.Verdicts = map[UserKey]Ruling{}
 	}
 	voidTo := p.AllBansAt
 	if more.AllBansAt > p.AllBansAt {
 		p.AllBansAt, voidTo = more.AllBansAt, 0
-		maps.DeleteFunc(p.Verdicts, func(_ UserKey, v Verdict) bool { return v.Version <= p.AllBansAt })
+		maps.DeleteFunc(p.Verdicts, func(_ UserKey, v Ruling) bool { return v.Version <= p.AllBansAt })
 	}
 	for user, v := range more.Verdicts {
 		if v.Version > max(voidTo, p.Verdicts[user].Version) {
@@ -75,9 +75,9 @@ func (p *Participants) LacksAccess(more Participants) bool {
 
 // BanNews returns a list of participants that has the room's bans.
 func (s *Seats) BanNews() Participants {
-	verdicts := map[UserKey]Verdict{}
+	verdicts := map[UserKey]Ruling{}
 	for _, b := range s.Identities.Bans {
-		verdicts[b.Key] = Verdict{Version: b.Version}
+		verdicts[b.Key] = Ruling{Version: b.Version}
 	}
 	return Participants{Verdicts: verdicts, AllBansAt: s.Version}
 }
@@ -115,7 +115,7 @@ func (e *Event) AccessNews(private bool) (_ Participants, changes bool) {
 	case e.Op == HandOver:
 		return Participants{Host: e.Speaker, HostSince: e.Version}, true
 	case private && (e.Op == BanUser || e.Op == UnbanUser):
-		return Participants{Verdicts: map[UserKey]Verdict{KeyOf(e.User.ID): {e.Version, e.Op == UnbanUser}}}, true
+		return Participants{Verdicts: map[UserKey]Ruling{KeyOf(e.User.ID): {e.Version, e.Op == UnbanUser}}}, true
 	}
 	return Participants{}, false
 }

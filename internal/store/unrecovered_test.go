@@ -19,7 +19,7 @@ func TestAStoreWithALastSegmentABanOrAHostThatNoRecoveryFoundAsksForAnother(t *t
 		asks bool
 	}{
 		"a further segment": {Label: pack.Label{Room: "show", Kind: pack.Proposal, Part: 2}, asks: true},
-		"a ban":             {news, room.Participants{Verdicts: map[room.UserKey]room.Verdict{room.KeyOf("troll"): {Version: 3}}}, true},
+		"a ban":             {news, room.Participants{Verdicts: map[room.UserKey]room.Ruling{room.KeyOf("troll"): {Version: 3}}}, true},
 		"another host":      {news, room.Participants{Host: 2, HostSince: 3}, true},
 		"the same host":     {news, room.Participants{Host: room.Host, HostSince: 3}, false},
 	} {

@@ -27,6 +27,9 @@ const (
 	Undecided
 	// Rejudged has no bytes. It says that the Undecided track with its Note has been judged by the attestations that its ID stands for.
 	Rejudged
+	// Quarantine is a speaker's packets that could be shown neither to be on air nor to be off air, in the form of SpeakerMedia.
+	// Only the operator gets those. Its ID is the speaker's number.
+	Quarantine
 )
 
 // A Track is one row of a Bundle.

@@ -116,6 +116,9 @@ func (h *Head) encodeFields() []byte {
 		e.field(fieldPolicy, func(e *encoder) {
 			e.flag(h.Private)
 			e.number(uint64(h.Retention / time.Second))
+			if h.NoQuarantine {
+				e.flag(true)
+			}
 		})
 	}
 	if h.Rehearsal {
@@ -163,6 +166,7 @@ func (h *Head) decodeFields(d decoder) error {
 			}
 		case fieldPolicy:
 			h.Policy = Policy{Private: value.flag(), Retention: time.Duration(uint32(value.number())) * time.Second}
+			h.NoQuarantine = len(value.buf) > 0 && value.flag()
 		case fieldMessaged:
 			h.Messaged = value.number()
 		case fieldRehearsal:

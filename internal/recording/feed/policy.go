@@ -1,6 +1,10 @@
 package feed
 
-import "time"
+import (
+	"time"
+
+	"kiteline.dev/kiteline/internal/format"
+)
 
 // MaxRetention is the longest that a room may ask for: 100 years.
 const MaxRetention = 36525 * 24 * time.Hour
@@ -12,4 +16,11 @@ type Policy struct {
 	Private bool `json:"private,omitempty"`
 	// Retention is how long after its end the recording is deleted. With 0, the stores' own setting holds.
 	Retention time.Duration `json:"retention,omitempty"`
+	// NoQuarantine has relays, mixers and stores drop and count the media that they would otherwise put in the room's [Quarantine].
+	NoQuarantine bool `json:"no_quarantine,omitempty"`
+}
+
+// Quarantines reports whether the room keeps unverified media, in a cell whose ledger has a format.
+func (p Policy) Quarantines(cellFormat int) bool {
+	return !p.NoQuarantine && cellFormat >= format.Quarantine
 }

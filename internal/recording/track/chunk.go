@@ -38,15 +38,24 @@ type Packet struct {
 
 // A Chunk is some of one speaker's packets, in the form in which a pack keeps them.
 type Chunk struct {
-	Speaker room.Speaker
-	Spans   Spans // describe Data, and are kept beside the Ref to it
-	Data    []byte
+	Speaker     room.Speaker
+	Quarantined bool  // see Span
+	Spans       Spans // describe Data, and are kept beside the Ref to it
+	Data        []byte
 }
 
 // AddTo appends the chunk's row to a table, and its bytes to those of the table's other tracks.
 func (c Chunk) AddTo(table *feed.Bundle, data []byte) []byte {
-	table.Add(feed.SpeakerMedia, uint32(c.Speaker), string(c.Spans.Encode()), c.Data)
+	table.Add(kindOf(c.Quarantined), uint32(c.Speaker), string(c.Spans.Encode()), c.Data)
 	return append(data, c.Data...)
+}
+
+// kindOf returns the kind of track that holds the chunks of the quarantine, or else those of the speakers' tracks.
+func kindOf(quarantined bool) feed.TrackKind {
+	if quarantined {
+		return feed.Quarantine
+	}
+	return feed.SpeakerMedia
 }
 
 // A chunk is a series of protobuf fields of bytes. A reader passes over other fields, and over
@@ -62,7 +71,7 @@ const (
 	keyFlag
 )
 
-// A Builder gathers packets into a chunk for each speaker. The zero value is empty.
+// A Builder gathers packets into a chunk for each speaker's track, and another for their quarantine. The zero value is empty.
 type Builder struct {
 	chunks []Chunk
 	last   []Packet // of each chunk
@@ -70,9 +79,18 @@ type Builder struct {
 
 // Add copies a packet. Padding is worth adding only inside a video frame, where it shows that nothing is missing.
 func (b *Builder) Add(speaker room.Speaker, stream trunk.Stream, p *trunk.Packet) {
-	i := slices.IndexFunc(b.chunks, func(c Chunk) bool { return c.Speaker == speaker })
+	b.add(speaker, stream, p, false)
+}
+
+// Quarantine is Add for a packet that belongs in the room's quarantine.
+func (b *Builder) Quarantine(speaker room.Speaker, stream trunk.Stream, p *trunk.Packet) {
+	b.add(speaker, stream, p, true)
+}
+
+func (b *Builder) add(speaker room.Speaker, stream trunk.Stream, p *trunk.Packet, quarantined bool) {
+	i := slices.IndexFunc(b.chunks, func(c Chunk) bool { return c.Speaker == speaker && c.Quarantined == quarantined })
 	if i < 0 {
-		i, b.chunks, b.last = len(b.chunks), append(b.chunks, Chunk{Speaker: speaker}), append(b.last, Packet{})
+		i, b.chunks, b.last = len(b.chunks), append(b.chunks, Chunk{Speaker: speaker, Quarantined: quarantined}), append(b.last, Packet{})
 	}
 	c, last, flow := &b.chunks[i], &b.last[i], Flow{stream, p.Layer, p.Codec()}
 	if flow != last.Flow || len(c.Data) == 0 {
@@ -90,7 +108,9 @@ func (b *Builder) Add(speaker room.Speaker, stream trunk.Stream, p *trunk.Packet
 	c.Data = appendField(c.Data, payloadField, p.Payload)
 	*last = Packet{Flow: flow, Seq: p.Seq, Time: p.Time, Capture: last.Capture.Add(step)}
 	if len(p.Payload) > 0 {
-		c.Spans.Add(Span{Speaker: speaker, Codec: flow.Codec, From: last.Capture, To: last.Capture, Bytes: int64(len(p.Payload))})
+		c.Spans.Add(Span{
+			Speaker: speaker, Codec: flow.Codec, From: last.Capture, To: last.Capture, Bytes: int64(len(p.Payload)), Quarantined: quarantined,
+		})
 	}
 }
 

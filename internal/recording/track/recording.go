@@ -36,6 +36,8 @@ type Recording struct {
 	Read func(context.Context, feed.Ref) ([]byte, error)
 	// GivenUp reports whether a recovery has gone on without a pack. A part that cannot be read for that is a gap. It may be nil.
 	GivenUp func(feed.PackID) bool
+	// Quarantine has the Recording read the room's quarantine in place of its tracks. No file has packets of both.
+	Quarantine bool
 
 	pages sync.Map // from the Ref of an index page to the function that reads it once
 }
@@ -205,7 +207,7 @@ func (r *Recording) inventory(ctx context.Context) (inventory, error) {
 		}
 		for ; end > first && (ahead == nil || end > ahead.End); end-- {
 			table := tables[end-1-first]
-			pieces, err := piecesOf(table)
+			pieces, err := r.piecesOf(table)
 			if ref, ok := table.Find(feed.TrackSummary, 0); ok && ahead == nil && err == nil {
 				ahead, err = r.summary(ctx, ref, end-1)
 			}
@@ -235,12 +237,13 @@ func (r *Recording) summary(ctx context.Context, ref feed.Ref, in feed.Part) (*S
 	if err != nil || s.First > s.End || s.End > in {
 		return nil, errMalformed
 	}
+	s.Spans = slices.DeleteFunc(s.Spans, func(span Span) bool { return span.Quarantined != r.Quarantine })
 	return &s, nil
 }
 
-func piecesOf(table feed.Bundle) (pieces []piece, err error) {
+func (r *Recording) piecesOf(table feed.Bundle) (pieces []piece, err error) {
 	for _, t := range table {
-		if t.Kind == feed.SpeakerMedia {
+		if t.Kind == kindOf(r.Quarantine) {
 			spans, err := DecodeSpans([]byte(t.Note))
 			if err != nil {
 				return nil, err
@@ -264,7 +267,7 @@ func (r *Recording) addenda(ctx context.Context) ([]piece, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return piecesOf(slices.Concat(tables...))
+	return r.piecesOf(slices.Concat(tables...))
 }
 
 var errGivenUp = errors.New("a recovery has gone on without the pack")
@@ -328,7 +331,7 @@ func (r *Recording) stops(ctx context.Context, f File) ([]stop, error) {
 			return nil, err
 		}
 		for i, table := range tables {
-			pieces, err := piecesOf(table)
+			pieces, err := r.piecesOf(table)
 			if err != nil {
 				return nil, err
 			}

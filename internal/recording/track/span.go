@@ -17,6 +17,8 @@ type Span struct {
 	Bytes    int64      // of payloads
 	// The parts from FirstPart up to EndPart hold those of the packets that are in bundles. Both are 0 outside a Summary.
 	FirstPart, EndPart feed.Part
+	// Quarantined says that the packets are in the room's quarantine, and not in the speaker's track.
+	Quarantined bool
 }
 
 // cover widens s to describe the packets of another span too.
@@ -29,13 +31,13 @@ func (s *Span) cover(other Span) {
 	}
 }
 
-// Spans has at most one Span for each speaker and codec.
+// Spans has at most one Span for each speaker and codec in the tracks, and one in the quarantine.
 type Spans []Span
 
 // Add takes in more packets.
 func (s *Spans) Add(more Span) {
 	for i := range *s {
-		if span := &(*s)[i]; span.Speaker == more.Speaker && span.Codec == more.Codec {
+		if span := &(*s)[i]; span.Speaker == more.Speaker && span.Codec == more.Codec && span.Quarantined == more.Quarantined {
 			span.cover(more)
 			return
 		}
@@ -47,12 +49,18 @@ func (s *Spans) Add(more Span) {
 const (
 	spanField  = 1
 	partsField = 2
+	// A quarantined span has a field of its own, so that a reader which does not know the quarantine passes over it.
+	quarantinedSpanField = 3
 )
 
 // Encode returns the form in which s is stored.
 func (s Spans) Encode() (b []byte) {
 	for _, span := range s {
-		b = appendNumbers(b, spanField, int64(span.Speaker), int64(span.Codec), int64(span.From), int64(span.To-span.From),
+		field := protowire.Number(spanField)
+		if span.Quarantined {
+			field = quarantinedSpanField
+		}
+		b = appendNumbers(b, field, int64(span.Speaker), int64(span.Codec), int64(span.From), int64(span.To-span.From),
 			span.Bytes, int64(span.FirstPart), int64(span.EndPart))
 	}
 	return b
@@ -105,11 +113,11 @@ func (s *Summary) Encode() []byte {
 func decodeSummary(data []byte) (s Summary, err error) {
 	err = readFields(data, func(field protowire.Number, value numbers) {
 		switch field {
-		case spanField:
+		case spanField, quarantinedSpanField:
 			span := Span{Speaker: room.Speaker(value.next()), Codec: media.Codec(value.next()), From: clock.Time(value.next())}
 			span.To, span.Bytes = span.From+clock.Time(value.next()), value.next()
 			span.FirstPart, span.EndPart = feed.Part(value.next()), feed.Part(value.next())
-			if span.Codec < media.Codecs {
+			if span.Quarantined = field == quarantinedSpanField; span.Codec < media.Codecs {
 				s.Spans = append(s.Spans, span)
 			}
 		case partsField:

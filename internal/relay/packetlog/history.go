@@ -108,7 +108,7 @@ func (h *History) Append(now clock.Time, p *trunk.Packet) Position {
 	last := &h.pages[len(h.pages)-1]
 	at := h.position(len(h.pages)-1, len(last.records))
 	last.records = p.Append(last.records)
-	if p.Slack == 0 || last.slack != 0 && !p.Unbounded && p.Slack > last.slack {
+	if p.Slack == 0 || last.slack != 0 && (!p.Unbounded || p.Straggler) && p.Slack > last.slack {
 		last.slack = p.Slack
 	}
 	if h.tail != nil && !h.Unwanted {

@@ -40,6 +40,13 @@ func NewStream(since, serial uint64) Stream {
 	return Stream(since<<serialBits | serial%(1<<serialBits))
 }
 
+// QuarantineStream names the stream of a connection's unverified packets. No on-air interval begins with version 0 of the seats.
+func QuarantineStream(serial uint64) Stream { return NewStream(0, serial) }
+
+// Quarantined reports whether a relay could show the stream's packets neither to be on air nor to be off air.
+// They are all Stragglers, and go only to the packet log, the mixer and the stores, for the room's quarantine.
+func (s Stream) Quarantined() bool { return s>>serialBits == 0 }
+
 // The top bits of a serial tell a speaker's clients apart, and countBits are the rest.
 const countBits = 36
 

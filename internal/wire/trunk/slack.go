@@ -30,7 +30,7 @@ func (s Slack) Plus(d time.Duration) Slack {
 
 // Earliest returns the earliest time at which a packet with this slack can have been captured, or 0 if that is unknown.
 func (s Slack) Earliest(p *Packet) clock.Time {
-	if s == 0 || p.Unbounded {
+	if s == 0 || p.Unbounded && !p.Straggler {
 		return 0
 	}
 	return p.Capture.Add(-time.Duration(s) * time.Millisecond)
