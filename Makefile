@@ -2,6 +2,8 @@
 
 LINT := bin/tools/golangci-lint
 LINT_VERSION := v2.15.0
+# Lint fails if the servers have more named durations than this. Lower it whenever some go.
+MOST_DURATIONS := 486
 ETCD := bin/tools/etcd
 PACKAGES := . ./player ./speaker ./audit ./mutants ./cmd/... ./internal/... ./scripts/e2e ./scripts/release ./web
 # For names in scripts other than Latin, Greek and Cyrillic, and for emoji.
@@ -15,11 +17,9 @@ FFMPEG_WHIP := bin/tools/_ffmpeg
 HELM := bin/tools/_helm
 # The type checker, and the stock players of the end-to-end tests.
 WEB_TOOLS := web/node_modules/.package-lock.json
-# Cells must be able to upgrade with no stop from the last release, and from the first whole build of format 6.
-PREVIOUS := 7a828323
-OLDEST := bb0b5e49
+# Cells must be able to upgrade with no stop from the last release.
+PREVIOUS := e6d77022
 PREVIOUS_BUILD := bin/tools/previous-$(PREVIOUS)/kiteline
-OLD_BUILDS := $(PREVIOUS_BUILD) bin/tools/previous-$(OLDEST)/kiteline
 
 .PHONY: help run build test quick lint unit e2e mutants upgrade bench release licences tools clean
 
@@ -44,6 +44,7 @@ quick: lint tools build ## Lint, test the packages and the simulation, and run a
 lint: $(LINT) $(WEB_TOOLS) ## Check format and style
 	go mod tidy -diff
 	$(LINT) run ./...
+	go run ./scripts/durations -most $(MOST_DURATIONS) >/dev/null
 	cd web && npx tsc -p jsconfig.json
 	! git --no-pager grep -nE '.{141}' -- '*.js' '*.mjs' '*.ts' # No line is over 140 characters.
 
@@ -54,15 +55,15 @@ unit: tools $(WEB_TOOLS) ## Test the packages, under the race detector
 	cd web && npm test
 
 # With the release made first, the tests of installing find its packages compiled.
-e2e: build release tools $(WEB_TOOLS) $(ETCD) $(LIBDATACHANNEL) $(FFMPEG_WHIP) $(HELM) $(OLD_BUILDS) ## Test real cells, with real clients and faults
+e2e: build release tools $(WEB_TOOLS) $(ETCD) $(LIBDATACHANNEL) $(FFMPEG_WHIP) $(HELM) $(PREVIOUS_BUILD) ## Test real cells, with real clients and faults
 	go mod download # The Go example is built from the module cache.
 	go run ./scripts/e2e
 
 mutants: build ## Plant bugs in the servers, and show that the lab catches each. It takes about ten minutes
 	go run ./mutants
 
-upgrade: build tools $(OLD_BUILDS) ## Upgrade loaded cells from the release before, node by node, and audit them. It takes about six minutes
-	for old in $(OLD_BUILDS); do go run ./audit --runs 'rolling*' --rolling-from $$old || exit; done
+upgrade: build tools $(PREVIOUS_BUILD) ## Upgrade loaded cells from the release before, node by node, and audit them. It takes about three minutes
+	go run ./audit --runs 'rolling*' --rolling-from $(PREVIOUS_BUILD)
 
 bench: build ## Print the figures that we judge speed by. It takes 32 quiet cores
 	@scripts/bench

@@ -68,22 +68,6 @@ func TestADiskWithNoInodeTakesAnyNumberOfTombstones(t *testing.T) {
 	}
 }
 
-func TestADiskOfFormat7ConfirmsNoPackThatHasNoFile(t *testing.T) {
-	small := newSmallDisk(t, space.Amount{Bytes: 256 << 20, Inodes: 2000})
-	check(os.Mkdir(small.clutter(), 0o700))
-	d := must(disk.Open(filepath.Join(string(small), "store"), 0.02))
-	d.Format = func() int { return 7 }
-	for i := range uint64(400) {
-		small.fillInodes(0)
-		id := feed.PackID{Writer: i, Seq: i}
-		if err := d.Put(id, packOf(id, pack.Tombstone, []byte("key"))); errors.Is(err, disk.ErrFull) {
-			return
-		}
-		must(os.Stat(d.Path(id)))
-	}
-	t.Error("the disk never ran out of inodes")
-}
-
 func TestAFullDiskTakesALargeCatalogAndStillHasSpaceForTombstones(t *testing.T) {
 	small := newSmallDisk(t, space.Amount{Bytes: 64 << 20, Inodes: 20_000})
 	d, id := must(disk.Open(filepath.Join(string(small), "store"), 1)), feed.PackID{Writer: 1}

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 	"testing"
 
 	"kiteline.dev/kiteline/internal/format"
@@ -16,12 +15,11 @@ import (
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc/speaker"
-	"kiteline.dev/kiteline/internal/wire/api"
 )
 
-// olderBuild returns a wrapper that runs a node on the commit that a variable of the Makefile names.
-func olderBuild(t *testing.T, variable string) []string {
-	commit := regexp.MustCompile(`(?m)^` + variable + ` := (\S+)`).FindSubmatch(must(os.ReadFile("../Makefile")))[1]
+// olderBuild returns a wrapper that runs a node on the last release, which the Makefile names.
+func olderBuild(t *testing.T) []string {
+	commit := regexp.MustCompile(`(?m)^PREVIOUS := (\S+)`).FindSubmatch(must(os.ReadFile("../Makefile")))[1]
 	binary := fmt.Sprintf("../bin/tools/previous-%s/kiteline", commit)
 	if _, err := os.Stat(binary); err != nil {
 		t.Skipf("`make e2e` builds commit %s only in a clone that has it: %v", commit, err)
@@ -81,7 +79,7 @@ func startOldShow(t *testing.T, old []string) (c *manualCell, id room.ID, upgrad
 //
 //e2e:cores 2
 func TestARoomOutlastsARollingUpgradeFromTheLastRelease(t *testing.T) {
-	old := olderBuild(t, "PREVIOUS")
+	old := olderBuild(t)
 	c, id, upgrade := startOldShow(t, old)
 	for _, role := range []ledger.Role{ledger.Relay, ledger.Mixer, ledger.Edge, ledger.Store, ledger.Control} {
 		for _, n := range c.ofRole(role) {
@@ -97,25 +95,20 @@ func TestARoomOutlastsARollingUpgradeFromTheLastRelease(t *testing.T) {
 
 //e2e:cores 2
 func TestARoomOutlastsARollingUpgradeAndNoOlderNodeJoinsAfterIt(t *testing.T) {
-	old := olderBuild(t, "OLDEST")
+	old := olderBuild(t)
 	c, _, upgrade := startOldShow(t, old)
 	last := c.node("edge-0")
-	openPrivate := func() (api.CreatedRoom, error) {
-		return c.operator.CreateRoom(t.Context(), api.NewRoom{Engine: room.Synthetic, Profile: feed.Thin, Private: true})
-	}
 	for _, n := range c.ofRole(ledger.Control, ledger.Store, ledger.Relay, ledger.Mixer) {
 		upgrade(n)
 	}
-	eventually(t, "a refusal that names the old edge", func() bool {
-		_, err := openPrivate()
-		if err == nil {
-			t.Fatal("a private room has opened beside an old edge")
+	c.node("control-0").awaitLog("newer kiteline on ")
+	for _, n := range c.nodes {
+		if n.hasCurrentFormat() {
+			t.Errorf("beside an old edge, the folder of %s has the new format", n.name)
 		}
-		return strings.Contains(err.Error(), "newer kiteline on "+last.name)
-	})
+	}
 	upgrade(last)
 	c.awaitCurrentFormat()
-	await(t, "a private room", openPrivate)
 	c.expectShutOut(old, last, c.node("relay-1"), c.node("control-2"))
 }
 

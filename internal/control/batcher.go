@@ -85,7 +85,6 @@ type Batcher struct {
 	admission  *admission.Controller
 	bulk       bulkBudget    // See bulk.go.
 	largeSeats *rate.Limiter // See largeseats.go.
-	upgrading  func() bool   // Whether the cell may have nodes that know no ladders.
 	webhook    bool          // Whether events go into the webhook's outbox.
 	// Salts returns the ledger's [ledger.RoomIDSalts]. By default there are none.
 	Salts func(context.Context) (ledger.Salts, error)
@@ -94,7 +93,7 @@ type Batcher struct {
 // NewBatcher returns a batcher that admits to c as a allows.
 func NewBatcher(c *cell.Cell, a *admission.Controller) *Batcher {
 	return &Batcher{
-		cell: c, admission: a, upgrading: func() bool { return false },
+		cell: c, admission: a,
 		Salts: func(context.Context) (ledger.Salts, error) { return "", nil },
 	}
 }
@@ -434,9 +433,6 @@ func (u *update) admit(ask api.NewRoom) (room.Placement, *api.Error) {
 		return room.Placement{}, refusal
 	}
 	p := terms(ask)
-	if u.upgrading() { // An older mixer would go on without the ladder, under the same initialization section.
-		p.Ladder = nil
-	}
 	p.Version, p.Since, p.Booking.At = 1, u.now, u.now
 	r := cell.NewRoom(ledger.Room{ID: u.ID, Placement: p})
 	switch role := placement.Assign(u.cell, r); {

@@ -140,7 +140,6 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		Name: config.Cell, Peers: config.Peer, Addr: n.Addr(), Ledger: n.Ledger, Mirror: n.Mirror, Clock: n.Clock, HTTP: n.Mesh.Multiplexed,
 		Ready: func() error { return cmp.Or(n.NotReady(), s.signals.outOfTouch()) }, Capacity: capacity, Opened: s.hasOpened, Known: s.isKnown,
 		Salts: s.roomIDSalts, Tombstones: catalog.NewTombstones(n.Ledger, s.catalog, saved.Write),
-		Upgrading:      func() bool { return s.predates(format.KeysAtHome) },
 		AwaitWitnesses: n.AwaitWitnesses, AwaitWitnessesOfWrites: n.AwaitWitnessesOfWrites,
 		Turn: func(ctx context.Context) error { return s.turns.Wait(ctx, shed.Background) },
 	})
@@ -267,7 +266,7 @@ func newServer(
 func (s *server) work(ctx context.Context) {
 	var wg sync.WaitGroup
 	batcher := NewBatcher(s.cell, s.admission)
-	batcher.Salts, batcher.upgrading = s.roomIDSalts, func() bool { return s.predates(format.Shows) }
+	batcher.Salts = s.roomIDSalts
 	batcher.webhook = s.config.Webhook != ""
 	wg.Go(func() { s.queue.serve(ctx, batcher, s.ledger, s.clock, ledger.BatchInterval) })
 	wg.Go(func() { s.signals.follow(ctx) })

@@ -10,7 +10,6 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
-	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
@@ -142,9 +141,9 @@ func (s *server) change(ctx context.Context, id room.ID, k Keyed, c room.Change)
 func (s *server) submit(ctx context.Context, r *Request) (room.Event, *api.Error) {
 	id := r.Room
 	r.Caller, r.Maker = holder(ctx).caller(), holder(ctx).Maker
-	r.roams = holder(ctx).address.IsValid() && !s.predates(format.RoamingAsks)
+	r.roams = holder(ctx).address.IsValid()
 	r.Change.Operator, r.Change.Actor = r.Caller.Role == token.Operator, holder(ctx).User
-	if refusal := cmp.Or(s.checkUpgraded(ctx, r), s.findOperatorsRestreams(ctx, r)); refusal != nil {
+	if refusal := s.findOperatorsRestreams(ctx, r); refusal != nil {
 		return room.Event{}, refusal
 	}
 	if refusal := s.queue.submit(ctx, r); refusal != nil {
@@ -265,7 +264,6 @@ func (s *server) follow(ctx context.Context, in *struct {
 	renewed.User, renewed.Maker = holder(ctx).User, holder(ctx).Maker
 	sign := func() string { return s.signAt(renewed, s.clock.Now()) }
 	st.viewers.wanted = in.Viewers
-	st.bookmarked = !s.predates(format.Bookmarks) // An older node would not let a page send one back.
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		_, w := humago.Unwrap(ctx)
 		held := bearer(ctx, room.RankGuest)

@@ -13,7 +13,6 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
-	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media/layout/art"
 	"kiteline.dev/kiteline/internal/recording/feed"
@@ -122,9 +121,6 @@ func (s *server) uploadImage(ctx context.Context, in *struct {
 },
 ) (*output[api.Image], error) {
 	if _, refusal := s.lookUp(ctx, in.Room, nothing); refusal != nil {
-		return nil, reply(refusal)
-	}
-	if refusal := s.requireFormat(ctx, format.Shows); refusal != nil {
 		return nil, reply(refusal)
 	}
 	image, data, err := s.uploads.decode(ctx, in.Room, in.RawBody)

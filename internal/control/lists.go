@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/recording/catalog"
 	"kiteline.dev/kiteline/internal/wire/api"
@@ -121,9 +120,7 @@ func (s *server) listRecordings(ctx context.Context, in *struct {
 	}
 	slices.SortFunc(all.Recordings, func(a, b api.Recording) int { return cmp.Compare(a.Cursor, b.Cursor) })
 	for i, r := range all.Recordings {
-		if !s.predates(format.Bookmarks) {
-			all.Recordings[i].Cursor = after.Advance(r.Cursor)
-		}
+		all.Recordings[i].Cursor = after.Advance(r.Cursor)
 	}
 	if len(all.Recordings) >= in.Limit {
 		all.Recordings, all.Next = all.Recordings[:in.Limit], all.Recordings[in.Limit-1].Cursor

@@ -19,9 +19,6 @@ import (
 
 // open has the batcher open a room, unless the catalog shows that it was opened long ago.
 func (s *server) open(ctx context.Context, r *Request) *api.Error {
-	if refusal := s.checkUpgraded(ctx, r); refusal != nil {
-		return refusal
-	}
 	for r.Catalog = *s.lastCatalog.Load(); ; s.lastCatalog.Store(new(r.Catalog)) {
 		switch listed, err := s.catalog.Knows(ctx, r.Catalog.Root, r.Room); {
 		case err != nil:

@@ -182,7 +182,7 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 			st.lease.renewable = !st.operator && r.Seats.Find(st.who) >= 0
 			st.sites.cell = *s.sites.Load()
 			told := st.seats
-			if text, last = st.news(s.clock.Now(), &r, s.presenceIn(&r)); st.bookmarked && st.seats != told {
+			if text, last = st.news(s.clock.Now(), &r, s.presenceIn(&r)); st.seats != told {
 				text = s.withBookmark(text, r.SeatsRev)
 			}
 			if !last {
@@ -254,8 +254,6 @@ type stream struct {
 	operator bool         // The operator's streams have no bound.
 	cancel   context.CancelFunc
 	lease    lease
-
-	bookmarked bool // See withBookmark.
 
 	seats    int64 // The version told, or -1.
 	relays   api.Relays

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/wire/api"
@@ -34,10 +33,6 @@ func (s *server) makeStreamKey(ctx context.Context, in *inRoomBody[*api.StreamKe
 		refusal = refuse(api.BadRequest, "room %s takes only synthetic media; an encoder needs a real room", in.Room)
 	case len(urls) == 0:
 		refusal = refuse(api.AtCapacity, "no edge that is up takes RTMP; an edge's log says why it does not")
-	case maker != room.Nobody: // An older edge would take the maker for part of the room's id.
-		refusal = s.requireFormat(ctx, format.StreamKeyMakers)
-	default: // An older relay would pass on what an encoder has from under a mute.
-		refusal = s.requireFormat(ctx, format.Shows)
 	}
 	if refusal != nil {
 		return nil, reply(refusal)

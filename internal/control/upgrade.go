@@ -9,9 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"kiteline.dev/kiteline/internal/control/placement"
-	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
-	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
 	"kiteline.dev/kiteline/internal/sys/retry"
 	"kiteline.dev/kiteline/internal/wire/api"
@@ -19,30 +17,6 @@ import (
 
 // A cell is upgraded one node at a time. A node of an older format would drop what it does not know from a room's record,
 // or fail to enforce it. So a request that needs a later format waits until the upgrade is finished, which shuts such nodes out.
-
-// needsShows reports whether r would store something that a build from before [format.Shows] may not know.
-func (r *Request) needsShows() bool {
-	if o := r.Open; o != nil {
-		described := room.OpeningDigest(o.Host, o.Metadata) != 0
-		shaped := o.Ladder != nil || o.Portrait || o.Simulcast
-		guarded := o.Rehearsal || o.Private || o.RetentionS != 0
-		return described || shaped || guarded
-	}
-	c := &r.Change
-	user := c.User
-	if c.Op == room.Ask {
-		user.ID = "" // That build gave viewers ids too.
-	}
-	return c.Op.Recent() || c.Moderator || c.Backstage || user != room.User{}
-}
-
-// checkUpgraded refuses r if it needs a build that some node does not run.
-func (s *server) checkUpgraded(ctx context.Context, r *Request) *api.Error {
-	if !r.needsShows() {
-		return nil
-	}
-	return s.requireFormat(ctx, format.Shows)
-}
 
 // predates reports whether the cell may have nodes from before a format.
 func (s *server) predates(version int) bool { return s.upgrading.Load() && s.ledgerFormat() < version }

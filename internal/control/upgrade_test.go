@@ -1,7 +1,6 @@
 package control
 
 import (
-	"bufio"
 	"context"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
-	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/wire/api"
 )
 
@@ -32,65 +30,18 @@ func (f *front) addOldEdge(t *testing.T, version int) ledger.Node {
 	return old
 }
 
-func TestBesideAnEdgeOfFormat7OnlyAHostsStreamKeyForAGuestWaits(t *testing.T) {
-	f, ctx := newFront(t, Config{Admission: "off"}), t.Context()
-	id, tokens := f.show(1)
-	f.makeReal(id)
-	old, host, guest := f.addOldEdge(t, 7), f.operator.As(tokens[room.Host]), api.StreamKeyRequest{Speaker: 2}
-	_, answer := f.raw("POST /v1/rooms/"+string(id)+"/stream-keys", tokens[room.Host], "", `{"speaker":2}`)
-	if !strings.Contains(answer, string(api.Unavailable)) || !strings.Contains(answer, old.Name) {
-		t.Errorf("beside an edge that would misread the key, the host gets %s", answer)
-	}
-	must(host.StreamKey(ctx, id, api.StreamKeyRequest{}))
-	must(f.operator.StreamKey(ctx, id, guest))
-	must(host.Change(ctx, id, room.Promote, 2))
-
-	must(ledger.Register(ctx, f.kv, old))
-	must(host.StreamKey(ctx, id, guest))
-}
-
 func TestWhatTheBuildBeforeCannotHoldWaitsForTheLastNodesUpgrade(t *testing.T) {
 	f, ctx := newFront(t, Config{}), t.Context()
-	id, tokens := f.show(1)
-	post := func(route, body string) string {
-		_, answer := f.raw("POST /v1/rooms/"+string(id)+route, tokens[room.Host], "", body)
-		return answer
+	s, old := f.servers[0], f.addOldEdge(t, format.Rolling)
+	if r := s.requireFormat(ctx, format.Version); r == nil || r.Code != api.Unavailable || !strings.Contains(r.Reason, old.Name) {
+		t.Errorf("beside an old node, a request that needs the new format gets %v", r)
 	}
-	const promotion = `{"op":"promote","speaker":2}`
-
-	old := f.addOldEdge(t, format.Rolling)
-	for route, body := range map[string]string{"/changes": promotion, "/messages": `{"data":"hello"}`} {
-		if answer := post(route, body); !strings.Contains(answer, string(api.Unavailable)) || !strings.Contains(answer, old.Name) {
-			t.Errorf("beside an old node, %s gets %s", body, answer)
-		}
-	}
-	viewer := must(f.operator.UserToken(ctx, id, room.User{ID: "ann"})).Token
-	must(f.operator.Via(1).As(viewer).Ask(ctx, id, "Ann"))
-
 	must(ledger.Register(ctx, f.kv, old))
-	if answer := post("/changes", promotion); !strings.Contains(answer, `"op":"promote"`) {
-		t.Errorf("after the upgrade, a promotion gets %s", answer)
+	if r := s.requireFormat(ctx, format.Version); r != nil {
+		t.Errorf("after the upgrade, the request gets %v", r)
 	}
 	if must(ledger.ReadIdentity(ctx, f.kv)).Format != format.Version {
-		t.Error("a promotion is stored, and an old node can still join")
-	}
-}
-
-func TestClientsGetNoBookmarkThatAnOlderNodeWouldRefuse(t *testing.T) {
-	f := newFront(t, Config{})
-	s := f.servers[1]
-	s.signals.timeline = func() string { return "NOW" }
-	id, tokens := f.show(0)
-	for _, upgrading := range []bool{true, false} {
-		s.upgrading.Store(upgrading)
-		res := f.send("GET /v1/rooms/"+string(id)+"/signals", tokens[room.Host], "", "")
-		lines, bookmarked := bufio.NewScanner(res.Body), false
-		for lines.Scan() && !strings.HasPrefix(lines.Text(), "data:") {
-			bookmarked = bookmarked || strings.HasPrefix(lines.Text(), api.BookmarkComment)
-		}
-		if res.Body.Close(); bookmarked == upgrading {
-			t.Errorf("whether the cell is upgrading is %v, and so is whether a bookmark comes", upgrading)
-		}
+		t.Error("the request is allowed, and an old node can still join")
 	}
 }
 

@@ -69,7 +69,7 @@ func (s *hls) lookUpBans(ctx context.Context, id room.ID) (found banLookup, _ er
 	found.began = time.Now()
 	if u := s.others.upstreamOf(id); u != nil {
 		switch a, err := u.fetch(upstreamRequest{path: bansPath + "/" + string(id), live: true}); {
-		case err != nil, a.status == http.StatusNotFound: // An edge of 0.6.0 knows no bans.
+		case err != nil:
 			return found, err
 		case a.status != http.StatusOK:
 			return found, fmt.Errorf("cell %s cannot say who is banned from this room: %s", u.cell.Name, a.body[0])

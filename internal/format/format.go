@@ -36,29 +36,13 @@ const Version = 9
 
 // These are the formats from which a cell may use what an older node would misread.
 const (
-	// Shows is for ladders, layouts, users, backstage, private rooms, RTMP and far sites.
-	Shows = 7
-	// KeysAtHome is for idempotency keys that only the home cell records.
-	KeysAtHome = 7
-	// WitnessedMarks is for another node's high-water mark in a superblock.
-	WitnessedMarks = 7
-	// ForgottenPauses is for relying on the seats to say whose video pauses they have dropped.
-	ForgottenPauses = 8
-	// Overflow is for packs that share a file on a store's disk.
-	Overflow = 8
-	// StreamKeyMakers is for stream keys that name the host who made them.
-	StreamKeyMakers = 8
-	// RoamingAsks is for answers to asks that are not filed under the asker's address.
-	RoamingAsks = 8
-	// Bookmarks is for what clients send back to any node: signaling's bookmarks, and cursors with two positions.
-	Bookmarks = 8
 	// Quarantine is for streams and tracks of unverified media, which an older relay could forward and an older mixer would drop.
 	Quarantine = 9
 )
 
-// Rolling is the oldest format of a cell that this binary joins while it runs. The ledger keeps that format until every node
-// has been upgraded. The nodes of an even older cell must all stop, and the first control node to start raises the format at once.
-const Rolling = 6
+// Rolling is the format of the last release, whose cells this binary joins while they run. The ledger keeps that format until every
+// node has been upgraded. The nodes of an older cell must all stop, and the first control node to start raises the format at once.
+const Rolling = 8
 
 // Check returns an error if version, the format of what, is too new for this binary.
 func Check(what string, version int) error {

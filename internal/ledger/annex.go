@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
@@ -86,7 +85,7 @@ func ReadAnnex(ctx context.Context, kv KV, id room.ID) (Annex, error) {
 
 // ReadAirLogs returns what the seats of some rooms prove up to a time, which must precede the call. See [room.Seats.AirLogUntil].
 // It leaves out the rooms that have no seats. With an error it returns those that it has read.
-func ReadAirLogs(ctx context.Context, kv KV, ids []room.ID, asked clock.Time, cellFormat int) (map[room.ID]room.AirLog, error) {
+func ReadAirLogs(ctx context.Context, kv KV, ids []room.ID, asked clock.Time) (map[room.ID]room.AirLog, error) {
 	logs := map[room.ID]room.AirLog{}
 	for batch := range slices.Chunk(ids, (MaxOps-fenceOps)/2) {
 		var gets []Op
@@ -101,7 +100,7 @@ func ReadAirLogs(ctx context.Context, kv KV, ids []room.ID, asked clock.Time, ce
 			seats, seatsErr := Decode[*room.Seats](res.Ops[2*i].Entry())
 			head, headErr := decodeHead(res.Ops[2*i+1].Entry())
 			if seats != nil && seatsErr == nil && headErr == nil {
-				air := seats.AirLogUntil(asked, savedTo(&head), cellFormat >= format.ForgottenPauses)
+				air := seats.AirLogUntil(asked, savedTo(&head))
 				air.RetentionKnown, air.Retention = head.Rev != 0, head.Retention
 				logs[id] = air
 			}

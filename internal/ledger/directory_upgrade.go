@@ -9,24 +9,13 @@ import (
 // Before a service had a home, a quorum of up to three cells recorded each idempotency key. This file reads a directory of that time.
 // The keys themselves were stored as they are now, and the home imports them as it does any cell's.
 
-// registrarFields is what a cell's record had for that. It is passed on unchanged, for the nodes and the cells that are upgraded later.
+// registrarFields is what a cell's record had for that. It is passed on unchanged, for the cells that are upgraded later.
 type registrarFields struct {
 	Registrars json.RawMessage `json:"registrars,omitempty"`
 	Holds      json.RawMessage `json:"holds,omitempty"`
 	Namings    json.RawMessage `json:"namings,omitempty"`
 	Turns      uint64          `json:"turns,omitempty"`
 	IntactFrom uint64          `json:"intact_from,omitempty"`
-}
-
-// upgradeDirectory returns the steps that end a rolling upgrade of such a directory.
-// Until then, each write by an older control node has dropped what [Directory.upgraded] adds.
-func upgradeDirectory(stored Entry) ([]Op, error) {
-	d, err := Decode[Directory](stored)
-	if err != nil || d.Own().Registrars == nil {
-		return nil, err
-	}
-	d, err = d.upgraded(stored)
-	return putDirectory(d), err
 }
 
 // An oldRegistry is the cells that recorded keys in one era.

@@ -52,9 +52,6 @@ func (f *fence) takeWitnessed(of Identity, m HighWaterMark) bool {
 	if !f.wrote.After(f.vetted) || of != f.superblock.Identity || m.EndKey() != f.superblock.HighWaterMark.EndKey() {
 		return false
 	}
-	if of.Format < format.WitnessedMarks { // The node may go back to a build that takes such a superblock for damaged.
-		return false
-	}
 	if m.Rev > f.superblock.Witnessed.Rev {
 		f.superblock.Witnessed = m
 	}
@@ -82,6 +79,10 @@ func (f *fence) bind(ctx context.Context, kv KV) error {
 		starting, older := found.identity == Identity{}, found.identity.Format < format.Rolling
 		key, t := f.firstMark(found, superblock.Role)
 		if older {
+			if superblock.Role != Control && !starting {
+				return fmt.Errorf("%w. The cell has format %d, which this build cannot upgrade node by node: "+
+					"stop all nodes and start them on this build, or upgrade to the last release first", errNoIdentity, found.identity.Format)
+			}
 			if superblock.Role != Control {
 				return errNoIdentity
 			}

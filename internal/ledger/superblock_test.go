@@ -111,8 +111,8 @@ func TestAControlNodeMarksAnOlderLedgerWithItsFormat(t *testing.T) {
 		Key: "marks/a", Rev: write(t, operator, ledger.Put("marks/a", nil), ledger.PutIdentity(old)),
 	}
 	store := dial(t, cfg)
-	if store.Bind(t.Context()) == nil {
-		t.Error("a store obeys a ledger that older control nodes may be writing")
+	if err := store.Bind(t.Context()); err == nil || !strings.Contains(err.Error(), "stop all nodes") {
+		t.Errorf("on a ledger that older control nodes may be writing, a store gets %v", err)
 	}
 	cfg.Superblock.Role = ledger.Control
 	want := ledger.Identity{Format: format.Version, Cell: old.Cell, RecoveryGeneration: old.RecoveryGeneration}

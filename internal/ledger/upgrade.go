@@ -17,7 +17,7 @@ import (
 // can neither read nor write, whether it was running then or starts later.
 
 // buildsPrefix has a key for each node, with the [format.Version] of its build. Its revision is the [Node.Run] that wrote it.
-// It is apart from the node's record, from which an older control node would drop it. Builds of format 6 write no value, or no key.
+// It is apart from the node's record, from which an older control node would drop it.
 const buildsPrefix = "builds/"
 
 // BuildKey is the node's key under buildsPrefix.
@@ -44,19 +44,18 @@ func StopAwaiting() Txn { return Txn{Then: []Op{deleteAll(awaitedPrefix)}} }
 // It may be called again, by any number of nodes.
 func FinishUpgrade(ctx context.Context, kv KV) (outdated string, _ error) {
 	res, err := kv.Do(ctx, Txn{Then: []Op{
-		Get(IdentityKey), Get(runKey), Get(directoryKey), GetPrefix(NodesPrefix), GetPrefix(buildsPrefix), Get(MembersKey),
-		GetPrefix(awaitedPrefix),
+		Get(IdentityKey), Get(runKey), GetPrefix(NodesPrefix), GetPrefix(buildsPrefix), Get(MembersKey), GetPrefix(awaitedPrefix),
 	}})
 	if err != nil {
 		return "", fmt.Errorf("read the nodes' builds: %w", err)
 	}
-	stored, run, directory := res.Ops[0].Entry(), res.Ops[1].Entry(), res.Ops[2].Entry()
+	stored, run := res.Ops[0].Entry(), res.Ops[1].Entry()
 	identity, err := Decode[Identity](stored)
 	if err != nil || identity.Format >= format.Version {
 		return "", err
 	}
-	nodes, awaited := res.Ops[3].Entries, res.Ops[6].Entries
-	older, err := outdatedNodes(nodes, res.Ops[4].Entries, res.Ops[5].Entry())
+	nodes, awaited := res.Ops[2].Entries, res.Ops[5].Entries
+	older, err := outdatedNodes(nodes, res.Ops[3].Entries, res.Ops[4].Entry())
 	if err != nil {
 		return "", err
 	}
@@ -68,16 +67,10 @@ func FinishUpgrade(ctx context.Context, kv KV) (outdated string, _ error) {
 			return "", fmt.Errorf("%s %w", name, ErrMayReturn)
 		}
 	}
-	var steps []Op
-	if identity.Format < format.KeysAtHome { // A second time, it would give up the keys of cells that were removed since.
-		if steps, err = upgradeDirectory(directory); err != nil {
-			return "", err
-		}
-	}
 	identity.Format = format.Version
 	res, err = kv.Do(ctx, Txn{
-		If:   []Compare{Unchanged(IdentityKey, stored.Rev), Unchanged(runKey, run.Rev), Unchanged(directoryKey, directory.Rev)},
-		Then: append(steps, PutIdentity(identity), deleteAll(awaitedPrefix)),
+		If:   []Compare{Unchanged(IdentityKey, stored.Rev), Unchanged(runKey, run.Rev)},
+		Then: []Op{PutIdentity(identity), deleteAll(awaitedPrefix)},
 	})
 	switch {
 	case err != nil:
@@ -141,7 +134,7 @@ func hasKey(entries []Entry, key string) bool {
 // All that the node has read stays valid, so it does not restart.
 func (f *fence) followUpgrade(earlier Superblock, found Identity) bool {
 	upgraded := earlier.Identity
-	risen := earlier.Format < found.Format && found.Format <= format.Version // A control node of a build between may have raised it.
+	risen := earlier.Format < found.Format && found.Format == format.Version
 	if upgraded.Format = found.Format; found != upgraded || !risen {
 		return false
 	}

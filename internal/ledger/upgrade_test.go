@@ -2,7 +2,6 @@ package ledger_test
 
 import (
 	"errors"
-	"strings"
 	"testing"
 
 	"kiteline.dev/kiteline/internal/format"
@@ -102,26 +101,6 @@ func TestANodeLeavesTheFormatBeforeAsItIsAndFollowsItsRiseWithNoRestart(t *testi
 	case <-node.Replaced():
 		t.Error("the node restarts")
 	default:
-	}
-}
-
-func TestADirectoryKeepsItsRegistrarsThroughARollingUpgrade(t *testing.T) {
-	const keys = `"registrars":[{"cells":["A"]}],"holds":[{"cells":["B"]}],"namings":[{"cell":"b"}],"turns":2,"intact_from":3`
-	byOldNode := ledger.Put("directory",
-		[]byte(`{"self":"A","cells":[{"id":"A","name":"a","state":"active",`+keys+`},{"id":"B","name":"b"}]}`))
-	kv := memory.New()
-	write(t, kv, ledger.PutIdentity(rolling), byOldNode)
-	_, err := ledger.UpdateDirectory(t.Context(), kv, func(d ledger.Directory) (ledger.Directory, error) { return d, nil })
-	must(t, err)
-	res, err := kv.Do(t.Context(), ledger.Txn{Then: []ledger.Op{ledger.Get("directory")}})
-	if must(t, err); !strings.Contains(string(res.Ops[0].Entry().Value), keys) {
-		t.Errorf("a new node leaves the old ones %s", res.Ops[0].Entry().Value)
-	}
-
-	write(t, kv, byOldNode)
-	expectUpgrade(t, kv, "", format.Version)
-	if d, err := ledger.ReadDirectory(t.Context(), kv); err != nil || !d.Own().ServedAlone || len(d.Namings) != 1 {
-		t.Errorf("after an old node's last write and the upgrade, the directory is %+v (%v)", d, err)
 	}
 }
 

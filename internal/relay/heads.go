@@ -101,7 +101,7 @@ func (r *relay) followHead(id room.ID, head *ledger.Head) {
 func (r *relay) attest() {
 	for clock.Sleep(r.ctx, headsEvery) {
 		// Without the ledger the last word stands.
-		logs, _ := ledger.ReadAirLogs(r.ctx, r.node.Ledger, r.store.Owing(), r.node.Clock.Now(), r.node.Ledger.Superblock().Format)
+		logs, _ := ledger.ReadAirLogs(r.ctx, r.node.Ledger, r.store.Owing(), r.node.Clock.Now())
 		r.store.Attest(logs)
 	}
 }

@@ -20,7 +20,6 @@ package relay
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -31,7 +30,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
-	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/node/tariff"
 	"kiteline.dev/kiteline/internal/relay/packetlog"
@@ -91,9 +89,6 @@ type relay struct {
 
 // Run serves as a relay until ctx ends, or until it has been drained.
 func Run(ctx context.Context, n *node.Node, config Config) error {
-	if n.Far && n.Ledger.Superblock().Format < format.Shows { // An older node would take it for a relay like any other.
-		return errors.New("--far needs a cell whose upgrade is finished; upgrade every node first, this one without --far")
-	}
 	identity, err := rtc.NewIdentity()
 	if err != nil {
 		return err

@@ -55,14 +55,14 @@ func (s Seats) AirNews(version uint64) AirLog {
 }
 
 // AirLogUntil returns what seats prove that were read from the ledger after a time: any revocation that they lack came later.
-// They may have forgotten pauses before the time to which the feed was saved, so they prove nothing of the video there.
-// If every node keeps their [ForgottenPauses], that holds only for the speakers whom those name.
-func (s *Seats) AirLogUntil(asked, saved clock.Time, forgottenKnown bool) AirLog {
+// They may have forgotten pauses before the time to which the feed was saved, so they prove nothing of the video there
+// of the speakers whom their [ForgottenPauses] name.
+func (s *Seats) AirLogUntil(asked, saved clock.Time) AirLog {
 	l := s.AirNews(0)
 	l.Participants = s.HostNews()
 	l.Close(s.Version, asked)
 	for _, x := range l.Revocations {
-		if !forgottenKnown || s.ForgottenPauses.Until(x.Speaker) != 0 {
+		if s.ForgottenPauses.Until(x.Speaker) != 0 {
 			l.hideVideoBefore(x.Speaker, saved.Add(-pauseMemory))
 		}
 	}

@@ -35,9 +35,6 @@ var ops = []Op{
 	Backstage, OnStage, GoLive, MuteVideo, UnmuteVideo,
 }
 
-// Recent reports whether a build of the format before may not know op.
-func (op Op) Recent() bool { return slices.Index(ops, op) > slices.Index(ops, Rename) }
-
 func flagIf(set bool, flag byte) byte {
 	if set {
 		return flag

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/recording/catalog"
@@ -91,7 +90,7 @@ func (s *show) handIn(runs ...addendum.Run) error { return s.handInWith(room.Air
 
 // read returns what a relay that reads the ledger at a time can attest.
 func (s *show) read(at float64) room.AirLog {
-	logs, err := ledger.ReadAirLogs(s.t.Context(), s.kv, []room.ID{"unknown", showID}, second(at), format.Version)
+	logs, err := ledger.ReadAirLogs(s.t.Context(), s.kv, []room.ID{"unknown", showID}, second(at))
 	s.must(err)
 	return logs[showID]
 }
@@ -374,7 +373,7 @@ func TestARelayDoesNotAttestVideoInAPauseThatIsForgotten(t *testing.T) {
 	s.must(err)
 	annex.Seats.MakeRoom(second(20))
 	s.recoverWith(saved)
-	attested := annex.Seats.AirLogUntil(second(30), second(20), true)
+	attested := annex.Seats.AirLogUntil(second(30), second(20))
 	s.must(s.handInWith(attested, sent('A', joined, 4), sent('X', joined, 11), sent('b', joined, 11), afterCameraOn(sent('C', joined, 21))))
 	s.wantSaved("AbC")
 }
@@ -382,19 +381,17 @@ func TestARelayDoesNotAttestVideoInAPauseThatIsForgotten(t *testing.T) {
 // A stall of the link leaves a frame with no lower bound, so it might be from a pause before the feed's end. But there was none.
 func TestARelayAttestsDelayedVideoOfASpeakerWhoNeverPausedIt(t *testing.T) {
 	t.Parallel()
-	for forgottenKnown, want := range map[bool]string{true: "aB", false: "a"} {
-		s := newShow(t)
-		joined := s.change(room.Join, guest, 1)
-		annex, err := ledger.ReadAnnex(t.Context(), s.kv, showID)
-		s.must(err)
-		s.recover(20)
-		delayed, p := sent('B', joined, 20.5), trunk.Packet{}
-		p.Read(delayed.Records)
-		p.Unbounded = true
-		delayed.Records = p.Append(nil)
-		s.must(s.handInWith(annex.Seats.AirLogUntil(second(30), second(20), forgottenKnown), sent('a', joined, 20.5), delayed))
-		s.wantSaved(want)
-	}
+	s := newShow(t)
+	joined := s.change(room.Join, guest, 1)
+	annex, err := ledger.ReadAnnex(t.Context(), s.kv, showID)
+	s.must(err)
+	s.recover(20)
+	delayed, p := sent('B', joined, 20.5), trunk.Packet{}
+	p.Read(delayed.Records)
+	p.Unbounded = true
+	delayed.Records = p.Append(nil)
+	s.must(s.handInWith(annex.Seats.AirLogUntil(second(30), second(20)), sent('a', joined, 20.5), delayed))
+	s.wantSaved("aB")
 }
 
 // newCellWithoutTheShow returns one that has been recovered from a backup that is older than the room.

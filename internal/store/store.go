@@ -71,7 +71,6 @@ func open(ctx context.Context, n *node.Node, kv ledger.KV, cfg Config) (*store, 
 	if err != nil {
 		return nil, err
 	}
-	d.Format = func() int { return n.Superblock().Format }
 	s := &store{
 		name: n.Name, log: n.Log, kv: kv, mirror: n.Mirror, disk: d, peers: bucket.OpenDisks(n), refusal: n.Refusal, holdFolder: n.HoldFolder,
 		ctx: ctx, unsynced: semaphore.NewWeighted(maxUnsynced), metrics: newMetrics(n.Metrics), diskFails: n.DiskFails,

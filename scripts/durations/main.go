@@ -1,7 +1,7 @@
 // Durations counts the servers' named durations: the constants and package-level variables of type
 // time.Duration. Each is a rule that someone must understand and tune, so fewer is better.
 //
-//	go run ./scripts/durations [-v] [CHECKOUT]
+//	go run ./scripts/durations [-v] [-most N] [CHECKOUT]
 package main
 
 import (
@@ -16,6 +16,7 @@ import (
 	"go/types"
 	"io"
 	"log"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -38,6 +39,7 @@ type listing struct {
 
 func main() {
 	verbose := flag.Bool("v", false, "print the names too")
+	most := flag.Int("most", math.MaxInt, "fail if there are more than this many")
 	flag.Parse()
 	packages, err := list(flag.Arg(0))
 	if err != nil {
@@ -69,6 +71,9 @@ func main() {
 		}
 	}
 	fmt.Printf("%4d in all\n", total)
+	if total > *most {
+		log.Fatalf("the servers have %d named durations, and may have %d; find one that the new one replaces", total, *most)
+	}
 }
 
 // isServer also leaves out the packages that only tests import, whose names end in "test".

@@ -49,8 +49,6 @@ type Config struct {
 
 	// Ready returns why the node cannot serve its cell's rooms, or nil.
 	Ready func() error
-	// Upgrading reports whether the ledger still has the format before. It may be nil.
-	Upgrading func() bool
 	// Turn waits until the node has time for work on a new room, which comes after that of the live ones.
 	Turn func(context.Context) error
 	// AwaitWitnesses returns once no copy of the ledger can pass that lacks what it has now. It may be nil.

@@ -54,9 +54,6 @@ func (f *Federation) Handler(forwarded http.Handler) http.Handler {
 			w.WriteHeader(http.StatusMisdirectedRequest)
 			return
 		}
-		if r.Header.Get(olderPlanHeader) != "" {
-			r.Header.Set(epochHeader, string(roomExists))
-		}
 		if epoch := r.Header.Get(epochHeader); epoch != "" {
 			r = r.WithContext(context.WithValue(r.Context(), epochKey{}, ledger.KeyEpoch(epoch)))
 		}

@@ -75,9 +75,6 @@ func (f *Federation) assign(ctx context.Context, v *view, key []byte, proposal [
 	if v.home != v.Self {
 		return assignment{}, ErrChanging
 	}
-	if err := f.checkUpgraded(); err != nil {
-		return assignment{}, err
-	}
 	plan, err := f.recordPlan(ctx, v, key, proposal)
 	if err != nil {
 		return assignment{}, err
@@ -182,12 +179,8 @@ func (f *Federation) serveLookup(ctx context.Context, in keyRequest) (found find
 	if err := f.config.Turn(ctx); err != nil {
 		return found, err
 	}
-	upgrading := f.checkUpgraded() // It comes first, since an older node may open the room until then.
 	if found.Opened, err = f.config.Opened(ctx, string(in.Key)); found.Opened || in.Epoch == roomExists {
 		return found, err // That holds in any epoch.
-	}
-	if upgrading != nil {
-		return found, upgrading
 	}
 	d, err := ledger.ReadDirectory(ctx, f.config.Ledger)
 	if err != nil {

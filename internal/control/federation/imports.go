@@ -1,7 +1,6 @@
 package federation
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -44,7 +43,7 @@ type keysReply struct {
 
 // serveKeys lists the cell's keys, once it takes no more from an earlier home.
 func (f *Federation) serveKeys(ctx context.Context, in keysRequest) (out keysReply, _ error) {
-	if err := cmp.Or(f.checkUpgraded(), f.config.Turn(ctx)); err != nil {
+	if err := f.config.Turn(ctx); err != nil {
 		return out, err
 	}
 	d, err := ledger.ReadDirectory(ctx, f.config.Ledger)
@@ -82,7 +81,7 @@ func (f *Federation) keepImporting(ctx context.Context) {
 	warnings := rate.Sometimes{Interval: retry.LogInterval}
 	for clock.Sleep(ctx, pollInterval/2) {
 		v := f.view.Load()
-		if len(v.unimported) == 0 || !f.onDuty() || f.checkUpgraded() != nil {
+		if len(v.unimported) == 0 || !f.onDuty() {
 			continue
 		}
 		for _, c := range v.unimported {

@@ -15,7 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/ledger/memory"
 	"kiteline.dev/kiteline/internal/mixer/publish"
@@ -60,7 +59,7 @@ func newCell(t testing.TB) *cell {
 	c.do(ledger.PutIdentity(c.superblock.Identity))
 	for range 3 {
 		dir, mux := t.TempDir(), http.NewServeMux()
-		serveDisk(mux, dir, func() int { return format.Version })
+		serveDisk(mux, dir)
 		server := httptest.NewTLSServer(mux)
 		t.Cleanup(server.Close)
 		client := server.Client()

@@ -189,19 +189,13 @@ const (
 // ServeDisk lets `kiteline recover` and a [Finisher] read the packs in a store's folder, and add new ones.
 // It needs no ledger, and touches nothing in the folder until it is asked to.
 func ServeDisk(n *node.Node) error {
-	serveDisk(n.Mesh.Mux, n.Dir, func() int { return n.Superblock().Format })
+	serveDisk(n.Mesh.Mux, n.Dir)
 	return nil
 }
 
-func serveDisk(mux *http.ServeMux, dir string, marked func() int) {
+func serveDisk(mux *http.ServeMux, dir string) {
 	d := disk.ReadOnly(dir)
-	writable := sync.OnceValues(func() (*disk.Disk, error) {
-		opened, err := disk.Open(dir, 0)
-		if err == nil {
-			opened.Format = marked
-		}
-		return opened, err
-	})
+	writable := sync.OnceValues(func() (*disk.Disk, error) { return disk.Open(dir, 0) })
 	// handle adds a route, whose errors are answered with the status failure.
 	handle := func(pattern string, failure int, serve func(r request) ([]byte, error)) {
 		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {

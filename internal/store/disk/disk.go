@@ -30,7 +30,6 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/recording/pack"
 	"kiteline.dev/kiteline/internal/sys/space"
@@ -38,9 +37,6 @@ import (
 
 // A Disk is safe for concurrent use.
 type Disk struct {
-	// Format returns the format with which the folder is marked. Set it before the first write, if that may be an older one.
-	Format func() int
-
 	packs, incoming string
 	id              string
 	opened          atomic.Pointer[os.File] // packs, which is held open so that no later folder gets its inode
@@ -59,7 +55,6 @@ func ReadOnly(dir string) *Disk {
 // once less than keepFree, a share of the file system's bytes or of its inodes, is left.
 func Open(dir string, keepFree float64) (*Disk, error) {
 	d := ReadOnly(dir)
-	d.Format = func() int { return format.Version }
 	err := d.makeFolders()
 	unfinished, _ := os.ReadDir(d.incoming) // If this fails, so will every write.
 	for _, e := range unfinished {
@@ -115,8 +110,7 @@ func (d *Disk) add(id feed.PackID, data []byte, least priority) error {
 		return err
 	}
 	if overflowed[id] == nil {
-		// A store that may yet go back to an older build must confirm no pack that such a build would not find.
-		if err := d.write(id, data, p); !errors.Is(err, ErrFull) || d.Format() < format.Overflow {
+		if err := d.write(id, data, p); !errors.Is(err, ErrFull) {
 			return err
 		}
 	}
