@@ -273,7 +273,7 @@ An independent reading of b9da481 to 89ea09e took the changed tests first, and t
 |---|---|---|
 | 39 | An undoing excuses nothing, and random loss is not congestion. | A listener who returned to a relay got no video for 9.5 s (`stock-returns.yaml`). In virtual time 3 of 108 returns lowered the estimate. Overtaken packets counted as lost when the next feedback was lost, and the rate was taken over the time away. **Fixed** in 89ea09e: none of 360, and the file passes. Our first fix counted those packets as delivered, and slowed a recovery past its test's 15 s. |
 | 40 | When the fault is gone, so is the trouble. | Relays that were starved for 8 s took their own delay for 110 congestions, and video was missing for 22 s (`stock-starved.yaml`). Ignoring feedback only during a backlog (b701e72) was not enough. **Fixed**: it is ignored for 1 s after any late step. The gaps were then 8.1 and 9.0 s. The price is that a loop that is late in every second finds no narrow link. |
-| 41 | Admission leaves slack for a relay's death and a starve of a quarter. | With 70 stock rooms admitted, the surviving relay used 0.84 cores, and under the quarter 91.5% of the newer rooms' video was in time. 28 guests of earlier rooms were refused. The host's steal reached 24%. [Open](../docs/known-issues.md#a-full-cell-on-a-slow-host-sheds-video-after-a-relays-death). |
+| 41 | Admission leaves slack for a relay's death and a starve of a quarter. | With 70 stock rooms admitted, the surviving relay used 0.84 cores, and under the quarter 91.5% of the newer rooms' video was in time. 28 guests of earlier rooms were refused. The host's steal reached 24%. [Open](../docs/limits.md#a-full-cell-on-a-slow-host-sheds-video-after-a-relays-death). |
 
 After the fix of 40, seed 19022 passed. Seed 19012 still failed: one speaker got 94.8% of 308 audio packets through, on a host whose steal reached 31%, and we did not find why.
 In the first run of that seed, one starved relay shed video and was never degraded, which also cost an app listener 10% of theirs. In the three later runs its speakers moved.

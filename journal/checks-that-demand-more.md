@@ -14,7 +14,7 @@ A reading of the tests had found some that were made easier, and runs that CI la
 | Bunched keyframe requests | It fails if over 5 of its 30 seeds show them. | None did in 33 runs. |
 | Drills of the audit | `power`, `handin-pause`, `shows` and the new `tail-power` are in `make test`, each on three or four cores. In the last, the relays' ext4 loses what was not synced. | `shows` first failed on a 404 for the host's file. Their video had been muted all along, so the file had another name. The audit now asks for one that is listed. |
 | A real disk | The small `disks`, `failover` and `zombies` also run in turn on the checkout's disk. | |
-| Deaths a moment apart | Three control nodes die 2 to 900 ms apart, the leader last, and one returns empty. | We first wanted two of them to serve alone, which [no design can prove safe](../docs/known-issues.md#two-control-nodes-that-stop-at-the-same-moment-must-both-come-back). |
+| Deaths a moment apart | Three control nodes die 2 to 900 ms apart, the leader last, and one returns empty. | We first wanted two of them to serve alone, which [no design can prove safe](../docs/limits.md#two-control-nodes-that-stop-at-the-same-moment-must-both-come-back). |
 | A test's wait for admission | 15 s, and not a minute. | |
 | Tests that find the machine late | The run fails if there are over five, other than by the host's steal. | A repeat that passed was blamed for the logs that the invalid run had left. Each run now has its own folder. |
 | Format 8 | An archive of a cell of 0dc617b3 must be served unchanged. | |

@@ -20,6 +20,6 @@ Edges pass their own cell's list on while it is fresh, to other cells and to a s
 **Cost.** Two small requests a second from each edge for each cell. A request for a room with no bans costs a map lookup for each cell. With 1,000 bans the check took 1.10, 1.06 and 1.59 µs, beside 0.40, 0.44 and 0.57 for the token's own,
 in three runs of `go test ./internal/wire/token -bench .` on four busy cores. A whole request costs about 25 µs, and was not measured again. Tokens from before the upgrade, and those of `SignViewerToken`, name no user.
 
-**TURN credentials** are not mended. Shortening their life to minutes would bound the abuse, but every client that reads them once, as the manual says, would fail at its next change of relay. They are now [a known issue](../../docs/known-issues.md#turn-credentials-outlast-a-kick).
+**TURN credentials** are not mended. Shortening their life to minutes would bound the abuse, but every client that reads them once, as the manual says, would fail at its next change of relay. They are now [a known issue](../../docs/limits.md#turn-credentials-outlast-a-kick).
 
 **Test.** `TestABanBindsAtTheEdgesOfEveryCell` in e2e, `TestABanPassesSilentAndStaleSourcesAndOutlastsThemAll` and `TestAViewersTokenNamesItsUserThroughARotation`.

@@ -8,7 +8,7 @@
 
 **Fix.** Rooms are admitted to 54%, and guests to 61%. The surcharge for stock clients falls from two fifths to a quarter, which leaves their limit where it was: `extra/squeeze-stock.yaml` had passed with it, at 0.55 to 0.6 cores.
 
-A host that slows by much more than a quarter [still sheds video](../../docs/known-issues.md#a-full-cell-on-a-slow-host-sheds-video-after-a-relays-death). Its rooms were admitted before it slowed, and no limit can foresee that.
+A host that slows by much more than a quarter [still sheds video](../../docs/limits.md#a-full-cell-on-a-slow-host-sheds-video-after-a-relays-death). Its rooms were admitted before it slowed, and no limit can foresee that.
 
 **Cost.** Capacity: 11% fewer rooms where the relays are the limit, or 1% with stock clients.
 

@@ -20,7 +20,7 @@ So the drain of a sound member was accepted, and every feed stopped. A restart d
 
 ## Two gaps in that fix
 
-**A restart of another member within 8 s of the hang stopped the cell,** as an independent test found. While the hung member has a vote, this is [two nodes that stop together](../../docs/known-issues.md#two-control-nodes-that-stop-at-the-same-moment-must-both-come-back):
+**A restart of another member within 8 s of the hang stopped the cell,** as an independent test found. While the hung member has a vote, this is [two nodes that stop together](../../docs/limits.md#two-control-nodes-that-stop-at-the-same-moment-must-both-come-back):
 it and the restarted one may have committed a write that the third lacks. But it kept its vote for 3 s of hanging and then 5 s of silence, where the limit says 5.
 The leader now counts the first 3 s too. `TestAMemberWhoseDiskHangsLosesItsVoteAsSoonAsASilentOne` shows that. Taking the vote at 3 s would make a member whose disk only stalls rejoin each time.
 

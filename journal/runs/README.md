@@ -61,7 +61,7 @@ One run each at 8766f89, on a quiet machine. `stock` had 32 cores, and the other
 | stock | passed | p99 160 for audio and 351 for video, for 29% more bytes |
 
 While the fixes were made, on shared cores: `unwell` passed twice. `unmutes` failed once and passed once, and `frozen` failed once, both failures on a machine that was far overloaded; neither was traced.
-Of 14 drawn scenarios with overlapping faults, 13 passed, and one met [a slow disk that the ledger needed](../../docs/known-issues.md#while-the-ledger-needs-a-slow-disk-changes-and-first-pictures-are-late).
+Of 14 drawn scenarios with overlapping faults, 13 passed, and one met [a slow disk that the ledger needed](../../docs/limits.md#while-the-ledger-needs-a-slow-disk-changes-and-first-pictures-are-late).
 
 ## With browsers and several cells
 
