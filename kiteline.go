@@ -161,3 +161,14 @@ func (c *Client) Tracks(ctx context.Context, id RoomID) ([]Track, error) {
 func (c *Client) OpenTrack(ctx context.Context, id RoomID, name string) (io.ReadCloser, error) {
 	return c.api.OpenTrack(ctx, id, name)
 }
+
+// Quarantine lists the files of media that could be shown neither to be on air nor to be off air. It takes the operator's token.
+// Much of that media was captured under a mute or backstage, so give a file only to its own speaker.
+func (c *Client) Quarantine(ctx context.Context, id RoomID) ([]Track, error) {
+	return c.api.Quarantine(ctx, id)
+}
+
+// OpenQuarantined starts to download a file that [Client.Quarantine] has named.
+func (c *Client) OpenQuarantined(ctx context.Context, id RoomID, name string) (io.ReadCloser, error) {
+	return c.api.OpenQuarantined(ctx, id, name)
+}

@@ -18,12 +18,22 @@ type trackCmd struct {
 	Download trackDownloadCmd `cmd:"" help:"Save tracks as Matroska files, which play in step with the room's feed."`
 }
 
-type trackListCmd struct{ inRoom }
+// roomFiles names the files of a room's tracks, or those of its quarantine.
+type roomFiles struct {
+	inRoom
+	Quarantine bool `env:"-" help:"In place of the tracks, take the media that could be shown neither to be on air nor off air. Much of it is from under a mute."`
+}
+
+func (c *roomFiles) list(ctx context.Context, cell *api.Client) ([]api.Track, error) {
+	return either(c.Quarantine, cell.Quarantine, cell.Tracks)(ctx, c.Room)
+}
+
+type trackListCmd struct{ roomFiles }
 
 func (c *trackListCmd) Run(ctx context.Context) error {
 	moment := func(seconds float64) time.Duration { return time.Duration(seconds*10) * time.Second / 10 }
 	return operate(&c.operator,
-		func(cell *api.Client) ([]api.Track, error) { return cell.Tracks(ctx, c.Room) },
+		func(cell *api.Client) ([]api.Track, error) { return c.list(ctx, cell) },
 		func(w io.Writer, tracks []api.Track) {
 			fmt.Fprintln(w, "TRACK\tSPEAKER\tAUDIO\tVIDEO\tFROM\tTO\tSIZE\tSKIPPED")
 			for _, t := range tracks {
@@ -39,15 +49,15 @@ func (c *trackListCmd) Run(ctx context.Context) error {
 }
 
 type trackDownloadCmd struct {
-	inRoom
+	roomFiles
 	Tracks []string `arg:"" optional:"" name:"track" help:"Names from 'kiteline track list'. By default, all."`
-	Into   string   `default:"." type:"path" env:"-" placeholder:"DIR" help:"The folder for the files, named ROOM-TRACK (${default})."`
+	Into   string   `default:"." type:"path" env:"-" placeholder:"DIR" help:"The folder for the files, named ROOM-TRACK or ROOM-quarantine-TRACK (${default})."`
 }
 
 func (c *trackDownloadCmd) Run(ctx context.Context) error {
 	return operate(&c.operator, func(cell *api.Client) ([]string, error) { return c.saveAll(ctx, cell) }, func(w io.Writer, paths []string) {
 		if len(paths) == 0 {
-			fmt.Fprintf(w, "Room %s has no saved tracks.\n", c.Room)
+			fmt.Fprintf(w, "Room %s has %s.\n", c.Room, either(c.Quarantine, "nothing in its quarantine", "no saved tracks"))
 		}
 		for _, path := range paths {
 			fmt.Fprintln(w, path)
@@ -57,7 +67,7 @@ func (c *trackDownloadCmd) Run(ctx context.Context) error {
 
 func (c *trackDownloadCmd) saveAll(ctx context.Context, cell *api.Client) ([]string, error) {
 	if len(c.Tracks) == 0 {
-		tracks, err := cell.Tracks(ctx, c.Room)
+		tracks, err := c.list(ctx, cell)
 		if err != nil {
 			return nil, err
 		}
@@ -67,7 +77,7 @@ func (c *trackDownloadCmd) saveAll(ctx context.Context, cell *api.Client) ([]str
 	}
 	paths := make([]string, len(c.Tracks))
 	for i, name := range c.Tracks {
-		paths[i] = filepath.Join(c.Into, filepath.Base(string(c.Room)+"-"+name))
+		paths[i] = filepath.Join(c.Into, filepath.Base(api.SavedName(c.Room, name, c.Quarantine)))
 		if err := c.save(ctx, cell, name, paths[i]); err != nil {
 			return nil, fmt.Errorf("download %s: %w", name, err)
 		}
@@ -77,7 +87,7 @@ func (c *trackDownloadCmd) saveAll(ctx context.Context, cell *api.Client) ([]str
 
 // save replaces the file at path only with a whole one.
 func (c *trackDownloadCmd) save(ctx context.Context, cell *api.Client, name, path string) error {
-	body, err := cell.OpenTrack(ctx, c.Room, name)
+	body, err := either(c.Quarantine, cell.OpenQuarantined, cell.OpenTrack)(ctx, c.Room, name)
 	if err != nil {
 		return err
 	}

@@ -91,7 +91,7 @@ func operate[T any](o *operator, ask func(*api.Client) (T, error), table func(io
 	return errors.Join(out.Flush(), err)
 }
 
-func either(is bool, yes, no string) string {
+func either[T any](is bool, yes, no T) T {
 	if is {
 		return yes
 	}
@@ -161,8 +161,9 @@ type roomCreateCmd struct {
 	Relay    string       `placeholder:"NODE" help:"Start on this relay, if it has room."`
 	Mixer    string       `placeholder:"NODE" help:"Start on this mixer, if it has room."`
 
-	WholeTracks bool `help:"Save all that each speaker sends in their own track, and not only what the mix leaves out."`
-	Rehearsal   bool `help:"Open the room without a feed, until 'kiteline room go-live'."`
+	WholeTracks bool  `help:"Save all that each speaker sends in their own track, and not only what the mix leaves out."`
+	Quarantine  *bool `negatable:"" help:"Save the media that can be shown neither to be on air nor off air, for the operator alone. That is the default."`
+	Rehearsal   bool  `help:"Open the room without a feed, until 'kiteline room go-live'."`
 
 	Private   bool          `help:"Show the feed only to viewers with a token, from 'kiteline token viewer'."`
 	Retention time.Duration `env:"-" placeholder:"DURATION" help:"Delete the recording this long after the room's end, whatever the stores' own retention."`
@@ -179,7 +180,7 @@ func (c *roomCreateCmd) Run(ctx context.Context) error {
 	ask := api.NewRoom{Profile: c.Profile, Engine: c.Engine, Speakers: c.Speakers, Site: c.Site, Relay: c.Relay, Mixer: c.Mixer}
 	ask.WholeTracks, ask.Simulcast, ask.Portrait, ask.Rehearsal = c.WholeTracks, c.Simulcast, c.Portrait, c.Rehearsal
 	ask.Private, ask.RetentionS = c.Private, int64(math.Ceil(c.Retention.Seconds()))
-	ask.Host, ask.Metadata = room.User(c.Host), c.Metadata
+	ask.Host, ask.Metadata, ask.Quarantine = room.User(c.Host), c.Metadata, c.Quarantine
 	for _, text := range c.Ladder {
 		var r feed.Rung
 		if _, err := fmt.Sscanf(text+"\n", "%dx%d@%d:%d\n", &r.Width, &r.Height, &r.FrameRate, &r.BitRate); err != nil {

@@ -64,6 +64,9 @@ var credentialTable = map[string]struct{ body, allowed string }{
 
 	"GET /v1/rooms/{room}/tracks":        {"", "operator host"},
 	"GET /v1/rooms/{room}/tracks/{name}": {"", "operator host"},
+
+	"GET /v1/rooms/{room}/quarantine":        {"", "operator"},
+	"GET /v1/rooms/{room}/quarantine/{name}": {"", "operator"},
 }
 
 // actsAs says of a credential that it may do all that another may.
@@ -109,6 +112,7 @@ func TestEveryRouteAgainstEveryCredential(t *testing.T) {
 			passed = passed || strings.HasSuffix(route, "/recording") && res.StatusCode == api.Live.Status()
 			// Nobody has sent anything, so there is no track to download.
 			passed = passed || strings.HasSuffix(route, "/tracks/{name}") && res.StatusCode == api.NotFound.Status()
+			passed = passed || strings.HasSuffix(route, "/quarantine/{name}") && res.StatusCode == api.NotFound.Status()
 			// The room is synthetic, so it takes no encoder, no restream can be added, and there is none to remove.
 			passed = passed || strings.HasSuffix(route, "/stream-keys") && res.StatusCode == api.BadRequest.Status()
 			passed = passed || route == "POST /v1/rooms/{room}/restreams" && res.StatusCode == api.BadRequest.Status()

@@ -81,6 +81,7 @@ func (s *server) describe(r ledger.Room) api.Room {
 		Site: relay.Site, Relay: p.Relay.Node, Standby: p.Standby.Node, Mixer: p.Mixer.Node, WholeTracks: p.Booking.WholeTracks,
 		Ladder: p.Ladder, Metadata: r.Details.Metadata(&r.Seats), Rehearsal: r.Seats.Rehearsal,
 		Private: p.Booking.Private, RetentionS: int64(p.Booking.Retention.Seconds()), Viewers: s.signals.census.Totals()[r.ID],
+		Quarantine: new(!p.Booking.NoQuarantine),
 	}
 }
 

@@ -39,6 +39,7 @@ func (s *server) routes() http.Handler {
 	mux := http.NewServeMux()
 	web.Mount(mux, s.mirror, s.cells.Directory)
 	a := humago.New(mux, config)
+	tracks, quarantine := trackFiles{server: s}, trackFiles{server: s, quarantine: true}
 
 	huma.Register(a, created(anyCell(withMetadata(s.route("POST /v1/room-ids", room.Operate, "Take an id for a new room")))), s.newRoomID)
 	huma.Register(a, created(anyCell(withMetadata(s.route("PUT /v1/rooms/{room}", room.Operate, "Open the room of an id")))), s.openRoom)
@@ -51,8 +52,11 @@ func (s *server) routes() http.Handler {
 	huma.Register(a, s.route("DELETE /v1/rooms/{room}/recording", room.Operate, "Delete a recording"), s.deleteRecording)
 	huma.Register(a, created(withMetadata(s.route("POST /v1/rooms/{room}/viewer-tokens", room.AdmitViewer, "Admit a viewer"))), s.admitViewer)
 	huma.Register(a, s.route("GET /v1/recordings", room.Operate, "List the recordings, oldest first"), s.listRecordings)
-	huma.Register(a, s.route("GET /v1/rooms/{room}/tracks", room.ReadTracks, "List the saved tracks"), s.listTracks)
-	huma.Register(a, downloaded(s.route("GET /v1/rooms/{room}/tracks/{name}", room.ReadTracks, "Download a track")), s.downloadTrack)
+	huma.Register(a, s.route("GET /v1/rooms/{room}/tracks", room.ReadTracks, "List the saved tracks"), tracks.list)
+	huma.Register(a, downloaded(s.route("GET /v1/rooms/{room}/tracks/{name}", room.ReadTracks, "Download a track")), tracks.download)
+	huma.Register(a, s.route("GET /v1/rooms/{room}/quarantine", room.Operate, "List the quarantined media"), quarantine.list)
+	huma.Register(a,
+		downloaded(s.route("GET /v1/rooms/{room}/quarantine/{name}", room.Operate, "Download quarantined media")), quarantine.download)
 	huma.Register(a, created(ordered(withMetadata(s.route("POST /v1/rooms/{room}/invitations", room.Invite, "Invite a guest")))), s.invite)
 	huma.Register(a, created(s.route("POST /v1/rooms/{room}/asks", room.Ask, "Ask for a seat")), s.ask)
 	huma.Register(a, created(withMetadata(s.route("POST /v1/rooms/{room}/tokens", room.SpeakFor, "Renew a token"))), s.renew)

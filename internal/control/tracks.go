@@ -61,9 +61,10 @@ func (t *trackReaders) read(ctx context.Context, ref feed.Ref) ([]byte, error) {
 	return t.fetch(ctx, ref)
 }
 
-// isDownload reports whether a request is for a track's file. It has no deadline, since the client sets its pace.
+// isDownload reports whether a request is for a file of a track or of the quarantine. It has no deadline, since the client sets its pace.
 func isDownload(r *http.Request) bool {
-	return r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/tracks/") && strings.HasSuffix(r.URL.Path, ".mkv")
+	inFolder := strings.Contains(r.URL.Path, "/tracks/") || strings.Contains(r.URL.Path, "/quarantine/")
+	return r.Method == http.MethodGet && inFolder && strings.HasSuffix(r.URL.Path, ".mkv")
 }
 
 func downloaded(op huma.Operation) huma.Operation {
@@ -147,8 +148,29 @@ func tracksUnreadable(id room.ID, err error) *api.Error {
 	return refuse(api.Unavailable, "cannot read the tracks of room %s just now: %v", id, err)
 }
 
-func (s *server) listTracks(ctx context.Context, in *InRoom) (*output[api.TrackList], error) {
-	recording, refusal := s.recordingOf(ctx, in.Room)
+// trackFiles serves the files of rooms' tracks, or else those of their quarantines. The routes say who may ask for which.
+type trackFiles struct {
+	*server
+	quarantine bool
+}
+
+func (s trackFiles) recording(ctx context.Context, id room.ID) (*track.Recording, *api.Error) {
+	recording, refusal := s.recordingOf(ctx, id)
+	if refusal == nil {
+		recording.Quarantine = s.quarantine
+	}
+	return recording, refusal
+}
+
+func (s trackFiles) noSuchFile(id room.ID, name string) *api.Error {
+	if s.quarantine {
+		return refuse(api.NotFound, "room %s has no file %q in its quarantine; GET /v1/rooms/%[1]s/quarantine lists them", id, name)
+	}
+	return refuse(api.NotFound, "room %s has no track %q; GET /v1/rooms/%[1]s/tracks lists them", id, name)
+}
+
+func (s trackFiles) list(ctx context.Context, in *InRoom) (*output[api.TrackList], error) {
+	recording, refusal := s.recording(ctx, in.Room)
 	if refusal != nil {
 		return nil, reply(refusal)
 	}
@@ -179,14 +201,14 @@ func (s *server) listTracks(ctx context.Context, in *InRoom) (*output[api.TrackL
 	return respond(list, nil)
 }
 
-func (s *server) downloadTrack(ctx context.Context, in *struct {
+func (s trackFiles) download(ctx context.Context, in *struct {
 	InRoom
-	Name string `path:"name" maxLength:"64" doc:"As the list of tracks gives it."`
+	Name string `path:"name" maxLength:"64" doc:"As the list gives it."`
 },
 ) (*huma.StreamResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	recording, refusal := s.recordingOf(ctx, in.Room)
+	recording, refusal := s.recording(ctx, in.Room)
 	if refusal != nil {
 		return nil, reply(refusal)
 	}
@@ -194,7 +216,7 @@ func (s *server) downloadTrack(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, reply(tracksUnreadable(in.Room, err))
 	} else if !found {
-		return nil, reply(refuse(api.NotFound, "room %s has no track %q; GET /v1/rooms/%[1]s/tracks lists them", in.Room, in.Name))
+		return nil, reply(s.noSuchFile(in.Room, in.Name))
 	}
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		r, w := humago.Unwrap(ctx)
@@ -218,7 +240,7 @@ func (s *server) downloadTrack(ctx context.Context, in *struct {
 			err := write(writerFunc(func(p []byte) (int, error) {
 				if !begun {
 					w.Header().Set("Content-Type", track.ContentType)
-					w.Header().Set("Content-Disposition", fmt.Sprintf(`attachment; filename="%s-%s"`, in.Room, file.Name()))
+					w.Header().Set("Content-Disposition", fmt.Sprintf(`attachment; filename="%s"`, api.SavedName(in.Room, file.Name(), s.quarantine)))
 					w.Header().Set("Cache-Control", "no-store")
 					if begun = true; length > 0 {
 						w.Header().Set("Content-Length", strconv.Itoa(length))

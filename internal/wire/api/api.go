@@ -26,7 +26,8 @@ type NewRoom struct {
 	Relay    string       `json:"relay,omitempty" maxLength:"64" doc:"The relay to use, if it is up and has room."`
 	Mixer    string       `json:"mixer,omitempty" maxLength:"64" doc:"The mixer to use, if it is up and has room."`
 
-	WholeTracks bool `json:"whole_tracks,omitempty" doc:"Save all that each speaker sends on air in their own track, and not only what the mix leaves out. It takes about three times the storage."`
+	WholeTracks bool  `json:"whole_tracks,omitempty" doc:"Save all that each speaker sends on air in their own track, and not only what the mix leaves out. It takes about three times the storage."`
+	Quarantine  *bool `json:"quarantine,omitempty" doc:"True by default: media that can be shown neither to be on air nor to be off air is saved where only the operator can get it. With false it is dropped and counted, so some speech around a mute or an unmute may be lost."`
 
 	Private    bool  `json:"private,omitempty" doc:"Serve the feed and the recording only to viewers who have a token from the route viewer-tokens."`
 	RetentionS int64 `json:"retention_s,omitempty" minimum:"0" maximum:"3155760000" doc:"Delete the recording this many seconds after the room's end, whether the stores' own retention is longer or shorter. By default theirs holds."`
@@ -53,8 +54,9 @@ type Room struct {
 	Mixer    string       `json:"mixer"`
 	Speakers int          `json:"speakers" doc:"How many seats are taken."`
 
-	WholeTracks bool `json:"whole_tracks,omitempty" doc:"All that each speaker sends on air is saved."`
-	Rehearsal   bool `json:"rehearsal,omitempty" doc:"The room has not gone live, and has no feed."`
+	WholeTracks bool  `json:"whole_tracks,omitempty" doc:"All that each speaker sends on air is saved."`
+	Quarantine  *bool `json:"quarantine,omitempty" doc:"False if the room was opened without a quarantine."`
+	Rehearsal   bool  `json:"rehearsal,omitempty" doc:"The room has not gone live, and has no feed."`
 
 	Private    bool  `json:"private,omitempty" doc:"Watching takes a viewer's token."`
 	RetentionS int64 `json:"retention_s,omitempty" doc:"The room's own retention, in seconds."`

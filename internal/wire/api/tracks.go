@@ -13,7 +13,7 @@ import (
 
 // A Track is a Matroska file of one speaker's own media, on the timeline of the room's feed unless it is Skipped.
 type Track struct {
-	Name    string       `json:"name" doc:"The file is at /v1/rooms/{room}/tracks/{name}."`
+	Name    string       `json:"name" doc:"The file is at /v1/rooms/{room}/tracks/{name}, or under quarantine in place of tracks if that route listed it."`
 	Speaker room.Speaker `json:"speaker" doc:"One who changed codecs has a second file."`
 	User    room.User    `json:"user,omitzero" required:"false" doc:"Who the speaker is to the application."`
 	Audio   string       `json:"audio,omitempty" enum:"opus,PCMU" doc:"Absent if none of their audio is in the file."`
@@ -35,9 +35,25 @@ type TrackList struct {
 	Tracks []Track `json:"tracks"`
 }
 
+// SavedName returns the name under which a room's file is saved. A quarantined file says that it is, so that it neither
+// replaces the track of the same name nor passes for it.
+func SavedName(id room.ID, name string, quarantined bool) string {
+	if quarantined {
+		name = "quarantine-" + name
+	}
+	return string(id) + "-" + name
+}
+
 // Tracks lists the speakers' saved tracks in a live or ended room. It takes the host's token, or the operator's.
 func (c *Client) Tracks(ctx context.Context, id room.ID) ([]Track, error) {
 	list, err := call[TrackList](ctx, c, http.MethodGet, roomPath(id)+"/tracks", nil)
+	return list.Tracks, err
+}
+
+// Quarantine lists the files of a live or ended room's quarantine, which holds the media that could be shown neither to be
+// on air nor to be off air. It takes the operator's token.
+func (c *Client) Quarantine(ctx context.Context, id room.ID) ([]Track, error) {
+	list, err := call[TrackList](ctx, c, http.MethodGet, roomPath(id)+"/quarantine", nil)
 	return list.Tracks, err
 }
 
@@ -53,7 +69,16 @@ var errDownloadSilent = fmt.Errorf("the download brought nothing for %v", downlo
 // OpenTrack starts to download a file that Tracks has named. If the download breaks off, or brings nothing for 30 s,
 // reading it gives an error.
 func (c *Client) OpenTrack(ctx context.Context, id room.ID, name string) (io.ReadCloser, error) {
-	c, req := c.toward(id), request{method: http.MethodGet, path: roomPath(id) + "/tracks/" + url.PathEscape(name), download: true}
+	return c.toward(id).openFile(ctx, roomPath(id)+"/tracks/"+url.PathEscape(name))
+}
+
+// OpenQuarantined is [Client.OpenTrack] for a file that [Client.Quarantine] has named.
+func (c *Client) OpenQuarantined(ctx context.Context, id room.ID, name string) (io.ReadCloser, error) {
+	return c.toward(id).openFile(ctx, roomPath(id)+"/quarantine/"+url.PathEscape(name))
+}
+
+func (c *Client) openFile(ctx context.Context, path string) (io.ReadCloser, error) {
+	req := request{method: http.MethodGet, path: path, download: true}
 	ctx, cancel := context.WithCancelCause(ctx)
 	watchdog := time.AfterFunc(downloadSilence, func() { cancel(errDownloadSilent) })
 	defer watchdog.Stop()

@@ -11,7 +11,9 @@ import (
 
 // Policy returns what the request says of its feed.
 func (r *NewRoom) Policy() feed.Policy {
-	return feed.Policy{Private: r.Private, Retention: time.Duration(r.RetentionS) * time.Second}
+	return feed.Policy{
+		Private: r.Private, Retention: time.Duration(r.RetentionS) * time.Second, NoQuarantine: r.Quarantine != nil && !*r.Quarantine,
+	}
 }
 
 // ViewerRequest asks for a viewer's token. The zero value is a fine request.

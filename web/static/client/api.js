@@ -24,6 +24,7 @@ export const HOST = 1;
  * @property {string} [relay]
  * @property {string} [mixer]
  * @property {boolean} [whole_tracks] Saves all that each speaker sends on air in a track of their own.
+ * @property {boolean} [quarantine] With false, media that can be shown neither to be on air nor off air is dropped, and not saved.
  * @property {boolean} [simulcast] Books the room for speakers who send simulcast, as a Speaker does.
  * @property {boolean} [portrait]
  * @property {Rung[]} [ladder] The video renditions, best first.
@@ -48,6 +49,7 @@ export const HOST = 1;
  * @property {boolean} [rehearsal]
  * @property {number} [retention_s]
  * @property {boolean} [whole_tracks]
+ * @property {boolean} [quarantine]
  * @property {Rung[]} [ladder]
  */
 

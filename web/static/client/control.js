@@ -199,6 +199,19 @@ export class Control extends Client {
     return this.slowly("GET", `${this.#path}/tracks/${encodeURIComponent(name)}`);
   }
 
+  /**
+   * Lists the files of media that could be shown neither to be on air nor off air. It takes the operator's token.
+   * @returns {Promise<Track[]>}
+   */
+  async quarantine() {
+    return (await this.request("GET", `${this.#path}/quarantine`)).tracks ?? [];
+  }
+
+  /** Starts to download one of those. Much of it is from under a mute, so give it only to its own speaker. @param {string} name */
+  downloadQuarantined(name) {
+    return this.slowly("GET", `${this.#path}/quarantine/${encodeURIComponent(name)}`);
+  }
+
   /** Ends the room for everyone. The recording stays. @returns {Promise<SeatEvent>} */
   end() {
     return this.request("DELETE", this.#path);
