@@ -54,7 +54,7 @@ One of those was traced: its draining slowed to under 1.15 times its pace for 40
 
 **Not covered.** A backlog that its sender cuts short is dated only up to its last report. The mixer keeps its margin of 300 ms before the revocation.
 
-**Test.** `go test ./internal/relay -run 'LinkHolds|Backdated|StillAwaits|CutShort|KeepsItsName|FollowsALongStall|LaterVisit|NoOrderOf|LeftBehind|BusySenders'`, `go test ./internal/rtc/speaker -run 'Backlog|LongStall'`, `web/test/failover.js`, and `scenarios/extra/stalls.yaml`.
+**Test.** `go test ./internal/relay -run 'LinkHolds|Backdated|StillAwaits|CutShort|KeepsItsName|FollowsALongStall|LaterVisit|NoOrderOf|LeftBehind|BusySenders'`, `go test ./internal/rtc/speaker -run 'Backlog|LongStall'`, `web/test/failover.js`, and `scenarios/stalls.yaml`.
 
 ## The third attempt
 
