@@ -37,6 +37,9 @@ type audioSlot struct {
 	codec rtc.Codec
 	// until is where the newest packet's timestamp lies on the clock.
 	until clock.Time
+	// skipping says that a packet was over maxLead ahead, so that the slot sends no newer one until it takes the stream up anew.
+	// If it sent those that jitter leaves just under maxLead, it would stay that far ahead, and drop the others for good.
+	skipping bool
 	// former is the source before the speaker's move, or nil. It has the numbers below first, as its last packets may yet be repaired.
 	former *audioSource
 	sent   *[sentAudioSize]sentAudio // nil before the first packet
@@ -64,8 +67,9 @@ func (s *audioSlot) forward(now clock.Time, from *stream, p *trunk.Packet) (rtc.
 		return now + p.Codec().Time(int64(int32(ticks-uint32(p.Codec().Ticks(now)))))
 	}
 	step := rtc.Seq(p.Seq+s.seqOffset) - s.newest
-	ahead := s.from == from && step > 0 && onClock(s.header(p).Time).Sub(now) > maxLead
+	ahead := s.from == from && step > 0 && (s.skipping || onClock(s.header(p).Time).Sub(now) > maxLead)
 	if ahead && s.until.Sub(now) > maxLead/2 {
+		s.skipping = true
 		return rtc.Header{}, false // The rest of a backlog is left out, and the slot then takes the stream up anew.
 	}
 	if s.from != from || step > maxAudioGap || ahead {
@@ -75,7 +79,7 @@ func (s *audioSlot) forward(now clock.Time, from *stream, p *trunk.Packet) (rtc.
 			// The timestamps leave that time open in any case, so the free numbers conceal nothing more.
 			s.former, tail = &former, rtc.Seq(s.from.missingTail(int64(s.newest)-s.seqOffset, p))
 		}
-		s.from, s.codec, s.first = from, p.Codec(), s.newest+1+tail
+		s.from, s.codec, s.first, s.skipping = from, p.Codec(), s.newest+1+tail, false
 		start := max(min(p.Capture, now), s.until.Add(audioFrameCost))
 		s.seqOffset, s.timeOffset = int64(s.first)-p.Seq, uint32(p.Codec().Ticks(start)-p.Time)
 		// Before a slot's first packet, sequence numbers can be kept free without making a gap.
