@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/lab/scenario"
 )
 
 // A noShow is a speaker that was not back within 3 s of an outage of its link, or of going on air.
@@ -24,6 +25,42 @@ func comebackTimes(s *record.Speaker, judged record.Span) (spans []record.Span) 
 		spans = append(spans, record.Span{From: at, To: at + backWithin})
 	}
 	return spans
+}
+
+// comebackFrames is how many frames a speaker whose video does not count must have sent, for their absence to show anything.
+// A link may lose one or two that end a talk spurt, and no later packet then shows them missing.
+const comebackFrames = 3
+
+// shownBy returns the time in which one of a speaker's frames must arrive, given the 3 s after an outage.
+//
+// That is those 3 s, unless the speaker's video is muted and they are silent towards the end of them. The time then lasts
+// until their next words have had time to arrive. It has no end if they never speak again.
+func (s *study) shownBy(index int, due record.Span) record.Span {
+	if !s.room.Speakers[index].Dark.Touches(due) {
+		return due
+	}
+	var captured []record.Time
+	for kind := range s.due[index] {
+		for _, at := range s.due[index][kind].All() {
+			if at >= due.To-poorDelay {
+				captured = append(captured, at)
+			}
+		}
+	}
+	if len(captured) < comebackFrames {
+		return record.Span{From: due.From, To: record.Never}
+	}
+	slices.Sort(captured)
+	return record.Span{From: due.From, To: max(due.To, captured[comebackFrames-1]+goodDelay)}
+}
+
+// missing reports whether none of a sender's frames arrived in time after an outage of a link, which is theirs or their listener's.
+// The listener may be theFeed. A silence that lasts into the next outage, or until either of them goes off air, shows nothing.
+func (s *study) missing(f flow, arrived *record.Tracks, due record.Span, outage scenario.Outage) bool {
+	waited := s.shownBy(f.From, due)
+	listens := f.To == theFeed || s.room.Speakers[f.To].onAir(waited, s.judged)
+	undisturbed := waited == due || waited.Length() < outage.Every-outage.For
+	return undisturbed && listens && s.room.Speakers[f.From].onAir(waited, s.judged) && !arrivedIn(arrived, waited)
 }
 
 // onAir reports whether all of span would count for the speaker, had its join shown at once.

@@ -138,7 +138,7 @@ func (s *study) noteReturnsToFeed(index int) {
 			continue
 		}
 		s.checked(mixBack, 1)
-		if !arrivedIn(s.mixed[who.ID], due) {
+		if s.missing(flow{From: index, To: theFeed}, s.mixed[who.ID], due, who.Link.Break()) {
 			s.room.Unmixed = append(s.room.Unmixed, noShow{index, due.From, "in the feed"})
 		}
 	}

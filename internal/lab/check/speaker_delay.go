@@ -124,9 +124,9 @@ func (s *study) noteComebacks(index int) {
 				continue
 			}
 			s.checked(delayBack, 1)
-			if !arrivedIn(heard(other, who), due) {
+			if s.missing(flow{From: index, To: i}, heard(other, who), due, who.Link.Break()) {
 				s.room.Unheard = append(s.room.Unheard, noShow{index, due.From, "as a sender"})
-			} else if !arrivedIn(heard(who, other), due) {
+			} else if s.missing(flow{From: i, To: index}, heard(who, other), due, who.Link.Break()) {
 				s.room.Unheard = append(s.room.Unheard, noShow{index, due.From, "as a listener"})
 			}
 		}
