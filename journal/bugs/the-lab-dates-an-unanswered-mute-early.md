@@ -10,6 +10,15 @@
 
 **What it does not.** The storm's record is gone, so we do not know whether that mute was answered. If it was, the picture leaked. Nor does this explain any breach of `kept`, or the other storms' 14 of `absent`, which we did not examine.
 
-**Fix.** None. Dating such a mute at the request's end would excuse seconds of a real leak, and even 400 ms would excuse some. We prefer a false alarm.
+**Fix.** Such a mute has a clause of its own. A frame in the track still fails the run, unless it can have reached a relay by the mute's cutoff.
 
-**Test.** `TestAPictureFromBeforeAMutesAcknowledgementIsNoBreach` in internal/lab/check is expected to fail.
+| option | verdict |
+|---|---|
+| Date the mute at the request's end. | It would excuse up to 30 s of a real leak. |
+| Repeat the request under its key. | The API's client already does, for 30 s or until the run ends. A later answer would date the mute even later. |
+| Read the cutoff from the ledger. | The API does not show it, and a load machine has only the operator's token. The lab would also judge a server by that server's own record. |
+| Bound the cutoff from outside. | Kept. The cutoff is 400 ms after the decision, and the decision came at least one link's delay before the first telling. |
+
+The bound is later than the true cutoff by the time that the change took to commit and to be told. So on 40 ms links, a leak of the first 320 ms after the telling would pass, in a mute that was never acknowledged. Every answered mute is judged as before.
+
+**Test.** `TestAbsentAfterAMuteWhoseAnswerIsLateOrLost` in internal/lab/check.

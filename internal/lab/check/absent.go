@@ -11,10 +11,11 @@ import (
 )
 
 var (
-	absentFeed    = clause{"absent", "no part that begins after a kick or mute is acknowledged holds that speaker"}
-	absentSaved   = clause{"absent", "no saved track holds a frame that was captured after a kick or under a mute"}
-	absentPlayed  = clause{"absent", "speakers on good links stop playing a kicked or muted speaker within 1 s"}
-	absentRelayed = clause{"absent", "a relay without a fault stops forwarding a kicked or muted speaker within 1 s"}
+	absentFeed       = clause{"absent", "no part that begins after a kick or mute is acknowledged holds that speaker"}
+	absentSaved      = clause{"absent", "no saved track holds a frame that was captured after a kick or under a mute"}
+	absentUnanswered = clause{"absent", "no saved track holds a frame that came after the cutoff of a kick or mute that was never answered"}
+	absentPlayed     = clause{"absent", "speakers on good links stop playing a kicked or muted speaker within 1 s"}
+	absentRelayed    = clause{"absent", "a relay without a fault stops forwarding a kicked or muted speaker within 1 s"}
 )
 
 const (
@@ -29,6 +30,9 @@ type ban struct {
 	record.Span
 	Op      room.Op
 	Speaker room.Speaker
+	// Unanswered says that the request got no answer, although the client repeated it under its key for as long as it may.
+	// The ban then begins when a speaker was first told of it.
+	Unanswered bool
 }
 
 // bannedFrames are those of one kind that a speaker captured in a ban.
@@ -55,7 +59,7 @@ func (h *history) bans() (bans []ban) {
 		if !slices.Contains([]room.Op{room.Kick, room.Mute, room.Backstage, room.MuteVideo}, c.Op) {
 			continue
 		}
-		b := ban{record.Span{From: c.Answered, To: record.Never}, c.Op, c.Event.Speaker}
+		b := ban{record.Span{From: c.Answered, To: record.Never}, c.Op, c.Event.Speaker, h.unanswered[c.Event.Version]}
 		for _, lift := range h.requests {
 			// A lift that raced with the ban counts if it may have come second.
 			later := lift.Outcome == record.Done && lift.Event.Version > c.Event.Version ||
@@ -66,7 +70,7 @@ func (h *history) bans() (bans []ban) {
 		}
 		// A second mute of the muted promises nothing that the first did not.
 		repeated := slices.ContainsFunc(bans, func(first ban) bool {
-			return first.Speaker == b.Speaker && first.Covers(b.Span)
+			return first.Speaker == b.Speaker && first.Covers(b.Span) && !first.Unanswered
 		})
 		if b.Length() > 0 && !repeated {
 			bans = append(bans, b)
@@ -114,10 +118,11 @@ func (s *study) noteBannedFrames(b ban) {
 	if sender == nil {
 		return
 	}
+	cutoff := s.latestCutoff(b)
 	for kind := range rtc.Kind(rtc.Kinds) {
 		var numbers record.Numbers
 		for number, at := range sender.Captured[kind].All() {
-			if b.Has(at) && b.covers(kind) {
+			if b.Has(at) && b.covers(kind) && (!b.Unanswered || earliestArrival(sender, kind, number) > cutoff) {
 				numbers.Add(number)
 			}
 		}
@@ -127,11 +132,37 @@ func (s *study) noteBannedFrames(b ban) {
 	}
 }
 
+// latestCutoff returns the latest that the cutoff of an unanswered ban can be. Control tells the speakers of a change at once, but
+// holds its answer back until the relays have the change or the cutoff has passed. So a track may have what reached a relay by then.
+// The cutoff is room.NoticeTime after the decision, and the telling of that has crossed some speaker's link.
+func (s *study) latestCutoff(b ban) record.Time {
+	telling := record.Never
+	for _, who := range s.record.Speakers {
+		telling = min(telling, who.Link.Delay)
+	}
+	return b.From - telling + room.NoticeTime
+}
+
+// earliestArrival returns when the first packet of a frame can have reached a relay.
+func earliestArrival(sender *record.Speaker, kind rtc.Kind, number uint32) record.Time {
+	earliest := sender.Captured[kind].At(number) + sender.Link.Delay
+	for _, frames := range sender.Deliveries {
+		if at := frames[kind].At(number); at != record.Never && kind == rtc.Audio { // A frame of audio is one packet.
+			earliest = at
+		}
+	}
+	return earliest
+}
+
 func (j *judgment) absentFromTracks(r *roomTally, saved *record.SavedTracks) {
 	for _, b := range r.Banned {
-		j.checked(absentSaved, 1)
+		c := absentSaved
+		if b.Ban.Unanswered {
+			c = absentUnanswered
+		}
+		j.checked(c, 1)
 		if held, found := saved.Of(b.Ban.Speaker).Held[b.Kind].FirstIn(b.Range); found {
-			j.broken(absentSaved, r.Name, b.Ban.From, "that of speaker %d has %v frames %d to %d, and frame %d was the first after their %s",
+			j.broken(c, r.Name, b.Ban.From, "that of speaker %d has %v frames %d to %d, and frame %d was the first after their %s",
 				b.Ban.Speaker, b.Kind, held.First, held.Last, b.First, b.Ban.Op)
 		}
 	}

@@ -1,40 +1,33 @@
 package check
 
 import (
-	"strings"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/lab/record"
-	"kiteline.dev/kiteline/internal/lab/report"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 )
 
-// absentAfterASlowMute judges a mute whose request ends a second after the speakers were told of it.
-// The track has the first picture since that telling, as it does if the relay heard a little later.
-func absentAfterASlowMute(t *testing.T, outcome record.Outcome) []*report.Breach {
-	s := loadSample(t)
-	mute := s.change(room.Mute)
-	told := newHistory(s.busy).told[mute.Event.Version].At
-	s.saves = saving{speakerOf(s.busy, mute.Speaker), rtc.Video, record.Span{From: told, To: told + sec(0.067)}, true}
-	if mute.Answered, mute.Outcome = told+sec(1), outcome; outcome == record.Unknown {
-		mute.Event = room.Event{}
-	}
-	return s.judge(t).Promises["absent"].Breaches
-}
-
-func TestAPictureFromBeforeAMutesAcknowledgementIsNoBreach(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Expect(t, "The lab can report a leak at a mute whose answer never came")
-	if breaches := absentAfterASlowMute(t, record.Done); len(breaches) > 0 {
-		t.Errorf("with an answer, %q is broken", breaches[0].Clause)
-	}
-	for _, b := range absentAfterASlowMute(t, record.Unknown) {
-		fail := t.Errorf
-		if b.Clause == absentSaved.says && len(b.Examples) == 1 && strings.HasSuffix(b.Examples[0].What, "the first after their mute") {
-			fail = bug.Errorf
+func TestAbsentAfterAMuteWhoseAnswerIsLateOrLost(t *testing.T) {
+	// The mute's request ends 900 ms after the speakers were told of it. The track has one picture from so long after that
+	// telling. Every link takes 40 ms, so a picture that is captured 320 ms after it arrives at the latest possible cutoff.
+	saves := func(outcome record.Outcome, after float64) func(*sample) {
+		return func(s *sample) {
+			mute := s.change(room.Mute)
+			told := newHistory(s.busy).told[mute.Event.Version].At
+			s.saves = saving{speakerOf(s.busy, mute.Speaker), rtc.Video, record.Span{From: told + sec(after), To: told + sec(after+0.067)}, true}
+			if mute.Answered, mute.Outcome = told+sec(0.9), outcome; outcome == record.Unknown {
+				mute.Event = room.Event{}
+			}
 		}
-		fail("%s: %s", b.Clause, b.Examples[0].What)
 	}
+	expect(t, []planting{
+		{"the first picture before the answer", saves(record.Done, 0), nothing},
+		{"the last before it", saves(record.Done, 0.83), nothing},
+		{"the first after it", saves(record.Done, 0.9), absentSaved},
+		{"the first with no answer", saves(record.Unknown, 0), nothing},
+		{"the last that a cutoff can cover", saves(record.Unknown, 0.25), nothing},
+		{"the first that none can", saves(record.Unknown, 0.321), absentUnanswered},
+		{"a later one", saves(record.Unknown, 1), absentUnanswered},
+	})
 }

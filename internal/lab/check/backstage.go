@@ -101,7 +101,7 @@ func (s *study) rehearsal() {
 	}
 	live := s.history.wentLive(s.record)
 	for _, who := range s.record.Speakers {
-		b := ban{record.Span{From: s.record.Opening.Asked, To: live.Asked}, "rehearsal", who.ID}
+		b := ban{Span: record.Span{From: s.record.Opening.Asked, To: live.Asked}, Op: "rehearsal", Speaker: who.ID}
 		s.neverMixed(b)
 		s.noteBannedFrames(b)
 	}
@@ -139,7 +139,7 @@ func (s *study) atListener(b ban, index int) (bans []ban) {
 	}
 	for _, talk := range listener.talks() {
 		if !talk.Backstage && !s.history.everModerates(listener.ID) {
-			bans = append(bans, ban{b.Within(record.Span{From: talk.Granted, To: talk.To}), b.Op, b.Speaker})
+			bans = append(bans, ban{b.Within(record.Span{From: talk.Granted, To: talk.To}), b.Op, b.Speaker, b.Unanswered})
 		}
 	}
 	return bans

@@ -19,12 +19,14 @@ type history struct {
 	done []record.Change
 	// told holds the first telling of each version.
 	told map[uint64]record.Signal
+	// unanswered holds the versions of the changes that are known only from a telling.
+	unanswered map[uint64]bool
 	// rehearsal says that the room opened without a feed.
 	rehearsal bool
 }
 
 func newHistory(r *record.Room) history {
-	h := history{requests: slices.Clone(r.Changes), told: map[uint64]record.Signal{}, rehearsal: r.Rehearsal}
+	h := history{requests: slices.Clone(r.Changes), told: map[uint64]record.Signal{}, unanswered: map[uint64]bool{}, rehearsal: r.Rehearsal}
 	slices.SortStableFunc(h.requests, func(a, b record.Change) int { return cmp.Compare(a.Asked, b.Asked) })
 	for _, s := range r.Speakers {
 		for _, signal := range s.Signals {
@@ -65,6 +67,7 @@ func (h *history) settle(told record.Signal) {
 		sameChange := c.Op == event.Op && (c.By == event.By || c.Operator && event.Operator) && aboutSame
 		if c.Outcome == record.Unknown && sameChange && c.Asked <= told.At {
 			h.requests[i].Outcome, h.requests[i].Event, h.requests[i].Answered = record.Done, event, told.At
+			h.unanswered[event.Version] = true
 			return
 		}
 	}
