@@ -97,6 +97,7 @@ func addCounts(all, r *report.Report) {
 	all.RoomsRefused, all.RoomsPeak = all.RoomsRefused+r.RoomsRefused, all.RoomsPeak+r.RoomsPeak
 	all.Rooms, all.Speakers, all.Viewers = rounded(all.Rooms+r.Rooms, 1),
 		rounded(all.Speakers+r.Speakers, 1), rounded(all.Viewers+r.Viewers, 1)
+	addRoomsKept(all, r.RoomsJudged, r.RoomsBroken)
 	addRegions(all.Regions, r.Regions)
 	all.ForwardedPackets += r.ForwardedPackets
 	for i, g := range r.Groups {

@@ -100,25 +100,31 @@ func (r *roomTally) path(f *flow) path {
 	return path{from: r.Speakers[f.From].Class, to: r.Speakers[f.To].Class}
 }
 
-// A groupPath is what frames are added up over.
-type groupPath struct {
-	group string
-	path  path
+// A namedPath is what frames are added up over: a path in one group, or in one room.
+type namedPath struct {
+	name string
+	path path
 }
 
-func (j *judgment) addToPath(r *roomTally, f *flow, shares [rtc.Kinds]share) {
-	key := groupPath{r.Group, r.path(f)}
-	sums := j.paths[key]
+type pathSums map[namedPath][rtc.Kinds]share
+
+func (all pathSums) add(key namedPath, shares [rtc.Kinds]share) {
+	sums := all[key]
 	for kind, s := range shares {
 		sums[kind].add(s)
 	}
-	j.paths[key] = sums
+	all[key] = sums
 }
 
-// judgePath holds every group's frames on a path to a percentage, if there are at least so many.
-func (j *judgment) judgePath(c clause, p path, percent [rtc.Kinds]int, least int) {
+func (j *judgment) addToPath(r *roomTally, f *flow, shares [rtc.Kinds]share) {
+	j.paths.add(namedPath{r.Group, r.path(f)}, shares)
+	j.roomPaths.add(namedPath{r.Name, r.path(f)}, shares)
+}
+
+// judgePath holds every group's frames on a path to the percentage that is promised there.
+func (j *judgment) judgePath(c clause, p path) {
 	for i, g := range j.run.Scenario.Rooms {
-		shares, used := j.paths[groupPath{g.Name, p}]
+		shares, used := j.paths[namedPath{g.Name, p}]
 		if !used {
 			continue
 		}
@@ -128,7 +134,7 @@ func (j *judgment) judgePath(c clause, p path, percent [rtc.Kinds]int, least int
 				report.Delivery{Path: p.String(), Kind: kind.String(), Due: s.due, Missed: s.missed, Excused: s.excused})
 			j.checked(c, 1)
 			j.excused(c, s.excused)
-			if s.due >= least && s.under(percent[kind]) {
+			if p.falls(kind, s) {
 				j.broken(c, "", s.worst.From, "group %s, %v from %v: %v", g.Name, kind, p, s)
 			}
 		}

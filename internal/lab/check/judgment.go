@@ -20,8 +20,10 @@ type judgment struct {
 	run    record.Run
 	judged record.Span
 
-	audiences   map[string][]*record.Audience // by room
-	paths       map[groupPath][rtc.Kinds]share
+	audiences   map[string][]*record.Audience     // by room
+	paths       pathSums                          // by group
+	roomPaths   pathSums                          // by room
+	brokenAlone map[string]bool                   // the rooms that break a promise if each is judged alone
 	routeShares map[record.Route][rtc.Kinds]share // between good links
 	report      *report.Report
 }
@@ -76,7 +78,7 @@ func breaches(r *report.Report) (count int) {
 func (t *Tally) judge(run record.Run, e excuses) *report.Report {
 	j := &judgment{
 		sums: t.sums, verdicts: verdicts{}, excuses: e, run: run, judged: record.Span{To: run.Scenario.Duration},
-		audiences: map[string][]*record.Audience{}, paths: map[groupPath][rtc.Kinds]share{},
+		audiences: map[string][]*record.Audience{}, paths: pathSums{}, roomPaths: pathSums{}, brokenAlone: map[string]bool{},
 		routeShares: map[record.Route][rtc.Kinds]share{},
 	}
 	j.merge(j.Verdicts)
@@ -96,6 +98,7 @@ func (t *Tally) judge(run record.Run, e excuses) *report.Report {
 	j.calm()
 	j.capacity()
 	j.validity()
+	j.countRoomsKept()
 	return j.conclude()
 }
 

@@ -165,9 +165,9 @@ func (j *judgment) mixComplete() {
 		j.judgeComebacks(mixBack, r, r.Unmixed, record.Union(excused...))
 		j.judgeEntries(r, record.Union(excused...))
 	}
-	j.judgePath(mixGroup, goodToFeed, groupShare, 1)
-	j.judgePath(mixPoor, poorToFeed, poorShare, floorFrames)
-	j.judgePath(mixLong, longToFeed, longShare, floorFrames)
+	j.judgePath(mixGroup, goodToFeed)
+	j.judgePath(mixPoor, poorToFeed)
+	j.judgePath(mixLong, longToFeed)
 }
 
 func (j *judgment) judgeEntries(r *roomTally, excused record.Spans) {

@@ -194,7 +194,13 @@ type straggler struct {
 }
 
 // judgeP99 breaks the clause once for each straggler if there are more than the 99th percentile allows.
-func (j *judgment) judgeP99(c clause, total int, stragglers []straggler) {
+// cases counts each room's, the stragglers among them.
+func (j *judgment) judgeP99(c clause, cases map[string]int, stragglers []straggler) {
+	total := 0
+	for _, count := range cases {
+		total += count
+	}
+	j.judgeRoomP99(cases, stragglers)
 	j.checked(c, total)
 	if overP99(len(stragglers), total) {
 		for _, s := range stragglers {
@@ -222,8 +228,9 @@ func (j *judgment) seatOrder() {
 func (j *judgment) changeTimes() {
 	var times record.Histogram
 	var slow []straggler
-	byOp := map[room.Op]*record.Histogram{}
-	count := func(op room.Op, took time.Duration) {
+	byOp, cases := map[room.Op]*record.Histogram{}, map[string]int{}
+	count := func(r *roomTally, op room.Op, took time.Duration) {
+		cases[r.Name]++
 		if byOp[op] == nil {
 			byOp[op] = new(record.Histogram)
 		}
@@ -245,13 +252,13 @@ func (j *judgment) changeTimes() {
 			case took > changeWithin:
 				what := fmt.Sprintf("%s took %s through %v", describe(c), brief(took), c.Via)
 				slow = append(slow, straggler{r.Name, c.Asked, what})
-				count(c.Op, took)
+				count(r, c.Op, took)
 			case !outage:
-				count(c.Op, took)
+				count(r, c.Op, took)
 			}
 		}
 	}
-	j.judgeP99(orderQuick, int(times.Total()), slow)
+	j.judgeP99(orderQuick, cases, slow)
 	j.report.SeatChange, j.report.ChangeByOp = spread(times), map[string]report.Spread{}
 	for op, times := range byOp {
 		j.report.ChangeByOp[string(op)] = spread(*times)
@@ -261,6 +268,7 @@ func (j *judgment) changeTimes() {
 func (j *judgment) reachTimes() {
 	var times record.Histogram
 	var slow []straggler
+	cases := map[string]int{}
 	for _, r := range j.Rooms {
 		troubles := j.troubles(r)
 		for _, one := range r.Reaches {
@@ -273,6 +281,7 @@ func (j *judgment) reachTimes() {
 				continue
 			}
 			times.Add(one.Took)
+			cases[r.Name]++
 			what := fmt.Sprintf("speaker %d took %s to reach speaker %d",
 				r.Speakers[one.Speaker].ID, brief(one.Took), r.Speakers[one.Listener].ID)
 			if one.Took > reachWithin {
@@ -283,7 +292,7 @@ func (j *judgment) reachTimes() {
 			}
 		}
 	}
-	j.judgeP99(orderReach, int(times.Total()), slow)
+	j.judgeP99(orderReach, cases, slow)
 	j.report.JoinReach = spread(times)
 }
 

@@ -163,16 +163,16 @@ func (j *judgment) speakerDelay() {
 		}
 		j.judgeComebacks(delayBack, r, r.Unheard, record.Union(excused...))
 	}
-	j.judgePath(delayGroup, goodToGood, groupShare, 1)
-	j.judgePath(delayPoor, poorToGood, poorShare, floorFrames)
-	j.judgePath(delayPoor, goodToPoor, poorShare, floorFrames)
+	j.judgePath(delayGroup, goodToGood)
+	j.judgePath(delayPoor, poorToGood)
+	j.judgePath(delayPoor, goodToPoor)
 	j.reportDelays()
 	j.reportRegions()
 }
 
 func (j *judgment) reportDelays() {
 	for i, g := range j.run.Scenario.Rooms {
-		for kind, s := range j.paths[groupPath{g.Name, goodToGood}] {
+		for kind, s := range j.paths[namedPath{g.Name, goodToGood}] {
 			if s.due == 0 {
 				continue
 			}

@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -42,7 +43,7 @@ func (v verdicts) excused(c clause, n int) { v.of(c.promise).Excused += n }
 func (v verdicts) broken(c clause, room string, at record.Time, format string, args ...any) {
 	example := report.Example{Room: room, At: seconds(at), What: fmt.Sprintf(format, args...)}
 	one := []report.Example{example}
-	v.add(c.promise, &report.Breach{Clause: c.says, Count: 1, Examples: one, All: one})
+	v.add(c.promise, &report.Breach{Clause: c.says, Count: 1, Examples: one, All: one, Rooms: map[string]bool{room: true}})
 }
 
 func (v verdicts) add(promise string, b *report.Breach) {
@@ -50,11 +51,12 @@ func (v verdicts) add(promise string, b *report.Breach) {
 	p.Broken += b.Count
 	i := slices.IndexFunc(p.Breaches, func(known *report.Breach) bool { return known.Clause == b.Clause })
 	if i < 0 {
-		i, p.Breaches = len(p.Breaches),
-			append(p.Breaches, &report.Breach{Clause: b.Clause, NeverExcused: clause{promise, b.Clause}.neverExcused()})
+		first := &report.Breach{Clause: b.Clause, NeverExcused: clause{promise, b.Clause}.neverExcused(), Rooms: map[string]bool{}}
+		i, p.Breaches = len(p.Breaches), append(p.Breaches, first)
 	}
 	known := p.Breaches[i]
 	known.Count += b.Count
+	maps.Copy(known.Rooms, b.Rooms)
 	known.All = append(known.All, b.All[:min(len(b.All), maxListed-len(known.All))]...)
 	all := slices.Concat(known.Examples, b.Examples)
 	slices.SortStableFunc(all, func(a, b report.Example) int { return cmp.Compare(a.At, b.At) })

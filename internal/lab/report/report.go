@@ -32,6 +32,9 @@ type Report struct {
 	Rooms        float64 `json:"rooms"`
 	RoomsRefused int     `json:"rooms_refused"`
 	RoomsPeak    int     `json:"rooms_peak"`
+	RoomsJudged  int     `json:"rooms_judged"` // all that were admitted, or that were refused wrongly
+	RoomsBroken  int     `json:"rooms_broken"` // those of them in which some promise broke
+	RoomsKept    float64 `json:"rooms_kept"`   // the share of the others; it measures progress, and is never a pass
 	Speakers     float64 `json:"speakers"`
 	Viewers      float64 `json:"viewers"`
 
@@ -105,11 +108,12 @@ type Promise struct {
 
 // A Breach is the ways in which one clause of a promise was broken.
 type Breach struct {
-	Clause       string    `json:"clause"`
-	NeverExcused bool      `json:"never_excused,omitempty"` // by any fault, or any lack of CPU
-	Count        int       `json:"count"`
-	Examples     []Example `json:"examples"` // a few, from different rooms
-	All          []Example `json:"-"`        // for WriteBreaches
+	Clause       string          `json:"clause"`
+	NeverExcused bool            `json:"never_excused,omitempty"` // by any fault, or any lack of CPU
+	Count        int             `json:"count"`
+	Examples     []Example       `json:"examples"` // a few, from different rooms
+	All          []Example       `json:"-"`        // for WriteBreaches
+	Rooms        map[string]bool `json:"-"`        // every one that had a breach, even if All is cut short
 }
 
 // An Example is one case of a breach.

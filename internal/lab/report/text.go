@@ -47,6 +47,7 @@ func (r *Report) Figures() []Figure {
 	}
 	return []Figure{
 		{"load", load},
+		{"rooms kept", fmt.Sprintf("%d of %d, each judged alone", r.RoomsJudged-r.RoomsBroken, r.RoomsJudged)},
 		{"speakers", fmt.Sprintf("audio %v, video %v, longest gap %g ms",
 			r.SpeakerDelay.Audio, r.SpeakerDelay.Video, r.SpeakerGapMax)},
 		{"viewers",
