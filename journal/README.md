@@ -86,6 +86,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 
 - [Costly input](costly-input.md) is charged for the work that it asks for, at the relay and at the mixer.
 - [The codec's sandbox](codec-sandbox.md) is a seccomp allowlist, and without one there are no real rooms.
+- [A relay that has lost a room](lost-rooms.md) falls silent after 2 s, and logs until its connections hang up or for 30 s more.
 - [The packet log](packet-log.md) is the only replicated copy of unsaved media, has a write-ahead tail, and is kept on disk when a commit is overdue.
 - [One rule for cutting](one-rule-for-cutting.md): a room lists its sources, and one pure function decides from their watermarks.
 - [Saved tracks](saved-tracks.md): a mixer saves each packet that the mix has no receipt for, for 5% more bytes.

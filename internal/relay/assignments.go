@@ -21,6 +21,7 @@ type heldRoom struct {
 	told    toldSeats
 	// logOnly says that the room has ended or is no longer ours. We keep only its log, until the feed has passed expires.
 	logOnly bool
+	ended   bool
 	// rehearses says that we have only known it in its rehearsal, and so have no log.
 	rehearses bool
 }
@@ -88,6 +89,7 @@ func (r *relay) update(id room.ID) *loop {
 		p = &heldRoom{loop: r.loopFor(primary), told: toldSeats{mixer: state.Placement.Mixer, layout: layoutOf(&state.Seats)}}
 		p.rehearses, r.rooms[id] = true, p
 	}
+	p.ended = spec.ended || spec.unknown && p.ended
 	p.rehearses = p.rehearses && (spec.rehearsal || spec.unknown)
 	p.weigh(primary, weightOf(state))
 	r.tellMixer(&p.told, state)
@@ -161,9 +163,8 @@ func (r *relay) site() string {
 	return ""
 }
 
-// sweep stops forwarding the rooms whose time has expired, and keeps only their logs. It returns how many rooms are held, those
-// included. A room whose encoder still sends to this relay is forwarded for longer, since an encoder cannot follow a move.
-// So is one whose speaker has a stalled link.
+// sweep keeps only the logs of the lost rooms that are finished, and of those that have ended. It returns how many rooms are held,
+// those included. An ended room has no seats to follow, and its log still takes what its parted connections bring.
 func (r *relay) sweep() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -172,10 +173,9 @@ func (r *relay) sweep() int {
 	for id, p := range r.rooms {
 		switch {
 		case p.expires == never || p.logOnly:
-		case p.loop.hearsEncoder(id) && now.Sub(p.expires) < longestStranding:
+		case p.loop.hearsEncoder(id) && !p.loop.hasFinished(id):
 			stranded = append(stranded, id)
-		case p.loop.awaitsStalledLink(id) && now.Sub(p.expires) < room.LongestStall:
-		case p.expires <= now:
+		case p.expires <= now && (p.ended || p.loop.hasFinished(id)):
 			p.weigh("", 0)
 			p.logOnly = true
 			p.loop.post(func(now clock.Time) { p.loop.core.carry(now, roomSpec{room: id, logOnly: true}) })

@@ -82,6 +82,7 @@ type conn struct {
 	heard     clock.Time // the last authenticated datagram
 	rtpAt     clock.Time // the last RTP packet, even while muted
 	mediaAt   clock.Time // that, or a sender report that stands in for one
+	alertAt   clock.Time // the last DTLS alert, or 0; see hungUp
 	elsewhere bool       // the other relay has had their media since mediaAt
 	listening bool
 

@@ -69,12 +69,13 @@ func (r *relay) followHeads() {
 	}
 }
 
-// followHead tells a room's log what is committed, and drops a logOnly room once its feed has passed our last packet.
+// followHead tells a room's log what is committed, and drops a logOnly room once it is finished and its feed has passed our last packet.
 func (r *relay) followHead(id room.ID, head *ledger.Head) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	over, p := head.Ended || head.Rev == 0, r.rooms[id]
-	if p != nil && p.logOnly && (over || p.rehearses && head.Rehearsal || head.End() > p.expires.Add(tidyEvery)) {
+	finished := p != nil && p.logOnly && p.loop.hasFinished(id)
+	if finished && (over || p.rehearses && head.Rehearsal || head.End() > p.expires.Add(tidyEvery)) {
 		l := p.loop
 		l.post(func(now clock.Time) { l.core.drop(now, id) })
 		delete(r.rooms, id)

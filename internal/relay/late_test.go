@@ -148,23 +148,17 @@ func TestAllThatATricklingLinkDeliversAtLastReachesTheMixer(t *testing.T) {
 func TestARelayThatLosesARoomWaitsOnlyForASpeakerWhoseLinkHasStalled(t *testing.T) {
 	for _, stall := range []time.Duration{0, 10 * time.Second} {
 		c, guests := start(t, clean, clean)
-		g, core := guests[1], c.relays[standby].core
-		s, mixer, since := core.roomsByID[testRoom], c.bothSources(), c.now
+		g, mixer, since, told := guests[1], c.bothSources(), c.now, guests
 		if g.stall(stall); stall > 0 {
 			c.after(300*ms, func() { g.move(standby) })
-			c.after(stall+100*ms, func() { g.move(primary) })
+			c.after(stall+100*ms, func() { g.move(primary); g.ends[standby].hangUp() })
+			told = guests[:1]
 		}
 		c.run(2 * time.Second)
-		lost, lostAt := s.spec, c.now
-		lost.epoch = 0
-		core.carry(c.now, lost)
-		for s.awaitsStalledLink(c.now, true) || c.now.Sub(lostAt) < room.MoveTime {
-			c.run(tidyEvery)
-		}
-		if waited := c.now.Sub(lostAt); waited > stall+room.MoveTime {
+		lostAt := c.now
+		if waited := c.takeRoomFrom(standby, told...).Sub(lostAt); waited > stall+room.MoveTime {
 			t.Errorf("with a stall of %v, it waits for %v", stall, waited)
 		}
-		core.carry(c.now, roomSpec{room: testRoom, logOnly: true})
 		c.run(stall + time.Second)
 		mixer.expectAll(since, c.now.Add(-time.Second), g)
 	}

@@ -9,49 +9,72 @@ import (
 	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
-// A speaker whose link has stalled is not told that we have lost their room, and what they send us meanwhile has no other copy.
-// So the room lingers until they are heard again, here or at its primary. See journal/bugs/a-relay-left-a-stalled-speaker.md.
+// A speaker may not have been told that this relay has lost their room, or their link may still hold media for it. That media
+// has no other copy. So the relay falls silent after [room.MoveTime], which makes every speaker leave it, and logs what still
+// comes until each connection has hung up, or for another [room.LongestStall]. The same goes for a room that has ended.
+// See journal/lost-rooms.md.
 
 // stallSign is the silence that may be a stall. It is longer than the other relay takes to copy us a packet.
 const stallSign = 500 * time.Millisecond
 
-// awaitsStalledLink reports whether a room that we have lost must linger.
-func (s *roomState) awaitsStalledLink(now clock.Time, draining bool) bool {
-	if s.spec.ended {
-		return s.datesParted(now)
+// assigned reports whether the room is this relay's, and has not ended.
+func (r *roomSpec) assigned() bool { return r.epoch != 0 && !r.ended }
+
+// noteAssignment follows a change of the room's spec.
+func (s *roomState) noteAssignment(now clock.Time, from, to *roomSpec) {
+	if to.assigned() {
+		s.lostAt, s.silent = 0, false
+	} else if from.assigned() {
+		s.lostAt = now
 	}
-	if s.lostAt == 0 {
-		return false
-	}
-	for _, c := range s.parted {
-		if c.heard <= c.parting.at && !draining {
-			s.stalledAt = now
-		}
-	}
-	for i := range s.seats {
-		seat := &s.seats[i]
-		c := seat.conn
-		if c == nil || seat.remoteAt.Sub(s.lostAt) > stallSign {
-			continue
-		}
-		// One who was sending nothing may as well have hung up, which no drain waits for.
-		sent := max(c.rtpAt, seat.remoteAt)
-		cutShort := seat.Live() && c.heard.Sub(sent) < stallSign
-		if now.Sub(max(sent, c.heard, s.lostAt)) > 2*stallSign && (cutShort || !draining) {
-			s.stalledAt = now
-		}
-	}
-	return now.Sub(s.stalledAt) < room.MoveTime || s.stalledAt != 0 && s.hasMedia(now) || s.takesBacklog(now)
 }
 
-// takesBacklog reports whether late media is still coming. A stall that ends as we lose the room shows by no silence.
-func (s *roomState) takesBacklog(now clock.Time) bool {
+// linger silences a lost room once its speakers have had time to move. An encoder cannot follow a move, so its room is served on.
+func (s *roomState) linger(now clock.Time) {
+	s.silent = s.lostAt != 0 && now.Sub(s.lostAt) >= room.MoveTime && !s.hearsEncoder(now)
 	for i := range s.seats {
-		if c := s.seats[i].conn; c != nil && now.Sub(min(c.rtpAt, c.backlog.lateAt)) < stallSign {
+		if c := s.seats[i].conn; c != nil && s.silent {
+			c.listening = false
+			c.downlink.stop()
+		}
+	}
+}
+
+// finished reports whether the room is no longer this relay's, and none of its connections can bring more media.
+func (s *roomState) finished(now clock.Time) bool {
+	lostFor := now.Sub(s.lostAt) - room.MoveTime
+	switch {
+	case s.spec.assigned():
+		return false
+	case s.hearsEncoder(now):
+		return lostFor >= longestStranding
+	case lostFor >= room.LongestStall:
+		return true
+	}
+	return !s.anyConn(func(c *conn) bool { return !c.hungUp(now) })
+}
+
+// anyConn reports whether is holds for the connection of any seat, or for any parted one.
+func (s *roomState) anyConn(is func(*conn) bool) bool {
+	for i := range s.seats {
+		if c := s.seats[i].conn; c != nil && is(c) {
 			return true
 		}
 	}
-	return false
+	return slices.ContainsFunc(s.parted, is)
+}
+
+// receiveAlert notes a DTLS alert, which is how a WebRTC peer closes its connection. The relay no longer has the keys of DTLS,
+// so it cannot authenticate the alert. That is why the alert ends nothing but the wait in a lost room.
+func (c *conn) receiveAlert(now clock.Time) count {
+	c.alertAt = now
+	return countReceived
+}
+
+// hungUp reports whether the speaker has closed the connection.
+// The alert may overtake some packets by up to stallSign, and anything later shows that the alert was false.
+func (c *conn) hungUp(now clock.Time) bool {
+	return c.alertAt != 0 && c.heard.Sub(c.alertAt) < stallSign && now.Sub(c.alertAt) >= stallSign
 }
 
 // keepContext keeps the last video of a connection that has fallen silent in mid-stream, until what follows it may be in the store.
@@ -61,22 +84,7 @@ func (c *conn) keepContext(now clock.Time) {
 	}
 }
 
-// hasMedia reports whether any speaker has lately sent us some, or has some that awaits its date.
-func (s *roomState) hasMedia(now clock.Time) bool {
-	for i := range s.seats {
-		if c := s.seats[i].conn; c != nil && (now.Sub(c.rtpAt) < room.MoveTime || len(c.held.packets)+len(c.stragglers.tracks) > 0) {
-			return true
-		}
-	}
-	return s.datesParted(now)
-}
-
-// datesParted reports whether a parted connection has just brought a backlog, of which some awaits its date.
-func (s *roomState) datesParted(now clock.Time) bool {
-	return slices.ContainsFunc(s.parted, func(c *conn) bool { return now.Sub(c.stragglers.gainedAt) < 2*room.MoveTime })
-}
-
-// onlyLingers reports whether the room needs nothing of the other relay.
+// onlyLingers reports whether the room needs nothing of the other relay. That relay's packets date the end of a backlog.
 func (s *roomState) onlyLingers(now clock.Time) bool {
-	return s.lostAt != 0 && now.Sub(s.lostAt) > room.MoveTime && !s.hasMedia(now)
+	return s.silent && !s.anyConn(func(c *conn) bool { return now.Sub(c.rtpAt) < 2*room.MoveTime })
 }

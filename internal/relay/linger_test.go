@@ -4,18 +4,30 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
-// drainStandby takes the room from the standby, and runs until that lets it go, as [relay.sweep] would.
-func (c *cell) drainStandby() (letGo clock.Time) {
-	r, lost := c.relays[standby], c.now
-	r.epoch = 0
+// hangUp closes the connection as a WebRTC peer does, behind all that its link holds.
+func (e *end) hangUp() {
+	e.send(append([]byte{21, 0xfe, 0xfd}, make([]byte, 36)...))
+	e.credentials = rtc.NewCredentials() // Its further checks are nobody's.
+	delete(e.relay.ends, e.addr)
+}
+
+// takeRoomFrom takes the room from a relay, and runs until that lets it go, as [relay.sweep] would.
+// The guests who are told hang up on it at once.
+func (c *cell) takeRoomFrom(relay int, told ...*guest) (letGo clock.Time) {
+	r, lost := c.relays[relay], c.now
+	r.epoch, c.lead = 0, 1-relay
 	c.announce()
-	for s := r.core.roomsByID[testRoom]; s.awaitsStalledLink(c.now, true) || c.now.Sub(lost) < room.MoveTime; {
-		if c.run(tidyEvery); c.now.Sub(lost) > room.LongestStall {
+	for _, g := range told {
+		g.move(1 - relay)
+		g.ends[relay].hangUp()
+	}
+	for s := r.core.roomsByID[testRoom]; !s.finished(c.now) || c.now.Sub(lost) < room.MoveTime; {
+		if c.run(tidyEvery); c.now.Sub(lost) > room.MoveTime+room.LongestStall {
 			c.Fatal("the relay does not let the room go")
 		}
 	}
@@ -34,13 +46,13 @@ func TestARelayThatLosesARoomTakesTheRestOfABacklogAndNothingFromUnderAMute(t *t
 				c.after(age, func() { g.up.delay = clean.delay + stall + age/speed - age })
 			}
 			c.after(300*ms, func() { g.move(standby) })
-			c.after(drained, func() { g.move(primary) })
+			c.after(drained, func() { g.move(primary); g.ends[standby].hangUp() })
 			muted := since.Add(15 * time.Second)
 			if mutes {
 				c.after(muted.Sub(since)-ms, func() { c.change(room.Mute, g.id) })
 			}
 			c.run(lostAt)
-			if waited := c.drainStandby().Sub(since) - drained; waited > time.Second {
+			if waited := c.takeRoomFrom(standby, guests[0]).Sub(since) - drained; waited > time.Second {
 				t.Errorf("it waits for %v after the backlog", waited)
 			}
 			c.run(5 * time.Second)
@@ -60,19 +72,85 @@ func TestARelayThatLosesARoomTakesTheRestOfABacklogAndNothingFromUnderAMute(t *t
 
 func TestWhatASpeakerWhoWasNotToldSendsToAFormerRelayIsSaved(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "Speech is lost at a relay that has let its room go")
-	const stallsAt, stall = 700 * ms, 2 * time.Second
-	c, guests := start(t, clean, clean)
-	g, mixer, since := guests[1], c.bothSources(), c.now
-	came, left := c.now.Add(stallsAt+300*ms), c.now.Add(stallsAt+stall+100*ms)
-	c.after(stallsAt, func() { g.stall(stall) })
-	c.after(came.Sub(c.now)-ms, func() { g.move(standby) })
-	c.after(left.Sub(c.now)-ms, func() { g.move(primary) })
-	letGo := c.drainStandby()
-	c.run(5 * time.Second)
-	mixer.expectAll(since, letGo.Add(-stallSign), g)
-	mixer.expectAll(left, c.now.Add(-time.Second), g)
-	if got, _ := mixer.share(g, false, came, left); got < 1 {
-		bug.Errorf("the mixer has %.2f of what was sent there", got)
+	for _, former := range []int{primary, standby} {
+		for _, stallsAt := range []time.Duration{200 * ms, 700 * ms, 1200 * ms, 1800 * ms, 4 * time.Second} {
+			for _, stall := range []time.Duration{2 * time.Second, 25 * time.Second} {
+				c, guests := start(t, clean, clean)
+				g, mixer, since := guests[1], c.bothSources(), c.now
+				c.after(stallsAt, func() { g.stall(stall) })
+				c.after(stallsAt+300*ms, func() { g.move(standby) })
+				c.after(stallsAt+stall+100*ms, func() { g.move(1 - former); g.ends[former].hangUp() })
+				if waited := c.takeRoomFrom(former, guests[0]).Sub(since) - stallsAt - stall; waited > room.MoveTime+time.Second {
+					t.Errorf("the %s waits for %v after the stall", relayNames[former], waited)
+				}
+				c.run(5 * time.Second)
+				mixer.expectAll(since, c.now.Add(-time.Second), g)
+			}
+		}
 	}
+}
+
+func TestAFormerRelayAnswersNothingAndLogsFor30Seconds(t *testing.T) {
+	t.Parallel()
+	c, guests := start(t, clean, wire{delay: 40 * ms, loss: 0.05})
+	r, mixer, since := c.relays[primary], c.bothSources(), c.now
+	var trips int
+	c.after(room.MoveTime+tidyEvery, func() { trips = r.trips })
+	letGo := c.takeRoomFrom(primary)
+	if waited := letGo.Sub(since); waited < room.MoveTime+room.LongestStall || trips == 0 || r.trips != trips {
+		t.Errorf("it waits for %v, and sends %d datagrams after the time for a move", waited, r.trips-trips)
+	}
+	mixer.expectAll(since, letGo.Add(-stallSign), guests[0])
+}
+
+func TestARelayThatGetsItsRoomBackAnswersAgain(t *testing.T) {
+	c, guests := start(t, clean, clean)
+	for _, epoch := range []uint64{0, firstEpoch + 1} {
+		c.relays[primary].epoch = epoch
+		c.announce()
+		c.run(5 * time.Second)
+	}
+	c.expectAll(c.now.Add(-time.Second), 400*ms, guests...)
+}
+
+func TestAnAlertOnAConnectionThatGoesOnEndsNoWait(t *testing.T) {
+	t.Parallel()
+	c, guests := start(t, clean, clean)
+	g, since := guests[1], c.now
+	alert := *g.ends[standby]
+	alert.hangUp()
+	c.relays[standby].ends[alert.addr] = g.ends[standby]
+	c.run(3 * time.Second)
+	c.expectAll(since, 400*ms, guests...)
+	if lost := c.now; c.takeRoomFrom(standby, guests[0]).Sub(lost) < room.LongestStall {
+		t.Error("the relay takes the connection for closed")
+	}
+}
+
+func TestARelayKeepsAnEndedRoomForALinkThatHasStalled(t *testing.T) {
+	t.Parallel()
+	const stall = 15 * time.Second
+	c, guests := start(t, clean, clean)
+	c.run(time.Second)
+	g, r, mixer, since := guests[1], c.relays[primary], c.bothSources(), c.now
+	g.stall(stall)
+	c.run(5 * time.Second)
+	s, ended := r.core.roomsByID[testRoom], c.now
+	spec := s.spec
+	spec.seats, spec.ended = [room.MaxSeats]room.Seat{}, true
+	r.core.carry(c.now, spec)
+	guests[0].active = nil
+	guests[0].ends[primary].hangUp()
+	c.after(stall-4*time.Second, func() { g.active = nil; g.ends[primary].hangUp() })
+	c.run(room.MoveTime)
+	r.core.carry(c.now, roomSpec{room: testRoom, logOnly: true})
+	for !s.finished(c.now) {
+		c.run(tidyEvery)
+	}
+	if waited := c.now.Sub(since) - stall; waited > room.MoveTime+2*time.Second {
+		t.Errorf("it waits for %v after the stall", waited)
+	}
+	r.core.drop(c.now, testRoom)
+	c.run(time.Second)
+	mixer.expectAll(since, ended.Add(-1500*ms), g)
 }

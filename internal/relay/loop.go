@@ -64,7 +64,7 @@ type loop struct {
 	lateness    latenessMeter
 	soleRelayOf atomic.Pointer[heartbeat.RoomSet] // see roomState.isSoleRelay
 	encoders    atomic.Pointer[map[room.ID]bool]  // see roomState.hearsEncoder
-	lingering   atomic.Pointer[map[room.ID]bool]
+	finished    atomic.Pointer[map[room.ID]bool]  // see roomState.finished
 	excess      atomic.Pointer[tariff.Cost]
 	// See core.listeners.
 	listeners, stockListeners atomic.Int64
@@ -179,9 +179,9 @@ func (l *loop) hearsEncoder(id room.ID) bool {
 	return rooms != nil && (*rooms)[id]
 }
 
-// awaitsStalledLink is [roomState.awaitsStalledLink], as of the loop's last report.
-func (l *loop) awaitsStalledLink(id room.ID) bool {
-	rooms := l.lingering.Load()
+// hasFinished is [roomState.finished], as of the loop's last report. A loop that has stood still since then keeps the room.
+func (l *loop) hasFinished(id room.ID) bool {
+	rooms := l.finished.Load()
 	return rooms != nil && (*rooms)[id]
 }
 
@@ -190,7 +190,7 @@ func (l *loop) report(now clock.Time) {
 	l.lateness.withheld.Store(int64(l.core.videoLateness(now)))
 	l.relay.counters.absorb(&l.core.counts)
 	var soleRelayOf heartbeat.RoomSet
-	encoders, lingering, draining := map[room.ID]bool{}, map[room.ID]bool{}, l.relay.node.IsDraining()
+	encoders, finished := map[room.ID]bool{}, map[room.ID]bool{}
 	for _, s := range l.core.rooms {
 		if s.isSoleRelay(now) {
 			soleRelayOf.Add(s.spec.room)
@@ -198,8 +198,8 @@ func (l *loop) report(now clock.Time) {
 		for _, ours := range s.contests(now) {
 			go l.relay.claim(s.rivalOf(ours.Speaker), ours)
 		}
-		if s.awaitsStalledLink(now, draining) {
-			lingering[s.spec.room] = true
+		if s.finished(now) {
+			finished[s.spec.room] = true
 		}
 		if s.hearsEncoder(now) {
 			encoders[s.spec.room] = true
@@ -207,7 +207,7 @@ func (l *loop) report(now clock.Time) {
 	}
 	l.paceCatchUp(now)
 	l.encoders.Store(&encoders)
-	l.lingering.Store(&lingering)
+	l.finished.Store(&finished)
 	l.soleRelayOf.Store(&soleRelayOf)
 	excess := l.core.excess()
 	l.excess.Store(&excess)

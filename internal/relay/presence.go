@@ -92,7 +92,7 @@ func (c *core) reportPresence() presence.Report {
 	r := presence.Report{Silent: map[room.ID][]room.Speaker{}, Codecs: map[room.ID][]room.CodecChoice{}}
 	var troubled []problem.InRoom
 	for _, s := range c.rooms {
-		if s.spec.logOnly {
+		if s.spec.logOnly || s.silent {
 			continue
 		}
 		p := &s.presence

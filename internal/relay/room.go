@@ -87,9 +87,9 @@ type roomState struct {
 
 	// inherited is when we were assigned a running room, which another relay may have carried.
 	inherited clock.Time
-	// lostAt is when we lost our assignment, or 0, and stalledAt when a speaker's link last seemed stalled since then.
-	lostAt, stalledAt clock.Time
-	letIn             clock.Time // the latest of the seats'
+	lostAt    clock.Time // when we lost our assignment or the room ended, or 0
+	silent    bool       // the room is lost, and we log its media and answer nothing; see linger
+	letIn     clock.Time // the latest of the seats'
 
 	core          *core
 	spec          roomSpec
@@ -132,11 +132,7 @@ func (s *roomState) update(now clock.Time, to roomSpec) {
 	}
 	s.rouse(now)
 	from := s.spec
-	if to.epoch != 0 {
-		s.lostAt, s.stalledAt = 0, 0
-	} else if from.epoch != 0 {
-		s.lostAt = now
-	}
+	s.noteAssignment(now, &from, &to)
 	if to.ended && !from.ended {
 		s.flushAged(now)
 	}
@@ -385,7 +381,7 @@ func (s *roomState) tick(now clock.Time) {
 func (s *roomState) tickSeats(now clock.Time) {
 	s.served, s.stock = now, false
 	for i := range s.seats {
-		if c := s.seats[i].conn; c != nil {
+		if c := s.seats[i].conn; c != nil && !s.silent {
 			c.tick(now)
 			if c.listening {
 				s.stock = s.stock || c.formats.FEC == 0
@@ -423,7 +419,7 @@ func (s *roomState) sendNACKs(now clock.Time) {
 		at := &s.nackAt[i]
 		if slices.Min(at[:]) <= now {
 			*at = [rtc.Kinds]clock.Time{never, never}
-			if c := s.seats[i].conn; c != nil {
+			if c := s.seats[i].conn; c != nil && !s.silent {
 				c.sendNACKs(now)
 			}
 		}
@@ -434,6 +430,7 @@ func (s *roomState) sendNACKs(now clock.Time) {
 func (s *roomState) tidy(now clock.Time) {
 	elapsed := now.Sub(s.tidied)
 	s.tidied = now
+	s.linger(now)
 	s.readUsage(elapsed)
 	s.notePresence(now)
 	s.fetchLog()

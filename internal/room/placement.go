@@ -11,7 +11,7 @@ import (
 // no further move that can wait in that time, and a relay goes on forwarding a room that it has lost.
 const MoveTime = 2 * time.Second
 
-// LongestStall is how long a relay that has lost a room may wait for what a speaker's stalled link still holds for it.
+// LongestStall is how long after MoveTime a relay that has lost a room still logs what its connections bring.
 const LongestStall = 30 * time.Second
 
 // An Assignment is one node's appointment to carry a room. The zero Assignment is vacant.

@@ -105,10 +105,29 @@ func (h *Handshake) HangUp() {
 	h.stop()
 	go func() {
 		<-h.ended
-		for i := 0; i < closeCopies && h.closeNotify != nil; i++ {
-			h.send(h.closeNotify)
+		for _, datagram := range h.Farewell() {
+			h.send(datagram)
 		}
 	}()
+}
+
+// Farewell returns the datagrams that HangUp would send, for a caller that cannot wait. There are none until the handshake
+// has succeeded and ended, which at the active end is one and the same.
+func (h *Handshake) Farewell() [][]byte {
+	select {
+	case <-h.ended:
+		if h.closeNotify != nil {
+			return slices.Repeat([][]byte{h.closeNotify}, closeCopies)
+		}
+	default:
+	}
+	return nil
+}
+
+// IsAlert reports whether a datagram is a DTLS alert. After the handshake, a WebRTC peer sends one only as it closes.
+func IsAlert(datagram []byte) bool {
+	const alertType, recordHeader = 21, 13
+	return len(datagram) > recordHeader && datagram[0] == alertType
 }
 
 func (id *Identity) start(active bool, peer Fingerprint, f Flights, send func([]byte), done func(*Cipher, error)) *Handshake {

@@ -4,7 +4,7 @@
 
 **Cause.** A relay let a lost room go after 2 s, by when speakers should have moved. One whose link has stalled hears of no move. That the lead had this cause is an inference, as its runs left no record.
 
-**Fix** (`internal/relay/linger.go`). The room lingers for up to 30 s while a connection is silent and its speaker has not been seen at the other relay. Nodes hear of a lost room for 34 s, and not 4, so it obeys mutes meanwhile. It copies nothing from the other relay until media comes.
+**Fix,** since [replaced](../lost-rooms.md). The room lingers for up to 30 s while a connection is silent and its speaker has not been seen at the other relay. Nodes hear of a lost room for 34 s, and not 4, so it obeys mutes meanwhile. It copies nothing from the other relay until media comes.
 
 | weighed | why not |
 |---|---|

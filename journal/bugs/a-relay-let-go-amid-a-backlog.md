@@ -12,7 +12,9 @@
 
 **Test.** `TestARelayThatLosesARoomTakesTheRestOfABacklogAndNothingFromUnderAMute`.
 
-## Still open
+## What that left open
+
+[One rule](../lost-rooms.md) has since replaced this fix, and closed the following.
 
 A speaker who has not been told may stall later, and turn to the former relay. With a stall of 5 s, the simulated cell lost this much:
 
@@ -21,7 +23,7 @@ A speaker who has not been told may stall later, and turn to the former relay. W
 | at a former standby | 0 | 3.9 s | 4.4 s | 4.8 s |
 | at a former primary | 0 | 0 | 4.4 s | 5.1 s |
 
-`TestWhatASpeakerWhoWasNotToldSendsToAFormerRelayIsSaved` is expected to fail.
+`TestWhatASpeakerWhoWasNotToldSendsToAFormerRelayIsSaved` showed it.
 
 | weighed | why not |
 |---|---|

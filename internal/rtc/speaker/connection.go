@@ -100,12 +100,14 @@ func (c *connection) later(f func(now clock.Time)) {
 	})
 }
 
+// close also tells the relay, which otherwise waits 30 s for more media before it lets a lost room go.
 func (c *connection) close() {
 	c.closed = true
-	c.speaker.loop.shut(c)
 	if c.handshake != nil {
 		c.handshake.Close()
+		c.speaker.loop.sendLast(c, c.handshake.Farewell())
 	}
+	c.speaker.loop.shut(c)
 }
 
 // fail replaces the connection with a fresh attempt, after a wait that is drawn,

@@ -226,6 +226,17 @@ func (l *loop) send(c *connection, datagram []byte) {
 	}
 }
 
+// sendLast sends the last datagrams of a connection whose port is about to be shut. The link may lose them. It cannot
+// delay them, since nothing that it still holds then is delivered.
+func (l *loop) sendLast(c *connection, datagrams [][]byte) {
+	for _, datagram := range datagrams {
+		if _, n := c.up.Pass(l.wall, len(datagram)); n > 0 && c.bound {
+			l.ports.send(c.port, datagram)
+		}
+	}
+	l.ports.flush()
+}
+
 // keep returns a copy that lasts until its passage ends.
 func (l *loop) keep(datagram []byte) []byte { return append(l.buffers.take(), datagram...) }
 

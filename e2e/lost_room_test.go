@@ -1,0 +1,81 @@
+package e2e
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc/speaker"
+)
+
+// A holdingLink keeps all media until a time, and then delivers it in order at 1,000 datagrams a second. It keeps no signaling.
+type holdingLink struct {
+	until    atomic.Pointer[time.Time]
+	up, down holdingPath
+}
+
+type holdingPath struct {
+	link *holdingLink
+	free time.Time
+}
+
+func (p *holdingPath) Pass(now time.Time, _ int) (delays [2]time.Duration, n int) {
+	if until := p.link.until.Load(); until != nil && until.After(p.free) {
+		p.free = *until
+	}
+	if p.free.After(now) {
+		p.free = p.free.Add(time.Millisecond)
+		delays[0] = p.free.Sub(now)
+	}
+	return delays, 1
+}
+
+func (l *holdingLink) Paths() (up, down speaker.Path)           { return &l.up, &l.down }
+func (*holdingLink) NextRebind(time.Time) (time.Time, bool)     { return time.Time{}, false }
+func (*holdingLink) Clock() (offset time.Duration, ppm float64) { return 0, 0 }
+func (*holdingLink) DialSignaling(ctx context.Context, network, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, network, address)
+}
+
+// The guest's link stalls, so they turn to the standby. That relay is drained, and stands still just after it has lost the room.
+//
+//e2e:cores 2
+func TestAFrozenRelayThatHasLostARoomWaitsForAStalledLink(t *testing.T) {
+	const stall = 10 * time.Second
+	c, id, _ := showOnRelays(t, 3, 1)
+	guest, link := c.seatNewGuest(id), new(holdingLink)
+	link.up.link, link.down.link = link, link
+	pool, left := must(speaker.NewPool(feed.Standard, 1)), make(chan struct{})
+	talking, leave := context.WithCancel(t.Context())
+	t.Cleanup(func() { <-left; pool.Close() })
+	go func() {
+		defer close(left)
+		_ = pool.Speak(talking, speaker.Config{
+			Control: c.API, Token: guest.Token, Room: id, Speaker: guest.Speaker, Profile: feed.Standard, Talking: 1, Link: link, Observer: newEar(),
+		})
+	}()
+	c.expectSpeakers(id, 3)
+	c.letRun(id, 3)
+
+	standby, ends := c.node(must(c.operator.Room(t.Context(), id)).Standby), time.Now().Add(stall)
+	link.until.Store(&ends)
+	c.letRun(id, 2)
+	must(c.operator.Drain(t.Context(), standby.name))
+	eventually(t, "the room to leave the relay", func() bool { return must(c.operator.Room(t.Context(), id)).Standby != standby.name })
+	time.Sleep(300 * time.Millisecond) // The relay hears of its loss in this time.
+	suspendFor(room.MoveTime, standby)
+	if within(time.Until(ends), func() bool { return !standby.running() }) {
+		t.Error("the relay has left while the link still held speech for it")
+	}
+	c.letRun(id, 5)
+	leave()
+	standby.expectExitCode(0)
+	c.end(id)
+	c.expectKept(id, media.Video, guest.Speaker)
+	c.expectKept(id, media.Audio, guest.Speaker)
+}

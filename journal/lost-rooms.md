@@ -1,0 +1,38 @@
+# A relay that has lost a room
+
+**Rule.** A relay that has lost a room serves it for 2 s, and then answers nothing. It logs what still comes until every connection has sent a DTLS alert, or for another 30 s. A drain waits as long.
+A room that has ended is kept in the same way for its parted connections. An encoder, which cannot follow a move, is served for up to a minute as before. The code is `internal/relay/linger.go`.
+
+## The problem
+
+The relay used to guess whether a link had stalled, from a second of silence, from late packets, and from whether the speaker had been seen at the other relay. [Each](bugs/a-relay-left-a-stalled-speaker.md) [guess](bugs/a-relay-let-go-amid-a-backlog.md) had a gap:
+
+| what happened | what was lost |
+|---|---|
+| A speaker who had not been told of the move stalled 0.7 to 1.8 s after the loss | 3.9 to 5.1 s of a stall of 5 s, in the simulated cell |
+| The relay stood still for 2 s, from 0.5 s after the loss | all 21 s of a stall, on real processes |
+| A link stalled across the room's end | all that it held, since the relay dropped the room once its feed had ended |
+
+The second had a cause of its own. A loop reported the rooms that had to linger, and the node let go of every other. A loop that stood still had not reported yet, so its silence counted as consent.
+Now a loop reports the rooms that are finished, and a stale report can only keep a room longer.
+
+## Options
+
+| option | outcome |
+|---|---|
+| Better guesses | Rejected. No observation at a relay shows that a speaker will not turn to it a second later. |
+| Always wait 30 s | Sound, but every drain would take over 32 s, and a rolling upgrade 30 s more for each relay. |
+| Take a speaker's media at the other relay as their goodbye | Rejected. A speaker on the primary still turns to a former standby in a stall, unless they have been told. |
+| Make the connections parted ones, as after a kick | Weighed, and not built. Each packet would then wait in its connection's queue for a proof of its age, in memory, though its seat is on air. Leaving the connection in its seat logs it at once, and lets the relay answer again if it gets the room back. |
+| **Wait for the hang-up** | Chosen. A browser and pion send a `close_notify` when they close, behind all that their link holds. The Go speaker now sends three. |
+
+The relay discards its DTLS state after the handshake, so it cannot authenticate the alert. A forged one needs the speaker's source address, ends only this wait, and is void if the speaker is heard 0.5 s after it.
+
+## Cost
+
+A lost alert, or a client that vanishes, holds a drain for up to 32 s. A speaker who has lately had a stall keeps the old connection for 30 s, in case it has a backlog, and so holds the drain as well. With thousands of speakers on a relay, one of them always will.
+A silent room sends nothing and copies nothing from the other relay, unless media has come in the last 4 s. The silent relay sends no NACKs, so a packet that the link loses after those 2 s is not repaired. No timer was added.
+
+## Tests
+
+`go test ./internal/relay -run 'Former|LosesARoom|EndedRoom|AnAlert'`, and `TestAFrozenRelayThatHasLostARoomWaitsForAStalledLink` on real processes. Two older tests now have their speakers hang up, where they used to rely on the guesses. Their limits are the same.
