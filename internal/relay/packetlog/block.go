@@ -39,9 +39,13 @@ type block struct {
 // A summary is what is known of a block without reading it.
 type summary struct {
 	Source      uint64
-	First, Last clock.Time // bound its packets' capture times, and First their arrival too
+	First, Last clock.Time // bound its packets' capture times, and First their arrival too; see quarantined for Last
 	Arrived     clock.Time // the latest of its runs'
 }
+
+// quarantined reports whether the block has only packets of quarantined streams. Such a block has no Last, since no part
+// needs it as media or as context, and so it keeps no feed from skipping its time. It is owed like any other.
+func (s *summary) quarantined() bool { return s.Last == 0 }
 
 // A draft is a block that is being made.
 type draft struct {
@@ -64,7 +68,9 @@ func (d *draft) add(run trunk.Run, lead time.Duration) {
 	trunk.Shift(run.Records, lead)
 	d.First, d.Arrived = min(d.First, run.Arrived), max(d.Arrived, run.Arrived)
 	for p := range run.Packets() {
-		d.First, d.Last = min(d.First, p.Capture), max(d.Last, p.Capture)
+		if d.First = min(d.First, p.Capture); !run.Stream.Quarantined() {
+			d.Last = max(d.Last, p.Capture)
+		}
 	}
 }
 

@@ -34,7 +34,7 @@ func (s *Store) Watermark(id room.ID, source uint64) (upTo clock.Time) {
 	}
 	var arrived clock.Time
 	for _, b := range s.rooms[id].blocks {
-		if b.Source != source {
+		if b.Source != source || b.quarantined() {
 			continue
 		}
 		// After a full block, other speakers' packets of the same time are in the next, which the process may not have written.

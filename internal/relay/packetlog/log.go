@@ -107,7 +107,9 @@ func (l *Log) Copy(now clock.Time, run trunk.Run) {
 
 // Restore keeps a run that the other relay, which is the source peer, has read from its store. Its capture times are on the room clock.
 func (l *Log) Restore(peer uint64, run trunk.Run) {
-	takes := func(d *draft) bool { return d.Source == run.Source && d.fetchedFrom == peer && !d.full() }
+	takes := func(d *draft) bool {
+		return d.Source == run.Source && d.fetchedFrom == peer && d.quarantined() == run.Stream.Quarantined() && !d.full()
+	}
 	if n := len(l.fetched); n == 0 || !takes(&l.fetched[n-1]) {
 		l.fetched = append(l.fetched, draft{fetchedFrom: peer})
 	}
@@ -167,10 +169,11 @@ func (l *Log) Closed() iter.Seq[*History] {
 }
 
 // FirstSince returns the capture time of the first packet in memory from a time on, or now if there is none.
+// Quarantined packets do not count, since no feed shows them.
 func (l *Log) FirstSince(now, since clock.Time) clock.Time {
 	first := now
 	for _, h := range l.histories {
-		if records, _, _ := h.After(h.Seek(since)); records != nil {
+		if records, _, _ := h.After(h.Seek(since)); records != nil && !h.Stream.Quarantined() {
 			first = min(first, FirstCapture(records))
 		}
 	}
@@ -231,11 +234,17 @@ func (l *Log) isOverdue(now clock.Time, h *History) bool {
 }
 
 // spill copies to the store all that it has not had of a source, and that is not saved or is needed as context.
+// Quarantined streams get blocks of their own. Those come first, so that [Store.Watermark] can go by the others.
 func (l *Log) spill(lead time.Duration, source uint64) {
+	l.spillStreams(lead, source, true)
+	l.spillStreams(lead, source, false)
+}
+
+func (l *Log) spillStreams(lead time.Duration, source uint64, quarantined bool) {
 	d := drafts.Get().(*draft)
 	defer drafts.Put(d)
 	for _, h := range l.histories {
-		if h.Source != source || h.Unwanted || h.Empty() {
+		if h.Source != source || h.Stream.Quarantined() != quarantined || h.Unwanted || h.Empty() {
 			continue
 		}
 		if h.stored < h.saved.end {

@@ -44,7 +44,7 @@ func (s *Store) earlierCopies(fetched *block) []*block {
 	defer s.mu.Unlock()
 	return slices.DeleteFunc(slices.Clone(fetched.room.blocks), func(b *block) bool {
 		inherited := b.born == 0 && b.fetchedFrom == 0 && b.segment != nil
-		overlaps := b.Source == fetched.Source && b.First <= fetched.Last && fetched.First <= b.Last
+		overlaps := b.Source == fetched.Source && b.First <= max(fetched.Last, fetched.Arrived) && fetched.First <= max(b.Last, b.Arrived)
 		return !inherited || !overlaps || b.handedIn || b.skipped
 	})
 }

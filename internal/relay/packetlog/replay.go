@@ -84,7 +84,7 @@ func (r *Replay) needs(span Span, b *block) bool {
 }
 
 // FirstSince returns the capture time of the first packet from a time on, or of somewhat before that, and whether there is any.
-// The time must not go back from call to call.
+// Quarantined packets do not count. The time must not go back from call to call.
 func (r *Replay) FirstSince(since clock.Time) (first clock.Time, ok bool) {
 	if r.store == nil {
 		return 0, false

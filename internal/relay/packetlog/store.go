@@ -116,7 +116,7 @@ func (s *Store) Rooms() map[room.ID]clock.Time {
 	last := map[room.ID]clock.Time{}
 	for id, r := range s.rooms {
 		for _, b := range r.blocks {
-			last[id] = max(last[id], b.Last)
+			last[id] = max(last[id], b.First, b.Last)
 		}
 	}
 	return last

@@ -35,7 +35,7 @@ func open(dir string) *Store {
 func said(id room.ID, n int) trunk.Run {
 	p := trunk.Packet{Seq: int64(n), Payload: fmt.Appendf(nil, "%s says %d.", id, n)}
 	p.Capture = second(n)
-	return trunk.Run{Source: 1, Arrived: second(n), Records: p.Append(nil)}
+	return trunk.Run{Stream: trunk.NewStream(1, 1), Source: 1, Arrived: second(n), Records: p.Append(nil)}
 }
 
 // add makes a block for each second.
@@ -187,7 +187,7 @@ func TestLateVideoBringsItsKeyframeThoughThatTakesSeveralUploads(t *testing.T) {
 		for n := range frames {
 			p, d := trunk.Packet{Video: true, Key: n == 0 || n == key, Seq: int64(n), Time: int64(n), Payload: make([]byte, 60_000)}, draft{}
 			p.Capture = at(n)
-			d.add(trunk.Run{Source: 1, Arrived: at(n), Records: p.Append(nil)}, 0)
+			d.add(trunk.Run{Stream: trunk.NewStream(1, 1), Source: 1, Arrived: at(n), Records: p.Append(nil)}, 0)
 			s.add("red", &d)
 		}
 		offsets := feed.Offsets{{Source: 1, Before: at(frames - 1 - unsaved)}}

@@ -73,7 +73,7 @@ func TestWhatCouldNotBeReadIsHandedInAfterARestart(t *testing.T) {
 
 func TestAHistoryKeepsABurstUntilItIsSaved(t *testing.T) {
 	var h History
-	New(second(0), "red", new(Pool), nil, nil).Open(&h, Origin{Source: 1})
+	New(second(0), "red", new(Pool), nil, nil).Open(&h, Origin{Source: 1, Stream: trunk.NewStream(1, 1)})
 	p := trunk.Packet{Payload: make([]byte, 1000)}
 	first := h.Append(second(1), &p)
 	for range 30_000 {
