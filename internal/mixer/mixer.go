@@ -254,8 +254,9 @@ func (m *mixer) take(id room.ID, placement room.Placement, engine media.Engine) 
 	p := &assignment{id: id, room: NewRoom(id, placement.Profile, engine)}
 	p.intake = intake{room: id, epoch: placement.Mixer.Epoch, lock: &p.mu, deliver: func(run trunk.Run, watermark clock.Time) {
 		p.noteDelivery(watermark)
-		p.room.Watermark(run.Source, watermark)
-		p.room.Receive(run)
+		if p.room.Watermark(run.Source, watermark); !feed.IsLoss(run.Source) {
+			p.room.Receive(run)
+		}
 	}}
 	if placement.Engine == room.Real {
 		p.room.renderer = m.renderer(id)

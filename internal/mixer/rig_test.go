@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/mixer/cut"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
 	"kiteline.dev/kiteline/internal/wire/trunk"
@@ -30,6 +31,7 @@ type farEnd struct {
 	refuses bool       // its port is closed
 	oldest  clock.Time // of its log, if it is to say so
 	archive clock.Time // what oldest becomes at the next subscription
+	lost    clock.Time // up to when it has dropped its own packets
 	// linked is how far it has the other relays' speakers. If it is 0, it has them as far as those relays do.
 	linked clock.Time
 	open   map[uint32]trunk.Scope
@@ -82,6 +84,9 @@ func (f *farEnd) batch() (b []byte) {
 			b = f.appendCoverage(b, id)
 		} else if f.talking {
 			b = trunk.Message{Kind: trunk.Packets, ID: id, Run: trunk.Run{Source: f.source(), Encoder: f.encoder}}.Append(b)
+		}
+		if f.lost != 0 {
+			b = trunk.Message{Kind: trunk.Copied, ID: id, Source: feed.LossOf(f.source()), UpTo: f.lost}.Append(b)
 		}
 		if f.oldest != 0 {
 			b = trunk.Message{Kind: trunk.Resumes, ID: id, UpTo: f.oldest}.Append(b)

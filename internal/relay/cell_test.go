@@ -173,9 +173,10 @@ type testSubscriber struct {
 	subscriber       *subscriber
 	deliver          func(trunk.Run)
 	stalled, far     bool
-	queued           int        // its backlog, unless it is stalled
-	both             bool       // it has a second subscription, for the copies
-	copied, covered  clock.Time // of the other relay, as it was last told them
+	queued           int         // its backlog, unless it is stalled
+	both             bool        // it has a second subscription, for the copies
+	copied, covered  clock.Time  // of the other relay, as it was last told them
+	loss             feed.Offset // the last that the relay has told of
 	source           uint64
 	current          bool
 	upTo             clock.Time
@@ -254,6 +255,8 @@ func (t *testSubscriber) send(batch []byte) []byte {
 				t.upTo = m.UpTo.Add(-t.relay.core.lead)
 			case m.Kind == trunk.Resumes:
 				t.resumes = m.UpTo.Add(-t.relay.core.lead)
+			case m.Kind == trunk.Copied && feed.IsLoss(m.Source):
+				t.loss = feed.Offset{Source: m.Source, Before: m.UpTo}
 			case m.Kind == trunk.Copied:
 				t.copied = m.UpTo.Add(-t.relay.core.lead)
 			case m.Kind == trunk.Covered:

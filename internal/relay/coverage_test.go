@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/relay/packetlog"
 	"kiteline.dev/kiteline/internal/room"
@@ -190,7 +189,6 @@ func TestARelayThatHasDroppedSomeOfItsCopyDoesNotSpeakForTheOther(t *testing.T) 
 
 // The mixer hears only the primary after an outage, and the standby has copied all of that.
 func TestWhatARelayHasDroppedIsHandedInFromTheOthersCopy(t *testing.T) {
-	bug := knownbug.Expect(t, "What a full relay dropped in an outage is lost if the mixer does not hear the other")
 	c, guests := withStores(t, 1<<20)
 	since, intact := c.now, c.relays[standby].core.store
 	c.relays[primary].core.store.Space = withFree(0)
@@ -204,11 +202,37 @@ func TestWhatARelayHasDroppedIsHandedInFromTheOthersCopy(t *testing.T) {
 	if lost := mixer.missed(guests[0], false, since, early); lost > 0 {
 		t.Errorf("the replay lacks %d frames of speech", lost)
 	}
-	intact.End(testRoom, feed.Offsets{{Source: 1, Before: mixer.reached.Add(lead)}})
-	u := intact.Late(1)
-	handedIn := u != nil && len(u.Logs) > 0 && u.Logs[0].Runs[0].Arrived < early.Add(lead)
-	if dropped := mixer.missed(guests[0], true, since, early); dropped > 0 && !handedIn {
-		bug.Errorf("%d frames of a speaker's video are in neither the replay nor what the standby hands in", dropped)
+	dropped := mixer.missed(guests[0], true, since, early)
+	offsets, full := feed.Offsets{{Source: 1, Before: c.now.Add(lead)}, mixer.loss}, c.relays[primary].core.store
+	intact.End(testRoom, offsets)
+	for u := intact.Late(1); u != nil; u = intact.Late(1) {
+		for _, log := range u.Logs {
+			log.Sent = c.now.Add(lead)
+			for _, run := range log.Unsaved(offsets) {
+				mixer.deliver(run.Run)
+			}
+		}
+		intact.HandedIn(u)
+	}
+	if mixer.expectAll(since, c.now.Add(-time.Second), guests...); dropped == 0 || !intact.Empty() {
+		t.Errorf("the primary has dropped %d frames; the standby has let go of all: %v", dropped, intact.Empty())
+	}
+	if full.End(testRoom, offsets); full.Late(1) != nil {
+		t.Error("the primary hands in what it has replayed")
+	}
+}
+
+func TestARelayTellsOfNoLossThatItsOffsetHasPassed(t *testing.T) {
+	c, _ := withStores(t, 1<<20)
+	r, since := c.relays[primary], c.now
+	r.core.store.Space = withFree(0)
+	c.run(30 * time.Second)
+	first := r.mixer(1, since)
+	first.catchUp()
+	c.keepUp(2*time.Second, 0, first)
+	second := r.mixer(2, c.now)
+	if second.catchUp(); first.loss.Before == 0 || second.loss.Before != 0 {
+		t.Errorf("the first mixer is told of a loss up to %v, and the second of one up to %v", first.loss.Before, second.loss.Before)
 	}
 }
 

@@ -302,16 +302,21 @@ func (s *subscriber) exportLive(now clock.Time, sub *subscription) {
 }
 
 // sendWatermark says how far the subscriber has had all packets, if that has changed: as far as its replay has got,
-// or else as our ticks say.
+// or else as our ticks say. A mixer is first told what the replay may lack because our store has dropped it.
 func (s *subscription) sendWatermark(to *subscriber) {
-	switch core, source := s.room.core, s.room.spec.source; {
-	case s.reached == s.sentWatermark && source == s.sentAsSource, s.scope == trunk.Far:
-	case s.reached == never:
+	core, source := s.room.core, s.room.spec.source
+	changed := s.reached != s.sentWatermark || source != s.sentAsSource
+	if s.sentWatermark, s.sentAsSource = s.reached, source; !changed || s.scope == trunk.Far {
+		return
+	}
+	if lost := s.room.log.LostUpTo(source, core.lead); lost != 0 && s.epoch != 0 && s.scope == trunk.Local {
+		to.say(trunk.Message{Kind: trunk.Copied, ID: s.id, Source: feed.LossOf(source), UpTo: lost})
+	}
+	if s.reached == never {
 		to.say(trunk.Message{Kind: trunk.Current, ID: s.id, Source: source, Loop: core.index})
-	default:
+	} else {
 		to.say(trunk.Message{Kind: trunk.Reached, ID: s.id, Source: source, UpTo: s.reached.Add(core.lead)})
 	}
-	s.sentWatermark, s.sentAsSource = s.reached, s.room.spec.source
 }
 
 func (c *core) replay(now clock.Time, s *subscriber) {

@@ -15,4 +15,22 @@
 **Options.** A mark of loss for each room would be exact, but would have to outlast the room's last block. One for the store is nearly as exact, since it drops the oldest blocks of all rooms.
 A restarted relay could speak for its old copies too, but its disk does not say where their link had gaps.
 
-**What is left.** A relay's own watermark passes what it has dropped itself. The mixer then has the other relay's copy only if it hears that one meanwhile. A block that a disk never again reads holds up that relay's drain.
+**What is left.** A block that a disk never again reads holds up that relay's drain.
+
+## A relay's own losses
+
+A relay's own watermark also passed what it had dropped itself. Unless the mixer heard the other relay meanwhile, that relay then let go of the only copy.
+
+**Fix.** Ahead of each watermark of a replay, the relay says up to when its store may have lost packets. The mixer commits that time among the head's offsets, under a key that no source has (`feed.LossOf`).
+No offset speaks for a copy from before that time, so the other relay hands it in, and a store does not take it for saved.
+
+| weighed | why not |
+|---|---|
+| Stop the watermark at the loss | The offset would never move again, so the rest of the show would go to disk and be handed in. |
+| A new field in heads, trunk messages and progress reports | It needs a new wire version, and an older mixer would drop it. Older nodes pass an unknown source's offset on as it is. |
+| The full relay tells the other relay | The two may be cut off from each other too, and the offset arrives by way of the ledger. |
+| Hand in every overdue copy that no mixer has read | Each late commit would then cause uploads. |
+
+**Cost.** Nothing while no store drops anything. After a loss, the other relay hands in its whole copy up to that time, also where the mixer has had it, so the tracks repeat some of the feed. A mixer of 0.7.0 ignores the message.
+
+**Tests.** `TestWhatARelayHasDroppedIsHandedInFromTheOthersCopy`, which now demands every frame, and `TestALossIsCommittedWithTheOffsetThatPassesItAndOutlastsTheMixer`.

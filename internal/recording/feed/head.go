@@ -96,7 +96,7 @@ type Offset struct {
 	Before clock.Time // a time of arrival, on that relay's clock
 }
 
-// Offsets has at most one Offset for each source.
+// Offsets has at most one Offset for each source, and one for its [LossOf].
 type Offsets []Offset
 
 // Of returns the offset of a source, which is 0 until some of its log is saved.

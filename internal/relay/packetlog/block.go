@@ -23,6 +23,8 @@ type block struct {
 	born clock.Time
 	// fetchedFrom is the source that the room's other relay was when this process fetched the block from it, or 0.
 	fetchedFrom uint64
+	// original says that this process got the packets from their speakers, so the block is no copy.
+	original bool
 
 	data      []byte // nil unless it is in memory; never written to
 	audioOnly bool   // data has lost its video
@@ -52,6 +54,7 @@ type draft struct {
 	summary
 	born        clock.Time
 	fetchedFrom uint64
+	original    bool
 	data        []byte
 }
 
@@ -112,10 +115,18 @@ func (b *block) runs(data []byte) iter.Seq[trunk.Run] {
 
 // savedUpTo returns the arrival up to which some offsets show the block's packets to be saved.
 func (b *block) savedUpTo(offsets feed.Offsets) clock.Time {
-	if b.skipped {
+	switch {
+	case b.mayMendLoss(offsets):
+		return 0
+	case b.skipped:
 		return b.skippedAt
 	}
 	return offsets.Of(b.Source)
+}
+
+// mayMendLoss reports whether the block is a copy of packets that their source may have dropped before any mixer had them.
+func (b *block) mayMendLoss(offsets feed.Offsets) bool {
+	return !b.original && b.First <= offsets.Of(feed.LossOf(b.Source))
 }
 
 // withoutVideo returns the data of a block with only its audio.

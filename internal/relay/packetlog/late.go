@@ -23,7 +23,7 @@ type share struct {
 	saved    map[*block]clock.Time // see block.savedUpTo
 	blocks   []*block
 	attested room.AirLog
-	skipped  bool // one of the blocks was
+	skipped  bool // no offset speaks for one of the blocks
 	cut      bool // the next upload goes on with the room
 }
 
@@ -87,7 +87,7 @@ func (s *Store) lateShares(rooms int) (shares []share) {
 				break
 			}
 			sh.blocks, sh.saved[b] = append(sh.blocks, b), b.savedUpTo(r.offsets)
-			sh.skipped = sh.skipped || b.skipped
+			sh.skipped = sh.skipped || b.skipped || b.mayMendLoss(r.offsets)
 		}
 		if len(sh.blocks) > 0 {
 			shares = append(shares, sh)

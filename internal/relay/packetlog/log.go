@@ -250,6 +250,7 @@ func (l *Log) spillStreams(lead time.Duration, source uint64, quarantined bool) 
 		if h.stored < h.saved.end {
 			h.stored = max(h.stored, h.needed(l.safe))
 		}
+		d.original = h.Local
 		copyUpTo := func(m checkpoint) {
 			run := trunk.Run{Speaker: h.Speaker, Stream: h.Stream, Source: source, Arrived: m.arrived}
 			for run.Records, h.stored = h.between(h.stored, m.end); run.Records != nil; run.Records, h.stored = h.between(h.stored, m.end) {

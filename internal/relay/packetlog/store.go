@@ -134,7 +134,7 @@ func (s *Store) Unheard() []room.ID {
 
 // add makes a block of a draft, and empties that.
 func (s *Store) add(id room.ID, d *draft) {
-	b := &block{summary: d.summary, born: d.born, fetchedFrom: d.fetchedFrom, data: slices.Clone(d.data)}
+	b := &block{summary: d.summary, born: d.born, fetchedFrom: d.fetchedFrom, original: d.original, data: slices.Clone(d.data)}
 	if d.data = d.data[:0]; s == nil || len(b.data) == 0 {
 		return
 	}

@@ -14,7 +14,7 @@ func (l *Log) Unsaved(offsets feed.Offsets) []Run {
 	runs := make([]trunk.Run, len(l.Runs))
 	for i, run := range l.Runs {
 		runs[i] = run.Run
-		runs[i].Arrived, runs[i].Saved = run.Arrived, run.Arrived <= offsets.Of(run.Source)
+		runs[i].Arrived, runs[i].Saved = run.Arrived, offsets.Saves(run.Source, run.Arrived)
 	}
 	return WithContext(runs)
 }

@@ -328,6 +328,8 @@ func (c *Client) dispatch(m *Message, loops *[MaxLoops]atomic.Int64) {
 		if s.standAt(m.UpTo); s.request.Scope == Far {
 			s.deliver(Run{}, m.UpTo)
 		}
+	case m.Kind == Copied && feed.IsLoss(m.Source): // It must reach the mixer ahead of the watermark that passes the loss.
+		s.deliver(Run{Source: m.Source}, m.UpTo)
 	case m.Kind == Copied || m.Kind == Covered:
 		s.copies.set(m.Kind, m.Source, m.UpTo)
 	case m.Kind == Resumes:

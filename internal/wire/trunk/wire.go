@@ -131,6 +131,7 @@ const (
 	// No tick covers ID until Current.
 	Reached
 	// Copied says that the relay's copy of Source is whole from the mixer's offset to UpTo. ID has had it as far as it has had anything.
+	// If Source is a [feed.LossOf], it says instead that the relay may have dropped what it received itself up to UpTo.
 	Copied
 	// Covered says likewise that no part from the mixer's progress to UpTo need wait for Source. That is also so while nobody sends to it.
 	Covered
