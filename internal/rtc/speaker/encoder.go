@@ -29,7 +29,6 @@ type Encoder struct {
 	Finish func(error)
 
 	timeline  timeline
-	pauses    time.Duration // for how long the source is known to have stood still
 	wantsTrip atomic.Bool
 	keyDueBy  clock.Time // when a planned move stops waiting for the next keyframe
 
@@ -39,19 +38,24 @@ type Encoder struct {
 // WantsRoundTrip reports whether a [Sample.RoundTrip] would tell a pause from a queue. It may be called from any goroutine.
 func (e *Encoder) WantsRoundTrip() bool { return e.wantsTrip.Load() }
 
-// take returns a sample's media time, and whether that has moved against the sender reports.
-func (e *Encoder) take(now clock.Time, sample Sample) (at time.Duration, moved bool) {
-	at = e.timeline.place(now, sample.Kind, sample.DTS)
+// take returns a sample's media time, and whether the sender reports have stepped.
+func (e *Encoder) take(now clock.Time, sample Sample) (at time.Duration, stepped bool) {
+	line := &e.timeline
+	audio, video := &line.tracks[rtc.Audio], &line.tracks[rtc.Video]
+	steps := func() [3]time.Duration { return [...]time.Duration{audio.moved, video.moved, line.sync.trim} }
+	before := steps()
+	at = line.place(now, sample.Kind, sample.DTS)
 	if !e.Counted {
 		return at, false
 	}
-	moved = e.timeline.catchUp(now, at, sample.Paced)
-	if sample.RoundTrip > 0 {
-		pause := e.timeline.ruleOutQueue(now, sample.RoundTrip)
-		e.pauses, moved = e.pauses+pause, moved || pause > 0
+	if line.catchUp(sample.Kind, sample.Paced); sample.RoundTrip > 0 {
+		line.ruleOutQueue(sample.RoundTrip)
 	}
-	e.wantsTrip.Store(e.timeline.mayHavePaused(now))
-	return at, moved
+	if audio.epoch != 0 && video.epoch != 0 {
+		line.sync.take(now, video.epoch.Sub(audio.epoch))
+	}
+	e.wantsTrip.Store(audio.mayHavePaused() || video.mayHavePaused())
+	return at, steps() != before
 }
 
 // A Sample is one frame of Opus or H.264, as the payloads of its RTP packets.
@@ -98,9 +102,9 @@ func (s *speaker) forward(now clock.Time) clock.Time {
 			s.chooseRelay(now)
 			e.keyDueBy = now.Add(maxKeyInterval)
 		}
-		at, moved := e.take(now, sample)
+		at, stepped := e.take(now, sample)
 		first := s.active.uplink.streams[sample.Kind].packets == 0
-		if moved || first {
+		if stepped || first {
 			// The relay dates samples by our reports, so one goes ahead of them, and is soon repeated.
 			s.active.uplink.reportAt, s.active.uplink.reportGap = now, s.client.reportGap
 			s.active.report(now)
@@ -126,8 +130,9 @@ func (s *speaker) reading(kind rtc.Kind, now clock.Time) (_ rtc.Reading, known b
 	if e == nil {
 		return s.studio.reading(kind, now), true
 	}
-	age := e.timeline.reading(now)
-	return rtc.Reading{NTP: rtc.NTPAt(clock.At(e.Seated).Add(age + e.pauses)), Time: encoderTicks(kind, age)}, e.timeline.epoch != 0
+	age := e.timeline.reading(kind, now)
+	written := clock.At(e.Seated).Add(age + e.timeline.toSender(kind))
+	return rtc.Reading{NTP: rtc.NTPAt(written), Time: encoderTicks(kind, age)}, e.timeline.origin != 0
 }
 
 // history returns how many packets of each kind can be retransmitted.

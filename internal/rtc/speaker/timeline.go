@@ -28,104 +28,148 @@ const (
 
 // A timeline turns an encoder's timestamps, which may restart, jump or stand still, into media time, which follows the clock.
 //
-// A source that has paused looks just like a queue that never drains. So the samples are moved up to the present, where they are
-// mixed, and queue says how much older they may be, by which the relay decides whether they are from after an unmute.
-// Only a round trip with the encoder tells the two apart: see [timeline.ruleOutQueue].
+// A source that has paused looks just like a queue that never drains. So a track that stays late is moved up to the present, where it
+// is mixed, and its sender reports move by as much. They thus show the relay how old the samples may be, by which it decides whether
+// they are from after an unmute. Only a round trip with the encoder tells a pause from a queue: see [timeline.ruleOutQueue].
+//
+// A microphone and a camera can pause apart, and their clocks can drift apart, so each track is moved on its own.
 type timeline struct {
-	epoch  clock.Time // when media time 0 would have come, going by the quickest sample
-	queue  time.Duration
-	newest time.Duration
-	tracks [rtc.Kinds]struct {
-		started     bool
-		shift, last time.Duration // from timestamp to media time, and the last sample's media time
-	}
-	late lateRun
+	// origin is when media time 0 was due, going by the quickest sample of either track, and had no track been moved.
+	origin clock.Time
+	newest time.Duration // the latest media time of either track
+	tracks [rtc.Kinds]trackClock
+	// pauses is by how much the sender reports' RTP times have stepped back. Their NTP times have run on meanwhile.
+	pauses time.Duration
+	sync   lipSync
+}
 
+// A trackClock is what a timeline knows of one track.
+type trackClock struct {
+	epoch   clock.Time    // when media time 0 would have come, going by the track's quickest sample, or 0 before the first
 	heardAt clock.Time    // when the last sample came
-	paused  time.Duration // how much of the encoder's lag arose while nothing came
+	last    time.Duration // its media time
+	offset
+
+	late   [len(lateRules)]lateRun
+	paused time.Duration // how much of the track's lag arose while none of it came
 	// The queue has not drained since levelAt, when it was as long as level.
 	level   time.Duration
 	levelAt clock.Time
 }
 
-// A lateRun is a run of samples that have all come late, and have not caught up.
-type lateRun struct {
-	since        clock.Time    // 0 if there is none
-	from         time.Duration // the first one's media time
-	first, least time.Duration // of their lags
+// An offset leads from a track's timestamps to media time.
+type offset struct {
+	shift time.Duration // all of it
+	moved time.Duration // the part that has made up for a lag which may have been a queue
+	queue time.Duration // the part of that which has not drained since
 }
+
+// lag returns how much later than the track's quickest sample its last one came.
+func (c *trackClock) lag() time.Duration { return c.heardAt.Sub(c.epoch) - c.last }
 
 // place returns the media time of a sample that has just come.
 func (t *timeline) place(now clock.Time, kind rtc.Kind, dts time.Duration) time.Duration {
-	if t.epoch == 0 {
-		t.epoch, t.newest, t.heardAt = now.Add(-dts), dts, now
+	if t.origin == 0 {
+		t.origin, t.newest = now.Add(-dts), dts
 	}
-	track, other := &t.tracks[kind], &t.tracks[rtc.Kinds-1-kind]
-	follows := func(at time.Duration) bool {
-		jumped := at > max(t.newest, now.Sub(t.epoch))+minJump
-		return !jumped && at >= track.last-maxJitter
-	}
-	switch {
-	case !track.started || follows(dts+other.shift) && !follows(dts+track.shift):
-		track.shift = other.shift // That keeps sound and picture in step.
-	case !follows(dts + track.shift):
-		track.shift = track.last + splice - dts // It may have waited in a stalled link, so it is taken to be as old as it can be.
-	}
+	track := &t.tracks[kind]
+	t.spliceOut(now, kind, dts)
 	at := dts + track.shift
-	epoch := min(now.Add(-at), t.epoch.Add(max(0, at-t.newest)/maxDrift))
-	if t.queue > 0 { // It has grown or drained by as much as the epoch has moved.
-		t.queue = min(max(0, t.queue+epoch.Sub(t.epoch)), maxQueue)
+	if track.epoch == 0 {
+		track.epoch, track.heardAt, track.last = now.Add(-at), now, at
 	}
-	if t.queue < t.level-minDrain {
-		t.level, t.levelAt = t.queue, now
+	advance := max(0, at-track.last)
+	epoch := min(now.Add(-at), track.epoch.Add(advance/maxDrift))
+	// The origin follows only the drift of the quickest track. Otherwise a queue that stands for long would come to pass for drift.
+	if quickest := track.epoch.Add(track.moved) <= t.origin; quickest || epoch.Add(track.moved) < t.origin {
+		t.origin = epoch.Add(track.moved)
 	}
-	if silence := now.Sub(t.heardAt) - max(0, at-t.newest); silence > maxJitter {
-		t.paused += silence
+	if track.queue > 0 { // It has grown or drained by as much as the epoch has moved.
+		track.queue = max(0, track.queue+epoch.Sub(track.epoch))
 	}
-	t.epoch, t.newest, track.last, track.started = epoch, max(t.newest, at), at, true
-	t.heardAt, t.paused = now, min(t.paused, t.reading(now)-t.newest)
+	if track.queue < track.level-minDrain {
+		track.level, track.levelAt = track.queue, now
+	}
+	if silence := now.Sub(track.heardAt) - advance; silence > maxJitter {
+		track.paused += silence
+	}
+	t.newest, track.epoch, track.heardAt, track.last = max(t.newest, at), epoch, now, at
+	track.paused = min(track.paused, track.lag()+track.queue)
 	return at
 }
 
-// catchUp takes the media time of the sample that has just come. It reports whether it has moved later ones up to the present.
-func (t *timeline) catchUp(now clock.Time, at time.Duration, paced bool) bool {
-	lag, run := now.Sub(t.epoch)-at, &t.late
-	switch {
-	case lag <= maxJitter:
-		*run = lateRun{}
-		return false
-	case run.since == 0 || lag < run.first-maxJitter:
-		*run = lateRun{since: now, from: at, first: lag, least: lag}
+// spliceOut gives a track a new offset if it has just begun, or if its timestamps have jumped.
+func (t *timeline) spliceOut(now clock.Time, kind rtc.Kind, dts time.Duration) {
+	track, other := &t.tracks[kind], &t.tracks[rtc.Kinds-1-kind]
+	present := t.newest
+	for i := range t.tracks {
+		if epoch := t.tracks[i].epoch; epoch != 0 {
+			present = max(present, now.Sub(epoch))
+		}
+	}
+	follows := func(shift time.Duration) bool { return track.last-maxJitter <= dts+shift && dts+shift <= present+minJump }
+	switch begins := track.epoch == 0; {
+	case begins && other.shift != 0 && !follows(other.shift):
+		track.offset = other.offset
+		track.shift = other.last - dts
+	case begins, follows(other.shift) && !follows(track.shift):
+		track.offset = other.offset // That keeps sound and picture in step.
+	case !follows(track.shift):
+		track.shift = track.last + splice - dts // It may have waited in a stalled link, so it is taken to be as old as it can be.
+	}
+}
+
+// catchUp moves a track's later samples up to the present if its last has shown it to stay late.
+func (t *timeline) catchUp(kind rtc.Kind, paced bool) {
+	track, other := &t.tracks[kind], &t.tracks[rtc.Kinds-1-kind]
+	var lag time.Duration
+	for i, rule := range &lateRules {
+		lag = max(lag, track.late[i].take(rule, track))
+		other.late[i].compare(track)
 	}
 	// A pacer's delay will stand. That is believed only once, or uneven bursts would each move the timestamps.
-	stands := paced && t.levelAt == 0
-	if run.least = min(run.least, lag); !stands && min(now.Sub(run.since), at-run.from) < standingTime {
-		return false
+	if paced && track.levelAt == 0 && track.lag() > maxJitter {
+		lag = track.late[standing].least
 	}
-	for kind := range t.tracks {
-		t.tracks[kind].shift += run.least
-		t.tracks[kind].last += run.least
+	if lag == 0 {
+		return
 	}
-	t.newest, t.queue = t.newest+run.least, min(t.queue+run.least, maxQueue)
-	t.level, t.levelAt, *run = t.queue, now, lateRun{}
-	return true
+	queued := min(lag, maxQueue-track.queue)
+	track.offset = offset{track.shift + lag, track.moved + queued, track.queue + queued}
+	track.last += lag
+	t.newest = max(t.newest, track.last)
+	track.level, track.levelAt = track.queue, track.heardAt
+	clear(track.late[:])
 }
 
-// mayHavePaused reports whether the queue began with a silence, and has neither drained nor grown of late.
-func (t *timeline) mayHavePaused(now clock.Time) bool {
-	return min(t.paused, t.queue) > maxJitter && t.late.since == 0 && now.Sub(t.levelAt) >= standingTime
+// mayHavePaused reports whether the track's queue began with a silence, and has neither drained nor grown of late.
+func (c *trackClock) mayHavePaused() bool {
+	return min(c.paused, c.queue) > maxJitter && c.lag() <= maxJitter && c.heardAt.Sub(c.levelAt) >= standingTime
 }
 
-// ruleOutQueue takes a round trip whose answer came in line with the samples, and returns how much of the queue was a pause.
-// If the link is idle and the encoder still does not catch up, it has nothing to catch up with.
-func (t *timeline) ruleOutQueue(now clock.Time, roundTrip time.Duration) time.Duration {
-	if roundTrip > maxIdleTrip || !t.mayHavePaused(now) {
-		return 0
+// ruleOutQueue takes a round trip whose answer came in line with the samples.
+// If the link is idle and a track still does not catch up, it has nothing to catch up with, and its queue was a pause.
+func (t *timeline) ruleOutQueue(roundTrip time.Duration) {
+	var longest time.Duration
+	for i := range t.tracks {
+		if track := &t.tracks[i]; roundTrip <= maxIdleTrip && track.mayHavePaused() {
+			pause := min(track.paused, max(0, track.queue-roundTrip))
+			track.moved, track.queue, track.paused = track.moved-pause, track.queue-pause, 0
+			longest = max(longest, pause)
+		}
 	}
-	pause := min(t.paused, max(0, t.queue-roundTrip))
-	t.queue, t.paused = t.queue-pause, 0
-	return pause
+	t.pauses += longest
 }
 
-// reading returns the latest media time that the encoder may have sent by now.
-func (t *timeline) reading(now clock.Time) time.Duration { return now.Sub(t.epoch) + t.queue }
+// reading returns the latest media time of a track that the encoder may have sent by now.
+func (t *timeline) reading(kind rtc.Kind, now clock.Time) time.Duration {
+	return now.Sub(t.origin) + t.tracks[kind].moved
+}
+
+// toSender returns what leads from a track's media time to the clock on which its sender reports put both tracks.
+func (t *timeline) toSender(kind rtc.Kind) time.Duration {
+	if kind == rtc.Video {
+		return t.pauses + t.sync.trim
+	}
+	return t.pauses
+}

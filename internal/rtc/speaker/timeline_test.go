@@ -34,17 +34,20 @@ func TestAnEncoderIsOnTimeAgainAndNeverSeemsYoungerThanItIs(t *testing.T) {
 			if video := line.place(now, rtc.Video, dts); video != at || at <= last {
 				t.Fatalf("%s: after %v come sound at %v and its picture at %v", name, last, at, video)
 			}
-			if age := line.reading(now) - at; age < came-captured-2*splice {
+			if age := line.reading(rtc.Audio, now) - at; age < came-captured-2*splice {
 				t.Fatalf("%s: a sample that is %v old is reported as %v old", name, came-captured, age)
 			}
-			if lag := now.Sub(line.epoch) - at; came > event+c.stall+c.queue+3*s && lag > splice {
+			if lag := now.Sub(line.tracks[rtc.Audio].epoch) - at; came > event+c.stall+c.queue+3*s && lag > splice {
 				t.Fatalf("%s: at %v it is still %v late", name, came, lag)
 			}
-			line.catchUp(now, at, false)
+			line.catchUp(rtc.Audio, false)
+			line.catchUp(rtc.Video, false)
 			last = at
 		}
-		if (line.queue - c.wantQueue).Abs() > splice {
-			t.Errorf("%s: it allows for a queue of %v, want %v", name, line.queue, c.wantQueue)
+		for _, track := range line.tracks {
+			if (track.queue - c.wantQueue).Abs() > splice {
+				t.Errorf("%s: it allows for a queue of %v, want %v", name, track.queue, c.wantQueue)
+			}
 		}
 	}
 }
@@ -76,7 +79,7 @@ func TestARoundTripTellsAPauseFromAQueue(t *testing.T) {
 			}
 			now := epoch.Add(dts + lag)
 			at, _ := e.take(now, sample)
-			if age = e.timeline.reading(now) - at; !c.pause && age < lag-2*splice {
+			if age = e.timeline.reading(rtc.Audio, now) - at; !c.pause && age < lag-2*splice {
 				t.Fatalf("%s: a sample that is %v old is reported as %v old", name, lag, age)
 			}
 		}
@@ -95,7 +98,7 @@ func TestAPacersDelayIsMadeUpAtOnceAndCountsAsAQueue(t *testing.T) {
 	now, dts := began.Add(burst+splice), burst+splice
 	e.take(now, Sample{DTS: dts, Paced: true})
 	at, _ := e.take(now.Add(splice), Sample{DTS: dts + splice, Paced: true})
-	if age := e.timeline.reading(now.Add(splice)) - at; (at-dts-burst).Abs() > 2*splice || (age-burst).Abs() > splice {
+	if age := e.timeline.reading(rtc.Audio, now.Add(splice)) - at; (at-dts-burst).Abs() > 2*splice || (age-burst).Abs() > splice {
 		t.Errorf("the sample of %v is at %v, and reports show it to be %v old", dts, at, age)
 	}
 }

@@ -56,8 +56,12 @@ func (p *pacer) add(now time.Time, s speaker.Sample) {
 	if s.RoundTrip > 0 {
 		s.RoundTrip += p.limit // We are one more queue between the encoder and its speaker, which no ping rules out.
 	}
-	due := b.began.Add(min(s.DTS-b.origin, p.limit))
-	s.Paced = due.After(now) && s.DTS-b.origin <= p.limit
+	origin := b.origin
+	if (b.first[s.Kind] - origin).Abs() > p.limit { // One track's timestamps have stood still, and so are far from the other's.
+		origin = b.first[s.Kind]
+	}
+	due := b.began.Add(min(s.DTS-origin, p.limit))
+	s.Paced = due.After(now) && s.DTS-origin <= p.limit
 	p.waiting[s.Kind] = append(p.waiting[s.Kind], pacedSample{s, due})
 }
 

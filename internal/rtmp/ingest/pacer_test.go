@@ -49,6 +49,24 @@ func TestBurstsArePlayedOutAtAnEvenPace(t *testing.T) {
 	}
 }
 
+func TestBurstsOfSoundAreEvenedOutThoughTheCameraHasPaused(t *testing.T) {
+	const burst, pause = 200 * time.Millisecond, 6 * time.Second
+	var p pacer
+	for now := time.Duration(0); now < 10*burst; now += time.Millisecond {
+		if now%burst == 0 {
+			p.add(epoch.Add(now), speaker.Sample{Kind: rtc.Video, DTS: now})
+			for dts := now; dts < now+burst; dts += opusTime {
+				p.add(epoch.Add(now), speaker.Sample{Kind: rtc.Audio, DTS: dts + pause})
+			}
+		}
+		p.release(epoch.Add(now), func(s speaker.Sample) {
+			if s.Kind == rtc.Audio && now > 2*burst && s.DTS-pause != now {
+				t.Fatalf("the sound of %v is sent at %v", s.DTS-pause, now)
+			}
+		})
+	}
+}
+
 func TestBurstsOfTwoSecondsAreEvenedOutForTheMixer(t *testing.T) {
 	bug := knownbug.Expect(t, "An RTMP encoder that sends in bursts can lose its last, and long ones are not mixed")
 	const burst = 2 * time.Second
