@@ -21,6 +21,7 @@ sub check_token {
 
 sub vcl_recv {
     unset req.http.Kiteline-Shared;
+    call trim_query;
     if (req.url ~ "^/t/\d{1,11}\.\w{16}\.\w{32}/live/[a-z0-9-]+/(\w+/)?(\d[\d.]*\.m4s|init\.mp4|index\.m3u8|thumbnail\.jpg|viewers\.json)(\?|$)" &&
         now < std.time(regsub(req.url, "^/t/(\d+).*", "\1"), now)) {
         # There are two keys while the secret is being rotated.

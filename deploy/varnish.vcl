@@ -29,7 +29,20 @@ sub vcl_init {
     edges.add_backend(alive1);
 }
 
+# A player may add a query that differs for each viewer, as CMCD does. So a playlist, a segment or a part keeps only what the edges read.
+sub trim_query {
+    if (req.url ~ "^[^?]*(\.m4s|\.m3u8|/init\.mp4)\?") {
+        set req.http.Kiteline-Query = "&" + regsub(req.url, "^[^?]*\?", "");
+        set req.url = regsub(req.url, "\?.*", "");
+        if (req.url ~ "\.m3u8$") {
+            set req.url = req.url + regsub(regsuball(req.http.Kiteline-Query, "&(?!_HLS_(msn|part)=)[^&]*", ""), "^&", "?");
+        }
+        unset req.http.Kiteline-Query;
+    }
+}
+
 sub vcl_recv {
+    call trim_query;
     if (req.restarts == 0) {
         unset req.http.Kiteline-Hits;
         unset req.http.Kiteline-URL;

@@ -101,3 +101,37 @@ func TestUnreadDownloadsTakeNoMemoryOfVarnish(t *testing.T) {
 		t.Errorf("a download through Varnish has %d bytes of %d", len(whole), size)
 	}
 }
+
+// With CMCD, each viewer's player adds a query of its own to every request.
+//
+//e2e:cores 2
+func TestViewersWhoseQueriesDifferShareWhatIsCached(t *testing.T) {
+	for name, start := range map[string]func(*cell) string{
+		"nginx":   func(c *cell) string { url, _ := c.nginx(); return url },
+		"Varnish": func(c *cell) string { url, _ := c.varnish(); return url },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCell(t)
+			c.letRun(c.demo, 3)
+			cdn, viewers := start(c), 0
+			isHit := func(file, query string) bool {
+				viewers++
+				res, _ := fetchWith(t, http.MethodGet, fmt.Sprintf("%s/live/%s/%s?CMCD=sid%%3D%d%s", cdn, c.demo, file, viewers, query), http.Header{})
+				if res.StatusCode != http.StatusOK {
+					t.Fatalf("%s?%s gives %s", file, query, res.Status)
+				}
+				return res.Header.Get("X-Cache") == "HIT" || strings.Contains(res.Header.Get("X-Varnish"), " ")
+			}
+			for _, file := range []string{"init.mp4", "1.m4s", "1.1.m4s"} {
+				if isHit(file, "") || !isHit(file, "") {
+					t.Errorf("the first viewer of %s has a hit, or the second a miss", file)
+				}
+			}
+			eventually(t, "two viewers to share a blocking reload", func() bool {
+				next, _ := c.segments(c.demo)
+				reload := fmt.Sprintf("&_HLS_msn=%d&_HLS_part=", next)
+				return !isHit("index.m3u8", reload+"0") && isHit("index.m3u8", reload+"0") && !isHit("index.m3u8", reload+"1")
+			})
+		})
+	}
+}

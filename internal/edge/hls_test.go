@@ -208,25 +208,28 @@ func TestStatusAndCaching(t *testing.T) {
 		o.mix(10)
 		get := o.edge()
 		for path, want := range map[string]string{
-			"r/index.m3u8":                        "200 no-cache, max-age=0",
-			"r/replay.m3u8":                       "200 no-cache, max-age=0",
-			"r/index.m3u8?_HLS_msn=4":             "200 " + briefly,
-			"r/init.mp4":                          "200 " + forever,
-			"r/4.m4s":                             "200 " + forever,
-			"r/4.1.m4s":                           "200 " + forever,
-			"r/index.m3u8?_HLS_msn=7&_HLS_part=0": "400 no-store, max-age=0",
-			"r/index.m3u8?_HLS_part=0":            "400 no-store, max-age=0",
-			"r/index.m3u8?_HLS_msn=-1":            "400 no-store, max-age=0",
-			"r/5.m4s":                             "404 no-store, max-age=0",
-			"r/5.1.m4s":                           "404 no-store, max-age=0",
-			"r/4.2.m4s":                           "404 no-store, max-age=0",
-			"r/04.m4s":                            "404 no-store, max-age=0",
-			"r/.m4s":                              "404 no-store, max-age=0",
-			"other/index.m3u8":                    "404 no-store, max-age=0",
-			"other/0.m4s":                         "404 no-store, max-age=0",
-			"R%2F/index.m3u8":                     "404 no-store, max-age=0",
-			"r/index.m3u8?_HLS_msn=6&_HLS_part=1": "503 no-store, max-age=0", // the feed has stalled
-			"r/5.0.m4s":                           "503 no-store, max-age=0",
+			"r/index.m3u8":                          "200 no-cache, max-age=0",
+			"r/replay.m3u8":                         "200 no-cache, max-age=0",
+			"r/index.m3u8?_HLS_skip=YES":            "200 no-store, max-age=0",
+			"r/index.m3u8?CMCD=_HLS_msn":            "200 no-store, max-age=0",
+			"r/index.m3u8?_HLS_msn=4&_HLS_skip=YES": "200 " + briefly,
+			"r/index.m3u8?_HLS_msn=4":               "200 " + briefly,
+			"r/init.mp4":                            "200 " + forever,
+			"r/4.m4s":                               "200 " + forever,
+			"r/4.1.m4s":                             "200 " + forever,
+			"r/index.m3u8?_HLS_msn=7&_HLS_part=0":   "400 no-store, max-age=0",
+			"r/index.m3u8?_HLS_part=0":              "400 no-store, max-age=0",
+			"r/index.m3u8?_HLS_msn=-1":              "400 no-store, max-age=0",
+			"r/5.m4s":                               "404 no-store, max-age=0",
+			"r/5.1.m4s":                             "404 no-store, max-age=0",
+			"r/4.2.m4s":                             "404 no-store, max-age=0",
+			"r/04.m4s":                              "404 no-store, max-age=0",
+			"r/.m4s":                                "404 no-store, max-age=0",
+			"other/index.m3u8":                      "404 no-store, max-age=0",
+			"other/0.m4s":                           "404 no-store, max-age=0",
+			"R%2F/index.m3u8":                       "404 no-store, max-age=0",
+			"r/index.m3u8?_HLS_msn=6&_HLS_part=1":   "503 no-store, max-age=0", // the feed has stalled
+			"r/5.0.m4s":                             "503 no-store, max-age=0",
 		} {
 			r := get(path)
 			if got := fmt.Sprint(r.Code, " ", r.Header().Get("Cache-Control")); got != want || r.Header().Get("Access-Control-Allow-Origin") != "*" {

@@ -108,7 +108,15 @@ func initOf(h *feed.Head, rendition int) feed.Ref {
 }
 
 // isReload reports whether a request for a live playlist is a blocking reload.
-func isReload(query string) bool { return strings.Contains(query, "_HLS_") }
+// Other delivery directives are ignored. The playlists offer no skipping, so _HLS_skip gets a whole one.
+func isReload(query string) bool {
+	for pair := range strings.SplitSeq(query, "&") {
+		if name, _, _ := strings.Cut(pair, "="); name == "_HLS_msn" || name == "_HLS_part" {
+			return true
+		}
+	}
+	return false
+}
 
 // parseName returns the parts that make up the file N.m4s or N.P.m4s.
 func parseName(file string) (first, last feed.Part, ok bool) {

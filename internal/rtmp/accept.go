@@ -18,13 +18,15 @@ import (
 const (
 	MaxFrame   = 2 << 20    // bytes
 	MaxBitRate = 16_000_000 // bits a second, with a burst of Timeout
-	maxPackets = 500        // a second, with the same burst
+	maxPackets = 1000       // a second, with the same burst
 )
 
 const (
 	publishStart = "NetStream.Publish.Start"
 	// ackWindow is how many bytes a publisher is told that it may send unacknowledged.
 	ackWindow = 2_500_000
+	// ackEvery lets an acknowledgement reach a publisher before it has used that up.
+	ackEvery = ackWindow / 2
 )
 
 // Accept serves a connection until it asks to publish, which it must do within Timeout, and returns its stream key.
@@ -35,7 +37,7 @@ func Accept(conn net.Conn) (_ *Conn, key string, _ error) {
 		return nil, "", handshakeFailed(err)
 	}
 	c, application := newConn(conn), ""
-	c.stream = streamID(1)
+	c.stream, c.window = streamID(1), ackEvery
 	for {
 		m, err := c.next()
 		if err != nil {

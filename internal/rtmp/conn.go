@@ -58,7 +58,7 @@ type Conn struct {
 	in     *chunkReader
 	budget budget
 	ping   ping
-	// The peer wants an acknowledgement for each window of bytes, if that is not 0.
+	// The peer gets an acknowledgement for each window of bytes, if that is not 0.
 	received, acknowledged, window uint32
 
 	writing sync.Mutex
@@ -171,7 +171,7 @@ func (c *Conn) obey(kind message.Type, body []byte) error {
 	case message.TypeAbortMessage:
 		c.in.release(c.in.streams[value])
 	case message.TypeSetWindowAckSize:
-		c.window = max(value, maxCommand)
+		c.window = min(max(value, maxCommand), ackEvery)
 	case message.TypeUserControl:
 		if len(body) == 6 {
 			c.obeyUser(message.UserControlType(value>>16), binary.BigEndian.Uint32(body[2:]))

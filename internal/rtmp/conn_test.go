@@ -124,6 +124,47 @@ func TestAPeerPastALimitIsDropped(t *testing.T) {
 	}
 }
 
+// A patient is a publisher that stops once it has sent a whole window, and goes on only if some of that has been acknowledged.
+type patient struct {
+	tape
+	sent, acknowledged int
+}
+
+func (p *patient) Read(b []byte) (int, error) {
+	answers := newChunkReader(bytes.NewReader(p.written.Bytes()[min(p.written.Len(), len(greeting)):]))
+	for m, err := answers.read(MaxFrame); err == nil; m, err = answers.read(MaxFrame) {
+		switch message.Type(m.Type) {
+		case message.TypeSetChunkSize:
+			answers.chunkSize = int(bigEndian(m.Body))
+		case message.TypeAcknowledge:
+			p.acknowledged = int(bigEndian(m.Body))
+		}
+	}
+	if b = b[:min(len(b), p.acknowledged+ackWindow-p.sent)]; len(b) == 0 {
+		return 0, os.ErrDeadlineExceeded
+	}
+	n, err := p.tape.Read(b)
+	p.sent += n
+	return n, err
+}
+
+func TestAPublisherThatWaitsForAcknowledgementsGetsThem(t *testing.T) {
+	const frames = 8
+	for _, ownWindow := range []uint32{0, 2 * ackWindow} {
+		said := record(func(c *Conn) {
+			if askToPublish(c, "live", "key"); ownWindow > 0 {
+				_ = c.control(message.TypeSetWindowAckSize, ownWindow)
+			}
+			for range frames {
+				_ = c.Write(Packet{Video: true, Data: make([]byte, MaxFrame/2)})
+			}
+		})
+		if got, err := receive(&patient{tape: *after(said)}); len(got) != frames {
+			t.Errorf("with a window of %d of its own, it stops after %d frames: %v", ownWindow, len(got), err)
+		}
+	}
+}
+
 func TestChatterDoesNotKeepAConnection(t *testing.T) {
 	for _, admitted := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {

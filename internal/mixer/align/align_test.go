@@ -359,6 +359,28 @@ func TestVideoThatIsTurnedOffIsNotHeldByAnyMixer(t *testing.T) {
 	}
 }
 
+func TestAnEncodersStillPictureStaysForAsLongAsItsSoundDoes(t *testing.T) {
+	// Each guest's video stops being shown at second 5, and their sound stops at second 20.
+	sender := func(encoder bool, video func(*sending)) *guest {
+		return &guest{link: func(s *sending, _ *rand.Rand) {
+			if s.encoder = encoder; s.truth.At >= 20*second {
+				s.copies = 0
+			} else if s.Video && s.truth.At >= 5*second {
+				video(s)
+			}
+		}}
+	}
+	stop, damage := func(s *sending) { s.copies = 0 }, func(s *sending) { s.Payload = s.Payload[:1] }
+	still, broken, browser := sender(true, stop), sender(true, damage), sender(false, stop)
+	r := newRig(t, feed.Standard, still, broken, browser)
+	if r.runTo(19 * second); !still.showing || broken.showing || browser.showing {
+		t.Errorf("the feed shows the still picture: %v, the broken one: %v, and the browser's: %v", still.showing, broken.showing, browser.showing)
+	}
+	if r.runTo(24 * second); still.showing {
+		t.Error("the picture is shown 4 s after its encoder vanished")
+	}
+}
+
 func TestAStillScreenStaysForAsLongAsItsSpeakerDoes(t *testing.T) {
 	g := &guest{stalls: between(10*second, time.Hour), link: func(s *sending, _ *rand.Rand) {
 		if s.Video && s.truth.At > second {

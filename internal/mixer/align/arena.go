@@ -44,6 +44,7 @@ func (a *Aligner) sortArena() {
 		}
 		from := a.speaker(run.Speaker)
 		s := from.stream(run.Stream, a.engine, a.composition.At)
+		s.encoder = s.encoder || run.Encoder
 		a.report.Bytes += len(run.Records)
 		for p := range run.Packets() {
 			a.report.Packets++

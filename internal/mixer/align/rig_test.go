@@ -88,6 +88,7 @@ type sending struct {
 	stream  trunk.Stream
 	arrives time.Duration
 	copies  int
+	encoder bool
 	// relay, if set, is called on arrival, and reports whether there is a packet to pass on.
 	relay func(*sending) bool
 }
@@ -250,7 +251,7 @@ func (r *rig) send(seat int, kind media.Kind, at time.Duration) {
 }
 
 func (r *rig) deliver(s sending) {
-	run := trunk.Run{Speaker: s.who, Stream: s.stream, Records: s.Append(nil)}
+	run := trunk.Run{Speaker: s.who, Stream: s.stream, Encoder: s.encoder, Records: s.Append(nil)}
 	if r.keeper != nil {
 		r.aligner.Receive(r.keeper.Receive(run))
 	} else {

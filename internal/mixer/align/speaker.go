@@ -197,7 +197,7 @@ func (s *speaker) show(c *media.Composition, tile media.Tile, source room.VideoS
 			image, p.shown, s.receipts = p.image, true, append(s.receipts, p.receipt(true))
 		}
 		heard := cur.video.Capture
-		if source == room.Screen {
+		if source == room.Screen || g.frame(i).Sub(heard) > maxHold && s.standsStill(cur) {
 			heard = max(heard, cur.audio.Capture) // A screen on which nothing moves may send no frames.
 		}
 		if g.frame(i).Sub(heard).Abs() > maxHold {
@@ -209,6 +209,15 @@ func (s *speaker) show(c *media.Composition, tile media.Tile, source room.VideoS
 		}
 	}
 	cur.showing = image != nil
+}
+
+// standsStill reports whether an encoder has sent only sound since its last frame was shown. An encoder cannot say that it shows a screen.
+func (s *speaker) standsStill(cur *cursor) bool {
+	sound := s.find(cur.audio.stream)
+	if sound == nil || !sound.encoder || !sound.id.SameClient(cur.video.stream) {
+		return false
+	}
+	return !slices.ContainsFunc(sound.layers, func(l *layer) bool { return l.latest.Sub(cur.video.relayed) > capture.MaxFrameGap })
 }
 
 // choose returns the frame to show at a time, or nil to hold the last. Of simulcast it takes the largest layer

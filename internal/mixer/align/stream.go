@@ -124,6 +124,8 @@ type stream struct {
 	id     trunk.Stream
 	first  clock.Time // the earliest capture time that has come
 	latest clock.Time // the capture time of the last packet to come
+	// encoder says that the stream is from a sender which only sends, as over WHIP or RTMP.
+	encoder bool
 
 	audio  audioTrack
 	layers []*layer

@@ -15,7 +15,10 @@ import (
 // The libraries refuse a size other than 4, or a record whose last fields are wrong, as encoders' often are.
 func readAVCConfig(record []byte) (lengthSize int, sets [][]byte) {
 	const header = 5
-	if len(record) < header {
+	switch {
+	case hasStartCode(record): // Some devices send the bare sets.
+		return 4, avc.SplitAnnexB(record)
+	case len(record) < header:
 		return 0, nil
 	}
 	lengthSize, b := int(record[header-1]&3)+1, record[header:]
@@ -32,6 +35,10 @@ func readAVCConfig(record []byte) (lengthSize int, sets [][]byte) {
 	return lengthSize, sets
 }
 
+func hasStartCode(data []byte) bool {
+	return bytes.HasPrefix(data, []byte{0, 0, 1}) || bytes.HasPrefix(data, []byte{0, 0, 0, 1})
+}
+
 // An aacConfig is an AudioSpecificConfig (ISO 14496-3, 1.6.2.1).
 type aacConfig struct {
 	mpeg4audio.AudioSpecificConfig
@@ -40,6 +47,10 @@ type aacConfig struct {
 }
 
 func readAACConfig(data []byte) (*aacConfig, error) {
+	if isADTS(data) { // Its header has the same three fields.
+		objectType, rate, channels := data[2]>>6+1, data[2]>>2&15, data[2]&1<<2|data[3]>>6
+		data = []byte{objectType<<3 | rate>>1, rate<<7 | channels<<3}
+	}
 	c := new(aacConfig)
 	if c.Unmarshal(data) != nil || c.FrameLengthFlag || c.DependsOnCoreCoder { // ADTS can express neither.
 		return nil, errOddAAC
@@ -90,6 +101,30 @@ func copyProgram(in *bits.Reader) []byte {
 		return nil
 	}
 	return append(element.Bytes(), 0) // with no comment
+}
+
+const adtsHeader = 7
+
+// isADTS reports whether data opens with a header of ADTS, which FLV forbids and some devices send.
+// A bare frame that opened so would end with its first element.
+func isADTS(data []byte) bool {
+	return len(data) >= adtsHeader && data[0] == 0xff && data[1]&0xf6 == 0xf0
+}
+
+// inADTS returns the frames of a message in ADTS, and whether it could. The config is that of bare frames, or nil.
+func inADTS(message []byte, config *aacConfig) (frames [][]byte, ok bool) {
+	if !isADTS(message) && config != nil {
+		frame, err := config.wrap(message)
+		return [][]byte{frame}, err == nil
+	}
+	for isADTS(message) {
+		size := int(binary.BigEndian.Uint32(message[3:]) >> 13 & (1<<13 - 1))
+		if size <= adtsHeader || size > len(message) {
+			return nil, false
+		}
+		frames, message = append(frames, message[:size]), message[size:]
+	}
+	return frames, len(frames) > 0
 }
 
 // wrap returns a frame in ADTS. HE-AAC is AAC-LC at half the rate, with extensions that the decoder finds by itself.

@@ -77,7 +77,10 @@ type converter struct {
 	lastDTS, played [rtc.Kinds]time.Duration
 
 	sets       avc.Repeater
-	lengthSize int // of each NAL unit's length
+	lengthSize int  // of each NAL unit's length
+	startCodes bool // the last message had those in place of lengths
+	pictures   assembler
+	pictureAt  time.Time // when the last message of video came
 
 	aac     *aacConfig
 	opusAt  time.Duration // the timestamp of the next frame
@@ -91,13 +94,16 @@ func newConverter(transcode func([]byte) ([][]byte, error)) *converter {
 func (c *converter) convert(now time.Time, p rtmp.Packet) (samples []speaker.Sample, err error) {
 	switch {
 	case p.Config:
-		return nil, c.configure(p)
+		if p.Video {
+			samples = c.flush() // It is decoded by the earlier parameter sets.
+		}
+		return samples, c.configure(p)
 	case c.began.IsZero():
 		c.began, c.lastDTS = now, [rtc.Kinds]time.Duration{p.DTS, p.DTS}
 	}
 	kind, convert := rtc.Audio, c.audio
 	if p.Video {
-		kind, convert = rtc.Video, c.video
+		kind, convert, c.pictureAt = rtc.Video, c.video, now
 	}
 	if step := p.DTS - c.lastDTS[kind]; step.Abs() <= maxFrameTime {
 		c.played[kind] += step
@@ -111,6 +117,9 @@ func (c *converter) convert(now time.Time, p rtmp.Packet) (samples []speaker.Sam
 		c.damaged[kind] = 0
 	} else if c.damaged[kind]++; c.damaged[kind] < maxDamaged {
 		return nil, nil
+	}
+	if now.Sub(c.pictureAt) > maxLead { // The sound goes on, so no slice is on its way. The next picture of a still screen may be far off.
+		samples = append(c.flush(), samples...)
 	}
 	return samples, err
 }
@@ -127,31 +136,58 @@ func (c *converter) configure(p rtmp.Packet) (err error) {
 
 func (c *converter) video(p rtmp.Packet) ([]speaker.Sample, error) {
 	units, ok := avc.SplitSized(p.Data, c.lengthSize)
-	if !ok {
+	// Some devices send start codes in place of lengths. One of three bytes may pass for a length, so the last message has a say.
+	if c.startCodes = hasStartCode(p.Data) && (c.startCodes || !ok); c.startCodes {
+		units = avc.SplitAnnexB(p.Data)
+	} else if !ok {
 		return nil, errBadH264
 	}
-	payloads := avc.Payloads(c.sets.Frame(units, p.Key), maxPayload)
-	if len(payloads) == 0 {
-		return nil, nil
+	whole, ok := c.pictures.add(p, units)
+	if !ok {
+		return nil, errTooMuch
 	}
-	return []speaker.Sample{{Kind: rtc.Video, DTS: p.DTS, PTS: p.DTS + p.Offset, Payloads: payloads, Key: p.Key}}, nil
+	return c.samplesOf(whole), nil
+}
+
+// flush returns the picture that waits for more slices, if there is one.
+func (c *converter) flush() []speaker.Sample { return c.samplesOf(c.pictures.flush()) }
+
+func (c *converter) samplesOf(pictures []picture) (samples []speaker.Sample) {
+	for _, p := range pictures {
+		if payloads := avc.Payloads(c.sets.Frame(p.units, p.key), maxPayload); len(payloads) > 0 {
+			samples = append(samples, speaker.Sample{Kind: rtc.Video, DTS: p.dts, PTS: p.pts, Payloads: payloads, Key: p.key})
+		}
+	}
+	return samples
+}
+
+// toOpus returns the frames of Opus that a message of AAC completes.
+func (c *converter) toOpus(message []byte) (frames [][]byte, _ error) {
+	wrapped, ok := inADTS(message, c.aac)
+	if !ok {
+		return nil, errBadAAC
+	}
+	for _, adts := range wrapped {
+		if len(adts) > job.MaxAAC {
+			return nil, errBadAAC
+		}
+		more, err := c.transcode(adts)
+		if errors.Is(err, real.ErrBadAAC) {
+			return nil, errBadAAC
+		} else if err != nil {
+			slog.Warn("an encoder's codec has failed", "err", err)
+			return nil, errNoCodec
+		}
+		frames = append(frames, more...)
+	}
+	return frames, nil
 }
 
 // audio times the frames of Opus by counting them, since RTMP's timestamps are whole milliseconds, and often rougher.
 func (c *converter) audio(p rtmp.Packet) (samples []speaker.Sample, _ error) {
-	if c.aac == nil {
-		return nil, errBadAAC
-	}
-	adts, err := c.aac.wrap(p.Data)
-	if err != nil || len(adts) > job.MaxAAC {
-		return nil, errBadAAC
-	}
-	frames, err := c.transcode(adts)
-	if errors.Is(err, real.ErrBadAAC) {
-		return nil, errBadAAC
-	} else if err != nil {
-		slog.Warn("an encoder's codec has failed", "err", err)
-		return nil, errNoCodec
+	frames, err := c.toOpus(p.Data)
+	if err != nil {
+		return nil, err
 	}
 	switch ahead := c.opusAt - p.DTS; {
 	case !c.sounded || ahead < -maxSlip || ahead > maxLead:

@@ -244,6 +244,13 @@ func (s *session) forward(c *converter, samples chan<- speaker.Sample, signals *
 		}
 	}
 	var pace pacer
+	add := func(converted []speaker.Sample, roundTrip time.Duration) {
+		for _, sample := range converted {
+			sample.RoundTrip = roundTrip
+			pace.add(time.Now(), sample)
+		}
+	}
+	var roundTrip time.Duration // It waits for a message that completes a sample.
 	for packets := s.packets; ; pace.release(time.Now(), send) {
 		var due <-chan time.Time
 		if next, waiting := pace.next(); waiting {
@@ -254,6 +261,7 @@ func (s *session) forward(c *converter, samples chan<- speaker.Sample, signals *
 		}
 		select {
 		case <-s.seated.Done():
+			add(c.flush(), 0)
 			pace.flush(send)
 			<-sending.Done()
 			return context.Cause(s.seated)
@@ -265,15 +273,16 @@ func (s *session) forward(c *converter, samples chan<- speaker.Sample, signals *
 		case p, open := <-packets:
 			if !open {
 				packets = nil
+				add(c.flush(), 0)
 				continue
 			}
 			converted, err := c.convert(time.Now(), p)
 			if err != nil {
 				return err
 			}
-			for _, sample := range converted {
-				sample.RoundTrip = p.RoundTrip
-				pace.add(time.Now(), sample)
+			if roundTrip = max(roundTrip, p.RoundTrip); len(converted) > 0 {
+				add(converted, roundTrip)
+				roundTrip = 0
 			}
 			s.held.Store(int64(pace.limit))
 		}

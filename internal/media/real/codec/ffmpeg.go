@@ -27,7 +27,7 @@ type release struct {
 type avFrame struct {
 	planes        [8]*byte
 	strides       [8]int32
-	_             uintptr
+	allPlanes     *[8]*byte // Sound may have more than eight.
 	width, height int32
 	samples       int32
 	format        int32

@@ -7,9 +7,11 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"strings"
 	"unsafe"
 
 	"github.com/ebitengine/purego"
+	"golang.org/x/sys/unix"
 
 	"kiteline.dev/kiteline/internal/media/real/job"
 )
@@ -22,6 +24,8 @@ type transcoder struct {
 	*Library
 	// These are of libavutil, libswresample and libopus, to all of which libavcodec is linked.
 	getInt         func(context uintptr, name string, flags int32, value *int64) int32
+	getText        func(context uintptr, name string, flags int32, value **byte) int32
+	free           func(text *byte)
 	newResampler   func() uintptr
 	startResampler func(resampler uintptr) int32
 	freeResampler  func(resampler *uintptr)
@@ -32,7 +36,8 @@ type transcoder struct {
 	decoder, resampler, encoder uintptr
 	packet                      *avPacket
 	decoded, resampled          *avFrame
-	rate, channels              int // that the resampler takes
+	rate                        int64 // that the resampler takes
+	layout                      string
 	samples                     []float32
 }
 
@@ -66,7 +71,8 @@ func (lib *Library) Transcode(in io.Reader, out io.Writer) error {
 func (lib *Library) newTranscoder() (_ *transcoder, err error) {
 	t := &transcoder{Library: lib, packet: lib.newPacket(), decoded: lib.newFrame(), resampled: lib.newFrame()}
 	for name, function := range map[string]any{
-		"av_opt_get_int": &t.getInt, "opus_encoder_create": &t.newOpus, "opus_encode_float": &t.encodeOpus,
+		"av_opt_get_int": &t.getInt, "av_opt_get": &t.getText, "av_free": &t.free,
+		"opus_encoder_create": &t.newOpus, "opus_encode_float": &t.encodeOpus,
 		"swr_alloc": &t.newResampler, "swr_init": &t.startResampler, "swr_free": &t.freeResampler, "swr_convert": &t.resample,
 	} {
 		address, err := purego.Dlsym(lib.handle, name)
@@ -97,7 +103,7 @@ func (t *transcoder) decode(frame []byte) bool {
 		if !t.fitResampler() {
 			return false
 		}
-		count := t.resample(t.resampler, &t.resampled.planes, maxResampled, &t.decoded.planes, t.decoded.samples)
+		count := t.resample(t.resampler, &t.resampled.planes, maxResampled, t.decoded.allPlanes, t.decoded.samples)
 		t.samples = append(t.samples, unsafe.Slice((*float32)(unsafe.Pointer(t.resampled.planes[0])), max(0, count))...)
 	}
 	return true
@@ -106,17 +112,21 @@ func (t *transcoder) decode(frame []byte) bool {
 // fitResampler reports whether there is one for the decoded frame. Only a frame shows HE-AAC's rate and channels.
 func (t *transcoder) fitResampler() bool {
 	var rate int64
-	channels := slices.Index(append(t.decoded.planes[:], nil), nil)
-	if t.getInt(t.decoder, "ar", 0, &rate) < 0 || t.decoded.format != formatPlanarFloat {
+	layout := t.decodedLayout()
+	if t.getInt(t.decoder, "ar", 0, &rate) < 0 || layout == "" || t.decoded.format != formatPlanarFloat {
 		return false
 	}
-	if int(rate) == t.rate && channels == t.channels {
+	if rate == t.rate && layout == t.layout {
 		return true
 	}
 	t.freeResampler(&t.resampler)
 	t.resampler, t.rate = t.newResampler(), 0
+	channels, subwoofer := layout, "0"
+	if strings.HasSuffix(layout, " channels") { // Nothing says which is which, so none is left out.
+		channels, subwoofer = fmt.Sprint(slices.Index(append(t.decoded.planes[:], nil), nil), "c"), "0.7"
+	}
 	for option, value := range map[string]string{
-		"isr": fmt.Sprint(rate), "ichl": fmt.Sprint(channels, "c"), "isf": "fltp",
+		"isr": fmt.Sprint(rate), "ichl": channels, "isf": "fltp", "lfe_mix_level": subwoofer,
 		"osr": strconv.Itoa(job.SampleRate), "ochl": "mono", "osf": "flt", "rematrix_maxval": "1",
 	} {
 		if t.setOption(t.resampler, option, value, 0) < 0 {
@@ -126,6 +136,17 @@ func (t *transcoder) fitResampler() bool {
 	if t.startResampler(t.resampler) < 0 {
 		return false
 	}
-	t.rate, t.channels = int(rate), channels
+	t.rate, t.layout = rate, layout
 	return true
+}
+
+// decodedLayout returns the name of the decoded frame's channel layout, or "". A count of channels would not do:
+// libswresample takes three for 2.1, and so drops the centre of AAC's 3.0 as a subwoofer's.
+func (t *transcoder) decodedLayout() string {
+	var name *byte
+	if t.getText(t.decoder, "ch_layout", 0, &name) < 0 || name == nil {
+		return ""
+	}
+	defer t.free(name)
+	return unix.BytePtrToString(name)
 }
