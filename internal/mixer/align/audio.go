@@ -1,6 +1,7 @@
 package align
 
 import (
+	"math"
 	"time"
 
 	"kiteline.dev/kiteline/internal/media"
@@ -30,16 +31,22 @@ func (t *audioTrack) lostBefore(p *packet) int64 {
 	return max(0, p.Time-t.expected.rtpTime)
 }
 
+// An audioCount is what became of a speaker's packets of audio in one part.
+type audioCount struct {
+	due  int // those that have come for the part, or for an earlier one
+	late int // of those, the ones that no part can hold
+	lost int // those that never came. The first of each gap does not count, since FEC or concealment makes up for one.
+}
+
 // decodeAudio decodes the packets that begin before the end of the part and its lookahead, and fills in for those that were lost.
-// It returns how many there were, and how many of them no part can hold.
-func (s *stream) decodeAudio(to *speaker, g *grid, report *Report) (due, late int) {
+func (s *stream) decodeAudio(to *speaker, g *grid, count *audioCount, report *Report) {
 	t := &s.audio
 	t.place(&to.estimator, audioFit)
 	to.placeByHandover(&t.inbox, audioFit)
-	due = t.due(g.at.Add(g.length() + g.lookaheadTime() + audioSlack))
+	due := t.due(g.at.Add(g.length() + g.lookaheadTime() + audioSlack))
 	for i := range due {
 		if placed := t.packets[i].placed; placed.Unbounded || placed.Capture < g.at.Add(-audioSlack) {
-			late++
+			count.late++
 		}
 		s.decodePacket(&t.packets[i], to, g, report)
 	}
@@ -50,8 +57,15 @@ func (s *stream) decodeAudio(to *speaker, g *grid, report *Report) (due, late in
 			due++
 		}
 	}
+	next := t.next
+	for i := range due {
+		if seq := t.packets[i].Seq; next != math.MinInt64 && seq > next {
+			count.lost += int(min(seq-next-1, maxWaiting))
+		}
+		next = t.packets[i].Seq + 1
+	}
+	count.due += due
 	t.drop(due)
-	return due, late
 }
 
 func (s *stream) decodePacket(p *packet, to *speaker, g *grid, report *Report) {

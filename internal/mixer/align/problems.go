@@ -30,6 +30,7 @@ type troubles struct {
 	problems problem.Set
 	lateness [media.Kinds]int
 	late     [media.Kinds]bool
+	speech   speechLoss
 	stalled  int   // parts in a row in which video was due, and none decoded
 	refusal  error // why the video stopped decoding, if it was refused
 }
@@ -83,6 +84,13 @@ func (t *troubles) judge(at clock.Time, kind media.Kind, due, late int) {
 	t.late[kind] = *count == lateParts || t.late[kind] && *count > 0
 	if pausing := kind == media.Audio && due == 0 && *count == lateParts; t.late[kind] && mostlyLate || pausing {
 		t.problems.Note(at, problem.Of(kind), problem.Late, "it comes too late for the live feed, and is kept only in the speaker's own track")
+	}
+}
+
+// judgeSpeech takes how many packets of audio were due in a part, and how many of those were late or never came.
+func (t *troubles) judgeSpeech(at clock.Time, due, missed int) {
+	if t.speech.take(due, missed) {
+		t.problems.Note(at, problem.Audio, problem.Late, "part of it is lost or comes too late, so viewers hear gaps; try a steadier connection")
 	}
 }
 

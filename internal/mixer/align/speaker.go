@@ -164,15 +164,15 @@ func (s *speaker) decode(g *grid, report *Report) {
 	}
 	s.audioWork = max(0, s.audioWork-audioSpeed*g.samples)
 	decoded, late := report.Decoded, report.Late
-	audio, lateAudio := 0, 0
+	var audio audioCount
 	for _, st := range s.streams {
-		due, missed := st.decodeAudio(s, g, report)
-		audio, lateAudio = audio+due, lateAudio+missed
+		st.decodeAudio(s, g, &audio, report)
 		for _, l := range st.layers {
 			l.decode(s, g, report)
 		}
 	}
-	s.judge(g.at, media.Audio, audio, lateAudio)
+	s.judge(g.at, media.Audio, audio.due, audio.late)
+	s.judgeSpeech(g.at, audio.due+audio.lost, audio.late+audio.lost)
 	s.judge(g.at, media.Video, report.Decoded-decoded, report.Late-late)
 	s.judgeDecoding(g.at, report.Decoded > decoded)
 }

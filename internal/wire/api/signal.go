@@ -79,8 +79,8 @@ type Relays struct {
 	TurnMS  int64           `json:"turn_ms,omitempty" doc:"Paces the offers to a relay that is new to a connected speaker. The room's speakers take turns of this length, in the order of their seats, with the muted last. Each offers at a random moment of their turn. If a later message names that relay as the primary with shorter turns, what is left of the wait shrinks in proportion."`
 }
 
-// A Notice says that a speaker's frames have begun, or ceased, to come always
-// too late for the feed, which is a [problem.Late].
+// A Notice says that a speaker's frames have begun, or ceased, to miss
+// the feed, wholly or in part, which is a [problem.Late].
 // It lapses with its stream; the next repeats it if it holds.
 type Notice struct {
 	Speaker room.Speaker `json:"speaker"`
