@@ -128,6 +128,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 
 ## Saving and serving
 
+- [An encoder's two tracks](two-tracks.md) each catch up on their own, and the sender reports keep their true age.
 - [RTMP, out and in](rtmp.md) is the edges' work: restreams of committed parts, and an ordinary speaker for each encoder.
 - [The cost of saving](cost-of-saving.md): one copy from the mixer, and past the page cache.
 - [The parts in hand](parts-in-hand.md) are the only copy in a long outage, and were lost in two ways.

@@ -19,6 +19,26 @@ Only the third was built. It deletes the heartbeat's list and its truncation, an
 
 A note that lapses needs no code to clear it, so no path can forget to: not a mute, a new connection, or the death of the node.
 
+## Speech that is partly missed
+
+`late` needed over half of the packets in six parts. A sender that stalled for 0.7 s in every 1.7 lost 7 to 10% of its speech, and was never listed.
+
+The mixer now remembers each speaker's lossy parts for 30 s of speech. At each new one it looks back to each earlier one, leaves out the worst second between them, and lists the speaker if the rest is 4% and 20 packets.
+A packet that never came counts too, but for the first of each gap: an encoder with no repair loses 5% on an ordinary link, and concealment covers that.
+The problem is then held for three times the longest pause between losses, from 10 to 30 s. One unbroken outage has no pause, and clears as quickly as before.
+
+These are counts among 200 simulated speakers who talk for two minutes, and lose runs of five packets at random:
+
+| share lost | 10 packets, held for three pauses: listed, listed twice | 20 packets, and held for 10 s at least |
+|---|---|---|
+| 1% | 62, 4 | 17, 0 |
+| 2% | 180, 85 | 106, 18 |
+| 6.5% | 200, 19 | 200, 2 |
+| 10% | 200, 11 | 200, 0 |
+
+With single packets, none is listed at 2%, and all are listed once at 5%. A hold of twice the last pause was tried first, and flapped in the first test of random bursts.
+The cost of the larger count is time: the stalling sender above is listed after 11 s, and not 6. A speaker without losses costs two additions a part.
+
 ## When a whole node sheds
 
 The note is one for the room, and the report writes each distinct problem once with the rooms that have it. For 2,000 rooms that is under 40 KB. A guest is signaled only their own.
