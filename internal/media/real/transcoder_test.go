@@ -75,7 +75,8 @@ func TestAVoiceInAnyChannelOfAACIsHeard(t *testing.T) {
 		for i := range channels {
 			voices = append(voices, fmt.Sprintf("0.25*sin(%d*2*PI*t)", 500+200*i))
 		}
-		stream := ffmpeg(t, nil, "-f", "lavfi", "-i", fmt.Sprintf("aevalsrc='%s':d=2:s=48000:c=%s", strings.Join(voices, "|"), layout), "-f", "adts")
+		source := fmt.Sprintf("aevalsrc='%s':d=2:s=48000:c=%s", strings.Join(voices, "|"), layout)
+		stream := ffmpeg(t, nil, "-f", "lavfi", "-i", source, "-f", "adts")
 		var listener microphone
 		var heard []int16
 		for len(stream) > 0 {

@@ -374,7 +374,7 @@ func TestAnEncodersStillPictureStaysForAsLongAsItsSoundDoes(t *testing.T) {
 	still, broken, browser := sender(true, stop), sender(true, damage), sender(false, stop)
 	r := newRig(t, feed.Standard, still, broken, browser)
 	if r.runTo(19 * second); !still.showing || broken.showing || browser.showing {
-		t.Errorf("the feed shows the still picture: %v, the broken one: %v, and the browser's: %v", still.showing, broken.showing, browser.showing)
+		t.Errorf("the feed shows the still picture: %v, the broken one: %v, the browser's: %v", still.showing, broken.showing, browser.showing)
 	}
 	if r.runTo(24 * second); still.showing {
 		t.Error("the picture is shown 4 s after its encoder vanished")

@@ -77,7 +77,8 @@ func (r *lateRun) compare(other *trackClock) {
 // A lipSync keeps the tracks in step when one runs ahead, as one does whose clock is fast or whose queue drains after it was moved.
 // Media time cannot step back, and a step of the other track would be heard. So only the video's sender reports change.
 //
-// An encoder that looks ahead sends each picture later than its sound from the start. That usual skew is kept, and the relay makes up for it.
+// An encoder that looks ahead sends each picture later than its sound from the start.
+// That usual skew is kept, and the relay makes up for it.
 type lipSync struct {
 	began    clock.Time // when both tracks had started, or 0
 	usual    time.Duration

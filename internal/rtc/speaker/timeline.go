@@ -107,7 +107,9 @@ func (t *timeline) spliceOut(now clock.Time, kind rtc.Kind, dts time.Duration) {
 			present = max(present, now.Sub(epoch))
 		}
 	}
-	follows := func(shift time.Duration) bool { return track.last-maxJitter <= dts+shift && dts+shift <= present+minJump }
+	follows := func(shift time.Duration) bool {
+		return track.last-maxJitter <= dts+shift && dts+shift <= present+minJump
+	}
 	switch begins := track.epoch == 0; {
 	case begins && other.shift != 0 && !follows(other.shift):
 		track.offset = other.offset
