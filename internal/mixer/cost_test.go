@@ -18,7 +18,6 @@ import (
 	"kiteline.dev/kiteline/internal/media/real"
 	"kiteline.dev/kiteline/internal/mixer/publish"
 	"kiteline.dev/kiteline/internal/recording/feed"
-	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
@@ -29,7 +28,7 @@ const showSeconds = footageSeconds - 1
 type contest struct {
 	footage
 	cast                 string
-	cameras, microphones [6]string
+	cameras, microphones []string
 }
 
 // BenchmarkARoomOfSix reports the cores that a real room takes, from its packets to its parts, and the bit rate and the quality of
@@ -40,8 +39,9 @@ func BenchmarkARoomOfSix(b *testing.B) {
 		for _, camera := range []struct{ height, kbps int }{{240, 220}, {360, 350}, {720, 2000}} {
 			b.Run(fmt.Sprintf("%s/%dp", cast, camera.height), func(b *testing.B) {
 				c := contest{footage: openFootage(b), cast: cast}
-				for seat := range c.cameras {
-					c.cameras[seat], c.microphones[seat] = c.camera(cast, seat, camera.height, camera.kbps), c.microphone(seat)
+				for seat := range 6 {
+					c.cameras = append(c.cameras, c.camera(cast, seat, camera.height, camera.kbps))
+					c.microphones = append(c.microphones, c.microphone(seat))
 				}
 				rates := [2]int{usualRoom.Ladder[0].BitRate, usualRoom.Ladder[1].BitRate}
 				b.Run("kiteline", func(b *testing.B) {
@@ -66,13 +66,8 @@ func ownCPU() time.Duration {
 // mix runs a room, writes its renditions, and returns the CPU time of the mixer and the codec.
 func (c *contest) mix(engine media.Engine) time.Duration {
 	r, head, began := NewRoom("six", feed.Standard, engine), feed.Head{Profile: feed.Standard}, opening.Add(time.Second)
-	var seats room.Seats
-	var packets [6][]sent
+	seats, packets := seatsOf(len(c.cameras)), make([][]sent, len(c.cameras))
 	for seat := range packets {
-		if seat > 0 {
-			seats, _, _ = seats.Apply(room.Change{Op: room.Invite, By: room.Host})
-		}
-		seats, _, _ = seats.Apply(room.Change{Op: room.Join, Speaker: room.Host + room.Speaker(seat), By: room.Host})
 		packets[seat] = c.packets(c.cameras[seat], c.microphones[seat])
 	}
 	r.Seat(opening, seats, 1)
@@ -131,7 +126,7 @@ func grid(scaling string) (filters string) {
 // ffmpeg makes the ladder as cheaply as a stock one will: on one thread, with the audio encoded once. It returns its CPU time.
 func (c *contest) ffmpeg(preset string, rates [2]int, seconds int) time.Duration {
 	args := "-y -v error -filter_complex_threads 1"
-	for _, input := range slices.Concat(c.cameras[:], c.microphones[:]) {
+	for _, input := range slices.Concat(c.cameras, c.microphones) {
 		args += fmt.Sprintf(" -threads 1 -t %d -i %s", seconds, input)
 	}
 	args += " -filter_complex " + grid("") + ",split[r0][low];[low]scale=640:360[r1];[6][7][8][9][10][11]amix=6:normalize=0,alimiter[sound]"

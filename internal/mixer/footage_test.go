@@ -51,12 +51,13 @@ var casts = map[string][6]shot{
 
 // footage makes files in the folder that FOOTAGE names, and keeps them for the next run.
 type footage struct {
-	b   *testing.B
-	dir string
+	b       *testing.B
+	dir     string
+	upright bool // its cameras are turned, as phones are held
 }
 
 func openFootage(b *testing.B) footage {
-	f := footage{b, os.Getenv("FOOTAGE")}
+	f := footage{b: b, dir: os.Getenv("FOOTAGE")}
 	if _, err := os.Stat(filepath.Join(f.dir, handheld)); err != nil {
 		b.Fatalf("FOOTAGE does not name the footage, which `scripts/bench room` fetches: %v", err)
 	}
@@ -102,9 +103,14 @@ func (f footage) source(cast string, seat int) string {
 
 // camera returns that as a browser sends it, in VP8 with a keyframe every 2 s.
 func (f footage) camera(cast string, seat, height, kbps int) string {
-	return f.make(fmt.Sprintf("%s%d-%d.ivf", cast, seat, height),
-		fmt.Sprintf("-i %s -vf scale=-2:%d -c:v libvpx -deadline realtime -cpu-used -6 "+
-			"-lag-in-frames 0 -b:v %[3]dk -minrate %[3]dk -maxrate %[3]dk -bufsize %[3]dk -g 60 -keyint_min 60", f.source(cast, seat), height, kbps))
+	turn := ""
+	if f.upright {
+		turn = ",transpose"
+	}
+	return f.make(fmt.Sprintf("%s%d-%d-%d%s.ivf", cast, seat, height, kbps, turn),
+		fmt.Sprintf("-i %s -vf scale=-2:%d%[4]s -c:v libvpx -deadline realtime -cpu-used -6 "+
+			"-lag-in-frames 0 -b:v %[3]dk -minrate %[3]dk -maxrate %[3]dk -bufsize %[3]dk -g 60 -keyint_min 60",
+			f.source(cast, seat), height, kbps, turn))
 }
 
 // microphone returns speech over a room's noise, in Opus. Each seat talks for two seconds in six, so two always do.
