@@ -210,8 +210,8 @@ func TestStatusAndCaching(t *testing.T) {
 		for path, want := range map[string]string{
 			"r/index.m3u8":                          "200 no-cache, max-age=0",
 			"r/replay.m3u8":                         "200 no-cache, max-age=0",
-			"r/index.m3u8?_HLS_skip=YES":            "200 no-store, max-age=0",
-			"r/index.m3u8?CMCD=_HLS_msn":            "200 no-store, max-age=0",
+			"r/index.m3u8?_HLS_skip=YES":            "200 no-cache, max-age=0",
+			"r/index.m3u8?CMCD=_HLS_msn":            "200 no-cache, max-age=0",
 			"r/index.m3u8?_HLS_msn=4&_HLS_skip=YES": "200 " + briefly,
 			"r/index.m3u8?_HLS_msn=4":               "200 " + briefly,
 			"r/init.mp4":                            "200 " + forever,
