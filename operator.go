@@ -5,6 +5,9 @@ import "context"
 // Capacity says how many more rooms the service will admit.
 func (c *Client) Capacity(ctx context.Context) (Capacity, error) { return c.api.Capacity(ctx) }
 
+// Status returns the service's own verdict on its health.
+func (c *Client) Status(ctx context.Context) (Status, error) { return c.api.Status(ctx) }
+
 // Nodes lists the nodes.
 func (c *Client) Nodes(ctx context.Context) ([]Node, error) { return c.api.Nodes(ctx) }
 

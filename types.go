@@ -124,6 +124,27 @@ type (
 	UnreachableCell = api.UnreachableCell
 )
 
+// The service's health.
+type (
+	Status     = api.Status
+	Health     = api.Health
+	Finding    = api.Finding
+	RoomStatus = api.RoomStatus
+	FeedState  = api.FeedState
+)
+
+// The levels of health, and the states of a feed.
+const (
+	HealthOK       = api.HealthOK
+	HealthWarning  = api.HealthWarning
+	HealthCritical = api.HealthCritical
+
+	FeedRehearsal = api.FeedRehearsal
+	FeedStarting  = api.FeedStarting
+	FeedLive      = api.FeedLive
+	FeedStalled   = api.FeedStalled
+)
+
 // Errors.
 type (
 	Error        = api.Error

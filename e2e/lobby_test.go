@@ -139,11 +139,11 @@ func TestAViewerIsToldOfTheEndAndOfADeletionAndStaysOnThePage(t *testing.T) {
 }
 
 //e2e:cores 2
-func TestTheStatusPageCountsAFeedThatDoesNotAnswer(t *testing.T) {
+func TestTheStatusPageReportsThatNoEdgeServesTheFeeds(t *testing.T) {
 	c := startManualCell(t)
 	c.openShow(1)
 	b := openBrowser(t, c.API[0]+"/status#token="+c.AdminToken)
 	b.says("s behind")
 	killNodes(c.ofRole(ledger.Edge)...)
-	b.says("or not answering: 1 feed")
+	b.until(`verdict.innerText === "In trouble" && findings.innerText.includes("Every edge is down")`)
 }

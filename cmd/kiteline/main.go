@@ -35,6 +35,7 @@ type cli struct {
 	Edge    edgeCmd    `cmd:"" group:"Run one node" help:"Serve feeds to viewers."`
 
 	Pages    pagesCmd    `cmd:"" group:"Operate a cell" help:"Print links to the studio and to the status page."`
+	Status   statusCmd   `cmd:"" group:"Operate a cell" help:"Say what is wrong with the service. It fails if shows cannot be opened, saved or watched."`
 	Room     roomCmd     `cmd:"" group:"Operate a cell" help:"List, show, create and end rooms."`
 	Seat     seatCmd     `cmd:"" group:"Operate a cell" help:"Invite, accept, mute, spotlight and kick, as a room's host would."`
 	Track    trackCmd    `cmd:"" group:"Operate a cell" help:"List and download the speakers' own saved tracks."`

@@ -56,20 +56,6 @@ func (o *operator) find() (cell up.Cluster, _ error) {
 	return cell, nil
 }
 
-type pagesCmd struct{ operator }
-
-func (c *pagesCmd) Run() error {
-	links := func(*api.Client) (map[string]string, error) {
-		cell, err := c.find()
-		link := func(page string) string { return fmt.Sprintf("%s/%s#token=%s", cell.API[0], page, cell.AdminToken) }
-		return map[string]string{"studio": link("studio"), "status": link("status")}, err
-	}
-	return operate(&c.operator, links, func(w io.Writer, links map[string]string) {
-		fmt.Fprintf(w, "These links hold the operator's token. Keep them to yourself.\n\nHost a show\t%s\nSee the cell\t%s\n",
-			links["studio"], links["status"])
-	})
-}
-
 // operate asks the service for something. It prints the answer as JSON or by table, whose columns are
 // separated by tabs. An answer that lacks a cell is printed, and then fails.
 func operate[T any](o *operator, ask func(*api.Client) (T, error), table func(io.Writer, T)) error {

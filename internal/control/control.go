@@ -46,7 +46,6 @@ import (
 	"kiteline.dev/kiteline/internal/sys/clock"
 	"kiteline.dev/kiteline/internal/sys/fetch"
 	"kiteline.dev/kiteline/internal/sys/shed"
-	"kiteline.dev/kiteline/internal/wire/api"
 	"kiteline.dev/kiteline/internal/wire/audience"
 	"kiteline.dev/kiteline/internal/wire/bans"
 	"kiteline.dev/kiteline/internal/wire/heartbeat"
@@ -129,17 +128,11 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	n.Webhook, n.Peers = config.Webhook != "", config.Peer
 	registrar := catalog.NewRegistrar(n.Ledger, saved.Write)
 	s.register, s.registerAccess = registrar.Register, registrar.RegisterAccess
-	capacity := func() api.Capacity {
-		c := s.admission.Capacity()
-		if bucket.Lacking(n, saved, bucket.Quorum) != nil { // No opening can be saved, so new rooms must go to other cells.
-			c = c.Closed()
-		}
-		return c
-	}
+	s.storesLacking = func() error { return bucket.Lacking(n, saved, bucket.Quorum) }
 	s.cells = federation.New(federation.Config{
 		Name: config.Cell, Peers: config.Peer, Addr: n.Addr(), Ledger: n.Ledger, Mirror: n.Mirror, Clock: n.Clock, HTTP: n.Mesh.Multiplexed,
-		Ready: func() error { return cmp.Or(n.NotReady(), s.signals.outOfTouch()) }, Capacity: capacity, Opened: s.hasOpened, Known: s.isKnown,
-		Salts: s.roomIDSalts, Tombstones: catalog.NewTombstones(n.Ledger, s.catalog, saved.Write),
+		Ready: func() error { return cmp.Or(n.NotReady(), s.signals.outOfTouch()) }, Capacity: s.ownCapacity, Opened: s.hasOpened,
+		Known: s.isKnown, Salts: s.roomIDSalts, Tombstones: catalog.NewTombstones(n.Ledger, s.catalog, saved.Write),
 		AwaitWitnesses: n.AwaitWitnesses, AwaitWitnessesOfWrites: n.AwaitWitnessesOfWrites,
 		Turn: func(ctx context.Context) error { return s.turns.Wait(ctx, shed.Background) },
 	})
@@ -150,7 +143,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	s.farPeers = n.Mesh.Multiplexed
 	s.sendSeats, s.queue.notify = n.SendSeats, s.notify
 	s.memberStates, s.onS3, s.wall = n.MemberStates, n.S3 != "", n.Wall
-	n.Metrics.MustRegister(storageGauge(s.onS3))
+	n.Metrics.MustRegister(storageGauge(s.onS3), census{s})
 	// The work outlives ctx, for the requests in flight.
 	work, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
@@ -222,6 +215,8 @@ type server struct {
 	sendSeats    func(ctx context.Context, via string, to room.Assignment, r *ledger.Room) error
 	memberStates func(context.Context, ledger.Members) map[string]ledgermember.Health
 	onS3         bool
+	// storesLacking says why too few stores are in reach to save a pack, or returns nil.
+	storesLacking func() error
 
 	wall       func() time.Time
 	monotonic  *clock.Clock // The room clock may be stepped, which would lengthen a silence or an absence.
@@ -246,7 +241,7 @@ func newServer(
 	monitor := health.NewMonitor(name)
 	model := cell.New(mirror, monitor)
 	admitter := admission.New(model, admission.Config{NodeRooms: config.NodeRooms, Off: config.Admission == "off"})
-	metrics := newMetrics(registry, census{admitter, mirror})
+	metrics := newMetrics(registry)
 	s := &server{
 		config: config, name: name, secret: secret, ledger: l, mirror: mirror, clock: roomClock, peers: peers,
 		cells: federation.New(federation.Config{}), tokens: token.NewKey(secret),
@@ -258,6 +253,7 @@ func newServer(
 	s.register = func(context.Context, room.ID, *feed.Head) error { return nil }
 	s.registerAccess = func(context.Context, room.ID, room.Participants) error { return nil }
 	s.ledgerFormat = func() int { return format.Rolling }
+	s.storesLacking = func() error { return nil }
 	s.viewerKeys = token.NewViewerKeys(secret)
 	return s
 }

@@ -25,6 +25,7 @@ var credentialTable = map[string]struct{ body, allowed string }{
 	"DELETE /v1/rooms/{room}/recording": {"", "operator"},
 	"GET /v1/recordings":                {"", "operator"},
 	"GET /v1/nodes":                     {"", "operator"},
+	"GET /v1/status":                    {"", "operator"},
 	"GET /v1/capacity":                  {"", "operator"},
 	"POST /v1/nodes/{node}/drain":       {"", "operator"},
 	"DELETE /v1/nodes/{node}":           {"", "operator"},

@@ -174,7 +174,7 @@ func (s *server) capacity(ctx context.Context, in *InCell) (*output[api.Capacity
 		if refusal := s.catchUp(ctx); refusal != nil {
 			return api.Capacity{}, refusal
 		}
-		own := s.admission.Capacity()
+		own := s.ownCapacity()
 		if state := s.cells.Directory().Own().State; state == ledger.CellDraining || state == ledger.CellRemoved {
 			own = own.Closed()
 		}

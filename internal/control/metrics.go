@@ -4,8 +4,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"kiteline.dev/kiteline/internal/control/admission"
-	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/wire/api"
 )
 
@@ -17,10 +15,9 @@ type metrics struct {
 	streams                   prometheus.Gauge
 }
 
-func newMetrics(registry prometheus.Registerer, cell census) *metrics {
+func newMetrics(registry prometheus.Registerer) *metrics {
 	with := promauto.With(prometheus.WrapRegistererWithPrefix("kiteline_control_", registry))
 	counter := func(name, help string) prometheus.CounterOpts { return prometheus.CounterOpts{Name: name, Help: help} }
-	registry.MustRegister(cell)
 	m := &metrics{
 		waits: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "change_seconds", Help: "How long each change, or opening of a room, took to decide.", Buckets: []float64{.01, .03, .1, .3, 1, 3},
@@ -69,10 +66,7 @@ func (m *metrics) answered(refusal *api.Error) {
 }
 
 // census reads the cell's capacity and nodes when it is scraped.
-type census struct {
-	admission *admission.Controller
-	mirror    *ledger.Mirror
-}
+type census struct{ *server }
 
 var (
 	roomsDesc = prometheus.NewDesc("kiteline_control_rooms", "The cell's live rooms.", nil, nil)
@@ -100,7 +94,7 @@ func (census) Describe(descs chan<- *prometheus.Desc) {
 }
 
 func (r census) Collect(out chan<- prometheus.Metric) {
-	capacity := r.admission.Capacity()
+	capacity := r.ownCapacity()
 	out <- prometheus.MustNewConstMetric(roomsDesc, prometheus.GaugeValue, float64(capacity.Rooms))
 	out <- prometheus.MustNewConstMetric(leftDesc, prometheus.GaugeValue, float64(capacity.RoomsLeft))
 	for _, k := range capacity.Kinds {

@@ -77,6 +77,7 @@ func (s *server) routes() http.Handler {
 	huma.Register(a, s.route("GET /v1/members", room.Operate, "List the members of the ledger"), s.listMembers)
 	huma.Register(a, s.route("POST /v1/members", room.Operate, "Change the members of the ledger"), s.changeMembers)
 	huma.Register(a, s.route("GET /v1/capacity", room.Operate, "Show the room that is left"), s.capacity)
+	huma.Register(a, s.route("GET /v1/status", room.Operate, "Show the health of the service"), s.status)
 	huma.Register(a, anyCell(s.route("GET /v1/cells", room.Operate, "List the cells")), s.listCells)
 	huma.Register(a, anyCell(s.route("POST /v1/cells", room.Operate, "Add a cell")), s.addCell)
 	huma.Register(a, anyCell(s.route("POST /v1/cells/{name}/drain", room.Operate, "Drain a cell")), s.drainCell)

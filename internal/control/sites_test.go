@@ -171,7 +171,7 @@ func TestTheMetricsCountFarRelaysApart(t *testing.T) {
 	t.Parallel()
 	f, registry := newFront(t, Config{}), prometheus.NewRegistry()
 	f.addFarRelay()
-	registry.MustRegister(census{f.servers[0].admission, f.servers[0].mirror})
+	registry.MustRegister(census{f.servers[0]})
 	roles := map[string]float64{}
 	for _, family := range must(registry.Gather()) {
 		for _, m := range family.GetMetric() {

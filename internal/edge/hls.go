@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/netip"
+	"regexp"
 	"sync/atomic"
 	"time"
 
@@ -65,7 +66,7 @@ func (s *hls) answer(ctx context.Context, r request) (a answer) {
 	if err != nil {
 		return s.outcome(ctx, a, err)
 	}
-	if u := s.others.upstreamOf(r.room); u != nil {
+	if u := s.others.upstreamOf(r.room); u != nil && r.file != clockName {
 		a, err = s.others.find(ctx, u, p, r)
 	} else {
 		a, err = s.find(ctx, p, r)
@@ -111,6 +112,9 @@ func (s *hls) refusal(err error) answer {
 	return a
 }
 
+// address matches a URL or a HOST:PORT. The errors of the stores and of the ledger have those, and viewers must not see them.
+var address = regexp.MustCompile(`https?://[^\s"]+|(\[[\w:.%]+\]|[\w.-]+):\d+`)
+
 func refusal(err error) answer {
 	if isUnauthorized(err) {
 		return unauthorized(err)
@@ -124,7 +128,7 @@ func refusal(err error) answer {
 	case errors.Is(err, errBadReload):
 		a.status = http.StatusBadRequest
 	default:
-		a.status = http.StatusServiceUnavailable
+		a.status, a.body[0] = http.StatusServiceUnavailable, address.ReplaceAll(a.body[0], []byte("(an internal address)"))
 	}
 	return a
 }
@@ -140,6 +144,8 @@ func (s *hls) find(ctx context.Context, p pass, r request) (a answer, err error)
 		a, err = s.keyframes(ctx, p, f)
 	case f.kind == viewersFile:
 		a, err = s.viewers(ctx, p)
+	case f.kind == clockFile:
+		a = s.clockReading()
 	case f.kind == mainFile:
 		a, err = s.multivariant(ctx, p, liveName)
 	case f.kind == mainReplayFile:
@@ -154,6 +160,12 @@ func (s *hls) find(ctx context.Context, p pass, r request) (a answer, err error)
 		a, err = s.current(ctx, p, f)
 	}
 	return a, s.others.doubt(r.room, err)
+}
+
+// clockReading answers with the time on the room clock, which a player needs to tell its delay from a playlist's dates.
+// Every edge answers by itself, for any room.
+func (s *hls) clockReading() answer {
+	return newAnswer("application/json", briefly, s.heads.now().UTC().AppendFormat(nil, `{"now":"2006-01-02T15:04:05.000Z"}`+"\n"))
 }
 
 // begun returns a fresh view of a feed that has a segment, or has ended. Players take an

@@ -2,9 +2,11 @@ package edge
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -563,5 +565,27 @@ func TestAPlayerThatReloadsForAPartThatItHasSeesTheFeedGrow(t *testing.T) {
 			o.expect(get(s, reload), http.StatusOK, fmt.Sprintf(`URI="%d.0.m4s",INDEPENDENT`, last+1))
 			o.mix(1)
 		}
+	})
+}
+
+func TestARefusalShowsViewersNoInternalAddress(t *testing.T) {
+	for _, cause := range []string{
+		`Get "https://10.1.2.3:7000/packs/1-2": dial tcp 10.1.2.3:7000: connection refused`,
+		"read tcp [fd00::10%eth0]:40000->[fd00::1]:7000: reset",
+		"store-1.cell.internal:7000 is silent",
+		"read http://minio.internal/bucket/pack: denied",
+	} {
+		a := refusal(storesFailed(errors.New(cause)))
+		text := strings.ReplaceAll(string(a.body[0]), "(an internal address)", "")
+		if !strings.Contains(text, "stores") || regexp.MustCompile(`10\.1|fd00|internal|7000`).MatchString(text) {
+			t.Errorf("a viewer reads %s", a.body[0])
+		}
+	}
+}
+
+func TestAnEdgeTellsTheRoomClock(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		s := o.start(nil)
+		o.expect(get(s, "r/clock.json"), http.StatusOK, s.heads.now().UTC().Format(`{"now":"2006-01-02T15:04:05.000Z"}`))
 	})
 }

@@ -17,6 +17,7 @@ const (
 	replayName     = "replay.m3u8"
 	initName       = "init.mp4"
 	viewersName    = "viewers.json"
+	clockName      = "clock.json"
 	// keyframesFolder holds the I-frame playlists, whose segments are the first frames of the smallest video's.
 	keyframesFolder = "keyframes"
 )
@@ -34,6 +35,7 @@ const (
 	initFile
 	mediaFile
 	viewersFile
+	clockFile
 )
 
 // A file is a parsed path within a feed.
@@ -62,6 +64,8 @@ func parseFile(path string) (f file, ok bool) {
 		return file{kind: mainReplayFile}, true
 	case path == viewersName:
 		return file{kind: viewersFile}, true
+	case path == clockName:
+		return file{kind: clockFile}, true
 	case !nested:
 		name = path
 	case dir == keyframesFolder:

@@ -12,8 +12,8 @@ async function askForSeat() {
   const name = ui.asker.value.trim();
   if (!name) throw new Error("give a name, so that the host knows who asks");
   const ask = (kept.ask ??= { token: (await new Control(cell, link.get("token")).ask(name)).token, name });
-  say("The host has been asked. Keep watching: you will be taken to the studio when they accept.");
-  const answer = await awaitAnswer(new Control(cell, ask.token)).finally(() => (kept.ask = undefined));
+  ui.asked.textContent = "The host has been asked. Keep watching: you will be taken to the studio when they accept.";
+  const answer = await awaitAnswer(new Control(cell, ask.token)).finally(() => ([kept.ask, ui.asked.textContent] = [undefined, ""]));
   if (answer === "accepted") location.href = `/studio#${new URLSearchParams(ask)}`;
   else say(answer === "ended" ? "The show has ended." : "The host has no seat for you this time.");
 }

@@ -1,6 +1,7 @@
 // What the pages have in common.
 
 import { Directory } from "./client/directory.js";
+import { backOff } from "./client/errors.js";
 
 const FLASH_MS = 4000;
 
@@ -13,7 +14,20 @@ export const link = new URLSearchParams(location.hash.slice(1));
 addEventListener("hashchange", () => location.reload());
 
 /** The public addresses of the service's control nodes and edges, those of this page's cell first. */
-export const cell = await Directory.load(location.origin);
+export const cell = await persistently(() => Directory.load(location.origin));
+
+/** Repeats a step that the page cannot do without until it succeeds, and says so meanwhile. */
+export async function persistently(step) {
+  for (let failures = 0; ; await backOff(failures++)) {
+    try {
+      const result = await step();
+      if (failures > 0) say("");
+      return result;
+    } catch {
+      say("The service cannot be reached. Trying again…", true);
+    }
+  }
+}
 
 /** Makes an element. Strings become text, never markup. */
 export function make(tag, properties, ...children) {
@@ -62,7 +76,7 @@ export function show(section) {
 
 /** Tells the person something, in the page's status line. */
 export function say(text, trouble = false) {
-  ui.status.textContent = text;
+  setText(ui.status, text);
   ui.status.classList.toggle("trouble", trouble);
 }
 
@@ -84,25 +98,14 @@ export async function copy(text, what, field) {
   }
 }
 
-const EDGE_PATIENCE_MS = 10000;
-
-/** Asks an edge for a playlist. One that hangs must not leave a button dead. @param {string | URL} url */
-export function lookAt(url) {
-  return fetch(url, { cache: "no-store", signal: AbortSignal.timeout(EDGE_PATIENCE_MS) }).catch((cause) => {
-    throw new Error("the feed cannot be reached just now", { cause });
-  });
+/** Moves the focus to an element if whatever had it last has been hidden, disabled or removed. A browser would drop it. */
+export function rescueFocus(to) {
+  const usable = lastFocused?.checkVisibility() && !lastFocused.disabled;
+  if (lastFocused && !usable && [lastFocused, document.body].includes(document.activeElement)) to.focus({ preventScroll: true });
 }
 
-/** Makes a link download a recording. One that is gone is said to be, and the page stays. @param {HTMLAnchorElement} anchor */
-export function downloadsRecording(anchor) {
-  anchor.onclick = singly(async () => {
-    const response = await lookAt(new URL("main.m3u8", anchor.href));
-    if (response.status === 404) throw new Error("the recording has been deleted");
-    if (response.status === 401) throw new Error("this link no longer works. Ask for a new one");
-    if (!response.ok) throw new Error("the recording cannot be reached just now");
-    make("a", { href: anchor.href, download: "", target: anchor.target }).click();
-  });
-}
+let lastFocused;
+addEventListener("focusin", ({ target }) => (lastFocused = target));
 
 /** Wraps a handler, so that whatever goes wrong in it is said in plain words. */
 export const trying = (handler) => async (event) => {
@@ -126,9 +129,15 @@ export function singly(handler) {
 
 /** Returns an error as a sentence. */
 export function explain(error) {
-  const link = /expired/.test(error.message) ? "this link has expired" : "this link is not complete, or is for another service";
-  const words = error.code === "unauthorized" ? `${link}. Ask for a new one` : error.message.replace(/^room \S+: /, "");
+  const words = whyShutOut(error) ?? error.message.replace(/^room \S+: /, "");
   return words[0].toUpperCase() + words.slice(1).replace(/\.?$/, ".");
+}
+
+/** An edge refuses a banned viewer's token as unauthorized, and only its reason tells that from a bad link. */
+function whyShutOut({ code, message }) {
+  if (code !== "unauthorized" && code !== "banned") return undefined;
+  if (/banned/.test(message)) return "you have been banned from this show";
+  return `this link ${/expired/.test(message) ? "has expired" : "is not complete, or is for another service"}. Ask for a new one`;
 }
 
 /**
@@ -154,12 +163,17 @@ export function remembered(name, lasting) {
   });
 }
 
+/** The element that had the focus when the key that is now down was pressed. */
+let pressedOn;
+
 // By the second click of a double click, the button under the pointer may do the opposite, or be about somebody else.
-// So it is with a key that is held down.
+// So it is with a key that is held down, which also must not act on an element to which the focus has moved meanwhile.
 for (const type of ["click", "keydown"]) {
   addEventListener(type, (event) => {
-    const repeated = event.detail > 1 || (event.repeat && event.key === "Enter");
-    if (!repeated || !event.target.closest?.("button:not([data-repeats])")) return;
+    if (type === "keydown" && !event.repeat) pressedOn = event.target;
+    const held = event.repeat && ["Enter", " "].includes(event.key);
+    const repeated = event.detail > 1 || (held && event.key === "Enter");
+    if (!(held && event.target !== pressedOn) && !(repeated && event.target.closest?.("button:not([data-repeats])"))) return;
     event.preventDefault();
     event.stopPropagation();
   }, { capture: true });

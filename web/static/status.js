@@ -1,43 +1,41 @@
-// The operator's view of the service, looked at often enough to watch a failover happen.
+// The operator's view of the service, looked at often enough to watch a failover happen. Health, space and time are the service's
+// own. The page adds only what no node can see: whether the nodes' public addresses answer a browser.
 
 import { Service } from "./client/service.js";
 import { cell, explain, link, make, redraw, say, setText, ui } from "./page.js";
 
 const LOOK_MS = 500;
-// Each room that is listed is followed like a viewer would, so a large service shows a sample.
-const ROOMS_SHOWN = 20;
-// The whole list of a large service is megabytes. It is fetched at this many rooms a second.
-const ROOMS_PER_SECOND = 2000;
+// The service lists so many rooms of each cell.
+const ROOMS_LISTED = 20;
 const LOG_LINES = 30;
 // An answer that is overdue by this much is no longer shown. That is longer than a request takes to pass over a dead node.
 const OVERDUE_MS = 4000;
-// A part is due every half second, about half a second late. A feed that is further behind than the second figure breaks a promise.
-const [LATE_FEED_S, STALLED_FEED_S] = [1.5, 4];
+const PROBE_MS = 2000;
+// A public address is reported when so many probes in a row have failed.
+const FAILED_PROBES = 3;
+const VERDICTS = { ok: ["good", "All is well"], warning: ["warn", "Working, but needs attention"], critical: ["bad", "In trouble"] };
 const RESOURCES = {
   relay: "Relays' CPU", mixer: "Mixers' CPU", edge: "Edges' CPU", cores: "Shared CPU", engine: "Mixers with codecs", network: "Network",
   store: "Stores' writes", disk: "Stores' disks", inodes: "Stores' inodes", ledger: "Ledger's disks", commits: "Ledger's writes",
 };
 
 const last = new Map();
-/** What is wrong, by the part of the page that has found it. Each finding is [its class, its words]. */
-const findings = { nodes: undefined, rooms: [] };
+/** The service's last answers, unless they are overdue. */
+let known;
+/** By how much the service's clock is ahead of performance.now(), in milliseconds. It is the browser's own until the service answers. */
+let clockOffset = performance.timeOrigin;
+/** How many probes in a row have failed, by public address. */
+const failedProbes = new Map();
+const timeOf = (moment) => new Date(clockOffset + moment).toLocaleTimeString();
+const answersUs = ({ url }) => !(failedProbes.get(url) >= FAILED_PROBES);
+const isPublic = ({ url, state }) => Boolean(url) && state !== "down";
 const count = (number, noun) => `${number.toLocaleString()} ${noun}${number === 1 ? "" : "s"}`;
 const percent = (share) => `${Math.round(100 * share)}%`;
-
-function judge(part, found) {
-  findings[part] = found;
-  if (!findings.nodes) return;
-  const all = [...findings.nodes, ...findings.rooms];
-  const worst = ["bad", "warn"].find((tone) => all.some(([other]) => other === tone)) ?? "good";
-  ui.overall.className = worst;
-  setText(ui.verdict, { good: "All is well", warn: "Working, but needs attention", bad: "In trouble" }[worst]);
-  redraw(ui.findings, all.filter(([, words]) => words).map(([, words]) => make("li", {}, words)));
-}
 
 /** Logs that something has changed since the last look. */
 function note(subject, value, words) {
   if (last.has(subject) && last.get(subject) !== value) {
-    ui.log.prepend(make("li", {}, make("span", { className: "quiet" }, new Date().toLocaleTimeString(), " "), words));
+    ui.log.prepend(make("li", {}, make("span", { className: "quiet" }, timeOf(performance.now()), " "), words));
     ui.log.children[LOG_LINES]?.remove();
   }
   last.set(subject, value);
@@ -65,8 +63,10 @@ function kindCard({ engine, profile, speakers, rooms_left: left }, i) {
   return card("", title, undefined, `${spaceFor(left)}, of ${speakers} speakers each`);
 }
 
-function nodeCard({ cell, name, role, state, rooms, standbys, fill, disk }, where) {
+function nodeCard(node, where) {
+  const { cell, name, role, state, rooms, standbys, fill, disk } = node;
   note(`${cell} ${name}`, state, `${name}${where} is ${state}`);
+  if (isPublic(node) && !answersUs(node)) return card("degraded", name, fill, `${state}, but its public address fails`);
   const work = { relay: `, carries ${count(rooms, "room")}, standby for ${standbys}`, mixer: `, mixes ${count(rooms, "room")}` }[role];
   return card(state, name, fill, state + (work ?? (disk ? `, ${(disk.free_bytes / 1e9).toFixed(0)} GB free` : "")));
 }
@@ -75,25 +75,26 @@ function resourceCard({ name, fill, reserve }) {
   return card("", RESOURCES[name] ?? name, fill, `${percent(fill)} booked. Reserve: ${reserve.replace(": ", ", as ")}.`);
 }
 
-function findingsOf(nodes, unreachable, capacity) {
-  const named = (some, words) => (some.length ? [["warn", `${words}: ${some.map(({ name }) => name).join(", ")}.`]] : []);
-  const roles = [...Map.groupBy(nodes, ({ cell, role }) => `${role} of cell ${cell}`)];
-  return [
-    ...unreachable.map(({ cell }) => ["bad", `Cell ${cell} does not answer.`]),
-    ...roles.filter(([, all]) => all.every(({ state }) => state === "down")).map(([role]) => ["bad", `Every ${role} is down.`]),
-    ...["Down", "Degraded", "Draining"].flatMap((words) => named(nodes.filter(({ state }) => state === words.toLowerCase()), words)),
-    ...named(nodes.filter(({ disk }) => disk && disk.state !== "ok"), "Short of disk"),
-    ...(capacity.rooms_left === 0 ? [["warn", "New rooms of the default kind are refused."]] : []),
-    ...capacity.resources.filter(({ shortage }) => shortage).map(({ shortage }) => ["warn", explain({ message: shortage })]),
-  ];
+/** Returns the findings about public addresses, in the form that the service's own have. */
+function publicFindings(nodes) {
+  const failing = nodes.filter((node) => isPublic(node) && !answersUs(node));
+  const edges = nodes.filter((node) => node.role === "edge" && isPublic(node));
+  const severity = edges.length > 0 && !edges.some(answersUs) ? "critical" : "warning";
+  const names = failing.map(({ name, url }) => `${name} (${url})`).join(", ");
+  return failing.length > 0 ? [{ severity, message: `This browser gets an error, or no answer, at the public address of ${names}.` }] : [];
 }
 
-async function drawNodes(control) {
-  const lists = ["cells", "nodes", "capacity"].map((list) => control.request("GET", `/v1/${list}`));
-  const [{ cells }, { nodes, unreachable = [] }, capacity] = await Promise.all(lists);
-  note("service", true, "the service answers again");
-  say("");
-  judge("nodes", findingsOf(nodes, unreachable, capacity));
+function drawVerdict({ status, nodes }) {
+  const more = publicFindings(nodes);
+  const levels = [status.health, ...more.map(({ severity }) => severity)];
+  const [tone, words] = VERDICTS[["critical", "warning"].find((level) => levels.includes(level)) ?? "ok"];
+  ui.overall.className = tone;
+  setText(ui.verdict, words);
+  redraw(ui.findings, [...status.findings, ...more].map(({ severity, cell, message }) =>
+    make("li", { className: severity === "critical" ? "bad" : "" }, cell ? `Cell ${cell}: ` : "", message)));
+}
+
+function drawNodes({ cells, nodes, unreachable, capacity }) {
   redraw(ui.kinds, (capacity.kinds ?? []).map(kindCard));
   const lacking = capacity.unreachable?.map(({ cell }) => cell).join(" and ");
   const space = `${spaceFor(capacity.rooms_left)} of the default kind${lacking ? `, not counting cell ${lacking}` : ""}`;
@@ -113,78 +114,91 @@ async function drawNodes(control) {
   }));
 }
 
-/** Returns how long ago the end of a room's playlist was captured, in seconds. */
-async function distanceFromLive(room, prefix) {
-  const playlist = await Promise.any(cell.edges.slice(0, 2).map(async (edge) => {
-    const response = await fetch(`${edge}${prefix}/live/${room}/index.m3u8`, { signal: AbortSignal.timeout(2 * LOOK_MS) });
-    return response.ok ? response.text() : Promise.reject();
-  }));
-  const [date, ...lines] = playlist.split("#EXT-X-PROGRAM-DATE-TIME:").pop().split("\n");
-  const parts = lines.reduce((sum, line) => sum + Number(/^#EXT-X-PART:DURATION=([\d.]+)/.exec(line)?.[1] ?? 0), 0);
-  return (Date.now() - Date.parse(date)) / 1000 - parts;
+function feedCell({ feed, behind_s: behind }) {
+  const words = { rehearsal: "in rehearsal", starting: "starting" }[feed] ?? `${behind.toFixed(1)} s behind`;
+  return make("span", { className: { live: "", stalled: "bad" }[feed] ?? "quiet" }, words);
 }
 
-/** Viewers' tokens for the private rooms that are listed. */
-let viewerTokens = new Map();
-
-/** Returns the words for a room's feed, their class, and whether it is stalled. */
-async function describeFeed(control, room) {
-  if (room.rehearsal) return ["in rehearsal", "quiet"];
-  const needsToken = room.private && !(Date.parse(viewerTokens.get(room.id)?.expires) > Date.now());
-  if (needsToken) viewerTokens.set(room.id, await control.room(room.id).viewerToken().catch(() => undefined));
-  const token = viewerTokens.get(room.id)?.token;
-  const behind = await distanceFromLive(room.id, token ? `/t/${token}` : "").catch(() => NaN);
-  return [isNaN(behind) ? "no answer" : `${behind.toFixed(1)} s behind`, behind < LATE_FEED_S ? "" : "bad", !(behind <= STALLED_FEED_S)];
-}
-
-async function drawRooms(control) {
-  const { rooms } = await control.request("GET", "/v1/rooms");
-  // The list is ordered by cell. The first few of each stay the same as other rooms come and go.
-  const byCell = [...Map.groupBy(rooms, (room) => room.cell).values()];
-  const sample = byCell.flatMap((ofCell) => ofCell.slice(0, Math.ceil(ROOMS_SHOWN / byCell.length)));
-  viewerTokens = new Map(sample.map(({ id }) => [id, viewerTokens.get(id)]));
-  const feeds = await Promise.all(sample.map((room) => describeFeed(control, room)));
-  const stalled = feeds.filter(([, , stalled]) => stalled).length;
-  const finding = `Over ${STALLED_FEED_S} s behind live, or not answering: ${count(stalled, "feed")} of the ${sample.length} listed.`;
-  judge("rooms", stalled ? [["bad", finding]] : []);
-  setText(ui.sampled, sample.length < rooms.length ? `${sample.length} of the ${rooms.length.toLocaleString()} are listed.` : "");
-  redraw(ui.rooms, sample.map((room, i) => {
-    const { id, engine, speakers, viewers = 0, relay, standby = "none", mixer } = room;
+function drawRooms({ status: { rooms }, nodes, capacity }) {
+  // A control node serves the watch page too, which then waits for an edge.
+  const serving = nodes.filter((node) => isPublic(node) && !failedProbes.get(node.url));
+  const origin = (serving.find(({ role, state }) => role === "edge" && state === "up") ?? serving[0])?.url ?? location.origin;
+  const isSample = rooms.length >= ROOMS_LISTED && rooms.length < capacity.rooms;
+  setText(ui.sampled, isSample ? `${rooms.length} of the ${capacity.rooms.toLocaleString()} are listed.` : "");
+  redraw(ui.rooms, rooms.map((room) => {
+    const { id, engine, speakers, viewers = 0, relay, standby = "none", mixer, viewer_token: token } = room;
     for (const role of ["relay", "mixer"]) note(`${id} ${role}`, room[role], `room ${id} has moved to ${room[role]}`);
-    const name = make("a", { href: viewerTokens.get(id)?.watch ?? `${cell.edges[0]}/watch/${id}` }, id);
-    const feed = make("span", { className: feeds[i][1] }, feeds[i][0]);
-    const values = [name, room.cell, engine, speakers, viewers, relay, standby, mixer, feed];
+    const name = make("a", { href: `${origin}/watch/${id}${token ? `#viewer=${token}` : ""}` }, id);
+    const values = [name, room.cell, engine, speakers, viewers, relay, standby, mixer, feedCell(room)];
     return make("tr", { key: id }, ...values.map((value) => make("td", {}, value)));
   }));
-  return (1000 * rooms.length) / ROOMS_PER_SECOND;
 }
 
-/** Takes away the nodes and the capacity, and says what can still be found out. */
-async function forgetNodes(since) {
-  for (const list of [ui.cells, ui.kinds, ui.nodes]) list.replaceChildren();
+async function look(service) {
+  const lists = ["status", "cells", "nodes", "capacity"].map((list) => service.request("GET", `/v1/${list}`));
+  const [status, { cells }, { nodes, unreachable = [] }, capacity] = await Promise.all(lists);
+  [known, clockOffset] = [{ status, cells, nodes, unreachable, capacity }, Date.parse(status.time) - performance.now()];
+  note("service", true, "the service answers again");
+  say("");
+  for (const draw of [drawVerdict, drawNodes, drawRooms]) draw(known);
+}
+
+const pause = (ms) => new Promise((done) => setTimeout(done, ms));
+const probe = (url) => fetch(url, { cache: "no-store", signal: AbortSignal.timeout(PROBE_MS) })
+  .then(async (response) => (await response.arrayBuffer(), response.status < 500), () => false);
+
+/** Asks each public address for what its users do: an edge for a live playlist if there is one, and otherwise for the directory. */
+async function probePublicAddresses() {
+  for (; ; await pause(LOOK_MS)) {
+    const room = known?.status.rooms.find(({ feed }) => feed === "live");
+    const playlist = room && `${room.viewer_token ? `/t/${room.viewer_token}` : ""}/live/${room.id}/index.m3u8`;
+    const roles = new Map(known?.nodes.filter(isPublic).map(({ url, role }) => [url, role]));
+    for (const url of failedProbes.keys()) if (!roles.has(url)) failedProbes.delete(url);
+    await Promise.all([...roles].map(async ([url, role]) => {
+      const answers = await probe(url + ((role === "edge" && playlist) || "/static/cell.json"));
+      failedProbes.set(url, answers ? 0 : (failedProbes.get(url) ?? 0) + 1);
+    }));
+  }
+}
+
+function forget(tone, verdict) {
+  known = undefined;
+  for (const part of [ui.findings, ui.sampled, ui.cells, ui.kinds, ui.nodes]) part.replaceChildren();
+  ui.overall.className = tone;
+  setText(ui.verdict, verdict);
+}
+
+/** Takes away all that the service had said, and says what can still be found out. */
+async function reportSilence(since, failure) {
+  forget(...VERDICTS.critical);
   note("service", false, "the service does not answer");
-  judge("nodes", [["bad"]]);
-  setText(ui.summary, `Its state is unknown: no answer since ${since.toLocaleTimeString()}.`);
-  const probe = (url) => fetch(`${url}/static/cell.json`, { cache: "no-store", signal: AbortSignal.timeout(2 * LOOK_MS) });
-  const reached = (await Promise.allSettled(cell.control.map(probe))).filter(({ value }) => value?.ok).length;
-  if (last.get("service")) return;
+  setText(ui.summary, `Its state is unknown: no answer since ${timeOf(since)}.`);
+  const why = failure ? explain(failure) : "The service does not answer.";
+  redraw(ui.rooms, [make("tr", {}, make("td", { colSpan: 9, className: "bad" }, `Unknown. ${why}`))]);
+  const reached = (await Promise.all(cell.control.map((url) => probe(`${url}/static/cell.json`)))).filter(Boolean).length;
+  if (known || refused) return;
   say(`The service does not answer. This page reaches ${reached} of ${cell.control.length} control nodes.`, true);
 }
 
-function forgetRooms(_, failure) {
-  const why = failure ? explain(failure) : "The service does not answer.";
-  judge("rooms", [["bad", "The rooms cannot be listed."]]);
-  redraw(ui.rooms, [make("tr", {}, make("td", { colSpan: 9, className: "bad" }, `Unknown. ${why}`))]);
+let refused = false;
+
+function giveUp(why) {
+  refused = true;
+  forget("quiet", "Unknown");
+  for (const part of [ui.summary, ui.rooms]) part.replaceChildren();
+  say(why, true);
 }
 
-/** Draws a part of the page again and again, and calls forget while that is overdue. It ends if the token is refused. */
-async function keep(draw, forget) {
-  let since = new Date(), pause = 0, failure;
-  const watchdog = setInterval(() => Date.now() - since > pause + OVERDUE_MS && forget(since, failure), LOOK_MS);
+/** Looks at the service again and again. It ends if the token is refused. */
+async function keepLooking() {
+  // A hidden tab's timers run late, so only the time counts for which the service has been asked in vain.
+  let [since, failure] = [Infinity];
+  const watchdog = setInterval(() => performance.now() - since > OVERDUE_MS && reportSilence(since, failure), LOOK_MS);
   try {
-    for (const control = new Service(cell, link.get("token")); ; await new Promise((done) => setTimeout(done, LOOK_MS + pause))) {
-      await draw(control).then(
-        (wait = 0) => ([since, pause, failure] = [new Date(), wait, undefined]),
+    for (const service = new Service(cell, link.get("token")); ; await pause(LOOK_MS)) {
+      since = Math.min(since, performance.now());
+      await look(service).then(
+        () => ([since, failure] = [Infinity, undefined]),
         (error) => (["unauthorized", "forbidden"].includes(error.code) ? Promise.reject(error) : (failure = error)),
       );
     }
@@ -194,11 +208,5 @@ async function keep(draw, forget) {
   }
 }
 
-function giveUp(why) {
-  for (const part of [ui.findings, ui.summary, ui.cells, ui.kinds, ui.nodes, ui.rooms]) part.replaceChildren();
-  [ui.overall.className, ui.verdict.textContent] = ["quiet", "Unknown"];
-  say(why, true);
-}
-
-if (link.has("token")) await Promise.all([keep(drawNodes, forgetNodes), keep(drawRooms, forgetRooms)]);
+if (link.has("token")) await Promise.race([keepLooking(), probePublicAddresses()]);
 else giveUp("This page needs the operator's token. `kiteline pages` prints a link that has it.");

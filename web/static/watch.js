@@ -2,7 +2,8 @@
 // token as #viewer=. One that holds an audience's token as #token= also lets the viewer ask for a seat.
 
 import { Player } from "./client/player.js";
-import { cell, downloadsRecording, explain, link, setText, ui } from "./page.js";
+import { cell, explain, link, persistently, rescueFocus, say, setText, ui } from "./page.js";
+import { downloadsRecording } from "./recording.js";
 
 const BADGES = {
   connecting: "CONNECTING",
@@ -16,12 +17,15 @@ const BADGES = {
 const DRAW_MS = 250;
 const COUNT_MS = 5000;
 const REWIND_S = 10;
+// A viewer who is closer than this to the end of the show is told of the end as the picture gets there.
+const LAST_S = 4;
 
 const room = location.pathname.split("/").pop();
 // A control node serves this page too, but no feed.
-const edges = [...new Set(cell.control.includes(location.origin) ? cell.edges : [location.origin, ...cell.edges])];
+const knownEdges = () => [...new Set(cell.control.includes(location.origin) ? cell.edges : [location.origin, ...cell.edges])];
+await persistently(async () => knownEdges().length > 0 || cell.renew().then(() => Promise.reject(new Error("no edge is known"))));
 const replay = new URLSearchParams(location.search).has("replay");
-const player = new Player(ui.feed, edges, room, { replay, token: link.get("viewer") ?? undefined });
+const player = new Player(ui.feed, knownEdges(), room, { replay, token: link.get("viewer") ?? undefined });
 let [stageIsEmpty, mayAsk, counting] = [false, false, false];
 
 /** Returns why there is no picture, if there is none. */
@@ -35,9 +39,16 @@ function curtain() {
 }
 
 function behind() {
-  const seconds = (Date.now() - player.capturedAt) / 1000;
-  if (isNaN(seconds) || !ui.feed.readyState || player.state === "ended") return "";
+  const seconds = player.state === "ended" ? NaN : player.delay;
+  if (isNaN(seconds) || !ui.feed.readyState) return "";
   return seconds < 600 ? `${seconds.toFixed(1)} s behind` : `${Math.round(seconds / 60)} min behind`;
+}
+
+/** The curtain tells of the end only when the picture has got there, which is long after for a viewer who has rewound or paused. */
+function endNotice() {
+  if (player.state !== "ended" || ui.feed.ended) return "";
+  const isBehind = ui.feed.paused || ui.feed.duration - ui.feed.currentTime > LAST_S;
+  return isBehind || ui.over.textContent ? "The show has ended. This is its recording." : "";
 }
 
 function draw() {
@@ -47,6 +58,7 @@ function draw() {
   setText(ui.badge, BADGES[state]);
   setText(ui.behind, behind());
   setText(ui.curtain, curtain());
+  setText(ui.over, endNotice());
   ui.curtain.classList.toggle("drawn", ui.feed.ended);
   ui.unmute.hidden = !ui.feed.muted || ui.feed.paused;
   ui.transport.hidden = !playlist;
@@ -57,6 +69,7 @@ function draw() {
   ui.ask.hidden = !mayAsk || state === "ended";
   if (state === "ended") ui.audience.hidden = true;
   else if (playlist && !counting) countViewers();
+  rescueFocus(ui.feed);
 }
 
 async function countViewers() {
@@ -78,7 +91,7 @@ player.timeline.on("tiles", ({ detail: { tiles } }) => {
   ui.feed.ariaDescription = names.length ? `On air: ${names.join(", ")}` : "";
   stageIsEmpty = tiles.length === 0;
 });
-downloadsRecording(ui.recording);
+downloadsRecording(ui.recording, () => player.urls("recording.mp4"));
 ui.unmute.onclick = () => ((ui.feed.muted = false), ui.feed.focus());
 ui.rewind.onclick = () => playFrom(ui.feed.currentTime - REWIND_S);
 ui.toStart.onclick = () => {
@@ -88,15 +101,18 @@ ui.toStart.onclick = () => {
   location.reload();
 };
 ui.toLive.onclick = () => (player.goLive(), ui.rewind.focus());
-if (link.has("token")) import("./ask.js").then(() => (mayAsk = true));
+if (link.has("token")) {
+  import("./ask.js").then(() => (mayAsk = true), () => say("Asking for a seat did not load. Reload the page to ask.", true));
+}
 
 // A player that waits for the feed fires no events, so this goes by the clock.
 const timer = setInterval(draw, DRAW_MS);
 player.play().catch((error) => {
   clearInterval(timer);
   player.stop();
-  for (const element of [ui.badge, ui.behind, ui.audience, ui.unmute, ui.transport, ui.ask, ui.feed]) element.hidden = true;
+  for (const element of [ui.badge, ui.behind, ui.audience, ui.unmute, ui.transport, ui.ask, ui.over, ui.feed]) element.hidden = true;
   const uninvited = error.code === "unauthorized" && !link.has("viewer");
   const gone = error.code === "not_found" && "There is no such show. It was called off or deleted, or this link is not complete.";
   ui.curtain.textContent = uninvited ? "This show is private. Ask its host for a link." : gone || explain(error);
+  rescueFocus(ui.curtain);
 });

@@ -210,6 +210,16 @@ export const HOST = 1;
  */
 
 /**
+ * @typedef {object} Status The service's own verdict on its health.
+ * @property {string} time By the service's clock.
+ * @property {"ok" | "warning" | "critical"} health
+ * @property {{severity: "warning" | "critical", cell?: string, message: string}[]} findings
+ * @property {(RoomSummary & FeedStatus)[]} rooms The first 20 of each cell.
+ *
+ * @typedef {{feed: "rehearsal" | "starting" | "live" | "stalled", behind_s: number, viewer_token?: string}} FeedStatus
+ */
+
+/**
  * @typedef {object} Recording
  * @property {string} id
  * @property {boolean} live

@@ -23,6 +23,9 @@ const BUSY_PING = /^:busy (\d)$/;
 // An upload, each piece of a download or the deletion of a recording may take this long.
 const SLOW_MS = 30000;
 
+// What fetch takes as a header's value. It drops a line break at the end.
+const HEADER_TEXT = /^[\t -~\x80-\xff]*[\r\n]*$/;
+
 /** Speaks to the control nodes with one token. */
 export class Client extends EventTarget {
   /** The bearer token. It may be replaced by a newer one of the same holder. */
@@ -182,6 +185,9 @@ export class Client extends EventTarget {
 
   /** @param {number} node @param {string} path @param {Record<string, string>} headers @param {RequestInit} options */
   async #fetch(node, path, headers, options) {
+    // fetch throws alike for a dead node and for text that no header can hold, so such text is refused first.
+    if (!HEADER_TEXT.test(this.token)) throw new Refusal("unauthorized", "the token is malformed");
+    if (!HEADER_TEXT.test(headers["Idempotency-Key"] ?? "")) throw new Refusal("bad_request", "an idempotency key must be Latin-1 text");
     headers = { ...headers, Authorization: `Bearer ${this.token}` };
     const response = await fetch(this.nodes.urls[node] + path, { ...options, headers });
     if (response.ok) return response;

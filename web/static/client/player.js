@@ -4,6 +4,7 @@
 import { Failure } from "./errors.js";
 import { Access } from "./player/access.js";
 import { Adapter, Download, LEAST_CUSHION_S, pace } from "./player/adapt.js";
+import { ServiceClock } from "./player/clock.js";
 import { Edges, NoFeed, sleep } from "./player/edges.js";
 import { parsePlaylist, parseRenditions } from "./player/playlist.js";
 import { Timeline } from "./timeline.js";
@@ -50,6 +51,7 @@ export class Player {
   #video;
   #access;
   #edges;
+  #clock;
   /** Whether the viewer has chosen to be behind the live end. */
   #rewound;
   /** Whether the video's present source has been played, or has inherited a pause. Until then it is paused by nobody's choice. */
@@ -91,6 +93,7 @@ export class Player {
     this.timeline = new Timeline(video);
     this.#access = new Access(token, signal);
     this.#edges = new Edges(edges, room, this.#access, signal);
+    this.#clock = new ServiceClock(() => this.#edges.peek("clock.json"));
     this.#rewound = replay;
     for (const event of ["timeupdate", "play"]) video.addEventListener(event, () => this.#wake(), { signal });
     for (const event of ["play", "playing"]) video.addEventListener(event, () => (this.#started = true), { signal });
@@ -117,6 +120,11 @@ export class Player {
   /** Returns the URL of one of the feed's files, such as "recording.mp4" or "thumbnail.jpg", at the edge in use. @param {string} file */
   url(file) {
     return this.#edges.url(file);
+  }
+
+  /** Returns the URLs of a file at all edges, with that of the edge in use first. @param {string} file */
+  urls(file) {
+    return this.#edges.urls(file);
   }
 
   /** Asks how many watch the room, at all edges. The count changes every few seconds. @returns {Promise<number>} */
@@ -151,6 +159,15 @@ export class Player {
     const dates = [...this.playlist.dates];
     const [segment, date] = dates.findLast(([segment]) => segment <= at) ?? dates[0];
     return date + 1000 * (at - segment);
+  }
+
+  /**
+   * By how many seconds the picture on screen is behind its capture, by the service's clock.
+   * The first use asks an edge for the time, and it is NaN until that has answered.
+   */
+  get delay() {
+    const newest = [...(this.playlist?.dates.values() ?? [])].at(-1);
+    return newest === undefined || this.#native || this.#stopped ? NaN : (this.#clock.now(newest) - this.capturedAt) / 1000;
   }
 
   /** Plays until `stop`, through the death of any edge. It throws a Failure, with the code not_found, unauthorized or unsupported. */

@@ -4,7 +4,7 @@ import { Client } from "./client.js";
 import { Control } from "./control.js";
 import { Refusal } from "./errors.js";
 
-/** @import { Gaps, NewRoom, OpenedRoom, Recording, RoomSummary } from "./api.js" */
+/** @import { Gaps, NewRoom, OpenedRoom, Recording, RoomSummary, Status } from "./api.js" */
 
 export class Service extends Client {
   /**
@@ -55,6 +55,11 @@ export class Service extends Client {
   /** Lists the live rooms. @returns {Promise<Gaps & {rooms: RoomSummary[]}>} */
   rooms() {
     return this.request("GET", "/v1/rooms");
+  }
+
+  /** Returns the service's own verdict on its health. @returns {Promise<Status>} */
+  status() {
+    return this.request("GET", "/v1/status");
   }
 
   /**

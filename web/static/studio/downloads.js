@@ -1,6 +1,7 @@
 // The recording, and the speakers' own tracks, for the host.
 
-import { downloadsRecording, flash, make, redraw, say, setText, singly, ui } from "../page.js";
+import { flash, make, redraw, say, setText, singly, ui } from "../page.js";
+import { downloadsRecording } from "../recording.js";
 import { whileShown } from "./panel.js";
 import { kept, nameOf, session, viewersLinks } from "./session.js";
 
@@ -31,13 +32,13 @@ async function save(name) {
   flash("The track is in your downloads.");
 }
 
-downloadsRecording(ui.recording);
+downloadsRecording(ui.recording, async () => (await viewersLinks()).urls("recording.mp4"));
 whileShown(ui.downloads, async () => {
   const { control, room } = session;
   const ifAny = (error) => (error.code === "not_found" ? [] : Promise.reject(error));
   const [links, tracks = []] = room.rehearsal ? [] : await Promise.all([viewersLinks(), control.tracks()]).catch(ifAny);
   ui.recording.hidden = !links;
-  if (links) ui.recording.href = new URL("recording.mp4", links.feed);
+  if (links) ui.recording.href = links.urls("recording.mp4")[0];
   const aboutTracks = tracks.length ? ABOUT_TRACKS.get(kept.wholeTracks?.[control.room]) : "No speaker has a separate track.";
   setText(ui.aboutTracks, links ? aboutTracks : "Nothing is recorded.");
   redraw(ui.savedTracks, tracks.map(({ name, speaker, user, from_s, to_s, bytes }) => make("li", { key: name },

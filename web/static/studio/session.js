@@ -1,7 +1,8 @@
 // What the studio's parts share.
 
-import { Control, Failure, HOST, Room } from "../client/kiteline.js";
-import { cell, link, lookAt, remembered } from "../page.js";
+import { Control, HOST, Room } from "../client/kiteline.js";
+import { cell, link, remembered } from "../page.js";
+import { askEdges } from "../recording.js";
 
 export const session = {
   control: undefined,
@@ -30,14 +31,15 @@ export function useToken(token) {
   keep(token);
 }
 
-/** Returns the URLs of the watch page and of the feed. Those of a private room take the host's token, and expire. */
+/**
+ * Returns the URL of the watch page, and a function that gives those of one of the feed's files at all edges.
+ * Those of a private room take the host's token, and expire.
+ */
 export async function viewersLinks() {
-  const [{ control }, [edge]] = [session, cell.edges];
-  const open = { watch: `${edge}/watch/${control.room}`, feed: `${edge}/live/${control.room}/main.m3u8` };
-  if (session.private === undefined) {
-    const { status } = await lookAt(open.feed);
-    if (status === 404) throw new Failure("not_found", "there is no recording");
-    if (status < 500) session.private = status === 401;
-  }
-  return session.private ? control.viewerToken() : open;
+  const { control } = session;
+  const urlsWith = (token) => (file) => cell.edges.map((edge) => `${edge}${token ? `/t/${token}` : ""}/live/${control.room}/${file}`);
+  session.private ??= (await askEdges(urlsWith()("main.m3u8"))).status === 401;
+  const { token, expires } = session.private ? await control.viewerToken() : {};
+  const watch = `${cell.edges[0] ?? location.origin}/watch/${control.room}${token ? `#viewer=${token}` : ""}`;
+  return { watch, urls: urlsWith(token), expires };
 }

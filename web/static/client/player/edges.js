@@ -57,6 +57,18 @@ export class Edges {
     return `${this.#origins[edge]}${this.#access.prefix}/live/${encodeURIComponent(this.#room)}/${file}`;
   }
 
+  /** Returns a file's URLs at all edges, from the one in use on. @param {string} file */
+  urls(file) {
+    return this.#origins.map((_, i) => this.url(file, (this.#inUse + i) % this.#origins.length));
+  }
+
+  /** Asks the edge in use once for a JSON file that playback does not need. A failure counts against no edge. @param {string} file */
+  async peek(file) {
+    const response = await fetch(this.url(file), { signal: AbortSignal.any([this.#stop, AbortSignal.timeout(MOST_SILENCE_MS)]) });
+    if (!response.ok) throw new Error(`the edge answers ${response.status} for ${file}`);
+    return response.json();
+  }
+
   /** Whether no edge gives a file that is needed. They are still being asked. */
   get unreachable() {
     return this.#failing > 0 && !this.early;
