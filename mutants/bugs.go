@@ -105,8 +105,8 @@ var mutants = []mutant{
 		// A mixer tells the relays that it has disposed of the sound that it left out, and saves none of it.
 		name: "unsaved-speech", scenario: "late-guests.yaml", breaks: "kept",
 		file: "internal/mixer/leftover/settle.go",
-		old:  "s.out.Add(f.sender.id, f.Stream, &saved)",
-		new:  "if f.Video { s.out.Add(f.sender.id, f.Stream, &saved) }",
+		old:  "s.out.Add(f.sender.id, f.Stream, new(f.placed(i)))",
+		new:  "if f.Video { s.out.Add(f.sender.id, f.Stream, new(f.placed(i))) }",
 	},
 	{
 		// A relay holds the sound that a late guest sends under a mute, and passes it on at the unmute. Only their track takes it.

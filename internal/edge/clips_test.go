@@ -32,6 +32,9 @@ func (o *origin) saveBundle(table feed.Bundle, data []byte) feed.Ref {
 	return ref
 }
 
+// unverified is in the quarantine of each part that recordBundles commits.
+const unverified = "unverified speech"
+
 // recordBundles commits seconds of parts as a real room has them: with events, in bundles, and every tenth with a thumbnail.
 func (o *origin) recordBundles(seconds int) {
 	o.head.Init = o.save(synthetic.NewEngine(feed.Standard).Init())
@@ -47,9 +50,10 @@ func (o *origin) recordBundles(seconds int) {
 			kind = feed.Thumbnail
 		}
 		table.Add(feed.Rendition, 0, "", mix)
+		table.Add(feed.Quarantine, 0, "", []byte(unverified))
 		table.Add(kind, 0, "", second)
 		places[o.head.Next] = table.MixPlace()
-		o.head.Recent = append(o.head.Recent, o.saveBundle(table, slices.Concat(mix, second)))
+		o.head.Recent = append(o.head.Recent, o.saveBundle(table, slices.Concat(mix, []byte(unverified), second)))
 		o.head.Next, o.head.Bytes = o.head.Next+1, 1
 	}
 	o.commit()

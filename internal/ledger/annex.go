@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,17 +71,45 @@ func ReadAnnex(ctx context.Context, kv KV, id room.ID) (Annex, error) {
 	if err != nil {
 		return Annex{}, fmt.Errorf("read the annex of room %s: %w", id, err)
 	}
-	a, errs := Annex{Room: id, lastDeletion: res.Ops[3].Entry().Rev}, make([]error, 3)
+	a, errs := Annex{Room: id, lastDeletion: res.Ops[3].Entry().Rev}, make([]error, 4)
 	a.Seats, errs[0] = Decode[*room.Seats](res.Ops[0].Entry())
 	a.Head, errs[1] = decodeHead(res.Ops[1].Entry())
 	a.Catalog, errs[2] = decodeCatalog(res.Ops[2].Entry())
-	for _, e := range res.Ops[4].Entries {
-		added, err := Decode[room.AirLog](e)
-		a.AirLog.Add(added)
-		errs = append(errs, err)
-	}
+	a.AirLog, errs[3] = decodeAirLog(res.Ops[4].Entries)
+	a.AirLog.Whole = a.Seats != nil || len(res.Ops[4].Entries) > 0
 	a.Addenda, err = decodeAddenda(res.Ops[5].Entries)
 	return a, errors.Join(append(errs, err)...)
+}
+
+// ReadAirHistory returns the version of a live room's seats, with every change that was acknowledged before the call.
+// With history, it also returns the room's air log up to that version.
+func ReadAirHistory(ctx context.Context, kv KV, id room.ID, history bool) (version uint64, log room.AirLog, _ error) {
+	gets := []Op{Get(SeatsKey(id))}
+	if history {
+		gets = append(gets, GetPrefix(annexKey(id, "air/")))
+	}
+	res, err := kv.Do(ctx, Txn{Then: gets})
+	if err != nil {
+		return 0, log, fmt.Errorf("read the air log of room %s: %w", id, err)
+	}
+	seats, err := Decode[*room.Seats](res.Ops[0].Entry())
+	if seats == nil {
+		return 0, log, cmp.Or(err, fmt.Errorf("read the air log of room %s: the room has been retired", id))
+	}
+	if history {
+		log, err = decodeAirLog(res.Ops[1].Entries)
+	}
+	return seats.Version, log, err
+}
+
+func decodeAirLog(entries []Entry) (log room.AirLog, _ error) {
+	var errs []error
+	for _, e := range entries {
+		added, err := Decode[room.AirLog](e)
+		log.Add(added)
+		errs = append(errs, err)
+	}
+	return log, errors.Join(errs...)
 }
 
 // ReadAirLogs returns what the seats of some rooms prove up to a time, which must precede the call. See [room.Seats.AirLogUntil].
@@ -101,7 +130,7 @@ func ReadAirLogs(ctx context.Context, kv KV, ids []room.ID, asked clock.Time) (m
 			head, headErr := decodeHead(res.Ops[2*i+1].Entry())
 			if seats != nil && seatsErr == nil && headErr == nil {
 				air := seats.AirLogUntil(asked, savedTo(&head))
-				air.RetentionKnown, air.Retention = head.Rev != 0, head.Retention
+				air.RetentionKnown, air.Retention, air.NoQuarantine = head.Rev != 0, head.Retention, head.NoQuarantine
 				logs[id] = air
 			}
 		}

@@ -1,13 +1,13 @@
 package mixer
 
 import (
+	"strconv"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"kiteline.dev/kiteline/internal/mixer/align"
-	"kiteline.dev/kiteline/internal/mixer/publish"
 	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
@@ -18,6 +18,7 @@ type metrics struct {
 	decoded, late, undecodable, concealed, overflowed, overLimit, keyframes, jumps prometheus.Counter
 
 	mixBytes, trackBytes prometheus.Counter
+	unverified           *prometheus.CounterVec
 }
 
 func newMetrics(r prometheus.Registerer) *metrics {
@@ -34,6 +35,10 @@ func newMetrics(r prometheus.Registerer) *metrics {
 			Name: "kiteline_mixer_cut_lag_seconds", Help: "How long after it was due each part was cut.",
 			Buckets: []float64{.05, .1, .2, .3, .5, .75, 1, 1.5, 2, 3},
 		}),
+		unverified: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "kiteline_mixer_unverified_packets_total",
+			Help: "Packets that were shown neither to be on air nor to be off air, by whether their room's quarantine kept them.",
+		}, []string{"quarantined"}),
 		decoded:     counter("frames_decoded", "Speakers' video frames decoded."),
 		late:        counter("frames_late", "Frames decoded only for the sake of the next, as their part was cut already."),
 		undecodable: counter("frames_undecodable", "Frames and audio packets that a decoder refused."),
@@ -48,7 +53,11 @@ func newMetrics(r prometheus.Registerer) *metrics {
 	}
 }
 
-func (m *metrics) count(part publish.Part, lag time.Duration, r align.Report) {
+func (m *metrics) count(d *Draft, lag time.Duration, r align.Report) {
+	part := &d.Part
+	if n := d.leftovers.Unverified; n > 0 {
+		m.unverified.WithLabelValues(strconv.FormatBool(d.leftovers.Quarantined)).Add(float64(n))
+	}
 	m.lag.Observe(lag.Seconds())
 	m.decoded.Add(float64(r.Decoded))
 	m.late.Add(float64(r.Late))
@@ -59,7 +68,7 @@ func (m *metrics) count(part publish.Part, lag time.Duration, r align.Report) {
 	m.keyframes.Add(float64(len(r.Stuck)))
 	tracks := 0
 	for _, t := range part.Table {
-		if t.Kind == feed.SpeakerMedia || t.Kind == feed.TrackSummary {
+		if t.Kind == feed.SpeakerMedia || t.Kind == feed.Quarantine || t.Kind == feed.TrackSummary {
 			tracks += int(t.Ref.Size)
 		}
 	}

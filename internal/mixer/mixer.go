@@ -63,6 +63,8 @@ type mixer struct {
 	due         []*assignment
 	orders      []order
 	isolation   isolation
+	format      int // of the ledger, as of this round
+	airReads    airReads
 	// A round waits for no cutter. These are the news of rooms that were being composed, and are tried again in the next.
 	unfollowed []room.ID
 	unheard    []publish.Outcome
@@ -124,6 +126,7 @@ type assignment struct {
 	backfill       atomic.Int32 // how many more parts may save a backlog
 	speakers       int          // who are seated
 	problems       []problem.Problem
+	readsAir       bool        // see airReads
 	cutting        atomic.Bool // from when a cutter takes the room until its receipt is heard
 
 	mu   roomLock // keeps the trunks' deliveries and the cutters out
@@ -167,8 +170,10 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 		if <-rounds.C; ctx.Err() != nil {
 			return ctx.Err()
 		}
+		m.format = n.Ledger.Superblock().Format
 		m.follow(ctx, changes.Take())
 		m.hearReceipts()
+		m.airReads.serve(ctx, n.Ledger)
 		m.hearOutcomes()
 		for _, r := range m.relays {
 			r.listen()
@@ -283,6 +288,7 @@ func (m *mixer) change(p *assignment, apply func(now clock.Time)) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := m.node.Clock.Now()
+	p.room.FollowPolicy(p.placement.Booking.Policy, m.format)
 	apply(now)
 	p.cleared = false
 	p.intake.want(p.wants())

@@ -125,7 +125,7 @@ func (r *Room) Seat(now clock.Time, seats room.Seats, rev int64) {
 // Receive takes packets from a relay, and keeps none of the run's memory.
 func (r *Room) Receive(run trunk.Run) {
 	copied := r.tracks.Receive(run)
-	if run.Stored { // See reader.fillsGap.
+	if run.Stored || run.Stream.Quarantined() { // For Stored, see reader.fillsGap.
 		return
 	}
 	r.aligner.Receive(copied)

@@ -106,7 +106,7 @@ func (m *mixer) cut(o order) {
 			part := draft.Encode(publish.Buffer())
 			r.took, r.saved = draft.took(), len(part.Data)
 			m.outbox.add(func() { m.publisher.Add(part) })
-			m.metrics.count(draft.Part, r.lag, r.report)
+			m.metrics.count(&draft, r.lag, r.report)
 		}
 		m.receipts.add(r)
 	}
@@ -133,7 +133,10 @@ func (o order) compose(now clock.Time) (Draft, receipt) {
 func (m *mixer) hearReceipts() {
 	for _, r := range m.receipts.take() {
 		p := r.assignment
-		m.change(p, p.pace.Finish)
+		m.change(p, func(now clock.Time) {
+			p.pace.Finish(now)
+			m.airReads.takeQuestion(p)
+		})
 		p.ready = 0
 		p.cutting.Store(false)
 		if !r.cut || p.over {

@@ -45,6 +45,7 @@ type taping struct {
 	mixed                map[frameName]bool
 	heard                map[frameName]int // samples
 	saved                map[packetName]int
+	quarantined          map[packetName]bool
 	mixBytes, trackBytes int
 	bundled              []feed.Part
 }
@@ -70,7 +71,7 @@ func promptly(*trunk.Packet, time.Duration) time.Duration { return 30 * time.Mil
 func newTaping(t *testing.T, whole bool) *taping {
 	s := &taping{t: t, now: opening, whole: whole, delay: promptly, head: feed.Head{Profile: feed.Standard}}
 	s.camera, s.mixed, s.saved = synthetic.NewCamera(feed.Standard, 1), map[frameName]bool{}, map[packetName]int{}
-	s.heard = map[frameName]int{}
+	s.heard, s.quarantined = map[frameName]int{}, map[packetName]bool{}
 	s.takeOver()
 	s.change(room.Join)
 	return s
@@ -205,8 +206,8 @@ func (s *taping) commit() {
 
 func (s *taping) readTracks(p publish.Part) {
 	for _, row := range p.Table {
-		if row.Kind == feed.SpeakerMedia {
-			s.readChunk(p.Data[:row.Ref.Size])
+		if row.Kind == feed.SpeakerMedia || row.Kind == feed.Quarantine {
+			s.readChunk(row.Kind, p.Data[:row.Ref.Size])
 		}
 		p.Data = p.Data[row.Ref.Size:]
 	}
@@ -229,13 +230,17 @@ func (s *taping) readMix(data []byte) {
 	}
 }
 
-func (s *taping) readChunk(data []byte) {
+func (s *taping) readChunk(kind feed.TrackKind, data []byte) {
 	packets, err := track.Decode(data)
 	if s.trackBytes += len(data); err != nil {
 		s.t.Fatal(err)
 	}
 	for _, p := range packets {
-		s.saved[packetName{p.Codec.Kind() == media.Video, p.Seq}]++
+		if name := (packetName{p.Codec.Kind() == media.Video, p.Seq}); kind == feed.Quarantine {
+			s.quarantined[name] = true
+		} else {
+			s.saved[name]++
+		}
 	}
 }
 

@@ -16,9 +16,12 @@ type AirLog struct {
 	Revocations []Revocation `json:"exits,omitempty"`
 	Pauses      []VideoPause `json:"pauses,omitempty"`
 	Participants
+	// Whole says that the log is the ledger's own, so it has every interval. One that a recovery has rebuilt may lack some.
+	Whole bool `json:"whole,omitempty"`
 	// Only a relay's attestation has these. Retention is the room's own, or 0 for the stores'.
 	RetentionKnown bool          `json:"retention_known,omitempty"`
 	Retention      time.Duration `json:"retention,omitempty"`
+	NoQuarantine   bool          `json:"no_quarantine,omitempty"`
 }
 
 // Empty reports whether the log says nothing.
@@ -127,7 +130,10 @@ func (s *Seats) SetCutoff(after uint64, c Cutoff) {
 }
 
 // OnAir reports whether a packet of the interval that x ends, which was sent by a time on any relay's clock, surely came before x.
-func (x *Revocation) OnAir(sent clock.Time) bool { return sent.Add(airMargin) <= x.Relayed }
+func (x *Revocation) OnAir(sent clock.Time) bool {
+	verdict, _ := Judge(sent, sent, Interval{From: sent, To: x.Relayed.Add(1 - airMargin)})
+	return verdict == OnAir
+}
 
 // Covers reports whether a packet that reached a source by a time, which is 0 if unknown, came before the cutoff.
 func (c *Cutoff) Covers(source uint64, arrived clock.Time) bool {
@@ -164,10 +170,14 @@ func (l *AirLog) beforeVideoMute(x *Revocation, e Evidence) bool {
 // VideoOn reports whether the speaker's video was on when they captured a frame, in the interval that x ends.
 func (l *AirLog) VideoOn(x *Revocation, captured clock.Time) bool {
 	hides := func(p VideoPause) bool { return p.hides(x.Speaker, captured) }
-	last := VideoPause{Speaker: x.Speaker, From: x.VideoOffAt, To: Never}
-	if x.VideoStopped {
-		last.To = last.From.Add(StopTime)
-	}
-	offAtRevocation := x.Video == NoVideo && hides(last)
+	offAtRevocation := x.Video == NoVideo && hides(x.lastPause())
 	return !offAtRevocation && !slices.ContainsFunc(l.Pauses, hides)
+}
+
+// lastPause returns the pause in which the interval that x ends was, if its Video is NoVideo.
+func (x *Revocation) lastPause() VideoPause {
+	if x.VideoStopped {
+		return VideoPause{Speaker: x.Speaker, From: x.VideoOffAt, To: x.VideoOffAt.Add(StopTime)}
+	}
+	return VideoPause{Speaker: x.Speaker, From: x.VideoOffAt, To: Never}
 }

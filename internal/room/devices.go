@@ -123,6 +123,16 @@ func (f *ForgottenPauses) Until(who Speaker) clock.Time {
 	return f.To
 }
 
+// Add notes that a reader has dropped one more pause.
+func (f *ForgottenPauses) Add(p VideoPause) {
+	f.Version, f.To = max(f.Version, p.Version), max(f.To, p.To)
+	for i := range f.Seated {
+		if own := &f.Seated[i]; own.Speaker == p.Speaker {
+			own.To = max(own.To, p.To)
+		}
+	}
+}
+
 // forget notes that a pause is dropped.
 func (s *Seats) forget(p VideoPause) {
 	was := s.ForgottenPauses

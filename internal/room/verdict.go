@@ -33,6 +33,9 @@ type Interval struct {
 	EarliestFrom, LatestTo clock.Time
 }
 
+// AllTime is the Interval for a caller that may have missed any interval. No packet is OffAir by it, and none is OnAir.
+var AllTime = Interval{EarliestFrom: -Never, LatestTo: Never}
+
 // Edges returns i. It lets [Judge] take any type that embeds an Interval.
 func (i Interval) Edges() Interval { return i }
 

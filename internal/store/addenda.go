@@ -7,11 +7,13 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 
+	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/recording/catalog"
 	"kiteline.dev/kiteline/internal/recording/feed"
@@ -24,13 +26,14 @@ import (
 // An intake saves the logs that relays hand in, as addenda to their rooms' recordings.
 // It saves one upload at a time, so late media takes little from the live feeds.
 type intake struct {
-	kv      ledger.KV
-	catalog *catalog.Catalog
-	read    func(context.Context, feed.Ref) ([]byte, error)
-	write   func(context.Context, pack.Pack) error
-	now     func() clock.Time
-	log     *slog.Logger
-	bytes   *prometheus.CounterVec
+	kv                ledger.KV
+	catalog           *catalog.Catalog
+	read              func(context.Context, feed.Ref) ([]byte, error)
+	write             func(context.Context, pack.Pack) error
+	now               func() clock.Time
+	log               *slog.Logger
+	format            func() int // of the ledger
+	bytes, unverified *prometheus.CounterVec
 	// awaitWitnesses returns once no copy of the ledger can pass without the changes so far.
 	awaitWitnesses func(context.Context) error
 
@@ -42,11 +45,16 @@ func newIntake(kv ledger.KV, d duties, now func() clock.Time, log *slog.Logger, 
 	return &intake{
 		kv: kv, catalog: d.catalog, read: d.bucket.Read, write: d.bucket.Write, now: now, log: log,
 		awaitWitnesses: func(context.Context) error { return nil },
+		format:         func() int { return format.Version },
 
 		turn: semaphore.NewWeighted(1), next: feed.PackID{Writer: rand.Uint64()},
 		bytes: promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "kiteline_store_addenda_bytes_total", Help: "Late media that relays handed in, by whether it was shown to be on air.",
 		}, []string{"on_air"}),
+		unverified: promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
+			Name: "kiteline_store_unverified_packets_total",
+			Help: "Late packets that were shown neither to be on air nor to be off air, by whether their room's quarantine kept them.",
+		}, []string{"quarantined"}),
 	}
 }
 
@@ -78,7 +86,8 @@ func (in *intake) add(ctx context.Context, logs []addendum.Log) error {
 		return err
 	}
 	for i, d := range drafts {
-		if undecided := d.judge(logs[i].Unsaved(d.Head.Offsets)); len(undecided) > 0 {
+		d.quarantines = d.Head.Quarantines(max(in.format(), logs[i].LeastFormat()))
+		if undecided := d.judge(logs[i].Unsaved(d.Head.Offsets), logs[i].Later); len(undecided) > 0 {
 			in.log.Warn("late media stays out of the tracks until a relay shows that it was on air", "room", d.Room)
 			d.hold(undecided)
 		}
@@ -88,6 +97,7 @@ func (in *intake) add(ctx context.Context, logs []addendum.Log) error {
 	}
 	for i, d := range drafts {
 		in.bytes.WithLabelValues("false").Add(float64(d.leftOut))
+		in.unverified.WithLabelValues(strconv.FormatBool(d.quarantines)).Add(float64(d.unverified))
 		if len(d.attestations) > 0 {
 			if err := in.rejudge(ctx, &logs[i]); err != nil {
 				return err
@@ -201,6 +211,7 @@ func (in *intake) annex(ctx context.Context, id room.ID) (ledger.Annex, error) {
 	case a.Seats != nil:
 		a.AirLog.AddPresent(*a.Seats)
 	case a.Head.AirLog != feed.Ref{}:
+		a.AirLog.Whole = false
 		if err := in.readJSON(ctx, a.Head.AirLog, &a.AirLog); err != nil {
 			return ledger.Annex{}, fmt.Errorf("read the air log of room %s: %w", id, err)
 		}
@@ -220,7 +231,7 @@ func (in *intake) annexOfUnknown(ctx context.Context, id room.ID, attested *room
 	} else if known || a.Head.Rev != 0 {
 		return in.annex(ctx, id) // Another store may just have begun it.
 	}
-	policy := feed.Policy{Private: true, Retention: attested.Retention}
+	policy := feed.Policy{Private: true, Retention: attested.Retention, NoQuarantine: attested.NoQuarantine}
 	if !attested.RetentionKnown { // Its expiry would also delete the room's feed, if the stores that have that turn up.
 		policy.Retention = feed.MaxRetention
 	}

@@ -103,14 +103,24 @@ func (s *show) handInWith(attested room.AirLog, runs ...addendum.Run) error {
 }
 
 // saved returns the payloads that the addenda have added to the speakers' tracks.
-func (s *show) saved() (got string) {
+func (s *show) saved() string { return s.payloads(feed.SpeakerMedia) }
+
+func (s *show) payloads(kind feed.TrackKind) (got string) {
+	for _, p := range s.packets(kind) {
+		got += string(p.Payload)
+	}
+	return got
+}
+
+// packets returns those of the guest that the addenda have in one kind of track.
+func (s *show) packets(kind feed.TrackKind) (all []track.Packet) {
 	annex, err := s.intake.annex(s.t.Context(), showID)
 	s.must(err)
 	read := func(ref feed.Ref) ([]byte, error) { return s.client.Read(s.t.Context(), ref) }
 	for _, ref := range append(annex.Addenda, annex.Head.Addenda...) {
 		table, err := feed.Tracks(ref, read)
 		s.must(err)
-		chunk, found := table.Find(feed.SpeakerMedia, uint32(guest))
+		chunk, found := table.Find(kind, uint32(guest))
 		if !found {
 			continue
 		}
@@ -118,11 +128,9 @@ func (s *show) saved() (got string) {
 		s.must(err)
 		packets, err := track.Decode(data)
 		s.must(err)
-		for _, p := range packets {
-			got += string(p.Payload)
-		}
+		all = append(all, packets...)
 	}
-	return got
+	return all
 }
 
 func (s *show) wantSaved(want string) {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
 	"kiteline.dev/kiteline/internal/wire/addendum"
@@ -88,14 +87,11 @@ func TestAConnectionFromBeforeALeaveThatItsRelayMissedAddsNothing(t *testing.T) 
 	s.wantSaved("a")
 }
 
-func TestTheFirstWordsAfterAReturnThatItsRelayMissedAreSaved(t *testing.T) {
-	bug := knownbug.Expect(t, "A relay that misses a return to the air loses the first seconds after it")
+func TestTheFirstWordsAfterAReturnThatItsRelayMissedAreInTheQuarantine(t *testing.T) {
 	s, joined := offAirFrom10To20(t, room.Mute, room.Unmute)
-	if s.handInAt(storeClock(), dated('x', joined, 19), dated('a', joined, 21)); s.saved() == "" {
-		bug.Errorf("what was said 1 s after the unmute is in no track")
-		return
-	}
-	s.wantSaved("a")
+	s.handInAt(storeClock(), dated('x', joined, 17), dated('q', joined, 19), dated('a', joined, 21))
+	s.wantSaved("")
+	s.wantQuarantined("qa")
 }
 
 func TestWhatArrivedAfterAMuteIsSavedOnlyIfItsRelayHasProvedItOlder(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 )
 
 // A draft is an addendum in the making. It takes only those packets into the speakers' tracks that are shown to have been on air.
+// It drops those that are shown to have been off air, and puts the rest in the room's quarantine.
 //
 // The room's own air log shows that, unless a recovery has cut it short. Then the relays' attestations count too. Each is
 // no more than its relay has read in the ledger, so it is true of any relay's packets. Relays hand in in any order, and some
@@ -30,7 +31,9 @@ type draft struct {
 
 	table         feed.Bundle
 	data          []byte
-	kept, leftOut int // bytes of payload
+	kept, leftOut int  // bytes of payload
+	unverified    int  // packets
+	quarantines   bool // the room keeps those
 }
 
 // An undecidedRun is an element of the JSON in a [feed.Undecided] track.
@@ -48,30 +51,25 @@ type proof struct {
 	revocation *room.Revocation
 }
 
-// final reports whether control wrote the revocation. Any other only says how far its log reaches.
-func (p proof) final() bool { return p.revocation.Cutoff != room.Cutoff{} }
+func (p proof) final() bool { return p.revocation.Final() }
 
 // covers reports whether a run came before the interval's end.
 func (p proof) covers(run *addendum.Run) bool {
 	return p.revocation.Follows(run.Arrived, run.Source, run.Arrived)
 }
 
-// keeps reports whether p shows that a packet of a run was on air.
-func (p proof) keeps(run *addendum.Run, packet *trunk.Packet) bool {
-	sent := run.Arrived
-	if packet.Straggler {
-		sent = packet.Latest()
+// verdict judges a packet by some proofs of its stream's interval, and by the room's own log.
+func (d *draft) verdict(p *latePacket, proofs []proof) room.Verdict {
+	e := p.evidence
+	if slices.ContainsFunc(proofs, func(by proof) bool { return by.Keeps(by.revocation, e) }) {
+		return room.OnAir
 	}
-	return p.Keeps(p.revocation, room.Evidence{
-		Source: run.Source, Arrived: run.Arrived, Sent: sent, Video: packet.Video, Unmutes: packet.Unmutes, Straggler: packet.Straggler,
-		Earliest: run.Slack.Earliest(packet), Capture: packet.Capture, Latest: packet.Latest(), Unbounded: packet.Unbounded, Error: packet.Error,
-	})
-}
-
-// afterReturn reports whether a packet was on air in a later interval than its stream's, of which its relay had not heard.
-func (d *draft) afterReturn(run *addendum.Run, p *trunk.Packet) bool {
-	later := proof{&d.AirLog, run.Stream.MissedReturn(&d.AirLog, run.Speaker, run.Slack.Earliest(p))}
-	return later.revocation != nil && later.keeps(run, p)
+	var gaps []room.Interval
+	if lacksInterval := len(proofs) == 0 && !e.Quarantined; lacksInterval || !d.AirLog.Whole {
+		gaps = append(gaps, room.AllTime)
+	}
+	// It may be on air in a later interval than its stream's, of which its relay had not heard.
+	return d.AirLog.Judge(p.run.Stream.MissedReturn(&d.AirLog, e.Speaker, e.Earliest), e, gaps...)
 }
 
 // proofsIn returns what each of some logs has of the interval of a speaker's stream.
@@ -88,7 +86,7 @@ func proofsIn(logs []room.AirLog, who room.Speaker, stream trunk.Stream) (found 
 // ownProofs returns what the room's own log has of an interval, and whether that is all there is to know.
 func (d *draft) ownProofs(who room.Speaker, stream trunk.Stream) (found []proof, whole bool) {
 	found = proofsIn([]room.AirLog{d.AirLog}, who, stream)
-	return found, d.Room == "" || d.Seats != nil || slices.ContainsFunc(found, proof.final)
+	return found, stream.Quarantined() || d.Room == "" || d.Seats != nil || slices.ContainsFunc(found, proof.final)
 }
 
 // needsAttestations reports whether a relay's log concerns an interval whose end the room's own lacks.
@@ -137,32 +135,71 @@ func (d *draft) packHost(b *pack.Builder) {
 	catalog.AddAccess(b, d.Room, room.Participants{Host: d.AirLog.Host, HostSince: d.AirLog.HostSince})
 }
 
-// judge adds the packets that were on air to the speakers' tracks. It returns the runs that only another attestation could decide.
-func (d *draft) judge(runs []addendum.Run) (undecided []undecidedRun) {
-	var tracks track.Builder
-	for _, run := range runs {
-		proofs, whole := d.ownProofs(run.Speaker, run.Stream)
+// judge adds the packets of some runs to the speakers' tracks, or to the quarantine, as their verdicts say. The later runs help to
+// date them. It returns the runs that only another attestation could decide.
+func (d *draft) judge(runs, later []addendum.Run) (undecided []undecidedRun) {
+	proofs := map[*addendum.Run][]proof{}
+	for i := range runs {
+		run := &runs[i]
+		found, whole := d.ownProofs(run.Speaker, run.Stream)
 		if !whole {
-			proofs = append(proofs, proofsIn(d.attestations, run.Speaker, run.Stream)...)
-			whole = slices.ContainsFunc(proofs, proof.final)
+			found = append(found, proofsIn(d.attestations, run.Speaker, run.Stream)...)
+			whole = slices.ContainsFunc(found, proof.final)
 		}
-		if !whole && !slices.ContainsFunc(proofs, func(p proof) bool { return p.covers(&run) }) {
+		if proofs[run] = found; !whole && !slices.ContainsFunc(found, func(p proof) bool { return p.covers(run) }) {
 			undecided = append(undecided, undecidedRun{run.Speaker, run.Stream, run.Source, run.Arrived, run.Records})
 		}
-		for p := range run.Packets() {
-			shown := func(by proof) bool { return by.keeps(&run, &p) }
-			if slices.ContainsFunc(proofs, shown) || d.afterReturn(&run, &p) {
-				tracks.Add(run.Speaker, run.Stream, &p)
-				d.kept += len(p.Payload)
-			} else {
-				d.leftOut += len(p.Payload)
-			}
+	}
+	packets := placeRuns(runs, later)
+	for _, p := range packets {
+		if p.verdict = room.OffAir; d.Room != "" { // Otherwise the recording has been deleted.
+			p.verdict = d.verdict(p, proofs[p.run])
+		}
+	}
+	d.save(packets)
+	return undecided
+}
+
+// A frameID names a frame of video, which may have packets in two streams of its connection.
+type frameID struct {
+	speaker    room.Speaker
+	connection trunk.Stream
+	layer      trunk.Layer
+	time       int64
+}
+
+func (p *latePacket) frame() frameID {
+	return frameID{p.run.Speaker, trunk.QuarantineStream(uint64(p.run.Stream)), p.Layer, p.Time}
+}
+
+// save adds packets that have their verdicts. A revocation can fall between two packets of a frame, and a reader
+// shows only frames that it has whole. So the quarantine also gets those packets of an unverified frame that are on air.
+func (d *draft) save(packets []*latePacket) {
+	unverifiedIn := map[frameID]trunk.Stream{}
+	for _, p := range packets {
+		if p.Video && p.verdict == room.Unverified {
+			unverifiedIn[p.frame()] = p.run.Stream
+		}
+	}
+	var tracks track.Builder
+	for _, p := range packets {
+		saved, stream, toQuarantine := p.Packet, p.run.Stream, p.verdict == room.Unverified
+		saved.Bounds = p.placed
+		if p.verdict == room.OnAir {
+			tracks.Add(p.run.Speaker, stream, &saved)
+			d.kept += len(p.Payload)
+			stream, toQuarantine = unverifiedIn[p.frame()]
+			toQuarantine = toQuarantine && p.Video
+		} else if d.leftOut += len(p.Payload); toQuarantine {
+			d.unverified++
+		}
+		if toQuarantine && d.quarantines {
+			tracks.Quarantine(p.run.Speaker, stream, &saved)
 		}
 	}
 	for _, chunk := range tracks.Finish() {
 		d.data = chunk.AddTo(&d.table, d.data)
 	}
-	return undecided
 }
 
 // hold keeps runs for the next attestation.
@@ -188,6 +225,7 @@ func (d *draft) rejudge(stale feed.Track, held []undecidedRun) {
 	for i, r := range held {
 		runs[i] = addendum.Run{Run: trunk.Run{Speaker: r.Speaker, Stream: r.Stream, Source: r.Source, Records: r.Records}, Arrived: r.Arrived}
 	}
-	d.judge(runs)
+	d.quarantines = false // They went there when they were first judged.
+	d.judge(runs, nil)
 	d.add(feed.Rejudged, d.sum, stale.Note, nil)
 }

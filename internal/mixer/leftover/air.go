@@ -16,6 +16,9 @@ type air struct {
 	version     uint64 // of the seats
 	// missed bounds the pauses that the seats forgot before we had heard of them.
 	missed room.ForgottenPauses
+	// The log may lack intervals that ended before lacksBefore, by changes up to lacksVersion. See [Question].
+	lacksBefore  clock.Time
+	lacksVersion uint64
 }
 
 // An interval is a speaker's time on air, from a join or an unmute. A relay opens a stream for each, and puts nothing
@@ -23,6 +26,7 @@ type air struct {
 type interval struct {
 	room.Revocation
 	unknown bool // it began with a change of which we have not heard
+	absent  bool // the log has no interval for the stream
 }
 
 // has reports whether a packet of the interval's stream, which was sent by some time, came before its end.
@@ -30,20 +34,12 @@ func (in *interval) has(p *packet, sent clock.Time) bool {
 	return in.Follows(sent, p.source, p.arrived)
 }
 
-// beganAfter reports whether the interval began with a return to the air, and later packets show that packet i of a flow is from
-// before that. They must also contradict its own stamp, so that a relay whose clock is only behind costs nothing. Timestamps
-// that jump look the same, so only a packet is doubted that came soon after the return, and that its sender's clock does not date.
-func (in *interval) beganAfter(f *flow, i int) bool {
-	p := &f.packets[i]
-	if in.FirstSince == 0 || p.Sender != 0 || p.Capture.Sub(in.OnAirAt) > room.UnboundedAge {
-		return false
-	}
-	return f.implied(i, &f.packets[len(f.packets)-1]).Latest() < min(in.OnAirAt, p.Earliest())
-}
-
 func (a *air) update(now clock.Time, seats *room.Seats) {
 	if missed := seats.ForgottenPauses; missed.Version > a.version {
-		a.missed, a.missed.To = missed, min(now, missed.To)
+		a.missed, a.missed.To, a.lacksVersion = missed, min(now, missed.To), max(a.lacksVersion, missed.Version)
+	}
+	if forgotten := seats.Revocations.Forgotten; forgotten > a.version {
+		a.lack(forgotten, now)
 	}
 	news := seats.AirLogAfter(a.version)
 	for i, pause := range news.Pauses {
@@ -58,13 +54,27 @@ func (a *air) update(now clock.Time, seats *room.Seats) {
 	a.Pauses, a.version, a.seats = append(a.Pauses, news.Pauses...), seats.Version, all
 }
 
+// lack notes that the log lacks something up to a version, which had ended by a time.
+func (a *air) lack(version uint64, ended clock.Time) {
+	a.lacksVersion, a.lacksBefore = max(a.lacksVersion, version), max(a.lacksBefore, ended.Add(room.MaxClockError))
+}
+
 func (a *air) forget(before clock.Time) {
 	a.Revocations = slices.DeleteFunc(a.Revocations, func(x room.Revocation) bool {
-		return x.Relayed < before && !slices.Contains(a.seats.Revocations, x)
+		old := x.Relayed < before && !slices.Contains(a.seats.Revocations, x)
+		if old {
+			a.lack(x.Version, max(x.Relayed, x.Cutoff.At))
+		}
+		return old
 	})
 	a.Pauses = slices.DeleteFunc(a.Pauses, func(p room.VideoPause) bool {
 		same := func(q room.VideoPause) bool { return q.Version == p.Version }
-		return p.To < before && !slices.ContainsFunc(a.seats.Pauses, same)
+		old := p.To < before && !slices.ContainsFunc(a.seats.Pauses, same)
+		if old {
+			a.missed.Add(p)
+			a.lacksVersion = max(a.lacksVersion, p.Version)
+		}
+		return old
 	})
 }
 
@@ -75,7 +85,7 @@ func (a *air) interval(speaker room.Speaker, stream trunk.Stream) interval {
 			return interval{Revocation: *revocation}
 		}
 	}
-	return interval{unknown: stream.After(a.version)}
+	return interval{unknown: stream.After(a.version), absent: true}
 }
 
 // intervalOf returns the interval by which to judge a packet of a flow, which was sent by some time.

@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"kiteline.dev/kiteline/internal/recording/track"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/rtc/capture"
@@ -34,8 +35,9 @@ const (
 type packet struct {
 	trunk.Packet
 	origin
-	seen               clock.Time // by when we had it
 	settledIn, savedIn int64
+	seen               clock.Time // by when we had it
+	asked              uint32     // how many questions the keeper had asked by then; see [Question]
 	mixed              bool
 	// overtaken says that it is video from a far relay's replay, or a straggler. The flow may
 	// have forgotten what the unsaved frames among those need to decode. It takes that in again.
@@ -161,28 +163,18 @@ func (f *flow) chain(i int) (key int, intact bool) {
 	return key, f.packets[i].Seq-f.packets[key].Seq == int64(i-key)
 }
 
-// implied returns the bounds of packet i by those of another in the flow.
-func (f *flow) implied(i int, by *packet) capture.Bounds {
-	return by.After(time.Duration(by.Codec().Time(f.packets[i].Time - by.Time)))
-}
+// Len and At make a flow a [track.Sequence].
+func (f *flow) Len() int               { return len(f.packets) }
+func (f *flow) At(i int) *trunk.Packet { return &f.packets[i].Packet }
 
 // bounds returns the bounds that its relay put on packet i. Their upper one is never too early.
 func (f *flow) bounds(i int) capture.Bounds {
-	p := &f.packets[i]
-	if !p.MayBeFresh {
-		return p.Bounds
-	}
-	for j := i; j < len(f.packets); j++ {
-		if next := &f.packets[j]; !next.MayBeFresh {
-			return capture.Refresh(p.Bounds, f.implied(i, next))
-		}
-	}
-	return capture.Bounds{Capture: p.Capture, Error: max(p.Error, p.seen.Sub(p.Capture))}
+	return track.Bounds(f, i, f.packets[i].seen.Sub(f.packets[i].Capture))
 }
 
 // place returns the best bounds on packet i, by all that has come from its speaker. They are those that the mix would use.
-func (f *flow) place(i int) capture.Bounds {
-	return f.sender.estimator.Place(f.bounds(i), f.implied(i, &f.packets[len(f.packets)-1]), memory)
+func (f *flow) place(i int) (capture.Bounds, room.Evidence) {
+	return track.Place(f.At(i), f.bounds(i), f.At(f.Len()-1), &f.sender.estimator)
 }
 
 // unsettled returns the packets from the first that is open.

@@ -1,9 +1,9 @@
 // Package leftover decides what each part saves in the speakers' own tracks.
 //
-// It holds a copy of each packet that a room receives, until a part settles it in one of three ways. The mix has
-// a receipt for it. Or it must not be saved: it is from after a revocation or from a camera that is off, it is padding, or
-// another simulcast layer has its picture. Or else it is saved, video together with the frames back to its
-// keyframe. So this package need not know why the mix passes over a frame, and a new reason loses nothing.
+// It holds a copy of each packet that a room receives, until a part settles it in one of four ways. The mix has a receipt
+// for it. Or it is dropped: it is from off air, it is padding, or another simulcast layer has its picture. Or it is on air, and is
+// saved in its speaker's track, video together with the frames back to its keyframe. Or else it is unverified, and goes to the
+// room's quarantine. So this package need not know why the mix passes over a frame, and a new reason loses nothing.
 //
 // A source's offset never passes a packet that is not settled, and the relays keep all that is past the offset.
 //
@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/recording/track"
 	"kiteline.dev/kiteline/internal/room"
@@ -51,8 +52,12 @@ type Receipt struct {
 type Keeper struct {
 	// Whole has it save the packets that are mixed too.
 	Whole bool
+	// Policy is the room's, and Format that of the cell's ledger. They say whether the room has a quarantine.
+	Policy feed.Policy
+	Format int
 
 	air    air
+	recall recall
 	blocks blocks
 	runs   []heldRun // not sorted into flows yet
 	flows  []*flow
@@ -100,6 +105,9 @@ func (k *Keeper) Watermark(source uint64, upTo clock.Time) {
 
 // Receive keeps a copy of a run, and shares it.
 func (k *Keeper) Receive(run trunk.Run) Copy {
+	if run.Stream.Quarantined() { // Its relay has heard of the ledger's format, perhaps before we have.
+		k.Format = max(k.Format, format.Quarantine)
+	}
 	if k.blocks.bytes() > maxHeld {
 		k.sort() // That drops the duplicates, and a long replay may have each packet four times.
 	}
@@ -145,7 +153,7 @@ func (k *Keeper) sort() {
 			}
 			p.Slack = run.Slack
 			f.add(packet{
-				Packet: p, origin: run.origin, seen: k.now, settledIn: settledIn, savedIn: open,
+				Packet: p, origin: run.origin, seen: k.now, asked: k.recall.asked, settledIn: settledIn, savedIn: open,
 				overtaken: p.Video && (p.Straggler || run.Far && run.Replay), unproven: run.Saved && p.Unbounded && !p.Straggler,
 			}, &k.blocks)
 		}
@@ -202,7 +210,7 @@ type Cut struct {
 	Unshown []room.Speaker
 	// Unheard says that it could not encode any audio.
 	Unheard bool
-	// Last says that the feed ends here, with no mix. Every packet is then settled, as far as MaxPartBytes allows.
+	// Last says that the feed ends here, with no mix. Every packet is then settled, as far as MaxPartBytes and the air log allow.
 	// Any others hold their offsets back, and the relays hand them in.
 	Last bool
 }
@@ -212,6 +220,9 @@ type Result struct {
 	Chunks  []track.Chunk
 	Offsets feed.Offsets
 	Settled []byte // see feed.Head
+	// Unverified counts the packets that had that verdict. They are in the Chunks if Quarantined is set, and otherwise are dropped.
+	Unverified  int
+	Quarantined bool
 
 	marks     []Receipt
 	beforeMix feed.Offsets // see settlement
@@ -242,7 +253,7 @@ func (k *Keeper) Cut(c Cut) Result {
 		}
 	}
 	k.unfinished = c.Unfinished
-	s := settlement{Keeper: k, Cut: c}
+	s := settlement{Keeper: k, Cut: c, quarantines: k.Policy.Quarantines(k.Format)}
 	// Speech goes first, in case the part has no room for everything.
 	for _, video := range [...]bool{false, true} {
 		for _, f := range k.flows {
@@ -252,12 +263,14 @@ func (k *Keeper) Cut(c Cut) Result {
 		}
 	}
 	k.advanceOffsets()
-	result := Result{s.out.Finish(), k.offsets, k.describe(c.Marks), c.Marks, s.beforeMix}
+	result := Result{s.out.Finish(), k.offsets, k.describe(c.Marks), s.unverified, s.quarantines, c.Marks, s.beforeMix}
 
 	if k.forgotten = max(k.forgotten, k.committed); k.blocks.bytes() > spareBytes {
 		k.forgotten = max(k.forgotten, feed.Part(max(0, part+1-recentParts)))
 	}
-	k.air.forget(c.Passed.Add(-memory))
+	if c.Now > k.recall.keepsAllUntil || k.recall.keepsAllUntil.Sub(c.Now) > memory { // The clock may have been set back.
+		k.air.forget(c.Passed.Add(-memory))
+	}
 	k.flows = slices.DeleteFunc(k.flows, func(f *flow) bool {
 		idle := c.Now.Sub(f.seen).Abs() > memory
 		f.forget(int64(k.forgotten), idle, &k.blocks)

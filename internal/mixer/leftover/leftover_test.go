@@ -59,21 +59,26 @@ func shown(layer trunk.Layer, frames ...int64) (receipts []Receipt) {
 }
 
 // cut commits a part that all frames are too late for, and returns the layer and the number of each that it saves.
+// Those in the quarantine come last, with a q for their layer.
 func (r *rig) cut(c Cut) string {
 	c.Part, c.Now, c.Passed = r.next, opening.Add(30*time.Second+r.later), opening.Add(30*time.Second)
 	r.last, r.next = r.Cut(c), r.next+1
 	r.Commit(r.next)
-	var saved []string
+	var saved, quarantined []string
 	for _, chunk := range r.last.Chunks {
 		packets, err := track.Decode(chunk.Data)
 		if err != nil {
 			r.t.Fatal(err)
 		}
 		for _, p := range packets {
-			saved = append(saved, fmt.Sprintf("%c%d", "-sL"[p.Layer], p.Seq))
+			if chunk.Quarantined {
+				quarantined = append(quarantined, fmt.Sprint("q", p.Seq))
+			} else {
+				saved = append(saved, fmt.Sprintf("%c%d", "-sL"[p.Layer], p.Seq))
+			}
 		}
 	}
-	return strings.Join(saved, " ")
+	return strings.Join(append(saved, quarantined...), " ")
 }
 
 func (r *rig) want(c Cut, want string) {

@@ -23,6 +23,10 @@ type settlement struct {
 	out track.Builder
 	// beforeMix has, for each source, an offset that passes none of the packets that only a receipt has settled.
 	beforeMix feed.Offsets
+
+	quarantines bool // the room keeps unverified packets
+	unverified  int
+	completed   Receipt // of the last frame that completeFrame has dealt with, with its RTP time as the Seq
 }
 
 // settle settles those of a flow's packets whose turn has come.
@@ -45,17 +49,27 @@ func (s *settlement) settle(f *flow) {
 		if !p.mixed && (!s.due(f.bounds(i).Latest(), interval) || slices.Contains(s.Unfinished, Receipt{f.Flow, p.Seq})) {
 			continue
 		}
-		if len(p.Payload) > 0 && s.onAir(f, i, interval) && !s.inOtherLayer(f, i) {
+		if len(p.Payload) == 0 {
+			p.settledIn = part
+			continue
+		}
+		verdict, decided := s.judge(f, i, interval)
+		switch {
+		case !decided:
+			continue
+		case verdict == room.OffAir || s.inOtherLayer(f, i):
+		case verdict == room.OnAir:
 			for j := s.contextFrom(f, i, chained, interval); j <= i; j++ {
 				if !s.save(f, j) {
 					return
 				}
 			}
 			chained = i + 1
-		} else if len(p.Payload) > 0 && p.Unbounded {
-			p.unproven = !s.onAir(f, i, interval)
-		} else if len(p.Payload) > 0 && p.Slack == 0 {
-			p.unproven = !s.onAir(f, i, interval) && s.onAirWith(trunk.SlackOf(0), f, i, interval)
+		case !s.quarantine(f, i):
+			return
+		}
+		if verdict != room.OnAir && !f.Stream.Quarantined() {
+			p.unproven = p.Unbounded || p.Slack == 0 && s.onAirWith(trunk.SlackOf(0), f, i, interval)
 		}
 		p.settledIn = part
 	}
@@ -99,35 +113,20 @@ func (s *settlement) save(f *flow, i int) bool {
 	if s.out.Size()+len(p.Payload) > MaxPartBytes {
 		return false
 	}
-	saved := p.Packet
-	saved.Bounds, p.savedIn = f.place(i), int64(s.Part)
-	if i+1 < len(f.packets) && f.Video { // A reader may lack the next packet, and some senders set no marker.
-		next := &f.packets[i+1]
-		saved.Marker = p.Marker || next.Seq == p.Seq+1 && next.Time != p.Time && min(len(p.Payload), len(next.Payload)) > 0
-	}
-	s.out.Add(f.sender.id, f.Stream, &saved)
+	p.savedIn = int64(s.Part)
+	s.out.Add(f.sender.id, f.Stream, new(f.placed(i)))
 	return true
 }
 
-func (s *settlement) onAir(f *flow, i int, interval *interval) bool {
-	return s.onAirWith(f.packets[i].Slack, f, i, interval)
-}
-
-func (s *settlement) onAirWith(slack trunk.Slack, f *flow, i int, interval *interval) bool {
-	p := &f.packets[i]
-	latest := p.SentBy(f.bounds(i).Latest())
-	interval = s.air.intervalOf(f, p, slack, latest, interval)
-	e := room.Evidence{Source: p.source, Arrived: p.arrived, Sent: latest, Video: f.Video, Unmutes: p.Unmutes}
-	if f.Video {
-		placed := f.place(i)
-		known := s.air.missed.Until(f.sender.id)
-		if placed.Capture < known || placed.Unbounded && placed.Capture.Add(-room.UnboundedAge) < known {
-			return false
-		}
-		e.Earliest, e.Capture, e.Latest, e.Unbounded = slack.Earliest(&p.Packet), placed.Capture, latest, placed.Unbounded
-		e.Error, e.Straggler = placed.Error, p.Straggler
+// placed returns packet i as it is saved.
+func (f *flow) placed(i int) trunk.Packet {
+	p := f.packets[i].Packet
+	p.Bounds, _ = f.place(i)
+	if i+1 < len(f.packets) && f.Video { // A reader may lack the next packet, and some senders set no marker.
+		next := &f.packets[i+1]
+		p.Marker = p.Marker || next.Seq == p.Seq+1 && next.Time != p.Time && min(len(p.Payload), len(next.Payload)) > 0
 	}
-	return s.air.Keeps(&interval.Revocation, e) && !interval.beganAfter(f, i)
+	return p
 }
 
 // inOtherLayer reports whether another simulcast layer has the picture of packet i: in the mix, or larger and decodable.

@@ -22,6 +22,7 @@ type share struct {
 	room     *roomLog
 	saved    map[*block]clock.Time // see block.savedUpTo
 	blocks   []*block
+	later    []*block // the first of those that are left for the next upload
 	attested room.AirLog
 	skipped  bool // no offset speaks for one of the blocks
 	cut      bool // the next upload goes on with the room
@@ -48,13 +49,44 @@ func (s *Store) Late(rooms int) *Upload {
 		leadsIn := sh.cut && unsaveLastPictures(runs)
 		offsetsApply := !leadsIn && !sh.skipped
 		if unsaved := addendum.WithContext(runs); len(unsaved) > 0 {
-			u.Logs = append(u.Logs, addendum.Log{Room: sh.room.id, Runs: unsaved, Vouched: sh.attested, OffsetsApply: offsetsApply})
+			u.Logs = append(u.Logs, addendum.Log{
+				Room: sh.room.id, Runs: unsaved, Later: s.lastPackets(sh.later), Vouched: sh.attested, OffsetsApply: offsetsApply,
+			})
 		}
 	}
 	if len(u.shares) == 0 {
 		return nil
 	}
 	return u
+}
+
+// lookahead is how many bytes past an upload's end are read for its [addendum.Log.Later]. It holds 30 s of a camera at 3 Mbit/s.
+const lookahead = 3 * addendum.MaxBytes
+
+// lastPackets returns the last packet that each of some blocks has of each stream's audio and of each layer, without its payload.
+// The end of a stalled link's backlog dates its beginning, and the two may fall in different uploads.
+func (s *Store) lastPackets(blocks []*block) (last []addendum.Run) {
+	type flow struct {
+		trunk.Source
+		video bool
+	}
+	for _, b := range blocks {
+		data, _ := s.load(b) // The packets before it are then dated as their relay dated them.
+		indexes := map[flow]int{}
+		for run := range b.runs(data) {
+			for p := range run.Packets() {
+				id := flow{trunk.Source{Stream: run.Stream, Layer: p.Layer}, p.Video}
+				if _, ok := indexes[id]; !ok {
+					indexes[id], last = len(last), append(last, addendum.Run{})
+				}
+				one := &last[indexes[id]]
+				records := one.Records[:0]
+				p.Payload, *one = nil, addendum.Run{Run: run, Arrived: run.Arrived}
+				one.Records = p.Append(records)
+			}
+		}
+	}
+	return last
 }
 
 // unsaveLastPictures has the last run of each layer count as unsaved, and reports whether any was saved.
@@ -82,9 +114,12 @@ func (s *Store) lateShares(rooms int) (shares []share) {
 	for _, r := range s.rooms {
 		sh := share{room: r, saved: map[*block]clock.Time{}, attested: r.attested}
 		for _, b := range r.late() {
-			if left -= max(len(b.data), int(b.Size)); left < 0 {
+			if left -= max(len(b.data), int(b.Size)); left < -lookahead {
 				sh.cut = true
 				break
+			} else if left < 0 {
+				sh.cut, sh.later = true, append(sh.later, b)
+				continue
 			}
 			sh.blocks, sh.saved[b] = append(sh.blocks, b), b.savedUpTo(r.offsets)
 			sh.skipped = sh.skipped || b.skipped || b.mayMendLoss(r.offsets)

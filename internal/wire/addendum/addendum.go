@@ -12,7 +12,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 
+	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
 	"kiteline.dev/kiteline/internal/wire/trunk"
@@ -39,12 +41,22 @@ type Run struct {
 type Log struct {
 	Room room.ID
 	Runs []Run
+	// Later has some packets that followed the Runs and are left for another upload, without their payloads. They help to date the Runs.
+	Later []Run
 	// Sent is when the upload began, on the clock that dated the runs. It is 0 if that has been set back since.
 	Sent clock.Time
 	// Vouched is who was on air until the relay last read the room's seats. It counts if a recovery has cut the room's own log short.
 	Vouched room.AirLog // The name is on the wire: gob sends it.
 	// OffsetsApply says that no offset has passed any of the runs without saving it. One may have, if a replay could not read the run.
 	OffsetsApply bool
+}
+
+// LeastFormat returns a format that the ledger has reached, as far as the log shows. A store may hear of that after the relay.
+func (l *Log) LeastFormat() int {
+	if slices.ContainsFunc(l.Runs, func(run Run) bool { return run.Stream.Quarantined() }) {
+		return format.Quarantine
+	}
+	return 0
 }
 
 // AllowForClock widens the slack of the runs by how far their relay's clock is ahead of the store's, which reads now.

@@ -1,0 +1,99 @@
+package leftover
+
+import (
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/trunk"
+)
+
+// judge gives the verdict on packet i of a flow, whose stream has an interval. If the ledger may know better, judge asks
+// a [Question] and reports the packet as undecided. A packet that has waited too long for the answer is Unverified.
+func (s *settlement) judge(f *flow, i int, own *interval) (_ room.Verdict, decided bool) {
+	p := &f.packets[i]
+	in, e := s.evidence(p.Slack, f, i, own)
+	lacksPauses := s.lacksPauses(&e)
+	verdict := s.air.Judge(&in.Revocation, e)
+	switch {
+	case verdict == room.OnAir && !lacksPauses:
+		return room.OnAir, true
+	case verdict == room.OffAir && s.air.SurelyPaused(&e):
+		return room.OffAir, true
+	}
+	lacksInterval := own.absent && !e.Quarantined
+	lacksHistory := lacksPauses || s.air.lacksBefore != 0 && (lacksInterval || e.NoneBefore() < s.air.lacksBefore)
+	if !lacksHistory && (verdict != room.OffAir || lacksInterval) {
+		return room.Unverified, true
+	}
+	// The seats may be out of date, and lack a return to the air. Without a quarantine, that changes nothing.
+	if !lacksHistory && (s.recall.answered > p.asked || !s.quarantines) {
+		return room.OffAir, true
+	}
+	if s.Now.Sub(p.seen).Abs() > memory {
+		return room.Unverified, true
+	}
+	s.recall.wanted, s.recall.wantsHistory = true, s.recall.wantsHistory || lacksHistory
+	return room.Unverified, false
+}
+
+// evidence returns what is known of packet i of a flow if it has a slack, and the interval by which to judge it.
+func (s *settlement) evidence(slack trunk.Slack, f *flow, i int, own *interval) (*interval, room.Evidence) {
+	p := &f.packets[i]
+	_, e := f.place(i)
+	e.Speaker, e.Source, e.Arrived, e.Sent = f.sender.id, p.source, p.arrived, p.SentBy(e.Latest)
+	e.Earliest, e.Quarantined = slack.Earliest(&p.Packet), f.Stream.Quarantined()
+	return s.air.intervalOf(f, p, slack, e.Sent, own), e
+}
+
+// lacksPauses reports whether a frame may be from under a pause that the log lacks.
+func (s *settlement) lacksPauses(e *room.Evidence) bool {
+	if !e.Video {
+		return false
+	}
+	known := s.air.missed.Until(e.Speaker)
+	return e.Capture < known || e.Unbounded && e.Capture.Add(-room.UnboundedAge) < known
+}
+
+// onAir reports whether packet i of a flow is OnAir by what the log has now.
+func (s *settlement) onAir(f *flow, i int, own *interval) bool {
+	return s.onAirWith(f.packets[i].Slack, f, i, own)
+}
+
+func (s *settlement) onAirWith(slack trunk.Slack, f *flow, i int, own *interval) bool {
+	in, e := s.evidence(slack, f, i, own)
+	return !s.lacksPauses(&e) && s.air.Keeps(&in.Revocation, e)
+}
+
+// quarantine deals with packet i of a flow, which is Unverified. It reports false if the part is full.
+// Video goes without the frames back to its keyframe, which may be from off air.
+func (s *settlement) quarantine(f *flow, i int) bool {
+	if s.quarantines {
+		if s.out.Size()+len(f.packets[i].Payload) > MaxPartBytes {
+			return false
+		}
+		s.completeFrame(f, &f.packets[i])
+		s.out.Quarantine(f.sender.id, f.Stream, new(f.placed(i)))
+	}
+	s.unverified++
+	return true
+}
+
+// completeFrame copies to the quarantine those packets of an unverified packet's frame that are on air.
+// A revocation can fall between two packets of a frame, and a reader shows only frames that it has whole.
+func (s *settlement) completeFrame(f *flow, p *packet) {
+	frame := Receipt{f.Flow, p.Time}
+	if !f.Video || s.completed == frame {
+		return
+	}
+	s.completed = frame
+	for _, other := range s.flows {
+		sameLayer := other.Video && other.Layer == f.Layer && other.Stream.SameConnection(f.Stream)
+		if !sameLayer || other.Stream.Quarantined() || other.sender == nil || other.sender.id != f.sender.id {
+			continue
+		}
+		in := s.air.interval(other.sender.id, other.Stream)
+		for j, _ := other.search(p.Seq - maxFrame); j < len(other.packets) && other.packets[j].Seq < p.Seq+maxFrame; j++ {
+			if q := &other.packets[j]; q.Time == p.Time && (q.mixed || s.onAir(other, j, &in)) {
+				s.out.Quarantine(f.sender.id, f.Stream, new(other.placed(j)))
+			}
+		}
+	}
+}
