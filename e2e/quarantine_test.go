@@ -2,10 +2,15 @@ package e2e
 
 import (
 	"bytes"
+	"encoding/binary"
 	"io"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/recording/track"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/wire/api"
@@ -26,23 +31,26 @@ func (c *cell) quarantineOf(id room.ID) map[string][]byte {
 //e2e:cores 2
 func TestAQuarantineOnDisksLastsAsLongAsItsRecording(t *testing.T) {
 	t.Parallel()
-	c := startManualCell(t, "--admission=off")
-	followQuarantine(c, c.onDisks)
+	c := startOpenManualCell(t)
+	followQuarantine(c, c.onDisks, func() (string, error) { return c.recover() })
 }
 
 //e2e:cores 2
 func TestAQuarantineInS3LastsAsLongAsItsRecording(t *testing.T) {
 	bucket := startMemoryBucket(t)
-	followQuarantine(startManualCell(t, "--admission=off", "--s3", bucket.URL), bucket.holds)
+	c := startManualCell(t, "--s3", bucket.URL)
+	followQuarantine(c, bucket.holds, func() (string, error) {
+		return runRecover(t, "--secret-file", c.secretFile(), "--join", strings.Join(c.join, ","), "--s3", bucket.URL)
+	})
 }
 
 // followQuarantine has a guest go on sending video after a video_off, in a room with a quarantine and in one without.
 // Only the first room keeps the frames at the edge of that pause. They outlast the ledger, and go with the recording.
-func followQuarantine(c *manualCell, stored func([]byte) bool) {
+func followQuarantine(c *manualCell, stored func([]byte) bool, recoverCell func() (string, error)) {
 	t, ctx := c.t, c.t.Context()
 	var rooms []room.ID
 	for _, keeps := range []bool{true, false} {
-		r := c.createRoom(api.NewRoom{Engine: room.Synthetic, Speakers: 2, WholeTracks: true, Quarantine: &keeps})
+		r := c.createRoom(api.NewRoom{Engine: room.Synthetic, Profile: feed.Thin, Speakers: 2, WholeTracks: true, Quarantine: &keeps})
 		guest := c.seatNewGuest(r.ID)
 		c.talkAs(r.ID, guest)
 		c.awaitSaved(r.ID, guest.Speaker, time.Now())
@@ -66,8 +74,11 @@ func followQuarantine(c *manualCell, stored func([]byte) bool) {
 	if len(frames) == 0 {
 		t.Fatal("the quarantine has no frame")
 	}
-	tail := func(f track.Frame) []byte { return f.Data[max(0, len(f.Data)-32):] } // A frame is stored in packets.
-	c.recoverOnEmptyDisks()
+	controls := c.ofRole(ledger.Control)
+	wipeNodes(controls...)
+	startNodes(controls...)
+	must(recoverCell())
+	awaitReady(c.nodes...)
 	recovered := c.quarantineOf(id)
 	for _, f := range frames {
 		found := false
@@ -79,11 +90,13 @@ func followQuarantine(c *manualCell, stored func([]byte) bool) {
 		}
 	}
 
-	sample := tail(frames[0])
+	// A frame is stored as RTP payloads. The first NAL unit of a synthetic delta frame lies within one, and begins with the frame's tag.
+	delta := frames[slices.IndexFunc(frames, func(f track.Frame) bool { return !f.Key })]
+	sample := delta.Data[4:][:min(binary.BigEndian.Uint32(delta.Data), 64)]
 	if !stored(sample) {
 		t.Fatal("the test cannot find a quarantined frame where it is stored")
 	}
-	for _, id := range rooms { // Two synthetic cameras may send the same bytes.
+	for _, id := range rooms {
 		c.deleteRecording(id)
 	}
 	if _, err := c.operator.Quarantine(ctx, id); api.CodeOf(err) != api.NotFound {

@@ -27,7 +27,8 @@ func TestAQuarantinedStreamIsCommittedWithThePartsAndIsNeverMixed(t *testing.T) 
 		s.run(time.Second)
 		s.wantAllKept(func(p logged) bool { return p.stream.Quarantined() && s.quarantined[packetName{p.Video, p.Seq}] })
 		for _, p := range s.log {
-			if p.stream.Quarantined() && (s.isSaved(p) || s.heard[frameName{false, p.Capture}] > 0 && !p.Video || s.mixed[frameName{p.Video, p.Capture}]) {
+			name := frameName{p.Video, p.Capture}
+			if p.stream.Quarantined() && (s.isSaved(p) || s.heard[name] > 0 || s.mixed[name]) {
 				t.Fatalf("the quarantined %v from %v is served", p.Codec(), p.Capture.Sub(opening))
 			}
 		}

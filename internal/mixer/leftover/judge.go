@@ -17,6 +17,8 @@ func (s *settlement) judge(f *flow, i int, own *interval) (_ room.Verdict, decid
 		return room.OnAir, true
 	case verdict == room.OffAir && s.air.SurelyPaused(&e):
 		return room.OffAir, true
+	case verdict == room.Unverified && e.Quarantined: // No further interval could change that.
+		return room.Unverified, true
 	}
 	lacksInterval := own.absent && !e.Quarantined
 	lacksHistory := lacksPauses || s.air.lacksBefore != 0 && (lacksInterval || e.NoneBefore() < s.air.lacksBefore)
