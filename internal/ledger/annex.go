@@ -14,11 +14,7 @@ import (
 
 // Only its mixer writes a live room's head. So until the room is retired, what others add to its recording is kept beside
 // the head, in the room's annex. The annex is folded into the head when that moves to the catalog.
-const (
-	annexPrefix = "annex/" // ROOM/air/VERSION holds a [room.AirLog], and ROOM/late/PACK the Ref of an addendum
-	// airLogVersions bounds an air log to a room's latest changes. Media from before those cannot be handed in.
-	airLogVersions = 10_000
-)
+const annexPrefix = "annex/" // ROOM/air/VERSION holds a [room.AirLog], and ROOM/late/PACK the Ref of an addendum
 
 func annexKey(id room.ID, name string) string { return annexPrefix + string(id) + "/" + name }
 
@@ -28,6 +24,7 @@ func airKey(id room.ID, version uint64) string {
 
 // logAir returns the steps that record the revocations and the video pauses which seats have gained since a version.
 // At the room's end they record its bans too, which go on guarding the recording.
+// The callers' quotas of changes bound the log, as they bound the room's stored answers.
 func logAir(id room.ID, since uint64, seats *room.Seats) (steps []Op) {
 	if seats.Ended && len(seats.Identities.Bans) > 0 {
 		steps = append(steps, PutJSON(participantsPrefix(id)+"bans", seats.BanNews()))
@@ -39,11 +36,7 @@ func logAir(id room.ID, since uint64, seats *room.Seats) (steps []Op) {
 	for i := range added.Revocations {
 		added.Revocations[i].User = "" // The list of participants has each user once.
 	}
-	steps = append(steps, PutJSON(airKey(id, seats.Version), added))
-	if seats.Version > airLogVersions {
-		steps = append(steps, DeleteRange(airKey(id, 0), airKey(id, seats.Version-airLogVersions)))
-	}
-	return steps
+	return append(steps, PutJSON(airKey(id, seats.Version), added))
 }
 
 func forgetAnnex(id room.ID) Op { return deletePrefix(annexKey(id, "")) }

@@ -16,7 +16,7 @@ type AirLog struct {
 	Revocations []Revocation `json:"exits,omitempty"`
 	Pauses      []VideoPause `json:"pauses,omitempty"`
 	Participants
-	// Whole says that the log is the ledger's own, so it has every interval. One that a recovery has rebuilt may lack some.
+	// Whole says that the log is the ledger's own, so it has every interval. One that was rebuilt or shortened may lack some.
 	Whole bool `json:"whole,omitempty"`
 	// Only a relay's attestation has these. Retention is the room's own, or 0 for the stores'.
 	RetentionKnown bool          `json:"retention_known,omitempty"`
@@ -90,6 +90,33 @@ func (l *AirLog) Close(version uint64, at clock.Time) {
 		seen[x] = true
 		return repeated
 	})
+}
+
+// Latest returns the log with about n of its latest revocations and pauses. If it lacks any, it is not Whole,
+// and takes the video of each speaker who has lost a pause to have been off.
+func (l AirLog) Latest(n int) AirLog {
+	var versions []uint64
+	for _, x := range l.Revocations {
+		versions = append(versions, x.Version)
+	}
+	for _, p := range l.Pauses {
+		versions = append(versions, p.Version)
+	}
+	if len(versions) <= n {
+		return l
+	}
+	slices.Sort(versions)
+	dropped, pauses, hidden := versions[len(versions)-n-1], l.Pauses, map[Speaker]bool{}
+	l.Revocations = slices.DeleteFunc(slices.Clone(l.Revocations), func(x Revocation) bool { return x.Version <= dropped })
+	l.Whole, l.Pauses = false, nil
+	for _, p := range pauses {
+		if p.Version > dropped {
+			l.Pauses = append(l.Pauses, p)
+		} else if !hidden[p.Speaker] {
+			hidden[p.Speaker], l.Pauses = true, append(l.Pauses, VideoPause{Speaker: p.Speaker, To: Never})
+		}
+	}
+	return l
 }
 
 // HideVideo takes every speaker's video to have been off, for a log that may lack a pause.

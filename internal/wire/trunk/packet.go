@@ -37,6 +37,9 @@ const serialBits = 44
 // NewStream names a stream of a speaker who has been on air since a version of the seats.
 // The serial tells it from their other streams since then.
 func NewStream(since, serial uint64) Stream {
+	if since != 0 && since<<serialBits == 0 { // The version has wrapped to that of the quarantine, so it borrows the most distant one.
+		since = 1 << (63 - serialBits)
+	}
 	return Stream(since<<serialBits | serial%(1<<serialBits))
 }
 
@@ -71,7 +74,7 @@ func (s Stream) BeganWith(t Stream) bool { return s>>serialBits == t>>serialBits
 
 // After reports whether the stream began with a join or an unmute shortly after a version of the seats.
 func (s Stream) After(version uint64) bool {
-	return (s-NewStream(version+1, 0))>>serialBits < 1<<12
+	return (s-Stream(version+1)<<serialBits)>>serialBits < 1<<12 && !s.Quarantined()
 }
 
 // A Packet is one RTP packet as the relay understood it.

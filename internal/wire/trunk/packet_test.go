@@ -30,3 +30,12 @@ func TestARunsSenderClockPassesTheWire(t *testing.T) {
 		t.Errorf("%+v arrives as %+v: %v", sent, got, err)
 	}
 }
+
+func TestNoOnAirIntervalHasAQuarantinedStream(t *testing.T) {
+	for _, since := range []uint64{1, 1<<20 - 1, 1 << 20, 1<<20 + 1, 3 << 20} {
+		s, quarantined := NewStream(since, 7), QuarantineStream(7)
+		if s.Quarantined() || !s.Within(since) || !s.SameConnection(quarantined) || quarantined.Within(since) || quarantined.After(since) {
+			t.Errorf("the stream of version %d is %x", since, s)
+		}
+	}
+}

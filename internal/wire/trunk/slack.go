@@ -62,5 +62,5 @@ func (s Stream) MissedReturn(log *room.AirLog, who room.Speaker, earliest clock.
 
 // beganBetween reports whether the stream began with a version of the seats from first up to end.
 func (s Stream) beganBetween(first, end uint64) bool {
-	return uint64(s-NewStream(first, 0))>>serialBits < end-first
+	return !s.Quarantined() && uint64(s-Stream(first)<<serialBits)>>serialBits < end-first
 }
