@@ -14,8 +14,10 @@ import (
 
 // A real relay keeps each packet until a committed offset passes it, and hands in what none does. The model has no log. So
 // speech counts as lost when an offset passes it, and it is in neither the feed nor a track.
+//
+// The model's relays have no queue, and so quarantine nothing. What the real mixers quarantine is checked.
 
-// beforeLeaving is how much a speaker may lose before they go off the air, as in a scenario.
+// beforeLeaving is how much of a speaker's last speech on air may be in the quarantine instead, as in a scenario.
 const beforeLeaving = 1500 * time.Millisecond
 
 // A receipt says when a source took in a packet of audio, under which [room.Seat.Since].
@@ -24,13 +26,19 @@ type receipt struct {
 	at            clock.Time
 }
 
-// witnessTracks notes what a part that is announced has in the speakers' tracks.
+// witnessTracks notes what a part that is announced has in the speakers' tracks, and in the quarantine.
 func (s *show) witnessTracks(part feed.Ref) {
 	c := s.cell
 	for _, t := range must(feed.Tracks(part, c.read)) {
-		if t.Kind == feed.SpeakerMedia {
-			for _, p := range must(savedtrack.Decode(must(c.read(t.Ref)))) {
-				lookUp(c.frames, p.Payload).tracked = true
+		if t.Kind != feed.SpeakerMedia && t.Kind != feed.Quarantine {
+			continue
+		}
+		for _, p := range must(savedtrack.Decode(must(c.read(t.Ref)))) {
+			if f := lookUp(c.frames, p.Payload); t.Kind == feed.SpeakerMedia {
+				f.tracked = true
+			} else {
+				f.quarantined = true
+				c.result.Quarantined++
 			}
 		}
 	}
@@ -44,21 +52,23 @@ func (s *show) checkKept() {
 			if r.source == 0 || f.mixed || f.tracked || r.at >= s.head.Offsets.Of(r.source) {
 				continue
 			}
-			if f.captured >= s.versions[r.since].at && !s.leaves(sp.id, r) {
-				s.cell.breach(Kept, "room %s: speaker %d's audio %d, of %v, is saved nowhere", s.id, sp.id, f.number, f.captured.Sub(startTime))
+			ended := s.endAsked(sp.id, r)
+			onAir, atTheEdge := s.versions[r.since].at <= f.captured && f.captured < ended, r.at.Add(beforeLeaving) >= ended
+			if onAir && (!f.quarantined || !atTheEdge) {
+				s.cell.breach(Kept, "room %s: speaker %d's audio %d, of %v, is not saved", s.id, sp.id, f.number, f.captured.Sub(startTime))
 			}
 		}
 	}
 }
 
-// leaves reports whether the change that ended a receipt's on-air interval was asked for before it, or within beforeLeaving.
-func (s *show) leaves(who room.Speaker, r receipt) bool {
+// endAsked returns when the change that ended a receipt's on-air interval was asked for, or room.Never.
+func (s *show) endAsked(who room.Speaker, r receipt) clock.Time {
 	n := slices.IndexFunc(s.versions[r.since:], func(v version) bool {
 		i := v.Find(who)
 		return i < 0 || !v.Seat[i].Live() || v.Seat[i].Since != r.since
 	})
 	if n < 0 {
-		return false
+		return room.Never
 	}
 	end := &s.versions[int(r.since)+n]
 	asked := end.at
@@ -67,5 +77,5 @@ func (s *show) leaves(who room.Speaker, r receipt) bool {
 			asked = min(asked, a.asked)
 		}
 	}
-	return asked.Sub(r.at) <= beforeLeaving
+	return asked
 }

@@ -21,15 +21,16 @@ const (
 
 // A frame is one video frame or one audio packet, and the truth about it.
 type frame struct {
-	speaker  *speaker
-	kind     media.Kind
-	number   int
-	captured clock.Time
-	key      bool
-	mixed    bool // It is in a part that was committed.
-	mixedAt  clock.Time
-	tracked  bool // Likewise, in its speaker's track.
-	receipt  receipt
+	speaker     *speaker
+	kind        media.Kind
+	number      int
+	captured    clock.Time
+	key         bool
+	mixed       bool // It is in a part that was committed.
+	mixedAt     clock.Time
+	tracked     bool // Likewise, in its speaker's track.
+	quarantined bool // Likewise, in the room's quarantine.
+	receipt     receipt
 }
 
 // A cut is what a mixer put in one part, and the truth about that.

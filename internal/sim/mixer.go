@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/mixer"
 	cutrule "kiteline.dev/kiteline/internal/mixer/cut"
@@ -216,6 +217,9 @@ func (m *mixerNode) follow(id room.ID, state ledger.Room) {
 		m.publisher.Claim(ledger.Bid{Room: id, Epoch: assigned.Epoch}, e.Init())
 	}
 	p.placement = state.Placement
+	if !m.cell.noQuarantine {
+		p.FollowPolicy(state.Placement.Booking.Policy, format.Quarantine)
+	}
 	p.Seat(m.clock(), state.Seats, state.SeatsRev)
 	m.publisher.Seat(id, state.Seats, state.SeatsRev)
 }

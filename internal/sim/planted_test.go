@@ -194,6 +194,7 @@ func TestPlantedBugsAreFound(t *testing.T) {
 		{"no compare of the admissions", withoutCompare(ledger.Txn.Writes, ledger.StatePrefix+"admissions"), Capacity, Faults},
 		{"an opening that is acknowledged and lost", anOpeningIsLost, Capacity, Faults},
 		{"a watermark that runs ahead", func(c *cell) { c.watermarkLead = 2 * time.Second }, Kept, Faults},
+		{"mixers drop what they cannot verify", func(c *cell) { c.noQuarantine = true }, Kept, Moderation},
 		{"no new standby", noNewStandby, LiveNodes, Faults},
 		{"a retry storm", retryStorm, Progress, Overloads},
 		{"slow transactions are sent again", impatientLedgerClient, Progress, Overloads},

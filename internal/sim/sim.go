@@ -109,6 +109,7 @@ type Tally struct {
 	Collected                             int // Copies of packs that were deleted as void.
 	Shed                                  int // API requests that were dropped unserved.
 	Evacuations                           int // Rooms that were taken from a degraded node.
+	Quarantined                           int // Packets that mixers have put in a quarantine.
 }
 
 // Add adds u to t.
@@ -118,6 +119,7 @@ func (t *Tally) Add(u Tally) {
 	t.Shed += u.Shed
 	t.Evacuations += u.Evacuations
 	t.Parts += u.Parts
+	t.Quarantined += u.Quarantined
 	t.SeatChanges += u.SeatChanges
 	t.Takeovers += u.Takeovers
 	t.Refused += u.Refused
@@ -182,6 +184,8 @@ type cell struct {
 
 	// And here: in how far a mixer's watermarks run ahead of what it has had.
 	watermarkLead time.Duration
+	// noQuarantine is a planted bug: mixers drop what they cannot verify, whatever their rooms' policy.
+	noQuarantine bool
 
 	transcript io.Writer
 	digest     *xxhash.Digest

@@ -39,7 +39,7 @@ func TestSeeds(t *testing.T) {
 		}
 	})
 	t.Run("moderation", func(t *testing.T) {
-		if total := runSeeds(t, Moderation); *seeds >= 100 && min(total.Takeovers, total.Refused, total.Unanswered) == 0 {
+		if total := runSeeds(t, Moderation); *seeds >= 100 && min(total.Takeovers, total.Refused, total.Unanswered, total.Quarantined) == 0 {
 			t.Error("some kind of trouble never came about")
 		}
 	})
