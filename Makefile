@@ -6,6 +6,10 @@ LINT_VERSION := v2.15.0
 MOST_DURATIONS := 486
 ETCD := bin/tools/etcd
 PACKAGES := . ./player ./speaker ./audit ./mutants ./cmd/... ./internal/... ./scripts/e2e ./scripts/release ./web
+# These time real processes, sockets or the scheduler, so they need cores of their own.
+TIMED := ./speaker $(addprefix ./internal/,ledger/member media/real lab/disk lab/link lab/network sys/machine sys/sandbox sys/shed wire/trunk/wan)
+# These go first, so that no run ends by waiting for one of them.
+SLOWEST := $(addprefix ./internal/,relay control store control/federation control/placement edge mixer/align ledger)
 # For names in scripts other than Latin, Greek and Cyrillic, and for emoji.
 FONTS := $(addprefix fonts-noto-,core cjk color-emoji)
 # For the WHIP encoder of the end-to-end tests.
@@ -20,8 +24,10 @@ WEB_TOOLS := web/node_modules/.package-lock.json
 # Cells must be able to upgrade with no stop from the last release.
 PREVIOUS := e6d77022
 PREVIOUS_BUILD := bin/tools/previous-$(PREVIOUS)/kiteline
+# With the release made first, the tests of installing find its packages compiled.
+E2E_NEEDS := build release tools modules $(WEB_TOOLS) $(ETCD) $(LIBDATACHANNEL) $(FFMPEG_WHIP) $(HELM) $(PREVIOUS_BUILD)
 
-.PHONY: help run build test quick lint unit e2e mutants upgrade bench release licences tools clean
+.PHONY: help run build test quick lint unit untimed timed sim compile modules e2e mutants upgrade bench release licences tools clean
 
 help: ## Show this list
 	@awk -F ':.*## ' '/^[a-z0-9]+:.*## / {printf "make %-8s %s\n", $$1, $$2}' Makefile
@@ -34,8 +40,12 @@ run: build ## Start a whole cell with a demo room, and print where to watch it
 build: ## Build bin/kiteline, its codec and bin/kitelab
 	CGO_ENABLED=0 go build -o bin/ ./cmd/...
 
-test: lint unit e2e ## Lint, and run every test
+# Lint and all that compiles come first, side by side, so that nothing fills the disk's queue while tests run.
+test: ## Lint, and run every test. It takes under 20 minutes on 32 cores
+	@scripts/need npm
+	$(MAKE) --no-print-directory -j lint compile $(E2E_NEEDS)
 	@echo "$$(grep -rh --include='*_test.go' 'knownbug\.Expect' e2e internal | wc -l) tests show docs/known-issues.md and docs/limits.md, and are expected to fail."
+	go run ./scripts/e2e timed=4 untimed sim
 
 quick: lint tools build ## Lint, test the packages and the simulation, and run a score of end-to-end tests. It takes five minutes
 	go test $(PACKAGES) # The race detector alone would take the five minutes.
@@ -48,15 +58,24 @@ lint: $(LINT) $(WEB_TOOLS) ## Check format and style
 	cd web && npx tsc -p jsconfig.json
 	! git --no-pager grep -nE '.{141}' -- '*.js' '*.mjs' '*.ts' # No line is over 140 characters.
 
-unit: tools $(WEB_TOOLS) ## Test the packages, under the race detector
-	go test -race -timeout 30m $$(go list $(PACKAGES) | grep -Ev '/(sim|member)$$')
-	go test -race -timeout 30m ./internal/ledger/member # It times real members, so it must not share the machine.
-	go test ./internal/sim # It has one thread to a seed, and the detector would make it ten times slower.
+unit: untimed timed sim ## Test the packages, under the race detector, and the simulation
+
+untimed: tools $(WEB_TOOLS)
+	go test -race -timeout 30m $$(go list $(SLOWEST) $(PACKAGES) | grep -vxF "$$(go list $(TIMED) ./internal/sim)")
 	cd web && npm test
 
-# With the release made first, the tests of installing find its packages compiled.
-e2e: build release tools $(WEB_TOOLS) $(ETCD) $(LIBDATACHANNEL) $(FFMPEG_WHIP) $(HELM) $(PREVIOUS_BUILD) ## Test real cells, with real clients and faults
-	go mod download # The Go example is built from the module cache.
+timed: tools
+	go test -race -timeout 30m -p 1 $(TIMED)
+
+# It has one thread to a seed, and the detector would make it ten times slower.
+sim:
+	go test -timeout 30m ./internal/sim
+
+compile:
+	go list -race -export -test $(PACKAGES) >/dev/null
+	go list -export -test ./e2e/... ./internal/sim >/dev/null
+
+e2e: $(E2E_NEEDS) ## Test real cells, with real clients and faults
 	go run ./scripts/e2e
 
 mutants: build ## Plant bugs in the servers, and show that the lab catches each. It takes about ten minutes
@@ -78,6 +97,10 @@ licences: ## Rewrite THIRD-PARTY.md after a change of the dependencies
 tools:
 	@scripts/need ffmpeg chromium espeak-ng varnish varnish-vmod-digest nginx firefox-esr iproute2 nftables ceph-mon ceph-osd radosgw curl openssl etcd-server prometheus $(GSTREAMER) $(FONTS)
 
+# The Go example is built from the module cache.
+modules:
+	go mod download
+
 clean: ## Remove what was built. Recordings in data/ are kept
 	rm -rf bin web/node_modules web/types $(LIBDATACHANNEL)
 
@@ -98,7 +121,8 @@ $(FFMPEG_WHIP):
 	command -v micromamba >/dev/null && timeout 600 micromamba create -q -y -p $(abspath $@) -c conda-forge 'ffmpeg=9.*=gpl*' || \
 		{ rm -rf $@; echo "The tests run without FFmpeg's WHIP muxer, which takes micromamba to install."; }
 
-$(HELM):
+# It waits for the other, since the two share micromamba's cache.
+$(HELM): | $(FFMPEG_WHIP)
 	command -v micromamba >/dev/null && timeout 600 micromamba create -q -y -p $(abspath $@) -c conda-forge 'kubernetes-helm=4.*' || \
 		{ rm -rf $@; echo "The tests run without the Helm chart's, since Helm takes micromamba to install."; }
 

@@ -30,6 +30,8 @@ import (
 )
 
 // Each case attacks the cell's only relay or mixer, while a bystander's room runs on both.
+//
+//e2e:cores 4
 func TestOneSpeakerCannotStopTheOthers(t *testing.T) {
 	t.Parallel()
 	c := planCell(t)

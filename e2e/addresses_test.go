@@ -63,7 +63,7 @@ func (c *namedCell) move(nodes ...*manualNode) {
 
 // Every node restarts at a new address, as a pod does, and its name follows only once it has registered.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestACellFollowsAllItsNodesToNewAddresses(t *testing.T) {
 	if !inOwnNetwork(t) {
 		return
@@ -89,7 +89,7 @@ func TestACellFollowsAllItsNodesToNewAddresses(t *testing.T) {
 	c.wantServed(old, announced)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAControlNodeIsNotReadyWhileItMissesTheHeartbeatsOfRunningNodes(t *testing.T) {
 	if !inOwnNetwork(t) {
 		return

@@ -9,6 +9,7 @@ import (
 	"kiteline.dev/kiteline/internal/wire/api"
 )
 
+//e2e:shared 8
 func TestNodesOnOneMachineFillItsLinkTogether(t *testing.T) {
 	t.Parallel()
 	c := startManualCell(t, "--link-mbps=100")

@@ -13,7 +13,7 @@ import (
 // An alert on a metric that was renamed would never fire, and never complain. Nor would a panel or an autoscaler.
 //
 //e2e:quick
-//e2e:cores 4
+//e2e:shared 4
 func TestEveryMetricInTheAlertsDashboardAndChartIsExported(t *testing.T) {
 	c := startCell(t)
 	var exported []byte
@@ -39,7 +39,7 @@ func TestEveryMetricInTheAlertsDashboardAndChartIsExported(t *testing.T) {
 	}
 }
 
-//e2e:cores 1
+//e2e:shared 1
 func TestEveryOutageThatStopsTheFeedsPagesForItsOwnCell(t *testing.T) {
 	if said, err := exec.CommandContext(t.Context(), "promtool", "test", "rules", "testdata/outages.yml").CombinedOutput(); err != nil {
 		t.Errorf("%v\n%s", err, said)

@@ -35,17 +35,17 @@ func throughPausesOfBothRelays(t *testing.T, relays int, pause time.Duration) {
 	}
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAnArchiveOutlivesPostsThatItsRelaysGetBack(t *testing.T) {
 	throughPausesOfBothRelays(t, 2, 3*time.Second)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAnArchiveIsFoundOnRelaysThatHoldNoPost(t *testing.T) {
 	throughPausesOfBothRelays(t, 4, 9*time.Second)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestADrainOfARelayWaitsForItsArchive(t *testing.T) {
 	c, id, mixer := showOnRelays(t, 3, 1)
 	c.letRun(id, 2)
@@ -68,7 +68,7 @@ func TestADrainOfARelayWaitsForItsArchive(t *testing.T) {
 	}
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestATrunkThatBreaksInACatchUpLeavesNoGap(t *testing.T) {
 	c, id, mixer := showOnMixers(t, 1)
 	c.letRun(id, 2)
@@ -97,7 +97,7 @@ func (c *manualCell) returnBehindACut(mixer *manualNode) {
 	shell(t, "nft delete table ip cut")
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAFeedThatIsFarBehindWaitsForARelayThatControlHears(t *testing.T) {
 	c, id, mixer := showOnMixers(t, 1)
 	c.letRun(id, 2)
@@ -106,7 +106,7 @@ func TestAFeedThatIsFarBehindWaitsForARelayThatControlHears(t *testing.T) {
 	c.expectWhole(id)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAFeedThatIsFarBehindWaitsForARelayThatDrains(t *testing.T) {
 	c, id, mixer := showOnMixers(t, 1)
 	c.letRun(id, 2)
@@ -119,7 +119,7 @@ func TestAFeedThatIsFarBehindWaitsForARelayThatDrains(t *testing.T) {
 	}
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAMixerThatIsCutOffFromTheRelaysAloneLeavesNoGap(t *testing.T) {
 	c, id, mixer := showOnMixers(t, 1)
 	c.letRun(id, 2)
@@ -135,7 +135,7 @@ func TestAMixerThatIsCutOffFromTheRelaysAloneLeavesNoGap(t *testing.T) {
 
 // The other mixer hears the primary, so control finds no fault with that.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAPrimaryThatIsCutOffFromTheMixerAndTheStandbyLeavesNoGap(t *testing.T) {
 	c, id, mixer := showOnRelays(t, 2, 2)
 	c.letRun(id, 2)
@@ -150,7 +150,7 @@ func TestAPrimaryThatIsCutOffFromTheMixerAndTheStandbyLeavesNoGap(t *testing.T) 
 
 // The speakers cannot reach the primary, and nothing fails over.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAStandbyInUseThatIsCutOffFromTheMixerAndThePrimaryLeavesNoGap(t *testing.T) {
 	c, id, mixer := showOnRelays(t, 2, 1)
 	c.letRun(id, 2)
@@ -168,7 +168,7 @@ func TestAStandbyInUseThatIsCutOffFromTheMixerAndThePrimaryLeavesNoGap(t *testin
 
 // Control takes both for dead, and the mixer still hears them.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestRelaysThatAreCutOffFromControlLeaveNoGapAsTheyFailOver(t *testing.T) {
 	c, id, _ := showOnRelays(t, 3, 1)
 	c.letRun(id, 2)
@@ -185,7 +185,7 @@ func TestRelaysThatAreCutOffFromControlLeaveNoGapAsTheyFailOver(t *testing.T) {
 
 // The speakers move to the standby, whose connections have had no media before. Nothing can fail over.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAPauseOfACellsTwoRelaysLeavesNoGap(t *testing.T) {
 	c, id, _ := showOnRelays(t, 2, 1)
 	c.letRun(id, 2)
@@ -195,7 +195,7 @@ func TestAPauseOfACellsTwoRelaysLeavesNoGap(t *testing.T) {
 	c.expectWhole(id)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAPauseOfBothRelaysBesideAThirdLeavesNoGap(t *testing.T) {
 	c, id, _ := showOnRelays(t, 3, 1)
 	c.letRun(id, 2)
@@ -208,7 +208,7 @@ func TestAPauseOfBothRelaysBesideAThirdLeavesNoGap(t *testing.T) {
 
 // The guest's client goes on sending video after it has said that it is off.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestVideoThatIsTurnedOffWithNoMixerIsRecordedUpToThen(t *testing.T) {
 	c, id, mixer := showOnMixers(t, 1)
 	c.letRun(id, 2)
@@ -227,7 +227,7 @@ func TestVideoThatIsTurnedOffWithNoMixerIsRecordedUpToThen(t *testing.T) {
 
 // The guest's client goes on sending video while it says that it is off.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestVideoThatIsOffForAWhileWithNoMixerIsNotRecordedMeanwhile(t *testing.T) {
 	c, id, mixer := showOnMixers(t, 1)
 	c.letRun(id, 2)
@@ -254,7 +254,7 @@ func TestVideoThatIsOffForAWhileWithNoMixerIsNotRecordedMeanwhile(t *testing.T) 
 
 // Control marks the relay down, and the trunk times out.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestALongPauseOfTheOnlyRelayLeavesNoGap(t *testing.T) {
 	c, id, _ := showOnMixers(t, 1)
 	c.letRun(id, 2)
@@ -271,7 +271,7 @@ func archivesOf(n *manualNode) int {
 
 // The mixer is back long before the relay, which had the only copy. The guest goes on sending after the kick.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAnArchiveOnDiskIsWaitedForRecordedUpToAKickAndErased(t *testing.T) {
 	c, id, mixer := showOnMixers(t, 1)
 	relay := c.node("relay-0")
@@ -301,7 +301,7 @@ func TestAnArchiveOnDiskIsWaitedForRecordedUpToAKickAndErased(t *testing.T) {
 // The room gets a new standby, which holds nothing of the pause's first half.
 // Which relay the mixer reads first is a race, so there are several rooms.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAMixerThatWakesToANewStandbySkipsNothing(t *testing.T) {
 	c, id, mixer := showOnRelays(t, 3, 1)
 	standby := c.node(must(c.operator.Room(t.Context(), id)).Standby)

@@ -72,29 +72,29 @@ func throughAnOutageOfTheStores(t *testing.T, mixers int, befall func(*manualNod
 }
 
 //e2e:quick
-//e2e:cores 2
+//e2e:shared 2
 func TestABacklogOutlivesAMixerThatIsKilled(t *testing.T) {
 	throughAnOutageOfTheStores(t, 3, func(mixer *manualNode) { killNodes(mixer) })
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestABacklogOutlivesAMixerThatIsPaused(t *testing.T) {
 	throughAnOutageOfTheStores(t, 2, func(mixer *manualNode) { suspendFor(6*time.Second, mixer) })
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestABacklogOutlivesAMixerThatIsAskedToStop(t *testing.T) {
 	throughAnOutageOfTheStores(t, 2, func(mixer *manualNode) { stopNodes(mixer) })
 }
 
-//e2e:cores 3
+//e2e:shared 3
 func TestABacklogOutlivesTheRestartOfTheOnlyMixer(t *testing.T) {
 	throughAnOutageOfTheStores(t, 1, func(mixer *manualNode) { killNodes(mixer); mixer.start() })
 }
 
 // No other mixer can claim the room until control is back.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAMixerThatStopsInAnOutageOfControlLeavesNoGap(t *testing.T) {
 	c, id, mixer := showOnMixers(t, 2)
 	suspendFor(18*time.Second, c.ofRole(ledger.Control)[:2]...)
@@ -121,7 +121,7 @@ func TestAMixerOnANarrowLinkLosesNoSpeech(t *testing.T) {
 	demandPass(t, code, output)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAMixersDeathInAnOutageOfControlLeavesNoGap(t *testing.T) {
 	c, id, mixer := showOnMixers(t, 2)
 	suspendFor(16*time.Second, c.ofRole(ledger.Control)[:2]...)
@@ -136,7 +136,7 @@ func TestAMixersDeathInAnOutageOfControlLeavesNoGap(t *testing.T) {
 
 // While the cell has no mixer, a guest is muted, unmuted and kicked, the relay dies, and the room ends.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestWhatIsSaidWithNoMixerIsRecordedUpToEachExit(t *testing.T) {
 	c := planCell(t)
 	c.add(ledger.Relay)
@@ -198,15 +198,15 @@ func TestWhatIsSaidWithNoMixerIsRecordedUpToEachExit(t *testing.T) {
 	expectKeptUntil(t, moves[1][len(moves[1])-1], kick.asked, kick.answered)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestWhatIsSaidWithNoMixerOutlivesTheRelay(t *testing.T) { outlivesTheRelay(t, 9*time.Second) }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestTheLastSecondOutlivesTheOnlyMixerAndRelay(t *testing.T) {
 	outlivesTheRelay(t, 300*time.Millisecond)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestWhatIsSaidOutlivesTheRelayThoughTheRoomEndsAtOnce(t *testing.T) {
 	c, id, died := showThroughARelaysDeath(t, 9*time.Second, 0)
 	if missing := c.missingBefore(id, died); missing > time.Second {
@@ -263,7 +263,7 @@ func (c *manualCell) missingBefore(id room.ID, died time.Time) time.Duration {
 	return max(died.Sub(moved[0]), died.Sub(moved[1]))
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAShortCutOfTheOnlyMixerLeavesNoGap(t *testing.T) {
 	c, id, mixer := showOnMixers(t, 1)
 	c.cutTCP(mixer, c.ofRole(ledger.Control, ledger.Relay)...)
@@ -273,7 +273,7 @@ func TestAShortCutOfTheOnlyMixerLeavesNoGap(t *testing.T) {
 	c.expectWhole(id)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestARelayThatIsSilentAsItsMixerReturnsIsWaitedFor(t *testing.T) {
 	c, id, mixer := showOnMixers(t, 1)
 	suspendFor(20*time.Second, mixer)
@@ -288,7 +288,7 @@ func TestARelayThatIsSilentAsItsMixerReturnsIsWaitedFor(t *testing.T) {
 
 // The mixer hears nobody for a while: its relay's port is closed to it, and control is down.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAMixerThatIsCutOffInAnOutageOfControlLeavesNoGap(t *testing.T) {
 	c, id, _ := showOnMixers(t, 1)
 	suspendFor(16*time.Second, c.ofRole(ledger.Control)[:2]...)
@@ -301,7 +301,7 @@ func TestAMixerThatIsCutOffInAnOutageOfControlLeavesNoGap(t *testing.T) {
 	c.expectWhole(id)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAMixersPauseInAnOutageOfControlLeavesNoGap(t *testing.T) {
 	c, id, mixer := showOnMixers(t, 1)
 	suspendFor(16*time.Second, c.ofRole(ledger.Control)[:2]...)
@@ -311,7 +311,7 @@ func TestAMixersPauseInAnOutageOfControlLeavesNoGap(t *testing.T) {
 	c.expectWhole(id)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestABacklogOutlivesTwoMixers(t *testing.T) {
 	c, id, mixer := showOnMixers(t, 3)
 	if skipped := c.skippedWithout(id, mixer); skipped > 0 {
@@ -319,7 +319,7 @@ func TestABacklogOutlivesTwoMixers(t *testing.T) {
 	}
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestABacklogOutlivesTwoMixersAndAnEdge(t *testing.T) {
 	c, id, mixer := showOnMixers(t, 3)
 	if skipped := c.skippedWithout(id, mixer, c.node("edge-0")); skipped > 0 {
@@ -346,7 +346,7 @@ func (c *manualCell) skippedWithout(id room.ID, mixer *manualNode, edges ...*man
 	return c.lacking(id)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestARecordingOutlastsAnOutageOfAnyLength(t *testing.T) {
 	c, id, _ := showOnMixers(t, 2)
 	suspendFor(55*time.Second, c.ofRole(ledger.Store)[:2]...)
@@ -359,7 +359,7 @@ func TestARecordingOutlastsAnOutageOfAnyLength(t *testing.T) {
 
 // The successor composes more than it keeps in memory, and the room ends before any of that is saved.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestALongBacklogOutlivesItsMixerAndItsRoom(t *testing.T) {
 	c, id, mixer := showOnMixers(t, 3)
 	stores := c.ofRole(ledger.Store)[:2]
@@ -372,7 +372,7 @@ func TestALongBacklogOutlivesItsMixerAndItsRoom(t *testing.T) {
 }
 
 //e2e:quick
-//e2e:cores 2
+//e2e:shared 2
 func TestPicturesOutliveARelayAndAMixerThatDieTogether(t *testing.T) {
 	c := planCell(t)
 	c.add(ledger.Relay)
@@ -404,7 +404,7 @@ func TestPicturesOutliveARelayAndAMixerThatDieTogether(t *testing.T) {
 
 // A room's mixer and another restart, and a third takes the room. They are back long before the stores.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestABacklogOutlivesTheRestartOfTwoMixers(t *testing.T) {
 	c, id, mixer := showOnMixers(t, 3)
 	stores := c.ofRole(ledger.Store)[:2]
@@ -425,7 +425,7 @@ func TestABacklogOutlivesTheRestartOfTwoMixers(t *testing.T) {
 
 // The only mixer is asked to stop in an outage of the stores, and another is started.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestTheOnlyMixerIsReplacedInAnOutageWithoutAHole(t *testing.T) {
 	c, id, mixer := showOnMixers(t, 1)
 	stores := c.ofRole(ledger.Store)[:2]

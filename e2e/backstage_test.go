@@ -30,7 +30,7 @@ func (c *cell) expectFeedStatus(id room.ID, want int, text string) {
 
 // A mixer is drained and a relay dies while two rooms rehearse. One then goes live, and the other ends.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestARehearsalOutlastsItsNodesAndIsRecordedOnlyOnceItIsLive(t *testing.T) {
 	var told sync.Map
 	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
@@ -104,7 +104,7 @@ func TestARehearsalOutlastsItsNodesAndIsRecordedOnlyOnceItIsLive(t *testing.T) {
 	}
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestARecoveryEndsARehearsalAndKeepsTheShowThatFollowedOne(t *testing.T) {
 	c := startOpenManualCell(t)
 	terms := api.NewRoom{Engine: room.Synthetic, Rehearsal: true}
@@ -181,6 +181,7 @@ func TestAGuestInChromiumComesThroughBackstageIntoARealShow(t *testing.T) {
 	talk()
 }
 
+//e2e:shared 8
 func TestARelaysDrainEndsWhileARoomThatItCarriedRehearses(t *testing.T) {
 	c := startOpenManualCell(t, ledger.Relay, ledger.Relay)
 	id := c.createRoom(api.NewRoom{Engine: room.Synthetic, Rehearsal: true}).ID

@@ -27,6 +27,7 @@ const noisyCamera = `
 	window.media = await navigator.mediaDevices.getUserMedia({audio: true});
 	media.addTrack(canvas.captureStream().getVideoTracks()[0]);`
 
+//e2e:cores 6
 func TestBrowsersGetTheLayerThatTheirDownlinkCarries(t *testing.T) {
 	t.Parallel()
 	capDownlinks(t, `window.media = await navigator.mediaDevices.getUserMedia({audio: `+

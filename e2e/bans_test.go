@@ -60,7 +60,7 @@ func TestABanReachesWhatNginxHasCached(t *testing.T) {
 	}
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestARestartedEdgeNeverServesABannedUser(t *testing.T) {
 	c := startOpenManualCell(t)
 	id := c.createRoom(api.NewRoom{Engine: room.Synthetic, Private: true}).ID
@@ -88,7 +88,7 @@ func TestARestartedEdgeNeverServesABannedUser(t *testing.T) {
 	}
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestABanGuardsTheRecordingOfARoomThatARecoveryEnded(t *testing.T) {
 	t.Parallel()
 	c, ctx := startOpenManualCell(t), t.Context()

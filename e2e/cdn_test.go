@@ -46,6 +46,7 @@ func (c *cell) varnishWith(vcl string, env ...string) (url string, pid int) {
 	return "http://" + addr, cmd.Process.Pid
 }
 
+//e2e:cores 6
 func TestTheFeedIsUnderFourSecondsBehindThroughVarnish(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)
@@ -67,7 +68,7 @@ func TestTheFeedIsUnderFourSecondsBehindThroughVarnish(t *testing.T) {
 	}
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestUnreadDownloadsTakeNoMemoryOfVarnish(t *testing.T) {
 	c := startCell(t)
 	c.letRun(c.demo, 22)

@@ -59,6 +59,7 @@ func (c *cell) expectSpeakers(id room.ID, count int) {
 }
 
 //e2e:quick
+//e2e:shared 8
 func TestChromiumTakesASeatAndKeepsItThroughARelaysDeath(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)
@@ -89,6 +90,7 @@ func TestChromiumTakesASeatAndKeepsItThroughARelaysDeath(t *testing.T) {
 	c.expectSpeakers(c.demo, 5)
 }
 
+//e2e:cores 4
 func TestChromiumStartsAtTheStandbyIfThePrimaryIsOutOfReach(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)
@@ -116,7 +118,7 @@ func TestChromiumStartsAtTheStandbyIfThePrimaryIsOutOfReach(t *testing.T) {
 	c.expectSpeakers(c.demo, 5)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestASpeakerWhoLeavesWhileJoiningNeverGoesOnAir(t *testing.T) {
 	c := startOpenCell(t)
 	r := c.createRoom(api.NewRoom{Engine: room.Synthetic})

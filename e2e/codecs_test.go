@@ -121,6 +121,7 @@ func (c *cell) expectLog(text string) {
 	})
 }
 
+//e2e:cores 6
 func TestVP8AndHighCamerasShareARoomAndItsFeed(t *testing.T) {
 	t.Parallel()
 	const red, green, blue = 0, 1, 2

@@ -121,7 +121,7 @@ func TestNobodyPutsAGuestOnAirAgainstTheirWill(t *testing.T) {
 	})
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestASecondClickActsOnNobodyElse(t *testing.T) {
 	c := startManualCell(t)
 	r, host := c.emptyRoom()
@@ -143,7 +143,7 @@ func TestASecondClickActsOnNobodyElse(t *testing.T) {
 	studio.screenshot("after-double-clicks")
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAViewerWhoReloadsIsLetInAndASecondPersonOnTheirLinkIsWarned(t *testing.T) {
 	c := startManualCell(t)
 	id := c.openShow(1)
@@ -176,7 +176,7 @@ func TestAViewerWhoReloadsIsLetInAndASecondPersonOnTheirLinkIsWarned(t *testing.
 	second.until(`tiles.innerText.includes("Cyd (you)")`)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAMuteLeavesThePagesTracksAlone(t *testing.T) {
 	c := startManualCell(t)
 	muted, host := c.emptyRoom()

@@ -105,7 +105,7 @@ func (n *manualNode) awaitVoting() {
 
 // One cell goes through each mistake with its control disks, and through its undoing.
 //
-//e2e:cores 4
+//e2e:shared 4
 func TestAMistakeWithTheControlDisksDestroysNothing(t *testing.T) {
 	s := startManualCell(t).openAuditedShow(5)
 	controls := s.ofRole(ledger.Control)

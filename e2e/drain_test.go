@@ -21,7 +21,7 @@ func (n *manualNode) awaitState(state ledger.State) {
 	})
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAnAcknowledgedDrainOutlastsASilence(t *testing.T) {
 	c := startManualCell(t)
 	c.openShow(2)
@@ -70,7 +70,7 @@ func (n *manualNode) drainPaused() {
 	n.cell.run("node drain " + n.name)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestADrainReachesAProcessThatIsStarting(t *testing.T) {
 	c := startManualCell(t)
 	edge, controls := c.node("edge-0"), c.ofRole(ledger.Control)
@@ -92,7 +92,7 @@ func TestADrainReachesAProcessThatIsStarting(t *testing.T) {
 	edge.awaitState(ledger.Up)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestOneDrainReachesAProcessThatRegistersLongAfterIt(t *testing.T) {
 	c := startManualCell(t)
 	store := c.node("store-2")
@@ -114,7 +114,7 @@ func TestOneDrainReachesAProcessThatRegistersLongAfterIt(t *testing.T) {
 
 // The process is paused just after its exec, before Go has initialized its packages.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestADrainReachesAProcessThatIsPausedAtItsStart(t *testing.T) {
 	c := startManualCell(t)
 	edge := c.node("edge-0")
@@ -130,7 +130,7 @@ func TestADrainReachesAProcessThatIsPausedAtItsStart(t *testing.T) {
 
 // A script waits for the drain, and then becomes the node.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestANodeDoesNotInheritADrainFromItsScript(t *testing.T) {
 	c := startManualCell(t)
 	edge, drained := c.node("edge-0"), filepath.Join(t.TempDir(), "drained")
@@ -144,7 +144,7 @@ func TestANodeDoesNotInheritADrainFromItsScript(t *testing.T) {
 	edge.awaitState(ledger.Up)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestANodeThatHasLostItsNameIsNotReady(t *testing.T) {
 	c := startManualCell(t)
 	second := c.add(ledger.Edge)
@@ -153,7 +153,7 @@ func TestANodeThatHasLostItsNameIsNotReady(t *testing.T) {
 	c.node("edge-0").awaitUnready("has taken this node's name")
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestASecondStoreOfThreeIsNotDrainedBesideTheFirst(t *testing.T) {
 	c := startManualCell(t)
 	c.recordShow(1)
@@ -174,7 +174,7 @@ func TestASecondStoreOfThreeIsNotDrainedBesideTheFirst(t *testing.T) {
 
 // A control node is drained while it is silent. Another dies before it is back.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestALateDrainOfAControlNodeLeavesAQuorum(t *testing.T) {
 	c := startManualCell(t)
 	id := c.openShow(1)
@@ -197,7 +197,7 @@ func TestALateDrainOfAControlNodeLeavesAQuorum(t *testing.T) {
 
 // The launcher waits for the drain by reading a pipe, and so runs no other program.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestANodeDoesNotInheritADrainFromALauncherWithNoChild(t *testing.T) {
 	c := startManualCell(t)
 	edge, drained := c.node("edge-0"), filepath.Join(t.TempDir(), "drained")

@@ -54,7 +54,7 @@ func (s *encodedShow) drainEdge() (second *manualNode) {
 	return second
 }
 
-//e2e:cores 3
+//e2e:shared 3
 func TestAnEdgesDrainWaitsForItsEncoderAndTheLastEdgesIsRefused(t *testing.T) {
 	t.Parallel()
 	ctx, s := t.Context(), startEncodedShow(t)
@@ -71,7 +71,7 @@ func TestAnEdgesDrainWaitsForItsEncoderAndTheLastEdgesIsRefused(t *testing.T) {
 	second.awaitStop()
 }
 
-//e2e:cores 3
+//e2e:shared 3
 func TestADrainingEdgeThatBecomesTheLastKeepsItsEncoderAndServesViewers(t *testing.T) {
 	t.Parallel()
 	s := startEncodedShow(t)
@@ -95,7 +95,7 @@ func TestADrainingEdgeThatBecomesTheLastKeepsItsEncoderAndServesViewers(t *testi
 	s.edge.awaitStop()
 }
 
-//e2e:cores 3
+//e2e:shared 3
 func TestTheOnlyEdgeKeepsItsEncoderAsItTakesItsNameBack(t *testing.T) {
 	t.Parallel()
 	s := startEncodedShow(t)

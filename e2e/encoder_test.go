@@ -27,6 +27,7 @@ func (c *cell) startEncoder(id room.ID, flags ...string) *exec.Cmd {
 	return cmd
 }
 
+//e2e:cores 6
 func TestGStreamerIsInTheFeedWithinThreeSeconds(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)

@@ -80,7 +80,7 @@ func TestAnEncoderOutlivesRebalancing(t *testing.T) {
 // The room's relay is drained, as for an upgrade. The drain ends when the encoder has posted again.
 //
 //e2e:quick
-//e2e:cores 2
+//e2e:shared 2
 func TestAnEncoderOutlivesADrain(t *testing.T) {
 	c := planOpenCell(t)
 	c.add(ledger.Relay)
@@ -103,7 +103,7 @@ func TestAnEncoderOutlivesADrain(t *testing.T) {
 
 // The relay is paused for so long that the room leaves it.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAnEncoderOutlivesAPauseOfItsRelay(t *testing.T) {
 	c := startOpenManualCell(t, ledger.Relay, ledger.Relay)
 	s := c.openEncoderShow()
@@ -122,7 +122,7 @@ func TestAnEncoderOutlivesAPauseOfItsRelay(t *testing.T) {
 // The relay is away for so long that the ledger no longer tells it of the room. Then the encoder's token is used
 // by one that never connects, and by one that does.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAnEncoderOutlivesALongPauseOfItsRelayUntilAnotherConnects(t *testing.T) {
 	c := startOpenManualCell(t, ledger.Relay, ledger.Relay)
 	s := c.openEncoderShow()
@@ -153,7 +153,7 @@ func TestAnEncoderOutlivesALongPauseOfItsRelayUntilAnotherConnects(t *testing.T)
 	expectOnAir(false, "another has come and gone")
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAnEncoderIsRecordedThroughAShortPauseOfItsRelay(t *testing.T) {
 	c, s := pauseAnEncodersRelay(t, 2*time.Second)
 	var reader synthetic.Reader
@@ -176,12 +176,12 @@ func TestAnEncoderIsRecordedThroughAShortPauseOfItsRelay(t *testing.T) {
 
 // The feed waits a little less than this, so what it lacks depends on where in a part the pause begins.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAnEncoderIsRecordedThroughAPauseOfItsRelay(t *testing.T) {
 	pauseAnEncodersRelay(t, 3*time.Second)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAnEncoderIsRecordedThroughALongPauseOfItsRelay(t *testing.T) {
 	pauseAnEncodersRelay(t, 5*time.Second)
 }
@@ -203,7 +203,7 @@ func pauseAnEncodersRelay(t *testing.T, pause time.Duration) (*manualCell, *enco
 
 // Of two relays, one can be drained only by doing without standbys. The operator must see when they are back.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestTheListOfNodesShowsRoomsWithoutAStandby(t *testing.T) {
 	c := startOpenManualCell(t, ledger.Relay)
 	c.openShow(2)
@@ -225,7 +225,7 @@ func TestTheListOfNodesShowsRoomsWithoutAStandby(t *testing.T) {
 
 // Muted speakers go on sending reports to the relay that they have left.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestADrainEndsBesideMutedSpeakers(t *testing.T) {
 	c := startOpenManualCell(t, ledger.Relay, ledger.Relay)
 	id := c.openRoomOfThree(room.Synthetic).ID

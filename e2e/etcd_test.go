@@ -39,6 +39,7 @@ func startEtcd(t *testing.T) (dir string, flags []string) {
 	return dir, flags
 }
 
+//e2e:shared 8
 func TestACellRunsOnAnEtcdOfTheOperatorsOwn(t *testing.T) {
 	t.Parallel()
 	dir, flags := startEtcd(t)
@@ -93,7 +94,7 @@ func planCellOnEtcd(t *testing.T) (c *manualCell, etcd *manualNode) {
 
 // Nothing tells a quick restart from a restore to the last moment, which would lack the last parts.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAnEtcdOfTheOperatorsIsInDoubtAfterEvenAQuickRestart(t *testing.T) {
 	c, etcd := planCellOnEtcd(t)
 	startNodes(c.nodes...)
@@ -111,7 +112,7 @@ func TestAnEtcdOfTheOperatorsIsInDoubtAfterEvenAQuickRestart(t *testing.T) {
 // The etcd is restored to a copy that lacks a kick.
 // One control node has been paused since before the copy, and the others start on new folders.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestARestoredEtcdOfTheOperatorsIsNotServedWhileTheStoresAreDown(t *testing.T) {
 	c, etcd := planCellOnEtcd(t)
 	startNodes(c.nodes...)

@@ -19,6 +19,7 @@ func (b *browser) says(words string) {
 	b.until(`document.body.innerText.includes(%q)`, words)
 }
 
+//e2e:shared 8
 func TestAClientThatCannotConnectSaysWhyAndHoldsNoSeat(t *testing.T) {
 	t.Parallel()
 	needDefaultRoute(t) // A Chromium that has been refused the camera cannot connect without one.

@@ -74,6 +74,8 @@ func (f *fecTrap) enter(datagram []byte) (arrives func() bool) {
 }
 
 // The RTT is too long for retransmissions, so the relay sends FEC.
+//
+//e2e:cores 4
 func TestChromiumRecoversVideoFromFEC(t *testing.T) {
 	t.Parallel()
 	recoverFromFEC(t, new(fecTrap), trapFrames*3/2)

@@ -21,7 +21,7 @@ func fetchWith(t *testing.T, method, url string, header http.Header) (*http.Resp
 }
 
 //e2e:quick
-//e2e:cores 4
+//e2e:shared 4
 func TestAnotherCellsEdgeAnswersAsTheRoomsOwnDoes(t *testing.T) {
 	far, home := startService(t)
 	home.operator = home.operator.In(api.OwnCell)

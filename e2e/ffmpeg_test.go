@@ -50,6 +50,7 @@ func (c *cell) end(id room.ID) (segments int) {
 }
 
 //e2e:quick
+//e2e:shared 8
 func TestFFmpegDecodesEveryFrameAndTheExactSamples(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)

@@ -64,6 +64,8 @@ func (c *cell) expectSighting(id room.ID, want sighting) {
 }
 
 // Ann has Chromium, and Bob has Firefox. The screen that they share is of Cyd's colour.
+//
+//e2e:cores 6
 func TestChromiumAndFirefoxTalkAndSwitchTheirDevicesThroughFailures(t *testing.T) {
 	t.Parallel()
 	c := startOpenCell(t)

@@ -44,6 +44,8 @@ func inOwnNetwork(t *testing.T) bool {
 }
 
 // Five addresses on one loopback stand for five machines.
+//
+//e2e:cores 4
 func TestAPlanIsPlayedWithOneCommandOnEachMachine(t *testing.T) {
 	if !inOwnNetwork(t) {
 		return

@@ -27,6 +27,8 @@ const openFiles, floodSize = 512, 600
 const bodyNeverSent = "POST /healthz HTTP/1.1\r\nHost: x\r\nContent-Length: 10\r\n\r\n"
 
 // The floods come from the honest clients' own address, as they would through a CDN.
+//
+//e2e:cores 4
 func TestNoFloodOfConnectionsLocksOthersOut(t *testing.T) {
 	t.Parallel()
 	c := planCell(t)

@@ -31,7 +31,7 @@ func reviveOldCell(t *testing.T, archive string) (*manualCell, testimony) {
 
 // Format 1 had no catalog and stored no answers, so its archive has only recordings. KITELINE_OLD makes it anew, as for upgradeFrom.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestWhatFormat1RecordedIsServedUnchangedAndCanBeDeleted(t *testing.T) {
 	const archive = "testdata/format-1.tar.gz"
 	if binary := os.Getenv("KITELINE_OLD"); binary != "" {

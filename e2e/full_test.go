@@ -109,7 +109,7 @@ func (c *manualCell) wantUnchanged(id room.ID, before [][]byte) {
 	}
 }
 
-//e2e:cores 4
+//e2e:shared 4
 func TestAnOperatorEmptiesFullStores(t *testing.T) {
 	for _, tc := range []struct {
 		unit string
@@ -218,7 +218,7 @@ func TestAnOperatorEmptiesFullStores(t *testing.T) {
 // Two disks fill, so a feed's last parts are on one store when the cell stops. The reserves take their second copies.
 // Once those are gone too, every node says that the cell waits for space.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestACellThatStopsWithFullStoresStarts(t *testing.T) {
 	c := planCell(t)
 	stores := c.ofRole(ledger.Store)
@@ -258,7 +258,7 @@ func TestACellThatStopsWithFullStoresStarts(t *testing.T) {
 	c.awaitProgress(id, 2)
 }
 
-//e2e:cores 4
+//e2e:shared 4
 func TestFullControlDisksLoseNoLogAndRecoverByThemselves(t *testing.T) {
 	c := planCell(t)
 	controls := c.ofRole(ledger.Control)
@@ -341,7 +341,7 @@ func TestFullControlDisksLoseNoLogAndRecoverByThemselves(t *testing.T) {
 // etcd ends its process when a write fails. Here another program takes all that the member
 // releases, while the ledger is written to until the member's preallocated files run out.
 //
-//e2e:cores 4
+//e2e:shared 4
 func TestAMemberWhoseWriteFailsComesBackWithoutASupervisor(t *testing.T) {
 	c := planCell(t)
 	controls := c.ofRole(ledger.Control)

@@ -36,7 +36,7 @@ func (c *manualCell) sleepThroughARecovery(outage func(down bool), recoverCell f
 	}
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAMixerThatSleepsThroughARecoveryLengthensNoRecording(t *testing.T) {
 	c := startManualCell(t)
 	c.sleepThroughARecovery(func(down bool) {
@@ -48,7 +48,7 @@ func TestAMixerThatSleepsThroughARecoveryLengthensNoRecording(t *testing.T) {
 	}, func() { must(c.recover()) })
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAMixerThatSleepsThroughARecoveryLengthensNoRecordingOnS3(t *testing.T) {
 	bucket := startMemoryBucket(t)
 	var down atomic.Bool

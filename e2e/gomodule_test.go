@@ -233,7 +233,7 @@ func (w withoutOffers) RoundTrip(r *http.Request) (*http.Response, error) {
 	return http.DefaultTransport.RoundTrip(r)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAGoSpeakersLeaveFreesItsSeatAfterAnotherClientsFailedJoin(t *testing.T) {
 	c := startOpenManualCell(t, ledger.Relay)
 	bug := knownbug.Expect(t, "After another client's failed join, a speaker's seat is freed only by its timeout")

@@ -18,7 +18,7 @@ import (
 // A host unmutes a guest with our own client. The control node is paused just then, so the client asks the next, gets
 // 200, and hangs up on the first. Later the host mutes the guest. When the paused node resumes, the guest must stay muted.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestAResumedNodeDoesNotRepeatAnUnmute(t *testing.T) {
 	// It is a race, so one member and three nodes that only serve the API each get a try.
 	c := planCell(t)
@@ -183,7 +183,7 @@ func keepForwarding(via *manualCell, rooms []singleReply, clients *sync.WaitGrou
 
 // An encoder whose first WHIP request met a hung relay posts again, and is on air. The first request must not free its seat afterwards.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestAFailedWHIPRequestLeavesALaterSessionAlone(t *testing.T) {
 	c := planCell(t)
 	c.add(ledger.Relay)

@@ -235,7 +235,7 @@ func TestAHostCannotExhaustControlByShowingTheirRoom(t *testing.T) {
 // For 70 s, a host and 14 guests of one room take turns to ask for a change that is refused: 20 a second in all, which is
 // within their rate limits and budgets. That must not cost the control nodes their memory and their disks.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestOneRoomCannotFillTheControlNodes(t *testing.T) {
 	c := startManualCell(t)
 	r := openTarget(t, c.cell)

@@ -30,13 +30,13 @@ func (d freezableDisk) freeze(t *testing.T) (thaw func()) {
 	return thaw
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestTheLedgerDoesWithoutALeaderWhoseDiskHangs(t *testing.T) { hangAControlDisk(t, true) }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestTheLedgerDoesWithoutAFollowerWhoseDiskHangs(t *testing.T) { hangAControlDisk(t, false) }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAColdStartDoesWithoutAMemberWhoseDiskHangsAsItWaits(t *testing.T) {
 	s, disks := startOnFreezableDisks(t)
 	sick := s.leader()

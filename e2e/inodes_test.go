@@ -23,6 +23,7 @@ func packOf(id feed.PackID, kind pack.Kind, entry []byte) []byte {
 	return bytes.Join(b.Finish().Chunks, nil)
 }
 
+//e2e:shared 2
 func TestADiskWithNoInodeTakesAnyNumberOfTombstones(t *testing.T) {
 	small := newSmallDisk(t, space.Amount{Bytes: 256 << 20, Inodes: 2000})
 	check(os.Mkdir(small.clutter(), 0o700))
@@ -68,6 +69,7 @@ func TestADiskWithNoInodeTakesAnyNumberOfTombstones(t *testing.T) {
 	}
 }
 
+//e2e:shared 2
 func TestAFullDiskTakesALargeCatalogAndStillHasSpaceForTombstones(t *testing.T) {
 	small := newSmallDisk(t, space.Amount{Bytes: 64 << 20, Inodes: 20_000})
 	d, id := must(disk.Open(filepath.Join(string(small), "store"), 1)), feed.PackID{Writer: 1}

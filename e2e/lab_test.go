@@ -126,32 +126,46 @@ func expectOnly(t *testing.T, bug *knownbug.Bug, r report.Report, promises ...st
 	}
 }
 
+//e2e:cores 4
 func TestSmallSteadyScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "steady") }
 
 //e2e:quick
+//e2e:cores 4
 func TestSmallFailoverScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "failover") }
 
+//e2e:cores 4
 func TestSmallZombiesScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "zombies") }
 
+//e2e:cores 4
 func TestSmallDisksScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "disks") }
 
+//e2e:cores 4
 func TestSmallLossyScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "lossy") }
 
+//e2e:cores 4
 func TestSmallStallsScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "stalls") }
 
+//e2e:cores 4
 func TestSmallFarawayScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "faraway") }
 
+//e2e:cores 4
 func TestSmallOutageScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "outage") }
 
+//e2e:cores 4
 func TestSmallStockScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "stock") }
 
+//e2e:cores 4
 func TestSmallCellsScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "cells") }
 
+//e2e:cores 4
 func TestSmallBackstageScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "backstage") }
 
+//e2e:cores 4
 func TestSmallRegionsScenarioKeepsEveryPromise(t *testing.T) { playSmall(t, "regions") }
 
 // The other tests have a tmpfs each, on which a sync takes no time. These runs take turns on the disk of the checkout.
+//
+//e2e:cores 4
 func TestSmallScenariosKeepEveryPromiseOnARealDisk(t *testing.T) {
 	dir := must(filepath.Abs(must(os.MkdirTemp(filepath.Dir(kitelab), "disk"))))
 	t.Cleanup(func() { check(os.RemoveAll(dir)) })
@@ -189,6 +203,7 @@ func playSmallIn(t *testing.T, parent, name string) {
 
 const tiny = "ramp: 1s\nduration: 6s\ncluster: {control: 1, relay: 2, mixer: 2, store: 3, edge: 1}\n"
 
+//e2e:cores 4
 func TestTheLabSaysWhatWentWrong(t *testing.T) {
 	const room = "rooms: [{count: 2, speakers: {2: 1}}]\n"
 	for _, test := range []struct {
@@ -215,6 +230,7 @@ func TestTheLabSaysWhatWentWrong(t *testing.T) {
 	}
 }
 
+//e2e:cores 4
 func TestTheLabLeavesNothingHoweverItEnds(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("looks for processes in /proc")
@@ -251,6 +267,7 @@ func mentioning(word string) (found []string) {
 	return found
 }
 
+//e2e:cores 4
 func TestShardsDriveARunningCellAndAreJudgedTogether(t *testing.T) {
 	c := startOpenCell(t)
 	file := writeScenario(t, tiny+"rooms: [{count: 4, speakers: {3: 1}, viewers: {total: 8, arrive_over: 1s}}]")
@@ -276,6 +293,7 @@ func TestShardsDriveARunningCellAndAreJudgedTogether(t *testing.T) {
 	}
 }
 
+//e2e:cores 4
 func TestShardsShareAnAudienceAndGoToAnotherCellWhenOneIsFull(t *testing.T) {
 	// The small cell has space for one room, and its demo takes that.
 	small, large := startCell(t, "control=--node-rooms=1"), startOpenCell(t)

@@ -59,7 +59,7 @@ func muffle(t *testing.T, relay *manualNode) {
 
 // The speakers are at the standby, and have nowhere to go for 2 s of its pause. The feed goes on without it.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestWhatOnlyAStandbyThatLosesItsPostHasIsKept(t *testing.T) {
 	c, id, _ := showOnRelays(t, 2, 1)
 	c.letRun(id, 2)
@@ -77,7 +77,7 @@ func TestWhatOnlyAStandbyThatLosesItsPostHasIsKept(t *testing.T) {
 
 // The speakers talk on at a relay that no other node hears. It misses the room's end, dies, and comes back.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestARelayThatReturnsAfterTheEndIsStillHeard(t *testing.T) {
 	c, id, mixer := showOnRelays(t, 1, 1)
 	relay, guest := c.node("relay-0"), room.Host+1
@@ -115,7 +115,7 @@ func TestARelayThatReturnsAfterTheEndIsStillHeard(t *testing.T) {
 
 // An encoder follows no move and obeys no kick. Its relay is paused through both, and wakes to all that it has sent.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestARelayThatMissedAKickHandsInOnlyWhatCameBefore(t *testing.T) {
 	c := startOpenManualCell(t, ledger.Relay)
 	s := c.openEncoderShow()
@@ -137,7 +137,7 @@ func TestARelayThatMissedAKickHandsInOnlyWhatCameBefore(t *testing.T) {
 
 // The mixer has the time in which it was away from the relay's disk.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestWhatIsMixedFromARestartedRelaysLogIsNotInTheTracksToo(t *testing.T) {
 	c, id, mixer := showOnMixers(t, 1)
 	relay := c.node("relay-0")
@@ -164,7 +164,7 @@ func TestWhatIsMixedFromARestartedRelaysLogIsNotInTheTracksToo(t *testing.T) {
 
 // The speaker takes 300 ms to notice the stop.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestWhatIsSentToARelayAsItStopsIsKept(t *testing.T) {
 	t.Parallel()
 	c := startOpenManualCell(t, ledger.Relay)

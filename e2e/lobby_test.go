@@ -9,7 +9,7 @@ import (
 	"kiteline.dev/kiteline/internal/wire/api"
 )
 
-//e2e:cores 2
+//e2e:shared 2
 func TestNobodyWhoWasToldThatTheyWillNotBeSeenIsPutOnAir(t *testing.T) {
 	c := startOpenManualCell(t)
 	r := c.createRoom(api.NewRoom{Engine: room.Synthetic, Rehearsal: true})
@@ -37,7 +37,7 @@ func TestNobodyWhoWasToldThatTheyWillNotBeSeenIsPutOnAir(t *testing.T) {
 	b.until(`why.innerText === "The show has ended." && lobby.hidden`)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAGuestKeepsTheirNameAndSwitchesAndCanUseANewLink(t *testing.T) {
 	c := startOpenManualCell(t)
 	r, host := c.emptyRoom()
@@ -72,7 +72,7 @@ func TestAGuestKeepsTheirNameAndSwitchesAndCanUseANewLink(t *testing.T) {
 	b.until(`window.lobby?.hidden === false`)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestADeviceThatIsTurnedOffWhileItOpensStaysOff(t *testing.T) {
 	c := startOpenManualCell(t)
 	r, _ := c.emptyRoom()
@@ -96,7 +96,7 @@ func TestADeviceThatIsTurnedOffWhileItOpensStaysOff(t *testing.T) {
 		.some((s) => s.mic_off && s.video === "off")`)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAHostCanDemoteAModeratorWhoHasNoSeat(t *testing.T) {
 	c := startOpenManualCell(t)
 	r, host := c.emptyRoom()
@@ -118,7 +118,7 @@ func TestAHostCanDemoteAModeratorWhoHasNoSeat(t *testing.T) {
 		window.asked?.includes("not connected"))`)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAViewerIsToldOfTheEndAndOfADeletionAndStaysOnThePage(t *testing.T) {
 	c := startManualCell(t)
 	id := c.openShow(1)

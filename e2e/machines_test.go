@@ -212,7 +212,7 @@ func TestTheLedgerOutlivesConnectionsThatAreSilentlyDropped(t *testing.T) {
 	}
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAMemberThatHoldsTheLedgerTogetherIsNotDrained(t *testing.T) {
 	c := startMachines(t)
 	cut := func(a, b *manualNode) {

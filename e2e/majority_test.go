@@ -29,7 +29,7 @@ func (s *auditedShow) takesChange(patience time.Duration) bool {
 }
 
 //e2e:quick
-//e2e:cores 3
+//e2e:shared 3
 func TestTwoControlNodesServeWhileTheThirdIsDead(t *testing.T) {
 	s := startManualCell(t).openAuditedShow(3)
 	controls := s.ofRole(ledger.Control)
@@ -59,7 +59,7 @@ func TestTwoControlNodesServeWhileTheThirdIsDead(t *testing.T) {
 
 // The leader dies last, so it may have begun to take a vote away. One of the three comes back with an empty disk.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestThreeControlNodesThatDieAMomentApartLoseNothing(t *testing.T) {
 	s := startManualCell(t).openAuditedShow(5)
 	for i, gap := range []time.Duration{2 * time.Millisecond, 20 * time.Millisecond, 200 * time.Millisecond, 900 * time.Millisecond} {
@@ -134,7 +134,7 @@ func TestAJoinerDoesNotWaitForALeaderThatHasFallenSilent(t *testing.T) {
 
 // The one that comes back cannot prove that its disk has the last writes, and the one that ran on may not have been sent them.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestOneOfTwoControlNodesThatStoppedTogetherComesBack(t *testing.T) {
 	bug := knownbug.Expect(t, "Two control nodes that stop at the same moment must both come back")
 	s := startManualCell(t).openAuditedShow(1)
@@ -148,7 +148,7 @@ func TestOneOfTwoControlNodesThatStoppedTogetherComesBack(t *testing.T) {
 	s.audit("the third's return")
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAColdStartBorrowsTheFreshestLogFromAFullDisk(t *testing.T) {
 	c := planCell(t)
 	controls := c.ofRole(ledger.Control)

@@ -116,6 +116,7 @@ func (c *manualCell) coldStarts() (count int) {
 	return count
 }
 
+//e2e:cores 4
 func TestEveryMemberIsReplacedWhileARoomPlays(t *testing.T) {
 	t.Parallel()
 	s := startManualCell(t).openAuditedShow(3)
@@ -195,7 +196,7 @@ func TestEveryMemberIsReplacedWhileARoomPlays(t *testing.T) {
 	s.audit("a cold start")
 }
 
-//e2e:cores 4
+//e2e:shared 4
 func TestForceQuorumRestoresServiceAndAStoreIsRemovedOnceItsPacksAreSafe(t *testing.T) {
 	c := planCell(t)
 	retired := c.add(ledger.Store)

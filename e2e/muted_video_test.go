@@ -8,7 +8,7 @@ import (
 
 // Firefox would keep a frame from under the mute, and send it when the video next starts.
 //
-//e2e:cores 1
+//e2e:shared 1
 func TestAMutedSpeakersSenderIsGivenNoVideo(t *testing.T) {
 	files := httptest.NewServer(http.FileServer(http.Dir("../web/static")))
 	t.Cleanup(files.Close)

@@ -6,7 +6,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
-//e2e:cores 1
+//e2e:shared 1
 func TestADisplacedNodeReturnsOnceItsNamesakeIsStopped(t *testing.T) {
 	c := startManualCell(t)
 	id := c.openShow(1)

@@ -19,6 +19,7 @@ import (
 	"kiteline.dev/kiteline/internal/wire/api"
 )
 
+//e2e:shared 8
 func TestChromiumJoinsOverTCPWhenUDPIsBlocked(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)
@@ -36,6 +37,8 @@ func TestChromiumJoinsOverTCPWhenUDPIsBlocked(t *testing.T) {
 
 // Two stock browsers talk through links that lose 5% each way, and their own
 // figures are logged. For those in journal/repair.md, set KITELINE_TALK=60s.
+//
+//e2e:cores 6
 func TestTwoChromiumsTalkThroughLossyLinks(t *testing.T) {
 	t.Parallel()
 	talk := must(time.ParseDuration(cmp.Or(os.Getenv("KITELINE_TALK"), "5s")))

@@ -96,7 +96,7 @@ func TestAShowRunsThroughNginx(t *testing.T) {
 	}
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAHungControlNodeDoesNotHoldARequestBehindNginx(t *testing.T) {
 	c := startCell(t)
 	_, control := c.nginx()

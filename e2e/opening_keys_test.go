@@ -30,7 +30,7 @@ func (c *manualCell) expectKeyRefused(key string, want api.Code) {
 	}
 }
 
-//e2e:cores 3
+//e2e:shared 3
 func TestAKeyOpensNoSecondRoomWhileItsCellIsUnreachableOrRemoved(t *testing.T) {
 	main, b := startUnlimitedService(t)
 	far, farKey := main.openIn("b")
@@ -61,7 +61,7 @@ func TestAKeyOpensNoSecondRoomWhileItsCellIsUnreachableOrRemoved(t *testing.T) {
 	main.openIn("main")
 }
 
-//e2e:cores 3
+//e2e:shared 3
 func TestWithoutTheHomeIDsOpenRoomsAndKeysWait(t *testing.T) {
 	main := planCell(t)
 	b, c := main.planPeer("b"), main.planPeer("c")
@@ -87,7 +87,7 @@ func TestWithoutTheHomeIDsOpenRoomsAndKeysWait(t *testing.T) {
 	}
 }
 
-//e2e:cores 3
+//e2e:shared 3
 func TestAnOldKeyOpensNoSecondRoomWhileItsCellsStoresAreDown(t *testing.T) {
 	main, b := startUnlimitedService(t)
 	first, key := main.openIn("b")
@@ -117,14 +117,14 @@ func TestAnOldKeyOpensNoSecondRoomWhileItsCellsStoresAreDown(t *testing.T) {
 	main.expectKeyRefused(key, api.KeyReused)
 }
 
-//e2e:cores 3
+//e2e:shared 3
 func TestANodeThatWasPausedWhileACellJoinedDoesNotAnswerAlone(t *testing.T) {
 	pauseWhileACellJoins(t, false)
 }
 
 // The first cell has no --peer, so the key opens its room there. The room in the second cell has no key.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestANodeThatHasServedAloneAndWasPausedWhileACellJoinedDoesNotAnswerAlone(t *testing.T) {
 	pauseWhileACellJoins(t, true)
 }
@@ -171,7 +171,7 @@ func pauseWhileACellJoins(t *testing.T, servedAlone bool) {
 
 // Cell main is whole and has space, so the loss of b's stores must not fail the service's openings.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestRoomsOpenWhileAnotherCellsStoresAreDown(t *testing.T) {
 	main, b := startUnlimitedService(t)
 	killNodes(b.ofRole(ledger.Store)[:2]...)
@@ -205,7 +205,7 @@ func removeFirstCell(t *testing.T) (main, b *manualCell, aloneKey, secondKey str
 	return main, b, aloneKey, secondKey
 }
 
-//e2e:cores 3
+//e2e:shared 3
 func TestKeysOutliveTheFirstCell(t *testing.T) {
 	main, b, aloneKey, secondKey := removeFirstCell(t)
 	killNodes(main.nodes...)
@@ -217,7 +217,7 @@ func TestKeysOutliveTheFirstCell(t *testing.T) {
 
 // The cell to which the keys were handed over loses its ledger: once while the first can return, and once after that is gone.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestHandedOverKeysOutliveARecovery(t *testing.T) {
 	main, b, aloneKey, secondKey := removeFirstCell(t)
 	b.awaitCells("b active")
@@ -234,7 +234,7 @@ func TestHandedOverKeysOutliveARecovery(t *testing.T) {
 	b.expectKeyRefused(secondKey, api.KeyReused)
 }
 
-//e2e:cores 3
+//e2e:shared 3
 func TestKeysWaitForAFirstCellThatWasRemovedByForce(t *testing.T) {
 	main, b := startUnlimitedService(t)
 	_, key := b.openIn("main")
@@ -261,7 +261,7 @@ func TestKeysWaitForAFirstCellThatWasRemovedByForce(t *testing.T) {
 	b.expectKeyRefused(key, api.KeyReused)
 }
 
-//e2e:cores 3
+//e2e:shared 3
 func TestNewKeysOpenRoomsWhileACellThatWasAloneIsDrainedAndDown(t *testing.T) {
 	main := startUnlimited(planCell(t))
 	awaitOpenings(main)
@@ -284,7 +284,7 @@ func TestNewKeysOpenRoomsWhileACellThatWasAloneIsDrainedAndDown(t *testing.T) {
 	b.expectKeyRefused(key, api.Unavailable)
 }
 
-//e2e:cores 3
+//e2e:shared 3
 func TestARecoveryOnRestoredDisksKeepsAnUndrain(t *testing.T) {
 	main, b := startUnlimitedService(t)
 	main.openIn("b")
@@ -301,7 +301,7 @@ func TestARecoveryOnRestoredDisksKeepsAnUndrain(t *testing.T) {
 
 // The first cell loses its ledger, is removed by force, and is then recovered.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestARemovedCellHandsItsKeysOverAfterARecovery(t *testing.T) {
 	main, b := startUnlimitedService(t)
 	_, key := b.openIn("main")

@@ -25,6 +25,7 @@ func (c *cell) verb(line string) (string, error) {
 }
 
 //e2e:quick
+//e2e:shared 8
 func TestTheOperatorRunsARoomAndTheWebhookHearsOfItThroughADeath(t *testing.T) {
 	t.Parallel()
 	var mu sync.Mutex
@@ -82,7 +83,7 @@ func TestTheOperatorRunsARoomAndTheWebhookHearsOfItThroughADeath(t *testing.T) {
 	})
 }
 
-//e2e:cores 4
+//e2e:shared 4
 func TestDrainedNodesComeBackUnderTheNextSecret(t *testing.T) {
 	c := startOpenCell(t)
 	rotate := func(step string) {

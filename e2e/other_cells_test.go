@@ -15,7 +15,7 @@ import (
 
 // A cell that has yet to join its service knows that it cannot answer for the others' rooms. It must not deny them.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestACellThatHasNotJoinedDeniesNoRoom(t *testing.T) {
 	main := startUnlimited(planCell(t))
 	live, ended := openSmallRoom(main, main.API[0]+"/v1/rooms", ""), openSmallRoom(main, main.API[0]+"/v1/rooms", "")
@@ -66,7 +66,7 @@ func TestACellThatHasNotJoinedDeniesNoRoom(t *testing.T) {
 
 // A removed cell keeps its recordings, so the service must not tell the application that one is gone.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestADeletionInARemovedCellIsNotAcknowledged(t *testing.T) {
 	main, b := startService(t)
 	r, _ := main.openIn("b")
@@ -94,7 +94,7 @@ func (c *manualCell) recoverOnEmptyDisks() {
 
 // A cell that is recovered on other machines looks to the service as a copy of it would.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestACellAtNewAddressesWaitsForTheOperator(t *testing.T) {
 	main, b := startService(t)
 	r, _ := main.openIn("b")
@@ -118,7 +118,7 @@ func TestACellAtNewAddressesWaitsForTheOperator(t *testing.T) {
 
 // The first cell has no --peer. Once recovered, it must not answer as if it had always been alone.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestARecoveredFirstCellDoesNotDenyItsService(t *testing.T) {
 	main, b := startService(t)
 	own, key := main.openIn("main")
@@ -189,7 +189,7 @@ func TestADownloadFromAnotherCellDoesNotWaitForASilentEdge(t *testing.T) {
 	}
 }
 
-//e2e:cores 3
+//e2e:shared 3
 func TestACellThatHasHadNoRoomIsDrainedWithoutItsStores(t *testing.T) {
 	main, b := startUnlimitedService(t)
 	stores := main.ofRole(ledger.Store)[:2]

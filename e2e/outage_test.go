@@ -62,6 +62,8 @@ func (c *cell) noteMoves(moved map[int]time.Time, at clock.Time, inputs []synthe
 }
 
 // The lab excuses what a speaker said in an outage before their kick or the room's end. We keep it all the same.
+//
+//e2e:shared 8
 func TestAnOutageLosesNothingFromBeforeAKickOrAnEnding(t *testing.T) {
 	t.Parallel()
 	c := startManualCell(t)
@@ -113,6 +115,7 @@ func TestAnOutageLosesNothingFromBeforeAKickOrAnEnding(t *testing.T) {
 	expectUntil("the second room", c.lastMoves(second)[0], <-news)
 }
 
+//e2e:cores 4
 func TestTheWatchPageJumpsToLiveAfterAnOutage(t *testing.T) {
 	t.Parallel()
 	c := startManualCell(t)

@@ -19,7 +19,7 @@ func (b *browser) choose(name, action string) {
 	b.until(`[...personActions.children].some((button) => button.innerText === %q && !button.click())`, action)
 }
 
-//e2e:cores 4
+//e2e:shared 4
 func TestThePagesRunAPrivateShowFromItsRehearsalToAHandOver(t *testing.T) {
 	c := startOpenManualCell(t)
 	r := c.createRoom(api.NewRoom{Engine: room.Synthetic, Private: true, Rehearsal: true})
@@ -92,7 +92,7 @@ func TestThePagesRunAPrivateShowFromItsRehearsalToAHandOver(t *testing.T) {
 	guest.until(`recording.checkVisibility() && (await fetch(recording.href)).ok`)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAPlayerOutlivesItsViewersTokens(t *testing.T) {
 	c := startOpenManualCell(t)
 	r := c.createRoom(api.NewRoom{Engine: room.Synthetic, Private: true})
@@ -111,7 +111,7 @@ func TestAPlayerOutlivesItsViewersTokens(t *testing.T) {
 	eval[any](b, "player.stop(); await playing")
 }
 
-//e2e:cores 3
+//e2e:shared 3
 func TestAHostWithoutASeatBringsInAnEncoderAndRestreams(t *testing.T) {
 	film, c := broadcastFilm(t), planOpenCell(t)
 	c.ofRole(ledger.Edge)[0].flags = []string{"--restream-allow=127.0.0.1/32"}

@@ -40,7 +40,7 @@ func (b *browser) saves(pattern string, act func()) []byte {
 	return must(os.ReadFile(files[0]))
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAHostRunsAFullRoomFromAPhoneAndEndsItAfterLeaving(t *testing.T) {
 	c := planCell(t)
 	c.flagControl("--admission=off", "--seat-timeout=0") // The guests never connect.
@@ -90,7 +90,7 @@ func TestAHostRunsAFullRoomFromAPhoneAndEndsItAfterLeaving(t *testing.T) {
 	phone.until(`recording.checkVisibility() && (await fetch(recording.href)).ok`)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAViewerRewindsReturnsToLiveAndDownloads(t *testing.T) {
 	c := startManualCell(t)
 	id := c.openShow(1)
@@ -130,7 +130,7 @@ func TestAViewerRewindsReturnsToLiveAndDownloads(t *testing.T) {
 	native.until("window.soughtTo < 2")
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestTheStatusPageGivesAVerdictAndKeepsTheFocus(t *testing.T) {
 	c := startOpenManualCell(t)
 	c.openShow(1)

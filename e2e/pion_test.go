@@ -23,6 +23,7 @@ import (
 // pictures in a chain that can be decoded.
 //
 //e2e:quick
+//e2e:shared 8
 func TestPionTakesASeat(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)

@@ -87,6 +87,7 @@ func (p player) watchFor(d time.Duration) showing {
 }
 
 //e2e:quick
+//e2e:cores 6
 func TestAStockPlayerIsUnderFourSecondsBehind(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)
@@ -95,6 +96,7 @@ func TestAStockPlayerIsUnderFourSecondsBehind(t *testing.T) {
 	}
 }
 
+//e2e:cores 6
 func TestAStockPlayerPlaysThroughTheDeathOfAMixerAndOfARelay(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)
@@ -109,6 +111,7 @@ func TestAStockPlayerPlaysThroughTheDeathOfAMixerAndOfARelay(t *testing.T) {
 	}
 }
 
+//e2e:shared 8
 func TestTheWatchPage(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)
@@ -123,6 +126,7 @@ func TestTheWatchPage(t *testing.T) {
 	b.until(`document.body.innerText.includes("no such show")`)
 }
 
+//e2e:shared 8
 func TestTheWatchPageOutlivesItsEdgesOnAMachineWithNoNetwork(t *testing.T) {
 	t.Parallel()
 	c := planCell(t)

@@ -168,6 +168,7 @@ func expectBetween(t *testing.T, what string, took, least, most time.Duration) {
 	}
 }
 
+//e2e:cores 6
 func TestAbsentSpeakersLoseTheirSeatsAndEmptyRoomsEnd(t *testing.T) {
 	t.Parallel()
 	const seatTimeout, roomTimeout = 8 * time.Second, 14 * time.Second

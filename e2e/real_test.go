@@ -13,6 +13,7 @@ import (
 	"kiteline.dev/kiteline/internal/wire/api"
 )
 
+//e2e:cores 4
 func TestASyntheticSpeakerIsSeenAndHeardInARealRoom(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)

@@ -146,7 +146,7 @@ func TestChromiumIsHeardAfterItMovesBack(t *testing.T) { moveToAndFro(t, false, 
 
 // A Firefox's connection fails during one of the client's calls of getStats, and the client connects again.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestFirefoxShowsVideoAfterAConnectionHasFailed(t *testing.T) {
 	c := startOpenManualCell(t).cell
 	id := c.openShow(1)
@@ -270,7 +270,7 @@ func TestABrowserJoinsPromptlyPastADeadCell(t *testing.T) {
 
 // A speaker's laptop sleeps, and they go on from their phone. The relays are upgraded, and the laptop wakes.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestAnOlderClientThatWakesDoesNotTakeTheSeat(t *testing.T) {
 	c := startOpenManualCell(t, ledger.Relay)
 	id := c.openRoomOfThree(room.Synthetic).ID

@@ -73,7 +73,7 @@ func (c *cell) neighbours(of room.ID) (ids []room.ID) {
 }
 
 //e2e:quick
-//e2e:cores 4
+//e2e:shared 4
 func TestARecordingIsDownloadedAndDeleted(t *testing.T) {
 	c := startCell(t)
 	others := c.neighbours(c.demo)
@@ -96,7 +96,7 @@ func TestARecordingIsDownloadedAndDeleted(t *testing.T) {
 	}
 }
 
-//e2e:cores 4
+//e2e:shared 4
 func TestARecordingIsServedAndDeletedFromTheCatalog(t *testing.T) {
 	c := startCell(t)
 	id := c.demo
@@ -115,7 +115,7 @@ func TestARecordingIsServedAndDeletedFromTheCatalog(t *testing.T) {
 	eventually(t, "the stores to erase it", func() bool { return !c.onDisks([]byte(id)) })
 }
 
-//e2e:cores 4
+//e2e:shared 4
 func TestARetentionDeletesOnlyWhatHasEnded(t *testing.T) {
 	c := startCell(t, "store=--retention=10s")
 	live := c.neighbours(c.demo)[0]

@@ -9,7 +9,7 @@ import (
 
 // It is a race between the cell's edge and its control nodes, so the cell is recovered three times.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestAnotherCellsEdgeServesARecoveredCell(t *testing.T) {
 	main, b := startService(t)
 	r, _ := main.openIn("b")

@@ -79,7 +79,7 @@ func startWithAFarSite(t *testing.T) (*manualCell, *manualNode, room.ID) {
 	return c, far, id
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestSpeakersAtAFarSiteJoinTheRoomAndComeHomeWhenItDies(t *testing.T) {
 	t.Parallel()
 	c, far, id := startWithAFarSite(t)
@@ -96,7 +96,7 @@ func TestSpeakersAtAFarSiteJoinTheRoomAndComeHomeWhenItDies(t *testing.T) {
 	expectAt("relay-0", "relay-0", "relay-0")
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAKickAtASilentFarSiteIsAcknowledgedOnlyOnceThatIsBack(t *testing.T) {
 	t.Parallel()
 	c, far, id := startWithAFarSite(t)

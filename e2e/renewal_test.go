@@ -18,7 +18,7 @@ import (
 
 // A guest is on air when their token's day runs out, and talks on. Then the control node that they follow dies.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestASpeakerWhoseTokenHasRunOutOutlivesAControlNode(t *testing.T) {
 	c := startOpenManualCell(t)
 	key := token.NewKey(must(mesh.ReadSecret(c.secretFile())))
@@ -45,7 +45,7 @@ func TestASpeakerWhoseTokenHasRunOutOutlivesAControlNode(t *testing.T) {
 
 // The steps are those of "Rotating the secret" in docs/operating.md.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestASeatedSpeakerOutlivesARotationOfTheSecret(t *testing.T) {
 	c := startOpenManualCell(t, ledger.Relay, ledger.Mixer)
 	id := c.openRoomOfThree(room.Synthetic).ID
@@ -75,7 +75,7 @@ func TestASeatedSpeakerOutlivesARotationOfTheSecret(t *testing.T) {
 
 // The link's token runs out while its guest is on air. One that a rotation of the secret ends is replaced in the same way.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestTheStudioComesBackWithItsRenewedToken(t *testing.T) {
 	c := startOpenManualCell(t)
 	id := c.openRoomOfThree(room.Synthetic).ID
@@ -112,7 +112,7 @@ func TestAStreamEndsWithItsToken(t *testing.T) {
 
 // A proxy in front of one control node answers every request with an error of its own, in JSON.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestAProxysErrorDoesNotEndASpeaker(t *testing.T) {
 	c := startOpenCell(t)
 	b := c.openChromiumOr(false)

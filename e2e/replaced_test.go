@@ -14,7 +14,7 @@ import (
 
 // A guest is in a browser, which has a standby, and starts an encoder with the same token.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestAnEncoderTakesOverFromABrowserAtOnce(t *testing.T) {
 	c := startOpenManualCell(t, ledger.Relay)
 	id := c.openRoomOfThree(room.Synthetic).ID
@@ -42,7 +42,7 @@ func TestAnEncoderTakesOverFromABrowserAtOnce(t *testing.T) {
 
 // A later page reaches only one of the room's relays, and an earlier client sends to the other.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestAClientThatReachesOnlyTheStandbyTakesOverAtOnce(t *testing.T) {
 	c := startOpenManualCell(t, ledger.Relay)
 	s := c.openEncoderShow()
@@ -71,7 +71,7 @@ func TestAClientThatReachesOnlyTheStandbyTakesOverAtOnce(t *testing.T) {
 
 // A later client has joined, and the earlier one's camera ends before it has connected.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestABrowserThatWasReplacedHidesNobodysVideo(t *testing.T) {
 	c := startOpenManualCell(t)
 	id := c.openRoomOfThree(room.Synthetic).ID
@@ -95,7 +95,7 @@ func TestABrowserThatWasReplacedHidesNobodysVideo(t *testing.T) {
 
 // An encoder posts and never connects, as behind a firewall. Then the host turns their microphone off.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAnEncoderThatNeverConnectsLeavesTheHostOnAir(t *testing.T) {
 	c := startOpenManualCell(t, ledger.Relay)
 	r := c.openRoomOfThree(room.Synthetic)
@@ -118,7 +118,7 @@ func TestAnEncoderThatNeverConnectsLeavesTheHostOnAir(t *testing.T) {
 
 // A second page has no camera, and cannot connect. Then an encoder posts, never connects, and is stopped.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestClientsThatNeverConnectLeaveTheSeatAsItWas(t *testing.T) {
 	c := startOpenManualCell(t, ledger.Relay)
 	r := c.openRoomOfThree(room.Synthetic)
@@ -151,7 +151,7 @@ func TestClientsThatNeverConnectLeaveTheSeatAsItWas(t *testing.T) {
 
 // Each member is replaced as the runbook says, while a host is in a studio that came from one of them.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestTheStudioOutlivesTheReplacementOfEveryMember(t *testing.T) {
 	c := startOpenManualCell(t, ledger.Relay)
 	r := c.openRoomOfThree(room.Synthetic)
@@ -167,7 +167,7 @@ func TestTheStudioOutlivesTheReplacementOfEveryMember(t *testing.T) {
 
 // The studio asks the edges for the control nodes once those that it knows are gone, so it must know the edges' successors by then.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestTheStudioLearnsOfANewEdge(t *testing.T) {
 	c := startOpenManualCell(t)
 	studio := openBrowser(t, c.API[0]+"/studio#token="+c.openRoomOfThree(room.Synthetic).HostToken)

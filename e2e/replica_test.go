@@ -54,7 +54,7 @@ func (c *manualCell) recoverOnBucket(bucket string, flags ...string) (string, er
 	return runRecover(c.t, append([]string{"--secret-file", c.secretFile(), "--join", strings.Join(c.join, ","), "--s3", bucket}, flags...)...)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestANodeOnAReplicaOfTheBucketStaysOut(t *testing.T) {
 	c, s3 := startOnS3(t)
 	id, announced := c.recordShow(2)
@@ -78,10 +78,10 @@ func TestANodeOnAReplicaOfTheBucketStaysOut(t *testing.T) {
 	c.wantServed(id, announced)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestACellGoesOnFromAReplicaOfTheSameName(t *testing.T) { goOnFromAReplica(t, "") }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestACellGoesOnFromAReplicaOfAnotherName(t *testing.T) { goOnFromAReplica(t, "replica/") }
 
 // goOnFromAReplica moves a cell, with its ledger, to a replica that lacks a recording.
@@ -111,7 +111,7 @@ func goOnFromAReplica(t *testing.T, prefix string) {
 
 // The control nodes reach the bucket through one gateway, and the others, like the operator, through another.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestACellStartsAfterARecoveryThroughItsMixersHost(t *testing.T) {
 	c, s3 := startOnS3(t)
 	id, announced := c.recordShow(1)
@@ -130,7 +130,7 @@ func TestACellStartsAfterARecoveryThroughItsMixersHost(t *testing.T) {
 	c.wantServed(id, announced)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestACellStartsAfterARecoveryThroughAHostThatNoNodeUses(t *testing.T) {
 	c, s3 := startOnS3(t)
 	id, announced := c.recordShow(1)
@@ -166,7 +166,7 @@ func (b *memoryBucket) swap(other *memoryBucket) {
 
 // The bucket's host comes to lead to a replica that lacks a recording: first while the cell is stopped, and then while it runs.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAFailoverOfTheBucketsHostIsNoticed(t *testing.T) {
 	c, s3 := startOnS3(t)
 	early, copied := c.recordShow(1)
@@ -200,7 +200,7 @@ func TestAFailoverOfTheBucketsHostIsNoticed(t *testing.T) {
 	awaitReady(c.nodes...)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAnEdgeThatMayOnlyGetJoinsThroughAnotherHostButNotOnAReplica(t *testing.T) {
 	c, s3 := startOnS3(t)
 	id, announced := c.recordShow(2)
@@ -212,7 +212,7 @@ func TestAnEdgeThatMayOnlyGetJoinsThroughAnotherHostButNotOnAReplica(t *testing.
 	c.wantServed(id, announced)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAShowThatIsCopiedToTheReplicaAfterARecoveryComesBackInAnother(t *testing.T) {
 	c, s3 := startOnS3(t)
 	c.recordShow(1)

@@ -87,7 +87,7 @@ func (c *manualCell) cutFromControl(names ...string) {
 	}
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAnAcknowledgedUnmuteTakesEffectThoughTheRelayHasLostTheLedger(t *testing.T) {
 	if !inOwnNetwork(t) {
 		return
@@ -137,7 +137,7 @@ func TestAnAcknowledgedUnmuteIsRecordedThoughTheMixerHasLostTheLedger(t *testing
 
 // The mixer restarts as the cut ends, so the feed continues from the relay's packet log.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAMuteWhileTheMixerIsCutOffErasesNobodyElse(t *testing.T) {
 	if !inOwnNetwork(t) {
 		return
@@ -179,14 +179,14 @@ func muteAsThePrimaryDies(t *testing.T, reachable bool) {
 	}
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAMuteAsThePrimaryDiesErasesNobodyElse(t *testing.T) {
 	if inOwnNetwork(t) {
 		muteAsThePrimaryDies(t, true)
 	}
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAStandbyTellsTheMixerOfAMute(t *testing.T) {
 	if inOwnNetwork(t) {
 		muteAsThePrimaryDies(t, false)
@@ -195,7 +195,7 @@ func TestAStandbyTellsTheMixerOfAMute(t *testing.T) {
 
 // The relay hears nothing from control. A guest leaves, which is written and not acknowledged, and sends on.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAKickAfterAnUnheardLeaveWaitsForTheRelay(t *testing.T) {
 	if !inOwnNetwork(t) {
 		return
@@ -255,7 +255,7 @@ func (c *manualCell) restartAndHeal(id room.ID, mixer *manualNode) (gap time.Dur
 	return gap
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAMuteWhileTheRoomIsCutOffErasesNobodyElse(t *testing.T) {
 	if !inOwnNetwork(t) {
 		return
@@ -265,7 +265,7 @@ func TestAMuteWhileTheRoomIsCutOffErasesNobodyElse(t *testing.T) {
 	}
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAMuteAsTheRoomIsCutOffErasesNobodyElse(t *testing.T) {
 	if !inOwnNetwork(t) {
 		return
@@ -277,7 +277,7 @@ func TestAMuteAsTheRoomIsCutOffErasesNobodyElse(t *testing.T) {
 
 // The other mixer has lost the ledger too, and holds copies of parts that the mute refuses. The room's own dies as the cut ends.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAMuteAsTheRoomIsCutOffErasesNobodyElseThoughThePartsWereCopied(t *testing.T) {
 	if !inOwnNetwork(t) {
 		return
@@ -301,7 +301,7 @@ func TestAMuteAsTheRoomIsCutOffErasesNobodyElseThoughThePartsWereCopied(t *testi
 	}
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAStandbyThatCannotHearOfAKickLosesTheRoom(t *testing.T) {
 	if !inOwnNetwork(t) {
 		return
@@ -404,7 +404,7 @@ func kickAndReseat(t *testing.T, firefox, deaf bool, cut ...string) played {
 
 // One relay is cut off, and the other is well.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestARelayWithoutTheLedgerLosesItsRooms(t *testing.T) {
 	if !inOwnNetwork(t) {
 		return
@@ -414,7 +414,7 @@ func TestARelayWithoutTheLedgerLosesItsRooms(t *testing.T) {
 	}
 }
 
-//e2e:cores 3
+//e2e:shared 3
 func TestRelaysThatHaveAllLostTheLedgerForwardNoKickedSpeaker(t *testing.T) {
 	if !inOwnNetwork(t) {
 		return
@@ -426,7 +426,7 @@ func TestRelaysThatHaveAllLostTheLedgerForwardNoKickedSpeaker(t *testing.T) {
 
 // Both relays are cut off, so the kicked speaker's packets go on coming.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestChromiumPlaysNobodyUnderAnothersName(t *testing.T) {
 	if !inOwnNetwork(t) {
 		return
@@ -438,7 +438,7 @@ func TestChromiumPlaysNobodyUnderAnothersName(t *testing.T) {
 
 // Both relays are cut off, so the kicked speaker's packets go on coming.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestFirefoxPlaysNobodyUnderAnothersName(t *testing.T) {
 	if !inOwnNetwork(t) {
 		return
@@ -450,7 +450,7 @@ func TestFirefoxPlaysNobodyUnderAnothersName(t *testing.T) {
 
 // The page has lost its signaling, so it is the relay that knows better who has a seat.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestABrowserWithoutSignalingPlaysNobodyUnderAnothersName(t *testing.T) {
 	c := startOpenManualCell(t, ledger.Relay)
 	id := c.openRoomOfThree(room.Synthetic).ID

@@ -70,7 +70,7 @@ func (c *manualCell) restore(backup string) (lost []string) {
 // A room is opened after the backup. After a recovery from that backup, the application repeats the opening.
 // The real stores then turn up, and the operator recovers again.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAKeyFromAfterTheBackupDoesNotReopenItsRoomsID(t *testing.T) {
 	c := startManualCell(t)
 	c.recordShow(1)
@@ -98,7 +98,7 @@ func TestAKeyFromAfterTheBackupDoesNotReopenItsRoomsID(t *testing.T) {
 	c.wantServed(second.ID, secondShow)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAKeyOpensNoSecondRoomAfterARotationAndTwoRecoveries(t *testing.T) {
 	c := startManualCell(t)
 	c.recordKeyed("show-1", 1)
@@ -123,7 +123,7 @@ func TestAKeyOpensNoSecondRoomAfterARotationAndTwoRecoveries(t *testing.T) {
 
 // One store has missed a deletion and a room. Of the two that have not, one is wiped and the other absent.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestARecoveryWithoutTwoStoresNeedsForce(t *testing.T) {
 	c := startManualCell(t)
 	stores := c.ofRole(ledger.Store)
@@ -151,7 +151,7 @@ func TestARecoveryWithoutTwoStoresNeedsForce(t *testing.T) {
 
 // After a recovery from a backup, two stores come back on their real disks.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestStoresThatTurnUpAfterARecoveryAskForAnother(t *testing.T) {
 	c := startManualCell(t)
 	stores := c.ofRole(ledger.Store)
@@ -189,7 +189,7 @@ func TestStoresThatTurnUpAfterARecoveryAskForAnother(t *testing.T) {
 
 // The cell is started on empty folders, and opens a room before the store with the backup is started.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestABackupThatComesLateIsMergedWithTheNewCell(t *testing.T) {
 	c := startManualCell(t)
 	late := c.node("store-0")
@@ -295,7 +295,7 @@ func (a *application) told() (recordings, []room.ID) {
 
 // The ledger is recovered on new machines, and the operator restarts the other nodes with the new --join, one by one.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestARecoveredCellAnnouncesNothingWithOneStoreOfThree(t *testing.T) {
 	c := startManualCell(t)
 	c.recordShow(1)
@@ -321,7 +321,7 @@ func TestARecoveredCellAnnouncesNothingWithOneStoreOfThree(t *testing.T) {
 
 // The member that is left after a forced quorum lacks a kick, and its process has run all along.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAForcedLedgerThatTheStoresRefuseIsNotServed(t *testing.T) {
 	c := startManualCell(t)
 	id, left := c.openShow(2), c.node("control-0")
@@ -345,7 +345,7 @@ func TestAForcedLedgerThatTheStoresRefuseIsNotServed(t *testing.T) {
 
 // The operator follows docs/operating.md: a backup, a recovery after the loss of the control disks, and one after the loss of all.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestTheRunbooksRestoreACellUnderItsApplication(t *testing.T) {
 	c := startManualCell(t)
 	app := c.startApplication()
@@ -385,7 +385,7 @@ func TestTheRunbooksRestoreACellUnderItsApplication(t *testing.T) {
 
 // The control disks are lost and the mixer dies, just after a segment is announced. One room has no part yet.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestARecoveryKeepsTheLastSegmentAndTheNewestRoom(t *testing.T) {
 	c := startManualCell(t)
 	id := c.openShow(1)

@@ -37,7 +37,7 @@ func expectKeptUntil(t *testing.T, last, asked, answered time.Time) {
 
 // Control is down for 10 s. When it is back, the changes reach the ledger before the mixer does, which is paused.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestAKickOrAnEndThatOvertakesABacklogKeepsWhatWasSaid(t *testing.T) {
 	c := startManualCell(t)
 	kick, end := c.openShow(2), c.openShow(2)
@@ -61,7 +61,7 @@ func TestAKickOrAnEndThatOvertakesABacklogKeepsWhatWasSaid(t *testing.T) {
 
 // Two control nodes wake from a pause with the hosts' requests in their sockets.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestEndsThatWaitedInAPausedControlNodeKeepTheOutage(t *testing.T) {
 	c := startManualCell(t)
 	var rooms []room.ID
@@ -107,7 +107,7 @@ func (c *manualCell) dropHeartbeats(from, control *manualNode) {
 
 // The only mixer is away, and a control node that gets no heartbeats is the first to be asked for a kick and an end.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAControlNodeThatHearsNobodyErasesNothing(t *testing.T) {
 	if !inOwnNetwork(t) {
 		return
@@ -146,7 +146,7 @@ func TestAControlNodeThatHearsNobodyErasesNothing(t *testing.T) {
 
 // The only mixer is away, and control has not heard the relay for as long. The host ends the room as the mixer catches up.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAnEndBesideAnUnheardRelayKeepsTheBacklog(t *testing.T) {
 	if !inOwnNetwork(t) {
 		return
@@ -169,7 +169,7 @@ func TestAnEndBesideAnUnheardRelayKeepsTheBacklog(t *testing.T) {
 
 // The only mixer is away. A guest who has talked for 10 s of that is kicked, and another mutes and unmutes 21 times, within the limits.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAGuestsTogglingErasesNobodyElse(t *testing.T) {
 	c := startOpenManualCell(t)
 	id, mixer := c.openShow(2), c.node("mixer-0")
@@ -191,7 +191,7 @@ func TestAGuestsTogglingErasesNobodyElse(t *testing.T) {
 	expectKeptUntil(t, c.lastMoves(id)[1], asked, answered)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAPauseOfTheOnlyRelayLeavesNoGap(t *testing.T) {
 	c := startManualCell(t)
 	id := c.openShow(1)
@@ -216,7 +216,7 @@ func TestAPauseOfTheOnlyRelayLeavesNoGap(t *testing.T) {
 
 // Nothing passes between the relay and control. So the kick cannot be acknowledged, but the feed obeys it at once.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAKickBindsTheFeedWhileControlDoesNotHearTheRelay(t *testing.T) {
 	if !inOwnNetwork(t) {
 		return

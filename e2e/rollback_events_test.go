@@ -20,7 +20,7 @@ import (
 
 // A change that no store has witnessed is undone by a restore of the control disks, and another gets its version.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestFollowersAndTheWebhookEndUpWithTheChangeThatOutlastsARollback(t *testing.T) {
 	t.Parallel()
 	var posted sync.Map // the metadata of the first post of each id

@@ -36,7 +36,7 @@ func (b *memoryBucket) holds(data []byte) bool {
 
 // The requests that come during an outage are never answered, as when a gateway hangs and is replaced.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAnOutageOfS3CostsNoMoreThanItsLength(t *testing.T) {
 	bucket := startMemoryBucket(t)
 	var down atomic.Bool
@@ -74,7 +74,7 @@ func TestAnOutageOfS3CostsNoMoreThanItsLength(t *testing.T) {
 
 // One PUT is slow, and its hedge succeeds. S3 carries the first out after the recording has been erased.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestALatePutDoesNotBringADeletedRecordingBack(t *testing.T) {
 	bucket := startMemoryBucket(t)
 	var wanted atomic.Pointer[[]byte]
@@ -104,7 +104,7 @@ func TestALatePutDoesNotBringADeletedRecordingBack(t *testing.T) {
 
 // A mixer dies between a PUT and its commit, so the pack becomes void. S3 carries out its DELETE after a recovery.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestALateDeleteTakesNothingThatARecoveryHasFound(t *testing.T) {
 	bucket := startMemoryBucket(t)
 	var wanted atomic.Pointer[[]byte]
@@ -145,7 +145,7 @@ func TestALateDeleteTakesNothingThatARecoveryHasFound(t *testing.T) {
 	download(t, c.file(id, "recording.mp4"))
 }
 
-//e2e:cores 3
+//e2e:shared 3
 func TestUpRestartsTwoCellsOnS3(t *testing.T) {
 	c := startUp(t, &cell{t: t, dir: t.TempDir(), port: twoCellsPort, cells: 2, flags: []string{"--s3=" + startMemoryBucket(t).URL}})
 	c.letRun(c.demo, 5)
@@ -156,7 +156,7 @@ func TestUpRestartsTwoCellsOnS3(t *testing.T) {
 
 // The link to S3 carries three times what the rooms need.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestABacklogDrainsOverANarrowLinkToS3(t *testing.T) {
 	bucket := startMemoryBucket(t)
 	var down atomic.Bool

@@ -111,6 +111,7 @@ func (s ceph) stutter(times int, frozen, running time.Duration) {
 	}
 }
 
+//e2e:shared 8
 func TestACellRunsOnS3(t *testing.T) {
 	s3 := startCeph(t)
 	c := startCell(t)

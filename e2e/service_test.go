@@ -136,6 +136,7 @@ func (c *cell) expectVerb(line, want string, fails bool) {
 	}
 }
 
+//e2e:shared 8
 func TestAnyCellAnswersForAnyRoomAndOutlivesAnother(t *testing.T) {
 	t.Parallel()
 	main, b := startUnlimitedService(t)
@@ -244,7 +245,7 @@ func TestAnyCellAnswersForAnyRoomAndOutlivesAnother(t *testing.T) {
 	}
 }
 
-//e2e:cores 4
+//e2e:shared 4
 func TestACellIsAddedDrainedRecoveredAndRemovedWhileTheOthersRun(t *testing.T) {
 	main := startManualCell(t)
 	ctx := t.Context()
@@ -334,6 +335,7 @@ func TestACellIsAddedDrainedRecoveredAndRemovedWhileTheOthersRun(t *testing.T) {
 	}
 }
 
+//e2e:shared 8
 func TestUpRunsTwoCellsAndAPageOutlivesTheOneThatServedIt(t *testing.T) {
 	t.Parallel()
 	c := startUp(t, &cell{t: t, dir: t.TempDir(), port: twoCellsPort, cells: 2})
@@ -361,7 +363,7 @@ func TestUpRunsTwoCellsAndAPageOutlivesTheOneThatServedIt(t *testing.T) {
 	status.screenshot("status-cell-lost")
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestTheRemovalOfAnotherCellsMemberShowsThatCellsMembers(t *testing.T) {
 	main := planOpenCell(t)
 	b := main.planPeer("b")

@@ -115,6 +115,7 @@ func (b *browser) expectNoBadFrames() {
 	}
 }
 
+//e2e:cores 6
 func TestFirefoxsLayersReachAListener(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)
@@ -140,6 +141,7 @@ func TestFirefoxsTopLayerReachesAListener(t *testing.T) {
 	listener.expectNoBadFrames()
 }
 
+//e2e:cores 6
 func TestChromiumsLayersReachAListenerAndTheFeed(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)

@@ -11,6 +11,7 @@ import (
 	"kiteline.dev/kiteline/internal/wire/api"
 )
 
+//e2e:shared 8
 func TestARoomGetsARelayAtItsSiteAndReturnsThere(t *testing.T) {
 	t.Parallel()
 	c := planCell(t)

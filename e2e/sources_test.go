@@ -11,7 +11,7 @@ import (
 // Two relays are drained and left in the cell's list, as an autoscaler leaves them. Then the whole cell is down for so long
 // that the feed must ask for a replay.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAFeedWaitsForNoRelayThatNeverHadItsRoom(t *testing.T) {
 	c, id, _ := showOnRelays(t, 4, 1)
 	r := must(c.operator.Room(t.Context(), id))

@@ -19,7 +19,7 @@ import (
 
 // A stream may be closed, but must never tell of seats that the room did not have, or go back in its order.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestAStreamAtANodeThatWasAwayDoesNotGoBackToVersionZero(t *testing.T) {
 	// It is a race, so one member and three nodes that only serve the API each get a try.
 	c := planCell(t)
@@ -80,7 +80,7 @@ func TestAStreamAtANodeThatWasAwayDoesNotGoBackToVersionZero(t *testing.T) {
 
 // Once the end of a room is acknowledged, no list that is asked for afterwards may show it as live.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestAListShowsNoRoomWhoseEndWasAcknowledged(t *testing.T) {
 	c := startUnlimited(planCell(t))
 	operator, away := api.NewClient(c.API[:2], c.AdminToken, nil), c.node("control-2")
@@ -117,7 +117,7 @@ func TestAListShowsNoRoomWhoseEndWasAcknowledged(t *testing.T) {
 
 // The ledger's leader is paused, so the others' mirrors go on from the old leader for a moment, while a new one takes writes.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestNoListShowsAnEndedRoomAsLiveAfterAnElection(t *testing.T) {
 	c := startUnlimited(planCell(t))
 	for range 8 {
@@ -173,7 +173,7 @@ func TestANodeThatIsReadyServesItsPublicPort(t *testing.T) {
 
 // An ended room is retired 30 s after its end, whichever control nodes restart. Its key is key_reused after a minute.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestRestartsDoNotKeepAnEndedRoom(t *testing.T) {
 	c := startUnlimited(planCell(t))
 	awaitOpenings(c)
@@ -195,7 +195,7 @@ func TestRestartsDoNotKeepAnEndedRoom(t *testing.T) {
 
 // "One who was invited may join until kicked." A co-host steps out of a call-in show in which 64 others have had their turn.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestAnInvitationStandsUntilAKick(t *testing.T) {
 	c := startUnlimited(planCell(t))
 	r := openSmallRoom(c, c.API[0]+"/v1/rooms", "")

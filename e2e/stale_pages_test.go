@@ -7,7 +7,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 )
 
-//e2e:cores 2
+//e2e:shared 2
 func TestNoPageShowsAnOldStateAsThePresentOne(t *testing.T) {
 	c, id, viewer := startViewing(t)
 	status := openBrowser(t, c.API[0]+"/status#token="+c.AdminToken)

@@ -33,7 +33,7 @@ func TestShakaPlaysSyntheticAndRealRoomsLive(t *testing.T) {
 	c.expectShakaToPlay(id)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestShakaPlaysALiveFeedThatFormat5Began(t *testing.T) {
 	c, old := reviveOldCell(t, "testdata/format-5.tar.gz")
 	c.letRun(old.Live, 6)
@@ -41,7 +41,7 @@ func TestShakaPlaysALiveFeedThatFormat5Began(t *testing.T) {
 	c.checkRecording(old.Live, c.end(old.Live))
 }
 
-//e2e:cores 3
+//e2e:shared 3
 func TestBrowsersKnowTheLengthOfARecordingAndSeekInIt(t *testing.T) {
 	c := startManualCell(t)
 	id := c.openShow(1)

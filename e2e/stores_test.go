@@ -50,7 +50,7 @@ func (c *manualCell) backUpStore(n *manualNode) (backup string) {
 
 // Each store's disk is replaced in turn, as soon as the last gives either sign of being whole. Then the last is backed up.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestABackupOfARefillingStoreIsWhole(t *testing.T) {
 	c := planCell(t)
 	for _, n := range c.ofRole(ledger.Control) {
@@ -104,7 +104,7 @@ func TestABackupOfARefillingStoreIsWhole(t *testing.T) {
 
 // The failed deletion leaves its tombstone on one store, where a recovery would believe it.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAFailedDeletionIsFinishedAndHoldsUpNoDrain(t *testing.T) {
 	c := startManualCell(t)
 	id, _ := c.recordShow(3)
@@ -128,7 +128,7 @@ func TestAFailedDeletionIsFinishedAndHoldsUpNoDrain(t *testing.T) {
 	}
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAnAnnouncedPartIsInTheRecordingWhenTheStoresAreFull(t *testing.T) {
 	c := planCell(t)
 	stores := c.ofRole(ledger.Store)[:2]
@@ -162,7 +162,7 @@ func TestAnAnnouncedPartIsInTheRecordingWhenTheStoresAreFull(t *testing.T) {
 // A cell on an etcd of the operator's starts again after a loss of power. One control node of three
 // has a wall clock that is an hour ahead, and it is up first.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestOneWrongClockDoesNotMakeTheRetentionDeleteEarly(t *testing.T) {
 	c, _ := planCellOnEtcd(t)
 	c.node("store-0").flags = []string{"--retention=5m"}
@@ -223,7 +223,7 @@ func wrongMachine(t *testing.T, c *manualCell, last ...string) {
 	}
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestOneMachinesWrongClockDeletesNothingOnOwnEtcd(t *testing.T) {
 	c, _ := planCellOnEtcd(t)
 	wrongMachine(t, c)
@@ -231,12 +231,12 @@ func TestOneMachinesWrongClockDeletesNothingOnOwnEtcd(t *testing.T) {
 
 // The third machine went down first, and comes up last.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestOneMachinesWrongClockDeletesNothing(t *testing.T) { wrongMachine(t, planCell(t), "control-2") }
 
 // The operator restores a backup, sees that it was not the latest, and restores the latest.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestASecondRestoreBringsTheCellBack(t *testing.T) {
 	c := startOpenManualCell(t)
 	store := c.node("store-0")
@@ -258,7 +258,7 @@ func TestASecondRestoreBringsTheCellBack(t *testing.T) {
 
 // The room's last part is from long before its end, since it had neither a mixer nor a speaker.
 //
-//e2e:cores 1
+//e2e:shared 1
 func TestTheRetentionCountsFromTheRoomsEnd(t *testing.T) {
 	c := planOpenCell(t)
 	c.node("store-0").flags = []string{"--retention=60s"}
@@ -283,7 +283,7 @@ func TestTheRetentionCountsFromTheRoomsEnd(t *testing.T) {
 
 // The machines boot with clocks that are behind, and the room clock stays so after those are put right, until the cell restarts.
 //
-//e2e:cores 1
+//e2e:shared 1
 func TestClocksThatWereBehindAtTheStartShortenNoRetention(t *testing.T) {
 	c := planOpenCell(t)
 	seams := filepath.Join(c.dir, "seams")
@@ -320,7 +320,7 @@ func TestClocksThatWereBehindAtTheStartShortenNoRetention(t *testing.T) {
 
 // All clocks are behind until the cell restarts, so that no node can tell their correction from two hours of downtime.
 //
-//e2e:cores 1
+//e2e:shared 1
 func TestClocksThatArePutRightAtARestartShortenNoRetention(t *testing.T) {
 	const retention = 20 * time.Second
 	c := planOpenCell(t)
@@ -349,7 +349,7 @@ func TestClocksThatArePutRightAtARestartShortenNoRetention(t *testing.T) {
 	}
 }
 
-//e2e:cores 1
+//e2e:shared 1
 func TestAStoreRestoresAShelfThatHasVanished(t *testing.T) {
 	c := startOpenManualCell(t)
 	c.recordShow(3)

@@ -136,6 +136,7 @@ func loudness(sound []byte, hertz int) (most float64) {
 	return most
 }
 
+//e2e:shared 2
 func TestAClickIsNotTakenForANote(t *testing.T) {
 	// Ann hums throughout, but for a gap of one packet. Bob hums for a stretch of samples.
 	mix := func(gap, from, length int, level float64) (sound []byte) {
@@ -163,7 +164,7 @@ func TestAClickIsNotTakenForANote(t *testing.T) {
 	}
 }
 
-//e2e:cores 1
+//e2e:shared 1
 func TestTwoPeoplesClicksAreNotTakenForAThird(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	// hum adds a note at any phase, in a packet that begins anywhere or else in all but that.
@@ -233,6 +234,7 @@ func (c *cell) expectAbsent(id room.ID, p person, from int) {
 	}
 }
 
+//e2e:cores 8
 func TestThreeBrowsersHostAShowAndAFourthWatches(t *testing.T) {
 	t.Parallel()
 	c := startOpenCell(t)
@@ -302,6 +304,7 @@ func TestThreeBrowsersHostAShowAndAFourthWatches(t *testing.T) {
 	ffmpeg(t, c.file(id, "replay.m3u8"), "-f", "null")
 }
 
+//e2e:shared 2
 func TestTheStudioExplainsWhatIsWrong(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)

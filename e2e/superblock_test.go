@@ -49,7 +49,7 @@ func filesIn(dir string) map[string]string {
 // gone on since. Every other node must refuse it: those that are running, those that
 // restart, and those that come up on new disks and have no memory of their own.
 //
-//e2e:cores 4
+//e2e:shared 4
 func TestARestoredCopyOfTheControlDisksIsNeverObeyed(t *testing.T) {
 	c := startManualCell(t)
 	controls, stores := c.ofRole(ledger.Control), c.ofRole(ledger.Store)
@@ -113,7 +113,7 @@ func TestARestoredCopyOfTheControlDisksIsNeverObeyed(t *testing.T) {
 // One store's folder is restored together with the control disks, and the other two stores
 // start late. Until they do, no node can know better, so none may serve.
 //
-//e2e:cores 4
+//e2e:shared 4
 func TestOneRestoredStoreCannotVouchForARestoredLedger(t *testing.T) {
 	s := startManualCell(t).openAuditedShow(2)
 	stores := s.ofRole(ledger.Store)
@@ -170,7 +170,7 @@ func TestOneRestoredStoreCannotVouchForARestoredLedger(t *testing.T) {
 }
 
 //e2e:quick
-//e2e:cores 4
+//e2e:shared 4
 func TestANodeRefusesWhatIsNotItsOwnOrIsTooNew(t *testing.T) {
 	c := startManualCell(t)
 	id := c.openShow(1)

@@ -32,7 +32,7 @@ func (n *manualNode) expectExitCode(want int) {
 
 // No mixer runs, so the relay holds the only copy of what was said before its successor came.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestATerminatedRelayStaysUntilItsPacketLogIsSaved(t *testing.T) {
 	c := startDisposableCell(t)
 	relay, mixer := c.node("relay-0"), c.node("mixer-0")
@@ -60,7 +60,7 @@ func TestATerminatedRelayStaysUntilItsPacketLogIsSaved(t *testing.T) {
 	c.expectKept(id, media.Video, room.Host, room.Host+1)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestADrainOnSIGTERMEndsWithItsCellItsTimeOrAnInterrupt(t *testing.T) {
 	c := startDisposableCell(t)
 	relay, mixer := c.node("relay-0"), c.node("mixer-0")
@@ -84,7 +84,7 @@ func TestADrainOnSIGTERMEndsWithItsCellItsTimeOrAnInterrupt(t *testing.T) {
 	relay.awaitLog("the whole cell has stopped")
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestADisposableNodeThatWasForgottenJoinsAgain(t *testing.T) {
 	c := startDisposableCell(t)
 	edge := c.node("edge-0")

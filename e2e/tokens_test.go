@@ -89,6 +89,7 @@ func (r *hostileRoom) expect(what string, got apiReply, want api.Code) {
 }
 
 //e2e:quick
+//e2e:cores 4
 func TestNoTokenHolderCanTakeWhatIsAnothers(t *testing.T) {
 	t.Parallel()
 	c := startOpenManualCell(t)

@@ -121,7 +121,7 @@ func (c *cell) awaitSaved(id room.ID, who room.Speaker, after time.Time) {
 	})
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestOnlyTheHostAndTheOperatorGetTracksThroughAnyCell(t *testing.T) {
 	t.Parallel()
 	home, other := startService(t)
@@ -161,7 +161,7 @@ func TestOnlyTheHostAndTheOperatorGetTracksThroughAnyCell(t *testing.T) {
 	}
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAWholeTrackObeysAMuteAndAKickAndLastsAsLongAsItsRecording(t *testing.T) {
 	t.Parallel()
 	c := startOpenManualCell(t, ledger.Mixer)

@@ -24,7 +24,7 @@ import (
 func alive(pid int) bool { return syscall.Kill(pid, 0) == nil }
 
 //e2e:quick
-//e2e:cores 4
+//e2e:shared 4
 func TestCtrlCLeavesNothingRunningAndASecondStartFindsTheRecordings(t *testing.T) {
 	c := startCell(t)
 	first, nodes := c.demo, append(c.Nodes[:0:0], c.Nodes...)
@@ -46,7 +46,7 @@ func TestCtrlCLeavesNothingRunningAndASecondStartFindsTheRecordings(t *testing.T
 	}
 }
 
-//e2e:cores 4
+//e2e:shared 4
 func TestANodeThatDiesIsRestarted(t *testing.T) {
 	c := startCell(t)
 	old := c.pid("edge-0")
@@ -57,6 +57,7 @@ func TestANodeThatDiesIsRestarted(t *testing.T) {
 	})
 }
 
+//e2e:shared 8
 func TestAnEmptyRoomYieldsItsSegments(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)
@@ -68,6 +69,7 @@ func TestAnEmptyRoomYieldsItsSegments(t *testing.T) {
 	}
 }
 
+//e2e:shared 8
 func TestBadInputHarmsNothing(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)
@@ -124,6 +126,7 @@ func sendGarbage(addr string) {
 	}
 }
 
+//e2e:shared 2
 func TestABadCommandLineGetsAClearError(t *testing.T) {
 	t.Parallel()
 	taken := must(net.Listen("tcp", "127.0.0.1:0"))
@@ -144,7 +147,7 @@ func TestABadCommandLineGetsAClearError(t *testing.T) {
 	}
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestUpStartsWithFullStoresAndWithoutANodeThatWasAddedByHand(t *testing.T) {
 	c := startCell(t)
 	recorded := c.demo
@@ -171,6 +174,7 @@ func TestUpStartsWithFullStoresAndWithoutANodeThatWasAddedByHand(t *testing.T) {
 	download(t, c.file(recorded, "0.m4s"))
 }
 
+//e2e:shared 2
 func TestAKeyOfTheConfigFileThatIsNoFlagIsRefused(t *testing.T) {
 	t.Parallel()
 	config := filepath.Join(t.TempDir(), "edge.json")

@@ -34,7 +34,7 @@ type backlogTestimony struct {
 	Spoken   map[room.ID][2]time.Time
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestABacklogOfFormat5IsRecordedAfterTheUpgrade(t *testing.T) {
 	if binary := os.Getenv("KITELINE_OLD"); binary != "" {
 		recordOldBacklog(t, binary)
@@ -72,7 +72,7 @@ func planOldBacklog(t *testing.T) (*manualCell, backlogTestimony) {
 	return c, old
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestABacklogOfFormat5IsRecordedThoughItsMixerStartsLast(t *testing.T) {
 	bug := knownbug.Expect(t, "An upgrade from format 5 skips a backlog whose mixer starts last")
 	c, old := planOldBacklog(t)

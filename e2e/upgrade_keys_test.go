@@ -62,7 +62,7 @@ func useToken(operator string, cells ...*manualCell) {
 // The archive holds two cells of a service that commit 3298f5c ran, in which a quorum of cells recorded each key.
 // If KITELINE_OLD names that build, the archive is made anew.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestKeysOfFormat5OpenNoSecondRoomInAService(t *testing.T) {
 	if binary := os.Getenv("KITELINE_OLD"); binary != "" {
 		recordOldService(t, binary)

@@ -77,7 +77,7 @@ func startOldShow(t *testing.T, old []string) (c *manualCell, id room.ID, upgrad
 
 // `make upgrade` does this under load, and also judges the feeds' and the speakers' delays.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestARoomOutlastsARollingUpgradeFromTheLastRelease(t *testing.T) {
 	old := olderBuild(t)
 	c, id, upgrade := startOldShow(t, old)
@@ -93,7 +93,7 @@ func TestARoomOutlastsARollingUpgradeFromTheLastRelease(t *testing.T) {
 	c.expectShutOut(old, c.node("store-1"), c.node("control-2"))
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestARoomOutlastsARollingUpgradeAndNoOlderNodeJoinsAfterIt(t *testing.T) {
 	old := olderBuild(t)
 	c, _, upgrade := startOldShow(t, old)

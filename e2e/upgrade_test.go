@@ -62,26 +62,26 @@ func planOldCell(t *testing.T) *manualCell {
 	return c
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestWhatFormat2StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 2) }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestWhatFormat3StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 3) }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestWhatFormat4StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 4) }
 
 //e2e:quick
-//e2e:cores 2
+//e2e:shared 2
 func TestWhatFormat5StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 5) }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestWhatFormat6StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 6) }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestWhatFormat7StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 7) }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestWhatFormat8StoredIsServedUnchanged(t *testing.T) { upgradeFrom(t, 8) }
 
 // upgradeFrom takes the steps of "Upgrading across a format" in docs/operating.md. Its archive holds the folders of a cell

@@ -60,10 +60,10 @@ func loseUplink(t *testing.T, rooms int) {
 	}
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestALostUplinkDoesNotEndTheOnlyRoom(t *testing.T) { loseUplink(t, 1) }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestALostUplinkFreesNoSeatThoughTheOperatorStillAsks(t *testing.T) { loseUplink(t, 2) }
 
 // An uplink is a cutLink that also cuts signaling.

@@ -26,7 +26,7 @@ func (c *cell) refusalOf(call func() error) api.Code {
 	})
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestABanAndAHandOverHoldInTheTracksAndThroughARecovery(t *testing.T) {
 	t.Parallel()
 	c, ctx := startOpenManualCell(t), t.Context()
@@ -79,7 +79,7 @@ func TestABanAndAHandOverHoldInTheTracksAndThroughARecovery(t *testing.T) {
 	checkTracks("after a recovery")
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAFormerHostsStreamKeyTakesNoSeat(t *testing.T) {
 	t.Parallel()
 	ctx, film, c := t.Context(), broadcastFilm(t), planCell(t)
@@ -96,7 +96,7 @@ func TestAFormerHostsStreamKeyTakesNoSeat(t *testing.T) {
 	}
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAHandOverThatNoPartShowsOutlastsARecovery(t *testing.T) {
 	t.Parallel()
 	c, ctx := startOpenManualCell(t), t.Context()

@@ -33,14 +33,14 @@ func startOnS3(t *testing.T) (*manualCell, *memoryBucket) {
 
 // The store was down from before the backup, which no feed notices.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAStoreThatWasDownAtTheBackupDeletesNothingFromS3(t *testing.T) {
 	restoreOnS3(t, func(store *manualNode) { killNodes(store) }, func(_ *memoryBucket, store *manualNode) { store.start() })
 }
 
 // The store was paused from before the backup, and wakes with a ledger that holds its high-water mark.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAStoreThatWasPausedAtTheBackupDeletesNothingFromS3(t *testing.T) {
 	restoreOnS3(t, func(store *manualNode) {
 		signalNodes(syscall.SIGSTOP, store)
@@ -49,7 +49,7 @@ func TestAStoreThatWasPausedAtTheBackupDeletesNothingFromS3(t *testing.T) {
 
 // The store is on a new folder, and for the first five seconds S3 takes 700 ms to answer.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestASlowBucketAfterARestoreLosesNothing(t *testing.T) {
 	restoreOnS3(t, func(*manualNode) {}, func(s3 *memoryBucket, store *manualNode) {
 		wipeNodes(store)
@@ -90,7 +90,7 @@ func restoreOnS3(t *testing.T, beforeBackup func(store *manualNode), afterRestor
 	c.wantServed(id, announced)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestANodeWithTheWrongS3FlagStaysOut(t *testing.T) {
 	c, s3 := startOnS3(t)
 	id, announced := c.recordShow(2)
@@ -116,7 +116,7 @@ func TestANodeWithTheWrongS3FlagStaysOut(t *testing.T) {
 // The control nodes are on empty folders, and so are the relay, the mixer and the edge, as containers
 // without volumes are. Whether the stores are up or not, the cell must say nothing of rooms.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAnEmptyLedgerAnswersNothingBeforeARecovery(t *testing.T) {
 	c := startManualCell(t)
 	id, announced := c.recordShow(2)
@@ -164,7 +164,7 @@ func (c *cell) wantNoAnswers(id room.ID) {
 
 // All is lost but the backup of one store. The two stores that join empty do not outvote it.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestEmptyStoresDoNotVouchForAnEmptyLedgerAgainstABackup(t *testing.T) {
 	c := startManualCell(t)
 	id, announced := c.recordShow(3)
@@ -189,7 +189,7 @@ func TestEmptyStoresDoNotVouchForAnEmptyLedgerAgainstABackup(t *testing.T) {
 // The whole cell has stopped, and the control disks are restored from a copy that lacks a kick. The other
 // nodes have new folders, and the stores come last, at new addresses.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestARestoredLedgerIsNotServedWhileTheStoresAreDown(t *testing.T) {
 	s := startManualCell(t).openAuditedShow(3)
 	controls, stores, others := s.ofRole(ledger.Control), s.ofRole(ledger.Store), s.ofRole(ledger.Relay, ledger.Mixer, ledger.Edge)
@@ -218,7 +218,7 @@ func TestARestoredLedgerIsNotServedWhileTheStoresAreDown(t *testing.T) {
 	s.audit("the restore was undone")
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestACellStartsByItselfWithEmptyEdges(t *testing.T) {
 	c := startOpenManualCell(t, ledger.Edge, ledger.Edge, ledger.Mixer, ledger.Relay)
 	id, announced := c.recordShow(2)
@@ -229,7 +229,7 @@ func TestACellStartsByItselfWithEmptyEdges(t *testing.T) {
 	c.wantServed(id, announced)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestACellStartsByItselfWithOnlyItsControlNodesAndStoresIntact(t *testing.T) {
 	c := startOpenManualCell(t)
 	id, announced := c.recordShow(2)
@@ -240,7 +240,7 @@ func TestACellStartsByItselfWithOnlyItsControlNodesAndStoresIntact(t *testing.T)
 	c.wantServed(id, announced)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestACellStartsByItselfWithOneStoreDown(t *testing.T) {
 	c := startManualCell(t)
 	id, announced := c.recordShow(2)
@@ -253,7 +253,7 @@ func TestACellStartsByItselfWithOneStoreDown(t *testing.T) {
 
 // The nodes are stopped one by one, and the last of the relays, mixers and edges does not come back.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestACellThatWasStoppedInOrderStartsWithoutItsLastNode(t *testing.T) {
 	c := startOpenManualCell(t, ledger.Relay, ledger.Mixer, ledger.Edge)
 	id, announced := c.recordShow(2)
@@ -268,7 +268,7 @@ func TestACellThatWasStoppedInOrderStartsWithoutItsLastNode(t *testing.T) {
 	c.wantServed(id, announced)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestACellStartsWithoutEitherOfTwoZones(t *testing.T) {
 	c := planOpenCell(t)
 	a, b := c.ofRole(ledger.Relay, ledger.Mixer, ledger.Edge), []*manualNode{c.add(ledger.Relay), c.add(ledger.Mixer), c.add(ledger.Edge)}
@@ -292,7 +292,7 @@ func (c *manualCell) startWithout(lost ...*manualNode) {
 
 // A snapshot of the control disks is a moment older than a kick, and the cell then loses power.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestARollbackOfAMomentDoesNotUndoAKick(t *testing.T) {
 	c := startManualCell(t)
 	id := c.openShow(3)
@@ -305,7 +305,7 @@ func TestARollbackOfAMomentDoesNotUndoAKick(t *testing.T) {
 
 // On S3 the bucket is the only witness.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestARollbackOfAMomentDoesNotUndoAKickOnS3(t *testing.T) {
 	c, _ := startOnS3(t)
 	id, others := c.openShow(3), c.ofRole(ledger.Store, ledger.Relay, ledger.Mixer, ledger.Edge)
@@ -350,7 +350,7 @@ func (c *manualCell) snapshotAndKickInAnOutage(id room.ID) (copies []string) {
 	return copies
 }
 
-//e2e:cores 3
+//e2e:shared 3
 func TestARollbackInAnOutageOfTheStoresDoesNotUndoAKick(t *testing.T) {
 	c := startManualCell(t)
 	id := c.openShow(3)
@@ -362,7 +362,7 @@ func TestARollbackInAnOutageOfTheStoresDoesNotUndoAKick(t *testing.T) {
 
 // The same, but the relay, the mixer and the edge come back on new folders.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestARollbackInAnOutageOfTheStoresDoesNotUndoAKickWithNoOtherDiskLeft(t *testing.T) {
 	c := startManualCell(t)
 	id, others := c.openShow(3), c.ofRole(ledger.Relay, ledger.Mixer, ledger.Edge)
@@ -379,7 +379,7 @@ func TestARollbackInAnOutageOfTheStoresDoesNotUndoAKickWithNoOtherDiskLeft(t *te
 
 // The stores start last.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestARollbackInAnOutageOfTheStoresWaitsForThem(t *testing.T) {
 	c := startManualCell(t)
 	id, controls, stores := c.openShow(3), c.ofRole(ledger.Control), c.ofRole(ledger.Store)
@@ -397,12 +397,12 @@ func TestARollbackInAnOutageOfTheStoresWaitsForThem(t *testing.T) {
 
 // A snapshot of the control disks is a moment older than a part's commit, and the cell then loses power.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestARollbackOfAMomentChangesNoPart(t *testing.T) {
 	startManualCell(t).rollBackAPart()
 }
 
-//e2e:cores 3
+//e2e:shared 3
 func TestARollbackOfAMomentChangesNoPartOnS3(t *testing.T) {
 	c, _ := startOnS3(t)
 	c.rollBackAPart()
@@ -463,7 +463,7 @@ func (c *manualCell) snapshotAndKick(id room.ID, witness *manualNode) (copies []
 
 // Two stores' disks are lost with the power. The cell waits while the third is down, and starts once all have answered.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestStoresOnEmptyDisksAreNoWitnesses(t *testing.T) {
 	c := startManualCell(t)
 	id, announced := c.recordShow(2)

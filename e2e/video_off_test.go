@@ -11,10 +11,10 @@ import (
 	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
-//e2e:cores 3
+//e2e:shared 3
 func TestChromiumsVideoIsRecordedThoughItCannotTellControl(t *testing.T) { turnVideoOnUntold(t, false) }
 
-//e2e:cores 3
+//e2e:shared 3
 func TestFirefoxsVideoIsRecordedThoughItCannotTellControl(t *testing.T) { turnVideoOnUntold(t, true) }
 
 // turnVideoOnUntold has a guest turn their video off, though the camera runs on, and change relays.

@@ -58,7 +58,7 @@ func viewThrough(t *testing.T, fault func(*manualCell)) {
 	}
 }
 
-//e2e:cores 3
+//e2e:shared 3
 func TestTheWatchPageDoesNotGoBackwardAfterAnOutageOfControl(t *testing.T) {
 	viewThrough(t, func(c *manualCell) {
 		signalNodes(syscall.SIGSTOP, c.ofRole(ledger.Control)[:2]...)
@@ -67,7 +67,7 @@ func TestTheWatchPageDoesNotGoBackwardAfterAnOutageOfControl(t *testing.T) {
 	})
 }
 
-//e2e:cores 3
+//e2e:shared 3
 func TestTheWatchPageDoesNotGoBackwardWhenItsEdgeRestarts(t *testing.T) {
 	viewThrough(t, func(c *manualCell) {
 		killNodes(c.ofRole(ledger.Edge)...)
@@ -98,7 +98,7 @@ func TestTheWatchPageDoesNotReplayAShowThatEndedWhileItsEdgeWasDown(t *testing.T
 	}
 }
 
-//e2e:cores 3
+//e2e:shared 3
 func TestTheWatchPageOfAControlNodePlaysTheFeed(t *testing.T) {
 	c := startManualCell(t)
 	openBrowser(t, fmt.Sprintf("%s/watch/%s", c.API[0], c.openShow(1))).noteViewing()
@@ -133,15 +133,15 @@ func openReplayInAnOutage(t *testing.T, ended bool) {
 	}
 }
 
-//e2e:cores 3
+//e2e:shared 3
 func TestALiveShowsReplayThatIsOpenedInAnOutageStarts(t *testing.T) { openReplayInAnOutage(t, false) }
 
-//e2e:cores 3
+//e2e:shared 3
 func TestAnEndedShowsReplayThatIsOpenedInAnOutageStarts(t *testing.T) { openReplayInAnOutage(t, true) }
 
 // The edge comes back with an empty cache while the stores are down, so it lists segments that it cannot read yet.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestAReplayLeavesNothingOutAfterItsSegmentsFailed(t *testing.T) {
 	c := startManualCell(t)
 	id := c.openShow(1)

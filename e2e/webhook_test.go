@@ -20,7 +20,7 @@ import (
 
 // A room is live when all control disks are lost, so its end is in no room's order.
 //
-//e2e:cores 3
+//e2e:shared 3
 func TestTheWebhookIsToldOfARoomThatARecoveryEnded(t *testing.T) {
 	var ended sync.Map
 	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
@@ -50,7 +50,7 @@ func TestTheWebhookIsToldOfARoomThatARecoveryEnded(t *testing.T) {
 	eventually(t, "the webhook of the recovered room's end", func() bool { _, told := ended.Load(id); return told })
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestTheWebhookGoesOnWhenTheFirstNodeCannotReachIt(t *testing.T) {
 	const receiver = "10.9.0.1:9099"
 	var version atomic.Uint64
@@ -78,7 +78,7 @@ func TestTheWebhookGoesOnWhenTheFirstNodeCannotReachIt(t *testing.T) {
 
 // The cell starts while its machines' clocks are ten minutes slow, and its room clock stays so when they are corrected.
 //
-//e2e:cores 1
+//e2e:shared 1
 func TestAWebhooksTimestampFollowsTheWallClock(t *testing.T) {
 	var sent atomic.Int64
 	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {

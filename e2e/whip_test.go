@@ -6,6 +6,7 @@ import "testing"
 // codecs and none of our client.
 //
 //e2e:quick
+//e2e:shared 8
 func TestAWHIPEncoderTakesASeatAndGivesItBack(t *testing.T) {
 	t.Parallel()
 	c := startCell(t)

@@ -113,6 +113,7 @@ var tests = []test{
 	{`do: drain, node: "edge:0", for: 3s`, func(b bench) { b.state("edge-0", "up") }},
 }
 
+//e2e:cores 4
 func TestEachFaultDoesWhatItSays(t *testing.T) {
 	const base = "duration: 1m\nzones: 2\ncpus: {mixer: 1}\ncluster: {control: 3, relay: 1, mixer: 1, store: 3, edge: 1}\n" +
 		"rooms: [{count: 1, speakers: {1: 1}}]\n"

@@ -1,15 +1,18 @@
-// Command e2e runs the end-to-end tests side by side, the longest first.
+// Command e2e runs the end-to-end tests side by side.
 //
-// Each test gets a process, a network namespace, a tmpfs and some cores to itself. Directives in its comment say more:
+// Each test gets a process, a network namespace and a tmpfs to itself, and is pinned to some cores. Directives in its comment say more:
 //
-//	//e2e:cores N   it needs N cores, and not the usual 8
-//	//e2e:quick     it is one of the few that `make quick` runs; this goes on the line above e2e:cores
+//	//e2e:cores N    it gets N cores of its own; with no directive, that is 8
+//	//e2e:shared N   it judges no short time limit, so it runs on N cores that it shares with other such tests
+//	//e2e:quick      it is one of the few that `make quick` runs
 //
 // From the project's root, after `make build`:
 //
 //	go run ./scripts/e2e             # runs them all
 //	go run ./scripts/e2e -run Drain  # runs some
-//	go run ./scripts/e2e -record     # also notes in e2e/testdata/seconds.json how long each took
+//	go run ./scripts/e2e -record     # also notes in e2e/testdata/seconds.json what each cost
+//	go run ./scripts/e2e timed=8     # also runs `make timed` as one more test, on 8 cores of its own
+//	go run ./scripts/e2e sim         # also runs `make sim`, in the time that the shared tests leave
 package main
 
 import (
@@ -35,28 +38,31 @@ const timeout = 8 * time.Minute
 // mostLate is how many tests may skip their time limits because the machine was late.
 const mostLate = 5
 
+var (
+	only   = flag.String("run", "", "run only the tests whose names match this regular expression")
+	quick  = flag.Bool("quick", false, "run only the tests that have the directive e2e:quick")
+	record = flag.Bool("record", false, "note how much time and CPU each test took to pass, for the schedule of later runs")
+)
+
 type result struct {
 	test
-	cpus      []string
 	took, cpu time.Duration
 	output    string
 	err       error
 }
 
 func main() {
-	only := flag.String("run", "", "run only the tests whose names match this regular expression")
-	quick := flag.Bool("quick", false, "run only the tests that have the directive e2e:quick")
-	record := flag.Bool("record", false, "note how long each test took to pass, for the order of later runs")
 	flag.Parse()
 	log.SetFlags(0)
 
-	tests, err := find()
-	if err != nil {
+	tests, errTests := find()
+	targets, errTargets := parseTargets(flag.Args())
+	pattern, errPattern := regexp.Compile(*only)
+	if err := errors.Join(errTests, errTargets, errPattern); err != nil {
 		log.Fatal(err)
 	}
-	pattern := regexp.MustCompile(*only)
 	chosen := slices.DeleteFunc(slices.Clone(tests), func(t test) bool { return !pattern.MatchString(t.name) || *quick && !t.quick })
-	results, err := runAll(chosen)
+	results, err := runAll(append(targets, chosen...))
 	if *record {
 		err = errors.Join(err, recordSeconds(tests, results))
 	}
@@ -69,7 +75,7 @@ func main() {
 func build(tests []test, dir string) (map[string]string, error) {
 	binaries := map[string]string{}
 	for _, t := range tests {
-		if binaries[t.folder] != "" {
+		if t.isTarget() || binaries[t.folder] != "" {
 			continue
 		}
 		binaries[t.folder] = filepath.Join(dir, filepath.Base(t.folder)+".test")
@@ -90,7 +96,7 @@ func runAll(tests []test) (done []result, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	free, err := allowedCPUs()
+	cpus, err := allowedCPUs()
 	if err != nil {
 		return nil, err
 	}
@@ -99,19 +105,20 @@ func runAll(tests []test) (done []result, _ error) {
 		return nil, err
 	}
 	unix.Sync() // What the builds have written would otherwise reach the disk during the first tests.
-	all, isolate := len(free), isolation(tmp, len(free))
-	results, tally := make(chan result), map[string]int{}
-	for waiting, running := tests, 0; len(waiting) > 0 || running > 0; {
-		// Without a namespace each, two tests might want the same ports.
-		for len(waiting) > 0 && min(waiting[0].cores, all) <= len(free) && (isolate != nil || running == 0) {
-			t, share := waiting[0], min(waiting[0].cores, all)
-			cpus := slices.Clone(free[:share])
-			waiting, free, running = waiting[1:], free[share:], running+1
-			go func() { results <- t.run(binaries[t.folder], isolate, cpus) }()
+	isolate, atOnce := isolation(tmp, len(cpus))
+	plan, results, tally := newSchedule(tests, len(cpus), atOnce), make(chan result), map[string]int{}
+	for !plan.done() {
+		for _, p := range plan.start(time.Now()) {
+			go func() { results <- p.run(binaries[p.folder], isolate, cpus) }()
 		}
-		r := <-results
-		done, free, running = append(done, r), append(free, r.cpus...), running-1
-		tally[r.report()]++
+		select {
+		case r := <-results:
+			plan.end(r.test)
+			r.report()
+			done = append(done, r)
+			tally[r.outcome()]++
+		case <-time.After(startUp / 10): // Tests book less once they have started up.
+		}
 	}
 	for _, r := range done {
 		if r.err != nil {
@@ -159,44 +166,64 @@ func allowedCPUs() (cpus []string, _ error) {
 	return cpus, err
 }
 
-func (t test) run(binary string, isolate, cpus []string) result {
-	args := slices.Concat([]string{"--cpu-list", strings.Join(cpus, ",")}, isolate,
-		[]string{binary, "-test.v", "-test.parallel=1", "-test.timeout=" + timeout.String(), "-test.run=^" + t.name + "$"})
-	var output strings.Builder
-	cmd, began := exec.Command("taskset", args...), time.Now()
-	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.WaitDelay = t.folder, &output, &output, 10*time.Second
-	err := cmd.Run()
-	r := result{test: t, cpus: cpus, took: time.Since(began), output: output.String(), err: err}
-	if state := cmd.ProcessState; state != nil {
-		r.cpu = state.UserTime() + state.SystemTime()
+// run runs a test from its package's binary, under the command isolate. The system's names for the schedule's cores are in cpus.
+func (p placement) run(binary string, isolate, cpus []string) result {
+	var own []string
+	for _, core := range p.on {
+		own = append(own, cpus[core])
 	}
-	return r
+	command := []string{binary, "-test.v", "-test.parallel=1", "-test.timeout=" + timeout.String(), "-test.run=^" + p.name + "$"}
+	if p.isTarget() {
+		command = []string{"make", "--no-print-directory", p.name}
+	}
+	if p.class == background {
+		command = append([]string{"chrt", "--idle", "0"}, command...)
+	}
+	var output strings.Builder
+	cmd, began := exec.Command("taskset", slices.Concat([]string{"--cpu-list", strings.Join(own, ",")}, isolate, command)...), time.Now()
+	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.WaitDelay = p.folder, &output, &output, 10*time.Second
+	if err := cmd.Start(); err != nil {
+		return result{test: p.test, err: err}
+	}
+	sampled := func() time.Duration { return 0 }
+	if *record {
+		sampled = sampleCPU(cmd.Process.Pid)
+	}
+	err := cmd.Wait()
+	cpu := max(cmd.ProcessState.UserTime()+cmd.ProcessState.SystemTime(), sampled())
+	return result{test: p.test, took: time.Since(began), cpu: cpu, output: output.String(), err: err}
 }
 
-// report prints the outcome, and returns it. Of a test that passed it shows only what that said of known bugs.
-func (r result) report() (outcome string) {
+func (r result) outcome() string {
 	switch {
 	case r.err != nil:
-		outcome = "FAIL"
+		return "FAIL"
 	case strings.Contains(r.output, "--- SKIP"):
-		outcome = "SKIP"
-	default:
-		outcome = "PASS"
+		return "SKIP"
 	}
-	fmt.Printf("%s %s (%.0fs, %.1f of %d cores)\n", outcome, r.name, r.took.Seconds(), r.cpu.Seconds()/r.took.Seconds(), len(r.cpus))
+	return "PASS"
+}
+
+// report prints the outcome. Of an end-to-end test that passed it shows only what the test said of known bugs.
+func (r result) report() {
+	cores := [...]string{exclusive: "cores", shared: "shared cores", background: "cores, in the background"}[r.class]
+	fmt.Printf("%s %s (%.0fs, %.2f of %d %s)\n", r.outcome(), r.name, r.took.Seconds(), r.cpu.Seconds()/r.took.Seconds(), r.cores, cores)
 	for line := range strings.Lines(r.output) {
 		verdict := strings.Contains(line, "--- FAIL: "+r.name+" ") || strings.TrimSpace(line) == "FAIL" // It comes below, with its reasons.
-		if outcome != "PASS" && !verdict || strings.Contains(line, "known bug") {
+		if r.isTarget() || r.outcome() != "PASS" && !verdict || strings.Contains(line, "known bug") {
 			fmt.Print(line)
 		}
 	}
 	if r.err != nil {
 		fmt.Print(r.failure())
 	}
-	return outcome
 }
 
 // failure says in a few lines why a test failed.
 func (r result) failure() string {
-	return fmt.Sprintf("--- FAIL: %s (%.2fs)\n%s", r.name, r.took.Seconds(), lastMessages(r.output))
+	why := lastMessages(r.output)
+	if r.isTarget() {
+		why = failedLines(r.output)
+	}
+	return fmt.Sprintf("--- FAIL: %s (%.2fs)\n%s", r.name, r.took.Seconds(), why)
 }
