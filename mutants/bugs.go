@@ -111,8 +111,8 @@ var mutants = []mutant{
 	{
 		// A relay holds the sound that a late guest sends under a mute, and passes it on at the unmute. Only their track takes it.
 		name: "saved-under-a-mute", scenario: "late-guests.yaml", breaks: "absent",
-		file: "internal/relay/onair.go",
-		old:  "datable && seat.admits(&p, earliest):", new: "datable:",
+		file: "internal/relay/onair/settle.go",
+		old:  "e.earliest < max(gate.OpenedAt, gate.LastListenerAt)", new: "gate.OpenedAt == room.Never",
 	},
 	{
 		// A seat that is backstage counts as on air.

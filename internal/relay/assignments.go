@@ -55,6 +55,7 @@ func (r *relay) followLedger() error {
 			r.resizePools()
 			r.measureClockError()
 			r.noteContact()
+			r.noteFormat()
 			switch left := r.sweep(); {
 			case !r.node.IsDraining():
 				draining = time.Now()
@@ -114,6 +115,7 @@ func (r *relay) specOf(id room.ID, state ledger.Room) (spec roomSpec, ours bool)
 	spec.site, spec.far = r.site(), r.farSourcesOf(&placement, r.site())
 	spec.soleCodecs, spec.clockError = placement.SoleCodecs, time.Duration(r.clockError.Load())
 	spec.setStaging(&state.Seats)
+	spec.noQuarantine = !placement.Booking.Quarantines(n.Ledger.Superblock().Format)
 	spec.real = placement.Engine == room.Real
 	spec.thin = placement.Profile == feed.Thin
 	for i, t := range state.Seats.Takeovers {

@@ -18,6 +18,7 @@ const leastEncoding = 200 * time.Millisecond
 
 func (a *roomSpec) setStaging(seats *room.Seats) {
 	a.rehearsal, a.videoOnAt, a.videoUnmutes = seats.Rehearsal, seats.VideoOnAt, seats.VideoUnmutes
+	a.version, a.revocations = seats.Version, seats.Revocations
 	a.pauses, a.forgottenPauses = seats.VideoPauses, seats.ForgottenPauses
 	for i := range seats.Seat {
 		a.hearsBackstage[i] = seats.HearsBackstage(seats.Seat[i].Speaker)
@@ -84,14 +85,12 @@ func (c *conn) letBackstage(since clock.Time) {
 	}
 }
 
-// admits is [seat.onAir] for a packet of either kind.
-func (s *seat) admits(p *trunk.Packet, earliest clock.Time) bool {
-	return s.onAir(earliest) && (!p.Video || !s.VideoMuted && earliest >= s.videoSince)
-}
-
 // takes reports whether a run of the other relay's is for the seat's listeners. Either relay may be the later to hear of a change.
 // If the other has missed a mute and its unmute, only what is sure to have been captured since then is.
 func (s *seat) takes(run *trunk.Run) bool {
+	if run.Stream.Quarantined() {
+		return false
+	}
 	if run.OffAir {
 		return s.Speaks() && run.Stream.Within(s.Since)
 	}

@@ -50,7 +50,9 @@ type cell struct {
 	alone  bool // it has no standby
 	apart  bool // the second relay is no standby, but the primary of a far site
 
-	clockError time.Duration // see roomSpec
+	// These are as in roomSpec.
+	clockError   time.Duration
+	noQuarantine bool
 }
 
 func newCell(t testing.TB) *cell {
@@ -109,7 +111,7 @@ func (c *cell) changeBy(by room.Speaker, op room.Op, who room.Speaker) room.Even
 func (c *cell) announce() {
 	for i, r := range c.relays {
 		ch := roomSpec{room: testRoom, seats: c.seats.Seat, primary: i == c.lead, epoch: r.epoch, thin: c.thin, real: c.real}
-		if ch.source = uint64(1 + i); !c.alone {
+		if ch.source, ch.noQuarantine = uint64(1+i), c.noQuarantine; !c.alone {
 			ch.peer, ch.peerSource, ch.peerFrom = relayNames[1-i], uint64(2-i), epoch.Add(roomLead)
 		}
 		if c.apart {
@@ -182,6 +184,7 @@ type testSubscriber struct {
 	upTo             clock.Time
 	resumes, reached clock.Time // as a mixer was last told them
 	got              []receivedPacket
+	quarantined      []receivedPacket // these are not in got
 }
 
 type receivedPacket struct {
@@ -198,8 +201,12 @@ func (r *testRelay) subscribe(request trunk.Request, since clock.Time) *testSubs
 	t := &testSubscriber{relay: r, far: request.Scope == trunk.Far}
 	t.subscriber = newSubscriber(t)
 	t.deliver = func(run trunk.Run) {
+		to := &t.got
+		if run.Stream.Quarantined() {
+			to = &t.quarantined
+		}
 		for p := range run.Packets() {
-			t.got = append(t.got, receivedPacket{readFrameTag(p.Payload), p.Capture.Add(-r.core.lead), p.Unbounded})
+			*to = append(*to, receivedPacket{readFrameTag(p.Payload), p.Capture.Add(-r.core.lead), p.Unbounded})
 		}
 	}
 	r.core.attach(t.subscriber)

@@ -8,6 +8,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/avc"
+	"kiteline.dev/kiteline/internal/relay/onair"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/rtc/capture"
 	"kiteline.dev/kiteline/internal/sys/clock"
@@ -92,30 +93,25 @@ type conn struct {
 	backlog backlog
 
 	// receivers has one for the audio, and then one for each layer of the video.
-	receivers   []*rtc.Receiver
-	inline      [1 + rtc.MaxLayers]*rtc.Receiver // the memory of receivers
-	simulcast   *rtc.Simulcast                   // nil if the video has one layer
-	colour      media.ColourTag                  // the last that RTP has told
-	ingresses   []avc.Ingress                    // one for each layer
-	arrivals    rtc.Arrivals
-	uplink      *uplink // nil unless the speaker takes a limit from us
-	capture     capture.Connection
-	lastAudio   capture.Bounds
-	encoding    time.Duration // see trunk.Offer
-	muxed       bool          // likewise
-	prompt      bool          // see rtc.Offer.PromptAudio
-	interleaved bool          // likewise
-	held        hold
-	offAir      offAir
-	unjudged    unjudged
-	stragglers  stragglers
-	clock       senderClock
-	tie         capture.Bounds // see noteTie
-	references  references
-	resumed     resumption
-	serial      uint64     // of its streams, or 0 before the first
-	agedAt      clock.Time // when a packet last came that may have been over agedAfter old
-	stream      *stream    // nil before the first packet
+	receivers    []*rtc.Receiver
+	inline       [1 + rtc.MaxLayers]*rtc.Receiver // the memory of receivers
+	simulcast    *rtc.Simulcast                   // nil if the video has one layer
+	colour       media.ColourTag                  // the last that RTP has told
+	ingresses    []avc.Ingress                    // one for each layer
+	arrivals     rtc.Arrivals
+	uplink       *uplink // nil unless the speaker takes a limit from us
+	capture      capture.Connection
+	lastAudio    capture.Bounds
+	encoding     time.Duration // see trunk.Offer
+	muxed        bool          // likewise
+	prompt       bool          // see rtc.Offer.PromptAudio
+	interleaved  bool          // likewise
+	queue        onair.Queue
+	clock        senderClock
+	broughtQueue broughtQueue
+	serial       uint64     // of its streams, or 0 before the first
+	agedAt       clock.Time // when a packet last came that may have been over agedAfter old
+	stream       *stream    // nil before the first packet
 	// audioLevel is the last that the speaker sent. It stands in for that of a packet that is recovered from RED.
 	audioLevel uint8
 
@@ -291,8 +287,7 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 	return countReceived
 }
 
-// receiveMedia takes each of the speaker's packets once. Those of a muted seat
-// keep the bounds on capture time up to date, and go no further.
+// receiveMedia takes each of the speaker's packets once. Those of a muted seat too keep the bounds on capture time up to date.
 func (c *conn) receiveMedia(now clock.Time, kind rtc.Kind, layer trunk.Layer, p rtc.Packet) {
 	packet := trunk.Packet{Video: kind == rtc.Video, Layer: layer, Marker: p.Marker, Seq: int64(p.Seq), Payload: p.Payload}
 	packet.Opus = c.formats.Codec(kind) == rtc.Opus
@@ -308,7 +303,7 @@ func (c *conn) receiveMedia(now clock.Time, kind rtc.Kind, layer trunk.Layer, p 
 	if packet.Unbounded || now.Sub(packet.Latest()) > stallSign {
 		c.backlog.lateAt = now
 	}
-	c.take(now, &packet, p.SSRC)
+	c.passOn(now, &packet, p.SSRC)
 }
 
 // receiveRTCP takes only the reports of a stale datagram. It is too late to act on its feedback.
@@ -382,9 +377,6 @@ func (c *conn) receiveSenderReport(now clock.Time, m rtc.Message) {
 				c.dateByReport(now, m.SSRC, m.Reading)
 			}
 		}
-	}
-	if m.SSRC == c.receivers[rtc.Audio].SSRC() {
-		c.resumed.reportedAt = now
 	}
 	if !c.listening {
 		c.room.hurry() // They may be moving here, and need a sender report for the RTT.

@@ -45,6 +45,9 @@ func (s *subscription) export(now clock.Time, to *subscriber, replay bool) {
 
 // send sends the records of a history from a position on, and moves the position past them.
 func (s *subscription) send(to *subscriber, run trunk.Run, from *packetlog.History, at *packetlog.Position) {
+	if s.scope == trunk.Far && run.Stream.Quarantined() && !s.room.inLeaf() {
+		return // The quarantine travels only toward the mixer.
+	}
 	ticked := s.room.core.watermark
 	if s.epoch != 0 {
 		ticked = 0 // A mixer needs the arrival itself, however much later it is sent the packets.

@@ -42,16 +42,14 @@ func TestAQueueThatStandsInASenderLetsOutNothingFromUnderAMute(t *testing.T) {
 }
 
 func TestTheFirstSoundAfterAnUnmuteIsSaved(t *testing.T) {
-	bug := knownbug.Expect(t, "Going on air drops up to a round trip of sound")
 	c, guests := start(t, clean, clean)
 	g, mixer := guests[1], c.bothSources()
 	muted, unmuted := c.muteFor(g, 3*time.Second)
 	leaked, _ := mixer.share(g, false, muted.Add(ms), unmuted)
 	if got, _ := mixer.share(g, false, unmuted.Add(2*clean.delay+captureError), c.now.Add(-time.Second)); got < 1 || leaked > 0 {
 		t.Errorf("the mixer has %.2f of the mute, and %.2f of what is a round trip later", leaked, got)
-	} else if got, _ := mixer.share(g, false, unmuted.Add(ms), unmuted.Add(time.Second)); got < 1 {
-		bug.Errorf("the mixer has %.2f of the first second", got)
 	}
+	mixer.expectSaved(g, false, unmuted.Add(ms), unmuted.Add(time.Second))
 }
 
 func TestVideoThatIsOverItsRoomsAllowanceIsSaved(t *testing.T) {
@@ -72,8 +70,7 @@ func TestVideoThatIsOverItsRoomsAllowanceIsSaved(t *testing.T) {
 	}
 }
 
-func TestAGoSpeakerThatStatesNoDelayIsHeardAtOnceAfterAnUnmute(t *testing.T) {
-	bug := knownbug.Expect(t, "A Go speaker that does not promise prompt audio loses the second after an unmute")
+func TestAGoSpeakerThatStatesNoDelayLosesNothingAtAnUnmute(t *testing.T) {
 	c, g := behindAnEdge(t)
 	c.relays[primary].core.byAddr[g.ends[primary].addr].encoding = api.DefaultEncoding
 	mixer := c.bothSources()
@@ -82,21 +79,12 @@ func TestAGoSpeakerThatStatesNoDelayIsHeardAtOnceAfterAnUnmute(t *testing.T) {
 	leaked, _ := mixer.share(g, false, muted, unmuted)
 	if got, _ := mixer.share(g, false, unmuted.Add(api.DefaultEncoding+200*ms), c.now.Add(-time.Second)); got < 1 || leaked > 0 {
 		t.Errorf("the mixer has %.2f of the mute, and %.2f of what is a second later", leaked, got)
-	} else if got, _ := mixer.share(g, false, unmuted.Add(200*ms), unmuted.Add(time.Second)); got < 1 {
-		bug.Errorf("the mixer has %.2f of that second", got)
 	}
-}
-
-func TestTheEndOfABacklogThatIsCutShortAfterAMuteIsSaved(t *testing.T) {
-	bug := knownbug.Expect(t, "Speech that a mute overtakes is lost if nothing proves its age")
-	if rest := cutBacklogShort(t, "a page"); rest < 1 {
-		bug.Errorf("the mixer has %.2f of what followed the last sender report", rest)
-	}
+	mixer.expectSaved(g, false, unmuted.Add(ms), unmuted.Add(api.DefaultEncoding+200*ms))
 }
 
 func TestAWHIPSenderWhoseTimestampsStoodStillOnAirLosesNothingAtAnUnmute(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "A sender whose timestamps stood still loses as much after each unmute")
 	const stood = 1500 * ms
 	c, g := senders["WHIP"](t)
 	mixer := c.bothSources()
@@ -110,9 +98,8 @@ func TestAWHIPSenderWhoseTimestampsStoodStillOnAirLosesNothingAtAnUnmute(t *test
 	leaked, _ := mixer.share(g, false, muted.Add(ms), unmuted)
 	if heard, _ := mixer.share(g, false, usual.Add(stood), until); leaked > 0 || heard < 1 {
 		t.Errorf("the mixer has %.2f of the mute, and %.2f of what is surely later", leaked, heard)
-	} else if heard, _ := mixer.share(g, false, usual, until); heard < 1 {
-		bug.Errorf("the mixer has %.2f of it", heard)
 	}
+	mixer.expectSaved(g, false, unmuted.Add(ms), until)
 }
 
 func TestAQueueThatAnEncodersReportsShowAsAPauseLetsOutNothingFromUnderAMute(t *testing.T) {
@@ -144,10 +131,6 @@ func TestTheFirstWordsAfterAPauseThatSpansAnUnmuteAreSaved(t *testing.T) {
 	for name, stumble := range map[string]time.Duration{"WHIP": 0, "a client": 400 * ms} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			lost := t.Errorf
-			if name == "WHIP" {
-				lost = knownbug.Expect(t, "A sender that counts its timestamps can lose its first words after a pause").Errorf
-			}
 			const firstReport = 950 * ms
 			c, g := senders[name](t)
 			mixer := c.bothSources()
@@ -168,9 +151,10 @@ func TestTheFirstWordsAfterAPauseThatSpansAnUnmuteAreSaved(t *testing.T) {
 			until := c.now.Add(-time.Second)
 			if got, _ := mixer.share(g, false, resumed.Add(firstReport+200*ms), until); got < 1 {
 				t.Errorf("the mixer has %.2f of what followed the first report", got)
-			} else if got, _ := mixer.share(g, false, resumed, until); got < 1 {
-				lost("the mixer has %.2f of what followed the pause", got)
+			} else if got, _ := mixer.share(g, false, resumed, until); got < 1 && name != "WHIP" {
+				t.Errorf("the mixer has %.2f of what followed the pause", got)
 			}
+			mixer.expectSaved(g, false, resumed, until)
 		})
 	}
 }

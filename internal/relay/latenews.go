@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/relay/onair"
 	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
@@ -27,16 +28,26 @@ func (r *relay) measureClockError() {
 	r.clockError.Store(int64(worst))
 }
 
-// noteContact tells the loops whether news from the ledger may be overdue. That holds until newsTime after a cut has healed.
+// noteContact tells the loops whether news from the ledger may be overdue. That holds until onair.NewsTime after a cut has healed.
 func (r *relay) noteContact() {
 	now := r.node.Clock.Now()
 	if !r.node.Clock.ReadWithin(2 * time.Second) {
 		r.cutOffAt = now
 	}
-	if outOfTouch := now.Sub(r.cutOffAt).Abs() < newsTime; outOfTouch != r.outOfTouch {
+	if outOfTouch := now.Sub(r.cutOffAt).Abs() < onair.NewsTime; outOfTouch != r.outOfTouch {
 		r.outOfTouch = outOfTouch
 		for _, l := range r.loops {
 			l.post(func(clock.Time) { l.core.outOfTouch = outOfTouch })
+		}
+	}
+}
+
+// noteFormat tells the loops of each room again when the cell's upgrade finishes, since the rooms may then keep a quarantine.
+func (r *relay) noteFormat() {
+	if format := r.node.Ledger.Superblock().Format; format != r.format {
+		r.format = format
+		for _, id := range r.roomsThat(func(*heldRoom) bool { return true }) {
+			r.update(id)
 		}
 	}
 }

@@ -54,6 +54,7 @@ func (s *roomState) fetchLog() {
 // flushLogs has all that is not saved go to the store, as the relay stops.
 func (c *core) flushLogs(now clock.Time) {
 	for _, s := range c.rooms {
+		s.flushQueues(now)
 		s.log.Flush(s.moment(now))
 	}
 }

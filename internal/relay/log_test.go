@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/relay/packetlog"
 	"kiteline.dev/kiteline/internal/room"
@@ -391,7 +390,6 @@ func TestAStandbyFetchesTheLogThatItHasMissed(t *testing.T) {
 
 func TestANewMixerGetsTheKeyframeOfVideoThatALongStallHeld(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "Video that a long stall held may not decode if the mixer changed meanwhile")
 	c, guests := withStores(t, 1<<30)
 	g, first := guests[1], c.relays[standby].subscribe(trunk.Request{Epoch: 1}, c.now)
 	g.move(standby)
@@ -408,6 +406,6 @@ func TestANewMixerGetsTheKeyframeOfVideoThatALongStallHeld(t *testing.T) {
 	if got, _ := second.share(g, true, stalled, left); got < 1 {
 		t.Errorf("it gets %.2f of the stalled video", got)
 	} else if before, _ := second.share(g, true, stalled.Add(-500*ms), stalled.Add(-100*ms)); before < 1 {
-		bug.Errorf("it gets %.2f of the frames that lead to it", before)
+		t.Errorf("it gets %.2f of the frames that lead to it", before)
 	}
 }

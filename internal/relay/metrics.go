@@ -10,8 +10,12 @@ const (
 	countReceived count = iota
 	countGarbage
 	countFlood
+	countQueued
+	countReleased
+	countLate
 	countMuted
-	countUndated
+	countQuarantined
+	countUnverifiedDropped
 	countStale
 	countForwarded
 	countRetransmitted
@@ -35,13 +39,15 @@ const (
 )
 
 var countNames = [counts]struct{ name, help string }{
-	countReceived: {"received_datagrams", "Datagrams taken from speakers."},
-	countGarbage:  {"garbage_datagrams", "Datagrams dropped as malformed, forged or from a stranger."},
-	countFlood:    {"flood_datagrams", "Datagrams dropped because their sender was over its limit, or its room over its allowance."},
-	countMuted:    {"muted_packets", "Packets dropped because their seat was muted."},
-	countUndated: {
-		"undated_packets", "Packets dropped after an unmute, because too many were waiting for a round trip to date them.",
-	},
+	countReceived:          {"received_datagrams", "Datagrams taken from speakers."},
+	countGarbage:           {"garbage_datagrams", "Datagrams dropped as malformed, forged or from a stranger."},
+	countFlood:             {"flood_datagrams", "Datagrams dropped because their sender was over its limit, or its room over its allowance."},
+	countQueued:            {"queued_packets", "Packets that have waited for their verdict. Each then counts once in one of the next five."},
+	countReleased:          {"released_packets", "Waiting packets that went on air, or had gone on air already."},
+	countLate:              {"late_packets", "Waiting packets that proved to be from on air too late for listeners, and were only logged."},
+	countMuted:             {"muted_packets", "Waiting packets that proved to be from off air, and were dropped."},
+	countQuarantined:       {"quarantined_packets", "Waiting packets that stayed unverified, and were logged for the room's quarantine."},
+	countUnverifiedDropped: {"undated_packets", "Waiting packets that stayed unverified, and were dropped for want of a quarantine."},
 	countStale:             {"stale_datagrams", "Datagrams that waited through a pause of the process. Only the feed gets their media."},
 	countForwarded:         {"forwarded_packets", "Media packets sent to listeners for the first time."},
 	countRetransmitted:     {"resent_packets", "Media packets sent to listeners again."},

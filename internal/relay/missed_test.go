@@ -39,8 +39,8 @@ func TestARelayThatMissesOnlyAReturnToTheAirSavesWhatFollowedOnceItHears(t *test
 					t.Errorf("%s of %s: the mixer has %.2f from before, and %.2f from after (video: %v)", on, name, leaked, got, video)
 				}
 			}
-			if core.unjudged != 0 {
-				t.Errorf("%s of %s: the relay still keeps %d bytes", on, name, core.unjudged)
+			if c.run(consentLife); !core.byAddr[g.active.addr].queue.Empty() {
+				t.Errorf("%s of %s: the relay still keeps %d bytes", on, name, core.byAddr[g.active.addr].queue.Bytes())
 			}
 		}
 	}

@@ -135,8 +135,8 @@ func TestMutedSoundThatWaitsForItsPictureInAWHIPMuxerStaysOffAir(t *testing.T) {
 	}
 }
 
-func TestPromptSoundFromAWHIPMuxerIsHeardAtOnceAfterAnUnmute(t *testing.T) {
-	bug, c := knownbug.Expect(t, "FFmpeg over WHIP loses up to a second of speech after an unmute"), newCell(t)
+func TestPromptSoundFromAWHIPMuxerIsSavedFromAnUnmuteOn(t *testing.T) {
+	c := newCell(t)
 	c.join(clean)
 	c.offer = func() *rtc.Offer { return &rtc.Offer{Formats: rtc.SpeakerFormats, Interleaved: true} }
 	g := c.join(clean)
@@ -147,13 +147,11 @@ func TestPromptSoundFromAWHIPMuxerIsHeardAtOnceAfterAnUnmute(t *testing.T) {
 	leaked, _ := mixer.share(g, false, muted.Add(ms), unmuted)
 	if heard, _ := mixer.share(g, false, unmuted.Add(1200*ms), c.now.Add(-time.Second)); leaked > 0 || heard < 1 {
 		t.Errorf("the mixer has %.2f of the mute, and %.2f of what is a second later", leaked, heard)
-	} else if heard, _ := mixer.share(g, false, unmuted.Add(200*ms), unmuted.Add(time.Second)); heard < 1 {
-		bug.Errorf("the mixer has %.2f of that second", heard)
 	}
+	mixer.expectSaved(g, false, unmuted.Add(ms), unmuted.Add(1200*ms))
 }
 
-func TestAnEncoderWhoseSourceOnceStoodStillGoesOnAirInItsUsualTime(t *testing.T) {
-	bug := knownbug.Expect(t, "An encoder that may be behind goes on air that much later")
+func TestAnEncoderWhoseSourceOnceStoodStillLosesNothingAtAnUnmute(t *testing.T) {
 	c, g := behindAnEdge(t)
 	mixer := c.bothSources()
 	c.run(2 * time.Second)
@@ -164,9 +162,8 @@ func TestAnEncoderWhoseSourceOnceStoodStillGoesOnAirInItsUsualTime(t *testing.T)
 	leaked, _ := mixer.share(g, false, muted, unmuted)
 	if heard, _ := mixer.share(g, false, usual.Add(g.slept), until); leaked > 0 || heard < 1 {
 		t.Errorf("the mixer has %.2f of the mute, and %.2f of what is surely later", leaked, heard)
-	} else if heard, _ := mixer.share(g, false, usual, until); heard < 1 {
-		bug.Errorf("the mixer has %.2f of it", heard)
 	}
+	mixer.expectSaved(g, false, unmuted.Add(ms), until)
 }
 
 func TestANewStandbyRefusesAClientThatThePrimaryHasSeenReplaced(t *testing.T) {

@@ -2,6 +2,8 @@ package relay
 
 import "testing"
 
+// Two connections that name no client may be from two devices, so neither's clock dates the other's packets. The quarantine gets those.
+
 func TestABacklogOfAClientWithNoNameIsSavedThoughItIsCutShort(t *testing.T) {
 	cutBacklogShort(t, "")
 }

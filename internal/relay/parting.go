@@ -3,33 +3,43 @@ package relay
 import (
 	"slices"
 
+	"kiteline.dev/kiteline/internal/relay/onair"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/sys/clock"
-	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // A connection may lose its seat, or be replaced, while its link still holds speech from on air. It is then parted: closed, and sent
-// no media, but its keys and addresses stay for its stragglers. See journal/bugs/speech-that-a-kick-overtook-was-lost.md.
+// no media, but its keys and addresses stay for its late packets. See journal/bugs/speech-that-a-kick-overtook-was-lost.md.
 
 // maxParted bounds a room's parted connections. A further one ends the oldest.
 const maxParted = room.MaxSeats
 
 // A parting is what a parted connection keeps of its seat.
 type parting struct {
-	at      clock.Time
-	airings airings
+	at       clock.Time
+	speaker  room.Speaker
+	timeline *onair.Timeline // unless it is seated
 	// seated says that its own client has replaced it, and still has the seat. Its media is then on air when the seat is.
 	seated bool
 }
 
-func (p *parting) keepsSeat() bool { return p != nil && p.seated }
+// seated reports whether the connection's client has its seat.
+func (c *conn) seated() bool { return c.parting == nil || c.parting.seated }
 
-// unseatParted is for a seat that goes to another client or speaker, before which its parted connections' airings end.
+// speaker returns whose connection it is.
+func (c *conn) speaker() room.Speaker {
+	if c.parting != nil {
+		return c.parting.speaker
+	}
+	return c.room.seats[c.seat].Speaker
+}
+
+// unseatParted is for a seat that goes to another client or speaker, before which its parted connections' on-air intervals end.
 func (s *roomState) unseatParted(now clock.Time, seat int) {
 	for _, c := range s.parted {
 		if c.seat == seat && c.parting.seated {
-			c.parting.airings, c.parting.seated = s.seats[seat].airingsAfter(now, room.Seat{}, 0), false
+			c.parting.timeline, c.parting.seated = s.seats[seat].timeline.Final(now), false
 		}
 	}
 }
@@ -37,11 +47,11 @@ func (s *roomState) unseatParted(now clock.Time, seat int) {
 // behind reports whether the connection's link may hold some media, or has brought some that awaits its date.
 // An edge may hold a burst that its link to us never shows.
 func (c *conn) behind(now clock.Time) bool {
-	late := now.Sub(c.rtpAt) > promptAge || now.Sub(c.backlog.lateAt) < promptAge
-	return late || c.muxed || len(c.stragglers.tracks)+len(c.held.packets) > 0
+	late := now.Sub(c.rtpAt) > onair.PromptAge || now.Sub(c.backlog.lateAt) < onair.PromptAge
+	return late || c.muxed || c.queue.InDoubt()
 }
 
-// part is for a seat's connection, if it has one, that is about to be closed. It does nothing if the speaker's link is up to date.
+// part is for a seat's connection, if it has one, that is about to be closed. Even a good link holds the speaker's last words.
 // seated says that its own client goes on with another.
 func (c *conn) part(now clock.Time, seated bool) {
 	if c == nil {
@@ -49,11 +59,13 @@ func (c *conn) part(now clock.Time, seated bool) {
 	}
 	s := c.room
 	seat := &s.seats[c.seat]
-	aired := seat.airingsAfter(now, room.Seat{}, 0)
-	if !c.behind(now) || now.Sub(aired.until(rtc.Audio)) > consentLife {
+	if !seat.timeline.OnAirSince(now.Add(-consentLife)) && !s.cutOff() {
+		c.flush(now)
 		return
 	}
-	c.parting = &parting{now, aired, seated}
+	if c.parting = (&parting{at: now, speaker: seat.Speaker, seated: seated}); !seated {
+		c.parting.timeline = seat.timeline.Final(now)
+	}
 	if s.parted = append(s.parted, c); len(s.parted) > maxParted {
 		oldest := s.parted[0]
 		s.forgetParted(func(c *conn) bool { return c == oldest })
@@ -80,31 +92,14 @@ func (c *conn) receiveParted(now clock.Time, d rtc.Datagram) count {
 	}
 }
 
-// take gives a stamped packet to [conn.passOn], unless the connection is parted, so that nothing of it goes on air.
-func (c *conn) take(now clock.Time, p *trunk.Packet, ssrc uint32) {
-	if c.parting == nil {
-		c.passOn(now, p, ssrc)
-		return
-	}
-	if !p.Video {
-		if c.lastAudio = p.Bounds; !c.sendOnly() {
-			c.resumed.note(now, p)
-		}
-	}
-	_, earliest := c.earliest(p, ssrc)
-	p.Unbounded = p.Unbounded || c.mayHaveQueued(now, p, ssrc)
-	c.noteStraggler(now, p, ssrc, earliest)
-	c.core().counts[countMuted]++
-}
-
-// tidyParted settles the stragglers of the parted connections, and forgets those that can bring no more.
+// tidyParted settles the queues of the parted connections, and forgets those that can bring no more.
 func (s *roomState) tidyParted(now clock.Time) {
 	s.forgetParted(func(c *conn) bool {
-		c.settleStragglers(now)
+		c.settle(now)
 		c.askForDates(now)
 		caughtUp := c.rtpAt.Sub(max(c.parting.at, c.backlog.lateAt)) > rtc.Patience
-		age, settled := now.Sub(c.parting.at), len(c.stragglers.tracks) == 0
-		stillComing := c.parting.seated && !settled && now.Sub(c.rtpAt) < newsTime
+		age, settled := now.Sub(c.parting.at), !c.queue.InDoubt()
+		stillComing := c.parting.seated && !settled && now.Sub(c.rtpAt) < onair.NewsTime
 		return caughtUp && settled || age > consentLife && !stillComing || age > 2*consentLife
 	})
 }
@@ -114,6 +109,7 @@ func (s *roomState) forgetParted(over func(*conn) bool) {
 		if !over(c) {
 			return false
 		}
+		c.flush(max(s.ticked, c.heard))
 		for _, addr := range c.checked {
 			s.core.release(addr, c)
 		}

@@ -104,12 +104,18 @@ func (c *conn) report(now clock.Time, media problem.Media, reason problem.Reason
 	c.policer.problems.Note(now, media, reason, message)
 }
 
-// reportHeld reports media that has awaited its date for longer than any round trip takes.
-func (c *conn) reportHeld(now clock.Time) {
-	const message = "the relay cannot tell that it is from after the unmute, since the sender answers none of its checks"
-	held := c.held.packets
-	if len(held) > 0 && now.Sub(held[0].Capture) > 2*rtc.Patience && now.Sub(held[len(held)-1].Capture) < rtc.Patience {
-		c.report(now, problem.Unknown, problem.Unverified, message)
+// reportUnverified tells a speaker who has gone on air that their media is still withheld. Sound that waits for a round trip is not worth
+// telling, nor is video that waits for its encoder's usual time.
+func (c *conn) reportUnverified(now clock.Time) {
+	message := "the relay withholds it until it is sure to have been captured on air; " +
+		"state the sender's real delay in encoding_ms, and send RTCP sender reports that are dated by capture"
+	if c.checkedAt < c.room.seats[c.seat].onAirSince && c.greeted < c.room.seats[c.seat].onAirSince && !c.muxed {
+		message = "the relay cannot tell that it is from after the unmute, since the sender answers none of its checks"
+	}
+	for kind, usual := range [rtc.Kinds]time.Duration{rtc.Audio: stallSign, rtc.Video: 2 * rtc.Patience} {
+		if c.queue.Withheld(now, rtc.Kind(kind)) > usual {
+			c.report(now, problem.Of(rtc.Kind(kind)), problem.Unverified, message)
+		}
 	}
 }
 

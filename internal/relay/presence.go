@@ -79,7 +79,7 @@ func (s *roomState) noteProblems(now clock.Time, p *roomPresence) {
 	p.problems = p.shared.Append(nil, now, room.Nobody)
 	for i := range s.seats {
 		if c := s.seats[i].conn; c != nil {
-			c.reportHeld(now)
+			c.reportUnverified(now)
 			c.reportBFrames(now)
 			p.problems = c.policer.problems.Append(p.problems, now, s.seats[i].Speaker)
 		}

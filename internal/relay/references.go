@@ -3,23 +3,27 @@ package relay
 import (
 	"slices"
 
+	"kiteline.dev/kiteline/internal/relay/onair"
+	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/sys/clock"
 	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
-// references has the video since each layer's last keyframe, as of the end of an airing whose link was stalled. Its stream ends
-// then, and the stragglers need it to decode.
-type references struct {
-	of      clock.Time // the end of the airing
-	packets []trunk.Packet
+// repeatContext is for the end of a silence. If a mixer has come meanwhile, it logs again the video that the stalled frames need to decode.
+func (c *conn) repeatContext(now clock.Time) {
+	newMixer := func(sub *subscription) bool { return sub.epoch != 0 && sub.began > c.rtpAt }
+	if in, onAir := c.timeline().Open(rtc.Video); onAir && slices.ContainsFunc(c.room.subscriptions, newMixer) {
+		c.queue.KeepContext(now, in, c.sinceKeyframes())
+		c.runQueue(now, (*onair.Queue).RepeatContext)
+	}
 }
 
-// keepReferences is for the end of the connection's airing of video.
-func (c *conn) keepReferences(now clock.Time) {
-	if c.stream == nil || c.stream.ended || !c.behind(now) {
-		return
+// sinceKeyframes returns a copy of the video that the connection has put on air since each layer's last keyframe, in order.
+func (c *conn) sinceKeyframes() (packets []trunk.Packet) {
+	if c.stream == nil || c.stream.ended {
+		return nil
 	}
-	kept, seat := references{of: now}, &c.room.seats[c.seat]
+	seat := &c.room.seats[c.seat]
 	for _, l := range c.stream.layers {
 		var p trunk.Packet
 		var chain []trunk.Packet // newest first
@@ -31,33 +35,7 @@ func (c *conn) keepReferences(now clock.Time) {
 			chain = append(chain, p)
 		}
 		slices.Reverse(chain)
-		kept.packets = append(kept.packets, chain...)
+		packets = append(packets, chain...)
 	}
-	if len(kept.packets) > 0 {
-		c.references = kept
-	}
-}
-
-// referencesOf returns those that are to be logged ahead of a straggler, and forgets them. They are dated by it, as it is proved.
-func (c *conn) referencesOf(in *airing, next *straggler) (needed []straggler) {
-	r := &c.references
-	if !next.Video || r.of != in.to {
-		return nil
-	}
-	r.packets = slices.DeleteFunc(r.packets, func(p trunk.Packet) bool {
-		if p.Layer != next.Layer {
-			return false
-		}
-		s := straggler{Packet: p, earliest: max(in.from, p.Earliest().Add(-c.encoding))}
-		if s.latest = max(p.Latest(), next.latest.Add(-s.until(next))); c.muxed {
-			s.earliest = in.from // An edge's stamps hide its encoder's queue, so any pause in the airing rules them out.
-		} else if p.Unbounded {
-			s.earliest = in.from.Add(senderLag) // Likewise. It went on air, so it is no older than that.
-		}
-		if its, _ := c.airingOf(&s); its == *in && (!p.Unbounded || p.Seq < next.Seq) { // A later one may yet be dated better.
-			needed = append(needed, s)
-		}
-		return true
-	})
-	return needed
+	return packets
 }

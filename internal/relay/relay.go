@@ -79,6 +79,7 @@ type relay struct {
 	disk       *packetlog.DiskWatch
 	cutOffAt   clock.Time // see noteContact, which alone uses these
 	outOfTouch bool
+	format     int                       // the ledger's, as the loops were last told
 	stranded   atomic.Pointer[[]room.ID] // see heartbeat.Report
 
 	mu    sync.Mutex

@@ -56,6 +56,9 @@ type roomSpec struct {
 	videoOnAt       [room.MaxSeats]clock.Time // on the room clock; see room.Staging
 	videoUnmutes    [room.MaxSeats]uint16
 	rehearsal       bool
+	version         uint64 // of the seats
+	revocations     room.Revocations
+	noQuarantine    bool // the room keeps none, or the cell's upgrade is not finished
 
 	// takeovers has the Count of each seat's [room.Takeover], unless its encoder is at this relay.
 	takeovers [room.MaxSeats]uint64
@@ -91,21 +94,23 @@ type roomState struct {
 	silent    bool       // the room is lost, and we log its media and answer nothing; see linger
 	letIn     clock.Time // the latest of the seats'
 
-	core          *core
-	spec          roomSpec
-	gone          bool // the relay has let the room go
-	seats         [room.MaxSeats]seat
-	parted        []*conn // oldest first
-	admissions    admissions
-	subscriptions []*subscription
-	log           *packetlog.Log
-	mixerWants    trunk.Wants // as its latest mixer has said
-	coverage      []coverage
-	gathering     gathering
-	presence      roomPresence
-	talkers       bwe.Talkers
-	usage         usage
-	gallery       bool // see galleryCeiling
+	core *core
+	spec roomSpec
+	gone bool // the relay has let the room go
+	// These are as the ledger last said them. They outlast its news of the room.
+	ended, noQuarantine bool
+	seats               [room.MaxSeats]seat
+	parted              []*conn // oldest first
+	admissions          admissions
+	subscriptions       []*subscription
+	log                 *packetlog.Log
+	mixerWants          trunk.Wants // as its latest mixer has said
+	coverage            []coverage
+	gathering           gathering
+	presence            roomPresence
+	talkers             bwe.Talkers
+	usage               usage
+	gallery             bool // see galleryCeiling
 
 	link       link
 	linkNeeded clock.Time
@@ -133,6 +138,10 @@ func (s *roomState) update(now clock.Time, to roomSpec) {
 	s.rouse(now)
 	from := s.spec
 	s.noteAssignment(now, &from, &to)
+	if to.epoch != 0 || to.opened != 0 {
+		s.ended, s.noQuarantine = to.ended, to.noQuarantine
+	}
+	s.ended = s.ended || to.ended
 	if to.ended && !from.ended {
 		s.flushAged(now)
 	}
@@ -148,7 +157,7 @@ func (s *roomState) update(now clock.Time, to roomSpec) {
 	s.reassignFar(now)
 	for i := range s.seats {
 		seat, next := &s.seats[i], to.seats[i]
-		s.endAirings(now, i)
+		s.endIntervals(now, i, &from)
 		if next.Speaker != seat.Speaker {
 			s.core.dismiss(seat.conn)
 			s.core.closePending(seat.pending)
@@ -158,6 +167,7 @@ func (s *roomState) update(now clock.Time, to roomSpec) {
 		if from.room != "" && to.takeovers[i] > from.takeovers[i] {
 			// The later encoder may never connect, and an earlier one would not come back. See conn.superseded.
 			if seat.conn != nil && !seat.conn.sendOnly() {
+				seat.conn.part(now, false)
 				s.core.close(seat.conn)
 			}
 			s.core.closePending(seat.pending)
@@ -172,7 +182,6 @@ func (s *roomState) update(now clock.Time, to roomSpec) {
 		}
 		if !next.Speaks() || next.Since != seat.Since {
 			seat.endStreams(func(*stream) bool { return true })
-			seat.orphan = nil
 			seat.onAirSince = s.unmutedBy(now, to.onAirAt[i], next.Speaker != seat.Speaker)
 			if next.Speaks() {
 				seat.onAirSince = min(seat.onAirSince, s.happenedBy(now, to.onAirAt[i]))
@@ -193,8 +202,8 @@ func (s *roomState) update(now clock.Time, to roomSpec) {
 		if seat.Seat = next; seat.conn != nil {
 			seat.conn.capture.SetMuted(now, rtc.Audio, !next.Speaks())
 			seat.conn.capture.SetMuted(now, rtc.Video, !next.Speaks() || next.VideoMuted)
-			seat.conn.judgeAgain(now)
 		}
+		s.beginIntervals(now, i)
 		for _, st := range seat.streams {
 			if st.local {
 				st.setSource(to.source) // An encoder's stream may outlast a source.
@@ -321,7 +330,6 @@ func (s *roomState) receiveRun(now clock.Time, run trunk.Run) {
 		}
 		if seat.remoteAt = now; seat.conn != nil {
 			seat.conn.capture.Away(now)
-			seat.conn.releaseBy(now, run)
 		}
 	}
 	if run.Spare {
@@ -439,8 +447,9 @@ func (s *roomState) tidy(now clock.Time) {
 		seat := &s.seats[i]
 		if seat.conn != nil {
 			seat.conn.keepContext(now)
-			seat.conn.trimUnjudged(now)
-			seat.conn.settleStragglers(now)
+			if seat.conn.settle(now); seat.conn.queue.Empty() {
+				seat.conn.broughtQueue.expire(now)
+			}
 			seat.conn.askForDates(now)
 		}
 		seat.endStreams(func(st *stream) bool { return !st.tidy(now, s.mixerWants[i]) })

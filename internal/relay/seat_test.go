@@ -11,17 +11,6 @@ import (
 	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
-func TestWhatWasCapturedWhileMutedStaysOffAir(t *testing.T) {
-	const unmuted = clock.Time(time.Hour)
-	s := seat{Seat: room.Seat{Speaker: room.Host, Since: 3}, onAirSince: unmuted}
-	if s.onAir(unmuted.Add(-100 * time.Millisecond)) {
-		t.Error("what was still on its way at the unmute is on air")
-	}
-	if !s.onAir(unmuted.Add(100 * time.Millisecond)) {
-		t.Error("what was captured after the unmute is not on air")
-	}
-}
-
 func TestARelayThatInheritsARoomMutesOnlyThoseWhoHaveJustGoneOnAir(t *testing.T) {
 	core := newCell(t).relays[primary].core
 	ch := roomSpec{room: testRoom, epoch: firstEpoch + 1}
@@ -29,8 +18,8 @@ func TestARelayThatInheritsARoomMutesOnlyThoseWhoHaveJustGoneOnAir(t *testing.T)
 		ch.seats[i], ch.onAirAt[i] = room.Seat{Speaker: room.Speaker(i + 1), Since: 1}, epoch.Add(roomLead-ago)
 	}
 	core.carry(epoch, ch)
-	if seats, at := &core.roomsByID[testRoom].seats, epoch.Add(-50*ms); !seats[0].onAir(at) || seats[1].onAir(at) {
-		t.Errorf("on air: the old speaker %v, the new one %v", seats[0].onAir(at), seats[1].onAir(at))
+	if seats, at := &core.roomsByID[testRoom].seats, epoch.Add(-50*ms); seats[0].since(rtc.Audio) > at || seats[1].since(rtc.Audio) <= at {
+		t.Errorf("the old speaker is on air from %v, and the new one from %v", seats[0].since(rtc.Audio), seats[1].since(rtc.Audio))
 	}
 }
 

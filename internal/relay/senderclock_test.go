@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/wire/trunk"
@@ -46,9 +45,8 @@ func TestAnotherDevicesClockBackdatesNoMutedSpeech(t *testing.T) {
 // One guest stands for both devices, with one clock on each connection.
 func TestNamelessDevicesOnOneRelayEachBackdateNoMutedSpeech(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "Two nameless devices at one address, each on one relay, can have the start of a mute saved")
 	if leaked := leakedByASecondDevice(t, "", "", "was there first"); leaked > 0 {
-		bug.Errorf("the mixer has %.2f of the mute", leaked)
+		t.Errorf("the mixer has %.2f of the mute", leaked)
 	}
 }
 

@@ -48,8 +48,8 @@ type show struct {
 	mixer           *testSubscriber
 	audiences       []audience
 	made            map[room.Op]bool
-	speech          map[string]frameID // by its datagram
-	delivered       map[frameID]bool
+	sent            map[string]packetID // by its datagram
+	delivered       map[packetID]bool
 
 	queues     bool // the guest ever has one
 	queue      []queuedPacket
@@ -65,6 +65,14 @@ type show struct {
 	sleptThere [2]time.Duration
 }
 
+// A packetID names one packet of the guest's.
+type packetID struct {
+	frameID
+	part uint8
+}
+
+func (p *receivedPacket) id() packetID { return packetID{frameID{p.Speaker, p.Video, p.Frame}, p.Part} }
+
 type queuedPacket struct {
 	key rtc.Header
 	end *end
@@ -79,16 +87,28 @@ func newShow(t *testing.T, seed uint64) *show {
 	s.cell, s.guest = withoutRTCP(t, s.kind.encoder, link)
 	s.random, s.listener, s.mixer = random, s.join(clean), s.bothSources()
 	s.queues = seed%3 > 0
-	s.speech, s.delivered = map[string]frameID{}, map[frameID]bool{}
+	s.sent, s.delivered = map[string]packetID{}, map[packetID]bool{}
+	var last packetID
 	s.guests = s.guests[1:] // The host need not send.
 	for _, e := range s.guest.ends {
 		e.withheld = func(key rtc.Header) bool {
-			if s.queue = append(s.queue, queuedPacket{key, e, s.now}); key.SSRC == rtc.AudioSSRC {
-				s.speech[string(e.sent[key])] = frameID{s.guest.id, false, s.guest.frames[rtc.Audio] - 1}
+			s.queue = append(s.queue, queuedPacket{key, e, s.now})
+			if _, resent := s.sent[string(e.sent[key])]; !resent {
+				kind := key.SSRC - rtc.AudioSSRC
+				if frame := (frameID{s.guest.id, key.SSRC != rtc.AudioSSRC, s.guest.frames[kind] - 1}); frame == last.frameID {
+					last.part++
+				} else {
+					last = packetID{frameID: frame}
+				}
+				s.sent[string(e.sent[key])] = last
 			}
 			return true
 		}
-		e.relay.spy = func(_ *end, datagram []byte) { s.delivered[s.speech[string(datagram)]] = true }
+		e.relay.spy = func(_ *end, datagram []byte) {
+			if id, ok := s.sent[string(datagram)]; ok {
+				s.delivered[id] = true
+			}
+		}
 	}
 	s.guest.onReportRequest, s.movedAt = s.report, s.now
 	s.noteAudience()
@@ -200,20 +220,52 @@ func (s *show) noteAudience() {
 	s.audiences = append(s.audiences, next)
 }
 
+// audienceAt returns who may have what the guest captured at a time. At the very instant of a change, that is not known.
+func (s *show) audienceAt(at clock.Time) (_ audience, known bool) {
+	i, atAChange := slices.BinarySearchFunc(s.audiences, at, func(a audience, t clock.Time) int { return int(a.from - t) })
+	return s.audiences[max(0, i-1)], !atAChange
+}
+
+// expectNothingLost stops the relays. It fails the show for each packet from on air that has reached one, and that the mixer has
+// neither as on air nor for the quarantine.
+func (s *show) expectNothingLost() {
+	for _, r := range s.relays {
+		r.spy = nil
+		r.core.flushLogs(s.now)
+	}
+	s.run(200 * ms)
+	saved, lost := map[packetID]bool{}, map[bool][]time.Duration{}
+	for _, p := range slices.Concat(s.mixer.got, s.mixer.quarantined) {
+		saved[p.id()] = true
+	}
+	for id := range s.delivered {
+		at, kind := s.guest.captured[id.frameID], rtc.Audio
+		if id.video {
+			kind = rtc.Video
+		}
+		if may, known := s.audienceAt(at); known && may.mixer[kind] && !saved[id] {
+			lost[id.video] = append(lost[id.video], at.Sub(epoch))
+		}
+	}
+	for video, at := range lost {
+		s.Errorf("%d packets from on air are lost, from %v to %v (video: %v)", len(at), slices.Min(at), slices.Max(at), video)
+	}
+}
+
 // judge fails the show for each frame that got out.
-// It returns how many frames of speech from on air reached a relay, and how many of those the mixer lacks.
-func (s *show) judge() (aired, lost int64) {
+// It returns how many frames of speech from well on air reached a relay, and how many of those the mixer lacks as on air.
+func (s *show) judge() (aired, withheld int64) {
 	mixed, leaks := map[frameID]bool{}, map[string][]time.Duration{}
 	var missing []time.Duration
 	for _, p := range s.mixer.got {
 		mixed[frameID{p.Speaker, p.Video, p.Frame}] = true
 	}
 	for id, at := range s.guest.captured {
-		i, atAChange := slices.BinarySearchFunc(s.audiences, at, func(a audience, t clock.Time) int { return int(a.from - t) })
-		if atAChange {
+		may, known := s.audienceAt(at)
+		if !known {
 			continue
 		}
-		may, kind := s.audiences[i-1], rtc.Audio
+		kind := rtc.Audio
 		if id.video {
 			kind = rtc.Video
 		}
@@ -224,7 +276,7 @@ func (s *show) judge() (aired, lost int64) {
 				leaks[what] = append(leaks[what], at.Sub(epoch))
 			}
 		}
-		if s.delivered[id] && s.wellOnAir(at) {
+		if !id.video && s.delivered[packetID{frameID: id}] && s.wellOnAir(at) {
 			if aired++; !mixed[id] {
 				missing = append(missing, at.Sub(epoch))
 			}
@@ -252,9 +304,9 @@ func (s *show) wellOnAir(at clock.Time) bool {
 
 func TestNoRandomShowLetsOutWhatWasCapturedOffAir(t *testing.T) {
 	t.Parallel()
-	var aired, lost atomic.Int64
+	var aired, withheld atomic.Int64
 	t.Cleanup(func() {
-		if t.Logf("%d of %d frames of speech were lost", lost.Load(), aired.Load()); lost.Load() > aired.Load()/25 {
+		if t.Logf("%d of %d frames of speech are only in the quarantine", withheld.Load(), aired.Load()); withheld.Load() > aired.Load()/25 {
 			t.Error("that is over 4%")
 		}
 	})
@@ -274,9 +326,10 @@ func TestNoRandomShowLetsOutWhatWasCapturedOffAir(t *testing.T) {
 				}
 				s.drainAt, s.drain = 0, max(s.drain, 3*ms)
 				s.play(8 * time.Second)
-				a, l := s.judge()
+				s.expectNothingLost()
+				a, w := s.judge()
 				aired.Add(a)
-				lost.Add(l)
+				withheld.Add(w)
 			})
 		}
 	}

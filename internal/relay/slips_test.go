@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/sys/clock"
@@ -180,7 +179,7 @@ func TestASenderThatStumblesAfterAMoveLosesNothingThenOrAtAnUnmute(t *testing.T)
 
 // laggingUnderAMute returns a guest who has been muted for 3 s, and since when. Their media waits for a time that their reports show,
 // and what is waiting for a relay that they leave is discarded.
-func laggingUnderAMute(t *testing.T, queue time.Duration) (*cell, *guest, *testSubscriber, clock.Time) {
+func laggingUnderAMute(t *testing.T, queue, reportEvery time.Duration) (*cell, *guest, *testSubscriber, clock.Time) {
 	c, g := senders["a client"](t)
 	g.nameClient("a page")
 	mixer := c.bothSources()
@@ -195,8 +194,8 @@ func laggingUnderAMute(t *testing.T, queue time.Duration) (*cell, *guest, *testS
 			return true
 		}
 	}
-	for i := range time.Duration(28) {
-		c.after(i*500*ms, func() { g.reportAudio(g.audioTime()) })
+	for at := time.Duration(0); at < 14*time.Second; at += reportEvery {
+		c.after(at, func() { g.reportAudio(g.audioTime()) })
 	}
 	c.run(4 * time.Second)
 	c.change(room.Mute, g.id)
@@ -209,7 +208,7 @@ func TestAMoveJustAfterAnUnmuteLetsOutNothingThatALaggingSenderQueuedUnderIt(t *
 	t.Parallel()
 	const queue = time.Second
 	for _, after := range []time.Duration{300 * ms, 600 * ms, 900 * ms} {
-		c, g, mixer, muted := laggingUnderAMute(t, queue)
+		c, g, mixer, muted := laggingUnderAMute(t, queue, 500*ms)
 		c.change(room.Unmute, g.id)
 		unmuted := c.now
 		c.run(after)
@@ -226,9 +225,8 @@ func TestAMoveJustAfterAnUnmuteLetsOutNothingThatALaggingSenderQueuedUnderIt(t *
 
 func TestAStandbyLetsOutNothingThatALaggingSenderQueuedUnderAMute(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "A lagging sender that moves at an unmute takes the end of the mute to the standby")
 	const queue = time.Second
-	c, g, mixer, muted := laggingUnderAMute(t, queue)
+	c, g, mixer, muted := laggingUnderAMute(t, queue, 500*ms)
 	g.stall(1800 * ms)
 	g.up.gap = 7 * ms
 	c.run(300 * ms)
@@ -241,6 +239,6 @@ func TestAStandbyLetsOutNothingThatALaggingSenderQueuedUnderAMute(t *testing.T) 
 	if got, _ := mixer.share(g, false, unmuted.Add(3*time.Second), c.now.Add(-2*queue)); older > 0 || got < 1 {
 		t.Errorf("the mixer has %.2f of what is older than the queue, and %.2f of what followed", older, got)
 	} else if leaked, _ := mixer.share(g, false, muted.Add(ms), unmuted); leaked > 0 {
-		bug.Errorf("the mixer has %.2f of the mute", leaked)
+		t.Errorf("the mixer has %.2f of the mute", leaked)
 	}
 }

@@ -22,11 +22,12 @@ type slowDrain struct {
 	muted, unmuted, until clock.Time
 }
 
-func playSlowDrain(t *testing.T, seed uint64) slowDrain {
+func playSlowDrain(t *testing.T, seed uint64, client string) slowDrain {
 	random := rand.New(rand.NewPCG(seed, 0))
 	between := func(least, most int) time.Duration { return time.Duration(least+random.IntN(most-least)) * ms }
 	c, guests := start(t, clean, wire{delay: between(30, 100)})
 	g := guests[1]
+	g.nameClient(client)
 	d := slowDrain{guest: g, mixer: c.bothSources()}
 	g.onReportRequest = func() {
 		g.reportAudio(g.audioTime())
@@ -64,19 +65,22 @@ func playSlowDrain(t *testing.T, seed uint64) slowDrain {
 func TestALinkThatDrainsSlowlyAcrossAnUnmuteLetsOutNothingFromBeforeIt(t *testing.T) {
 	t.Parallel()
 	for seed := range *drainSeeds {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			d := playSlowDrain(t, seed)
-			for _, video := range []bool{false, true} {
-				leaked, _ := d.mixer.share(d.guest, video, d.muted.Add(ms), d.unmuted)
-				if _, off := d.mixer.share(d.guest, video, d.unmuted, d.until); leaked > 0 {
-					t.Errorf("the mixer has %.2f of the mute, and what followed is %v off (video: %v)", leaked, off, video)
+		for _, client := range []string{"", "named"} {
+			t.Run(fmt.Sprint(seed, client), func(t *testing.T) {
+				t.Parallel()
+				d := playSlowDrain(t, seed, client)
+				for _, video := range []bool{false, true} {
+					leaked, _ := d.mixer.share(d.guest, video, d.muted.Add(ms), d.unmuted)
+					if _, off := d.mixer.share(d.guest, video, d.unmuted, d.until); leaked > 0 {
+						t.Errorf("the mixer has %.2f of the mute, and what followed is %v off (video: %v)", leaked, off, video)
+					}
 				}
-			}
-			if got, _ := d.mixer.share(d.guest, false, d.unmuted.Add(400*ms), d.until); got < 1 {
-				t.Errorf("the mixer misses %.2f of the speech after %v", 1-got, d.unmuted.Sub(epoch))
-			}
-		})
+				if got, _ := d.mixer.share(d.guest, false, d.unmuted.Add(400*ms), d.until); got < 1 && client != "" {
+					t.Errorf("the mixer misses %.2f of the speech after %v", 1-got, d.unmuted.Sub(epoch))
+				}
+				d.mixer.expectSaved(d.guest, false, d.unmuted.Add(ms), d.until)
+			})
+		}
 	}
 }
 

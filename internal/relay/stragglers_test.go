@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/relay/onair"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/sys/clock"
@@ -169,8 +170,8 @@ func TestABacklogThatIsCutShortAfterAMuteIsDatedByTheSendersClock(t *testing.T) 
 	cutBacklogShort(t, "a page")
 }
 
-// cutBacklogShort demands all of the backlog up to its last sender report, and returns the share that the mixer has of the rest.
-func cutBacklogShort(t *testing.T, client string) (rest float64) {
+// cutBacklogShort demands that all of the backlog is saved. Up to its last sender report, a named client's must be on air.
+func cutBacklogShort(t *testing.T, client string) {
 	c, g := withoutRTCP(t, false, clean)
 	g.nameClient(client)
 	mixer := c.bothSources()
@@ -199,11 +200,10 @@ func cutBacklogShort(t *testing.T, client string) (rest float64) {
 	if leaked, _ := mixer.share(g, false, cut.Add(ms), c.now); leaked > 0 {
 		t.Errorf("the mixer has %.2f from after the cut", leaked)
 	}
-	if got, off := mixer.share(g, false, since, reported); got < 1 || off > 100*ms {
+	if got, off := mixer.share(g, false, since, reported); client != "" && (got < 1 || off > 100*ms) {
 		t.Errorf("the mixer has %.2f from on air, up to %v off", got, off)
 	}
-	rest, _ = mixer.share(g, false, reported, cut)
-	return rest
+	mixer.expectSaved(g, false, since, cut)
 }
 
 // answersRequests has a guest send a sender report on a connection whenever a relay asks for one.
@@ -311,7 +311,7 @@ func TestABacklogThatNoMuteFollowsSoonIsLoggedOnce(t *testing.T) {
 	g.stall(4 * time.Second)
 	c.run(300 * ms)
 	g.move(standby)
-	c.run(5*time.Second + newsTime)
+	c.run(5*time.Second + onair.NewsTime)
 	c.change(room.Mute, g.id)
 	if c.run(3 * time.Second); len(again.got) > 0 {
 		t.Errorf("%d packets are logged again", len(again.got))
@@ -323,7 +323,7 @@ func (c *cell) stragglersAt(relay int) *testSubscriber {
 	proved := c.relays[relay].testSubscriber(trunk.Local, c.now)
 	proved.deliver = func(run trunk.Run) {
 		for p := range run.Packets() {
-			if p.Straggler {
+			if p.Straggler && !run.Stream.Quarantined() {
 				proved.got = append(proved.got, receivedPacket{frameTag: readFrameTag(p.Payload), capture: p.Capture.Add(-roomLead)})
 			}
 		}
@@ -533,9 +533,10 @@ func hangUpAfterAReturn(t *testing.T, client string) {
 	if leaked, _ := s.mixer.share(g, false, left, returned); leaked > 0 {
 		t.Errorf("the mixer has %.2f from backstage", leaked)
 	}
-	if got, _ := s.mixer.share(g, false, returned.Add(300*ms), hungUp); got < 1 {
+	if got, _ := s.mixer.share(g, false, returned.Add(300*ms), hungUp); got < 1 && client != "" {
 		t.Errorf("the mixer has %.2f from on air", got)
 	}
+	s.mixer.expectSaved(g, false, returned.Add(ms), hungUp)
 }
 
 // pion dates its reports by the sending. One that it writes while it is starved makes its next second of packets seem later than they are.

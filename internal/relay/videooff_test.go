@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/sys/clock"
@@ -77,7 +76,6 @@ func TestVideoThatHadStoppedPassesWithoutWaitingForCameraOn(t *testing.T) {
 
 func TestAQueuedEncodersVideoFromUnderAPauseStaysOffAir(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Expect(t, "Video that did not stop for a pause is dropped for a moment after it")
 	const queue = 6 * time.Second
 	for relay, name := range relayNames {
 		c, g := behindAnEdge(t)
@@ -96,9 +94,8 @@ func TestAQueuedEncodersVideoFromUnderAPauseStaysOffAir(t *testing.T) {
 		since, _ := mixer.share(g, false, on.Add(time.Second), until)
 		if heard := min(throughout, since); leaked > 0 || seen < 1 || heard < 1 {
 			t.Errorf("the %s gives %.2f of the paused video, %.2f of the rest, and %.2f of the audio", name, leaked, seen, heard)
-		} else if seen, _ := mixer.share(g, true, on.Add(muxedEncoding+200*ms), until); seen < 1 {
-			bug.Errorf("the %s gives %.2f of what is 200 ms beyond the encoding time", name, seen)
 		}
+		both.expectSaved(g, true, on.Add(ms), until)
 	}
 }
 
@@ -124,7 +121,6 @@ func TestAnEncodersVideoFromBeforeAPauseIsKeptThoughItsQueueDrainsLateOrNever(t 
 	for name, drainsAfter := range map[string]time.Duration{"late": 45 * time.Second, "never": time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			bug := knownbug.Expect(t, "An encoder's queue from before a mute or a pause is lost unless it drains within 30 s")
 			const queue = 4 * time.Second
 			c, g := behindAnEdge(t)
 			mixer := c.relays[primary].testSubscriber(trunk.Local, c.now)
@@ -139,9 +135,8 @@ func TestAnEncodersVideoFromBeforeAPauseIsKeptThoughItsQueueDrainsLateOrNever(t 
 			leaked, _ := mixer.share(g, true, off, on)
 			if seen, _ := mixer.share(g, true, began, off.Add(-queue-200*ms)); seen < 1 || leaked > 0 {
 				t.Errorf("the mixer has %.2f of the video that came before the pause, and %.2f from under it", seen, leaked)
-			} else if seen, _ := mixer.share(g, true, began, off.Add(-time.Second)); seen < 1 {
-				bug.Errorf("the mixer has %.2f of the video from before the pause", seen)
 			}
+			mixer.expectSaved(g, true, began, off)
 		})
 	}
 }
@@ -167,7 +162,6 @@ func TestWhatAnEncodersStandingQueueHoldsAsItGoesOffAirIsSavedOnceThatDrains(t *
 }
 
 func TestWhatAQueueThatNeverDrainsHoldsAtAMuteIsSaved(t *testing.T) {
-	bug := knownbug.Expect(t, "What a queue that never drains holds at a mute is dropped")
 	const queue = 4 * time.Second
 	c, g := behindAnEdge(t)
 	mixer := c.bothSources()
@@ -180,9 +174,8 @@ func TestWhatAQueueThatNeverDrainsHoldsAtAMuteIsSaved(t *testing.T) {
 	leaked, _ := mixer.share(g, false, muted, c.now)
 	if got, _ := mixer.share(g, false, began, muted.Add(-queue-100*ms)); got < 1 || leaked > 0 {
 		t.Errorf("the mixer has %.2f of what came before the mute, and %.2f of what was said under it", got, leaked)
-	} else if got, _ := mixer.share(g, false, began, muted.Add(-time.Second)); got < 1 {
-		bug.Errorf("the mixer has %.2f of what was said on air", got)
 	}
+	mixer.expectSaved(g, false, began, muted)
 }
 
 func TestVideoAfterACameraOnThatItsRelayMissedIsSaved(t *testing.T) {
@@ -190,9 +183,8 @@ func TestVideoAfterACameraOnThatItsRelayMissedIsSaved(t *testing.T) {
 	t.Run("behind the ledger", func(t *testing.T) { missCameraOn(t, func(*cell) {}, 6500*ms) })
 }
 
-// missCameraOn has the relays hear of a camera_on 6 s late. They may lose the video for mostLost after it.
-func missCameraOn(t *testing.T, fault func(*cell), mostLost time.Duration) {
-	bug := knownbug.Expect(t, "A relay that misses a return to the air loses the first seconds after it")
+// missCameraOn has the relays hear of a camera_on 6 s late. They may quarantine the video for mostWithheld after it.
+func missCameraOn(t *testing.T, fault func(*cell), mostWithheld time.Duration) {
 	c, g := withoutRTCP(t, true, clean)
 	mixer := c.bothSources()
 	c.run(time.Second)
@@ -208,9 +200,8 @@ func missCameraOn(t *testing.T, fault func(*cell), mostLost time.Duration) {
 	c.announce()
 	c.run(3 * time.Second)
 	leaked, _ := mixer.share(g, true, off, on)
-	if seen, _ := mixer.share(g, true, on.Add(mostLost), c.now.Add(-time.Second)); seen < 1 || leaked > 0 {
+	if seen, _ := mixer.share(g, true, on.Add(mostWithheld), c.now.Add(-time.Second)); seen < 1 || leaked > 0 {
 		t.Errorf("the mixer has %.2f of the pause, and %.2f of what followed its margins", leaked, seen)
-	} else if seen, _ := mixer.share(g, true, on.Add(300*ms), heard); seen < 1 {
-		bug.Errorf("the mixer has %.2f of it", seen)
 	}
+	mixer.expectSaved(g, true, on.Add(ms), heard)
 }

@@ -7,7 +7,7 @@
 **Cause.** After a return from the standby, the track's offset starts anew and has the link's queue in it. The sender's reports then show that much as a queue inside the sender. It was taken off a date that already allowed for the long round trip.
 
 **Fix.** For a packet without bounds, a report and the round trip before it limit that allowance.
-The test's loss fell from 354 and 406 packets in 9 of 10 rooms to 45 in 2. That rest was not traced. [Going on air drops up to a round trip](../../docs/known-issues.md#going-on-air-drops-up-to-a-round-trip-of-sound), which there is 2 s.
+The test's loss fell from 354 and 406 packets in 9 of 10 rooms to 45 in 2. That rest was not traced. Going on air drops up to a round trip, which there is 2 s.
 
 **Cost.** A few additions for each packet without bounds.
 

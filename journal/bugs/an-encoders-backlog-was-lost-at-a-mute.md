@@ -10,7 +10,7 @@ And it put sender reports into the chain of that proof. An edge's reports overta
 **Fix.** A muxed sender's packet is also held if its reports show it to be late, and those reports stay out of the chain.
 
 **Not chosen.** A ping whose answer takes as long as the lag suggests a queue in the link. But FFmpeg reads its socket only every few packets, and a downlink can queue too. Either, after a pause of the source, would save muted speech.
-So a queue that never drains is [a limit](../../docs/limits.md#what-a-queue-that-never-drains-holds-at-a-mute-is-dropped).
+So a queue that never drains is a limit.
 
 **Cost.** Up to 10 MiB for 30 s after each mute of an encoder that is behind.
 

@@ -1,0 +1,251 @@
+// Package onair decides which of a speaker's packets were captured on air.
+//
+// A speaker may go on sending through a mute, and a stalled link may deliver a packet many seconds after its capture.
+// So a packet is judged by its capture time and not by its arrival, and a relay knows that time only within bounds.
+//
+// Each connection has one [Queue], to which the relay hands every packet. The queue guarantees the following.
+//
+//   - A packet that is surely on air when it arrives is forwarded at once. Any other packet waits.
+//   - Only three things narrow a waiting packet's bounds: later packets of its track, sender reports, and what the same
+//     client sends on another connection.
+//   - Each waiting packet leaves by exactly one [Exit], by the verdict of [room.Judge] on its bounds and the speaker's [Timeline].
+//   - A packet that cannot wait any longer, and is neither surely on air nor surely off air, goes to the quarantine.
+//
+// Everything here is a state machine that is handed the time. Nothing is safe for concurrent use.
+package onair
+
+import (
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/rtc/capture"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/trunk"
+)
+
+const (
+	// MaxBytes bounds the memory of one queue. It holds 30 s of a 1 Mbit/s camera. Past it the oldest video leaves, and then audio.
+	MaxBytes = 5 << 20
+	// PromptAge is the greatest age at which a packet arrives over a link that holds no backlog.
+	PromptAge = 300 * time.Millisecond
+	// NewsTime is the longest that a relay takes to hear of a change of seats, or else to notice that it is cut off from the ledger.
+	NewsTime = 3 * time.Second
+	// releaseEvery is how often forwarded packets have the queue settled, while withheld ones may still be in time for listeners.
+	releaseEvery = 50 * time.Millisecond
+)
+
+// A Queue holds the packets of one connection that have no final verdict yet. The zero value is empty.
+type Queue struct {
+	// forwarding has the state of the audio, and then of each layer of the video.
+	forwarding [1 + trunk.Layers]forwarding
+	arrivedAt  clock.Time // of the last packet
+	resumedAt  clock.Time // when packets last came again after a silence of the link
+
+	tracks    []*track // those in which a packet waits, audio first
+	bytes     int
+	inDoubt   bool
+	settledAt clock.Time
+	backlogAt clock.Time // when the link last showed that it was draining a backlog, or 0
+	ties      ties
+	context   decodingContext
+}
+
+// forwarding is what the queue knows of one track, whether or not any of its packets wait.
+type forwarding struct {
+	started bool
+	newest  int64      // the highest sequence number
+	offset  clock.Time // the earliest capture time of the newest unbounded packet, less its media time
+	// A packet below this sequence number may be from before the gate opened, whatever its bounds say.
+	suspectBelow int64
+	// firstAt is when the first packet was forwarded since the gate opened, which was at openedAt.
+	openedAt, firstAt clock.Time
+	// Each packet that arrived from withheldFrom to withheldAt was withheld, although the gate was open.
+	withheldFrom, withheldAt clock.Time
+}
+
+// A Gate says from which capture time a seat's audio or video may be forwarded.
+type Gate struct {
+	// OpenedAt is the time from which the media is surely from after the last join, unmute or move to or from backstage.
+	// It is [room.Never] while the media is muted, and for a connection that has lost its seat.
+	OpenedAt clock.Time
+	// Backstage says that the media is only for listeners, and is off air. LastListenerAt is then when the last of those was let in,
+	// or 0 if none was let in after the speaker.
+	Backstage      bool
+	LastListenerAt clock.Time
+}
+
+// An Arrival is what a connection knows of a packet as it arrives.
+type Arrival struct {
+	SSRC uint32
+	// Bounds are as package capture gave them. Those in the packet itself may have been shifted for lip sync.
+	Bounds capture.Bounds
+	// Earliest is the lower bound on the capture time, with all that the sender may have held the packet for.
+	Earliest clock.Time
+	// UnseenQueue is for how much longer the sender may have held it, by what was seen before the speaker moved to this relay.
+	UnseenQueue time.Duration
+	// Provisional is what Earliest would be if the next sender report showed no queue inside the sender, or 0.
+	Provisional clock.Time
+	// Draining says that the track gains on the clock, so the packet may be from a backlog that no round trip shows.
+	Draining bool
+	// Delayed says that the sender's reports show the packet to be late, although its Bounds may not.
+	Delayed bool
+
+	Gate Gate
+	// HeardElsewhere says that the other relay has forwarded the speaker since the gate opened.
+	HeardElsewhere bool
+	// RoomMayBeLost is as in [Conditions].
+	RoomMayBeLost bool
+}
+
+// A Decision is what a queue makes of an arriving packet.
+type Decision struct {
+	// Forward says that the packet passes its gate. It was captured no earlier than Earliest.
+	Forward  bool
+	Earliest clock.Time
+	// Queued says that the queue has taken a copy of the packet, which will leave by an [Exit].
+	Queued bool
+	// Settle asks the caller to call [Queue.Settle] before it forwards the packet.
+	Settle bool
+}
+
+// Admit takes each packet of the connection once. It allocates nothing for a packet that is promptly on air, unless others wait.
+func (q *Queue) Admit(now clock.Time, p *trunk.Packet, a *Arrival) Decision {
+	if now.Sub(q.arrivedAt) > rtc.Patience {
+		q.resumedAt = now
+	}
+	q.arrivedAt = now
+	f, t := &q.forwarding[indexOf(p)], q.track(a.SSRC)
+	suspect := f.started && p.Seq < f.suspectBelow
+	d := Decision{Earliest: f.earliest(p, a)}
+	d.Forward = !suspect && f.passes(now, a, d.Earliest, t == nil)
+	first := f.note(now, p.Seq, a.Gate.OpenedAt, d.Forward)
+
+	e := entry{state: q.stateOf(now, a, d.Forward), arrived: now, earliest: d.Earliest, latest: now, provisional: a.Provisional}
+	if e.state == evidence && t == nil {
+		return d
+	}
+	if suspect && a.Bounds.Unbounded {
+		e.earliest = min(e.earliest, now.Add(-room.LongestStall)) // No round trip bounds the age of a retransmission.
+	}
+	if e.Packet, e.own, e.Payload = *p, a.Bounds, nil; e.state != evidence {
+		e.Payload, d.Queued = slices.Clone(p.Payload), true
+	}
+	if t == nil {
+		t = q.addTrack(a.SSRC, &e)
+	}
+	q.add(t, &e)
+	t.draining, t.delayed = a.Draining, a.Delayed
+	mayRelease := d.Forward && now.Sub(f.withheldAt) < rtc.Patience && now.Sub(q.settledAt) >= releaseEvery
+	d.Settle = first || mayRelease || q.bytes > MaxBytes
+	return d
+}
+
+// stateOf returns the state in which an arriving packet enters the queue.
+func (q *Queue) stateOf(now clock.Time, a *Arrival, forwarded bool) state {
+	unbounded := a.Bounds.Unbounded || a.Delayed
+	switch {
+	case !forwarded:
+		return withheld
+	case a.Gate.Backstage:
+		return heardBackstage
+	case unbounded && now.Sub(q.resumedAt) < NewsTime:
+		return logged
+	case a.RoomMayBeLost && (unbounded || now.Sub(a.Bounds.Latest()) > PromptAge):
+		return logged
+	}
+	return evidence
+}
+
+// earliest returns the earliest time at which an arriving packet can have been captured, even if it is from a backlog or a retransmission.
+func (f *forwarding) earliest(p *trunk.Packet, a *Arrival) clock.Time {
+	earliest := a.Earliest.Add(-a.UnseenQueue)
+	if a.Draining {
+		earliest = a.Bounds.Capture.Add(-room.LongestStall)
+	}
+	overtaken := f.started && p.Seq <= f.newest
+	if !overtaken {
+		f.started, f.newest = true, p.Seq
+	}
+	switch {
+	case !a.Bounds.Unbounded:
+		return earliest
+	case !overtaken:
+		f.offset = earliest - mediaTime(p)
+		return earliest
+	case a.Bounds.Error == 0: // The timestamps have had a discontinuity since this packet.
+		return a.Bounds.Capture.Add(-room.LongestStall)
+	}
+	return min(earliest, f.offset+mediaTime(p))
+}
+
+// passes reports whether an arriving packet, which was captured no earlier than a time, may be forwarded.
+func (f *forwarding) passes(now clock.Time, a *Arrival, earliest clock.Time, noneWaits bool) bool {
+	gate := &a.Gate
+	if gate.OpenedAt == room.Never || a.Draining && earliest < gate.LastListenerAt {
+		return false
+	}
+	// A sender that has been forwarded for a while, here or at the other relay, has no backlog from before the gate opened.
+	if a.HeardElsewhere {
+		earliest = a.Earliest
+	} else if f.openedAt == gate.OpenedAt && now.Sub(f.firstAt) > rtc.Patience {
+		earliest = a.Earliest.Add(-a.UnseenQueue)
+	}
+	// Neither a link nor a sender holds a packet for longer than room.LongestStall.
+	return earliest >= gate.OpenedAt || noneWaits && now.Sub(gate.OpenedAt) >= 2*room.LongestStall
+}
+
+// note records what became of an arriving packet, and reports whether it is the first to be forwarded since the gate opened.
+func (f *forwarding) note(now clock.Time, seq int64, openedAt clock.Time, forwarded bool) (first bool) {
+	switch first = forwarded && f.openedAt != openedAt; {
+	case first:
+		f.openedAt, f.firstAt, f.suspectBelow, f.withheldFrom = openedAt, now, seq, 0
+	case forwarded || openedAt == room.Never:
+		f.withheldFrom = 0
+	case f.withheldFrom == 0 || now.Sub(f.withheldAt) > rtc.Patience:
+		f.withheldFrom, f.withheldAt = now, now
+	default:
+		f.withheldAt = now
+	}
+	if !forwarded {
+		f.suspectBelow = max(f.suspectBelow, seq)
+	}
+	return first
+}
+
+// Withheld returns for how long every packet of a kind has been withheld although its gate is open, or 0 if the last was not.
+func (q *Queue) Withheld(now clock.Time, kind rtc.Kind) (longest time.Duration) {
+	tracks := q.forwarding[:1]
+	if kind == rtc.Video {
+		tracks = q.forwarding[1:]
+	}
+	for i := range tracks {
+		if f := &tracks[i]; f.withheldFrom != 0 && now.Sub(f.withheldAt) < capture.MaxFrameGap {
+			longest = max(longest, f.withheldAt.Sub(f.withheldFrom))
+		}
+	}
+	return longest
+}
+
+// Empty reports whether the queue holds nothing.
+func (q *Queue) Empty() bool { return len(q.tracks) == 0 && len(q.context.packets) == 0 }
+
+// InDoubt reports whether, at the last [Queue.Settle], a packet was left waiting that may be from on air.
+func (q *Queue) InDoubt() bool { return q.inDoubt }
+
+// Bytes returns about how much memory the waiting packets take.
+func (q *Queue) Bytes() int { return q.bytes }
+
+// indexOf returns the place of a packet's track in Queue.forwarding.
+func indexOf(p *trunk.Packet) int {
+	if p.Video {
+		return 1 + int(p.Layer)
+	}
+	return 0
+}
+
+func kindOf(p *trunk.Packet) rtc.Kind { return min(rtc.Kind(indexOf(p)), rtc.Video) }
+
+// mediaTime returns a packet's RTP timestamp as a time on its track's own clock.
+func mediaTime(p *trunk.Packet) clock.Time { return p.Codec().Time(p.Time) }

@@ -1,0 +1,106 @@
+package onair
+
+import (
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/sys/clock"
+)
+
+// maxIntervals bounds the intervals of each kind that a timeline remembers, and its video pauses.
+const maxIntervals = 32
+
+// An Interval is a time for which a speaker's audio or video was on air. Its To is when the relay heard of its end.
+type Interval struct {
+	room.Interval
+	Since   uint64 // see room.Seat
+	Unmutes uint16 // see room.Staging
+}
+
+// A Timeline is what a relay knows of when one speaker has been on air. The zero value is that of a speaker who never has.
+type Timeline struct {
+	intervals [rtc.Kinds][]Interval // oldest first; only the last may be open
+	pauses    []room.VideoPause     // oldest first, on the room clock
+}
+
+// Open returns the interval of a kind that has begun and not ended, if there is one.
+func (t *Timeline) Open(kind rtc.Kind) (_ Interval, ok bool) {
+	if all := t.intervals[kind]; len(all) > 0 && all[len(all)-1].To == room.Never {
+		return all[len(all)-1], true
+	}
+	return Interval{}, false
+}
+
+// Begin opens an interval. The caller must have ended the last one of that kind.
+func (t *Timeline) Begin(kind rtc.Kind, in Interval) {
+	in.To, in.EarliestFrom = room.Never, min(in.EarliestFrom, in.From)
+	t.add(kind, in)
+}
+
+// End ends the open interval of a kind, if there is one.
+func (t *Timeline) End(now clock.Time, kind rtc.Kind) {
+	if _, ok := t.Open(kind); ok {
+		t.intervals[kind][len(t.intervals[kind])-1].To = now
+	}
+}
+
+// Missed notes that the speaker may have been on air between two times, in intervals of which the relay heard only after their end.
+// The caller must have ended the last interval of that kind.
+func (t *Timeline) Missed(kind rtc.Kind, earliestFrom, latestTo clock.Time) {
+	t.add(kind, Interval{Interval: room.Interval{EarliestFrom: earliestFrom, LatestTo: latestTo}})
+}
+
+// add appends an interval. If there are too many, the oldest becomes part of the doubt about when the next one began.
+func (t *Timeline) add(kind rtc.Kind, in Interval) {
+	all := append(t.intervals[kind], in)
+	if len(all) > maxIntervals {
+		all[1].EarliestFrom = min(all[0].EarliestFrom, all[1].EarliestFrom)
+		all = slices.Delete(all, 0, 1)
+	}
+	t.intervals[kind] = all
+}
+
+// AddPause notes a time for which the speaker's camera was off, unless that is known already. If there are too many pauses,
+// the two oldest become one.
+func (t *Timeline) AddPause(pause room.VideoPause) {
+	if n := len(t.pauses); n > 0 && pause.Version <= t.pauses[n-1].Version {
+		return
+	}
+	if t.pauses = append(t.pauses, pause); len(t.pauses) > maxIntervals {
+		t.pauses[1].From = t.pauses[0].From
+		t.pauses = slices.Delete(t.pauses, 0, 1)
+	}
+}
+
+// Final returns a copy of the timeline for a connection that loses its seat now.
+func (t *Timeline) Final(now clock.Time) *Timeline {
+	final := &Timeline{pauses: slices.Clone(t.pauses)}
+	for kind := range rtc.Kind(rtc.Kinds) {
+		final.intervals[kind] = slices.Clone(t.intervals[kind])
+		final.End(now, kind)
+	}
+	return final
+}
+
+// OnAirSince reports whether the speaker may have been on air at any moment since a time.
+func (t *Timeline) OnAirSince(since clock.Time) bool {
+	verdict, _ := room.Judge(since, room.Never-1, t.intervals[rtc.Audio]...)
+	return verdict != room.OffAir
+}
+
+// judge returns the verdict on a packet that was captured between two times, and for OnAir the interval that holds it.
+// lead is how far the room clock is ahead of those times.
+func (t *Timeline) judge(kind rtc.Kind, earliest, latest clock.Time, lead time.Duration) (room.Verdict, *Interval) {
+	verdict, i := room.Judge(earliest, latest, t.intervals[kind]...)
+	if verdict != room.OnAir {
+		return verdict, nil
+	}
+	// Mixers and stores check a frame against the pauses by one time, and that of a late frame may be seconds off.
+	touches := func(p room.VideoPause) bool { return p.From <= latest.Add(lead) && earliest.Add(lead) < p.To }
+	if kind == rtc.Video && slices.ContainsFunc(t.pauses, touches) {
+		return room.Unverified, nil
+	}
+	return room.OnAir, &t.intervals[kind][i]
+}

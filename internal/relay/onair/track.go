@@ -1,0 +1,182 @@
+package onair
+
+import (
+	"slices"
+	"time"
+
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
+	"kiteline.dev/kiteline/internal/rtc/capture"
+	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/trunk"
+)
+
+// This file narrows the bounds of a waiting packet by what follows it in its track. Its own RTP timestamp proves nothing, since
+// timestamps may stand still. The packets behind it do: one that arrives together with 3 s of later media is at least 3 s old.
+
+// A link is draining a backlog once a track has gained backlogProof on the clock. One packet counts for at most maxGain,
+// so that a jump of the timestamps is not taken for a backlog.
+const backlogProof, maxGain = 200 * time.Millisecond, 100 * time.Millisecond
+
+// A state says why an entry is in the queue.
+type state uint8
+
+const (
+	// evidence is a packet that has been dealt with. It has no payload, and only dates the entries before it.
+	evidence state = iota
+	// report is an RTCP sender report, which does the same. Only its sequence number, timestamp and sender's time are meant.
+	report
+	// withheld is a packet that has not been forwarded.
+	withheld
+	// heardBackstage is a packet that listeners have had as from backstage. The speaker may have gone on stage before the relay heard.
+	heardBackstage
+	// logged is a copy of a late packet that has gone on air. If a revocation follows, the packet may have missed its cutoff.
+	// The copy is then logged again, with the proof of its age.
+	logged
+)
+
+// An entry is one packet or sender report in a queue.
+type entry struct {
+	trunk.Packet // as it would be forwarded
+	state        state
+	own          capture.Bounds // see Arrival.Bounds
+	arrived      clock.Time
+	// earliest and latest bound its capture time. For a report, earliest is what the bounds of the packet before it imply, or 0.
+	earliest, latest clock.Time
+	provisional      clock.Time // see Arrival
+}
+
+// entrySize is about the bytes of memory that an entry takes without its payload.
+const entrySize = 160
+
+func (e *entry) size() int { return entrySize + len(e.Payload) }
+
+// waits reports whether the entry is a packet that has yet to leave by an exit.
+func (e *entry) waits() bool { return e.state >= withheld }
+
+// until returns the media time from e to another entry of its track.
+func (e *entry) until(next *entry) time.Duration {
+	return mediaTime(&next.Packet).Sub(mediaTime(&e.Packet))
+}
+
+// raise takes a lower bound on the entry's capture time, unless that contradicts an upper one. A clock has then jumped.
+func (e *entry) raise(earliest clock.Time) {
+	if earliest <= min(e.latest, e.own.Latest()) {
+		e.earliest = max(e.earliest, earliest)
+	}
+}
+
+// A track is the entries of one SSRC, from the oldest packet that waits.
+type track struct {
+	ssrc    uint32
+	entries []entry       // in order of sequence number; a report follows the packet that was the newest at its arrival
+	newest  entry         // the packet with the highest sequence number, without its payload
+	gained  time.Duration // on the clock, since the track last showed a backlog
+	// These are as in the last packet's Arrival.
+	draining, delayed bool
+}
+
+func (q *Queue) track(ssrc uint32) *track {
+	for _, t := range q.tracks {
+		if t.ssrc == ssrc {
+			return t
+		}
+	}
+	return nil
+}
+
+func (q *Queue) addTrack(ssrc uint32, first *entry) *track {
+	t, place := &track{ssrc: ssrc, newest: *first}, 0
+	if t.newest.Payload = nil; first.Video {
+		place = len(q.tracks)
+	}
+	q.tracks = slices.Insert(q.tracks, place, t)
+	return t
+}
+
+// add puts an entry in its place, and notes whether the link is draining a backlog.
+func (q *Queue) add(t *track, e *entry) {
+	sinceNewest := e.arrived.Sub(t.newest.arrived)
+	if q.backlogAt != 0 && e.state != report && sinceNewest > capture.MaxFrameGap {
+		q.backlogAt = e.arrived // A backlog may come in several bursts.
+	}
+	if e.Seq > t.newest.Seq {
+		if t.gained = max(0, t.gained+min(t.newest.until(e), maxGain)-sinceNewest); t.gained >= backlogProof {
+			t.gained, q.backlogAt = 0, e.arrived
+		}
+		t.newest = *e
+		t.newest.Payload = nil
+	}
+	place := len(t.entries)
+	for place > 0 && t.entries[place-1].Seq > e.Seq {
+		place--
+	}
+	t.entries, q.bytes = slices.Insert(t.entries, place, *e), q.bytes+e.size()
+}
+
+// Report takes an RTCP sender report, which dates the last packets of a speaker who has stopped sending.
+func (q *Queue) Report(now clock.Time, ssrc uint32, r rtc.Reading) {
+	t := q.track(ssrc)
+	if t == nil {
+		return
+	}
+	e := entry{Packet: t.newest.Packet, state: report, arrived: now, latest: now}
+	e.Time += int64(int32(r.Time - uint32(e.Time)))
+	if overtaken := e.until(&t.newest) >= capture.MaxFrameGap; overtaken {
+		return
+	}
+	if !t.newest.own.Unbounded {
+		e.earliest = t.newest.own.Latest().Add(t.newest.until(&e))
+	}
+	if r.NTP != 0 {
+		e.own.Sender = capture.SenderTimeAt(r.NTP.Time())
+	}
+	q.add(t, &e)
+}
+
+// narrow dates each entry by the next, from the newest back. Timestamps that jump ahead would make an upper bound too early, so
+// a later packet gives one only on a link that has shown a backlog. Timestamps that stand still would make a lower bound too late.
+func (t *track) narrow(backlog, encoder bool) {
+	longestGap := room.LongestStall
+	if encoder {
+		longestGap = capture.MaxFrameGap // An encoder's timestamps may jump at any gap.
+	}
+	var nextPacket *entry
+	for i := len(t.entries) - 2; i >= 0; i-- {
+		e, next := &t.entries[i], &t.entries[i+1]
+		if next.state != report {
+			nextPacket = next
+		}
+		gap := e.until(next)
+		if gap <= -capture.MaxFrameGap || gap >= longestGap {
+			nextPacket = nil
+			continue
+		}
+		if backlog || next.state == report {
+			e.latest = min(e.latest, next.latest.Add(-gap))
+		}
+		if nextPacket != nil && e.state != report {
+			e.raiseBy(nextPacket, encoder)
+		}
+	}
+}
+
+// raiseBy takes the lower bound that the next packet of its track puts on an entry.
+//
+// A browser's audio timestamps stand still while it sends to the other relay. So after a silence that the timestamps do not show, only
+// the sender's own clock says how far apart the two packets are. Failing that, the later one shows how long a queue the sender has,
+// and so whether the entry's provisional bound holds.
+func (e *entry) raiseBy(next *entry, encoder bool) {
+	apart, limit := e.until(next), room.Never
+	if e.own.Sender != 0 && next.own.Sender != 0 {
+		apart = max(apart, next.own.Sender.Sub(e.own.Sender)-2*time.Millisecond) // That clock is rounded to milliseconds.
+	} else if !e.Video && !encoder && e.silenceBefore(next) {
+		apart, limit = next.arrived.Sub(e.arrived), e.provisional
+	}
+	e.raise(min(limit, capture.Bounds{Capture: next.earliest}.After(-apart).Earliest()))
+}
+
+// silenceBefore reports whether a later entry came after a silence that its timestamp does not account for.
+func (e *entry) silenceBefore(next *entry) bool {
+	return next.arrived.Sub(e.arrived)-e.until(next) > capture.MaxFrameGap
+}
