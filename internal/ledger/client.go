@@ -201,10 +201,10 @@ func (c *Client) Object(ctx context.Context) error {
 }
 
 // RenewSuperblock writes the high-water mark of a bound client, and returns the superblock to save. The
-// new mark is later than everything that the node has read before the call.
-func (c *Client) RenewSuperblock(ctx context.Context) (Superblock, error) {
+// new mark is later than everything that the node has read before the call. Any further steps share that write.
+func (c *Client) RenewSuperblock(ctx context.Context, further ...Op) (Superblock, error) {
 	// Every write renews the high-water mark, and this key never exists.
-	_, err := c.Do(ctx, Txn{Then: []Op{Delete(HighWaterMarksPrefix)}})
+	_, err := c.Do(ctx, Txn{Then: append(further, Delete(HighWaterMarksPrefix))})
 	return c.Superblock(), err
 }
 

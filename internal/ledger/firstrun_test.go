@@ -21,3 +21,25 @@ func TestARelaysRecordNamesItsFirstRunOnItsFolder(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldCopyOfARelaysFolderCountsAsANewFolder(t *testing.T) {
+	t.Parallel()
+	kv, ctx := memory.New(), t.Context()
+	start := func(folderRev int64) ledger.Node {
+		n, err := ledger.Register(ctx, kv, ledger.Node{Name: "relay", Role: ledger.Relay, FolderRev: folderRev})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return n
+	}
+	write(t, kv, ledger.NoteFolder(ledger.Superblock{Name: "relay", HighWaterMark: ledger.HighWaterMark{Rev: 100}}))
+	for folderRev, old := range map[int64]bool{0: true, 99: true, 100: false, 101: false} {
+		if n := start(folderRev); (n.FirstRun == n.Run) != old {
+			t.Errorf("on a folder of revision %d, run %d has the first run %d", folderRev, n.Run, n.FirstRun)
+		}
+	}
+	write(t, kv, ledger.RemoveNode(start(100)).Then...)
+	if n := start(1); n.FirstRun != 0 {
+		t.Error("the ledger remembers the folder of a relay that was removed")
+	}
+}

@@ -67,8 +67,10 @@ type Node struct {
 	State State  `json:"state"`
 	// FirstRun is a relay's first run on its present folder, so it has no log of an earlier one. It is 0 if that is not known.
 	FirstRun uint64 `json:"first_run,omitempty"`
-	// NewFolder says that a relay has started on an empty folder, and is only for [Register].
-	NewFolder bool `json:"-"`
+	// NewFolder says that a relay has started on an empty folder. FolderRev is otherwise the revision of the high-water mark that it
+	// found there. Both are only for [Register], which counts an old copy of a folder as a new one.
+	NewFolder bool  `json:"-"`
+	FolderRev int64 `json:"-"`
 	// Drain says that the operator has asked this run to stop. Whenever it is not down, it is draining.
 	Drain bool `json:"drain,omitempty"`
 	// DrainConfirmed says that the run has heard of that. Only the run itself sets it.
@@ -170,6 +172,10 @@ func Register(ctx context.Context, kv KV, n Node, guards ...func(earlier Node) e
 			}
 		}
 	}
+	newFolder, err := n.lacksItsLog(ctx, kv)
+	if err != nil {
+		return Node{}, fmt.Errorf("register %s: %w", n.Name, err)
+	}
 	// A revision belongs to one transaction, so a write of our own yields a
 	// number that nobody else has or will have.
 	res, err := kv.Do(ctx, Txn{Then: []Op{Put(runKey, nil), putBuild(n.Name)}})
@@ -177,7 +183,7 @@ func Register(ctx context.Context, kv KV, n Node, guards ...func(earlier Node) e
 		return Node{}, fmt.Errorf("register %s: %w", n.Name, err)
 	}
 	n.Run, n.State = uint64(res.Rev), Up
-	if n.FirstRun = earlier.FirstRun; n.NewFolder {
+	if n.FirstRun = earlier.FirstRun; newFolder {
 		n.FirstRun = n.Run
 	}
 	n.inheritDrains(earlier)

@@ -11,6 +11,6 @@ func RemoveNode(n Node) Txn {
 func Deregister(n Node) Txn {
 	return Txn{
 		If:   []Compare{Unchanged(NodeKey(n.Name), n.Rev)},
-		Then: []Op{Delete(NodeKey(n.Name)), Delete(BuildKey(n.Name)), DropObjection(n.Name)},
+		Then: []Op{Delete(NodeKey(n.Name)), Delete(BuildKey(n.Name)), Delete(foldersPrefix + n.Name), DropObjection(n.Name)},
 	}
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 
@@ -31,6 +32,7 @@ func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) err
 	record.Version, record.Disposable, record.Disk = version.String(), n.disposable, n.Disk.ID
 	record.Far, record.Probe = n.Far && n.Role == ledger.Relay, n.Probe
 	record.Process, record.NewFolder = n.process, n.Role == ledger.Relay && n.folder.isNew
+	record.FolderRev = n.folder.foundRev
 	if n.public != nil {
 		record.URL = n.url()
 	}
@@ -38,6 +40,9 @@ func (n *Node) Announce(ctx context.Context, report func() heartbeat.Report) err
 	r.record, r.report, r.endRun = record, n.withCPU(ctx, report), func() {}
 	if err := n.register(ctx); err != nil {
 		return err
+	}
+	if n.registered.Load().FirstRun == n.Run && !record.NewFolder {
+		n.Log.Warn("the folder is older than this relay's last run left it, so its packet log may lack some media", "dir", n.Dir)
 	}
 	go n.reclaimName(ctx, hasStopped)
 	return nil
@@ -68,6 +73,7 @@ func (n *Node) register(ctx context.Context) error {
 			if n.Run == 0 {
 				n.Run = registered.Run
 			}
+			r.record.FolderRev = math.MaxInt64 // From now on the folder is as this process has kept it.
 			r.endRun()
 			var run context.Context
 			run, r.endRun = context.WithCancel(ctx)

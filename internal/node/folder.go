@@ -55,8 +55,9 @@ func (s slot) encode() []byte {
 // Only one goroutine may save at a time.
 type folder struct {
 	folderLock
-	saved atomic.Pointer[slot]
-	isNew bool // it had no superblock when it was opened
+	saved    atomic.Pointer[slot]
+	isNew    bool  // it had no superblock when it was opened
+	foundRev int64 // that of its high-water mark then
 
 	updating sync.Mutex
 	failed   atomic.Bool               // the last save did
@@ -91,6 +92,7 @@ func (f *folder) load(blank ledger.Superblock) error {
 		return fmt.Errorf("%s belongs to a %s node, and this is a %s node; choose another --dir", f.path, saved.Role, blank.Role)
 	}
 	saved.Name, saved.Storage = blank.Name, blank.Storage
+	f.foundRev = saved.HighWaterMark.Rev
 	f.saved.Store(&saved)
 	return nil
 }

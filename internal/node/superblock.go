@@ -129,7 +129,11 @@ func (n *Node) keepSuperblock(ctx context.Context) {
 	})
 	// All nodes renew at the same moment, so that their writes share a round of Raft and its syncs.
 	n.renewals.serve(ctx, clock.Grid(ctx, superblockInterval), func(ctx context.Context) error {
-		_, err := n.Ledger.RenewSuperblock(ctx)
+		var further []ledger.Op
+		if n.Role == ledger.Relay && n.registered.Load() != nil { // Registration compares the folder with the last run's note.
+			further = append(further, ledger.NoteFolder(n.Superblock()))
+		}
+		_, err := n.Ledger.RenewSuperblock(ctx, further...)
 		if log.verdict(err); err == nil {
 			n.ledgerSeen.Store(new(time.Now()))
 		}

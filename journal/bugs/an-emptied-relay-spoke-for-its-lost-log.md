@@ -13,9 +13,18 @@ To distrust every restarted relay needs no field. But after a power cut, a relay
 
 **Test.** `TestAStandbyThatIsBackOnAnEmptyFolderDoesNotEndTheWaitForThePrimary` and `TestARelaysRecordNamesItsFirstRunOnItsFolder`.
 
-## Still open
+## An old copy of the folder
 
-An independent test of the fix restarted the standby on a copy of its folder from before the outage, and the feed skipped 40 s in both of two runs. Nothing records when a run was last alive, so that copy looks like the folder of a relay that died then.
-Only the distrust of every restarted relay would cover it, at the cost above. `TestAStandbyThatIsBackOnAnOldFolderDoesNotEndTheWaitForThePrimary` is expected to fail.
+An independent test of the fix restarted the standby on a copy of its folder from before the outage, and the feed skipped 40 s in both of two runs. Nothing recorded when a run was last alive, so that copy looked like the folder of a relay that died then.
 
-We built that distrust, and the test passed with it. We left it out. After any power cut of over 30 s, a relay that stayed down would hold its rooms' feeds for a minute. That is an ordinary fault, while a relay on a snapshot is an operator's slip, and the tracks keep that speech.
+We built the distrust of every restarted relay, and the test passed with it. We left it out. After any power cut of over 30 s, a relay that stayed down would hold its rooms' feeds for a minute. That is an ordinary fault, while a relay on a snapshot is an operator's slip, and the tracks keep that speech.
+
+**Fix.** A relay renews its high-water mark in the ledger each second, and saves the mark in its folder. That write now also records the revision that the folder had saved by then, under `folders/NAME`.
+A process whose folder has an earlier revision registers as on an empty folder. A crash between the write and the save leaves the folder at the recorded revision, so no margin of time is needed.
+
+Comparing the folder with the mark itself was the first plan, and does not work: all relays share one mark. A field in the node's record would wake every mirror each second.
+
+**Cost.** One key for each relay, which goes when the node is removed, and one small put in a write that was made anyway. A relay whose disk had stopped taking writes also counts as emptied, which is right.
+A copy from within an outage of the ledger stays [a limit](../../docs/limits.md#a-relays-folder-from-within-an-outage-of-the-ledger-can-have-a-feed-skip-the-rest-of-it).
+
+**Tests.** `TestAnOldCopyOfARelaysFolderCountsAsANewFolder`, and `TestARelayKnowsAnOldCopyOfItsFolder` on real processes. The mixer's test that was expected to fail gave the mixer the record of a sound folder, which an old copy no longer has. It now pins the 4 s for that record.

@@ -64,7 +64,7 @@ type Source struct {
 	Alive bool
 	// Removed says that the operator has given its relay up.
 	Removed bool
-	// Wiped says that its relay has since started on an empty folder, and so cannot tell what the source had.
+	// Wiped says that its relay has since started on an empty folder or an old copy, and so cannot tell what the source had.
 	Wiped bool
 	// Quiet is for how long its relay's trunk has brought nothing.
 	Quiet time.Duration
