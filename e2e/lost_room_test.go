@@ -42,33 +42,38 @@ func (*holdingLink) DialSignaling(ctx context.Context, network, address string) 
 	return new(net.Dialer).DialContext(ctx, network, address)
 }
 
-// The guest's link stalls, so they turn to the standby. That relay is drained, and stands still just after it has lost the room.
-//
-//e2e:cores 2
-func TestAFrozenRelayThatHasLostARoomWaitsForAStalledLink(t *testing.T) {
-	const stall = 10 * time.Second
-	c, id, _ := showOnRelays(t, 3, 1)
+// talkThroughAHoldingLink seats a third speaker, who talks until leave is called.
+func (c *manualCell) talkThroughAHoldingLink(id room.ID) (who room.Speaker, link *holdingLink, leave func()) {
 	guest, link := c.seatNewGuest(id), new(holdingLink)
 	link.up.link, link.down.link = link, link
 	pool, left := must(speaker.NewPool(feed.Standard, 1)), make(chan struct{})
-	talking, leave := context.WithCancel(t.Context())
-	t.Cleanup(func() { <-left; pool.Close() })
+	talking, leave := context.WithCancel(c.t.Context())
+	c.t.Cleanup(func() { <-left; pool.Close() })
 	go func() {
 		defer close(left)
 		_ = pool.Speak(talking, speaker.Config{
-			Control: c.API, Token: guest.Token, Room: id, Speaker: guest.Speaker, Profile: feed.Standard, Talking: 1, Link: link, Observer: newEar(),
+			Control: c.API, Token: guest.Token, Room: id, Speaker: guest.Speaker, Profile: feed.Standard,
+			Talking: 1, Stubborn: true, Link: link, Observer: newEar(),
 		})
 	}()
 	c.expectSpeakers(id, 3)
 	c.letRun(id, 3)
+	return guest.Speaker, link, leave
+}
 
-	standby, ends := c.node(must(c.operator.Room(t.Context(), id)).Standby), time.Now().Add(stall)
+// The guest's link stalls, so they turn to the standby. That relay is drained, and stands still just after it has lost the room.
+//
+//e2e:cores 2
+func TestAFrozenRelayThatHasLostARoomWaitsForAStalledLink(t *testing.T) {
+	c, id, _ := showOnRelays(t, 3, 1)
+	guest, link, leave := c.talkThroughAHoldingLink(id)
+	standby, ends := c.node(must(c.operator.Room(t.Context(), id)).Standby), time.Now().Add(12*time.Second)
 	link.until.Store(&ends)
 	c.letRun(id, 2)
 	must(c.operator.Drain(t.Context(), standby.name))
 	eventually(t, "the room to leave the relay", func() bool { return must(c.operator.Room(t.Context(), id)).Standby != standby.name })
-	time.Sleep(300 * time.Millisecond) // The relay hears of its loss in this time.
-	suspendFor(room.MoveTime, standby)
+	time.Sleep(200 * time.Millisecond) // The relay hears of its loss in this time.
+	suspendFor(room.MoveTime+time.Second, standby)
 	if within(time.Until(ends), func() bool { return !standby.running() }) {
 		t.Error("the relay has left while the link still held speech for it")
 	}
@@ -76,6 +81,22 @@ func TestAFrozenRelayThatHasLostARoomWaitsForAStalledLink(t *testing.T) {
 	leave()
 	standby.expectExitCode(0)
 	c.end(id)
-	c.expectKept(id, media.Video, guest.Speaker)
-	c.expectKept(id, media.Audio, guest.Speaker)
+	c.expectKept(id, media.Video, guest)
+	c.expectKept(id, media.Audio, guest)
+}
+
+//e2e:cores 2
+func TestWhatALinkHoldsAtTheRoomsEndIsSaved(t *testing.T) {
+	c, id, _ := showOnRelays(t, 2, 1)
+	guest, link, _ := c.talkThroughAHoldingLink(id)
+	ends := time.Now().Add(12 * time.Second)
+	link.until.Store(&ends)
+	c.letRun(id, 5)
+	asked := time.Now()
+	c.end(id)
+	eventually(t, "the speech that the link held", func() bool {
+		times := c.keptTimes(id, guest, media.Audio)
+		return asked.Sub(times[len(times)-1]) < 2*time.Second
+	})
+	c.expectKept(id, media.Audio, guest)
 }

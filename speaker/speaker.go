@@ -36,8 +36,11 @@ type Config struct {
 	Site string
 	// Listen has the others' media come on [Speaker.Frames].
 	Listen bool
-	// PromptAudio promises that audio is written as it is captured. Without it, the second after an unmute is withheld,
-	// since it may be from under the mute.
+	// Epoch is the instant from which the times of capture count: a frame was captured at Epoch.Add(captured). With it the relays
+	// know each frame's age, however late it is written, and the speaker is heard and seen at once after an unmute.
+	// Without it, the second after an unmute is withheld, since it may be from under the mute.
+	Epoch time.Time
+	// PromptAudio promises that audio is written as it is captured. It spares the audio that second if there is no Epoch.
 	PromptAudio bool
 	// HTTP, if set, reaches the control nodes. It must have no timeout.
 	HTTP *http.Client
@@ -96,6 +99,7 @@ func Join(ctx context.Context, config Config) (*Speaker, error) {
 		Control: urls, Token: config.Token, HTTP: config.HTTP, Room: holder.Room, Speaker: holder.Speaker, Profile: feed.Thin,
 		Encoder: &core.Encoder{
 			Client: s.client, Seated: time.Now(), Delay: api.DefaultEncoding, PromptAudio: config.PromptAudio, Samples: s.samples,
+			Epoch: config.Epoch,
 		},
 		Seed: mathrand.Uint64(), Observer: news, Site: config.Site,
 	}
@@ -139,7 +143,7 @@ func (s *Speaker) change(ctx context.Context, change kiteline.SeatChange) (kitel
 }
 
 // WriteAudio sends one packet of Opus, of 10 ms or more. Write each when it is due, as a microphone would.
-// The time of its capture counts from any moment, which must be the same for all audio and video.
+// The time of its capture counts from Config.Epoch, or else from any moment that is the same for all audio and video.
 func (s *Speaker) WriteAudio(opus []byte, captured time.Duration) error {
 	if len(opus) == 0 || len(opus) > rtc.MaxPayload {
 		return fmt.Errorf("speaker: a packet of Opus has 1 to %d bytes, not %d", rtc.MaxPayload, len(opus))

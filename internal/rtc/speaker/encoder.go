@@ -21,6 +21,8 @@ type Encoder struct {
 	// Delay is the longest that a sample of either kind takes from its capture to Samples, unless its link stalls.
 	Delay   time.Duration
 	Samples <-chan Sample
+	// Epoch, unless it is zero, is the instant from which the samples' timestamps count to their capture. Delay is then not needed.
+	Epoch time.Time
 	// PromptAudio says that Delay holds only for the video.
 	PromptAudio bool
 	// Counted says that the timestamps may only count frames, and so stand still while the source does.
@@ -32,6 +34,8 @@ type Encoder struct {
 	wantsTrip atomic.Bool
 	keyDueBy  clock.Time // when a planned move stops waiting for the next keyframe
 
+	captured captureClock
+
 	playheads [room.Slots][rtc.Kinds]playhead // of its Listener
 }
 
@@ -40,6 +44,9 @@ func (e *Encoder) WantsRoundTrip() bool { return e.wantsTrip.Load() }
 
 // take returns a sample's media time, and whether the sender reports have stepped.
 func (e *Encoder) take(now clock.Time, sample Sample) (at time.Duration, stepped bool) {
+	if !e.Epoch.IsZero() {
+		return sample.DTS, e.captured.take(now, sample.DTS)
+	}
 	line := &e.timeline
 	audio, video := &line.tracks[rtc.Audio], &line.tracks[rtc.Video]
 	steps := func() [3]time.Duration { return [...]time.Duration{audio.moved, video.moved, line.sync.trim} }
@@ -129,6 +136,8 @@ func (s *speaker) reading(kind rtc.Kind, now clock.Time) (_ rtc.Reading, known b
 	e := s.Encoder
 	if e == nil {
 		return s.studio.reading(kind, now), true
+	} else if !e.Epoch.IsZero() {
+		return e.captured.reading(kind, now), true
 	}
 	age := e.timeline.reading(kind, now)
 	written := clock.At(e.Seated).Add(age + e.timeline.toSender(kind))
@@ -149,6 +158,9 @@ func (s *speaker) offerTo(relay, sdp string) api.Offer {
 	if e := s.Encoder; e != nil {
 		offer.Client, offer.AgeMS = e.Client, time.Since(e.Seated).Milliseconds()
 		*offer.EncodingMS, offer.Muxed = e.Delay.Milliseconds(), true
+		if !e.Epoch.IsZero() {
+			*offer.EncodingMS = 0 // The reports date the capture itself.
+		}
 		if e.PromptAudio {
 			offer.SDP = rtc.WithPromptAudio(sdp)
 		}

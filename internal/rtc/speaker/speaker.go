@@ -94,6 +94,9 @@ func (s *speaker) post(f func()) {
 }
 
 func (s *speaker) start(now clock.Time) {
+	if e := s.Encoder; e != nil {
+		e.captured.start(e.Epoch, now, s.loop.wallAt(now))
+	}
 	s.countAt = now.Add(time.Second)
 	s.planRebind(now)
 	if s.sites = s.Sites; len(s.sites) > 0 {
