@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/sys/clock"
@@ -153,4 +154,19 @@ func TestARelayKeepsAnEndedRoomForALinkThatHasStalled(t *testing.T) {
 	r.core.drop(c.now, testRoom)
 	c.run(time.Second)
 	mixer.expectAll(since, ended.Add(-1500*ms), g)
+}
+
+func TestALoopThatHasStoodStillSinceARoomWasLostKeepsTheRoom(t *testing.T) {
+	r := &relay{ctx: t.Context(), node: &node.Node{Clock: clock.New()}}
+	l := &loop{relay: r, mailbox: make(chan func(clock.Time), 1), booked: map[string]int{}}
+	held := &heldRoom{loop: l, expires: r.node.Clock.Now().Add(-time.Hour)}
+	r.rooms = map[room.ID]*heldRoom{testRoom: held}
+	for _, finished := range []bool{false, true} {
+		if finished {
+			l.finished.Store(&map[room.ID]bool{testRoom: true})
+		}
+		if r.sweep(); held.logOnly != finished {
+			t.Errorf("the loop has reported that the room is finished: %v; the relay lets it go: %v", finished, held.logOnly)
+		}
+	}
 }
