@@ -35,4 +35,6 @@ A silent room sends nothing and copies nothing from the other relay, unless medi
 
 ## Tests
 
-`go test ./internal/relay -run 'Former|LosesARoom|EndedRoom|AnAlert'`, and `TestAFrozenRelayThatHasLostARoomWaitsForAStalledLink` on real processes. Two older tests now have their speakers hang up, where they used to rely on the guesses. Their limits are the same.
+`go test ./internal/relay -run 'Former|LosesARoom|EndedRoom|AnAlert|StoodStillSince'`, and `e2e/lost_room_test.go` on real processes. The old build loses the speech in that file's test of a room's end.
+It passed the test of a frozen relay in four tries, since the stale report is a race between two goroutines that wake together. A reproduction with four rooms lost that race in four runs of four, and now loses none of 30,957 frames.
+Two older tests now have their speakers hang up, where they used to rely on the guesses. Their limits are the same.

@@ -65,6 +65,9 @@ func (r *relay) followLedger() error {
 				draining = time.Now()
 				r.node.Log.Warn("the drain waits for encoders and other speakers who send only to this relay; "+
 					"have them connect again, or stop the relay and take them off the air", "rooms", left)
+			case time.Since(draining) > retry.LogInterval && r.awaitsHangUps():
+				draining = time.Now()
+				r.node.Log.Info("the drain waits up to 30 s for speakers who have not closed their connections to this relay", "rooms", left)
 			case time.Since(draining) > retry.LogInterval && len(r.roomsThat((*heldRoom).isLogOnly)) == left:
 				draining = time.Now()
 				r.node.Log.Warn("the drain waits until what was said on this relay is in the recordings; "+
@@ -187,6 +190,18 @@ func (r *relay) sweep() int {
 	r.stranded.Store(&stranded)
 	maps.DeleteFunc(r.offers, func(_ seated, a tokenBucket) bool { return now.Sub(a.spent).Abs() > offerBurst })
 	return len(r.rooms)
+}
+
+// awaitsHangUps reports whether the relay has a lost room that is not finished.
+func (r *relay) awaitsHangUps() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for id, p := range r.rooms {
+		if p.isLost() && !p.loop.hasFinished(id) {
+			return true
+		}
+	}
+	return false
 }
 
 // home returns the loop that has a room. For an unknown room it returns the first loop, which will answer that it lacks it.

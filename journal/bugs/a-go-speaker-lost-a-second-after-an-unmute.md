@@ -20,6 +20,9 @@ No default can serve both. The time of capture counts from any moment, so a prog
 
 The times at which each frame was written, and at which the unmute was heard, were weighed too. They are the same for both programs, and a write bounds a capture only from above. A gap in the writes proves nothing either, since a program may gate its frames behind its delay. Only a new interface, which takes the instant of capture, would do.
 
-**Cost.** A program that does not say so still loses that second. A relay of the last release still drops the second.
+**That interface** is `Config.Epoch`, the instant from which the times count. The timestamps then go out as they are, the sender reports give the capture clock, and the offer states no delay. A timestamp from the future moves the epoch earlier, which can only withhold more. An error was weighed for that case, but a sound card that runs 0.01% fast would earn one within minutes.
+On real processes, audio that was written 0, 0.7 and 1.5 s late was heard from within 0.5 s of the unmute, and none from before it. Without the epoch, the first lost its second, and the last let out 0.45 s from under the mute. `TestAGoSpeakerWithAnEpochIsHeardFromItsUnmuteAndNoSooner` shows that.
+
+**Cost.** A program that says neither is still unheard for that second. A relay of the last release still drops the second.
 
 **Test.** `TestPromptAudioGoesOnAirAtAnUnmuteUnlessItIsABacklog` and `TestAnEncodersOfferSaysWhetherItsAudioIsPrompt`.
