@@ -126,7 +126,8 @@ func (b *block) savedUpTo(offsets feed.Offsets) clock.Time {
 
 // mayMendLoss reports whether the block is a copy of packets that their source may have dropped before any mixer had them.
 func (b *block) mayMendLoss(offsets feed.Offsets) bool {
-	return !b.original && b.First <= offsets.Of(feed.LossOf(b.Source))
+	lost := offsets.Of(feed.LossOf(b.Source))
+	return lost != 0 && b.First <= lost && !b.original
 }
 
 // withoutVideo returns the data of a block with only its audio.
