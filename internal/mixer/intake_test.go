@@ -303,8 +303,12 @@ func TestAStandbyThatIsBackOnAnEmptyFolderDoesNotEndTheWaitForThePrimary(t *test
 	}
 }
 
-func TestAStandbyThatIsBackOnItsOwnFolderEndsTheWaitForThePrimary(t *testing.T) {
-	if waited := waitBesideARestartedStandby(t, 1); (waited - cut.ReplayGrace).Abs() > cut.Silence {
+// The ledger has no record of the time that the folder lacks, so the standby's record is that of a sound folder.
+func TestAStandbyThatIsBackOnAnOldFolderDoesNotEndTheWaitForThePrimary(t *testing.T) {
+	bug := knownbug.Expect(t, "A relay's folder from within an outage of the ledger can have a feed skip the rest of it")
+	if waited := waitBesideARestartedStandby(t, 1); (waited - cut.ReplayGrace).Abs() <= cut.Silence {
+		bug.Errorf("after %v it went on without the primary", waited)
+	} else if waited < 30*time.Second {
 		t.Errorf("it waited %v", waited)
 	}
 }

@@ -27,4 +27,4 @@ Comparing the folder with the mark itself was the first plan, and does not work:
 **Cost.** One key for each relay, which goes when the node is removed, and one small put in a write that was made anyway. A relay whose disk had stopped taking writes also counts as emptied, which is right.
 A copy from within an outage of the ledger stays [a limit](../../docs/limits.md#a-relays-folder-from-within-an-outage-of-the-ledger-can-have-a-feed-skip-the-rest-of-it).
 
-**Tests.** `TestAnOldCopyOfARelaysFolderCountsAsANewFolder`, and `TestARelayKnowsAnOldCopyOfItsFolder` on real processes. The mixer's test that was expected to fail gave the mixer the record of a sound folder, which an old copy no longer has. It now pins the 4 s for that record.
+**Tests.** `TestAnOldCopyOfARelaysFolderCountsAsANewFolder`, and `TestARelayKnowsAnOldCopyOfItsFolder` on real processes. The mixer's test that is expected to fail gives the mixer the record of a sound folder, so it now stands for that limit alone.
