@@ -97,6 +97,13 @@ func (c *Client) Token(ctx context.Context, id RoomID, r TokenRequest) (string, 
 	return t.Token, err
 }
 
+// Claim returns a token in place of one that a former host has made, for the client that has taken the seat under that name.
+// It returns "" while the present token is enough. Package speaker claims by itself, so this is for a WebRTC client of your own.
+func (c *Client) Claim(ctx context.Context, id RoomID, client string) (string, error) {
+	claim, err := c.api.Claim(ctx, id, client)
+	return claim.Token, err
+}
+
 // ViewerToken returns a token and the URLs with which one viewer can watch a private room, live or ended.
 func (c *Client) ViewerToken(ctx context.Context, id RoomID, r ViewerRequest) (ViewerToken, error) {
 	return c.api.AdmitViewer(ctx, id, r)

@@ -19,7 +19,6 @@ import (
 	"time"
 
 	public "kiteline.dev/kiteline"
-	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/wire/api"
@@ -236,7 +235,6 @@ func (w withoutOffers) RoundTrip(r *http.Request) (*http.Response, error) {
 //e2e:shared 2
 func TestAGoSpeakersLeaveFreesItsSeatAfterAnotherClientsFailedJoin(t *testing.T) {
 	c := startOpenManualCell(t, ledger.Relay)
-	bug := knownbug.Expect(t, "After another client's failed join, a speaker's seat is freed only by its timeout")
 	r := c.createRoom(public.NewRoom{Speakers: 1, Ladder: smallLadder})
 	first := must(speaker.Join(t.Context(), speaker.Config{Control: c.API, Token: r.HostToken}))
 	joining, giveUp := context.WithCancel(t.Context())
@@ -249,7 +247,6 @@ func TestAGoSpeakersLeaveFreesItsSeatAfterAnotherClientsFailedJoin(t *testing.T)
 		t.Fatal(err)
 	}
 	if state := must(c.operator.Room(t.Context(), r.ID)).State; state.Find(room.Host) >= 0 {
-		bug.Errorf("the speaker has left, and still has a seat")
-		must(api.NewClient(c.API, r.HostToken, nil).Change(t.Context(), r.ID, room.Leave, room.Nobody))
+		t.Errorf("the speaker has left, and still has a seat")
 	}
 }

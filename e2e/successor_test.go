@@ -1,13 +1,9 @@
 package e2e
 
 import (
-	"os"
-	"strings"
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/lab/knownbug"
-	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/wire/api"
@@ -15,14 +11,11 @@ import (
 
 //e2e:cores 1
 func TestTheLatestClientOfASpeakerIsFirstAtARelayThatKnowsNeither(t *testing.T) {
-	bug := knownbug.ExpectByChance(t, "A replaced client can return for a moment if both relays die at its replacement")
 	c := startOpenManualCell(t)
 	id := c.openRoomOfThree(room.Synthetic).ID
 	guest, identity := c.operator.As(must(c.operator.Invite(t.Context(), id)).Token), must(rtc.NewIdentity())
 	joined := map[string]time.Time{}
-	var offered time.Time
 	admits := func(client string) bool {
-		offered = time.Now()
 		sdp := rtc.SpeakerFormats.Offer(rtc.NewCredentials(), identity)
 		_, err := guest.SendOffer(t.Context(), id, api.Offer{SDP: sdp, Client: client, AgeMS: time.Since(joined[client]).Milliseconds()})
 		return err == nil
@@ -43,12 +36,6 @@ func TestTheLatestClientOfASpeakerIsFirstAtARelayThatKnowsNeither(t *testing.T) 
 		eventually(t, "the "+client+" client's offer to be answered again", func() bool { return admits(client) })
 	}
 	if took := time.Since(killed); took < 5*time.Second {
-		fail, slow := t.Errorf, time.Since(offered) >= 300*time.Millisecond // Only a read that timed out is excused.
-		for _, control := range c.ofRole(ledger.Control) {
-			if slow && strings.Contains(string(must(os.ReadFile(control.logFile()))), "cannot read which client of a speaker is the latest") {
-				fail = bug.Errorf
-			}
-		}
-		fail("the earlier client was admitted %v after the relay's death", took)
+		t.Errorf("the earlier client was admitted %v after the relay's death", took)
 	}
 }

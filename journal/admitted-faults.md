@@ -47,7 +47,7 @@ These are the faults that the documents admitted at 7a828323, by the owner's num
 | K41 | A browser's first 40 ms after a sleep | limit | As K38. Its test still shows it. |
 | K42 | A store that missed a recovery lengthens a recording | limit | By reading: a pack that nobody announced looks like one that the other stores lost to a backup, and that one must be kept. |
 | K43 | A restored first cell with no `--peer` takes keys alone | known issue | [Refuted as a limit](refuting-the-limits.md#the-fourth-round). Its test still shows it. |
-| K44 | A former host's keys, restreams, tokens and moderators | fixed | [Keys, restreams and renewed tokens](bugs/a-former-host-kept-their-powers.md). Invitations are [a known issue](../docs/known-issues.md#a-former-host-can-act-as-a-successor-whom-they-invited-themselves). Moderators last by choice, and the new host can demote them. |
+| K44 | A former host's keys, restreams, tokens and moderators | fixed | [Keys, restreams and renewed tokens](bugs/a-former-host-kept-their-powers.md). Invitations were [mended later](hand-over.md). Moderators last by choice, and the new host can demote them. |
 | K45 | After a recovery, tracks go to a former host | fixed | `TestAHandOverThatNoPartShowsOutlastsARecovery` |
 | K46 | A ban recalls no viewer's token | fixed | [While the room is live](bugs/a-ban-did-not-bind-the-edges.md). [So it does for the recording](bugs/a-ban-did-not-guard-the-recording.md). The shared audience token names nobody, so no ban can bind it. |
 | K47 | Any node gives every cell | a choice | By reading, it loses nothing and answers nothing wrongly. Every role signs with the one secret, so narrower keys would be a new design. |

@@ -101,7 +101,7 @@ A host could make a token for any speaker. One for their successor was the host'
 | Only the operator makes another speaker's token. | Programs renew their anonymous guests' tokens with the host's, as the manual has always allowed. |
 | **Only the operator makes the token of another speaker who has a user.** | Chosen. A guest whom the backend invited, or who asked with their own token, has a token that no host has seen. |
 
-What is left is [a known issue](../docs/known-issues.md#a-former-host-can-act-as-a-successor-whom-they-invited-themselves): a host has seen each invitation that they made.
+A host has also seen each invitation that they made. [Claims](hand-over.md) deal with that.
 
 ## One refusal for a removed guest
 

@@ -90,7 +90,9 @@ func Join(ctx context.Context, config Config) (*Speaker, error) {
 	}
 	joined, taken, err := s.join(ctx, config.Name)
 	if err != nil {
-		pool.Close()
+		if pool.Close(); api.CodeOf(err) == api.Unavailable { // The join may have happened.
+			s.withdraw(ctx)
+		}
 		return nil, err
 	}
 
@@ -117,14 +119,23 @@ func Join(ctx context.Context, config Config) (*Speaker, error) {
 	case <-news.connected:
 		return s, nil
 	case <-s.done:
+		s.withdraw(ctx)
 		return nil, s.Err()
 	case <-ctx.Done():
 		s.unseat(ErrLeft)
-		if !taken { // A seat that was taken may have an earlier client on air. If it has not, it times out.
+		if taken {
+			s.withdraw(ctx)
+		} else {
 			go s.Leave(context.WithoutCancel(ctx)) //nolint:errcheck // The seat's timeout frees it otherwise.
 		}
 		return nil, fmt.Errorf("speaker: reach a relay over UDP: %w", ctx.Err())
 	}
+}
+
+// withdraw takes back, in the background, a join that has led to no connection. An earlier client keeps the seat.
+func (s *Speaker) withdraw(ctx context.Context) {
+	leave := kiteline.SeatChange{Op: kiteline.Leave, Unconnected: true}
+	go s.change(context.WithoutCancel(ctx), leave) //nolint:errcheck // The join lapses otherwise.
 }
 
 // join returns a version of the room at which the speaker had a seat, and whether they had it already.
@@ -172,6 +183,10 @@ func (s *Speaker) send(kind rtc.Kind, payloads [][]byte, captured time.Duration)
 // Ask before you encode each frame. Video that cannot heed that should have a keyframe every second.
 func (s *Speaker) KeyframeWanted() bool { return s.keyframe.Swap(false) }
 
+// Token returns the speaker's latest token. Signaling renews it, and replaces one that a host made when that host hands the room over.
+// So call the API with this one, and keep it to come back with.
+func (s *Speaker) Token() string { return s.control.Load().Bearer() }
+
 // Done is closed when the speaker has stopped.
 func (s *Speaker) Done() <-chan struct{} { return s.done }
 
@@ -179,7 +194,8 @@ func (s *Speaker) Done() <-chan struct{} { return s.done }
 // after a kick or a ban, Seated if another client has taken over, and NotSeated if the seat was freed.
 func (s *Speaker) Err() error { return context.Cause(s.seated) }
 
-// Leave stops the speaker, and gives up its seat if it still has that.
+// Leave stops the speaker, and gives up its seat if it still has that. If another client has joined with
+// the same token and is still connecting, Leave waits for up to 20 s to see whether that one takes the seat.
 func (s *Speaker) Leave(ctx context.Context) error {
 	s.unseat(ErrLeft)
 	<-s.done

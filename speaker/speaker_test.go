@@ -32,7 +32,9 @@ func TestAJoinThatNeverConnectsFreesOnlyASeatThatItFoundEmpty(t *testing.T) {
 				var change kiteline.SeatChange
 				var answer any = kiteline.Event{Version: 1}
 				if _ = json.NewDecoder(r.Body).Decode(&change); change.Op == kiteline.Leave {
-					free()
+					if !tt.taken || !change.Unconnected { // Control leaves the seat to the earlier client otherwise.
+						free()
+					}
 				} else if tt.taken {
 					w.WriteHeader(http.StatusConflict)
 					answer = api.Refusal(api.Seated, "the speaker has a seat")

@@ -44,8 +44,8 @@ type Request struct {
 	Change room.Change
 	Key    string
 	Caller Caller
-	// Maker is that of the caller's token. See [token.Holder].
-	Maker room.Speaker
+	// Maker and Inviter are those of the caller's token. See [token.Holder].
+	Maker, Inviter room.Speaker
 	// OwnSeat says that the change names no speaker, and so is about its caller.
 	OwnSeat bool
 	// Session is the WHIP session or the client that the change is made for, if it names one. See [update.trackSession].
@@ -64,14 +64,19 @@ type Request struct {
 	Placement room.Placement // Of the room that was opened.
 	State     ledger.Room    // The room at the change, or later.
 
-	roams              bool       // see [ledger.Question.Roams]
-	signed             clock.Time // see [ledger.Answer.Signed]
-	heldSince          clock.Time // see awaitsPosition
-	namesAnother       bool       // than the user whom the caller may name
-	operatorsRestreams []uint64   // see findOperatorsRestreams
-	bulkPaid           bool       // for its next write
-	gatheredSince      clock.Time // see gathers
-	written            bool       // by the round that answered it
+	roams              bool         // see [ledger.Question.Roams]
+	signed             clock.Time   // see [ledger.Answer.Signed]
+	inviter            room.Speaker // see [ledger.Answer.Inviter]
+	ownToken           bool         // the caller is a speaker whose token no host has made
+	whip               bool         // Session is a WHIP session
+	askedRelays        bool         // connected is filled in, or not needed
+	connected          []uint64     // see [server.connectedClients]
+	heldSince          clock.Time   // see awaitsPosition
+	namesAnother       bool         // than the user whom the caller may name
+	operatorsRestreams []uint64     // see findOperatorsRestreams
+	bulkPaid           bool         // for its next write
+	gatheredSince      clock.Time   // see gathers
+	written            bool         // by the round that answered it
 }
 
 // A Batcher decides requests, many rooms to a transaction.
@@ -306,7 +311,7 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 	c, q, class := r.changeIn(&u.Seats), r.question(), u.classOf(r)
 	for _, asked := range r.questions() {
 		if earlier, ok := u.Answers[asked.Filed()]; ok {
-			r.signed = earlier.Signed
+			r.signed, r.inviter = earlier.Signed, earlier.Inviter
 			return outcome(earlier, r)
 		}
 	}
@@ -317,11 +322,14 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 	if refusal := missing(u.File); refusal != nil {
 		return room.Event{}, refusal
 	}
-	if makerIsDeposed(&u.Seats, r.Maker) && !u.takesOwnSeatOff(&c, r.Maker) {
-		return room.Event{}, makerExpired()
+	if refusal, answered := u.checkClient(&c, r); answered {
+		return room.Event{Seat: -1}, refusal
 	}
 	decision, err := u.apply(c, r)
 	next, event, refusal := decision.Seats, decision.Event, refusalOf(u.ID, err)
+	if errors.Is(err, errLeaveWaits) {
+		return event, refusal // The key stays open.
+	}
 	if u.Seats.Ended || c.By != room.Nobody && !u.Seats.Knows(c.By) {
 		// This refusal stands for good, so it needs no record. A kicked guest writes nothing.
 		return event, refusal
@@ -364,7 +372,10 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 			next.EndedAt = u.now
 		}
 		if c.Op == room.Invite || c.Op == room.Ask {
-			a.Signed, r.signed = u.now, u.now
+			a.Signed, a.Inviter, r.signed = u.now, r.inviter, u.now
+			if a.Inviter != room.Nobody {
+				next.NoteHostsInvitation(event.Speaker)
+			}
 		}
 		next.Date(&u.Seats, u.now)
 		u.noteRestreams(r, &next)
@@ -382,12 +393,30 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 	return outcome(a, r)
 }
 
+// checkClient deals with what depends on a request's client and its token, and reports whether that has answered the request.
+func (u *update) checkClient(c *room.Change, r *Request) (_ *api.Error, answered bool) {
+	refusal := u.learnConnections(c, r)
+	switch {
+	case refusal != nil || c.Op == noteConnections:
+		return refusal, true
+	case c.Op == claimToken:
+		return u.claim(c, r), true
+	case r.ownToken:
+		u.noteOwnToken(c.By)
+	}
+	refusal = u.checkToken(c, r)
+	return refusal, refusal != nil
+}
+
 // apply returns the outcome of c.
 func (u *update) apply(c room.Change, r *Request) (room.Decision, error) {
 	if r.namesAnother { // A node of 0.6.0 allows that, so only the key's record can give all tries one answer.
 		return room.Decision{Seats: u.Seats}, room.ErrAnotherUser
 	}
-	if err := cmp.Or(u.checkFormerGuest(&c), u.checkSession(c, r.Session)); err != nil {
+	if err := u.checkFormerGuest(&c); err != nil {
+		return room.Decision{Seats: u.Seats}, err
+	}
+	if err := u.checkSession(c, r.Session); err != nil {
 		return room.Decision{Seats: u.Seats}, err
 	}
 	u.Seats.ListAsOperators(r.operatorsRestreams)

@@ -74,7 +74,10 @@ func (s *server) connect(ctx context.Context, id room.ID, k Keyed, o api.Offer) 
 		}
 		return room.Assignment{}
 	}
-	r, refusal := s.lookUp(ctx, id, func(r *ledger.Room) bool { return r.Seats.Find(c.in(&r.Seats)) >= 0 && !assignmentIn(r).Vacant() })
+	r, refusal := s.lookUp(ctx, id, func(r *ledger.Room) bool {
+		who := c.in(&r.Seats)
+		return r.Seats.Find(who) >= 0 && !assignmentIn(r).Vacant() && !isReplaced(&r.Seats, who, o.Client)
+	})
 	who, assignment := c.in(&r.Seats), assignmentIn(&r)
 	switch {
 	case refusal != nil:
@@ -83,6 +86,11 @@ func (s *server) connect(ctx context.Context, id room.ID, k Keyed, o api.Offer) 
 		return api.Answer{}, refusalOf(id, room.ErrNotSeated)
 	case assignment.Vacant():
 		return api.Answer{}, refusalOf(id, trunk.ErrNotHere)
+	case isReplaced(&r.Seats, who, o.Client):
+		return api.Answer{}, refusalOf(id, trunk.ErrReplaced)
+	}
+	if refusal := s.checkOfferer(ctx, &r, k, &o); refusal != nil {
+		return api.Answer{}, refusal
 	}
 	slots := s.relaySlots.of(assignment)
 	if slots.Acquire(ctx, 1) != nil {
@@ -97,7 +105,7 @@ func (s *server) connect(ctx context.Context, id room.ID, k Keyed, o api.Offer) 
 	if offer.Encoding, offer.Muxed = api.DefaultEncoding, o.Muxed; o.EncodingMS != nil {
 		offer.Encoding = time.Duration(*o.EncodingMS) * time.Millisecond
 	}
-	if err := s.yieldToLatestClient(ctx, r.Placement.At(o.Site), &offer); err != nil {
+	if err := yieldToSuccessor(new(r.Placement.At(o.Site)), r.Seats.Clients[seat], o.Client, s.clock.Now()); err != nil {
 		return api.Answer{}, refusalOf(id, err)
 	}
 	sdp, err := offer.Send(ctx, s.clientFor(&relay), relay.Addr)

@@ -41,6 +41,7 @@ var credentialTable = map[string]struct{ body, allowed string }{
 	"POST /v1/rooms/{room}/invitations": {"", "operator host"},
 	"POST /v1/rooms/{room}/tokens":      {`{"speaker":1}`, "operator host"},
 	"POST /v1/rooms/{room}/changes":     {`{"op":"unmute"}`, "operator host guest"},
+	"POST /v1/rooms/{room}/claims":      {`{"client":"c"}`, "operator host guest asker"},
 	"POST /v1/rooms/{room}/offers":      {`{"sdp":"v=0"}`, "operator host guest"},
 	"POST /v1/rooms/{room}/whip":        {goodOffer, "operator host guest"},
 	"PATCH /v1/rooms/{room}/whip":       {"a=end-of-candidates", "operator host guest"},
@@ -183,7 +184,7 @@ func (f *front) recast(id room.ID, name string, credentials map[string]string) {
 	switch name {
 	case "new-host", "former-host":
 		must(f.operator.Change(ctx, id, room.HandOver, 2))
-		credentials["new-host"], credentials["former-host"] = credentials["guest"], credentials["host"]
+		credentials["new-host"], credentials["former-host"] = must(f.operator.Token(ctx, id, 2)).Token, credentials["host"]
 	case "banned-viewer":
 		must(f.operator.ChangeUser(ctx, id, room.BanUser, "ann"))
 		credentials[name] = credentials["viewer"]

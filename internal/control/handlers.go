@@ -10,6 +10,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
+	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
@@ -141,13 +142,14 @@ func (s *server) change(ctx context.Context, id room.ID, k Keyed, c room.Change)
 // submit has the batcher decide r, under the keys and the budget of the request's holder.
 func (s *server) submit(ctx context.Context, r *Request) (room.Event, *api.Error) {
 	id := r.Room
-	r.Caller, r.Maker = holder(ctx).caller(), holder(ctx).Maker
+	r.Caller, r.Maker, r.Inviter = holder(ctx).caller(), holder(ctx).Maker, holder(ctx).Inviter
+	r.ownToken = r.Caller.Role == token.Guest && r.Maker == room.Nobody && r.Inviter == room.Nobody
 	r.roams = holder(ctx).address.IsValid()
 	r.Change.Operator, r.Change.Actor = r.Caller.Role == token.Operator, holder(ctx).User
 	if refusal := s.findOperatorsRestreams(ctx, r); refusal != nil {
 		return room.Event{}, refusal
 	}
-	if refusal := s.queue.submit(ctx, r); refusal != nil {
+	if refusal := s.submitWithConnections(ctx, r); refusal != nil {
 		return room.Event{}, cmp.Or(s.forgotten(ctx, id, refusal), s.recall(ctx, id, refusal))
 	}
 	if r.Event.Op == room.Join && r.Event.User.Metadata != "" && r.written {
@@ -177,14 +179,17 @@ func (s *server) changeSeat(ctx context.Context, in *keyedBody[api.SeatChange]) 
 	if c.Backstage = in.Body.Backstage; c.Backstage && !c.ToBackstage() && !slices.Contains(revocationOps, c.Op) {
 		return nil, reply(refuse(api.BadRequest, "only accept takes backstage, and %s does not; use the change backstage first", c.Op))
 	}
+	if refusal := s.checkUnconnected(&in.Body); refusal != nil {
+		return nil, reply(refusal)
+	}
 	c.User.ID = in.Body.User
 	ownSeat := c.Speaker == room.Nobody && c.User.ID == "" && c.Op != room.Spotlight
 	if ownSeat {
 		c.Speaker = holder(ctx).Speaker
 	}
-	r := &Request{Room: in.Room, Key: in.key(), Change: c, OwnSeat: ownSeat}
-	if r.Change.By = holder(ctx).Speaker; in.Body.Client != "" && c.Speaker == r.Change.By {
-		r.Session = hashOf(in.Body.Client)
+	r := &Request{Room: in.Room, Key: in.key(), Change: c, OwnSeat: ownSeat, askedRelays: in.Body.Unconnected}
+	if r.Change.By = holder(ctx).Speaker; c.Speaker == r.Change.By {
+		r.Session = sessionOf(in.Body.Client)
 	}
 	return respond(s.submit(ctx, r))
 }
@@ -225,12 +230,15 @@ func (s *server) ask(ctx context.Context, in *keyedBody[api.SeatRequest]) (*outp
 func (s *server) nameGuest(ctx context.Context, id room.ID, k Keyed, c room.Change) (*output[api.Invitation], error) {
 	r := &Request{Room: id, Key: k.key(), Change: c}
 	r.namesAnother = c.Op == room.Invite && holder(ctx).name(c.User) != nil
+	if holder(ctx).Role != token.Operator && !s.predates(format.Claims) { // A node of format 8 would drop the record of claims.
+		r.inviter = holder(ctx).Speaker
+	}
 	event, refusal := s.submit(ctx, r)
 	if refusal != nil {
 		return nil, reply(refusal)
 	}
 	guest := token.Speaker(id, event.Speaker)
-	guest.User = event.User
+	guest.User, guest.Inviter = event.User, r.inviter
 	return respond(api.Invitation{Event: event, Token: s.signAt(guest, cmp.Or(r.signed, s.clock.Now()))}, nil)
 }
 
@@ -260,9 +268,9 @@ func (s *server) follow(ctx context.Context, in *struct {
 		return nil, reply(refusal)
 	}
 	st := newStream(in.Room, holder(ctx).Speaker, in.After)
-	st.operator, st.maker = holder(ctx).Role == token.Operator, holder(ctx).Maker
+	st.operator, st.maker, st.inviter = holder(ctx).Role == token.Operator, holder(ctx).Maker, holder(ctx).Inviter
 	renewed := token.Speaker(st.room, st.who)
-	renewed.User, renewed.Maker = holder(ctx).User, holder(ctx).Maker
+	renewed.User, renewed.Maker, renewed.Inviter = holder(ctx).User, st.maker, st.inviter
 	sign := func() string { return s.signAt(renewed, s.clock.Now()) }
 	st.viewers.wanted = in.Viewers
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {

@@ -35,6 +35,7 @@ func (s *server) addRestream(ctx context.Context, in *keyedBody[api.NewRestream]
 	change := room.Change{Op: room.Restream, By: holder(ctx).Speaker, Restream: &room.RestreamChange{Digest: digest}}
 	event, refusal := s.submit(ctx, &Request{Room: in.Room, Key: in.key(), Change: change, Restream: &added})
 	shown := api.Restream{ID: event.Version, Name: ask.Name, Server: added.Server, Rendition: ask.Rendition, State: api.RestreamWaiting}
+	shown.Operator = event.Operator
 	return respond(shown, refusal)
 }
 
@@ -52,13 +53,16 @@ func (s *server) removeRestream(ctx context.Context, in *struct {
 }
 
 func (s *server) listRestreams(ctx context.Context, in *InRoom) (*output[api.RestreamList], error) {
-	if _, refusal := s.lookUp(ctx, in.Room, nothing); refusal != nil {
+	live, refusal := s.lookUp(ctx, in.Room, nothing)
+	if refusal != nil {
 		return nil, reply(refusal)
 	}
 	records, err := ledger.Restreams(ctx, s.ledger, in.Room)
 	list := api.RestreamList{Restreams: []api.Restream{}}
 	for _, r := range records {
-		list.Restreams = append(list.Restreams, s.describeRestream(&r))
+		shown := s.describeRestream(&r)
+		shown.Operator = slices.Contains(live.Seats.OperatorsRestreams, r.ID)
+		list.Restreams = append(list.Restreams, shown)
 	}
 	return respond(list, refusalOf(in.Room, err))
 }

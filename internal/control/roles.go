@@ -24,7 +24,7 @@ func ordered(op huma.Operation) huma.Operation {
 	return op
 }
 
-// withdrawing marks an operation by which a speaker can go off the air. It leaves the check of the token's maker to the batcher.
+// withdrawing marks an operation that a token may still use once its maker has lost the role. It leaves the check of the token's maker to the batcher.
 func withdrawing(op huma.Operation) huma.Operation {
 	op.Metadata = map[string]any{withdrawsKey: true}
 	return op
@@ -57,6 +57,8 @@ func (s *server) checkRank(ctx context.Context, least room.Rank) *api.Error {
 		return nil
 	}
 	switch seats, refusal := s.readRoles(ctx); {
+	case refusal == nil && lacksRole(seats, c.Speaker, c.Inviter):
+		return roleUnclaimed(c.Room)
 	case refusal != nil || seats.RankOf(c.Speaker) >= least:
 		return refusal
 	case seats.Bans(c.User.ID):
@@ -76,21 +78,6 @@ func (s *server) checkMaker(ctx context.Context) *api.Error {
 		return makerExpired()
 	}
 	return refusal
-}
-
-func makerExpired() *api.Error {
-	return refuse(api.Unauthorized, "the token has expired with the role of the host who made it; ask for a new one")
-}
-
-// takesOwnSeatOff reports whether c only takes its caller off the air, in a seat that was taken with a token of that maker.
-// A hand-over leaves such a seat's media flowing, so the token must still be able to stop that.
-func (u *update) takesOwnSeatOff(c *room.Change, maker room.Speaker) bool {
-	seat, stops := u.Seats.Find(c.By), slices.Contains([]room.Op{room.Mute, room.Leave, room.MicOff, room.VideoOff}, c.Op)
-	return stops && c.Speaker == c.By && seat >= 0 && u.Tally.Sessions[seat].Maker == maker
-}
-
-func makerIsDeposed(seats *room.Seats, maker room.Speaker) bool {
-	return maker != room.Nobody && seats.RankOf(maker) < room.SpeakFor.LowestRank()
 }
 
 // readRoles returns seats that say who has which rank in the holder's room, after every change that was acknowledged before the call.

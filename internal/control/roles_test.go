@@ -56,17 +56,6 @@ func TestAHostGetsNoInvitationOrAudienceTokenInAnotherUsersName(t *testing.T) {
 	try(ben, person("Ben"))
 }
 
-func TestAFormerHostHasNoPowerThroughTheirOwnInvitation(t *testing.T) {
-	bug := knownbug.Expect(t, "A former host can act as a successor whom they invited themselves")
-	p, ctx := newFront(t, Config{}).panel(), t.Context()
-	invitation := must(p.as(ada).InviteAs(ctx, p.id, api.InvitationRequest{}))
-	must(p.operator.As(invitation.Token).ChangeSeat(ctx, p.id, api.SeatChange{Op: room.Join, Client: "successor"}))
-	must(p.do(ada, room.HandOver, invitation.Speaker))
-	if _, err := p.operator.As(invitation.Token).EndRoom(ctx, p.id); err == nil {
-		bug.Errorf("the token that a former host has handed out has ended the room")
-	}
-}
-
 func TestAKickedGuestsKeyHasOneAnswerThroughABanAndTheEnd(t *testing.T) {
 	p := newFront(t, Config{}).panel()
 	join := func() string {

@@ -60,6 +60,7 @@ func (s *server) routes() http.Handler {
 	huma.Register(a, created(ordered(withMetadata(s.route("POST /v1/rooms/{room}/invitations", room.Invite, "Invite a guest")))), s.invite)
 	huma.Register(a, created(s.route("POST /v1/rooms/{room}/asks", room.Ask, "Ask for a seat")), s.ask)
 	huma.Register(a, created(withMetadata(s.route("POST /v1/rooms/{room}/tokens", room.SpeakFor, "Renew a token"))), s.renew)
+	huma.Register(a, withdrawing(s.route("POST /v1/rooms/{room}/claims", room.Attend, "Claim a token")), s.claim)
 	huma.Register(a, withdrawing(s.route("POST /v1/rooms/{room}/changes", room.Attend, "Change a seat")), s.changeSeat)
 	huma.Register(a, ordered(s.route("PATCH /v1/rooms/{room}/layout", room.SetLayout, "Change the layout")), s.setLayout)
 	huma.Register(a, created(s.uploaded(s.route("POST /v1/rooms/{room}/images", room.SetLayout, "Upload an image"))), s.uploadImage)

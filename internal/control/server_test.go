@@ -46,8 +46,9 @@ type front struct {
 	operator *api.Client
 	pack     []byte // the catalog's
 	// holdOffer runs at the relay before it looks at the next offer.
-	holdOffer atomic.Pointer[func() error]
-	occupant  atomic.Pointer[func() (string, error)] // the key of the connection that the relay hears
+	holdOffer  atomic.Pointer[func() error]
+	occupant   atomic.Pointer[func() (string, error)] // the key of the connection that the relay hears
+	lastClient atomic.Value                           // the name of the client that has last connected to the relay, if any
 }
 
 func (f *front) read(_ context.Context, ref feed.Ref) ([]byte, error) {
@@ -62,6 +63,10 @@ func newFront(t testing.TB, config Config) *front {
 			return (*occupant)()
 		}
 		return "", nil
+	}))
+	routes.Handle(trunk.LastClientPath, trunk.OccupantHandler(func(context.Context, room.ID, room.Speaker) (string, error) {
+		name, _ := f.lastClient.Load().(string)
+		return name, nil
 	}))
 	routes.Handle(trunk.OfferPath, trunk.OfferHandler(func(_ context.Context, o trunk.Offer) (string, error) {
 		if hold := f.holdOffer.Swap(nil); hold != nil {

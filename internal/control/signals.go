@@ -131,7 +131,9 @@ func (s *signals) wake(id room.ID) {
 func (s *signals) add(st *stream) (remove func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	others := func(other *stream) bool { return other.who != st.who || other.operator || st.operator }
+	others := func(other *stream) bool { // A former host, with a copy of an invitation, closes no stream of its speaker's own token.
+		return other.who != st.who || other.inviter != st.inviter || other.operator || st.operator
+	}
 	if own := slices.DeleteFunc(slices.Clone(s.streams[st.room]), others); len(own) >= maxStreams {
 		own[len(own)-maxStreams].cancel()
 	}
@@ -179,7 +181,7 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 			if r.Seats.Admits(st.in(&r.Seats)) {
 				trust = connlimit.Authenticated
 			}
-			st.lease.renewable = !st.operator && r.Seats.Find(st.who) >= 0
+			st.lease.renewable = !st.operator && r.Seats.Find(st.who) >= 0 && !lacksRole(&r.Seats, st.who, st.inviter)
 			st.sites.cell = *s.sites.Load()
 			told := st.seats
 			if text, last = st.news(s.clock.Now(), &r, s.presenceIn(&r)); st.seats != told {
@@ -251,6 +253,7 @@ type stream struct {
 	wake chan struct{}
 
 	maker    room.Speaker // of its token
+	inviter  room.Speaker // likewise
 	operator bool         // The operator's streams have no bound.
 	cancel   context.CancelFunc
 	lease    lease

@@ -21,9 +21,10 @@ const (
 	handshakePolls = 75
 )
 
-// followTakeovers runs awaitEncoder for each takeover that has a device to turn on, until ctx ends.
+// followTakeovers runs awaitEncoder for each takeover that has a device to turn on, and settleContest for each client
+// that joins in a taken seat, until ctx ends.
 func (s *server) followTakeovers(ctx context.Context) {
-	seen := map[room.ID][room.MaxSeats]room.Takeover{}
+	seen, contenders := map[room.ID][room.MaxSeats]room.Takeover{}, map[room.ID][room.MaxSeats]room.Client{}
 	var waiting sync.WaitGroup
 	defer waiting.Wait()
 	for changed := range s.mirror.Changes(ctx) {
@@ -36,6 +37,18 @@ func (s *server) followTakeovers(ctx context.Context) {
 			}
 			if delete(seen, id); r.Seats.Takeovers != [room.MaxSeats]room.Takeover{} {
 				seen[id] = r.Seats.Takeovers
+			}
+			var latest [room.MaxSeats]room.Client
+			for seat, clients := range r.Seats.Clients {
+				if !clients.Contested() {
+					continue
+				}
+				if latest[seat] = clients.Latest(); latest[seat] != contenders[id][seat] {
+					waiting.Go(func() { s.settleContest(ctx, id, seat, clients.Latest()) })
+				}
+			}
+			if delete(contenders, id); latest != [room.MaxSeats]room.Client{} {
+				contenders[id] = latest
 			}
 		}
 	}

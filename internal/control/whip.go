@@ -45,8 +45,10 @@ func (u *update) checkSession(c room.Change, session uint64) error {
 	if session == 0 || seat < 0 {
 		return nil
 	}
-	switch s := u.Tally.Sessions[seat]; {
-	case hasSeat(s, session):
+	switch {
+	case c.Op == room.Leave && len(u.clientsIn(seat).Present) > 0:
+		return u.leaveClient(seat, session)
+	case hasSeat(u.Tally.Sessions[seat], session) || u.owns(seat, session):
 	case c.Op == room.Leave:
 		return errReplaced
 	case c.Op.SwitchesDevice() || c.Op == room.Rename:
@@ -55,8 +57,7 @@ func (u *update) checkSession(c room.Change, session uint64) error {
 	return nil
 }
 
-// trackSession gives a seat to the client that joined last, even if its speaker had the seat already:
-// that client is about to replace the connection.
+// trackSession notes which client has joined last, even if its speaker had the seat already: that client is about to replace the connection.
 func (u *update) trackSession(c room.Change, r *Request, a ledger.Answer) {
 	seat := u.Seats.Find(c.Speaker)
 	if seat < 0 {
@@ -81,10 +82,13 @@ func (u *update) trackSession(c room.Change, r *Request, a ledger.Answer) {
 	case a.Code == "":
 		*s, u.Seats.Takeovers[seat].Left = ledger.Sessions{Latest: r.Session, Maker: maker}, room.Devices{}
 	case a.Code != string(api.Seated) || c.By != c.Speaker:
-	case s.Refused:
-		*s = ledger.Sessions{Latest: r.Session, Earlier: s.Earlier, Maker: maker}
 	default:
-		*s = ledger.Sessions{Latest: r.Session, Earlier: s.Latest, Maker: maker}
+		clients, earlier := u.joinClient(seat, r), s.Latest
+		if s.Refused {
+			earlier = s.Earlier
+		}
+		*s = ledger.Sessions{Latest: r.Session, Earlier: earlier, Maker: maker}
+		u.setClients(seat, clients)
 	}
 }
 
@@ -145,7 +149,7 @@ func (e encoder) session() uint64 { return hashOf(e.key) }
 
 func (e encoder) request(op room.Op, name string) *Request {
 	c := room.Change{Op: op, Speaker: e.who, By: e.who, Name: name}
-	return &Request{Room: e.room, Key: e.key + "\n" + string(op), Session: e.session(), Change: c, OwnSeat: true}
+	return &Request{Room: e.room, Key: e.key + "\n" + string(op), Session: e.session(), Change: c, OwnSeat: true, whip: true}
 }
 
 func (e encoder) do(ctx context.Context, op room.Op, name string) *api.Error {

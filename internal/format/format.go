@@ -38,6 +38,8 @@ const Version = 9
 const (
 	// Quarantine is for streams and tracks of unverified media, which an older relay could forward and an older mixer would drop.
 	Quarantine = 9
+	// Claims is for invitations that name the host who made them, and for asking relays which client has connected.
+	Claims = 9
 )
 
 // Rolling is the format of the last release, whose cells this binary joins while they run. The ledger keeps that format until every

@@ -115,6 +115,8 @@ type Answer struct {
 	Reason string     `json:"reason,omitempty"`
 	// Signed is when the life of an invitation's or an ask's token began. A repeat gets the same token, and not a newer one.
 	Signed clock.Time `json:"signed,omitempty"`
+	// Inviter is the host whom that token names, if it names one.
+	Inviter room.Speaker `json:"inviter,omitempty"`
 }
 
 // A Decision is an answer that is yet to be written.

@@ -109,3 +109,15 @@ func (c *core) noteRival(now clock.Time, theirs trunk.Claim) {
 		}
 	}
 }
+
+// lastClient answers [trunk.LastClient].
+func (r *relay) lastClient(ctx context.Context, id room.ID, who room.Speaker) (string, error) {
+	return ask(ctx, r.home(id), func(_ clock.Time, c *core) string {
+		if s := c.roomsByID[id]; s != nil {
+			if i, ok := s.seatOf(who); ok {
+				return s.seats[i].lastClient
+			}
+		}
+		return ""
+	})
+}

@@ -180,19 +180,3 @@ func TestANewStandbyRefusesAClientThatThePrimaryHasSeenReplaced(t *testing.T) {
 }
 
 // Control holds such an offer back for only 5 s, and only if it can read the ledger.
-func TestAReplacedClientThatNoRelayRemembersIsRefused(t *testing.T) {
-	bug := knownbug.Expect(t, "A replaced client can return for a moment if both relays die at its replacement")
-	c, guests := start(t, clean, clean)
-	core := c.relays[primary].core
-	admitsEarlier := func() bool {
-		o := trunk.Offer{Room: testRoom, Speaker: guests[1].id, Key: "earlier", Client: "earlier", Age: time.Minute}
-		_, err := core.admit(c.now, o, &rtc.Offer{Formats: rtc.SpeakerFormats}, rtc.Credentials{})
-		return err == nil
-	}
-	if admitsEarlier() {
-		t.Fatal("it is admitted beside the later client")
-	}
-	if core.close(core.byAddr[guests[1].ends[primary].addr]); admitsEarlier() {
-		bug.Errorf("it is admitted while the later client has no connection")
-	}
-}

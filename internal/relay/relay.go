@@ -136,6 +136,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	n.Mesh.Mux.Handle("POST "+trunk.OfferPath, trunk.OfferHandler(r.answer))
 	n.Mesh.Mux.Handle("POST "+trunk.ClaimPath, trunk.ClaimHandler(r.weighClaim))
 	n.Mesh.Mux.Handle("GET "+trunk.OccupantPath, trunk.OccupantHandler(r.occupant))
+	n.Mesh.Mux.Handle("GET "+trunk.LastClientPath, trunk.OccupantHandler(r.lastClient))
 	n.Mesh.Mux.Handle("GET "+presence.Path, presence.Handler(r.reportPresence))
 	n.EnforceSeats = r.enforceSeats
 	n.Probe = netip.AddrPortFrom((*r.public.Load())[0], uint16(n.Port)).String()

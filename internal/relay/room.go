@@ -191,7 +191,7 @@ func (s *roomState) update(now clock.Time, to roomSpec) {
 			seat.conn.elsewhere = false // we can no longer see where they send
 		}
 		if next.Speaker != seat.Speaker {
-			seat.seatedAt = now
+			seat.seatedAt, seat.lastClient = now, ""
 		}
 		if to.hearsBackstage[i] && (!from.hearsBackstage[i] || next.Speaker != seat.Speaker) {
 			if seat.letIn, s.letIn = now, now; seat.conn != nil {

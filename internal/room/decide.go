@@ -19,7 +19,7 @@ type Decision struct {
 //
 // One change may make several events, all or none. An ask may first displace another, whose asker leaves. A ban first
 // kicks each speaker that its user is, so it has all that a kick has. A demotion covers each moderator that its user is.
-// A hand-over first removes the restreams that the host has added.
+// A hand-over first removes the restreams that the host has added, and demotes the moderators who cannot be told from the host.
 func (s Seats) Decide(c Change, d Details) (Decision, error) {
 	if s.HasUser(c.By) {
 		c.Actor = d.User(c.By)
@@ -61,7 +61,7 @@ func (s *Seats) steps(c Change) ([]Change, error) {
 	case Demote:
 		return s.demoteSteps(c), nil
 	case HandOver:
-		return append(s.removalsOfHostsRestreams(c), c), nil
+		return slices.Concat(s.removalsOfHostsRestreams(c), s.demotionsOfHostsModerators(c), []Change{c}), nil
 	default:
 	}
 	return []Change{c}, nil
@@ -114,6 +114,10 @@ func (s *Seats) Concerns(c *Change) []Speaker {
 			key = s.Identities.Bindings[i].Key
 		}
 		speakers = append(speakers, s.speakersWith(key)...)
+	case HandOver:
+		for _, m := range s.Moderators {
+			speakers = append(speakers, m.Speaker)
+		}
 	case Ask: // Whom it displaces depends on the asks that are decided with it.
 		for _, a := range s.Asking {
 			speakers = append(speakers, a.Speaker)

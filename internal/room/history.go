@@ -71,6 +71,7 @@ func (s Seats) Public() Seats {
 	s.Takeovers, s.VideoPauses, s.Messages, s.Looks = [MaxSeats]Takeover{}, nil, nil, nil
 	s.Identities, s.Restreams, s.OperatorsRestreams = Identities{}, nil, nil
 	s.LiveAt, s.ForgottenPauses = 0, ForgottenPauses{}
+	clear(s.Clients[:])
 	clear(s.VideoOnAt[:])
 	clear(s.VideoUnmutes[:])
 	clear(s.OnAirAt[:])

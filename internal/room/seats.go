@@ -77,6 +77,7 @@ type Seats struct {
 	History     History            `json:"history,omitempty" hidden:"true"`
 	Revocations Revocations        `json:"exits,omitzero" hidden:"true"`
 	Takeovers   [MaxSeats]Takeover `json:"takeovers,omitzero" hidden:"true"` // by seat; these change without an event
+	Clients     [MaxSeats]Clients  `json:"clients,omitzero" hidden:"true"`   // likewise
 
 	// A mixer that is behind must know what was on air at an earlier time, which the next four fields record.
 	// Apply has no clock, so the control node that writes a change fills in the times.
@@ -199,6 +200,7 @@ func (s Seats) Apply(c Change) (Seats, Event, error) {
 	next.noteRevocations(&s)
 	next.noteFirstSince(&s)
 	next.noteHostsSeat(&s)
+	next.forgetClients(&s)
 	next.countVideoUnmutes(&s)
 	next.Peak, next.History = max(s.Peak, next.Taken()), s.History.with(e)
 	return next, e, nil

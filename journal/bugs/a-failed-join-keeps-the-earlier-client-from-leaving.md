@@ -1,6 +1,6 @@
 # A failed join keeps the earlier client from freeing its seat
 
-**Open.**
+**Fixed:** [a seat now belongs to the client that has connected](../whose-seat.md). This is the report from before that.
 
 **Found by** reading the code beside [a related fix](a-go-speaker-that-never-connected-freed-the-seat.md), and then shown on a real cell.
 
@@ -12,6 +12,6 @@
 - `Leave` could join again and then leave, or control could accept the leave while a relay still hears that client. Neither can tell a client that has failed from one that is connecting, as at every ordinary change of device, and would take that one's seat.
 - The failed client could hand the seat back, as [a WHIP encoder does](an-encoder-that-never-connected-freed-the-seat.md). That needs a new change in the API, and does not cover a client that dies.
 
-**Test.** `TestAGoSpeakersLeaveFreesItsSeatAfterAnotherClientsFailedJoin` in e2e, which is expected to fail.
+**Test.** `TestAGoSpeakersLeaveFreesItsSeatAfterAnotherClientsFailedJoin` in e2e.
 
 **No bug: RTMP.** An RTMP session seemed to send `leave` at an unpublish even if it had never reached a relay. It cannot. Only `Conn.Read` reports an unpublish, and a session first calls that after a relay has connected.

@@ -19,7 +19,7 @@ And if the later encoder ended its stream, the replaced one was hung up on, so o
 
 The earlier client was then on air until the later one had reconnected.
 
-**Fix** (`internal/control/successor.go`). For 5 s after all of a room's relays are new, control passes on only the offers of the client that joined last. The others are told to try again, and the relay then refuses them. If the latest never connects, an earlier one gets in after those 5 s.
+**The first fix,** which [a record of the connection](../whose-seat.md) has since replaced. For 5 s after all of a room's relays are new, control passes on only the offers of the client that joined last. The others are told to try again, and the relay then refuses them. If the latest never connects, an earlier one gets in after those 5 s.
 
 **Cost.** One read of the ledger, of at most 300 ms, for each offer of a named client in a failover with no standby. That was not measured at scale. If the read fails, or the latest client takes over 5 s, the first offer wins until it has connected.
 

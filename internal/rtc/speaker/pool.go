@@ -71,6 +71,15 @@ func (p *Pool) Close() {
 	p.ended.Wait()
 }
 
+// follow passes the room's signals to the speaker's loop. Only a client that has a name can claim a token.
+func (s *speaker) follow(ctx context.Context) error {
+	hear := func(signal api.Signal) { s.post(func() { s.hear(signal) }) }
+	if s.Encoder == nil {
+		return s.control.Follow(ctx, s.Room, hear)
+	}
+	return s.control.FollowAs(ctx, s.Room, s.Encoder.Client, hear)
+}
+
 // Speak runs one speaker, who must have a seat. It returns nil when ctx ends or
 // the Pool closes, and also, unless the speaker is stubborn, when it is kicked or
 // the room ends. It returns an error if signaling refuses the token, or if no
@@ -88,7 +97,7 @@ func (p *Pool) Speak(ctx context.Context, cfg Config) error {
 	if !l.call(func() { l.add(s) }) {
 		end(errStopped)
 	}
-	err := s.control.Follow(running, cfg.Room, func(signal api.Signal) { s.post(func() { s.hear(signal) }) })
+	err := s.follow(running)
 	if cfg.Stubborn && (err == nil || api.CodeOf(err) == api.NotInvited || api.CodeOf(err) == api.Banned) {
 		<-running.Done()
 	}

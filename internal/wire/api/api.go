@@ -114,7 +114,9 @@ type SeatChange struct {
 	User    string       `json:"user,omitempty" maxLength:"128" doc:"A user's id, in place of speaker, with ban, unban or demote."`
 	Name    string       `json:"name,omitempty" maxLength:"40" doc:"What to call the speaker, with join or rename."`
 	Stopped bool         `json:"stopped,omitempty" doc:"With video_off: this client sends no video while it is off. Any that comes later is then shown, also if its camera_on is held up."`
-	Client  string       `json:"client,omitempty" maxLength:"64" doc:"As in an offer. Once another client has joined with the same token, this one's leave is refused as not_seated, and its changes of devices as seated."`
+	Client  string       `json:"client,omitempty" maxLength:"64" doc:"As in an offer. While the seat is that of another client with the same token, this one's leave is refused as not_seated, and its changes of devices as seated."`
+
+	Unconnected bool `json:"unconnected,omitempty" doc:"With leave and client: this client has never connected to a relay, so any earlier client keeps the seat."`
 
 	Backstage bool `json:"backstage,omitempty" doc:"With accept: the guest begins backstage."`
 }

@@ -348,3 +348,6 @@ func ReadRefusal(res *http.Response) *Error {
 	refusal.RetryAfter = time.Duration(seconds) * time.Second
 	return refusal
 }
+
+// Bearer returns the client's present token.
+func (c *Client) Bearer() string { return *c.token.Load() }

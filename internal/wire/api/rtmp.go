@@ -35,6 +35,7 @@ type Restream struct {
 	State     string         `json:"state" enum:"waiting,connecting,live,retrying,ended"`
 	Edge      string         `json:"edge,omitempty" doc:"The node that sends it."`
 	Error     *RestreamError `json:"error,omitempty" doc:"The last one. It stays when the stream is live again."`
+	Operator  bool           `json:"operator,omitempty" doc:"The operator added it. Any other restream stops at a hand-over."`
 }
 
 // RestreamError says why a restream is not live, or was not.

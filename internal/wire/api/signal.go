@@ -108,16 +108,16 @@ func AppendSignal(b []byte, s Signal) []byte {
 // It returns nil after the event that ends the room or kicks the token's holder.
 // Otherwise it returns ctx's error, or a refusal that no other node would undo.
 func (c *Client) Follow(ctx context.Context, id room.ID, hear func(Signal)) error {
-	return c.follow(ctx, id, "", hear)
+	return (&follower{client: c, room: id, hear: hear}).run(ctx)
 }
 
 // FollowWithViewers is like Follow, with the count of the room's viewers among the signals.
 func (c *Client) FollowWithViewers(ctx context.Context, id room.ID, hear func(Signal)) error {
-	return c.follow(ctx, id, "?viewers=true", hear)
+	return (&follower{client: c, room: id, query: "?viewers=true", hear: hear}).run(ctx)
 }
 
-func (c *Client) follow(ctx context.Context, id room.ID, query string, hear func(Signal)) error {
-	f := follower{client: c, room: id, query: query, hear: hear}
+// run follows one stream after another, until the last or a refusal.
+func (f *follower) run(ctx context.Context) error {
 	for failures := 0; ; failures++ {
 		heard, err := f.listen(ctx)
 		if !passing(err) {
@@ -127,7 +127,7 @@ func (c *Client) follow(ctx context.Context, id room.ID, query string, hear func
 			failures = 0
 		}
 		wait := retry.Backoff(failures)
-		if failures+1 >= len(c.urls) { // The next node has been asked before.
+		if failures+1 >= len(f.client.urls) { // The next node has been asked before.
 			wait += RetryAfter(err)
 		}
 		if !clock.Sleep(ctx, wait) {

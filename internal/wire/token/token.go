@@ -39,6 +39,8 @@ type Holder struct {
 	User room.User `json:"user,omitzero"`
 	// Maker is the host who renewed this token for another speaker, if one did. It is good only while they are the host.
 	Maker room.Speaker `json:"maker,omitempty"`
+	// Inviter is the host who got this token for a new guest, if one did. It gives a role only while they are the host.
+	Inviter room.Speaker `json:"inviter,omitempty"`
 }
 
 // Speaker returns the holder of a token for one room. Nobody is its audience.

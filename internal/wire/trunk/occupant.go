@@ -20,14 +20,30 @@ const OccupantPath = "/relay/occupant"
 // Occupant returns the [Offer.Key] of the speaker's connection to the relay at the mesh address addr,
 // or "" if that hears none. A dead relay is silent, so ctx needs a deadline.
 func Occupant(ctx context.Context, client *http.Client, addr string, id room.ID, who room.Speaker) (string, error) {
-	key, err := fetch.Get(ctx, client, fmt.Sprintf("https://%s%s?room=%s&speaker=%d", addr, OccupantPath, id, who))
+	return askOfSeat(ctx, client, addr+OccupantPath, id, who)
+}
+
+// LastClientPath is where a relay says, on the mesh, which client has last connected in a speaker's seat.
+const LastClientPath = "/relay/last-client"
+
+// NamelessClient stands for a client whose offer gave no name. It is longer than any name.
+const NamelessClient = "a client that has given no name in its offer, and is no WHIP session either"
+
+// LastClient returns the [Offer.Client] of the last connection that the speaker has had to a relay, or for a WHIP session its
+// [Offer.Key]. It returns "" if they have had none.
+func LastClient(ctx context.Context, client *http.Client, addr string, id room.ID, who room.Speaker) (string, error) {
+	return askOfSeat(ctx, client, addr+LastClientPath, id, who)
+}
+
+func askOfSeat(ctx context.Context, client *http.Client, endpoint string, id room.ID, who room.Speaker) (string, error) {
+	key, err := fetch.Get(ctx, client, fmt.Sprintf("https://%s?room=%s&speaker=%d", endpoint, id, who))
 	if err != nil {
 		return "", fmt.Errorf("ask the relay of room %s who is connected in a seat: %w", id, err)
 	}
 	return string(key), nil
 }
 
-// OccupantHandler serves [OccupantPath] with what occupant returns.
+// OccupantHandler serves [OccupantPath] or [LastClientPath] with what occupant returns.
 func OccupantHandler(occupant func(context.Context, room.ID, room.Speaker) (string, error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		who, _ := strconv.ParseUint(r.FormValue("speaker"), 10, 32) // A bad number is [room.Nobody], who has no seat.

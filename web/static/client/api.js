@@ -203,6 +203,7 @@ export const HOST = 1;
  * @property {string} server
  * @property {number} rendition
  * @property {"waiting" | "connecting" | "live" | "retrying" | "ended"} state
+ * @property {boolean} [operator] The operator added it, so it outlasts a hand-over.
  * @property {string} [edge]
  * @property {{code: string, reason: string, at: string}} [error] The last one, which stays when it is live again.
  *

@@ -14,10 +14,15 @@ import { randomText, readToken } from "./tokens.js";
  */
 export class Control extends Client {
   /**
-   * Called with each token that signaling gives in place of the last. Keep it, to come back with.
+   * Called with each token that takes the place of the last, as after a hand-over. Keep it, to come back with.
    * @type {((token: string) => void) | undefined}
    */
   onrenew;
+
+  /** The name under which we have last joined. */
+  #client = "";
+  /** @type {Promise<void> | undefined} A claim that is under way. */
+  #claiming;
 
   /**
    * @param {string[] | string | Directory} urls The control nodes. Give several, so that a request outlives any one.
@@ -38,6 +43,49 @@ export class Control extends Client {
 
   get #path() {
     return `/v1/rooms/${encodeURIComponent(this.room)}`;
+  }
+
+  /**
+   * Makes any request of the API, like Client.request. If a hand-over has left our token short of its speaker's powers, it claims another.
+   * @override @type {Client["request"]}
+   */
+  async request(...request) {
+    const used = this.token;
+    try {
+      return await super.request(...request);
+    } catch (error) {
+      if (!(await this.#replaces(used, error))) throw error;
+      return super.request(...request);
+    }
+  }
+
+  /** Reports whether a token was refused, and another has taken its place. @param {string} used @param {unknown} error */
+  async #replaces(used, error) {
+    if (!(error instanceof Refusal && error.code === "unauthorized")) return false;
+    await this.#claim();
+    return this.token !== used;
+  }
+
+  /** Asks for a token in place of one that a host has made, and so may have kept. Only the client that has the seat gets one. */
+  async #claim() {
+    const { maker, inviter } = readToken(this.token);
+    if (!this.#client || !(maker || inviter)) return;
+    this.#claiming ??= super.request("POST", `${this.#path}/claims`, { client: this.#client })
+      .then(({ token }) => token && this.#renew(token), (error) => isFinal(error) ? undefined : Promise.reject(error))
+      .finally(() => (this.#claiming = undefined));
+    await this.#claiming;
+  }
+
+  /** Claims a token after a change of roles, before any request needs it. @param {AbortSignal} stop */
+  async #claimAhead(stop) {
+    await this.#claiming?.catch(() => {}); // It may have been answered before the change.
+    for (let failures = 0; !stop.aborted; ) {
+      try {
+        return await this.#claim();
+      } catch (error) {
+        await backOff(++failures, error);
+      }
+    }
   }
 
   /** @returns {Promise<RoomDetail>} */
@@ -126,16 +174,22 @@ export class Control extends Client {
    * @param {ChangeOp} op
    * @param {number} speaker Whom it is about. To spotlight 0 shows the grid.
    * @param {string} [name] What to call whoever joins, or is renamed.
-   * @param {string} [client] As in an offer. It then cannot change a seat that a later client has joined.
+   * @param {string} [client] As in an offer. It then cannot change a seat that is another client's.
    * @param {boolean} [stopped] With video_off: no video is sent while it is off, so the feed may show any that comes.
    * @returns {Promise<SeatEvent>}
    */
   change(op, speaker = this.speaker, name, client, stopped) {
+    if (op === "join" && client) this.#client = client;
     const answer = this.#submit({ op, speaker, name, client, stopped });
     if (speaker === this.speaker && (op === "mute" || op === "unmute")) {
       this.dispatchEvent(new CustomEvent("ownmute", { detail: { muted: op === "mute", answer } }));
     }
     return answer;
+  }
+
+  /** Takes back the join of a client that has never connected. An earlier client keeps the seat. @param {string} client */
+  withdraw(client) {
+    return this.#submit({ op: "leave", client, unconnected: true });
   }
 
   /**
@@ -240,7 +294,7 @@ export class Control extends Client {
     const resume = {};
     let bookmark = "";
     for (let failures = 0, failure; !stop.aborted; await backOff(failures++, failure)) {
-      const node = this.nodes.present;
+      const [node, used] = [this.nodes.present, this.token];
       try {
         for await (const line of this.lines(`${this.#path}/signals?viewers=true`, resume, stop)) {
           failures = 0;
@@ -254,9 +308,11 @@ export class Control extends Client {
           if (place && bookmark) resume["Last-Bookmark"] = bookmark;
           if (signal.token) this.#renew(signal.token);
           else hear(signal);
+          if (signal.seats?.host || signal.event?.op === "hand_over" || signal.event?.op === "promote") this.#claimAhead(stop);
         }
       } catch (error) {
-        if (isFinal(error)) throw error;
+        // A claim that has had no answer is tried again at the next refusal.
+        if (isFinal(error) && !(await this.#replaces(used, error).catch(() => true))) throw error;
         failure = error;
       }
       this.nodes.passOver(node);

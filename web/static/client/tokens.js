@@ -8,6 +8,8 @@ import { Refusal } from "./errors.js";
  * @property {string} [room] An operator's token has none.
  * @property {number} speaker The holder's number in the room, or 0 for the audience.
  * @property {import("./api.js").User} [user]
+ * @property {number} [maker] The host who renewed it for another speaker.
+ * @property {number} [inviter] The host who got it for a new guest.
  * @property {Date} expires
  */
 

@@ -1,5 +1,6 @@
 // What the host or a moderator can do to someone, and the guard against doing it to the wrong person.
 
+import { handOverQuestion } from "./handover.js";
 import { nameOf, ownRole, session } from "./session.js";
 
 // A click this soon after a list has shifted was aimed at whoever was there before.
@@ -20,8 +21,7 @@ export const WORDS = {
   ban: "Ban",
 };
 const QUESTIONS = {
-  hand_over: (name, { disconnected }) => `Make ${name} the host? You become a guest, and cannot take that back.` +
-    (disconnected ? " They are not connected, so nobody may be left in charge." : ""),
+  hand_over: handOverQuestion,
   ban: (name) => `Ban ${name}? They are removed, and cannot ask for a seat again.`,
 };
 
@@ -44,7 +44,7 @@ export function opsFor({ speaker, role, user, mutes, backstage, videoMuted }) {
 
 export async function actOn(person, op) {
   const { control, room } = session;
-  if (QUESTIONS[op] && !confirm(QUESTIONS[op](nameOf(person), person))) return;
+  if (QUESTIONS[op] && !confirm(await QUESTIONS[op](nameOf(person), person))) return;
   await control.change(op, op === "spotlight" && room.spotlight === person.speaker ? 0 : person.speaker);
 }
 

@@ -1,6 +1,7 @@
 // The panel of settings, with the host's invitations and layouts.
 
 import { copy, explain, flash, make, redraw, say, singly, trying, ui } from "../page.js";
+import { noteHandOvers, tellNewHost } from "./handover.js";
 import { isHost, nameOf, ownRole, session, studioLink, viewersLinks } from "./session.js";
 
 const REFRESH_MS = 2000;
@@ -16,8 +17,10 @@ function showPanel(shown) {
 export function drawPanel() {
   const fits = { host: isHost(), moderator: ownRole() !== "guest", seated: Boolean(session.speaker) };
   for (const [who, fit] of Object.entries(fits)) ui.stage.querySelectorAll(`[data-${who}]`).forEach((element) => (element.hidden = !fit));
+  noteHandOvers(session.room);
   if (shownRole !== ownRole()) {
-    if (shownRole) flash(`You are now ${isHost() ? "the" : "a"} ${ownRole()}.`);
+    if (shownRole && isHost()) tellNewHost();
+    else if (shownRole) flash(`You are now a ${ownRole()}.`);
     shownRole = ownRole();
     (isHost() ? ui.inviting : session.speaker ? ui.panelDevices : ui.banning).open = true;
     showPanel(isHost() && roomy.matches);

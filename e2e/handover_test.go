@@ -1,0 +1,107 @@
+package e2e
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	public "kiteline.dev/kiteline"
+	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
+	"kiteline.dev/kiteline/speaker"
+)
+
+//e2e:cores 4
+func TestAHandOverInTheStudioKeepsEverySeatAndSaysWhatStops(t *testing.T) {
+	c := startOpenManualCell(t)
+	r := c.createRoom(cheapRealRoom)
+	first := c.operator.As(r.HostToken)
+	must(first.AddRestream(t.Context(), r.ID, api.NewRestream{URL: "rtmp://127.0.0.1:1/live/key", Name: "Ann's channel"}))
+	must(c.operator.AddRestream(t.Context(), r.ID, api.NewRestream{URL: "rtmp://127.0.0.1:1/live/key", Name: "The archive"}))
+	// Bob comes by "Copy their link", and Cyd by the first host's invitation.
+	bobs := must(first.Token(t.Context(), r.ID, must(first.Invite(t.Context(), r.ID)).Speaker)).Token
+	cyds := must(first.Invite(t.Context(), r.ID)).Token
+	ann, bob, cyd := c.openStudio(r.HostToken), c.openStudio(bobs), c.openStudio(cyds)
+	ann.press("", "Manage the show without a seat")
+	bob.enter("Bob")
+	cyd.enter("Cyd")
+
+	ann.until(`document.querySelector('[aria-label="Bob"]')`)
+	ann.press("Bob", "More")
+	ann.until(`(window.confirm = (text) => (window.asked = text),
+		[...personActions.children].some((button) => button.innerText === "Make host" && !button.click()))`)
+	ann.until("window.asked")
+	if asked := eval[string](ann, "return asked"); !strings.Contains(asked, "Ann's channel") || strings.Contains(asked, "archive") {
+		t.Errorf("the host is asked %q", asked)
+	}
+	bob.says("restreams have stopped")
+	bob.choose("Cyd", "Make host")
+	cyd.says("You are now the host")
+	cyd.until(`!location.hash.includes(%q)`, cyds)
+	for _, copied := range []string{bobs, cyds} {
+		if _, err := c.operator.As(copied).EndRoom(t.Context(), r.ID); api.CodeOf(err) != api.Unauthorized {
+			t.Fatalf("the first host's copy of a token ends the room, with %v", err)
+		}
+	}
+	for _, b := range []*browser{bob, cyd} {
+		b.until(`!onAir.hidden`)
+	}
+	check(chromedp.Do(cyd.ctx, chromedp.Reload()))
+	cyd.press("", "Manage the show without a seat")
+	cyd.press("", "End the show")
+	bob.says("The show has ended")
+}
+
+//e2e:cores 2
+func TestAGoSpeakerKeepsItsSeatAndGetsItsRoleAtAHandOver(t *testing.T) {
+	c := startOpenManualCell(t, ledger.Relay)
+	r := c.createRoom(public.NewRoom{Speakers: 1, Ladder: smallLadder})
+	host := c.operator.As(r.HostToken)
+	who := must(host.Invite(t.Context(), r.ID)).Speaker
+	given := must(host.Token(t.Context(), r.ID, who)).Token
+	guest := must(speaker.Join(t.Context(), speaker.Config{Control: c.API, Token: given}))
+	must(host.Change(t.Context(), r.ID, room.HandOver, who))
+	eventually(t, "a token of the speaker's own", func() bool { return guest.Token() != given || guest.Err() != nil })
+	check(guest.Err())
+	must(c.operator.As(guest.Token()).Invite(t.Context(), r.ID))
+	if check(guest.Leave(t.Context())); new(c.seatsOf(r.ID)).Find(who) >= 0 {
+		t.Error("the speaker has left, and still has a seat")
+	}
+}
+
+// React's StrictMode mounts a component, unmounts it and mounts it again. Here the first join is also held up on its way.
+//
+//e2e:cores 2
+func TestARemountedSpeakerKeepsTheSeatAndAFailedJoinFreesIt(t *testing.T) {
+	c := startOpenCell(t)
+	r := c.createRoom(api.NewRoom{Engine: room.Synthetic})
+	b := openBrowser(t, c.API[0]+"/openapi.json")
+	eval[any](b, `
+		const {Control, Speaker} = await import(%q), reach = fetch;
+		window.mount = () => new Speaker(new Control(%s, %q));
+		const first = mount(), sleep = (ms) => new Promise((done) => setTimeout(done, ms));
+		window.fetch = (...request) => (window.fetch = reach, sleep(300).then(() => reach(...request)));
+		const joining = first.join("Ann");
+		await sleep(50);
+		window.second = mount();
+		await Promise.all([joining, first.leave(), second.join("Ann")]);`,
+		c.Edges[0]+"/static/client/kiteline.js", must(json.Marshal(c.API)), r.HostToken)
+	b.until("second.onAir")
+	eval[any](b, "await second.leave()")
+
+	// Every try of the next join takes effect, and its answer is lost.
+	eval[any](b, `
+		const reach = fetch;
+		window.fetch = (url, options) => reach(url, options).then((answer) =>
+			String(options.body).includes('"join"') ? Promise.reject(new TypeError("lost")) : answer);
+		await mount().join("Ann").then(() => Promise.reject(new Error("the join is answered")), () => {});`)
+	failed := time.Now()
+	eventually(t, "the seat to be freed", func() bool { return new(c.seatsOf(r.ID)).Find(room.Host) < 0 })
+	if waited := time.Since(failed); waited > 30*time.Second {
+		t.Errorf("the seat of a failed join was left to its timeout, for %v", waited)
+	}
+}

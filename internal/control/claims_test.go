@@ -1,0 +1,211 @@
+package control
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"testing"
+
+	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/wire/api"
+	"kiteline.dev/kiteline/internal/wire/token"
+)
+
+// A device is one named client with one token.
+type device struct {
+	*panel
+	*api.Client
+	name string
+}
+
+func (p *panel) device(name, bearer string) device { return device{p, p.operator.As(bearer), name} }
+
+func (d device) change(op room.Op) (room.Event, error) {
+	return d.ChangeSeat(d.Context(), d.id, api.SeatChange{Op: op, Client: d.name})
+}
+
+func (d device) claim() (api.Claim, error) { return d.Claim(d.Context(), d.id, d.name) }
+
+func (d device) offer() (api.Answer, error) {
+	d.catchUp()
+	return d.SendOffer(d.Context(), d.id, api.Offer{SDP: "v=0", Client: d.name})
+}
+
+// hostsTokens are the ways in which a host gets the token of a guest who may join.
+var hostsTokens = map[string]func(*panel) string{
+	"an invitation": func(p *panel) string { return must(p.as(ada).Invite(p.Context(), p.id)).Token },
+	"a moderator's invitation": func(p *panel) string {
+		return must(p.as(ada).InviteAs(p.Context(), p.id, api.InvitationRequest{Moderator: true})).Token
+	},
+	"an invitation of the host's own user": func(p *panel) string {
+		return must(p.as(ada).InviteAs(p.Context(), p.id, api.InvitationRequest{User: person("Ada")})).Token
+	},
+	"an ask on a viewer's behalf": func(p *panel) string {
+		asked := must(p.as(ada).Ask(p.Context(), p.id, "Cyd"))
+		must(p.do(ada, room.Accept, asked.Speaker))
+		return asked.Token
+	},
+	"a renewed token": func(p *panel) string {
+		return must(p.as(ada).Token(p.Context(), p.id, p.invite(api.InvitationRequest{}))).Token
+	},
+}
+
+// expectPowerless fails the test if a former host's copy of a token can act for a speaker who has a role.
+func (p *panel) expectPowerless(t *testing.T, bearer string) {
+	t.Helper()
+	before, copied, ctx := p.state(), p.device("the former host's", bearer), t.Context()
+	for _, op := range []room.Op{room.Join, room.Mute, room.Rename, room.VideoOff} {
+		refused(t, api.Unauthorized)(copied.change(op))
+		refused(t, api.Unauthorized)(copied.Change(ctx, p.id, op, room.Nobody))
+	}
+	refused(t, api.Unauthorized)(copied.claim())
+	refused(t, api.Unauthorized)(copied.Change(ctx, p.id, room.Kick, ben))
+	refused(t, api.Unauthorized)(copied.Invite(ctx, p.id))
+	refused(t, api.Unauthorized)(copied.Bans(ctx, p.id))
+	refused(t, api.Unauthorized)(copied.Tracks(ctx, p.id))
+	refused(t, api.Unauthorized)(copied.Token(ctx, p.id, token.HolderOf(bearer).Speaker))
+	refused(t, api.Unauthorized)(copied.EndRoom(ctx, p.id))
+	if _, err := copied.offer(); err == nil {
+		t.Error("its offer is answered")
+	}
+	if res, _ := p.raw("POST "+p.path("/whip"), bearer, "", goodOffer); res.StatusCode != http.StatusUnauthorized {
+		t.Errorf("its WHIP offer gets %s", res.Status)
+	}
+	if _, _ = copied.change(room.Leave); p.state().Version != before.Version {
+		t.Errorf("it has changed the room to %+v", p.state())
+	}
+}
+
+func TestAFormerHostHasNoPowerThroughATokenThatTheyMade(t *testing.T) {
+	t.Parallel()
+	for way, makeToken := range hostsTokens {
+		for _, role := range []room.Op{room.HandOver, room.Promote} {
+			t.Run(way+", and "+string(role), func(t *testing.T) {
+				p := newFront(t, Config{Admission: "off"}).panel()
+				bearer := makeToken(p)
+				guest, who := p.device("guest", bearer), token.HolderOf(bearer).Speaker
+				must(guest.change(room.Join))
+				if early := must(guest.claim()); early.Token != "" {
+					t.Error("a token is given while the host could still take the seat to get one")
+				}
+				if role == room.Promote {
+					must(p.do(ada, room.HandOver, mo))
+				}
+				must(p.operator.Change(t.Context(), p.id, role, who))
+				p.expectPowerless(t, bearer)
+
+				own := p.device("guest", must(guest.claim()).Token)
+				must(guest.claim()) // The first answer may have been lost.
+				p.expectPowerless(t, bearer)
+				must(own.offer())
+				must(own.Change(t.Context(), p.id, room.Mute, ben))
+				must(own.change(room.Leave))
+				p.expectPowerless(t, bearer)
+				must(own.change(room.Join))
+			})
+		}
+	}
+}
+
+func TestAHostWhoJoinsInTheirSuccessorsSeatWithoutConnectingClaimsNothing(t *testing.T) {
+	t.Parallel()
+	p := newFront(t, Config{}).panel()
+	invitation := must(p.as(ada).Invite(t.Context(), p.id))
+	guest, copied := p.device("guest", invitation.Token), p.device("copy", invitation.Token)
+	must(guest.change(room.Join))
+	p.lastClient.Store("guest")
+	refused(t, api.Seated)(copied.change(room.Join))
+	must(p.do(ada, room.HandOver, invitation.Speaker))
+	refused(t, api.Unauthorized)(copied.claim())
+	must(guest.claim())
+}
+
+func TestASuccessorWhoClaimsNothingKeepsTheirSeat(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"guest", ""} {
+		p := newFront(t, Config{}).panel()
+		invitation := must(p.as(ada).Invite(t.Context(), p.id))
+		guest := p.device(name, invitation.Token)
+		must(guest.change(room.Join))
+		must(p.do(ada, room.HandOver, invitation.Speaker))
+		must(guest.Room(t.Context(), p.id))
+		must(guest.offer())
+		for _, op := range []room.Op{room.MicOff, room.MicOn, room.Mute, room.Unmute} {
+			must(guest.change(op))
+		}
+		refused(t, api.Unauthorized)(guest.EndRoom(t.Context(), p.id))
+	}
+}
+
+func TestASuccessorWithNoSeatGetsTheRoleByTakingOne(t *testing.T) {
+	t.Parallel()
+	p := newFront(t, Config{}).panel()
+	invitation := must(p.as(ada).Invite(t.Context(), p.id))
+	must(p.do(ada, room.HandOver, invitation.Speaker))
+	guest := p.device("guest", invitation.Token)
+	refused(t, api.Unauthorized)(guest.claim())
+	must(guest.change(room.Join))
+	own := must(guest.claim()).Token
+	p.expectPowerless(t, invitation.Token)
+	must(p.operator.As(own).EndRoom(t.Context(), p.id))
+}
+
+func TestASuccessorWhoHasUsedATokenFromTheOperatorLeavesNothingToClaim(t *testing.T) {
+	t.Parallel()
+	p := newFront(t, Config{}).panel()
+	invitation := must(p.as(ada).Invite(t.Context(), p.id))
+	guest := p.device("guest", must(p.operator.Token(t.Context(), p.id, invitation.Speaker)).Token)
+	must(guest.change(room.Join))
+	must(p.do(ada, room.HandOver, invitation.Speaker))
+	must(guest.change(room.Leave))
+	p.expectPowerless(t, invitation.Token)
+}
+
+func TestAHandOverDemotesOnlyTheHostsModeratorsWhoHaveNoSeat(t *testing.T) {
+	t.Parallel()
+	p, ctx := newFront(t, Config{Admission: "off"}).panel(), t.Context()
+	unseated, seated := hostsTokens["a moderator's invitation"](p), hostsTokens["a moderator's invitation"](p)
+	must(p.device("seated", seated).change(room.Join))
+	must(p.do(ada, room.HandOver, ben))
+	var moderators []room.Speaker
+	for _, m := range p.state().Moderators {
+		moderators = append(moderators, m.Speaker)
+	}
+	if !slices.Equal(moderators, []room.Speaker{mo, token.HolderOf(seated).Speaker}) {
+		t.Errorf("the moderators are %v", moderators)
+	}
+	guest := p.device("guest", unseated)
+	must(guest.change(room.Join))
+	if must(guest.claim()).Token != "" {
+		t.Error("a plain guest's invitation is exchanged for a token that would give any later role")
+	}
+	refused(t, api.Forbidden)(guest.Change(ctx, p.id, room.Mute, ada))
+}
+
+func TestAFollowerInTheSeatIsGivenItsRoleAndMissesNoEvent(t *testing.T) {
+	t.Parallel()
+	for way, makeToken := range hostsTokens {
+		t.Run(way, func(t *testing.T) {
+			p := newFront(t, Config{}).panel()
+			ctx, cancel := context.WithTimeout(t.Context(), room.AnswerLife)
+			defer cancel()
+			guest := p.device("guest", makeToken(p))
+			who := must(guest.change(room.Join)).Speaker
+			p.catchUp()
+			var heard []room.Op
+			err := guest.FollowAs(ctx, p.id, guest.name, func(s api.Signal) {
+				switch {
+				case s.Seats != nil:
+					must(p.do(ada, room.HandOver, who))
+				case s.Token != "":
+					must(p.operator.As(s.Token).EndRoom(t.Context(), p.id))
+				case s.Event != nil:
+					heard = append(heard, s.Event.Op)
+				}
+			})
+			if err != nil || !slices.Equal(heard, []room.Op{room.HandOver, room.End}) {
+				t.Errorf("it heard %v, and ended with %v", heard, err)
+			}
+		})
+	}
+}
