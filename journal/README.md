@@ -66,6 +66,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Polls between cells](polls-between-cells.md) go to five cells a round, so they do not grow with the service.
 - [A hand-over](hand-over.md): a token that a former host has seen gives no role, and the client in the seat claims its own.
 - [Whose seat it is](whose-seat.md): a seat belongs to the client that has connected, and not to the one that joined last.
+- [The allowance of timed messages](message-allowance.md): limits of their own, and what 144,000 of them reach.
 - [Callers](callers.md): limits, keys and places among the asks belong to one caller, even in an audience that shares a token.
 - [Connections](connections.md): a full node evicts whoever has gone longest without progress, and refuses nobody.
 - [Signaling](signaling.md) keeps no queues: the last events travel with the seats.

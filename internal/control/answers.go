@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/wire/api"
@@ -23,7 +24,7 @@ type Caller struct {
 
 func (r *Request) question() ledger.Question {
 	caller := ledger.Caller{By: r.Change.By, ID: r.Caller.ID}
-	return ledger.Question{Room: r.Room, Caller: caller, Key: xxhash.Sum64String(r.Key), Roams: r.roams}
+	return ledger.Question{Room: r.Room, Caller: caller, Key: xxhash.Sum64String(r.Key), Roams: r.roams, Message: r.Change.Op == room.SendMessage}
 }
 
 // questions returns those that an earlier try may have been. Before the cell's upgrade was finished, none roamed.
@@ -44,6 +45,10 @@ const (
 	askerClass     = "asker"
 	viewerClass    = "viewer"
 	anonymousClass = "anonymous"
+
+	// An application sends timed messages for gifts and reactions, at its audience's pace. They must never use up what runs the show.
+	operatorsMessages = "operator's messages"
+	hostsMessages     = "host's messages"
 )
 
 // budgets are in answers per minute, for each caller and for a class together.
@@ -59,6 +64,9 @@ var budgets = map[string]struct {
 	askerClass:     {8, 8 * room.MaxAsking, ledger.Viewers},
 	viewerClass:    {8, 256, ledger.Viewers},
 	anonymousClass: {32, 256, ledger.Viewers},
+
+	operatorsMessages: {384, 384, ledger.Messages},
+	hostsMessages:     {384, 384, ledger.Messages},
 }
 
 // A room forgets no answer of a host or a guest, so those have quotas for its whole life too. The host and the operator have one each.
@@ -71,8 +79,10 @@ const (
 )
 
 // sideOf returns the side that keeps a caller's answers. It stays the same when the host's role is handed over.
-func sideOf(c ledger.Caller, class string) ledger.Side {
+func (u *update) sideOf(c ledger.Caller, class string) ledger.Side {
 	switch {
+	case isMessages(class) && !u.predates(format.MessageAnswers):
+		return ledger.Messages
 	case budgets[class].side == ledger.Viewers:
 		return ledger.Viewers
 	case c.By > room.Host:
@@ -81,21 +91,25 @@ func sideOf(c ledger.Caller, class string) ledger.Side {
 	return ledger.Hosts
 }
 
+func isMessages(class string) bool { return budgets[class].side == ledger.Messages }
+
 // raised reports whether an answer goes to someone who came as a guest, and is now a moderator or the host.
 func raised(class string, side ledger.Side) bool {
-	return side == ledger.Guests && (class == hostClass || class == moderatorClass)
+	return side == ledger.Guests && (class == hostClass || class == hostsMessages || class == moderatorClass)
 }
 
 // withinQuota reports whether a caller of that class may have one more answer. Once they may not, they never may again in that class,
 // and once they have been told `full`, in none.
 func (u *update) withinQuota(c ledger.Caller, class string, side ledger.Side) bool {
 	switch t := &u.Tally; {
+	case side == ledger.Messages:
+		return true // Their traces bound them.
 	case u.Accounts[c].Spent:
 		return false
 	case raised(class, side):
 		return t.Raised[class] < hostQuota
 	case side == ledger.Guests:
-		return u.Accounts[c].Total < guestQuota && t.Sides[side].Count-t.Raised[hostClass]-t.Raised[moderatorClass] < guestsQuota
+		return u.Accounts[c].Total < guestQuota && t.Sides[side].Count-t.AllRaised() < guestsQuota
 	}
 	return side == ledger.Viewers || u.Accounts[c].Total < hostQuota
 }
@@ -104,7 +118,7 @@ func (u *update) withinQuota(c ledger.Caller, class string, side ledger.Side) bo
 // withdraws says that it succeeds, and is exempt from the budgets.
 // Such a refusal cannot always be recorded, so it must either hold for good or leave the key open.
 func (u *update) afford(c ledger.Caller, class string, change room.Change, withdraws bool) (ledger.Side, *api.Error) {
-	side := sideOf(c, class)
+	side := u.sideOf(c, class)
 	declines := (change.Op == room.Kick || change.Op == room.Leave) && !u.Seats.Admits(change.Speaker)
 	switch within := u.withinQuota(c, class, side); {
 	case withdraws && !within && declines:
@@ -114,10 +128,27 @@ func (u *update) afford(c ledger.Caller, class string, change room.Change, withd
 	case !within && !slices.Contains(revocationOps, change.Op):
 		return side, refuse(api.Full, "room %s has had as many changes from this caller as it can remember, "+
 			"and takes only their mutes, leaves, kicks and its end; go on in a new room", u.ID)
+	case isMessages(class) && !u.withinBudget(c, class):
+		return side, refuse(api.RateLimited, "room %s has been sent too many messages; ask again shortly, with the same key", u.ID)
 	case !within || !u.withinBudget(c, class):
 		return side, refuse(api.RateLimited, "room %s has been asked for too many changes; ask again shortly, with the same key", u.ID)
 	}
 	return side, nil
+}
+
+// checkTrace refuses a request whose answer the room may have forgotten, or could not later tell that it had.
+func (u *update) checkTrace(q ledger.Question, class string, op room.Op) *api.Error {
+	switch side := u.sideOf(q.Caller, class); {
+	case op == room.Leave: // An asker's leave always succeeds, so a known caller's cannot be among what was forgotten.
+	case (side != ledger.Hosts || q.Message) && u.MayHaveForgotten(q):
+		return refuse(api.KeyReused,
+			"that idempotency key may have been used long ago, and room %s no longer has the answer; use a new one", u.ID)
+	case side == ledger.Viewers && !u.CanTrace(q):
+		return refuse(api.Full, "room %s has had as many requests from this asker, or from its audience, as it can remember", u.ID)
+	case side == ledger.Messages && !u.CanTrace(q):
+		return refuse(api.Full, "room %s has had as many messages as it can remember; go on in a new room", u.ID)
+	}
+	return nil
 }
 
 // closeAccount records the first `full` that a guest is told. Another role has another quota, under which
@@ -132,7 +163,11 @@ func (u *update) closeAccount(r *Request, class string, side ledger.Side, refusa
 }
 
 func (u *update) classOf(r *Request) string {
-	switch by := r.Change.By; {
+	switch by, message := r.Change.By, r.Change.Op == room.SendMessage; {
+	case r.Caller.Role == token.Operator && message:
+		return operatorsMessages
+	case by == u.Seats.HostNow() && message:
+		return hostsMessages
 	case r.Caller.Role == token.Operator:
 		return operatorClass
 	case by == u.Seats.HostNow():
@@ -153,7 +188,8 @@ func (u *update) classOf(r *Request) string {
 
 // withinBudget reports whether a caller of that class may have one more answer.
 func (u *update) withinBudget(c ledger.Caller, class string) bool {
-	return u.Accounts[c].With(u.now).Count <= budgets[class].each && u.Tally.Classes[class].With(u.now).Count <= budgets[class].together
+	own := isMessages(class) || u.Accounts[c].With(u.now).Count <= budgets[class].each
+	return own && u.Tally.Classes[class].With(u.now).Count <= budgets[class].together
 }
 
 // record adds an answer to what will be written, and charges it to the budgets.
@@ -162,7 +198,12 @@ func (u *update) record(q ledger.Question, class string, side ledger.Side, a led
 		u.Tally.Classes = map[string]ledger.Rate{}
 	}
 	account := u.Accounts[q.Caller]
-	account.Rate, account.Total = account.With(u.now), account.Total+1
+	if !isMessages(class) {
+		account.Rate = account.With(u.now)
+	}
+	if side != ledger.Messages {
+		account.Total++
+	}
 	u.Accounts[q.Caller], u.Tally.Classes[class], u.Tally.At = account, u.Tally.Classes[class].With(u.now), u.now
 	if raised(class, side) {
 		if u.Tally.Raised == nil {

@@ -88,9 +88,10 @@ type Request struct {
 type Batcher struct {
 	cell       *cell.Cell
 	admission  *admission.Controller
-	bulk       bulkBudget    // See bulk.go.
-	largeSeats *rate.Limiter // See largeseats.go.
-	webhook    bool          // Whether events go into the webhook's outbox.
+	bulk       bulkBudget             // See bulk.go.
+	largeSeats *rate.Limiter          // See largeseats.go.
+	predates   func(version int) bool // See [server.predates].
+	webhook    bool                   // Whether events go into the webhook's outbox.
 	// Salts returns the ledger's [ledger.RoomIDSalts]. By default there are none.
 	Salts func(context.Context) (ledger.Salts, error)
 }
@@ -98,7 +99,7 @@ type Batcher struct {
 // NewBatcher returns a batcher that admits to c as a allows.
 func NewBatcher(c *cell.Cell, a *admission.Controller) *Batcher {
 	return &Batcher{
-		cell: c, admission: a,
+		cell: c, admission: a, predates: func(int) bool { return false },
 		Salts: func(context.Context) (ledger.Salts, error) { return "", nil },
 	}
 }
@@ -334,13 +335,8 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 		// This refusal stands for good, so it needs no record. A kicked guest writes nothing.
 		return event, refusal
 	}
-	// An asker's leave always succeeds, so a known caller's cannot be among what was forgotten.
-	if sideOf(q.Caller, class) != ledger.Hosts && c.Op != room.Leave && u.MayHaveForgotten(q) {
-		return room.Event{}, refuse(api.KeyReused,
-			"that idempotency key may have been used long ago, and room %s no longer has the answer; use a new one", u.ID)
-	}
-	if budgets[class].side == ledger.Viewers && c.Op != room.Leave && !u.CanTrace(q) {
-		return room.Event{}, refuse(api.Full, "room %s has had as many requests from this asker, or from its audience, as it can remember", u.ID)
+	if untraced := u.checkTrace(q, class, c.Op); untraced != nil {
+		return room.Event{}, untraced
 	}
 	withdraws := err == nil && u.withdraws(c.Op, &next)
 	side, tooMany := u.afford(q.Caller, class, c, withdraws)

@@ -91,16 +91,19 @@ func (s *server) authorize(ctx huma.Context, meantFor room.Rank) (client, *api.E
 		r, _ := humago.Unwrap(ctx)
 		c.address = clientAddress(r, s.config.TrustedProxies)
 	}
+	id, isMessage := room.ID(ctx.Param("room")), ctx.Operation().Metadata[messageKey] != nil
 	switch {
 	case err != nil:
 		return c, refuse(api.Unauthorized, "%v", err)
-	case h.Role == token.Operator:
+	case h.Role == token.Operator && !isMessage:
 		return c, nil
 	case highestRanks[h.Role] < meantFor:
 		return c, refuse(api.Forbidden, "that takes the %s's token, and this is the %s's", meantFor, h.Role)
-	case h.Room != room.ID(ctx.Param("room")):
+	case h.Room != id && h.Role != token.Operator:
 		return c, refuse(api.Forbidden, "the token is for another room")
-	case !s.allow(c):
+	case isMessage && !s.allowMessage(c, id):
+		return c, refuse(api.RateLimited, "too many messages have been sent with this token; wait a moment")
+	case !isMessage && !s.allow(c):
 		return c, refuse(api.RateLimited, "too many requests have been made with this token; wait a moment")
 	}
 	return c, nil

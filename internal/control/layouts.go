@@ -60,8 +60,12 @@ func (s *server) sendMessage(ctx context.Context, in *keyedBody[api.NewMessage])
 	return respond(s.change(ctx, in.Room, in.Keyed, room.Change{Op: room.SendMessage, Message: in.Body.Data}))
 }
 
+const messageKey = "message"
+
+// withMessage marks the operation that sends a timed message, which is ordered and has limits of its own.
 func withMessage(op huma.Operation) huma.Operation {
-	op.MaxBodyBytes = maxMessageBody
+	op = ordered(op)
+	op.MaxBodyBytes, op.Metadata[messageKey] = maxMessageBody, true
 	return op
 }
 

@@ -33,6 +33,16 @@ var rateLimits = map[token.Role]rateLimit{
 // crowdLimit bounds each of a room's crowds together.
 var crowdLimit = rateLimit{10, 100}
 
+// messageLimit bounds the timed messages that one node takes from a room's host, and those from the operator for one room.
+// It is above their budgets, and keeps a flood out of the batcher's queue, where the changes that run shows wait.
+var messageLimit = rateLimit{10, 100}
+
+// A messageSender is a client as it sends one room's timed messages.
+type messageSender struct {
+	client
+	room room.ID
+}
+
 // maxLimiters bounds the token buckets. One that is pushed out starts afresh.
 const maxLimiters = 100_000
 
@@ -64,6 +74,15 @@ func newLimiters() *otter.Cache[any, *rate.Limiter] {
 func (s *server) allow(c client) bool {
 	_, elsewhere := s.cells.Directory().Elsewhere(c.Room)
 	return s.charge(c, elsewhere)
+}
+
+// allowMessage is allow for a timed message. A guest, whose message will be refused, pays for it as for any request.
+func (s *server) allowMessage(c client, id room.ID) bool {
+	r, live := s.mirror.Room(id)
+	if _, elsewhere := s.cells.Directory().Elsewhere(id); c.Role != token.Operator && !elsewhere && (!live || c.Speaker != r.Seats.HostNow()) {
+		return s.allow(c)
+	}
+	return s.take(messageSender{c, id}, messageLimit)
 }
 
 // charge takes from the client's own bucket first, so that one client cannot empty its crowd's.

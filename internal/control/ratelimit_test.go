@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"net/http"
 	"net/netip"
+	"strings"
 	"testing"
+	"time"
 
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/wire/api"
@@ -101,5 +103,22 @@ func TestAnotherCellForwardsAModeratorsWholeBurst(t *testing.T) {
 	}
 	if allowed < want || allowed > 2*want {
 		t.Errorf("%d requests are forwarded, want %d", allowed, want)
+	}
+}
+
+func TestAFloodOfMessagesTakesNoneOfItsSendersOtherRequests(t *testing.T) {
+	t.Parallel()
+	p := newFront(t, Config{}).panel()
+	p.catchUp()
+	for _, bearer := range []string{p.tokens[ada], token.ForOperator(secret, time.Hour)} {
+		limited := 0
+		for range 4 * messageLimit.burst {
+			if _, body := p.raw("POST "+p.path("/messages"), bearer, "", `{}`); strings.Contains(body, "too many messages") {
+				limited++
+			}
+		}
+		if res, body := p.raw("POST "+p.path("/invitations"), bearer, "", ""); limited == 0 || res.StatusCode != http.StatusCreated {
+			t.Errorf("after a flood of which %d were limited, an invitation gets %s", limited, body)
+		}
 	}
 }

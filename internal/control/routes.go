@@ -64,7 +64,7 @@ func (s *server) routes() http.Handler {
 	huma.Register(a, withdrawing(s.route("POST /v1/rooms/{room}/changes", room.Attend, "Change a seat")), s.changeSeat)
 	huma.Register(a, ordered(s.route("PATCH /v1/rooms/{room}/layout", room.SetLayout, "Change the layout")), s.setLayout)
 	huma.Register(a, created(s.uploaded(s.route("POST /v1/rooms/{room}/images", room.SetLayout, "Upload an image"))), s.uploadImage)
-	huma.Register(a, withMessage(ordered(s.route("POST /v1/rooms/{room}/messages", room.SendMessage, "Send a timed message"))), s.sendMessage)
+	huma.Register(a, withMessage(s.route("POST /v1/rooms/{room}/messages", room.SendMessage, "Send a timed message")), s.sendMessage)
 	huma.Register(a, withSDP(s.route("POST /v1/rooms/{room}/offers", room.Attend, "Connect to a relay")), s.offer)
 	huma.Register(a, created(withSDP(s.route("POST /v1/rooms/{room}/whip", room.Attend, "Take a seat by WHIP"))), s.whip)
 	huma.Register(a, withSDP(s.route("PATCH /v1/rooms/{room}/whip", room.Attend, "Trickle ICE candidates by WHIP")), s.trickle)

@@ -27,15 +27,18 @@ var seatOps = []room.Op{
 }
 
 // checkBacklog refuses a change for which the room's outbox has no space, and leaves its key open.
-// The audience may fill a quarter of the room's share, and the second half is kept for seatOps.
+// Messages may fill an eighth and the audience a quarter of the room's share, and the second half is kept for seatOps.
 func (u *update) checkBacklog(op room.Op, side ledger.Side, next *room.Seats) *api.Error {
 	if !u.webhook || u.protects(op, next) {
 		return nil
 	}
 	used := u.Tally.Backlog.Bytes()
-	if side == ledger.Viewers {
+	switch {
+	case op == room.SendMessage:
+		used *= 8
+	case side == ledger.Viewers:
 		used *= 4
-	} else if !slices.Contains(seatOps, op) {
+	case !slices.Contains(seatOps, op):
 		used *= 2
 	}
 	if used < leastOutboxBytes || used < u.outboxShare() && !u.admission.LedgerIsShort() {

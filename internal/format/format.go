@@ -40,6 +40,8 @@ const (
 	Quarantine = 9
 	// Claims is for invitations that name the host who made them, and for asking relays which client has connected.
 	Claims = 9
+	// MessageAnswers is for answers to timed messages that are kept apart, where an older node would not look for them.
+	MessageAnswers = 9
 )
 
 // Rolling is the format of the last release, whose cells this binary joins while they run. The ledger keeps that format until every

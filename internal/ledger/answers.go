@@ -14,14 +14,14 @@ import (
 // its request may wait in a paused node or a socket for any length of time, and must then find it.
 //
 // The answers of hosts and guests last as long as the room, and control bounds their number. Those of
-// viewers fill one of two generations. When that has AnswersKept, the other is emptied and takes the next, and
+// viewers fill one of two generations, and so do those of timed messages. When that has AnswersKept, the other is emptied and takes the next, and
 // only a trace of its answers is left (filter.go). In format 3 every [Side] had two generations, so both are read.
 //
 // These keys lie outside the state, so that recording a refusal wakes no mirror. They
 // outlast the state, and go when the head moves to the catalog.
 const answersPrefix = "answers/"
 
-// AnswersKept is how many of its viewers' latest answers a room remembers at least. It may have twice as many.
+// AnswersKept is how many of its viewers' latest answers a room remembers at least, and how many of its messages'. It may have twice as many.
 const AnswersKept = 4096
 
 func answersOf(id room.ID) string { return answersPrefix + string(id) + "/" }
@@ -45,9 +45,10 @@ type Side int
 
 // The sides.
 const (
-	Hosts   Side = iota // speaker 1, and the operator
-	Guests              // once they are invited
-	Viewers             // with those who wait for a seat
+	Hosts    Side = iota // speaker 1, and the operator
+	Guests               // once they are invited
+	Viewers              // with those who wait for a seat
+	Messages             // the timed messages of the hosts and the operator, from format 9 on
 	sides
 )
 
@@ -76,6 +77,8 @@ type Question struct {
 	Key    uint64 // a hash of the idempotency key
 	// Roams says that the caller's ID is only an address, which may change between tries. The key then includes a secret of theirs.
 	Roams bool
+	// Message says that the change is a timed message, whose answer may have been forgotten.
+	Message bool
 }
 
 // Filed returns the question under which q's answer is kept.
@@ -83,6 +86,7 @@ func (q Question) Filed() Question {
 	if q.Roams {
 		q.Caller.ID = 0
 	}
+	q.Message = false
 	return q
 }
 
@@ -95,12 +99,15 @@ func (q Question) keyIn(side Side, generation int) string {
 func (q Question) accountKey(side Side) string { return accountsOf(q.Room, side) + q.Caller.name() }
 
 // reads returns the reads of the two keys that may hold q's trace, and then for each side those of the caller's
-// account and of the two keys that may hold the answer.
+// account and of the two keys that may hold the answer. Last come those that may hold the answer to a message, which has no account.
 func (q Question) reads(salts Salts) []Op {
 	t := q.trace(salts)
 	reads := []Op{Get(t.shard), Get(t.bloom)}
 	for _, side := range q.Caller.sides() {
 		reads = append(reads, Get(q.accountKey(side)), Get(q.keyIn(side, 0)), Get(q.keyIn(side, 1)))
+	}
+	if q.Caller.By != room.Nobody {
+		reads = append(reads, Get(q.keyIn(Messages, 0)), Get(q.keyIn(Messages, 1)))
 	}
 	return reads
 }
@@ -195,6 +202,14 @@ func (t Tally) Kept() (n int) {
 	return n
 }
 
+// AllRaised returns how many of the guests' answers went to a moderator or to a later host.
+func (t Tally) AllRaised() (n int) {
+	for _, count := range t.Raised {
+		n += count
+	}
+	return n
+}
+
 // Old reports whether the answers of a room that has been retired may be forgotten.
 func (t Tally) Old(now clock.Time) bool { return now.Sub(t.At) > room.AnswerLife }
 
@@ -212,10 +227,11 @@ func (f *File) learn(q Question, found []Result) (err error) {
 	t := q.trace(f.salts)
 	f.shards[t.shard], f.shards[t.bloom] = found[0].Entry().Value, found[1].Entry().Value
 	for side := range slices.Chunk(found[2:], 3) {
-		if e := side[0].Entry(); e.Rev != 0 && err == nil {
-			f.Accounts[q.Caller], err = Decode[Account](e)
+		account, answers := side[:len(side)-2], side[len(side)-2:]
+		if len(account) > 0 && account[0].Entry().Rev != 0 && err == nil {
+			f.Accounts[q.Caller], err = Decode[Account](account[0].Entry())
 		}
-		for _, got := range side[1:] {
+		for _, got := range answers {
 			if e := got.Entry(); e.Rev != 0 && err == nil {
 				f.Answers[q.Filed()], err = Decode[Answer](e)
 			}
@@ -234,7 +250,7 @@ func (f *File) learnList(e Entry) error {
 	}](e)
 	for _, a := range list {
 		a.Asked = a.Event.Change().Digest() // The event of a refusal was the change that was asked for.
-		f.Answers[Question{f.ID, Caller{a.Event.By, a.Caller}, a.Key, false}], f.Tally.At = a.Answer, max(f.Tally.At, a.At)
+		f.Answers[Question{Room: f.ID, Caller: Caller{a.Event.By, a.Caller}, Key: a.Key}], f.Tally.At = a.Answer, max(f.Tally.At, a.At)
 	}
 	return err
 }
@@ -252,11 +268,15 @@ func (a *Amendment) remember() []Op {
 		*viewers = Generation{Number: viewers.Number + 1}
 		steps = append(steps, deletePrefix(generationOf(a.ID, Viewers, viewers.Number)), deletePrefix(accountsOf(a.ID, Viewers)))
 	}
+	if messages := &tally.Sides[Messages]; messages.Count >= AnswersKept {
+		*messages = Generation{Number: messages.Number + 1}
+		steps = append(steps, deletePrefix(generationOf(a.ID, Messages, messages.Number)))
+	}
 	for i, d := range a.Decisions {
 		written := slices.ContainsFunc(a.Decisions[:i], func(earlier Decision) bool {
 			return earlier.Caller == d.Caller && earlier.Side == d.Side
 		})
-		if !written && (!full || d.Side != Viewers) {
+		if !written && d.Side != Messages && (!full || d.Side != Viewers) {
 			steps = append(steps, PutJSON(d.accountKey(d.Side), a.Accounts[d.Caller]))
 		}
 	}

@@ -14,7 +14,9 @@ import (
 // Any number of viewers may ask for a seat, so a room cannot keep all their answers. But it keeps a hash of
 // each question, its trace, for as long as they may ask. A question that has no trace is surely new.
 //
-// The crowd's traces are in shards, so that a question reads and writes one small key.
+// The same goes for timed messages, of which a long show has over 100,000.
+//
+// The crowd's and the messages' traces are in shards, so that a question reads and writes one small key.
 const (
 	traceBytes  = 8
 	crowdShards = 4096
@@ -47,6 +49,10 @@ func (q Question) trace(salts Salts) trace {
 	sum := mac.Sum(nil)
 	t := trace{hash: sum[:traceBytes], bloom: filterOf(q.Room, q.Caller.By)}
 	var shard uint16
+	if q.Message {
+		t.shard = fmt.Sprintf("%sfilter/messages:%x", answersOf(q.Room), binary.BigEndian.Uint16(sum[traceBytes:])%crowdShards)
+		return t
+	}
 	if q.Caller.By == room.Nobody {
 		shard = binary.BigEndian.Uint16(sum[traceBytes:]) % crowdShards
 		t.bloom += fmt.Sprintf(".%x", binary.BigEndian.Uint16(sum)%bloomShards)
@@ -81,15 +87,18 @@ func (t trace) inShard(shard []byte) bool {
 // MayHaveForgotten reports whether q, which has no answer in the file, may once have had one. If so, it always will.
 func (f *File) MayHaveForgotten(q Question) bool {
 	t := q.trace(f.salts)
+	if q.Message {
+		return t.inShard(f.shards[t.shard])
+	}
 	return f.Tally.Sides[Viewers].Number > 1 && (t.inShard(f.shards[t.shard]) || t.inBloom(f.shards[t.bloom]))
 }
 
-// CanTrace reports whether there is space for the trace of a viewer's question. Once there is none, there never is again.
+// CanTrace reports whether there is space for the trace of a viewer's question, or of a message. Once there is none, there never is again.
 func (f *File) CanTrace(q Question) bool {
 	return len(f.shards[q.trace(f.salts).shard]) < shardTraces*traceBytes
 }
 
-// traces returns the steps that add the viewers' decisions to the shards. Someone who has departed
+// traces returns the steps that add the viewers' and the messages' decisions to the shards. Someone who has departed
 // needs none, as the room refuses them everything from then on. Nor does a decline.
 func (a *Amendment) traces() (steps []Op) {
 	for _, who := range a.Departed {
@@ -97,7 +106,7 @@ func (a *Amendment) traces() (steps []Op) {
 	}
 	for _, d := range a.Decisions {
 		declines := d.Caller.By == room.Host || d.Event.By != room.Nobody && d.Event.By != d.Event.Speaker
-		if d.Side != Viewers || declines || slices.Contains(a.Departed, d.Caller.By) {
+		if d.Side != Messages && (d.Side != Viewers || declines || slices.Contains(a.Departed, d.Caller.By)) {
 			continue
 		}
 		t := d.trace(a.salts)

@@ -15,8 +15,9 @@ const SendMessage Op = "message"
 const (
 	// MaxMessage is the most bytes of a message.
 	MaxMessage = 1024
-	// MaxUnsavedMessages bounds those that a room's record holds. Each waits there for about a second.
-	MaxUnsavedMessages = 16
+	// MaxUnsavedMessages bounds those that a room's record holds. Each waits there until the saved feed has it, which takes
+	// a second or two, and up to six in a failover. At five messages a second, that is 30.
+	MaxUnsavedMessages = 32
 )
 
 // ErrBadMessage is the refusal of a message.
