@@ -63,6 +63,7 @@ func TestTheOperatorRunsARoomAndTheWebhookHearsOfItThroughADeath(t *testing.T) {
 		{"seat mute ROOM 2", "has no seat", true},
 		{"seat spotlight ROOM 1", "change 4 of", false},
 		{"room show ROOM", "Ada in the spotlight FEED http", false},
+		{"room show ROOM", "/index.m3u8 ADAPTIVE FEED, FOR PLAYERS http", false},
 		{"token room ROOM 2", "eyJ", false},
 		{"seat kick ROOM 2", "change 5 of", false},
 		{"token room ROOM 2", "was kicked", true},

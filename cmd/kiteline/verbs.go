@@ -120,9 +120,9 @@ func (c *roomShowCmd) Run(ctx context.Context) error {
 			printRooms(w, []api.Room{r.Room})
 			fmt.Fprintln(w)
 			printSeats(w, seating{r.State, r.Presence})
-			fmt.Fprintln(w, "\nFEED")
-			for _, url := range r.Feeds {
-				fmt.Fprintln(w, url)
+			fmt.Fprintf(w, "\nFEED\n%s\n", strings.Join(r.Feeds, "\n"))
+			if len(r.AdaptiveFeeds) > 0 { // A node of 0.7.0 names none.
+				fmt.Fprintf(w, "\nADAPTIVE FEED, FOR PLAYERS\n%s\n", strings.Join(r.AdaptiveFeeds, "\n"))
 			}
 		})
 }

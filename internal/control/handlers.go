@@ -113,7 +113,8 @@ func nothing(*ledger.Room) bool { return false }
 func (s *server) showRoom(ctx context.Context, in *InRoom) (*output[api.RoomDetail], error) {
 	r, refusal := s.lookUpDetails(ctx, in.Room)
 	detail := api.RoomDetail{
-		Room: s.describe(r), State: r.Details.Public(&r.Seats), Feeds: []string{}, Watch: []string{}, Control: []string{},
+		Room: s.describe(r), State: r.Details.Public(&r.Seats),
+		Feeds: []string{}, AdaptiveFeeds: []string{}, Watch: []string{}, Control: []string{},
 		ICEServers: s.iceServers(holder(ctx), &r.Seats),
 		Presence:   s.signals.presenceIn(&r),
 		Sites:      *s.signals.sites.Load(),
@@ -128,6 +129,7 @@ func (s *server) showRoom(ctx context.Context, in *InRoom) (*output[api.RoomDeta
 	}
 	for _, edge := range slices.Concat(s.edgeURLs()) {
 		detail.Feeds = append(detail.Feeds, edge+"/live/"+string(r.ID)+"/index.m3u8")
+		detail.AdaptiveFeeds = append(detail.AdaptiveFeeds, edge+"/live/"+string(r.ID)+"/main.m3u8")
 		detail.Watch = append(detail.Watch, edge+"/watch/"+string(r.ID))
 	}
 	return respond(detail, refusal)

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -105,5 +106,16 @@ func TestTheCountOfViewersIsInTheRoomAndInStreamsThatAsk(t *testing.T) {
 		if _, body := f.raw("GET "+path, token.ForOperator(secret, time.Hour), "", ""); !strings.Contains(body, `"viewers":42`) {
 			t.Errorf("%s has %s", path, body)
 		}
+	}
+}
+
+func TestARoomNamesItsAdaptivePlaylistBesideItsFeed(t *testing.T) {
+	t.Parallel()
+	p := newFront(t, Config{}).panel()
+	must(ledger.Register(t.Context(), p.kv, ledger.Node{Name: "edge", Role: ledger.Edge, URL: "http://edge"}))
+	p.catchUp()
+	r, folder := must(p.as(ben).Room(t.Context(), p.id)), "http://edge/live/"+string(p.id)
+	if !slices.Equal(r.AdaptiveFeeds, []string{folder + "/main.m3u8"}) || !slices.Equal(r.Feeds, []string{folder + "/index.m3u8"}) {
+		t.Errorf("the room names %v, and as adaptive %v", r.Feeds, r.AdaptiveFeeds)
 	}
 }

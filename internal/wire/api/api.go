@@ -79,12 +79,13 @@ type CreatedRoom struct {
 type RoomDetail struct {
 	Room
 	Presence
-	State      room.Seats  `json:"state"`
-	Feeds      []string    `json:"feeds" doc:"The live playlist's URL at each edge of the room's cell that is up, and then at those of the other cells."`
-	Watch      []string    `json:"watch" doc:"The watch page's URL at the same edges."`
-	Control    []string    `json:"control" doc:"The URL of each control node, for a client to turn to when one is silent. Those of the room's cell come first."`
-	ICEServers []ICEServer `json:"ice_servers" doc:"For an RTCPeerConnection. The credentials are the caller's own, and good for a day. A viewer who has not been accepted gets none."`
-	Sites      []RelaySite `json:"sites,omitempty" doc:"As in a room that has just been created."`
+	State         room.Seats  `json:"state"`
+	Feeds         []string    `json:"feeds" doc:"The live playlist's URL at each edge of the room's cell that is up, and then at those of the other cells."`
+	AdaptiveFeeds []string    `json:"adaptive_feeds" doc:"The multivariant playlist's URL at the same edges. Give one to a player: it has every rendition, and backups at other edges, where feeds has only the best rendition."`
+	Watch         []string    `json:"watch" doc:"The watch page's URL at the same edges."`
+	Control       []string    `json:"control" doc:"The URL of each control node, for a client to turn to when one is silent. Those of the room's cell come first."`
+	ICEServers    []ICEServer `json:"ice_servers" doc:"For an RTCPeerConnection. The credentials are the caller's own, and good for a day. A viewer who has not been accepted gets none."`
+	Sites         []RelaySite `json:"sites,omitempty" doc:"As in a room that has just been created."`
 }
 
 // ICEServer is a TURN server, in the form that a browser takes.

@@ -56,7 +56,8 @@ export const HOST = 1;
 /**
  * @typedef {object} RoomAccess
  * @property {Seats} state
- * @property {string[]} feeds The live playlist at each edge.
+ * @property {string[]} feeds The live playlist of the best rendition, at each edge.
+ * @property {string[]} adaptive_feeds The multivariant playlist at each edge. Give one to a player.
  * @property {string[]} watch The watch page at each edge.
  * @property {string[]} control Each control node.
  * @property {{urls: string[], username: string, credential: string}[] | null} ice_servers For a Speaker's configuration.
