@@ -53,7 +53,8 @@ func checkTold(_ *record, room *roomRecord, v *result) {
 		at := 0
 		for _, e := range told {
 			if e.Op == "seats" {
-				v.require(at == 0 || e.Version > at+64, "a follower at version %d was given the state of %d", at, e.Version)
+				// A follower that sends no bookmark may get the state after its events, but never in their place.
+				v.require(at == 0 || e.Version == at || e.Version > at+64, "a follower at version %d was given the state of %d", at, e.Version)
 			} else {
 				v.require(e.Version == at+1 && e == acknowledged[e.Version],
 					"after version %d came %+v, which was acknowledged as %+v", at, e, acknowledged[e.Version])

@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/wire/api"
@@ -75,12 +74,10 @@ func TestFollowersAndTheWebhookEndUpWithTheChangeThatOutlastsARollback(t *testin
 	close(resume)
 	eventually(t, "the follower to have the change that lasts", func() bool { return followed.Load() == "lasting" })
 
-	bug := knownbug.Expect(t, "A client that resumes with no bookmark can keep an event that a rollback undid")
 	bare := must(http.NewRequestWithContext(t.Context(), http.MethodGet, c.API[0]+"/v1/rooms/"+string(id)+"/signals", nil))
 	bare.Header = http.Header{"Authorization": {"Bearer " + c.AdminToken}, "Last-Event-Id": {"1"}}
 	eventually(t, "the next change", func() bool { return set("next") == http.StatusOK })
-	afresh := false
-	eventually(t, "a client with no bookmark to hear of the next change", func() bool {
+	eventually(t, "a client with no bookmark to be sent the seats", func() bool {
 		res, err := (&http.Client{Timeout: 10 * time.Second}).Do(bare)
 		if err != nil {
 			return false
@@ -89,14 +86,11 @@ func TestFollowersAndTheWebhookEndUpWithTheChangeThatOutlastsARollback(t *testin
 		for lines := bufio.NewScanner(res.Body); lines.Scan(); {
 			if data, ok := strings.CutPrefix(lines.Text(), "data:"); ok && strings.Contains(data, `"next"`) {
 				var s api.Signal
-				check(json.Unmarshal([]byte(data), &s))
-				afresh = s.Seats != nil
-				return true
+				if check(json.Unmarshal([]byte(data), &s)); s.Seats != nil {
+					return true
+				}
 			}
 		}
 		return false
 	})
-	if !afresh {
-		bug.Errorf("it is not told that version 1 is now another change")
-	}
 }

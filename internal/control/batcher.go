@@ -91,6 +91,7 @@ type Batcher struct {
 	bulk       bulkBudget             // See bulk.go.
 	largeSeats *rate.Limiter          // See largeseats.go.
 	predates   func(version int) bool // See [server.predates].
+	timeline   func() uint64          // See [signals.timelineHash].
 	webhook    bool                   // Whether events go into the webhook's outbox.
 	// Salts returns the ledger's [ledger.RoomIDSalts]. By default there are none.
 	Salts func(context.Context) (ledger.Salts, error)
@@ -100,7 +101,8 @@ type Batcher struct {
 func NewBatcher(c *cell.Cell, a *admission.Controller) *Batcher {
 	return &Batcher{
 		cell: c, admission: a, predates: func(int) bool { return false },
-		Salts: func(context.Context) (ledger.Salts, error) { return "", nil },
+		timeline: func() uint64 { return 0 },
+		Salts:    func(context.Context) (ledger.Salts, error) { return "", nil },
 	}
 }
 
@@ -299,7 +301,7 @@ func (u *update) open(ask api.NewRoom, epoch ledger.KeyEpoch, searched *ledger.C
 	if refusal == nil {
 		u.Placement, u.Admits, u.altered = p, true, true
 		u.Seats, u.Details = seats, details
-		u.Seats.Rehearsal = ask.Rehearsal
+		u.Seats.Rehearsal, u.Seats.Identities.Timeline = ask.Rehearsal, u.timeline()
 	} else {
 		u.Refusal, u.altered = &ledger.Refusal{
 			At: u.now, Answer: ledger.Answer{Asked: digest, Code: string(refusal.Code), Reason: refusal.Reason},

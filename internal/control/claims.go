@@ -81,18 +81,10 @@ func (s *server) checkOfferer(ctx context.Context, r *ledger.Room, k Keyed, o *a
 	}
 	u := update{Amendment: ledger.Amendment{File: files[0]}}
 	whipSession := hashOf(k.Key)
-	if seat := u.Seats.Find(c.Speaker); seat < 0 || !u.isPresent(seat, sessionOf(o.Client)) && !u.isPresent(seat, whipSession) {
+	if seat := u.Seats.Find(c.Speaker); seat < 0 || !u.isPresent(seat, hashOfName(o.Client)) && !u.isPresent(seat, whipSession) {
 		return roleUnclaimed(r.ID)
 	}
 	return nil
-}
-
-// sessionOf returns the session of a client, which is 0 if that has no name.
-func sessionOf(client string) uint64 {
-	if client == "" {
-		return 0
-	}
-	return hashOf(client)
 }
 
 func (s *server) claim(ctx context.Context, in *inRoomBody[api.ClaimRequest]) (*output[api.Claim], error) {
@@ -102,7 +94,7 @@ func (s *server) claim(ctx context.Context, in *inRoomBody[api.ClaimRequest]) (*
 		return respond(api.Claim{}, refusal)
 	}
 	change := room.Change{Op: claimToken, Speaker: c.Speaker, By: c.Speaker}
-	_, refusal = s.submit(ctx, &Request{Room: in.Room, Change: change, Session: sessionOf(in.Body.Client)})
+	_, refusal = s.submit(ctx, &Request{Room: in.Room, Change: change, Session: hashOfName(in.Body.Client)})
 	own := token.Speaker(in.Room, c.Speaker)
 	own.User = c.User
 	return respond(api.Claim{Token: s.signAt(own, s.clock.Now())}, refusal)

@@ -263,7 +263,7 @@ func (s *server) work(ctx context.Context) {
 	var wg sync.WaitGroup
 	batcher := NewBatcher(s.cell, s.admission)
 	batcher.Salts = s.roomIDSalts
-	batcher.predates = s.predates
+	batcher.predates, batcher.timeline = s.predates, s.signals.timelineHash
 	batcher.webhook = s.config.Webhook != ""
 	wg.Go(func() { s.queue.serve(ctx, batcher, s.ledger, s.clock, ledger.BatchInterval) })
 	wg.Go(func() { s.signals.follow(ctx) })

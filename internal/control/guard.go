@@ -43,6 +43,14 @@ func hashOf(fields ...string) uint64 {
 	return binary.BigEndian.Uint64(sum[:])
 }
 
+// hashOfName returns the hash of a name, or 0 for none.
+func hashOfName(name string) uint64 {
+	if name == "" {
+		return 0
+	}
+	return hashOf(name)
+}
+
 // guard checks the token before anything else of a request is read.
 func (s *server) guard(meantFor room.Rank) func(huma.Context, func(huma.Context)) {
 	return func(ctx huma.Context, next func(huma.Context)) {

@@ -191,7 +191,7 @@ func (s *server) changeSeat(ctx context.Context, in *keyedBody[api.SeatChange]) 
 	}
 	r := &Request{Room: in.Room, Key: in.key(), Change: c, OwnSeat: ownSeat, askedRelays: in.Body.Unconnected}
 	if r.Change.By = holder(ctx).Speaker; c.Speaker == r.Change.By {
-		r.Session = sessionOf(in.Body.Client)
+		r.Session = hashOfName(in.Body.Client)
 	}
 	return respond(s.submit(ctx, r))
 }
@@ -274,6 +274,8 @@ func (s *server) follow(ctx context.Context, in *struct {
 	renewed := token.Speaker(st.room, st.who)
 	renewed.User, renewed.Maker, renewed.Inviter = holder(ctx).User, st.maker, st.inviter
 	sign := func() string { return s.signAt(renewed, s.clock.Now()) }
+	// With no bookmark, nothing says whether a cold start has undone an event that the client has heard.
+	st.mayHaveUndone = in.Bookmark == "" && in.After > 0 && r.Seats.Identities.Timeline != s.signals.timelineHash()
 	st.viewers.wanted = in.Viewers
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		_, w := humago.Unwrap(ctx)

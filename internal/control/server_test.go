@@ -48,6 +48,7 @@ type front struct {
 	// holdOffer runs at the relay before it looks at the next offer.
 	holdOffer  atomic.Pointer[func() error]
 	occupant   atomic.Pointer[func() (string, error)] // the key of the connection that the relay hears
+	timeline   atomic.Pointer[string]                 // of the ledger, if it has one
 	lastClient atomic.Value                           // the name of the client that has last connected to the relay, if any
 }
 
@@ -94,6 +95,13 @@ func newFront(t testing.TB, config Config) *front {
 		s.catalog, s.deleter = catalog.New(f.read), catalog.NewDeleter(f.kv, func(context.Context, pack.Pack) error { return nil })
 		go s.mirror.Follow(t.Context(), f.kv)
 		batcher := NewBatcher(s.cell, s.admission)
+		s.signals.timeline = func() string {
+			if name := f.timeline.Load(); name != nil {
+				return *name
+			}
+			return ""
+		}
+		batcher.timeline = s.signals.timelineHash
 		batcher.webhook = config.Webhook != ""
 		go s.queue.serve(t.Context(), batcher, f.kv, s.clock, 0)
 		go s.signals.follow(t.Context())

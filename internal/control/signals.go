@@ -232,6 +232,9 @@ func (s *signals) withBookmark(text []byte, rev int64) []byte {
 	return fmt.Appendf(nil, "%s%s\n\n%s", api.BookmarkComment, ledger.BookmarkAt(timeline, rev), text)
 }
 
+// timelineHash returns a hash of the name of the ledger's timeline, or 0 if it has none. Each cold start begins another timeline.
+func (s *signals) timelineHash() uint64 { return hashOfName(s.timeline()) }
+
 // pingsAsBusy reports whether a stream should send busyPing, given whether its last ping was that and how late this one is.
 func (s *signals) pingsAsBusy(wasBusy bool, lateness time.Duration) bool {
 	return s.shortOfCPU.Load() && (wasBusy || lateness > pingGrid/4)
@@ -257,6 +260,9 @@ type stream struct {
 	operator bool         // The operator's streams have no bound.
 	cancel   context.CancelFunc
 	lease    lease
+
+	// mayHaveUndone says that the client may have heard an event that a rollback has undone, and so is owed the seats.
+	mayHaveUndone bool
 
 	seats    int64 // The version told, or -1.
 	relays   api.Relays
@@ -327,17 +333,15 @@ func (st *stream) news(now clock.Time, r *ledger.Room, present api.Presence) (te
 }
 
 // appendSeats appends the events that the client lacks, up to its own removal. If
-// they are forgotten, it appends the whole state, or only that removal.
+// they are forgotten, it appends the whole state, or only that removal. The state also follows the events if any may have been undone.
 func (st *stream) appendSeats(text []byte, seats *room.Seats, details room.Details) []byte {
 	events, remembered := details.EventsAfter(seats, uint64(st.seats))
 	if !remembered && st.isRemoved(seats) {
 		events, _ = details.EventsAfter(seats, seats.RemovedAt(st.who)-1)
 		remembered = true
 	}
-	st.seats = int64(seats.Version)
-	if !remembered {
-		return api.AppendSignal(text, api.Signal{Seats: new(details.Public(seats))})
-	}
+	afresh := !remembered || st.mayHaveUndone && !st.isRemoved(seats)
+	st.seats, st.mayHaveUndone = int64(seats.Version), false
 	for _, e := range events {
 		if e.Version == seats.Layout.Version {
 			e.Layout = &seats.Layout
@@ -346,6 +350,9 @@ func (st *stream) appendSeats(text []byte, seats *room.Seats, details room.Detai
 		if !st.operator && e.Removes(st.who) {
 			break
 		}
+	}
+	if afresh {
+		text = api.AppendSignal(text, api.Signal{Seats: new(details.Public(seats))})
 	}
 	return text
 }

@@ -91,6 +91,8 @@ type Identities struct {
 	MetadataAt uint64 `json:"metadata_at,omitempty"`
 	// Opening is the [OpeningDigest] of the host and the metadata that the room was opened with.
 	Opening uint64 `json:"opening,omitempty"`
+	// Timeline is a hash of the name of the ledger's timeline in which the room was opened, or 0 if that is unknown.
+	Timeline uint64 `json:"timeline,omitempty"`
 	// HostName is the last that the host has chosen. It stays theirs while they have no seat.
 	HostName string `json:"host_name,omitempty"`
 	// HostLacksSeat says that the host got the role with no seat, from one who kept theirs, and that no seat has been freed since.

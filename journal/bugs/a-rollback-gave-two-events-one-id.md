@@ -17,12 +17,14 @@ So a stream gives a bookmark, which is the ledger's timeline and revision, and a
 | Put the bookmark in the event's id | The id is documented as the version, and older nodes refuse anything else. |
 
 **Cost.** A post comes one round of the stores later, and none while two stores are down. The node that posts makes up to ten more rounds a second for each hundred rooms that are due. That was not timed.
-A stream has about 45 more bytes for each change. A client that sends no bookmark, such as a bare `EventSource`, is mended only if it resumes before the version is used again.
+A stream has about 45 more bytes for each change.
 
 **Test.** `TestFollowersAndTheWebhookEndUpWithTheChangeThatOutlastsARollback` in e2e, and `TestABookmarkIsUndoneOnlyPastTheEndOfItsTimeline`.
 
 **A regression,** found by an independent test of the fix. Nodes of 0.6.0 do not allow a page that header, so in an upgrade it could not resume at them. Bookmarks now begin when the cell's upgrade is finished: `TestClientsGetNoBookmarkThatAnOlderNodeWouldRefuse`.
 A page still passes over the nodes of another cell that is not upgraded.
 
-**A second look at clients with no bookmark.** A room could note the version that followed a cold start, and send the seats only to those who resume within 64 events after it. That was not built.
-The ledger cannot tell a restore from a plain restart, and the client sends the same request in both. After the restart it is promised its events and no seats, which the audit checks.
+**Clients with no bookmark.** The ledger cannot tell a restore from a plain restart, and such a client sends the same request in both. After the restart it is promised its events, so the seats cannot take their place.
+They now follow the events, which is true in both cases. A room notes the timeline in which it was opened, and only a room of another timeline, or of an unknown one, sends them. That costs one message for each such resume.
+A room's age by the clock was not used, since a cold start may set the room clock afresh. The audit allows the seats of just the version that a follower has reached.
+`TestAResumeWithNoBookmarkGetsTheSeatsOnlyAfterAColdStart` in internal/control tests it, as does the end of the test above.

@@ -42,7 +42,7 @@ const BusyPing = ":busy "
 
 // A Signal is one message of a room's signaling. Exactly one field is set.
 type Signal struct {
-	Seats    *room.Seats `json:"seats,omitempty" doc:"The whole state. It opens a new stream, and one that is too far behind to resume."`
+	Seats    *room.Seats `json:"seats,omitempty" doc:"The whole state. It opens a new stream, and one that is too far behind to resume. After a resume with no bookmark it may also follow the missed events."`
 	Event    *room.Event `json:"event,omitempty" doc:"The next change in the room's order."`
 	Relays   *Relays     `json:"relays,omitempty" doc:"Sent at the start, and whenever the relays change."`
 	Sites    *Sites      `json:"sites,omitempty" doc:"Only in a cell with far relays. Sent before the first relays, and whenever it changes."`
