@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/media/layout/art"
 	"kiteline.dev/kiteline/internal/room"
@@ -214,4 +216,36 @@ func TestPlayersSurfaceTheFeedsEventsLiveAndInReplay(t *testing.T) {
 		}, {once: true});`,
 		c.file(r.ID, "replay.m3u8"), messages[len(messages)-1].Time-1)
 	b.until(`heard.replay.includes("goodbye") && heard.replay.includes("<b>Zoë</b>")`)
+}
+
+//e2e:cores 3
+func TestABacklogOfManyChangesIsDrawnAsTheRoomLookedAtEachTime(t *testing.T) {
+	c := startOpenManualCell(t)
+	id := c.createRoom(cheapRealRoom).ID
+	c.seatCamera(id, onlyHigh, 0, encodeColour(t, onlyHigh, "red"))
+	c.letRun(id, 2)
+	mixers := c.ofRole(ledger.Mixer)
+	killNodes(mixers...)
+	var want []float64
+	for i := range 8 {
+		tile := room.CustomTile{Rect: room.Rect{X: float64(i+1) / 16, Width: 0.5, Height: 1}}
+		must(c.operator.SetLayout(t.Context(), id, room.LayoutChange{Tiles: []room.CustomTile{tile}}))
+		want = append(want, tile.X)
+		time.Sleep(1200 * time.Millisecond) // Each layout must last for a whole part.
+	}
+	startNodes(mixers...)
+	after := c.firstSegmentAfter(id, time.Now())
+	eventually(t, "the backlog", func() bool { n, _ := c.segments(id); return n > after })
+	var got []float64
+	for n := range after + 1 {
+		for _, found := range regexp.MustCompile(`\{"type":"tiles".*?\]\}`).FindAll(download(t, c.file(id, fmt.Sprint(n, ".m4s"))), -1) {
+			var e media.Event
+			if check(json.Unmarshal(found, &e)); len(e.Tiles) == 1 && e.Tiles[0].Width < 0.6 {
+				got = append(got, math.Round(16*e.Tiles[0].X)/16)
+			}
+		}
+	}
+	if got = slices.Compact(got); !slices.Equal(got, want) {
+		t.Errorf("the recording has the tile at %v, and the layouts had it at %v", got, want)
+	}
 }

@@ -19,7 +19,7 @@ import (
 
 // Config says what to read.
 type Config struct {
-	// Feeds has a playlist's URL at one or more edges: the Feeds of a room, or those of a viewer's token.
+	// Feeds has a playlist's URL at one or more edges: the Feeds or AdaptiveFeeds of a room, or the Feeds of a viewer's token.
 	Feeds []string
 	// Renew, if set, is called when the token in those has expired, and returns the Feeds of a new one.
 	// It is called again if it fails, unless that is with a *kiteline.Error that another try would not change.

@@ -287,6 +287,7 @@ func (a *Amendment) txn() Txn {
 	if a.Reseated {
 		t.Then = append(t.Then, PutJSON(SeatsKey(a.ID), a.Seats))
 		t.Then = append(t.Then, logAir(a.ID, a.version, &a.Seats)...)
+		t.Then = append(t.Then, fileLooks(a.ID, &a.Seats.FiledLooks)...)
 		t.Then = append(t.Then, deleteUnaired(a.ID, &a.Seats)...)
 		a.goLive(&t)
 		t.Then = append(t.Then, a.Restreams.steps(a.ID)...)
@@ -308,7 +309,7 @@ func Place(id room.ID, from int64, p room.Placement) Txn {
 // some or ended the room. It fails if the seats or the placement have changed since r.
 func Vacate(r Room, seats room.Seats) Txn {
 	steps := append(logAir(r.ID, r.Seats.Version, &seats), keepDetails(r.ID, &r.Seats.Identities, &seats.Identities, nil)...)
-	steps = append(steps, deleteUnaired(r.ID, &seats)...)
+	steps = slices.Concat(steps, fileLooks(r.ID, &seats.FiledLooks), deleteUnaired(r.ID, &seats))
 	return Txn{
 		If:   []Compare{Unchanged(SeatsKey(r.ID), r.SeatsRev), Unchanged(PlaceKey(r.ID), r.PlacementRev)},
 		Then: append(steps, PutJSON(SeatsKey(r.ID), seats), Put(RevocationKey(r.ID), nil)),

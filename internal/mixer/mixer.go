@@ -65,8 +65,9 @@ type mixer struct {
 	isolation   isolation
 	format      int // of the ledger, as of this round
 	airReads    airReads
-	// A round waits for no cutter. These are the news of rooms that were being composed, and are tried again in the next.
+	// A round waits for no cutter. These are the news of rooms that were being composed or whose looks were being read, and are tried again in the next.
 	unfollowed []room.ID
+	looks      filedLooks
 	unheard    []publish.Outcome
 
 	outbox      outbox
@@ -143,7 +144,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	}
 	m := &mixer{
 		node: n, bucket: saved, metrics: newMetrics(n.Metrics),
-		relays: relays{}, assignments: map[room.ID]*assignment{}, pools: tariff.NewPools(),
+		relays: relays{}, looks: filedLooks{}, assignments: map[room.ID]*assignment{}, pools: tariff.NewPools(),
 		engines: openEngines(ctx, n.Log, config), fonts: art.NewFonts(filepath.Join(n.Dir, "fonts")),
 	}
 	n.TakePriority(config.Nice)
@@ -219,6 +220,12 @@ func (m *mixer) follow(ctx context.Context, changes ledger.Changes) {
 			continue
 		}
 		state, _ := m.node.Mirror.Room(id)
+		if !state.Placement.Mixer.HeldBy(m.node.Name, m.node.Run) {
+			m.looks.forget(id)
+		} else if !m.looks.complete(ctx, m.node.Ledger, id, &state.Seats) {
+			m.unfollowed = append(m.unfollowed, id)
+			continue
+		}
 		m.followRoom(id, state)
 	}
 }

@@ -70,7 +70,7 @@ func (s Seats) Public() Seats {
 	s.History, s.Revocations, s.Witnesses, s.EndedAt, s.Asking = nil, Revocations{}, nil, 0, slices.Clone(s.Asking)
 	s.Takeovers, s.VideoPauses, s.Messages, s.Looks = [MaxSeats]Takeover{}, nil, nil, nil
 	s.Identities, s.Restreams, s.OperatorsRestreams = Identities{}, nil, nil
-	s.LiveAt, s.ForgottenPauses = 0, ForgottenPauses{}
+	s.LiveAt, s.ForgottenPauses, s.FiledLooks = 0, ForgottenPauses{}, FiledLooks{}
 	clear(s.Clients[:])
 	clear(s.VideoOnAt[:])
 	clear(s.VideoUnmutes[:])

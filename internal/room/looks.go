@@ -1,12 +1,13 @@
 package room
 
 import (
+	"cmp"
 	"slices"
 
 	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
-// The seats remember at most maxLooks earlier looks, of which maxPastLayouts have a layout. Any further time gets a later look.
+// The seats hold at most maxLooks earlier looks, of which maxPastLayouts have a layout. Any further ones are [FiledLooks].
 const maxLooks, maxPastLayouts = 16, 3
 
 // A Look is how a room's feed was drawn until a change. A mixer that is behind needs it for the time before that.
@@ -21,6 +22,30 @@ type Look struct {
 
 // Looks are a room's earlier looks, oldest first.
 type Looks []Look
+
+// FiledLooks describes the earlier looks for which the seats had no space. The ledger keeps those beside the seats, where a mixer reads them.
+// The zero value says that the saved feed has passed them all.
+type FiledLooks struct {
+	// Version is that of the change that ended the latest, and Until is when the latest ended.
+	Version uint64     `json:"version"`
+	Until   clock.Time `json:"until"`
+	// Saved is a time that the saved feed has passed. No look that ended before it is needed.
+	Saved clock.Time `json:"saved,omitempty"`
+	// New are those that the ledger does not have yet. They are written in the same transaction as the seats.
+	New Looks `json:"-"`
+}
+
+// With returns the looks and some more, oldest first.
+func (ls Looks) With(more Looks) Looks {
+	return slices.SortedStableFunc(slices.Values(slices.Concat(ls, more)), func(a, b Look) int { return cmp.Compare(a.Until, b.Until) })
+}
+
+// forgetLooks drops the looks that the feed has passed, which is saved up to a time.
+func (s *Seats) forgetLooks(saved clock.Time) {
+	if s.Looks, s.FiledLooks.Saved = s.Looks.From(saved), saved; s.FiledLooks.Version == 0 || s.FiledLooks.Until < saved {
+		s.FiledLooks = FiledLooks{}
+	}
+}
 
 // From returns the look that held at a time, and all later ones. It returns none if the present one held.
 func (ls Looks) From(t clock.Time) Looks {
@@ -72,11 +97,11 @@ func (s *Seats) screens() (bits uint16) {
 
 // noteLook remembers the look of earlier, if a change that is made now has ended it.
 func (s *Seats) noteLook(earlier *Seats, now clock.Time) {
-	if earlier.Rehearsal || len(s.Looks) >= maxLooks {
+	if earlier.Rehearsal {
 		return
 	}
 	was := Look{Until: now, Featured: earlier.Featured(), Screens: earlier.screens()}
-	if s.Layout.Version != earlier.Layout.Version && count(s.Looks, Look.hasLayout) < maxPastLayouts {
+	if s.Layout.Version != earlier.Layout.Version {
 		was.Layout = new(earlier.Layout)
 	}
 	for i, seat := range earlier.Seat {
@@ -89,7 +114,11 @@ func (s *Seats) noteLook(earlier *Seats, now clock.Time) {
 		}
 	}
 	rearranged := was.Featured != s.Featured() || was.Screens != s.screens()
-	if rearranged || was.Layout != nil || was.Names != nil {
+	switch filed := &s.FiledLooks; {
+	case !rearranged && was.Layout == nil && was.Names == nil:
+	case len(s.Looks) < maxLooks && (was.Layout == nil || count(s.Looks, Look.hasLayout) < maxPastLayouts) && filed.Version == 0:
 		s.Looks = append(slices.Clip(s.Looks), was)
+	default:
+		filed.Version, filed.Until, filed.New = s.Version, max(filed.Until, now), append(slices.Clip(filed.New), was)
 	}
 }

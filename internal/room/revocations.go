@@ -75,7 +75,7 @@ func (x *Revocations) forget(i int) {
 
 // MakeRoom forgets the revocations, video pauses and looks that the feed has passed, which is saved up to a time.
 func (s *Seats) MakeRoom(saved clock.Time) {
-	s.Looks = s.Looks.From(saved)
+	s.forgetLooks(saved)
 	for x, i := &s.Revocations, 0; i < len(x.Latest) && len(x.Latest) > recentRevocations; {
 		if x.Latest[i].Relayed <= saved {
 			x.forget(i)

@@ -95,7 +95,8 @@ type Seats struct {
 	ForgottenPauses ForgottenPauses `json:"forgotten_pauses,omitzero" hidden:"true"`
 
 	// Looks are kept until the saved feed has passed them.
-	Looks Looks `json:"looks,omitempty" hidden:"true"`
+	Looks      Looks      `json:"looks,omitempty" hidden:"true"`
+	FiledLooks FiledLooks `json:"filed_looks,omitzero" hidden:"true"`
 
 	// FirstSince is the earliest Since that each seat's speaker has had since they last joined, or 0 while that is the present one.
 	FirstSince [MaxSeats]uint64 `json:"first_since,omitzero" hidden:"true"`

@@ -51,6 +51,7 @@ func (s *show) witnessSeats(seats room.Seats) {
 	s.seats().Revocations, s.seats().EndedAt, s.seats().Looks = seats.Revocations, seats.EndedAt, seats.Looks
 	s.seats().OnAirAt, s.seats().VideoOffAt, s.seats().VideoPauses = seats.OnAirAt, seats.VideoOffAt, seats.VideoPauses
 	s.seats().LiveAt, s.seats().VideoOnAt, s.seats().ForgottenPauses = seats.LiveAt, seats.VideoOnAt, seats.ForgottenPauses
+	s.seats().FiledLooks = seats.FiledLooks
 	if !reflect.DeepEqual(s.seats().Seats, seats) {
 		c.breach(SeatOrder, "room %s: its events lead to %+v, and not to %+v", s.id, s.seats().Seats, seats)
 	}
