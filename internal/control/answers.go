@@ -24,7 +24,8 @@ type Caller struct {
 
 func (r *Request) question() ledger.Question {
 	caller := ledger.Caller{By: r.Change.By, ID: r.Caller.ID}
-	return ledger.Question{Room: r.Room, Caller: caller, Key: xxhash.Sum64String(r.Key), Roams: r.roams, Message: r.Change.Op == room.SendMessage}
+	key, message := xxhash.Sum64String(r.Key), r.Change.Op == room.SendMessage
+	return ledger.Question{Room: r.Room, Caller: caller, Key: key, Roams: r.roams, Message: message}
 }
 
 // questions returns those that an earlier try may have been. Before the cell's upgrade was finished, none roamed.

@@ -30,8 +30,8 @@ var (
 	errLeaveWaits = errors.New("a later client has joined in this seat, which is freed unless that one connects; ask again with the same key")
 )
 
-// clientsIn returns a seat's clients. A join that names no client, a WHIP session's, or one at a node of format 8 changes only the sessions,
-// and those then have the last word.
+// clientsIn returns a seat's clients. A join that names no client, a WHIP session's, or one at a node of format 8 changes
+// only the sessions, and those then have the last word.
 func (u *update) clientsIn(seat int) room.Clients {
 	if clients := u.Seats.Clients[seat]; clients.Latest().ID == u.Tally.Sessions[seat].Latest {
 		return clients

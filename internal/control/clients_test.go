@@ -70,7 +70,8 @@ func TestAClientThatNeverConnectsTakesNothingFromTheOneOnAir(t *testing.T) {
 		onAir, failing := devices[0], devices[1]
 		onAir.connect()
 		must(onAir.change(room.VideoOff))
-		refused(t, api.NotSeated)(failing.ChangeSeat(t.Context(), p.id, api.SeatChange{Op: room.Leave, Client: "failing", Unconnected: unconnected}))
+		leave := api.SeatChange{Op: room.Leave, Client: "failing", Unconnected: unconnected}
+		refused(t, api.NotSeated)(failing.ChangeSeat(t.Context(), p.id, leave))
 		must(onAir.offer())
 		must(onAir.change(room.Leave))
 	}
@@ -81,7 +82,8 @@ func TestALeaveThatWaitsForAClientWhichDiesIsMadeByTheCell(t *testing.T) {
 	p := newFront(t, Config{}).panel()
 	p.lastClient.Store("on air")
 	p.devicesOfMo(t, "on air", "dead")
-	if res, body := p.raw("POST "+p.path("/changes"), p.tokens[mo], "", `{"op":"leave","client":"on air"}`); res.StatusCode != api.Unavailable.Status() {
+	res, body := p.raw("POST "+p.path("/changes"), p.tokens[mo], "", `{"op":"leave","client":"on air"}`)
+	if res.StatusCode != api.Unavailable.Status() {
 		t.Errorf("the leave gets %s", body)
 	}
 	p.await("the seat to be freed", func() bool { return !p.moHasSeat() })

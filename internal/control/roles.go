@@ -24,7 +24,7 @@ func ordered(op huma.Operation) huma.Operation {
 	return op
 }
 
-// withdrawing marks an operation that a token may still use once its maker has lost the role. It leaves the check of the token's maker to the batcher.
+// withdrawing marks an operation that a token may still use once its maker has lost the role. The batcher checks the maker.
 func withdrawing(op huma.Operation) huma.Operation {
 	op.Metadata = map[string]any{withdrawsKey: true}
 	return op

@@ -57,7 +57,8 @@ func (u *update) checkSession(c room.Change, session uint64) error {
 	return nil
 }
 
-// trackSession notes which client has joined last, even if its speaker had the seat already: that client is about to replace the connection.
+// trackSession notes which client has joined last, even if its speaker had the seat already:
+// that client is about to replace the connection.
 func (u *update) trackSession(c room.Change, r *Request, a ledger.Answer) {
 	seat := u.Seats.Find(c.Speaker)
 	if seat < 0 {

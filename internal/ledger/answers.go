@@ -14,14 +14,16 @@ import (
 // its request may wait in a paused node or a socket for any length of time, and must then find it.
 //
 // The answers of hosts and guests last as long as the room, and control bounds their number. Those of
-// viewers fill one of two generations, and so do those of timed messages. When that has AnswersKept, the other is emptied and takes the next, and
-// only a trace of its answers is left (filter.go). In format 3 every [Side] had two generations, so both are read.
+// viewers fill one of two generations, and so do those of timed messages. When one has AnswersKept, the other is emptied and takes
+// the next, and only a trace of its answers is left (filter.go).
+// In format 3 every [Side] had two generations, so both are read.
 //
 // These keys lie outside the state, so that recording a refusal wakes no mirror. They
 // outlast the state, and go when the head moves to the catalog.
 const answersPrefix = "answers/"
 
-// AnswersKept is how many of its viewers' latest answers a room remembers at least, and how many of its messages'. It may have twice as many.
+// AnswersKept is how many of its viewers' latest answers a room remembers at least, and how many of its messages'.
+// It may have twice as many.
 const AnswersKept = 4096
 
 func answersOf(id room.ID) string { return answersPrefix + string(id) + "/" }

@@ -65,7 +65,8 @@ type mixer struct {
 	isolation   isolation
 	format      int // of the ledger, as of this round
 	airReads    airReads
-	// A round waits for no cutter. These are the news of rooms that were being composed or whose looks were being read, and are tried again in the next.
+	// A round waits for no cutter. These are the news of rooms that were being composed or whose looks were being read,
+	// and are tried again in the next.
 	unfollowed []room.ID
 	looks      filedLooks
 	unheard    []publish.Outcome

@@ -23,7 +23,7 @@ type Look struct {
 // Looks are a room's earlier looks, oldest first.
 type Looks []Look
 
-// FiledLooks describes the earlier looks for which the seats had no space. The ledger keeps those beside the seats, where a mixer reads them.
+// FiledLooks describes the earlier looks for which the seats had no space. A mixer reads those from the room's annex.
 // The zero value says that the saved feed has passed them all.
 type FiledLooks struct {
 	// Version is that of the change that ended the latest, and Until is when the latest ended.

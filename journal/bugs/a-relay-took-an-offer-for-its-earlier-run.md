@@ -5,7 +5,7 @@
 **How it showed.** With five copies on each core and two added log lines, that test failed 7 times of 45: the replaced client got in before [its 5 s](a-replaced-encoder-came-back.md#when-no-relay-survives) were over.
 
 **Cause.** Our guess was that a control node with an old placement had passed the offer on. It sees no new relay, so it gives no head start, and the new process has the old one's address.
-That happened in five of the seven, but each time to the later client's offer, which the test sends first. In all seven the ledger had taken over 300 ms, which is [a known issue](../../docs/known-issues.md#a-replaced-client-can-return-for-a-moment-if-both-relays-die-at-its-replacement).
+That happened in five of the seven, but each time to the later client's offer, which the test sends first. In all seven the ledger had taken over 300 ms, which is [a known issue](../whose-seat.md).
 
 **Fix.** An offer names the run that it is for, and another run refuses it as it does one for a room that it lacks. Control now logs a read that failed.
 
