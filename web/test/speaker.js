@@ -27,13 +27,14 @@ for (const taken of [false, true]) {
       if (op === "join" && taken) throw new Refusal("seated", "the speaker has a seat");
       return { version: 1 };
     };
-    const control = Object.assign(new EventTarget(), { speaker: 1, change, follow: async () => {} });
+    const withdraw = async () => ops.push("withdraw");
+    const control = Object.assign(new EventTarget(), { speaker: 1, change, withdraw, follow: async () => {} });
     const speaker = new Speaker(/** @type {Control} */ (/** @type {unknown} */ (control)));
     await speaker.join();
     now += 20_000;
     while (speaker.state === "seated") await new Promise((resolve) => speaker.addEventListener("change", resolve, { once: true }));
     assert.equal(speaker.state, "failed");
     if (taken) await speaker.leave();
-    assert.deepEqual(ops, taken ? ["join"] : ["join", "leave"]);
+    assert.deepEqual(ops, taken ? ["join", "withdraw"] : ["join", "leave"]);
   });
 }
