@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/wire/trunk"
