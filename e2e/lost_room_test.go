@@ -63,7 +63,7 @@ func (c *manualCell) talkThroughAHoldingLink(id room.ID) (who room.Speaker, link
 
 // The guest's link stalls, so they turn to the standby. That relay is drained, and stands still just after it has lost the room.
 //
-//e2e:cores 2
+//e2e:shared 2
 func TestAFrozenRelayThatHasLostARoomWaitsForAStalledLink(t *testing.T) {
 	c, id, _ := showOnRelays(t, 3, 1)
 	guest, link, leave := c.talkThroughAHoldingLink(id)
@@ -85,7 +85,7 @@ func TestAFrozenRelayThatHasLostARoomWaitsForAStalledLink(t *testing.T) {
 	c.expectKept(id, media.Audio, guest)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestWhatALinkHoldsAtTheRoomsEndIsSaved(t *testing.T) {
 	c, id, _ := showOnRelays(t, 2, 1)
 	guest, link, _ := c.talkThroughAHoldingLink(id)

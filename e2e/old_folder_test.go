@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-//e2e:cores 2
+//e2e:shared 2
 func TestARelayKnowsAnOldCopyOfItsFolder(t *testing.T) {
 	c, id, _ := showOnRelays(t, 2, 1)
 	relay := c.node("relay-1")

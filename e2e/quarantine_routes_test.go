@@ -11,7 +11,7 @@ import (
 	"kiteline.dev/kiteline/internal/wire/api"
 )
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAnyCellKeepsTheQuarantineForTheOperator(t *testing.T) {
 	t.Parallel()
 	home, other := startService(t)
