@@ -39,7 +39,7 @@ func FirstPart(payload []byte, starting bool) int {
 	case !starting || hasIDR(own):
 		return setsPart
 	}
-	return setsPart + len(blankIDR(FindSPS(prefix)))
+	return setsPart + len(BlankIDR(FindSPS(prefix)))
 }
 
 // Part returns the payload and the marker bit of one of those packets.
@@ -51,7 +51,7 @@ func Part(payload []byte, marker bool, part int) ([]byte, bool) {
 	case setsPart:
 		return prefix, false
 	}
-	blank := blankIDR(FindSPS(prefix))
+	blank := BlankIDR(FindSPS(prefix))
 	return blank[len(blank)-1-(part-lastBlankPart)], part == lastBlankPart
 }
 
@@ -65,9 +65,9 @@ func hasIDR(payload []byte) bool {
 	return h264.IsRandomAccess(slices.Collect(wholeUnits(payload)))
 }
 
-// blankIDR returns the RTP payloads of a grey IDR picture that fits an SPS, with its parameter sets. It
+// BlankIDR returns the RTP payloads of a grey IDR picture that fits an SPS, with its parameter sets. It
 // returns none for a picture that is over 1080p, or is not progressive 4:2:0.
-func blankIDR(spsUnit []byte) [][]byte {
+func BlankIDR(spsUnit []byte) [][]byte {
 	const maxMacroblocks, maxFragment, high, chroma420 = 120 * 68, 1100, 100, 1
 	var sps h264.SPS
 	if sps.Unmarshal(spsUnit) != nil || !sps.FrameMbsOnlyFlag || sps.ProfileIdc >= high && sps.ChromaFormatIdc != chroma420 {

@@ -121,9 +121,14 @@ func seen(t *testing.T, file []byte, from time.Duration) (pictures []picture) {
 
 func samePicture(a, b picture) bool { return a.sum == b.sum && (a.at-b.at).Abs() < 5*time.Millisecond }
 
+// wantPictures wants a file's video to open with a grey picture at time 0, and then to have the given pictures.
 func wantPictures(t *testing.T, file []byte, want []picture) {
 	t.Helper()
-	if got := seen(t, file, 0); len(want) == 0 || !slices.EqualFunc(got, want, samePicture) {
+	got, first := seen(t, file, 0), ffmpeg(t, file, "-an -frames:v 1 -pix_fmt yuv420p -f rawvideo")
+	if len(got) == 0 || got[0].at != 0 || len(first) == 0 || slices.Min(first) < 124 || slices.Max(first) > 132 {
+		t.Fatalf("the video does not open with a grey picture: %v", got)
+	}
+	if got = got[1:]; len(want) == 0 || !slices.EqualFunc(got, want, samePicture) {
 		t.Errorf("FFmpeg shows\n%v\nwant\n%v", got, want)
 	}
 }
@@ -194,4 +199,32 @@ func TestOfTwoSimulcastLayersTheLargerIsShownAndTheOtherFillsItsGaps(t *testing.
 	stopped := func(p sent) bool { return p.Capture.Sub(opening) > 1990*time.Millisecond }
 	s.addPart(chunksOf(1, slices.Concat(send(t, small, 1, 1, time.Second), slices.DeleteFunc(send(t, large, 1, 2, time.Second), stopped))))
 	wantPictures(t, s.download("1-vp8.mkv"), slices.Concat(seen(t, large, time.Second)[:15], seen(t, small, time.Second)[15:]))
+}
+
+// An editor that is built on FFmpeg's libraries looks for pictures in a file's first 5 s, and takes the first for time 0.
+func TestALateGuestsVideoIsKnownFromTheStartOfTheFile(t *testing.T) {
+	t.Parallel()
+	for _, codec := range []string{"h264", "vp8"} {
+		for _, size := range []string{"162x94", "1920x1080"} {
+			s, source := newShow(t), film(t, size, encoders[codec]+" -frames:v 3")
+			s.addPart(chunksOf(2, send(t, source, 1, 0, -time.Minute))) // That is in a file of its own.
+			s.addPart(chunksOf(2, send(t, source, 2, 0, 10*time.Second)))
+			file := s.download("2-" + codec + ".mkv")
+			probe := exec.Command("ffprobe", strings.Fields("-v error -select_streams v -show_entries stream=pix_fmt,start_time -of csv=p=0 -")...)
+			probe.Stdin = bytes.NewReader(file)
+			if got, err := probe.Output(); err != nil || strings.TrimSpace(string(got)) != "yuv420p,0.000000" {
+				t.Errorf("of %s at %s, ffprobe says %q, %v", codec, size, got, err)
+			}
+			wantPictures(t, file, seen(t, source, 10*time.Second))
+		}
+	}
+}
+
+func TestVideoThatIsThereAtTheStartOpensWithItsOwnPicture(t *testing.T) {
+	t.Parallel()
+	s, source := newShow(t), film(t, "160x96", encoders["h264"])
+	s.addPart(chunksOf(2, send(t, source, 1, 0, 0)))
+	if got, want := seen(t, s.download("2-h264.mkv"), 0), seen(t, source, 0); !slices.EqualFunc(got, want, samePicture) {
+		t.Errorf("FFmpeg shows\n%v\nwant\n%v", got, want)
+	}
 }

@@ -139,7 +139,7 @@ type role int
 
 const (
 	spoken  role = iota
-	filler       // silence in a gap, marked as discardable
+	filler       // silence in a gap, or the grey picture at the start, marked as discardable
 	preroll      // a picture that is only to be decoded, marked as invisible
 )
 

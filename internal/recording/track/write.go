@@ -23,6 +23,7 @@ const (
 
 // Write writes a file as Matroska, in one pass. Its time 0 is the feed's, unless it is of a skip. Its audio starts then
 // and has silence in every gap, so that it stays in step even in a tool that pays no heed to timestamps.
+// Its video starts then too, with a grey picture if need be.
 func (r *Recording) Write(ctx context.Context, w io.Writer, f File) error {
 	stops, err := r.stops(ctx, f)
 	if err != nil {
@@ -33,14 +34,16 @@ func (r *Recording) Write(ctx context.Context, w io.Writer, f File) error {
 		l.audio = codec
 	}
 	streams := []trackEntry{audioEntry(l.audio)}
+	var video opening
 	if codec, ok := f.Codec(media.Video); ok {
-		key, err := r.firstKeyframe(ctx, stops, codec)
-		if err != nil {
+		if video, err = r.opening(ctx, stops, f, codec); err != nil {
 			return err
 		}
-		streams = append(streams, videoEntry(codec, key))
+		streams = append(streams, videoEntry(codec, video.key))
 	}
-	l.out = newMatroska(w, f, streams)
+	if l.out = newMatroska(w, f, streams); video.key != nil && video.at > audioLate {
+		l.out.add(blank(video.key), filler)
+	}
 	zero, latest := f.first, f.first // of a skip's file
 	for packets, err := range r.frames(ctx, stops, f.Codecs) {
 		if err != nil {
@@ -68,14 +71,31 @@ func (r *Recording) Write(ctx context.Context, w io.Writer, f File) error {
 	return l.out.flush()
 }
 
-// firstKeyframe returns the packets that describe a file's video, or nil if it has no whole keyframe.
-func (r *Recording) firstKeyframe(ctx context.Context, stops []stop, codec media.Codec) ([]Packet, error) {
+// An opening is how a file's video begins.
+type opening struct {
+	key []Packet      // the first whole keyframe, which describes the video, or nil if there is none
+	at  time.Duration // the place of the first picture
+}
+
+func (r *Recording) opening(ctx context.Context, stops []stop, f File, codec media.Codec) (o opening, _ error) {
+	placed := false
 	for packets, err := range r.frames(ctx, stops, []media.Codec{codec}) {
-		if err != nil || packets[0].Key && join(packets) != nil {
-			return packets, err
+		if err != nil {
+			return o, err
+		}
+		if o.key == nil && packets[0].Key && join(packets) != nil {
+			o.key = packets
+		}
+		if at, in := r.locate(packets[0].Capture); !placed && in == f.skip && join(packets) != nil {
+			if o.at, placed = at, true; f.Skipped() {
+				o.at = packets[0].Capture.Sub(f.first)
+			}
+		}
+		if placed && o.key != nil {
+			break
 		}
 	}
-	return nil, nil
+	return o, nil
 }
 
 // A timeline lays frames at their times of capture, as far as their order allows. It leaves none out.
