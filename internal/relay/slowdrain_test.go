@@ -7,9 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/lab/knownbug"
+	"kiteline.dev/kiteline/internal/mixer/leftover"
+	saved "kiteline.dev/kiteline/internal/recording/track"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 var drainSeeds = flag.Uint64("drains", 24, "how many slow drains to play")
@@ -108,27 +110,65 @@ func TestAQueueInTheLinkCountsOnceAfterAReturnFromTheStandby(t *testing.T) {
 	}
 }
 
-// Its audio's timestamps stand still on the connection that is not in use, as a browser's do, and its packets have no dates.
-func TestSpeechAfterAReturnAtTheEndOfAStallLiesInItsPlace(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Expect(t, "Speech just after a return from the standby can lie early")
-	const away = 1800 * ms
+// returnInAStall has a speaker move to the standby 300 ms into a stall of 2 s, and return after some time. Their audio's timestamps stand
+// still on the connection that is not in use, as a browser's do, and their packets have no dates.
+// It returns how much of their speech to the primary a mixer saves in the wrong place.
+func returnInAStall(t *testing.T, away time.Duration, standbyStalls bool) (misplaced time.Duration) {
 	c, g := senders["a client"](t)
-	mixer := c.bothSources()
+	keeper, off := new(leftover.Keeper), map[clock.Time]time.Duration{}
+	keeper.Seat(c.now.Add(roomLead), new(c.seats))
+	c.relays[primary].testSubscriber(trunk.Local, c.now).deliver = func(run trunk.Run) { keeper.Receive(run) }
 	g.onReportRequest = func() { g.reportAudio(g.audioTime()) }
-	c.run(3 * time.Second)
+	run := func(d time.Duration) {
+		for end := c.now.Add(d); c.now < end; {
+			c.run(100 * ms)
+			now := c.now.Add(roomLead)
+			for _, chunk := range keeper.Cut(leftover.Cut{Now: now, Passed: now.Add(-340 * ms)}).Chunks {
+				packets, _ := saved.Decode(chunk.Data)
+				for _, p := range packets {
+					if tag := readFrameTag(p.Payload); tag.Speaker == g.id && !tag.Video {
+						off[tag.Captured] = p.Capture.Add(-roomLead).Sub(tag.Captured)
+					}
+				}
+			}
+		}
+	}
+	run(3 * time.Second)
+	stalled := c.now
 	g.stall(2 * time.Second)
-	c.run(300 * ms)
-	g.move(standby)
-	c.run(away)
+	run(300 * ms)
+	left := c.now
+	if g.move(standby); !standbyStalls {
+		g.stall(0)
+	}
+	run(away)
+	g.stall(stalled.Add(2 * time.Second).Sub(c.now))
 	g.move(primary)
 	g.slept = away
 	returned := c.now.Add(ms)
-	c.run(5 * time.Second)
-	got, off := mixer.share(g, false, returned, c.now.Add(-time.Second))
-	if _, later := mixer.share(g, false, returned.Add(600*ms), c.now); got < 1 || off > away+50*ms || later > 100*ms {
-		t.Errorf("the mixer has %.2f of it, %v off at first and %v later", got, off, later)
-	} else if off > 50*ms {
-		bug.Errorf("its start is %v off", off)
+	run(5 * time.Second)
+	for id, captured := range g.captured {
+		if id.video || captured < stalled || left <= captured && captured < returned || c.now.Sub(captured) < time.Second {
+			continue
+		}
+		// The stall's last packet leaves the relay's own estimate up to 100 ms early.
+		if d, ok := off[captured]; !ok || d.Abs() > away+50*ms || captured.Sub(returned) > time.Second && d.Abs() > 100*ms {
+			t.Errorf("after %v away, the speech from %v after the return is saved: %v, and %v off", away, captured.Sub(returned), ok, d)
+		} else if d.Abs() > 110*ms {
+			misplaced += 20 * ms
+		}
+	}
+	return misplaced
+}
+
+// As after a sleep, the first 40 ms may as well be the last from before the time away.
+func TestSpeechAfterAReturnAtTheEndOfAStallLiesInItsPlace(t *testing.T) {
+	t.Parallel()
+	for away := 600 * ms; away <= 2600*ms; away += 100 * ms {
+		for _, standbyStalls := range []bool{false, true} {
+			if misplaced := returnInAStall(t, away, standbyStalls); misplaced > 40*ms {
+				t.Errorf("after %v away, %v of speech lie early; the standby's path stalls too: %v", away, misplaced, standbyStalls)
+			}
+		}
 	}
 }

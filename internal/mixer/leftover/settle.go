@@ -49,6 +49,9 @@ func (s *settlement) settle(f *flow) {
 		if !p.mixed && (!s.due(f.bounds(i).Latest(), interval) || slices.Contains(s.Unfinished, Receipt{f.Flow, p.Seq})) {
 			continue
 		}
+		if p.MayBeFresh && !s.Last && s.Now.Sub(p.seen).Abs() < room.UnboundedAge && track.Decider(f, i) == nil {
+			continue // A sender report will soon show its place.
+		}
 		if len(p.Payload) == 0 {
 			p.settledIn = part
 			continue

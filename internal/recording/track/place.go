@@ -32,12 +32,21 @@ func Bounds(s Sequence, i int, age time.Duration) capture.Bounds {
 	if !p.MayBeFresh {
 		return p.Bounds
 	}
-	for j := i; j < s.Len(); j++ {
-		if next := s.At(j); !next.MayBeFresh {
-			return capture.Refresh(p.Bounds, implied(p, next))
-		}
+	if next := Decider(s, i); next != nil {
+		return capture.Refresh(p.Bounds, implied(p, next))
 	}
 	return capture.Bounds{Capture: p.Capture, Error: max(p.Error, age)}
+}
+
+// Decider returns the packet that shows whether packet i, which [trunk.Packet.MayBeFresh], is as old as it seems.
+// That is the next one with bounds that are in no doubt, or nil if none has come.
+func Decider(s Sequence, i int) *trunk.Packet {
+	for ; i < s.Len(); i++ {
+		if next := s.At(i); !next.MayBeFresh && !next.Unbounded {
+			return next
+		}
+	}
+	return nil
 }
 
 // Place returns the best bounds on a packet whose [Bounds] are own, and the evidence that the packet itself gives for its verdict.

@@ -14,9 +14,15 @@ func (c *Connection) Resuming(now clock.Time) bool {
 // MayBeFresh reports whether an audio packet that seems old may prove fresh, once the reports come that [Connection.Resuming] waits for.
 // ticks and s are what [Connection.Packet] returned for it. See [Refresh]. The first packet after a silence never qualifies, nor does
 // any in one burst with it: those may have been on their way when the sender was suspended, which their timestamps would not show.
+//
+// The exception is audio that seems much older than a picture which came before it. A sender may hold video back behind audio, but not
+// the reverse. So the audio's timestamps have stood still, as a browser's do while it sends to the other relay, and the video's have not.
 func (c *Connection) MayBeFresh(now clock.Time, ticks int64, s Bounds) bool {
 	if s.Unbounded || now.Sub(s.Latest()) < tooLate || !c.Resuming(now) {
 		return false
+	}
+	if v := &c.tracks[rtc.Video]; v.started && !c.sendOnly && (v.codec.Time(v.ticks)+v.offset.hi).Sub(s.Latest()) > tooLate {
+		return true
 	}
 	since, gained := now.Sub(c.burstAt), c.burstIn.Sub(now-c.tracks[rtc.Audio].codec.Time(ticks))
 	return since >= rttJitter && gained <= since && -gained <= maxJump
