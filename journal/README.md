@@ -94,6 +94,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [The packet log](packet-log.md) is the only replicated copy of unsaved media, has a write-ahead tail, and is kept on disk when a commit is overdue.
 - [One rule for cutting](one-rule-for-cutting.md): a room lists its sources, and one pure function decides from their watermarks.
 - [Saved tracks](saved-tracks.md): a mixer saves each packet that the mix has no receipt for, for 5% more bytes.
+- [The quarantine](quarantine.md): mixers and stores keep apart what they cannot date, and a mixer reads the air log only on demand.
 - [Addenda](addenda.md): a relay hands in to a store what no mixer will take.
 - [Long paths](long-paths.md): the handshake tells a path from a queue, and a far speaker is mixed at once.
 - [An exit's cutoff](an-exits-cutoff.md): a track has all that the room's relays took before they heard of the exit.
