@@ -9,10 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/media/synthetic"
-	"kiteline.dev/kiteline/internal/mixer/spool"
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
@@ -42,7 +40,10 @@ func TestABacklogOfFormat5IsRecordedAfterTheUpgrade(t *testing.T) {
 	c, old := planOldBacklog(t)
 	startNodes(c.nodes...)
 	awaitReady(c.nodes...)
+	c.expectBacklogRecorded(old)
+}
 
+func (c *manualCell) expectBacklogRecorded(old backlogTestimony) {
 	for id, spoken := range old.Spoken {
 		reached := spoken[0]
 		whole := within(time.Minute, func() bool {
@@ -55,7 +56,7 @@ func TestABacklogOfFormat5IsRecordedAfterTheUpgrade(t *testing.T) {
 			return spoken[1].Sub(reached) < time.Second
 		})
 		if c.end(id); !whole {
-			t.Errorf("a recording has only the first %v of %v", reached.Sub(spoken[0]), spoken[1].Sub(spoken[0]))
+			c.t.Errorf("a recording has only the first %v of %v", reached.Sub(spoken[0]), spoken[1].Sub(spoken[0]))
 		}
 	}
 	c.awaitNoBacklog()
@@ -74,22 +75,17 @@ func planOldBacklog(t *testing.T) (*manualCell, backlogTestimony) {
 
 //e2e:shared 2
 func TestABacklogOfFormat5IsRecordedThoughItsMixerStartsLast(t *testing.T) {
-	bug := knownbug.Expect(t, "An upgrade from format 5 skips a backlog whose mixer starts last")
 	c, old := planOldBacklog(t)
 	late := c.node("mixer-0")
 	c.add(ledger.Mixer)
 	others := slices.DeleteFunc(slices.Clone(c.nodes), func(n *manualNode) bool { return n == late })
 	startNodes(others...)
 	awaitReady(others...)
-	for id := range old.Spoken {
-		c.letRun(id, 1)
-	}
+	late.awaitState(ledger.Down)
+	c.letRun(c.createRoom(api.NewRoom{Engine: room.Synthetic, Profile: feed.Thin}).ID, 3) // The other mixer is at work.
 	late.start()
 	awaitReady(late)
-	if files, _ := os.ReadDir(filepath.Join(late.dir, spool.Folder)); len(files) > 0 {
-		late.awaitLog("the spool's files are kept")
-		bug.Errorf("the feeds have gone on without the backlog")
-	}
+	c.expectBacklogRecorded(old)
 }
 
 func recordOldBacklog(t *testing.T, binary string) {

@@ -122,7 +122,7 @@ func Run(ctx context.Context, n *node.Node, config Config) error {
 	s := newServer(config, n.Name, n.Secret, n.Ledger, n.Mirror, n.Clock, n.Mesh.HTTP, n.Metrics)
 	s.catalog, s.deleter = catalog.New(saved.Read), catalog.NewDeleter(n.Ledger, saved.Write)
 	s.tracks, s.uploads = newTrackReaders(saved.Read), newUploads(saved.Write)
-	s.tracks.s3, _ = saved.(*bucket.S3)
+	s.tracks.bucket = saved
 	s.ledgerFormat = func() int { return n.Ledger.Superblock().Format }
 	s.upgrading.Store(s.ledgerFormat() < format.Version)
 	n.Webhook, n.Peers = config.Webhook != "", config.Peer

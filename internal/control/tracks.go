@@ -9,10 +9,8 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -26,6 +24,7 @@ import (
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/recording/track"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
 	"kiteline.dev/kiteline/internal/sys/connlimit"
 	"kiteline.dev/kiteline/internal/sys/shed"
 	"kiteline.dev/kiteline/internal/wire/api"
@@ -43,8 +42,8 @@ type trackReaders struct {
 	fetch     func(context.Context, feed.Ref) ([]byte, error)
 	reads     *semaphore.Weighted
 	downloads *connlimit.Pool
-	// s3 is the cell's bucket, or nil. It records what a recovery has given up, in place of the ledger.
-	s3 *bucket.S3
+	// bucket is the cell's.
+	bucket bucket.Bucket
 }
 
 func newTrackReaders(fetch func(context.Context, feed.Ref) ([]byte, error)) *trackReaders {
@@ -107,23 +106,14 @@ func (s *server) recordingOf(ctx context.Context, id room.ID) (*track.Recording,
 	return nil, s.recall(ctx, id, refuse(api.NotFound, "there is no recording of room %q; it was deleted, or the room was never opened", id))
 }
 
-// givenUp returns a [track.Recording.GivenUp] that reads the ledger once, if it is called. That may be after ctx, in a download.
+// givenUp returns a [track.Recording.GivenUp]. It may be called after ctx has ended, in a download.
 func (s *server) givenUp(ctx context.Context) func(feed.PackID) bool {
-	if s3 := s.tracks.s3; s3 != nil {
-		return func(id feed.PackID) bool {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
-			defer cancel()
-			return s3.IsAbsent(ctx, id)
-		}
-	}
-	writers := sync.OnceValue(func() []ledger.Writer {
+	packs := bucket.NewGivenUp(s.ledger, s.tracks.bucket)
+	return func(id feed.PackID) bool {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
 		defer cancel()
-		all, _ := ledger.Writers(ctx, s.ledger) // Without them, the read that has failed stays an error.
-		return all
-	})
-	return func(id feed.PackID) bool {
-		return slices.ContainsFunc(writers(), func(w ledger.Writer) bool { return w.ID == id.Writer && w.SurelyMisses(id.Seq) })
+		lost, _ := packs.Has(ctx, id) // After an error, the read that has failed stays an error.
+		return lost
 	}
 }
 
@@ -295,7 +285,7 @@ func (s *server) sendDownload(w http.ResponseWriter, r *http.Request, write func
 func (s *server) untilDeleted(ctx context.Context, id room.ID, w io.Writer) io.Writer {
 	var checked time.Time
 	return writerFunc(func(p []byte) (int, error) {
-		if time.Since(checked) > ledger.HeadLease/2 {
+		if clock.Elapsed(checked, time.Now()) > ledger.HeadLease/2 {
 			checked = time.Now()
 			ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 			defer cancel()

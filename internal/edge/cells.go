@@ -145,8 +145,11 @@ func (c *otherCells) find(ctx context.Context, u *upstream, p pass, r request) (
 	}
 	for began, before := time.Now(), c.fetched.Load(); ; {
 		a, err := get()
-		if err == nil && a.lease.Before(began) {
+		if err == nil && a.expiredBy(began) {
 			c.expire(req.path, began)
+			if !a.lease.Before(began) { // Only the wall clock says so, and would say so of every answer if it has stepped back since.
+				began = time.Now()
+			}
 			continue
 		}
 		refused, ok := errors.AsType[refusedUpstream](err)
@@ -163,10 +166,13 @@ func (c *otherCells) find(ctx context.Context, u *upstream, p pass, r request) (
 // inWindow reports whether a live playlist that began with a segment, or one of the next few, lists another.
 func inWindow(first, segment uint64) bool { return segment >= first && segment <= first+2*window }
 
+// expiredBy reports whether the answer's lease ended before a time.
+func (a *answer) expiredBy(t time.Time) bool { return clock.Elapsed(a.lease, t) > 0 }
+
 // expire forgets a file if its lease ended before a time.
 func (c *otherCells) expire(path string, before time.Time) {
 	c.files.ComputeIfPresent(path, func(a answer) (answer, otter.ComputeOp) {
-		if a.lease.Before(before) {
+		if a.expiredBy(before) {
 			return a, otter.InvalidateOp
 		}
 		return a, otter.CancelOp

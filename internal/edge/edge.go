@@ -61,6 +61,9 @@ func Run(stopping context.Context, n *node.Node, config Config) error {
 	feeds.roomBans = newRoomBans(feeds)
 	feeds.serveOwned(n.Mesh.Mux)
 	feeds.downloads = newDownloads(feeds, n.Mesh.HTTP.Transport)
+	if n.Superblock().RecoveryGeneration > 1 { // Each recovery restarts the edges.
+		feeds.downloads.layouts.givenUp = func() *bucket.GivenUp { return bucket.NewGivenUp(n.Ledger, saved) }
+	}
 	feeds.others = newOtherCells(config.CacheMB<<20, upstreamClients{urgent: n.Mesh.Multiplexed, bulk: n.Mesh.Bulk})
 	cellID := n.Superblock().Cell
 	feeds.serveOtherCells(n.Mesh.Mux, cellID, func() error {

@@ -90,7 +90,7 @@ func (w *watched) lease() time.Duration {
 	if w == nil || w.view == nil {
 		return 0
 	}
-	return max(0, ledger.HeadLease-time.Since(w.read))
+	return max(0, ledger.HeadLease-clock.Elapsed(w.read, time.Now()))
 }
 
 func newHeads(kv ledger.KV, c *catalog.Catalog, now func() clock.Time) *heads {

@@ -3,8 +3,10 @@ package edge
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/maypok86/otter/v2"
 	"golang.org/x/sync/errgroup"
@@ -12,6 +14,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/recording/bucket"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
 )
@@ -34,7 +37,7 @@ const (
 type layout struct {
 	movie *media.Movie
 	parts feed.Part
-	refs  []feed.Ref // the saved pieces
+	refs  []feed.Ref // the saved pieces; that of a lost part is zero
 	ends  []int64    // of each, counted from the start of the first
 
 	// A movie's layout keeps what its clips are made from.
@@ -48,6 +51,10 @@ func (l *layout) addPart(part locatedPart) error {
 		return nil
 	}
 	l.samples = append(l.samples, part.samples)
+	if part.mix == (feed.Ref{}) {
+		l.movie.SkipTo(time.Duration(l.parts) * feed.SegmentDuration / feed.PartsPerSegment)
+		return nil
+	}
 	return l.movie.Add(part.samples, part.mix.Size)
 }
 
@@ -78,6 +85,15 @@ func (l *layout) add(ref feed.Ref) {
 	l.refs, l.ends = append(l.refs, ref), append(l.ends, l.savedSize()+int64(ref.Size))
 }
 
+// etag differs between two layouts of a feed that have other parts.
+func (l *layout) etag() string {
+	tag := fmt.Sprintf("%x-%d", l.refs[len(l.refs)-1].CRC, 1+l.parts)
+	if slices.Contains(l.refs, feed.Ref{}) { // A lost part may turn up.
+		tag += fmt.Sprint("-", l.savedSize())
+	}
+	return `"` + tag + `"`
+}
+
 func (l *layout) headerSize() int64 {
 	if l.movie == nil {
 		return 0
@@ -98,6 +114,8 @@ type layouts struct {
 	cache     *cache
 	known     *otter.Cache[room.ID, layout]
 	extending singleflight.Group // by room, so that only one goroutine appends to a layout
+	// givenUp is nil in a cell that has never been recovered.
+	givenUp func() *bucket.GivenUp
 }
 
 func newLayouts(c *cache) *layouts {
@@ -169,6 +187,7 @@ func (ls *layouts) begin(ctx context.Context, head *feed.Head) (l layout, err er
 	return newMovieLayout(section)
 }
 
+// A locatedPart is zero if a forced recovery has gone on without the part.
 type locatedPart struct {
 	mix     feed.Ref
 	samples media.SampleTable
@@ -195,6 +214,10 @@ func (ls *layouts) locate(ctx context.Context, head *feed.Head, from, to feed.Pa
 		})
 		return data.([]byte), err
 	}
+	locateOne := locatePart
+	if ls.givenUp != nil {
+		locateOne = skippingLost(ctx, ls.givenUp())
+	}
 	// The last parts are in no page, and each takes two reads of its own. So they go first, one to a locator.
 	for end, paged := to, head.Next-feed.Part(len(head.Recent)); end > from; {
 		first, last := end-1, end
@@ -204,7 +227,7 @@ func (ls *layouts) locate(ctx context.Context, head *feed.Head, from, to feed.Pa
 		end = first
 		group.Go(func() (err error) {
 			for part := first; part < last && err == nil && ctx.Err() == nil; part++ {
-				located[part-from], err = locatePart(head, part, read)
+				located[part-from], err = locateOne(head, part, read)
 			}
 			return cmp.Or(err, ctx.Err())
 		})
@@ -212,13 +235,44 @@ func (ls *layouts) locate(ctx context.Context, head *feed.Head, from, to feed.Pa
 	return located, group.Wait()
 }
 
+type readFunc = func(feed.Ref) ([]byte, error)
+
 // locatePart reads the part itself only if the index lacks its sample table.
 // That is so for the feed's last few seconds, and for those before each change of mixer.
-func locatePart(head *feed.Head, part feed.Part, read func(feed.Ref) ([]byte, error)) (locatedPart, error) {
+func locatePart(head *feed.Head, part feed.Part, read readFunc) (locatedPart, error) {
 	ref, samples, err := feed.LocateSamples(head, part, read)
 	if err != nil || samples != nil || head.BeforeFormat6() {
 		return locatedPart{ref, slices.Clone(samples)}, err // The table would keep its whole page in memory.
 	}
 	fragment, err := read(ref)
 	return locatedPart{ref, media.AppendSampleTable(nil, fragment)}, err
+}
+
+var errGivenUp = errors.New("a recovery has gone on without the pack")
+
+// skippingLost returns a locatePart that finds nothing of a part if a recovery has given up a pack of it, and that pack cannot be read.
+func skippingLost(ctx context.Context, givenUp *bucket.GivenUp) func(*feed.Head, feed.Part, readFunc) (locatedPart, error) {
+	return func(head *feed.Head, part feed.Part, read readFunc) (locatedPart, error) {
+		readOrGiveUp := func(ref feed.Ref) ([]byte, error) {
+			data, err := read(ref)
+			if err != nil && !errors.Is(err, errColdReads) && ctx.Err() == nil {
+				if lost, _ := givenUp.Has(ctx, ref.Pack); lost { // After an error of Has, the failed read stays an error.
+					return nil, errGivenUp
+				}
+			}
+			return data, err
+		}
+		located, err := locatePart(head, part, readOrGiveUp)
+		doubtful := false
+		if err == nil {
+			doubtful, err = givenUp.Has(ctx, located.mix.Pack)
+		}
+		if doubtful {
+			_, err = readOrGiveUp(located.mix)
+		}
+		if errors.Is(err, errGivenUp) {
+			return locatedPart{}, nil
+		}
+		return located, err
+	}
 }

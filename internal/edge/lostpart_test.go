@@ -3,50 +3,120 @@ package edge
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"net/http"
+	"slices"
 	"testing"
 
-	"kiteline.dev/kiteline/internal/lab/knownbug"
+	"github.com/abema/go-mp4"
+
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/recording/bucket"
 	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
-// giveUp loses the pack of a recorded part, and lists it as a forced recovery does.
-func (o *origin) giveUp(part feed.Part) {
-	ctx := o.t.Context()
-	ref, err := feed.Locate(&o.head, part, func(ref feed.Ref) ([]byte, error) { return o.fetch(ctx, ref) })
-	if err == nil {
-		missing := []ledger.Span{{From: ref.Pack.Seq, To: ref.Pack.Seq + 1}}
-		err = ledger.CloseWriter(ctx, o.ledger, ledger.Writer{ID: ref.Pack.Writer, Settled: o.packs + 1, Missing: missing})
+// giveUp loses the packs of some recorded parts, lists them as a forced recovery does, and returns their bytes.
+func (o *origin) giveUp(parts ...feed.Part) map[feed.Ref]any {
+	ctx, lost, writer := o.t.Context(), map[feed.Ref]any{}, ledger.Writer{Settled: o.packs + 1}
+	for _, part := range parts {
+		ref, err := feed.Locate(&o.head, part, func(ref feed.Ref) ([]byte, error) { return o.fetch(ctx, ref) })
+		if err != nil {
+			o.t.Fatal(err)
+		}
+		writer.ID, writer.Missing = ref.Pack.Writer, append(writer.Missing, ledger.Span{From: ref.Pack.Seq, To: ref.Pack.Seq + 1})
+		lost[ref], _ = o.saved.LoadAndDelete(ref)
 	}
-	if err != nil {
+	if err := ledger.CloseWriter(ctx, o.ledger, writer); err != nil {
 		o.t.Fatal(err)
 	}
-	o.saved.Delete(ref)
+	return lost
+}
+
+// recoveredRoutes starts an edge of a cell that has been recovered.
+func (o *origin) recoveredRoutes() http.Handler {
+	s := o.start(nil)
+	s.downloads.layouts.givenUp = func() *bucket.GivenUp { return bucket.NewGivenUp(o.ledger, nil) }
+	return s.routes()
+}
+
+// expectFrames checks that a track of a file has the frames of some parts, each at its time, and no others.
+// The first frame of a file with no first part lies at the file's start.
+func expectFrames(t *testing.T, file []byte, trackID uint32, first, end feed.Part, lacking ...feed.Part) {
+	t.Helper()
+	movie, err := mp4.Probe(bytes.NewReader(file))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var want []uint64
+	for part := first; part < end; part++ {
+		for frame := feed.Standard.FirstFrame(part); frame < feed.Standard.FirstFrame(part+1) && !slices.Contains(lacking, part); frame++ {
+			want = append(want, frame)
+		}
+	}
+	track, ticks, i := movie.Tracks[trackID-1], uint64(0), 0
+	if len(track.Samples) != len(want) {
+		t.Fatalf("track %d has %d samples, want %d", trackID, len(track.Samples), len(want))
+	}
+	for _, chunk := range track.Chunks {
+		rest := file[chunk.DataOffset:]
+		for _, sample := range track.Samples[i:][:chunk.SamplesPerChunk] {
+			at := float64(feed.Standard.FirstFrame(first)) + float64(ticks)*15/float64(track.Timescale)
+			if got := string(rest[:sample.Size]); got != fmt.Sprint(trackID, ":", want[i]) || i > 0 && math.Abs(at-float64(want[i])) > 0.51 {
+				t.Fatalf("track %d has the sample %q at frame %.1f, want frame %d", trackID, got, at, want[i])
+			}
+			rest, ticks, i = rest[sample.Size:], ticks+uint64(sample.TimeDelta), i+1
+		}
+	}
 }
 
 func TestADownloadGoesOnPastAPartThatARecoveryGaveUp(t *testing.T) {
-	for name, lost := range map[string]feed.Part{"an early part": 10, "one of the last": 118} {
+	for name, c := range map[string]struct{ lost, withoutVideo []feed.Part }{
+		"an early segment":    {[]feed.Part{10, 11}, []feed.Part{10, 11}},
+		"the first segment":   {[]feed.Part{0, 1}, []feed.Part{0, 1}},
+		"a keyframe's part":   {[]feed.Part{10}, []feed.Part{10, 11}},
+		"a segment's end":     {[]feed.Part{11}, []feed.Part{11}},
+		"one of the last":     {[]feed.Part{118}, []feed.Part{118, 119}},
+		"several, with a gap": {[]feed.Part{20, 21, 22, 23, 40, 41}, []feed.Part{20, 21, 22, 23, 40, 41}},
+	} {
 		t.Run(name, func(t *testing.T) {
-			bug := knownbug.Expect(t, "A recording that has lost a part cannot be downloaded whole")
 			withOrigin(t, func(o *origin) {
 				o.record(60)
-				whole := ask(o.routes(), http.MethodGet, recordingPath, nil).Body.Bytes()
-				o.giveUp(lost)
-				o.expect(o.edge()("r/30.m4s"), http.StatusOK, string(textFragment(60)))
-
-				got := ask(o.routes(), http.MethodGet, recordingPath, nil)
-				file, length := got.Body.Bytes(), got.Header().Get("Content-Length")
-				before, _, _ := bytes.Cut(whole, textFragment(lost))
-				switch indexed := int(o.head.Next-lost) > len(o.head.Recent); {
-				case indexed && bytes.Equal(file, before) && length == fmt.Sprint(len(whole)):
-					bug.Errorf("the download breaks off after %d of %s bytes", len(file), length)
-				case !indexed && got.Code == http.StatusServiceUnavailable:
-					bug.Errorf("the download is unavailable")
-				case length != fmt.Sprint(len(file)) || !bytes.Contains(file, textFragment(117)):
-					o.t.Errorf("got %d, with %d of %s bytes", got.Code, len(file), length)
+				whole := ask(o.routes(), http.MethodGet, recordingPath, nil)
+				o.giveUp(c.lost...)
+				routes := o.recoveredRoutes()
+				for query, parts := range map[string][2]feed.Part{"": {0, 120}, "?from=4&to=30": {8, 60}} {
+					got := ask(routes, http.MethodGet, recordingPath+query, nil)
+					if length := got.Header().Get("Content-Length"); got.Code != http.StatusOK || length != fmt.Sprint(got.Body.Len()) {
+						o.t.Fatalf("got %d, with %d of %s bytes", got.Code, got.Body.Len(), length)
+					}
+					if got.Header().Get("ETag") == whole.Header().Get("ETag") {
+						o.t.Error("the file has the ETag of the whole recording")
+					}
+					expectFrames(o.t, got.Body.Bytes(), media.VideoTrack, parts[0], parts[1], c.withoutVideo...)
+					expectFrames(o.t, got.Body.Bytes(), media.AudioTrack, parts[0], parts[1], c.lost...)
 				}
 			})
 		})
 	}
+}
+
+func TestAClipOfOnlyLostPartsIsNotFound(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		o.record(20)
+		o.giveUp(10, 11)
+		if got := ask(o.recoveredRoutes(), http.MethodGet, recordingPath+"?from=5&to=6", nil); got.Code != http.StatusNotFound {
+			o.t.Errorf("got %d", got.Code)
+		}
+	})
+}
+
+func TestAPartThatTurnsUpAfterARecoveryIsInTheDownload(t *testing.T) {
+	withOrigin(t, func(o *origin) {
+		o.record(20)
+		for ref, data := range o.giveUp(10) {
+			o.saved.Store(ref, data)
+		}
+		expectMovie(o.t, ask(o.recoveredRoutes(), http.MethodGet, recordingPath, nil).Body.Bytes(), 20)
+	})
 }

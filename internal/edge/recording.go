@@ -94,7 +94,7 @@ func (d *downloads) serveRecording(w http.ResponseWriter, r *http.Request, p pas
 	}
 	w.Header().Set("Content-Disposition", fmt.Sprintf(`attachment; filename="%s.mp4"`, name))
 	w.Header().Set("Cache-Control", never)
-	w.Header().Set("ETag", fmt.Sprintf(`"%x-%d"`, l.refs[len(l.refs)-1].CRC, 1+l.parts))
+	w.Header().Set("ETag", l.etag())
 	d.hls.served.Add(1)
 	http.ServeContent(w, r, "", time.Time{}, io.NewSectionReader(file, 0, l.headerSize()+l.savedSize()))
 }
@@ -152,11 +152,17 @@ func (d *downloads) layoutOf(ctx context.Context, p pass, query url.Values) (lay
 	if err == nil && (from > 0 || query.Has("to")) {
 		l, err = l.clip(from, to)
 	}
+	if err == nil && l.savedSize() == 0 {
+		err = fmt.Errorf("%w: a recovery has gone on without those parts", errNoFile)
+	}
 	return l, from, err
 }
 
 // read goes past the cache, which is for what many watch.
 func (d *downloads) read(ctx context.Context, ref feed.Ref) ([]byte, error) {
+	if ref == (feed.Ref{}) { // The part is lost.
+		return nil, nil
+	}
 	if err := d.reads.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}

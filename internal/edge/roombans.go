@@ -12,6 +12,7 @@ import (
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/sys/clock"
 	"kiteline.dev/kiteline/internal/wire/bans"
 )
 
@@ -29,6 +30,12 @@ type banLookup struct {
 	Users []room.UserKey `json:"users,omitempty"`
 	Ended bool           `json:"ended,omitempty"` // so they are final
 	began time.Time
+}
+
+// outlivedInASuspend reports whether the lookup has expired by the wall clock alone. The cache counts by the monotonic clock.
+func (l *banLookup) outlivedInASuspend() bool {
+	now := time.Now()
+	return now.Sub(l.began) <= bans.LookupLife && clock.Elapsed(l.began, now) > bans.LookupLife
 }
 
 // roomBans keeps the lookups of the rooms that are being watched, and renews each before it expires.
@@ -50,6 +57,10 @@ func newRoomBans(s *hls) *roomBans {
 // bannedFrom returns the users who may not watch a live or ended room, of this cell or another.
 func (s *hls) bannedFrom(ctx context.Context, id room.ID) ([]room.UserKey, error) {
 	found, err := s.roomBans.known.Get(ctx, id, s.roomBans.lookUp)
+	if err == nil && !found.Ended && found.outlivedInASuspend() {
+		s.roomBans.known.Invalidate(id)
+		found, err = s.roomBans.known.Get(ctx, id, s.roomBans.lookUp)
+	}
 	lists := s.bans.Load()
 	if err != nil || found.Ended || lists == nil {
 		return found.Users, err

@@ -86,6 +86,9 @@ func (f *fence) bind(ctx context.Context, kv KV) error {
 			if superblock.Role != Control {
 				return errNoIdentity
 			}
+			if err := markSpooledMixers(ctx, kv, found); err != nil {
+				return err
+			}
 			if found.identity.Format = format.Version; starting {
 				found.identity = NewIdentity()
 			}

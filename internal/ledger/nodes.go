@@ -85,6 +85,8 @@ type Node struct {
 	EarlierDrains []DrainRequest `json:"earlier_drains,omitempty"`
 	// Disposable says that the record is to be removed once the node has left. See placement.ForgetAfter.
 	Disposable bool `json:"disposable,omitempty"`
+	// Spooled says that a mixer last ran with format 4 or 5, so its folder may have the only copy of what its rooms have yet to save.
+	Spooled bool `json:"spooled,omitempty"`
 	// Rev is the revision of the record, to compare when changing it.
 	Rev int64 `json:"-"`
 }

@@ -125,6 +125,25 @@ func awaitDisposable(ctx context.Context, kv KV, older []Node, awaited []Entry) 
 	return nil
 }
 
+// markSpooledMixers sets [Node.Spooled] on the mixers of a ledger whose format is about to rise from 4 or 5.
+// A mixer's next run registers only once it has committed its spool, and its record then has no such mark.
+func markSpooledMixers(ctx context.Context, kv KV, found inspection) error {
+	if found.identity.Format != 4 && found.identity.Format != 5 {
+		return nil
+	}
+	mixers, err := Nodes(ctx, kv, Mixer)
+	for _, n := range mixers {
+		if n.Spooled = true; err == nil {
+			unchanged := append(slices.Clip(found.unchanged), Unchanged(NodeKey(n.Name), n.Rev))
+			_, err = kv.Do(ctx, Txn{If: unchanged, Then: []Op{PutJSON(NodeKey(n.Name), n)}})
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("note which mixers may have a backlog from before the upgrade: %w", err)
+	}
+	return nil
+}
+
 func hasKey(entries []Entry, key string) bool {
 	return slices.ContainsFunc(entries, func(e Entry) bool { return e.Key == key })
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 )
@@ -42,6 +43,9 @@ type movieTrack struct {
 	// The last row of stts is kept apart, since its count still rises.
 	lastCount, lastTicks uint32
 	chunkSamples         int // of the last row of stsc
+
+	// gap is how many ticks have passed without a sample since the last one. The track resumes at a keyframe.
+	gap uint32
 }
 
 // NewMovie returns a movie with no fragments, for a section that InitSection made.
@@ -87,12 +91,40 @@ func (m *Movie) Add(table SampleTable, size uint32) error {
 	return nil
 }
 
+// SkipTo stands for the lost fragments before a time in the movie. The last sample before the gap lasts longer,
+// so every later sample keeps its time, to within a frame.
+func (m *Movie) SkipTo(at time.Duration) {
+	for i := range m.tracks {
+		t := &m.tracks[i]
+		ticks := uint64(at.Milliseconds()) * uint64(t.clockRate) / movieClockRate
+		t.gap = uint32(max(ticks, t.duration) - t.duration)
+	}
+}
+
+// closeGap adds the gap to the last sample's duration, if the track has a sample.
+func (t *movieTrack) closeGap() {
+	if t.gap == 0 || t.lastCount == 0 {
+		return
+	}
+	if t.lastCount > 1 {
+		t.stts = appendWords(t.stts, t.lastCount-1, t.lastTicks)
+	}
+	t.lastCount, t.lastTicks, t.duration, t.gap = 1, t.lastTicks+t.gap, t.duration+uint64(t.gap), 0
+}
+
 func (t *movieTrack) addChunk(offset int64, samples []Sample) {
+	if t.gap > 0 && len(samples) > 0 && !samples[0].Key { // These frames depend on lost ones.
+		for _, s := range samples {
+			t.gap += s.Ticks
+		}
+		return
+	}
 	t.co64 = binary.BigEndian.AppendUint64(t.co64, uint64(offset))
 	if len(samples) != t.chunkSamples {
 		t.stsc, t.chunkSamples = appendWords(t.stsc, rows(t.co64, 8), uint32(len(samples)), 1), len(samples)
 	}
 	for _, s := range samples {
+		t.closeGap()
 		if t.stsz = appendWords(t.stsz, s.Size); s.Key {
 			t.stss = appendWords(t.stss, rows(t.stsz, 4))
 		}

@@ -113,6 +113,14 @@ func (n *Node) renewAt(ctx context.Context, peers []ledger.Node, of ledger.Super
 	return need == 0
 }
 
+// ObeysALedger reports whether the node at a mesh address can write its high-water mark now, to whichever ledger it is bound to.
+func ObeysALedger(ctx context.Context, mesh *http.Client, addr string) bool {
+	ctx, cancel := context.WithTimeout(ctx, StoreTimeout)
+	defer cancel()
+	_, err := fetch.Get(ctx, mesh, "https://"+addr+renewRoute)
+	return err == nil
+}
+
 func witnessQuery(node string, of ledger.Superblock) string {
 	query := url.Values{"node": {node}}
 	if of.HighWaterMark.Key != "" {

@@ -19,6 +19,12 @@ any other. If it is restored, no key then has a room that has outlived it. With 
 
 **Test.** `TestAFirstCellFromABackupOlderThanItsServiceOpensNoSecondRoom`.
 
+## The rule now covers every cell
+
+The third option above was wrongly turned down. Nothing can prevent a new service, but a key can be kept from having a room elsewhere, which is all that the rule does for the other cells too. The manual already said that keys open rooms only in a first cell with no `--peer`.
+So the rule now holds for any cell that has a control node with no `--peer` in another cell, and the stored flag `served_alone` is gone. Making `kiteline recover` demand `--peer` or `--alone` would not have helped: a cell with no rooms is started again with no recovery.
+Our own clients open rooms by id, so they pay nothing. `TestAFirstCellFromABackupOlderThanItsFirstRoomOpensNoSecondRoom` was expected to fail, and passes.
+
 ## What cannot be had
 
 Take one backup of a lone `main`, and two histories after it. In the first no cell ever joins. In the second one does, and a key opens a room there. In both, every disk of `main` is lost, and it is recovered from the backup

@@ -8,7 +8,16 @@
 
 **Fix.** If a probe shows that, and none shows otherwise, the recovery needs `--force`.
 
-**Cost.** None for the runbook, which forces a recovery on a replica anyway. Another cell's `--store` is still not noticed. That holds no feed, but the control folders must be emptied again.
-No fix was tried, and `TestARecoveryRefusesTheStoresOfAnotherCellThatIsServing` in recovery is expected to fail. A store would have to say that it obeys a living ledger. That test's stores are only disks, and would have to say so too.
+**Cost.** None for the runbook, which forces a recovery on a replica anyway.
 
 **Test.** A step of `TestACellStartsAfterARecoveryThroughAHostThatNoNodeUses` in e2e.
+
+## The same with another cell's stores
+
+Given emptied control nodes and the `--store` of a serving cell with the same secret, `recover` built a second ledger of that cell.
+
+**Fix.** Each store that refuses the ledger at `--join` is asked to renew its high-water mark. If it can, it obeys another ledger that is running, and the command stops. `--force` does not help, since no runbook needs two ledgers of one cell.
+
+The other option was that a store says when its ledger last answered, and that the command refuses within a minute of that. It needs a new field and a timer, and it would refuse every prompt, rightful recovery. The renewal is a route that 0.7.0 already has.
+
+**Cost.** One request to each store, which takes up to 3 s if the store's control nodes do not answer at all. **Test.** `TestARecoveryRefusesTheStoresOfAnotherCellThatIsServing` in recovery.

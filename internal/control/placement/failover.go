@@ -52,6 +52,9 @@ func (s *sweep) failOverMixer(r *cell.Room) bool {
 	if s.cell.Holder(r.Placement.Mixer) != nil {
 		return false
 	}
+	if last := s.cell.Assignee(r.Placement.Mixer); last != nil && last.Spooled {
+		return false // Another mixer would go on without the backlog. The room waits until this one starts or is removed.
+	}
 	target := bestMixer(s.cell, r)
 	if !canTake(s.cell, target) {
 		return false

@@ -71,12 +71,6 @@ func (s *S3) note(ctx context.Context, packRange pack.Range, infix string, spans
 	return s.explain("record the absence of", packRange.Pack(spans[0].From), s.put(ctx, key, data))
 }
 
-// IsAbsent reports whether the bucket is known to have recorded a pack as absent.
-func (s *S3) IsAbsent(ctx context.Context, id feed.PackID) bool {
-	spans, err := s.noted(ctx, pack.RangeOf(id), "")
-	return err == nil && ledger.Writer{Missing: spans}.Misses(id.Seq)
-}
-
 // Voids returns the packs of a pack range that are recorded as void.
 func (s *S3) Voids(ctx context.Context, packRange pack.Range) ([]ledger.Span, error) {
 	return s.noted(ctx, packRange, voidInfix)

@@ -9,8 +9,11 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"kiteline.dev/kiteline/internal/format"
 	"kiteline.dev/kiteline/internal/ledger"
+	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/recording/bucket"
 )
 
@@ -95,6 +98,26 @@ func (r *recovery) nextIdentity(ctx context.Context) (ledger.Identity, error) {
 	// A backup knows nothing of later recoveries, whose generations other nodes and cells may have seen. The time sets this one above those.
 	next.RecoveryGeneration = max(next.RecoveryGeneration+1, uint64(max(time.Now().Unix(), 0)))
 	return next, nil
+}
+
+// checkNoOtherLedger returns an error if a store that refuses this ledger obeys another, which is running.
+// The store's cell is then serving, and a recovery would give that cell a second ledger.
+func (r *recovery) checkNoOtherLedger(ctx context.Context) error {
+	var asking errgroup.Group
+	for i, superblock := range r.superblocks {
+		store, ok := r.sources[i].(storeSource)
+		if !ok {
+			continue
+		}
+		asking.Go(func() error {
+			if _, err := superblock.Check(ctx, r.kv); !ledger.Refused(err) || !node.ObeysALedger(ctx, store.mesh, store.addr) {
+				return nil
+			}
+			return fmt.Errorf("the store at %s obeys a running ledger of cell %s, and --join leads to another, so nothing was changed. "+
+				"Check --store and --join. If that cell's ledger is to be replaced, stop its control nodes first", store.addr, superblock.Cell)
+		})
+	}
+	return asking.Wait()
 }
 
 // countStores returns nil if enough of the cell's stores are there with their packs.

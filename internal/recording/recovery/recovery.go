@@ -76,6 +76,9 @@ type recovery struct {
 func (r *recovery) run(ctx context.Context) error {
 	identity, err := r.nextIdentity(ctx)
 	if err == nil {
+		err = r.checkNoOtherLedger(ctx)
+	}
+	if err == nil {
 		err = r.countStores(ctx)
 	}
 	if err == nil {

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -40,6 +41,8 @@ type cell struct {
 	publisher *publish.Publisher
 	next      map[room.ID]publish.Part
 	now       clock.Time
+	// serving says that the stores can write to a ledger.
+	serving atomic.Bool
 	// format1 leaves the checkpoints unrecognizable, as if an older build had written the packs.
 	format1 bool
 }
@@ -60,6 +63,11 @@ func newCell(t testing.TB) *cell {
 	for range 3 {
 		dir, mux := t.TempDir(), http.NewServeMux()
 		serveDisk(mux, dir)
+		mux.HandleFunc("GET /stamp/renewed", func(w http.ResponseWriter, _ *http.Request) {
+			if !c.serving.Load() {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+		})
 		server := httptest.NewTLSServer(mux)
 		t.Cleanup(server.Close)
 		client := server.Client()

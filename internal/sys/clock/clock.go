@@ -82,6 +82,12 @@ func (c *Clock) steer(step, slew time.Duration) {
 	c.course.Store(&course{age: age, time: c.course.Load().at(age).Add(step), correct: slew})
 }
 
+// Elapsed returns the time between two readings of time.Now, by whichever of the monotonic clock and the wall clock shows more.
+// Count a lease with it, because the monotonic clock stands still while the machine is suspended.
+func Elapsed(from, to time.Time) time.Duration {
+	return max(to.Sub(from), to.Round(0).Sub(from.Round(0)))
+}
+
 // Sleep waits for d, and reports false if ctx ends first.
 func Sleep(ctx context.Context, d time.Duration) bool {
 	select {
