@@ -242,6 +242,8 @@ type Rebuilt struct {
 	Catalog  feed.Ref
 	Storage  string
 	At       clock.Time
+	// Uptime must cover every recording of the catalog. The zero Uptime does.
+	Uptime Uptime
 	// BucketHosts lead to the bucket that was read, if it was one.
 	BucketHosts BucketHosts
 	// Salts are those of every ledger that may have opened a room of the catalog.
@@ -263,7 +265,7 @@ func (h *Halt) Rebuild(ctx context.Context, from Remains, to Rebuilt) error {
 			Put(storageKey, []byte(to.Storage)), putSalts(to.Salts...),
 			PutJSON(recoveredKey, to.At), Delete(bucketSuperblockKey), startTimeline(), PutJSON(unauditedKey, []uint64{}), deleteAll(lackingPrefix),
 			Delete(unverifiedKey), deleteAll(approvalsPrefix), deleteAll(objectionsPrefix), deleteAll(unrecoveredPrefix),
-			PutJSON(uptimeKey, Uptime{}), // It may not cover the recordings that were found.
+			PutJSON(uptimeKey, to.Uptime),
 		},
 		Else: []Op{Get(catalogKey)},
 	}

@@ -48,6 +48,14 @@ func (u *Uptime) Add(next Interval) {
 	u.Intervals = append(u.Intervals, next)
 }
 
+// Total returns how much time has surely passed.
+func (u *Uptime) Total() (total time.Duration) {
+	for _, in := range u.Intervals {
+		total += in.To.Sub(in.From)
+	}
+	return total
+}
+
 // Cutoff returns a date before which every recording has been ended for at least age. That is the
 // least that the room clock has shown in so much of the latest uptime, or 0 if there has not been so much.
 func (u *Uptime) Cutoff(age time.Duration) clock.Time {

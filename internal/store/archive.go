@@ -33,11 +33,13 @@ type archiver struct {
 	time      *timekeeper
 	now, wall func() clock.Time
 	next      feed.PackID
+	// uptimeSaved is how many times retentionSlack had passed in the last uptime that this process has saved.
+	uptimeSaved int
 }
 
 func newArchiver(kv ledger.KV, b bucket.Bucket, c *catalog.Catalog, now func() clock.Time) *archiver {
 	keeper := &timekeeper{kv: kv, catalog: c, now: now}
-	return &archiver{kv, b, c, catalog.NewDeleter(kv, b.Write), keeper, now, now, feed.PackID{Writer: rand.Uint64()}}
+	return &archiver{kv, b, c, catalog.NewDeleter(kv, b.Write), keeper, now, now, feed.PackID{Writer: rand.Uint64()}, 0}
 }
 
 // onDuty returns a chore that runs c once a period on the first of the stores that are up. That one
@@ -117,6 +119,11 @@ func (a *archiver) move(ctx context.Context, feeds []ledger.Feed) error {
 	if err != nil {
 		return err
 	}
+	return a.commit(ctx, b, feeds, current, root)
+}
+
+// commit saves the next pack, and has the ledger replace some heads and its catalog by the catalog at root.
+func (a *archiver) commit(ctx context.Context, b *pack.Builder, feeds []ledger.Feed, current ledger.Catalog, root feed.Ref) error {
 	if err := ledger.Enrol(ctx, a.kv, a.next.Writer); err != nil {
 		return err
 	}

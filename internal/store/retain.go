@@ -11,15 +11,19 @@ import (
 	"kiteline.dev/kiteline/internal/node"
 	"kiteline.dev/kiteline/internal/recording/catalog"
 	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/recording/pack"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
 )
+
+// retentionSlack is how much later than its retention a recording may be deleted, and how much of that count a recovery may lose.
+const retentionSlack = time.Hour
 
 // retain deletes the recordings that have outlived the retention, until ctx ends.
 // It goes round seldom, and at the same moments on every store, so that the rooms
 // that share a pack mostly go together and it is rewritten once.
 func retain(ctx context.Context, n *node.Node, k *timekeeper, c *catalog.Catalog, deleter *catalog.Deleter, retention time.Duration) {
-	period := min(max(retention/10, time.Second), time.Hour)
+	period := min(max(retention/10, time.Second), retentionSlack)
 	for {
 		now := n.Clock.Now().UTC()
 		if !clock.Sleep(ctx, now.Truncate(period).Add(period).Sub(now)) {
@@ -75,7 +79,7 @@ func expired(ctx context.Context, k *timekeeper, c *catalog.Catalog, retention t
 	}
 	cutoff := all.cutoff(retention)
 	recent, deleted := all.inLedger(func(h *feed.Head) bool { return h.Retention == 0 && h.RetainedFrom() < cutoff })
-	listed, err := c.Outlived(ctx, all.root, cutoff, deleted)
+	listed, err := c.Outlived(ctx, all.catalog.Root, cutoff, deleted)
 	return append(recent, listed...), err
 }
 
@@ -87,16 +91,31 @@ func (a *archiver) expire(ctx context.Context, ended []ledger.Feed) error {
 	}
 	due := func(h *feed.Head) bool { return h.Retention > 0 && h.RetainedFrom() < all.cutoff(h.Retention) }
 	recent, deleted := all.inLedger(due)
-	listed, err := a.catalog.Expired(ctx, all.root, all.wall, deleted, due)
-	return errors.Join(err, deleteExpired(ctx, a.deleter, append(recent, listed...)))
+	listed, err := a.catalog.Expired(ctx, all.catalog.Root, all.wall, deleted, due)
+	return errors.Join(err, deleteExpired(ctx, a.deleter, append(recent, listed...)), a.saveUptime(ctx, all))
+}
+
+// saveUptime copies the uptime to a pack each time that it has passed another retentionSlack.
+func (a *archiver) saveUptime(ctx context.Context, all *datedRecordings) error {
+	passed := int(all.uptime.Total() / retentionSlack)
+	if passed <= a.uptimeSaved || all.catalog.Root == (feed.Ref{}) {
+		return nil
+	}
+	b := pack.NewBuilder(a.next)
+	catalog.SavedUptime{Uptime: all.uptime, Root: all.catalog.Root}.AddTo(b)
+	err := a.commit(ctx, b, nil, all.catalog, all.catalog.Root)
+	if err == nil {
+		a.uptimeSaved = passed
+	}
+	return err
 }
 
 // datedRecordings is all the ended recordings, with an uptime that covers them.
 type datedRecordings struct {
-	ended  []ledger.Feed
-	root   feed.Ref // of the catalog
-	uptime ledger.Uptime
-	wall   clock.Time
+	ended   []ledger.Feed
+	catalog ledger.Catalog
+	uptime  ledger.Uptime
+	wall    clock.Time
 }
 
 func dateRecordings(ctx context.Context, kv ledger.KV, ended []ledger.Feed, wall clock.Time) (*datedRecordings, error) {
@@ -105,7 +124,7 @@ func dateRecordings(ctx context.Context, kv ledger.KV, ended []ledger.Feed, wall
 		return nil, err
 	}
 	uptime, _, _, err := ledger.ReadUptime(ctx, kv) // It is read last, so it covers that catalog.
-	return &datedRecordings{ended, current.Root, uptime, wall}, err
+	return &datedRecordings{ended, current, uptime, wall}, err
 }
 
 // cutoff returns the date before which recordings have outlived a retention.

@@ -145,7 +145,7 @@ func TestAStoreCountsTheTimeForWhichAnotherWasDown(t *testing.T) {
 }
 
 func TestARecordingExpiresOnTime(t *testing.T) {
-	bug := knownbug.Expect(t, "A recording can outlive its retention")
+	bug := knownbug.Expect(t, "A recording outlives its retention by the time that no store saw pass")
 	for _, fault := range []struct{ ahead, down time.Duration }{{ahead: time.Hour}, {down: testRetention}} {
 		inSkewedCell(t, func(c *skewedCell) {
 			c.restart(fault.ahead)
@@ -160,4 +160,23 @@ func TestARecordingExpiresOnTime(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTheUptimeIsSavedInAPackEachHour(t *testing.T) {
+	inSkewedCell(t, func(c *skewedCell) {
+		c.end("room")
+		c.run(3*time.Hour + time.Minute)
+		var hours []int
+		for id, data := range c.packs {
+			entries, err := pack.ReadTable(c.t.Context(), id, func(_ context.Context, _ feed.PackID, size int) ([]byte, error) {
+				return data[max(0, len(data)-size):], nil
+			})
+			if c.check(err); entries[0].Kind == pack.Uptime {
+				hours = append(hours, int(entries[0].Part)/3600)
+			}
+		}
+		if slices.Sort(hours); len(hours) != 4 || hours[3] != hours[0]+3 {
+			c.t.Errorf("the uptime was saved at these hours, and not at the start and in each of three more: %v", hours)
+		}
+	})
 }

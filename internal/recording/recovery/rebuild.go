@@ -1,7 +1,9 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -36,7 +38,25 @@ func (r *recovery) writeCatalog(ctx context.Context, inv *inventory, recordings 
 	if err := saveAirLogs(ctx, recordings, generation, save); err != nil {
 		return feed.Ref{}, err
 	}
-	return catalog.New(inv.read).Build(ctx, inv.records(recordings, clock.At(time.Now()), generation), save)
+	records := inv.records(recordings, clock.At(time.Now()), generation)
+	var err error
+	if r.uptime, err = inv.readUptime(ctx, records); err != nil {
+		fmt.Fprintf(r.out, "Warning: the saved uptime cannot be read, so no recording expires until a whole retention has passed: %v\n", err)
+	}
+	return catalog.New(inv.read).Build(ctx, records, save)
+}
+
+// readUptime returns as much time as is known to have passed in the cell, in an uptime that covers the records.
+func (inv *inventory) readUptime(ctx context.Context, records []catalog.Record) (ledger.Uptime, error) {
+	if inv.uptime.Kind != pack.Uptime {
+		return ledger.Uptime{}, nil
+	}
+	var saved catalog.SavedUptime
+	text, err := inv.read(ctx, inv.uptime.Ref)
+	if err = cmp.Or(err, json.Unmarshal(text, &saved)); err != nil {
+		return ledger.Uptime{}, err
+	}
+	return catalog.New(inv.read).ExtendUptime(ctx, saved, records)
 }
 
 // fence has S3 refuse the PUTs that were sent before the halt, and that it has not carried out yet.

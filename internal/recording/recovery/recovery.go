@@ -69,6 +69,8 @@ type recovery struct {
 	unsentEnds []room.ID
 	// namings came with the keys that other cells have handed over.
 	namings []ledger.Naming
+	// uptime covers the new catalog.
+	uptime ledger.Uptime
 	// rebuilt is the ledger's new identity, once run has succeeded.
 	rebuilt ledger.Identity
 }
@@ -117,7 +119,7 @@ func (r *recovery) run(ctx context.Context) error {
 		to := ledger.Rebuilt{
 			Identity: identity, Catalog: root, Storage: r.storage, At: clock.At(time.Now()), Salts: r.salts(), Directory: r.directory(identity.Cell),
 		}
-		to.BucketHosts = r.bucketHosts()
+		to.BucketHosts, to.Uptime = r.bucketHosts(), r.uptime
 		err = r.write(ctx, func(ctx context.Context) error { return r.halt.Rebuild(ctx, r.remains, to) })
 	}
 	if err != nil {

@@ -43,6 +43,8 @@ type inventory struct {
 	unsentEnds, namings []pack.Entry              // of those kinds
 	writers             map[uint64]*ledger.Writer // with Settled and Missing as far as the scan has come
 	packs               int
+	// uptime is the longest that was saved.
+	uptime pack.Entry
 	// damaged lists the packs that may have been acknowledged, and of which no copy can be read where it matters.
 	damaged []feed.PackID
 	// unreadable holds the packs of which no table can be read, acknowledged or not.
@@ -180,6 +182,8 @@ func (inv *inventory) scanPack(ctx context.Context, id feed.PackID, holders []so
 			inv.room(e.Room).note(e)
 		case e.Kind == pack.UnsentEnd:
 			inv.unsentEnds = append(inv.unsentEnds, e)
+		case e.Kind == pack.Uptime && e.Part > inv.uptime.Part:
+			inv.uptime = e
 		case e.Kind == pack.Namings:
 			inv.namings = append(inv.namings, e)
 		}
