@@ -54,6 +54,8 @@ type Cell struct {
 	// Named is when the cell took its name, in Unix seconds. If two cells with one name join
 	// on different sides of a partition, the earlier keeps it.
 	Named int64 `json:"named"`
+	// ServedAlone says that the cell had rooms before it met another.
+	ServedAlone bool `json:"served_alone,omitempty"`
 	registrarFields
 	// Forgotten says that the cell was removed, and that the operator has given up the keys that it alone knew.
 	Forgotten bool `json:"forgotten,omitempty"`

@@ -53,11 +53,14 @@ func (d Directory) upgraded(stored Entry) (Directory, error) {
 	if err != nil {
 		return d, err
 	}
+	d.Cells = slices.Clone(d.Cells)
 	allKnown := true
-	for _, c := range old.Cells {
+	for i, c := range old.Cells {
+		lone := oldRegistry{Cells: []string{c.ID}}
 		if len(c.Registries) == 0 { // Format 2 had none.
-			c.Registries = []oldRegistry{{Cells: []string{c.ID}}}
+			c.Registries = []oldRegistry{lone}
 		}
+		d.Cells[i].ServedAlone = slices.ContainsFunc(c.Registries, lone.is)
 		for _, r := range c.Registries {
 			allKnown = allKnown && d.membersKnow(r, old.Cells)
 		}

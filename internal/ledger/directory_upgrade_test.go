@@ -23,7 +23,7 @@ func TestAnUpgradeWaitsForARemovedCellOnlyIfTheMembersLackedItsKeys(t *testing.T
 			{"id":"A","name":"a","state":"active","namings":[{"cell":"b"}],%s}, {"id":"B","name":"b","state":"removed",%s}]}`, c.member, c.removed)}
 		d, _ := Decode[Directory](stored)
 		d, err := d.upgraded(stored)
-		if waits := len(d.Unimported()) > 0; err != nil || waits != c.waits || len(d.Namings) != 1 {
+		if waits := len(d.Unimported()) > 0; err != nil || waits != c.waits || !d.Own().ServedAlone || len(d.Namings) != 1 {
 			t.Errorf("%s: the directory is %+v (%v)", name, d, err)
 		}
 	}

@@ -43,7 +43,7 @@ func abridge(d Directory, addressed func(Cell) bool) (s Service, whole bool) {
 func (d Directory) brief(c Cell, addressed bool) Cell {
 	brief := Cell{ID: c.ID, Name: c.Name, State: c.State, BareIDs: c.BareIDs, Named: c.Named, Term: c.Term, Forgotten: c.Forgotten}
 	if c.ID == d.Self {
-		brief.Version, brief.Stated = max(c.Version, d.RecalledVersion), c.Stated
+		brief.Version, brief.Stated, brief.ServedAlone = max(c.Version, d.RecalledVersion), c.Stated, c.ServedAlone
 	} else if addressed {
 		for _, e := range c.Control[:min(3, len(c.Control))] {
 			brief.Control = append(brief.Control, Endpoint{Addr: e.Addr})

@@ -19,11 +19,14 @@ any other. If it is restored, no key then has a room that has outlived it. With 
 
 **Test.** `TestAFirstCellFromABackupOlderThanItsServiceOpensNoSecondRoom`.
 
-## The rule now covers every cell
+## An attempt to cover every cell
 
-The third option above was wrongly turned down. Nothing can prevent a new service, but a key can be kept from having a room elsewhere, which is all that the rule does for the other cells too. The manual already said that keys open rooms only in a first cell with no `--peer`.
-So the rule now holds for any cell that has a control node with no `--peer` in another cell, and the stored flag `served_alone` is gone. Making `kiteline recover` demand `--peer` or `--alone` would not have helped: a cell with no rooms is started again with no recovery.
-Our own clients open rooms by id, so they pay nothing. `TestAFirstCellFromABackupOlderThanItsFirstRoomOpensNoSecondRoom` was expected to fail, and passes.
+One case is open: a first cell that had no room while it was alone, has no `--peer`, starts again on empty disks, and is reached by no other cell.
+
+- **`kiteline recover` demands `--peer` or `--alone`.** That cannot help, since such a cell starts with no recovery.
+- **The rule holds for every cell with no `--peer`.** This was built. It deletes `served_alone`, and `TestAFirstCellFromABackupOlderThanItsFirstRoomOpensNoSecondRoom` then shows no second room.
+  But a service whose cells were started together then puts all keyed openings in its first cell: 24 of 24 in `TestAnyCellAnswersForAnyRoomAndOutlivesAnother`. The first cell cannot have the flag at its first start, since it would wait for its peer.
+  So every such service that works today, the lab's and the audit's among them, would lose the other cells' capacity for keys until its first control nodes were restarted. The change was undone.
 
 ## What cannot be had
 

@@ -264,7 +264,7 @@ func (f *Federation) adopt(ctx context.Context, d ledger.Directory) {
 	f.view.Store(next)
 	close(old.replaced)
 	if ids := next.undeclared(); len(ids) > 0 && !slices.Equal(ids, old.undeclared()) {
-		slog.Warn("while a cell has no --peer, idempotency keys open rooms in no other; "+declareAdvice,
+		slog.Warn("while a cell that has served alone has no --peer, idempotency keys open rooms in no other; "+declareAdvice,
 			"cell", next.names(ids))
 	}
 	for _, c := range d.Cells {

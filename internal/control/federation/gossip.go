@@ -157,7 +157,11 @@ func hasControl(c ledger.Cell, addr string) bool {
 func (f *Federation) update(ctx context.Context, change func(ledger.Directory) (ledger.Directory, error)) (ledger.Directory, error) {
 	before := f.view.Load()
 	d, err := ledger.UpdateDirectory(ctx, f.config.Ledger, func(d ledger.Directory) (ledger.Directory, error) {
+		alone := len(d.Cells) == 1
 		d, err := change(d)
+		if err == nil && alone && len(d.Cells) > 1 {
+			d, err = f.withServedAlone(ctx, d)
+		}
 		if err != nil {
 			return d, err
 		}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/wire/api"
 )
@@ -350,10 +351,11 @@ func TestAPlanFromBeforeARecoveryOpensNoSecondRoomBeforeTheHandover(t *testing.T
 }
 
 func TestAFirstCellFromABackupOlderThanItsFirstRoomOpensNoSecondRoom(t *testing.T) {
+	bug := knownbug.Expect(t, "A first cell that is restored from before its service and its first room takes keys alone")
 	s, restored := newTestService(t, 1), newTestService(t, 1)
 	s.cells["c0"].record.Control = []ledger.Endpoint{{Addr: "c0", NoPeer: true}}
 	s.grow(1)
 	if cell := s.open(0, "key", "c1"); cell != "c0" && restored.tryAnyhow(restored.cells["c0"], "key", "") == nil {
-		t.Errorf("the key has rooms in %s and c0", cell)
+		bug.Errorf("the key has rooms in %s and c0", cell)
 	}
 }

@@ -105,6 +105,12 @@ func newTestService(t *testing.T, cells int) *testService {
 
 // grow adds cells, each at a site of its own name.
 func (s *testService) grow(by int) {
+	if first := s.cells["c0"]; len(s.cells) == 1 {
+		d, err := first.withServedAlone(s.t.Context(), first.Directory().With(first.record))
+		if first.record = d.Own(); err != nil {
+			s.t.Fatal(err)
+		}
+	}
 	for range by {
 		id, kv := fmt.Sprint("c", len(s.cells)), memory.New()
 		c := &testCell{

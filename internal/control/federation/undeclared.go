@@ -1,6 +1,7 @@
 package federation
 
 import (
+	"context"
 	"slices"
 	"strings"
 
@@ -8,8 +9,18 @@ import (
 	"kiteline.dev/kiteline/internal/wire/api"
 )
 
-// A cell may be restored from a backup of the time before it met another, or may start again on empty disks. Only --peer then tells
-// the cell that it is in a service. Without the flag it takes every idempotency key for its own, so no key may have a room in another cell.
+// A cell that had rooms while it was alone may be restored from a backup of that time. Only --peer then tells it that
+// it is in a service. Without the flag it takes every idempotency key for its own, so no key may have a room in another cell.
+
+// withServedAlone returns d, which has just met its first other cell, with whether this one has had rooms.
+func (f *Federation) withServedAlone(ctx context.Context, d ledger.Directory) (ledger.Directory, error) {
+	own := d.Own()
+	had, err := ledger.HasRooms(ctx, f.config.Ledger)
+	if had {
+		own.ServedAlone, own.Version = true, own.Version+1
+	}
+	return d.With(own), err
+}
 
 func (v *view) names(ids []string) string {
 	names := make([]string, len(ids))
@@ -19,10 +30,10 @@ func (v *view) names(ids []string) string {
 	return strings.Join(names, ", ")
 }
 
-// undeclared returns the IDs of the members that have a control node with no --peer in another cell.
+// undeclared returns the IDs of the members that had rooms while alone, and have a control node with no --peer in another cell.
 func (v *view) undeclared() (ids []string) {
 	for _, p := range v.peers {
-		if slices.ContainsFunc(p.Control, func(e ledger.Endpoint) bool { return e.NoPeer }) {
+		if p.ServedAlone && slices.ContainsFunc(p.Control, func(e ledger.Endpoint) bool { return e.NoPeer }) {
 			ids = append(ids, p.ID)
 		}
 	}
@@ -49,7 +60,7 @@ func (f *Federation) explainFull(o Opening, err error) error {
 	if len(spacious) == 0 {
 		return err
 	}
-	refusal := api.Refusal(api.Unavailable, "an idempotency key opens no room outside cell %s, which has no --peer; "+
+	refusal := api.Refusal(api.Unavailable, "an idempotency key opens no room outside cell %s, which has served alone and has no --peer; "+
 		"%s, or name a cell with ?cell=", v.names(undeclared), declareAdvice)
 	refusal.Instead = v.names(spacious[:1])
 	return refusal
