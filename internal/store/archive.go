@@ -33,8 +33,8 @@ type archiver struct {
 	time      *timekeeper
 	now, wall func() clock.Time
 	next      feed.PackID
-	// uptimeSaved is how many times retentionSlack had passed in the last uptime that this process has saved.
-	uptimeSaved int
+	// uptimeSaved is the total of the uptime that this process last saved, or else of the first that it read.
+	uptimeSaved time.Duration
 }
 
 func newArchiver(kv ledger.KV, b bucket.Bucket, c *catalog.Catalog, now func() clock.Time) *archiver {

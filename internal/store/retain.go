@@ -95,10 +95,13 @@ func (a *archiver) expire(ctx context.Context, ended []ledger.Feed) error {
 	return errors.Join(err, deleteExpired(ctx, a.deleter, append(recent, listed...)), a.saveUptime(ctx, all))
 }
 
-// saveUptime copies the uptime to a pack each time that it has passed another retentionSlack.
+// saveUptime copies the uptime to a pack each time that this process has seen it grow by retentionSlack.
 func (a *archiver) saveUptime(ctx context.Context, all *datedRecordings) error {
-	passed := int(all.uptime.Total() / retentionSlack)
-	if passed <= a.uptimeSaved || all.catalog.Root == (feed.Ref{}) {
+	passed := all.uptime.Total()
+	if a.uptimeSaved == 0 {
+		a.uptimeSaved = passed
+	}
+	if passed-a.uptimeSaved < retentionSlack || all.catalog.Root == (feed.Ref{}) {
 		return nil
 	}
 	b := pack.NewBuilder(a.next)

@@ -165,7 +165,7 @@ func TestARecordingExpiresOnTime(t *testing.T) {
 func TestTheUptimeIsSavedInAPackEachHour(t *testing.T) {
 	inSkewedCell(t, func(c *skewedCell) {
 		c.end("room")
-		c.run(3*time.Hour + time.Minute)
+		c.run(3*time.Hour + 2*time.Minute)
 		var hours []int
 		for id, data := range c.packs {
 			entries, err := pack.ReadTable(c.t.Context(), id, func(_ context.Context, _ feed.PackID, size int) ([]byte, error) {
@@ -175,8 +175,8 @@ func TestTheUptimeIsSavedInAPackEachHour(t *testing.T) {
 				hours = append(hours, int(entries[0].Part)/3600)
 			}
 		}
-		if slices.Sort(hours); len(hours) != 4 || hours[3] != hours[0]+3 {
-			c.t.Errorf("the uptime was saved at these hours, and not at the start and in each of three more: %v", hours)
+		if slices.Sort(hours); len(hours) != 3 || hours[2] != hours[0]+2 {
+			c.t.Errorf("the uptime was saved at these hours, and not once in each of three: %v", hours)
 		}
 	})
 }

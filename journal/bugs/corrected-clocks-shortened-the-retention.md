@@ -27,7 +27,7 @@ No attempt has been made on that lateness, which is the price of never being ear
 
 A recovery emptied the list, so a cell with a retention of 30 days deleted nothing for 30 days, and needed twice the space.
 
-**Fix.** Each time that the uptime passes another hour, the archiver saves it in a pack of about 200 bytes, with the root of the catalog that it covers. A recovery takes the longest such copy, and looks each recording up in that root.
+**Fix.** Each time that an archiver has seen the uptime grow by an hour, it saves the uptime in a pack of about 200 bytes, with the root of the catalog that it covers. A recovery takes the longest such copy, and looks each recording up in that root.
 The earliest date among those that the root lacks is added as an interval of no length, as for any head that seems older than it can be. Any copy that was ever true stays true, so a restored backup does no harm. If the copy or its root cannot be read, the list is emptied as before.
 
 | option | why not |
@@ -36,6 +36,6 @@ The earliest date among those that the root lacks is added as an interval of no 
 | Save it in the stores' superblocks. | They have no space for 64 intervals, and could not say which recordings are covered. |
 | Believe the recordings' dates once, as an upgrade does. | A wrong clock would delete early. |
 
-**Cost.** One small pack an hour, and one at each start of an archiver. Format: a new kind of entry, which 0.7.0 passes over. What is left of the lateness is a limit.
+**Cost.** One small pack an hour. Format: a new kind of entry, which 0.7.0 passes over. What is left of the lateness is a limit.
 
 **Test.** `TestARecoveryKeepsTheCountOfTheRetentionAndShortensNone` in recovery, and `TestTheUptimeIsSavedInAPackEachHour` in store.
