@@ -20,6 +20,7 @@ import (
 
 // revisitAfter is how often a janitor starts over, for the packs that a paused
 // mixer sent after their time. S3 charges for each request, so it is seldom.
+// It also paces the other chores that can wait: the rounds of a long retention, and the copies of the uptime.
 const revisitAfter = time.Hour
 
 // recoveryCheckEvery is the least time between two searches of a bucket for packs that a recovery did not find.

@@ -16,14 +16,11 @@ import (
 	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
-// retentionSlack is how much later than its retention a recording may be deleted, and how much of that count a recovery may lose.
-const retentionSlack = time.Hour
-
 // retain deletes the recordings that have outlived the retention, until ctx ends.
 // It goes round seldom, and at the same moments on every store, so that the rooms
 // that share a pack mostly go together and it is rewritten once.
 func retain(ctx context.Context, n *node.Node, k *timekeeper, c *catalog.Catalog, deleter *catalog.Deleter, retention time.Duration) {
-	period := min(max(retention/10, time.Second), retentionSlack)
+	period := min(max(retention/10, time.Second), revisitAfter)
 	for {
 		now := n.Clock.Now().UTC()
 		if !clock.Sleep(ctx, now.Truncate(period).Add(period).Sub(now)) {
@@ -95,13 +92,13 @@ func (a *archiver) expire(ctx context.Context, ended []ledger.Feed) error {
 	return errors.Join(err, deleteExpired(ctx, a.deleter, append(recent, listed...)), a.saveUptime(ctx, all))
 }
 
-// saveUptime copies the uptime to a pack each time that this process has seen it grow by retentionSlack.
+// saveUptime copies the uptime to a pack each time that this process has seen it grow by revisitAfter.
 func (a *archiver) saveUptime(ctx context.Context, all *datedRecordings) error {
 	passed := all.uptime.Total()
 	if a.uptimeSaved == 0 {
 		a.uptimeSaved = passed
 	}
-	if passed-a.uptimeSaved < retentionSlack || all.catalog.Root == (feed.Ref{}) {
+	if passed-a.uptimeSaved < revisitAfter || all.catalog.Root == (feed.Ref{}) {
 		return nil
 	}
 	b := pack.NewBuilder(a.next)
