@@ -28,14 +28,14 @@ func (c *cell) quarantineOf(id room.ID) map[string][]byte {
 	return files
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAQuarantineOnDisksLastsAsLongAsItsRecording(t *testing.T) {
 	t.Parallel()
 	c := startOpenManualCell(t)
 	followQuarantine(c, c.onDisks, func() (string, error) { return c.recover() })
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAQuarantineInS3LastsAsLongAsItsRecording(t *testing.T) {
 	bucket := startMemoryBucket(t)
 	c := startManualCell(t, "--s3", bucket.URL)

@@ -18,7 +18,8 @@ func TestTheLongestAirLogFitsInAPackAndLeavesOlderMediaUnverified(t *testing.T) 
 		return clock.Time(1_800_000_000e9).Add(time.Duration(second) * 10 * time.Second)
 	}
 	ended := func(who room.Speaker, since, version uint64) room.Revocation {
-		x := room.Revocation{Version: version, Speaker: who, Since: since, FirstSince: 1, OnAirAt: at(since), Cutoff: room.Cutoff{At: at(version)}}
+		x := room.Revocation{Version: version, Speaker: who, Since: since, FirstSince: 1, OnAirAt: at(since)}
+		x.Cutoff.At = at(version)
 		x.Position, x.Cutoff.Sources = room.Position{Relayed: at(version), Mixer: 1 << 20, Composed: 1 << 30}, [2]uint64{100, 101}
 		return x
 	}
