@@ -42,23 +42,22 @@ func (*holdingLink) DialSignaling(ctx context.Context, network, address string) 
 	return new(net.Dialer).DialContext(ctx, network, address)
 }
 
-// talkThroughAHoldingLink seats a third speaker, who talks until leave is called.
-func (c *manualCell) talkThroughAHoldingLink(id room.ID) (who room.Speaker, link *holdingLink, leave func()) {
+// talkThroughAHoldingLink seats a third speaker, who talks until the test ends.
+func (c *manualCell) talkThroughAHoldingLink(id room.ID) (who room.Speaker, link *holdingLink) {
 	guest, link := c.seatNewGuest(id), new(holdingLink)
 	link.up.link, link.down.link = link, link
 	pool, left := must(speaker.NewPool(feed.Standard, 1)), make(chan struct{})
-	talking, leave := context.WithCancel(c.t.Context())
 	c.t.Cleanup(func() { <-left; pool.Close() })
 	go func() {
 		defer close(left)
-		_ = pool.Speak(talking, speaker.Config{
+		_ = pool.Speak(c.t.Context(), speaker.Config{
 			Control: c.API, Token: guest.Token, Room: id, Speaker: guest.Speaker, Profile: feed.Standard,
 			Talking: 1, Stubborn: true, Link: link, Observer: newEar(),
 		})
 	}()
 	c.expectSpeakers(id, 3)
 	c.letRun(id, 3)
-	return guest.Speaker, link, leave
+	return guest.Speaker, link
 }
 
 // The guest's link stalls, so they turn to the standby. That relay is drained, and stands still just after it has lost the room.
@@ -66,7 +65,7 @@ func (c *manualCell) talkThroughAHoldingLink(id room.ID) (who room.Speaker, link
 //e2e:shared 2
 func TestAFrozenRelayThatHasLostARoomWaitsForAStalledLink(t *testing.T) {
 	c, id, _ := showOnRelays(t, 3, 1)
-	guest, link, leave := c.talkThroughAHoldingLink(id)
+	guest, link := c.talkThroughAHoldingLink(id)
 	standby, ends := c.node(must(c.operator.Room(t.Context(), id)).Standby), time.Now().Add(12*time.Second)
 	link.until.Store(&ends)
 	c.letRun(id, 2)
@@ -77,8 +76,10 @@ func TestAFrozenRelayThatHasLostARoomWaitsForAStalledLink(t *testing.T) {
 	if within(time.Until(ends), func() bool { return !standby.running() }) {
 		t.Error("the relay has left while the link still held speech for it")
 	}
-	c.letRun(id, 5)
-	leave()
+	// The guest keeps the connection for 30 s after the stall, but has said that nothing follows. The rest is for the hand-in.
+	if !within(room.LongestStall*2/3, func() bool { return !standby.running() }) {
+		t.Error("the drain goes on long after the link has delivered all")
+	}
 	standby.expectExitCode(0)
 	c.end(id)
 	c.expectKept(id, media.Video, guest)
@@ -88,7 +89,7 @@ func TestAFrozenRelayThatHasLostARoomWaitsForAStalledLink(t *testing.T) {
 //e2e:shared 2
 func TestWhatALinkHoldsAtTheRoomsEndIsSaved(t *testing.T) {
 	c, id, _ := showOnRelays(t, 2, 1)
-	guest, link, _ := c.talkThroughAHoldingLink(id)
+	guest, link := c.talkThroughAHoldingLink(id)
 	ends := time.Now().Add(12 * time.Second)
 	link.until.Store(&ends)
 	c.letRun(id, 5)

@@ -24,13 +24,17 @@ Now a loop reports the rooms that are finished, and a stale report can only keep
 | Always wait 30 s | Sound, but every drain would take over 32 s, and a rolling upgrade 30 s more for each relay. |
 | Take a speaker's media at the other relay as their goodbye | Rejected. A speaker on the primary still turns to a former standby in a stall, unless they have been told. |
 | Make the connections parted ones, as after a kick | Weighed, and not built. Each packet would then wait in its connection's queue for a proof of its age, in memory, though its seat is on air. Leaving the connection in its seat logs it at once, and lets the relay answer again if it gets the room back. |
-| **Wait for the hang-up** | Chosen. A browser and pion send a `close_notify` when they close, behind all that their link holds. The Go speaker now sends three. |
+| **Wait for the hang-up** | Chosen. A browser and pion send a `close_notify` when they close, behind all that their link holds. The Go speaker now does too. |
 
 The relay discards its DTLS state after the handshake, so it cannot authenticate the alert. A forged one needs the speaker's source address, ends only this wait, and is void if the speaker is heard 0.5 s after it.
 
 ## Cost
 
-A lost alert, or a client that vanishes, holds a drain for up to 32 s. A speaker who has lately had a stall keeps the old connection for 30 s, in case it has a backlog, and so holds the drain as well. With thousands of speakers on a relay, one of them always will.
+A lost alert, or a client that vanishes, holds a drain for up to 32 s. A browser sends one alert, and our JavaScript client keeps the old connection for 30 s after a stall. So with thousands of browsers on a relay, a drain will take those 32 s. The lab's stock speakers do the same.
+
+The Go speaker at first sent three alerts as it closed, and also closed late after a stall. A drain after a stall of 20 s then ended 15 s after the link was back. At 2% loss, one of 12,000 speakers would also lose all three in one drain of ten.
+It now sends them as soon as it has left a relay that is no longer named, behind any backlog, and again each second until it closes, at least twice. After a stall that outlasted the loss by a second, the relay still waits up to 3 s for whatever dates the backlog's end. Without that wait, the 300 ms that a speaker had sent before they left reached no track.
+
 A silent room sends nothing and copies nothing from the other relay, unless media has come in the last 4 s. The silent relay sends no NACKs, so a packet that the link loses after those 2 s is not repaired. No timer was added.
 
 ## Tests

@@ -83,7 +83,7 @@ type conn struct {
 	heard     clock.Time // the last authenticated datagram
 	rtpAt     clock.Time // the last RTP packet, even while muted
 	mediaAt   clock.Time // that, or a sender report that stands in for one
-	alertAt   clock.Time // the last DTLS alert, or 0; see hungUp
+	alertAt   clock.Time // when a DTLS alert came, or 0; see hungUp
 	elsewhere bool       // the other relay has had their media since mediaAt
 	listening bool
 
@@ -270,6 +270,9 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 		receiver = c.videoReceiver(layer)
 	}
 	if repair := receiver.Receive(now, p, func(p rtc.Packet) { c.receiveMedia(now, kind, layer, p) }); !repair {
+		if now.Sub(c.rtpAt) > stallSign {
+			c.backlog.resumedAt = now
+		}
 		c.rtpAt, c.mediaAt, c.elsewhere = now, now, false
 		if seat := &c.room.seats[c.seat]; seat.Speaks() && c.parting == nil {
 			seat.requests.see(now)

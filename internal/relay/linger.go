@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"kiteline.dev/kiteline/internal/relay/onair"
 	"kiteline.dev/kiteline/internal/relay/packetlog"
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
@@ -51,7 +53,7 @@ func (s *roomState) finished(now clock.Time) bool {
 	case lostFor >= room.LongestStall:
 		return true
 	}
-	return !s.anyConn(func(c *conn) bool { return !c.hungUp(now) })
+	return !s.anyConn(func(c *conn) bool { return !c.hungUp(now) || c.awaitsDates(now) })
 }
 
 // anyConn reports whether is holds for the connection of any seat, or for any parted one.
@@ -67,7 +69,9 @@ func (s *roomState) anyConn(is func(*conn) bool) bool {
 // receiveAlert notes a DTLS alert, which is how a WebRTC peer closes its connection. The relay no longer has the keys of DTLS,
 // so it cannot authenticate the alert. That is why the alert ends nothing but the wait in a lost room.
 func (c *conn) receiveAlert(now clock.Time) count {
-	c.alertAt = now
+	if c.alertAt == 0 || c.heard.Sub(c.alertAt) >= stallSign { // Otherwise it repeats one that still holds.
+		c.alertAt = now
+	}
 	return countReceived
 }
 
@@ -75,6 +79,12 @@ func (c *conn) receiveAlert(now clock.Time) count {
 // The alert may overtake some packets by up to stallSign, and anything later shows that the alert was false.
 func (c *conn) hungUp(now clock.Time) bool {
 	return c.alertAt != 0 && c.heard.Sub(c.alertAt) < stallSign && now.Sub(c.alertAt) >= stallSign
+}
+
+// awaitsDates reports whether the connection has just delivered what a stall held. If its speaker has left, no later packet
+// dates the end of that, but their reports or the other relay may. What is not dated in time goes to the quarantine.
+func (c *conn) awaitsDates(now clock.Time) bool {
+	return c.backlog.resumedAt.Sub(c.room.lostAt) > rtc.Patience && now.Sub(c.rtpAt) < onair.NewsTime && c.queue.InDoubt()
 }
 
 // keepContext keeps the last video of a connection that has fallen silent in mid-stream, until what follows it may be in the store.

@@ -170,3 +170,21 @@ func TestALoopThatHasStoodStillSinceARoomWasLostKeepsTheRoom(t *testing.T) {
 		}
 	}
 }
+
+// The speaker leaves the primary early in a stall, and is muted. Their hang-up comes right behind the few packets that it gets.
+func TestAFormerRelayWaitsToDateTheLastPacketsBeforeAHangUp(t *testing.T) {
+	t.Parallel()
+	c, guests := start(t, clean, clean)
+	c.run(2 * time.Second)
+	g, mixer, since := guests[1], c.bothSources(), c.now
+	g.stall(10 * time.Second)
+	c.run(300 * ms)
+	g.move(standby)
+	c.run(3 * time.Second)
+	muted := c.now
+	c.change(room.Mute, g.id)
+	c.takeRoomFrom(primary, guests...)
+	c.relays[primary].core.drop(c.now, testRoom)
+	c.run(5 * time.Second)
+	mixer.expectAll(since, muted.Add(-1500*ms), g)
+}

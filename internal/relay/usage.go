@@ -45,9 +45,10 @@ type usage struct {
 
 // A backlog is the media that a connection's link may be holding. Its room has paid for that while none came.
 type backlog struct {
-	received int        // bytes of RTP, since the last reading
-	unused   int        // bytes of a stream's price, of at most the last consentLife
-	lateAt   clock.Time // when a packet last came that may have waited in its link
+	received  int        // bytes of RTP, since the last reading
+	unused    int        // bytes of a stream's price, of at most the last consentLife
+	lateAt    clock.Time // when a packet last came that may have waited in its link
+	resumedAt clock.Time // when RTP last came after a silence
 }
 
 // trickles reports whether the link delivers packets, but late.

@@ -53,10 +53,43 @@ func (s *speaker) hangUpSpare(now clock.Time) {
 		}
 	}
 	s.conns = slices.DeleteFunc(s.conns, func(c *connection) bool {
-		if c.lingers = c != s.active && !s.placed(c); !c.lingers || s.mayHoldBacklog(c, now) {
+		if c.lingers = c != s.active && !s.placed(c); !c.lingers || s.mayHoldBacklog(c, now) || c.owesFarewell(now) {
 			return false
 		}
 		c.close()
 		return true
 	})
+}
+
+// farewell returns the datagrams that tell the relay that no more media follows. A browser sends just one, as it closes.
+func (c *connection) farewell() [][]byte {
+	if c.handshake == nil {
+		return nil
+	}
+	datagrams := c.handshake.Farewell()
+	if c.speaker.Stock {
+		return datagrams[:min(1, len(datagrams))]
+	}
+	return datagrams
+}
+
+// sayFarewell sends the farewell of a connection that lingers, and returns when to repeat that. It queues behind any backlog,
+// so a relay that is drained can leave as soon as it has the backlog, while the connection still answers its requests for reports.
+func (c *connection) sayFarewell(now clock.Time) (next clock.Time) {
+	if c.speaker.Stock {
+		return never
+	}
+	if c.farewellAt <= now {
+		c.farewellAt = now.Add(reportInterval)
+		for _, datagram := range c.farewell() {
+			c.send(datagram)
+		}
+	}
+	return c.farewellAt
+}
+
+// owesFarewell reports whether the connection stays for a second farewell, which it sends as it closes. A link that has
+// lost the first in a burst is unlikely to lose that too.
+func (c *connection) owesFarewell(now clock.Time) bool {
+	return !c.speaker.Stock && c.bound && c.farewell() != nil && (c.farewellAt == 0 || now < c.farewellAt)
 }

@@ -76,6 +76,7 @@ type failoverState struct {
 	rtt                             time.Duration
 	superseded                      bool // another attempt at its relay has begun, and this one stays for what its link may hold
 	steadySince, promotedAt, leftAt clock.Time
+	farewellAt                      clock.Time // see sayFarewell
 }
 
 func newConnection(s *speaker, assignment room.Assignment, offerAt clock.Time) *connection {
@@ -105,7 +106,7 @@ func (c *connection) close() {
 	c.closed = true
 	if c.handshake != nil {
 		c.handshake.Close()
-		c.speaker.loop.sendLast(c, c.handshake.Farewell())
+		c.speaker.loop.sendLast(c, c.farewell())
 	}
 	c.speaker.loop.shut(c)
 }
@@ -138,7 +139,7 @@ func (c *connection) step(now clock.Time) (next clock.Time) {
 	case !c.bound:
 		return c.offerAt
 	case c.lingers:
-		return never
+		return c.sayFarewell(now)
 	case !c.superseded && c.speaker.givesUp(c, now):
 		c.redial(now)
 		return now
