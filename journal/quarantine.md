@@ -14,7 +14,7 @@ Any other packet goes to the room's quarantine, which is one more kind of track 
 | Where is the room's option? | In the head's policy, because a store judges a hand-in long after the placement is gone. | The booking alone is deleted with the live room. |
 | How far do an interval's outer edges reach? | 2 s, the worst disagreement of two clocks. A healthy relay drops muted media itself, so only faults meet this margin. | A narrower margin would let a wrong clock destroy speech. |
 | And those of a video pause? | 300 ms. Many senders go on sending video through `video_off`, with no fault anywhere. | With 2 s, each such pause would put over 4 s of pictures on a disk. |
-| Does quarantined video get its keyframe? | No. It only gets the other packets of a frame that a revocation has split. | The frames before an unmute are off air. Those before a mute can be 30 s of video for each mute. |
+| Does quarantined video get its keyframe? | No. | The frames before an unmute are off air. Those before a mute can be 30 s of video for each mute. |
 
 ## A mixer may not know the whole log
 
@@ -45,5 +45,7 @@ These figures are from the relay's simulated cell, with a clean link and a sende
 
 ## Wrong guesses
 
+- Each packet has its own verdict, so a frame can lie partly in the track and partly in the quarantine, and whole in neither. We first had mixers and stores copy the on-air packets of such a frame.
+  That still split a frame in 4 of 800 random shows, where the packets came seconds apart or the unverified one came first. The reader of the quarantine now borrows them from the track, and both writers lost that code.
 - We took version 0 of the seats to be free for the quarantined stream. A stream keeps only 20 bits of the version, and asks have no quota, so version 1,048,576 would have put a speaker in the quarantine. That version now borrows another number.
 - We first called a frame off air within any pause in the log. A log that may lack pauses holds made-up ones that hide all video, and those prove nothing.

@@ -150,56 +150,27 @@ func (d *draft) judge(runs, later []addendum.Run) (undecided []undecidedRun) {
 			undecided = append(undecided, undecidedRun{run.Speaker, run.Stream, run.Source, run.Arrived, run.Records})
 		}
 	}
-	packets := placeRuns(runs, later)
-	for _, p := range packets {
-		if p.verdict = room.OffAir; d.Room != "" { // Otherwise the recording has been deleted.
-			p.verdict = d.verdict(p, proofs[p.run])
-		}
-	}
-	d.save(packets)
-	return undecided
-}
-
-// A frameID names a frame of video, which may have packets in two streams of its connection.
-type frameID struct {
-	speaker    room.Speaker
-	connection trunk.Stream
-	layer      trunk.Layer
-	time       int64
-}
-
-func (p *latePacket) frame() frameID {
-	return frameID{p.run.Speaker, trunk.QuarantineStream(uint64(p.run.Stream)), p.Layer, p.Time}
-}
-
-// save adds packets that have their verdicts. A revocation can fall between two packets of a frame, and a reader
-// shows only frames that it has whole. So the quarantine also gets those packets of an unverified frame that are on air.
-func (d *draft) save(packets []*latePacket) {
-	unverifiedIn := map[frameID]trunk.Stream{}
-	for _, p := range packets {
-		if p.Video && p.verdict == room.Unverified {
-			unverifiedIn[p.frame()] = p.run.Stream
-		}
-	}
 	var tracks track.Builder
-	for _, p := range packets {
-		saved, stream, toQuarantine := p.Packet, p.run.Stream, p.verdict == room.Unverified
-		saved.Bounds = p.placed
-		if p.verdict == room.OnAir {
-			tracks.Add(p.run.Speaker, stream, &saved)
-			d.kept += len(p.Payload)
-			stream, toQuarantine = unverifiedIn[p.frame()]
-			toQuarantine = toQuarantine && p.Video
-		} else if d.leftOut += len(p.Payload); toQuarantine {
-			d.unverified++
+	for _, p := range placeRuns(runs, later) {
+		verdict, saved := room.OffAir, p.Packet
+		if saved.Bounds = p.placed; d.Room != "" { // Otherwise the recording has been deleted.
+			verdict = d.verdict(p, proofs[p.run])
 		}
-		if toQuarantine && d.quarantines {
-			tracks.Quarantine(p.run.Speaker, stream, &saved)
+		if verdict == room.OnAir {
+			tracks.Add(p.run.Speaker, p.run.Stream, &saved)
+			d.kept += len(p.Payload)
+			continue
+		}
+		if d.leftOut += len(p.Payload); verdict == room.Unverified {
+			if d.unverified++; d.quarantines {
+				tracks.Quarantine(p.run.Speaker, p.run.Stream, &saved)
+			}
 		}
 	}
 	for _, chunk := range tracks.Finish() {
 		d.data = chunk.AddTo(&d.table, d.data)
 	}
+	return undecided
 }
 
 // hold keeps runs for the next attestation.

@@ -17,7 +17,6 @@ type latePacket struct {
 	run      *addendum.Run
 	placed   capture.Bounds // the best that the rest of the upload gives
 	evidence room.Evidence
-	verdict  room.Verdict
 }
 
 // A lateFlow is the packets of an upload that share a numbering, in the order of their numbers.

@@ -92,14 +92,6 @@ func TestAStoreCountsWhatARoomWithNoQuarantineDrops(t *testing.T) {
 	}
 }
 
-func TestAFrameThatARevocationSplitsIsWholeInTheQuarantine(t *testing.T) {
-	s, joined := offAirFrom10To20(t, room.Mute, room.Unmute)
-	first, rest := dated('A', joined, 9.5), unverified('B', 9.51)
-	s.handInAt(storeClock(), first, rest)
-	s.wantSaved("A")
-	s.wantQuarantined("AB")
-}
-
 // A link holds 12 s, and delivers them within half a second. Its relay has nothing better than their arrival by which to date them.
 func TestABacklogThatIsHandedInLiesAtItsOwnTime(t *testing.T) {
 	for _, video := range []bool{false, true} {

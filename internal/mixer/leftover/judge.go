@@ -71,31 +71,8 @@ func (s *settlement) quarantine(f *flow, i int) bool {
 		if s.out.Size()+len(f.packets[i].Payload) > MaxPartBytes {
 			return false
 		}
-		s.completeFrame(f, &f.packets[i])
 		s.out.Quarantine(f.sender.id, f.Stream, new(f.placed(i)))
 	}
 	s.unverified++
 	return true
-}
-
-// completeFrame copies to the quarantine those packets of an unverified packet's frame that are on air.
-// A revocation can fall between two packets of a frame, and a reader shows only frames that it has whole.
-func (s *settlement) completeFrame(f *flow, p *packet) {
-	frame := Receipt{f.Flow, p.Time}
-	if !f.Video || s.completed == frame {
-		return
-	}
-	s.completed = frame
-	for _, other := range s.flows {
-		sameLayer := other.Video && other.Layer == f.Layer && other.Stream.SameConnection(f.Stream)
-		if !sameLayer || other.Stream.Quarantined() || other.sender == nil || other.sender.id != f.sender.id {
-			continue
-		}
-		in := s.air.interval(other.sender.id, other.Stream)
-		for j, _ := other.search(p.Seq - maxFrame); j < len(other.packets) && other.packets[j].Seq < p.Seq+maxFrame; j++ {
-			if q := &other.packets[j]; q.Time == p.Time && (q.mixed || s.onAir(other, j, &in)) {
-				s.out.Quarantine(f.sender.id, f.Stream, new(other.placed(j)))
-			}
-		}
-	}
 }

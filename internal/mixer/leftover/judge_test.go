@@ -223,16 +223,3 @@ func TestVideoUnderAPauseIsQuarantinedOnlyAtItsEdgesAndBringsNoContext(t *testin
 		t.Error("a pause makes the keeper read the ledger")
 	}
 }
-
-func TestAFrameThatARevocationSplitsIsWholeInTheQuarantine(t *testing.T) {
-	for _, rest := range []trunk.Stream{stream, quarantined} {
-		m := newModerated(t)
-		m.change(room.Mute, 50)
-		for seq, stream := range []trunk.Stream{stream, rest, rest} {
-			p := trunk.Packet{Video: true, VP8: true, Seq: int64(seq), Marker: seq == 2, Straggler: stream.Quarantined(), Payload: []byte{1}}
-			p.Capture = frameTime(49)
-			m.Receive(trunk.Run{Speaker: room.Host, Stream: stream, Source: 1, Arrived: frameTime(int64(54 + seq)), Records: p.Append(nil)})
-		}
-		m.want(Cut{}, "-0 q0 q1 q2")
-	}
-}

@@ -26,7 +26,6 @@ type settlement struct {
 
 	quarantines bool // the room keeps unverified packets
 	unverified  int
-	completed   Receipt // of the last frame that completeFrame has dealt with, with its RTP time as the Seq
 }
 
 // settle settles those of a flow's packets whose turn has come.

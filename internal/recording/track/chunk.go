@@ -34,6 +34,8 @@ type Packet struct {
 	Seq, Time   int64
 	Capture     clock.Time // to the microsecond
 	Payload     []byte
+
+	borrowed bool // see stop
 }
 
 // A Chunk is some of one speaker's packets, in the form in which a pack keeps them.

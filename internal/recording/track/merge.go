@@ -15,6 +15,7 @@ import (
 	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/rtc/capture"
 	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 const (
@@ -42,7 +43,10 @@ func (r *Recording) frames(ctx context.Context, stops []stop, codecs []media.Cod
 				return
 			}
 			for _, p := range slices.Concat(chunks...) {
-				if slices.Contains(codecs, p.Codec) {
+				if r.Quarantine { // A connection's streams share their numbering.
+					p.Stream = trunk.QuarantineStream(uint64(p.Stream))
+				}
+				if slices.Contains(codecs, p.Codec) && (!p.borrowed || p.Codec.Kind() == media.Video) {
 					m.add(p)
 				}
 			}
@@ -77,7 +81,7 @@ func (r *Recording) readSome(ctx context.Context, stops []stop) ([][]Packet, err
 				return fmt.Errorf("read a track in pack %s: %w", s.ref.Pack, err)
 			}
 			for j := range chunks[i] {
-				chunks[i][j].Capture = chunks[i][j].Capture.Add(s.setBack)
+				chunks[i][j].Capture, chunks[i][j].borrowed = chunks[i][j].Capture.Add(s.setBack), s.borrowed
 			}
 			return nil
 		})
@@ -145,7 +149,7 @@ func (m *merger) add(p Packet) {
 	q := m.queues[i]
 	at, found := slices.BinarySearchFunc(q.packets, p.Seq, func(p Packet, seq int64) int { return cmp.Compare(p.Seq, seq) })
 	if found {
-		q.packets[at].Marker = q.packets[at].Marker || p.Marker
+		q.packets[at].Marker, q.packets[at].borrowed = q.packets[at].Marker || p.Marker, q.packets[at].borrowed && p.borrowed
 		return
 	}
 	q.packets, m.bytes = slices.Insert(q.packets, at, p), m.bytes+len(p.Payload)
@@ -200,7 +204,8 @@ func area(key *Packet) int {
 	return size.X * size.Y
 }
 
-// take removes a queue's first frame. It returns nil for padding, and for a picture that a simulcast layer no smaller has shown.
+// take removes a queue's first frame. It returns nil for padding, for a frame that is
+// all borrowed, and for a picture that a simulcast layer no smaller has shown.
 func (m *merger) take(q *queue) []Packet {
 	first, n := &q.packets[0], 1
 	video := q.Codec.Kind() == media.Video && len(first.Payload) > 0
@@ -222,6 +227,9 @@ func (m *merger) take(q *queue) []Packet {
 	q.packets = q.packets[n:]
 	for _, p := range frame {
 		m.bytes -= len(p.Payload)
+	}
+	if !slices.ContainsFunc(frame, func(p Packet) bool { return !p.borrowed }) {
+		return nil
 	}
 	if q.passed = q.passed && frame[0].Capture <= m.shownTo.Add(capture.SameInstant); q.passed || len(frame[0].Payload) == 0 {
 		return nil

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/media"
+	"kiteline.dev/kiteline/internal/media/synthetic"
 	"kiteline.dev/kiteline/internal/recording/track"
 	"kiteline.dev/kiteline/internal/sys/clock"
+	"kiteline.dev/kiteline/internal/wire/trunk"
 )
 
 // Speaker 7 has a frame in the quarantine at the end of each second, and never a keyframe. Speaker 8 has nothing but the quarantine.
@@ -61,5 +63,44 @@ func TestTheTracksAndTheQuarantineShareNoFrameAndLoseNone(t *testing.T) {
 	}
 	if frames != [...]int{5000, 1500} {
 		t.Errorf("the two files have %v frames of audio and video", frames)
+	}
+}
+
+// Every tenth frame has one packet that is unverified, and is saved up to 30 s before or after the others, or in an addendum.
+func TestAFrameThatIsPartlyUnverifiedIsWholeInTheQuarantine(t *testing.T) {
+	const parts, onAir = 400, trunk.Stream(5<<44 | 7)
+	for _, apart := range []int{-60, 0, 60, parts} {
+		s, builders, split := newShow(t), make([]track.Builder, parts+1), map[clock.Time]bool{}
+		packets := slices.DeleteFunc(speak(onAir, 80*time.Second, 10*time.Second), func(p sent) bool { return !p.Video })
+		for i, p := range packets {
+			part, frame := int(p.Capture.Sub(opening)/(time.Second/2))+70, p.Time/6000
+			first := i == 0 || packets[i-1].Time != p.Time
+			if frame%10 != 0 || first == p.Marker || first != (frame%20 == 0) {
+				builders[part].Add(7, onAir, &p.Packet)
+				continue
+			}
+			split[p.Capture] = true
+			p.Capture = p.Capture.Add(time.Second) // Its relay knew less.
+			builders[min(parts, part+apart)].Quarantine(7, []trunk.Stream{onAir, trunk.QuarantineStream(7)}[frame/20%2], &p.Packet)
+		}
+		for i := range parts {
+			s.addPart(builders[i].Finish())
+		}
+		s.addenda = append(s.addenda, s.bundle(builders[parts].Finish(), nil))
+		r := s.recording()
+		r.Quarantine = true
+		var file bytes.Buffer
+		if files, err := r.Files(t.Context()); err != nil || len(files) != 1 || r.Write(t.Context(), &file, files[0]) != nil {
+			t.Fatalf("the files are %+v, %v", files, err)
+		}
+		got := parse(t, file.Bytes())
+		for _, f := range got {
+			if !split[clock.Time(stampOf(t, f).Captured)] || !synthetic.IntactSavedShot(f.Data) {
+				t.Errorf("%d parts apart, the frame at %v is damaged, or was all on air", apart, f.At)
+			}
+		}
+		if inTrack := len(parse(t, s.download("7-h264.mkv"))); len(split) < 10 || len(got) != len(split) || inTrack < 150-len(split) {
+			t.Errorf("%d parts apart, the quarantine has %d of %d split frames, and the track %d others", apart, len(got), len(split), inTrack)
+		}
 	}
 }

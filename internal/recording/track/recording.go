@@ -36,7 +36,7 @@ type Recording struct {
 	Read func(context.Context, feed.Ref) ([]byte, error)
 	// GivenUp reports whether a recovery has gone on without a pack. A part that cannot be read for that is a gap. It may be nil.
 	GivenUp func(feed.PackID) bool
-	// Quarantine has the Recording read the room's quarantine in place of its tracks. No file has packets of both.
+	// Quarantine has the Recording read the room's quarantine in place of its tracks. No track has a packet of the quarantine.
 	Quarantine bool
 
 	pages sync.Map // from the Ref of an index page to the function that reads it once
@@ -186,8 +186,12 @@ func bySpeaker(spans Spans) [][media.Kinds]Spans {
 func (r *Recording) inventory(ctx context.Context) (inventory, error) {
 	all := inventory{}
 	addenda, err := r.addenda(ctx)
+	if err != nil {
+		return nil, err
+	}
+	late, err := piecesOf(addenda, r.Quarantine)
 	if err == nil {
-		err = r.count(ctx, all, addenda, r.Head.Next)
+		err = r.count(ctx, all, late, r.Head.Next)
 	}
 	if err != nil {
 		return nil, err
@@ -207,7 +211,7 @@ func (r *Recording) inventory(ctx context.Context) (inventory, error) {
 		}
 		for ; end > first && (ahead == nil || end > ahead.End); end-- {
 			table := tables[end-1-first]
-			pieces, err := r.piecesOf(table)
+			pieces, err := piecesOf(table, r.Quarantine)
 			if ref, ok := table.Find(feed.TrackSummary, 0); ok && ahead == nil && err == nil {
 				ahead, err = r.summary(ctx, ref, end-1)
 			}
@@ -241,9 +245,9 @@ func (r *Recording) summary(ctx context.Context, ref feed.Ref, in feed.Part) (*S
 	return &s, nil
 }
 
-func (r *Recording) piecesOf(table feed.Bundle) (pieces []piece, err error) {
+func piecesOf(table feed.Bundle, quarantined bool) (pieces []piece, err error) {
 	for _, t := range table {
-		if t.Kind == kindOf(r.Quarantine) {
+		if t.Kind == kindOf(quarantined) {
 			spans, err := DecodeSpans([]byte(t.Note))
 			if err != nil {
 				return nil, err
@@ -254,7 +258,8 @@ func (r *Recording) piecesOf(table feed.Bundle) (pieces []piece, err error) {
 	return pieces, nil
 }
 
-func (r *Recording) addenda(ctx context.Context) ([]piece, error) {
+// addenda returns the tracks of all addenda.
+func (r *Recording) addenda(ctx context.Context) (feed.Bundle, error) {
 	tables := make([]feed.Bundle, len(r.Addenda))
 	var group errgroup.Group
 	group.SetLimit(tableReads)
@@ -267,7 +272,7 @@ func (r *Recording) addenda(ctx context.Context) ([]piece, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return r.piecesOf(slices.Concat(tables...))
+	return slices.Concat(tables...), nil
 }
 
 var errGivenUp = errors.New("a recovery has gone on without the pack")
@@ -300,46 +305,4 @@ func (r *Recording) tables(ctx context.Context, first, end feed.Part) ([]feed.Bu
 		})
 	}
 	return tables, group.Wait()
-}
-
-// A stop is a chunk that a file needs, from a time of capture on.
-type stop struct {
-	ref     feed.Ref
-	from    clock.Time
-	setBack time.Duration // see Recording.setBack; from includes it
-}
-
-// stops returns the chunks of a file, in the order in which they begin. However late one was saved, it is then read in its turn.
-func (r *Recording) stops(ctx context.Context, f File) ([]stop, error) {
-	var stops []stop
-	take := func(pieces []piece, part feed.Part) {
-		for _, piece := range pieces {
-			from := never
-			for _, span := range piece.Spans {
-				if f.takes(span.later(r.setBack(part))) {
-					from = min(from, span.From)
-				}
-			}
-			if from != never {
-				stops = append(stops, stop{piece.Ref, from.Add(r.setBack(part)), r.setBack(part)})
-			}
-		}
-	}
-	for first := f.firstPart; first < f.endPart; first += tableReads {
-		tables, err := r.tables(ctx, first, min(f.endPart, first+tableReads))
-		if err != nil {
-			return nil, err
-		}
-		for i, table := range tables {
-			pieces, err := r.piecesOf(table)
-			if err != nil {
-				return nil, err
-			}
-			take(pieces, first+feed.Part(i))
-		}
-	}
-	addenda, err := r.addenda(ctx)
-	take(addenda, r.Head.Next)
-	slices.SortStableFunc(stops, func(a, b stop) int { return cmp.Compare(a.from, b.from) })
-	return stops, err
 }

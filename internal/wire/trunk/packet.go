@@ -50,9 +50,6 @@ func QuarantineStream(serial uint64) Stream { return NewStream(0, serial) }
 // They are all Stragglers, and go only to the packet log, the mixer and the stores, for the room's quarantine.
 func (s Stream) Quarantined() bool { return s>>serialBits == 0 }
 
-// SameConnection reports whether two streams of a speaker are from one connection, and so share their numbering.
-func (s Stream) SameConnection(t Stream) bool { return (s^t)%(1<<serialBits) == 0 }
-
 // The top bits of a serial tell a speaker's clients apart, and countBits are the rest.
 const countBits = 36
 
