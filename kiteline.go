@@ -76,6 +76,11 @@ func (c *Client) Invite(ctx context.Context, id RoomID, r InvitationRequest) (In
 	return c.api.InviteAs(ctx, id, r)
 }
 
+// Invitations lists the invitations that stand. The change [Kick] withdraws one.
+func (c *Client) Invitations(ctx context.Context, id RoomID) ([]InvitedGuest, error) {
+	return c.api.Invitations(ctx, id)
+}
+
 // Ask asks the host for a seat. It takes a token of the audience.
 func (c *Client) Ask(ctx context.Context, id RoomID, name string) (Invitation, error) {
 	return c.api.Ask(ctx, id, name)

@@ -46,6 +46,7 @@ type (
 	Event             = room.Event
 	InvitationRequest = api.InvitationRequest
 	Invitation        = api.Invitation
+	InvitedGuest      = api.InvitedGuest
 	BannedUser        = api.BannedUser
 )
 

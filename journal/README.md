@@ -72,6 +72,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Signaling](signaling.md) keeps no queues: the last events travel with the seats.
 - [Absence](absence.md) counts only while every relay of a room keeps reporting it.
 - [The status](status.md): each cell judges its own health, and no page goes by the browser's clock.
+- [Invitations](invitations.md): the service remembers the names of guests who have no seat, and which seats are encoders'.
 - [Health](health.md): heartbeats go straight to control, and a signal counts against a node only if it is low on the others.
 - [A site](sites.md) is a preference and reserves nothing, so it does not serialize admission.
 - [Rebalancing](rebalancing.md) names the next primary at once, and takes 15 s where it took minutes.

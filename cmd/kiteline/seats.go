@@ -26,7 +26,9 @@ type seatCmd struct {
 	Mute      seatChangeCmd `cmd:"" help:"Take a speaker's sound and picture off the air. The host cannot undo that."`
 	Unmute    seatChangeCmd `cmd:"" help:"Lift the operator's mute and the host's. A speaker who chose to be off air stays so."`
 	Spotlight seatChangeCmd `cmd:"" help:"Fill the feed with one speaker, or with speaker 0 show the grid."`
-	Kick      seatChangeCmd `cmd:"" help:"Remove a guest for good, or decline a viewer who asked."`
+	Kick      seatChangeCmd `cmd:"" help:"Remove a guest for good, withdraw an invitation, or decline a viewer who asked."`
+
+	Invitations seatInvitationsCmd `cmd:"" help:"List the guests who have a seat or may take one."`
 
 	Ban      userChangeCmd `cmd:"" help:"Remove a user from the room, and keep them out. The host cannot undo that."`
 	Unban    userChangeCmd `cmd:"" help:"Let a banned user ask and be invited again."`
@@ -104,6 +106,20 @@ func (c *seatInviteCmd) Run(ctx context.Context) error {
 	return operate(&c.operator,
 		func(cell *api.Client) (api.Invitation, error) { return cell.InviteAs(ctx, c.Room, guest) },
 		func(w io.Writer, i api.Invitation) { fmt.Fprintf(w, "SPEAKER\tTOKEN\n%d\t%s\n", i.Speaker, i.Token) })
+}
+
+type seatInvitationsCmd struct{ inRoom }
+
+func (c *seatInvitationsCmd) Run(ctx context.Context) error {
+	return operate(&c.operator,
+		func(cell *api.Client) ([]api.InvitedGuest, error) { return cell.Invitations(ctx, c.Room) },
+		func(w io.Writer, guests []api.InvitedGuest) {
+			fmt.Fprintln(w, "SPEAKER\tNAME\tSTATE")
+			for _, g := range guests {
+				state := either(g.Seated, "seated", "no seat") + either(g.Encoder, ", an encoder", "") + either(g.Moderator, ", a moderator", "")
+				fmt.Fprintf(w, "%d\t%s\t%s%s\n", g.Speaker, g.Name, state, either(g.User.ID != "", fmt.Sprintf(", user %q", g.User.ID), ""))
+			}
+		})
 }
 
 type seatChangeCmd struct {

@@ -50,6 +50,8 @@ type Request struct {
 	OwnSeat bool
 	// Session is the WHIP session or the client that the change is made for, if it names one. See [update.trackSession].
 	Session uint64
+	// encoder says that the session is an RTMP or WHIP encoder's. See [update.noteEncoder].
+	encoder bool
 	// Relay is the one that has taken the session's offer. See [offerTaken].
 	Relay string
 	// Restream is the destination that the change adds.
@@ -387,6 +389,7 @@ func (u *update) change(r *Request) (room.Event, *api.Error) {
 		a.Code, a.Reason = string(refusal.Code), refusal.Reason
 	}
 	u.trackSession(c, r, a)
+	u.noteEncoder(c, r)
 	u.record(q, class, side, a)
 	return outcome(a, r)
 }

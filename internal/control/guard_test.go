@@ -56,6 +56,7 @@ var credentialTable = map[string]struct{ body, allowed string }{
 	"POST /v1/rooms/{room}/messages": {`{"data":"hello"}`, "operator host"},
 
 	"PATCH /v1/rooms/{room}":              {`{"metadata":"a title"}`, "operator host"},
+	"GET /v1/rooms/{room}/invitations":    {"", "operator host moderator"},
 	"GET /v1/rooms/{room}/bans":           {"", "operator host moderator"},
 	"POST /v1/rooms/{room}/viewer-tokens": {"", "operator host"},
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -191,7 +192,7 @@ func (s *server) changeSeat(ctx context.Context, in *keyedBody[api.SeatChange]) 
 	}
 	r := &Request{Room: in.Room, Key: in.key(), Change: c, OwnSeat: ownSeat, askedRelays: in.Body.Unconnected}
 	if r.Change.By = holder(ctx).Speaker; c.Speaker == r.Change.By {
-		r.Session = hashOfName(in.Body.Client)
+		r.Session, r.encoder = hashOfName(in.Body.Client), strings.HasPrefix(in.Body.Client, api.EncoderClient)
 	}
 	return respond(s.submit(ctx, r))
 }

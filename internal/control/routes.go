@@ -58,6 +58,7 @@ func (s *server) routes() http.Handler {
 	huma.Register(a,
 		downloaded(s.route("GET /v1/rooms/{room}/quarantine/{name}", room.Operate, "Download quarantined media")), quarantine.download)
 	huma.Register(a, created(ordered(withMetadata(s.route("POST /v1/rooms/{room}/invitations", room.Invite, "Invite a guest")))), s.invite)
+	huma.Register(a, s.route("GET /v1/rooms/{room}/invitations", room.SeeInvitations, "List the invitations"), s.listInvitations)
 	huma.Register(a, created(s.route("POST /v1/rooms/{room}/asks", room.Ask, "Ask for a seat")), s.ask)
 	huma.Register(a, created(withMetadata(s.route("POST /v1/rooms/{room}/tokens", room.SpeakFor, "Renew a token"))), s.renew)
 	huma.Register(a, withdrawing(s.route("POST /v1/rooms/{room}/claims", room.Attend, "Claim a token")), s.claim)

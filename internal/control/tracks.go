@@ -184,6 +184,7 @@ func (s trackFiles) list(ctx context.Context, in *InRoom) (*output[api.TrackList
 			Name: f.Name(), Speaker: f.Speaker, User: air.UserOf(f.Speaker), Audio: codec(media.Audio), Video: codec(media.Video),
 			From: float64(f.From.Milliseconds()) / 1000, To: float64(f.To.Milliseconds()) / 1000, Bytes: f.Bytes,
 		}
+		list.Tracks[i].SpeakerName = cmp.Or(air.Names[f.Speaker], list.Tracks[i].User.Name)
 		if f.Skipped() {
 			list.Tracks[i].Skipped = &api.Skipped{CapturedAt: time.Unix(0, int64(f.Began)).UTC(), Length: f.Length.Seconds()}
 		}

@@ -48,8 +48,8 @@ func (s *server) listBans(ctx context.Context, in *InRoom) (*output[api.BanList]
 	r, refusal := s.lookUpDetails(ctx, in.Room)
 	list := api.BanList{Bans: []api.BannedUser{}}
 	for _, b := range r.Seats.Identities.Bans {
-		user := r.Details[room.DetailKey{Version: b.Version}].User
-		list.Bans = append(list.Bans, api.BannedUser{User: user, Version: b.Version, Operator: b.Operator})
+		detail := r.Details[room.DetailKey{Version: b.Version}]
+		list.Bans = append(list.Bans, api.BannedUser{User: detail.User, Name: detail.Name, Version: b.Version, Operator: b.Operator})
 	}
 	return respond(list, refusal)
 }
@@ -137,6 +137,7 @@ func concerned(seats *room.Seats, requests []*Request) (speakers []room.Speaker)
 
 // enrol adds to the room's list of participants a user who takes a seat for the first time, or a new host.
 func (u *update) enrol(e *room.Event, next *room.Seats) {
+	u.enrolName(e)
 	if e.Op == room.HandOver {
 		u.Participants.Merge(next.HostNews())
 	}

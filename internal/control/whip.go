@@ -154,7 +154,9 @@ func (e encoder) request(op room.Op, name string) *Request {
 }
 
 func (e encoder) do(ctx context.Context, op room.Op, name string) *api.Error {
-	_, refusal := e.submit(ctx, e.request(op, name))
+	r := e.request(op, name)
+	r.encoder = true
+	_, refusal := e.submit(ctx, r)
 	return refusal
 }
 

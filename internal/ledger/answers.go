@@ -170,6 +170,8 @@ type Tally struct {
 	// RevocationsUntil is when the guests' own revocations would have ended, had they come at the pace that is allowed.
 	RevocationsUntil clock.Time              `json:"exits_until,omitempty"`
 	Sessions         [room.MaxSeats]Sessions `json:"sessions,omitzero"`
+	// Encoders has the session of the last RTMP or WHIP encoder that joined in each seat.
+	Encoders [room.MaxSeats]uint64 `json:"encoders,omitzero"`
 	// Raised counts, by class, those of the guests' answers that went to a moderator or to a later host.
 	Raised map[string]int `json:"raised,omitempty"`
 	// ParticipantBytes is the size of the room's list of participants, in bytes.

@@ -118,6 +118,10 @@ func logParticipants(id room.ID, added room.Participants) []Op {
 		entry := room.Participants{Users: map[room.Speaker]room.User{who: added.Users[who]}}
 		steps = append(steps, PutJSON(fmt.Sprint(participantsPrefix(id), who), entry))
 	}
+	for _, who := range slices.Sorted(maps.Keys(added.Names)) {
+		entry := room.Participants{Names: map[room.Speaker]string{who: added.Names[who]}}
+		steps = append(steps, PutJSON(fmt.Sprint(participantsPrefix(id), "name-", who), entry))
+	}
 	if added.HostSince != 0 {
 		steps = append(steps, PutJSON(participantsPrefix(id)+"host", room.Participants{Host: added.Host, HostSince: added.HostSince}))
 	}
@@ -145,7 +149,7 @@ func readAccess(ctx context.Context, kv KV) (map[room.ID]room.Participants, erro
 	rooms := map[room.ID]room.Participants{}
 	merge := func(id room.ID, more room.Participants) {
 		all := rooms[id]
-		more.Users = nil
+		more.Users, more.Names = nil, nil
 		all.Merge(more)
 		rooms[id] = all
 	}

@@ -26,7 +26,7 @@ type AirLog struct {
 
 // Empty reports whether the log says nothing.
 func (l *AirLog) Empty() bool {
-	return len(l.Revocations)+len(l.Pauses)+len(l.Users)+len(l.Verdicts) == 0 && l.Host == Nobody
+	return len(l.Revocations)+len(l.Pauses)+len(l.Users)+len(l.Names)+len(l.Verdicts) == 0 && l.Host == Nobody
 }
 
 // Add appends another log, which may overlap l.

@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -59,6 +60,19 @@ func (s *Seats) Stranger(u User) error {
 		return ErrBanned
 	}
 	return ErrNotInvited
+}
+
+// nameOfUser returns what the room calls a user: the name in their seat or their ask, or else that of their invitation.
+func (s *Seats) nameOfUser(id string, d Details) (name string) {
+	for _, who := range s.speakersOf(id) {
+		if i := s.Find(who); i >= 0 {
+			name = cmp.Or(s.Seat[i].Name, name)
+		} else if i := s.asker(who); i >= 0 {
+			name = cmp.Or(s.Asking[i].Name, name)
+		}
+		name = cmp.Or(name, d.User(who).Name)
+	}
+	return name
 }
 
 // changeBan makes a ban or an unban. Each succeeds if it has nothing to change.

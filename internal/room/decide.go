@@ -46,6 +46,9 @@ func (s Seats) Decide(c Change, d Details) (Decision, error) {
 		next.Seats.setUserMetadata(func(Speaker) string { return "" })
 	}
 	next.Seats.Metadata, next.Details = "", d.with(&next.Event)
+	if e := &next.Event; e.Op == BanUser {
+		next.Details[DetailKey{Version: e.Version}] = Detail{User: e.User, Name: s.nameOfUser(e.User.ID, d)}
+	}
 	return next, nil
 }
 

@@ -23,6 +23,8 @@ type DetailKey struct {
 type Detail struct {
 	User     User   `json:"user,omitzero"`
 	Metadata string `json:"metadata,omitempty"`
+	// Name is, of a ban, what the room called its user until then.
+	Name string `json:"name,omitempty"`
 }
 
 // User returns the user that a speaker is.
@@ -139,7 +141,7 @@ func (s *Seats) setUserMetadata(of func(Speaker) string) {
 
 // with returns d, or a copy of it that also has what e brought.
 func (d Details) with(e *Event) Details {
-	key, brought := DetailKey{Version: e.Version}, Detail{e.User, e.Metadata}
+	key, brought := DetailKey{Version: e.Version}, Detail{User: e.User, Metadata: e.Metadata}
 	if e.Op == Invite || e.Op == Ask {
 		key = DetailKey{Speaker: e.Speaker}
 	} else if !e.Op.hasDetail() {

@@ -10,6 +10,8 @@ import (
 type Participants struct {
 	// Users are those of the speakers who have had a seat.
 	Users map[Speaker]User `json:"users,omitempty"`
+	// Names has the last name that each speaker has chosen. A user's own name is in Users.
+	Names map[Speaker]string `json:"names,omitempty"`
 	// Host had the host's role at the version HostSince. Both are 0 if it was never handed over.
 	Host      Speaker `json:"host,omitempty"`
 	HostSince uint64  `json:"host_since,omitempty"`
@@ -35,6 +37,10 @@ func (p *Participants) Merge(more Participants) {
 			p.Users[who] = user
 		}
 	}
+	if p.Names == nil && len(more.Names) > 0 {
+		p.Names = map[Speaker]string{}
+	}
+	maps.Copy(p.Names, more.Names)
 	if more.HostSince > p.HostSince {
 		p.Host, p.HostSince = more.Host, more.HostSince
 	}

@@ -34,6 +34,8 @@ const (
 	AdmitViewer Op = "admit_viewer" // get a viewer's token
 	ReadTracks  Op = "read_tracks"  // list and download the speakers' tracks
 	Operate     Op = "operate"      // open and list rooms, delete recordings, and run nodes and cells
+
+	SeeInvitations Op = "see_invitations" // list the invited guests
 )
 
 // A power has the lowest rank that may do something to each kind of subject.
@@ -61,7 +63,7 @@ var powers = map[Op]power{
 	Unmute: {own: RankGuest, any: RankModerator},
 
 	Accept: moderators, Kick: moderators, BanUser: moderators, UnbanUser: moderators, SeeBans: moderators,
-	Backstage: moderators, OnStage: moderators, MuteVideo: moderators, UnmuteVideo: moderators,
+	Backstage: moderators, OnStage: moderators, MuteVideo: moderators, UnmuteVideo: moderators, SeeInvitations: moderators,
 
 	Invite: hosts, Promote: hosts, Demote: hosts, HandOver: hosts, GoLive: hosts, End: hosts,
 	Spotlight: hosts, SetLayout: hosts, SetMetadata: hosts, SendMessage: hosts, Restream: hosts, AdmitViewer: hosts, ReadTracks: hosts,

@@ -5,16 +5,20 @@ import { Room, Service, Speaker } from "./client/kiteline.js";
 import { cell, explain, label, link, say, setText, show, singly, trying, ui } from "./page.js";
 import { noteMoves } from "./studio/actions.js";
 import { drawAsks } from "./studio/asks.js";
-import { closeDevices, hasOpenedAny, openDevices, ownMedia, recallDevices } from "./studio/devices.js";
-import { rememberNames } from "./studio/downloads.js";
+import { closeDevices, ensureDevices, openDevices, ownMedia, recallDevices } from "./studio/devices.js";
+import "./studio/downloads.js";
+import { drawFeedLink, offerFeed, renewFeedLink } from "./studio/feedlink.js";
+import { drawGuests } from "./studio/guests.js";
+import { watchForReturn } from "./studio/outage.js";
+import { findOwnShow, rememberShow } from "./studio/ownshow.js";
 import { drawPanel, whileShown } from "./studio/panel.js";
 import { forgetProspect, tellProspect } from "./studio/prospect.js";
 import "./studio/rtmp.js";
-import { isHost, kept, nameOf, ownRole, session, useToken, viewersLinks } from "./studio/session.js";
-import { drawTiles, whoMuted } from "./studio/tiles.js";
+import { isHost, kept, nameOf, ownRole, session, useToken } from "./studio/session.js";
+import { drawTiles, noteMuter, whoMuted } from "./studio/tiles.js";
 
 // A show may outlast every node that the page knows.
-setInterval(() => cell.renew().catch(() => {}), 10000);
+setInterval(() => cell.renew().then(renewFeedLink).catch(() => {}), 10000);
 
 const FAREWELLS = {
   left: "You have left your seat.",
@@ -28,6 +32,7 @@ const FAREWELLS = {
   failed: "You could not be connected, so your seat was given back.",
 };
 const SHUT_OUT = { ended: "ended", not_found: "ended", not_invited: "kicked", banned: "banned" };
+const TRYING_AGAIN = "Trying again…";
 const GOES_ON = "The show goes on without you until you end it, or nobody is left in it.";
 
 let shownError;
@@ -41,11 +46,11 @@ async function openLobby() {
   forgetProspect();
   useToken(link.get("token"));
   const { room: id, speaker, user } = session.control;
-  const ownName = kept.seat?.startsWith(seatKey({ speaker })) && kept.names?.[`${id} ${speaker}`];
+  const ownName = kept.seat?.startsWith(seatKey({ speaker })) && kept.seat.slice(seatKey({ speaker }).length);
   ui.name.value = user?.name || ui.name.value || ownName || (link.get("name") ?? "");
   ui.name.readOnly = Boolean(user?.name);
   ui.terms.hidden = Boolean(id);
-  if (!id) [ui.welcome.textContent, ui.go.textContent] = ["Host a show", "Start the show"];
+  if (!id) await offerToHost();
   // A link that no longer works is refused before the person is asked for a camera.
   else if (!(await lookAtRoom())) return;
   clearStage();
@@ -54,6 +59,16 @@ async function openLobby() {
   ui.name.select();
   recallDevices(session.room.seatOf(speaker));
   await openDevices();
+}
+
+/** Offers the operator a new show, and the way back to one of theirs that is still live. */
+async function offerToHost() {
+  const token = await findOwnShow(link.get("token"));
+  ui.welcome.textContent = token ? "Your show is still live" : "Host a show";
+  ui.go.textContent = token ? "Start another show" : "Start the show";
+  ui.resume.hidden = !token;
+  ui.go.classList.toggle("main", !token);
+  ui.resume.onclick = singly(() => (useToken(token), openLobby()));
 }
 
 /** Returns the room, or the farewell for someone who cannot join it any more. */
@@ -76,6 +91,8 @@ async function lookAtRoom() {
   session.room.hear({ seats: detail.state });
   ui.manage.hidden = ownRole() === "guest";
   ui.welcome.textContent = "Ready to join?";
+  ui.resume.hidden = true;
+  ui.go.classList.add("main");
   tellProspect(detail.state, control.speaker);
   warnIfOccupied(session.room.seatOf(control.speaker));
   return detail;
@@ -94,7 +111,7 @@ function warnIfOccupied(seat) {
 }
 
 async function openRoom() {
-  const { host_token } = await new Service(cell, link.get("token")).openRoom({
+  const { id, host_token } = await new Service(cell, link.get("token")).openRoom({
     // The feed takes the shape of the host's camera, so that one who holds a phone upright fills a viewer's.
     portrait: ui.preview.videoHeight > ui.preview.videoWidth,
     rehearsal: ui.rehearse.checked || undefined,
@@ -103,14 +120,14 @@ async function openRoom() {
   });
   // From here on the page holds only the host's token, and a reload returns to this room.
   useToken(host_token);
+  rememberShow(id);
   ui.terms.hidden = true;
 }
 
 async function takeSeat() {
   const name = ui.name.value.trim();
   if (ui.name.value && !name) throw new Error("a name needs more than spaces");
-  // Someone whose devices have all failed is told why again. One who has turned them off may join to listen.
-  if (!hasOpenedAny()) await openDevices().catch((error) => hasOpenedAny() || Promise.reject(error));
+  await ensureDevices();
   if (!session.control.room) await openRoom();
   const warned = !ui.occupied.hidden;
   const detail = await lookAtRoom();
@@ -118,6 +135,8 @@ async function takeSeat() {
   const speaker = new Speaker(session.control, ownMedia(), { iceServers: detail.ice_servers ?? [] });
   session.speaker = speaker;
   speaker.on("change", () => session.speaker === speaker && followSpeaker(speaker));
+  speaker.on("event", ({ detail }) => noteMuter(detail));
+  speaker.on("namerefused", ({ detail }) => say(`${explain(detail)} Your seat keeps the name that it had.`, true));
   await speaker.setOffAir(kept.offAir === detail.id);
   await speaker.join(name, { sites: detail.sites });
   if (speaker.state === "seated") openStage();
@@ -125,7 +144,9 @@ async function takeSeat() {
 
 function followSpeaker({ room, state, reason, error }) {
   if (room.seats.length) session.room = room;
-  if (error !== shownError) say(error && state === "seated" ? `${explain(error)} Trying again…` : "", true);
+  const retrying = error && state === "seated";
+  if (error !== shownError && retrying) say(`${explain(error)} ${TRYING_AGAIN}`, true);
+  if (!retrying && ui.status.textContent.endsWith(TRYING_AGAIN)) say("");
   shownError = error;
   if (state === "seated") draw();
   else farewell(state, reason, error);
@@ -136,7 +157,7 @@ function followRoom(changed) {
   const [room, { signal }] = [new Room(), (following = new AbortController())];
   let reason;
   session.speaker = undefined;
-  room.on("event", ({ detail }) => (reason = detail.reason));
+  room.on("event", ({ detail }) => (noteMuter(detail), (reason = detail.reason)));
   room.on("change", () => room.seats.length && ((session.room = room), changed()));
   room.follow(session.control, signal).then(
     () => signal.aborted || farewell(room.ended ? "ended" : "kicked", reason),
@@ -152,13 +173,6 @@ function openStage() {
   offerFeed("Watch the feed");
 }
 
-/** A guest of a private room has no link to give themselves. */
-async function offerFeed(words) {
-  const links = await (isHost() || !session.private ? viewersLinks().catch(() => {}) : undefined);
-  ui.watch.hidden = !links;
-  if (links) label(Object.assign(ui.watch, { href: links.watch }), words);
-}
-
 function draw() {
   const { speaker, room } = session;
   const seats = speaker?.seats ?? room.occupants;
@@ -168,15 +182,16 @@ function draw() {
   ui.audience.hidden = room.rehearsal;
   setText(ui.viewers, room.viewers.toLocaleString());
   drawPanel();
+  drawFeedLink();
+  drawGuests();
   drawAsks();
   drawTiles(seats);
   noteMoves(ui.stage.querySelectorAll(".tile, #asking li"));
-  rememberNames(seats);
 }
 
 function drawOwnState(own) {
   const { speaker, room } = session;
-  const muter = whoMuted(own?.mutes);
+  const muter = whoMuted(own);
   if (own && kept.seat !== seatKey(own)) kept.seat = seatKey(own);
   ui.onAir.hidden = !speaker?.onAir;
   setText(ui.notOnAir, speaker?.onAir ? "" : whyNotOnAir(own));
@@ -185,8 +200,9 @@ function drawOwnState(own) {
   label(ui.mute, speaker?.offAir ? "Go on air" : muter ? "Stay off air" : "Go off air");
   ui.mute.classList.toggle("off", Boolean(speaker?.offAir));
   ui.mute.disabled = Boolean(speaker?.offAir && muter);
+  const afterMute = speaker?.offAir ? "stay off air" : "are seen and heard again";
   setText(ui.notice, [
-    muter && `The ${muter} has muted you. When they lift that, you ${speaker.offAir ? "stay off air" : "are seen and heard again"}.`,
+    muter && `${muter[0].toUpperCase()}${muter.slice(1)} has muted you. When that is lifted, you ${afterMute}.`,
     own?.videoMuted && "The host or a moderator has hidden your video. It shows again when they allow it, unless you turn it off.",
     own?.backstage && "You are backstage. Only the host, the moderators and others backstage see and hear you.",
     room.rehearsal && "This is a rehearsal. Nothing is shown or recorded until the show goes live.",
@@ -221,8 +237,7 @@ function farewell(state, reason, error) {
   clearStage();
   if (state === "replaced") kept.seat = undefined;
   if (mayReturn && isHost()) followRoom(drawDetail);
-  if (state === "ended" && session.room.rehearsal) ui.watch.hidden = true;
-  else if (state === "ended") offerFeed("Watch the recording");
+  if (state === "ended") offerFeed(session.room.rehearsal ? undefined : "Watch the recording");
   ui.why.textContent = FAREWELLS[reason ?? state];
   ui.again.hidden = !mayReturn;
   ui.keepsakes.append(ui.downloads);
@@ -255,4 +270,6 @@ ui.goLive.onclick = singly(() => session.control.goLive());
 ui.leave.onclick = trying(() => (session.speaker ? session.speaker.leave() : openLobby()));
 ui.end.onclick = singly(() => confirm("End the show for everyone? Any recording stays.") && session.control.end());
 ui.again.onclick = singly(openLobby);
+// If the service was out of reach from the start, the page is still empty.
+watchForReturn(() => [ui.lobby, ui.stage, ui.over].every(({ hidden }) => hidden) && trying(openLobby)());
 await trying(openLobby)();

@@ -62,7 +62,7 @@ type session struct {
 }
 
 func newSession(ctx context.Context, server *Server, conn *rtmp.Conn, key token.StreamKey) *session {
-	s := &session{server: server, conn: conn, key: key, client: rand.Text()}
+	s := &session{server: server, conn: conn, key: key, client: api.EncoderClient + rand.Text()}
 	s.connected, s.hangUp = context.WithCancelCause(ctx)
 	s.seated, s.unseat = context.WithCancelCause(s.connected)
 	return s

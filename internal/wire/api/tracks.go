@@ -22,6 +22,8 @@ type Track struct {
 	To      float64      `json:"to_s" doc:"The time of its last frame so far."`
 	Bytes   int64        `json:"bytes" doc:"Of saved packets. The file may be smaller, or larger by the silence in its gaps."`
 	Skipped *Skipped     `json:"skipped,omitempty" doc:"Present if the feed lacks this file's time. It belongs at from_s, which to_s equals."`
+
+	SpeakerName string `json:"speaker_name,omitempty" doc:"The last name that the speaker had in the room, if any."`
 }
 
 // Skipped dates a track of time that the feed lacks.

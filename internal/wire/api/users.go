@@ -24,6 +24,7 @@ type RoomChange struct {
 // A BannedUser is kept out of a room.
 type BannedUser struct {
 	User     room.User `json:"user" doc:"It has only the id."`
+	Name     string    `json:"name,omitempty" doc:"What the room called them when they were banned, if it knew them then."`
 	Version  uint64    `json:"version" doc:"That of the latest change that banned them."`
 	Operator bool      `json:"operator,omitempty" doc:"Only the operator can lift this."`
 }

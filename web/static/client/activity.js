@@ -10,6 +10,8 @@ const POOR_ROUND_TRIP_S = 0.5;
 const POOR_FOR_MS = 5000;
 // Video that has had no frame for this long has stopped. The feed drops a tile after as long.
 const VIDEO_STOP_MS = 3000;
+// Video is steady while it has no longer gap than this. A camera in the dark still sends a few frames a second.
+const STEADY_GAP_MS = 1200;
 // The weight of each update in the figures of a link, which are averages.
 const LINK_WEIGHT = 0.15;
 
@@ -30,7 +32,7 @@ export class Activity {
   receiving = new Set();
   /** @type {Map<number, number>} */
   #poorAt = new Map();
-  /** When each slot's present run of video frames began, and its latest frame. @type {Map<number, {from: number, to: number}>} */
+  /** Since when each slot's video has been steady, and the time of its latest frame. @type {Map<number, {from: number, to: number}>} */
   #videoRuns = new Map();
   /** @type {Map<string, any>} */
   #last = new Map();
@@ -47,10 +49,16 @@ export class Activity {
     return performance.now() - (this.#poorAt.get(slot) ?? -Infinity) < POOR_FOR_MS;
   }
 
-  /** Returns the times of the first and the latest frame of a slot's video, unless it had stopped by a time. @param {number} slot */
+  /** Returns when a slot's video last became steady and last had a frame, unless it had stopped by a time. @param {number} slot */
   videoRun(slot, by = performance.now()) {
     const run = this.#videoRuns.get(slot);
     return run && by - run.to < VIDEO_STOP_MS ? run : undefined;
+  }
+
+  /** Returns for how many milliseconds a slot's video has been steady since a time, or 0. @param {number} slot @param {number} since */
+  steadyFor(slot, since = -Infinity) {
+    const run = this.#videoRuns.get(slot);
+    return run && performance.now() - run.to <= STEADY_GAP_MS ? run.to - Math.max(run.from, since) : 0;
   }
 
   /** @param {any[]} stats A connection's, whose sections are ours and then two for each slot. */
@@ -66,7 +74,8 @@ export class Activity {
       // The pause of a camera that was turned off counts as a freeze when it ends, and says nothing of the link.
       const froze = grown("totalFreezesDuration") > POOR_FREEZE && this.videoRun(slot);
       if (now.framesDecoded > 0 && now.framesDecoded !== this.#last.get(now.id)?.framesDecoded) {
-        this.#videoRuns.set(slot, { from: this.videoRun(slot)?.from ?? performance.now(), to: performance.now() });
+        const [run, to] = [this.#videoRuns.get(slot), performance.now()];
+        this.#videoRuns.set(slot, { from: run && to - run.to <= STEADY_GAP_MS ? run.from : to, to });
       }
       if (froze || now.roundTripTime > POOR_ROUND_TRIP_S) this.#poorAt.set(slot, performance.now());
     }

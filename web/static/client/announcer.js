@@ -9,11 +9,14 @@ import { backOff, isFinal, Refusal } from "./errors.js";
  * @property {(op: "join" | "rename" | DeviceOp, name?: string) => Promise<SeatEvent>} change Changes our own seat.
  * @property {{micOff: boolean, video: string}} devices
  * @property {{served: boolean}} relays
+ * @property {(refusal: Refusal) => void} nameRefused
  * @property {AbortSignal} stop
  */
 
 // A relay waits this long for the client that has made an offer to connect.
 const SETUP_MS = 10000;
+// These refusals of a rename are about the name. Any other is about the seat.
+const NAME_REFUSALS = ["bad_request", "forbidden"];
 
 export class Announcer {
   #owner;
@@ -58,7 +61,8 @@ export class Announcer {
       try {
         return await this.#owner.change("rename", name);
       } catch (error) {
-        if (isFinal(error)) return; // We have lost the seat.
+        if (error instanceof Refusal && NAME_REFUSALS.includes(error.code)) this.#owner.nameRefused(error);
+        if (isFinal(error)) return; // The name is refused, or we have lost the seat.
         await backOff(++failures, error);
       }
     }

@@ -96,6 +96,14 @@ export const HOST = 1;
  * @property {Layout} [layout]
  *
  * @typedef {SeatEvent & {speaker: number, token: string}} Invitation
+ *
+ * @typedef {object} InvitedGuest Someone who has a seat or may take one, other than the host.
+ * @property {number} speaker
+ * @property {string} [name] The last that they had in the room, or else their user's.
+ * @property {User} [user]
+ * @property {boolean} [seated]
+ * @property {boolean} [moderator]
+ * @property {boolean} [encoder] Their seat is that of an RTMP or WHIP encoder.
  */
 
 /**
@@ -179,6 +187,7 @@ export const HOST = 1;
  * @typedef {object} Track A Matroska file of one speaker's own media.
  * @property {string} name
  * @property {number} speaker
+ * @property {string} [speaker_name]
  * @property {User} [user]
  * @property {"opus" | "PCMU"} [audio]
  * @property {"H264" | "VP8"} [video]
@@ -232,6 +241,6 @@ export const HOST = 1;
  * @property {boolean} [private]
  * @property {number} [retention_s]
  *
- * @typedef {{user: User, version: number, operator?: boolean}} Ban
+ * @typedef {{user: User, name?: string, version: number, operator?: boolean}} Ban
  * @typedef {{unreachable?: {cell: string, reason: string}[]}} Gaps The cells that a list lacks.
  */

@@ -4,7 +4,7 @@ import { Client } from "./client.js";
 import { backOff, isFinal, Refusal } from "./errors.js";
 import { randomText, readToken } from "./tokens.js";
 
-/** @import { Ban, ChangeOp, Invitation, Layout, Post, Restream, RoomDetail } from "./api.js" */
+/** @import { Ban, ChangeOp, Invitation, InvitedGuest, Layout, Post, Restream, RoomDetail } from "./api.js" */
 /** @import { SeatEvent, Signal, StreamKey, Track, User, ViewerToken } from "./api.js" */
 /** @import { Directory } from "./directory.js" */
 
@@ -132,6 +132,14 @@ export class Control extends Client {
    */
   invite(guest = {}) {
     return this.request("POST", `${this.#path}/invitations`, guest);
+  }
+
+  /**
+   * Lists the invitations that stand, for the host or a moderator. The change "kick" withdraws one.
+   * @returns {Promise<InvitedGuest[]>}
+   */
+  async invitations() {
+    return (await this.request("GET", `${this.#path}/invitations`)).invitations;
   }
 
   /** Lets in a viewer who asks. @param {number} speaker @param {{backstage?: boolean}} [where] */

@@ -21,6 +21,8 @@ export async function openDevice(source, constraints = {}) {
   } catch (error) {
     switch (error instanceof Error && error.name) {
       case "NotAllowedError":
+        // A browser gives this error too when the person cancels its list of screens.
+        if (source === "screen") throw new Failure("permission_denied", "no screen was shared, as the choice was cancelled or not allowed");
         throw new Failure("permission_denied",
           `the browser was not allowed to use your ${source}; allow it beside the address, and try again`);
       case "NotFoundError":

@@ -26,8 +26,9 @@ import { SELF } from "./activity.js";
  * It has a video track once that is known to be theirs.
  */
 
-// Video that runs for this long is live: it is not what was on its way, nor a relay's catch-up from an old keyframe.
-const LIVE_VIDEO_MS = 1500;
+// A browser that gets no video asks for a keyframe every 3 s, and a relay may answer with the frames since the last one, which
+// cover up to 2 s. Video that is steady for longer than this is live, and not such a repeat.
+const LIVE_VIDEO_MS = 3000;
 
 export class SeatView {
   #self;
@@ -36,6 +37,8 @@ export class SeatView {
   #devices;
   /** When signaling last said what each speaker's video is, by their seat. @type {number[]} */
   #videoSaidAt = [];
+  /** When each seat's camera was last turned on after a pause. An earlier frame is from before that pause. @type {number[]} */
+  #resumedAt = [];
 
   /** @param {number} self Our number in the room. @param {Room} room @param {Activity} activity @param {Devices} devices */
   constructor(self, room, activity, devices) {
@@ -45,10 +48,11 @@ export class SeatView {
     this.#devices = devices;
   }
 
-  /** @param {Signal} signal */
+  /** Takes a signal before the room does. @param {Signal} signal */
   hear({ seats, event }) {
     if (seats) this.#videoSaidAt = seats.seats.map(() => performance.now());
     if (event?.op === "screen_on" || event?.op === "video_off") this.#videoSaidAt[event.seat] = performance.now();
+    if (event?.op === "camera_on" && this.#room.seats[event.seat]?.video === "off") this.#resumedAt[event.seat] = performance.now();
   }
 
   /** Returns whom each slot may play. A relay enforces the same, but may be out of touch with the ledger. @returns {Admission[]} */
@@ -93,9 +97,10 @@ export class SeatView {
   /** Reports whether the last frame that a slot has decoded is fit to show. @param {number} seat @param {number} slot */
   #hasVideo(seat, slot) {
     const [said, saidAt] = [this.#room.seats[seat].video, this.#videoSaidAt[seat]];
+    if (said === "off") return this.#activity.steadyFor(slot, saidAt) > LIVE_VIDEO_MS;
     // A screen on which nothing moves may send no frames.
-    const run = this.#activity.videoRun(slot, said === "screen" ? saidAt : undefined);
-    return run !== undefined && (said !== "off" || run.to - Math.max(run.from, saidAt) > LIVE_VIDEO_MS);
+    if (said === "screen") return this.#activity.videoRun(slot, saidAt) !== undefined;
+    return (this.#activity.videoRun(slot)?.to ?? -Infinity) > (this.#resumedAt[seat] ?? -Infinity);
   }
 
   /** Whether a listener cannot decode a sender's video. @param {number} sender @param {number} listener */

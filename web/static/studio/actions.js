@@ -26,7 +26,7 @@ const QUESTIONS = {
 };
 
 /** Returns the changes that we may make to someone who is seated. The service has the last word. */
-export function opsFor({ speaker, role, user, mutes, backstage, videoMuted }) {
+export function opsFor({ speaker, role, user, mutes, backstage, videoMuted }, isEncoder = false) {
   const [own, self] = [ownRole(), speaker === session.control.speaker];
   const host = own === "host";
   const outranks = !self && (host || (own === "moderator" && role === "guest"));
@@ -35,8 +35,8 @@ export function opsFor({ speaker, role, user, mutes, backstage, videoMuted }) {
     host && !backstage && "spotlight",
     outranks && !mutes.operator && (mutes.host ? "unmute" : "mute"),
     (outranks || (host && videoMuted)) && (videoMuted ? "unmute_video" : "mute_video"),
-    host && !self && (role === "moderator" ? "demote" : "promote"),
-    host && !self && "hand_over",
+    host && !self && (role === "moderator" ? "demote" : !isEncoder && "promote"),
+    host && !self && !isEncoder && "hand_over", // An encoder has no way to run a show.
     outranks && "kick",
     outranks && user && "ban",
   ].filter(Boolean);

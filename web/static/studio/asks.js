@@ -29,6 +29,7 @@ export function drawAsks() {
 const drawBans = whileShown(ui.bans.parentElement, async () => {
   const bans = await session.control.bans();
   ui.noBans.hidden = bans.length > 0;
-  redraw(ui.bans, bans.map(({ user: { id }, operator }) => make("li", { key: `${operator} ${id}` }, make("bdi", {}, id),
+  redraw(ui.bans, bans.map(({ user: { id }, name, operator }) => make("li", { key: `${operator} ${id}` },
+    make("div", {}, make("bdi", {}, name || id), make("p", { className: "quiet small", hidden: !name }, "User ", make("bdi", {}, id))),
     operator ? "by the operator" : make("button", { onclick: singly(() => session.control.unban(id).then(drawBans)) }, "Unban"))));
 });

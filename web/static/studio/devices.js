@@ -1,7 +1,7 @@
 // The microphone, the camera, the screen and the loudspeaker: their switches, the choice among them, and the preview.
 
 import { openDevice } from "../client/kiteline.js";
-import { explain, label, remembered, singly, trying, ui } from "../page.js";
+import { explain, flash, label, remembered, singly, trying, ui } from "../page.js";
 import { kept, session } from "./session.js";
 
 const CONSTRAINTS = {
@@ -26,7 +26,8 @@ const replacements = { microphone: 0, camera: 0, screen: 0 };
 /** @param {import("../client/devices.js").Source} source @returns {boolean} */
 const showsOn = (source) => isOn(source) || (replacements[source] > 0 && !kept[`${source}Off`]);
 
-export const hasOpenedAny = () => Boolean(tracks.microphone || tracks.camera);
+let toldOfFailure = false;
+const hasOpenedAny = () => Boolean(tracks.microphone || tracks.camera);
 export const ownMedia = () => new MediaStream(Object.keys(LISTS).filter(isOn).map((source) => tracks[source]));
 
 /** The devices that were last left off in this browser, in whichever tab. */
@@ -47,7 +48,15 @@ export async function openDevices() {
   const failures = [];
   const wanted = Object.keys(LISTS).filter((source) => !kept[`${source}Off`]);
   for (const source of wanted) await turnOn(source).catch((error) => failures.push(error));
-  if (failures.length > 0) throw new Error(failures.map(explain).join(" "));
+  if (failures.length === 0) return;
+  toldOfFailure = true;
+  throw new Error(`${failures.map(explain).join(" ")}${hasOpenedAny() ? "" : " You can still join, to watch and listen."}`);
+}
+
+/** Tries once more to open the devices of someone who has none. If they already know that those fail, they join without. */
+export async function ensureDevices() {
+  const knew = toldOfFailure;
+  if (!hasOpenedAny()) await openDevices().catch((error) => knew || hasOpenedAny() || Promise.reject(error));
 }
 
 export function closeDevices() {
@@ -134,8 +143,10 @@ choose(ui.audiooutput, () => document.querySelectorAll(".tile video").forEach(us
 navigator.mediaDevices?.addEventListener("devicechange", listDevices);
 if (!navigator.mediaDevices?.getDisplayMedia) document.querySelector("[data-source=screen]")?.remove();
 for (const button of document.querySelectorAll("[data-source]")) {
-  const press = () => toggle(button.dataset.source);
+  const { source } = button.dataset;
+  const cancelled = (error) => source === "screen" && error.code === "permission_denied";
+  const press = () => toggle(source).catch((error) => (cancelled(error) ? flash(explain(error)) : Promise.reject(error)));
   const [off, on] = [trying(press), singly(press)]; // No press to turn a device off is ignored.
-  button.onclick = (event) => (showsOn(button.dataset.source) ? off : on)(event);
+  button.onclick = (event) => (showsOn(source) ? off : on)(event);
 }
 drawSwitches();

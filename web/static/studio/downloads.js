@@ -17,12 +17,6 @@ const ABOUT_TRACKS = new Map([
 
 const clock = (seconds) => `${Math.floor(seconds / 60)}:${String(Math.floor(seconds % 60)).padStart(2, "0")}`;
 
-/** A track has no name for a speaker who is not a user, and they may have left by then. */
-export function rememberNames(seats) {
-  const names = Object.fromEntries(seats.map(({ speaker, name }) => [`${session.control.room} ${speaker}`, name]));
-  if (Object.entries(names).some(([key, name]) => kept.names?.[key] !== name)) kept.names = { ...kept.names, ...names };
-}
-
 /** A link cannot carry the host's token, so the page fetches the file and hands it to the browser. */
 async function save(name) {
   say("Fetching the track…");
@@ -41,9 +35,9 @@ whileShown(ui.downloads, async () => {
   if (links) ui.recording.href = links.urls("recording.mp4")[0];
   const aboutTracks = tracks.length ? ABOUT_TRACKS.get(kept.wholeTracks?.[control.room]) : "No speaker has a separate track.";
   setText(ui.aboutTracks, links ? aboutTracks : "Nothing is recorded.");
-  redraw(ui.savedTracks, tracks.map(({ name, speaker, user, from_s, to_s, bytes }) => make("li", { key: name },
+  redraw(ui.savedTracks, tracks.map(({ name, speaker, speaker_name, from_s, to_s, bytes }) => make("li", { key: name },
     make("div", {},
-      make("bdi", {}, nameOf({ speaker, name: user?.name ?? kept.names?.[`${control.room} ${speaker}`] })),
+      make("bdi", {}, nameOf({ speaker, name: speaker_name })),
       make("p", { className: "quiet small" }, `${clock(from_s)} to ${clock(to_s)}, ${(bytes / 1e6).toFixed(1)} MB`)),
     make("button", { onclick: singly(() => save(name)) }, "Download"))));
 }, REFRESH_MS);

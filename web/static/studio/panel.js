@@ -1,6 +1,6 @@
 // The panel of settings, with the host's invitations and layouts.
 
-import { copy, explain, flash, make, redraw, say, singly, trying, ui } from "../page.js";
+import { copy, explain, flash, say, singly, trying, ui } from "../page.js";
 import { noteHandOvers, tellNewHost } from "./handover.js";
 import { isHost, nameOf, ownRole, session, studioLink, viewersLinks } from "./session.js";
 
@@ -22,20 +22,12 @@ export function drawPanel() {
     if (shownRole && isHost()) tellNewHost();
     else if (shownRole) flash(`You are now a ${ownRole()}.`);
     shownRole = ownRole();
-    (isHost() ? ui.inviting : session.speaker ? ui.panelDevices : ui.banning).open = true;
+    (session.speaker && !isHost() ? ui.panelDevices : ui.inviting).open = true;
     showPanel(isHost() && roomy.matches);
     ui.shared.hidden = ui.encoderAccess.hidden = true;
     ui.sharedLink.value = ui.encoderKey.value = "";
   }
   drawLayout();
-  drawUnseatedModerators();
-}
-
-function drawUnseatedModerators() {
-  const { room } = session;
-  redraw(ui.unseated, room.moderators.filter((speaker) => !room.seatOf(speaker)).map((speaker) => make("li", { key: speaker },
-    make("div", {}, nameOf({ speaker }), make("p", { className: "quiet small" }, "moderates without a seat")),
-    make("button", { onclick: singly(() => session.control.change("demote", speaker)) }, "Demote"))));
 }
 
 function drawLayout() {
@@ -51,10 +43,15 @@ const setLayout = (change) => session.control.setLayout(change).catch((error) =>
 
 /** Refreshes a list as an element comes into view, and then now and again while it is there. It returns a way to do so at once. */
 export function whileShown(element, draw, everyMs = REFRESH_MS) {
-  let timer;
+  let timer, complaint;
+  const complain = (error) => element.checkVisibility() && say((complaint = explain(error)), true);
+  const takeBack = () => {
+    if (ui.status.textContent === complaint) say("");
+    complaint = undefined;
+  };
   async function refresh() {
     if (!element.checkVisibility()) return;
-    if (!document.hidden) await draw().catch((error) => element.checkVisibility() && say(explain(error), true));
+    if (!document.hidden) await draw().then(takeBack, complain);
     clearTimeout(timer);
     timer = setTimeout(refresh, everyMs);
   }
@@ -62,15 +59,16 @@ export function whileShown(element, draw, everyMs = REFRESH_MS) {
   return refresh;
 }
 
-async function share(purpose, url) {
-  [ui.shared.hidden, ui.sharedFor.textContent, ui.sharedLink.value] = [false, purpose, url];
+/** Shows a link and copies it. @param {number} [speaker] Whom it seats. */
+async function share(purpose, url, speaker) {
+  [ui.shared.hidden, ui.shared.speaker, ui.sharedFor.textContent, ui.sharedLink.value] = [false, speaker, purpose, url];
   await copy(url, "The link", ui.sharedLink);
 }
 
 ui.invite.onclick = singly(async () => {
   const as = ui.inviteAs.value;
-  const { token } = await session.control.invite(as ? { [as]: true } : {});
-  await share(`This link seats one guest, ${ui.inviteAs.selectedOptions[0].text}`, studioLink(token));
+  const { token, speaker } = await session.control.invite(as ? { [as]: true } : {});
+  await share(`This link seats one guest (${nameOf({ speaker })}), ${ui.inviteAs.selectedOptions[0].text}`, studioLink(token), speaker);
 });
 ui.share.onclick = singly(async () => {
   const [{ watch, expires }, token] = await Promise.all([viewersLinks(), session.control.audienceToken()]);

@@ -13,7 +13,7 @@ export const session = {
   private: undefined,
 };
 
-/** The person's choices: their devices, microphoneOff, cameraOff and offAir. Also this tab's seat, and the speakers' names. */
+/** The person's choices: their devices, microphoneOff, cameraOff and offAir. Also this tab's seat. */
 export const kept = remembered("studio");
 
 export const ownRole = () => session.room.roleOf(session.control.speaker);

@@ -3,6 +3,7 @@
 import { copy, label, make, redraw, setText, singly, trying, ui } from "../page.js";
 import { actOn, checkAim, opsFor, WORDS } from "./actions.js";
 import { useLoudspeaker } from "./devices.js";
+import { isEncoder, refreshGuests } from "./guests.js";
 import { isHost, nameOf, ownRole, session, studioLink } from "./session.js";
 
 const GAP_PX = 8;
@@ -17,7 +18,20 @@ const tiles = new Map(); // by speaker
 /** The speaker whom the dialog is about. */
 let chosen;
 
-export const whoMuted = ({ operator, host } = {}) => (operator ? "operator" : host ? "host" : "");
+/** Who last muted each speaker on the host's side, if this page heard of it. A seat does not say whether that was a moderator. */
+const muters = new Map();
+
+/** @param {import("../client/api.js").SeatEvent} event */
+export function noteMuter({ op, speaker, by, operator }) {
+  if (op === "mute" && by !== speaker && !operator) muters.set(speaker, by);
+}
+
+/** Returns who other than the speaker keeps a seat off the air, or "". */
+export function whoMuted({ speaker, mutes = {} } = {}) {
+  if (mutes.operator) return "the operator";
+  if (!mutes.host) return "";
+  return { host: "the host", moderator: "a moderator" }[session.room.roleOf(muters.get(speaker))] ?? "the host or a moderator";
+}
 
 export function drawTiles(everyone) {
   const getsBackstage = ownRole() !== "guest" || everyone.some(({ self, backstage }) => self && backstage);
@@ -100,6 +114,8 @@ function addTile({ speaker, self }) {
       chosen = speaker;
       drawPerson();
       ui.person.showModal();
+      // An encoder takes a seat over with no event.
+      if (isHost()) refreshGuests().then(() => ui.person.open && drawPerson());
     });
   }
   tiles.set(speaker, tile);
@@ -111,7 +127,7 @@ function describe(seat) {
   const { problems, mutes } = seat;
   const list = (...parts) => parts.filter(Boolean).join(", ");
   if (seat.disconnected) return [seat.self ? "reconnecting…" : "disconnected", "bad"];
-  const muted = list(whoMuted(mutes) && `muted by the ${whoMuted(mutes)}`, mutes.self && "chose to be off air");
+  const muted = list(whoMuted(seat) && `muted by ${whoMuted(seat)}`, mutes.self && "chose to be off air");
   if (muted) return [muted, "warn"];
   if (session.speaker?.connected === false) return ["connecting…", "warn"];
   if (problems.some(({ reason }) => reason !== "late")) {
@@ -120,7 +136,7 @@ function describe(seat) {
   if (problems.length) return ["too late for the feed: viewers miss them", "bad"];
   if (seat.undecodable) return ["no video: you have no codec in common", "bad"];
   if (seat.cannotSeeUs) return ["cannot see you: no codec in common", "warn"];
-  const picture = seat.videoMuted ? "video hidden" : { screen: "sharing a screen", off: "camera off" }[seat.video];
+  const picture = seat.videoMuted ? "video hidden" : { screen: "sharing a screen", off: !seat.showsVideo && "camera off" }[seat.video];
   const sound = seat.micOff ? "microphone off" : seat.talking && "talking";
   return [list(sound, picture ?? (seat.showsVideo === false && "no video"), seat.poor && "poor link"), seat.poor ? "warn" : "quiet"];
 }
@@ -143,10 +159,12 @@ function drawPerson() {
     make("button", { key: `${chosen} ${words}`, type: "button", className, onclick: singly(() => (ui.person.close(), act())) }, words);
   const copyLink = async () => copy(studioLink(await session.control.speakerToken(seat.speaker)), "Their link");
   setText(ui.personName, nameOf(seat));
-  setText(ui.personFacts, [seat.user && `User ${seat.user.id}`, describeLink(seat)?.words].filter(Boolean).join(" · "));
+  const facts = [isEncoder(seat.speaker) && "An encoder", seat.user && `User ${seat.user.id}`, describeLink(seat)?.words];
+  setText(ui.personFacts, facts.filter(Boolean).join(" · "));
+  const ops = opsFor(seat, isEncoder(seat.speaker));
   redraw(ui.personActions, [
     ...(isHost() && seat.role !== "host" ? [action("Copy their link", copyLink)] : []),
-    ...opsFor(seat).map((op) => action(WORDS[op], () => actOn(seat, op), ["kick", "ban"].includes(op) ? "danger" : "")),
+    ...ops.map((op) => action(WORDS[op], () => actOn(seat, op), ["kick", "ban"].includes(op) ? "danger" : "")),
   ]);
 }
 

@@ -30,9 +30,10 @@ var ErrBadImage = errors.New("the image cannot be used")
 func Normalize(ctx context.Context, upload []byte) (saved []byte, size image.Point, err error) {
 	config, format, err := image.DecodeConfig(bytes.NewReader(upload))
 	switch {
+	case bytes.HasPrefix(upload, []byte("--")): // That is a multipart boundary.
+		return nil, size, fmt.Errorf("%w: it is no PNG, JPEG, WebP or GIF; send the file itself as the body, not a form", ErrBadImage)
 	case errors.Is(err, image.ErrFormat) || format == "tiff" || format == "bmp":
-		return nil, size, fmt.Errorf("%w: it is no PNG, JPEG, WebP or GIF; convert an SVG, HEIC or AVIF to one of those, "+
-			"and send the file itself as the body, not a form", ErrBadImage)
+		return nil, size, fmt.Errorf("%w: it is no PNG, JPEG, WebP or GIF; convert an SVG, HEIC or AVIF to one of those", ErrBadImage)
 	case err != nil:
 		return nil, size, damaged(format, err)
 	case config.Width < 1 || config.Height < 1 || config.Width > MaxPixels/config.Height || max(config.Width, config.Height) > 1<<14:
