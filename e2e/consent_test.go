@@ -151,7 +151,7 @@ func TestAViewerWhoReloadsIsLetInAndASecondPersonOnTheirLinkIsWarned(t *testing.
 		chromedp.Flag("use-fake-device-for-media-stream", "fps=3"))
 	viewer.until(`!ask.hidden && (asker.value = "Bob")`)
 	viewer.press("", "Ask for a seat")
-	const waiting = `document.querySelector("#status").innerText.includes("The host has been asked")`
+	const waiting = `asked.innerText.includes("The host has been asked")`
 	viewer.until(waiting)
 	viewer.reload()
 	viewer.until(waiting + " && askButton.disabled")
