@@ -13,6 +13,7 @@ let askedFor;
 let asking;
 
 export const isEncoder = (speaker) => Boolean(details.get(speaker)?.encoder);
+export const guestName = (speaker) => nameOf({ speaker, name: details.get(speaker)?.name });
 
 /** Asks the API about the guests, unless that is under way, and draws them. A failure leaves only names out, so it is not reported. */
 export function refreshGuests() {
@@ -29,12 +30,11 @@ async function withdraw(speaker) {
 }
 
 function item(speaker) {
-  const { name } = details.get(speaker) ?? {};
   const moderates = session.room.roleOf(speaker) === "moderator";
   const note = moderates ? "moderates without a seat" : "can take a seat";
   const button = (words, act, hidden) => make("button", { hidden, onclick: singly((event) => (checkAim(event), act())) }, words);
   return make("li", { key: speaker },
-    make("div", {}, make("bdi", {}, nameOf({ speaker, name })), make("p", { className: "quiet small" }, note)),
+    make("div", {}, make("bdi", {}, guestName(speaker)), make("p", { className: "quiet small" }, note)),
     make("div", { className: "row" },
       button("Demote", () => session.control.change("demote", speaker), !moderates || !isHost()),
       button("Withdraw", () => withdraw(speaker), moderates && !isHost())));

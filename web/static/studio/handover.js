@@ -1,7 +1,8 @@
 // What a hand-over stops. The host is told before they confirm it, and the new host as they get the role.
 
 import { say } from "../page.js";
-import { nameOf, session } from "./session.js";
+import { guestName, refreshGuests } from "./guests.js";
+import { session } from "./session.js";
 
 const listed = new Intl.ListFormat("en");
 /** For each room that the page has followed, what the steps of its latest hand-over have stopped. */
@@ -33,13 +34,14 @@ export function noteHandOvers(room) {
 }
 
 /** Tells the person that they have become the host. The words stay, since there may be something to do. */
-export function tellNewHost() {
+export async function tellNewHost() {
   const steps = stopped.get(session.room) ?? [];
-  const demoted = steps.filter(({ op }) => op === "demote").map(({ speaker, user }) => nameOf({ speaker, name: user?.name }));
+  const demoted = steps.filter(({ op }) => op === "demote").map(({ speaker }) => speaker);
+  if (demoted.length) await refreshGuests(); // A guest's page does not know their names.
   say([
     "You are now the host.",
     steps.some(({ op }) => op === "restream") && "The former host's restreams have stopped, so add those that you want again.",
     "Any stream keys that the former host made no longer work.",
-    demoted.length && `No longer moderating: ${listed.format(demoted)}.`,
+    demoted.length && `No longer moderating: ${listed.format(demoted.map(guestName))}.`,
   ].filter(Boolean).join(" "));
 }
