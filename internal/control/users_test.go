@@ -221,7 +221,8 @@ func TestABanTakesAllThatAUserHasWithTheFenceOfAKick(t *testing.T) {
 		t.Error("the ban has not waited for the room's nodes, as a kick does")
 	}
 	p.catchUp()
-	if got := must(p.as(mo).Bans(ctx, p.id)); !slices.Equal(got, []api.BannedUser{{User: room.User{ID: user.ID}, Version: ban.Version}}) {
+	want := []api.BannedUser{{User: room.User{ID: user.ID}, Name: "Ben", Version: ban.Version}}
+	if got := must(p.as(mo).Bans(ctx, p.id)); !slices.Equal(got, want) {
 		t.Errorf("the bans are %+v", got)
 	}
 	banned := refused(t, api.Banned)

@@ -62,17 +62,18 @@ func (s *Seats) Stranger(u User) error {
 	return ErrNotInvited
 }
 
-// nameOfUser returns what the room calls a user: the name in their seat or their ask, or else that of their invitation.
-func (s *Seats) nameOfUser(id string, d Details) (name string) {
+// nameOfUser returns what the room calls a user: the name in their seat, or else that of their invitation or their ask.
+func (s *Seats) nameOfUser(id string, d Details) string {
+	var seated, invited, asking string
 	for _, who := range s.speakersOf(id) {
 		if i := s.Find(who); i >= 0 {
-			name = cmp.Or(s.Seat[i].Name, name)
+			seated = cmp.Or(seated, s.Seat[i].Name)
 		} else if i := s.asker(who); i >= 0 {
-			name = cmp.Or(s.Asking[i].Name, name)
+			asking = cmp.Or(asking, s.Asking[i].Name)
 		}
-		name = cmp.Or(name, d.User(who).Name)
+		invited = cmp.Or(invited, d.User(who).Name)
 	}
-	return name
+	return cmp.Or(seated, invited, asking)
 }
 
 // changeBan makes a ban or an unban. Each succeeds if it has nothing to change.
