@@ -37,6 +37,18 @@ It now sends them as soon as it has left a relay that is no longer named, behind
 
 A silent room sends nothing and copies nothing from the other relay, unless media has come in the last 4 s. The silent relay sends no NACKs, so a packet that the link loses after those 2 s is not repaired. No timer was added.
 
+### Drains, measured
+
+These are 60 thin rooms of four at 5% loss, with seat changes, on three relays and four cores of a busy machine. Each relay is drained in turn. The time is from the drain until the next process is up, and every promise held.
+
+| build | seconds |
+|---|---|
+| 0.7.0 | 8.7, 24.1, 8.6 |
+| this rule, in two runs whose relays were restarted no sooner than after 10 s | 13.6, 12.7, over 27; 13.8, 14.8, 15.6 |
+| the same, with nobody kicked or leaving, and the fix below | 8.3, 7.6, 8.7 |
+
+A trace of the second run showed what the drains waited for. Nearly all were the lab's speakers who keep their connections open for 10 s after they have lost their seats. One had been told of the move in the midst of its handshake, and closed before it had the keys for an alert. The Go speaker now lets that handshake end first.
+
 ## Tests
 
 `go test ./internal/relay -run 'Former|LosesARoom|EndedRoom|AnAlert|StoodStillSince'`, and `e2e/lost_room_test.go` on real processes. The old build loses the speech in that file's test of a room's end.

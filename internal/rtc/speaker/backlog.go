@@ -89,7 +89,7 @@ func (c *connection) sayFarewell(now clock.Time) (next clock.Time) {
 }
 
 // owesFarewell reports whether the connection stays for a second farewell, which it sends as it closes. A link that has
-// lost the first in a burst is unlikely to lose that too.
+// lost the first in a burst is unlikely to lose that too, and a handshake that the relay has just finished also ends meanwhile.
 func (c *connection) owesFarewell(now clock.Time) bool {
-	return !c.speaker.Stock && c.bound && c.farewell() != nil && (c.farewellAt == 0 || now < c.farewellAt)
+	return !c.speaker.Stock && c.bound && c.handshake != nil && (c.farewellAt == 0 || now < c.farewellAt)
 }
