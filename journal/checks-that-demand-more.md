@@ -39,7 +39,7 @@ Each was read by someone who had not written it. Every fault that was planted fo
 The drills failed now and then when the audit itself was late. Two causes were in the audit.
 
 - **Its speakers misdated their sound.** Pion dates a sender report by the last sending, so a speaker who lagged told the relay one capture time, and `in_step` held it to another. With a lag of up to 1.2 s planted, 12 tracks of 48 were out of step, and both runs saved frames from off air.
-  Reports are now dated by capture. Then 3 of 48 were, each of a new guest, who we think had connected during the lag, and nothing was saved from off air. What a relay makes of either is [a known issue](../docs/known-issues.md#a-delay-inside-a-sender-that-looks-like-a-late-start-lets-the-end-of-a-mute-out), with tests of its own.
+  Reports are now dated by capture. Then 3 of 48 were, each of a new guest, who we think had connected during the lag, and nothing was saved from off air. What a relay makes of either is [a known issue](../docs/limits.md#a-delay-inside-a-sender-that-looks-like-a-late-start-lets-the-end-of-a-mute-out), with tests of its own.
 - **`preserved` counted a relay's 150 ms from a packet's capture.** After a pause of the audit, it demanded 820 ms that were sent just as the relay was killed. A packet that leaves over 20 ms late now counts from its sending.
 
 Neither changes a run that is on time. Drills that share their cores still fail: at a lag of 180 to 320 ms we also saw `kept`, `recorded` and `slots` broken, and did not trace those.

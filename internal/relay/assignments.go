@@ -169,7 +169,7 @@ func (r *relay) site() string {
 }
 
 // sweep keeps only the logs of the lost rooms that are finished, and of those that have ended. It returns how many rooms are held,
-// those included. An ended room has no seats to follow, and its log still takes what its parted connections bring.
+// those included. An ended room has no seats to follow, and its log still takes what its closing connections bring.
 func (r *relay) sweep() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()

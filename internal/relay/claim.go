@@ -59,8 +59,8 @@ func (c *core) weighClaim(now clock.Time, theirs trunk.Claim) (ours trunk.Claim)
 	switch conn := seat.conn; {
 	case !ok || !conn.alive(now) || conn.clientName() == theirs.Client:
 	case conn.clientBegan < theirs.Began:
-		s.unseatParted(now, i)
-		conn.part(now, false)
+		s.unseatClosing(now, i)
+		conn.beginClosing(now, false)
 		c.close(conn)
 		seat.rival, seat.rivalAt = theirs, now
 	default:

@@ -87,7 +87,7 @@ type conn struct {
 	elsewhere bool       // the other relay has had their media since mediaAt
 	listening bool
 
-	parting *parting // nil unless it is parted
+	closing *closing // nil unless it is closing
 
 	policer policer
 	backlog backlog
@@ -225,7 +225,7 @@ func (c *conn) authentic(now clock.Time, from netip.AddrPort) {
 
 func (c *conn) closePredecessor() {
 	if c.predecessor != nil {
-		c.partPredecessor()
+		c.beginClosingPredecessor()
 		c.core().close(c.predecessor)
 		c.predecessor = nil
 	}
@@ -274,13 +274,13 @@ func (c *conn) receiveRTP(now clock.Time, d rtc.Datagram) count {
 			c.backlog.resumedAt = now
 		}
 		c.rtpAt, c.mediaAt, c.elsewhere = now, now, false
-		if seat := &c.room.seats[c.seat]; seat.Speaks() && c.parting == nil {
+		if seat := &c.room.seats[c.seat]; seat.Speaks() && c.closing == nil {
 			seat.requests.see(now)
 		}
 	} else if receiver.Foreign(p) {
 		c.report(now, problem.Of(kind), problem.Unsupported, "the RTP comes on a second SSRC; a new stream needs a new offer")
 	}
-	if c.parting != nil {
+	if c.closing != nil {
 		return countReceived
 	}
 	c.room.scheduleNACKs(c.seat, kind, c.nackDue(kind))

@@ -56,14 +56,14 @@ func (s *roomState) finished(now clock.Time) bool {
 	return !s.anyConn(func(c *conn) bool { return !c.hungUp(now) || c.awaitsDates(now) })
 }
 
-// anyConn reports whether is holds for the connection of any seat, or for any parted one.
+// anyConn reports whether is holds for the connection of any seat, or for any closing one.
 func (s *roomState) anyConn(is func(*conn) bool) bool {
 	for i := range s.seats {
 		if c := s.seats[i].conn; c != nil && is(c) {
 			return true
 		}
 	}
-	return slices.ContainsFunc(s.parted, is)
+	return slices.ContainsFunc(s.closing, is)
 }
 
 // receiveAlert notes a DTLS alert, which is how a WebRTC peer closes its connection. The relay no longer has the keys of DTLS,

@@ -87,7 +87,7 @@ func (c *conn) stampForMixers(now clock.Time, p *trunk.Packet, ssrc uint32, unst
 // gate returns from which capture time the connection's media of a kind may be forwarded.
 func (c *conn) gate(kind rtc.Kind) onair.Gate {
 	seat := &c.room.seats[c.seat]
-	if c.parting != nil || !seat.Speaks() || kind == rtc.Video && seat.VideoMuted {
+	if c.closing != nil || !seat.Speaks() || kind == rtc.Video && seat.VideoMuted {
 		return onair.Gate{OpenedAt: room.Never}
 	}
 	gate := onair.Gate{OpenedAt: seat.since(kind), Backstage: !seat.Live()}
@@ -101,8 +101,9 @@ func (c *conn) gate(kind rtc.Kind) onair.Gate {
 func (s *roomState) mayBeLost() bool { return s.lostAt != 0 || s.core.outOfTouch }
 
 // cutOff reports whether the room's seats may have changed without our hearing of it.
-func (s *roomState) cutOff() bool {
-	return !s.ended && (s.core.outOfTouch || s.spec.unknown || s.spec.logOnly)
+func (s *roomState) cutOff(now clock.Time) bool {
+	catchingUp := now.Sub(s.core.resumedAt) < onair.NewsTime
+	return !s.ended && (s.core.outOfTouch || catchingUp || s.spec.unknown || s.spec.logOnly)
 }
 
 // settle lets out of the queue each packet whose verdict is final.
@@ -119,7 +120,7 @@ func (c *conn) runQueue(now clock.Time, method func(*onair.Queue, clock.Time, *o
 	s := c.room
 	conditions := onair.Conditions{
 		Timeline: c.timeline(), Gates: [rtc.Kinds]onair.Gate{c.gate(rtc.Audio), c.gate(rtc.Video)}, Lead: s.core.lead,
-		CutOff: s.cutOff(), RoomMayBeLost: s.mayBeLost(), Ending: s.ended || s.spec.logOnly,
+		CutOff: s.cutOff(now), RoomMayBeLost: s.mayBeLost(), Ending: s.ended || s.spec.logOnly,
 		Encoder: c.sendOnly(), Encoding: c.encodings(), SenderQueue: c.capture.MostQueued(), Transit: c.transit(now),
 	}
 	late := lateStreams{conn: c}
@@ -137,7 +138,7 @@ func (s *roomState) flushQueues(now clock.Time) {
 			c.flush(now)
 		}
 	}
-	for _, c := range s.parted {
+	for _, c := range s.closing {
 		c.flush(now)
 	}
 }

@@ -3,6 +3,7 @@ package relay
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -167,6 +168,37 @@ func TestARelayThatMissesAWholeTimeOnAirQuarantinesIt(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestARelayThatWasPausedAcrossAnUnmuteAwaitsTheNewsBeforeItDropsWhatWaitedInItsSocket(t *testing.T) {
+	t.Parallel()
+	c, guests := start(t, clean, clean)
+	g, r, mixer := guests[1], c.relays[primary], c.bothSources()
+	c.change(room.Mute, g.id)
+	muted := c.now
+	c.run(time.Second)
+	var socket []func()
+	r.dead, r.spy = true, func(e *end, b []byte) {
+		arrived, d := c.now, rtc.Datagram{Addr: e.addr, Data: slices.Clone(b)}
+		socket = append(socket, func() { r.core.salvage(arrived, d) })
+	}
+	paused, unmuted := c.now, c.now.Add(100*ms)
+	seats, _, _ := c.seats.Apply(room.Change{Op: room.Unmute, Speaker: g.id, By: room.Host})
+	seats.Date(&c.seats, unmuted.Add(roomLead))
+	c.run(400 * ms)
+	g.move(standby)
+	moved := c.now
+	c.run(5 * time.Second)
+	r.dead, r.spy = false, nil
+	for _, salvage := range socket {
+		salvage()
+	}
+	r.core.skipForListeners(c.now, paused)
+	c.run(500 * ms)
+	c.seats, c.clockError = seats, clockMargin
+	c.announce()
+	mixer.expectSaved(g, false, unmuted, moved)
+	mixer.expectNoneOnAir(g, muted.Add(ms), unmuted)
 }
 
 func TestNoQuarantinedPacketReachesAListenerOrAFarRelay(t *testing.T) {

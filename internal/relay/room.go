@@ -100,7 +100,7 @@ type roomState struct {
 	// These are as the ledger last said them. They outlast its news of the room.
 	ended, noQuarantine bool
 	seats               [room.MaxSeats]seat
-	parted              []*conn // oldest first
+	closing             []*conn // oldest first
 	admissions          admissions
 	subscriptions       []*subscription
 	log                 *packetlog.Log
@@ -167,11 +167,11 @@ func (s *roomState) update(now clock.Time, to roomSpec) {
 		if from.room != "" && to.takeovers[i] > from.takeovers[i] {
 			// The later encoder may never connect, and an earlier one would not come back. See conn.superseded.
 			if seat.conn != nil && !seat.conn.sendOnly() {
-				seat.conn.part(now, false)
+				seat.conn.beginClosing(now, false)
 				s.core.close(seat.conn)
 			}
 			s.core.closePending(seat.pending)
-			s.unseatParted(now, i)
+			s.unseatClosing(now, i)
 			seat.takenOver = now
 		}
 		if s.inherited == now {
@@ -442,7 +442,7 @@ func (s *roomState) tidy(now clock.Time) {
 	s.readUsage(elapsed)
 	s.notePresence(now)
 	s.fetchLog()
-	s.tidyParted(now)
+	s.tidyClosing(now)
 	for i := range s.seats {
 		seat := &s.seats[i]
 		if seat.conn != nil {

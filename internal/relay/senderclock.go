@@ -45,7 +45,7 @@ func (s *roomState) noteRun(now clock.Time, run *trunk.Run) {
 	if i, seated := s.seatOf(run.Speaker); seated && s.seats[i].conn != nil {
 		s.seats[i].conn.noteRun(now, run)
 	}
-	for _, c := range s.parted {
+	for _, c := range s.closing {
 		if c.speaker() == run.Speaker {
 			c.noteRun(now, run)
 		}
@@ -71,7 +71,7 @@ func (c *conn) noteRun(now clock.Time, run *trunk.Run) {
 		if c.queue.Empty() {
 			break // One tie for each run is enough for a stall that has yet to show.
 		}
-		if sameClock || c.seated() || p.Capture < c.parting.at {
+		if sameClock || c.seated() || p.Capture < c.closing.at {
 			c.queue.Moved(p.Capture)
 		}
 	}
@@ -82,7 +82,7 @@ func (c *conn) noteRun(now clock.Time, run *trunk.Run) {
 
 // shareClock gives a packet that goes on air to the earlier connections of the same client. A dead downlink often ends with a new one.
 func (c *conn) shareClock(now clock.Time, p *trunk.Packet) {
-	for _, earlier := range c.room.parted {
+	for _, earlier := range c.room.closing {
 		if !p.Video && c.client != "" && earlier.client == c.client && earlier.speaker() == c.speaker() {
 			earlier.queue.PacketElsewhere(now, p.Bounds)
 		}
@@ -90,14 +90,14 @@ func (c *conn) shareClock(now clock.Time, p *trunk.Packet) {
 }
 
 // askForDates asks a speaker who has left us with packets in doubt for sender reports, behind an ICE check that shows those to be fresh.
-// A parted connection has no other round trips, so it is checked in any case.
+// A closing connection has no other round trips, so it is checked in any case.
 func (c *conn) askForDates(now clock.Time) {
 	idle := now.Sub(c.rtpAt)
 	if !c.queue.InDoubt() || idle > consentLife {
 		return
 	}
 	left := idle >= capture.MaxFrameGap && !c.sendOnly()
-	if left || c.parting != nil && c.checkedAt != 0 {
+	if left || c.closing != nil && c.checkedAt != 0 {
 		c.sendCheck(now)
 	}
 	if !left {

@@ -33,8 +33,8 @@ func (s *roomState) endIntervals(now clock.Time, i int, from *roomSpec) {
 		}
 	}
 	if next.Speaker != seat.Speaker {
-		s.unseatParted(now, i)
-		seat.conn.part(now, false)
+		s.unseatClosing(now, i)
+		seat.conn.beginClosing(now, false)
 		seat.timeline = onair.Timeline{}
 	}
 }
@@ -103,7 +103,7 @@ func (s *roomState) unmutedBy(now, onAirAt clock.Time, newcomer bool) clock.Time
 // timeline returns that of the connection's speaker, who may have left the seat.
 func (c *conn) timeline() *onair.Timeline {
 	if !c.seated() {
-		return c.parting.timeline
+		return c.closing.timeline
 	}
 	return &c.room.seats[c.seat].timeline
 }

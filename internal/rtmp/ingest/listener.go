@@ -41,7 +41,7 @@ func (l *listener) Told(signal api.Signal, _ time.Time) {
 	case signal.Presence != nil:
 		l.warnOf(signal.Presence.Problems)
 	case e == nil || e.Version <= s.joined:
-	case (e.Op == room.Mute || e.Op == room.Backstage) && e.Speaker == who && len(l.offAir) == 0:
+	case takesOffAir(e.Op) && e.Speaker == who && len(l.offAir) == 0:
 		l.offAir <- struct{}{}
 	case e.Op == room.End:
 		s.unseat(room.ErrEnded)
@@ -53,6 +53,12 @@ func (l *listener) Told(signal api.Signal, _ time.Time) {
 	default:
 		s.unseat(errUnseated)
 	}
+}
+
+// takesOffAir reports whether a change ends a seated speaker's sound or picture. The rest of a burst is then sent at once,
+// which shows the relay that it was captured before.
+func takesOffAir(op room.Op) bool {
+	return op == room.Mute || op == room.Backstage || op == room.VideoOff || op == room.MuteVideo
 }
 
 // checkSeat ends a session whose seat was freed while signaling was down.

@@ -68,7 +68,7 @@ func TestBurstsOfSoundAreEvenedOutThoughTheCameraHasPaused(t *testing.T) {
 }
 
 func TestBurstsOfTwoSecondsAreEvenedOutForTheMixer(t *testing.T) {
-	bug := knownbug.Expect(t, "An RTMP encoder that sends in bursts can lose its last, and long ones are not mixed")
+	bug := knownbug.Expect(t, "An RTMP encoder's bursts of over 1.1 s are only in its track")
 	const burst = 2 * time.Second
 	var last, longestGap time.Duration
 	paced(t, func(dts time.Duration) time.Duration { return dts.Truncate(burst) + burst }, func(s speaker.Sample, at time.Duration) {
@@ -135,20 +135,9 @@ func heldAfter(t *testing.T, op room.Op) (held int) {
 }
 
 func TestABurstIsSentAtOnceWhenItsSpeakerGoesOffAir(t *testing.T) {
-	for _, op := range []room.Op{room.Mute, room.Backstage, room.Kick, room.Leave, room.End, room.Rename} {
+	for _, op := range []room.Op{room.Mute, room.Backstage, room.VideoOff, room.MuteVideo, room.Kick, room.Leave, room.End, room.Rename} {
 		if held := heldAfter(t, op); (held > 0) != (op == room.Rename) {
 			t.Errorf("after a %s, %d frames are held", op, held)
-		}
-	}
-}
-
-func TestVideoThatIsBeingPlayedOutAsItIsTurnedOffIsSent(t *testing.T) {
-	bug := knownbug.Expect(t, "An RTMP encoder that sends in bursts can lose its last, and long ones are not mixed")
-	for _, op := range []room.Op{room.VideoOff, room.MuteVideo} {
-		if held := heldAfter(t, op); held > 10 {
-			t.Errorf("a %s loses %d frames, which is more than a burst", op, held)
-		} else if held > 0 {
-			bug.Errorf("a %s loses %d frames", op, held)
 		}
 	}
 }

@@ -286,7 +286,7 @@ func TestARelayProvesTheAgeOfABacklogThatCameJustBeforeItHeardOfAMute(t *testing
 	t.Parallel()
 	for _, before := range []time.Duration{200 * ms, 2 * time.Second} {
 		c, guests := start(t, clean, clean)
-		g, proved := guests[1], c.stragglersAt(standby)
+		g, proved := guests[1], c.latePacketsAt(standby)
 		g.stall(4 * time.Second)
 		c.run(300 * ms)
 		g.move(standby)
@@ -307,7 +307,7 @@ func TestARelayProvesTheAgeOfABacklogThatCameJustBeforeItHeardOfAMute(t *testing
 func TestABacklogThatNoMuteFollowsSoonIsLoggedOnce(t *testing.T) {
 	t.Parallel()
 	c, guests := start(t, clean, clean)
-	g, again := guests[1], c.stragglersAt(standby)
+	g, again := guests[1], c.latePacketsAt(standby)
 	g.stall(4 * time.Second)
 	c.run(300 * ms)
 	g.move(standby)
@@ -318,8 +318,8 @@ func TestABacklogThatNoMuteFollowsSoonIsLoggedOnce(t *testing.T) {
 	}
 }
 
-// stragglersAt returns a mixer's subscription to a relay, which notes only the stragglers.
-func (c *cell) stragglersAt(relay int) *testSubscriber {
+// latePacketsAt returns a mixer's subscription to a relay, which notes only the late packets.
+func (c *cell) latePacketsAt(relay int) *testSubscriber {
 	proved := c.relays[relay].testSubscriber(trunk.Local, c.now)
 	proved.deliver = func(run trunk.Run) {
 		for p := range run.Packets() {
@@ -333,7 +333,7 @@ func (c *cell) stragglersAt(relay int) *testSubscriber {
 
 func proveBacklogBeforeAMute(t *testing.T, lose func(*cell)) {
 	c, guests := start(t, clean, clean)
-	g, proved, since := guests[1], c.stragglersAt(primary), c.now.Add(ms)
+	g, proved, since := guests[1], c.latePacketsAt(primary), c.now.Add(ms)
 	g.stall(4 * time.Second)
 	lose(c)
 	c.announce()
@@ -615,10 +615,10 @@ func reportInALag(t *testing.T, client string) {
 	}
 }
 
-func TestStragglersBringTheKeyframeWithWhichTheirSpeakerMoved(t *testing.T) {
+func TestLatePacketsBringTheKeyframeWithWhichTheirSpeakerMoved(t *testing.T) {
 	t.Parallel()
 	c, guests := start(t, clean, clean)
-	g, proved, keyed := guests[1], c.stragglersAt(standby), c.now.Add(50*ms)
+	g, proved, keyed := guests[1], c.latePacketsAt(standby), c.now.Add(50*ms)
 	g.move(standby)
 	c.run(700 * ms)
 	g.stall(5 * time.Second)
@@ -628,6 +628,6 @@ func TestStragglersBringTheKeyframeWithWhichTheirSpeakerMoved(t *testing.T) {
 	c.run(5 * time.Second)
 	leaked, _ := proved.share(g, true, muted, c.now)
 	if got, _ := proved.share(g, true, keyed, muted.Add(-100*ms)); got < 1 || leaked > 0 {
-		t.Errorf("the stragglers have %.2f of the video since the keyframe, and %.2f of the mute", got, leaked)
+		t.Errorf("the late packets have %.2f of the video since the keyframe, and %.2f of the mute", got, leaked)
 	}
 }
