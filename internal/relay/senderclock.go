@@ -117,6 +117,9 @@ func (c *conn) dateByReport(now clock.Time, ssrc uint32, r rtc.Reading) {
 	if c.queue.Report(now, ssrc, r); r.NTP == 0 {
 		return
 	}
+	if ssrc == c.receivers[rtc.Audio].SSRC() {
+		c.queue.AudioReport(r, c.formats.AudioCodec)
+	}
 	c.clock.reported, c.clock.reportedAt = capture.SenderTimeAt(r.NTP.Time()), now
 	rtt := now.Sub(c.checkedAt)
 	if c.checkedAt.Sub(c.rtpAt) >= capture.MaxFrameGap && rtt <= onair.PromptAge && !c.sendOnly() {

@@ -310,7 +310,7 @@ func TestNoRandomShowLetsOutWhatWasCapturedOffAir(t *testing.T) {
 			t.Error("that is over 4%")
 		}
 	})
-	seeds := []uint64{621} // It has leaked.
+	seeds := []uint64{621, 682, 797, 1146, 1772} // These have leaked or lost.
 	for seed := range *showSeeds {
 		seeds = append(seeds, seed)
 	}

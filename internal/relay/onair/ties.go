@@ -3,8 +3,10 @@ package onair
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"kiteline.dev/kiteline/internal/room"
+	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/rtc/capture"
 	"kiteline.dev/kiteline/internal/sys/clock"
 )
@@ -24,6 +26,29 @@ type ties struct {
 	late capture.Bounds
 	// movedAt is the earliest capture time of what the speaker has sent to the other relay while packets waited here, or 0.
 	movedAt clock.Time
+
+	// lastReport is the last sender report of the audio. If the timestamps had fallen behind the sender's clock at a recent report,
+	// slip is by how much and slippedAt when. They may have stood still. But pion dates a report by the sending of its last packet,
+	// so a queue inside it looks the same, and the packets in that queue then seem later than they are.
+	lastReport rtc.Reading
+	slip       time.Duration
+	slippedAt  capture.SenderTime
+}
+
+// AudioReport takes each sender report of the audio, whose timestamps are in the ticks of a codec.
+func (q *Queue) AudioReport(r rtc.Reading, codec rtc.Codec) {
+	t, written := &q.ties, capture.SenderTimeAt(r.NTP.Time())
+	elapsed := r.NTP.Time().Sub(t.lastReport.NTP.Time())
+	if t.lastReport.NTP != 0 && elapsed <= 0 {
+		return // Another has overtaken it.
+	}
+	if written.Sub(t.slippedAt) > room.UnboundedAge && len(q.tracks) == 0 {
+		t.slip = 0
+	}
+	if slip := elapsed - codec.Time(int64(int32(r.Time-t.lastReport.Time))).Sub(0); t.lastReport.NTP != 0 && slip.Abs() > maxGain {
+		t.slip, t.slippedAt = min(max(0, t.slip+slip), room.UnboundedAge), written
+	}
+	t.lastReport = r
 }
 
 // PacketElsewhere takes the bounds of a packet that the same named client has sent on another connection.
@@ -79,39 +104,50 @@ func (q *Queue) dateByMove() {
 	}
 }
 
-// shareSenderTime gives a time on the sender's clock to the packets that came before their track's first sender report.
-func (t *track) shareSenderTime() {
-	var timed *entry // the next entry that has such a time
+// dateBySender dates a track's entries by their times on the sender's clock.
+func (q *Queue) dateBySender(t *track, c *Conditions) {
+	var timed *entry              // the next entry that has such a time
+	var sender capture.SenderTime // and the earliest that its own and later ones give it
 	for i := range slices.Backward(t.entries) {
-		if e := &t.entries[i]; e.own.Sender != 0 {
-			timed = e
-		} else if timed != nil && !e.silenceBefore(timed) {
-			e.own.Sender = timed.own.After(-e.until(timed)).Sender
+		e := &t.entries[i]
+		var byNext capture.SenderTime
+		if timed != nil {
+			byNext = capture.Bounds{Sender: sender}.After(-e.until(timed)).Sender
+		}
+		if e.own.Sender == 0 && timed != nil && !e.silenceBefore(timed) {
+			e.own.Sender = byNext // The packet came before its track's first report.
+		}
+		if e.own.Sender == 0 {
+			continue
+		}
+		// A report that is dated by the sending makes the packets behind a queue seem too late. The next true report shows that.
+		if timed, sender = e, e.own.Sender; byNext != 0 && byNext.Sub(sender) < 0 {
+			sender = byNext
+		}
+		if e.state == report {
+			q.dateReport(e)
+		} else if q.ties.early.Sender != 0 {
+			e.raise(q.ties.early.At(sender).Earliest().Add(-q.heldBySender(e, c)))
 		}
 	}
 }
 
-// dateBySender dates a track's entries by their times on the sender's clock.
-func (q *Queue) dateBySender(t *track, c *Conditions) {
-	early, late := q.ties.early, q.ties.late
-	t.shareSenderTime()
-	for i := range t.entries {
-		switch e := &t.entries[i]; {
-		case e.own.Sender == 0:
-		case e.state == report:
-			// The sender's clock may have stood still after the tie, so the tie dates no later report.
-			if late.Sender == 0 || late.Sender.Sub(e.own.Sender) < 0 {
-				continue
-			}
-			if latest := max(e.earliest, late.At(e.own.Sender).Latest()); latest < e.latest {
-				e.latest, q.backlogAt = latest, cmp.Or(q.backlogAt, e.arrived)
-			}
-		case early.Sender != 0:
-			held := c.Encoding[kindOf(&e.Packet)]
-			if !q.ties.exact {
-				held += c.SenderQueue
-			}
-			e.raise(early.At(e.own.Sender).Earliest().Add(-held))
-		}
+// dateReport narrows the upper bound on a report. The sender's clock may have stood still after the tie, so that dates no later report.
+func (q *Queue) dateReport(e *entry) {
+	late := q.ties.late
+	if late.Sender == 0 || late.Sender.Sub(e.own.Sender) < 0 {
+		return
 	}
+	if latest := max(e.earliest, late.At(e.own.Sender).Latest()); latest < e.latest {
+		e.latest, q.backlogAt = latest, cmp.Or(q.backlogAt, e.arrived)
+	}
+}
+
+// heldBySender returns by how much a lower bound from the early tie may be too late for a packet.
+func (q *Queue) heldBySender(e *entry, c *Conditions) time.Duration {
+	held := c.Encoding[kindOf(&e.Packet)] + q.ties.slip
+	if !q.ties.exact {
+		held += c.SenderQueue
+	}
+	return held
 }

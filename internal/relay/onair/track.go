@@ -141,39 +141,58 @@ func (t *track) narrow(backlog, encoder bool) {
 	if encoder {
 		longestGap = capture.MaxFrameGap // An encoder's timestamps may jump at any gap.
 	}
-	var nextPacket *entry
+	var nextPacket, reported *entry // the latter is the next packet that closely follows a sender report
 	for i := len(t.entries) - 2; i >= 0; i-- {
 		e, next := &t.entries[i], &t.entries[i+1]
 		if next.state != report {
 			nextPacket = next
+		} else if nextPacket != nil && nextPacket.arrived.Sub(next.arrived) <= capture.MaxFrameGap {
+			reported = nextPacket
 		}
 		gap := e.until(next)
 		if gap <= -capture.MaxFrameGap || gap >= longestGap {
-			nextPacket = nil
+			nextPacket, reported = nil, nil
 			continue
 		}
 		if backlog || next.state == report {
 			e.latest = min(e.latest, next.latest.Add(-gap))
 		}
-		if nextPacket != nil && e.state != report {
-			e.raiseBy(nextPacket, encoder)
+		switch {
+		case nextPacket == nil || e.state == report:
+		case !e.Video && !encoder && e.silenceBefore(nextPacket):
+			e.raiseAcrossSilence(nextPacket, reported)
+		default:
+			e.raiseBy(nextPacket)
 		}
 	}
 }
 
-// raiseBy takes the lower bound that the next packet of its track puts on an entry.
-//
-// A browser's audio timestamps stand still while it sends to the other relay. So after a silence that the timestamps do not show, only
-// the sender's own clock says how far apart the two packets are. Failing that, the later one shows how long a queue the sender has,
-// and so whether the entry's provisional bound holds.
-func (e *entry) raiseBy(next *entry, encoder bool) {
-	apart, limit := e.until(next), room.Never
-	if e.own.Sender != 0 && next.own.Sender != 0 {
-		apart = max(apart, next.own.Sender.Sub(e.own.Sender)-2*time.Millisecond) // That clock is rounded to milliseconds.
-	} else if !e.Video && !encoder && e.silenceBefore(next) {
-		apart, limit = next.arrived.Sub(e.arrived), e.provisional
+// raiseBy takes the lower bound that a later packet of its track puts on an entry.
+func (e *entry) raiseBy(later *entry) {
+	apart := e.until(later) + max(0, e.slipUntil(later)-2*time.Millisecond) // The sender's clock is rounded to milliseconds.
+	e.raise(capture.Bounds{Capture: later.earliest}.After(-apart).Earliest())
+}
+
+// slipUntil returns for how long the sender's clock shows the timestamps to have stood still before a later entry, or 0.
+func (e *entry) slipUntil(later *entry) time.Duration {
+	if e.own.Sender == 0 || later.own.Sender == 0 {
+		return 0
 	}
-	e.raise(min(limit, capture.Bounds{Capture: next.earliest}.After(-apart).Earliest()))
+	return later.own.Sender.Sub(e.own.Sender) - e.until(later)
+}
+
+// raiseAcrossSilence is raiseBy for audio after which the timestamps may have stood still, as a browser's do while it sends to the
+// other relay. Only the sender's clock spans that, and only once a new report has set it. reported is the first packet since, or nil.
+// Failing that, the next packet shows how long a queue the sender has, and so whether the entry's provisional bound holds.
+func (e *entry) raiseAcrossSilence(next, reported *entry) {
+	switch {
+	case e.slipUntil(next) > capture.MaxFrameGap:
+		e.raiseBy(next)
+	case reported != nil && reported.own.Sender != 0 && e.own.Sender != 0:
+		e.raiseBy(reported)
+	default:
+		e.raise(min(e.provisional, next.earliest.Add(e.arrived.Sub(next.arrived))))
+	}
 }
 
 // silenceBefore reports whether a later entry came after a silence that its timestamp does not account for.
