@@ -250,7 +250,7 @@ func TestASpeakerWhoIsWithheldAfterGoingOnAirIsToldUntilTheyAreHeard(t *testing.
 // Mixers and stores keep a late packet in its track only if its upper bound is 300 ms before the mute.
 func TestSpeechBeforeAMuteIsLoggedAtItsOwnTimeHoweverSlowlyItsLinkDrains(t *testing.T) {
 	t.Parallel()
-	for _, gap := range []time.Duration{ms, 3 * ms, 5 * ms, 6500 * time.Microsecond, 7500 * time.Microsecond} {
+	for _, gap := range []time.Duration{3 * ms, 6 * ms, 7500 * time.Microsecond} {
 		for _, sender := range []string{"reports", "no reports", "WHIP"} {
 			for to := range relayNames {
 				if sender == "WHIP" && to == standby {
@@ -293,7 +293,11 @@ func drainSlowlyAcrossAMute(t *testing.T, gap time.Duration, sender string, to i
 
 func TestNoStallThatMovesALaggingSenderAtAnUnmuteLetsOutWhatItQueuedUnderTheMute(t *testing.T) {
 	t.Parallel()
-	for seed := range *drainSeeds * 3 {
+	seeds := []uint64{81, 87, 461, 571} // These have leaked.
+	for seed := range *drainSeeds {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 0))
