@@ -57,6 +57,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [The ledger's own links](the-ledgers-own-links.md): a cut that lasted twice as long for Raft, and a choked leader.
 - [One answer](one-answer.md) for each seat change, by compare-and-swap, with no leader among the control nodes.
 - [Mutes](mutes.md): the speaker, the host and the operator have one each.
+- [One queue](one-queue.md) in the relay gives each packet one of three verdicts, and quarantines what stays unverified.
 - [Backstage](backstage.md): one notion of on air for backstage, rehearsals and muted video.
 - [Kubernetes](kubernetes.md): a node drains itself on SIGTERM only if it is told to, and the cell forgets disposable nodes.
 - [Webhooks](webhook-ids.md) carry one event each, so that a retry keeps its id.

@@ -14,7 +14,14 @@
 
 **Test.** `TestAMoveJustAfterAnUnmuteLetsOutNothingThatALaggingSenderQueuedUnderIt`. Without the fix the mixer has 8 to 28% of the mute's sound. Its first form passed either way, because its client had no name.
 
-## Still open
+## The second fix
 
 An independent test of this fix stalled such a sender's link across the unmute, so that its queue went to the standby. Up to 0.6 s of the mute was saved in 9 of 20 rooms, and in 12 of 16 before the fix.
-The likely cause is that the standby's first reports wait in the stall too, and the other relay does not tell it of the delay. No fix was tried. `TestAStandbyLetsOutNothingThatALaggingSenderQueuedUnderAMute` is expected to fail.
+The standby sees such a queue from its first frame, so only sender reports show it. Those may be seconds away, or have waited in the same stall, and video may have none.
+
+The other relay already passes on when the speaker's last report reached it. For 30 s after a move, a packet now counts as no newer than that report implies, and as up to 3 s old if it has no time on the sender's clock. Video without reports counts as being as old as its audio.
+That applies only until one of the relays has forwarded the speaker after the unmute.
+
+**Cost.** A speaker who changes relay within 3 s of an unmute is unheard until their first report there.
+
+**Test.** `go test ./internal/relay -run NoStallThatMovesALaggingSender -drains 900` leaks in none of its cases. Three earlier forms of the fix leaked in some: they trusted a report that had waited in the stall, let a slower report replace a quicker one, or let the rule lapse while packets still waited.

@@ -31,7 +31,7 @@ It counts the return from the ledger's date, plus that, plus 300 ms. With no rea
 
 **Cause.** It dropped all that it took for off air. Since relays enforce `video_off`, that included the video after a missed `camera_on`, which 0.6.0 saved.
 
-**Fix** (`internal/relay/missed.go`). A relay that has read no control node's clock for 2 s keeps such packets in memory, each with its earliest capture time, until 3 s after the cut. When the news comes, those that are surely later than its date go on air. An encoder's last 3 s are always kept, since it has no standby to move to while the cut is noticed.
+**Fix,** which [the one queue](../one-queue.md) has since replaced. A relay that has read no control node's clock for 2 s keeps such packets in memory, each with its earliest capture time, until 3 s after the cut. When the news comes, those that are surely later than its date go on air. An encoder's last 3 s are always kept, since it has no standby to move to while the cut is noticed.
 
 | weighed | why not |
 |---|---|

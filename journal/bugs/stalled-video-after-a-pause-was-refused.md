@@ -12,6 +12,6 @@
 
 **Cost.** A mixer keeps a flow's video for 10 s after a straggler.
 
-**Still open.** With no mute, no frames are kept for the stragglers, and a relay that the speaker has left in the stall forgets their keyframe after 8 s. The mixer has it, but a new one does not. That showed three times, for 0.2 to 0.4 s of video. We had no time to try a fix. `TestANewMixerGetsTheKeyframeOfVideoThatALongStallHeld` is expected to fail.
+**With no mute,** no frames were kept for the late ones. The mixer has them, but a new one does not. That showed three times, for 0.2 to 0.4 s of video. A relay now logs the video since the last keyframe again when a silent link resumes, if a mixer has subscribed meanwhile. `TestANewMixerGetsTheKeyframeOfVideoThatALongStallHeld` shows it.
 
 **Test.** `go test ./internal/mixer ./internal/store ./internal/relay -run 'StalledVideoFromJustAfter|ASuccessorHasDropped|BringTheKeyframe'`.

@@ -1,0 +1,11 @@
+# Speech before a mute was lost if its link drained slowly
+
+**Found by** an independent test of stalls. A link stalled for 12 s, its guest was muted after 9 s, and it then drained at 1.5 times the guest's rate. Up to 5 s of speech from before the mute were saved nowhere.
+
+**Cause.** The relay took a backlog for drained once it had gained nothing for 250 ms, and a slow drain shows its gains further apart than that. Each packet was therefore logged at the first moment at which its upper bound fell before the mute, although it was seconds older. Mixers and stores want 300 ms before a revocation, and dropped it.
+
+**Fix.** A track has drained only once its newest packet has come promptly by its own bounds. If no round trip shows that either way, the track must have gained nothing for 2 s.
+
+**Cost.** Late speech stays in the relay's memory until its link has caught up, for at most 30 s. After that it is logged with the bounds that it has, and what mixers then cannot verify goes to the quarantine.
+
+**Test.** `go test ./internal/relay -run HoweverSlowlyItsLinkDrains`, and `TestABacklogThatAMuteOvertakesGoesToItsTrackAtItsOwnTime` in package onair.
