@@ -37,4 +37,4 @@ On a good link a mute and its unmute put about 0.1 s of on-air sound in the rela
 - Two connections that name no `client` no longer share a clock, since they may be two devices at one address. What such a speaker leaves behind in a stall goes to the quarantine, where it used to reach the track.
 - Each packet from off air or from backstage is copied and kept for 3 s, and an encoder's for 30 s. We did not keep everyone's for 30 s, which would take gigabytes in a full cell. So a relay that reads the control nodes' clocks, and yet hears of an unmute over 3 s late, loses a client's speech from before those 3 s. Control sends each change to the relays itself when they lag, and we have not seen that happen.
 - Every connection that loses its seat is kept until it has caught up, or for 30 s. Even a good link holds a speaker's last words at a kick.
-- A packet that is promptly on air is not copied. BENCH
+- A packet that is promptly on air is not copied. On a shared core, three alternating runs of `BenchmarkLoop` took 4.6 to 5.5 µs a packet before, and 4.1 to 5.0 µs after, which is within their noise.

@@ -16,7 +16,7 @@ It ran 647bc1ac, after which only [one small fix](../bugs/one-lost-part-hid-ever
 
 - 70 rooms with 26 faults gave 7,435 timed requests and 234,496 mixed frames. **T5 broke:** seven pictures in one room's tracks lay 0.8 to 1 s off, 4 s after both relays had restarted. That was not repeated or traced.
   B3, B7, B9 to B11, D5, D9, D15, F1 to F4, F7, F9, F11, F13, K1, K3, K5, L5, O26, S1 to S7, S11 to S14, S17, T1 to T4, U9, U10, U12, V2, V8, W1 and W2 held.
-- Its own WebRTC speakers showed no breach in 418,821 frames with 40 faults. A directed case found [a leak](../bugs/a-move-let-a-lagging-senders-mute-out.md#still-open).
+- Its own WebRTC speakers showed no breach in 418,821 frames with 40 faults. A directed case found [a leak](../bugs/a-move-let-a-lagging-senders-mute-out.md#the-second-fix).
 
 ## Four large scenarios
 
