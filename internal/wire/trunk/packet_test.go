@@ -34,7 +34,8 @@ func TestARunsSenderClockPassesTheWire(t *testing.T) {
 func TestNoOnAirIntervalHasAQuarantinedStream(t *testing.T) {
 	for _, since := range []uint64{1, 1<<20 - 1, 1 << 20, 1<<20 + 1, 3 << 20} {
 		s, quarantined := NewStream(since, 7), QuarantineStream(7)
-		if s.Quarantined() || !s.Within(since) || QuarantineStream(uint64(s)) != quarantined || quarantined.Within(since) || quarantined.After(since) {
+		mistaken := s.Quarantined() || quarantined.Within(since) || quarantined.After(since)
+		if mistaken || !s.Within(since) || QuarantineStream(uint64(s)) != quarantined {
 			t.Errorf("the stream of version %d is %x", since, s)
 		}
 	}
