@@ -46,7 +46,22 @@ func (s *savedShow) write(action func()) {
 		s.seats.PlaceRevocations(before.Version, room.Position{Relayed: now.Add(-100 * ms)})
 		s.seats.SetCutoff(before.Version, room.Cutoff{At: now.Add(room.NoticeTime), Sources: [2]uint64{1, 2}})
 		s.keeper.Seat(now, new(s.seats))
+		s.announce()
+		last := &s.audiences[len(s.audiences)-1]
+		last.mixer[rtc.Video] = last.mixer[rtc.Video] && !s.made[room.VideoOff]
 	}
+}
+
+// toggleCamera has the guest turn their camera off or on. They go on sending its pictures.
+func (s *savedShow) toggleCamera() {
+	if s.now.Sub(s.queuedAt) < 1500*ms {
+		return
+	}
+	op := map[bool]room.Op{false: room.VideoOff, true: room.CameraOn}[s.made[room.VideoOff]]
+	s.seats, _, _ = s.seats.Apply(room.Change{Op: op, Speaker: s.guest.id, By: s.guest.id})
+	s.made[room.VideoOff], s.changedAt = op == room.VideoOff, s.now
+	s.note(op)
+	s.noteAudience()
 }
 
 func (s *savedShow) cut(last bool) {
@@ -105,7 +120,11 @@ func TestNoRandomShowLosesOrLeaksAFrameOnItsWayThroughAMixer(t *testing.T) {
 			s := newSavedShow(t, seed)
 			s.guest.nameClient([]string{"", "named"}[n%2])
 			for range 40 {
-				s.write(s.act)
+				if n%3 == 0 && s.random.IntN(6) == 0 {
+					s.write(s.toggleCamera)
+				} else {
+					s.write(s.act)
+				}
 				s.play(s.between(20*ms, time.Second))
 			}
 			if n%4 < 2 { // The kick finds the link in any state.
