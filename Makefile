@@ -7,7 +7,7 @@ MOST_DURATIONS := 486
 ETCD := bin/tools/etcd
 PACKAGES := . ./player ./speaker ./audit ./mutants ./cmd/... ./internal/... ./scripts/e2e ./scripts/release ./web
 # These time real processes, sockets or the scheduler, so they need cores of their own.
-TIMED := ./speaker $(addprefix ./internal/,ledger/member media/real lab/disk lab/link lab/network sys/machine sys/sandbox sys/shed wire/trunk/wan)
+TIMED := ./speaker $(addprefix ./internal/,media/real lab/disk lab/link lab/network sys/machine sys/sandbox sys/shed wire/trunk/wan)
 # These go first, so that no run ends by waiting for one of them.
 SLOWEST := $(addprefix ./internal/,relay control store control/federation control/placement edge mixer/align ledger)
 # For names in scripts other than Latin, Greek and Cyrillic, and for emoji.
@@ -27,7 +27,7 @@ PREVIOUS_BUILD := bin/tools/previous-$(PREVIOUS)/kiteline
 # With the release made first, the tests of installing find its packages compiled.
 E2E_NEEDS := build release tools modules $(WEB_TOOLS) $(ETCD) $(LIBDATACHANNEL) $(FFMPEG_WHIP) $(HELM) $(PREVIOUS_BUILD)
 
-.PHONY: help run build test quick lint unit untimed timed sim compile modules e2e mutants upgrade bench release licences tools clean
+.PHONY: help run build test quick lint unit untimed timed members sim compile modules e2e mutants upgrade bench release licences tools clean
 
 help: ## Show this list
 	@awk -F ':.*## ' '/^[a-z0-9]+:.*## / {printf "make %-8s %s\n", $$1, $$2}' Makefile
@@ -45,7 +45,7 @@ test: ## Lint, and run every test. It takes under 20 minutes on 32 cores
 	@scripts/need npm
 	$(MAKE) --no-print-directory -j lint compile $(E2E_NEEDS)
 	@echo "$$(grep -rh --include='*_test.go' 'knownbug\.Expect' e2e internal | wc -l) tests show docs/known-issues.md and docs/limits.md, and are expected to fail."
-	go run ./scripts/e2e timed=4 untimed sim
+	go run ./scripts/e2e members=4 timed=2 untimed sim
 
 quick: lint tools build ## Lint, test the packages and the simulation, and run a score of end-to-end tests. It takes five minutes
 	go test $(PACKAGES) # The race detector alone would take the five minutes.
@@ -58,14 +58,19 @@ lint: $(LINT) $(WEB_TOOLS) ## Check format and style
 	cd web && npx tsc -p jsconfig.json
 	! git --no-pager grep -nE '.{141}' -- '*.js' '*.mjs' '*.ts' # No line is over 140 characters.
 
-unit: untimed timed sim ## Test the packages, under the race detector, and the simulation
+unit: untimed timed members sim ## Test the packages, under the race detector, and the simulation
 
+# With fewer packages at once than there are cores, the slowest get on although they share those cores.
 untimed: tools $(WEB_TOOLS)
-	go test -race -timeout 30m $$(go list $(SLOWEST) $(PACKAGES) | grep -vxF "$$(go list $(TIMED) ./internal/sim)")
+	go test -race -timeout 30m -p $$(($$(nproc) / 2 + 1)) $$(go list $(SLOWEST) $(PACKAGES) | grep -vxF "$$(go list $(TIMED) ./internal/ledger/member ./internal/sim)")
 	cd web && npm test
 
 timed: tools
 	go test -race -timeout 30m -p 1 $(TIMED)
+
+# It times real members of the ledger.
+members:
+	go test -race -timeout 30m ./internal/ledger/member
 
 # It has one thread to a seed, and the detector would make it ten times slower.
 sim:

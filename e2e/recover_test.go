@@ -192,7 +192,7 @@ func (c *cell) openWithKey(key string) (answer struct {
 
 // One cell goes through three disasters, and keeps all its earlier recordings through each.
 //
-//e2e:shared 4
+//e2e:cores 4
 func TestRecoverRebuildsTheLedgerFromTheStores(t *testing.T) {
 	c := startOpenManualCell(t)
 	controls, stores := c.ofRole(ledger.Control), c.ofRole(ledger.Store)

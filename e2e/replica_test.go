@@ -130,7 +130,7 @@ func TestACellStartsAfterARecoveryThroughItsMixersHost(t *testing.T) {
 	c.wantServed(id, announced)
 }
 
-//e2e:shared 2
+//e2e:cores 2
 func TestACellStartsAfterARecoveryThroughAHostThatNoNodeUses(t *testing.T) {
 	c, s3 := startOnS3(t)
 	id, announced := c.recordShow(1)

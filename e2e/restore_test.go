@@ -123,7 +123,7 @@ func TestAKeyOpensNoSecondRoomAfterARotationAndTwoRecoveries(t *testing.T) {
 
 // One store has missed a deletion and a room. Of the two that have not, one is wiped and the other absent.
 //
-//e2e:shared 2
+//e2e:cores 2
 func TestARecoveryWithoutTwoStoresNeedsForce(t *testing.T) {
 	c := startManualCell(t)
 	stores := c.ofRole(ledger.Store)
