@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -153,13 +154,16 @@ func (c *Cluster) mourn(n *node, process *proc.Process) {
 	c.crashes = append(c.crashes, crash)
 }
 
-// LastWords returns the line of a log that best says why its node stopped.
+var stackFrame = regexp.MustCompile(`[\w-]+/\w+\.go:\d+`)
+
+// LastWords returns the line of a log that best says why its node stopped. Of a panic it also gives the innermost frames.
 func LastWords(path string) string {
 	text, _ := os.ReadFile(path) // a log that can't be read has no words
 	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
-	for _, line := range lines {
+	for i, line := range lines {
 		if strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ") {
-			return line
+			frames := stackFrame.FindAllString(strings.Join(lines[i:], "\n"), 6)
+			return strings.Join(append([]string{line}, frames...), ", at ")
 		}
 	}
 	return lines[len(lines)-1]
