@@ -46,10 +46,10 @@ faults: [{at: 1s, do: kill, node: "relay:0"}, {at: 6s, do: starve, node: "relay:
 `), "--dir", t.TempDir(), "--report", path)
 	for _, d := range demandNoWrongAnswer(t, path, output).Groups[0].Delivery {
 		switch late := float64(d.Missed+d.Excused) / float64(d.Due+d.Excused); {
-		case d.Kind == "audio" && late > 0.75: // The death and the starving take up to a third.
+		case d.Kind == "audio" && late > 0.5: // The death and the starving take up to a third.
 			t.Errorf("%.0f%% of the audio from %s was late or missing", 100*late, d.Path)
-		case d.Path == "good to good" && d.Kind == "video" && late > 0.2:
-			bug.Errorf("%.0f%% of the video was late or missing", 100*late)
+		case d.Path == "good to good" && d.Kind == "video":
+			bug.Measure("the percentage of video that was late or missing", 100*late, 20, 92)
 		}
 	}
 	t.Log(output)

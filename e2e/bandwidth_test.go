@@ -31,20 +31,23 @@ const noisyCamera = `
 func TestBrowsersGetTheLayerThatTheirDownlinkCarries(t *testing.T) {
 	t.Parallel()
 	capDownlinks(t, `window.media = await navigator.mediaDevices.getUserMedia({audio: `+
-		`true, video: {width: 640, height: 360}});`, 330, t.Fatalf)
+		`true, video: {width: 640, height: 360}});`, 330)
 }
 
 // The camera fills its layers.
 //
 //e2e:cores 4
 func TestBrowsersGetTheLayerOfABusyCameraThatTheirDownlinkCarries(t *testing.T) {
-	bug := knownbug.ExpectByChance(t, "A busy camera's picture can be slow to follow a listener's link")
-	capDownlinks(t, noisyCamera, 420, bug.Errorf)
+	bug := knownbug.Expect(t, "A busy camera's picture can be slow to follow a listener's link")
+	for _, took := range capDownlinks(t, noisyCamera, 420) {
+		bug.Measure("the seconds until both listeners had 30 frames of the right layer", took.Seconds(), 6, 60)
+	}
 }
 
 // capDownlinks caps two listeners' links for a while, with room for the audio and a camera's lower layer.
-// Chromium reports on every packet, and Firefox on video alone. It calls late if one takes over a minute to follow.
-func capDownlinks(t *testing.T, camera string, kbps float64, late func(string, ...any)) {
+// Chromium reports on every packet, and Firefox on video alone. Each must follow within a minute.
+// It returns how long both took to follow the start, the cap and its end.
+func capDownlinks(t *testing.T, camera string, kbps float64) (took []time.Duration) {
 	c := startCell(t)
 	r := c.createRoom(api.NewRoom{})
 	page := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<!doctype html>") }))
@@ -88,11 +91,12 @@ func capDownlinks(t *testing.T, camera string, kbps float64, late func(string, .
 			for since := time.Now(); !eval[bool](b, `return shown.height === %d && shown.frames > 30`,
 				step.height); time.Sleep(100 * time.Millisecond) {
 				if time.Since(since) > time.Minute {
-					late("with a cap of %v kbit/s, a listener had no 30 frames of %d lines in a minute", step.kbps, step.height)
-					return
+					t.Fatalf("with a cap of %v kbit/s, a listener had no 30 frames of %d lines in a minute", step.kbps, step.height)
 				}
 			}
 		}
 		t.Logf("with a cap of %v kbit/s, both had 30 frames of %d lines after %v", step.kbps, step.height, time.Since(began))
+		took = append(took, time.Since(began))
 	}
+	return took
 }

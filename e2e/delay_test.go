@@ -1,11 +1,14 @@
 package e2e
 
 import (
+	"cmp"
 	"encoding/json"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"kiteline.dev/kiteline/internal/lab/browsers"
@@ -30,13 +33,35 @@ func TestTheBrowserBenchmarkMeasuresTheDelayOfItsLinks(t *testing.T) {
 //e2e:cores 6
 func TestChromiumsVideoIsInTimeAtFivePercentLoss(t *testing.T) {
 	bug := knownbug.ExpectByChance(t, "A browser's video misses its targets at 5% loss")
-	for _, l := range measureBrowsers(t, "--seed=21", "--for=20s").Phases[0].Listeners {
-		// The bug is in the tail. A median of "never" is zero here.
-		if min(l.MouthToEar.P50, l.GlassToGlass.P50) == 0 || max(l.MouthToEar.P50, l.GlassToGlass.P50) > 2000 {
-			t.Errorf("speaker %d had medians of %.0f ms for sound and %.0f ms for video", l.Speaker, l.MouthToEar.P50, l.GlassToGlass.P50)
+	measureDelays(t, bug, measureBrowsers(t, "--seed=21", "--for=20s"))
+}
+
+// orNever returns a delay of a report. What never arrived is null in JSON, and so zero in the report.
+func orNever(delay browsers.Figure) float64 { return cmp.Or(float64(delay), math.Inf(1)) }
+
+// measureDelays holds each listener's sound and video to the promise, and to bounds that only a regression breaks.
+// A run that misses a bound is excused only if the machine was too slow for it, and never if a median is over 2 s.
+func measureDelays(t *testing.T, bug *knownbug.Bug, report browsers.Report) {
+	t.Helper()
+	for _, l := range report.Phases[0].Listeners {
+		if sound, video := orNever(l.MouthToEar.P50), orNever(l.GlassToGlass.P50); max(sound, video) > 2000 {
+			t.Errorf("speaker %d had medians of %.0f ms for sound and %.0f ms for video", l.Speaker, sound, video)
 		}
-		if l.GlassToGlass.P99 > 400 || l.FrozenPerMinute > 1 {
-			bug.Errorf("speaker %d saw video %.0f ms late at p99, frozen for %.1f s a minute", l.Speaker, l.GlassToGlass.P99, l.FrozenPerMinute)
+	}
+	for _, l := range report.Phases[0].Listeners {
+		for _, f := range []struct {
+			what                 string
+			got, promised, bound float64
+		}{
+			{"the sound's delay at the median, in ms", orNever(l.MouthToEar.P50), 400, 550},
+			{"the video's delay at the median, in ms", orNever(l.GlassToGlass.P50), 400, 550},
+			{"the video's delay at p99, in ms", orNever(l.GlassToGlass.P99), 400, 750},
+			{"the seconds a minute that the picture froze", float64(l.FrozenPerMinute), 1, 2 * 60 / report.Phases[0].Seconds}, // 2 s in all
+		} {
+			if f.got > f.bound && len(report.Invalid) > 0 {
+				skipAsLate(t, strings.Join(report.Invalid, "\n"))
+			}
+			bug.Measure(f.what, f.got, f.promised, f.bound)
 		}
 	}
 }

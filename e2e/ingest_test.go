@@ -263,4 +263,5 @@ func TestAnRTMPEncoderOfOneFrameASecondIsInTheFeed(t *testing.T) {
 		}
 		return struct{}{}, err
 	})
+	bug.Measure("the second from which the feed has all its tone", float64(next-1), 8, 24)
 }

@@ -83,9 +83,15 @@ func demandPass(t *testing.T, code int, output string) {
 		return
 	}
 	if onlyLate(code, output) {
-		t.Skipf("this machine is too busy to judge any delay:\n%s", output)
+		skipAsLate(t, output)
 	}
 	t.Fatalf("exit code %d:\n%s", code, output)
+}
+
+// skipAsLate ends a test whose machine was too slow for its time limits. scripts/e2e fails a run in which many tests do that.
+func skipAsLate(t *testing.T, why string) {
+	t.Helper()
+	t.Skipf("this machine is too busy to judge any delay:\n%s", why)
 }
 
 // skipIfUnsupported skips a test if the lab has said that this system or machine cannot run its scenario.
@@ -112,13 +118,23 @@ func demandNoWrongAnswer(t *testing.T, path, output string) report.Report {
 	return r
 }
 
+// demandValidRun is demandNoWrongAnswer for a test that goes on to judge time, which it can only do in a valid run.
+func demandValidRun(t *testing.T, path, output string) report.Report {
+	t.Helper()
+	r := demandNoWrongAnswer(t, path, output)
+	if !r.Valid {
+		demandPass(t, 2, output)
+	}
+	return r
+}
+
 // expectOnly takes the breaches of some promises for a known bug, and fails on any other in a valid run.
 func expectOnly(t *testing.T, bug *knownbug.Bug, r report.Report, promises ...string) {
 	t.Helper()
 	for name, promise := range r.Promises {
 		for _, breach := range promise.Breaches {
 			if slices.Contains(promises, name) {
-				bug.Errorf("%d times, it was not so that %s", breach.Count, breach.Clause)
+				bug.Errorf("%d times in %d, it was not so that %s", breach.Count, promise.Checked, breach.Clause)
 			} else if r.Valid {
 				t.Errorf("%d times, it was not so that %s: %v", breach.Count, breach.Clause, breach.Examples)
 			}

@@ -22,8 +22,11 @@ func TestSpeakersLeaveAControlNodeWithABadLink(t *testing.T) {
 		return
 	}
 	r := demandNoWrongAnswer(t, path, output)
-	if r.HoldMax > 10_000 {
-		t.Errorf("a picture held for over 10 s:\n%s", output)
+	bug.Measure("the longest hold of a picture, in ms", r.HoldMax, 3000, 10_000)
+	for _, d := range r.Groups[0].Delivery {
+		if d.Kind == "audio" && d.Path == "good to good" { // One late mute costs about 0.4%.
+			bug.Measure("the percentage of audio that was late or missing", 100*float64(d.Missed)/float64(d.Due), 0.1, 2)
+		}
 	}
 	expectOnly(t, bug, r, "speaker_delay", "seat_order", "calm", "hold", "live")
 }

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -96,11 +97,7 @@ func TestADeathJustAfterARestartHoldsNoFeedForLong(t *testing.T) {
 		time.Sleep(gap)
 		killNodes(leader)
 		time.Sleep(8 * time.Second)
-		if hold := longestHold(); hold > 5*time.Second {
-			t.Errorf("after a death %v after a restart, the feed has waited for the dead node", gap)
-		} else if hold > 3*time.Second {
-			bug.Errorf("after a death %v after a restart, the feed stood still for %v", gap, hold)
-		}
+		bug.Measure(fmt.Sprintf("the seconds that the feed held after a death %v after a restart", gap), longestHold().Seconds(), 3, 5)
 		leader.start()
 		awaitReady(s.ofRole(ledger.Control)...)
 	}

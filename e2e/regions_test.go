@@ -180,12 +180,5 @@ func TestASpeakerWhoIsCutOffAsksAtABoundedRate(t *testing.T) {
 //e2e:cores 4
 func TestABrowsersVideoIsInTimeAcrossAnOcean(t *testing.T) {
 	bug := knownbug.ExpectByChance(t, "A browser's video takes over 400 ms across an ocean")
-	report := measureBrowsersUnder(t, []string{"unshare", "-rn"}, "--ocean=70ms", "--camera=640x360@30", "--for=6s")
-	for _, l := range report.Phases[0].Listeners {
-		if median := l.GlassToGlass.P50; median == 0 || median > 2000 { // Zero is for "never".
-			t.Errorf("speaker %d had a median of %.0f ms", l.Speaker, median)
-		} else if l.GlassToGlass.P99 > 400 {
-			bug.Errorf("speaker %d saw video %.0f ms late at p99", l.Speaker, l.GlassToGlass.P99)
-		}
-	}
+	measureDelays(t, bug, measureBrowsersUnder(t, []string{"unshare", "-rn"}, "--ocean=70ms", "--camera=640x360@30", "--for=6s"))
 }

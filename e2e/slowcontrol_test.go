@@ -8,6 +8,8 @@ import (
 	"kiteline.dev/kiteline/internal/lab/report"
 )
 
+const announceGap = "the longest time between two announcements, in ms"
+
 // runWithSlowControl runs six rooms through the rest of a scenario, and fails on whatever no fault excuses.
 func runWithSlowControl(t *testing.T, rest string) report.Report {
 	path := filepath.Join(t.TempDir(), "report.json")
@@ -26,7 +28,7 @@ rooms:
     seat_ops: {join: 4, leave: 2, kick: 2, mute: 3, unmute: 16, racing: 0.2}
     viewers: {total: 30, zipf: 0.5, stay: 10s, arrive_over: 2s}
 `+rest), "--dir", t.TempDir(), "--report", path)
-	return demandNoWrongAnswer(t, path, output)
+	return demandValidRun(t, path, output)
 }
 
 //e2e:cores 3
@@ -36,25 +38,23 @@ func TestASlowControlDiskAndADeathHoldNoFeedForOver3s(t *testing.T) {
   - {at: 2s, do: slow_disk, node: "control:leader", by: 200ms, for: 30s}
   - {at: 10s, do: kill, node: "control:leader", for: 15s}
 `)
-	t.Logf("announcements were up to %.0f ms apart, and a picture held for %.0f ms", r.AnnounceGapMax, r.HoldMax)
-	if r.Valid && r.HoldMax > 3000 {
-		t.Error("a picture held for over 3 s")
+	if r.HoldMax > 3000 {
+		t.Errorf("a picture held for %.0f ms", r.HoldMax)
 	}
+	bug.Measure("a seat change at p99, in ms", r.SeatChange.P99, 1000, 5000)
+	bug.Measure("a first picture at p99, in ms", r.FirstPicture.P99, 2000, 6000)
+	bug.Measure("the most that a viewer was behind, in ms", r.BehindLiveMax, 4000, 8000)
 	expectOnly(t, bug, r, "seat_order", "live", "hold")
 }
 
 //e2e:cores 3
 func TestAColdStartOnSlowDisksHoldsNoFeedForOver3s(t *testing.T) {
-	bug := knownbug.ExpectByChance(t, "A cold start takes as long as some 130 syncs of a control disk")
+	bug := knownbug.Expect(t, "A cold start takes as long as some 130 syncs of a control disk")
 	r := runWithSlowControl(t, `faults:
   - {at: 1s, do: slow_disk, node: ["control:0", "control:1", "control:2"], by: 50ms, for: 26s}
   - {at: 2s, do: kill, node: ["control:0", "control:1", "control:2"], for: 1s}
 `)
-	if t.Logf("announcements were up to %.0f ms apart", r.AnnounceGapMax); r.Valid && r.AnnounceGapMax > 20_000 {
-		t.Error("the feeds held for over twice as long as the syncs explain")
-	} else if r.AnnounceGapMax > 1000+3000 {
-		bug.Errorf("announcements were up to %.0f ms apart, of which the nodes were down for 1,000", r.AnnounceGapMax)
-	}
+	bug.Measure(announceGap, r.AnnounceGapMax, 1000+3000, 14_000) // The nodes are down for 1 s, and the syncs take about 7.
 	expectOnly(t, bug, r, "seat_order", "live", "hold")
 }
 
@@ -65,11 +65,7 @@ func TestARestartBesideACrawlingDiskHoldsNoFeedForOver3s(t *testing.T) {
   - {at: 1s, do: slow_disk, node: "control:1", by: 2500ms, for: 19s}
   - {at: 10s, do: kill, node: "control:2", for: 1s}
 `)
-	if t.Logf("announcements were up to %.0f ms apart", r.AnnounceGapMax); r.Valid && r.AnnounceGapMax > 22_000 {
-		t.Error("the feeds held for over 12 s after the disk was mended")
-	} else if r.AnnounceGapMax > 1000+3000 {
-		bug.Errorf("announcements were up to %.0f ms apart, of which the node was down for 1,000", r.AnnounceGapMax)
-	}
+	bug.Measure(announceGap, r.AnnounceGapMax, 1000+3000, 17_000) // The node is down for 1 s, and the disk is mended 10 s after its death.
 }
 
 // It starves a small cell harder than scenarios/sluggish.yaml does a large one.
@@ -81,9 +77,5 @@ func TestStarvedControlNodesAnnounceEvery3s(t *testing.T) {
 faults:
   - {at: 8s, do: starve, node: ["control:0", "control:1", "control:2"], share: 0.97, for: 15s}
 `)
-	if t.Logf("announcements were up to %.0f ms apart", r.AnnounceGapMax); r.Valid && r.AnnounceGapMax > 18_000 {
-		t.Error("the feeds held for over 3 s longer than the nodes were starved")
-	} else if r.AnnounceGapMax > 3000 {
-		bug.Errorf("announcements were up to %.0f ms apart", r.AnnounceGapMax)
-	}
+	bug.Measure(announceGap, r.AnnounceGapMax, 3000, 18_000) // The nodes are starved for 15 s.
 }

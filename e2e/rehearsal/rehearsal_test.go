@@ -78,7 +78,7 @@ var peakNodes = map[ledger.Role]int{ledger.Relay: 30, ledger.Mixer: 10, ledger.E
 
 // A stage is the control nodes, and the way to them.
 type stage struct {
-	*testing.B
+	testing.TB
 	ledger   ledger.Config
 	controls []*exec.Cmd
 	debug    []string
@@ -96,11 +96,35 @@ type stage struct {
 	requested sync.Map // when each room's latest change was requested
 }
 
+// It is the benchmark up to the steady state, with gentler openings. A machine of under 6 cores gets fewer rooms.
+//
+//e2e:cores 6
+func TestSeatChangesArePromptInACellOfTwoThousandRooms(t *testing.T) {
+	*rooms = min(2000, 350*runtime.NumCPU())
+	*openRate = *rooms / 20
+	s := newStage(t, site{name: *cellName, port: *firstPort})
+	s.fill()
+	s.measureSteadyState()
+	t.Log(s.figures)
+}
+
 func BenchmarkControl(b *testing.B) {
 	s := newStage(b, site{*cellName, *firstPort, *peer, *secretFile})
+	shows := s.fill()
+	s.measureSteadyState()
+	s.measureCalls()
+	s.measureTakeover()
+	s.measureLeaderLoss(shows)
+	b.ReportMetric(0, "ns/op")
+	if b.Failed() {
+		b.Log(s.figures) // A benchmark that fails prints none.
+	}
+}
+
+// fill opens the rooms, and keeps changing their seats from then on.
+func (s *stage) fill() (shows []show) {
 	s.castUnderstudies()
 	time.Sleep(2 * time.Second) // for the understudies' first heartbeats
-	var shows []show
 	s.reportRates("ramp-", func() {
 		var profiling sync.WaitGroup
 		profiling.Go(func() { s.profileLeader(".ramp", time.Duration(*rooms / *openRate)*time.Second) })
@@ -111,20 +135,13 @@ func BenchmarkControl(b *testing.B) {
 	s.report("ramp-change", s.changes.take())
 	s.report("ramp-commit", s.commits.take())
 	if len(shows) < *rooms {
-		b.Fatalf("only %d of %d rooms opened: %v; so far: %v", len(shows), *rooms, *s.refusal.Load(), s.figures)
+		s.Fatalf("only %d of %d rooms opened: %v; so far: %v", len(shows), *rooms, *s.refusal.Load(), s.figures)
 	}
 
 	go s.changeSeats(shows)
 	s.awaitService()
 	time.Sleep(3 * time.Second)
-	s.measureSteadyState()
-	s.measureCalls()
-	s.measureTakeover()
-	s.measureLeaderLoss(shows)
-	b.ReportMetric(0, "ns/op")
-	if b.Failed() {
-		b.Log(s.figures) // A benchmark that fails prints none.
-	}
+	return shows
 }
 
 func (s *stage) castUnderstudies() {
@@ -146,8 +163,8 @@ type site struct {
 	peer, secretFile string
 }
 
-func newStage(b *testing.B, at site) *stage {
-	s, dir := &stage{B: b}, b.TempDir()
+func newStage(b testing.TB, at site) *stage {
+	s, dir := &stage{TB: b}, b.TempDir()
 	secretFile := cmp.Or(at.secretFile, filepath.Join(dir, "secret"))
 	secret, port := must(mesh.CreateSecret(secretFile)), at.port
 	var join, urls []string
@@ -330,11 +347,8 @@ func (s *stage) measureSteadyState() {
 // judgeChanges holds the times of the steady state's seat changes, which must be sorted, to their target.
 func (s *stage) judgeChanges(took []time.Duration) {
 	bug := knownbug.ExpectByChance(s, "In a cell of 4,000 rooms, calls that use the ledger miss 50 ms")
-	if p99 := took[(len(took)-1)*99/100]; p99 > time.Second {
-		s.Errorf("a seat change took %v at p99, where 1 s is promised", p99)
-	} else if p99 > 50*time.Millisecond {
-		bug.Errorf("a seat change took %v at p99", p99)
-	}
+	bug.Measure("a seat change at the median, in ms", float64(took[len(took)/2].Milliseconds()), 50, 100)
+	bug.Measure("a seat change at p99, in ms", float64(took[(len(took)-1)*99/100].Milliseconds()), 50, 1000)
 }
 
 // profileLeader waits for some time, and saves a profile of it if one is wanted.
@@ -423,7 +437,9 @@ func (s *stage) metric(node int, name string) (sum float64) {
 
 // ReportMetric also keeps the figure, for the log of a rehearsal that fails.
 func (s *stage) ReportMetric(value float64, unit string) {
-	s.B.ReportMetric(value, unit)
+	if b, ok := s.TB.(*testing.B); ok {
+		b.ReportMetric(value, unit)
+	}
 	s.figures = append(s.figures, fmt.Sprintf("%.5g %s,", value, unit))
 }
 

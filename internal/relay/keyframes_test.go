@@ -206,8 +206,8 @@ func TestAQueueDoesNotBunchKeyframeRequests(t *testing.T) {
 }
 
 // bunchedByStalls returns the seeds in which a speaker gets four requests in 3 s, while their way down stands still again and again.
-func bunchedByStalls(t *testing.T, moves bool) (bunched []uint64) {
-	for seed := range uint64(30) {
+func bunchedByStalls(t *testing.T, seeds uint64, moves bool) (bunched []uint64) {
+	for seed := range seeds {
 		c, g := seeded(t, seed, []wire{clean, lossy}[seed%2])
 		for _, r := range c.relays {
 			r.core.rooms[0].seats[1].conn.formats.FIR = seed%4 < 2
@@ -239,19 +239,16 @@ func bunchedByStalls(t *testing.T, moves bool) (bunched []uint64) {
 
 func TestNoStallsBunchOneRelaysRequests(t *testing.T) {
 	t.Parallel()
-	if seeds := bunchedByStalls(t, false); len(seeds) > 0 {
+	if seeds := bunchedByStalls(t, 30, false); len(seeds) > 0 {
 		t.Errorf("four requests came within 3 s with the seeds %v", seeds)
 	}
 }
 
 func TestNoStallsBunchTwoRelaysRequests(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.ExpectByChance(t, "A speaker who changes relay on a queueing path can get four keyframe requests in 3 s")
-	if seeds := bunchedByStalls(t, true); len(seeds) > 5 {
-		t.Errorf("what is known to be rare came with the seeds %v", seeds)
-	} else if len(seeds) > 0 {
-		bug.Errorf("four requests came within 3 s with the seeds %v", seeds)
-	}
+	bug := knownbug.Expect(t, "A speaker who changes relay on a queueing path can get four keyframe requests in 3 s")
+	// One seed in nine shows it. Nearly all do if a request does not wait for a round trip.
+	bug.Measure("the seeds of 90 with four requests in 3 s", float64(len(bunchedByStalls(t, 90, true))), 0, 15)
 }
 
 // The sender has echoed reports, and then answers nothing more.

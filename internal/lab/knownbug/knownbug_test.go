@@ -2,6 +2,7 @@ package knownbug
 
 import (
 	"io/fs"
+	"math"
 	"os"
 	"regexp"
 	"slices"
@@ -64,6 +65,19 @@ func TestATestFailsOnceItsBugIsGone(t *testing.T) {
 		}
 		if r.cleanup(); r.failed == shows {
 			t.Errorf("the bug shows: %v; the test fails: %v", shows, r.failed)
+		}
+	}
+}
+
+func TestAFigureShowsTheBugUpToItsBoundAndFailsTheTestBeyond(t *testing.T) {
+	for got, want := range map[float64]struct{ shows, fails bool }{
+		400: {}, 401: {shows: true}, 700: {shows: true}, 701: {fails: true}, math.Inf(1): {fails: true}, math.NaN(): {fails: true},
+	} {
+		r := &recorder{TB: t}
+		bug := ExpectByChance(r, "a bug")
+		bug.Measure("the delay", got, 400, 700)
+		if r.cleanup(); bug.shown.Load() != want.shows || r.failed != want.fails {
+			t.Errorf("at %v the bug shows: %v; the test fails: %v", got, bug.shown.Load(), r.failed)
 		}
 	}
 }

@@ -71,10 +71,9 @@ func TestAStarvedMemberAndAnotherGoOnAfterTheThirdHasDied(t *testing.T) {
 		c.write(1)
 		pause = max(pause, time.Since(began))
 	}
-	if !c.allVote([]int{0, 1, 2}) || pause > 30*time.Second {
-		t.Errorf("not all vote in time, or a write took %v", pause)
-	} else if pause > time.Second {
-		bug.Errorf("a write took %v", pause)
+	if !c.allVote([]int{0, 1, 2}) {
+		t.Error("not all vote in time")
 	}
+	bug.Measure("the seconds that the slowest write took", pause.Seconds(), 1, 10)
 	c.verify(0, 1, 2)
 }

@@ -37,9 +37,5 @@ func TestACodecOnAFullCoreGetsAsMuchAsAnotherProgram(t *testing.T) {
 	used := func(cmd *exec.Cmd) float64 {
 		return (cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()).Seconds()
 	}
-	if share := used(codec.cmd) / used(other); share < 0.05 {
-		t.Errorf("it gets only %.2f as much", share)
-	} else if share < 0.7 {
-		bug.Errorf("it gets %.2f as much", share)
-	}
+	bug.Measure("the other program's CPU time, as a multiple of the codec's", used(other)/used(codec.cmd), 1.4, 5) // At nice 5 it is 3.
 }
