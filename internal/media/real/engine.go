@@ -25,11 +25,7 @@ import (
 	"kiteline.dev/kiteline/internal/recording/feed"
 )
 
-const (
-	sampleRate = job.SampleRate
-	// overshoot is how far a segment may exceed its bit rate, as a percentage. HLS allows as much again over what a playlist declares.
-	overshoot = 10
-)
+const sampleRate = job.SampleRate
 
 var aac = &codecs.MPEG4Audio{
 	Config: mpeg4audio.AudioSpecificConfig{Type: mpeg4audio.ObjectTypeAACLC, SampleRate: sampleRate, ChannelConfig: 2},
@@ -112,7 +108,7 @@ func (e *engine) addOpening(r job.Format, video *codecs.H264, names string) erro
 	average := r.BitRate + job.AudioBitRate + 8*headers
 	section, err := media.InitSectionOf(video, aac, sampleRate)
 	e.openings = append(e.openings, feed.Opening{Section: section, Variant: feed.Variant{
-		Width: r.Width, Height: r.Height, FrameRate: r.FrameRate, Codecs: names, Average: average, Peak: average + average*overshoot/100,
+		Width: r.Width, Height: r.Height, FrameRate: r.FrameRate, Codecs: names, Average: average, Peak: average + average*job.Overshoot/100,
 	}})
 	return err
 }

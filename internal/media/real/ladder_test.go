@@ -3,15 +3,17 @@ package real
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
-	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/recording/feed"
 )
@@ -171,7 +173,6 @@ func TestEachRenditionIsAsItsOpeningSays(t *testing.T) {
 }
 
 func TestNoSegmentsExceedTheirRenditionsPeak(t *testing.T) {
-	bug := knownbug.Expect(t, "A segment can exceed its playlist's BANDWIDTH")
 	// A still room bursts into noise and motion in mid-segment, calms down, and does so again.
 	const source = "testsrc2=640x360:r=30,noise=alls=12:allf=t,drawbox=c=gray:t=fill:enable='lt(mod(n,100),40)'"
 	s := newShowOf(record(t, source, "baseline", "-frames", "100"))
@@ -193,10 +194,56 @@ func TestNoSegmentsExceedTheirRenditionsPeak(t *testing.T) {
 			t.Errorf("rendition %d takes %v bits a second, and is declared as %+v", id, rates, opening.Variant)
 		}
 		for i := 1; i < len(sizes[id]); i++ {
-			if percent := 800 * (sizes[id][i] - sizes[id][i-1]) / opening.Peak; percent > 160 {
+			if percent := 800 * (sizes[id][i] - sizes[id][i-1]) / opening.Peak; percent > 100 {
 				t.Errorf("a segment of rendition %d takes %d%% of its peak", id, percent)
-			} else if percent > 100 {
-				bug.Errorf("a segment of rendition %d takes %d%% of its peak", id, percent)
+			}
+		}
+	}
+}
+
+func TestNoSuddenChangeOverdrawsASegmentOrHoldsItsPicture(t *testing.T) {
+	const seconds, pattern = 4, "testsrc2=640x360:r=30"
+	for name, source := range map[string]string{
+		"a pattern":                  pattern,
+		"noise late in a segment":    pattern + ",noise=alls=12:allf=t,drawbox=c=gray:t=fill:enable='lt(n,57)'",
+		"heavy noise after a while":  pattern + ",noise=alls=60:allf=t:enable='gte(n,40)'",
+		"heavy noise from the start": pattern + ",noise=alls=60:allf=t",
+		"flashes of noise":           pattern + ",noise=alls=100:allf=t,drawbox=c=gray:t=fill:enable='lt(mod(n,14),12)'",
+	} {
+		s := newShowOf(record(t, source, "baseline", "-frames", fmt.Sprint(30*seconds), "-b:v", "6000k"))
+		hiss := make([]int16, (seconds+1)*sampleRate)
+		for i := range hiss {
+			hiss[i] = int16(rand.IntN(20_000)-10_000) * int16(i/3000%2)
+		}
+		openings := media.Openings(s.Engine)
+		largest := make([]int, len(openings))
+		for range seconds {
+			var before []int
+			for id := range openings {
+				before = append(before, len(*s.rendition(id)))
+			}
+			s.play(hiss)
+			s.play(hiss)
+			for id, opening := range openings {
+				largest[id] = max(largest[id], 800*(len(*s.rendition(id))-before[id])/opening.Peak)
+			}
+		}
+		if t.Log(name, largest); slices.Max(largest) >= 100 {
+			t.Errorf("with %s, the renditions' largest segments take %v per cent of their peaks", name, largest)
+		}
+		for id := range 2 {
+			greys := ffmpeg(t, *s.rendition(id), "-i", "-", "-an", "-s", "160x90", "-pix_fmt", "gray", "-f", "rawvideo")
+			frames := slices.Collect(slices.Chunk(greys, 160*90))
+			held, longest := 0, 0
+			for i := 2*30 + 1; i < len(frames) && name != "flashes of noise"; i++ {
+				if held++; !bytes.Equal(frames[i], frames[i-1]) {
+					held = 0
+				}
+				longest = max(longest, held)
+			}
+			// Even the coarsest frames of heavy noise do not all fit.
+			if len(frames) != 30*seconds || longest > 15 || longest > 0 && !strings.HasPrefix(name, "heavy") {
+				t.Errorf("with %s, rendition %d has %d frames, and repeats one %d times", name, id, len(frames), longest)
 			}
 		}
 	}

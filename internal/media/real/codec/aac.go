@@ -22,6 +22,8 @@ type audioEncoder struct {
 	frame   *avFrame
 	packet  *avPacket
 	ahead   []int16 // the blocks that it has taken in, and not yet finished
+	debt    int     // the bytes by which its latest frames exceed the bit rate
+	bitRate int     // that libavcodec has been told
 }
 
 func (lib *Library) newAudioEncoder() (*audioEncoder, error) {
@@ -73,7 +75,21 @@ func (e *audioEncoder) feed(samples []int16, emit func([]byte)) error {
 		}
 		for e.frame.pts += job.BlockSize; e.lib.receivePacket(e.context, e.packet) >= 0; e.lib.releaseData(e.packet) {
 			emit(slices.Clone(unsafe.Slice(e.packet.data, e.packet.size)))
+			e.spend(int(e.packet.size))
 		}
 	}
 	return nil
+}
+
+// spend takes a frame's size. After each pause, libavcodec's fast coder gives the next sounds up to twice its bit rate, and the
+// playlists allow for a tenth more. So it is told a lower rate for as long as the frames are over that of the feed.
+func (e *audioEncoder) spend(bytes int) {
+	const perFrame = job.AudioBitRate / 8 * job.BlockSize / job.SampleRate
+	e.debt = max(0, e.debt+bytes-perFrame)
+	// The rate falls to a half as the debt rises from one frame to three. Any lower, a loud tone is distorted.
+	excess := min(max(0, e.debt-perFrame), 2*perFrame)
+	if rate := job.AudioBitRate - job.AudioBitRate*excess/(4*perFrame); rate != e.bitRate {
+		e.bitRate = rate
+		e.lib.setOption(e.context, "b", strconv.Itoa(rate), 0) // It was set by that name before.
+	}
 }

@@ -9,6 +9,8 @@ import (
 const (
 	// bestQP is the finest quantizer. Below it, bits and CPU go to copying the noise of the cameras' own encoders.
 	bestQP, worstQP = 21, 46
+	// coarsestQP is H.264's. Only a segment's budget takes a frame beyond worstQP.
+	coarsestQP = 51
 	// keyBonus is how much finer a keyframe is, since the whole segment is predicted from it.
 	keyBonus = 5
 	// halvingQP is the rise in the quantizer that halves a frame's size.
@@ -43,7 +45,8 @@ func newRateControl(f job.Format) rateControl {
 }
 
 // choose returns the quantizer of a frame that has left frames to the end of its segment, itself included.
-func (r *rateControl) choose(key bool, left int) int {
+// That of a delta frame is no lower than finest.
+func (r *rateControl) choose(key bool, left, finest int) int {
 	if left >= r.left {
 		r.debt = max(0, r.debt)
 	}
@@ -59,13 +62,17 @@ func (r *rateControl) choose(key bool, left int) int {
 	if r.qp, r.left = min(max(qp, bestQP), worstQP), left; key {
 		return r.qp - keyBonus
 	}
-	return r.qp
+	return max(r.qp, finest)
 }
 
-// spend takes the size of the frame whose quantizer was chosen last.
-func (r *rateControl) spend(key bool, qp, bytes int) {
+// spend takes the size of a frame that goes into the segment.
+func (r *rateControl) spend(bytes int) {
 	const longestDebt = 60 // frames. What even the worst quantizer cannot hold down is forgiven.
 	r.debt = min(r.debt+float64(bytes)-r.perFrame, longestDebt*r.perFrame)
+}
+
+// learn takes the size that a frame has come to, whether or not it goes into the segment.
+func (r *rateControl) learn(key bool, qp, bytes int) {
 	if seen := float64(bytes) * scaleOf(qp); key {
 		r.key = seen
 	} else {

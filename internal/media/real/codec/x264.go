@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"image"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/ebitengine/purego"
 
+	"kiteline.dev/kiteline/internal/media/layout"
 	"kiteline.dev/kiteline/internal/media/real/job"
 )
 
@@ -36,10 +38,15 @@ type x264Picture struct {
 	kind, qpPlus1, _, key int32
 	pts                   int64
 	_                     [2]uint64
-	format, planeCount    int32
-	strides               [4]int32
-	planes                [4]*byte
+	image                 x264Image // In a frame that x264 returns, this is what a decoder will show.
 	_                     [64]uint64
+}
+
+// x264Image is x264_image_t.
+type x264Image struct {
+	format, planeCount int32
+	strides            [4]int32
+	planes             [4]*byte
 }
 
 // x264Unit is the start of x264_nal_t. A frame's units lie end to end.
@@ -73,7 +80,7 @@ var x264Options = []string{
 	"keyint=infinite", "scenecut=0", "stitchable=1",
 	// A constant quantizer spares x264 a second, smaller encoding by which it would foresee each frame's size.
 	// The ratios only widen the range from which rateControl may choose.
-	"qp=26", "ipratio=10", "pbratio=10", "weightp=0",
+	"qp=31", "ipratio=10", "pbratio=10", "weightp=0",
 	"partitions=none",
 }
 
@@ -83,6 +90,11 @@ type videoEncoder struct {
 	context uintptr
 	in, out x264Picture
 	rate    rateControl
+	budget  budget
+
+	coarsest   int  // the size of its last frame, if even that had to have the coarsest quantizer
+	lastWasKey bool // of the frames that it has returned
+	keyframes  int  // that it has tried since
 }
 
 func (x *x264) newEncoder(f job.Format) (*videoEncoder, error) {
@@ -96,7 +108,7 @@ func (x *x264) newEncoder(f job.Format) (*videoEncoder, error) {
 		}
 	}
 	params.width, params.height = int32(f.Width), int32(f.Height)
-	e := &videoEncoder{x264: x, context: x.openEncoder(params), rate: newRateControl(f)}
+	e := &videoEncoder{x264: x, context: x.openEncoder(params), rate: newRateControl(f), budget: newBudget(f)}
 	if e.context == 0 {
 		return nil, fmt.Errorf("x264 cannot encode %+v", f)
 	}
@@ -104,18 +116,86 @@ func (x *x264) newEncoder(f job.Format) (*videoEncoder, error) {
 }
 
 // encode takes the next picture. left counts the frames to the end of its segment, itself included.
-func (e *videoEncoder) encode(p *image.YCbCr, key bool, left int) (job.Frame, error) {
-	in, qp := &e.in, e.rate.choose(key, left)
-	if in.kind, in.qpPlus1, in.format, in.planeCount = x264P, int32(qp+1), x264I420, 3; key {
-		in.kind = x264IDR
+func (e *videoEncoder) encode(p *image.YCbCr, key bool, left int) (frame job.Frame, err error) {
+	e.budget.begin(left)
+	qp := e.rate.choose(key, left, e.budget.finest(e.rate.delta))
+	if room := e.budget.room(); !key && !e.budget.affords(e.coarsest) {
+		frame, err = e.encodeAt(e.out.image, false, coarsestQP) // That repeats the last frame, and leaves the next one more.
+		e.rate.spend(len(frame.Data))
+	} else if frame, err = e.encodeAt(imageOf(p), key, qp); err == nil {
+		if e.rate.learn(key, qp, len(frame.Data)); qp == coarsestQP {
+			e.coarsest = len(frame.Data)
+		} else {
+			e.coarsest = 0
+		}
+		if len(frame.Data) > room {
+			frame, err = e.replace(p, frame, qp)
+		}
+		e.rate.spend(len(frame.Data))
 	}
-	in.planes, in.strides = [4]*byte{&p.Y[0], &p.Cb[0], &p.Cr[0]}, [4]int32{int32(p.YStride), int32(p.CStride), int32(p.CStride)}
+	e.budget.unspent, e.lastWasKey, e.keyframes = e.budget.unspent-len(frame.Data), frame.Key, 0
+	return frame, err
+}
+
+// replace encodes a picture again, whose frame was too large for the segment's budget. x264 cannot take a frame back,
+// so only a keyframe can follow one that is left out. If the coarsest is too large as well, the picture is blurred.
+func (e *videoEncoder) replace(p *image.YCbCr, tooLarge job.Frame, qp int) (frame job.Frame, err error) {
+	room := e.budget.room()
+	for frame = tooLarge; err == nil && (!frame.Key || len(frame.Data) > room && qp < coarsestQP); {
+		// Half of the room is for the frames that follow.
+		qp = min(max(qp+1, quantizerFor(float64(len(frame.Data))*scaleOf(qp), room/2)), coarsestQP)
+		frame, err = e.encodeAt(imageOf(p), true, qp)
+	}
+	if err == nil && len(frame.Data) > room+e.budget.reserve {
+		p = blurred(p)
+		frame, err = e.encodeAt(imageOf(p), true, qp)
+	}
+	// H.264 wants neighbouring keyframes to differ in their number, which x264 alternates.
+	if err == nil && e.lastWasKey && e.keyframes%2 == 0 {
+		frame, err = e.encodeAt(imageOf(p), true, qp)
+	}
+	return frame, err
+}
+
+func (e *videoEncoder) encodeAt(picture x264Image, key bool, qp int) (job.Frame, error) {
+	in := &e.in
+	if in.kind, in.qpPlus1, in.image = x264P, int32(qp+1), picture; key {
+		in.kind, e.keyframes = x264IDR, e.keyframes+1
+	}
 	var units *x264Unit
 	var count int32
 	size := e.x264.encode(e.context, &units, &count, in, &e.out)
 	if in.pts++; size <= 0 {
 		return job.Frame{}, errors.New("x264 failed to encode a frame")
 	}
-	e.rate.spend(key, qp, int(size))
 	return job.Frame{Key: e.out.key != 0, Data: slices.Clone(unsafe.Slice(units.data, size))}, nil
+}
+
+func imageOf(p *image.YCbCr) x264Image {
+	return x264Image{x264I420, 3, [4]int32{int32(p.YStride), int32(p.CStride), int32(p.CStride)}, [4]*byte{&p.Y[0], &p.Cb[0], &p.Cr[0]}}
+}
+
+// blurred returns a copy of a picture in which each square of four macroblocks has its mean colour.
+func blurred(p *image.YCbCr) *image.YCbCr {
+	const side = 32
+	out := image.NewYCbCr(p.Rect, p.SubsampleRatio)
+	for top := 0; top < p.Rect.Dy(); top += side {
+		for left := 0; left < p.Rect.Dx(); left += side {
+			square := image.Rect(left, top, left+side, top+side).Intersect(p.Rect)
+			to := layout.PlanesOf(out, square)
+			for i, from := range layout.PlanesOf(p, square) {
+				sum := 0
+				for y := range from.Height {
+					for _, value := range from.Row(y) {
+						sum += int(value)
+					}
+				}
+				row := bytes.Repeat([]byte{byte(sum / (from.Width * from.Height))}, from.Width)
+				for y := range from.Height {
+					copy(to[i].Row(y), row)
+				}
+			}
+		}
+	}
+	return out
 }

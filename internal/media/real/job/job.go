@@ -32,6 +32,9 @@ const (
 	BlocksAhead = 2
 )
 
+// Overshoot is how far a segment may exceed its bit rate, as a percentage. The playlists declare that much more as the peak.
+const Overshoot = 10
+
 // A Job is one part.
 type Job struct {
 	Rungs []Format // the same in all of a codec's jobs. The first is the canvas.
