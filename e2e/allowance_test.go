@@ -147,7 +147,7 @@ func TestHalfOfAFullMixersCamerasTurnDear(t *testing.T) {
 	c := planCell(t)
 	mixer := c.node("mixer-0")
 	cores := fourCores(t)
-	mixer.wrapper, mixer.flags = []string{"taskset", "-c", cores[0] + "," + cores[1]}, []string{"--rooms-per-core=160"}
+	mixer.wrapper, mixer.flags = []string{"taskset", "-c", cores[0] + "," + cores[1]}, []string{"--rooms-per-core=270"} // Four rooms fill it.
 	startNodes(c.nodes...)
 	awaitReady(c.nodes...)
 	honest, costlyRooms := c.fill(api.NewRoom{Engine: room.Real, Speakers: 1})

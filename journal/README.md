@@ -122,6 +122,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Layouts](layouts.md) are rendered once in the mixer and painted in the codec, and timed messages are committed with the parts.
 - [The real engine](real-engine.md) runs its codec in a process for each room.
 - [AAC looks ahead and never behind](aac-seams.md), so a failover leaves no seam and a kick no trace.
+- [The prices of real rooms](real-prices.md) follow measurements of one to nine speakers, in landscape and portrait.
 - [A real room's cost](room-cost.md): what brought it under a stock ffmpeg's, and why not to half.
 - [Every keyframe stands alone](refreshing-h264.md), however its sender refreshes the picture.
 - [The feed is BT.709](colour.md), and each picture is converted as its stream describes it.

@@ -78,6 +78,6 @@ motion vectors and touches only the tiles could do that much less.
 
 ## The price
 
-`tariff/real.go` books 0.015 cores for a room, 0.68 µs for each macroblock and 14 for each kbit of its rungs, which is 0.14 for the default ladder. The split between macroblocks and bits
+[Later measurements](real-prices.md) replaced these figures. `tariff/real.go` booked 0.015 cores for a room, 0.68 µs for each macroblock and 14 for each kbit of its rungs, which is 0.14 for the default ladder. The split between macroblocks and bits
 is a rough one from the runs above; no other ladder was timed. A camera is 0.09 [as before](codec-libraries.md#the-price-of-a-room), or 0.03 in a room that is booked for simulcast, but for one
 that may be spotlit. So six speakers are booked at 0.68 or 0.38, where they took 0.61 to 0.66 and 0.29 to 0.34.

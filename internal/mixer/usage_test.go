@@ -22,10 +22,10 @@ func TestOnlyACostlyRoomHasAnExcess(t *testing.T) {
 		{"six who all talk", room.Synthetic, 6, 1, receipt{report: talking}, 0},
 		{"six at their limits", room.Synthetic, 6, 1, receipt{report: flooding}, 7},
 		{"a replay", room.Synthetic, 6, 1, receipt{lag: time.Second, report: align.Report{Decoded: 45, Packets: 10_000}}, 0},
-		{"a camera at its price", room.Real, 1, 1, receipt{took: 115 * time.Millisecond}, 0},
-		{"that on a slow core", room.Real, 1, 0.5, receipt{took: 230 * time.Millisecond}, 0},
-		{"a hostile camera", room.Real, 1, 1, receipt{took: 400 * time.Millisecond}, 453},
-		{"one that keeps its room late", room.Real, 1, 1, receipt{lag: time.Second, took: 400 * time.Millisecond}, 453},
+		{"a camera at its price", room.Real, 1, 1, receipt{took: 195 * time.Millisecond}, 0},
+		{"that on a slow core", room.Real, 1, 0.5, receipt{took: 390 * time.Millisecond}, 0},
+		{"a hostile camera", room.Real, 1, 1, receipt{took: 680 * time.Millisecond}, 778},
+		{"one that keeps its room late", room.Real, 1, 1, receipt{lag: time.Second, took: 680 * time.Millisecond}, 778},
 	} {
 		p := &assignment{placement: room.Placement{Engine: tt.engine}, speakers: tt.speakers}
 		for range 64 {
@@ -61,7 +61,7 @@ func assignmentsOn(size tariff.Cost, engine room.Engine, rooms, speakers int) (a
 
 // The first room has a 1080p camera from the start. Then half of the rooms take all that they are lent.
 func TestCostlyCamerasGetOnlyWhatTheirMixerCanSpare(t *testing.T) {
-	const ms, encoding, sure, size = time.Millisecond, 140 * time.Millisecond, 180 * time.Millisecond, 2_800_000
+	const ms, encoding, sure, size = time.Millisecond, 290 * time.Millisecond, 200 * time.Millisecond, 4_100_000
 	assignments := assignmentsOn(tariff.Cost{CPU: size, Bytes: 1e9}, room.Real, 8, 1)
 	wants := []time.Duration{330 * ms, 90 * ms, 90 * ms, 90 * ms, 90 * ms, 90 * ms, 90 * ms, 90 * ms}
 	for part := range 120 {

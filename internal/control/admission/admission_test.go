@@ -14,6 +14,7 @@ import (
 
 	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/node/tariff"
+	"kiteline.dev/kiteline/internal/recording/feed"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/machine"
 	"kiteline.dev/kiteline/internal/wire/api"
@@ -440,9 +441,12 @@ func TestGuestsCannotOverfillAWishedNode(t *testing.T) {
 	}
 }
 
+// oneCamera is a real room of which three fit on a mixer of one core.
+var oneCamera = api.NewRoom{Engine: room.Real, Speakers: 1, Ladder: feed.Ladder{{Width: 960, Height: 540, FrameRate: 30, BitRate: 800_000}}}
+
 func TestARealRoomNeedsAMixerWithTheEngine(t *testing.T) {
 	w := NewWorld(t, Config{}, 2, 3)
-	camera := api.NewRoom{Engine: room.Real, Speakers: 1}
+	camera := oneCamera
 	if len(w.Open(1, camera)) > 0 {
 		t.Fatal("a real room was admitted with no engine for it")
 	}
@@ -459,7 +463,7 @@ func TestGuestsDoNotOverbookTheMixersThatHaveTheRealEngine(t *testing.T) {
 	w := NewWorld(t, Config{}, 2, 6)
 	w.Node("mixer-0").Report.Real, w.Node("mixer-1").Report.Real = true, true
 	w.Pass(time.Second)
-	rooms := w.Open(3, api.NewRoom{Engine: room.Real, Speakers: 1})
+	rooms := w.Open(3, oneCamera)
 	if len(rooms) != 3 {
 		t.Fatalf("%d rooms opened", len(rooms))
 	}

@@ -14,8 +14,8 @@ import (
 // refuseLadder refuses a room whose own ladder is what the mixers cannot afford: it would
 // not fit on any one of them, or the cell has space for the room only with the default ladder.
 func (c *Controller) refuseLadder(r *cell.Room) *api.Error {
-	usual := r.Placement
-	usual.Ladder = feed.DefaultLadder(feed.Standard, false)
+	usual, canvas := r.Placement, r.Placement.Ladder.Canvas(feed.Standard)
+	usual.Ladder = feed.DefaultLadder(feed.Standard, canvas.Y > canvas.X)
 	asked, plain := tariff.Of(&r.Placement).Mixer(r.Booked).CPU, tariff.Of(&usual).Mixer(r.Booked).CPU
 	if r.Placement.Engine != room.Real || asked <= plain || !c.forecasts() {
 		return nil

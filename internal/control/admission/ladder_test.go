@@ -55,3 +55,14 @@ func TestALadderThatTheMixersCannotAffordIsRefusedByName(t *testing.T) {
 	w.Open(len(realWorld(t, 2).Open(100, api.NewRoom{Speakers: 1}))-1, api.NewRoom{Speakers: 1})
 	expect(w, ask, "space only for that")
 }
+
+// A host who is alone covers the whole canvas with a large camera, and so takes about as much as a grid of six small ones.
+func TestHardlyMoreSoloRoomsFitThanRoomsOfSix(t *testing.T) {
+	for _, portrait := range []bool{false, true} {
+		solo := len(realWorld(t, 4).Open(100, api.NewRoom{Speakers: 1, Simulcast: true, Portrait: portrait}))
+		six := len(realWorld(t, 4).Open(100, api.NewRoom{Speakers: 6, Simulcast: true, Portrait: portrait}))
+		if solo < six || solo > six*4/3 {
+			t.Errorf("with portrait %v, %d solo rooms are admitted, and %d of six", portrait, solo, six)
+		}
+	}
+}

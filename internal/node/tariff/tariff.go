@@ -23,6 +23,10 @@ type Tariff struct {
 	Track int64
 	// largeTiles is how many speakers each listener is priced for. With more cameras they get smaller layers, which cost less in all.
 	largeTiles int
+	// alone is a mixer's CPU for a real room with one speaker, whose camera covers the canvas.
+	// Up to largeCameras speakers send it a large layer, whatever Decode says.
+	alone        int64
+	largeCameras int
 }
 
 var (
@@ -78,9 +82,13 @@ func (t *Tariff) Relay(speakers int) Cost {
 	return Cost{t.Receive*n + t.Forward*pairs, t.Stream * (pairs + 2*n)}
 }
 
-// Mixer returns a mixer's price.
+// Mixer returns a mixer's price. A real room may cost more with fewer speakers on air, so its price is for the costliest number.
 func (t *Tariff) Mixer(speakers int) Cost {
-	return Cost{t.Encode + t.Decode*int64(speakers), max(t.Stream*int64(speakers), Copies*t.saved(speakers))}
+	cpu := t.Encode + max(t.Decode*int64(speakers), largeCameraCPU*int64(min(speakers, t.largeCameras)))
+	if speakers > 0 {
+		cpu = max(cpu, t.alone)
+	}
+	return Cost{cpu, max(t.Stream*int64(speakers), Copies*t.saved(speakers))}
 }
 
 // Stores returns the stores' CPU for all copies, and the bytes of one.
