@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"encoding/json"
+	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -56,7 +58,7 @@ func TestAHandOverInTheStudioKeepsEverySeatAndSaysWhatStops(t *testing.T) {
 	bob.says("The show has ended")
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAGoSpeakerKeepsItsSeatAndGetsItsRoleAtAHandOver(t *testing.T) {
 	c := startOpenManualCell(t, ledger.Relay)
 	r := c.createRoom(public.NewRoom{Speakers: 1, Ladder: smallLadder})
@@ -104,4 +106,52 @@ func TestARemountedSpeakerKeepsTheSeatAndAFailedJoinFreesIt(t *testing.T) {
 	if waited := time.Since(failed); waited > 30*time.Second {
 		t.Errorf("the seat of a failed join was left to its timeout, for %v", waited)
 	}
+}
+
+//e2e:shared 2
+func TestSeatsHandOversAndMessagesHoldBesideNodesOfTheLastRelease(t *testing.T) {
+	c, ctx, old := planOpenCell(t), t.Context(), olderBuild(t)
+	for _, n := range c.nodes {
+		n.wrapper = old
+	}
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	for _, n := range []*manualNode{c.node("control-1"), c.node("control-2"), c.node("mixer-0")} {
+		stopNodes(n)
+		n.wrapper = nil
+		n.start()
+		awaitReady(c.nodes...)
+	}
+	r := await(t, "a room", func() (api.CreatedRoom, error) {
+		return c.operator.CreateRoom(ctx, public.NewRoom{Speakers: 2, Ladder: smallLadder})
+	})
+	olderNode, newerNode := c.API[:1], c.API[1:2]
+	orders := map[string][]string{"older first": slices.Concat(olderNode, newerNode), "newer first": slices.Concat(newerNode, olderNode)}
+	for key, order := range orders {
+		before := c.seatsOf(r.ID).Version
+		for _, url := range order {
+			message := singleTry{method: http.MethodPost, url: url + "/v1/rooms/" + string(r.ID) + "/messages", token: c.AdminToken, key: key}
+			message.body = `{"data":"a rose"}`
+			eventually(t, "the answer to a message", func() bool { return message.send().status == http.StatusOK })
+		}
+		if made := c.seatsOf(r.ID).Version - before; made != 1 {
+			t.Errorf("a message that was repeated, %s, made %d changes", key, made)
+		}
+	}
+
+	host := api.NewClient(olderNode, r.HostToken, nil)
+	who := must(host.Invite(ctx, r.ID)).Speaker
+	given := must(host.Token(ctx, r.ID, who)).Token
+	guest := must(speaker.Join(ctx, speaker.Config{Control: c.API, Token: given}))
+	must(host.Change(ctx, r.ID, room.HandOver, who))
+	eventually(t, "a token of the speaker's own", func() bool { return guest.Token() != given || guest.Err() != nil })
+	check(guest.Err())
+	must(host.As(guest.Token()).Invite(ctx, r.ID))
+
+	// The relay cannot say which client has connected, and the later one's leave must still free the seat.
+	later := must(speaker.Join(ctx, speaker.Config{Control: newerNode, Token: guest.Token()}))
+	if check(later.Leave(ctx)); new(c.seatsOf(r.ID)).Find(who) >= 0 {
+		t.Error("the later client has left, and the seat is still taken")
+	}
+	check(guest.Leave(ctx))
 }
