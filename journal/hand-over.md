@@ -24,7 +24,7 @@ Two faults pulled in opposite directions.
 - **An invitation stays good for a plain guest,** and is not exchanged for one. Otherwise a former host could take a clean token from a guest who has yet to come, and wait for a promotion.
 - **While its speaker has a role,** the invitation still follows the room, and serves the client that is in the seat. It cannot take that seat over. So a client that never claims, such as a package of 0.7.0 or a WHIP encoder, stays on air.
 - **The claim goes to the client that has connected** ([whose seat it is](whose-seat.md)). A host who joins in the successor's seat just before the hand-over gets nothing, unless they connect, and the successor is then told `replaced`.
-- **A successor with no seat** gets the role by taking one. The room lists the invitations that nobody has claimed, so that a copy cannot do the same after the successor has left.
+- **A successor with no seat** gets the role by taking one, with the invitation or with a token that the host renewed. The room lists the invitations that nobody has claimed, so that a copy cannot do the same after the successor has left.
 - **A moderator with no seat, whom a host invited, is demoted** in the hand-over's transaction. Such a moderator cannot be told from a link that the host has kept. Leaving them listed but powerless would have shown a wrong state.
 
 ## What is left

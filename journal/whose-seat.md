@@ -27,7 +27,9 @@ The ledger gave a seat to the client that joined last, and only the relays knew 
 - A leave by the connected client, while a later one is connecting, is `unavailable`, since nobody knows its outcome yet. It is recorded, and the cell makes it when the other client gives up or its 20 s are over.
 - A client that knows that it never connected says `unconnected` with its leave. Nodes of format 8 refuse that field, which is wanted: they would free the seat of the client on air.
 - A later client may have connected to relays that died before anyone asked them. So while all relays are newer than its join, an earlier client's offers wait until its 20 s are over. That replaces a head start of 5 s, and the read of the ledger that each named offer made in a failover with no standby.
-- A join with no client's name, or by WHIP, empties the list, and the last two sessions decide as before. The same holds when a node of format 8 has dropped the list. During an upgrade, a failed join can therefore still keep a seat until its timeout.
+- A first version let the connected client switch its devices while a later one was connecting. An encoder turns them on only once, so a `video_off` in that time would have hidden it for good.
+- A WHIP session is listed like any client, but the end of the latest session is still judged by who is heard.
+- A join with no client's name empties the list, and the last two sessions decide as before. The same holds when a node of format 8 has dropped the list. During an upgrade, a failed join can therefore still keep a seat until its timeout.
 
 ## Cost
 

@@ -20,6 +20,7 @@ import (
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/sys/clock"
 	"kiteline.dev/kiteline/internal/wire/api"
+	"kiteline.dev/kiteline/internal/wire/token"
 )
 
 const (
@@ -44,8 +45,8 @@ type Request struct {
 	Change room.Change
 	Key    string
 	Caller Caller
-	// Maker and Inviter are those of the caller's token. See [token.Holder].
-	Maker, Inviter room.Speaker
+	// Maker and SeenBy are those of the caller's token. See [token.Holder].
+	Maker, SeenBy room.Speaker
 	// OwnSeat says that the change names no speaker, and so is about its caller.
 	OwnSeat bool
 	// Session is the WHIP session or the client that the change is made for, if it names one. See [update.trackSession].
@@ -69,7 +70,6 @@ type Request struct {
 	roams              bool         // see [ledger.Question.Roams]
 	signed             clock.Time   // see [ledger.Answer.Signed]
 	inviter            room.Speaker // see [ledger.Answer.Inviter]
-	ownToken           bool         // the caller is a speaker whose token no host has made
 	whip               bool         // Session is a WHIP session
 	askedRelays        bool         // connected is filled in, or not needed
 	connected          []uint64     // see [server.connectedClients]
@@ -402,7 +402,7 @@ func (u *update) checkClient(c *room.Change, r *Request) (_ *api.Error, answered
 		return refusal, true
 	case c.Op == claimToken:
 		return u.claim(c, r), true
-	case r.ownToken:
+	case r.Caller.Role == token.Guest && r.SeenBy == room.Nobody:
 		u.noteOwnToken(c.By)
 	}
 	refusal = u.checkToken(c, r)
@@ -417,7 +417,7 @@ func (u *update) apply(c room.Change, r *Request) (room.Decision, error) {
 	if err := u.checkFormerGuest(&c); err != nil {
 		return room.Decision{Seats: u.Seats}, err
 	}
-	if err := u.checkSession(c, r.Session); err != nil {
+	if err := u.checkSession(c, r); err != nil {
 		return room.Decision{Seats: u.Seats}, err
 	}
 	u.Seats.ListAsOperators(r.operatorsRestreams)

@@ -21,9 +21,15 @@ func makerIsDeposed(seats *room.Seats, maker room.Speaker) bool {
 	return maker != room.Nobody && seats.RankOf(maker) < room.SpeakFor.LowestRank()
 }
 
-// lacksRole reports whether a speaker has a role that their token does not give, because a former host has invited them.
-func lacksRole(seats *room.Seats, who, inviter room.Speaker) bool {
-	return makerIsDeposed(seats, inviter) && seats.Moderates(who)
+// hasExpired reports whether a token that a host has renewed for a speaker has ended with that host's role.
+// The successor's counts as their invitation until they have claimed another, so that the room is never left with no host.
+func hasExpired(seats *room.Seats, who, maker room.Speaker) bool {
+	return makerIsDeposed(seats, maker) && (who != seats.HostNow() || !seats.Unclaimed(who))
+}
+
+// lacksRole reports whether a speaker has a role that their token does not give, because a former host has made it.
+func lacksRole(seats *room.Seats, who, seenBy room.Speaker) bool {
+	return makerIsDeposed(seats, seenBy) && seats.Moderates(who)
 }
 
 func makerExpired() *api.Error {
@@ -31,7 +37,7 @@ func makerExpired() *api.Error {
 }
 
 func roleUnclaimed(id room.ID) *api.Error {
-	return refuse(api.Unauthorized, "a former host made this invitation, so it gives no role; "+
+	return refuse(api.Unauthorized, "a former host made this token, so it gives no role; "+
 		"use the token that the client in the seat gets from POST /v1/rooms/%s/claims, or ask for a new one", id)
 }
 
@@ -48,11 +54,11 @@ func (u *update) checkToken(c *room.Change, r *Request) *api.Error {
 	seat := u.Seats.Find(c.By)
 	inOwnSeat := c.Speaker == c.By && seat >= 0 && u.isPresent(seat, r.Session)
 	switch {
-	case makerIsDeposed(&u.Seats, r.Maker):
+	case hasExpired(&u.Seats, c.By, r.Maker):
 		if !inOwnSeat || !slices.Contains(withdrawals, c.Op) || u.Tally.Sessions[seat].Maker != r.Maker {
 			return makerExpired()
 		}
-	case lacksRole(&u.Seats, c.By, r.Inviter) && !u.Seats.Ended:
+	case lacksRole(&u.Seats, c.By, r.SeenBy) && !u.Seats.Ended:
 		// A successor who has had no seat yet has only the invitation, so whoever comes first with it is taken for them.
 		comesFirst := c.Op == room.Join && u.Seats.Unclaimed(c.By)
 		unseated := c.Speaker == c.By && seat < 0 && (comesFirst || c.Op == room.Leave)
@@ -72,7 +78,7 @@ func (u *update) isPresent(seat int, session uint64) bool {
 // checkOfferer refuses an offer under an invitation that lacks its speaker's role, unless its client has the seat.
 func (s *server) checkOfferer(ctx context.Context, r *ledger.Room, k Keyed, o *api.Offer) *api.Error {
 	c := holder(ctx)
-	if !lacksRole(&r.Seats, c.Speaker, c.Inviter) {
+	if !lacksRole(&r.Seats, c.Speaker, c.SeenBy()) {
 		return nil
 	}
 	files, err := ledger.ReadFiles(ctx, s.ledger, []room.ID{r.ID})
@@ -90,7 +96,7 @@ func (s *server) checkOfferer(ctx context.Context, r *ledger.Room, k Keyed, o *a
 func (s *server) claim(ctx context.Context, in *inRoomBody[api.ClaimRequest]) (*output[api.Claim], error) {
 	c := holder(ctx)
 	r, refusal := s.lookUp(ctx, in.Room, nothing)
-	if refusal != nil || !makerIsDeposed(&r.Seats, c.Maker) && !lacksRole(&r.Seats, c.Speaker, c.Inviter) {
+	if refusal != nil || !makerIsDeposed(&r.Seats, c.Maker) && !lacksRole(&r.Seats, c.Speaker, c.SeenBy()) {
 		return respond(api.Claim{}, refusal)
 	}
 	change := room.Change{Op: claimToken, Speaker: c.Speaker, By: c.Speaker}

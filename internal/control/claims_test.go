@@ -139,15 +139,26 @@ func TestASuccessorWhoClaimsNothingKeepsTheirSeat(t *testing.T) {
 
 func TestASuccessorWithNoSeatGetsTheRoleByTakingOne(t *testing.T) {
 	t.Parallel()
-	p := newFront(t, Config{}).panel()
-	invitation := must(p.as(ada).Invite(t.Context(), p.id))
-	must(p.do(ada, room.HandOver, invitation.Speaker))
-	guest := p.device("guest", invitation.Token)
-	refused(t, api.Unauthorized)(guest.claim())
-	must(guest.change(room.Join))
-	own := must(guest.claim()).Token
-	p.expectPowerless(t, invitation.Token)
-	must(p.operator.As(own).EndRoom(t.Context(), p.id))
+	for _, renewed := range []bool{false, true} {
+		p := newFront(t, Config{}).panel()
+		invitation := must(p.as(ada).Invite(t.Context(), p.id))
+		copies := []string{invitation.Token, must(p.as(ada).Token(t.Context(), p.id, invitation.Speaker)).Token}
+		must(p.do(ada, room.HandOver, invitation.Speaker))
+		guest := p.device("guest", copies[0])
+		if renewed {
+			guest = p.device("guest", copies[1])
+		}
+		must(guest.Room(t.Context(), p.id))
+		refused(t, api.Unauthorized)(guest.EndRoom(t.Context(), p.id))
+		refused(t, api.Unauthorized)(guest.Tracks(t.Context(), p.id))
+		refused(t, api.Unauthorized)(guest.claim())
+		must(guest.change(room.Join))
+		own := must(guest.claim()).Token
+		for _, copied := range copies {
+			p.expectPowerless(t, copied)
+		}
+		must(p.operator.As(own).EndRoom(t.Context(), p.id))
+	}
 }
 
 func TestASuccessorWhoHasUsedATokenFromTheOperatorLeavesNothingToClaim(t *testing.T) {

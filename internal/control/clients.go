@@ -30,7 +30,7 @@ var (
 	errLeaveWaits = errors.New("a later client has joined in this seat, which is freed unless that one connects; ask again with the same key")
 )
 
-// clientsIn returns a seat's clients. A join that names no client, a WHIP session's, or one at a node of format 8 changes
+// clientsIn returns a seat's clients. A join that names no client, or one at a node of format 8, changes
 // only the sessions, and those then have the last word.
 func (u *update) clientsIn(seat int) room.Clients {
 	if clients := u.Seats.Clients[seat]; clients.Latest().ID == u.Tally.Sessions[seat].Latest {
@@ -41,10 +41,9 @@ func (u *update) clientsIn(seat int) room.Clients {
 
 // setClients records a seat's clients, and makes its sessions agree with them.
 func (u *update) setClients(seat int, clients room.Clients) {
-	if clients.Equal(u.Seats.Clients[seat]) {
-		return
+	if !clients.Equal(u.Seats.Clients[seat]) {
+		u.Seats.Clients[seat], u.Reseated, u.altered = clients, true, true
 	}
-	u.Seats.Clients[seat], u.Reseated, u.altered = clients, true, true
 	if s, latest := &u.Tally.Sessions[seat], clients.Latest().ID; len(clients.Present) > 0 && s.Latest != latest {
 		*s = ledger.Sessions{Latest: latest, Maker: s.Maker}
 	}
@@ -52,7 +51,7 @@ func (u *update) setClients(seat int, clients room.Clients) {
 
 // joinClient returns a seat's clients after a request has joined in it, though it was taken.
 func (u *update) joinClient(seat int, r *Request) room.Clients {
-	if r.Session == 0 || r.whip {
+	if r.Session == 0 {
 		return room.Clients{}
 	}
 	clients := u.clientsIn(seat)
@@ -90,6 +89,13 @@ func (u *update) owns(seat int, session uint64) bool {
 		return ok && owner == session
 	}
 	return hasSeat(u.Tally.Sessions[seat], session)
+}
+
+// maySwitch reports whether a session may say what a seat's devices and its name are. No client may while a later one is
+// connecting: an encoder turns the devices on once, and would stay hidden by what the earlier client said afterwards.
+func (u *update) maySwitch(seat int, session uint64) bool {
+	_, overtaken := u.clientsIn(seat).Successor(session, u.now)
+	return hasSeat(u.Tally.Sessions[seat], session) || !overtaken && u.owns(seat, session)
 }
 
 // leaveClient takes a client out of a contested seat. It returns nil if the seat is now to be freed.

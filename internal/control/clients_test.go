@@ -69,9 +69,10 @@ func TestAClientThatNeverConnectsTakesNothingFromTheOneOnAir(t *testing.T) {
 		devices := p.devicesOfMo(t, "on air", "failing")
 		onAir, failing := devices[0], devices[1]
 		onAir.connect()
-		must(onAir.change(room.VideoOff))
+		refused(t, api.Seated)(onAir.change(room.VideoOff))
 		leave := api.SeatChange{Op: room.Leave, Client: "failing", Unconnected: unconnected}
 		refused(t, api.NotSeated)(failing.ChangeSeat(t.Context(), p.id, leave))
+		must(onAir.change(room.VideoOff))
 		must(onAir.offer())
 		must(onAir.change(room.Leave))
 	}
@@ -115,6 +116,29 @@ func TestAReplacedClientThatNoRelayRemembersIsRefused(t *testing.T) {
 	must(later.change(room.Leave))
 	must(earlier.change(room.Join))
 	must(earlier.offer())
+}
+
+func TestAClientThatAWHIPEncoderHasReplacedIsRefusedByNewRelays(t *testing.T) {
+	t.Parallel()
+	p := newFront(t, Config{}).panel()
+	browser := p.devicesOfMo(t, "browser")[0]
+	res, _ := p.raw("POST "+p.path("/whip"), p.tokens[mo], "encoder", goodOffer)
+	p.device("encoder", p.tokens[mo]).connect()
+	p.lastClient.Store("")
+	refused(t, api.Seated)(browser.offer())
+	if p.raw("DELETE "+res.Header.Get("Location"), p.tokens[mo], "", ""); p.moHasSeat() {
+		t.Error("the encoder has left, and the seat is still taken")
+	}
+}
+
+func TestAConnectedClientThatJoinsAgainHasItsSeatBack(t *testing.T) {
+	t.Parallel()
+	p := newFront(t, Config{}).panel()
+	onAir := p.devicesOfMo(t, "on air", "dead")[0]
+	onAir.connect()
+	refused(t, api.Seated)(onAir.change(room.Join))
+	must(onAir.change(room.VideoOff))
+	must(onAir.change(room.Leave))
 }
 
 // A node of format 8 drops the clients whenever it writes the seats, and keeps only the sessions.

@@ -145,8 +145,7 @@ func (s *server) change(ctx context.Context, id room.ID, k Keyed, c room.Change)
 // submit has the batcher decide r, under the keys and the budget of the request's holder.
 func (s *server) submit(ctx context.Context, r *Request) (room.Event, *api.Error) {
 	id := r.Room
-	r.Caller, r.Maker, r.Inviter = holder(ctx).caller(), holder(ctx).Maker, holder(ctx).Inviter
-	r.ownToken = r.Caller.Role == token.Guest && r.Maker == room.Nobody && r.Inviter == room.Nobody
+	r.Caller, r.Maker, r.SeenBy = holder(ctx).caller(), holder(ctx).Maker, holder(ctx).SeenBy()
 	r.roams = holder(ctx).address.IsValid()
 	r.Change.Operator, r.Change.Actor = r.Caller.Role == token.Operator, holder(ctx).User
 	if refusal := s.findOperatorsRestreams(ctx, r); refusal != nil {
@@ -271,9 +270,9 @@ func (s *server) follow(ctx context.Context, in *struct {
 		return nil, reply(refusal)
 	}
 	st := newStream(in.Room, holder(ctx).Speaker, in.After)
-	st.operator, st.maker, st.inviter = holder(ctx).Role == token.Operator, holder(ctx).Maker, holder(ctx).Inviter
+	st.operator, st.maker, st.seenBy = holder(ctx).Role == token.Operator, holder(ctx).Maker, holder(ctx).SeenBy()
 	renewed := token.Speaker(st.room, st.who)
-	renewed.User, renewed.Maker, renewed.Inviter = holder(ctx).User, st.maker, st.inviter
+	renewed.User, renewed.Maker, renewed.Inviter = holder(ctx).User, st.maker, holder(ctx).Inviter
 	sign := func() string { return s.signAt(renewed, s.clock.Now()) }
 	// With no bookmark, nothing says whether a cold start has undone an event that the client has heard.
 	st.mayHaveUndone = in.Bookmark == "" && in.After > 0 && r.Seats.Identities.Timeline != s.signals.timelineHash()

@@ -57,7 +57,7 @@ func (s *server) checkRank(ctx context.Context, least room.Rank) *api.Error {
 		return nil
 	}
 	switch seats, refusal := s.readRoles(ctx); {
-	case refusal == nil && lacksRole(seats, c.Speaker, c.Inviter):
+	case refusal == nil && lacksRole(seats, c.Speaker, c.SeenBy()):
 		return roleUnclaimed(c.Room)
 	case refusal != nil || seats.RankOf(c.Speaker) >= least:
 		return refusal
@@ -74,7 +74,7 @@ func (s *server) checkMaker(ctx context.Context) *api.Error {
 		return nil
 	}
 	seats, refusal := s.readRoles(ctx)
-	if refusal == nil && makerIsDeposed(seats, maker) {
+	if refusal == nil && hasExpired(seats, holder(ctx).Speaker, maker) {
 		return makerExpired()
 	}
 	return refusal

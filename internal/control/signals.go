@@ -132,7 +132,7 @@ func (s *signals) add(st *stream) (remove func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	others := func(other *stream) bool { // A former host, with a copy of an invitation, closes no stream of its speaker's own token.
-		return other.who != st.who || other.inviter != st.inviter || other.operator || st.operator
+		return other.who != st.who || other.seenBy != st.seenBy || other.operator || st.operator
 	}
 	if own := slices.DeleteFunc(slices.Clone(s.streams[st.room]), others); len(own) >= maxStreams {
 		own[len(own)-maxStreams].cancel()
@@ -175,13 +175,13 @@ func (s *signals) serve(ctx context.Context, w http.ResponseWriter, st *stream) 
 			if !known {
 				return // The room was retired while this node was away. The client's resume is told that it has ended.
 			}
-			if makerIsDeposed(&r.Seats, st.maker) {
+			if hasExpired(&r.Seats, st.who, st.maker) {
 				return // As when a token expires.
 			}
 			if r.Seats.Admits(st.in(&r.Seats)) {
 				trust = connlimit.Authenticated
 			}
-			st.lease.renewable = !st.operator && r.Seats.Find(st.who) >= 0 && !lacksRole(&r.Seats, st.who, st.inviter)
+			st.lease.renewable = !st.operator && r.Seats.Find(st.who) >= 0 && !lacksRole(&r.Seats, st.who, st.seenBy)
 			st.sites.cell = *s.sites.Load()
 			told := st.seats
 			if text, last = st.news(s.clock.Now(), &r, s.presenceIn(&r)); st.seats != told {
@@ -256,7 +256,7 @@ type stream struct {
 	wake chan struct{}
 
 	maker    room.Speaker // of its token
-	inviter  room.Speaker // likewise
+	seenBy   room.Speaker // likewise
 	operator bool         // The operator's streams have no bound.
 	cancel   context.CancelFunc
 	lease    lease

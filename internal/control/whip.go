@@ -37,18 +37,19 @@ func hasSeat(s ledger.Sessions, session uint64) bool {
 }
 
 // checkSession refuses the leave of a session that no longer has the seat, and what it says of its devices or its name.
-func (u *update) checkSession(c room.Change, session uint64) error {
+func (u *update) checkSession(c room.Change, r *Request) error {
 	if c.Op == offerRefused || c.Op == offerTaken || c.Op == offerUnused {
 		return room.ErrSeated
 	}
 	seat := u.Seats.Find(c.Speaker)
-	if session == 0 || seat < 0 {
+	if r.Session == 0 || seat < 0 {
 		return nil
 	}
-	switch {
+	switch s := u.Tally.Sessions[seat]; {
+	case hasSeat(s, r.Session) && (r.whip || s.Refused): // For the end of a WHIP session, yieldIfUnused has asked the relays.
 	case c.Op == room.Leave && len(u.clientsIn(seat).Present) > 0:
-		return u.leaveClient(seat, session)
-	case hasSeat(u.Tally.Sessions[seat], session) || u.owns(seat, session):
+		return u.leaveClient(seat, r.Session)
+	case u.maySwitch(seat, r.Session):
 	case c.Op == room.Leave:
 		return errReplaced
 	case c.Op.SwitchesDevice() || c.Op == room.Rename:
@@ -78,7 +79,9 @@ func (u *update) trackSession(c room.Change, r *Request, a ledger.Answer) {
 	case c.Op.SwitchesDevice() && a.Code == "":
 		u.Seats.Takeovers[seat].Left.Forget(c.Op)
 	case c.Op == offerUnused && s.Latest == r.Session:
+		clients := u.clientsIn(seat).Left(r.Session)
 		*s = ledger.Sessions{Latest: s.Earlier, Taken: true} // That one may never have connected either.
+		u.setClients(seat, clients)
 	case c.Op != room.Join:
 	case a.Code == "":
 		*s, u.Seats.Takeovers[seat].Left = ledger.Sessions{Latest: r.Session, Maker: maker}, room.Devices{}
@@ -241,7 +244,7 @@ func (s *server) endWHIP(ctx context.Context, in *struct {
 		return nil, reply(refusal)
 	}
 	leave := room.Change{Op: room.Leave, Speaker: who, By: who}
-	return respond(s.submit(ctx, &Request{Room: in.Room, Key: in.key(), Session: in.Session, Change: leave, OwnSeat: true}))
+	return respond(s.submit(ctx, &Request{Room: in.Room, Key: in.key(), Session: in.Session, Change: leave, OwnSeat: true, whip: true}))
 }
 
 // yieldIfUnused gives a seat back to the client from which a session has taken it over, if a relay still hears that one.

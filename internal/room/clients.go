@@ -71,8 +71,13 @@ func (cs Clients) Equal(other Clients) bool {
 }
 
 // Joined returns the clients after one more join. If there are too many, the oldest but the first gives way.
+// A connected client that joins again ends the time of the later ones, though each can still replace it by connecting.
 func (cs Clients) Joined(id uint64, now clock.Time) Clients {
-	if c, present := cs.Find(id); present && !c.Left && (c.Connected || c == cs.Latest()) {
+	if c, present := cs.Find(id); present && !c.Left && c.Connected {
+		cs.Present = slices.Clone(cs.Present)
+		for i := 1; i < len(cs.Present); i++ {
+			cs.Present[i].JoinedAt = min(cs.Present[i].JoinedAt, now.Add(-ConnectTime))
+		}
 		return cs
 	}
 	cs.Present = slices.Concat(withoutAny(cs.Present, func(c Client) bool { return c.ID == id }), []Client{{ID: id, JoinedAt: now}})

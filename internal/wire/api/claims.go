@@ -69,10 +69,7 @@ func (c *Client) FollowAs(ctx context.Context, id room.ID, client string, hear f
 }
 
 // hasHostsToken reports whether a host has made the client's token for another speaker.
-func (c *Client) hasHostsToken() bool {
-	h := token.HolderOf(*c.token.Load())
-	return h.Maker != room.Nobody || h.Inviter != room.Nobody
-}
+func (c *Client) hasHostsToken() bool { return token.HolderOf(c.Bearer()).SeenBy() != room.Nobody }
 
 // mayGiveRole reports whether s may tell of a hand-over or a promotion.
 func (s Signal) mayGiveRole() bool {

@@ -43,6 +43,9 @@ type Holder struct {
 	Inviter room.Speaker `json:"inviter,omitempty"`
 }
 
+// SeenBy returns the host who got the token for another speaker, and so may have kept a copy, or else Nobody.
+func (h Holder) SeenBy() room.Speaker { return cmp.Or(h.Maker, h.Inviter) }
+
 // Speaker returns the holder of a token for one room. Nobody is its audience.
 func Speaker(id room.ID, who room.Speaker) Holder {
 	switch who {

@@ -68,6 +68,7 @@ export class Control extends Client {
 
   /** Asks for a token in place of one that a host has made, and so may have kept. Only the client that has the seat gets one. */
   async #claim() {
+    await this.#claiming?.catch(() => {}); // It may have been answered before the change of roles.
     const { maker, inviter } = readToken(this.token);
     if (!this.#client || !(maker || inviter)) return;
     this.#claiming ??= super.request("POST", `${this.#path}/claims`, { client: this.#client })
@@ -78,7 +79,6 @@ export class Control extends Client {
 
   /** Claims a token after a change of roles, before any request needs it. @param {AbortSignal} stop */
   async #claimAhead(stop) {
-    await this.#claiming?.catch(() => {}); // It may have been answered before the change.
     for (let failures = 0; !stop.aborted; ) {
       try {
         return await this.#claim();
