@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"testing"
@@ -119,4 +120,36 @@ func TestAPartThatTurnsUpAfterARecoveryIsInTheDownload(t *testing.T) {
 		}
 		expectMovie(o.t, ask(o.recoveredRoutes(), http.MethodGet, recordingPath, nil).Body.Bytes(), 20)
 	})
+}
+
+func TestAnyClipAndRangeOfARecordingWithAnyLostPartsIsWhole(t *testing.T) {
+	const segments = 24
+	for seed := range uint64(40) {
+		withOrigin(t, func(o *origin) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			var lost, withoutVideo []feed.Part
+			for part := range feed.Part(2 * segments) {
+				if random.IntN(6) == 0 || seed%4 == 0 && part == 2*segments-1 {
+					lost, withoutVideo = append(lost, part), append(withoutVideo, part, part|1)
+				}
+			}
+			o.record(segments)
+			o.giveUp(lost...)
+			routes, from := o.recoveredRoutes(), random.IntN(segments-6)
+			to := from + 6 + random.IntN(segments-5-from)
+			for query, parts := range map[string][2]int{"": {0, segments}, fmt.Sprintf("?from=%d&to=%d", from, to): {from, to}} {
+				file := ask(routes, http.MethodGet, recordingPath+query, nil).Body.Bytes()
+				expectFrames(o.t, file, media.VideoTrack, feed.Part(2*parts[0]), feed.Part(2*parts[1]), withoutVideo...)
+				expectFrames(o.t, file, media.AudioTrack, feed.Part(2*parts[0]), feed.Part(2*parts[1]), lost...)
+				for range 10 {
+					first := random.IntN(len(file))
+					last := first + random.IntN(len(file)-first)
+					got := ask(routes, http.MethodGet, recordingPath+query, http.Header{"Range": {fmt.Sprintf("bytes=%d-%d", first, last)}})
+					if !bytes.Equal(got.Body.Bytes(), file[first:last+1]) {
+						o.t.Fatalf("seed %d: bytes %d to %d of %q differ from the whole file's", seed, first, last, query)
+					}
+				}
+			}
+		})
+	}
 }

@@ -54,3 +54,18 @@ func TestARecoveryKeepsTheCountOfTheRetentionAndShortensNone(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUptimeWhoseCatalogIsLostExpiresNothing(t *testing.T) {
+	t.Parallel()
+	start, c := clock.At(time.Now().Add(-100*day)), newCell(t)
+	c.catalogEnded("old", start.Add(day))
+	b := pack.NewBuilder(feed.PackID{Writer: 99})
+	uptime := ledger.Uptime{Intervals: []ledger.Interval{{From: start, To: start.Add(90 * day)}}}
+	catalog.SavedUptime{Uptime: uptime, Root: feed.Ref{Pack: feed.PackID{Writer: 98}, Size: 1}}.AddTo(b)
+	check(c.Write(t.Context(), b.Finish()))
+	c.replaceLedger(memory.New())
+	check(c.recovery().run(t.Context()))
+	if uptime, _, _, err := ledger.ReadUptime(t.Context(), c.kv); err != nil || uptime.Cutoff(day) != 0 {
+		t.Errorf("recordings expire up to %v (%v)", uptime.Cutoff(day), err)
+	}
+}
