@@ -65,7 +65,7 @@ func (n *manualNode) putBehindProxy() (publicURL string, failing *atomic.Bool) {
 	return proxy.URL, failing
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestTheStatusPageShowsWhatTheServiceSaysWhateverTheBrowsersClock(t *testing.T) {
 	c := planOpenCell(t)
 	c.add(ledger.Edge)

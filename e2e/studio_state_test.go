@@ -24,7 +24,7 @@ func (b *browser) openInNewTab(link string) {
 	b.visit(link)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAPictureThatWasTurnedOffStaysOffUntilVideoRunsAgain(t *testing.T) {
 	c := startOpenManualCell(t).cell
 	r, host := c.emptyRoom()
@@ -66,7 +66,7 @@ const noDevices = `
 	const reach = fetch;
 	window.fetch = (...request) => (window.cut ? Promise.reject(new TypeError("the link is cut")) : reach(...request));`
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAHostWithNoDevicesReturnsToTheirShowAndManagesItsGuests(t *testing.T) {
 	c, ctx := planCell(t), t.Context()
 	c.flagControl("--admission=off", "--seat-timeout=0") // The guests never connect.
@@ -151,7 +151,7 @@ func TestAHostWithNoDevicesReturnsToTheirShowAndManagesItsGuests(t *testing.T) {
 	b.screenshot("studio-backstage-320")
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestAGuestIsToldWhoMutedThemAndAsTheNewHostGetsTheFeedAndItsTracks(t *testing.T) {
 	c, ctx := startOpenManualCell(t), t.Context()
 	r := c.createRoom(api.NewRoom{Engine: room.Synthetic, Private: true, WholeTracks: true})

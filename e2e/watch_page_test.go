@@ -25,7 +25,7 @@ func (b *browser) holdEnter() {
 	must(chromedp.Call(b.ctx, input.DispatchKeyEvent, input.DispatchKeyEventParams{Type: "keyUp", Key: "Enter", Code: "Enter"}))
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestTheWatchPageTellsTheTruthAndWorksByKeyboard(t *testing.T) {
 	c := startOpenManualCell(t)
 	r := c.createRoom(api.NewRoom{Engine: room.Synthetic, Private: true})
@@ -84,7 +84,7 @@ func TestTheWatchPageTellsTheTruthAndWorksByKeyboard(t *testing.T) {
 	b.until(`curtain.innerText === "You have been banned from this show."`)
 }
 
-//e2e:cores 2
+//e2e:shared 2
 func TestADownloadFindsAnEdgeOrSaysWhyNotAndThePageStays(t *testing.T) {
 	c := startOpenManualCell(t, ledger.Edge)
 	id, _ := c.recordShow(2)

@@ -11,7 +11,7 @@ export class ServiceClock {
   #offsets = [];
   #pause = LEAST_PAUSE_MS;
   #readAt = -Infinity;
-  #known = false;
+  #plausible = false;
 
   /** @param {() => Promise<{now: string}>} read Asks an edge for the time. */
   constructor(read) {
@@ -25,10 +25,10 @@ export class ServiceClock {
   now(past) {
     // A link or a cache can only make a reading older, so the one that is furthest ahead is the best.
     const now = performance.now() + Math.max(...this.#offsets);
-    if (now < past && this.#known) this.#pause = LEAST_PAUSE_MS;
-    this.#known = now >= past;
+    if (now < past && this.#plausible) this.#pause = LEAST_PAUSE_MS;
+    this.#plausible = now >= past;
     if (performance.now() - this.#readAt > this.#pause) this.#takeReading();
-    return this.#known ? now : NaN;
+    return this.#offsets.length > 0 ? Math.max(now, past) : NaN;
   }
 
   async #takeReading() {
