@@ -223,3 +223,14 @@ func TestVideoUnderAPauseIsQuarantinedOnlyAtItsEdgesAndBringsNoContext(t *testin
 		t.Error("a pause makes the keeper read the ledger")
 	}
 }
+
+func TestQuarantinedVideoHoldsNoMemoryOnceItIsCommitted(t *testing.T) {
+	m := newModerated(t)
+	m.send(quarantined, trunk.Packet{Video: true, VP8: true, Key: true, Straggler: true}, 1, 2, 3)
+	m.want(Cut{}, "q1 q2 q3")
+	if m.want(Cut{}, ""); len(m.flows[0].packets) > 0 {
+		t.Errorf("the keeper still holds %d packets", len(m.flows[0].packets))
+	}
+	m.send(quarantined, trunk.Packet{Video: true, VP8: true, Key: true, Straggler: true}, 3, 4)
+	m.want(Cut{}, "q4")
+}

@@ -273,7 +273,7 @@ func (k *Keeper) Cut(c Cut) Result {
 	}
 	k.flows = slices.DeleteFunc(k.flows, func(f *flow) bool {
 		idle := c.Now.Sub(f.seen).Abs() > memory
-		f.forget(int64(k.forgotten), idle, &k.blocks)
+		f.forget(int64(k.forgotten), idle || f.Stream.Quarantined(), &k.blocks) // The quarantine gets no frames as context.
 		return idle && len(f.packets) == 0
 	})
 	return result
