@@ -115,24 +115,8 @@ func TestAQueueInTheLinkCountsOnceAfterAReturnFromTheStandby(t *testing.T) {
 // It returns how much of their speech to the primary a mixer saves in the wrong place.
 func returnInAStall(t *testing.T, away time.Duration, standbyStalls bool) (misplaced time.Duration) {
 	c, g := senders["a client"](t)
-	keeper, off := new(leftover.Keeper), map[clock.Time]time.Duration{}
-	keeper.Seat(c.now.Add(roomLead), new(c.seats))
-	c.relays[primary].testSubscriber(trunk.Local, c.now).deliver = func(run trunk.Run) { keeper.Receive(run) }
 	g.onReportRequest = func() { g.reportAudio(g.audioTime()) }
-	run := func(d time.Duration) {
-		for end := c.now.Add(d); c.now < end; {
-			c.run(100 * ms)
-			now := c.now.Add(roomLead)
-			for _, chunk := range keeper.Cut(leftover.Cut{Now: now, Passed: now.Add(-340 * ms)}).Chunks {
-				packets, _ := saved.Decode(chunk.Data)
-				for _, p := range packets {
-					if tag := readFrameTag(p.Payload); tag.Speaker == g.id && !tag.Video {
-						off[tag.Captured] = p.Capture.Add(-roomLead).Sub(tag.Captured)
-					}
-				}
-			}
-		}
-	}
+	run, off := c.placeAudio(g, primary)
 	run(3 * time.Second)
 	stalled := c.now
 	g.stall(2 * time.Second)
@@ -168,6 +152,59 @@ func TestSpeechAfterAReturnAtTheEndOfAStallLiesInItsPlace(t *testing.T) {
 		for _, standbyStalls := range []bool{false, true} {
 			if misplaced := returnInAStall(t, away, standbyStalls); misplaced > 40*ms {
 				t.Errorf("after %v away, %v of speech lie early; the standby's path stalls too: %v", away, misplaced, standbyStalls)
+			}
+		}
+	}
+}
+
+// placeAudio has a mixer, which mixes nothing, save what some relays get. It returns a function that runs the cell with that
+// mixer, and how far from its capture each packet of a guest's audio is saved.
+func (c *cell) placeAudio(g *guest, relays ...int) (run func(time.Duration), _ map[clock.Time]time.Duration) {
+	keeper, off := new(leftover.Keeper), map[clock.Time]time.Duration{}
+	keeper.Seat(c.now.Add(roomLead), new(c.seats))
+	for _, relay := range relays {
+		c.relays[relay].testSubscriber(trunk.Local, c.now).deliver = func(run trunk.Run) { keeper.Receive(run) }
+	}
+	return func(d time.Duration) {
+		for end := c.now.Add(d); c.now < end; {
+			c.run(100 * ms)
+			now := c.now.Add(roomLead)
+			for _, chunk := range keeper.Cut(leftover.Cut{Now: now, Passed: now.Add(-340 * ms)}).Chunks {
+				packets, _ := saved.Decode(chunk.Data)
+				for _, p := range packets {
+					if tag := readFrameTag(p.Payload); tag.Speaker == g.id && !tag.Video {
+						off[tag.Captured] = p.Capture.Add(-roomLead).Sub(tag.Captured)
+					}
+				}
+			}
+		}
+	}, off
+}
+
+// The speaker turns to the standby in a stall of 5 s, and falls silent before their first sender report there.
+func TestATalkSpurtThatEndsInAStallLiesInItsPlace(t *testing.T) {
+	t.Parallel()
+	for _, firstReport := range []time.Duration{300 * ms, time.Second, 3 * time.Second} {
+		c, g := senders["a client"](t)
+		run, off := c.placeAudio(g, primary, standby)
+		for range 3 {
+			run(time.Second)
+			g.reportAudio(g.audioTime())
+		}
+		g.stall(5 * time.Second)
+		run(400 * ms)
+		g.move(standby)
+		moved := c.now
+		run(500 * ms)
+		g.silent = true
+		run(firstReport)
+		g.reportAudio(g.audioTime())
+		run(4200*ms - firstReport)
+		g.move(primary)
+		run(5 * time.Second)
+		for id, captured := range g.captured {
+			if d, ok := off[captured]; !id.video && captured > moved && (!ok || d.Abs() > 100*ms) {
+				t.Fatalf("with a report after %v, the speech from %v after the move is saved: %v, and %v off", firstReport, captured.Sub(moved), ok, d)
 			}
 		}
 	}

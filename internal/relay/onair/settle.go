@@ -174,6 +174,7 @@ func (s *settlement) settleEntry(t *track, e *entry, drained bool) (left bool) {
 	}
 	switch {
 	case e.state == logged && verdict == room.OnAir && in.To == room.Never && !s.RoomMayBeLost:
+		s.leaveSpurtEnd(e, in)
 		if left = newsIsIn; left { // No revocation has come, so the packet has missed no cutoff.
 			s.leave(Departure{Exit: ToAir})
 		}

@@ -41,6 +41,7 @@ type entry struct {
 	state        state
 	own          capture.Bounds // see Arrival.Bounds
 	arrived      clock.Time
+	endsSpurtAt  capture.SenderTime // see noteSpurtEnd
 	// earliest and latest bound its capture time. For a report, earliest is what the bounds of the packet before it imply, or 0.
 	earliest, latest clock.Time
 	provisional      clock.Time // see Arrival
@@ -131,6 +132,7 @@ func (q *Queue) Report(now clock.Time, ssrc uint32, r rtc.Reading) {
 	if r.NTP != 0 {
 		e.own.Sender = capture.SenderTimeAt(r.NTP.Time())
 	}
+	t.noteSpurtEnd(&e)
 	q.add(t, &e)
 }
 
