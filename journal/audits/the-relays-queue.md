@@ -11,7 +11,7 @@ The check read `internal/relay/onair`, its callers, and each existing test that 
 | 6b224cdc | 800 | none | Two shows lost 1 and 34 frames of on-air audio at the relay. Four split a frame between the track and the quarantine. |
 | with cbcda616, and the reader that completes split frames | 2,000 | none | none; both earlier seeds pass |
 
-The stricter lab passed `small-steady.yaml`, and `kept` and `absent` held in `small-backstage.yaml`. `small-stalls.yaml` broke the new clause of `kept` in three of the first five runs, on a busy machine.
+The stricter lab passed `small-steady.yaml`, and `kept` and `absent` held in `small-backstage.yaml`. `small-stalls.yaml` broke the new clause of `kept` in four of six runs, on a busy machine.
 In the run that we traced, a stall ended 1.07 s after the room's end, and its first 8 packets reached the relay and were never judged by a mixer or a store.
 
 Not tried: news that reaches a relay late, a relay that is cut off, a relay's death with a full queue, and simulcast.
