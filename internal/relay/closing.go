@@ -12,7 +12,8 @@ import (
 // A connection may lose its seat, or be replaced, while its link still holds speech from on air. It is then closing: it gets no media and
 // forwards none, but its keys and addresses stay for its late packets. See journal/bugs/speech-that-a-kick-overtook-was-lost.md.
 
-// maxClosing bounds a room's closing connections. A further one ends the oldest.
+// maxClosing bounds a room's closing connections.
+// A further one ends the oldest whose link has shown that it holds nothing, or else the oldest.
 const maxClosing = room.MaxSeats
 
 // A closing is what a connection keeps of its seat while it is closing.
@@ -67,8 +68,9 @@ func (c *conn) beginClosing(now clock.Time, seated bool) {
 		c.closing.timeline = seat.timeline.Final(now)
 	}
 	if s.closing = append(s.closing, c); len(s.closing) > maxClosing {
-		oldest := s.closing[0]
-		s.forgetClosing(func(c *conn) bool { return c == oldest })
+		upToDate := func(c *conn) bool { return c.hungUp(now) || c.heard > c.closing.at && c.backlog.lateAt < c.closing.at }
+		evicted := s.closing[max(0, slices.IndexFunc(s.closing, upToDate))]
+		s.forgetClosing(func(c *conn) bool { return c == evicted })
 	}
 }
 

@@ -106,6 +106,13 @@ func (s *roomState) cutOff(now clock.Time) bool {
 	return !s.ended && (s.core.outOfTouch || catchingUp || s.spec.unknown || s.spec.logOnly)
 }
 
+// noteNews notes that we have heard of all changes of seats that are over some time old, unless we are cut off.
+func (s *roomState) noteNews(now clock.Time, age time.Duration) {
+	if !s.cutOff(now) {
+		s.heardUpTo = max(s.heardUpTo, now.Add(-age))
+	}
+}
+
 // settle lets out of the queue each packet whose verdict is final.
 func (c *conn) settle(now clock.Time) { c.runQueue(now, (*onair.Queue).Settle) }
 
@@ -120,7 +127,7 @@ func (c *conn) runQueue(now clock.Time, method func(*onair.Queue, clock.Time, *o
 	s := c.room
 	conditions := onair.Conditions{
 		Timeline: c.timeline(), Gates: [rtc.Kinds]onair.Gate{c.gate(rtc.Audio), c.gate(rtc.Video)}, Lead: s.core.lead,
-		CutOff: s.cutOff(now), RoomMayBeLost: s.mayBeLost(), Ending: s.ended || s.spec.logOnly,
+		CutOff: s.cutOff(now), HeardUpTo: s.heardUpTo, RoomMayBeLost: s.mayBeLost(), Ending: s.ended || s.spec.logOnly,
 		Encoder: c.sendOnly(), Encoding: c.encodings(), SenderQueue: c.capture.MostQueued(), Transit: c.transit(now),
 	}
 	late := lateStreams{conn: c}

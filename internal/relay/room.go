@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/recording/feed"
+	"kiteline.dev/kiteline/internal/relay/onair"
 	"kiteline.dev/kiteline/internal/relay/packetlog"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
@@ -99,6 +100,7 @@ type roomState struct {
 	gone bool // the relay has let the room go
 	// These are as the ledger last said them. They outlast its news of the room.
 	ended, noQuarantine bool
+	heardUpTo           clock.Time // we have heard of every change of seats before this
 	seats               [room.MaxSeats]seat
 	closing             []*conn // oldest first
 	admissions          admissions
@@ -136,6 +138,9 @@ func (s *roomState) update(now clock.Time, to roomSpec) {
 		s.inherited = now
 	}
 	s.rouse(now)
+	if to.unknown || to.logOnly {
+		s.noteNews(now, room.NoticeTime)
+	}
 	from := s.spec
 	s.noteAssignment(now, &from, &to)
 	if to.epoch != 0 || to.opened != 0 {
@@ -442,6 +447,7 @@ func (s *roomState) tidy(now clock.Time) {
 	s.readUsage(elapsed)
 	s.notePresence(now)
 	s.fetchLog()
+	s.noteNews(now, onair.NewsTime)
 	s.tidyClosing(now)
 	for i := range s.seats {
 		seat := &s.seats[i]

@@ -52,8 +52,9 @@ type Conditions struct {
 	// Lead is how far the room clock is ahead of the times that the queue is handed.
 	Lead time.Duration
 
-	// CutOff says that the relay may be missing changes of seats, so that nothing is surely off air.
-	CutOff bool
+	// CutOff says that the relay may be missing changes of seats from after HeardUpTo, so that nothing later is surely off air.
+	CutOff    bool
+	HeardUpTo clock.Time
 	// RoomMayBeLost says that a revocation's cutoff may not name this relay. Only a packet's capture time can then keep it in its track.
 	RoomMayBeLost bool
 	// Ending says that the room has ended, so that no packet should wait long for evidence.
@@ -128,11 +129,7 @@ func (s *settlement) drained(t *track) bool {
 		return true
 	case s.arrivedAt.Sub(newest.arrived) >= capture.MaxFrameGap: // This track has stopped, and another goes on.
 		return quiet > capture.MaxFrameGap
-	case t.draining:
-		return false
-	case s.Ending:
-		return quiet > capture.MaxFrameGap
-	case t.delayed || newest.arrived.Sub(newest.own.Latest()) > PromptAge:
+	case t.draining || t.delayed || newest.arrived.Sub(newest.own.Latest()) > PromptAge:
 		return false
 	case !newest.own.Unbounded && newest.arrived.Sub(newest.own.Earliest()) <= PromptAge:
 		return quiet > capture.MaxFrameGap
@@ -169,7 +166,7 @@ func (s *settlement) settleEntry(t *track, e *entry, drained bool) (left bool) {
 	newsIsIn := overdue || waited > NewsTime
 	earliest := s.earliest(e)
 	verdict, in := s.Timeline.judge(kindOf(&e.Packet), earliest, e.latest, s.Lead)
-	if s.CutOff {
+	if s.CutOff && e.latest >= s.HeardUpTo {
 		verdict = max(verdict, room.Unverified)
 	}
 	switch {
