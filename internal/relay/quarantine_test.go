@@ -291,6 +291,32 @@ func drainSlowlyAcrossAMute(t *testing.T, gap time.Duration, sender string, to i
 	}
 }
 
+// Nothing follows the backlog on its own connection but the reports that the relay asks for, and those share the link.
+func TestSpeechThatASpeakerLeavesBehindInASlowDrainIsLoggedAtItsOwnTime(t *testing.T) {
+	t.Parallel()
+	for _, gap := range []time.Duration{3 * ms, 6 * ms} {
+		c, g := withoutRTCP(t, false, clean)
+		mixer := c.bothSources()
+		c.run(3 * time.Second)
+		g.up.gap = gap
+		g.stall(10 * time.Second)
+		c.run(300 * ms)
+		g.move(standby)
+		since := c.now.Add(ms)
+		g.answersRequests(g.active)
+		c.run(7 * time.Second)
+		c.change(room.Mute, g.id)
+		muted := c.now
+		c.run(500 * ms)
+		g.move(primary)
+		c.run(36 * time.Second)
+		mixer.expectNoneOnAir(g, muted.Add(ms), c.now)
+		if got, off := mixer.share(g, false, since, muted.Add(-300*ms)); got < 1 || off > onair.PromptAge {
+			t.Errorf("%v apart, the mixer has %.2f from before the mute, up to %v off", gap, got, off)
+		}
+	}
+}
+
 func TestNoStallThatMovesALaggingSenderAtAnUnmuteLetsOutWhatItQueuedUnderTheMute(t *testing.T) {
 	t.Parallel()
 	seeds := []uint64{81, 87, 461, 571} // These have leaked.

@@ -9,3 +9,8 @@
 **Cost.** Late speech stays in the relay's memory until its link has caught up, for at most 30 s. After that it is logged with the bounds that it has, and what mixers then cannot verify goes to the quarantine.
 
 **Test.** `go test ./internal/relay -run HoweverSlowlyItsLinkDrains`, and `TestABacklogThatAMuteOvertakesGoesToItsTrackAtItsOwnTime` in package onair.
+
+## A speaker who leaves in the drain
+
+That fix passed in virtual time, and the test on real processes still lost 4.3 s. Its guests moved to the other relay during the stall, so no packet followed the backlog on its own connection, and 2 s of silence counted as drained. The reports that the relay asks for were still in the slow link, and each dated the backlog a little earlier.
+The relay now also waits until the upper bound has not fallen for 2 s. `TestSpeechThatASpeakerLeavesBehindInASlowDrainIsLoggedAtItsOwnTime` had the speech 4.65 s late without that.

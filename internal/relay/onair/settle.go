@@ -102,6 +102,9 @@ func (s *settlement) run() {
 			s.dateBySender(t, s.Conditions)
 		}
 		t.narrow(s.backlogAt != 0, s.Encoder)
+		if t.noteNarrowing() && left {
+			s.narrowedAt = s.now
+		}
 		s.settleTrack(t)
 	}
 	if s.tracks = slices.DeleteFunc(s.tracks, func(t *track) bool { return len(t.entries) == 0 }); len(s.tracks) == 0 {
@@ -125,8 +128,8 @@ func (s *settlement) patience() time.Duration {
 func (s *settlement) drained(t *track) bool {
 	newest, quiet := &t.newest, s.arrivedAt.Sub(s.backlogAt)
 	switch {
-	case s.now.Sub(s.arrivedAt) > s.patience(): // The speaker has left, or the backlog was cut short.
-		return true
+	case s.now.Sub(s.arrivedAt) > s.patience(): // The speaker has left. Their reports may still be draining.
+		return s.now.Sub(s.narrowedAt) > s.patience()
 	case s.arrivedAt.Sub(newest.arrived) >= capture.MaxFrameGap: // This track has stopped, and another goes on.
 		return quiet > capture.MaxFrameGap
 	case t.draining || t.delayed || newest.arrived.Sub(newest.own.Latest()) > PromptAge:

@@ -73,6 +73,8 @@ type track struct {
 	entries []entry       // in order of sequence number; a report follows the packet that was the newest at its arrival
 	newest  entry         // the packet with the highest sequence number, without its payload
 	gained  time.Duration // on the clock, since the track last showed a backlog
+	// noted is the upper bound on the newest packet, as noteNarrowing last took it.
+	noted clock.Time
 	// These are as in the last packet's Arrival.
 	draining, delayed bool
 }
@@ -167,6 +169,21 @@ func (t *track) narrow(backlog, encoder bool) {
 			e.raiseBy(nextPacket)
 		}
 	}
+}
+
+// noteNarrowing reports whether the upper bound on the track's newest packet has fallen by over maxGain since it last did.
+// A bound that has reached the packet's own does not count, since it will fall no further.
+func (t *track) noteNarrowing() bool {
+	for i := range slices.Backward(t.entries) {
+		if e := &t.entries[i]; e.state != report {
+			fell := t.noted.Sub(e.latest) > maxGain
+			if fell || e.latest > t.noted {
+				t.noted = e.latest
+			}
+			return fell && e.latest.Sub(e.own.Latest()).Abs() > maxGain
+		}
+	}
+	return false
 }
 
 // raiseBy takes the lower bound that a later packet of its track puts on an entry.
