@@ -100,14 +100,75 @@ func TestWhatWaitsIsQuarantinedWhenItCanWaitNoLonger(t *testing.T) {
 		c.run(2 * time.Second)
 		until := c.now.Add(-100 * ms)
 		end(c, core, core.byAddr[g.active.addr])
-		c.run(time.Second)
+		c.run(1500 * ms)
 		if got, _ := mixer.share(g, false, since, until); got > 0 || len(mixer.quarantined) < 95 {
-			t.Errorf("a second after %s, the mixer has %.2f as on air, and %d quarantined packets", name, got, len(mixer.quarantined))
+			t.Errorf("soon after %s, the mixer has %.2f as on air, and %d quarantined packets", name, got, len(mixer.quarantined))
 		}
 		mixer.expectSaved(g, false, since, until)
 		mixer.expectSaved(g, true, since, until)
 		c.relays[standby].expectCountsAddUp()
 	}
+}
+
+func TestAMutedSpeakerWhoMovesAtTheRoomsEndHasNothingQuarantined(t *testing.T) {
+	t.Parallel()
+	c, g := senders["a client"](t)
+	g.nameClient("a page")
+	mixer := c.bothSources()
+	for i := range time.Duration(8) {
+		c.after(i*time.Second+900*ms, func() { g.reportAudio(g.audioTime()) })
+	}
+	c.run(2 * time.Second)
+	c.change(room.Mute, g.id)
+	muted := c.now
+	c.run(2 * time.Second)
+	c.endRoom()
+	c.run(400 * ms)
+	g.move(standby)
+	c.run(5 * time.Second)
+	wellOffAir := func(p receivedPacket) bool { return p.Speaker == g.id && p.Captured.Sub(muted) > time.Second }
+	if slices.ContainsFunc(mixer.quarantined, wellOffAir) {
+		t.Error("the quarantine has media from over a second after the mute")
+	}
+}
+
+func TestABacklogIsLoggedWithinHalfASecondOfItsSpeakersReturnToTheOtherRelay(t *testing.T) {
+	t.Parallel()
+	c, guests := start(t, clean, clean)
+	g, mixer := guests[1], c.bothSources()
+	g.stall(5 * time.Second)
+	c.run(300 * ms)
+	g.move(standby)
+	since := c.now.Add(ms)
+	c.run(2 * time.Second)
+	c.change(room.Mute, g.id)
+	muted := c.now
+	c.run(time.Second)
+	c.change(room.Unmute, g.id)
+	c.run(1750 * ms)
+	g.move(primary)
+	c.run(600 * ms)
+	if got, off := mixer.share(g, false, since, muted.Add(-300*ms)); got < 1 || off > 100*ms {
+		t.Errorf("the mixer has %.2f from before the mute, up to %v off", got, off)
+	}
+}
+
+func TestABacklogThatArrivesAcrossARoomsEndIsLoggedAsItComes(t *testing.T) {
+	t.Parallel()
+	c, guests := start(t, clean, clean)
+	g, mixer, since := guests[1], c.bothSources(), c.now
+	g.up.gap = ms / 2
+	g.stall(20 * time.Second)
+	c.run(10 * time.Second)
+	c.change(room.Backstage, g.id)
+	left := c.now
+	c.run(10400 * ms)
+	c.endRoom()
+	c.run(900 * ms)
+	if got, _ := mixer.share(g, false, since, left.Add(-4*time.Second)); got < 1 {
+		t.Errorf("the mixer has %.2f from on air", got)
+	}
+	mixer.expectNoneOnAir(g, left.Add(ms), c.now)
 }
 
 // endRoom tells both relays that the room has ended.
@@ -140,7 +201,7 @@ func TestAQueueThatOverflowsQuarantinesItsOldestVideoAndKeepsItsAudio(t *testing
 	mixer.expectSaved(g, true, since, until)
 }
 
-func TestARelayThatMissesAWholeTimeOnAirQuarantinesIt(t *testing.T) {
+func TestARelayThatMissesAWholeTimeOnAirSavesIt(t *testing.T) {
 	t.Parallel()
 	for off, on := range map[room.Op]room.Op{room.Mute: room.Unmute, room.Backstage: room.OnStage, room.MuteVideo: room.UnmuteVideo} {
 		for _, cut := range []time.Duration{4 * time.Second, 40 * time.Second} {
@@ -149,6 +210,7 @@ func TestARelayThatMissesAWholeTimeOnAirQuarantinesIt(t *testing.T) {
 			unheard := func(op room.Op) clock.Time {
 				seats, _, _ := c.seats.Apply(room.Change{Op: op, Speaker: g.id, By: room.Host})
 				seats.Date(&c.seats, c.now.Add(roomLead))
+				seats.PlaceRevocations(c.seats.Version, room.Position{Relayed: c.now.Add(roomLead - 100*ms)})
 				c.seats = seats
 				return c.now
 			}
@@ -163,8 +225,11 @@ func TestARelayThatMissesAWholeTimeOnAirQuarantinesIt(t *testing.T) {
 			c.relays[primary].core.outOfTouch = false
 			c.announce()
 			mixer.expectSaved(g, off == room.MuteVideo, returned, leftAgain)
-			if leaked, _ := mixer.share(g, off == room.MuteVideo, left.Add(ms), c.now); leaked > 0 {
-				t.Errorf("%s: the mixer has %.2f as on air", off, leaked)
+			before, _ := mixer.share(g, off == room.MuteVideo, left.Add(ms), returned)
+			after, _ := mixer.share(g, off == room.MuteVideo, leftAgain, c.now)
+			got, _ := mixer.share(g, off == room.MuteVideo, returned.Add(800*ms), leftAgain.Add(-600*ms))
+			if before+after > 0 || got < 1 && cut < consentLife {
+				t.Errorf("%s: the mixer has %.2f of it as on air, %.2f from before and %.2f from after", off, got, before, after)
 			}
 		}
 	}

@@ -72,7 +72,7 @@ func (c *conn) noteRun(now clock.Time, run *trunk.Run) {
 			break // One tie for each run is enough for a stall that has yet to show.
 		}
 		if sameClock || c.seated() || p.Capture < c.closing.at {
-			c.queue.Moved(p.Capture)
+			c.queue.Moved(now, p.Bounds)
 		}
 	}
 	if sameClock && run.Clock.Reported != 0 {

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"cmp"
+	"slices"
 
 	"kiteline.dev/kiteline/internal/relay/onair"
 	"kiteline.dev/kiteline/internal/room"
@@ -10,9 +11,6 @@ import (
 )
 
 // This file keeps each seat's [onair.Timeline] in step with the ledger.
-
-// returns has the earliest time at which a seat's audio and video can have come back on air, by some news. Each is never if it has not.
-type returns [rtc.Kinds]clock.Time
 
 // endIntervals closes the on-air intervals that a seat's next state ends, and notes those that began and ended without our hearing.
 // It is called before that state is applied. from is what we knew until now.
@@ -23,52 +21,74 @@ func (s *roomState) endIntervals(now clock.Time, i int, from *roomSpec) {
 	if in, open := seat.timeline.Open(rtc.Video); open && videoEnds && seat.conn != nil && seat.conn.behind(now) {
 		seat.conn.queue.KeepContext(now, in, seat.conn.sinceKeyframes())
 	}
-	missed := s.missedReturns(now, i, from)
-	for kind, ends := range [rtc.Kinds]bool{rtc.Audio: audioEnds, rtc.Video: videoEnds} {
-		if ends {
-			seat.timeline.End(now, rtc.Kind(kind))
-		}
-		if ends && missed[kind] != never {
-			seat.timeline.Missed(rtc.Kind(kind), missed[kind], now)
-		}
+	if audioEnds {
+		seat.timeline.End(now, rtc.Audio)
+	}
+	if videoEnds {
+		seat.timeline.End(now, rtc.Video)
+		s.noteMissed(now, i, from.version, audioEnds)
 	}
 	if next.Speaker != seat.Speaker {
+		s.notePauses(seat)
 		s.unseatClosing(now, i)
 		seat.conn.beginClosing(now, false)
 		seat.timeline = onair.Timeline{}
 	}
 }
 
-// missedReturns finds the returns to the air of a seat's speaker that were undone again before we heard of them.
-func (s *roomState) missedReturns(now clock.Time, i int, from *roomSpec) returns {
-	seat, missed := &s.seats[i], returns{never, never}
-	if from.version != 0 && s.spec.revocations.Forgotten > from.version {
-		return returns{}
-	}
-	for _, x := range s.spec.revocations.Latest {
-		if x.Speaker == seat.Speaker && !x.VideoOnly && x.Since > max(seat.Since, from.version) {
-			missed[rtc.Audio] = min(missed[rtc.Audio], s.happenedAfter(now, x.OnAirAt))
+// noteMissed adds the intervals of a seat's speaker that began and ended since a version of the seats, which was the last that we heard of.
+// The ledger's dates give their edges. audioEnded says that the seat's audio has no open interval.
+func (s *roomState) noteMissed(now clock.Time, i int, known uint64, audioEnded bool) {
+	seat, revocations := &s.seats[i], s.spec.revocations
+	missed := func(kind rtc.Kind, in onair.Interval) {
+		if kind == rtc.Video || audioEnded {
+			seat.timeline.Missed(now, kind, in)
 		}
 	}
-	missed[rtc.Video] = missed[rtc.Audio]
+	if known != 0 && revocations.Forgotten > known {
+		missed(rtc.Audio, onair.Interval{})
+		missed(rtc.Video, onair.Interval{})
+	}
+	for _, x := range revocations.Latest {
+		if x.Speaker != seat.Speaker || x.VideoOnly || x.Since <= max(seat.Since, known) {
+			continue
+		}
+		audio := onair.Interval{Interval: s.edges(now, x.OnAirAt, &x), Since: x.Since}
+		missed(rtc.Audio, audio)
+		if x.Video != room.NoVideo && s.spec.videoUnmutes[i] == seat.videoUnmutes && !seat.VideoMuted {
+			audio.From, audio.Unmutes = audio.From.Add(leastEncoding), seat.videoUnmutes
+		} else {
+			audio.From, audio.To = 0, 0
+		}
+		missed(rtc.Video, audio)
+	}
 	for _, pause := range s.spec.pauses {
 		// The pause that ends with the present return to the air is left to beginIntervals.
 		present := pause.Unmutes == s.spec.videoUnmutes[i] && s.spec.seats[i].Live() && !s.spec.seats[i].VideoMuted
-		if pause.Speaker == seat.Speaker && pause.Version > from.version && seat.Live() && !present {
-			missed[rtc.Video] = min(missed[rtc.Video], s.happenedAfter(now, pause.To))
+		if pause.Speaker != seat.Speaker || pause.Version <= known || !seat.Live() || present {
+			continue
 		}
+		// The video then went on until the speaker's next revocation, if that is of the interval that we knew and found it showing.
+		video := onair.Interval{Interval: room.Interval{EarliestFrom: s.happenedAfter(now, pause.To)}, Since: seat.Since, Unmutes: pause.Unmutes}
+		next := slices.IndexFunc(revocations.Latest, func(x room.Revocation) bool { return x.Speaker == seat.Speaker && x.Version > known })
+		if next >= 0 && revocations.Latest[next].Version > pause.Version && revocations.Latest[next].Video != room.NoVideo {
+			video.Interval = s.edges(now, pause.To, &revocations.Latest[next])
+			video.From = video.From.Add(leastEncoding)
+		}
+		missed(rtc.Video, video)
 	}
-	return missed
+}
+
+// edges returns those of a time on air that the ledger dates from a time, and that a revocation has ended.
+func (s *roomState) edges(now, dated clock.Time, x *room.Revocation) room.Interval {
+	ended := x.Relayed.Add(-s.core.lead - clockMargin)
+	return room.Interval{EarliestFrom: s.happenedAfter(now, dated), From: s.happenedBy(now, dated), To: ended}
 }
 
 // beginIntervals opens the on-air intervals that a seat's new state begins. It is called once that state is applied.
 func (s *roomState) beginIntervals(now clock.Time, i int) {
 	seat := &s.seats[i]
-	for _, pause := range s.spec.pauses {
-		if pause.Speaker == seat.Speaker {
-			seat.timeline.AddPause(pause)
-		}
-	}
+	s.notePauses(seat)
 	dates := [rtc.Kinds]clock.Time{rtc.Audio: s.spec.onAirAt[i], rtc.Video: max(s.spec.onAirAt[i], s.spec.videoOnAt[i])}
 	if _, audioGoesOn := seat.timeline.Open(rtc.Audio); audioGoesOn {
 		dates[rtc.Video] = s.spec.videoOnAt[i]
@@ -81,6 +101,14 @@ func (s *roomState) beginIntervals(now clock.Time, i int) {
 		}
 		edges := room.Interval{From: seat.since(kind), EarliestFrom: s.happenedAfter(now, dates[kind])}
 		seat.timeline.Begin(kind, onair.Interval{Interval: edges, Since: seat.Since, Unmutes: seat.videoUnmutes})
+	}
+}
+
+func (s *roomState) notePauses(seat *seat) {
+	for _, pause := range s.spec.pauses {
+		if pause.Speaker == seat.Speaker {
+			seat.timeline.AddPause(pause)
+		}
 	}
 }
 

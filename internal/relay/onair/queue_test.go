@@ -271,7 +271,7 @@ func TestAQueueStaysWithinItsBytesByLettingOutItsOldestVideo(t *testing.T) {
 	r.run(time.Second)
 	r.deaf = true
 	r.unmute()
-	r.Timeline.Missed(rtc.Video, 0, room.Never)
+	r.Timeline.Missed(room.Never, rtc.Video, Interval{})
 	var quarantined []int64
 	for seq := range int64(6000) {
 		p := trunk.Packet{Video: true, Seq: seq, Time: seq * 90, Payload: make([]byte, 1100)}

@@ -93,7 +93,7 @@ type settlement struct {
 
 func (s *settlement) run() {
 	s.settledAt, s.inDoubt, s.overfull = s.now, false, s.bytes > MaxBytes
-	left := s.final || s.now.Sub(s.arrivedAt) > s.patience()/2
+	left := s.final || s.now.Sub(s.arrivedAt) > s.patience()/2 || s.movedOn()
 	if left && s.ties.movedAt != 0 {
 		s.dateByMove()
 	}
@@ -115,6 +115,11 @@ func (s *settlement) run() {
 	}
 }
 
+// movedOn reports whether the speaker has left for the other relay, over a link that holds nothing more for this one.
+func (s *settlement) movedOn() bool {
+	return s.ties.promptElsewhereAt > s.arrivedAt && s.now.Sub(s.arrivedAt) >= capture.MaxFrameGap
+}
+
 // patience returns for how long a link that shows no sign of a backlog may still have one.
 func (s *settlement) patience() time.Duration {
 	if s.Ending {
@@ -128,6 +133,8 @@ func (s *settlement) patience() time.Duration {
 func (s *settlement) drained(t *track) bool {
 	newest, quiet := &t.newest, s.arrivedAt.Sub(s.backlogAt)
 	switch {
+	case s.movedOn():
+		return true
 	case s.now.Sub(s.arrivedAt) > s.patience(): // The speaker has left. Their reports may still be draining.
 		return s.now.Sub(s.narrowedAt) > s.patience()
 	case s.arrivedAt.Sub(newest.arrived) >= capture.MaxFrameGap: // This track has stopped, and another goes on.
@@ -180,7 +187,9 @@ func (s *settlement) settleEntry(t *track, e *entry, drained bool) (left bool) {
 		}
 		return left
 	case verdict == room.OnAir:
-		if left = dated; left {
+		// A cell is often stopped at a room's end. The rest of a quick backlog is then soon in the log too, and stores date a packet by that.
+		hurried := s.Ending && s.now.Sub(s.backlogAt) < maxGain && in.To.Sub(e.latest) > rtc.Patience
+		if left = dated || hurried; left {
 			s.leaveContext(e, in)
 			s.leave(toTrack(e, in))
 		}
@@ -196,7 +205,8 @@ func (s *settlement) settleEntry(t *track, e *entry, drained bool) (left bool) {
 		return left
 	default:
 		narrow := s.asNarrowAsItGets(e) && s.asNarrowAsItGets(&t.newest)
-		if left = overdue || dated && (s.Ending || newsIsIn && narrow && !s.CutOff); left {
+		hopeless := newsIsIn && narrow && !s.CutOff || s.Ending && (narrow || waited > rtc.Patience)
+		if left = overdue || dated && hopeless; left {
 			s.leave(toQuarantine(e, earliest))
 		}
 	}

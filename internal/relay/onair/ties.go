@@ -26,6 +26,8 @@ type ties struct {
 	late capture.Bounds
 	// movedAt is the earliest capture time of what the speaker has sent to the other relay while packets waited here, or 0.
 	movedAt clock.Time
+	// promptElsewhereAt is when one of those packets last came that a round trip showed to have met no queue.
+	promptElsewhereAt clock.Time
 
 	// lastReport is the last sender report of the audio. If the timestamps had fallen behind the sender's clock at a recent report,
 	// slip is by how much and slippedAt when. They may have stood still. But pion dates a report by the sending of its last packet,
@@ -76,10 +78,13 @@ func (q *Queue) FreshReport(now clock.Time, written capture.Bounds) {
 	q.ties.late, q.ties.exact = written, true
 }
 
-// Moved takes the capture time of a packet that the speaker has sent to the other relay.
-func (q *Queue) Moved(captured clock.Time) {
+// Moved takes the bounds of a packet that the speaker has sent to the other relay.
+func (q *Queue) Moved(now clock.Time, b capture.Bounds) {
 	if len(q.tracks) > 0 {
-		q.ties.movedAt = min(cmp.Or(q.ties.movedAt, captured), captured)
+		q.ties.movedAt = min(cmp.Or(q.ties.movedAt, b.Capture), b.Capture)
+	}
+	if !b.Unbounded && now.Sub(b.Earliest()) <= PromptAge {
+		q.ties.promptElsewhereAt = now
 	}
 }
 

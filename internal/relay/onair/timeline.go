@@ -46,10 +46,11 @@ func (t *Timeline) End(now clock.Time, kind rtc.Kind) {
 	}
 }
 
-// Missed notes that the speaker may have been on air between two times, in intervals of which the relay heard only after their end.
+// Missed adds an interval of which the relay has heard only now, after its end. If its From and To are 0, no part of it is sure.
 // The caller must have ended the last interval of that kind.
-func (t *Timeline) Missed(kind rtc.Kind, earliestFrom, latestTo clock.Time) {
-	t.add(kind, Interval{Interval: room.Interval{EarliestFrom: earliestFrom, LatestTo: latestTo}})
+func (t *Timeline) Missed(now clock.Time, kind rtc.Kind, in Interval) {
+	in.To, in.LatestTo = min(in.To, now), now
+	t.add(kind, in)
 }
 
 // add appends an interval. If there are too many, the oldest becomes part of the doubt about when the next one began.
