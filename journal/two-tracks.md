@@ -41,6 +41,15 @@ These were reasoned, and not built.
 | Give both tracks the longer queue in their reports | After a pause of the camera, speech would wait as much longer at each unmute. |
 | Resample a slow sound clock | It needs a control loop in the codec's process. At 0.5% the edge leaves a gap of 60 ms about every 15 s, and real crystals are fifty times better. |
 
+## What other inputs showed
+
+The same script then played other mishaps against the real programs. Two went wrong.
+
+- **After a pause of 20 or 40 s, the picture stopped for 1.5 s in two runs of five.** The first sound to return is dated at the pause's start. The mixer forgets a stream 15 s after the capture of its last packet, and so dropped the stream with its decoder. It now goes by the later of the two tracks.
+- **A camera whose clock was 3% fast left a gap of 60 ms in the sound every 3 s.** The mixer places both tracks by the quicker, so the sound went along with the picture, and fell back at each trim of the video's reports. After the first such trim, the reports now stay up to 30 ms ahead of the drift. The sound was then whole, and 1 ms from its picture.
+
+A sound clock that was 1% slow left a gap of 60 ms every 8 s, and was at most 98 ms ahead of its picture. A camera that gave a fifth fewer frames than it counted had 13 of 15 shown, 0.1 to 0.2 s early.
+
 ## What it costs
 
 The first 0.2 s after a pause are late, and so are only in the speaker's track. A track that is slow by degrees counts as queued, as a whole encoder did before, so its unmutes take longer and longer.

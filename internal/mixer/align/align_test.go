@@ -381,6 +381,29 @@ func TestAnEncodersStillPictureStaysForAsLongAsItsSoundDoes(t *testing.T) {
 	}
 }
 
+// An RTMP encoder's first sound after a long pause is dated at the pause's start, until its edge has moved it up.
+func TestAVeryLatePacketOfOneTrackCostsTheOtherNothing(t *testing.T) {
+	for _, lateKind := range []bool{false, true} {
+		g := &guest{link: func(s *sending, _ *rand.Rand) {
+			switch {
+			case s.Video != lateKind || s.truth.At < 2*second:
+			case s.truth.At < 2200*ms:
+				s.arrives = 22*second + deadline // It is the last to come before a part is composed.
+			default:
+				s.copies = 0
+			}
+			if s.Video != lateKind && s.arrives == 22*second+deadline {
+				s.arrives -= ms
+			}
+		}}
+		r := newRig(t, feed.Standard, g)
+		r.runTo(26 * second)
+		if audio, video := g.missed(); !lateKind && video > 0 || lateKind && audio > 0 {
+			t.Errorf("with late video %v, the feed lacks %d packets and %d frames", lateKind, audio, video)
+		}
+	}
+}
+
 func TestAStillScreenStaysForAsLongAsItsSpeakerDoes(t *testing.T) {
 	g := &guest{stalls: between(10*second, time.Hour), link: func(s *sending, _ *rand.Rand) {
 		if s.Video && s.truth.At > second {

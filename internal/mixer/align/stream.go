@@ -121,9 +121,10 @@ func (in *inbox) due(by clock.Time) int {
 
 // A stream is what a speaker sends over one connection.
 type stream struct {
-	id     trunk.Stream
-	first  clock.Time // the earliest capture time that has come
-	latest clock.Time // the capture time of the last packet to come
+	id    trunk.Stream
+	first clock.Time // the earliest capture time that has come
+	// lastAudio and lastVideo are the capture times of the last packets to come. One track may be far behind, so latest is the later.
+	lastAudio, lastVideo, latest clock.Time
 	// encoder says that the stream is from a sender which only sends, as over WHIP or RTMP.
 	encoder bool
 
@@ -155,7 +156,12 @@ func (s *stream) earliest(after clock.Time) clock.Time {
 
 func (s *stream) receive(from *speaker, p *trunk.Packet, engine media.Engine, composed clock.Time) (dropped int) {
 	if len(p.Payload) > 0 {
-		s.first, s.latest = min(s.first, p.Capture), p.Capture
+		if p.Video {
+			s.lastVideo = p.Capture
+		} else {
+			s.lastAudio = p.Capture
+		}
+		s.first, s.latest = min(s.first, p.Capture), max(s.lastAudio, s.lastVideo)
 	}
 	if !p.Video {
 		from.estimator.Observe(rtc.Audio, p.Bounds)

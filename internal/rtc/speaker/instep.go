@@ -84,6 +84,9 @@ type lipSync struct {
 	usual    time.Duration
 	inStepAt clock.Time
 	trim     time.Duration // added to the NTP time of the video's reports
+	// fastVideo says that the video has run ahead by degrees. A mixer places both tracks by the quicker one, so it would take the sound
+	// along, and leave a gap at each trim. From then on the trim therefore stays a little ahead of the video.
+	fastVideo bool
 }
 
 // take notes by how much the quickest pictures come later than the quickest sound of the same media time.
@@ -96,9 +99,12 @@ func (s *lipSync) take(now clock.Time, skew time.Duration) {
 	switch {
 	case shrunk || now.Sub(s.began) < standingTime:
 		s.usual, s.inStepAt = skew, now
+	case s.fastVideo && skew < s.usual:
+		s.trim, s.inStepAt = s.trim+skew-s.usual-maxSkew/2, now
 	case (skew - s.usual).Abs() <= maxSkew/2:
 		s.inStepAt = now
 	case now.Sub(s.inStepAt) >= standingTime:
 		s.trim, s.inStepAt = s.trim+skew-s.usual, now
+		s.fastVideo = s.usual-maxJitter < skew && skew < s.usual
 	}
 }

@@ -161,6 +161,18 @@ func TestTracksWhoseClocksDriftApartStayInStep(t *testing.T) {
 	expectOnTimeAndInStep(t, broadcast(steadySource, drifting(-200), clearLink, 0), time.Second, maxJitter, 250*ms)
 }
 
+// A mixer would move the sound along with such a picture, and leave a gap when it moves back.
+func TestAFastCamerasPicturesSoonStopSeemingQuickerThanTheSound(t *testing.T) {
+	var sound sent
+	for _, s := range broadcast(steadySource, drifting(10), clearLink, 0) {
+		if s.Kind == rtc.Audio {
+			sound = s
+		} else if quicker := (s.sender - s.came) - (sound.sender - sound.came); s.came > 10*time.Second && quicker > 2*ms {
+			t.Fatalf("at %v they seem %v quicker", s.came, quicker)
+		}
+	}
+}
+
 func TestATrackIsInStepAgainAfterItsOwnQueueHasDrained(t *testing.T) {
 	const drained = 20 * time.Second
 	queued := queueing(time.Second, drained)
