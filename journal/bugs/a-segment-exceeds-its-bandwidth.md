@@ -17,7 +17,8 @@ The new test also found a second cause. libavcodec's fast AAC coder saves up in 
 
 **Fix for the video.** Each rung has a budget for its segment. A frame that would overdraw it is left out. x264 cannot take a frame back, so the picture is encoded again as a keyframe, at a quantizer that leaves half of the room.
 If even the coarsest is too large, the picture is blurred first. Frames that do not all fit at the coarsest quantizer take turns with repeats of x264's own last output, which cost a few bytes.
-An ordinary frame costs a few comparisons more.
+On the footage of [the room of six](../room-cost.md), both rungs have the same bit rate, PSNR and SSIM as before, to every digit: 40.37 and 35.79 dB from 360p cameras.
+In four alternate runs on a busy host, that room took 0.36, 0.43, 0.35 and 0.36 cores, against 0.32, 0.44, 0.42 and 0.36 before.
 
 **Fix for the audio.** The encoder is told a lower rate, down to a half, while its frames are in debt. That is feedback, and no hard bound.
 

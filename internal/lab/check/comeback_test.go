@@ -74,3 +74,18 @@ func TestASpeakerWithMutedVideoMustBeBackWithTheirNextWords(t *testing.T) {
 		}
 	}
 }
+
+func TestNoSilenceExcusesASpeakerWhoIsNotBack(t *testing.T) {
+	late := [3]int{1, 1, 1}
+	for from := 22.0; from < 37; from += 0.25 {
+		if got := (comeback{true, during(from, from+0.1), record.Span{}}).noShows(); got != late {
+			t.Errorf("a guest whose one word at %v s is lost was late %v times", from, got)
+		}
+		// A speaker whose camera is on, or who talks all along, gets no more than the 3 s.
+		for _, c := range []comeback{{false, during(from, 60), during(from+1, 60)}, {true, always, during(from+1, 60)}} {
+			if got := c.noShows(); got != late {
+				t.Errorf("%+v was late %v times", c, got)
+			}
+		}
+	}
+}
