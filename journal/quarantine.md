@@ -45,6 +45,8 @@ These figures are from the relay's simulated cell, with a clean link and a sende
 
 ## Wrong guesses
 
+- We let a quarantined stream's video keep its frames for a minute, as any other does for context. [The mixers' memory rose by 15%](runs/cost-of-the-quarantine.md) on `main.yaml`, and we take that for a cause. Those frames now go at their commit.
+  One run each of 40 such rooms then had a live heap of 71 MB, against 67 MB at e6d77022. That is within the profile's sampling error, and the full run was not repeated for this change.
 - Each packet has its own verdict, so a frame can lie partly in the track and partly in the quarantine, and whole in neither. We first had mixers and stores copy the on-air packets of such a frame.
   That still split a frame in 4 of 800 random shows, where the packets came seconds apart or the unverified one came first. The reader of the quarantine now borrows them from the track, and both writers lost that code.
 - We took version 0 of the seats to be free for the quarantined stream. A stream keeps only 20 bits of the version, and asks have no quota, so version 1,048,576 would have put a speaker in the quarantine. That version now borrows another number.

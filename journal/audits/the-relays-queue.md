@@ -13,6 +13,7 @@ The check read `internal/relay/onair`, its callers, and each existing test that 
 
 The stricter lab passed `small-steady.yaml`, and `kept` and `absent` held in `small-backstage.yaml`. `small-stalls.yaml` broke the new clause of `kept` in four of six runs, on a busy machine.
 In the run that we traced, a stall ended 1.07 s after the room's end, and its first 8 packets reached the relay and were never judged by a mixer or a store.
+The lab had killed the cell within 0.3 s of them, which the clause excuses by its definition. The relay has since been made to let such a backlog out as it comes.
 
 Not tried: news that reaches a relay late, a relay that is cut off, a relay's death with a full queue, and simulcast.
 
