@@ -120,16 +120,27 @@ func (s *study) noteBannedFrames(b ban) {
 	}
 	cutoff := s.latestCutoff(b)
 	for kind := range rtc.Kind(rtc.Kinds) {
-		var numbers record.Numbers
-		for number, at := range sender.Captured[kind].All() {
-			if b.Has(at) && b.covers(kind) && (!b.Unanswered || earliestArrival(sender, kind, number) > cutoff) {
-				numbers.Add(number)
-			}
-		}
-		if len(numbers) > 0 {
-			s.room.Banned = append(s.room.Banned, bannedFrames{b, kind, record.Range{First: numbers[0].First, Last: numbers[len(numbers)-1].Last}})
+		frames, found := capturedIn(sender, kind, func(number uint32, at record.Time) bool {
+			return b.Has(at) && b.covers(kind) && (!b.Unanswered || earliestArrival(sender, kind, number) > cutoff)
+		})
+		if found {
+			s.room.Banned = append(s.room.Banned, bannedFrames{b, kind, frames})
 		}
 	}
+	s.noteFarOffAir(b, sender)
+}
+
+// capturedIn returns the range from the first to the last of a speaker's frames that pass a test, if any does.
+func capturedIn(who *record.Speaker, kind rtc.Kind, test func(uint32, record.Time) bool) (frames record.Range, found bool) {
+	for number, at := range who.Captured[kind].All() {
+		if !test(number, at) {
+			continue
+		}
+		if frames.Last = number; !found {
+			frames.First, found = number, true
+		}
+	}
+	return frames, found
 }
 
 // latestCutoff returns the latest that the cutoff of an unanswered ban can be. Control tells the speakers of a change at once, but
@@ -227,6 +238,7 @@ func (j *judgment) absent() {
 	for _, r := range j.Rooms {
 		if saved := j.Tracks[r.Name]; saved != nil {
 			j.absentFromTracks(r, saved)
+			j.absentFromQuarantine(r, saved)
 		}
 		for _, l := range r.Played {
 			listener, took := &r.Speakers[l.Listener], l.At-l.Ban.From

@@ -21,7 +21,7 @@ func TestAbsentAfterAMuteWhoseAnswerIsLateOrLost(t *testing.T) {
 			}
 		}
 	}
-	for _, p := range []planting{
+	expectIn(t, "absent", []planting{ // A request with no answer also breaks seat_order.
 		{"the first picture before the answer", saves(record.Done, 0), nothing},
 		{"the last before it", saves(record.Done, 0.83), nothing},
 		{"the first after it", saves(record.Done, 0.9), absentSaved},
@@ -29,15 +29,5 @@ func TestAbsentAfterAMuteWhoseAnswerIsLateOrLost(t *testing.T) {
 		{"the last that a cutoff can cover", saves(record.Unknown, 0.25), nothing},
 		{"the first that none can", saves(record.Unknown, 0.321), absentUnanswered},
 		{"a later one", saves(record.Unknown, 1), absentUnanswered},
-	} {
-		s := loadSample(t)
-		p.plant(s)
-		var broken string // A request with no answer also breaks seat_order, which is not the point here.
-		for _, b := range s.judge(t).Promises["absent"].Breaches {
-			broken += b.Clause
-		}
-		if broken != p.want.says {
-			t.Errorf("%s: %q is broken, want %q", p.name, broken, p.want.says)
-		}
-	}
+	})
 }

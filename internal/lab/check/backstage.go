@@ -147,14 +147,19 @@ func (s *study) atListener(b ban, index int) (bans []ban) {
 
 // dark returns when a speaker's video does not count, because of a mute of it.
 func (h *history) dark(who room.Speaker) record.Spans {
+	return h.videoMutes(who, beforeLeaving, pictureWithin)
+}
+
+// videoMutes returns the times from so long before each mute of a speaker's video was asked for, until so long after its unmute's answer.
+func (h *history) videoMutes(who room.Speaker, before, after time.Duration) record.Spans {
 	var spans []record.Span
 	for _, c := range h.done {
 		switch muted := len(spans) > 0 && spans[len(spans)-1].To == record.Never; {
 		case c.Event.Speaker != who:
 		case c.Op == room.MuteVideo && !muted:
-			spans = append(spans, record.Span{From: c.Asked - beforeLeaving, To: record.Never})
+			spans = append(spans, record.Span{From: c.Asked - before, To: record.Never})
 		case c.Op == room.UnmuteVideo && muted:
-			spans[len(spans)-1].To = c.Answered + pictureWithin
+			spans[len(spans)-1].To = c.Answered + after
 		}
 	}
 	return record.Union(spans...)

@@ -30,34 +30,53 @@ func lastDrained(who *record.Speaker) (last record.Time) {
 	return last
 }
 
-// delivered returns, for each relay, what it was handed of a speaker's frames on air that the feed lacks and no listener received.
-func (s *study) delivered(index int) map[string]*debt {
+// A deliveryRule says which of a speaker's delivered frames are far enough from the edges of their on-air intervals for a relay to date.
+type deliveryRule struct {
+	captured, dark record.Spans
+	until          record.Time // of their arrival
+}
+
+func (r deliveryRule) covers(kind rtc.Kind, captured, arrived record.Time) bool {
+	return arrived < r.until && r.captured.Has(captured) && (kind == rtc.Audio || !r.dark.Has(captured))
+}
+
+func (s *study) deliveriesDue(index int) deliveryRule {
 	who, tally := s.record.Speakers[index], &s.room.Speakers[index]
 	doubtful := tally.rebinding() // A relay takes nothing from a new port until that has passed an ICE check.
 	for _, on := range tally.Intervals {
 		doubtful = append(doubtful, record.Span{From: on.From, To: on.Granted + goingOnAir + 6*(who.Link.Delay+who.Link.Jitter)})
 	}
-	due, debts := s.keptTimes(index).Without(doubtful...), map[string]*debt{}
 	// A speaker hangs up on losing their seat. If their link still has a backlog then, nothing dates the part that came.
 	drained := lastDrained(who) - datingTime
+	return deliveryRule{s.keptTimes(index).Without(doubtful...), tally.Dark, max(tally.Seated.To, min(drained, s.room.Closed))}
+}
+
+// delivered returns, for each relay, what it was handed of a speaker's frames on air that the feed lacks and no listener received.
+func (s *study) delivered(index int, due deliveryRule) map[string]*debt {
+	return s.deliveredDebts(index, keptDelivered, due.covers)
+}
+
+// deliveredDebts returns, for each relay, the frames that it was handed, that a clause demands, and that are neither in the feed
+// nor owed already because a listener received them.
+func (s *study) deliveredDebts(index int, c clause, demands func(kind rtc.Kind, captured, arrived record.Time) bool) map[string]*debt {
+	who, tally := s.record.Speakers[index], &s.room.Speakers[index]
+	debts := map[string]*debt{}
 	for relay, frames := range who.Deliveries {
-		d := &debt{Unseen: tally.Owed.Unseen, Stalls: stallsOf(who, s.judged.To)}
+		d, checked := &debt{Unseen: tally.Owed.Unseen, Stalls: stallsOf(who, s.judged.To), AtEdges: c == keptEdges}, 0
 		for kind := range rtc.Kind(rtc.Kinds) {
 			for number, at := range frames[kind].All() {
-				captured := who.Captured[kind].At(number)
-				connected := at < tally.Seated.To || at < min(drained, s.room.Closed)
-				if dark := kind == rtc.Video && tally.Dark.Has(captured); dark || !connected || !due.Has(captured) {
+				if !demands(kind, who.Captured[kind].At(number), at) {
 					continue
 				}
-				s.checked(keptDelivered, 1)
-				if s.mixed[who.ID][kind].At(number) == record.Never && tally.Owed.Captured[kind].At(number) == record.Never {
-					d.Captured[kind].Set(number, captured)
-					d.Relayed[kind].Set(number, at)
-					d.Offered[kind].Set(number, who.Offered[kind].At(number))
+				checked++
+				heard := min(tally.Owed.Captured[kind].At(number), tally.EdgesHeard.Captured[kind].At(number)) != record.Never
+				if !heard && s.mixed[who.ID][kind].At(number) == record.Never {
+					d.owe(who, kind, number, at)
+					debts[relay] = d
 				}
 			}
 		}
-		debts[relay] = d
+		s.checked(c, checked)
 	}
 	return debts
 }

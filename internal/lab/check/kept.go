@@ -31,6 +31,23 @@ type debt struct {
 	Stalls   []record.Span // of that link, in order, each with the time that its speaker has to be back
 	// Unseen is the video frames that nobody received whole, and that the feed lacks. For all we know, no relay had them.
 	Unseen record.Numbers
+	// AtEdges says that the frames are from the edges of on-air intervals. The quarantine may then have them, and they need not decode.
+	AtEdges bool
+}
+
+// owe adds a frame that had reached a relay by a time.
+func (d *debt) owe(who *record.Speaker, kind rtc.Kind, number uint32, relayed record.Time) {
+	d.Captured[kind].Set(number, who.Captured[kind].At(number))
+	d.Relayed[kind].Set(number, relayed)
+	if offered := who.Offered[kind].At(number); offered != record.Never {
+		d.Offered[kind].Set(number, offered)
+	}
+}
+
+// debts returns all of a speaker's.
+func (s *speakerTally) debts() []*debt {
+	all := slices.AppendSeq([]*debt{&s.Owed, &s.EdgesHeard}, maps.Values(s.Delivered))
+	return slices.AppendSeq(all, maps.Values(s.EdgesDelivered))
 }
 
 // kept finds what each speaker's saved track must hold.
@@ -38,30 +55,28 @@ func (s *study) kept() {
 	for i, who := range s.record.Speakers {
 		tally, due := &s.room.Speakers[i], s.keptTimes(i)
 		receipts := s.receipts(who)
-		for kind := range who.Captured {
+		for kind := range rtc.Kind(rtc.Kinds) {
 			received := 0
 			for number, at := range who.Captured[kind].All() {
-				relayed := record.Never
-				for _, r := range receipts {
-					if got := r.frames[kind].At(number); got != record.Never {
-						relayed = min(relayed, got-r.delay)
-					}
-				}
-				if relayed == record.Never && rtc.Kind(kind) == rtc.Video && s.mixed[who.ID][kind].At(number) == record.Never {
+				relayed := receipts.relayed(kind, number)
+				if relayed == record.Never && kind == rtc.Video && s.mixed[who.ID][kind].At(number) == record.Never {
 					tally.Owed.Unseen.Add(number)
 				}
-				if dark := rtc.Kind(kind) == rtc.Video && tally.Dark.Has(at); relayed == record.Never || !due.Has(at) || dark {
+				if dark := kind == rtc.Video && tally.Dark.Has(at); relayed == record.Never || !due.Has(at) || dark {
 					continue
 				}
 				if received++; s.mixed[who.ID][kind].At(number) == record.Never {
-					tally.Owed.Captured[kind].Set(number, at)
-					tally.Owed.Relayed[kind].Set(number, max(at, relayed))
+					tally.Owed.owe(who, kind, number, max(at, relayed))
 				}
 			}
 			s.checked(keptFrames, received)
 		}
-		if len(who.Deliveries) > 0 {
-			tally.Delivered = s.delivered(i)
+		deliveries := s.deliveriesDue(i)
+		if who.Link.Stall.For > 0 {
+			tally.Delivered = s.delivered(i, deliveries)
+		}
+		if !s.record.NoQuarantine {
+			s.edges(i, receipts, deliveries)
 		}
 	}
 }
@@ -72,7 +87,20 @@ type receipt struct {
 	delay  time.Duration
 }
 
-func (s *study) receipts(sender *record.Speaker) (receipts []receipt) {
+type receipts []receipt
+
+// relayed returns by when a frame had reached a relay, or Never if no listener received it.
+func (all receipts) relayed(kind rtc.Kind, number uint32) record.Time {
+	relayed := record.Never
+	for _, r := range all {
+		if got := r.frames[kind].At(number); got != record.Never {
+			relayed = min(relayed, got-r.delay)
+		}
+	}
+	return relayed
+}
+
+func (s *study) receipts(sender *record.Speaker) (receipts receipts) {
 	for _, listener := range s.record.Speakers {
 		for _, frames := range [...]*record.Tracks{listener.Heard[sender.ID], listener.Unplayed[sender.ID]} {
 			if frames != nil && listener != sender {
@@ -103,6 +131,9 @@ func (d *debt) unpaid(kind rtc.Kind, saved *record.SavedTrack) iter.Seq2[uint32,
 	return func(yield func(uint32, record.Time) bool) {
 		for number, at := range d.Captured[kind].All() {
 			paid := saved.Mixed[kind].Has(number) || saved.Playable[kind].Has(number) || d.followsUnseen(kind, number, saved)
+			if d.AtEdges {
+				paid = paid || saved.Intact[kind].Has(number) || saved.QuarantinedIntact[kind].Has(number)
+			}
 			if !paid && !yield(number, at) {
 				return
 			}
@@ -129,7 +160,7 @@ func (t *Tally) Lacks(saved *record.SavedTracks) (count int) {
 	for i := range r.Speakers {
 		for kind := range rtc.Kind(rtc.Kinds) {
 			who := &r.Speakers[i]
-			for _, d := range append(slices.Collect(maps.Values(who.Delivered)), &who.Owed) {
+			for _, d := range who.debts() {
 				for range d.unpaid(kind, saved.Of(who.ID)) {
 					count++
 				}
@@ -169,10 +200,7 @@ func (j *judgment) judgeDebts(r *roomTally, who *speakerTally, kind rtc.Kind, sa
 		}
 		for _, run := range lost {
 			from, to := d.Captured[kind].At(run.First), d.Captured[kind].At(run.Last)
-			fate := "are in neither"
-			if saved.Held[kind].Has(run.First) {
-				fate = "are not in the feed, and do not decode in the track"
-			}
+			fate := d.fate(kind, run.First, saved)
 			j.broken(c, r.Name, from, "%v frames %d to %d of speaker %d, captured from %s to %s and sent to %v, %s",
 				kind, run.First, run.Last, who.ID, brief(from), brief(to), visitedIn(who.Relays, record.Span{From: from, To: to}), fate)
 		}
@@ -184,6 +212,30 @@ func (j *judgment) judgeDebts(r *roomTally, who *speakerTally, kind rtc.Kind, sa
 			return j.missedBy(r, relay, way, d.Offered[kind].At(number), d.Stalls)
 		})
 	}
+	// A frame that a listener received has had its verdict.
+	judge(keptEdges, &who.EdgesHeard, func(_ uint32, way record.Span) bool { return j.diedWithItsRelay(r, who, way) })
+	for _, relay := range slices.Sorted(maps.Keys(who.EdgesDelivered)) {
+		d := who.EdgesDelivered[relay]
+		judge(keptEdges, d, func(number uint32, way record.Span) bool {
+			return j.missedBy(r, relay, way, d.Offered[kind].At(number), d.Stalls) || j.diedWaiting(r, relay, way)
+		})
+	}
+}
+
+// fate says where a frame is that does not pay the debt.
+func (d *debt) fate(kind rtc.Kind, number uint32, saved *record.SavedTrack) string {
+	inTrack, inQuarantine := saved.Held[kind].Has(number), saved.Quarantined[kind].Has(number)
+	switch {
+	case d.AtEdges && (inTrack || inQuarantine):
+		return "are saved only in part"
+	case d.AtEdges:
+		return "are saved nowhere"
+	case inTrack:
+		return "are not in the feed, and do not decode in the track"
+	case inQuarantine:
+		return "are only in the quarantine"
+	}
+	return "are in neither"
 }
 
 // diedWithItsRelay reports whether a frame that reached its speaker's relay within a span is excused by that relay's death.

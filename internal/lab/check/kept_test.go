@@ -13,7 +13,7 @@ import (
 
 // wholeTracks returns a room's tracks with all that its speakers captured outside their bans, unless saves says otherwise.
 func (s *sample) wholeTracks(r *record.Room) *record.SavedTracks {
-	saved := &record.SavedTracks{Room: r.Name, Speakers: map[room.Speaker]*record.SavedTrack{}, Failure: s.tracksFailure}
+	saved := &record.SavedTracks{Room: r.Name, Speakers: map[room.Speaker]*record.SavedTrack{}, Failure: s.tracksFailure, Exposed: s.exposed}
 	history := newHistory(r)
 	bans := history.bans()
 	for _, who := range r.Speakers {
@@ -25,6 +25,7 @@ func (s *sample) wholeTracks(r *record.Room) *record.SavedTracks {
 				if e := s.saves; e.who == who && e.kind == kind && e.span.Has(at) {
 					held, playable = e.held, false
 				}
+				s.quarantine.add(t, who, kind, number)
 				if held {
 					t.Held[kind].Add(number)
 				}
@@ -94,6 +95,7 @@ func TestKept(t *testing.T) {
 					s.poor.Offered[rtc.Video].Set(number, sec(1))
 				}
 			}
+			s.poor.Link.Stall = scenario.Outage{Every: sec(1000), For: sec(1)}
 			s.poor.Deliveries = map[string]*record.Tracks{s.poor.Relays[0].Node: frames}
 		}
 	}
@@ -115,12 +117,14 @@ func TestKept(t *testing.T) {
 		return func(s *sample) {
 			kick := s.change(room.Kick)
 			s.lose(s.busy, speakerOf(s.busy, kick.Speaker), rtc.Video, record.Span{From: kick.Asked - sec(by), To: kick.Asked})
+			quarantined(s)
 		}
 	}
 	expect(t, []planting{
 		{"frames that only the track has", func(s *sample) { unmix(s.quiet, rtc.Video, during(19, 20), s.poor) }, nothing},
 		{"frames that only the feed has", func(s *sample) { s.saves = saving{who: s.good[0], kind: rtc.Video, span: during(19, 20)} }, nothing},
 		{"one picture", lost(19, 19.067), keptFrames},
+		{"one that only the quarantine has", lost(19, 19.067, quarantined), keptFrames},
 		{"some sound", func(s *sample) { s.lose(s.quiet, s.poor, rtc.Audio, during(18, 20)) }, keptFrames},
 		{"on a link that earns nothing else", lost(19, 20, func(s *sample) { s.poor.Link.Kbps = 100 }), keptFrames},
 		{"saved without their keyframe", lost(19, 20, func(s *sample) { s.saves.held = true }), keptFrames},
@@ -134,6 +138,7 @@ func TestKept(t *testing.T) {
 		{"frames that nobody got", lost(19, 20, unheard), nothing},
 		{"frames that were received and not played", lost(19, 20, unheard, unplayed), keptFrames},
 		{"frames that nobody got, and that a stalled link delivered", lost(17, 18, unheard, delivered(20)), keptDelivered},
+		{"and that only the quarantine has", lost(17, 18, unheard, delivered(20), quarantined), keptDelivered},
 		{"to a dead relay", lost(17, 18, unheard, delivered(20), at(19, scenario.Kill, "relay")), nothing},
 		{"400 ms before its death", lost(17, 18, unheard, delivered(20), at(20.4, scenario.Kill, "relay")), nothing},
 		{"600 ms before its death", lost(17, 18, unheard, delivered(20), at(20.6, scenario.Kill, "relay")), keptDelivered},
@@ -150,8 +155,8 @@ func TestKept(t *testing.T) {
 		{"to one that drains", lost(17, 18, unheard, delivered(20), at(19, scenario.Drain, "relay")), keptDelivered},
 		{"to one with a slow disk", lost(17, 18, unheard, delivered(20), at(19, scenario.SlowDisk, "relay")), keptDelivered},
 		{"beside a dead standby", lost(17, 18, unheard, delivered(20), at(19, scenario.Kill, "standby")), keptDelivered},
-		{"1.5 s before a kick", beforeKick(1.5), nothing},
-		{"1.6 s before a kick", beforeKick(1.6), keptFrames},
+		{"1.5 s before a kick, in the quarantine", beforeKick(1.5), nothing},
+		{"1.6 s before a kick, in the quarantine", beforeKick(1.6), keptFrames},
 		{"500 ms before a relay's death", lost(19.4, 19.9, at(20, scenario.Kill, "relay")), nothing},
 		{"or its loss of power", lost(19.4, 19.9, at(20, scenario.PowerLoss, "relay")), nothing},
 		{"600 ms before it", lost(19.3, 19.9, at(20, scenario.Kill, "relay")), keptFrames},

@@ -31,6 +31,8 @@ type sample struct {
 	// The run saved no tracks, so judge makes them up. See wholeTracks.
 	saves         saving
 	damaged       record.Span // in the track of the poor link's speaker
+	quarantine    quarantining
+	exposed       string
 	tracksFailure string
 	tracksUnread  bool
 }

@@ -13,10 +13,11 @@ import (
 // A roomTally is what must be kept of a room until the faults are known: where it was, who was on air, and
 // everything that went wrong and that some fault might excuse.
 type roomTally struct {
-	Name, Group string
-	Opening     record.Request
-	Live        record.Time // when the opening, or the go_live after a rehearsal, was answered
-	Closed      record.Time
+	Name, Group  string
+	Opening      record.Request
+	Live         record.Time // when the opening, or the go_live after a rehearsal, was answered
+	Closed       record.Time
+	NoQuarantine bool
 	record.Placement
 	Changes  []record.Change
 	Speakers []speakerTally
@@ -26,6 +27,7 @@ type roomTally struct {
 	Unentered        []noShow // in the feed, after their first frame on air
 	Played, Relayed  []linger // by a listener, and by its relay
 	Banned           []bannedFrames
+	FarOffAir        []farOffAir
 	Omissions        []omission
 	Reaches          []reach
 	Freezes          []record.Span // as the probe showed them
@@ -50,6 +52,9 @@ type speakerTally struct {
 	Sent      [rtc.Kinds]frames
 	Owed      debt
 	Delivered map[string]*debt // by relay; see study.delivered
+	// These are the frames at the edges of the on-air intervals: see edges.go.
+	EdgesHeard     debt
+	EdgesDelivered map[string]*debt // by relay
 
 	Rebinds          []record.Time
 	Requests         []record.Time // of signaling, within the judged time
@@ -86,6 +91,7 @@ func studyRoom(sc *scenario.Scenario, r *record.Room) *sums {
 	}
 	found.Rooms, found.Delays[r.Group] = []*roomTally{s.room}, s.delays
 	s.room.Live = history.wentLive(r).Answered
+	s.room.NoQuarantine = r.NoQuarantine
 	s.keepChanges()
 	for _, who := range r.Speakers {
 		s.addSpeaker(who)

@@ -30,6 +30,8 @@ type audience struct {
 	*viewer.Audience
 	cell int
 	home bool // this worker has the room itself
+	// tokens has the token of each of the room's speakers once it has ended, if this worker has the room.
+	tokens map[room.Speaker]string
 
 	doors    context.Context // ends when no more viewers are to arrive
 	watching context.Context // ends when those that are left are to give up

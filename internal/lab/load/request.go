@@ -24,7 +24,7 @@ func newOperator(access cluster.Access) *api.Client {
 		DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
 		MaxIdleConnsPerHost: 128,
 	}
-	return api.NewClient(access.API, access.AdminToken, &http.Client{Transport: tracer{access.API, transport}})
+	return api.NewClient(access.API, access.AdminToken, &http.Client{Transport: tracer{access.API, quarantineRoute{transport}}})
 }
 
 // A trail lists the control nodes that one request has tried.

@@ -95,7 +95,8 @@ func (s *show) open(ctx context.Context) bool {
 		wish.Mixer = scenario.Mixer.Node(i)
 	}
 
-	wish.Private = s.venue.group.Private
+	wish.Private, wish.Quarantine = s.venue.group.Private, s.venue.group.Quarantine
+	s.record.NoQuarantine = wish.Quarantine != nil && !*wish.Quarantine
 	wish.Host = s.newUser()
 	s.record.Host = wish.Host
 
@@ -184,6 +185,7 @@ func (s *show) run(ctx context.Context, ends record.Time) {
 	s.change(asking, room.Change{Op: room.End, By: s.seats.HostNow()})
 
 	time.AfterFunc(farewell, silence)
+	s.keepTokens()
 	s.announce(ctx, News{Venue: s.index, Name: s.record.Name, Ended: true})
 	s.clients.Go(func() {
 		s.record.Feed = <-probed
@@ -224,7 +226,7 @@ func (s *show) speak(who room.Speaker, p *person) {
 	cfg := speaker.Config{
 		Control: s.job.access(s.cell).API, Token: p.token, Room: s.record.ID, Speaker: who, Sites: s.sites,
 		Profile: feed.Profile(s.job.Scenario.Profile), Talking: s.venue.group.Talking, Seed: seed, Stubborn: true,
-		Stock: s.venue.group.Stock(), Link: s.locate(observer, network), Observer: observer, Traced: settings.Stall.For > 0,
+		Stock: s.venue.group.Stock(), Link: s.locate(observer, network), Observer: observer, Traced: true,
 	}
 	var ctx context.Context
 	ctx, p.stop = context.WithCancel(s.offAir)

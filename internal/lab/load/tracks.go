@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -106,9 +107,9 @@ func (w *Worker) keepTracks(cell int, saved *record.SavedTracks) {
 // readRoomTracks tries again after any failure but a clear refusal.
 func (w *Worker) readRoomTracks(ctx context.Context, a *audience) *record.SavedTracks {
 	for began, node := time.Now(), int(speaker.Source(a.ID, room.Nobody)); ; node++ {
-		files, err := downloadTracks(ctx, w.operators[a.cell].Via(node%len(w.job.Cells[a.cell].API)), a.ID)
+		saved, err := readSaved(ctx, w.operators[a.cell].Via(node%len(w.job.Cells[a.cell].API)), feed.Profile(w.job.Scenario.Profile), a)
 		if err == nil {
-			return inspectTracks(feed.Profile(w.job.Scenario.Profile), a.Name, a.ID, files)
+			return saved
 		}
 		refused := api.CodeOf(err) != "" && api.CodeOf(err) != api.Unavailable
 		if refused || time.Since(began) > tracksPatience || !w.clock.Reach(ctx, w.clock.Now()+time.Second/4) {
@@ -117,14 +118,30 @@ func (w *Worker) readRoomTracks(ctx context.Context, a *audience) *record.SavedT
 	}
 }
 
-func downloadTracks(ctx context.Context, control *api.Client, id room.ID) (map[room.Speaker][]track.Frame, error) {
-	list, err := control.Tracks(ctx, id)
+// readSaved downloads a room's tracks and its quarantine.
+func readSaved(ctx context.Context, operator *api.Client, profile feed.Profile, a *audience) (*record.SavedTracks, error) {
+	list, err := operator.Tracks(ctx, a.ID)
 	if err != nil {
 		return nil, fmt.Errorf("listing them: %w", err)
 	}
+	files, err := download(ctx, a.ID, list, operator.OpenTrack)
+	if err != nil {
+		return nil, err
+	}
+	saved := inspectTracks(profile, a.Name, a.ID, files)
+	if err := readQuarantine(ctx, operator, profile, a, saved); err != nil {
+		return nil, fmt.Errorf("the quarantine: %w", err)
+	}
+	return saved, nil
+}
+
+// An opener starts to download one of a room's files.
+type opener func(ctx context.Context, id room.ID, name string) (io.ReadCloser, error)
+
+func download(ctx context.Context, id room.ID, list []api.Track, open opener) (map[room.Speaker][]track.Frame, error) {
 	files := map[room.Speaker][]track.Frame{}
 	for _, listed := range list {
-		file, err := control.OpenTrack(ctx, id, listed.Name)
+		file, err := open(ctx, id, listed.Name)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", listed.Name, err)
 		}

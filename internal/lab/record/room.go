@@ -16,6 +16,8 @@ type Room struct {
 	Host    room.User // as the opening named them
 	// Rehearsal says that it opened without a feed.
 	Rehearsal bool
+	// NoQuarantine says that it was opened with "quarantine": false.
+	NoQuarantine bool
 	// Hosts names the control node at each host and port, which is all that a speaker knows of it.
 	Hosts map[string]string
 

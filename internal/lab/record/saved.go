@@ -13,6 +13,8 @@ type SavedTracks struct {
 	Speakers map[room.Speaker]*SavedTrack
 	// Failure says why some file could not be read, or what it held that its speaker did not send.
 	Failure string
+	// Exposed says who, other than the operator, was given the room's quarantine.
+	Exposed string
 }
 
 // A SavedTrack lists the frames in one speaker's files.
@@ -24,6 +26,8 @@ type SavedTrack struct {
 	Playable [rtc.Kinds]Numbers
 	// Mixed is the frames that need no file, as they are in parts of the feed that were announced after its probe had stopped.
 	Mixed [rtc.Kinds]Numbers
+	// Quarantined is the frames of which the quarantine has any part, and QuarantinedIntact those of which it has all the bytes.
+	Quarantined, QuarantinedIntact [rtc.Kinds]Numbers
 }
 
 // Of returns a speaker's track, which is empty if they have none.

@@ -29,7 +29,7 @@ type Speaker struct {
 	IgnoredFrom map[Source]Spans
 	Signals     []Signal
 
-	// Deliveries has when each relay was handed each of its frames, if its link stalls.
+	// Deliveries has when each relay was handed each of its frames.
 	Deliveries map[string]*Tracks
 	// Offered has, for each of those frames, when its connection was offered. Only the process that ran then has the keys.
 	Offered Tracks

@@ -56,7 +56,8 @@ type Group struct {
 	Place        map[Role]int `yaml:"place"`  // the relay and the mixer that the rooms ask to start on
 	Client       string       `yaml:"client"` // how the speakers repair loss; empty means "app"
 	MayBeRefused bool         `yaml:"may_be_refused"`
-	Private      bool         `yaml:"private"` // its viewers need a token
+	Private      bool         `yaml:"private"`              // its viewers need a token
+	Quarantine   *bool        `yaml:"quarantine,omitempty"` // false opens the rooms without one
 
 	From      map[string]float64 `yaml:"from"` // the weight of each region among the speakers; by default all are in the first
 	Link      Link               `yaml:"link"`

@@ -87,8 +87,8 @@ type Observer interface {
 	// Sent is called for every frame from the first connection on, whether or not
 	// a relay still listens. None is skipped: a late loop shows in at less captured.
 	Sent(f Frame, captured, at time.Time)
-	// Delivered is called, for a speaker that is Traced, when the link has passed all that was first sent of a frame on to a relay.
-	// The connection was offered at the first of the times.
+	// Delivered is called, for a speaker that is Traced, within a second after the link has passed all that was first sent of a frame
+	// on to a relay. The connection was offered at the first of the times, and the frame was passed on at the second.
 	Delivered(f Frame, relay string, offered, at time.Time)
 	// Played is called once for each frame of another speaker, when it is whole
 	// and decodable. Repair can put frames out of order.

@@ -59,6 +59,7 @@ type ends struct {
 	cipher   *rtc.Cipher // nil until the handshake is done
 	// heard is when anything authentic last came, and fed when SRTP or SRTCP did.
 	heard, fed clock.Time
+	deliveries []finishedDelivery
 }
 
 // A linkPath is a Path, and where its state lies.
@@ -104,6 +105,7 @@ func (c *connection) later(f func(now clock.Time)) {
 // close also tells the relay, which otherwise waits 30 s for more media before it lets a lost room go.
 func (c *connection) close() {
 	c.closed = true
+	c.reportDeliveries()
 	if c.handshake != nil {
 		c.handshake.Close()
 		c.speaker.loop.sendLast(c, c.farewell())

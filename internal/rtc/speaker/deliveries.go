@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"kiteline.dev/kiteline/internal/rtc"
 	"kiteline.dev/kiteline/internal/sys/clock"
 )
 
@@ -15,8 +16,15 @@ type fate struct {
 
 // A delivery follows a frame through the link, behind its last datagram.
 type delivery struct {
-	frame Frame
-	port  int // from which it was sent
+	kind   rtc.Kind
+	number uint32
+	port   int32 // from which it was sent
+}
+
+// A finishedDelivery is one that has reached the relay, and of which the observer has yet to be told.
+type finishedDelivery struct {
+	delivery
+	at clock.Time
 }
 
 // sent tells the observer of a frame whose datagrams have just gone to the link.
@@ -24,12 +32,23 @@ func (s *speaker) sent(f Frame, captured clock.Time) {
 	l := s.loop
 	s.Observer.Sent(f, l.wallAt(captured), l.wall)
 	if s.Traced && !l.fate.lost {
-		l.launch(passage{conn: s.active, way: delivered, delivery: &delivery{f, s.active.port}}, l.fate.delay)
+		l.launch(passage{conn: s.active, way: delivered, delivery: delivery{f.Kind, f.Number, int32(s.active.port)}}, l.fate.delay)
 	}
 }
 
-func (c *connection) delivered(d *delivery) {
-	if s := c.speaker; d.port == c.port {
-		s.Observer.Delivered(d.frame, cmp.Or(c.answered, c.assignment).Node, s.loop.wallAt(c.offered), s.loop.wall)
+// delivered touches only the memory that the frame's datagrams have just used.
+func (c *connection) delivered(now clock.Time, d delivery) {
+	if int(d.port) == c.port {
+		c.deliveries = append(c.deliveries, finishedDelivery{d, now})
 	}
+}
+
+// reportDeliveries tells the observer of a second's deliveries together. One by one, each would miss the cache several times.
+func (c *connection) reportDeliveries() {
+	s := c.speaker
+	relay, offered := cmp.Or(c.answered, c.assignment).Node, s.loop.wallAt(c.offered)
+	for _, d := range c.deliveries {
+		s.Observer.Delivered(Frame{s.Speaker, d.kind, d.number}, relay, offered, s.loop.wallAt(d.at))
+	}
+	c.deliveries = c.deliveries[:0]
 }

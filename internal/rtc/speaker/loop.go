@@ -75,7 +75,7 @@ type passage struct {
 	track  *track
 	packet packet
 	// delivery stands in for it if the way is delivered.
-	delivery *delivery
+	delivery delivery
 }
 
 type way uint8
@@ -272,7 +272,7 @@ func (l *loop) deliver() {
 			l.ports.send(p.conn.port, p.data)
 			l.leaving, p.data = append(l.leaving, p.data), nil
 		case p.way == delivered:
-			p.conn.delivered(p.delivery)
+			p.conn.delivered(l.now, p.delivery)
 		case p.way == inbound:
 			p.conn.receive(l.now, p.data)
 		case p.way == inboundStock:

@@ -135,6 +135,9 @@ func (s *speaker) step(now clock.Time) (next clock.Time) {
 }
 
 func (s *speaker) count() {
+	for _, c := range s.conns {
+		c.reportDeliveries()
+	}
 	s.Observer.Counted(s.up, s.down, s.loop.wall)
 	s.up, s.down = Traffic{}, Traffic{}
 }
