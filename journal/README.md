@@ -185,6 +185,7 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [A cheaper lab](a-cheaper-lab.md): one socket for 400 speakers, each at an address of its own.
 - [Judging in two steps](judging-in-two-steps.md) keeps a large run's record small.
 - [Reading the promises](reading-the-promises.md), where the definitions leave a choice.
+- [Judging the quarantine](judging-the-quarantine.md): the frames that `kept` excuses by time must be saved somewhere.
 - [Mutants](mutants.md): seven planted bugs that the lab missed, and what it took to see each.
 - [Corrections to the lab](corrections-to-the-lab.md): a second reading of each test that was changed.
 - [The simulation](simulation.md), and what its faults and overloads found.
