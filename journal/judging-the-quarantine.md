@@ -20,7 +20,7 @@ The lab excused the 1.5 s before a revocation, 700 ms and three round trips afte
 | Which frames? | Only those that the older clauses excuse by time. | Every delivered frame on every link would also demand the video that an overloaded relay sheds, which is a stated limit. |
 | Must saved video decode? | No, but one place must have all its bytes. | The quarantine has no frames from before its own, since those may be from off air. |
 | Which frames "still awaited their verdict" at a relay's death? | Any that no listener received, for 30 s. | A client cannot see a queue. Excusing the frames that a listener had too would be simpler, but those have had their verdict. |
-| Is the lab's own kill after the run such a death? | Only for a backlog that comes after the room's end, or at a relay that may have missed the end. | Waiting before that kill would weaken `saved`. Always counting it would excuse the last 30 s of every run. |
+| Is the lab's own kill after the run such a death? | Only for what a link that is not good delivers from 1.5 s before the room's end, or at a relay that may have missed the end. | Waiting before that kill would weaken `saved`. Always counting it would excuse the last 30 s of every run. |
 | A server without the route | It has an empty quarantine, and so breaks the clause. | Excusing it would pass a build that had lost the route. |
 | "No fault" | No node has one from 10 s before the frame until 30 s after it. | Faults of the room's own nodes alone would be stricter, but a fault of control or of a mixer also delays a verdict. |
 
@@ -42,7 +42,8 @@ Only the first of those six runs was valid. The others lagged 21 to 47 ms at p99
 
 - An old control node answers the route with a bare 404, which the API's client takes for a wrong URL and repeats for 30 s. The first run against e6d77022 therefore failed every read-back.
 - The bound never fired in its first tests. Its record embedded an unexported type, which gob leaves out.
-- The first version counted no backlog as waiting at the lab's last kill, and failed `tunnels.yaml` for speech that came a quarter of a second before its speaker hung up.
+- The first version counted no backlog as waiting at the lab's last kill, and failed `tunnels.yaml` for speech that came a quarter of a second before its speaker hung up. The second excused only what was over 500 ms late, and failed on a long link, a capped one and the tail of a stall. Rooms that ended earlier in that run had all such frames.
+- A frame that was captured a moment before a rebind can leave from the new port, which the relay does not know yet.
 
 [The runs](runs/the-stricter-lab.md) have what the clauses found.
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"kiteline.dev/kiteline/internal/lab/record"
+	"kiteline.dev/kiteline/internal/lab/scenario"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/rtc"
 )
@@ -67,24 +68,24 @@ func (s *study) edges(index int, receipts receipts, delivered deliveryRule) {
 	}
 	rebinding := record.Union(tally.rebinding()...) // What is sent from a port that has passed no ICE check has not reached the relay.
 	tally.EdgesDelivered = s.deliveredDebts(index, keptEdges, func(kind rtc.Kind, captured, arrived record.Time) bool {
-		return !delivered.covers(kind, captured, arrived) && onAir[kind].Has(captured) && !rebinding.Has(captured)
+		return !delivered.covers(kind, captured, arrived) && onAir[kind].Has(captured) && !rebinding.Touches(record.Span{From: captured, To: arrived})
 	})
 }
 
-// diedWaiting reports whether a relay was killed while a frame may still have awaited its verdict there.
-// way is from the frame's capture to its arrival.
-func (j *judgment) diedWaiting(r *roomTally, relay string, way record.Span) bool {
-	waiting := record.Span{From: way.To - j.run.ClockError, To: way.To + verdictWithin + j.run.ClockError}
+// diedWaiting reports whether a relay was killed while a speaker's frame that arrived at a time may still have awaited its verdict.
+func (j *judgment) diedWaiting(r *roomTally, who *speakerTally, relay string, arrived record.Time) bool {
+	waiting := record.Span{From: arrived - j.run.ClockError, To: arrived + verdictWithin + j.run.ClockError}
 	killed := slices.ContainsFunc(j.faults, func(f fault) bool {
 		return f.Do.Kills() && slices.Contains(f.Nodes, relay) && waiting.Has(f.At)
 	})
-	return killed || r.Closed >= j.judged.To && r.Closed < waiting.To && j.outlastsTheEnd(r, relay, way)
+	return killed || r.Closed >= j.judged.To && r.Closed < waiting.To && j.outlastsTheEnd(r, who, relay, arrived)
 }
 
 // outlastsTheEnd reports whether a frame may await its verdict until the lab kills every node, which is from a second after the
-// last rooms' end. The end gives each frame its verdict, unless a fault keeps it from the relay, or a backlog comes after it.
-func (j *judgment) outlastsTheEnd(r *roomTally, relay string, way record.Span) bool {
-	backlog := way.To > r.Closed && way.Length() > beforeDeath
+// last rooms' end. The end gives each frame its verdict, unless a fault keeps it from the relay.
+// A link that is not good may also have a backlog then, and the relay waits for that to drain.
+func (j *judgment) outlastsTheEnd(r *roomTally, who *speakerTally, relay string, arrived record.Time) bool {
+	backlog := who.Class != scenario.Good && arrived > r.Closed-beforeLeaving
 	end := record.Span{From: r.Closed, To: r.Closed + changeFailover}
 	return backlog || j.outages.Has(r.Closed) || j.relayHadFault([]record.Visit{{At: r.Closed, Node: relay}}, end)
 }

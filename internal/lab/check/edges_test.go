@@ -108,15 +108,19 @@ func TestKeptAtTheEdgesOfOnAirIntervals(t *testing.T) {
 			s.lose(s.quiet, s.good[1], rtc.Video, during(from, to))
 		}
 	}
+	capped := func(s *sample) { s.saves.who.Link.Kbps = 300 }
+	rebound := func(after float64) func(*sample) { // the last of the lost frames
+		return func(s *sample) { s.saves.who.Rebinds = []record.Time{s.saves.span.To + sec(after)} }
+	}
 	delivered, undelivered := nobodyGot(busy, sec(0.04)), nobodyGot(busy, record.Never)
 	firstWords, lastWords := all(after(room.Unmute, 0, 0.3), delivered), before(room.Kick, 1.4, 0)
 	expectIn(t, "kept", []planting{
 		{"heard before a kick", lastWords, keptEdges},
 		{"one picture before a mute", all(before(room.Mute, 0.2, 0.133), delivered), keptEdges},
 		{"sound before the room's end", beforeTheEnd, keptEdges},
-		{"delivered just after that", all(beforeTheEnd, nobodyGot(quiet, sec(0.45))), keptEdges},
-		{"in a backlog that comes just before the lab's last kill", all(beforeTheEnd, nobodyGot(quiet, sec(1.5))), nothing},
-		{"in one that comes as late after a kick", all(lastWords, nobodyGot(busy, sec(1.5))), keptEdges},
+		{"delivered just after that", all(beforeTheEnd, nobodyGot(quiet, sec(0.04))), keptEdges},
+		{"by a capped link, just before the lab's last kill", all(beforeTheEnd, nobodyGot(quiet, sec(0.2)), capped), nothing},
+		{"by a capped link, after a kick", all(lastWords, nobodyGot(busy, sec(0.2)), capped), keptEdges},
 		{"in the quarantine", all(lastWords, quarantined), nothing},
 		{"in part in the quarantine", all(lastWords, quarantined, func(s *sample) { s.quarantine.damaged = true }), keptEdges},
 		{"in the track, without their keyframe", all(lastWords, func(s *sample) { s.saves.held = true }), nothing},
@@ -124,6 +128,8 @@ func TestKeptAtTheEdgesOfOnAirIntervals(t *testing.T) {
 		{"heard 300 ms before its relay's death", all(before(room.Kick, 0.1, 0), fault(scenario.Kill, 0.3)), nothing},
 		{"heard 5 s before it", all(lastWords, fault(scenario.Kill, 5)), keptEdges},
 		{"delivered before a kick, and not heard", all(lastWords, delivered), keptEdges},
+		{"on its way at a rebind", all(before(room.Kick, 0.067, 0), nobodyGot(busy, sec(0.1)), rebound(0)), nothing},
+		{"delivered before one", all(before(room.Kick, 0.067, 0), delivered, rebound(0.1)), keptEdges},
 		{"lost on the link", all(lastWords, undelivered), nothing},
 		{"delivered after an unmute", firstWords, keptEdges},
 		{"and in the quarantine", all(firstWords, quarantined), nothing},
