@@ -68,7 +68,8 @@ func (s *study) edges(index int, receipts receipts, delivered deliveryRule) {
 	}
 	rebinding := record.Union(tally.rebinding()...) // What is sent from a port that has passed no ICE check has not reached the relay.
 	tally.EdgesDelivered = s.deliveredDebts(index, keptEdges, func(kind rtc.Kind, captured, arrived record.Time) bool {
-		return !delivered.covers(kind, captured, arrived) && onAir[kind].Has(captured) && !rebinding.Touches(record.Span{From: captured, To: arrived})
+		way := record.Span{From: captured, To: arrived}
+		return !delivered.covers(kind, captured, arrived) && onAir[kind].Has(captured) && !rebinding.Touches(way)
 	})
 }
 
