@@ -34,17 +34,28 @@ func TestNoRandomShowLosesOrLeaksAtARelayThatHasLostItsRoom(t *testing.T) {
 	}
 }
 
-func TestAFormerRelayAsksNothingOfASpeakerWhosePacketsWait(t *testing.T) {
+// The speaker is muted again, so the other relay passes on nothing that could date the backlog.
+func TestAFormerRelayStillAsksForTheReportsThatDateABacklog(t *testing.T) {
 	t.Parallel()
-	c, g, _ := unmuteWithNoDownlink(t)
-	r := c.relays[standby]
-	r.epoch = 0
-	c.announce()
-	c.run(room.MoveTime + tidyEvery)
-	trips := r.trips
-	g.stall(3 * time.Second)
-	if c.run(5 * time.Second); r.trips != trips {
-		t.Errorf("it sends %d datagrams", r.trips-trips)
+	c, g := withoutRTCP(t, false, clean)
+	mixer := c.bothSources()
+	c.run(2 * time.Second)
+	c.change(room.Mute, g.id)
+	g.stall(8 * time.Second)
+	g.move(standby)
+	g.answersRequests(g.active)
+	c.relays[standby].epoch = 0
+	c.run(2 * time.Second)
+	c.change(room.Unmute, g.id)
+	unmuted := c.now
+	c.run(3 * time.Second)
+	c.change(room.Mute, g.id)
+	muted := c.now
+	c.run(time.Second)
+	g.move(primary)
+	c.run(8 * time.Second)
+	if got, _ := mixer.share(g, false, unmuted.Add(300*ms), muted.Add(-300*ms)); got < 1 {
+		t.Errorf("the mixer has %.2f from on air", got)
 	}
 }
 

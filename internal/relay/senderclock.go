@@ -93,8 +93,7 @@ func (c *conn) shareClock(now clock.Time, p *trunk.Packet) {
 // A closing connection has no other round trips, so it is checked in any case.
 func (c *conn) askForDates(now clock.Time) {
 	idle := now.Sub(c.rtpAt)
-	mayDrawBack := c.room.silent && c.closing == nil // A speaker must leave a relay that has lost their room.
-	if !c.queue.InDoubt() || idle > consentLife || mayDrawBack {
+	if !c.queue.InDoubt() || idle > consentLife {
 		return
 	}
 	left := idle >= capture.MaxFrameGap && !c.sendOnly()

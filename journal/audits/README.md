@@ -55,6 +55,6 @@ each passed once, and failed at seed 5101 with a lag of over 300 ms (`aligned`, 
 [The gates, the recovery's mends and the edges' leases](gates-recovery-and-leases.md) had an independent check, which found no defect.
 
 [A check of the relay's queue](the-relays-queue.md) took 2,800 random shows through a mixer's verdicts. It found two losses and split frames, which are fixed, and no leak.
-[Lost rooms and the packet log](lost-rooms-and-the-packet-log.md) were read and tried. That found three faults, which are fixed.
+[Lost rooms and the packet log](lost-rooms-and-the-packet-log.md) were read and tried. That found two faults, which are fixed.
 
 [The lab's changed checkers and the marks of known bugs](the-labs-checkers-and-the-marks.md) were read for strictness. That found no defect, and lists four excuses that stay loose.

@@ -127,6 +127,9 @@ func (q *Queue) Admit(now clock.Time, p *trunk.Packet, a *Arrival) Decision {
 	if e.state == evidence && t == nil {
 		return d
 	}
+	if e.state == logged {
+		e.forwardedFrom = a.Gate.OpenedAt
+	}
 	if suspect && a.Bounds.Unbounded {
 		e.earliest = min(e.earliest, now.Add(-room.LongestStall)) // No round trip bounds the age of a retransmission.
 	}

@@ -237,7 +237,11 @@ func (s *settlement) release(e *entry) (left bool) {
 
 // earliest returns the lower bound by which a packet is judged. A backlog inside the sender shows only in the packet's upper bound.
 func (s *settlement) earliest(e *entry) clock.Time {
-	return min(e.earliest, e.latest.Add(-s.Transit)).Add(-SenderLag)
+	earliest := min(e.earliest, e.latest.Add(-s.Transit)).Add(-SenderLag)
+	if e.forwardedFrom <= e.latest {
+		earliest = max(earliest, e.forwardedFrom)
+	}
+	return earliest
 }
 
 // late returns a packet in the form in which it is logged without being forwarded. Mixers and stores go by its upper bound.

@@ -44,7 +44,9 @@ type entry struct {
 	endsSpurtAt  capture.SenderTime // see noteSpurtEnd
 	// earliest and latest bound its capture time. For a report, earliest is what the bounds of the packet before it imply, or 0.
 	earliest, latest clock.Time
-	provisional      clock.Time // see Arrival
+	// forwardedFrom is when the gate opened that a logged packet has passed. The packet is in that interval's stream already.
+	forwardedFrom clock.Time
+	provisional   clock.Time // see Arrival
 }
 
 // entrySize is about the bytes of memory that an entry takes without its payload.
