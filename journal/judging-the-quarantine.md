@@ -23,6 +23,7 @@ The lab excused the 1.5 s before a revocation, 700 ms and three round trips afte
 | Is the lab's own kill after the run such a death? | Only for what a link that is not good delivers from 1.5 s before the room's end, or at a relay that may have missed the end. | Waiting before that kill would weaken `saved`. Always counting it would excuse the last 30 s of every run. |
 | A server without the route | It has an empty quarantine, and so breaks the clause. | Excusing it would pass a build that had lost the route. |
 | "No fault" | No node has one from 10 s before the frame until 30 s after it. | Faults of the room's own nodes alone would be stricter, but a fault of control or of a mixer also delays a verdict. |
+| "A good link", when the lab lags | The link is not good within 2 s of a frame that the lab delivered over 100 ms late. | Going by the link's settings alone failed four of ten runs in which the lab had stood still for a second. A run that is only invalid must not read as a leak. |
 
 ## Recording every delivery
 

@@ -167,7 +167,23 @@ func TestAbsentFromTheQuarantine(t *testing.T) {
 	fault := func(after float64) func(*sample) { // It lasts 4 s.
 		return func(s *sample) { s.fault(s.quarantine.span.From.Seconds()+after, scenario.Pause, "relay") }
 	}
+	// The link takes so long for the picture from so long after the quarantined one. Its settings allow 40 ms.
+	heldUp := func(after, took float64) func(*sample) {
+		return func(s *sample) {
+			who, frames := s.quarantine.who, new(record.Tracks)
+			for number, at := range who.Captured[rtc.Video].All() {
+				if frames[rtc.Video].Set(number, at+sec(0.04)); s.quarantine.span.Has(at - sec(after)) {
+					frames[rtc.Video].Set(number, at+sec(took))
+				}
+			}
+			who.Deliveries = map[string]*record.Tracks{who.Relays[0].Node: frames}
+		}
+	}
 	expectIn(t, "absent", []planting{
+		{"the lab was 90 ms late with it", all(holds(room.Kick, 5), heldUp(0, 0.13)), absentBounded},
+		{"the lab was 110 ms late", all(holds(room.Kick, 5), heldUp(0, 0.15)), nothing},
+		{"with a picture from 2 s before", all(holds(room.Kick, 5), heldUp(-2, 0.5)), nothing},
+		{"with one from 3 s before", all(holds(room.Kick, 5), heldUp(-3, 0.5)), absentBounded},
 		{"0.9 s after a kick", holds(room.Kick, 0.9), nothing},
 		{"1.1 s after it", holds(room.Kick, 1.1), absentBounded},
 		{"only a part of that picture", all(holds(room.Kick, 1.1), func(s *sample) { s.quarantine.damaged = true }), absentBounded},
