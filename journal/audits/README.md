@@ -58,3 +58,4 @@ each passed once, and failed at seed 5101 with a lag of over 300 ms (`aligned`, 
 [Lost rooms and the packet log](lost-rooms-and-the-packet-log.md) were read and tried. That found two faults, which are fixed.
 
 [The lab's changed checkers and the marks of known bugs](the-labs-checkers-and-the-marks.md) were read for strictness. That found no defect, and lists four excuses that stay loose.
+[An encoder's two tracks](an-encoders-two-tracks.md) went through 300 random mixes of pauses, queues and stalls. That found no defect.
