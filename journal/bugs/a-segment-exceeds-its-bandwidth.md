@@ -20,7 +20,7 @@ If even the coarsest is too large, the picture is blurred first. Frames that do 
 On the footage of [the room of six](../room-cost.md), both rungs have the same bit rate, PSNR and SSIM as before, to every digit: 40.37 and 35.79 dB from 360p cameras.
 In four alternate runs on a busy host, that room took 0.36, 0.43, 0.35 and 0.36 cores, against 0.32, 0.44, 0.42 and 0.36 before.
 
-**Fix for the audio.** The encoder is told a lower rate, down to a half, while its frames are in debt. That is feedback, and no hard bound.
+**Fix for the audio.** The encoder is told a lower rate, at first down to a half, while its frames are in debt. That is feedback, and no hard bound.
 
 | for the audio | peak of synthetic speech | its SNR, dB | a recorded voice's SNR | |
 |---|---|---|---|---|
@@ -29,6 +29,9 @@ In four alternate runs on a busy host, that room took 0.36, 0.43, 0.35 and 0.36 
 | one that falls to a sixteenth | | | | A loud tone lost a quarter of its level. |
 | the two-loop coder | 96% | 13.5 | 10.1 | It takes three times the CPU. |
 | a fixed quality | | | | A steady chord took 103%, and the loud tone was 5% off. |
+
+**That fix muffled the feed.** libavcodec derives its low-pass from the bit rate at each frame, so words at 5.8 kHz kept 2% of their level, and the test of a real show failed. The low-pass is now fixed at 9.5 kHz, its value at the full rate.
+Bursts of noise then took up to 103% of the peak, so the rate now falls to a quarter, and sooner. They took 90 to 92% in 60 tries. The figures for SNR above were not measured again. `TestAHighVoiceStaysInTheFeedWhileItsBitRateIsLowered` shows the fault.
 
 **What failed for the video.**
 

@@ -87,6 +87,36 @@ func TestAFailoverLeavesNoGapOrClickInAAC(t *testing.T) {
 	}
 }
 
+// Words with pauses between them overdraw the sound's bit rate, so the encoder is told a lower one for a while.
+func TestAHighVoiceStaysInTheFeedWhileItsBitRateIsLowered(t *testing.T) {
+	const seconds, word = 5, sampleRate * 3 / 10
+	for _, stagger := range []int{0, word / 7, word / 3, word / 2} {
+		var voices [][]int16
+		for n, hertz := range []float64{5800, 4300, 2050, 550} {
+			voice := chord(seconds+1, 6500, hertz)
+			for i := range voice {
+				swell := math.Sin(math.Pi * min(1, float64((i+n*stagger)%(2*word))/word))
+				voice[i] = int16(float64(voice[i]) * swell * swell)
+			}
+			voices = append(voices, voice)
+		}
+		s := newShowWith(smallLadder)
+		for range 2 * seconds {
+			s.play(voices...)
+		}
+		got := listen(t, s.feed)
+		for from := 0; from+word <= len(got); from += 2 * word {
+			var kept, said float64
+			for i, v := range voices[0][from : from+word] {
+				kept, said = kept+got[from+i]*float64(v), said+float64(v)*float64(v)
+			}
+			if kept < 0.9*said {
+				t.Errorf("with voices %d samples apart, word %d of the highest is at %.2f of its level", stagger, from/(2*word), kept/said)
+			}
+		}
+	}
+}
+
 func TestWhoeverHasLeftIsInNoLaterPartOfAnyRendition(t *testing.T) {
 	s, voice := redAndBlue(t), chord(3, 12000, 440)
 	s.play(voice)
