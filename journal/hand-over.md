@@ -31,6 +31,8 @@ Two faults pulled in opposite directions.
 
 A host who hands over to an invitee with no seat can take that seat first, and so hands over to themselves, in everyone's sight. No service can tell two holders of one secret apart before either has used it. An invitation from the operator has no such gap.
 
+An independent check found the same for a successor whose join named no client. The copy can then leave the seat, take it under a name, and claim. Such a successor and the copy send the same requests, so refusing them would leave the room with no host. The studio and both packages name their clients.
+
 Invitations name their maker only once the cell has format 9, since an older node would drop the list of unclaimed ones. Those made earlier give roles as before, for the day that they last. Claims for renewed tokens need no new record, and work during the upgrade.
 
 ## Cost
