@@ -52,7 +52,7 @@ each passed once, and failed at seed 5101 with a lag of over 300 ms (`aligned`, 
 [Run 33](33-34bcf221-all.md) is the whole audit, with rolling upgrades, disposable nodes and far relays. It lists what is still open.
 
 [The verdicts of mixers and stores](verdicts-at-mixers-and-stores.md) lost and leaked nothing in 1,150 random histories of a seat.
-[The gates, the recovery's mends and the edges' leases](gates-recovery-and-leases.md) had an independent check, which found no defect.
+[The gates, the recovery's mends and the edges' leases](gates-recovery-and-leases.md) had an independent check, which found no defect and missed one.
 
 [A check of the relay's queue](the-relays-queue.md) took 2,800 random shows through a mixer's verdicts. It found two losses and split frames, which are fixed, and no leak.
 [Lost rooms and the packet log](lost-rooms-and-the-packet-log.md) were read and tried. That found two faults, which are fixed.

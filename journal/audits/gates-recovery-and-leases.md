@@ -1,6 +1,6 @@
 # An independent check of the format gates, the recovery's mends and the edges' leases
 
-It covers the removal of the gates for formats 6 and 7, and the mends of suspended edges, lost parts in `recording.mp4`, the saved uptime, another cell's stores and the backlog of format 5. It found no defect.
+It covers the removal of the gates for formats 6 and 7, and the mends of suspended edges, lost parts in `recording.mp4`, the saved uptime, another cell's stores and the backlog of format 5. It found no defect, and missed one that an end-to-end test then showed: the check for another running ledger waited for the stores before the recovery had halted the new control nodes.
 
 ## What was run
 
