@@ -178,6 +178,8 @@ That is on a Xeon, where [the final code](runs/bench.md) costs about the same. O
 - [Tests that fail by chance](failures-by-chance.md): a cut that leaked, what 1,826 runs found, and the thinnest margins.
 - [Amplifying rare races](amplifying-races.md) with pauses and sleeps, and why each test has a tmpfs.
 - [Races in the tests](races-in-the-tests.md): what reading them and delaying their goroutines found, and why hls.js holds at the death of its edge.
+- [Sharing cores](sharing-cores.md): which tests need cores of their own, and what each step toward a suite of 20 minutes gained.
+- [Bounds on known bugs](bounds-on-known-bugs.md): what the tests that are expected to fail used to let pass, and the figures behind each bound.
 - [Faults come from outside](faults-from-outside.md) the nodes.
 - [Regions in the lab](regions-in-the-lab.md), and what one relay a room does across an ocean.
 - [A relay in each region](regions.md), with UDP between them (trade-off 15).
