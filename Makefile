@@ -83,7 +83,7 @@ compile:
 e2e: $(E2E_NEEDS) ## Test real cells, with real clients and faults
 	go run ./scripts/e2e
 
-mutants: build ## Plant bugs in the servers, and show that the lab catches each. It takes about ten minutes
+mutants: build ## Plant bugs in the servers, and show that the lab catches each. It takes about 20 minutes
 	go run ./mutants
 
 upgrade: build tools $(PREVIOUS_BUILD) ## Upgrade loaded cells from the release before, node by node, and audit them. It takes about three minutes

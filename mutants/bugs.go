@@ -123,9 +123,10 @@ var mutants = []mutant{
 	},
 	{
 		// A relay forwards those who are backstage to the guests on stage, whose clients discard them.
+		// Both the choice of a slot's source and the check of each packet go by this one value, and either alone keeps the promise.
 		name: "backstage-overheard", scenario: "backstage.yaml", breaks: "absent",
 		file: "internal/relay/backstage.go",
-		old:  "if source.Backstage && ",
-		new:  "if false && ",
+		old:  "= seats.HearsBackstage(seats.Seat[i].Speaker)",
+		new:  "= true",
 	},
 }
