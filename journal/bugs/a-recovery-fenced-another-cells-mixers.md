@@ -20,4 +20,7 @@ Given emptied control nodes and the `--store` of a serving cell with the same se
 
 The other option was that a store says when its ledger last answered, and that the command refuses within a minute of that. It needs a new field and a timer, and it would refuse every prompt, rightful recovery. The renewal is a route that 0.7.0 already has.
 
+The stores were first asked before the halt. In those seconds new control nodes, which no store reached, came up on their empty ledger. They then restarted after the rebuild, and waited for two stores.
+`TestARecoveredCellAnnouncesNothingWithOneStoreOfThree` showed that. The stores are now asked after the halt, which a refusal undoes.
+
 **Cost.** One request to each store, which takes up to 3 s if the store's control nodes do not answer at all. **Test.** `TestARecoveryRefusesTheStoresOfAnotherCellThatIsServing` in recovery.

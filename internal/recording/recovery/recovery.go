@@ -78,9 +78,6 @@ type recovery struct {
 func (r *recovery) run(ctx context.Context) error {
 	identity, err := r.nextIdentity(ctx)
 	if err == nil {
-		err = r.checkNoOtherLedger(ctx)
-	}
-	if err == nil {
 		err = r.countStores(ctx)
 	}
 	if err == nil {
@@ -89,11 +86,14 @@ func (r *recovery) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	haltedBefore := r.remains.Halted
+	haltedBefore, refusing := r.remains.Halted, r.refusingStores(ctx)
 	if r.halt = ledger.NewHalt(r.kv); !r.dryRun {
 		if identity, err = r.beginHalt(ctx, identity); err == nil && !clock.Sleep(ctx, r.quiesce) {
 			err = ctx.Err()
 		}
+	}
+	if err == nil {
+		err = r.checkNoOtherLedger(ctx, refusing)
 	}
 	var inv *inventory
 	var root feed.Ref
