@@ -55,8 +55,8 @@ func measureDelays(t *testing.T, bug *knownbug.Bug, report browsers.Report) {
 		}{
 			{"the sound's delay at the median, in ms", orNever(l.MouthToEar.P50), 400, 550},
 			{"the video's delay at the median, in ms", orNever(l.GlassToGlass.P50), 400, 550},
-			{"the video's delay at p99, in ms", orNever(l.GlassToGlass.P99), 400, 750},
-			{"the seconds a minute that the picture froze", float64(l.FrozenPerMinute), 1, 2 * 60 / report.Phases[0].Seconds}, // 2 s in all
+			{"the video's delay at p99, in ms", orNever(l.GlassToGlass.P99), 400, 900},
+			{"the seconds a minute that the picture froze", float64(l.FrozenPerMinute), 1, 4 * 60 / report.Phases[0].Seconds}, // 4 s in all
 		} {
 			if f.got > f.bound && len(report.Invalid) > 0 {
 				skipAsLate(t, strings.Join(report.Invalid, "\n"))

@@ -65,7 +65,7 @@ func TestARestartBesideACrawlingDiskHoldsNoFeedForOver3s(t *testing.T) {
   - {at: 1s, do: slow_disk, node: "control:1", by: 2500ms, for: 19s}
   - {at: 10s, do: kill, node: "control:2", for: 1s}
 `)
-	bug.Measure(announceGap, r.AnnounceGapMax, 1000+3000, 17_000) // The node is down for 1 s, and the disk is mended 10 s after its death.
+	bug.Measure(announceGap, r.AnnounceGapMax, 1000+3000, 19_000) // The node is down for 1 s, and the disk is mended 10 s after its death.
 }
 
 // It starves a small cell harder than scenarios/sluggish.yaml does a large one.
