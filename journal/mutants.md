@@ -36,6 +36,11 @@ server sees no more than a store that is slow for a moment and then dead, and th
 | a store acknowledges before it writes | `saved` broken 20 times, at the power loss |
 | a commit on one copy | `saved` broken 6 times, at the rewind; at the wipe, a viewer stalled for 1.5 s |
 
+## A mutant that a second defence hid
+
+`backstage-overheard` removed the relay's choice of a slot's source. A check of each packet was added later, and alone kept the promise, so the mutant passed.
+It now makes every listener one who may hear backstage, which both checks go by. Only a whole run of `make mutants` shows such a thing.
+
 ## The fences
 
 A missing fence does no harm until a stale mixer commits, and a client sees less than the ledger does.

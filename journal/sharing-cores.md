@@ -52,6 +52,12 @@ These were weighed and not built:
 - **No race detector for packages without goroutines.** It would save about 700 core-seconds in the pool, which is not the limit.
 - **Lint and compiling beside the tests.** They write to the disk that one test times. They run first, while the set-up waits for its downloads.
 
+## The first whole run
+
+In a fresh clone, with Debian's packages and Go's module cache in place, `make test` took **18 min 52 s** for 481 end-to-end tests and all the rest.
+The set-up and lint took 60 s of that. The packages' tests took 873 s in the background, and the relay's were the last of them. The host stole nothing.
+No test was skipped as late. Two failed, and each for a new fault in the product. We first took one of those for a race that the pool had widened, and that was wrong.
+
 ## What it costs
 
 Thirty-odd tests that judge time have 4 or 6 cores where they had 8. The two with the thinnest margins or the most browsers keep 8.
