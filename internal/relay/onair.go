@@ -129,6 +129,7 @@ func (c *conn) runQueue(now clock.Time, method func(*onair.Queue, clock.Time, *o
 		Timeline: c.timeline(), Gates: [rtc.Kinds]onair.Gate{c.gate(rtc.Audio), c.gate(rtc.Video)}, Lead: s.core.lead,
 		CutOff: s.cutOff(now), HeardUpTo: s.heardUpTo, RoomMayBeLost: s.mayBeLost(), Ending: s.ended || s.spec.logOnly,
 		Encoder: c.sendOnly(), Encoding: c.encodings(), SenderQueue: c.capture.MostQueued(), Transit: c.transit(now),
+		AnsweredAt: max(c.checkedAt, c.answeredAt),
 	}
 	late := lateStreams{conn: c}
 	method(&c.queue, now, &conditions, func(d onair.Departure) { c.carryOut(now, d, &late) })

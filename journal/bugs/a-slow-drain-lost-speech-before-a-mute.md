@@ -14,3 +14,6 @@
 
 That fix passed in virtual time, and the test on real processes still lost 4.3 s. Its guests moved to the other relay during the stall, so no packet followed the backlog on its own connection, and 2 s of silence counted as drained. The reports that the relay asks for were still in the slow link, and each dated the backlog a little earlier.
 The relay now also waits until the upper bound has not fallen for 2 s. `TestSpeechThatASpeakerLeavesBehindInASlowDrainIsLoggedAtItsOwnTime` had the speech 4.65 s late without that.
+
+The first 0.4 s still left too early, because the first answer to the relay's requests took 8 s through the queue. Waiting while the sender is heard and no round trip ends did not help, since a speaker sends almost nothing on a connection that they have left.
+So a track that stops in the middle of a slow drain now waits for the next round trip. The test on real processes then had all of 18,045 frames in their tracks, and none misplaced.

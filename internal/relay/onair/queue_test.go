@@ -207,6 +207,29 @@ func TestABacklogThatAMuteOvertakesGoesToItsTrackAtItsOwnTime(t *testing.T) {
 	}
 }
 
+// The reports that would date the rest are behind the speaker's packets for the other relay, in the same link.
+func TestABacklogThatItsSpeakerLeavesInASlowDrainWaitsForTheNextRoundTrip(t *testing.T) {
+	r := newRig(t)
+	stalled := r.now
+	r.stalled, r.perTick = true, 2
+	r.run(8 * time.Second)
+	muted := r.mute()
+	r.run(2 * time.Second)
+	r.stalled = false
+	r.run(4 * time.Second)
+	r.stalled = true
+	r.run(6 * time.Second)
+	r.AnsweredAt = r.now.Add(-2 * delay)
+	r.Report(r.now, audioSSRC, rtc.Reading{Time: uint32(r.now.Add(-delay).Sub(start) / frameTime * 160)})
+	r.run(3 * time.Second)
+	r.expect(stalled, muted.Add(-200*ms), ToTrack)
+	for seq, d := range r.exits {
+		if off := d.Packet.Capture.Sub(capturedAt(seq)); d.Exit == ToTrack && off.Abs() > maxGain {
+			t.Fatalf("a packet is dated %v late", off)
+		}
+	}
+}
+
 func TestWithheldPacketsGoOnAirOnceARoundTripDatesThem(t *testing.T) {
 	r := newRig(t)
 	muted := r.mute()

@@ -66,6 +66,8 @@ type Conditions struct {
 	Encoding [rtc.Kinds]time.Duration
 	// SenderQueue is for how long the sender has been seen to keep media after that.
 	SenderQueue time.Duration
+	// AnsweredAt is when the latest check or report left that the sender has answered.
+	AnsweredAt clock.Time
 	// Transit is the longest that a packet is on its way over the link if it meets no queue.
 	Transit time.Duration
 }
@@ -136,7 +138,8 @@ func (s *settlement) drained(t *track) bool {
 	case s.movedOn():
 		return true
 	case s.now.Sub(s.arrivedAt) > s.patience(): // The speaker has left. Their reports may still be draining.
-		return s.now.Sub(s.narrowedAt) > s.patience()
+		leftInASlowDrain := s.backlogAt.Sub(s.resumedAt) > NewsTime && quiet < rtc.Patience && !s.Ending
+		return s.now.Sub(s.narrowedAt) > s.patience() && (!leftInASlowDrain || s.AnsweredAt > s.arrivedAt)
 	case s.arrivedAt.Sub(newest.arrived) >= capture.MaxFrameGap: // This track has stopped, and another goes on.
 		return quiet > capture.MaxFrameGap
 	case t.draining || t.delayed || newest.arrived.Sub(newest.own.Latest()) > PromptAge:
