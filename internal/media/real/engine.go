@@ -106,9 +106,10 @@ func (e *engine) describe() (err error) {
 func (e *engine) addOpening(r job.Format, video *codecs.H264, names string) error {
 	headers := feed.PartsPerSegment*media.FragmentHeaderSize(2, 0) + media.FragmentHeaderSize(0, r.FrameRate+sampleRate/job.BlockSize)
 	average := r.BitRate + job.AudioBitRate + 8*headers
+	peak := average + average*job.Overshoot/100 + job.AudioBurst - job.YieldsToAudio(r)
 	section, err := media.InitSectionOf(video, aac, sampleRate)
 	e.openings = append(e.openings, feed.Opening{Section: section, Variant: feed.Variant{
-		Width: r.Width, Height: r.Height, FrameRate: r.FrameRate, Codecs: names, Average: average, Peak: average + average*job.Overshoot/100,
+		Width: r.Width, Height: r.Height, FrameRate: r.FrameRate, Codecs: names, Average: average, Peak: peak,
 	}})
 	return err
 }

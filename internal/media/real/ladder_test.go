@@ -87,8 +87,8 @@ func TestAFailoverLeavesNoGapOrClickInAAC(t *testing.T) {
 	}
 }
 
-// Words with pauses between them overdraw the sound's bit rate, so the encoder is told a lower one for a while.
-func TestAHighVoiceStaysInTheFeedWhileItsBitRateIsLowered(t *testing.T) {
+// Words with pauses between them overdraw the sound's bit rate. No bound on a segment's size may muffle them for that.
+func TestAHighVoiceStaysInTheFeedThoughItOverdrawsItsBitRate(t *testing.T) {
 	const seconds, word = 5, sampleRate * 3 / 10
 	for _, stagger := range []int{0, word / 7, word / 3, word / 2} {
 		var voices [][]int16
@@ -241,9 +241,9 @@ func TestNoSuddenChangeOverdrawsASegmentOrHoldsItsPicture(t *testing.T) {
 		"flashes of noise":           pattern + ",noise=alls=100:allf=t,drawbox=c=gray:t=fill:enable='lt(mod(n,14),12)'",
 	} {
 		s := newShowOf(record(t, source, "baseline", "-frames", fmt.Sprint(30*seconds), "-b:v", "6000k"))
-		hiss := make([]int16, (seconds+1)*sampleRate)
+		hiss, random := make([]int16, (seconds+1)*sampleRate), rand.New(rand.NewPCG(1, 1))
 		for i := range hiss {
-			hiss[i] = int16(rand.IntN(20_000)-10_000) * int16(i/3000%2)
+			hiss[i] = int16(random.IntN(20_000)-10_000) * int16(i/3000%2)
 		}
 		openings := media.Openings(s.Engine)
 		largest := make([]int, len(openings))

@@ -22,16 +22,12 @@ type audioEncoder struct {
 	frame   *avFrame
 	packet  *avPacket
 	ahead   []int16 // the blocks that it has taken in, and not yet finished
-	debt    int     // the bytes by which its latest frames exceed the bit rate
-	bitRate int     // that libavcodec has been told
 }
 
 func (lib *Library) newAudioEncoder() (*audioEncoder, error) {
 	context, err := lib.openContext(lib.findEncoder("aac"), map[string]string{
 		"ar": strconv.Itoa(job.SampleRate), "ch_layout": "stereo",
 		"time_base": fmt.Sprint("1/", job.SampleRate), "b": strconv.Itoa(job.AudioBitRate),
-		// This is libavcodec's own low-pass at that rate. Unless it is set, it falls with the rate that spend sets.
-		"cutoff": "9500",
 		// The channels' difference is silence, so all the bits go to their sum. The tools that are off are for far fewer bits.
 		"aac_coder": "fast", "aac_ms": "1", "aac_is": "0", "aac_pns": "0", "aac_tns": "0", "flags": "bitexact",
 	}, lib.takePlanarFloats)
@@ -77,21 +73,7 @@ func (e *audioEncoder) feed(samples []int16, emit func([]byte)) error {
 		}
 		for e.frame.pts += job.BlockSize; e.lib.receivePacket(e.context, e.packet) >= 0; e.lib.releaseData(e.packet) {
 			emit(slices.Clone(unsafe.Slice(e.packet.data, e.packet.size)))
-			e.spend(int(e.packet.size))
 		}
 	}
 	return nil
-}
-
-// spend takes a frame's size. After each pause, libavcodec's fast coder gives the next sounds up to twice its bit rate, and the
-// playlists allow for a tenth more. So it is told a lower rate for as long as the frames are over that of the feed.
-func (e *audioEncoder) spend(bytes int) {
-	const perFrame = job.AudioBitRate / 8 * job.BlockSize / job.SampleRate
-	e.debt = max(0, e.debt+bytes-perFrame)
-	// The rate falls to a quarter as the debt rises from one frame to three. With a half, bursts of noise exceed the peak.
-	excess := min(max(0, e.debt-perFrame)*3/2, 3*perFrame)
-	if rate := job.AudioBitRate - job.AudioBitRate*excess/(4*perFrame); rate != e.bitRate {
-		e.bitRate = rate
-		e.lib.setOption(e.context, "b", strconv.Itoa(rate), 0) // It was set by that name before.
-	}
 }

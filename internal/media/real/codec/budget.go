@@ -12,10 +12,13 @@ type budget struct {
 	perFrame int
 	// reserve is kept back for the keyframe that takes the place of a frame that is too large. least is kept for each later frame.
 	reserve, least int
+	// yields is the most of a segment that goes to a burst of the audio.
+	yields int
 
-	unspent int // of the present segment
-	left    int // frames to its end, the present one included
-	passed  int // frames in a row that could not be afforded
+	owed, yielded int // to the audio: for the present job, and in the present segment
+	unspent       int // of the present segment
+	left          int // frames to its end, the present one included
+	passed        int // frames in a row that could not be afforded
 }
 
 func newBudget(f job.Format) budget {
@@ -28,6 +31,7 @@ func newBudget(f job.Format) budget {
 	rate, macroblocks := f.BitRate/8, f.Width*f.Height/256
 	return budget{
 		perFrame: rate * (100 + job.Overshoot - margin) / 100 / f.FrameRate,
+		yields:   job.YieldsToAudio(f) / 8,
 		reserve:  min(blurredSize*macroblocks, rate/10),
 		least:    max(rate/f.FrameRate/8, emptySize+macroblocks/macroblocksPerByte),
 	}
@@ -37,9 +41,10 @@ func newBudget(f job.Format) budget {
 // An encoder that starts in mid-segment gets only its frames' share.
 func (b *budget) begin(left int) {
 	if left >= b.left {
-		b.unspent, b.passed = left*b.perFrame, 0
+		b.unspent, b.passed, b.yielded = left*b.perFrame, 0, 0
 	}
-	b.left = left
+	paid := min(b.owed, b.yields-b.yielded)
+	b.left, b.unspent, b.yielded, b.owed = left, b.unspent-paid, b.yielded+paid, 0
 }
 
 // room returns the most that the present frame may take, without the reserve.

@@ -107,7 +107,16 @@ func (c *compositor) encodeAudio(samples []int16) (err error) {
 			return err
 		}
 	}
-	return c.audio.encode(samples, func(data []byte) { c.emit(job.AudioTrack, job.Frame{Key: true, Data: data}) })
+	const perFrame = job.AudioBitRate / 8 * job.BlockSize / job.SampleRate
+	excess := 0
+	err = c.audio.encode(samples, func(data []byte) {
+		excess += len(data) - perFrame
+		c.emit(job.AudioTrack, job.Frame{Key: true, Data: data})
+	})
+	for _, r := range c.encoder.rungs {
+		r.budget.owed = max(0, excess)
+	}
+	return err
 }
 
 func (c *compositor) emit(track job.Track, frame job.Frame) {

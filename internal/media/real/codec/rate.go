@@ -45,7 +45,7 @@ func newRateControl(f job.Format) rateControl {
 }
 
 // choose returns the quantizer of a frame that has left frames to the end of its segment, itself included.
-// That of a delta frame is no lower than finest.
+// That of a delta frame is no lower than finest. Nor is a keyframe's, if the frames behind it would not fit at worstQP.
 func (r *rateControl) choose(key bool, left, finest int) int {
 	if left >= r.left {
 		r.debt = max(0, r.debt)
@@ -59,7 +59,7 @@ func (r *rateControl) choose(key bool, left, finest int) int {
 	if !key {
 		qp = max(qp, r.qp-maxFall)
 	}
-	if r.qp, r.left = min(max(qp, bestQP), worstQP), left; key {
+	if r.qp, r.left = min(max(qp, bestQP), worstQP), left; key && finest <= worstQP {
 		return r.qp - keyBonus
 	}
 	return max(r.qp, finest)

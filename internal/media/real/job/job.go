@@ -35,6 +35,13 @@ const (
 // Overshoot is how far a segment may exceed its bit rate, as a percentage. The playlists declare that much more as the peak.
 const Overshoot = 10
 
+// AudioBurst is how many bits a second the audio may take beyond that. After a pause, libavcodec gives the next sounds up to
+// twice its bit rate, and speech suffers if it is told less.
+const AudioBurst = 80_000
+
+// YieldsToAudio returns how much of an AudioBurst a rung's video makes room for. Its rendition declares the rest.
+func YieldsToAudio(f Format) int { return min(AudioBurst, f.BitRate/4) }
+
 // A Job is one part.
 type Job struct {
 	Rungs []Format // the same in all of a codec's jobs. The first is the canvas.
