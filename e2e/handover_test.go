@@ -54,6 +54,14 @@ func TestAHandOverInTheStudioKeepsEverySeatAndSaysWhatStops(t *testing.T) {
 	}
 	check(chromedp.Do(cyd.ctx, chromedp.Reload()))
 	cyd.press("", "Manage the show without a seat")
+	cyd.until("end.checkVisibility()")
+	// The link that Cyd was sent gives her role again in her own browser, and not in the first host's.
+	ann.visit(c.Edges[0] + "/studio#token=" + cyds)
+	ann.press("", "Manage the show without a seat")
+	ann.press("", "End the show")
+	ann.says("This link is from a former host")
+	cyd.openInNewTab(c.Edges[0] + "/studio#token=" + cyds)
+	cyd.press("", "Manage the show without a seat")
 	cyd.press("", "End the show")
 	bob.says("The show has ended")
 }

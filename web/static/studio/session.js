@@ -21,13 +21,30 @@ export const isHost = () => ownRole() === "host";
 export const nameOf = ({ name, speaker }) => name || (speaker === HOST ? "Host" : `Guest ${speaker - HOST}`);
 export const studioLink = (token) => `${location.origin}/studio#token=${token}`;
 
-/** Acts with a token from now on. It and its successors go into the page's link, where a reload finds them. */
-export function useToken(token) {
+const LINKS_KEPT = 5;
+
+/**
+ * The latest links of this browser whose tokens were replaced, each as [the signature of its token, the newest token].
+ * After a hand-over, the link that a guest was sent no longer gives their role, and it is the one that they will open again.
+ */
+const replaced = remembered("replaced", true);
+const signatureOf = (token) => token.split(".").at(-1);
+const replacementOf = (token) => replaced.links?.find(([signature]) => signature === signatureOf(token))?.[1];
+
+function noteReplacement(token, newest) {
+  const signature = replaced.links?.find(([, last]) => last === token)?.[0] ?? signatureOf(token);
+  replaced.links = [[signature, newest], ...(replaced.links ?? []).filter(([other]) => other !== signature)].slice(0, LINKS_KEPT);
+}
+
+/** Acts with a token from now on, or with one that has replaced it. That goes into the page's link, where a reload finds it. */
+export function useToken(given) {
   const keep = (newest) => {
     link.set("token", newest);
     history.replaceState(null, "", `#${link}`);
   };
-  session.control = Object.assign(new Control(cell, token), { onrenew: keep });
+  const onrenew = (newest) => (noteReplacement(link.get("token"), newest), keep(newest));
+  const token = replacementOf(given) ?? given;
+  session.control = Object.assign(new Control(cell, token), { onrenew });
   keep(token);
 }
 
