@@ -60,3 +60,6 @@ each passed once, and failed at seed 5101 with a lag of over 300 ms (`aligned`, 
 [The lab's changed checkers and the marks of known bugs](the-labs-checkers-and-the-marks.md) were read for strictness. That found no defect, and lists four excuses that stay loose.
 [An encoder's two tracks](an-encoders-two-tracks.md) went through 300 random mixes of pauses, queues and stalls. That found no defect.
 [Quarantined frames](quarantined-frames-from-outside.md) were looked for at listeners, in the feed and in tracks. None from off air was found.
+
+
+[A check of seats and hand-overs](seats-and-hand-overs.md) found no lost seat, one way to lock a new host out, which is fixed, and one limit.
