@@ -48,13 +48,12 @@ func (b *browser) visit(link string) {
 	check(chromedp.Do(b.ctx, chromedp.Navigate("about:blank"), chromedp.Navigate(link)))
 }
 
-// putBehindProxy gives a planned node a public URL at a proxy, which answers 502 while the returned switch is on.
-func (n *manualNode) putBehindProxy() (publicURL string, failing *atomic.Bool) {
+// putBehindProxy gives a planned node a public URL at a proxy, which answers 502 to each request that does not pass.
+func (n *manualNode) putBehindProxy(passes func(*http.Request) bool) (publicURL string) {
 	forward := httputil.NewSingleHostReverseProxy(must(url.Parse(n.url())))
 	forward.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
-	failing = new(atomic.Bool)
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if failing.Load() {
+		if !passes(r) {
 			w.WriteHeader(http.StatusBadGateway)
 		} else {
 			forward.ServeHTTP(w, r)
@@ -62,14 +61,15 @@ func (n *manualNode) putBehindProxy() (publicURL string, failing *atomic.Bool) {
 	}))
 	n.cell.t.Cleanup(proxy.Close)
 	n.flags = append(n.flags, "--public-url", proxy.URL)
-	return proxy.URL, failing
+	return proxy.URL
 }
 
 //e2e:shared 2
 func TestTheStatusPageShowsWhatTheServiceSaysWhateverTheBrowsersClock(t *testing.T) {
 	c := planOpenCell(t)
 	c.add(ledger.Edge)
-	proxied, proxyFails := c.node("edge-0").putBehindProxy()
+	var proxyFails atomic.Bool
+	proxied := c.node("edge-0").putBehindProxy(func(*http.Request) bool { return !proxyFails.Load() })
 	startNodes(c.nodes...)
 	awaitReady(c.nodes...)
 

@@ -1,11 +1,17 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
+	"io"
+	"net/http"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
+	"kiteline.dev/kiteline/internal/ledger"
 	"kiteline.dev/kiteline/internal/room"
 	"kiteline.dev/kiteline/internal/wire/api"
 )
@@ -181,4 +187,32 @@ func TestAGuestIsToldWhoMutedThemAndAsTheNewHostGetsTheFeedAndItsTracks(t *testi
 	b.until(`savedTracks.innerText.startsWith("Bob") && watch.innerText === "Watch the recording"`)
 	eventually(t, "the recording's deletion", func() bool { _, err := c.operator.DeleteRecording(ctx, r.ID); return err == nil })
 	b.until("watch.hidden")
+}
+
+// Proxies hold the request until its page has gone, as a slow link does.
+//
+//e2e:shared 2
+func TestALeaveFreesTheSeatThoughItsPageIsClosedAtOnce(t *testing.T) {
+	c := planCell(t)
+	c.flagControl("--admission=off", "--seat-timeout=0")
+	var holding atomic.Bool
+	for _, n := range c.ofRole(ledger.Control) {
+		n.putBehindProxy(func(r *http.Request) bool {
+			body, _ := io.ReadAll(r.Body) // Only then does a server notice that its client hangs up.
+			r.Body = io.NopCloser(bytes.NewReader(body))
+			return within(time.Minute, func() bool { return r.Method != http.MethodPost || !holding.Load() })
+		})
+	}
+	startNodes(c.nodes...)
+	awaitReady(c.nodes...)
+	r, _ := c.emptyRoom()
+	b := c.openStudio(r.HostToken)
+	b.takeSeatAs("Ann", "Take a seat")
+	b.until("!onAir.hidden")
+	holding.Store(true)
+	b.press("", "Leave")
+	b.reload()
+	b.until("!lobby.hidden")
+	holding.Store(false)
+	eventually(t, "the seat to be free", func() bool { return new(c.seatsOf(r.ID)).Taken() == 0 })
 }

@@ -64,7 +64,9 @@ export class Client extends EventTarget {
     if (body instanceof Blob) return this.slowly(method, path, body).then((response) => response.json());
     const headers = { "Content-Type": "application/json", "Idempotency-Key": key || randomText(), "Request-Timeout-Ms": `${PATIENCE_MS}` };
     const outcome = new Outcome();
-    return this.#retry(() => this.#hedge(path, headers, { method, body: JSON.stringify(body) }, outcome), tries).catch(async (error) => {
+    // A page is often closed just after a leave, and a node drops a request whose client has hung up.
+    const options = { method, body: JSON.stringify(body), keepalive: /** @type {{op?: string}} */ (body)?.op === "leave" };
+    return this.#retry(() => this.#hedge(path, headers, options, outcome), tries).catch(async (error) => {
       const anyKeyWillDo = error.instead && method === "POST" && !key && !path.includes("?");
       if (anyKeyWillDo) return this.request(method, `${path}?cell=${error.instead}`, body, tries);
       throw method === "GET" || tries === 1 ? error : await outcome.qualify(error);
