@@ -14,6 +14,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/media"
 	"kiteline.dev/kiteline/internal/recording/feed"
 )
@@ -277,4 +278,19 @@ func TestNoSuddenChangeOverdrawsASegmentOrHoldsItsPicture(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestASegmentThatTwoCodecsShareStaysWithinItsPeak(t *testing.T) {
+	bug := knownbug.ExpectByChance(t, "A segment in which the mixer changes can exceed its playlist's BANDWIDTH")
+	// Heavy noise begins in the segment's first half, and takes most of its budget. A busy machine may decode too little of the noise.
+	const source = "testsrc2=640x360:r=30,noise=alls=60:allf=t,drawbox=c=gray:t=fill:enable='lt(n,61)'"
+	s := newShowOf(record(t, source, "baseline", "-frames", "90"))
+	s.run(4)
+	before := len(*s.rendition(1))
+	s.run(1)
+	s.encoder.codec.stop()
+	s.encoder = s.NewEncoder().(*encoder)
+	s.run(1)
+	percent := 800 * (len(*s.rendition(1)) - before) / media.Openings(s.Engine)[1].Peak
+	bug.Measure("the segment's size, as a percentage of the peak", float64(percent), 100, 150)
 }
