@@ -341,3 +341,27 @@ func TestVideoThatMayBeFromAPauseIsUnverified(t *testing.T) {
 		}
 	}
 }
+
+// The speaker returns to the other relay as the stall ends, so their last packet here is as late as the link takes to drain.
+func TestABacklogThatItsSpeakerHasLeftWaitsForTheReportThatDatesIt(t *testing.T) {
+	r := newRig(t)
+	r.stalled, r.deaf = true, true
+	first := r.next
+	r.run(5 * time.Second)
+	r.mute()
+	r.run(5 * time.Second)
+	r.stalled, r.perTick = false, 10
+	r.run(time.Second)
+	r.stalled = true // The rest goes to the other relay.
+	for range 6 {
+		r.run(100 * ms)
+		r.Moved(r.now, capture.Bounds{Capture: r.now.Add(-delay), Error: delay})
+	}
+	r.Report(r.now, audioSSRC, rtc.Reading{Time: uint32(r.now.Add(-delay).Sub(start) * 160 / frameTime)})
+	r.run(3 * time.Second)
+	for seq := first; seq < first+200; seq++ {
+		if d := r.exits[seq]; d.Exit != ToTrack || d.Packet.Latest().Sub(capturedAt(seq)) > PromptAge {
+			t.Fatalf("the packet from %v into the stall left as %+v", capturedAt(seq).Sub(capturedAt(first)), d)
+		}
+	}
+}

@@ -122,6 +122,12 @@ func (s *settlement) movedOn() bool {
 	return s.ties.promptElsewhereAt > s.arrivedAt && s.now.Sub(s.arrivedAt) >= capture.MaxFrameGap
 }
 
+// datedAtTheMove reports whether an entry need not wait for the reports of a speaker who has moved on. The last packets before
+// a move are as late as the link took to drain, and every upper bound is too late by that much until a report has narrowed it.
+func (s *settlement) datedAtTheMove(e *entry) bool {
+	return s.movedOn() && (s.arrivedAt.Sub(s.resumedAt) <= PromptAge || s.asNarrowAsItGets(e))
+}
+
 // patience returns for how long a link that shows no sign of a backlog may still have one.
 func (s *settlement) patience() time.Duration {
 	if s.Ending {
@@ -135,8 +141,6 @@ func (s *settlement) patience() time.Duration {
 func (s *settlement) drained(t *track) bool {
 	newest, quiet := &t.newest, s.arrivedAt.Sub(s.backlogAt)
 	switch {
-	case s.movedOn():
-		return true
 	case s.now.Sub(s.arrivedAt) > s.patience(): // The speaker has left. Their reports may still be draining.
 		leftInASlowDrain := s.backlogAt.Sub(s.resumedAt) > NewsTime && quiet < rtc.Patience && !s.Ending
 		return s.now.Sub(s.narrowedAt) > s.patience() && (!leftInASlowDrain || s.AnsweredAt > s.arrivedAt)
@@ -175,7 +179,7 @@ func (s *settlement) settleEntry(t *track, e *entry, drained bool) (left bool) {
 	}
 	waited := s.now.Sub(e.arrived)
 	overdue := s.final || waited > room.LongestStall || s.overfull && s.bytes > MaxBytes*3/4
-	dated := overdue || drained && waited > capture.MaxFrameGap
+	dated := overdue || (drained || s.datedAtTheMove(e)) && waited > capture.MaxFrameGap
 	newsIsIn := overdue || waited > NewsTime
 	earliest := s.earliest(e)
 	verdict, in := s.Timeline.judge(kindOf(&e.Packet), earliest, e.latest, s.Lead)
