@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"kiteline.dev/kiteline/internal/lab/knownbug"
 	"kiteline.dev/kiteline/internal/mixer/leftover"
 	saved "kiteline.dev/kiteline/internal/recording/track"
 	"kiteline.dev/kiteline/internal/room"
@@ -181,31 +182,55 @@ func (c *cell) placeAudio(g *guest, relays ...int) (run func(time.Duration), _ m
 	}, off
 }
 
-// The speaker turns to the standby in a stall of 5 s, and falls silent before their first sender report there.
+// spurtInAStall has a speaker turn to the standby in a stall of 5 s, and fall silent some time before their first sender report there.
+// Their link then drains with a gap between packets. It returns how far from its capture the worst packet of that talk spurt is saved.
+func spurtInAStall(t *testing.T, firstReport, gap time.Duration) (worst time.Duration) {
+	c, g := senders["a client"](t)
+	run, off := c.placeAudio(g, primary, standby)
+	for range 3 {
+		run(time.Second)
+		g.reportAudio(g.audioTime())
+	}
+	g.stall(5 * time.Second)
+	g.up.gap = gap
+	run(400 * ms)
+	g.move(standby)
+	moved := c.now
+	run(500 * ms)
+	g.silent = true
+	run(firstReport)
+	g.reportAudio(g.audioTime())
+	run(4200*ms - firstReport)
+	g.move(primary)
+	run(5 * time.Second)
+	for id, captured := range g.captured {
+		if id.video || captured <= moved {
+			continue
+		}
+		d, ok := off[captured]
+		if !ok {
+			t.Fatalf("with a report after %v, the speech from %v after the move is not saved", firstReport, captured.Sub(moved))
+		}
+		worst = max(worst, d.Abs())
+	}
+	return worst
+}
+
 func TestATalkSpurtThatEndsInAStallLiesInItsPlace(t *testing.T) {
 	t.Parallel()
 	for _, firstReport := range []time.Duration{300 * ms, time.Second, 3 * time.Second} {
-		c, g := senders["a client"](t)
-		run, off := c.placeAudio(g, primary, standby)
-		for range 3 {
-			run(time.Second)
-			g.reportAudio(g.audioTime())
+		if off := spurtInAStall(t, firstReport, 0); off > 100*ms {
+			t.Errorf("with a report after %v, the speech is saved %v off", firstReport, off)
 		}
-		g.stall(5 * time.Second)
-		run(400 * ms)
-		g.move(standby)
-		moved := c.now
-		run(500 * ms)
-		g.silent = true
-		run(firstReport)
-		g.reportAudio(g.audioTime())
-		run(4200*ms - firstReport)
-		g.move(primary)
-		run(5 * time.Second)
-		for id, captured := range g.captured {
-			if d, ok := off[captured]; !id.video && captured > moved && (!ok || d.Abs() > 100*ms) {
-				t.Fatalf("with a report after %v, the speech from %v after the move is saved: %v, and %v off", firstReport, captured.Sub(moved), ok, d)
-			}
-		}
+	}
+}
+
+// The sender report waits behind the speaker's video, so the mixer has saved the talk spurt before the report arrives.
+func TestATalkSpurtThatEndsInAStallLiesInItsPlaceAfterASlowDrain(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Expect(t, "A talk spurt that ends in a stall lies late in its track if the link drains slowly")
+	for _, firstReport := range []time.Duration{300 * ms, time.Second, 3 * time.Second} {
+		off := spurtInAStall(t, firstReport, 6*ms)
+		bug.Measure(fmt.Sprintf("seconds off, with a report after %v", firstReport), off.Seconds(), 0.1, 4.7)
 	}
 }
