@@ -68,4 +68,4 @@ The limit is now the 20 cores of the tests that judge time. Each 1,200 core-seco
 ## What is not known
 
 In the overloaded run, a control node of `TestStarvedControlNodesAnnounceEvery3s` stopped with a nil pointer. Its log went with the test's tmpfs.
-The lab now reports a panic's first frames.
+The lab now reports a panic's first frames. In 81 starts of three control nodes that were paused at random, on busy cores, none panicked.
