@@ -31,7 +31,7 @@ On a good link a mute and its unmute put 120 ms of on-air sound in the relay's q
 - **We hoped to delete the provisional date** of a packet that lacks only a sender report. Without it, 12% of the speech of a sender that stumbles after a move went from the track to the quarantine, so it stays, as one field.
 - **A packet with narrow bounds left for the quarantine after 3 s,** although its sender had answered no check since, and the next answer would have put it on air. It now waits until the newest packet's bounds are narrow too.
 - **A relay that resumed from a pause** dropped what had waited in its socket as off air, before it had heard of the unmute. It now counts as cut off for 3 s.
-- **Waiting has its own risk.** `stalls.yaml` lost 3.7 s when a relay died a second after a backlog had come, and 6 s when a cell was killed just after a room's end. A backlog now leaves as soon as the other relay has a prompt packet of its speaker's, and at a room's end as it comes.
+- **Waiting has its own risk.** `stalls.yaml` lost 3.7 s when a relay died a second after a backlog had come, and 6 s when a cell was killed just after a room's end. A backlog now leaves soon after the other relay has a prompt packet of its speaker's ([which first needed a mend](runs/the-stricter-lab.md#stallsyaml-on-fresh-seeds)), and at a room's end as it comes.
 - **A time on air that a relay missed altogether** was all unverified at first. The ledger's dates give it sure edges, so most of it reaches the track.
 - **At a room's end we let unverified packets out after 250 ms.** That quarantined the first packets of a muted speaker who moved to the standby just then, before a round trip had dated them. They now get a second.
 

@@ -4,6 +4,7 @@ The command is `bin/kitelab run scenarios/NAME.yaml`, with the file's own seed. 
 the host took of a server's cores in one second. A long hold in a run that passed falls in an outage.
 
 [release.md](release.md) has every one-machine scenario on the release, and [every-check-after-the-fixes.md](every-check-after-the-fixes.md) the latest run of each check.
+[the-stricter-lab.md](the-stricter-lab.md) has the first runs that judged the quarantine.
 [traced-overloads.md](traced-overloads.md) follows each lost frame of some overloaded runs. [storms.md](storms.md) has later runs of `storm` and `sluggish`, [cost-of-the-fixes.md](cost-of-the-fixes.md) of `main`, and [faults-after-the-fixes.md](faults-after-the-fixes.md) of `failover`, `zombies` and `disks`.
 
 ## Format 6
