@@ -97,7 +97,8 @@ func (c *conn) askForDates(now clock.Time) {
 		return
 	}
 	left := idle >= capture.MaxFrameGap && !c.sendOnly()
-	if left || c.closing != nil && c.checkedAt != 0 {
+	mayAnswer := c.checkedAt != 0 || now.Sub(c.secured) < firstRTTTimeout // A new connection may close before its first check.
+	if left || c.closing != nil && mayAnswer {
 		c.sendCheck(now)
 	}
 	if !left {
