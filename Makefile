@@ -3,7 +3,7 @@
 LINT := bin/tools/golangci-lint
 LINT_VERSION := v2.15.0
 # Lint fails if the servers have more named durations than this. Lower it whenever some go.
-MOST_DURATIONS := 486
+MOST_DURATIONS := 485
 ETCD := bin/tools/etcd
 PACKAGES := . ./player ./speaker ./audit ./mutants ./cmd/... ./internal/... ./scripts/e2e ./scripts/release ./web
 # These time real processes, sockets or the scheduler, so they need cores of their own.

@@ -276,3 +276,5 @@ relay that makes [fewer trips through the kernel](../prefetching.md).
 | A change, p50 and p99 in ms | 12 and 41, 25 and 90, 31 and 123 | 36 and 190, 69 and 276, 27 and 108 |
 
 So relays take half as much memory again. The other differences are within what the host did.
+
+[cost-of-the-quarantine.md](cost-of-the-quarantine.md) compares `main.yaml` and `exposed.yaml` with 0.7.0.

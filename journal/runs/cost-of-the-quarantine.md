@@ -14,3 +14,14 @@
 
 The median CPU is 4% higher, which is inside the old build's range. The edges' live path did not change, and they rose as much, so the host's speed is the likelier cause:
 relays cost 3.52 to 3.55 times the edges before, and 3.49 to 3.55 times after. The mixers' memory rose by 15% in every run. Both failures are admission's refusals at 400 rooms.
+One cause of the mixers' memory was mended afterwards: they kept each quarantined video flow's blocks for 60 s. That was not measured again at this size.
+
+## exposed.yaml
+
+A drain now waits for its connections to close, so this scenario was run in the same way, with e6d77022 and 0b248c9f. Both passed three runs of three.
+
+| | e6d77022 | 0b248c9f |
+|---|---|---|
+| longest gap between announcements, ms | 2,154, 1,669, 1,762 | 1,698, 1,814, 1,570 |
+| longest gap in a speaker's video, ms | 2,350, 1,375, 1,496 | 1,370, **3,494**, 1,257 |
+| relays' cores | 6.74, 6.49, 6.46 | 6.35, 6.33, 6.33 |
