@@ -4,6 +4,10 @@
 
 **How it showed.** One of three members was killed and replaced. A second was killed 1.1 s later, within 20 ms of the newcomer's first vote. The newcomer found no leader, stopped for a cold start, and waited for the second member. No write was acknowledged meanwhile, and none was lost.
 
-**Cause.** It is not proved. By the log, the newcomer served clients before its promotion had reached the remaining member and the stored electorate. That leaves the case of [two control nodes that stop together](../../docs/limits.md#two-control-nodes-that-stop-at-the-same-moment-must-both-come-back).
+**Cause.** The replaced member had led. A poll keeps the last status of a node that is not a member for 2 s, so the newcomer saw a leader whose roster lacked the newcomer, took itself for stranded, and stopped in mid-election. That is read from the log and the code; the race itself was not reproduced.
 
-**What changed.** Only the test's set-up, which now waits until the electorate has the newcomer. That test is about a later cold start, and demands the same of it. The window itself is open, and has no test of its own. `TestNoAcknowledgedWriteIsLostWhileMembersAreReplaced` kills nodes at random moments of a replacement, and judges safety.
+**A wrong guess.** The failure was first taken for the limit of two control nodes that stop together, and the test was made to wait for the electorate. An independent reading showed that the newcomer was in the electorate already, and that the wait closed nothing. The test is as it was.
+
+**Fix.** The roster of a node that is not a member, and whose list is older than the poll's, strands nobody.
+
+**Test.** `TestTheRosterOfAReplacedLeaderStrandsNobody` in ledger/member.

@@ -355,7 +355,6 @@ func TestAColdStartFindsANewerListInTheLog(t *testing.T) {
 		}
 		return c.answers(newcomer)
 	})
-	c.awaitElectorate(rewound, lagging, newcomer) // Until then the replacement is not over, and the next death is the second of two.
 	c.kill(lagging)
 	c.must(os.WriteFile(path, oldList, 0o600)) // As if it had died before it saved the new one.
 	c.write(100)

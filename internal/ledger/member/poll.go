@@ -197,8 +197,9 @@ func (p poll) led() bool {
 // is always safe. It helps when the cluster has gone on without self, or when the others are
 // waiting for self so that they can start cold.
 func (p poll) stranded(self string) bool {
-	for _, peer := range p.of {
-		if peer.Roster != nil && !p.foreign(peer) {
+	for addr, peer := range p.of {
+		replaced := !p.list.Has(addr) && peer.Members.Version < p.list.Version // Its status may be from before its death.
+		if peer.Roster != nil && !p.foreign(peer) && !replaced {
 			_, invited := p.invitation(self)
 			return !invited
 		}

@@ -151,6 +151,21 @@ func TestStranded(t *testing.T) {
 	}
 }
 
+// A poll keeps the last status of a node that is not a member for answerTTL, though that node may have died.
+func TestTheRosterOfAReplacedLeaderStrandsNobody(t *testing.T) {
+	for newer, want := range map[bool]bool{false: false, true: true} {
+		p := pollOf(three, status{ID: 1}, status{ID: 2}, status{})
+		p.list.Version = 2
+		outsider := status{ID: 4, Members: p.list, Roster: rosterOf(enrolment{}, enrolment{ID: 2})}
+		if outsider.Members.Version = 1; newer {
+			outsider.Members.Version = 3
+		}
+		if p.of["d"] = outsider; p.stranded("a") != want {
+			t.Errorf("beside an outside leader with the list of version %d, stranded is not %v", outsider.Members.Version, want)
+		}
+	}
+}
+
 func TestActionFor(t *testing.T) {
 	for _, tc := range []struct {
 		name string
